@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+
+namespace moehub {
+
+// Settings in fixed point, resolved once at admission.
+struct Sampling {
+  static constexpr uint32_t kOne = 1U << 16;
+
+  uint64_t seed = 0;
+  uint32_t temperature = kOne;  // 0 is greedy
+  uint32_t top_p = kOne;
+  uint32_t top_k = 0;  // 0 is no limit
+
+  bool operator==(const Sampling&) const = default;
+};
+
+// Everything that decides an answer's tokens, given the model.
+struct Generation {
+  std::vector<Token> prompt;
+  Sampling sampling;
+  uint32_t max_tokens = 0;  // at least 1; prompt plus answer fit in the context
+  bool ignore_eos = false;
+  std::vector<std::string> stop;
+
+  bool operator==(const Generation&) const = default;
+};
+
+// What a stream was asked to do. It never changes once saved, except that times merge by maximum.
+struct Request {
+  Generation generation;
+  OwnerId owner = 0;
+  uint64_t model_fingerprint = 0;
+  bool background = false;
+  std::string presentation;  // how the API words the answer; opaque to everything else
+  Micros created_wall = 0;
+  Micros deadline_wall = 0;
+};
+
+// kStop (end token or stop string) and kLength follow from the tokens; the others need a majority's vote.
+enum class Finish : uint8_t { kNone, kStop, kLength, kCancelled, kDeadline, kDiverged };
+
+}  // namespace moehub

@@ -1,0 +1,106 @@
+#pragma once
+
+// The one encoding of messages and stored values: an aggregate's fields in order, little-endian, with a
+// 32-bit count before each string, vector and byte view, and a flag before each optional.
+
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <span>
+#include <string>
+#include <type_traits>
+#include <vector>
+
+#include <boost/pfr/core.hpp>
+
+namespace moehub {
+
+using Bytes = std::vector<uint8_t>;
+// A decoded ByteView points into the input, and lives only as long as that does.
+using ByteView = std::span<const uint8_t>;
+
+namespace wire {
+
+template <typename T>
+concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T>;
+template <typename T>
+concept Sequence = requires(T sequence) { sequence.data(), sequence.size(); };
+template <typename T>
+concept Optional = requires(T optional) { optional.has_value(); };
+
+template <typename T>
+void encode(const T& value, Bytes& out) {
+  const auto append = [&out](const void* data, size_t size) {
+    out.insert(out.end(), static_cast<const uint8_t*>(data), static_cast<const uint8_t*>(data) + size);
+  };
+  if constexpr (Scalar<T>) {
+    append(&value, sizeof value);
+  } else if constexpr (Sequence<T>) {
+    encode(static_cast<uint32_t>(value.size()), out);
+    if constexpr (Scalar<typename T::value_type>) {
+      append(value.data(), value.size() * sizeof(typename T::value_type));
+    } else {
+      for (const auto& element : value) encode(element, out);
+    }
+  } else if constexpr (Optional<T>) {
+    encode(value.has_value(), out);
+    if (value) encode(*value, out);
+  } else {
+    boost::pfr::for_each_field(value, [&out](const auto& field) { encode(field, out); });
+  }
+}
+
+// Consumes one value from the front of `in`, reusing the storage in `value`. Enums are not range-checked.
+template <typename T>
+[[nodiscard]] bool decode_prefix(ByteView& in, T& value) {
+  const auto take = [&in](void* data, size_t size) {
+    if (in.size() < size) return false;
+    if (size > 0) std::memcpy(data, in.data(), size);
+    in = in.subspan(size);
+    return true;
+  };
+  if constexpr (std::is_same_v<T, bool>) {
+    uint8_t byte = 0;
+    if (!take(&byte, 1)) return false;
+    value = byte != 0;
+    return true;
+  } else if constexpr (Scalar<T>) {
+    return take(&value, sizeof value);
+  } else if constexpr (Sequence<T>) {
+    uint32_t count = 0;
+    if (!take(&count, sizeof count) || count > in.size()) return false;
+    if constexpr (std::is_same_v<T, ByteView>) {
+      value = in.first(count);
+      in = in.subspan(count);
+      return true;
+    } else {
+      if constexpr (requires { value.resize(count); }) value.resize(count);
+      if (value.size() != count) return false;
+      if constexpr (Scalar<typename T::value_type>) {
+        return take(value.data(), count * sizeof(typename T::value_type));
+      } else {
+        for (auto& element : value) {
+          if (!decode_prefix(in, element)) return false;
+        }
+        return true;
+      }
+    }
+  } else if constexpr (Optional<T>) {
+    bool present = false;
+    value.reset();
+    return decode_prefix(in, present) && (!present || decode_prefix(in, value.emplace()));
+  } else {
+    bool ok = true;
+    boost::pfr::for_each_field(value, [&](auto& field) { ok = ok && decode_prefix(in, field); });
+    return ok;
+  }
+}
+
+// False unless `in` is exactly one value.
+template <typename T>
+[[nodiscard]] bool decode(ByteView in, T& value) {
+  return decode_prefix(in, value) && in.empty();
+}
+
+}  // namespace wire
+}  // namespace moehub

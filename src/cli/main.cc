@@ -1,0 +1,53 @@
+#include <cstdio>
+#include <exception>
+#include <map>
+#include <string_view>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/command.h"
+
+namespace moehub {
+namespace {
+
+struct Entry {
+  const char* summary;
+  CommandAction (*declare)(CLI::App&);
+};
+
+std::map<std::string_view, Entry>& commands() {
+  static std::map<std::string_view, Entry> by_name;
+  return by_name;
+}
+
+int run(int argc, char** argv) {
+  CLI::App app("Streams answers from a mixture-of-experts model spread over many machines.", "moehub");
+  app.set_version_flag("--version", "moehub " MOEHUB_VERSION);
+  app.require_subcommand(1);
+  std::map<const CLI::App*, CommandAction> actions;
+  for (const auto& [name, entry] : commands()) {
+    CLI::App* subcommand = app.add_subcommand(std::string(name), entry.summary);
+    actions[subcommand] = entry.declare(*subcommand);
+  }
+  CLI11_PARSE(app, argc, argv);
+  const Result<> result = actions.at(app.get_subcommands().front())();
+  if (!result) std::fprintf(stderr, "moehub: %s\n", result.error().message.c_str());
+  return result ? 0 : 1;
+}
+
+}  // namespace
+
+Command::Command(const char* name, const char* summary, CommandAction (*declare)(CLI::App&)) noexcept {
+  commands()[name] = {summary, declare};
+}
+
+}  // namespace moehub
+
+int main(int argc, char** argv) {
+  try {
+    return moehub::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "moehub: %s\n", error.what());
+    return 1;
+  }
+}

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/ids.h"
+
+namespace moehub {
+
+// The numbers in a model folder's config.json.
+struct ModelConfig {
+  std::string name;
+  uint32_t layers = 0;
+  uint32_t experts = 0;
+  uint32_t experts_per_token = 0;
+  uint32_t hidden = 0;
+  uint32_t expert_width = 0;
+  uint32_t query_heads = 0;
+  uint32_t kv_heads = 0;
+  uint32_t head_size = 0;
+  uint32_t vocabulary = 0;
+  uint32_t context_limit = 32768;
+  uint32_t window = 128;
+  uint32_t full_attention_period = 8;
+  Token eos_token = 2;
+  uint64_t seed = 0;  // of the synthetic weights
+
+  bool attends_to_all(uint32_t layer) const { return (layer + 1) % full_attention_period == 0; }
+};
+
+}  // namespace moehub

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "model/config.h"
+
+namespace moehub {
+
+enum class TensorType : uint8_t { kInt8, kInt16, kInt32 };
+
+struct TensorSpec {
+  std::string name;
+  TensorType type = TensorType::kInt8;
+  std::vector<uint32_t> shape;
+  // Tensors that are always read together share a group, and a group is one file.
+  std::string group;
+};
+
+// Where weights come from: a model folder's files, or the synthetic formula. Thread-safe.
+class TensorSource {
+ public:
+  virtual ~TensorSource() = default;
+  virtual const ModelConfig& config() const = 0;
+  // Fills `out`, which has exactly the tensor's size, row-major. The error names the damaged file.
+  virtual Result<> read(const TensorSpec& tensor, std::span<uint8_t> out) const = 0;
+};
+
+}  // namespace moehub

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace moehub {
+
+enum class LayoutKind : uint8_t { kPerLayer, kSpans, kMixed };
+
+// Consecutive layers that one runner takes a hidden state through.
+struct Span {
+  uint32_t first_layer = 0;
+  uint32_t layer_count = 0;
+  bool operator==(const Span&) const = default;
+};
+
+// The same range of routed experts in consecutive layers, served by an expert server.
+struct Shard {
+  uint32_t first_layer = 0;
+  uint32_t layer_count = 0;
+  uint32_t first_expert = 0;
+  uint32_t expert_count = 0;
+  bool operator==(const Shard&) const = default;
+};
+
+// The unit of placement: spans are numbered first, then shards.
+using PartId = uint32_t;
+
+// How the model is cut. Every node of a group has the same cut; who holds each part changes while it runs.
+//   kSpans:    workers run the spans, each with all its experts; no shards.
+//   kPerLayer: the coordinators run the one span; shards cover every expert exactly once.
+//   kMixed:    workers run the spans; shards cover every expert exactly once.
+struct Layout {
+  LayoutKind kind = LayoutKind::kSpans;
+  std::vector<Span> spans;
+  std::vector<Shard> shards;
+
+  uint32_t part_count() const { return spans.size() + shards.size(); }
+  bool is_span(PartId part) const { return part < spans.size(); }
+  PartId part_of_shard(uint32_t shard) const { return spans.size() + shard; }
+  const Shard& shard(PartId part) const { return shards[part - spans.size()]; }
+  bool operator==(const Layout&) const = default;
+};
+
+}  // namespace moehub

@@ -1,0 +1,79 @@
+#pragma once
+
+// All cluster logic is actors: messages and time in, messages out. Real lanes and the simulator both host
+// them.
+
+#include <cstdint>
+#include <utility>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "base/wire.h"
+
+namespace moehub {
+
+// Raise it with any change to a message.
+constexpr uint32_t kProtocolVersion = 1;
+
+// Each message struct has a kKind. Ranges: 0x01xx steps, 0x02xx driving, 0x03xx records, 0x04xx readers,
+// 0x05xx membership, 0x06xx groups.
+using MessageKind = uint16_t;
+constexpr size_t kMaxMessageBytes = 16 << 20;
+
+// One lane's way out; only that lane's thread may call it.
+//
+// Sending never blocks and never calls back. Everything sent to one peer before the actors return to the
+// lane's loop shares one write, and peers are written in the order in which they were first sent to. Messages
+// within a process (also to oneself) arrive in order and are never lost. Between processes they arrive in
+// order and at most once, and are lost when a link breaks, cannot be made or has a full queue.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+  virtual Address self() const = 0;
+  virtual void send_bytes(Address to, MessageKind kind, ByteView body) = 0;
+  // Accepted for `to` and not yet written: bulk senders pace themselves by it.
+  virtual size_t queued_bytes(Address to) const = 0;
+
+  template <typename Message>
+  void send(Address to, const Message& message) {
+    scratch_.clear();
+    wire::encode(message, scratch_);
+    send_bytes(to, Message::kKind, scratch_);
+  }
+
+ private:
+  Bytes scratch_;
+};
+
+// A received message; `body` is valid only during Actor::on_message.
+struct Envelope {
+  Address from;
+  MessageKind kind = 0;
+  ByteView body;
+
+  // Calls `handler` and returns true if this is a well-formed Message.
+  template <typename Message, typename Handler>
+  bool handle(Handler&& handler) const {
+    if (kind != Message::kKind) return false;
+    Message message;
+    if (!wire::decode(body, message)) return false;
+    std::forward<Handler>(handler)(message);
+    return true;
+  }
+};
+
+// A lane's loop: give every waiting message to each of its actors, poll each actor, write, then sleep until a
+// message arrives or the earliest time that a poll returned.
+class Actor {
+ public:
+  virtual ~Actor() = default;
+  // Ignores kinds that are not its own.
+  virtual void on_message(const Envelope& envelope) = 0;
+  // A link to `peer` broke or could not be made, so messages in either direction may have been lost.
+  virtual void on_link_down(Address /*peer*/) {}
+  // Does a bounded amount of work, and is cheap when there is none. Returns the Clock::now() at which to be
+  // polled again at the latest.
+  virtual Micros poll() = 0;
+};
+
+}  // namespace moehub

@@ -1,0 +1,85 @@
+#pragma once
+
+// Between a coordinator's control lane, which owns streams, and its hub lanes, which compute them.
+
+#include <cstdint>
+#include <vector>
+
+#include "base/request.h"
+#include "protocol/actor.h"
+
+namespace moehub {
+
+// Decoding runs at most this far past the saved tokens, so that a new driver can step back to them.
+constexpr uint32_t kRunAhead = 64;
+
+// Every coordinator uses the same lane for a stream, so that caches kept on coordinators can be found.
+inline Lane hub_lane_of(const StreamId& id, uint32_t hub_lanes) { return kFirstHubLane + id.low % hub_lanes; }
+
+// Starts computing the tokens after `tokens`, which are saved and unfinished. Replaces an earlier start.
+struct StartStream {
+  static constexpr MessageKind kKind = 0x0201;
+  StreamId id;
+  uint64_t driver = 0;  // unique to this start, and above every earlier one's; runners refuse lower numbers
+  OwnerId owner = 0;
+  Generation generation;
+  std::vector<Token> tokens;
+  bool fresh = false;  // probably never driven, so there are no caches to look for
+};
+
+// Lets decoding run to kRunAhead past `count`. Worth sending about every eighth token.
+struct TokensSaved {
+  static constexpr MessageKind kKind = 0x0202;
+  StreamId id;
+  uint32_t count = 0;
+};
+
+// Stops computing and frees the caches. Not needed after a TokenMade that finishes, or a Superseded.
+struct StopStream {
+  static constexpr MessageKind kKind = 0x0203;
+  StreamId id;
+};
+
+// In index order, without gaps, for each start.
+struct TokenMade {
+  static constexpr MessageKind kKind = 0x0204;
+  StreamId id;
+  uint32_t index = 0;
+  Token token = 0;
+  Finish finish = Finish::kNone;
+  uint64_t hidden_checksum = 0;  // of the last layer's hidden state that the token was drawn from
+};
+
+// The hub has dropped the stream, because a runner has seen the higher number `driver`.
+struct Superseded {
+  static constexpr MessageKind kKind = 0x0205;
+  StreamId id;
+  uint64_t driver = 0;
+};
+
+// What steps cost on one runner, as totals.
+struct RunnerTimes {
+  NodeId node = 0;
+  uint64_t steps = 0;
+  uint64_t hedged_steps = 0;  // sent to this runner, but run by its standby
+  uint64_t queue_us = 0;
+  uint64_t compute_us = 0;  // in a layout with shards, this includes waiting for the experts
+  bool avoided = false;     // the hub is keeping streams away from it now
+};
+
+// Totals since the hub lane started, sent to the control lane four times a second while anything changes.
+struct HubReport {
+  static constexpr MessageKind kKind = 0x0206;
+  uint32_t running_streams = 0;
+  uint32_t waiting_streams = 0;  // for cache room, a turn to replay or a lost part
+  uint64_t tokens = 0;
+  uint64_t prompt_tokens = 0;
+  uint64_t reused_prompt_tokens = 0;
+  uint64_t replays = 0;
+  uint64_t timed_steps = 0;  // decoding steps; the totals below cover these only
+  uint64_t step_us = 0;      // sent until back; what the runners do not account for is the wire
+  uint64_t sample_us = 0;
+  std::vector<RunnerTimes> runners;
+};
+
+}  // namespace moehub

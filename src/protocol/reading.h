@@ -1,0 +1,93 @@
+#pragma once
+
+// Between an API lane and a coordinator's control lane, which may be another node's. A reader is one HTTP
+// request, numbered by its API lane.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/request.h"
+#include "protocol/actor.h"
+
+namespace moehub {
+
+using ReaderId = uint64_t;
+
+// Saves a validated request, or joins the stream with that id, and reads it. The coordinator sets its times.
+struct Submit {
+  static constexpr MessageKind kKind = 0x0401;
+  ReaderId reader = 0;
+  StreamId id;
+  Request request;
+  bool idempotent = false;  // the id comes from an Idempotency-Key, so the stream may exist already
+};
+
+// Reads an existing stream, always from index 0, because a token's text depends on those before it.
+struct Attach {
+  static constexpr MessageKind kKind = 0x0402;
+  ReaderId reader = 0;
+  StreamId id;
+  OwnerId owner = 0;
+};
+
+// The reader has gone. Not needed after Ended or Refused.
+struct Detach {
+  static constexpr MessageKind kKind = 0x0403;
+  ReaderId reader = 0;
+};
+
+// Answered by Ended once the ending is saved (which may be an earlier ending), or by Refused.
+struct Cancel {
+  static constexpr MessageKind kKind = 0x0404;
+  ReaderId reader = 0;
+  StreamId id;
+  OwnerId owner = 0;
+};
+
+// The acknowledgement: the request is saved on a majority. Every token saved by then follows at once.
+struct Opened {
+  static constexpr MessageKind kKind = 0x0405;
+  ReaderId reader = 0;
+  StreamId id;
+  Request request;
+  uint32_t saved_tokens = 0;
+};
+
+// Saved on a majority; in order and without gaps. The batch with a complete answer's last token has `finish`
+// set (kStop or kLength), and Ended follows.
+struct Delivered {
+  static constexpr MessageKind kKind = 0x0406;
+  ReaderId reader = 0;
+  uint32_t first_index = 0;
+  std::vector<Token> tokens;
+  Finish finish = Finish::kNone;
+};
+
+// The stream's one saved ending; the reader's last message.
+struct Ended {
+  static constexpr MessageKind kKind = 0x0407;
+  ReaderId reader = 0;
+  Finish finish = Finish::kNone;
+  uint32_t length = 0;
+};
+
+enum class Refusal : uint8_t {
+  kNotFound,        // expired, unknown or another owner's
+  kOverloaded,      // nothing was saved
+  kUnavailable,     // nothing was saved, or for a reader that is open: resume, preferably elsewhere
+  kOutcomeUnknown,  // the request or the cancel may or may not have been saved
+  kStalled,         // no progress for stall_timeout; the stream lives
+  kWrongModel,      // the unfinished stream was made with another model
+};
+
+// The reader's last message, before or after Opened. It never ends the stream itself.
+struct Refused {
+  static constexpr MessageKind kKind = 0x0408;
+  ReaderId reader = 0;
+  Refusal why = Refusal::kUnavailable;
+  std::string message;
+  uint32_t retry_after_s = 1;
+};
+
+}  // namespace moehub
