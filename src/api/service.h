@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "api/options.h"
+#include "base/result.h"
+#include "protocol/actor.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace moehub {
+
+class Tokenizer;
+
+// A coordinator's HTTP front: one listening socket, whose connections are dealt in turn to its API lanes.
+//
+//   open; add_lane for each lane; start; ... stop; stop the lanes' threads; destroy the actors, then the
+//   lanes' io_contexts. The service itself may be destroyed at any time after stop.
+class ApiService {
+ public:
+  // Binds the port and reads the keys and the certificate. `tokenizer` must outlive the actors.
+  static Result<std::unique_ptr<ApiService>> open(ApiOptions options, const Tokenizer& tokenizer);
+  virtual ~ApiService() = default;
+
+  virtual uint16_t port() const = 0;
+
+  // The actor for one API lane. Its sockets' handlers run on `io` and call `transport`, so the lane must
+  // poll its actors and write after any handler of `io` has run. It talks to the control lane of
+  // transport.self()'s node, and answers 503 on /health until that has sent it a Health.
+  virtual std::unique_ptr<Actor> add_lane(boost::asio::io_context& io, const Clock& clock,
+                                          Transport& transport) = 0;
+
+  // The rest may be called from any thread.
+  virtual void start() = 0;
+
+  // Closes the port, and ends every open stream with a resumable error. Returns once the lanes, which must
+  // still be running, have written those, or after a second.
+  virtual void stop() = 0;
+};
+
+}  // namespace moehub
