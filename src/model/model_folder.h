@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "base/result.h"
+#include "model/config.h"
+#include "model/tensor_source.h"
+#include "model/tokenizer.h"
+
+namespace moehub {
+
+// An opened model folder (docs/model-folder.md). Cheap to copy, and thread-safe.
+struct ModelFolder {
+  ModelConfig config;
+  // Covers the configuration, tokenizer, weights and arithmetic version. A weightless folder has the same
+  // one as the folder with those weights written out.
+  uint64_t fingerprint = 0;
+  std::shared_ptr<const Tokenizer> tokenizer;
+  // Opens a file only when asked for a tensor in it, and verifies every byte that it returns.
+  std::shared_ptr<const TensorSource> weights;
+  // The folder has no weight files, and `weights` computes them.
+  bool weightless = false;
+};
+
+// Reads the configuration, manifest and tokenizer, but no weights: milliseconds for any model.
+Result<ModelFolder> open_model(const std::filesystem::path& dir);
+
+struct WriteOptions {
+  bool with_weights = true;
+  // Called after each weight file, from one thread at a time.
+  std::function<void(uint64_t bytes_done, uint64_t bytes_total)> progress;
+};
+
+// Writes the synthetic model for `config` on every core. Refuses a folder that holds anything but this same
+// model, whole or in part. The manifest comes last, so a folder whose writing was cut short does not open.
+Result<> write_model(const ModelConfig& config, const std::filesystem::path& dir,
+                     const WriteOptions& options = {});
+
+}  // namespace moehub

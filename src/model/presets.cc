@@ -1,0 +1,38 @@
+#include "model/presets.h"
+
+#include <array>
+
+#include <fmt/format.h>
+
+namespace moehub {
+namespace {
+
+std::array<ModelConfig, 4> presets() {
+  // name, layers, experts, top-k, hidden, expert width, query heads, KV heads, head size, vocabulary
+  return {{
+      {"tiny", 8, 16, 2, 32, 32, 2, 1, 16, 4096},
+      {"fernhollow", 48, 128, 4, 64, 32, 4, 1, 16, 4096},
+      {"medium", 48, 128, 4, 256, 128, 4, 1, 64, 4096},
+      {"full", 48, 128, 4, 2560, 2560, 32, 4, 64, 4096},
+  }};
+}
+
+}  // namespace
+
+std::vector<std::string> preset_names() {
+  std::vector<std::string> names;
+  for (const ModelConfig& preset : presets()) names.push_back(preset.name);
+  return names;
+}
+
+Result<ModelConfig> find_preset(std::string_view name, uint64_t seed) {
+  for (ModelConfig& preset : presets()) {
+    if (preset.name != name) continue;
+    preset.seed = seed;
+    return preset;
+  }
+  return fail(
+      fmt::format("there is no preset \"{}\"; choose from {}", name, fmt::join(preset_names(), ", ")));
+}
+
+}  // namespace moehub
