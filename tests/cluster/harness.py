@@ -1,0 +1,336 @@
+"""Starts, breaks and talks to a local cluster of real processes."""
+
+import contextlib
+import http.client
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+import urllib.parse
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+MOEHUB = str(Path(os.environ.get("MOEHUB", REPOSITORY / "build/moehub")).resolve())
+# Only a hang should reach this, even under a sanitizer on a busy machine.
+PATIENCE = float(os.environ.get("MOEHUB_TEST_PATIENCE", "120"))
+CRASH_MARKS = ("Sanitizer:", "runtime error:", "broken invariant", "terminate called")
+
+
+def moehub(*arguments, check=True, timeout=5 * PATIENCE, **options):
+    """Runs the binary to its end and returns the CompletedProcess, with text output."""
+    argv = [MOEHUB, *map(str, arguments)]
+    done = subprocess.run(argv, capture_output=True, text=True, timeout=timeout, check=False, **options)
+    assert not any(mark in done.stderr for mark in CRASH_MARKS), done.stderr
+    assert not check or done.returncode == 0, f"{argv}\n{done.stdout}\n{done.stderr}"
+    return done
+
+
+def wait_until(condition, what="the condition", timeout=PATIENCE):
+    """Returns the first true value of condition()."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"waited {timeout} s for {what}"
+        time.sleep(0.05)
+    return value
+
+
+def completion(seed, prompt_tokens=20, max_tokens=40, **fields):
+    """A /v1/completions body whose prompt and answer follow from `seed`."""
+    prompt = random.Random(seed).choices(range(3, 4096), k=prompt_tokens)
+    body = {"prompt": prompt, "max_tokens": max_tokens, "seed": seed, "temperature": 0.8, "top_p": 0.95}
+    return body | {"ignore_eos": True, "return_token_ids": True} | fields
+
+
+class Response:
+    """One HTTP response on its own connection: `status`, `headers`, then json(), text() or events."""
+
+    def __init__(self, url, method, path, body, headers):
+        self._connection = http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc, timeout=PATIENCE)
+        self._connection.request(method, path, body, headers)
+        self._response = self._connection.getresponse()
+        self._text = None
+        self.status = self._response.status
+        self.headers = self._response.headers
+        self.stream_id = self.headers.get("X-Stream-Id")
+        self.chunks = []  # every data event read so far, except an error
+        self.error = None  # the object under "error"
+        self.done = False  # [DONE] came
+        self.broken = False  # the connection failed first
+
+    def text(self):
+        if self._text is None:
+            self._text = self._response.read().decode()
+            self.close()
+        return self._text
+
+    def json(self):
+        return json.loads(self.text())
+
+    def read(self, count=None):
+        """Reads server-sent events until `count` tokens have come in all, or to the end. Returns self."""
+        assert self.status == 200, f"{self.status} {self.text()}"
+        deadline = time.monotonic() + 5 * PATIENCE
+        seen = len(self.indexes)
+        while not (self.done or self.error or self.broken) and (count is None or seen < count):
+            assert time.monotonic() < deadline, "the stream neither ends nor fails"
+            try:
+                line = self._response.readline()
+            except (ConnectionError, http.client.IncompleteRead):
+                line = b""
+            if not line.endswith(b"\n"):
+                self.broken = True
+            elif line.strip() == b"data: [DONE]":
+                self.done = True
+            elif line.startswith(b"data: "):
+                event = json.loads(line[6:])
+                self.error = event.get("error")
+                if not self.error:
+                    self.chunks.append(event)
+                    seen += "token_index" in event
+        if self.done or self.error or self.broken:
+            self.close()
+        return self
+
+    @property
+    def indexes(self):
+        return [chunk["token_index"] for chunk in self.chunks if "token_index" in chunk]
+
+    @property
+    def _choices(self):
+        return [choice for chunk in self.chunks for choice in chunk.get("choices", [])]
+
+    @property
+    def tokens(self):
+        return [token for choice in self._choices for token in choice.get("token_ids") or []]
+
+    @property
+    def finish_reason(self):
+        return next((choice["finish_reason"] for choice in self._choices if choice.get("finish_reason")), None)
+
+    def close(self):
+        self._response.close()
+        self._connection.close()
+
+
+class Node:
+    """One process of a cluster, with the fields of its entry in nodes.json."""
+
+    def __init__(self, cluster, entry):
+        self._cluster = cluster
+        self.name = entry["name"]
+        self.role = entry["role"]
+        self.pid = entry["pid"]
+        self.argv = entry["argv"]
+        self.data_dir = Path(entry["data_dir"])
+        self.url = entry.get("url")
+        self.expected_alive = True
+        self.frozen = False
+        self._process = None  # once restarted, it is our child
+
+    def __repr__(self):
+        return self.name
+
+    def alive(self):
+        if self._process:
+            return self._process.poll() is None
+        # A zombie leader can have threads that still hold its sockets and locks.
+        try:
+            process = Path(f"/proc/{self.pid}")
+            state = (process / "stat").read_text().rpartition(")")[2].split()[0]
+            return state != "Z" or len(list((process / "task").iterdir())) > 1
+        except (FileNotFoundError, ProcessLookupError):
+            return False
+
+    def kill(self, how=signal.SIGKILL):
+        """Sends the signal and waits for the process to end."""
+        assert self.alive(), f"{self} had died already\n{self._cluster.logs()}"
+        self.expected_alive = self.frozen = False
+        os.kill(self.pid, how)
+        wait_until(lambda: not self.alive(), f"{self} to end")
+
+    def freeze(self):
+        os.kill(self.pid, signal.SIGSTOP)
+        self.frozen = True
+
+    def wake(self):
+        os.kill(self.pid, signal.SIGCONT)
+        self.frozen = False
+
+    def wipe(self):
+        assert not self.alive()
+        shutil.rmtree(self.data_dir)
+        self.data_dir.mkdir(mode=0o700)
+
+    def restart(self):
+        """Kills it if it runs, and runs its argv again. It does not wait for the node to serve."""
+        if self.expected_alive:
+            self.kill()
+        self._process = self._cluster.spawn(self.argv, f"{self.name}-restarted")
+        self.pid = self._process.pid
+        self.expected_alive = True
+
+    def request(self, method, path, body=None, headers=None, key=...):
+        """`body` is bytes or a JSON value. `key` defaults to the cluster's; None sends none."""
+        key = self._cluster.api_key if key is ... else key
+        sent = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {key}"} if key else {})
+        if body is not None and not isinstance(body, bytes):
+            body = json.dumps(body).encode()
+        return Response(self.url, method, path, body, sent | (headers or {}))
+
+    def get(self, path, **options):
+        return self.request("GET", path, **options)
+
+    def post(self, path, body=None, **options):
+        return self.request("POST", path, body, **options)
+
+    def stream(self, body, **options):
+        """Posts a streamed completion and returns once its status line is in."""
+        fields = {"model": self._cluster.model_id, "stream": True}
+        return self.post("/v1/completions", fields | body, **options)
+
+    def resume(self, stream_id, start=0, **options):
+        return self.get(f"/v1/streams/{stream_id}?from={start}", **options)
+
+    def cancel(self, stream_id, **options):
+        return self.post(f"/v1/streams/{stream_id}/cancel", **options)
+
+    def status(self):
+        return self.get("/status").json()
+
+    def healthy(self):
+        try:
+            with contextlib.closing(self.get("/health")) as response:
+                return response.status == 200
+        except (ConnectionError, http.client.HTTPException):
+            return False
+
+
+class Cluster:
+    """`moehub up` in a folder, as a context manager.
+
+    Keyword options become flags (rtt_ms=2 is --rtt-ms 2; a list repeats the flag; None omits it), and other
+    arguments are passed on. Leaving fails if a node died unasked or any log holds a sanitizer's report.
+    """
+
+    def __init__(self, folder, *arguments, env=None, **options):
+        self.folder = Path(folder)
+        self.dir = self.folder / "up"
+        self.nodes = []
+        self._env = os.environ | (env or {})
+        self._children = []
+        self._up = None
+        defaults = {"workers": 4, "port": 0} | ({} if "model" in options else {"preset": "tiny"})
+        self._argv = [MOEHUB, "up", "--dir", str(self.dir), *map(str, arguments)]
+        for name, values in (defaults | options).items():
+            for value in values if isinstance(values, list) else [values]:
+                if value is not None:
+                    self._argv += [f"--{name.replace('_', '-')}", str(value)]
+
+    def __enter__(self):
+        try:
+            self.start()
+        except BaseException:
+            self.stop()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        dead = [node for node in self.nodes if node.expected_alive and not node.alive()]
+        self.stop()
+        print(self.logs())
+        assert not dead, f"died unasked: {dead}"
+        for path in self.folder.rglob("*.log"):
+            text = path.read_text(errors="replace")
+            assert not any(mark in text for mark in CRASH_MARKS), f"{path}:\n{text[-20000:]}"
+
+    def spawn(self, argv, log_name):
+        """Starts a process that ends with the cluster, in a process group of its own."""
+        with open(self.folder / f"{log_name}.log", "ab") as log:
+            process = subprocess.Popen(
+                argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self._env, start_new_session=True
+            )
+        self._children.append(process)
+        return process
+
+    def start(self):
+        """Runs `moehub up`, also again after stop(), and waits until every coordinator is healthy."""
+        nodes_json = self.dir / "nodes.json"
+        nodes_json.unlink(missing_ok=True)
+        self._up = self.spawn(self._argv, "up")
+        wait_until(lambda: nodes_json.exists() or self._up.poll() is not None, "nodes.json")
+        assert nodes_json.exists(), f"moehub up failed\n{self.logs()}"
+        described = json.loads(nodes_json.read_text())
+        self.model = described["model"]
+        self.model_id = described["model_id"]
+        self.api_key = described["api_key"]
+        self.nodes = [Node(self, entry) for entry in described["nodes"]]
+        self.coordinators = [node for node in self.nodes if node.role == "coordinator"]
+        self.workers = [node for node in self.nodes if node.role == "worker"]
+        self.wait_healthy()
+
+    def stop(self):
+        for node in self.nodes:
+            if node.frozen and node.alive():
+                node.wake()
+            node.expected_alive = False
+        # SIGINT, because SIGTERM asks a node to drain first.
+        for process in self._children:
+            process.send_signal(signal.SIGINT)
+        for process in self._children:
+            try:
+                process.wait(PATIENCE)
+            except subprocess.TimeoutExpired:
+                os.killpg(process.pid, signal.SIGKILL)
+                process.wait()
+        self._children.clear()
+
+    def node(self, name):
+        return next(node for node in self.nodes if node.name == name)
+
+    def serving(self):
+        """The coordinators that have not been killed or frozen."""
+        return [node for node in self.coordinators if node.expected_alive and not node.frozen]
+
+    def wait_healthy(self):
+        for node in self.serving():
+            wait_until(node.healthy, f"{node} to be healthy")
+
+    def logs(self, lines=15):
+        """The end of each text log."""
+        paths = [path for path in sorted(self.folder.rglob("*.log")) if not path.stem.isdigit()]
+        ends = [(path, path.read_text(errors="replace").splitlines()[-lines:]) for path in paths]
+        return "\n".join(f"--- {path}\n" + "\n".join(end) for path, end in ends)
+
+    def reference(self, bodies):
+        """The reference's token_ids, text and finish_reason for each body."""
+        lines = "".join(json.dumps(body) + "\n" for body in bodies)
+        done = moehub("reference", "--model", self.model, input=lines)
+        return [json.loads(line) for line in done.stdout.splitlines()]
+
+    def expected(self, body):
+        return self.reference([body])[0]["token_ids"]
+
+    def finish(self, response):
+        """Reads a stream begun at index 0 to its end, resuming as a client would; returns all its tokens."""
+        tokens = []
+        deadline = time.monotonic() + PATIENCE
+        stream_id = response.stream_id
+        while True:
+            if response and response.status == 200:
+                response.read()
+                assert response.indexes == list(range(len(tokens), len(tokens) + len(response.tokens)))
+                tokens += response.tokens
+                if response.done:
+                    return tokens
+                assert response.broken or response.error["resumable"], response.error
+            elif response:
+                assert response.status in (429, 503), f"{response.status} {response.text()}"
+            assert time.monotonic() < deadline, f"stream {stream_id} stopped at {len(tokens)} tokens"
+            time.sleep(0.05)
+            try:
+                response = random.choice(self.serving()).resume(stream_id, len(tokens))
+            except ConnectionError:
+                response = None
