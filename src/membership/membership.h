@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "model/config.h"
+#include "plan/cluster_config.h"
+#include "protocol/membership.h"
+#include "protocol/roster.h"
+#include "protocol/status.h"
+
+namespace moehub {
+
+// A coordinator's view of its group, on the control lane beside the Coordinator. It tracks who is alive and
+// holds what, sends the Roster, proposes placements when it is this node's turn, and answers StatusQuery and
+// the drain and undrain commands. It reads HubReports too.
+class Membership final : public Actor {
+ public:
+  // `config` has been through settle_layout, which gave `layout`, and lists transport.self(). `seed` differs
+  // at each start. `link_bytes` gives what this process has written to others since the start.
+  Membership(
+      const ClusterConfig& config, const ModelConfig& model, const Layout& layout, Clock& clock,
+      Transport& transport, uint64_t seed, std::function<uint64_t()> link_bytes = [] { return uint64_t{0}; });
+  ~Membership() override;
+
+  void on_message(const Envelope& envelope) override;
+  void on_link_down(Address peer) override;
+  Micros poll() override;
+
+  // The cluster file has changed: workers, spares and groups may come and go.
+  void reconfigure(const ClusterConfig& config);
+
+  // The calls below are cheap enough for every poll.
+  // Empty while every part has a live holder; else a reason for /health that names the layers.
+  const std::string& missing_coverage() const;
+  const Roster& roster() const;
+  bool is_live(NodeId node) const;
+  // While draining, by an operator's command or drain(), the Coordinator takes no new streams and sends its
+  // readers elsewhere; it goes on saving for its peers.
+  bool draining() const;
+  // For SIGTERM. Exit once drained(), or after drain_time.
+  void drain();
+  bool drained() const;
+  // From the Coordinator, whenever they may have changed.
+  void set_state(const CoordinatorState& state);
+  void set_health(const Health& health);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace moehub

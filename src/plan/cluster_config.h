@@ -1,0 +1,113 @@
+#pragma once
+
+// The one TOML file that describes a cluster; docs/configuration.md lists its keys.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "plan/layout.h"
+#include "plan/settings.h"
+
+namespace moehub {
+
+constexpr uint32_t kClusterFileVersion = 1;
+
+// "host:port" or "[::1]:port". A bare port means loopback.
+struct Endpoint {
+  std::string host = "127.0.0.1";
+  uint16_t port = 0;  // 0: not listening
+
+  bool is_loopback() const;
+  std::string to_string() const;
+  static std::optional<Endpoint> parse(std::string_view text);
+  bool operator==(const Endpoint&) const = default;
+};
+
+// A fraction of the model's routed experts, written "10/48".
+struct Share {
+  uint32_t numerator = 1;
+  uint32_t denominator = 1;
+
+  static std::optional<Share> parse(std::string_view text);
+  bool operator==(const Share&) const = default;
+};
+
+enum class Role : uint8_t { kCoordinator, kWorker };
+
+struct NodeConfig {
+  std::string name;
+  Role role = Role::kWorker;
+  GroupId group = 0;
+  bool spare = false;   // a worker of no group, until one claims it
+  std::string machine;  // optional; see machine_name()
+  Endpoint link;        // for other nodes
+  Endpoint api;         // a coordinator's API; a worker's /metrics, which is optional
+  std::string data_dir;
+  uint64_t memory = uint64_t{4} << 30;  // bytes for weights and caches
+  Share max_expert_share;
+  uint32_t threads = 1;  // that compute on a worker
+  uint32_t speed = 100;  // relative to the other workers
+
+  NodeId id() const { return node_id_of(name); }
+  // `machine`, else the link's host; on loopback each process stands for a machine.
+  std::string machine_name() const;
+  uint32_t machine_id() const { return node_id_of(machine_name()); }
+  bool operator==(const NodeConfig&) const = default;
+};
+
+// The numbers that decide a Layout. Whatever is absent or 0 is chosen by settle_layout (plan/planner.h).
+struct Cut {
+  std::optional<LayoutKind> kind;  // absent is "auto"
+  uint32_t spans = 0;              // unused in the per-layer layout
+  uint32_t shards_per_layer = 0;   // unused in the spans layout
+  bool operator==(const Cut&) const = default;
+};
+
+struct ClusterConfig {
+  // Paths are absolute once read: relative ones start from the cluster file's folder.
+  std::string model;
+  std::string secret_file;
+  std::string keys_file;        // empty: no keys, which only a loopback API allows
+  std::string tls_certificate;  // both or neither
+  std::string tls_key;
+  double rtt_ms = 0;  // injected, on top of what the links cost
+  Cut cut;
+  Settings settings;
+  std::vector<NodeConfig> nodes;
+
+  // Null if there is none. Pointers last until `nodes` changes.
+  const NodeConfig* find(std::string_view name) const;
+  const NodeConfig* find(NodeId id) const;
+  // In the file's order. Spares belong to no group.
+  std::vector<const NodeConfig*> coordinators(GroupId group) const;
+  std::vector<const NodeConfig*> workers(GroupId group) const;
+  std::vector<const NodeConfig*> spares() const;
+  std::vector<GroupId> groups() const;  // ascending
+  // "http://host:port", or https for a coordinator when TLS is set.
+  std::string url_of(const NodeConfig& node) const;
+  bool operator==(const ClusterConfig&) const = default;
+};
+
+// Errors read "FILE:LINE: KEY: what is wrong". `path` names the text in errors and anchors relative paths.
+Result<ClusterConfig> parse_cluster_config(std::string_view text, const std::string& path);
+Result<ClusterConfig> read_cluster_config(const std::string& path);
+std::string format_cluster_config(const ClusterConfig& config);
+// Replaces the file atomically.
+Result<> write_cluster_config(const ClusterConfig& config, const std::string& path);
+
+// Applies "key=value" for a top-level key ("layout=spans") or a setting ("retention_s=5"). "node.key=value"
+// sets a key of the node with that name, and "workers.key=value" of every worker.
+Result<> apply_override(ClusterConfig& config, std::string_view assignment);
+
+// "per-layer", "spans", "mixed" or "auto".
+std::string_view layout_name(std::optional<LayoutKind> kind);
+std::string_view role_name(Role role);
+// "32GiB", "500 MB" or plain bytes.
+std::optional<uint64_t> parse_byte_size(std::string_view text);
+
+}  // namespace moehub

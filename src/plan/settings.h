@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/clock.h"
+
+// The cluster file's [settings] table: name, default, least, most. One line here adds a setting; describe it
+// in docs/configuration.md too. A DURATION is written in seconds, under its name plus "_s".
+// clang-format off
+#define MOEHUB_SETTINGS(COUNT, DURATION)                                                               \
+  /* Threads of each coordinator. 0 hub lanes means 2, or 4 in the per-layer layout. */                \
+  COUNT(hub_lanes, 0, 0, 8)                                                                            \
+  COUNT(api_lanes, 2, 1, 7)                                                                            \
+  /* Admission, for each coordinator. */                                                               \
+  COUNT(max_running_streams, 2048, 1, 1'000'000)                                                       \
+  COUNT(max_queued_streams, 512, 0, 1'000'000)                                                         \
+  COUNT(min_free_disk_mib, 256, 0, 1'000'000'000)                                                      \
+  /* A stream's life. */                                                                               \
+  DURATION(stall_timeout, 30, 0.1, 86'400)                                                             \
+  DURATION(reader_grace, 5, 0, 86'400)                                                                 \
+  DURATION(deadline, 3600, 0.1, 604'800)                                                               \
+  DURATION(retention, 3600, 0.1, 31'536'000)                                                           \
+  /* Membership. */                                                                                    \
+  DURATION(silence_timeout, 1, 0.5, 600)                                                               \
+  DURATION(restore_after, 5, 0, 86'400)                                                                \
+  DURATION(drain_time, 10, 0, 3600)                                                                    \
+  DURATION(rebalance_interval, 30, 1, 86'400)                                                          \
+  /* What the planner provides for, in each group. */                                                  \
+  COUNT(min_copies, 2, 1, 8)                                                                           \
+  COUNT(planned_streams, 400, 1, 1'000'000)                                                            \
+  COUNT(planned_context, 3000, 1, 1'000'000)                                                           \
+  COUNT(network_round_trip_us, 80, 0, 1'000'000)                                                       \
+  COUNT(network_mbit_s, 25'000, 1, 10'000'000)
+// clang-format on
+
+namespace moehub {
+
+struct Settings {
+#define MOEHUB_COUNT_FIELD(name, value, least, most) uint32_t name = (value);
+#define MOEHUB_DURATION_FIELD(name, value, least, most) Micros name = static_cast<Micros>((value) * kSecond);
+  MOEHUB_SETTINGS(MOEHUB_COUNT_FIELD, MOEHUB_DURATION_FIELD)
+#undef MOEHUB_COUNT_FIELD
+#undef MOEHUB_DURATION_FIELD
+
+  bool operator==(const Settings&) const = default;
+};
+
+}  // namespace moehub

@@ -1,0 +1,94 @@
+#pragma once
+
+// Between a coordinator's control lane and the other nodes of its group.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "plan/layout.h"
+#include "protocol/actor.h"
+#include "protocol/driving.h"
+
+namespace moehub {
+
+constexpr Micros kRollCallInterval = 200 * kMillisecond;
+
+// Answered by a NodeReport. Only answers keep a node alive, so a link that works one way counts as broken.
+struct RollCall {
+  static constexpr MessageKind kKind = 0x0502;
+  Micros sent_at = 0;
+};
+
+struct PartUse {
+  PartId part = 0;
+  uint32_t streams = 0;  // with a cache here, mirrors included; 0 for a shard
+  uint64_t busy_us = 0;  // total spent computing it
+};
+
+struct WorkerLoad {
+  uint64_t cache_bytes = 0;
+  uint64_t cache_capacity_bytes = 0;
+  std::vector<PartUse> parts;
+};
+
+struct WorkerState {
+  uint64_t plan = 0;             // the number of its assignment; 0 since it started
+  std::vector<PartId> assigned;  // by that plan
+  std::vector<PartId> loaded;    // including those that it is giving up
+  std::string fault;             // why the last load failed
+  WorkerLoad load;
+};
+
+// What only the Coordinator knows about itself. Counts are totals since it started.
+struct CoordinatorState {
+  bool caught_up = false;  // it takes part in saving
+  uint32_t streams = 0;    // that it drives or has readers for
+  uint64_t timed_saves = 0;
+  uint64_t save_us = 0;  // from a token being made until a majority has it, over timed_saves
+};
+
+// Also sent unasked: on any change, and while no roll call comes.
+struct NodeReport {
+  static constexpr MessageKind kKind = 0x0503;
+  uint64_t boot = 0;
+  GroupId group = 0;
+  Micros answers = 0;  // the roll call's sent_at, or 0
+  Micros wall = 0;
+  bool draining = false;
+  bool drained = false;
+  uint64_t link_bytes = 0;
+  WorkerState worker;
+  // From coordinators only.
+  CoordinatorState coordinator;
+  bool can_propose = false;
+  HubReport hubs;  // summed over its lanes
+};
+
+// A worker refuses numbers below the highest that it has seen. One number always means the same `parts`.
+struct Assignment {
+  static constexpr MessageKind kKind = 0x0504;
+  uint64_t plan = 0;
+  std::vector<PartId> parts;
+  std::vector<PartId> released;  // two others have confirmed keeping these under `plan`
+  bool dismissed = false;        // a spare leaves the group once it holds nothing
+};
+
+// The node itself keeps the flag, until it restarts.
+struct SetDraining {
+  static constexpr MessageKind kKind = 0x0505;
+  bool draining = false;
+};
+
+// A free spare joins the sender's group and starts to report there; any other answers ClaimRefused.
+struct Claim {
+  static constexpr MessageKind kKind = 0x0506;
+  GroupId group = 0;
+};
+
+struct ClaimRefused {
+  static constexpr MessageKind kKind = 0x0507;
+  GroupId held_by = 0;
+};
+
+}  // namespace moehub

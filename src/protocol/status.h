@@ -1,0 +1,80 @@
+#pragma once
+
+// Health, status and operators' commands, between API lanes and their coordinator's control lane.
+
+#include <cstdint>
+#include <string>
+
+#include "protocol/actor.h"
+
+namespace moehub {
+
+// Pushed by the Coordinator to its API lanes on each change.
+struct Health {
+  static constexpr MessageKind kKind = 0x0510;
+  bool serving = false;
+  std::string reason;  // why not
+  bool operator==(const Health&) const = default;
+};
+
+// Answered by Membership.
+struct StatusQuery {
+  static constexpr MessageKind kKind = 0x0511;
+  uint64_t query = 0;
+};
+
+// The body of GET /status. It covers this coordinator's group, and is at most a quarter second old.
+//
+// {"version": 1, "coordinator": "c0", "group": 0, "model": "fernhollow", "proposer": "c0" | null,
+//  "health": {"serving": true, "reason": ""},
+//  "layout": {"kind": "spans", "layers": 48, "experts": 128, "spans": 5, "shards": 0},
+//  "round_trips_per_token": 3.0, "round_trip_us": 380 (the median over live workers),
+//  "running_streams": 400, "waiting_streams": 0,
+//  "nodes": [{"name": "w0", "role": "worker" | "coordinator", "machine": "m1", "url": "..." | null,
+//             "spare": false, "state": "up" | "loading" | "draining" | "drained" | "failed" | "down",
+//             "detail": "the error, or what is being loaded", "parts": [0], "leaving": [], "loading": [],
+//             "layers": [[0, 9]] (inclusive ranges), "round_trip_us": 380, "clock_offset_us": 12,
+//             "load": 0.42 (busy share of the last seconds), "streams": 160, "cache_bytes": 1,
+//             "cache_capacity_bytes": 2, "step_us": 310 (recent queue plus compute), "slow": false,
+//             "safe_to_stop": true}],
+//  "parts": [{"id": 0, "kind": "span" | "shard", "layers": [0, 9], "experts": [0, 127] | null,
+//             "holders": ["w0", "w5"], "copies": 2 (machines where it is staying)}],
+//  "coverage": {"complete": true, "min_copies": 3, "missing": [part ids]},
+//  "slow": [{"node": "w3", "reason": "..."}] (worst first), "at_risk": ["a sentence"],
+//  "safe_to_stop": ["w0"] (any one of them),
+//  "groups": [{"group": 0, "coordinators": ["http://..."], "workers": 15}], "spares": 0,
+//  "counters": {"tokens", "prompt_tokens", "reused_prompt_tokens", "replays", "link_bytes", "hedged_steps",
+//               "timed_steps", "step_us", "wire_us", "sample_us", "timed_saves", "save_us",
+//               "spans": [{"steps", "queue_us", "compute_us"}]}}
+//
+// Counters are totals for the whole group, and only rise while this coordinator lives: take differences at
+// one coordinator of each group. A token's time budget is wire_us, each span's queue_us and compute_us, and
+// sample_us, all over timed_steps; then save_us over timed_saves.
+struct StatusReply {
+  static constexpr MessageKind kKind = 0x0512;
+  uint64_t query = 0;
+  std::string json;
+};
+
+enum class AdminAction : uint8_t { kDrain, kUndrain, kDeclareLost };
+
+// POST /admin/nodes/{node}/drain, /undrain and /lost. Membership answers the first two, once the node has
+// begun; the Coordinator answers kDeclareLost. All are repeatable.
+struct AdminCommand {
+  static constexpr MessageKind kKind = 0x0513;
+  uint64_t query = 0;
+  AdminAction action = AdminAction::kDrain;
+  std::string node;
+};
+
+// As HTTP: 200 with {"message"}, then 404, 409 and 503 with {"error": {"message"}}.
+enum class AdminOutcome : uint8_t { kDone, kUnknownNode, kRefused, kUnavailable };
+
+struct AdminReply {
+  static constexpr MessageKind kKind = 0x0514;
+  uint64_t query = 0;
+  AdminOutcome outcome = AdminOutcome::kDone;
+  std::string message;
+};
+
+}  // namespace moehub
