@@ -5,7 +5,6 @@
 // name.
 
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,11 +14,11 @@
 
 #include "base/request.h"
 #include "model/config.h"
+#include "model/json_text.h"
 #include "model/tokenizer.h"
 
 namespace moehub {
 
-constexpr int kMaxJsonDepth = 32;
 // A parsed value takes 16 to 100 bytes, so this bounds what a body can cost.
 constexpr size_t kMaxJsonValues = 1 << 18;
 // The answer's cap when the request names none, or less if the context leaves less.
@@ -43,7 +42,7 @@ using Parsed = tl::expected<T, RequestError>;
 tl::unexpected<RequestError> refuse_field(std::string_view field, std::string_view code,
                                           std::string_view complaint);
 
-// A JSON object within the limits above. Its strings are valid UTF-8.
+// A JSON object within kMaxJsonDepth and kMaxJsonValues. Its strings are valid UTF-8.
 Parsed<nlohmann::json> parse_request_body(std::string_view text);
 
 // Null if the field is absent or null.

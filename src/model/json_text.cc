@@ -1,0 +1,64 @@
+#include "model/json_text.h"
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+namespace moehub {
+namespace {
+
+using nlohmann::json;
+
+// A first pass that builds nothing. The library's own callback parser takes quadratic time on lists of objects.
+class LimitChecker final : public json::json_sax_t {
+ public:
+  explicit LimitChecker(size_t max_values) : max_values_(max_values) {}
+  const std::string& complaint() const { return complaint_; }
+
+  bool null() override { return count(); }
+  bool boolean(bool) override { return count(); }
+  bool number_integer(int64_t) override { return count(); }
+  bool number_unsigned(uint64_t) override { return count(); }
+  bool number_float(double, const std::string&) override { return count(); }
+  bool string(std::string&) override { return count(); }
+  bool binary(json::binary_t&) override { return count(); }
+  bool key(std::string&) override { return true; }
+  bool start_object(size_t) override { return descend(); }
+  bool start_array(size_t) override { return descend(); }
+  bool end_object() override { return ascend(); }
+  bool end_array() override { return ascend(); }
+  bool parse_error(size_t position, const std::string&, const json::exception&) override {
+    return refuse(fmt::format("is not valid JSON in UTF-8 (at byte {})", position));
+  }
+
+ private:
+  bool count() { return ++values_ <= max_values_ || refuse(fmt::format("has more than {} values", max_values_)); }
+  bool descend() {
+    return ++depth_ <= kMaxJsonDepth ? count() : refuse(fmt::format("nests more than {} levels deep", kMaxJsonDepth));
+  }
+  bool ascend() { return --depth_ >= 0; }
+  bool refuse(std::string complaint) {
+    complaint_ = std::move(complaint);
+    return false;
+  }
+
+  size_t max_values_;
+  size_t values_ = 0;
+  int depth_ = 0;
+  std::string complaint_;
+};
+
+}  // namespace
+
+Result<json> parse_json_object(std::string_view text, size_t max_values) {
+  // The library would take a NUL for the end of the text.
+  if (const size_t nul = text.find('\0'); nul != std::string_view::npos) {
+    return fail(fmt::format("is not valid JSON in UTF-8 (NUL at byte {})", nul + 1));
+  }
+  LimitChecker checker(max_values);
+  if (!json::sax_parse(text, &checker)) return fail(checker.complaint());
+  json value = json::parse(text);
+  if (!value.is_object()) return fail("must be a JSON object");
+  return value;
+}
+
+}  // namespace moehub

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace moehub {
+
+constexpr uint32_t kSyntheticVocabulary = 4096;
+
+// The contents of a synthetic model's tokenizer.model, always the same: <unk>, <s>, </s>, the 256 bytes, then
+// single characters, common English words and syllables.
+std::string synthetic_tokenizer_model();
+
+}  // namespace moehub
