@@ -8,7 +8,8 @@ namespace {
 
 using nlohmann::json;
 
-// A first pass that builds nothing. The library's own callback parser takes quadratic time on lists of objects.
+// A first pass that builds nothing. The library's own callback parser takes quadratic time on lists of
+// objects.
 class LimitChecker final : public json::json_sax_t {
  public:
   explicit LimitChecker(size_t max_values) : max_values_(max_values) {}
@@ -31,9 +32,12 @@ class LimitChecker final : public json::json_sax_t {
   }
 
  private:
-  bool count() { return ++values_ <= max_values_ || refuse(fmt::format("has more than {} values", max_values_)); }
+  bool count() {
+    return ++values_ <= max_values_ || refuse(fmt::format("has more than {} values", max_values_));
+  }
   bool descend() {
-    return ++depth_ <= kMaxJsonDepth ? count() : refuse(fmt::format("nests more than {} levels deep", kMaxJsonDepth));
+    return ++depth_ <= kMaxJsonDepth ? count()
+                                     : refuse(fmt::format("nests more than {} levels deep", kMaxJsonDepth));
   }
   bool ascend() { return --depth_ >= 0; }
   bool refuse(std::string complaint) {

@@ -99,10 +99,12 @@ Parsed<std::vector<std::string>> parse_stop(const json& body) {
     return refuse_field("stop", "invalid_value", fmt::format("may have at most {} strings", kMaxStopStrings));
   }
   for (const json& stop : value->is_array() ? *value : json::array({*value})) {
-    if (!stop.is_string()) return refuse_field("stop", "invalid_type", "must be a string or a list of strings");
+    if (!stop.is_string())
+      return refuse_field("stop", "invalid_type", "must be a string or a list of strings");
     const auto& text = stop.get_ref<const std::string&>();
     if (text.size() > kMaxStopBytes) {
-      return refuse_field("stop", "invalid_value", fmt::format("strings may have at most {} bytes", kMaxStopBytes));
+      return refuse_field("stop", "invalid_value",
+                          fmt::format("strings may have at most {} bytes", kMaxStopBytes));
     }
     if (!text.empty()) stops.push_back(text);
   }
@@ -112,23 +114,26 @@ Parsed<std::vector<std::string>> parse_stop(const json& body) {
 tl::unexpected<RequestError> context_exceeded(std::string_view field, const ModelConfig& config,
                                               std::string_view detail) {
   // Clients such as LiteLLM recognize the error by how it starts.
-  return tl::unexpected(RequestError{
-      std::string(field), "context_length_exceeded",
-      fmt::format("This model's maximum context length is {} tokens, but {}.", config.context_limit, detail)});
+  return tl::unexpected(RequestError{std::string(field), "context_length_exceeded",
+                                     fmt::format("This model's maximum context length is {} tokens, but {}.",
+                                                 config.context_limit, detail)});
 }
 
 Parsed<uint32_t> parse_max_tokens(const json& body, size_t prompt_tokens, const ModelConfig& config,
                                   const FieldNames& names) {
   const int64_t room = int64_t{config.context_limit} - static_cast<int64_t>(prompt_tokens);
-  const auto asked = parse_integer(body, names.max_tokens, 1, std::clamp<int64_t>(room, 1, kDefaultMaxTokens));
+  const auto asked =
+      parse_integer(body, names.max_tokens, 1, std::clamp<int64_t>(room, 1, kDefaultMaxTokens));
   if (!asked) return tl::unexpected(asked.error());
   if (*asked <= room) return *asked;
-  return context_exceeded(room > 0 ? names.max_tokens : names.prompt, config,
-                          fmt::format("the request needs {}: {} in `{}` and {} for `{}`", prompt_tokens + *asked,
-                                      prompt_tokens, names.prompt, *asked, names.max_tokens));
+  return context_exceeded(
+      room > 0 ? names.max_tokens : names.prompt, config,
+      fmt::format("the request needs {}: {} in `{}` and {} for `{}`", prompt_tokens + *asked, prompt_tokens,
+                  names.prompt, *asked, names.max_tokens));
 }
 
-Parsed<std::vector<Token>> parse_prompt(const json& body, const Tokenizer& tokenizer, const ModelConfig& config) {
+Parsed<std::vector<Token>> parse_prompt(const json& body, const Tokenizer& tokenizer,
+                                        const ModelConfig& config) {
   const json* prompt = find_field(body, "prompt");
   if (prompt == nullptr) return refuse_field("prompt", "missing_required_parameter", "is required");
   if (prompt->is_array() && !prompt->empty() && (prompt->front().is_string() || prompt->front().is_array())) {
@@ -137,7 +142,8 @@ Parsed<std::vector<Token>> parse_prompt(const json& body, const Tokenizer& token
     }
     prompt = &prompt->front();
   }
-  if (prompt->is_string()) return encode_prompt(prompt->get_ref<const std::string&>(), "prompt", tokenizer, config);
+  if (prompt->is_string())
+    return encode_prompt(prompt->get_ref<const std::string&>(), "prompt", tokenizer, config);
   if (prompt->is_array()) return parse_token_ids(*prompt, "prompt", config);
   return refuse_field("prompt", "invalid_type", "must be a string or a list of token ids");
 }
@@ -146,7 +152,8 @@ Parsed<std::vector<Token>> parse_prompt(const json& body, const Tokenizer& token
 
 tl::unexpected<RequestError> refuse_field(std::string_view field, std::string_view code,
                                           std::string_view complaint) {
-  return tl::unexpected(RequestError{std::string(field), std::string(code), fmt::format("`{}` {}", field, complaint)});
+  return tl::unexpected(
+      RequestError{std::string(field), std::string(code), fmt::format("`{}` {}", field, complaint)});
 }
 
 Parsed<json> parse_request_body(std::string_view text) {
@@ -167,23 +174,25 @@ Parsed<bool> parse_flag(const json& object, std::string_view field) {
   return value->get<bool>();
 }
 
-Parsed<std::vector<Token>> parse_token_ids(const json& list, std::string_view field, const ModelConfig& config) {
+Parsed<std::vector<Token>> parse_token_ids(const json& list, std::string_view field,
+                                           const ModelConfig& config) {
   if (!list.is_array()) return refuse_field(field, "invalid_type", "must be a list of token ids");
   std::vector<Token> tokens;
   tokens.reserve(list.size());
   for (const json& item : list) {
     const std::optional<int64_t> id = whole_number(item);
     if (!id || *id < 0 || *id >= config.vocabulary) {
-      return refuse_field(field, id ? "invalid_value" : "invalid_type",
-                          fmt::format("item {} is not a token id from 0 to {}", tokens.size(), config.vocabulary - 1));
+      return refuse_field(
+          field, id ? "invalid_value" : "invalid_type",
+          fmt::format("item {} is not a token id from 0 to {}", tokens.size(), config.vocabulary - 1));
     }
     tokens.push_back(*id);
   }
   return tokens;
 }
 
-Parsed<std::vector<Token>> encode_prompt(std::string_view text, std::string_view field, const Tokenizer& tokenizer,
-                                         const ModelConfig& config) {
+Parsed<std::vector<Token>> encode_prompt(std::string_view text, std::string_view field,
+                                         const Tokenizer& tokenizer, const ModelConfig& config) {
   const size_t fewest_tokens = text.size() / tokenizer.longest_token_bytes();
   if (fewest_tokens > config.context_limit) {
     return context_exceeded(field, config, fmt::format("`{}` has at least {} tokens", field, fewest_tokens));
@@ -191,8 +200,8 @@ Parsed<std::vector<Token>> encode_prompt(std::string_view text, std::string_view
   return tokenizer.encode(text);
 }
 
-Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> prompt, const ModelConfig& config,
-                                          const FieldNames& names) {
+Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> prompt,
+                                          const ModelConfig& config, const FieldNames& names) {
   if (const auto supported = refuse_unsupported(body); !supported) return tl::unexpected(supported.error());
   if (prompt.empty()) return refuse_field(names.prompt, "invalid_value", "must not be empty");
   const auto sampling = parse_sampling(body, config);
@@ -207,7 +216,8 @@ Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> p
                           find_field(body, "seed") != nullptr};
 }
 
-Parsed<ParsedGeneration> parse_completion(const json& body, const Tokenizer& tokenizer, const ModelConfig& config) {
+Parsed<ParsedGeneration> parse_completion(const json& body, const Tokenizer& tokenizer,
+                                          const ModelConfig& config) {
   auto prompt = parse_prompt(body, tokenizer, config);
   if (!prompt) return tl::unexpected(prompt.error());
   // Some clients send chat's name for the limit here too.

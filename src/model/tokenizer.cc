@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include <boost/algorithm/string/replace.hpp>
 #include <fmt/core.h>
 #include <sentencepiece_processor.h>
+#include <boost/algorithm/string/replace.hpp>
 
 #include "base/check.h"
 #include "model/synthetic_vocabulary.h"

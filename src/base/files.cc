@@ -1,0 +1,60 @@
+#include "base/files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <memory>
+
+#include <fmt/core.h>
+
+namespace moehub {
+namespace {
+
+using File = std::unique_ptr<FILE, decltype([](FILE* file) { std::fclose(file); })>;
+
+tl::unexpected<Error> fail_to(std::string_view verb, const std::filesystem::path& path) {
+  return fail(fmt::format("cannot {} {}: {}", verb, path.string(), std::generic_category().message(errno)));
+}
+
+}  // namespace
+
+Result<std::string> read_file(const std::filesystem::path& path, size_t max_bytes) {
+  const File file(std::fopen(path.c_str(), "re"));
+  if (!file) return fail_to("read", path);
+  std::string contents;
+  char block[1 << 16];
+  while (!std::feof(file.get())) {
+    contents.append(block, std::fread(block, 1, sizeof block, file.get()));
+    if (std::ferror(file.get())) return fail_to("read", path);
+    if (contents.size() > max_bytes)
+      return fail(fmt::format("{} is larger than {} bytes", path.string(), max_bytes));
+  }
+  return contents;
+}
+
+Result<> read_file_range(const std::filesystem::path& path, uint64_t offset, std::span<uint8_t> out) {
+  const File file(std::fopen(path.c_str(), "re"));
+  if (!file || fseeko(file.get(), offset, SEEK_SET) != 0) return fail_to("read", path);
+  if (out.empty() || std::fread(out.data(), out.size(), 1, file.get()) == 1) return {};
+  if (std::ferror(file.get())) return fail_to("read", path);
+  return fail(fmt::format("{} is cut short: it ends before byte {}", path.string(), offset + out.size()));
+}
+
+Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents, int mode) {
+  const std::string draft = fmt::format("{}.{}.part", path.string(), gettid());
+  const int descriptor = open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, mode);
+  if (descriptor < 0) return fail_to("write", path);
+  const File file(fdopen(descriptor, "w"));
+  if (file && (contents.empty() || std::fwrite(contents.data(), contents.size(), 1, file.get()) == 1) &&
+      std::fflush(file.get()) == 0 && fdatasync(descriptor) == 0 &&
+      std::rename(draft.c_str(), path.c_str()) == 0) {
+    return {};
+  }
+  const auto failure = fail_to("write", path);
+  unlink(draft.c_str());
+  return failure;
+}
+
+}  // namespace moehub

@@ -1,0 +1,23 @@
+#pragma once
+
+// Blocking file access. Every error names the path and the cause.
+
+#include <cstdint>
+#include <filesystem>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace moehub {
+
+Result<std::string> read_file(const std::filesystem::path& path, size_t max_bytes = size_t{64} << 20);
+
+// Fills `out` from `offset`, or fails.
+Result<> read_file_range(const std::filesystem::path& path, uint64_t offset, std::span<uint8_t> out);
+
+// Readers, and a restart after a power loss, see the old contents or the new, never a mixture.
+Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents, int mode = 0644);
+
+}  // namespace moehub
