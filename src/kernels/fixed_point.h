@@ -1,0 +1,141 @@
+#pragma once
+
+// The constants, scalar functions and tables of docs/model.md. Plain and vector kernels share them.
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <span>
+
+namespace moehub {
+
+// A value is an integer in units of 2^-10.
+constexpr int kValueBits = 10;
+// What matrices and rotations saturate at: short of 32,767 so that any partial sum of experts fits 16 bits.
+constexpr int32_t kValueLimit = 32000;
+constexpr int32_t kScaleLimit = 1023;
+constexpr int kGainBits = 12;
+constexpr int32_t kGainLimit = 16383;
+constexpr int kEmbeddingShift = 5;
+constexpr int kRotationBits = 14;
+// Of routing weights, attention weights and sigmoids.
+constexpr int kWeightBits = 15;
+constexpr uint32_t kBlockSize = 64;
+constexpr int kBlockExponentLimit = 24;
+constexpr int kHiddenExponentLimit = 8;
+constexpr int kCacheExponentLimit = 8;
+constexpr int32_t kResidualLimit = (1 << (15 + kHiddenExponentLimit)) - 1;
+
+// One of the experts that a row is routed to.
+struct Choice {
+  uint16_t expert = 0;
+  uint16_t weight = 0;  // in units of 2^-15; a row's weights add up to at most 1
+
+  bool operator==(const Choice&) const = default;
+};
+
+constexpr uint32_t block_count(uint32_t values) { return (values + kBlockSize - 1) / kBlockSize; }
+constexpr int ceil_log2(uint32_t value) { return std::bit_width(value - 1); }
+
+// Halves round up.
+template <typename Integer>
+constexpr Integer round_shift(Integer value, int shift) {
+  return (value + (Integer{1} << shift >> 1)) >> shift;
+}
+
+// How far to shift so that `magnitude` has at most `bits` bits.
+constexpr int excess_bits(uint32_t magnitude, int bits) { return std::bit_width(magnitude >> bits); }
+
+// A matrix's real weight is its int8 times its row's scale times 2^-scale_bits.
+constexpr int scale_bits(uint32_t inputs) { return 13 + (ceil_log2(inputs) + 1) / 2; }
+
+constexpr uint64_t integer_sqrt(uint64_t value) {
+  uint64_t root = 0;
+  for (uint64_t bit = uint64_t{1} << 31; bit != 0; bit >>= 1) {
+    if ((root + bit) * (root + bit) <= value) root += bit;
+  }
+  return root;
+}
+
+// The SplitMix64 generator's output number `index` (from 0) for the state `seed`.
+constexpr uint64_t random_at(uint64_t seed, uint64_t index) {
+  uint64_t bits = seed + (index + 1) * 0x9e3779b97f4a7c15;
+  bits = (bits ^ bits >> 30) * 0xbf58476d1ce4e5b9;
+  bits = (bits ^ bits >> 27) * 0x94d049bb133111eb;
+  return bits ^ bits >> 31;
+}
+
+constexpr int64_t kLog2E = 94548;  // times 2^16
+
+// 2^30 * 2^(-power / 2^16), for powers under 31 * 2^16.
+int64_t exp2_negative(uint32_t power);
+
+// Sixteen entries fill one AVX-512 register, so a look-up is one permutation and never a gather.
+using Table = std::array<int32_t, 16>;
+extern const Table kExp2Coarse;  // 32767 * 2^(-i / 16)
+extern const Table kExp2Fine;    // 32767 * 2^(-i / 256)
+extern const Table kSigmoid;     // 2^15 * sigmoid(i / 2)
+extern const Table kSigmoidRise;
+extern const std::array<int16_t, 768> kInverseRoot;  // 2^16 / sqrt(256 + i)
+
+// A value over its row's root mean square is (value >> before) * factor >> after.
+struct InverseRms {
+  int before = 0;
+  int32_t factor = 0;
+  int after = 0;
+};
+
+inline InverseRms inverse_rms(uint64_t sum_of_squares, uint32_t count) {
+  constexpr uint64_t kEpsilon = 256;
+  const uint64_t mean = sum_of_squares / count + kEpsilon;
+  const int octaves = (static_cast<int>(std::bit_width(mean)) - 9) / 2;
+  const int before = std::max(octaves - 7, 0);
+  return {before, kInverseRoot[(mean >> 2 * octaves) - 256], 6 + octaves - before};
+}
+
+// What softmax_weight() multiplies by at this temperature (16 fraction bits, not 0).
+constexpr int32_t softmax_rate(uint32_t temperature) { return (kLog2E << 14) / temperature; }
+// In 256ths of an octave: from here down every weight is 0.
+constexpr int32_t kSoftmaxSteps = 22 * 256;
+
+// Just under 2^22 * exp(-below_best / temperature).
+inline int32_t softmax_weight(int32_t below_best, int32_t rate) {
+  const auto steps = static_cast<int32_t>(std::min<int64_t>(int64_t{below_best} * rate >> 16, kSoftmaxSteps));
+  return kExp2Coarse[steps >> 4 & 15] * kExp2Fine[steps & 15] >> (8 + (steps >> 8));
+}
+
+// Sets the choices' weights to the softmax of their logits. The first choice has the largest.
+void weigh_choices(const int32_t* logits, std::span<Choice> choices);
+
+// The point in [0, total) that picks the token at `position`.
+inline uint64_t draw_below(uint64_t total, uint64_t seed, uint32_t position) {
+  return static_cast<__uint128_t>(random_at(random_at(seed, 0), position)) * total >> 64;
+}
+
+// The least mass that top_p (16 fraction bits) keeps of `total`.
+constexpr uint64_t nucleus_mass(uint64_t total, uint32_t top_p) {
+  return std::clamp<uint64_t>((total * std::min(top_p, 1U << 16) + 0xffff) >> 16, 1, total);
+}
+
+constexpr uint32_t kHeadSizeLimit = 64;
+
+// RoPE at one position: y[i] = x[i] * cosines[i] + x[i ^ 1] * sines[i], with 14 fraction bits.
+struct Rotation {
+  std::array<int16_t, kHeadSizeLimit> cosines;
+  std::array<int16_t, kHeadSizeLimit> sines;
+};
+
+class Rope {
+ public:
+  explicit Rope(uint32_t head_size);
+  // The query's rotation also scales by log2(e) / sqrt(head_size).
+  void at(uint32_t position, Rotation& query, Rotation& key) const;
+
+ private:
+  uint32_t pairs_;
+  int32_t query_scale_;
+  std::array<uint32_t, kHeadSizeLimit / 2> turns_{};  // a position, in units of 2^-32
+};
+
+}  // namespace moehub

@@ -1,0 +1,55 @@
+#pragma once
+
+// Reusable row storage for the vector kernels. It grows to the largest batch seen and never shrinks.
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include <boost/align/aligned_allocator.hpp>
+
+#include "kernels/fixed_point.h"
+#include "kernels/layouts.h"
+
+namespace moehub {
+
+template <typename T>
+class Rows {
+ public:
+  // Keeps the contents if the width is unchanged.
+  void reshape(size_t rows, size_t width) {
+    width_ = width;
+    if (data_.size() < rows * width) data_.resize(rows * width);
+  }
+  size_t width() const { return width_; }
+  T* operator[](size_t row) { return data_.data() + row * width_; }
+  const T* operator[](size_t row) const { return data_.data() + row * width_; }
+
+ private:
+  size_t width_ = 0;
+  std::vector<T, boost::alignment::aligned_allocator<T, kCacheLine>> data_;
+};
+
+// Each row's values are followed by an exponent byte a block: the form in which it crosses a wire.
+class QuantizedRows {
+ public:
+  // Keeps the contents if the width is unchanged.
+  void reshape(size_t rows, uint32_t width) {
+    if (width == width_ && rows <= views_.size()) return;
+    width_ = width;
+    values_.reshape(rows, round_up(width + block_count(width), kTile));
+    blocks_.reshape(rows, block_count(width));
+    views_.resize(rows);
+    for (size_t row = 0; row < rows; ++row) views_[row] = {values_[row], blocks_[row]};
+  }
+  const QuantizedRow& operator[](size_t row) const { return views_[row]; }
+  const QuantizedRow* data() const { return views_.data(); }
+
+ private:
+  uint32_t width_ = 0;
+  Rows<int8_t> values_;
+  Rows<BlockScale> blocks_;
+  std::vector<QuantizedRow> views_;
+};
+
+}  // namespace moehub

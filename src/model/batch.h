@@ -1,0 +1,100 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/wire.h"
+#include "kernels/fixed_point.h"
+#include "kernels/rows.h"
+#include "kernels/thread_pool.h"
+#include "model/hidden.h"
+#include "model/span_cache.h"
+#include "model/weights.h"
+
+namespace moehub {
+
+// Rows of any streams on their way through layers. After add_rows(), for each layer in turn:
+//   attend_and_route();
+//   in any order add_shared_expert(), and each row's chosen experts exactly once, by add_experts() or
+//   add_partial();
+//   finish_layer().
+// It may rest between any two calls, and allocates only while it grows. For one thread at a time. Views stay
+// valid until the next add_rows(), attend_and_route() or finish_layer().
+class Batch {
+ public:
+  // `pool` may be null.
+  Batch(const ModelConfig& config, ThreadPool* pool);
+
+  void clear();
+  // Adds positions [first_position, first_position + count) of a stream, given `count` compact hidden states,
+  // which are copied. The cache holds the earlier positions, or gets them from other rows of this batch; its
+  // rows in one batch lie within kRingSlack positions. Only attend_and_route() touches the cache.
+  void add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, const uint8_t* hidden);
+  size_t rows() const { return places_.size(); }
+
+  // Writes each row's key and value to its cache, attends, and chooses its experts.
+  void attend_and_route(const LayerWeights& weights);
+  void add_shared_expert(const LayerWeights& weights);
+  // Adds those of each row's chosen experts that `weights` holds.
+  void add_experts(const ExpertWeights& weights);
+
+  // expert_input_bytes() long.
+  ByteView expert_input(size_t row) const;
+  // Best first.
+  std::span<const Choice> choices(size_t row) const { return {choices_[row], config_.experts_per_token}; }
+  // `partial` is an ExpertBatch's, and must be partial_bytes() long.
+  void add_partial(size_t row, ByteView partial);
+
+  void finish_layer();
+  // hidden_bytes() long. Consecutive rows are adjacent in memory.
+  ByteView hidden(size_t row) const { return {hidden_[row], hidden_.width()}; }
+
+ private:
+  struct Place {
+    SpanCache* cache = nullptr;
+    uint32_t position = 0;
+    Rotation query_rotation;
+    Rotation key_rotation;
+  };
+
+  void attend(uint32_t layer, Rows<int32_t>& qkv, Rows<int32_t>& attended);
+
+  ModelConfig config_;
+  ThreadPool* pool_;
+  Rope rope_;
+  std::vector<Place> places_;
+  Rows<uint8_t> hidden_;
+  Rows<int32_t> residuals_;
+  QuantizedRows expert_inputs_;
+  Rows<Choice> choices_;
+};
+
+// An expert server's rows: inputs and choices in, one partial sum a row out. For one thread at a time.
+class ExpertBatch {
+ public:
+  // `pool` may be null.
+  ExpertBatch(const ModelConfig& config, ThreadPool* pool);
+
+  void clear();
+  // Copies both. `input` must be expert_input_bytes() long, with at most experts_per_token choices.
+  void add_row(ByteView input, std::span<const Choice> choices);
+  size_t rows() const { return rows_; }
+  // Adds those of each row's choices that `weights` holds; call it once for each slice of experts. The caller
+  // checks with holds() that none is left out.
+  void run(const ExpertWeights& weights);
+  // partial_bytes() long and valid until the next run(). Consecutive rows are adjacent in memory.
+  ByteView partial(size_t row) const { return {partials_[row], partials_.width()}; }
+
+ private:
+  ModelConfig config_;
+  ThreadPool* pool_;
+  size_t rows_ = 0;
+  QuantizedRows inputs_;
+  Rows<Choice> choices_;
+  Rows<int32_t> totals_;
+  Rows<uint8_t> partials_;
+};
+
+}  // namespace moehub

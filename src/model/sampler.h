@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/request.h"
+#include "base/wire.h"
+#include "kernels/rows.h"
+#include "model/weights.h"
+
+namespace moehub {
+
+// Turns last-layer hidden states into tokens. Holds only scratch memory; keep one a thread.
+class Sampler {
+ public:
+  struct Draw {
+    ByteView hidden;  // hidden_bytes() long
+    Sampling sampling;
+    // Of the token being chosen, counting the prompt: one more than that of the row that gave `hidden`.
+    // An answer's first token is at prompt.size().
+    uint32_t position = 0;
+  };
+
+  Token next_token(const HeadWeights& head, ByteView hidden, const Sampling& sampling, uint32_t position);
+  // The same for each draw, reading the output matrix once for several.
+  void next_tokens(const HeadWeights& head, std::span<const Draw> draws, std::span<Token> tokens);
+
+ private:
+  Rows<int32_t> residual_;
+  QuantizedRows inputs_;
+  Rows<int32_t> logits_;
+  Rows<int32_t> weights_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "base/result.h"
+
+namespace moehub {
+
+// Runs a small model on the active instruction set and compares with a pinned answer, in a few
+// milliseconds. Also fails if MOEHUB_ISA names an instruction set that this processor lacks.
+Result<> arithmetic_self_test();
+
+}  // namespace moehub

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "base/wire.h"
+#include "kernels/layouts.h"
+#include "kernels/pages.h"
+#include "model/config.h"
+
+namespace moehub {
+
+// Rows that a window layer keeps beyond its window, so that a step may go back this far.
+constexpr uint32_t kRingSlack = 192;
+
+// One stream's keys and values for consecutive layers. Pure storage: the caller knows which rows are valid.
+// A full layer holds positions [0, capacity). A window layer is a ring of at least window + kRingSlack rows,
+// in which writing a position replaces the one a ring away, be that earlier or later. Memory is committed as
+// it is touched. For one thread at a time.
+class SpanCache {
+ public:
+  SpanCache(const ModelConfig& config, uint32_t first_layer, uint32_t layer_count, uint32_t capacity);
+  SpanCache(SpanCache&&) = default;
+  SpanCache& operator=(SpanCache&&) = default;
+
+  // When filled to capacity.
+  static size_t bytes_for(const ModelConfig& config, uint32_t first_layer, uint32_t layer_count,
+                          uint32_t capacity);
+
+  uint32_t capacity() const { return capacity_; }
+  // What one position adds to export_rows().
+  size_t row_bytes(bool with_window_layers) const;
+
+  // Appends positions [from, to) of the full layers, and of the window layers if asked, to `out`.
+  // Needs from <= to <= capacity().
+  void export_rows(uint32_t from, uint32_t to, bool with_window_layers, Bytes& out) const;
+  // False, with nothing changed, if the range is past the capacity or `rows` cannot be an export of it.
+  [[nodiscard]] bool import_rows(uint32_t from, uint32_t to, bool with_window_layers, ByteView rows);
+  // Takes positions [0, length) of the full layers, and what the rings of `other` hold of the
+  // window + kRingSlack positions before `length`. Both are of the same layers and can hold `length`.
+  void copy_from(const SpanCache& other, uint32_t length);
+
+  HeadCache head(uint32_t layer, uint32_t kv_head) const;
+
+ private:
+  struct Head {
+    HeadCache cache;
+    bool is_window = false;
+  };
+
+  uint32_t first_layer_;
+  uint32_t kv_heads_;
+  uint32_t capacity_;
+  size_t head_row_bytes_;
+  size_t full_heads_ = 0;
+  Pages memory_;
+  std::vector<Head> heads_;  // by layer, then KV head
+};
+
+}  // namespace moehub

@@ -1,0 +1,91 @@
+#pragma once
+
+// Weights packed for the fast path. All are immutable once loaded, cheap to copy (copies share the memory)
+// and usable from any thread. Loading blocks on the source, and may run on many threads at once.
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "base/result.h"
+#include "kernels/layouts.h"
+#include "kernels/pages.h"
+#include "model/tensor_source.h"
+
+namespace moehub {
+
+struct Expert {
+  PackedMatrix gate_up;
+  PackedMatrix down;
+};
+
+// A layer's dense part: attention, norms, router and shared expert.
+class LayerWeights {
+ public:
+  static Result<LayerWeights> load(const TensorSource& source, uint32_t layer);
+  static size_t bytes_for(const ModelConfig& config);
+
+  uint32_t layer() const { return layer_; }
+
+ private:
+  friend class Batch;
+
+  uint32_t layer_ = 0;
+  Pages memory_;
+  const int16_t* attention_gains_ = nullptr;
+  PackedMatrix qkv_;
+  PackedMatrix attention_output_;
+  const int16_t* expert_gains_ = nullptr;
+  PackedMatrix router_;
+  Expert shared_;
+};
+
+// Consecutive routed experts of one layer.
+class ExpertWeights {
+ public:
+  static Result<ExpertWeights> load(const TensorSource& source, uint32_t layer, uint32_t first_expert,
+                                    uint32_t count);
+  static size_t bytes_for(const ModelConfig& config, uint32_t count);
+
+  uint32_t layer() const { return layer_; }
+  uint32_t first_expert() const { return first_expert_; }
+  uint32_t count() const { return count_; }
+  bool holds(uint32_t expert) const { return expert - first_expert_ < count_; }
+  // `id` must be held.
+  Expert expert(uint32_t id) const {
+    Expert expert = first_;
+    expert.gate_up.data += (id - first_expert_) * stride_;
+    expert.down.data += (id - first_expert_) * stride_;
+    return expert;
+  }
+
+ private:
+  uint32_t layer_ = 0;
+  uint32_t first_expert_ = 0;
+  uint32_t count_ = 0;
+  Pages memory_;
+  Expert first_;
+  size_t stride_ = 0;
+};
+
+// What a hub needs: the embedding, the final norm and the output matrix.
+class HeadWeights {
+ public:
+  static Result<HeadWeights> load(const TensorSource& source);
+  static size_t bytes_for(const ModelConfig& config);
+
+  // Writes hidden_bytes(). `token` must be in the vocabulary.
+  void embed(Token token, uint8_t* hidden) const;
+
+ private:
+  friend class Sampler;
+
+  uint32_t vocabulary_ = 0;
+  size_t hidden_bytes_ = 0;
+  Pages memory_;
+  const uint8_t* embedded_ = nullptr;
+  const int16_t* gains_ = nullptr;
+  PackedMatrix output_;
+};
+
+}  // namespace moehub
