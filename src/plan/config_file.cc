@@ -1,0 +1,243 @@
+// Reads, checks and writes the cluster file.
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <map>
+
+#include <fmt/format.h>
+
+#include "plan/config_keys.h"
+
+namespace moehub {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxFileBytes = 4 << 20;
+// The parser recurses once for each level of a dotted key.
+constexpr size_t kMaxLineBytes = 4096;
+
+template <typename Owner>
+const ConfigKey<Owner>* find_key(const std::vector<ConfigKey<Owner>>& keys, std::string_view name) {
+  const auto found = std::ranges::find(keys, name, &ConfigKey<Owner>::name);
+  return found == keys.end() ? nullptr : &*found;
+}
+
+template <typename Owner>
+std::string key_names(const std::vector<ConfigKey<Owner>>& keys) {
+  std::string names;
+  for (const auto& key : keys) names += (names.empty() ? "" : ", ") + key.name;
+  return names;
+}
+
+// Keeps the first mistake.
+class Reader {
+ public:
+  explicit Reader(const std::string& path) : path_(path) {}
+
+  Result<ClusterConfig> read(const toml::table& file) {
+    if (file["version"].value_exact<int64_t>() != kClusterFileVersion) {
+      complain(file, "version", fmt::format("must be {}, which this program reads", kClusterFileVersion));
+    }
+    read_table(file, cluster_keys(), config_, {"version", "settings", "node"});
+    require(file, {"model", "secret_file", "node"});
+    if (config_.tls_certificate.empty() != config_.tls_key.empty()) {
+      complain(file, config_.tls_key.empty() ? "tls_certificate" : "tls_key", "needs both TLS files to be set");
+    }
+    for (std::string* file_path : {&config_.model, &config_.secret_file, &config_.keys_file,
+                                   &config_.tls_certificate, &config_.tls_key}) {
+      anchor(*file_path);
+    }
+    if (const auto* settings = file["settings"].as_table()) {
+      read_table(*settings, setting_keys(), config_.settings);
+    } else if (file.contains("settings")) {
+      complain(file, "settings", "must be a [settings] table");
+    }
+    if (file["node"].is_array_of_tables()) {
+      const toml::array& tables = *file["node"].as_array();
+      for (const toml::node& table : tables) read_node(*table.as_table());
+      check_groups(tables);
+    } else {
+      complain(file, "node", "must be [[node]] tables");
+    }
+    if (!mistake_.empty()) return fail(mistake_);
+    return config_;
+  }
+
+ private:
+  void complain(const toml::table& table, std::string_view key, std::string_view what) {
+    if (!mistake_.empty()) return;
+    const toml::node& place = table.contains(key) ? *table.get(key) : table;
+    mistake_ = fmt::format("{}:{}: {}: {}", path_, place.source().begin.line, key, what);
+  }
+
+  void require(const toml::table& table, std::initializer_list<std::string_view> names) {
+    for (const std::string_view name : names) {
+      if (!table.contains(name) || table[name] == "") complain(table, name, "is missing");
+    }
+  }
+
+  void anchor(std::string& file_path) const {
+    if (file_path.empty()) return;
+    file_path = (fs::absolute(path_).parent_path() / file_path).lexically_normal();
+  }
+
+  template <typename Owner>
+  void read_table(const toml::table& table, const std::vector<ConfigKey<Owner>>& keys, Owner& owner,
+                  std::initializer_list<std::string_view> read_elsewhere = {}) {
+    for (const auto& [name, value] : table) {
+      if (const auto* key = find_key(keys, name.str())) {
+        if (!key->read(owner, value)) complain(table, name.str(), "must be " + key->expected);
+      } else if (std::ranges::count(read_elsewhere, name.str()) == 0) {
+        complain(table, name.str(), "is not a key here; those are " + key_names(keys));
+      }
+    }
+  }
+
+  void read_node(const toml::table& table) {
+    NodeConfig& node = config_.nodes.emplace_back();
+    read_table(table, node_keys(), node);
+    require(table, {"name", "role", "link"});
+    if (node.role == Role::kCoordinator) require(table, {"api"});
+    if (node.spare && (node.role == Role::kCoordinator || table.contains("group"))) {
+      complain(table, "spare", "is only for a worker without a group");
+    }
+    if (node.data_dir.empty()) node.data_dir = node.name;
+    anchor(node.data_dir);
+
+    const auto claim = [&](std::string_view key, const std::string& value) {
+      const auto [user, fresh] = users_.emplace(value, node.name);
+      if (!fresh) complain(table, key, fmt::format("clashes with that of node {}", user->second));
+    };
+    claim("name", fmt::format("id {}", node.id()));
+    const auto on_its_host = [&node](const std::string& what) { return node.link.host + " " + what; };
+    claim("link", on_its_host(fmt::to_string(node.link.port)));
+    if (node.api.port != 0) claim("api", on_its_host(fmt::to_string(node.api.port)));
+    claim("data_dir", on_its_host(node.data_dir));
+    if (node.role == Role::kCoordinator && !node.api.is_loopback() && config_.keys_file.empty()) {
+      complain(table, "api", "is not on loopback, so keys_file must be set");
+    }
+  }
+
+  void check_groups(const toml::array& tables) {
+    if (config_.groups().empty()) complain(*tables[0].as_table(), "role", "no node is a coordinator");
+    for (const GroupId group : config_.groups()) {
+      const auto coordinators = config_.coordinators(group);
+      const auto workers = config_.workers(group);
+      const NodeConfig* last = coordinators.empty() ? workers.back() : coordinators.back();
+      const toml::table& table = *tables[last - config_.nodes.data()].as_table();
+      if (coordinators.size() % 2 == 0 || coordinators.size() > 5) {
+        complain(table, "role",
+                 fmt::format("group {} has {} coordinators, and needs 1, 3 or 5", group, coordinators.size()));
+      }
+      if (workers.empty()) complain(table, "group", fmt::format("group {} has no workers", group));
+    }
+  }
+
+  const std::string& path_;
+  ClusterConfig config_;
+  std::map<std::string, std::string> users_;  // of each name, address and folder
+  std::string mistake_;
+};
+
+template <typename Owner>
+void write_table(const std::vector<ConfigKey<Owner>>& keys, const Owner& owner, std::string& out) {
+  for (const auto& key : keys) {
+    const std::string value = key.write(owner);
+    if (value != key.write(Owner{}) || key.name == "role") out += fmt::format("{} = {}\n", key.name, value);
+  }
+}
+
+template <typename Owner>
+Result<> set_key(const ConfigKey<Owner>& key, Owner& owner, std::string_view text) {
+  if (key.read(owner, toml::value<std::string>(text))) return {};
+  try {
+    if (key.read(owner, *toml::parse("value = " + std::string(text)).get("value"))) return {};
+  } catch (const toml::parse_error&) {  // NOLINT(bugprone-empty-catch): the message below says more
+  }
+  return fail(fmt::format("{}: must be {}, not \"{}\"", key.name, key.expected, text));
+}
+
+}  // namespace
+
+Result<ClusterConfig> parse_cluster_config(std::string_view text, const std::string& path) {
+  for (size_t start = 0, line = 1; start < text.size(); ++line) {
+    const size_t end = std::min(text.find('\n', start), text.size());
+    if (end - start > kMaxLineBytes) {
+      return fail(fmt::format("{}:{}: the line is longer than {} bytes", path, line, kMaxLineBytes));
+    }
+    start = end + 1;
+  }
+  if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF")) {
+    return fail(path + ":1: the file is UTF-16; save it as UTF-8");
+  }
+  try {
+    return Reader(path).read(toml::parse(text));
+  } catch (const toml::parse_error& error) {
+    return fail(fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));
+  }
+}
+
+Result<ClusterConfig> read_cluster_config(const std::string& path) {
+  std::error_code error;
+  const uintmax_t size = fs::file_size(path, error);
+  if (error) return fail(fmt::format("{}: {}", path, error.message()));
+  if (size > kMaxFileBytes) return fail(fmt::format("{}: larger than {} bytes", path, kMaxFileBytes));
+  std::ifstream file(path, std::ios::binary);
+  if (!file) return fail(fmt::format("{}: {}", path, std::strerror(errno)));
+  return parse_cluster_config(std::string(std::istreambuf_iterator<char>(file), {}), path);
+}
+
+std::string format_cluster_config(const ClusterConfig& config) {
+  std::string out = fmt::format("version = {}\n", kClusterFileVersion);
+  write_table(cluster_keys(), config, out);
+  out += "\n[settings]\n";
+  write_table(setting_keys(), config.settings, out);
+  for (const NodeConfig& node : config.nodes) {
+    out += "\n[[node]]\n";
+    write_table(node_keys(), node, out);
+  }
+  return out;
+}
+
+Result<> write_cluster_config(const ClusterConfig& config, const std::string& path) {
+  const std::string draft = fmt::format("{}.{}.tmp", path, getpid());
+  std::ofstream file(draft, std::ios::binary);
+  file << format_cluster_config(config);
+  file.close();
+  if (!file || std::rename(draft.c_str(), path.c_str()) != 0) {
+    return fail(fmt::format("cannot write {}: {}", path, std::strerror(errno)));
+  }
+  return {};
+}
+
+Result<> apply_override(ClusterConfig& config, std::string_view assignment) {
+  const size_t equals = assignment.find('=');
+  if (equals == std::string_view::npos) return fail(fmt::format("\"{}\" is not key=value", assignment));
+  const std::string_view value = assignment.substr(equals + 1);
+  std::string_view name = assignment.substr(0, equals);
+  if (name.starts_with("settings.")) name.remove_prefix(name.find('.') + 1);
+
+  if (const auto* key = find_key(cluster_keys(), name)) return set_key(*key, config, value);
+  if (const auto* key = find_key(setting_keys(), name)) return set_key(*key, config.settings, value);
+  const size_t dot = name.find('.');
+  if (dot == std::string_view::npos) {
+    return fail(fmt::format("{}: is not a key; those are {}, {}", name, key_names(cluster_keys()),
+                            key_names(setting_keys())));
+  }
+  const std::string_view whose = name.substr(0, dot);
+  const auto* key = find_key(node_keys(), name.substr(dot + 1));
+  if (!key) return fail(fmt::format("{}: a node's keys are {}", name, key_names(node_keys())));
+  Result<> result = fail(fmt::format("{}: there is no node {}", name, whose));
+  for (NodeConfig& node : config.nodes) {
+    const bool meant = whose == node.name || whose == fmt::format("{}s", role_name(node.role));
+    if (meant) result = set_key(*key, node, value);
+  }
+  return result;
+}
+
+}  // namespace moehub

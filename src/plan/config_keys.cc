@@ -1,0 +1,152 @@
+#include "plan/config_keys.h"
+
+#include <algorithm>
+#include <cmath>
+#include <sstream>
+
+#include <fmt/format.h>
+
+namespace moehub {
+namespace {
+
+std::string quoted(std::string_view text) {
+  std::ostringstream out;
+  out << toml::toml_formatter(toml::value<std::string>(text), toml::format_flags::allow_unicode_strings);
+  return out.str();
+}
+
+// `field` gives a reference to the value in its owner. `parse` gives an optional value from a TOML node.
+template <typename Owner, typename Field, typename Parse, typename Format>
+ConfigKey<Owner> key(const std::string& name, const std::string& expected, Field field, Parse parse,
+                     Format format) {
+  const auto read = [=](Owner& owner, const toml::node& node) {
+    const auto value = parse(node);
+    if (value) std::invoke(field, owner) = *value;
+    return value.has_value();
+  };
+  return {name, expected, read, [=](const Owner& owner) { return format(std::invoke(field, owner)); }};
+}
+
+template <typename Owner, typename Field>
+ConfigKey<Owner> count_key(const std::string& name, Field field, int64_t least, int64_t most) {
+  const auto parse = [=](const toml::node& node) {
+    const auto value = node.value_exact<int64_t>();
+    return value && *value >= least && *value <= most ? value : std::nullopt;
+  };
+  return key<Owner>(name, fmt::format("a whole number from {} to {}", least, most), field, parse,
+                    [](int64_t value) { return fmt::to_string(value); });
+}
+
+// The stored value is the written one times `unit`.
+template <typename Owner, typename Field>
+ConfigKey<Owner> number_key(const std::string& name, Field field, double least, double most, double unit) {
+  const auto parse = [=](const toml::node& node) -> std::optional<double> {
+    const auto value = node.value<double>();
+    if (!value || !(*value >= least && *value <= most)) return {};
+    return unit == 1 ? *value : std::round(*value * unit);
+  };
+  return key<Owner>(name, fmt::format("a number from {} to {}", least, most), field, parse,
+                    [=](double value) { return fmt::to_string(value / unit); });
+}
+
+// A value written as a string. A bare integer, such as a port, is read as its digits.
+template <typename Owner, typename Field, typename Parse, typename Format>
+ConfigKey<Owner> worded_key(const std::string& name, const std::string& expected, Field field, Parse parse,
+                            Format format) {
+  const auto parse_node = [=](const toml::node& node) -> decltype(parse("")) {
+    if (const auto* text = node.as_string()) return parse(text->get());
+    if (const auto* number = node.as_integer()) return parse(fmt::to_string(number->get()));
+    return {};
+  };
+  return key<Owner>(name, expected, field, parse_node, [=](const auto& value) { return quoted(format(value)); });
+}
+
+template <typename Owner>
+ConfigKey<Owner> text_key(const std::string& name, std::string Owner::* field) {
+  const auto parse = [](std::string_view text) -> std::optional<std::string> {
+    if (std::ranges::any_of(text, [](unsigned char c) { return c < ' '; })) return {};
+    return std::string(text);
+  };
+  return worded_key<Owner>(name, "a string without control characters", field, parse, std::identity());
+}
+
+template <typename Value, typename Name>
+auto one_of(std::vector<Value> values, Name name) {
+  return [values = std::move(values), name](std::string_view text) {
+    const auto found = std::ranges::find(values, text, name);
+    return found == values.end() ? std::optional<Value>() : std::optional<Value>(std::in_place, *found);
+  };
+}
+
+std::optional<std::string> parse_name(std::string_view text) {
+  const auto allowed = [](unsigned char c) { return std::isalnum(c) || c == '-' || c == '_'; };
+  if (text.empty() || text.size() > 63 || !std::ranges::all_of(text, allowed)) return {};
+  return std::string(text);
+}
+
+std::string format_size(uint64_t bytes) {
+  if (bytes % (1 << 30) == 0) return fmt::format("{}GiB", bytes >> 30);
+  return bytes % (1 << 20) == 0 ? fmt::format("{}MiB", bytes >> 20) : fmt::to_string(bytes);
+}
+
+ConfigKey<NodeConfig> endpoint_key(const std::string& name, Endpoint NodeConfig::* field) {
+  return worded_key<NodeConfig>(name, R"("host:port", with a port from 1 to 65535)", field, Endpoint::parse,
+                                std::mem_fn(&Endpoint::to_string));
+}
+
+}  // namespace
+
+const std::vector<ConfigKey<ClusterConfig>>& cluster_keys() {
+  using C = ClusterConfig;
+  static const std::vector<ConfigKey<C>> keys{
+      text_key("model", &C::model),
+      text_key("secret_file", &C::secret_file),
+      text_key("keys_file", &C::keys_file),
+      text_key("tls_certificate", &C::tls_certificate),
+      text_key("tls_key", &C::tls_key),
+      number_key<C>("rtt_ms", &C::rtt_ms, 0, 10'000, 1),
+      worded_key<C>(
+          "layout", R"("auto", "spans", "per-layer" or "mixed")", [](auto& c) -> auto& { return c.cut.kind; },
+          one_of<std::optional<LayoutKind>>(
+              {std::nullopt, LayoutKind::kSpans, LayoutKind::kPerLayer, LayoutKind::kMixed}, layout_name),
+          layout_name),
+      count_key<C>(
+          "spans", [](auto& c) -> auto& { return c.cut.spans; }, 0, 1024),
+      count_key<C>(
+          "shards_per_layer", [](auto& c) -> auto& { return c.cut.shards_per_layer; }, 0, 1024),
+  };
+  return keys;
+}
+
+const std::vector<ConfigKey<Settings>>& setting_keys() {
+#define MOEHUB_COUNT_KEY(name, value, least, most) count_key<Settings>(#name, &Settings::name, least, most),
+#define MOEHUB_DURATION_KEY(name, value, least, most) \
+  number_key<Settings>(#name "_s", &Settings::name, least, most, kSecond),
+  static const std::vector<ConfigKey<Settings>> keys{MOEHUB_SETTINGS(MOEHUB_COUNT_KEY, MOEHUB_DURATION_KEY)};
+  return keys;
+}
+
+const std::vector<ConfigKey<NodeConfig>>& node_keys() {
+  using N = NodeConfig;
+  static const std::vector<ConfigKey<N>> keys{
+      worded_key<N>("name", "1 to 63 letters, digits, - and _", &N::name, parse_name, std::identity()),
+      worded_key<N>("role", R"("coordinator" or "worker")", &N::role,
+                    one_of<Role>({Role::kCoordinator, Role::kWorker}, role_name), role_name),
+      count_key<N>("group", &N::group, 0, 65'535),
+      key<N>(
+          "spare", "true or false", &N::spare, [](const toml::node& n) { return n.value_exact<bool>(); },
+          [](bool spare) { return fmt::to_string(spare); }),
+      text_key("machine", &N::machine),
+      endpoint_key("link", &N::link),
+      endpoint_key("api", &N::api),
+      text_key("data_dir", &N::data_dir),
+      worded_key<N>("memory", R"(a size such as "32GiB")", &N::memory, parse_byte_size, format_size),
+      worded_key<N>("max_expert_share", R"(a fraction such as "10/48")", &N::max_expert_share, Share::parse,
+                    [](Share share) { return fmt::format("{}/{}", share.numerator, share.denominator); }),
+      count_key<N>("threads", &N::threads, 1, 256),
+      count_key<N>("speed", &N::speed, 1, 100'000),
+  };
+  return keys;
+}
+
+}  // namespace moehub
