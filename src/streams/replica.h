@@ -1,0 +1,139 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/request.h"
+#include "base/result.h"
+#include "protocol/actor.h"
+#include "streams/store.h"
+
+namespace moehub {
+
+struct ReplicaOptions {
+  // The group's 1, 3 or 5 coordinators, this one included, in any order.
+  std::vector<NodeId> members;
+  // A record expires this long after it ends, or after its deadline if it never does.
+  Micros retention = 3600 * kSecond;
+  Micros open_timeout = 3 * kSecond;
+  Micros max_clock_skew = 30 * kSecond;
+  // Commits that the token log holds. Simulations shrink it so that it wraps.
+  uint32_t log_slots = 4096;
+};
+
+// Valid until the next call to the replica that is not const.
+struct RecordView {
+  StreamId id;
+  const Request& request;
+  // On a majority, so safe to deliver. Only grows.
+  std::span<const Token> saved;
+  // kNone until chosen; `saved` is then the whole answer. A complete answer's last token and its ending
+  // always appear together.
+  Finish ending = Finish::kNone;
+  // The highest claim heard of; both are 0 if there has been none.
+  uint64_t driver_number = 0;
+  NodeId driver = 0;
+  // The Clock::now() at which this member last learned of a new token or claim, or first held the record.
+  Micros active_at = 0;
+};
+
+enum class OpenFailure : uint8_t {
+  kNoSuchStream,    // expired or never acknowledged
+  kUnavailable,     // this call saved nothing
+  kOutcomeUnknown,  // only from create(): the request may or may not be saved
+};
+
+// Called only from Replica::poll(), only for watched records, and free to call any method but poll().
+class RecordListener {
+ public:
+  virtual ~RecordListener() = default;
+  // The request is on a majority, and view() works until close(). The record may have ended already.
+  virtual void on_opened(const StreamId& id) = 0;
+  // The record is no longer watched.
+  virtual void on_open_failed(const StreamId& id, OpenFailure why) = 0;
+  // After on_opened: the saved tokens, the ending or the driver changed, whichever member drives.
+  virtual void on_changed(const StreamId& id) = 0;
+};
+
+struct ReplicaHealth {
+  bool has_majority = false;  // of members that hear each other and can write
+  bool catching_up = true;    // reading its disk, or merging from the peers that it can reach
+  bool current = false;       // has merged from every peer since it started
+  bool disk_suspect = false;  // started empty or rolled back, and is not yet current
+  bool disk_low = false;      // here, or on so many peers that no majority has room: admit nothing
+  bool clock_far_off = false;
+  std::string store_error;  // why it cannot read or write; empty if it can
+  std::vector<NodeId> absent;
+  std::vector<NodeId> lost;  // absent and declared lost
+  uint64_t unfinished_records = 0;
+  uint64_t finished_records = 0;
+  uint64_t commits = 0;  // totals since the start
+  uint64_t commit_us = 0;
+};
+
+// One coordinator's share of the group's stream records; docs/records.md has the protocol. It lives on the
+// control lane and retries everything by itself. Calls only queue work, so poll() must follow them before the
+// lane sleeps. It polls the store.
+class Replica : public Actor {
+ public:
+  // `seed` must differ at each start. The references must outlive the replica, and nobody else may poll
+  // `store`.
+  Replica(const ReplicaOptions& options, const Clock& clock, Transport& transport, Store& store,
+          RecordListener& listener, uint64_t seed);
+  ~Replica() override;
+
+  // Both start watching `id`, and lead to one on_opened or on_open_failed within open_timeout, which also
+  // bounds the wait for a majority. Watching is not counted: on a watched id they do nothing, except that
+  // create() takes over an open() that is still waiting.
+  //
+  // create() saves the request or joins the record with that id. `may_exist` is false only for a random id.
+  void create(const StreamId& id, Request request, bool may_exist);
+  void open(const StreamId& id);
+  // No more events for `id`. Tokens already appended, and a vote already begun, carry on.
+  void close(const StreamId& id);
+
+  // Empty unless `id` is opened.
+  std::optional<RecordView> view(const StreamId& id) const;
+
+  // These three need an opened record, and do nothing once it has ended (claim then returns 0).
+  //
+  // Names this member as the driver, at once, with a unique number above `above` and all that it has heard
+  // of.
+  uint64_t claim(const StreamId& id, uint64_t above = 0);
+  // In index order, from any index up to the saved count. `finish` is kStop or kLength on the last token.
+  // Tokens that are already held are compared, and a difference ends the stream with kDiverged.
+  void append(const StreamId& id, uint32_t index, Token token, Finish finish);
+  // Calls for kCancelled or kDeadline until the record ends, perhaps in another way, or is closed. A record
+  // older than a member's start needs a majority of current members; until then its tokens are still saved.
+  void end(const StreamId& id, Finish reason);
+
+  // Every unfinished, unexpired record held here, watched or not; none until the first catch-up is over.
+  // Linear in their number, so call it on a timer. `visit` may call only const methods.
+  void for_each_unfinished(const std::function<void(const RecordView&)>& visit) const;
+
+  // The group's median wall clock, for stamping requests.
+  Micros wall() const;
+  // Whether a majority's clocks have reached this time: the test for a deadline.
+  bool has_passed(Micros wall_time) const;
+  // This member, or a peer in two-way contact. A broken link shows at once, and silence after half a second.
+  bool is_alive(NodeId member) const;
+  ReplicaHealth health() const;
+  // The operator's word that an absent member's disk is gone, so that nobody waits to merge from it. It is
+  // saved, spreads to the others, and lapses when that member is heard again.
+  Result<> declare_lost(NodeId member);
+
+  void on_message(const Envelope& envelope) override;
+  void on_link_down(Address peer) override;
+  Micros poll() override;
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "streams/store.h"
+
+namespace moehub {
+
+constexpr uint64_t kDefaultDiskReserveBytes = uint64_t{256} << 20;
+
+// Opens or creates a RocksDB store in `folder` (mode 0700); this call blocks. The store's own threads call
+// `wake` whenever poll() has work, until it is destroyed. It is low on space below `reserve_bytes` free.
+Result<std::unique_ptr<Store>> open_rocks_store(const std::filesystem::path& folder,
+                                                std::function<void()> wake,
+                                                uint64_t reserve_bytes = kDefaultDiskReserveBytes);
+
+}  // namespace moehub
