@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "protocol/actor.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace moehub {
+
+// The real host of actors: one thread, its links and its mailbox. Made and owned by a Network (network.h).
+// Only wake() and post() may be called from other threads once the network has started.
+class LaneHost : public Transport {
+ public:
+  // Before Network::start. The actor must live until Network::stop returns. Polled in the order added.
+  virtual void add(Actor& actor) = 0;
+
+  // A context whose handlers run on this lane's thread, between turns of the actors. They may send, and
+  // every actor is polled after them. Call it first before Network::start; a lane that never does has none.
+  // Handlers still pending are destroyed with the Network.
+  virtual boost::asio::io_context& io() = 0;
+
+  // Makes the lane poll its actors soon. No system call unless it is asleep.
+  virtual void wake() = 0;
+  // Runs `task` on the lane's thread, in order, before the next poll. Tasks left at the stop never run.
+  virtual void post(std::function<void()> task) = 0;
+};
+
+}  // namespace moehub
