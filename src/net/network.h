@@ -44,7 +44,7 @@ struct Traffic {
 class Network {
  public:
   // Binds the port. The error names the address.
-  static Result<std::unique_ptr<Network>> listen(NetworkOptions options);
+  static Result<std::unique_ptr<Network>> listen(const NetworkOptions& options);
   // Stops first.
   virtual ~Network() = default;
 

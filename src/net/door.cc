@@ -1,0 +1,273 @@
+#include "net/door.h"
+
+#include <pthread.h>
+
+#include <array>
+#include <map>
+#include <random>
+#include <thread>
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+#include <boost/asio/connect.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+namespace moehub {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+using namespace std::chrono_literals;
+
+constexpr auto kConnectLimit = 1500ms;  // room for one lost SYN; after that a fresh dial is quicker
+constexpr auto kHandshakeLimit = 5s;
+constexpr size_t kMaxHandshakes = 1024;  // of accepted connections, which have proved nothing yet
+
+// Logs each distinct line at most once a period, and only so many of them.
+class QuietLog {
+ public:
+  void warn(const std::string& line) {
+    const auto now = std::chrono::steady_clock::now();
+    std::erase_if(logged_, [&](const auto& entry) { return now - entry.second > 30s; });
+    if (logged_.size() < 64 && logged_.emplace(line, now).second) spdlog::warn("{}", line);
+  }
+
+ private:
+  std::map<std::string, std::chrono::steady_clock::time_point> logged_;
+};
+
+// A connection on its way to becoming a link.
+struct Attempt {
+  explicit Attempt(asio::io_context& io) : socket(io), watcher(io), deadline(io) {}
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+  ~Attempt() { watcher.release(); }
+
+  tcp::socket socket;                      // until connected
+  std::unique_ptr<Link> link;              // afterwards
+  asio::posix::stream_descriptor watcher;  // borrows the link's descriptor
+  asio::steady_timer deadline;
+  std::string label;  // for the log
+  bool dialling = false;
+  Lane lane = 0;
+  Address peer;
+  bool greeted = false;
+  bool over = false;
+};
+using AttemptPtr = std::shared_ptr<Attempt>;
+
+class AsioDoor final : public Door {
+ public:
+  AsioDoor(const NetworkOptions& options, Handler handler)
+      : options_(options),
+        node_(node_id_of(options.identity.name)),
+        boot_(uint64_t{std::random_device()()} << 32 | std::random_device()()),
+        handler_(std::move(handler)),
+        tls_(options.secret) {}
+  ~AsioDoor() override { AsioDoor::stop(); }
+
+  Result<> bind() {
+    try {
+      const auto found =
+          resolver_.resolve(options_.host, std::to_string(options_.port), tcp::resolver::passive);
+      acceptor_ = tcp::acceptor(io_, found->endpoint());
+      port_ = acceptor_.local_endpoint().port();
+      return {};
+    } catch (const boost::system::system_error& error) {
+      return fail(
+          fmt::format("cannot listen on {}:{}: {}", options_.host, options_.port, error.code().message()));
+    }
+  }
+
+  void start() override {
+    accept();
+    thread_ = std::thread([this] {
+      pthread_setname_np(pthread_self(), "door");
+      io_.run();
+    });
+  }
+
+  void stop() override {
+    io_.stop();
+    if (thread_.joinable()) thread_.join();
+    acceptor_.close();
+  }
+
+  void dial(Lane from, Address to) override {
+    asio::post(io_, [this, from, to] { look_up(from, to); });
+  }
+
+  void set_directory(Directory directory) override {
+    asio::post(io_,
+               [this, directory = std::move(directory)]() mutable { directory_ = std::move(directory); });
+  }
+
+  uint16_t port() const override { return port_; }
+
+ private:
+  void accept() {
+    acceptor_.async_accept([this](error_code error, tcp::socket socket) {
+      if (error) {
+        log_.warn("cannot accept a link: " + error.message());
+        accept_pause_.expires_after(100ms);
+        accept_pause_.async_wait([this](error_code) { accept(); });
+        return;
+      }
+      auto attempt = std::make_shared<Attempt>(io_);
+      attempt->label = "from " + socket.remote_endpoint(error).address().to_string();
+      attempt->socket = std::move(socket);
+      if (++accepted_handshakes_ > kMaxHandshakes) {
+        give_up(*attempt, "too many handshakes are under way");
+      } else {
+        shake_hands(attempt);
+      }
+      accept();
+    });
+  }
+
+  void look_up(Lane from, Address to) {
+    auto attempt = std::make_shared<Attempt>(io_);
+    attempt->dialling = true;
+    attempt->lane = from;
+    attempt->peer = to;
+    const DirectoryEntry* entry = find(to.node());
+    if (!entry) return give_up(*attempt);
+    attempt->label = fmt::format("to {} at {}:{}", entry->name, entry->host, entry->port);
+
+    error_code not_numeric;
+    const auto address = asio::ip::make_address(entry->host, not_numeric);
+    // The resolver starts a thread, which numeric addresses can do without.
+    if (!not_numeric) return connect(attempt, std::array{tcp::endpoint(address, entry->port)});
+    limit(attempt, kHandshakeLimit);
+    resolver_.async_resolve(entry->host, std::to_string(entry->port),
+                            [this, attempt](error_code error, const tcp::resolver::results_type& found) {
+                              if (error) return give_up(*attempt, "its name is unknown: " + error.message());
+                              if (!attempt->over) connect(attempt, found);
+                            });
+  }
+
+  const DirectoryEntry* find(NodeId node) {
+    const auto entry = directory_.find(node);
+    if (entry != directory_.end()) return &entry->second;
+    if (options_.on_unknown_node) options_.on_unknown_node();
+    return nullptr;
+  }
+
+  template <typename Endpoints>
+  void connect(const AttemptPtr& attempt, const Endpoints& endpoints) {
+    limit(attempt, kConnectLimit);
+    asio::async_connect(attempt->socket, endpoints, [this, attempt](error_code error, const tcp::endpoint&) {
+      if (error || attempt->over) return give_up(*attempt);
+      shake_hands(attempt);
+    });
+  }
+
+  void limit(const AttemptPtr& attempt, std::chrono::milliseconds time) {
+    attempt->deadline.expires_after(time);
+    attempt->deadline.async_wait([this, attempt](error_code cancelled) {
+      if (!cancelled) give_up(*attempt);
+    });
+  }
+
+  void shake_hands(const AttemptPtr& attempt) {
+    limit(attempt, kHandshakeLimit);
+    const auto role = attempt->dialling ? TlsSession::Role::kDialler : TlsSession::Role::kAcceptor;
+    attempt->link =
+        std::make_unique<Link>(Descriptor(attempt->socket.release()), tls_, role, options_.delay > 0);
+    attempt->watcher.assign(attempt->link->fd());
+    write_and_wait(attempt);
+  }
+
+  // A flight is a few hundred bytes on an empty socket, so one write takes it all.
+  void write_and_wait(const AttemptPtr& attempt) {
+    if (!attempt->link->transmit()) return give_up(*attempt);
+    attempt->watcher.async_wait(asio::posix::descriptor_base::wait_read, [this, attempt](error_code) {
+      if (!attempt->over) read(attempt);
+    });
+  }
+
+  void read(const AttemptPtr& attempt) {
+    Link& link = *attempt->link;
+    if (const auto received = link.receive(scratch_); !received)
+      return give_up(*attempt, received.error().message);
+    if (attempt->dialling && link.established() && !attempt->greeted) greet(*attempt);
+    const std::optional<Frame> frame = link.frames().next();
+    if (!frame && !link.frames().broken()) return write_and_wait(attempt);
+
+    const Result<Hello> hello =
+        check_hello(frame && frame->kind == kHelloFrame ? frame->body : ByteView(), options_.identity);
+    if (!attempt->dialling) {
+      if (hello) {
+        attempt->lane = hello->to.lane();
+        attempt->peer = hello->from;
+      }
+      // Also when refusing, so that the other side can log the difference too.
+      greet(*attempt);
+    }
+    if (!hello) return give_up(*attempt, hello.error().message);
+    if (hello->from != attempt->peer || hello->to != Address::of(node_, attempt->lane))
+      return give_up(*attempt, fmt::format("the cluster files of {:?} and this node give different addresses",
+                                           hello->identity.name));
+    if (!link.transmit()) return give_up(*attempt);
+    find(attempt->peer.node());
+    finish(*attempt);
+    handler_(attempt->lane, {attempt->peer, std::move(attempt->link), hello->boot});
+  }
+
+  void greet(Attempt& attempt) {
+    Bytes body;
+    Bytes frame;
+    wire::encode(Hello{options_.identity, boot_, Address::of(node_, attempt.lane), attempt.peer}, body);
+    append_frame(frame, kHelloFrame, body);
+    attempt.link->encrypt(frame);
+    attempt.greeted = true;
+  }
+
+  void finish(Attempt& attempt) {
+    attempt.over = true;
+    attempt.deadline.cancel();
+    attempt.socket.close();
+    attempt.watcher.release();
+    if (!attempt.dialling) --accepted_handshakes_;
+  }
+
+  // A peer that is merely absent has no `refusal`, and membership reports it.
+  void give_up(Attempt& attempt, const std::string& refusal = "") {
+    if (attempt.over) return;
+    if (!refusal.empty()) log_.warn(fmt::format("refused the link {}: {}", attempt.label, refusal));
+    if (attempt.link) std::ignore = attempt.link->transmit();
+    finish(attempt);
+    attempt.link.reset();
+    if (attempt.dialling) handler_(attempt.lane, {.peer = attempt.peer, .refused = !refusal.empty()});
+  }
+
+  const NetworkOptions options_;
+  const NodeId node_;
+  const uint64_t boot_;
+  const Handler handler_;
+  const TlsContext tls_;
+  asio::io_context io_{1};
+  tcp::acceptor acceptor_{io_};
+  tcp::resolver resolver_{io_};
+  asio::steady_timer accept_pause_{io_};
+  uint16_t port_ = 0;
+  Directory directory_;
+  size_t accepted_handshakes_ = 0;
+  QuietLog log_;
+  std::array<uint8_t, 4096> scratch_{};
+  std::thread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Door>> Door::open(const NetworkOptions& options, Handler handler) {
+  auto door = std::make_unique<AsioDoor>(options, std::move(handler));
+  return door->bind().map([&] { return std::unique_ptr<Door>(std::move(door)); });
+}
+
+}  // namespace moehub

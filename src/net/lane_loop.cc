@@ -1,0 +1,267 @@
+#include "net/lane_loop.h"
+
+#include <pthread.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+
+#include <cerrno>
+
+#include <fmt/core.h>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include "base/check.h"
+
+namespace moehub {
+namespace {
+
+namespace asio = boost::asio;
+
+constexpr uint64_t kBellKey = 0;
+// After a pause this long, whatever arrived meanwhile is read before an actor may judge its peers.
+constexpr Micros kStaleLook = 50 * kMillisecond;
+
+// A message between two lanes of one process.
+struct Letter {
+  Lane from = 0;
+  MessageKind kind = 0;
+  ByteView body;
+};
+
+std::chrono::steady_clock::time_point time_point_of(Micros time) {
+  return std::chrono::steady_clock::time_point(std::chrono::microseconds(time));
+}
+
+std::string thread_name(Lane lane) {
+  if (lane >= kFirstApiLane) return fmt::format("api{}", lane - kFirstApiLane);
+  return lane >= kFirstHubLane ? fmt::format("hub{}", lane - kFirstHubLane) : "control";
+}
+
+}  // namespace
+
+// A lane with an io_context sleeps in it, and there watches its own epoll descriptor.
+class LaneLoop::AsioGuest {
+ public:
+  explicit AsioGuest(int epoll) : watcher_(io, epoll) {}
+  AsioGuest(const AsioGuest&) = delete;
+  AsioGuest& operator=(const AsioGuest&) = delete;
+  ~AsioGuest() { watcher_.release(); }
+
+  // Runs at least one handler.
+  void sleep_until(Micros deadline) {
+    if (!std::exchange(watching_, true))
+      watcher_.async_wait(asio::posix::descriptor_base::wait_read, [this](auto) { watching_ = false; });
+    if (deadline < alarm_at_) {
+      alarm_at_ = deadline;
+      alarm_.expires_at(time_point_of(deadline));
+      alarm_.async_wait([this](auto cancelled) {
+        if (!cancelled) alarm_at_ = kNever;
+      });
+    }
+    io.run_one();
+  }
+
+  void run_ready() {
+    constexpr int kHandlersPerTurn = 256;  // so that busy sockets cannot starve the actors
+    for (int count = 0; count < kHandlersPerTurn && io.poll_one() > 0; ++count) {
+    }
+  }
+
+  asio::io_context io{1};
+
+ private:
+  asio::executor_work_guard<asio::io_context::executor_type> keep_running_{io.get_executor()};
+  asio::posix::stream_descriptor watcher_;
+  bool watching_ = false;
+  asio::steady_timer alarm_{io};
+  Micros alarm_at_ = kNever;
+};
+
+LaneLoop::LaneLoop(Address self, const Siblings& siblings, Door& door, Micros delay)
+    : self_(self),
+      siblings_(siblings),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      peers_(self.lane(), door, epoll_.get(), delay) {
+  // Edge-triggered, so that the bell never has to be read.
+  epoll_event event{EPOLLIN | EPOLLET, {.u64 = kBellKey}};
+  MOEHUB_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, bell_.get(), &event) == 0);
+}
+
+LaneLoop::~LaneLoop() = default;
+
+asio::io_context& LaneLoop::io() {
+  if (!asio_) asio_ = std::make_unique<AsioGuest>(epoll_.get());
+  return asio_->io;
+}
+
+void LaneLoop::send_bytes(Address to, MessageKind kind, ByteView body) {
+  if (to.node() != self_.node()) return peers_.send(to, kind, body);
+  if (siblings_[to.lane()]) wire::encode(Letter{self_.lane(), kind, body}, outboxes_[to.lane()]);
+}
+
+size_t LaneLoop::queued_bytes(Address to) const {
+  return to.node() == self_.node() ? outboxes_[to.lane()].size() : peers_.queued_bytes(to);
+}
+
+template <typename Change>
+void LaneLoop::leave_mail(Change change) {
+  State was = State::kAwake;
+  {
+    const std::lock_guard lock(mutex_);
+    change(mail_);
+    has_mail_ = true;
+    was = std::exchange(state_, State::kAwake);
+  }
+  if (was == State::kListening) eventfd_write(bell_.get(), 1);
+  if (was == State::kNapping) nap_.notify_one();
+}
+
+void LaneLoop::wake() {
+  leave_mail([](Mail&) {});
+}
+
+void LaneLoop::post(std::function<void()> task) {
+  leave_mail([&](Mail& mail) { mail.tasks.push_back(std::move(task)); });
+}
+
+void LaneLoop::hand_over(Arrival arrival) {
+  leave_mail([&](Mail& mail) { mail.arrivals.push_back(std::move(arrival)); });
+}
+
+void LaneLoop::start() {
+  thread_ = std::thread([this] { run(); });
+}
+
+void LaneLoop::stop() {
+  if (!thread_.joinable()) return;
+  post([this] { stopping_ = true; });
+  thread_.join();
+  peers_.close_all();
+}
+
+void LaneLoop::run() {
+  pthread_setname_np(pthread_self(), thread_name(self_.lane()).c_str());
+  // The default slack of 50 us would be a third of the usual injected delay.
+  prctl(PR_SET_TIMERSLACK, 1);
+  Micros deadline = 0;
+  while (!stopping_) {
+    sleep_until(deadline);
+    deliver();
+    deadline = poll();
+    flush();
+  }
+}
+
+// Returns early when there is something to deliver. Whatever the sockets held has then been read.
+void LaneLoop::sleep_until(Micros deadline) {
+  deadline = std::min(deadline, peers_.next_dial());
+  do {
+    const Micros held_until = peers_.arrived().next_due();
+    const Micros until = std::min(deadline, held_until);
+    const Micros now = clock_.now();
+    bool listening = false;
+    if (until > now && !has_mail_) {
+      std::unique_lock lock(mutex_);
+      if (!has_mail_) {
+        sleeps_.add(1);
+        // What arrives while a message is held is due after it, so the sockets need not wake the lane.
+        listening = held_until == kNever || asio_;
+        state_ = listening ? State::kListening : State::kNapping;
+        if (!listening) {
+          nap_.wait_until(lock, time_point_of(until), [this] { return has_mail_.load(); });
+          state_ = State::kAwake;
+        }
+      }
+    }
+    if (listening) {
+      if (asio_) {
+        asio_->sleep_until(until);
+      } else {
+        look(until == kNever ? kNever : until - now);
+      }
+      const std::lock_guard lock(mutex_);
+      state_ = State::kAwake;
+    }
+    if (asio_) {
+      asio_->run_ready();
+      return look(0);
+    }
+    if (!listening) look(0);
+  } while (!has_mail_ && std::min(deadline, peers_.arrived().next_due()) > clock_.now());
+}
+
+void LaneLoop::look(Micros timeout) {
+  events_.resize(peers_.link_count() + 1);
+  const timespec time{timeout / kSecond, timeout % kSecond * 1000};
+  int count =
+      epoll_pwait2(epoll_.get(), events_.data(), events_.size(), timeout == kNever ? nullptr : &time, {});
+  // Being stopped and continued interrupts the wait, just when there is most to read.
+  while (count < 0 && errno == EINTR) count = epoll_wait(epoll_.get(), events_.data(), events_.size(), 0);
+  MOEHUB_CHECK(count >= 0);
+  const Micros previous_look = std::exchange(looked_at_, clock_.now());
+  for (const epoll_event& event : std::span(events_).first(count)) {
+    if (event.data.u64 != kBellKey) peers_.on_ready(event, previous_look);
+  }
+}
+
+void LaneLoop::deliver() {
+  if (has_mail_) {
+    {
+      const std::lock_guard lock(mutex_);
+      std::swap(mail_, opened_);
+      has_mail_ = false;
+    }
+    for (Arrival& arrival : opened_.arrivals) peers_.adopt(std::move(arrival));
+    for (const auto& task : opened_.tasks) task();
+    ByteView rest = opened_.messages;
+    for (Letter letter; !rest.empty() && wire::decode_prefix(rest, letter);)
+      on_message({Address::of(self_.node(), letter.from), letter.kind, letter.body});
+    opened_.arrivals.clear();
+    opened_.tasks.clear();
+    recycle(opened_.messages);
+  }
+  peers_.arrived().release(clock_.now(), *this);
+}
+
+void LaneLoop::on_message(const Envelope& envelope) {
+  for (Actor* actor : actors_) actor->on_message(envelope);
+}
+
+void LaneLoop::on_link_down(Address peer) {
+  for (Actor* actor : actors_) actor->on_link_down(peer);
+}
+
+Micros LaneLoop::poll() {
+  Micros deadline = kNever;
+  for (Actor* actor : actors_) {
+    if (clock_.now() - looked_at_ > kStaleLook) {
+      look(0);
+      deliver();
+      deadline = 0;  // the actors before this one have not been polled since
+    }
+    deadline = std::min(deadline, actor->poll());
+  }
+  return deadline;
+}
+
+void LaneLoop::flush() {
+  peers_.flush();
+  for (Lane lane = 0; lane < kLaneLimit; ++lane) {
+    Bytes& outbox = outboxes_[lane];
+    if (outbox.empty()) continue;
+    siblings_[lane]->leave_mail([&](Mail& mail) {
+      if (mail.messages.empty()) return mail.messages.swap(outbox);
+      mail.messages.insert(mail.messages.end(), outbox.begin(), outbox.end());
+    });
+    recycle(outbox);
+  }
+}
+
+void LaneLoop::add_traffic(Traffic& total) const {
+  peers_.add_traffic(total);
+  total.sleeps += sleeps_.get();
+}
+
+}  // namespace moehub

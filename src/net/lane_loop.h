@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "net/lane.h"
+#include "net/peers.h"
+
+namespace moehub {
+
+// The thread behind a LaneHost. As an Actor it stands for all of the lane's actors.
+class LaneLoop final : public LaneHost, private Actor {
+ public:
+  using Siblings = std::array<std::unique_ptr<LaneLoop>, kLaneLimit>;
+
+  LaneLoop(Address self, const Siblings& siblings, Door& door, Micros delay);
+  ~LaneLoop() override;
+
+  Address self() const override { return self_; }
+  void send_bytes(Address to, MessageKind kind, ByteView body) override;
+  size_t queued_bytes(Address to) const override;
+  void add(Actor& actor) override { actors_.push_back(&actor); }
+  boost::asio::io_context& io() override;
+  void wake() override;
+  void post(std::function<void()> task) override;
+
+  void start();
+  void stop();
+  // These are thread-safe.
+  void hand_over(Arrival arrival);
+  void add_traffic(Traffic& total) const;
+
+ private:
+  class AsioGuest;
+  enum class State : uint8_t { kAwake, kListening, kNapping };
+  // What other threads leave for this lane.
+  struct Mail {
+    Bytes messages;
+    std::vector<std::function<void()>> tasks;
+    std::vector<Arrival> arrivals;
+  };
+
+  void on_message(const Envelope& envelope) override;
+  void on_link_down(Address peer) override;
+  Micros poll() override;
+
+  void run();
+  void sleep_until(Micros deadline);
+  void look(Micros timeout);
+  void deliver();
+  void flush();
+  template <typename Change>
+  void leave_mail(Change change);
+
+  const Address self_;
+  const Siblings& siblings_;
+  SystemClock clock_;
+  Descriptor epoll_;
+  Descriptor bell_;
+  Peers peers_;
+  std::vector<Actor*> actors_;
+  std::vector<epoll_event> events_;
+  Micros looked_at_ = 0;
+  std::array<Bytes, kLaneLimit> outboxes_;
+  Mail opened_;
+  Counter sleeps_;
+
+  std::mutex mutex_;
+  std::condition_variable nap_;
+  State state_ = State::kAwake;
+  std::atomic<bool> has_mail_ = false;  // set under the mutex
+  Mail mail_;
+
+  bool stopping_ = false;
+  std::unique_ptr<AsioGuest> asio_;
+  std::thread thread_;
+};
+
+}  // namespace moehub

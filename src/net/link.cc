@@ -1,0 +1,68 @@
+#include "net/link.h"
+
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <cstring>
+
+namespace moehub {
+namespace {
+
+// Data unacknowledged for this long breaks the link. Left alone, TCP would back off for minutes, and a healed
+// partition would stay unused for as long. A paused process is safe: its kernel still acknowledges.
+constexpr int kUnacknowledgedLimitMs = 3000;
+constexpr int kProbeIdleLinkAfterS = 10;
+
+Micros arrival_of(msghdr& message) {
+  const cmsghdr* header = CMSG_FIRSTHDR(&message);
+  if (!header || header->cmsg_type != SCM_TIMESTAMPNS) return 0;
+  timespec time{};
+  std::memcpy(&time, CMSG_DATA(header), sizeof time);
+  return time.tv_sec * kSecond + time.tv_nsec / 1000;
+}
+
+}  // namespace
+
+Link::Link(Descriptor socket, const TlsContext& tls, TlsSession::Role role, bool timed)
+    : socket_(std::move(socket)), role_(role), tls_(tls, role, outgoing_) {
+  const auto set = [this](int level, int name, int value) {
+    setsockopt(fd(), level, name, &value, sizeof value);
+  };
+  fcntl(fd(), F_SETFL, O_NONBLOCK);
+  set(IPPROTO_TCP, TCP_NODELAY, 1);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, kProbeIdleLinkAfterS);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, 2);
+  if (timed) set(SOL_SOCKET, SO_TIMESTAMPNS, 1);
+}
+
+Result<Link::Received> Link::receive(std::span<uint8_t> scratch) {
+  iovec space{scratch.data(), scratch.size()};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(timespec))];
+  msghdr message{
+      .msg_iov = &space, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+  const ssize_t count = recvmsg(fd(), &message, 0);
+  if (count < 0 && errno == EAGAIN) return Received{};
+  if (count <= 0) return fail("");
+  return tls_.decrypt(scratch.first(count), frames_).map([&] {
+    return Received{static_cast<size_t>(count), arrival_of(message)};
+  });
+}
+
+Result<size_t> Link::transmit() {
+  if (unsent_bytes() == 0) return 0;
+  const ssize_t count = send(fd(), outgoing_.data() + sent_, unsent_bytes(), MSG_NOSIGNAL);
+  if (count < 0) return errno == EAGAIN ? Result<size_t>(0) : fail("");
+  sent_ += count;
+  if (unsent_bytes() == 0) {
+    recycle(outgoing_);
+    sent_ = 0;
+  }
+  return count;
+}
+
+}  // namespace moehub

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "net/descriptor.h"
+#include "net/tls.h"
+
+namespace moehub {
+
+// One encrypted, non-blocking connection. The door's thread makes it, and then it belongs to one lane.
+class Link {
+ public:
+  struct Received {
+    size_t bytes = 0;
+    Micros arrived_wall = 0;  // the kernel's time for the last of them; 0 unless the link is timed
+  };
+
+  // `timed` asks the kernel for arrival times.
+  Link(Descriptor socket, const TlsContext& tls, TlsSession::Role role, bool timed);
+
+  int fd() const { return socket_.get(); }
+  bool dialled() const { return role_ == TlsSession::Role::kDialler; }
+  bool established() const { return tls_.established(); }
+
+  // One read through `scratch` into frames(). The error is empty if the connection merely ended.
+  Result<Received> receive(std::span<uint8_t> scratch);
+  FrameReader& frames() { return frames_; }
+
+  void encrypt(ByteView frames) { tls_.encrypt(frames); }
+  // One write of what has been encrypted. Returns how much the kernel took.
+  Result<size_t> transmit();
+  size_t unsent_bytes() const { return outgoing_.size() - sent_; }
+
+ private:
+  Descriptor socket_;
+  TlsSession::Role role_;
+  Bytes outgoing_;
+  size_t sent_ = 0;
+  TlsSession tls_;
+  FrameReader frames_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,74 @@
+#include "net/network.h"
+
+#include "base/check.h"
+#include "net/lane_loop.h"
+
+namespace moehub {
+namespace {
+
+class ThreadedNetwork final : public Network {
+ public:
+  explicit ThreadedNetwork(const NetworkOptions& options)
+      : node_(node_id_of(options.identity.name)), delay_(options.delay) {}
+  ~ThreadedNetwork() override { ThreadedNetwork::stop(); }
+
+  Result<> open_door(const NetworkOptions& options) {
+    const auto to_its_lane = [this](Lane lane, Arrival arrival) {
+      if (lanes_[lane]) lanes_[lane]->hand_over(std::move(arrival));
+    };
+    return Door::open(options, to_its_lane).map([this](std::unique_ptr<Door> door) {
+      door_ = std::move(door);
+    });
+  }
+
+  LaneHost& lane(Lane lane) override {
+    if (!lanes_.at(lane)) {
+      MOEHUB_CHECK(!started_);
+      lanes_[lane] = std::make_unique<LaneLoop>(Address::of(node_, lane), lanes_, *door_, delay_);
+    }
+    return *lanes_[lane];
+  }
+
+  void start() override {
+    started_ = true;
+    door_->start();
+    for_each_lane([](LaneLoop& lane) { lane.start(); });
+  }
+
+  void stop() override {
+    if (door_) door_->stop();
+    for_each_lane([](LaneLoop& lane) { lane.stop(); });
+  }
+
+  void set_directory(Directory directory) override { door_->set_directory(std::move(directory)); }
+  uint16_t port() const override { return door_->port(); }
+
+  Traffic traffic() const override {
+    Traffic total;
+    for_each_lane([&](const LaneLoop& lane) { lane.add_traffic(total); });
+    return total;
+  }
+
+ private:
+  template <typename Visit>
+  void for_each_lane(Visit visit) const {
+    for (const auto& lane : lanes_) {
+      if (lane) visit(*lane);
+    }
+  }
+
+  const NodeId node_;
+  const Micros delay_;
+  bool started_ = false;
+  std::unique_ptr<Door> door_;
+  LaneLoop::Siblings lanes_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Network>> Network::listen(const NetworkOptions& options) {
+  auto network = std::make_unique<ThreadedNetwork>(options);
+  return network->open_door(options).map([&] { return std::unique_ptr<Network>(std::move(network)); });
+}
+
+}  // namespace moehub

@@ -1,0 +1,154 @@
+#include "net/tls.h"
+
+#include <algorithm>
+#include <cstring>
+#include <string>
+
+#include <openssl/err.h>
+#include <openssl/hmac.h>
+#include <openssl/ssl.h>
+
+#include "base/check.h"
+
+namespace moehub {
+namespace {
+
+constexpr std::string_view kKeyName = "moehub";
+constexpr std::string_view kKeyLabel = "moehub link key 1";
+
+const unsigned char* bytes_of(std::string_view text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+Error last_tls_error() {
+  const unsigned long code = ERR_peek_error();
+  ERR_clear_error();
+  switch (ERR_GET_REASON(code)) {
+    case SSL_R_BINDER_DOES_NOT_VERIFY:
+    case SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER:
+    case SSL_R_TLSV1_ALERT_DECRYPT_ERROR:
+      return {"it has a different cluster secret"};
+    case SSL_R_HTTP_REQUEST:
+    case SSL_R_HTTPS_PROXY_REQUEST:
+      return {"it sent an HTTP request, but this port is for links between nodes"};
+    default:
+      const char* reason = ERR_reason_error_string(code);
+      return {std::string("it does not speak the link protocol (") + (reason ? reason : "closed") + ")"};
+  }
+}
+
+}  // namespace
+
+struct TlsCallbacks {
+  static SSL_SESSION* shared_key(SSL* ssl) {
+    const auto& context = *static_cast<TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
+    constexpr unsigned char kAes128Gcm[] = {0x13, 0x01};
+    SSL_SESSION* session = SSL_SESSION_new();
+    MOEHUB_CHECK(session && SSL_SESSION_set1_master_key(session, context.key_.data(), context.key_.size()) &&
+                 SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128Gcm)) &&
+                 SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION));
+    return session;
+  }
+
+  static int offer_key(SSL* ssl, const EVP_MD*, const unsigned char** name, size_t* size, SSL_SESSION** key) {
+    *name = bytes_of(kKeyName);
+    *size = kKeyName.size();
+    *key = shared_key(ssl);
+    return 1;
+  }
+
+  static int find_key(SSL* ssl, const unsigned char*, size_t, SSL_SESSION** key) {
+    *key = shared_key(ssl);
+    return 1;
+  }
+
+  // OpenSSL's own memory BIO would add a copy each way and keep its largest buffer for ever.
+  static int read(BIO* bio, char* out, int size) {
+    ByteView& incoming = static_cast<TlsSession*>(BIO_get_data(bio))->incoming_;
+    BIO_clear_retry_flags(bio);
+    if (incoming.empty()) {
+      BIO_set_retry_read(bio);
+      return -1;
+    }
+    const size_t count = std::min<size_t>(size, incoming.size());
+    std::memcpy(out, incoming.data(), count);
+    incoming = incoming.subspan(count);
+    return count;
+  }
+
+  static int write(BIO* bio, const char* data, int size) {
+    Bytes& outgoing = static_cast<TlsSession*>(BIO_get_data(bio))->outgoing_;
+    const auto* bytes = reinterpret_cast<const uint8_t*>(data);
+    outgoing.insert(outgoing.end(), bytes, bytes + size);
+    return size;
+  }
+
+  static long control(BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH; }
+};
+
+TlsContext::TlsContext(std::string_view secret)
+    : context_(SSL_CTX_new(TLS_method())), memory_(BIO_meth_new(BIO_TYPE_SOURCE_SINK, "link")) {
+  MOEHUB_CHECK(context_ && memory_);
+  MOEHUB_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(), bytes_of(kKeyLabel), kKeyLabel.size(),
+                    key_.data(), {}));
+  MOEHUB_CHECK(SSL_CTX_set_min_proto_version(context_, TLS1_3_VERSION));
+  MOEHUB_CHECK(SSL_CTX_set_ciphersuites(context_, "TLS_AES_128_GCM_SHA256"));
+  SSL_CTX_set_app_data(context_, this);
+  SSL_CTX_set_psk_use_session_callback(context_, TlsCallbacks::offer_key);
+  SSL_CTX_set_psk_find_session_callback(context_, TlsCallbacks::find_key);
+  SSL_CTX_set_num_tickets(context_, 0);
+  SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);
+  SSL_CTX_clear_options(context_, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  // An idle link then keeps 33 KB less.
+  SSL_CTX_set_mode(context_, SSL_MODE_RELEASE_BUFFERS);
+  BIO_meth_set_read(memory_, TlsCallbacks::read);
+  BIO_meth_set_write(memory_, TlsCallbacks::write);
+  BIO_meth_set_ctrl(memory_, TlsCallbacks::control);
+}
+
+TlsContext::~TlsContext() {
+  SSL_CTX_free(context_);
+  BIO_meth_free(memory_);
+}
+
+TlsSession::TlsSession(const TlsContext& context, Role role, Bytes& outgoing)
+    : ssl_(SSL_new(context.context_)), outgoing_(outgoing) {
+  BIO* bio = BIO_new(context.memory_);
+  MOEHUB_CHECK(ssl_ && bio);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_, bio, bio);
+  if (role == Role::kAcceptor) {
+    SSL_set_accept_state(ssl_);
+    return;
+  }
+  // No authority is trusted, so a server that offers a certificate instead of the key is refused.
+  SSL_set_verify(ssl_, SSL_VERIFY_PEER, nullptr);
+  SSL_connect(ssl_);
+}
+
+TlsSession::~TlsSession() { SSL_free(ssl_); }
+
+Result<> TlsSession::decrypt(ByteView incoming, FrameReader& frames) {
+  incoming_ = incoming;
+  // The queue is the thread's, and HTTPS on the same lane may have left something in it.
+  if (ERR_peek_error() != 0) ERR_clear_error();
+  uint8_t record[SSL3_RT_MAX_PLAIN_LENGTH];
+  while (!incoming_.empty()) {
+    const int count = SSL_read(ssl_, record, sizeof record);
+    if (count > 0) {
+      frames.feed({record, static_cast<size_t>(count)});
+    } else if (SSL_get_error(ssl_, count) != SSL_ERROR_WANT_READ) {
+      return tl::unexpected(last_tls_error());
+    }
+  }
+  return {};
+}
+
+bool TlsSession::established() const { return SSL_is_init_finished(ssl_); }
+
+void TlsSession::encrypt(ByteView plain) {
+  MOEHUB_CHECK(SSL_write(ssl_, plain.data(), plain.size()) == static_cast<int>(plain.size()));
+}
+
+}  // namespace moehub

@@ -1,0 +1,59 @@
+#pragma once
+
+// TLS 1.3 with a key shared by the whole cluster, on bytes in memory: the caller owns the socket.
+
+#include <array>
+#include <memory>
+#include <string_view>
+
+#include <openssl/bio.h>
+
+#include "base/result.h"
+#include "net/frames.h"
+
+namespace moehub {
+
+// Must outlive its sessions.
+class TlsContext {
+ public:
+  explicit TlsContext(std::string_view secret);
+  TlsContext(const TlsContext&) = delete;
+  TlsContext& operator=(const TlsContext&) = delete;
+  ~TlsContext();
+
+ private:
+  friend class TlsSession;
+  friend struct TlsCallbacks;
+
+  std::array<uint8_t, 32> key_{};
+  SSL_CTX* context_;
+  BIO_METHOD* memory_;
+};
+
+// One end of a link. Any one thread at a time may use it.
+class TlsSession {
+ public:
+  enum class Role : uint8_t { kDialler, kAcceptor };
+
+  // Everything for the peer is appended to `outgoing`, starting with a dialler's first flight.
+  TlsSession(const TlsContext& context, Role role, Bytes& outgoing);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+  ~TlsSession();
+
+  // Takes bytes from the peer, advances the handshake and feeds what they decrypt to into `frames`.
+  Result<> decrypt(ByteView incoming, FrameReader& frames);
+  // True once the peer has proved that it knows the secret.
+  bool established() const;
+  // Only when established.
+  void encrypt(ByteView plain);
+
+ private:
+  friend struct TlsCallbacks;
+
+  SSL* ssl_;
+  ByteView incoming_;
+  Bytes& outgoing_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,59 @@
+#include "net/frames.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "net/delay_line.h"
+
+namespace moehub {
+namespace {
+
+using Messages = std::vector<std::pair<MessageKind, Bytes>>;
+
+RC_GTEST_PROP(FrameReader, ReturnsTheSameFramesHoweverTheStreamIsCut, (const Messages& sent)) {
+  Bytes stream;
+  for (const auto& [kind, body] : sent) append_frame(stream, kind, body);
+  FrameReader reader;
+  Messages received;
+  for (ByteView rest = stream; !rest.empty();) {
+    const size_t piece = *rc::gen::inRange<size_t>(1, rest.size() + 1);
+    reader.feed(rest.first(piece));
+    rest = rest.subspan(piece);
+    while (const auto frame = reader.next())
+      received.emplace_back(frame->kind, Bytes(frame->body.begin(), frame->body.end()));
+  }
+  RC_ASSERT(received == sent);
+}
+
+TEST(FrameReader, RefusesAnOversizedFrameFromItsHeaderAlone) {
+  Bytes stream;
+  wire::encode(static_cast<uint32_t>(kMaxMessageBytes + 1), stream);
+  wire::encode(MessageKind{0x0101}, stream);
+  append_frame(stream, 0x0101, {});
+  FrameReader reader;
+  reader.feed(stream);
+  EXPECT_FALSE(reader.next());
+  EXPECT_TRUE(reader.broken());
+  EXPECT_FALSE(reader.next());
+}
+
+TEST(DelayLine, ReleasesByTimeAndThenByArrival) {
+  struct Log : Actor {
+    void on_message(const Envelope& envelope) override { kinds.push_back(envelope.kind); }
+    void on_link_down(Address) override { kinds.push_back(-1); }
+    Micros poll() override { return kNever; }
+    std::vector<int> kinds;
+  } log;
+  DelayLine line;
+  line.hold(20, {Address{16}, 301});
+  line.hold(20, {Address{16}, 302});
+  line.hold_link_down(20, Address{16});
+  line.hold(10, {Address{32}, 303});
+  line.hold(21, {Address{32}, 304});
+  line.release(20, log);
+  EXPECT_EQ(log.kinds, (std::vector{303, 301, 302, -1}));
+  EXPECT_EQ(line.next_due(), 21);
+}
+
+}  // namespace
+}  // namespace moehub

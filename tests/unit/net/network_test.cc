@@ -1,0 +1,327 @@
+#include "net/network.h"
+
+#include <condition_variable>
+#include <future>
+#include <mutex>
+#include <numeric>
+
+#include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
+
+namespace moehub {
+namespace {
+
+namespace asio = boost::asio;
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::ContainsRegex;
+
+struct Note {
+  static constexpr MessageKind kKind = 0x0f01;
+  uint32_t number = 0;
+  Micros sent_at = 0;
+  Bytes padding;
+};
+
+struct Seen {
+  std::vector<uint32_t> numbers;
+  Address last_from;
+  Micros quickest = kNever;
+  size_t bytes = 0;
+  int links_down = 0;
+};
+
+class Recorder : public Actor {
+ public:
+  void on_message(const Envelope& envelope) override {
+    envelope.handle<Note>([&](const Note& note) {
+      const std::lock_guard lock(mutex_);
+      seen_.numbers.push_back(note.number);
+      seen_.last_from = envelope.from;
+      seen_.quickest = std::min(seen_.quickest, SystemClock().now() - note.sent_at);
+      seen_.bytes += note.padding.size();
+    });
+  }
+  void on_link_down(Address) override {
+    const std::lock_guard lock(mutex_);
+    ++seen_.links_down;
+  }
+  Micros poll() override {
+    changed_.notify_all();
+    return kNever;
+  }
+
+  Seen after(size_t messages, int links_down = 0) {
+    std::unique_lock lock(mutex_);
+    EXPECT_TRUE(changed_.wait_for(
+        lock, 60s, [&] { return seen_.numbers.size() >= messages && seen_.links_down >= links_down; }));
+    return seen_;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  Seen seen_;
+};
+
+NetworkOptions options_for(const std::string& name) {
+  return {.identity =
+              {.name = name, .model_fingerprint = 0xa1, .group = 0, .layout = "spans", .coordinators = "c0"},
+          .secret = "shared"};
+}
+
+// Lane 0 is plain and lane 1 has an io_context.
+struct TestNode {
+  explicit TestNode(const NetworkOptions& options)
+      : name(options.identity.name), network(Network::listen(options).value()) {
+    for (const Lane lane : {0, 1}) network->lane(lane).add(recorders[lane]);
+    network->lane(1).io();
+    network->start();
+  }
+
+  Address address(Lane lane = 0) const { return Address::of(node_id_of(name), lane); }
+  void learn(const TestNode& other, const std::string& host = "127.0.0.1") const {
+    network->set_directory({{node_id_of(other.name), {other.name, host, other.network->port()}}});
+  }
+  void send(Address to, uint32_t first = 0, uint32_t count = 1, size_t padding = 0, Lane from = 0) const {
+    LaneHost& lane = network->lane(from);
+    lane.post([=, &lane] {
+      for (uint32_t i = 0; i < count; ++i)
+        lane.send(to, Note{first + i, SystemClock().now(), Bytes(padding)});
+    });
+  }
+
+  std::string name;
+  std::array<Recorder, 2> recorders;
+  std::unique_ptr<Network> network;
+};
+
+std::vector<uint32_t> counting(uint32_t count) {
+  std::vector<uint32_t> numbers(count);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  return numbers;
+}
+
+class NetworkTest : public testing::Test {
+ protected:
+  NetworkTest() { spdlog::set_default_logger(std::make_shared<spdlog::logger>("test", log_)); }
+
+  // Both sides must log `pattern`, whose two values may come in either order.
+  void expect_refused(const NetworkOptions& stranger, const std::string& pattern) {
+    {
+      TestNode a(options_for("a"));
+      TestNode b(stranger);
+      b.learn(a);
+      b.send(a.address());
+      b.recorders[0].after(0, 1);
+      EXPECT_TRUE(a.recorders[0].after(0).numbers.empty());
+    }
+    EXPECT_THAT(log(), Contains(ContainsRegex("refused the link to a .*" + pattern)));
+    EXPECT_THAT(log(), Contains(ContainsRegex("refused the link from 127.0.0.1.*" + pattern)));
+  }
+  std::vector<std::string> log() const { return log_->last_formatted(); }
+
+ private:
+  std::shared_ptr<spdlog::sinks::ringbuffer_sink_mt> log_ =
+      std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(99);
+};
+
+TEST_F(NetworkTest, DeliversInOrderWithinAProcess) {
+  TestNode a(options_for("a"));
+  for (uint32_t first = 0; first < 1000; first += 10) a.send(a.address(1), first, 10);
+  a.send(a.address(0));
+  EXPECT_EQ(a.recorders[1].after(1000).numbers, counting(1000));
+  EXPECT_EQ(a.recorders[0].after(1).last_from, a.address(0));
+  EXPECT_EQ(a.network->traffic().writes, 0);
+}
+
+TEST_F(NetworkTest, DialsOnFirstSendAndAnswersOnTheSameSocket) {
+  TestNode a(options_for("a"));
+  TestNode b(options_for("b"));
+  a.learn(b, "localhost");
+  a.send(b.address(1), 0, 100);
+  const Seen seen = b.recorders[1].after(100);
+  EXPECT_EQ(seen.numbers, counting(100));
+  EXPECT_EQ(seen.last_from, a.address(0));
+  b.send(a.address(0), 0, 1, 0, 1);
+  EXPECT_EQ(a.recorders[0].after(1).last_from, b.address(1));
+  EXPECT_EQ(a.network->traffic().writes, 1);
+  EXPECT_EQ(a.network->traffic().links, 1);
+}
+
+TEST_F(NetworkTest, CrossedDialsLoseNothing) {
+  for (int round = 0; round < 20; ++round) {
+    TestNode a(options_for("a"));
+    TestNode b(options_for("b"));
+    a.learn(b);
+    b.learn(a);
+    for (uint32_t number = 0; number < 50; ++number) {
+      a.send(b.address(), number);
+      b.send(a.address(), number);
+      std::this_thread::sleep_for(50us);
+    }
+    for (TestNode* node : {&a, &b}) {
+      const Seen seen = node->recorders[0].after(50);
+      ASSERT_EQ(seen.numbers, counting(50));
+      ASSERT_EQ(seen.links_down, 0);
+    }
+  }
+}
+
+TEST_F(NetworkTest, CarriesMoreThanTheSocketHolds) {
+  TestNode a(options_for("a"));
+  TestNode b(options_for("b"));
+  a.learn(b);
+  a.send(b.address(), 0, 1, kMaxMessageBytes - 16);
+  a.send(b.address(), 1, 99, 100'000);
+  const Seen seen = b.recorders[0].after(100);
+  EXPECT_EQ(seen.numbers, counting(100));
+  EXPECT_EQ(seen.bytes, kMaxMessageBytes - 16 + 9'900'000);
+}
+
+TEST_F(NetworkTest, AFullQueueBreaksTheLinkInsteadOfLeavingAGap) {
+  TestNode a(options_for("a"));
+  TestNode b(options_for("b"));
+  a.learn(b);
+  a.send(b.address());
+  b.recorders[0].after(1);
+  a.send(b.address(), 100, 40, 1 << 20);
+  a.recorders[0].after(0, 1);
+  a.send(b.address(), 1);
+  EXPECT_EQ(b.recorders[0].after(2, 1).numbers, counting(2));
+}
+
+TEST_F(NetworkTest, ReportsADeadPeerAndReachesItsSuccessor) {
+  TestNode a(options_for("a"));
+  NetworkOptions options = options_for("b");
+  auto b = std::make_unique<TestNode>(options);
+  const Address address = b->address();
+  options.port = b->network->port();
+  a.learn(*b);
+  a.send(address);
+  b->recorders[0].after(1);
+  b.reset();
+  a.recorders[0].after(0, 1);
+  a.send(address, 1);
+  a.recorders[0].after(0, 2);
+  b = std::make_unique<TestNode>(options);
+  a.send(address, 2);
+  EXPECT_EQ(b->recorders[0].after(1).numbers, std::vector{2U});
+}
+
+TEST_F(NetworkTest, ARestartedPeerReplacesItsHalfOpenLink) {
+  TestNode a(options_for("a"));
+  TestNode old(options_for("b"));
+  TestNode restarted(options_for("b"));
+  a.learn(old);
+  a.send(old.address());
+  old.recorders[0].after(1);
+  restarted.learn(a);
+  restarted.send(a.address());
+  a.recorders[0].after(1, 1);
+  a.send(restarted.address(), 7);
+  EXPECT_EQ(restarted.recorders[0].after(1).numbers, std::vector{7U});
+}
+
+TEST_F(NetworkTest, AsksAboutANodeThatIsNotInTheDirectory) {
+  std::promise<void> asked;
+  NetworkOptions options = options_for("a");
+  options.on_unknown_node = [&] { asked.set_value(); };
+  TestNode a(options);
+  a.send(Address::of(node_id_of("b")));
+  a.recorders[0].after(0, 1);
+  EXPECT_EQ(asked.get_future().wait_for(0s), std::future_status::ready);
+}
+
+TEST_F(NetworkTest, NoMessageBeatsTheInjectedDelay) {
+  NetworkOptions options = options_for("a");
+  options.delay = 3 * kMillisecond;
+  TestNode a(options);
+  options.identity.name = "b";
+  TestNode b(options);
+  a.learn(b);
+  for (uint32_t number = 0; number < 100; ++number) {
+    for (const Lane lane : {0, 1}) a.send(b.address(lane), number);
+    std::this_thread::sleep_for(200us);
+  }
+  for (Recorder& recorder : b.recorders) {
+    const Seen seen = recorder.after(100);
+    EXPECT_EQ(seen.numbers, counting(100));
+    EXPECT_GE(seen.quickest, options.delay - 2);  // two clocks are each rounded to a microsecond
+  }
+}
+
+TEST_F(NetworkTest, AnAsioHandlerMaySend) {
+  TestNode a(options_for("a"));
+  LaneHost& lane = a.network->lane(1);
+  auto timer = std::make_shared<asio::steady_timer>(lane.io(), 1ms);
+  timer->async_wait([&, timer](auto) { lane.send(a.address(0), Note{5}); });
+  timer.reset();
+  EXPECT_EQ(a.recorders[0].after(1).numbers, std::vector{5U});
+}
+
+TEST_F(NetworkTest, RefusesAnotherSecret) {
+  NetworkOptions stranger = options_for("b");
+  stranger.secret = "other";
+  expect_refused(stranger, "different cluster secret");
+}
+
+TEST_F(NetworkTest, RefusesAnotherVersion) {
+  NetworkOptions stranger = options_for("b");
+  stranger.identity.protocol_version = 999;
+  expect_refused(stranger, fmt::format("(999 .* {0}|{0} .* 999)", kProtocolVersion));
+}
+
+TEST_F(NetworkTest, RefusesAnotherModel) {
+  NetworkOptions stranger = options_for("b");
+  stranger.identity.model_fingerprint = 0xb2;
+  expect_refused(stranger, "fingerprint .*(0a1.*0b2|0b2.*0a1)");
+}
+
+TEST_F(NetworkTest, RefusesAnotherLayout) {
+  NetworkOptions stranger = options_for("b");
+  stranger.identity.layout = "mixed";
+  expect_refused(stranger, "layout .*(spans.*mixed|mixed.*spans)");
+}
+
+TEST_F(NetworkTest, ComparesCoordinatorsOnlyWithinAGroup) {
+  NetworkOptions stranger = options_for("b");
+  stranger.identity.coordinators = "c7";
+  expect_refused(stranger, "coordinator list .*(c0.*c7|c7.*c0)");
+
+  stranger.identity.group = 1;
+  TestNode a(options_for("a"));
+  TestNode b(stranger);
+  b.learn(a);
+  b.send(a.address());
+  EXPECT_EQ(a.recorders[0].after(1).last_from, b.address());
+}
+
+TEST_F(NetworkTest, RefusesHttpAndLogsItOnce) {
+  TestNode a(options_for("a"));
+  for (int round = 0; round < 3; ++round) {
+    asio::io_context io;
+    asio::ip::tcp::socket socket(io);
+    socket.connect({asio::ip::address_v4::loopback(), a.network->port()});
+    asio::write(socket, asio::buffer(std::string("GET / HTTP/1.1\r\n\r\n")));
+    std::string reply;
+    boost::system::error_code closed;
+    asio::read(socket, asio::dynamic_buffer(reply), closed);
+  }
+  EXPECT_THAT(log(), testing::ElementsAre(ContainsRegex("sent an HTTP request")));
+}
+
+TEST_F(NetworkTest, NamesAPortThatIsTaken) {
+  const TestNode a(options_for("a"));
+  NetworkOptions options = options_for("b");
+  options.port = a.network->port();
+  EXPECT_THAT(Network::listen(options).error().message, ContainsRegex(std::to_string(options.port)));
+}
+
+}  // namespace
+}  // namespace moehub
