@@ -86,7 +86,8 @@ std::vector<const NodeConfig*> ClusterConfig::coordinators(GroupId group) const 
 }
 
 std::vector<const NodeConfig*> ClusterConfig::workers(GroupId group) const {
-  return select(nodes, [group](const auto& n) { return n.role == Role::kWorker && !n.spare && n.group == group; });
+  return select(nodes,
+                [group](const auto& n) { return n.role == Role::kWorker && !n.spare && n.group == group; });
 }
 
 std::vector<const NodeConfig*> ClusterConfig::spares() const {

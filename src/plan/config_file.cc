@@ -1,15 +1,12 @@
 // Reads, checks and writes the cluster file.
 
-#include <unistd.h>
-
 #include <algorithm>
-#include <cstring>
 #include <filesystem>
-#include <fstream>
 #include <map>
 
 #include <fmt/format.h>
 
+#include "base/files.h"
 #include "plan/config_keys.h"
 
 namespace moehub {
@@ -46,7 +43,8 @@ class Reader {
     read_table(file, cluster_keys(), config_, {"version", "settings", "node"});
     require(file, {"model", "secret_file", "node"});
     if (config_.tls_certificate.empty() != config_.tls_key.empty()) {
-      complain(file, config_.tls_key.empty() ? "tls_certificate" : "tls_key", "needs both TLS files to be set");
+      complain(file, config_.tls_key.empty() ? "tls_certificate" : "tls_key",
+               "needs both TLS files to be set");
     }
     for (std::string* file_path : {&config_.model, &config_.secret_file, &config_.keys_file,
                                    &config_.tls_certificate, &config_.tls_key}) {
@@ -131,8 +129,9 @@ class Reader {
       const NodeConfig* last = coordinators.empty() ? workers.back() : coordinators.back();
       const toml::table& table = *tables[last - config_.nodes.data()].as_table();
       if (coordinators.size() % 2 == 0 || coordinators.size() > 5) {
-        complain(table, "role",
-                 fmt::format("group {} has {} coordinators, and needs 1, 3 or 5", group, coordinators.size()));
+        complain(
+            table, "role",
+            fmt::format("group {} has {} coordinators, and needs 1, 3 or 5", group, coordinators.size()));
       }
       if (workers.empty()) complain(table, "group", fmt::format("group {} has no workers", group));
     }
@@ -183,13 +182,9 @@ Result<ClusterConfig> parse_cluster_config(std::string_view text, const std::str
 }
 
 Result<ClusterConfig> read_cluster_config(const std::string& path) {
-  std::error_code error;
-  const uintmax_t size = fs::file_size(path, error);
-  if (error) return fail(fmt::format("{}: {}", path, error.message()));
-  if (size > kMaxFileBytes) return fail(fmt::format("{}: larger than {} bytes", path, kMaxFileBytes));
-  std::ifstream file(path, std::ios::binary);
-  if (!file) return fail(fmt::format("{}: {}", path, std::strerror(errno)));
-  return parse_cluster_config(std::string(std::istreambuf_iterator<char>(file), {}), path);
+  return read_file(path, kMaxFileBytes).and_then([&](const std::string& text) {
+    return parse_cluster_config(text, path);
+  });
 }
 
 std::string format_cluster_config(const ClusterConfig& config) {
@@ -205,14 +200,7 @@ std::string format_cluster_config(const ClusterConfig& config) {
 }
 
 Result<> write_cluster_config(const ClusterConfig& config, const std::string& path) {
-  const std::string draft = fmt::format("{}.{}.tmp", path, getpid());
-  std::ofstream file(draft, std::ios::binary);
-  file << format_cluster_config(config);
-  file.close();
-  if (!file || std::rename(draft.c_str(), path.c_str()) != 0) {
-    return fail(fmt::format("cannot write {}: {}", path, std::strerror(errno)));
-  }
-  return {};
+  return write_file_atomically(path, format_cluster_config(config));
 }
 
 Result<> apply_override(ClusterConfig& config, std::string_view assignment) {

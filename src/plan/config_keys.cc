@@ -58,7 +58,8 @@ ConfigKey<Owner> worded_key(const std::string& name, const std::string& expected
     if (const auto* number = node.as_integer()) return parse(fmt::to_string(number->get()));
     return {};
   };
-  return key<Owner>(name, expected, field, parse_node, [=](const auto& value) { return quoted(format(value)); });
+  return key<Owner>(name, expected, field, parse_node,
+                    [=](const auto& value) { return quoted(format(value)); });
 }
 
 template <typename Owner>

@@ -3,11 +3,14 @@
 // From a cluster file and a model's shape to the cut. Pure and deterministic, so all nodes agree.
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "model/config.h"
 #include "plan/cluster_config.h"
 #include "plan/layout.h"
+#include "plan/placement.h"
 
 namespace moehub {
 
@@ -18,6 +21,21 @@ Result<Layout> settle_layout(ClusterConfig& config, const ModelConfig& model);
 
 // `cut` leaves nothing open.
 Layout make_layout(const Cut& cut, const ModelConfig& model);
+
+std::vector<PartNeed> part_needs(const Layout& layout, const ModelConfig& model, const Settings& settings);
+
+// The weights and planned caches that each coordinator holds.
+uint64_t coordinator_bytes(const Layout& layout, const ModelConfig& model, const Settings& settings);
+
+// Where a group's parts go when all its workers start empty, or the shortfall.
+Result<std::vector<Seat>> place_group(const ClusterConfig& config, GroupId group, const ModelConfig& model,
+                                      const Layout& layout);
+
+// Inclusive, ascending and merged.
+using LayerRanges = std::vector<std::pair<uint32_t, uint32_t>>;
+LayerRanges layers_of(const Layout& layout, const std::vector<PartId>& parts);
+// "0-9, 15".
+std::string format_layers(const LayerRanges& ranges);
 
 // A cap for workers that stand in for small machines: 10/48 of the experts in whole layers, or as much more
 // as a group of `workers` needs to hold two copies.

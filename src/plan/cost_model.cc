@@ -1,0 +1,217 @@
+#include "plan/cost_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "model/hidden.h"
+#include "model/weights.h"
+
+namespace moehub {
+namespace {
+
+constexpr const MachineCosts& kCosts = kMachineCosts;
+constexpr double kLongestTokenUs = 1e10;
+
+// Work on a set of like things (links, layers or experts), each paid for once by a batch that touches it.
+struct Demand {
+  double things = 0;
+  double touch_us = 0;
+  double uses = 0;  // by one token
+  double use_us = 0;
+};
+
+struct Server {
+  std::vector<Demand> demands;
+  double visits = 0;  // by one token
+  double waited = 0;  // those visits, less the ones that overlap with other servers'
+  double copies = 1;  // of this server
+  bool is_hub = false;
+
+  double batch_us(double tokens) const {
+    double total = 0;
+    for (const Demand& demand : demands) {
+      const double uses = tokens * demand.uses;
+      total += -std::expm1(-uses / demand.things) * demand.things * demand.touch_us + uses * demand.use_us;
+    }
+    return total;
+  }
+
+  // A row waits out half the batch in progress, then goes with all that arrived meanwhile.
+  double token_us(double other_tokens_per_us) const {
+    const double alone = batch_us(1 / visits);
+    const double rate = other_tokens_per_us * (1 + kCosts.prompt_rows);
+    double low = alone;
+    double high = kLongestTokenUs;
+    while (high > low * 1.001) {
+      const double cycle = std::sqrt(low * high);
+      (batch_us(1 / visits + rate * cycle) > cycle ? low : high) = cycle;
+    }
+    return copies * waited * (low + (low - alone) / 2);
+  }
+};
+
+double expert_multiply_adds(const ModelConfig& model) { return 3.0 * model.hidden * model.expert_width; }
+double cache_row_bytes(const ModelConfig& model) { return 2.0 * model.kv_heads * (model.head_size + 2); }
+
+double dense_row_us(const ModelConfig& model, const Span& span) {
+  double positions = 0;
+  for (uint32_t layer = span.first_layer; layer < span.first_layer + span.layer_count; ++layer) {
+    positions += model.attends_to_all(layer) ? kCosts.context : model.window;
+  }
+  const double matrices = 2.0 * model.hidden * (model.query_heads + model.kv_heads) * model.head_size +
+                          1.0 * model.hidden * model.experts + expert_multiply_adds(model);
+  const double attention = 2 * positions * model.query_heads * model.head_size;
+  return (span.layer_count * matrices + attention) / kCosts.multiply_adds_per_us +
+         positions * cache_row_bytes(model) / kCosts.memory_bytes_per_us +
+         span.layer_count * kCosts.layer_row_us;
+}
+
+// Builds the servers of one group.
+class Network {
+ public:
+  Network(const ClusterConfig& config, const ModelConfig& model, const Layout& layout)
+      : model_(model), layout_(layout), link_bytes_per_us_(config.settings.network_mbit_s / 8.0) {
+    const double shards = std::max<double>(1, layout.shards.size()) / model.layers;
+    if (!layout.shards.empty()) fan_out_ = shards * (1 - std::pow(1 - 1 / shards, model.experts_per_token));
+  }
+
+  // `share` of each part's rows come to this worker.
+  void add_worker(const NodeConfig& node, const std::vector<std::pair<PartId, double>>& shares) {
+    if (shares.empty()) return;
+    Server& server = servers.emplace_back();
+    const double pace = node.threads * node.speed / 100.0;
+    Demand experts;
+    Demand dispatches;
+    for (const auto& [part, share] : shares) {
+      if (layout_.is_span(part)) {
+        add_span(server, layout_.spans[part], share, pace, 1);
+        add_messages(server, 1, share, hidden_bytes(model_), 1);
+        continue;
+      }
+      const Shard& shard = layout_.shard(part);
+      const double fraction = share * shard.expert_count / model_.experts;
+      experts.things += shard.expert_count;
+      experts.uses += fraction * model_.experts_per_token;
+      dispatches.things += 1;
+      dispatches.uses += fraction * fan_out_;
+    }
+    if (dispatches.things == 0) return;
+    add_experts(server, experts.things, experts.uses, pace);
+    add_messages(server, dispatches.things, dispatches.uses, partial_bytes(model_), 1);
+    server.waited -= dispatches.uses * (1 - (1 + kCosts.fan_out_wait * std::log2(fan_out_)) / fan_out_);
+  }
+
+  void add_hubs(uint32_t coordinators, uint32_t lanes) {
+    Server& server = servers.emplace_back(Server{.copies = 1.0 * coordinators * lanes, .is_hub = true});
+    const double share = 1 / server.copies;
+    const double head = 1.0 * model_.vocabulary * model_.hidden;
+    server.demands.push_back(
+        {1, head / kCosts.memory_bytes_per_us, share, kCosts.sample_us + head / kCosts.multiply_adds_per_us});
+    if (layout_.kind == LayoutKind::kPerLayer) {
+      add_span(server, layout_.spans[0], share, 1, lanes);
+    } else {
+      add_messages(server, 1, share, hidden_bytes(model_), lanes);
+    }
+  }
+
+  std::vector<Server> servers;
+  double link_bytes = 0;
+
+ private:
+  // `sharers` threads share the node's link.
+  void add_messages(Server& server, double links, double rows, double row_bytes, double sharers) {
+    server.demands.push_back({links, kCosts.message_us, rows, kCosts.message_row_us});
+    add_bytes(server, rows, row_bytes, sharers);
+    server.visits += rows;
+    server.waited += rows;
+  }
+
+  void add_bytes(Server& server, double rows, double row_bytes, double sharers) {
+    server.demands.push_back({1, 0, rows, row_bytes * sharers / link_bytes_per_us_});
+    link_bytes += server.copies * rows * row_bytes;
+  }
+
+  void add_experts(Server& server, double count, double picks, double pace) const {
+    const double each = expert_multiply_adds(model_) / pace;
+    server.demands.push_back(
+        {count, each / kCosts.memory_bytes_per_us, picks, each / kCosts.multiply_adds_per_us});
+  }
+
+  void add_span(Server& server, const Span& span, double share, double pace, double sharers) {
+    const double layers = span.layer_count;
+    const double read_us = LayerWeights::bytes_for(model_) / kCosts.memory_bytes_per_us;
+    server.demands.push_back(
+        {layers, read_us / pace, share * layers, dense_row_us(model_, span) / layers / pace});
+    add_bytes(server, share, layers * cache_row_bytes(model_), sharers);  // to the mirror
+    if (layout_.shards.empty()) {
+      return add_experts(server, layers * model_.experts, share * layers * model_.experts_per_token, pace);
+    }
+    // A row waits once for each layer, however many shards it goes to.
+    add_messages(server, layers, share * layers, fan_out_ * expert_input_bytes(model_), sharers);
+    server.demands.push_back({layers, kCosts.message_us * (fan_out_ - 1), share * layers, 0});
+  }
+
+  const ModelConfig& model_;
+  const Layout& layout_;
+  const double link_bytes_per_us_;
+  double fan_out_ = 1;
+};
+
+}  // namespace
+
+double round_trips_per_token(const Layout& layout, const ModelConfig& model) {
+  const double forwarding = layout.kind == LayoutKind::kPerLayer ? 0 : (layout.spans.size() + 1) / 2.0;
+  return forwarding + (layout.shards.empty() ? 0 : model.layers);
+}
+
+double part_work_us(const Layout& layout, PartId part, const ModelConfig& model) {
+  const double layer_us = model.experts_per_token * expert_multiply_adds(model) / kCosts.multiply_adds_per_us;
+  if (!layout.is_span(part)) return layer_us * layout.shard(part).expert_count / model.experts;
+  const Span& span = layout.spans[part];
+  return dense_row_us(model, span) + (layout.shards.empty() ? span.layer_count * layer_us : 0);
+}
+
+uint32_t hub_lanes_for(const Settings& settings, LayoutKind kind) {
+  if (settings.hub_lanes != 0) return settings.hub_lanes;
+  return kind == LayoutKind::kPerLayer ? 4 : 2;
+}
+
+Prediction predict(const ClusterConfig& config, const ModelConfig& model, const Layout& layout,
+                   const std::vector<Seat>& seats, uint32_t streams) {
+  std::vector<double> holder_speed(layout.part_count());
+  for (const Seat& seat : seats) {
+    for (const PartId part : seat.parts) holder_speed[part] += seat.speed;
+  }
+  Network network(config, model, layout);
+  for (const Seat& seat : seats) {
+    std::vector<std::pair<PartId, double>> shares;
+    shares.reserve(seat.parts.size());
+    for (const PartId part : seat.parts) shares.emplace_back(part, seat.speed / holder_speed[part]);
+    network.add_worker(*config.find(seat.node), shares);
+  }
+  network.add_hubs(config.coordinators(config.find(seats.front().node)->group).size(),
+                   hub_lanes_for(config.settings, layout.kind));
+
+  const double round_trip_us = config.rtt_ms * 1000 + config.settings.network_round_trip_us;
+  Prediction prediction{.wire_us = round_trips_per_token(layout, model) * round_trip_us,
+                        .link_bytes_per_token = network.link_bytes};
+  // Slower tokens mean lighter servers, so exactly one gap is the sum of its own parts.
+  double low = std::max(1.0, prediction.wire_us);
+  double high = kLongestTokenUs;
+  while (high > low * 1.002) {
+    const double gap = std::sqrt(low * high);
+    double hubs = 0;
+    double workers = 0;
+    for (const Server& server : network.servers) {
+      (server.is_hub ? hubs : workers) += server.token_us((streams - 1) / gap);
+    }
+    (prediction.wire_us + hubs + workers > gap ? low : high) = gap;
+    prediction.bottleneck = prediction.wire_us > std::max(hubs, workers) ? "round trips"
+                            : hubs > workers                             ? "hubs"
+                                                                         : "workers";
+  }
+  prediction.token_us = high;
+  return prediction;
+}
+
+}  // namespace moehub

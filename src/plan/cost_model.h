@@ -1,0 +1,49 @@
+#pragma once
+
+// Predicts a layout's speed. Each thread is a server that takes whatever is waiting as its next batch, and
+// the streams circulate among the servers.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "model/config.h"
+#include "plan/cluster_config.h"
+#include "plan/placement.h"
+
+namespace moehub {
+
+// One core of an AMD EPYC with AVX-512 VNNI, which is what speed = 100 means. Only ratios choose a layout.
+struct MachineCosts {
+  double multiply_adds_per_us = 80'000;
+  double memory_bytes_per_us = 10'000;
+  double layer_row_us = 0.6;  // norms, softmax and routing for one row in one layer
+  double message_us = 25;     // to read, wake for and write one batch on a link
+  double message_row_us = 0.3;
+  double sample_us = 15;       // embedding, sampling and reporting one token, without the head's matrix
+  double prompt_rows = 0.5;    // for each token made
+  double fan_out_wait = 0.15;  // the last of several replies is this much later for each doubling
+  uint32_t context = 2000;     // of the average step
+};
+constexpr MachineCosts kMachineCosts;
+
+struct Prediction {
+  double token_us = 0;  // between two tokens of one stream
+  double wire_us = 0;   // of which in flight
+  double link_bytes_per_token = 0;
+  std::string bottleneck;  // where a token spends the most time: "round trips", "workers" or "hubs"
+};
+
+double round_trips_per_token(const Layout& layout, const ModelConfig& model);
+
+// Microseconds of arithmetic that one token needs from a part.
+double part_work_us(const Layout& layout, PartId part, const ModelConfig& model);
+
+// For `streams` at once in the group that `seats` are the workers of. Every part has a holder.
+Prediction predict(const ClusterConfig& config, const ModelConfig& model, const Layout& layout,
+                   const std::vector<Seat>& seats, uint32_t streams);
+
+// settings.hub_lanes, or else the default for this kind of layout.
+uint32_t hub_lanes_for(const Settings& settings, LayoutKind kind);
+
+}  // namespace moehub

@@ -1,0 +1,232 @@
+#include "plan/placement.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <optional>
+#include <set>
+#include <utility>
+
+namespace moehub {
+namespace {
+
+constexpr double kMoveMargin = 1.25;
+constexpr uint32_t kCopiesLeftByAMove = 2;
+
+// The seats, with the running totals that each choice needs.
+class Board {
+ public:
+  Board(const std::vector<PartNeed>& needs, std::vector<Seat>& seats)
+      : needs_(needs), seats_(seats), used_(seats.size()), holders_(needs.size()) {
+    std::set<uint32_t> machines;
+    for (const Seat& seat : seats) machines.insert(seat.machine);
+    // On a single machine, copies can still outlive a process.
+    one_machine_ = machines.size() == 1;
+    domain_count_ = one_machine_ ? seats.size() : machines.size();
+    for (size_t seat = 0; seat < seats.size(); ++seat) {
+      for (const PartId part : std::exchange(seats[seat].parts, {})) {
+        if (part < needs.size() && fits(seat, part)) add(seat, part);
+      }
+    }
+  }
+
+  uint32_t copies(PartId part) const { return holders_[part].domains.size(); }
+  uint32_t required(PartId part) const { return std::min<uint32_t>(needs_[part].min_copies, domain_count_); }
+  bool wants_more(PartId part) const { return holders_[part].count < needs_[part].max_copies; }
+  double pressure(PartId part, double lost_speed = 0) const {
+    return needs_[part].load / std::max(holders_[part].speed - lost_speed, 1e-9);
+  }
+  bool adds_a_domain(size_t seat, PartId part) const {
+    return !holders_[part].domains.contains(domain(seat));
+  }
+
+  bool fits(size_t seat, PartId part) const {
+    return used_[seat].bytes + needs_[part].bytes() <= seats_[seat].memory &&
+           used_[seat].experts + needs_[part].experts <= seats_[seat].max_experts &&
+           !std::ranges::binary_search(seats_[seat].parts, part);
+  }
+
+  // The least busy seat with room, on a machine without a copy if possible.
+  template <typename Allowed>
+  std::optional<size_t> best_seat(PartId part, Allowed allowed) const {
+    std::optional<size_t> best;
+    std::pair<bool, double> best_rank;
+    for (size_t seat = 0; seat < seats_.size(); ++seat) {
+      if (!fits(seat, part) || !allowed(seat)) continue;
+      const std::pair rank(!adds_a_domain(seat, part),
+                           (used_[seat].load + needs_[part].load) / seats_[seat].speed);
+      if (best && rank >= best_rank) continue;
+      best = seat;
+      best_rank = rank;
+    }
+    return best;
+  }
+
+  void add(size_t seat, PartId part) {
+    std::vector<PartId>& parts = seats_[seat].parts;
+    parts.insert(std::ranges::upper_bound(parts, part), part);
+    count(seat, part, 1);
+  }
+
+  void remove(size_t seat, PartId part) {
+    std::erase(seats_[seat].parts, part);
+    count(seat, part, -1);
+  }
+
+  // Whether `part` has copies enough without the one on `seat`.
+  bool is_extra(size_t seat, PartId part) const {
+    const bool alone = holders_[part].domains.at(domain(seat)) == 1;
+    return copies(part) - alone >= std::max(required(part), kCopiesLeftByAMove);
+  }
+
+  // Frees room for `part` on `seat`, coolest parts first, by giving up those that `give_up` can do without.
+  // Changes nothing unless it succeeds.
+  template <typename GiveUp>
+  bool swap_in(size_t seat, PartId part, GiveUp give_up) {
+    std::vector<PartId> held = seats_[seat].parts;
+    if (std::ranges::binary_search(held, part)) return false;
+    std::ranges::stable_sort(held, {}, [&](PartId other) { return pressure(other, seats_[seat].speed); });
+    std::vector<std::pair<PartId, std::optional<size_t>>> undo;
+    for (const PartId other : held) {
+      std::optional<size_t> new_seat;
+      if (fits(seat, part) || !give_up(other, new_seat)) continue;
+      remove(seat, other);
+      if (new_seat) add(*new_seat, other);
+      undo.emplace_back(other, new_seat);
+    }
+    if (fits(seat, part)) {
+      add(seat, part);
+      return true;
+    }
+    for (const auto& [other, new_seat] : undo) {
+      if (new_seat) remove(*new_seat, other);
+      add(seat, other);
+    }
+    return false;
+  }
+
+ private:
+  struct Used {
+    uint64_t bytes = 0;
+    uint32_t experts = 0;
+    double load = 0;
+  };
+  struct Holders {
+    std::map<uint32_t, uint32_t> domains;  // copies on each
+    uint32_t count = 0;
+    double speed = 0;
+  };
+
+  uint32_t domain(size_t seat) const { return one_machine_ ? seats_[seat].node : seats_[seat].machine; }
+
+  void count(size_t seat, PartId part, int sign) {
+    used_[seat].bytes += sign * needs_[part].bytes();
+    used_[seat].experts += sign * needs_[part].experts;
+    used_[seat].load += sign * needs_[part].load;
+    Holders& holders = holders_[part];
+    holders.count += sign;
+    holders.speed += sign * static_cast<double>(seats_[seat].speed);
+    if ((holders.domains[domain(seat)] += sign) == 0) holders.domains.erase(domain(seat));
+  }
+
+  const std::vector<PartNeed>& needs_;
+  std::vector<Seat>& seats_;
+  std::vector<Used> used_;
+  std::vector<Holders> holders_;
+  bool one_machine_ = false;
+  size_t domain_count_ = 0;
+};
+
+// Makes room at the cost of extra copies, or failing that by handing parts on to workers that have room.
+// A worker loads only after it has dropped, so one that gives up parts (`moved`) is never handed any.
+bool make_room(Board& board, PartId part, Moves moves, std::vector<bool>& moved) {
+  for (const bool hand_on : {false, true}) {
+    for (size_t seat = 0; seat < moved.size(); ++seat) {
+      if (moved[seat] || !board.adds_a_domain(seat, part)) continue;
+      std::vector<size_t> involved{seat};
+      const auto give_up = [&](PartId other, std::optional<size_t>& new_seat) {
+        if (board.is_extra(seat, other)) return true;
+        if (!hand_on || (moves != Moves::kAny && board.copies(other) < kCopiesLeftByAMove)) return false;
+        new_seat =
+            board.best_seat(other, [&](size_t to) { return !moved[to] && board.adds_a_domain(to, other); });
+        if (new_seat) involved.push_back(*new_seat);
+        return new_seat.has_value();
+      };
+      if (!board.swap_in(seat, part, give_up)) continue;
+      for (const size_t each : involved) moved[each] = moves == Moves::kOneEach;
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+Seat seat_for(const NodeConfig& worker, uint32_t total_experts) {
+  const Share share = worker.max_expert_share;
+  return {.node = worker.id(),
+          .machine = worker.machine_id(),
+          .memory = worker.memory,
+          .max_experts = static_cast<uint32_t>(uint64_t{total_experts} * share.numerator / share.denominator),
+          .speed = worker.speed};
+}
+
+std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& seats,
+                                            Moves moves) {
+  Board board(needs, seats);
+  std::vector<PartId> largest_first(needs.size());
+  std::iota(largest_first.begin(), largest_first.end(), 0);
+  std::ranges::stable_sort(largest_first, std::greater(),
+                           [&](PartId part) { return std::pair(needs[part].experts, needs[part].bytes()); });
+  std::vector<bool> moved(seats.size());
+  std::vector<uint32_t> missing(needs.size());
+  // Every part's first copy comes before any part's second.
+  for (uint32_t level = 1, more = 1; more != 0; ++level) {
+    more = 0;
+    for (const PartId part : largest_first) {
+      more += board.required(part) > level;
+      if (board.required(part) < level || board.copies(part) >= level) continue;
+      if (const auto seat = board.best_seat(part, [&](size_t to) { return board.adds_a_domain(to, part); })) {
+        board.add(*seat, part);
+      } else if (missing[part] > 0 || moves == Moves::kNone || !make_room(board, part, moves, moved)) {
+        ++missing[part];
+      }
+    }
+  }
+  return missing;
+}
+
+void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& seats) {
+  Board board(needs, seats);
+  std::vector<PartId> open(needs.size());
+  std::iota(open.begin(), open.end(), 0);
+  while (!open.empty()) {
+    const auto part = std::ranges::max_element(open, {}, [&](PartId each) { return board.pressure(each); });
+    const auto seat = board.best_seat(*part, [&](size_t) { return board.wants_more(*part); });
+    if (seat) {
+      board.add(*seat, *part);
+    } else {
+      open.erase(part);
+    }
+  }
+}
+
+bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<Seat>& seats) {
+  Board board(needs, seats);
+  std::optional<PartId> hot;
+  for (PartId part = 0; part < needs.size(); ++part) {
+    const bool can_grow = board.wants_more(part) && board.copies(part) > 0;
+    if (can_grow && (!hot || board.pressure(part) > board.pressure(*hot))) hot = part;
+  }
+  if (!hot) return false;
+  const double limit = board.pressure(*hot) / kMoveMargin;
+  for (size_t seat = 0; seat < seats.size(); ++seat) {
+    const auto give_up = [&](PartId other, std::optional<size_t>&) {
+      return board.is_extra(seat, other) && board.pressure(other, seats[seat].speed) < limit;
+    };
+    if (board.swap_in(seat, *hot, give_up)) return true;
+  }
+  return false;
+}
+
+}  // namespace moehub

@@ -1,0 +1,56 @@
+#pragma once
+
+// Which worker holds which parts. Pure and deterministic; each function starts from what is held already,
+// because moving a part costs a load and its streams' caches.
+
+#include <cstdint>
+#include <vector>
+
+#include "plan/cluster_config.h"
+#include "plan/layout.h"
+
+namespace moehub {
+
+// What one copy of a part takes. A list of these is indexed by PartId.
+struct PartNeed {
+  uint64_t weight_bytes = 0;
+  uint64_t cache_bytes = 0;  // for all the planned streams, as one of only two copies must hold
+  uint32_t experts = 0;      // routed, over all its layers
+  double load = 0;           // the whole part's work, in any unit
+  uint32_t min_copies = 0;   // on different machines, as far as there are that many
+  uint32_t max_copies = 0;   // 0 for a span that the coordinators run
+
+  uint64_t bytes() const { return weight_bytes + cache_bytes; }
+};
+
+struct Seat {
+  NodeId node = 0;
+  uint32_t machine = 0;
+  uint64_t memory = 0;
+  uint32_t max_experts = 0;
+  uint32_t speed = 100;
+  std::vector<PartId> parts;  // ascending
+};
+
+// An empty seat for a worker of a model with `total_experts` routed experts in all.
+Seat seat_for(const NodeConfig& worker, uint32_t total_experts);
+
+enum class Moves : uint8_t {
+  kNone,     // only add copies
+  kOneEach,  // a worker may give up parts once, where two other copies remain
+  kAny,      // nothing is loaded yet
+};
+
+// Gives each part min_copies before anything else, if need be in place of another part's extra copy. Returns
+// how many of those copies found no room, for each part.
+std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& seats,
+                                            Moves moves);
+
+// Fills the remaining room, each copy going to the part with the most load for its holders' speed.
+void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& seats);
+
+// Turns one extra copy of a cool part into a copy of the hottest, if the cool one stays clearly cooler than
+// the hot one was. That margin is why no later call undoes it. False if nothing moved.
+bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<Seat>& seats);
+
+}  // namespace moehub

@@ -1,0 +1,236 @@
+#include "plan/planner.h"
+
+#include <algorithm>
+#include <limits>
+#include <set>
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "model/span_cache.h"
+#include "model/weights.h"
+#include "plan/cost_model.h"
+
+namespace moehub {
+namespace {
+
+// A finer cut must promise this much more speed: the cost model is not sharper than that.
+constexpr double kWorthwhileGain = 1.05;
+// Past the coarsest cuts that fit, finer ones only add round trips.
+constexpr uint32_t kCutsCompared = 6;
+// In the mixed layout each runner has links to every shard's holders, so runners stay few.
+constexpr uint32_t kMixedSpanCopies = 4;
+constexpr uint32_t kLayersInAMixedSpan = 8;
+
+uint32_t divide_up(uint32_t a, uint32_t b) { return (a + b - 1) / b; }
+
+// The first item and size of each of `pieces` runs, the longer ones first.
+std::vector<std::pair<uint32_t, uint32_t>> split_evenly(uint32_t items, uint32_t pieces) {
+  std::vector<std::pair<uint32_t, uint32_t>> runs;
+  for (uint32_t piece = 0, first = 0; piece < pieces; ++piece) {
+    runs.emplace_back(first, items / pieces + (piece < items % pieces));
+    first += runs.back().second;
+  }
+  return runs;
+}
+
+// Coarsest first.
+std::vector<Cut> candidate_cuts(const Cut& wanted, LayoutKind kind, const ModelConfig& model) {
+  std::vector<Cut> cuts;
+  if (kind == LayoutKind::kSpans) {
+    for (uint32_t spans = 1; spans <= model.layers; ++spans) {
+      if (wanted.spans == 0 || wanted.spans == spans) cuts.push_back({kind, spans, 0});
+    }
+    return cuts;
+  }
+  uint32_t spans = wanted.spans != 0 ? wanted.spans : divide_up(model.layers, kLayersInAMixedSpan);
+  if (kind == LayoutKind::kPerLayer) spans = 0;
+  if (wanted.shards_per_layer != 0) return {{kind, spans, wanted.shards_per_layer}};
+  for (uint32_t shards = 1; shards <= std::min(model.experts, 32U); shards += shards < 4 ? 1 : shards) {
+    cuts.push_back({kind, spans, shards});
+  }
+  return cuts;
+}
+
+std::vector<Seat> empty_seats(const ClusterConfig& config, GroupId group, const ModelConfig& model) {
+  std::vector<Seat> seats;
+  for (const NodeConfig* worker : config.workers(group)) {
+    seats.push_back(seat_for(*worker, model.layers * model.experts));
+  }
+  return seats;
+}
+
+struct Shortfall {
+  uint64_t bytes = 0;
+  std::string message;
+};
+
+// Places the required copies in `seats`.
+Shortfall find_shortfall(const ClusterConfig& config, GroupId group, const ModelConfig& model,
+                         const Layout& layout, std::vector<Seat>& seats) {
+  const uint64_t hub_bytes = coordinator_bytes(layout, model, config.settings);
+  for (const NodeConfig* node : config.coordinators(group)) {
+    if (node->memory >= hub_bytes) continue;
+    const uint64_t bytes = hub_bytes - node->memory;
+    return {bytes, fmt::format("coordinator {} is short of {} bytes of memory: the {} layout needs {} there",
+                               node->name, bytes, layout_name(layout.kind), hub_bytes)};
+  }
+  const std::vector<PartNeed> needs = part_needs(layout, model, config.settings);
+  const std::vector<uint32_t> missing = place_required_copies(needs, seats, Moves::kAny);
+  uint64_t bytes = 0;
+  for (PartId part = 0; part < needs.size(); ++part) bytes += missing[part] * needs[part].bytes();
+  if (bytes == 0) return {};
+  return {bytes,
+          fmt::format("group {} is short of {} bytes: its {} workers have no room, within their memory and "
+                      "max_expert_share, for {} copies of the model on different machines with caches "
+                      "for {} streams ({} layout)",
+                      group, bytes, seats.size(), config.settings.min_copies, config.settings.planned_streams,
+                      layout_name(layout.kind))};
+}
+
+// The predicted fastest cut that fits every group, or else the smallest shortfall.
+Result<Cut> choose_cut(const ClusterConfig& config, const ModelConfig& model) {
+  const std::vector<GroupId> groups = config.groups();
+  std::optional<Cut> best;
+  double best_us = std::numeric_limits<double>::infinity();
+  Shortfall least{std::numeric_limits<uint64_t>::max()};
+  for (const LayoutKind kind : {LayoutKind::kSpans, LayoutKind::kPerLayer, LayoutKind::kMixed}) {
+    if (config.cut.kind.value_or(kind) != kind) continue;
+    uint32_t compared = 0;
+    const std::vector<Cut> cuts = candidate_cuts(config.cut, kind, model);
+    for (const Cut& cut : cuts) {
+      const Layout layout = make_layout(cut, model);
+      Shortfall shortfall;
+      for (size_t i = 0; i < groups.size() && shortfall.bytes == 0; ++i) {
+        std::vector<Seat> seats = empty_seats(config, groups[i], model);
+        shortfall = find_shortfall(config, groups[i], model, layout, seats);
+      }
+      if (shortfall.bytes > 0) {
+        if (shortfall.bytes < least.bytes) least = shortfall;
+        continue;
+      }
+      if (config.cut.kind && cuts.size() == 1) return cut;
+      const std::vector<Seat> seats = *place_group(config, groups.front(), model, layout);
+      const double token_us = predict(config, model, layout, seats, config.settings.planned_streams).token_us;
+      if (token_us * kWorthwhileGain < best_us) {
+        best = cut;
+        best_us = token_us;
+      }
+      if (++compared == kCutsCompared) break;
+    }
+  }
+  if (!best) return fail(least.message);
+  return *best;
+}
+
+}  // namespace
+
+Result<Layout> settle_layout(ClusterConfig& config, const ModelConfig& model) {
+  if (config.cut.spans > model.layers) {
+    return fail(fmt::format("spans: {} is more than the model's {} layers", config.cut.spans, model.layers));
+  }
+  if (config.cut.shards_per_layer > model.experts) {
+    return fail(fmt::format("shards_per_layer: {} is more than the {} experts in a layer",
+                            config.cut.shards_per_layer, model.experts));
+  }
+  const auto without_workers = [&](GroupId group) { return config.workers(group).empty(); };
+  if (config.groups().empty() || std::ranges::any_of(config.groups(), without_workers)) {
+    return fail("every group needs a worker");
+  }
+  return choose_cut(config, model).map([&](const Cut& cut) {
+    config.cut = cut;
+    config.settings.hub_lanes = hub_lanes_for(config.settings, *cut.kind);
+    return make_layout(cut, model);
+  });
+}
+
+Layout make_layout(const Cut& cut, const ModelConfig& model) {
+  Layout layout{.kind = cut.kind.value()};
+  const uint32_t spans = layout.kind == LayoutKind::kPerLayer ? 1 : cut.spans;
+  MOEHUB_CHECK(spans > 0 && (layout.kind == LayoutKind::kSpans || cut.shards_per_layer > 0));
+  for (const auto& [first, count] : split_evenly(model.layers, spans)) layout.spans.push_back({first, count});
+  for (uint32_t layer = 0; layer < model.layers && layout.kind != LayoutKind::kSpans; ++layer) {
+    for (const auto& [first, count] : split_evenly(model.experts, cut.shards_per_layer)) {
+      layout.shards.push_back({layer, 1, first, count});
+    }
+  }
+  return layout;
+}
+
+std::vector<PartNeed> part_needs(const Layout& layout, const ModelConfig& model, const Settings& settings) {
+  const uint32_t context = std::min(settings.planned_context, model.context_limit);
+  std::vector<PartNeed> needs;
+  for (PartId part = 0; part < layout.part_count(); ++part) {
+    PartNeed need{.load = part_work_us(layout, part, model),
+                  .min_copies = settings.min_copies,
+                  .max_copies = std::numeric_limits<uint32_t>::max()};
+    if (!layout.is_span(part)) {
+      const Shard& shard = layout.shard(part);
+      need.weight_bytes = shard.layer_count * ExpertWeights::bytes_for(model, shard.expert_count);
+      need.experts = shard.layer_count * shard.expert_count;
+    } else {
+      const Span& span = layout.spans[part];
+      need.weight_bytes = span.layer_count * LayerWeights::bytes_for(model);
+      need.cache_bytes =
+          settings.planned_streams * SpanCache::bytes_for(model, span.first_layer, span.layer_count, context);
+      if (layout.kind == LayoutKind::kSpans) {
+        need.weight_bytes += span.layer_count * ExpertWeights::bytes_for(model, model.experts);
+        need.experts = span.layer_count * model.experts;
+      } else if (layout.kind == LayoutKind::kMixed) {
+        need.max_copies = std::max(kMixedSpanCopies, settings.min_copies);
+      } else {
+        need.min_copies = need.max_copies = 0;
+      }
+    }
+    needs.push_back(need);
+  }
+  return needs;
+}
+
+uint64_t coordinator_bytes(const Layout& layout, const ModelConfig& model, const Settings& settings) {
+  const bool runs_the_span = layout.kind == LayoutKind::kPerLayer;
+  return HeadWeights::bytes_for(model) + (runs_the_span ? part_needs(layout, model, settings)[0].bytes() : 0);
+}
+
+Result<std::vector<Seat>> place_group(const ClusterConfig& config, GroupId group, const ModelConfig& model,
+                                      const Layout& layout) {
+  std::vector<Seat> seats = empty_seats(config, group, model);
+  const Shortfall shortfall = find_shortfall(config, group, model, layout, seats);
+  if (shortfall.bytes > 0) return fail(shortfall.message);
+  place_extra_copies(part_needs(layout, model, config.settings), seats);
+  return seats;
+}
+
+LayerRanges layers_of(const Layout& layout, const std::vector<PartId>& parts) {
+  std::set<uint32_t> layers;
+  for (const PartId part : parts) {
+    const Span span = layout.is_span(part)
+                          ? layout.spans[part]
+                          : Span{layout.shard(part).first_layer, layout.shard(part).layer_count};
+    for (uint32_t offset = 0; offset < span.layer_count; ++offset) layers.insert(span.first_layer + offset);
+  }
+  LayerRanges ranges;
+  for (const uint32_t layer : layers) {
+    if (ranges.empty() || ranges.back().second + 1 != layer) ranges.emplace_back(layer, layer);
+    ranges.back().second = layer;
+  }
+  return ranges;
+}
+
+std::string format_layers(const LayerRanges& ranges) {
+  std::string text;
+  for (const auto& [first, last] : ranges) {
+    text += fmt::format("{}{}", text.empty() ? "" : ", ", first);
+    if (last != first) text += fmt::format("-{}", last);
+  }
+  return text;
+}
+
+Share stand_in_expert_share(const ModelConfig& model, uint32_t workers) {
+  if (workers <= 2) return {};
+  const uint32_t needed =
+      workers == 3 ? 2 * divide_up(model.layers, 3) : divide_up(model.layers, workers / 2);
+  return {std::min(model.layers, std::max(needed, divide_up(model.layers * 10, 48))), model.layers};
+}
+
+}  // namespace moehub
