@@ -28,6 +28,9 @@ struct ModelFolder {
 // Reads the configuration, manifest and tokenizer, but no weights: milliseconds for any model.
 Result<ModelFolder> open_model(const std::filesystem::path& dir);
 
+// Reads every tensor, on every core. The error names the first damaged file.
+Result<> verify_weights(const ModelFolder& model);
+
 struct WriteOptions {
   bool with_weights = true;
   // Called after each weight file, from one thread at a time.

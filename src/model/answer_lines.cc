@@ -1,0 +1,107 @@
+#include "model/answer_lines.h"
+
+#include <istream>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <ostream>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "base/parallel.h"
+#include "model/answer.h"
+#include "model/request_parsing.h"
+#include "model/utf8.h"
+
+namespace moehub {
+namespace {
+
+struct Job {
+  size_t order = 0;
+  Generation generation;
+};
+
+// Hands out the input's requests to any thread, up to the first bad one.
+class RequestReader {
+ public:
+  RequestReader(const ModelFolder& model, std::istream& in) : model_(model), in_(in) {}
+
+  std::optional<Job> next() {
+    const std::lock_guard lock(mutex_);
+    for (std::string line; outcome_ && std::getline(in_, line);) {
+      ++line_number_;
+      if (without_bom(line).find_first_not_of(" \t\r") == std::string_view::npos) continue;
+      auto request = parse_request_body(line).and_then([&](const nlohmann::json& body) {
+        return parse_completion(body, *model_.tokenizer, model_.config);
+      });
+      if (request) return Job{jobs_++, std::move(request->generation)};
+      outcome_ = fail(fmt::format("line {}: {}", line_number_, request.error().message));
+    }
+    if (in_.bad()) outcome_ = fail("cannot read the requests");
+    return {};
+  }
+
+  const Result<>& outcome() const { return outcome_; }
+
+ private:
+  const ModelFolder& model_;
+  std::istream& in_;
+  std::mutex mutex_;
+  size_t line_number_ = 0;
+  size_t jobs_ = 0;
+  Result<> outcome_;
+};
+
+// Takes lines from any thread and writes them in order.
+class OrderedWriter {
+ public:
+  explicit OrderedWriter(std::ostream& out) : out_(out) {}
+
+  Result<> write(size_t order, std::string line) {
+    const std::lock_guard lock(mutex_);
+    waiting_[order] = std::move(line);
+    for (; waiting_.contains(written_); ++written_) out_ << waiting_.extract(written_).mapped() << '\n';
+    if (!out_.flush()) return fail("cannot write the answers");
+    return {};
+  }
+
+ private:
+  std::ostream& out_;
+  std::mutex mutex_;
+  std::map<size_t, std::string> waiting_;
+  size_t written_ = 0;
+};
+
+std::string to_line(const Answer& answer, bool with_checksums) {
+  nlohmann::ordered_json line = {{"token_ids", answer.tokens},
+                                 {"text", answer.text},
+                                 {"finish_reason", answer.finish == Finish::kStop ? "stop" : "length"}};
+  if (with_checksums) {
+    for (const uint64_t checksum : answer.checksums)
+      line["checksums"].push_back(fmt::format("{:016x}", checksum));
+  }
+  return line.dump();
+}
+
+}  // namespace
+
+Result<> answer_lines(const ModelFolder& model, std::istream& in, std::ostream& out,
+                      const AnswerLinesOptions& options) {
+  const ReferenceModel reference(*model.weights);
+  RequestReader reader(model, in);
+  OrderedWriter writer(out);
+  const auto work = [&](size_t) -> Result<> {
+    while (const std::optional<Job> job = reader.next()) {
+      Result<> done = reference_answer(reference, model.tokenizer.get(), job->generation)
+                          .and_then([&](const Answer& answer) {
+                            return writer.write(job->order, to_line(answer, options.checksums));
+                          });
+      if (!done) return done;
+    }
+    return {};
+  };
+  return run_in_parallel(options.threads, work, options.threads).and_then([&] { return reader.outcome(); });
+}
+
+}  // namespace moehub

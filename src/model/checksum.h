@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+namespace moehub {
+
+// XXH3-64 as a model folder records it, and as `xxhsum -H3` prints it. It catches damage, not forgery.
+inline std::string checksum_of(const auto& bytes) {
+  return fmt::format("{:016x}", XXH3_64bits(bytes.data(), bytes.size()));
+}
+
+}  // namespace moehub

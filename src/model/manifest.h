@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "model/config.h"
+#include "model/safetensors.h"
+
+namespace moehub {
+
+// The contents of manifest.json: enough to check any one file of a model, and to name the model unread.
+struct Manifest {
+  std::string tokenizer_checksum;
+  bool weightless = false;
+  std::map<std::string, FileRecord> files;
+  // The checksum of a configuration and of `files`, set when the files came from that configuration's
+  // formula. A change to either breaks it.
+  std::string synthetic_seal;
+
+  void seal_as_synthetic(const ModelConfig& config);
+  // Whether the weights follow from the configuration alone.
+  bool is_synthetic(const ModelConfig& config) const;
+  uint64_t fingerprint(const ModelConfig& config) const;
+};
+
+std::string manifest_to_json(const Manifest& manifest);
+// Refuses another format or arithmetic version.
+Result<Manifest> manifest_from_json(std::string_view text);
+
+}  // namespace moehub

@@ -1,0 +1,168 @@
+#include "model/model_folder.h"
+
+#include <mutex>
+#include <unordered_map>
+
+#include "base/files.h"
+#include "base/parallel.h"
+#include "model/checksum.h"
+#include "model/config_json.h"
+#include "model/manifest.h"
+#include "model/safetensors.h"
+#include "model/synthetic.h"
+#include "model/synthetic_vocabulary.h"
+#include "model/tensors.h"
+
+namespace moehub {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kConfigFile = "config.json";
+constexpr const char* kManifestFile = "manifest.json";
+constexpr const char* kTokenizerFile = "tokenizer.model";
+
+std::string file_name_of(const TensorSpec& tensor) { return tensor.group + ".safetensors"; }
+
+// Puts the path before the parser's complaint.
+template <typename Parser>
+auto parse_file(const fs::path& path, Parser parse) {
+  return read_file(path).and_then([&](const std::string& text) {
+    return parse(text).map_error(
+        [&](const Error& error) { return Error{path.string() + " " + error.message}; });
+  });
+}
+
+class StoredWeights final : public TensorSource {
+ public:
+  StoredWeights(fs::path dir, ModelConfig config, Manifest manifest)
+      : dir_(std::move(dir)), config_(std::move(config)), manifest_(std::move(manifest)) {}
+
+  const ModelConfig& config() const override { return config_; }
+
+  Result<> read(const TensorSpec& tensor, std::span<uint8_t> out) const override {
+    return open(file_name_of(tensor)).and_then([&](const SafetensorsFile* file) {
+      return file->read(tensor, out);
+    });
+  }
+
+ private:
+  Result<const SafetensorsFile*> open(const std::string& name) const {
+    {
+      const std::lock_guard lock(mutex_);
+      if (const auto found = opened_.find(name); found != opened_.end()) return &found->second;
+    }
+    const auto record = manifest_.files.find(name);
+    if (record == manifest_.files.end()) {
+      return fail(fmt::format("{} does not list {}", (dir_ / kManifestFile).string(), name));
+    }
+    Result<SafetensorsFile> file = SafetensorsFile::open(dir_ / name, record->second);
+    if (!file) return tl::unexpected(file.error());
+    const std::lock_guard lock(mutex_);
+    return &opened_.try_emplace(name, std::move(*file)).first->second;
+  }
+
+  fs::path dir_;
+  ModelConfig config_;
+  Manifest manifest_;
+  mutable std::mutex mutex_;
+  mutable std::unordered_map<std::string, SafetensorsFile> opened_;
+};
+
+Result<std::shared_ptr<const Tokenizer>> load_tokenizer(std::string_view serialized,
+                                                        const ModelConfig& config, const Manifest& manifest) {
+  if (checksum_of(serialized) != manifest.tokenizer_checksum)
+    return fail("is damaged: it fails its checksum");
+  auto loaded = Tokenizer::load(serialized);
+  if (!loaded) return loaded;
+  const Tokenizer& tokenizer = **loaded;
+  if (tokenizer.size() == config.vocabulary && tokenizer.eos_token() == config.eos_token) return loaded;
+  return fail(fmt::format("has {} pieces and end token {}, but {} has `vocab_size` {} and `eos_token_id` {}",
+                          tokenizer.size(), tokenizer.eos_token(), kConfigFile, config.vocabulary,
+                          config.eos_token));
+}
+
+// Writing over the same model is allowed: that finishes an interrupted folder, or repairs a damaged one.
+Result<> claim_folder(const fs::path& dir, const ModelConfig& config) {
+  std::error_code error;
+  fs::create_directories(dir, error);
+  if (error) return fail(fmt::format("cannot create {}: {}", dir.string(), error.message()));
+  const auto has = [&](const char* name) { return fs::exists(dir / name, error); };
+  if (!has(kConfigFile) && !has(kManifestFile) && !has(kTokenizerFile)) {
+    return write_file_atomically(dir / kConfigFile, config_to_json(config));
+  }
+  const Result<ModelConfig> existing = parse_file(dir / kConfigFile, config_from_json);
+  const Result<Manifest> manifest = parse_file(dir / kManifestFile, manifest_from_json);
+  if (existing && config_to_json(*existing) == config_to_json(config) &&
+      (!manifest || manifest->is_synthetic(config))) {
+    return {};
+  }
+  return fail(fmt::format("{} holds another model; remove it or choose another folder", dir.string()));
+}
+
+Result<> write_weights(const ModelConfig& config, const fs::path& dir, const WriteOptions& options,
+                       Manifest& manifest) {
+  std::map<std::string, std::vector<TensorSpec>> by_file;
+  const std::vector<TensorSpec> all = model_tensors(config);
+  for (const TensorSpec& tensor : all) by_file[file_name_of(tensor)].push_back(tensor);
+  const uint64_t bytes_total = total_bytes(all);
+  const std::vector<std::pair<std::string, std::vector<TensorSpec>>> files(by_file.begin(), by_file.end());
+  const SyntheticWeights source(config);
+  std::mutex mutex;
+  uint64_t bytes_done = 0;
+  return run_in_parallel(files.size(), [&](size_t index) {
+    const std::string& name = files[index].first;
+    const std::vector<TensorSpec>& tensors = files[index].second;
+    return write_safetensors(dir / name, tensors, source).map([&](const FileRecord& record) {
+      const std::lock_guard lock(mutex);
+      manifest.files[name] = record;
+      bytes_done += total_bytes(tensors);
+      if (options.progress) options.progress(bytes_done, bytes_total);
+    });
+  });
+}
+
+}  // namespace
+
+Result<ModelFolder> open_model(const fs::path& dir) {
+  const Result<ModelConfig> config = parse_file(dir / kConfigFile, config_from_json);
+  if (!config) return tl::unexpected(config.error());
+  Result<Manifest> manifest = parse_file(dir / kManifestFile, manifest_from_json);
+  if (!manifest) return tl::unexpected(manifest.error());
+  const auto tokenizer = parse_file(dir / kTokenizerFile, [&](std::string_view serialized) {
+    return load_tokenizer(serialized, *config, *manifest);
+  });
+  if (!tokenizer) return tl::unexpected(tokenizer.error());
+
+  ModelFolder model{*config, manifest->fingerprint(*config), *tokenizer, nullptr, manifest->weightless};
+  if (model.weightless) {
+    model.weights = std::make_shared<SyntheticWeights>(*config);
+  } else {
+    model.weights = std::make_shared<StoredWeights>(fs::absolute(dir), *config, std::move(*manifest));
+  }
+  return model;
+}
+
+Result<> verify_weights(const ModelFolder& model) {
+  if (model.weightless) return {};
+  const std::vector<TensorSpec> tensors = model_tensors(model.config);
+  return run_in_parallel(tensors.size(), [&](size_t index) {
+    std::vector<uint8_t> values(tensor_bytes(tensors[index]));
+    return model.weights->read(tensors[index], values);
+  });
+}
+
+Result<> write_model(const ModelConfig& config, const fs::path& dir, const WriteOptions& options) {
+  const std::string tokenizer = synthetic_tokenizer_model();
+  Manifest manifest{.tokenizer_checksum = checksum_of(tokenizer), .weightless = !options.with_weights};
+  return claim_folder(dir, config)
+      .and_then([&] { return write_file_atomically(dir / kTokenizerFile, tokenizer); })
+      .and_then(
+          [&] { return options.with_weights ? write_weights(config, dir, options, manifest) : Result<>(); })
+      .and_then([&] {
+        manifest.seal_as_synthetic(config);
+        return write_file_atomically(dir / kManifestFile, manifest_to_json(manifest));
+      });
+}
+
+}  // namespace moehub

@@ -1,0 +1,47 @@
+#pragma once
+
+// Safetensors files whose header also holds a checksum of each tensor. One checksum of the header then
+// vouches for the whole file, while a reader hashes only the tensors that it reads.
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <span>
+#include <string>
+
+#include "base/result.h"
+#include "model/tensor_source.h"
+
+namespace moehub {
+
+// What the manifest says of one file.
+struct FileRecord {
+  uint64_t bytes = 0;
+  std::string header_checksum;
+};
+
+uint64_t total_bytes(std::span<const TensorSpec> tensors);
+
+Result<FileRecord> write_safetensors(const std::filesystem::path& path, std::span<const TensorSpec> tensors,
+                                     const TensorSource& source);
+
+// A verified header. It keeps no descriptor open, since a node may read thousands of files. Thread-safe.
+class SafetensorsFile {
+ public:
+  static Result<SafetensorsFile> open(const std::filesystem::path& path, const FileRecord& expected);
+
+  Result<> read(const TensorSpec& tensor, std::span<uint8_t> out) const;
+
+ private:
+  struct Entry {
+    std::string type;
+    std::vector<uint32_t> shape;
+    uint64_t offset = 0;
+    std::string checksum;
+  };
+
+  std::filesystem::path path_;
+  std::map<std::string, Entry> entries_;
+};
+
+}  // namespace moehub
