@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+
+#include "protocol/status.h"
+#include "streams/replica.h"
+
+namespace moehub {
+
+// What a coordinator is fit to do now.
+struct Condition {
+  Health health{false, "starting"};  // new streams are admitted only while it is serving
+  bool has_majority = false;
+  bool can_drive = false;  // tokens can be computed and saved from here
+  bool broken = false;     // its own disk or clock is at fault, so waiting here is pointless
+  bool draining = false;
+
+  // The cause lies with other nodes and may pass in a moment, so a new request is worth holding.
+  bool in_outage() const { return !can_drive && !broken && !draining; }
+};
+
+Condition assess_condition(const ReplicaHealth& records, const std::string& missing_coverage, bool draining);
+
+}  // namespace moehub

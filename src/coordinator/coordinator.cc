@@ -1,0 +1,89 @@
+#include "coordinator/coordinator.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace moehub {
+namespace {
+
+constexpr Micros kAssessmentInterval = 100 * kMillisecond;
+
+StreamOptions stream_options(const ClusterConfig& config, NodeId self, uint64_t model_fingerprint) {
+  StreamOptions options{.settings = config.settings, .model_fingerprint = model_fingerprint};
+  for (const NodeConfig* member : config.coordinators(config.find(self)->group)) {
+    options.members.push_back(member->id());
+  }
+  return options;
+}
+
+}  // namespace
+
+Coordinator::Coordinator(const ClusterConfig& config, uint64_t model_fingerprint, const Clock& clock,
+                         Transport& transport, Store& store, Membership& membership, uint64_t seed)
+    : clock_(clock),
+      transport_(transport),
+      membership_(membership),
+      api_lanes_(config.settings.api_lanes),
+      streams_(stream_options(config, transport.self().node(), model_fingerprint), clock, transport, store,
+               seed) {}
+
+void Coordinator::on_message(const Envelope& envelope) {
+  streams_.on_message(envelope);
+  envelope.handle<AdminCommand>([&](const AdminCommand& command) {
+    if (command.action == AdminAction::kDeclareLost) transport_.send(envelope.from, declare_lost(command));
+  });
+}
+
+void Coordinator::on_link_down(Address peer) { streams_.on_link_down(peer); }
+
+Micros Coordinator::poll() {
+  if (clock_.now() >= next_assessment_ || covered_ != membership_.missing_coverage().empty() ||
+      draining_ != membership_.draining()) {
+    assess();
+  }
+  return std::min(streams_.poll(), next_assessment_);
+}
+
+void Coordinator::assess() {
+  next_assessment_ = clock_.now() + kAssessmentInterval;
+  covered_ = membership_.missing_coverage().empty();
+  draining_ = membership_.draining();
+  const ReplicaHealth records = streams_.replica().health();
+  const Condition condition = assess_condition(records, membership_.missing_coverage(), draining_);
+  streams_.set_condition(condition);
+
+  CoordinatorState state = streams_.state();
+  state.caught_up = !records.catching_up && records.store_error.empty();
+  membership_.set_state(state);
+
+  if (condition.health == announced_) return;
+  announced_ = condition.health;
+  if (announced_.serving) {
+    spdlog::info("serving");
+  } else {
+    spdlog::warn("not serving: {}", announced_.reason);
+  }
+  membership_.set_health(announced_);
+  for (uint32_t lane = 0; lane < api_lanes_; ++lane) {
+    transport_.send(Address::of(transport_.self().node(), kFirstApiLane + lane), announced_);
+  }
+}
+
+AdminReply Coordinator::declare_lost(const AdminCommand& command) {
+  const NodeId member = node_id_of(command.node);
+  const std::vector<NodeId>& members = streams_.options().members;
+  if (std::ranges::find(members, member) == members.end()) {
+    return {command.query, AdminOutcome::kUnknownNode,
+            fmt::format("{} is not a coordinator of this group", command.node)};
+  }
+  if (const Result<> declared = streams_.replica().declare_lost(member); !declared) {
+    return {command.query, AdminOutcome::kRefused,
+            fmt::format("{} cannot be declared lost: {}", command.node, declared.error().message)};
+  }
+  return {command.query, AdminOutcome::kDone,
+          fmt::format("{} is declared lost; nobody waits for its disk any more", command.node)};
+}
+
+}  // namespace moehub

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+
+#include "coordinator/stream_service.h"
+#include "membership/membership.h"
+#include "plan/cluster_config.h"
+
+namespace moehub {
+
+// A coordinator's control lane, apart from Membership: it serves readers (protocol/reading.h), has the hub
+// lanes compute their streams (protocol/driving.h), keeps the records, and tells the API lanes its Health. It
+// owns the Replica, which must not be added to the lane as well.
+class Coordinator final : public Actor {
+ public:
+  // `config` has been through settle_layout and lists transport.self(). `seed` differs at each start. The
+  // other references must outlive this object.
+  Coordinator(const ClusterConfig& config, uint64_t model_fingerprint, const Clock& clock,
+              Transport& transport, Store& store, Membership& membership, uint64_t seed);
+
+  void on_message(const Envelope& envelope) override;
+  void on_link_down(Address peer) override;
+  Micros poll() override;
+
+  const StreamService& streams() const { return streams_; }
+
+ private:
+  void assess();
+  AdminReply declare_lost(const AdminCommand& command);
+
+  const Clock& clock_;
+  Transport& transport_;
+  Membership& membership_;
+  const uint32_t api_lanes_;
+  StreamService streams_;
+  Micros next_assessment_ = 0;
+  bool covered_ = false;
+  bool draining_ = false;
+  Health announced_;
+};
+
+}  // namespace moehub

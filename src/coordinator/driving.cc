@@ -1,0 +1,225 @@
+#include "coordinator/driving.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kReviewInterval = 250 * kMillisecond;
+// A follower asks after this long without a token, and takes over after as long again without an answer. It
+// doubles with each drive lost, so that two coordinators that cannot hear each other still get work done.
+constexpr Micros kPatience = 100 * kMillisecond;
+constexpr uint32_t kMostDoublings = 5;
+// An outranked hub runs on for this long. Stopping at once could free the caches before the new driver's
+// first step has claimed them.
+constexpr Micros kHandoverTime = kSecond;
+constexpr Micros kFitnessLifetime = kSecond;
+constexpr uint32_t kTokensPerSavedNotice = kRunAhead / 8;
+
+}  // namespace
+
+Driving::Driving(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
+                 Transport& transport, Replica& replica, Admission& admission)
+    : options_(options),
+      condition_(condition),
+      clock_(clock),
+      transport_(transport),
+      replica_(replica),
+      admission_(admission),
+      self_(transport.self().node()) {}
+
+Micros Driving::review(Stream& stream) {
+  const std::optional<RecordView> record = replica_.view(stream.id);
+  if (!record || record->request.model_fingerprint != options_.model_fingerprint) return kNever;
+  const bool background = record->request.background;
+  if (stream.drive.number != 0 && record->driver_number > stream.drive.number) {
+    lose(stream, record->driver_number);
+  }
+  if (stream.drive.number != 0) return review_as_driver(stream, background);
+
+  if (clock_.now() >= stream.lost_at + kHandoverTime) stop_hub(stream);
+  hold_slot(stream, false);
+  if (stream.reading > 0 || (background && !condition_.draining)) return review_as_follower(stream, *record);
+  return stream.drive.hub_running ? stream.lost_at + kHandoverTime : kNever;
+}
+
+Micros Driving::review_as_driver(Stream& stream, bool background) {
+  const Micros next = clock_.now() + kReviewInterval;
+  if (stream.reading > 0) return next;
+
+  NodeId heir = std::exchange(stream.drive.follower, 0);
+  if (background && condition_.draining) heir = fit_peer(stream.id);
+  if (heir != 0) transport_.send(Address::of(heir), DriverIntent{stream.id, false});
+
+  if (background && !drain_over_) return next;
+  const Micros park_at = stream.last_read_at + options_.settings.reader_grace;
+  if (clock_.now() < park_at) return std::min(next, park_at);
+  MOEHUB_PROBE("driving.parked");
+  stop(stream);
+  return kNever;
+}
+
+Micros Driving::review_as_follower(Stream& stream, const RecordView& record) {
+  const Micros now = clock_.now();
+  Following& following = stream.following;
+  if (following.number != record.driver_number) following = {.number = record.driver_number, .since = now};
+  if (!condition_.can_drive) {
+    following.asked_at = kNever;
+    return now + kPatience;
+  }
+
+  const uint32_t doublings = std::min(stream.losses, kMostDoublings);
+  const Micros patience = kPatience << doublings;
+  const Micros active_at = std::max({stream.progress_at, stream.lost_at, following.since});
+  if (following.given_up) {
+    MOEHUB_PROBE("driving.handed_over");
+    return take_over(stream);
+  }
+  if (record.driver == 0 || record.driver == self_ || !replica_.is_alive(record.driver)) {
+    if (stream.losses > 0 && now < active_at + patience) return active_at + patience;
+    if (record.driver != 0 && record.driver != self_) MOEHUB_PROBE("driving.took_from_absent_driver");
+    return take_over(stream);
+  }
+  if (now - active_at >= (options_.settings.stall_timeout / 2) << doublings) {
+    MOEHUB_PROBE("driving.took_from_stalled_driver");
+    return take_over(stream);
+  }
+  if (following.asked_at != kNever) {
+    const Micros give_up_at = std::max(following.asked_at, active_at) + patience;
+    if (now < give_up_at) return give_up_at;
+    MOEHUB_PROBE("driving.took_from_silent_driver");
+    return take_over(stream);
+  }
+  if (following.answered_at) {
+    const Micros ask_at = std::max(*following.answered_at, active_at) + patience;
+    if (now < ask_at) return ask_at;
+  }
+  transport_.send(Address::of(record.driver), AskDriver{stream.id, stream.reading > 0});
+  following.asked_at = now;
+  return now + patience;
+}
+
+Micros Driving::take_over(Stream& stream) {
+  const bool never_claimed = stream.following.number == 0 && stream.losses == 0;
+  const uint64_t number = replica_.claim(stream.id, stream.lost_to);
+  const std::optional<RecordView> record = replica_.view(stream.id);
+  if (number != 0 && record) {
+    MOEHUB_CHECK(number >> 56 == 0);
+    const auto saved = static_cast<uint32_t>(record->saved.size());
+    stream.drive = {.number = number, .hub_running = true, .next_index = saved, .saved_as_told = saved};
+    stream.following = {};
+    hold_slot(stream, true);
+    transport_.send(hub_of(stream), StartStream{.id = stream.id,
+                                                .driver = number,
+                                                .owner = record->request.owner,
+                                                .generation = record->request.generation,
+                                                .tokens = {record->saved.begin(), record->saved.end()},
+                                                .fresh = stream.creating && never_claimed && saved == 0});
+  }
+  return clock_.now() + kReviewInterval;
+}
+
+void Driving::lose(Stream& stream, uint64_t number) {
+  MOEHUB_PROBE("driving.outranked");
+  stream.drive.number = 0;
+  stream.lost_at = clock_.now();
+  stream.lost_to = std::max(stream.lost_to, number);
+  ++stream.losses;
+}
+
+void Driving::stop(Stream& stream) {
+  stop_hub(stream);
+  hold_slot(stream, false);
+  stream.drive.number = 0;
+}
+
+void Driving::stop_hub(Stream& stream) {
+  if (std::exchange(stream.drive.hub_running, false)) transport_.send(hub_of(stream), StopStream{stream.id});
+}
+
+void Driving::hold_slot(Stream& stream, bool held) {
+  if (std::exchange(stream.holds_slot, held) == held) return;
+  if (held) {
+    admission_.add_running(stream.owner);
+  } else {
+    admission_.remove_running(stream.owner);
+  }
+}
+
+void Driving::on_token(Stream& stream, const TokenMade& made) {
+  Drive& drive = stream.drive;
+  // Any other index comes from a start that has been replaced.
+  if (!drive.hub_running || made.index != drive.next_index) return;
+  ++drive.next_index;
+  if (made.finish != Finish::kNone) drive.hub_running = false;
+  if (drive.timed_at == kNever && made.index >= stream.saved) {
+    drive.timed_index = made.index;
+    drive.timed_at = clock_.now();
+  }
+  replica_.append(stream.id, made.index, made.token, made.finish);
+}
+
+void Driving::on_saved(Stream& stream) {
+  Drive& drive = stream.drive;
+  if (drive.timed_at != kNever && stream.saved > drive.timed_index) {
+    ++totals_.timed_saves;
+    totals_.save_us += clock_.now() - std::exchange(drive.timed_at, kNever);
+  }
+  if (drive.hub_running && stream.saved >= drive.saved_as_told + kTokensPerSavedNotice) {
+    drive.saved_as_told = stream.saved;
+    transport_.send(hub_of(stream), TokensSaved{stream.id, stream.saved});
+  }
+}
+
+void Driving::on_superseded(Stream& stream, uint64_t number) {
+  if (number < stream.drive.number) return;  // about an earlier start
+  if (stream.drive.number != 0) lose(stream, number);
+  stream.lost_to = std::max(stream.lost_to, number);
+  // The hub may have dropped only an earlier start, and be running the latest.
+  stop_hub(stream);
+}
+
+void Driving::on_ask(Stream* stream, Address from, const AskDriver& ask) {
+  const bool keeps = stream != nullptr && stream->drive.number != 0 && condition_.can_drive &&
+                     (stream->reading > 0 || (!ask.has_reader && !condition_.draining));
+  if (keeps && ask.has_reader) stream->drive.follower = from.node();
+  transport_.send(from, DriverIntent{ask.id, keeps});
+}
+
+void Driving::on_intent(Stream& stream, NodeId from, const DriverIntent& intent) {
+  const std::optional<RecordView> record = replica_.view(stream.id);
+  if (!record || record->driver != from || record->driver_number != stream.following.number) return;
+  if (intent.keeps_driving) MOEHUB_PROBE("driving.followed");
+  stream.following.asked_at = kNever;
+  stream.following.answered_at = clock_.now();
+  stream.following.given_up = !intent.keeps_driving;
+}
+
+void Driving::announce_fitness() {
+  for (const NodeId member : options_.members) {
+    if (member == self_) continue;
+    transport_.send(Address::of(member), FitToDrive{condition_.can_drive && !condition_.draining});
+  }
+}
+
+void Driving::on_fitness(NodeId peer, const FitToDrive& fitness) {
+  fit_until_[peer] = fitness.fit ? clock_.now() + kFitnessLifetime : 0;
+}
+
+NodeId Driving::fit_peer(const StreamId& id) const {
+  const std::vector<NodeId>& members = options_.members;
+  for (size_t step = 0; step < members.size(); ++step) {
+    const auto peer = fit_until_.find(members[(id.high + step) % members.size()]);
+    if (peer != fit_until_.end() && clock_.now() < peer->second) return peer->first;
+  }
+  return 0;
+}
+
+Address Driving::hub_of(const Stream& stream) const {
+  return Address::of(self_, hub_lane_of(stream.id, options_.settings.hub_lanes));
+}
+
+}  // namespace moehub

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+
+#include "coordinator/awake_clock.h"
+#include "coordinator/condition.h"
+#include "coordinator/stream.h"
+#include "protocol/driving.h"
+#include "protocol/handover.h"
+#include "protocol/membership.h"
+
+namespace moehub {
+
+// Decides for each opened, unfinished stream whether this coordinator drives it, follows another driver or
+// leaves it parked, and carries tokens from the hub lanes to the record.
+class Driving {
+ public:
+  Driving(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
+          Transport& transport, Replica& replica, Admission& admission);
+
+  // Call after any change to the stream but a new token. Returns when to call again, or kNever if nothing
+  // here needs the stream any more.
+  Micros review(Stream& stream);
+  void stop(Stream& stream);
+  void hold_slot(Stream& stream, bool held);
+
+  void on_token(Stream& stream, const TokenMade& made);
+  // After stream.saved has grown.
+  void on_saved(Stream& stream);
+  // Follow these with review().
+  void on_superseded(Stream& stream, uint64_t number);
+  void on_intent(Stream& stream, NodeId from, const DriverIntent& intent);
+  // `stream` is null if it is not watched here.
+  void on_ask(Stream* stream, Address from, const AskDriver& ask);
+
+  void announce_fitness();
+  void on_fitness(NodeId peer, const FitToDrive& fitness);
+  // A peer that could drive the stream, or 0.
+  NodeId fit_peer(const StreamId& id) const;
+
+  // Past it a draining coordinator lets go of everything.
+  void set_drain_over(bool over) { drain_over_ = over; }
+  const CoordinatorState& totals() const { return totals_; }
+
+ private:
+  Micros review_as_driver(Stream& stream, bool background);
+  Micros review_as_follower(Stream& stream, const RecordView& record);
+  Micros take_over(Stream& stream);
+  void lose(Stream& stream, uint64_t number);
+  void stop_hub(Stream& stream);
+  Address hub_of(const Stream& stream) const;
+
+  const StreamOptions& options_;
+  const Condition& condition_;
+  const AwakeClock& clock_;
+  Transport& transport_;
+  Replica& replica_;
+  Admission& admission_;
+  const NodeId self_;
+  std::map<NodeId, Micros> fit_until_;
+  bool drain_over_ = false;
+  CoordinatorState totals_;
+};
+
+}  // namespace moehub

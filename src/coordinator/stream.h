@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "coordinator/admission.h"
+#include "plan/settings.h"
+
+namespace moehub {
+
+struct StreamOptions {
+  Settings settings;
+  uint64_t model_fingerprint = 0;
+  std::vector<NodeId> members;  // the group's coordinators, in the same order on each
+};
+
+// Times below are on the AwakeClock.
+
+// One HTTP request, from its arrival until its last message.
+struct Reader {
+  enum class Stage : uint8_t { kQueued, kOpening, kReading, kCancelling };
+
+  ReaderKey key;
+  StreamId stream;
+  OwnerId owner = 0;
+  Stage stage = Stage::kOpening;
+  bool cancels = false;
+  bool submits = false;
+  bool idempotent = false;
+  std::optional<Request> unsaved;  // until admitted
+  uint32_t delivered = 0;
+  Micros progress_at = 0;
+};
+
+// This coordinator's own computing of a stream.
+struct Drive {
+  uint64_t number = 0;  // 0 while it is not the driver
+  bool hub_running = false;
+  uint32_t next_index = 0;
+  uint32_t saved_as_told = 0;
+  NodeId follower = 0;
+  // One token at a time is timed from the hub to the majority.
+  uint32_t timed_index = 0;
+  Micros timed_at = kNever;
+};
+
+// What it knows of another coordinator's computing of a stream.
+struct Following {
+  uint64_t number = 0;
+  Micros since = 0;
+  Micros asked_at = kNever;  // of the question still open
+  std::optional<Micros> answered_at;
+  bool given_up = false;
+};
+
+// A record that this coordinator watches: for readers, to drive it, or to end it.
+struct Stream {
+  StreamId id;
+  OwnerId owner = 0;
+  bool creating = false;
+  bool opened = false;
+  bool holds_slot = false;  // counted by Admission
+  bool overdue = false;
+  std::vector<Reader*> readers;
+  uint32_t reading = 0;  // of those, in Stage::kReading
+  Micros last_read_at = 0;
+  uint32_t saved = 0;
+  Micros progress_at = 0;
+  Micros review_at = kNever;
+
+  Drive drive;
+  Following following;
+  // The drives that it has lost to higher numbers.
+  uint32_t losses = 0;
+  Micros lost_at = 0;
+  uint64_t lost_to = 0;
+};
+
+}  // namespace moehub

@@ -1,0 +1,151 @@
+// A reader's way from its arrival to an opened record.
+
+#include "base/check.h"
+#include "base/probe.h"
+#include "coordinator/stream_service.h"
+
+namespace moehub {
+namespace {
+
+constexpr const char* kUnknownStream = "this stream is expired or unknown";
+
+}  // namespace
+
+Reader& StreamService::add_reader(ReaderKey key, const StreamId& id, OwnerId owner) {
+  if (const auto earlier = readers_.find(key); earlier != readers_.end()) remove(earlier->second);
+  return readers_[key] = {.key = key, .stream = id, .owner = owner, .progress_at = clock_.now()};
+}
+
+void StreamService::on_submit(Address from, Submit& submit) {
+  Reader& reader = add_reader({from, submit.reader}, submit.id, submit.request.owner);
+  reader.submits = true;
+  reader.idempotent = submit.idempotent;
+  reader.unsaved = std::move(submit.request);
+  const bool starts_now = condition_.health.serving && admission_.has_room(reader.owner);
+  // A retry of a request that was accepted is a resume, and is owed a place however full this node is.
+  if (reader.idempotent && !starts_now && condition_.has_majority && !condition_.draining) {
+    MOEHUB_PROBE("admission.looked_for_earlier_attempt");
+    join(reader);
+  } else {
+    enqueue(reader);
+  }
+}
+
+void StreamService::on_attach(Address from, const Attach& attach, bool cancels) {
+  Reader& reader = add_reader({from, attach.reader}, attach.id, attach.owner);
+  reader.cancels = cancels;
+  if (condition_.broken || (condition_.draining && !cancels)) return turn_away(reader);
+  join(reader);
+}
+
+void StreamService::enqueue(Reader& reader) {
+  if (!condition_.health.serving && !condition_.in_outage()) return turn_away(reader);
+  reader.stage = Reader::Stage::kQueued;
+  admission_.enqueue(reader.owner, reader.key, clock_.now());
+  admit_waiting();
+  while (const auto excess = admission_.pop_excess()) turn_away(readers_.at(*excess));
+}
+
+void StreamService::admit_waiting() {
+  may_admit_ = false;
+  while (condition_.health.serving) {
+    const std::optional<ReaderKey> next = admission_.pop_next();
+    if (!next) return;
+    Reader& reader = readers_.at(*next);
+    std::optional<Request> request = std::exchange(reader.unsaved, std::nullopt);
+    MOEHUB_CHECK(request.has_value());
+    Stream& stream = streams_.try_emplace(reader.stream, Stream{.id = reader.stream}).first->second;
+    if (!stream.opened && !stream.creating) {
+      stream.creating = true;
+      stream.owner = reader.owner;
+      driving_.hold_slot(stream, true);
+      request->created_wall = replica_.wall();
+      request->deadline_wall = request->created_wall + options_.settings.deadline;
+      replica_.create(stream.id, std::move(*request), reader.idempotent);
+    }
+    join(reader);
+  }
+}
+
+void StreamService::turn_away(Reader& reader) {
+  if (condition_.health.serving) {
+    MOEHUB_PROBE("admission.overloaded");
+    refuse(reader, Refusal::kOverloaded, "this coordinator is serving as many streams as it can");
+  } else {
+    MOEHUB_PROBE("admission.not_serving");
+    refuse(reader, Refusal::kUnavailable, condition_.health.reason);
+  }
+}
+
+Stream& StreamService::watch(const StreamId& id) {
+  const auto [entry, added] = streams_.try_emplace(id, Stream{.id = id});
+  if (added) replica_.open(id);
+  return entry->second;
+}
+
+void StreamService::join(Reader& reader) {
+  Stream& stream = watch(reader.stream);
+  reader.stage = Reader::Stage::kOpening;
+  stream.readers.push_back(&reader);
+  if (stream.opened) {
+    welcome(stream, reader);
+    review_soon(stream);
+  }
+}
+
+void StreamService::on_opened(const StreamId& id) {
+  Stream& stream = streams_.at(id);
+  const std::optional<RecordView> record = replica_.view(id);
+  MOEHUB_CHECK(record.has_value());
+  driving_.hold_slot(stream, stream.holds_slot && stream.owner == record->request.owner);
+  stream.opened = true;
+  stream.owner = record->request.owner;
+  stream.saved = record->saved.size();
+  for (Reader* reader : std::vector(stream.readers)) welcome(stream, *reader);
+  review(stream);
+}
+
+void StreamService::on_open_failed(const StreamId& id, OpenFailure why) {
+  Stream& stream = streams_.at(id);
+  std::vector<ReaderKey> not_yet_submitted;
+  for (Reader* reader : std::vector(stream.readers)) {
+    if (reader->unsaved) {
+      not_yet_submitted.push_back(reader->key);
+      leave_stream(*reader);
+    } else if (why == OpenFailure::kNoSuchStream) {
+      refuse(*reader, Refusal::kNotFound, kUnknownStream);
+    } else if (why == OpenFailure::kOutcomeUnknown && reader->submits) {
+      MOEHUB_PROBE("readers.submit_outcome_unknown");
+      refuse(*reader, Refusal::kOutcomeUnknown,
+             "no majority of coordinators confirmed the request in time; it may or may not be saved");
+    } else {
+      refuse(*reader, Refusal::kUnavailable, "too few coordinators that know this stream can be reached");
+    }
+  }
+  close(stream);
+  for (const ReaderKey& key : not_yet_submitted) enqueue(readers_.at(key));
+}
+
+void StreamService::welcome(Stream& stream, Reader& reader) {
+  const std::optional<RecordView> record = replica_.view(stream.id);
+  MOEHUB_CHECK(record.has_value());
+  if (record->request.owner != reader.owner) return refuse(reader, Refusal::kNotFound, kUnknownStream);
+  reader.unsaved.reset();
+  reader.progress_at = clock_.now();
+  if (reader.cancels) {
+    reader.stage = Reader::Stage::kCancelling;
+    replica_.end(stream.id, Finish::kCancelled);
+    return;
+  }
+  if (record->ending == Finish::kNone && record->request.model_fingerprint != options_.model_fingerprint) {
+    return refuse(reader, Refusal::kWrongModel, "this unfinished stream was begun with another model");
+  }
+  reader.stage = Reader::Stage::kReading;
+  // A follower asks again, because a driver without readers gives way to one that has them.
+  if (stream.reading++ == 0) stream.following.answered_at.reset();
+  transport_.send(reader.key.lane, Opened{reader.key.reader, stream.id, record->request,
+                                          static_cast<uint32_t>(record->saved.size())});
+  deliver(reader, *record);
+}
+
+}  // namespace moehub

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <string>
+#include <unordered_map>
+#include <utility>
+
+#include "coordinator/driving.h"
+
+namespace moehub {
+
+// Answers readers from the group's records, and keeps each stream watched for as long as a reader, its
+// driving or its deadline needs that. A token costs two hash look-ups here, and no allocation.
+class StreamService final : public Actor, private RecordListener {
+ public:
+  StreamService(StreamOptions options, const Clock& clock, Transport& transport, Store& store, uint64_t seed);
+
+  void on_message(const Envelope& envelope) override;
+  void on_link_down(Address peer) override;
+  Micros poll() override;
+
+  void set_condition(const Condition& condition);
+
+  const StreamOptions& options() const { return options_; }
+  Replica& replica() { return replica_; }
+  CoordinatorState state() const;
+  // No reader, queued request or watched record is left.
+  bool idle() const { return readers_.empty() && streams_.empty() && admission_.running() == 0; }
+
+ private:
+  // Arrivals, in stream_intake.cc.
+  void on_submit(Address from, Submit& submit);
+  void on_attach(Address from, const Attach& attach, bool cancels);
+  Reader& add_reader(ReaderKey key, const StreamId& id, OwnerId owner);
+  void enqueue(Reader& reader);
+  void admit_waiting();
+  void turn_away(Reader& reader);
+  void join(Reader& reader);
+  void on_opened(const StreamId& id) override;
+  void on_open_failed(const StreamId& id, OpenFailure why) override;
+  void welcome(Stream& stream, Reader& reader);
+
+  // Open streams.
+  void on_changed(const StreamId& id) override;
+  void on_driving_message(const Envelope& envelope);
+  void deliver(Reader& reader, const RecordView& record);
+  void review(Stream& stream);
+  void review_soon(Stream& stream) { schedule(stream, clock_.now()); }
+  void schedule(Stream& stream, Micros time);
+  void time_out(Reader& reader);
+  void close(Stream& stream);
+  Stream& watch(const StreamId& id);
+  Stream* find_opened(const StreamId& id);
+
+  void refuse(Reader& reader, Refusal why, std::string message);
+  void leave_stream(Reader& reader);
+  void remove(Reader& reader);
+
+  void tick();
+  void adopt_and_expire();
+  bool drain_over() const;
+
+  const StreamOptions options_;
+  const Clock& lane_clock_;
+  AwakeClock clock_;
+  Transport& transport_;
+  Condition condition_;
+  Replica replica_;
+  Admission admission_;
+  Driving driving_;
+
+  std::map<ReaderKey, Reader> readers_;
+  std::unordered_map<StreamId, Stream> streams_;
+  std::set<std::pair<Micros, StreamId>> reviews_;
+  std::array<uint32_t, kLaneLimit> hub_backlogs_{};
+  Delivered delivered_;  // reused, so that its tokens need no allocation
+  bool may_admit_ = false;
+  Micros next_tick_ = 0;
+  Micros next_sweep_ = 0;
+  Micros could_drive_at_ = 0;
+  Micros draining_since_ = kNever;
+};
+
+}  // namespace moehub
