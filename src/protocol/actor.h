@@ -40,6 +40,8 @@ class Transport {
     wire::encode(message, scratch_);
     send_bytes(to, Message::kKind, scratch_);
   }
+  // Sends the message of the last send() to another peer, without encoding it again.
+  void send_again(Address to, MessageKind kind) { send_bytes(to, kind, scratch_); }
 
  private:
   Bytes scratch_;
@@ -51,12 +53,18 @@ struct Envelope {
   MessageKind kind = 0;
   ByteView body;
 
+  // True if this is a well-formed Message. Reuses the storage in `message`, for hot paths.
+  template <typename Message>
+  bool read(Message& message) const {
+    return kind == Message::kKind && wire::decode(body, message);
+  }
+
   // Calls `handler` and returns true if this is a well-formed Message.
   template <typename Message, typename Handler>
   bool handle(Handler&& handler) const {
     if (kind != Message::kKind) return false;
     Message message;
-    if (!wire::decode(body, message)) return false;
+    if (!read(message)) return false;
     std::forward<Handler>(handler)(message);
     return true;
   }

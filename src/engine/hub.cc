@@ -1,0 +1,224 @@
+#include "engine/hub.h"
+
+#include <algorithm>
+
+namespace moehub {
+namespace {
+
+constexpr Micros kReportPeriod = 250 * kMillisecond;
+
+std::vector<Address> runners_of(const Route& route) {
+  std::vector<Address> runners;
+  for (const Hop& hop : route) runners.insert(runners.end(), {hop.primary, hop.standby});
+  std::ranges::sort(runners);
+  runners.erase(std::unique(runners.begin(), runners.end()), runners.end());
+  std::erase(runners, Address{});
+  return runners;
+}
+
+// Rows are kept where prompts diverge, where a follow-up turn would, and where this stream took them from.
+std::optional<PrefixKey> prefix_at(const HubStream& stream, uint32_t position) {
+  if (position == 0 || position % kPrefixBlock != 0 || position >= stream.prompt_length) return {};
+  const bool keep = position == stream.shared_prefix || position == stream.start ||
+                    position + kPrefixBlock >= stream.prompt_length;
+  return keep ? std::optional(stream.prefix_keys[position / kPrefixBlock - 1]) : std::nullopt;
+}
+
+}  // namespace
+
+Hub::Hub(const EngineContext& context, const HeadWeights& head, const Tokenizer* tokenizer)
+    : context_(context),
+      tuning_(context.config),
+      head_(head),
+      tokenizer_(tokenizer),
+      control_(Address::of(context.transport.self().node())),
+      router_(context) {}
+
+void Hub::on_message(const Envelope& envelope) {
+  if (envelope.read(done_)) return on_step_done(done_);
+  envelope.handle<TokensSaved>([&](const TokensSaved& saved) {
+    HubStream* stream = find(saved.id);
+    if (!stream) return;
+    stream->saved = std::max(stream->saved, saved.count);
+    if (stream->phase == HubStream::Phase::kRunning && stream->sent == stream->confirmed) {
+      reroute(*stream, context_.clock.now());
+    }
+  });
+  envelope.handle<StartStream>([&](StartStream& message) { start(message); });
+  envelope.handle<StopStream>([&](const StopStream& stop) {
+    if (HubStream* stream = find(stop.id)) drop(*stream);
+  });
+  envelope.handle<Located>([&](const Located& located) { on_located(envelope.from, located); });
+  envelope.handle<StepRefused>([&](const StepRefused& refused) { on_refused(refused); });
+  envelope.handle<Roster>([&](const Roster& roster) {
+    router_.on_roster(roster);
+    reroute_lost(context_.clock.now());
+  });
+}
+
+void Hub::on_link_down(Address peer) {
+  const Micros now = context_.clock.now();
+  router_.on_link_down(peer, now);
+  reroute_lost(now);
+}
+
+Micros Hub::poll() {
+  const Micros now = context_.clock.now();
+  if (now >= next_deadline_) {
+    next_deadline_ = kNever;
+    for (auto& [id, stream] : streams_) {
+      if (now >= stream.deadline) on_deadline(stream, now);
+      next_deadline_ = std::min(next_deadline_, stream.deadline);
+    }
+  }
+  start_replays(now);
+  return std::min(next_deadline_, report(now));
+}
+
+HubStream* Hub::find(const StreamId& id) {
+  const auto found = streams_.find(id);
+  return found == streams_.end() ? nullptr : &found->second;
+}
+
+void Hub::start(StartStream& start) {
+  if (HubStream* earlier = find(start.id)) {
+    // The new start finds these caches again.
+    router_.forget(std::exchange(earlier->route, {}));
+    earlier->offers.clear();
+    drop(*earlier);
+  }
+  Generation& generation = start.generation;
+  HubStream stream{.id = start.id,
+                   .stamp = {start.driver},
+                   .owner = start.owner,
+                   .sampling = generation.sampling,
+                   .answer = AnswerText(tokenizer_, context_.config, generation),
+                   .tokens = std::move(generation.prompt)};
+  stream.prompt_length = stream.tokens.size();
+  stream.capacity = stream.prompt_length + generation.max_tokens;
+  stream.saved = start.tokens.size();
+  stream.may_have_rows = !start.fresh;
+  // The last prompt token is always computed, since the first token is drawn from it.
+  extend_prefix_keys(stream.owner, std::span(stream.tokens).first(stream.prompt_length - 1),
+                     stream.prefix_keys);
+  if (start.fresh) stream.shared_prefix = recent_prefixes_.longest_repeated(stream.prefix_keys);
+  for (const Token token : start.tokens) {
+    stream.answer.push_for_finish(token);
+    stream.tokens.push_back(token);
+  }
+  locate(streams_.emplace(start.id, std::move(stream)).first->second, context_.clock.now());
+}
+
+void Hub::drop(HubStream& stream) {
+  Release release{stream.id, stream.stamp};
+  if (stream.confirmed > stream.prompt_length) {
+    extend_prefix_keys(stream.owner, std::span(stream.tokens).first(stream.confirmed), stream.prefix_keys);
+    release.keep_length = stream.prefix_keys.size() * kPrefixBlock;
+    if (release.keep_length >= stream.prompt_length) release.keep_as = stream.prefix_keys.back();
+  }
+  Route holders = stream.route;
+  for (const auto& [runner, offer] : stream.offers) {
+    if (offer.length > 0) holders.push_back({runner});
+  }
+  for (const Address runner : runners_of(holders)) context_.transport.send(runner, release);
+  router_.forget(stream.route);
+  end_replay(stream);
+  report_changed_ = true;
+  streams_.erase(StreamId(stream.id));
+}
+
+void Hub::send_steps(HubStream& stream, Micros now) {
+  const size_t size = hidden_bytes(context_.config);
+  while (stream.sent < stream.tokens.size() && stream.made() < stream.saved + kRunAhead) {
+    const uint32_t count = std::min<uint32_t>(tuning_.piece_rows - stream.sent % tuning_.piece_rows,
+                                              stream.tokens.size() - stream.sent);
+    if (stream.sent + count - stream.confirmed > kPositionsInFlight) break;
+    ++stream.stamp.serial;
+    step_.id = stream.id;
+    step_.stamp = stream.stamp;
+    step_.hub = context_.transport.self();
+    step_.position = stream.sent;
+    step_.count = count;
+    step_.capacity = stream.capacity;
+    step_.decoding = stream.is_decoding();
+    step_.prefix = prefix_at(stream, stream.sent);
+    step_.route = stream.route;
+    step_.hidden.resize(count * size);
+    for (uint32_t row = 0; row < count; ++row)
+      head_.embed(stream.tokens[stream.sent + row], &step_.hidden[row * size]);
+    send_step(context_.transport, step_);
+    stream.sent += count;
+  }
+  stream.since = now;
+  const Micros patience = std::max(tuning_.patience_us, 8 * usual_step_us_) * (stream.is_decoding() ? 1 : 10);
+  set_deadline(stream,
+               stream.sent == stream.confirmed ? kNever : now + (patience << std::min(stream.timeouts, 2U)));
+}
+
+// A result is right whichever attempt it comes from, so the first to arrive is taken.
+void Hub::on_step_done(const StepDone& done) {
+  HubStream* stream = find(done.id);
+  if (!stream || stream->phase != HubStream::Phase::kRunning) return;
+  if (done.end <= stream->confirmed || done.end > stream->sent || done.route.size() != stream->route.size() ||
+      done.last_hidden.size() != hidden_bytes(context_.config)) {
+    return;
+  }
+  const Micros now = context_.clock.now();
+  if (stream->is_decoding()) {
+    ++report_.timed_steps;
+    report_.step_us += now - stream->since;
+    usual_step_us_ += (std::min(now - stream->since, tuning_.patience_us) - usual_step_us_) / 64;
+    router_.observe(done.route, now);
+  } else if (stream->made() == 0) {
+    report_.prompt_tokens += done.end - stream->confirmed;
+  }
+  for (size_t span = 0; span < done.route.size(); ++span) {
+    Hop& hop = stream->route[span];
+    const Hop& ran = done.route[span];
+    hop.mirrored = ran.primary == hop.primary && ran.standby == hop.standby && (ran.mirrored || ran.hedged);
+  }
+  report_changed_ = true;
+  stream->timeouts = 0;
+  stream->confirmed = done.end;
+  if (done.end == stream->tokens.size()) return make_token(*stream, done.last_hidden, now);
+  send_steps(*stream, now);
+}
+
+void Hub::make_token(HubStream& stream, ByteView hidden, Micros now) {
+  const Token token = sampler_.next_token(head_, hidden, stream.sampling, stream.tokens.size());
+  const Finish finish = stream.answer.push_for_finish(token);
+  context_.transport.send(control_,
+                          TokenMade{stream.id, stream.made(), token, finish, hidden_checksum(hidden)});
+  const Micros sampled = context_.clock.now();
+  if (stream.is_decoding()) report_.sample_us += sampled - now;
+  ++report_.tokens;
+  stream.tokens.push_back(token);
+  end_replay(stream);
+  if (finish != Finish::kNone) return drop(stream);
+  reroute(stream, sampled);
+}
+
+void Hub::set_deadline(HubStream& stream, Micros deadline) {
+  stream.deadline = deadline;
+  next_deadline_ = std::min(next_deadline_, deadline);
+}
+
+Micros Hub::report(Micros now) {
+  if (!report_changed_) return kNever;
+  if (now < next_report_) return next_report_;
+  report_.running_streams = std::ranges::count(streams_, HubStream::Phase::kRunning,
+                                               [](const auto& entry) { return entry.second.phase; });
+  report_.waiting_streams = streams_.size() - report_.running_streams;
+  report_.runners = router_.times(now);
+  context_.transport.send(control_, report_);
+  report_changed_ = false;
+  next_report_ = now + kReportPeriod;
+  return kNever;
+}
+
+std::unique_ptr<Actor> make_hub(const EngineContext& context, const HeadWeights& head,
+                                const Tokenizer* tokenizer) {
+  return std::make_unique<Hub>(context, head, tokenizer);
+}
+
+}  // namespace moehub

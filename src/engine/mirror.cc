@@ -1,0 +1,121 @@
+#include "engine/mirror.h"
+
+#include "base/probe.h"
+#include "engine/tuning.h"
+
+namespace moehub {
+namespace {
+
+// About 30 us of copying and encrypting: small beside a batch.
+constexpr uint32_t kChunkBytes = 48 * 1024;
+
+// False if the rows would leave a gap, or overwrite ring slots that a batch under way has still to read.
+bool import(const MirrorRows& rows, StreamCache& cache) {
+  RowRange& range = cache.rows.range;
+  if (rows.to <= range.length) return true;
+  if (rows.from > range.length || rows.to > cache.rows.capacity) return false;
+  if (cache.running_from && (!rows.with_window_layers || rows.to > *cache.running_from + kRingSlack)) {
+    MOEHUB_PROBE("engine.mirror_overtook_batch");
+    return false;
+  }
+  if (!cache.rows.storage->import_rows(rows.from, rows.to, rows.with_window_layers, rows.rows)) return false;
+  range.make_way_for(rows.to);
+  if (!rows.with_window_layers) range.window_from = rows.to;
+  range.length = rows.to;
+  return true;
+}
+
+}  // namespace
+
+Mirror::Mirror(const EngineContext& context)
+    : context_(context), patience_us_(Tuning(context.config).patience_us) {}
+
+bool Mirror::is_current(const StreamCache& cache, Address peer, uint32_t position) {
+  return peer && (position == 0 || (cache.mirror.peer == peer && cache.mirror.length >= position));
+}
+
+void Mirror::after_step(const CachePtr& cache, const Step& step, Address peer, Micros now) {
+  if (!peer) return;
+  MirrorProgress& progress = cache->mirror;
+  const uint32_t end = step.position + step.count;
+  if (is_current(*cache, peer, step.position)) {
+    progress = {peer, end};
+    send_rows(*cache, step.position, end, false);
+    return;
+  }
+  if (progress.peer != peer) progress = {peer};
+  send_rows(*cache, 0, 0, false);
+  catch_up(cache, now);
+}
+
+void Mirror::on_rows(Address from, const MirrorRows& rows, StreamCache* cache) {
+  const bool kept = cache && import(rows, *cache);
+  if (kept && rows.to > 0 && !rows.wants_answer) cache->mirror = {from, rows.to};
+  if (rows.wants_answer || (!kept && rows.to > 0)) {
+    context_.transport.send(from,
+                            MirrorLength{rows.id, rows.span, rows.wants_answer,
+                                         cache ? std::optional(cache->rows.range.length) : std::nullopt});
+  }
+}
+
+void Mirror::on_length(Address from, const MirrorLength& answer, const CachePtr& cache, Micros now) {
+  if (answer.asked) peers_[from].answer_due = 0;
+  if (!cache || cache->mirror.peer != from) return;
+  MirrorProgress& progress = cache->mirror;
+  if (!answer.length) {
+    progress = {.peer = from, .retry_at = now + 5 * patience_us_};
+  } else if (answer.asked == progress.catching_up) {
+    // Otherwise it answers rows sent before the catch-up began, or its last chunk.
+    progress.length = answer.length;
+    catch_up(cache, now);
+  }
+}
+
+Micros Mirror::poll(Micros now) {
+  Micros next = kNever;
+  for (auto& [address, peer] : peers_) {
+    while (!peer.behind.empty() && now >= peer.answer_due) {
+      StreamCache& cache = *peer.behind.front();
+      if (cache.retired || cache.mirror.peer != address || !cache.mirror.catching_up) {
+        peer.behind.pop_front();
+        continue;
+      }
+      send_chunk(cache);
+      peer.answer_due = now + patience_us_;
+    }
+    if (!peer.behind.empty()) next = std::min(next, peer.answer_due);
+  }
+  return next;
+}
+
+void Mirror::catch_up(const CachePtr& cache, Micros now) {
+  MirrorProgress& progress = cache->mirror;
+  if (progress.catching_up || now < progress.retry_at) return;
+  MOEHUB_PROBE("engine.mirror_catch_up");
+  progress.catching_up = true;
+  peers_[progress.peer].behind.push_back(cache);
+}
+
+void Mirror::send_chunk(StreamCache& cache) {
+  MirrorProgress& progress = cache.mirror;
+  if (!progress.length) return send_rows(cache, 0, 0, true);
+  const RowRange& range = cache.rows.range;
+  const uint32_t from = std::min(*progress.length, range.length);
+  const bool with_windows = from >= range.window_from;
+  const size_t row_bytes = std::max<size_t>(1, cache.rows.storage->row_bytes(with_windows));
+  const uint32_t count = std::max<size_t>(16, kChunkBytes / row_bytes);
+  const uint32_t to = with_windows ? std::min(from + std::min(count, kRingSlack), range.length)
+                                   : std::min({from + count, range.window_from, range.length});
+  send_rows(cache, from, to, true);
+  if (to == range.length) progress = {progress.peer, to};
+}
+
+void Mirror::send_rows(const StreamCache& cache, uint32_t from, uint32_t to, bool wants_answer) {
+  const bool with_windows = from >= cache.rows.range.window_from;
+  exported_.clear();
+  if (from < to) cache.rows.storage->export_rows(from, to, with_windows, exported_);
+  context_.transport.send(cache.mirror.peer, MirrorRows{cache.id, cache.span, cache.done, cache.rows.capacity,
+                                                        from, to, with_windows, wants_answer, exported_});
+}
+
+}  // namespace moehub

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "engine/context.h"
+#include "engine/stream_cache.h"
+
+namespace moehub {
+
+// Keeps the other runner of each hop supplied with cache rows, without gaps. New rows go out with each step.
+// A peer that is behind is caught up one acknowledged chunk at a time, so that steps never queue behind bulk.
+class Mirror {
+ public:
+  explicit Mirror(const EngineContext& context);
+
+  // True if `peer` has been sent every row before `position`.
+  static bool is_current(const StreamCache& cache, Address peer, uint32_t position);
+
+  // Tells `peer` that we have run `step`, with its rows if it is current.
+  void after_step(const CachePtr& cache, const Step& step, Address peer, Micros now);
+  // `cache` is null if we cannot keep a copy.
+  void on_rows(Address from, const MirrorRows& rows, StreamCache* cache);
+  void on_length(Address from, const MirrorLength& answer, const CachePtr& cache, Micros now);
+  Micros poll(Micros now);
+
+ private:
+  struct Peer {
+    std::deque<CachePtr> behind;
+    Micros answer_due = 0;
+  };
+
+  void catch_up(const CachePtr& cache, Micros now);
+  void send_chunk(StreamCache& cache);
+  void send_rows(const StreamCache& cache, uint32_t from, uint32_t to, bool wants_answer);
+
+  EngineContext context_;
+  Micros patience_us_;
+  std::map<Address, Peer> peers_;
+  Bytes exported_;
+};
+
+}  // namespace moehub

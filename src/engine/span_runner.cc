@@ -1,0 +1,221 @@
+#include <deque>
+
+#include "base/probe.h"
+#include "engine/actors.h"
+#include "engine/cache_table.h"
+#include "engine/mirror.h"
+#include "engine/span_pass.h"
+#include "engine/standby.h"
+#include "engine/tuning.h"
+
+namespace moehub {
+namespace {
+
+constexpr uint32_t kMostDecodingRows = 64;
+constexpr uint32_t kMostHeavyRows = 256;
+// With remote experts, several passes hide each other's round trips; more would only make more messages.
+constexpr size_t kRemoteDecodingPasses = 3;
+constexpr size_t kRemotePiecePasses = 2;
+// Lets a finished pass's streams come back from the hub together, instead of losing their turn to one
+// newcomer.
+constexpr Micros kRegroupUs = 150;
+
+class SpanRunner final : public Actor {
+ public:
+  SpanRunner(const EngineContext& context, Holdings& holdings)
+      : context_(context),
+        tuning_(context.config),
+        holdings_(holdings),
+        remote_experts_(!context.layout.shards.empty()),
+        caches_(context, holdings),
+        queue_(context),
+        mirror_(context),
+        standby_(tuning_.patience_us,
+                 [this](const CachePtr& cache) { queue_.consider(cache, context_.clock.now()); }),
+        dispatcher_(context) {
+    for (size_t i = 0; i < (remote_experts_ ? kRemoteDecodingPasses : 1); ++i)
+      decoding_passes_.emplace_back(context);
+    for (size_t i = 0; i < (remote_experts_ ? kRemotePiecePasses : 1); ++i)
+      piece_passes_.emplace_back(context);
+  }
+
+  void on_message(const Envelope& envelope) override {
+    const Address from = envelope.from;
+    if (envelope.kind == Step::kKind) return on_step(envelope);
+    envelope.handle<MirrorRows>([&](const MirrorRows& rows) { on_mirror_rows(from, rows); });
+    envelope.handle<ExpertReply>([&](const ExpertReply& reply) { dispatcher_.on_reply(from, reply); });
+    envelope.handle<MirrorLength>([&](const MirrorLength& answer) {
+      mirror_.on_length(from, answer, caches_.find(answer.id, answer.span), context_.clock.now());
+    });
+    envelope.handle<Locate>(
+        [&](const Locate& question) { context_.transport.send(from, caches_.locate(question)); });
+    envelope.handle<Release>([&](const Release& release) { caches_.release(release, context_.clock.now()); });
+    envelope.handle<Roster>([&](const Roster& roster) { dispatcher_.on_roster(roster); });
+  }
+
+  void on_link_down(Address peer) override { dispatcher_.on_link_down(peer); }
+
+  Micros poll() override {
+    const Micros now = context_.clock.now();
+    // Silences are judged now, while everything that has arrived has been read.
+    const Micros next = std::min({standby_.poll(now), dispatcher_.poll(now), queue_.refuse_stuck(now),
+                                  mirror_.poll(now), caches_.sweep(now)});
+    // Decoding and pieces take turns, so neither a long prompt nor a crowd of streams starves the other.
+    for (const bool decoding : {!last_was_decoding_, last_was_decoding_}) {
+      if (SpanPass* pass = next_pass(decoding, now)) {
+        last_was_decoding_ = decoding;
+        advance(*pass, decoding, now);
+        return 0;
+      }
+    }
+    return now < regrouped_at_ ? std::min(next, regrouped_at_) : next;
+  }
+
+ private:
+  bool is_well_formed(const Step& step) const {
+    return step.route.size() == context_.layout.spans.size() && step.span < step.route.size() &&
+           step.count > 0 && step.count <= kPositionsInFlight &&
+           uint64_t{step.position} + step.count <= step.capacity &&
+           step.hidden.size() == step.count * hidden_bytes(context_.config);
+  }
+
+  void on_step(const Envelope& envelope) {
+    const Micros now = context_.clock.now();
+    WaitingStep waiting{queue_.spare_step(), now};
+    const Step& step = waiting.step;
+    if (!envelope.read(waiting.step) || !is_well_formed(step)) return;
+    waiting.held = step.route[step.span].primary != context_.transport.self();
+    const CachePtr cache = caches_.open(step.id, step.span, step.capacity, step.stamp, now);
+    if (!cache || step.stamp.driver < cache->done.driver || step.capacity != cache->rows.capacity) {
+      MOEHUB_PROBE("engine.step_refused");
+      if (!waiting.held) {
+        context_.transport.send(step.hub, StepRefused{step.id, step.stamp, caches_.newest(step.id).driver});
+      }
+      return;
+    }
+    if (step.prefix && !cache->running_from) caches_.take_prefix(*cache, *step.prefix, step.position);
+    const bool held = waiting.held;
+    const Step* added = queue_.add(cache, std::move(waiting));
+    if (added && held) standby_.hold(cache, *added, now);
+    queue_.consider(cache, now);
+  }
+
+  void on_mirror_rows(Address from, const MirrorRows& rows) {
+    const Micros now = context_.clock.now();
+    const CachePtr cache = caches_.open(rows.id, rows.span, rows.capacity, rows.done, now);
+    mirror_.on_rows(from, rows, cache.get());
+    if (cache) {
+      queue_.settle(*cache, rows.done);
+      caches_.keep_prefix(*cache);
+      queue_.consider(cache, now);
+    }
+    standby_.heard_from(from, now);
+  }
+
+  // The pass of this kind that has been under way longest and can go on, or else a new one.
+  SpanPass* next_pass(bool decoding, Micros now) {
+    SpanPass* oldest = nullptr;
+    SpanPass* idle = nullptr;
+    for (SpanPass& pass : decoding ? decoding_passes_ : piece_passes_) {
+      if (pass.is_idle()) idle = &pass;
+      if (pass.can_advance() && (!oldest || pass.began() < oldest->began())) oldest = &pass;
+    }
+    if (oldest) return oldest;
+    return idle && begin(*idle, decoding, now) ? idle : nullptr;
+  }
+
+  bool begin(SpanPass& pass, bool decoding, Micros now) {
+    if (decoding && now < regrouped_at_) return false;
+    const std::optional<PartId> span = queue_.next_span(decoding);
+    // The sweep retires the caches of a span that has gone.
+    if (!span || !holdings_.holds(*span)) return false;
+    if (tuning_.heavy) {
+      // One pass over the weights serves both kinds.
+      if (!decoding && !remote_experts_ && (!decoding_passes_.front().is_idle() || queue_.next_span(true)))
+        return false;
+      if (decoding) queue_.take(*span, true, kMostHeavyRows, pass.steps);
+      queue_.take(*span, false, kPositionsInFlight, pass.steps);
+    } else if (decoding) {
+      last_decoding_rows_ = queue_.take(*span, true, kMostDecodingRows, pass.steps);
+    } else {
+      const uint32_t share = std::max(tuning_.piece_rows, std::exchange(last_decoding_rows_, 0));
+      queue_.take(*span, false, remote_experts_ ? kPositionsInFlight : share, pass.steps);
+    }
+    pass.begin(holdings_.parts[*span].weights, now);
+    return true;
+  }
+
+  void advance(SpanPass& pass, bool decoding, Micros started) {
+    Holdings::Part& part = holdings_.parts[pass.steps.front().cache->span];
+    const bool finished = pass.advance(dispatcher_);
+    const Micros now = context_.clock.now();
+    part.busy_us += now - started;
+    if (!finished) return;
+    part.rows += pass.rows();
+    // Onward first: if we die in between, the standby still runs the steps, and so has their rows.
+    for (auto& [cache, waiting] : pass.steps) {
+      if (!cache->retired) forward(*cache, waiting, pass.began(), now);
+    }
+    for (auto& [cache, waiting] : pass.steps) record(cache, waiting.step, now);
+    for (auto& [cache, waiting] : pass.steps) {
+      queue_.recycle(std::move(waiting.step));
+      queue_.consider(cache, now);
+    }
+    pass.steps.clear();
+    if (remote_experts_ && decoding && context_.layout.spans.size() == 1) regrouped_at_ = now + kRegroupUs;
+  }
+
+  Address other_runner(const Hop& hop) const {
+    return hop.primary == context_.transport.self() ? hop.standby : hop.primary;
+  }
+
+  void forward(const StreamCache& cache, WaitingStep& waiting, Micros began, Micros now) {
+    Step& step = waiting.step;
+    Hop& hop = step.route[cache.span];
+    hop.queue_us = began - waiting.arrived;
+    hop.compute_us = now - began;
+    hop.hedged = hop.primary != context_.transport.self();
+    hop.mirrored = Mirror::is_current(cache, other_runner(hop), *cache.running_from);
+    if (++step.span < step.route.size()) return send_step(context_.transport, step);
+    done_.id = step.id;
+    done_.end = step.position + step.count;
+    done_.route = step.route;
+    done_.last_hidden = ByteView(step.hidden).last(hidden_bytes(context_.config));
+    context_.transport.send(step.hub, done_);
+  }
+
+  void record(const CachePtr& cache, const Step& step, Micros now) {
+    cache->running_from.reset();
+    if (cache->retired) return cache->rows.storage.reset();
+    RowRange& range = cache->rows.range;
+    range.length = std::max(range.length, step.position + step.count);
+    cache->last_used = now;
+    mirror_.after_step(cache, step, other_runner(step.route[cache->span]), now);
+    if (step.prefix) caches_.take_prefix(*cache, *step.prefix, step.position);
+    caches_.keep_prefix(*cache);
+  }
+
+  EngineContext context_;
+  Tuning tuning_;
+  Holdings& holdings_;
+  bool remote_experts_;
+  CacheTable caches_;
+  StepQueue queue_;
+  Mirror mirror_;
+  Standby standby_;
+  Dispatcher dispatcher_;
+  std::deque<SpanPass> decoding_passes_;
+  std::deque<SpanPass> piece_passes_;
+  bool last_was_decoding_ = false;
+  uint32_t last_decoding_rows_ = 0;
+  Micros regrouped_at_ = 0;
+  StepDone done_;
+};
+
+}  // namespace
+
+std::unique_ptr<Actor> make_span_runner(const EngineContext& context, Holdings& holdings) {
+  return std::make_unique<SpanRunner>(context, holdings);
+}
+
+}  // namespace moehub

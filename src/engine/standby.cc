@@ -1,0 +1,60 @@
+#include "engine/standby.h"
+
+#include "base/probe.h"
+
+namespace moehub {
+
+bool Standby::Primary::owes() {
+  for (auto* steps : {&decoding, &pieces}) {
+    while (!steps->empty() && !steps->front().cache->waiting_with(steps->front().stamp)) steps->pop_front();
+  }
+  return !decoding.empty() || !pieces.empty();
+}
+
+void Standby::hold(const CachePtr& cache, const Step& step, Micros now) {
+  Primary& primary = primaries_[step.route[step.span].primary];
+  (step.decoding ? primary.decoding : primary.pieces).push_back({cache, step.stamp, now});
+  primary.silence.expect(now);
+  budget_.earn();
+}
+
+void Standby::heard_from(Address primary, Micros now) {
+  const auto found = primaries_.find(primary);
+  if (found != primaries_.end()) found->second.silence.heard(now, found->second.owes());
+}
+
+Micros Standby::poll(Micros now) {
+  // A primary that is always slow must not pass for normal, so it is also judged by the best of them.
+  Micros best_limit = kNever / 2;
+  for (const auto& [address, primary] : primaries_)
+    best_limit = std::min(best_limit, primary.silence.limit());
+
+  Micros next = kNever;
+  for (auto& [address, primary] : primaries_) {
+    const Micros limit = std::min(primary.silence.limit(), 2 * best_limit);
+    while (primary.owes()) {
+      auto& steps = primary.decoding.empty() ? primary.pieces : primary.decoding;
+      // A step that never reached a lively primary is noticed by its age.
+      const Micros lost_at =
+          steps.front().since + (primary.decoding.empty() ? 5 * patience_us_ + limit : 16 * limit);
+      const Micros due = std::min(primary.silence.reaches(budget_.stretch(limit)), lost_at);
+      if (now < due) {
+        next = std::min(next, due);
+        break;
+      }
+      take_over_oldest(steps);
+    }
+  }
+  return next;
+}
+
+void Standby::take_over_oldest(std::deque<Held>& steps) {
+  MOEHUB_PROBE("engine.step_hedged");
+  const Held held = std::move(steps.front());
+  steps.pop_front();
+  budget_.spend();
+  held.cache->waiting_with(held.stamp)->held = false;
+  on_taken_over_(held.cache);
+}
+
+}  // namespace moehub

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/clock.h"
+#include "model/config.h"
+
+namespace moehub {
+
+// The most positions of one stream that are on their way at once. A resend steps back by this much, and a
+// mirror may lag by a piece more, which together must fit in the rings' slack.
+constexpr uint32_t kPositionsInFlight = 128;
+
+// The engine's sizes and waits that depend on the model.
+struct Tuning {
+  explicit Tuning(const ModelConfig& config) {
+    const int64_t expert_bytes = int64_t{3} * config.hidden * config.expert_width;
+    const int64_t bytes_per_token = expert_bytes * (config.experts_per_token + 1) * config.layers;
+    heavy = expert_bytes > 32 * 1024;
+    piece_rows = heavy ? 64 : 32;
+    constexpr int64_t kSlowestBytesPerMicro = 125;
+    patience_us = std::max(200 * kMillisecond, bytes_per_token / kSlowestBytesPerMicro);
+  }
+
+  // Reading the weights costs more than the arithmetic, so rows gain from sharing a batch.
+  bool heavy;
+  // A prompt is cut into pieces of this many positions; it divides kPrefixBlock.
+  uint32_t piece_rows;
+  // No healthy decoding step takes this long. Every last-resort timeout is a multiple of it.
+  Micros patience_us;
+};
+
+}  // namespace moehub
