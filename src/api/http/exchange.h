@@ -1,0 +1,64 @@
+#pragma once
+
+// HTTP as the routes see it, with no sockets or parser in sight.
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+namespace moehub {
+
+using HttpHeaders = std::vector<std::pair<std::string, std::string>>;
+
+struct HttpRequest {
+  std::string method;
+  std::string path;
+  std::string query;
+  HttpHeaders headers;  // names in lower case
+  std::string body;
+
+  // Empty if absent.
+  std::string_view header(std::string_view name) const;
+  // Not percent-decoded: every parameter that we read is a number or a word.
+  std::optional<std::string_view> parameter(std::string_view name) const;
+};
+
+struct HttpResponse {
+  int status = 200;
+  std::string body;
+  std::string content_type = "application/json";
+  HttpHeaders headers;
+};
+
+// One request's way back to its client: respond(), or begin_events(), write()s and a last write().
+// Only the connection's thread may call it. No call blocks or calls back, and none fails: what is sent to a
+// client that has gone is dropped.
+class Exchange {
+ public:
+  virtual ~Exchange() = default;
+
+  virtual void respond(const HttpResponse& response) = 0;
+  // The head of a 200 with server-sent events. It goes out with the first write().
+  virtual void begin_events(const HttpHeaders& headers) = 0;
+  virtual void write(std::string_view events, bool last) = 0;
+
+  // Earlier bytes are still waiting for the client, so more would only pile up.
+  virtual bool backed_up() const = 0;
+  virtual bool closed() const = 0;
+  // Called when backed_up() clears or the client goes, until the response is complete.
+  virtual void watch(std::function<void()> on_change) = 0;
+};
+
+class HttpHandler {
+ public:
+  virtual ~HttpHandler() = default;
+  // Sees the head alone, so that a stranger cannot make us hold a body. Returns the refusal, if any.
+  virtual std::optional<HttpResponse> screen(const HttpRequest& head) = 0;
+  virtual void handle(HttpRequest request, std::shared_ptr<Exchange> exchange) = 0;
+};
+
+}  // namespace moehub
