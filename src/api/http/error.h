@@ -34,7 +34,7 @@ inline tl::unexpected<ApiError> refuse(int status, std::string code, std::string
   return tl::unexpected(ApiError{status, std::move(code), std::move(message), std::move(field)});
 }
 
-// Bytes that are not UTF-8, which a client can put in a path, become U+FFFD.
+// As ASCII. Bytes that are not UTF-8, which a client can put in a path, become U+FFFD.
 std::string json_text(const nlohmann::json& value);
 
 }  // namespace moehub

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <tuple>
+
+#include "api/http/error.h"
+#include "api/keys.h"
+#include "base/clock.h"
+
+namespace moehub {
+
+// The holder of one key, and what they are using on this node. Thread-safe.
+class Caller : public std::enable_shared_from_this<Caller> {
+ public:
+  // One open stream, counted until the last copy is dropped.
+  using Slot = std::shared_ptr<void>;
+
+  Caller(const KeyHolder& holder, OwnerId owner) : owner_(owner), holder_(holder) {}
+
+  OwnerId owner() const { return owner_; }
+  KeyHolder holder() const;
+  bool revoked() const { return revoked_; }
+
+  // Each refuses with a 429 past the key's limit.
+  ApiResult<> count_request(Micros now);
+  ApiResult<Slot> take_slot();
+
+ private:
+  friend class Keyring;
+
+  const OwnerId owner_;
+  std::atomic<bool> revoked_ = false;
+  mutable std::mutex mutex_;
+  KeyHolder holder_;
+  uint32_t open_streams_ = 0;
+  Micros paid_until_ = 0;  // each request costs a minute over the limit, and a minute's credit is allowed
+};
+
+// The keys file as it is now. Thread-safe.
+class Keyring {
+ public:
+  // With an empty path everyone is one admin, owner 0.
+  static Result<std::unique_ptr<Keyring>> open(const std::filesystem::path& file);
+
+  bool keyless() const { return file_.empty(); }
+  // Null for a key that is not in the file.
+  std::shared_ptr<Caller> find(std::string_view key);
+  // One stat() unless the file has changed. If it has become unreadable, the last good keys stay.
+  void refresh();
+
+ private:
+  using FileVersion = std::tuple<uint64_t, int64_t, int64_t, int64_t>;
+
+  FileVersion file_version() const;
+  Result<> load();
+
+  std::filesystem::path file_;
+  std::shared_ptr<Caller> everyone_;
+  std::mutex mutex_;
+  FileVersion loaded_;
+  std::map<std::string, std::shared_ptr<Caller>> by_hash_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,111 @@
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <nlohmann/json.hpp>
+
+#include "api/shapes/wording.h"
+
+namespace moehub {
+namespace {
+
+class CompletionWording final : public Wording {
+ public:
+  explicit CompletionWording(const Subject& subject)
+      : subject_(subject),
+        chat_(subject.presentation.shape == Shape::kChat),
+        chunk_start_("data: " + object_start(chat_ ? "chat.completion.chunk" : "text_completion")) {}
+
+  void append_token(uint32_t index, Token token, const TextPiece& piece, std::string& out) const override {
+    out.append(chunk_start_).append(R"("token_index":)");
+    append_number(index, out);
+    out += R"(,"choices":[{"index":0,)";
+    if (chat_) {
+      out += index == 0 ? R"("delta":{"role":"assistant","content":)" : R"("delta":{"content":)";
+    } else {
+      out += R"("text":)";
+    }
+    append_json_string(piece.text, out);
+    if (chat_) out += '}';
+    if (subject_.presentation.token_ids) {
+      out += R"(,"token_ids":[)";
+      append_number(token, out);
+      out += ']';
+    }
+    append_choice_end(piece.finish, out);
+    if (subject_.presentation.running_usage) append_usage(index + 1, out);
+    out += "}\n\n";
+  }
+
+  void append_closing(const Answer& answer, bool finish_sent, std::string& out) const override {
+    if (!finish_sent) {
+      out.append(chunk_start_).append(R"("choices":[{"index":0,)").append(chat_ ? R"("delta":{})" : R"("text":"")");
+      if (subject_.presentation.token_ids) out += R"(,"token_ids":[])";
+      append_choice_end(answer.finish, out);
+      out += "}\n\n";
+    }
+    if (subject_.presentation.final_usage) {
+      out.append(chunk_start_).append(R"("choices":[])");
+      append_usage(answer.tokens.size(), out);
+      out += "}\n\n";
+    }
+    out += kDoneEvent;
+  }
+
+  void append_error(const ApiError& error, uint32_t /*length*/, std::string& out) const override {
+    out += fmt::format("data: {}\n\n", json_text({{"error", error.to_json()}}));
+  }
+
+  std::string whole(const Answer& answer) const override {
+    std::string out = object_start(chat_ ? "chat.completion" : "text_completion");
+    out += R"("choices":[{"index":0,)";
+    out += chat_ ? R"("message":{"role":"assistant","refusal":null,"content":)" : R"("text":)";
+    append_json_string(answer.text, out);
+    if (chat_) out += '}';
+    std::string prompt_ids;
+    if (subject_.presentation.token_ids) {
+      out += fmt::format(R"(,"token_ids":[{}])", fmt::join(answer.tokens, ","));
+      prompt_ids = fmt::format(R"(,"prompt_token_ids":[{}])", fmt::join(subject_.request.generation.prompt, ","));
+    }
+    // vLLM puts the prompt's ids in the choice of a completion, and at the top of a chat.
+    if (!chat_) out += prompt_ids;
+    append_choice_end(answer.finish, out);
+    if (chat_) out += prompt_ids;
+    append_usage(answer.tokens.size(), out);
+    return out + '}';
+  }
+
+ private:
+  std::string object_start(std::string_view object) const {
+    return fmt::format(R"({{"id":"{}-{}","object":"{}","created":{},"model":{},)", chat_ ? "chatcmpl" : "cmpl",
+                       subject_.id.to_string(), object, subject_.request.created_wall / kSecond,
+                       json_text(subject_.model_name));
+  }
+
+  static void append_choice_end(Finish finish, std::string& out) {
+    out += R"(,"logprobs":null,"finish_reason":)";
+    if (finish == Finish::kNone) {
+      out += "null";
+    } else {
+      append_json_string(name_of(finish), out);
+    }
+    out += "}]";
+  }
+
+  void append_usage(size_t made, std::string& out) const {
+    const size_t prompt = subject_.request.generation.prompt.size();
+    fmt::format_to(std::back_inserter(out),
+                   R"(,"usage":{{"prompt_tokens":{},"completion_tokens":{},"total_tokens":{}}})", prompt, made,
+                   prompt + made);
+  }
+
+  const Subject subject_;
+  const bool chat_;
+  const std::string chunk_start_;
+};
+
+}  // namespace
+
+std::unique_ptr<Wording> word_as_completion(const Subject& subject) {
+  return std::make_unique<CompletionWording>(subject);
+}
+
+}  // namespace moehub

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace moehub {
+
+enum class Shape : uint8_t { kCompletion, kChat, kResponse };
+
+// How an answer is worded. It is saved with the request, so that any coordinator words a replay alike.
+struct Presentation {
+  Shape shape = Shape::kCompletion;
+  bool token_ids = false;
+  bool final_usage = false;
+  bool running_usage = false;
+  std::string echoed;  // a JSON object: the request's fields that a Response object repeats
+
+  std::string encode() const;
+  // Empty if another version wrote it.
+  static std::optional<Presentation> decode(const std::string& saved);
+};
+
+}  // namespace moehub

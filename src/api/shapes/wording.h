@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "api/http/error.h"
+#include "api/shapes/presentation.h"
+#include "base/request.h"
+#include "model/answer_text.h"
+
+namespace moehub {
+
+// Where a client wants to carry on.
+struct Cursor {
+  uint32_t token = 0;
+  uint32_t event = 0;  // Responses only: the first sequence_number wanted
+};
+
+// What every wording is made from. The references must outlive the wording.
+struct Subject {
+  StreamId id;
+  const Request& request;
+  const std::string& model_name;
+  Presentation presentation;
+  Cursor cursor;
+};
+
+// The tokens so far; `finish` is kNone while there may be more.
+struct Answer {
+  std::span<const Token> tokens;
+  std::string text;
+  Finish finish = Finish::kNone;
+};
+
+// One stream in the words of one API. The append functions add whole server-sent events to `out`, and those
+// depend on nothing but the saved record.
+class Wording {
+ public:
+  virtual ~Wording() = default;
+  virtual void append_opening(std::string& /*out*/) const {}
+  // Allocates nothing.
+  virtual void append_token(uint32_t index, Token token, const TextPiece& piece, std::string& out) const = 0;
+  // For a complete answer. `finish_sent`: the last token's event went to this client.
+  virtual void append_closing(const Answer& answer, bool finish_sent, std::string& out) const = 0;
+  virtual void append_error(const ApiError& error, uint32_t length, std::string& out) const = 0;
+  // The body of a response that is not streamed.
+  virtual std::string whole(const Answer& answer) const = 0;
+};
+
+// /v1/completions and /v1/chat/completions.
+std::unique_ptr<Wording> word_as_completion(const Subject& subject);
+// /v1/responses.
+std::unique_ptr<Wording> word_as_response(const Subject& subject);
+
+constexpr std::string_view kDoneEvent = "data: [DONE]\n\n";
+
+void append_number(uint64_t number, std::string& out);
+// With its quotes. `text` is valid UTF-8.
+void append_json_string(std::string_view text, std::string& out);
+
+// stop, length, cancelled, deadline_exceeded or diverged.
+std::string_view name_of(Finish finish);
+// For an ending that is not a complete answer.
+ApiError error_of(Finish finish, const StreamId& id);
+inline bool is_complete(Finish finish) { return finish == Finish::kStop || finish == Finish::kLength; }
+
+}  // namespace moehub
