@@ -29,7 +29,8 @@ bool is_foreign(const HttpRequest& request) {
 
 ApiResult<> refuse_foreign_pages(const HttpRequest& request) {
   if (!names_this_machine(request.header("host"))) {
-    return refuse(403, "forbidden_host", "a cluster without keys answers only to localhost or a loopback address");
+    return refuse(403, "forbidden_host",
+                  "a cluster without keys answers only to localhost or a loopback address");
   }
   if (is_foreign(request)) {
     return refuse(403, "forbidden_origin", "a cluster without keys does not answer other sites' pages");

@@ -74,7 +74,7 @@ void Keyring::refresh() {
 }
 
 Keyring::FileVersion Keyring::file_version() const {
-  struct stat status {};
+  struct stat status{};
   if (stat(file_.c_str(), &status) != 0) return {};
   return {status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }

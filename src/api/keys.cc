@@ -9,7 +9,6 @@
 #include <array>
 #include <cerrno>
 #include <cstring>
-#include <fstream>
 #include <functional>
 #include <sstream>
 #include <system_error>
@@ -21,6 +20,7 @@
 #include <toml++/toml.h>
 
 #include "base/check.h"
+#include "base/files.h"
 
 namespace moehub {
 namespace {
@@ -95,35 +95,26 @@ std::string render(const std::vector<KeyEntry>& entries) {
   return text.str();
 }
 
+// When root edits the file, the service's user must still be able to read it.
 Result<> replace_file(const fs::path& file, const std::string& text) {
-  std::string draft_path = file.string() + ".XXXXXX";
-  const Descriptor draft(mkostemp(draft_path.data(), O_CLOEXEC));
-  if (draft.get() < 0) return fail_with_errno("write", file);
-  // When root edits the file, the service's user must still be able to read it.
-  struct stat old {};
-  const bool same_owner =
-      stat(file.c_str(), &old) != 0 || old.st_uid == geteuid() || fchown(draft.get(), old.st_uid, old.st_gid) == 0;
-  if (same_owner && write(draft.get(), text.data(), text.size()) == std::ssize(text) &&
-      fsync(draft.get()) == 0 && rename(draft_path.c_str(), file.c_str()) == 0) {
+  struct stat old{};
+  const bool anothers = stat(file.c_str(), &old) == 0 && old.st_uid != geteuid();
+  return write_file_atomically(file, text, 0600).and_then([&]() -> Result<> {
+    if (anothers && chown(file.c_str(), old.st_uid, old.st_gid) != 0)
+      return fail_with_errno("hand back", file);
     return {};
-  }
-  auto failure = fail_with_errno("write", file);
-  unlink(draft_path.c_str());
-  return failure;
+  });
 }
 
 // The folder is locked throughout, so that two commands at once lose neither's change.
 Result<> edit_keys(const fs::path& named, const std::function<Result<>(std::vector<KeyEntry>&)>& edit) {
   const fs::path file = fs::weakly_canonical(fs::absolute(named));
   const Descriptor folder(open(file.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (folder.get() < 0 || flock(folder.get(), LOCK_EX) != 0) return fail_with_errno("open", file.parent_path());
+  if (folder.get() < 0 || flock(folder.get(), LOCK_EX) != 0)
+    return fail_with_errno("open", file.parent_path());
   auto entries = fs::exists(file) ? read_keys(file) : std::vector<KeyEntry>{};
   if (!entries) return tl::unexpected(entries.error());
-  if (auto done = edit(*entries).and_then([&] { return replace_file(file, render(*entries)); }); !done) {
-    return done;
-  }
-  if (fsync(folder.get()) != 0) return fail_with_errno("sync", file.parent_path());
-  return {};
+  return edit(*entries).and_then([&] { return replace_file(file, render(*entries)); });
 }
 
 std::array<uint8_t, SHA256_DIGEST_LENGTH> sha256_of(std::string_view text) {
@@ -143,11 +134,11 @@ OwnerId KeyHolder::owner() const {
 std::string hash_key(std::string_view key) { return fmt::format("{:02x}", fmt::join(sha256_of(key), "")); }
 
 Result<std::vector<KeyEntry>> read_keys(const fs::path& file) {
-  std::ifstream input(file, std::ios::binary);
-  if (!input) return fail_with_errno("read the keys file", file);
+  const Result<std::string> text = read_file(file);
+  if (!text) return tl::unexpected(text.error());
   toml::table root;
   try {
-    root = toml::parse(input);
+    root = toml::parse(*text);
   } catch (const toml::parse_error& error) {
     return fail(fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
   }
@@ -186,7 +177,8 @@ Result<std::string> add_key(const fs::path& file, const KeyHolder& holder) {
 
 Result<> revoke_key(const fs::path& file, std::string_view name) {
   return edit_keys(file, [&](std::vector<KeyEntry>& entries) -> Result<> {
-    if (std::erase_if(entries, [&](const KeyEntry& entry) { return entry.holder.name == name; }) > 0) return {};
+    if (std::erase_if(entries, [&](const KeyEntry& entry) { return entry.holder.name == name; }) > 0)
+      return {};
     return fail(fmt::format("{} has no key named {}", file.string(), name));
   });
 }

@@ -35,7 +35,8 @@ CommandAction declare(CLI::App& app) {
   for (CLI::App* verb : {add, revoke, list}) {
     verb->add_option("--file", arguments->file, "The keys file that the cluster file names")->required();
   }
-  for (CLI::App* verb : {add, revoke}) verb->add_option("name", arguments->holder.name, "The user")->required();
+  for (CLI::App* verb : {add, revoke})
+    verb->add_option("name", arguments->holder.name, "The user")->required();
   add->add_flag("--admin", arguments->holder.admin, "Allow draining nodes and declaring a coordinator lost");
   add->add_option("--max-streams", arguments->holder.max_streams, "Streams open at once on each coordinator");
   add->add_option("--requests-per-minute", arguments->holder.requests_per_minute,

@@ -144,7 +144,8 @@ class Connection final : public Exchange, public std::enable_shared_from_this<Co
     }
     if (over_limit_) {
       MOEHUB_PROBE("api.too_many_connections");
-      const auto message = fmt::format("this node has its limit of {} connections", site_->limits.connections);
+      const auto message =
+          fmt::format("this node has its limit of {} connections", site_->limits.connections);
       return reject(ApiError{503, "too_many_connections", message}.to_response());
     }
     if (const auto refusal = handler_.screen(request_)) return reject(*refusal);
@@ -158,7 +159,8 @@ class Connection final : public Exchange, public std::enable_shared_from_this<Co
     const HttpLimits& limits = site_->limits;
     ApiError refusal{400, "invalid_http", "the request is not valid HTTP: " + error.message()};
     if (error == http::error::body_limit) {
-      refusal = {413, "body_too_large", fmt::format("the body is over the limit of {} bytes", limits.body_bytes)};
+      refusal = {413, "body_too_large",
+                 fmt::format("the body is over the limit of {} bytes", limits.body_bytes)};
     } else if (error == http::error::header_limit) {
       refusal = {431, "headers_too_large",
                  fmt::format("the headers are over the limit of {} bytes", limits.header_bytes)};
@@ -269,7 +271,7 @@ class Connection final : public Exchange, public std::enable_shared_from_this<Co
   Phase phase_ = Phase::kReceiving;
   bool reading_ = false;
   std::array<char, kReadBytes> received_;
-  std::string input_;  // received and not yet parsed
+  std::string input_;                                              // received and not yet parsed
   std::optional<http::request_parser<http::string_body>> parser_;  // while a request is arriving
   HttpRequest request_;
   bool keep_alive_ = false;

@@ -15,7 +15,8 @@ class context;
 
 namespace moehub {
 
-using HttpSocket = boost::asio::basic_stream_socket<boost::asio::ip::tcp, boost::asio::io_context::executor_type>;
+using HttpSocket =
+    boost::asio::basic_stream_socket<boost::asio::ip::tcp, boost::asio::io_context::executor_type>;
 
 // What the connections of one listener share.
 struct Site {

@@ -32,7 +32,8 @@ nlohmann::json ApiError::to_json() const {
 
 HttpResponse ApiError::to_response() const {
   HttpResponse response{.status = status, .body = json_text({{"error", to_json()}})};
-  if (status == 429 || status == 503) response.headers.emplace_back("Retry-After", std::to_string(retry_after_s));
+  if (status == 429 || status == 503)
+    response.headers.emplace_back("Retry-After", std::to_string(retry_after_s));
   if (status == 401) response.headers.emplace_back("WWW-Authenticate", "Bearer");
   if (stream) response.headers.emplace_back("X-Stream-Id", stream->to_string());
   // OpenAI's SDKs would otherwise answer a saved ending by asking again, and so undo a cancel.

@@ -30,7 +30,8 @@ struct ApiError {
 template <typename T = void>
 using ApiResult = tl::expected<T, ApiError>;
 
-inline tl::unexpected<ApiError> refuse(int status, std::string code, std::string message, std::string field = "") {
+inline tl::unexpected<ApiError> refuse(int status, std::string code, std::string message,
+                                       std::string field = "") {
   return tl::unexpected(ApiError{status, std::move(code), std::move(message), std::move(field)});
 }
 

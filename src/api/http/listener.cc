@@ -45,7 +45,8 @@ class TcpListener final : public Listener {
  public:
   TcpListener(const ListenOptions& options, std::shared_ptr<asio::ssl::context> tls)
       : site_(std::make_shared<Site>(options.limits, std::move(tls))) {
-    const tcp::endpoint wanted = *tcp::resolver(io_).resolve(options.host, std::to_string(options.port)).begin();
+    const tcp::endpoint wanted =
+        *tcp::resolver(io_).resolve(options.host, std::to_string(options.port)).begin();
     acceptor_ = tcp::acceptor(io_, wanted);
     endpoint_ = acceptor_.local_endpoint();
   }
@@ -102,7 +103,9 @@ class TcpListener final : public Listener {
 
   // The kernel times a stalled reader for us, so that no timer is touched for each token.
   void tune(int socket) const {
-    const auto set = [socket](int name, int value) { setsockopt(socket, IPPROTO_TCP, name, &value, sizeof value); };
+    const auto set = [socket](int name, int value) {
+      setsockopt(socket, IPPROTO_TCP, name, &value, sizeof value);
+    };
     set(TCP_NODELAY, 1);
     set(TCP_NOTSENT_LOWAT, kUnsentBytes);
     set(TCP_USER_TIMEOUT, static_cast<int>(site_->limits.write_timeout / kMillisecond));
@@ -126,7 +129,8 @@ Result<std::unique_ptr<Listener>> Listener::open(const ListenOptions& options) {
   try {
     return std::make_unique<TcpListener>(options, std::move(*tls));
   } catch (const boost::system::system_error& error) {
-    return fail(fmt::format("cannot listen on {}:{}: {}", options.host, options.port, error.code().message()));
+    return fail(
+        fmt::format("cannot listen on {}:{}: {}", options.host, options.port, error.code().message()));
   }
 }
 

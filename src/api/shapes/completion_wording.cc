@@ -37,7 +37,9 @@ class CompletionWording final : public Wording {
 
   void append_closing(const Answer& answer, bool finish_sent, std::string& out) const override {
     if (!finish_sent) {
-      out.append(chunk_start_).append(R"("choices":[{"index":0,)").append(chat_ ? R"("delta":{})" : R"("text":"")");
+      out.append(chunk_start_)
+          .append(R"("choices":[{"index":0,)")
+          .append(chat_ ? R"("delta":{})" : R"("text":"")");
       if (subject_.presentation.token_ids) out += R"(,"token_ids":[])";
       append_choice_end(answer.finish, out);
       out += "}\n\n";
@@ -63,7 +65,8 @@ class CompletionWording final : public Wording {
     std::string prompt_ids;
     if (subject_.presentation.token_ids) {
       out += fmt::format(R"(,"token_ids":[{}])", fmt::join(answer.tokens, ","));
-      prompt_ids = fmt::format(R"(,"prompt_token_ids":[{}])", fmt::join(subject_.request.generation.prompt, ","));
+      prompt_ids =
+          fmt::format(R"(,"prompt_token_ids":[{}])", fmt::join(subject_.request.generation.prompt, ","));
     }
     // vLLM puts the prompt's ids in the choice of a completion, and at the top of a chat.
     if (!chat_) out += prompt_ids;
@@ -75,9 +78,9 @@ class CompletionWording final : public Wording {
 
  private:
   std::string object_start(std::string_view object) const {
-    return fmt::format(R"({{"id":"{}-{}","object":"{}","created":{},"model":{},)", chat_ ? "chatcmpl" : "cmpl",
-                       subject_.id.to_string(), object, subject_.request.created_wall / kSecond,
-                       json_text(subject_.model_name));
+    return fmt::format(R"({{"id":"{}-{}","object":"{}","created":{},"model":{},)",
+                       chat_ ? "chatcmpl" : "cmpl", subject_.id.to_string(), object,
+                       subject_.request.created_wall / kSecond, json_text(subject_.model_name));
   }
 
   static void append_choice_end(Finish finish, std::string& out) {
@@ -93,8 +96,8 @@ class CompletionWording final : public Wording {
   void append_usage(size_t made, std::string& out) const {
     const size_t prompt = subject_.request.generation.prompt.size();
     fmt::format_to(std::back_inserter(out),
-                   R"(,"usage":{{"prompt_tokens":{},"completion_tokens":{},"total_tokens":{}}})", prompt, made,
-                   prompt + made);
+                   R"(,"usage":{{"prompt_tokens":{},"completion_tokens":{},"total_tokens":{}}})", prompt,
+                   made, prompt + made);
   }
 
   const Subject subject_;

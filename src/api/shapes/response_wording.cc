@@ -27,7 +27,8 @@ const char* status_of(Finish finish) {
 }
 
 json text_part(const std::string& text) {
-  return {{"type", "output_text"}, {"text", text}, {"annotations", json::array()}, {"logprobs", json::array()}};
+  return {
+      {"type", "output_text"}, {"text", text}, {"annotations", json::array()}, {"logprobs", json::array()}};
 }
 
 json usage(size_t input, size_t output) {
@@ -74,18 +75,20 @@ class ResponseWording final : public Wording {
 
   void append_closing(const Answer& answer, bool /*finish_sent*/, std::string& out) const override {
     const uint32_t next = answer.tokens.size() + kOpeningEvents;
-    append_event(next, "response.output_text.done", in_part({{"text", answer.text}, {"logprobs", json::array()}}),
-                 out);
+    append_event(next, "response.output_text.done",
+                 in_part({{"text", answer.text}, {"logprobs", json::array()}}), out);
     append_event(next + 1, "response.content_part.done", in_part({{"part", text_part(answer.text)}}), out);
-    append_event(next + 2, "response.output_item.done", {{"output_index", 0}, {"item", message(answer)}}, out);
-    append_event(next + 3, fmt::format("response.{}", status_of(answer.finish)), {{"response", response(answer)}},
+    append_event(next + 2, "response.output_item.done", {{"output_index", 0}, {"item", message(answer)}},
                  out);
+    append_event(next + 3, fmt::format("response.{}", status_of(answer.finish)),
+                 {{"response", response(answer)}}, out);
     out += kDoneEvent;
   }
 
   // A resumable error is no part of the stream, so it takes no number that a client could resume after.
   void append_error(const ApiError& error, uint32_t length, std::string& out) const override {
-    json event{{"type", "error"}, {"code", error.code}, {"message", error.message}, {"error", error.to_json()}};
+    json event{
+        {"type", "error"}, {"code", error.code}, {"message", error.message}, {"error", error.to_json()}};
     if (!error.resumable) event["sequence_number"] = length + kOpeningEvents;
     out += fmt::format("event: error\ndata: {}\n\n", json_text(event));
   }
@@ -133,7 +136,8 @@ class ResponseWording final : public Wording {
     if (const json echoed = json::parse(subject_.presentation.echoed, nullptr, false); echoed.is_object()) {
       object.update(echoed);
     }
-    if (answer.finish != Finish::kNone) object["usage"] = usage(request.generation.prompt.size(), answer.tokens.size());
+    if (answer.finish != Finish::kNone)
+      object["usage"] = usage(request.generation.prompt.size(), answer.tokens.size());
     if (answer.finish == Finish::kLength) object["incomplete_details"] = {{"reason", "max_output_tokens"}};
     if (object["status"] == "failed") {
       object["error"] = {{"code", "server_error"}, {"message", error_of(answer.finish, subject_.id).message}};

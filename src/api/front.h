@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "api/keyring.h"
+#include "api/metrics.h"
+#include "api/options.h"
+#include "api/shapes/bodies.h"
+#include "model/tokenizer.h"
+
+namespace moehub {
+
+// What a coordinator's API lanes share. All of it is constant or thread-safe.
+struct Front {
+  Front(ApiOptions given, const Tokenizer& tokenizer, std::unique_ptr<Keyring> keyring)
+      : options(std::move(given)), tokenizer(tokenizer), keyring(std::move(keyring)) {}
+
+  const ApiOptions options;
+  const Tokenizer& tokenizer;
+  const std::unique_ptr<Keyring> keyring;
+  const BodyParser parser{options, tokenizer};
+  ApiMetrics metrics{options.model.name};
+  const Micros started_wall = SystemClock().wall();
+
+  void send_error(Exchange& exchange, const ApiError& error) {
+    metrics.count_error(error.code);
+    exchange.respond(error.to_response());
+  }
+};
+
+}  // namespace moehub

@@ -1,0 +1,161 @@
+#include "api/reader.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+namespace moehub {
+namespace {
+
+using Form = Reading::Form;
+
+// About 20 us of work, so that a replay delays other streams' tokens by no more.
+constexpr size_t kBytesPerTurn = 32 << 10;
+constexpr uint32_t kTokensPerTurn = 1024;
+
+}  // namespace
+
+void Reader::on_opened(Opened opened, Micros now) {
+  auto presentation = Presentation::decode(opened.request.presentation);
+  if (!presentation) {
+    return fail({.status = 503,
+                 .code = "unavailable",
+                 .message = "another version saved this stream",
+                 .resumable = true});
+  }
+  if (reading_.as_response) presentation->shape = Shape::kResponse;
+  worded_as_response_ = presentation->shape == Shape::kResponse;
+  request_ = std::move(opened.request);
+  const Subject subject{reading_.id, request_, front_.options.model.name, *presentation, reading_.cursor};
+  wording_ = worded_as_response_ ? word_as_response(subject) : word_as_completion(subject);
+  text_.emplace(&front_.tokenizer, front_.options.model, request_.generation);
+  tokens_.reserve(request_.generation.max_tokens);
+  saved_at_opening_ = opened.saved_tokens;
+  last_token_at_ = now;
+  if (saved_at_opening_ > 0) reading_.submitted_at = 0;  // a retry that joined
+  if (reading_.submitted_at != 0) front_.metrics.count_accepted(request_.generation.prompt.size());
+}
+
+bool Reader::on_delivered(const Delivered& delivered, Micros now) {
+  const auto known = [this](Token token) { return token < front_.tokenizer.size(); };
+  if (!opened() || delivered.first_index != tokens_.size() || !std::ranges::all_of(delivered.tokens, known)) {
+    return false;
+  }
+  tokens_.insert(tokens_.end(), delivered.tokens.begin(), delivered.tokens.end());
+  finish_ = delivered.finish;
+
+  size_t fresh =
+      tokens_.size() - std::min<size_t>(tokens_.size(), std::max(saved_at_opening_, delivered.first_index));
+  if (fresh > 0 && delivered.first_index == 0 && reading_.submitted_at != 0) {
+    front_.metrics.count_first_token(now - reading_.submitted_at);
+    last_token_at_ = now;
+    --fresh;
+  }
+  if (fresh > 0) front_.metrics.count_tokens(fresh, now - std::exchange(last_token_at_, now));
+  return true;
+}
+
+void Reader::on_ended(const Ended& ended, Micros now) {
+  if (error_) return;
+  if (reading_.form != Form::kEnding && (!opened() || ended.length > tokens_.size())) {
+    return fail({.status = 503, .code = "unavailable", .message = "a message was lost", .resumable = true});
+  }
+  ended_ = true;
+  finish_ = ended.finish;
+  ended_length_ = ended.length;
+  if (reading_.submitted_at != 0) front_.metrics.count_ending(finish_, now - reading_.submitted_at);
+}
+
+void Reader::fail(ApiError error) {
+  if (ended_ || error_) return;
+  if (error.resumable) error.stream = reading_.id;
+  error_ = std::move(error);
+}
+
+Reader::Progress Reader::advance(Micros now, std::string& scratch) {
+  if (reading_.exchange->closed()) return Progress::kDone;
+  if (opened() && reading_.form == Form::kEvents) return advance_events(now, scratch);
+  if (error_) return refuse_request(*error_);
+  if (reading_.form == Form::kSnapshot && opened() && tokens_.size() >= saved_at_opening_) {
+    return respond(wording_->whole(answer()));
+  }
+  if (!ended_) return Progress::kWaiting;
+  if (reading_.form == Form::kEnding) {
+    return respond(json_text(
+        {{"id", reading_.id.to_string()}, {"finish_reason", name_of(finish_)}, {"length", ended_length_}}));
+  }
+  // A Response object can say that it failed; a completion cannot.
+  if (!is_complete(finish_) && !worded_as_response_) return refuse_request(error_of(finish_, reading_.id));
+  return respond(wording_->whole(answer()));
+}
+
+Reader::Progress Reader::advance_events(Micros now, std::string& out) {
+  Exchange& exchange = *reading_.exchange;
+  if (exchange.backed_up()) return Progress::kWaiting;
+  out.clear();
+  const bool first = !std::exchange(began_, true);
+  if (first) {
+    const size_t longest = ended_ && is_complete(finish_) ? tokens_.size() : request_.generation.max_tokens;
+    if (const auto error = cursor_past(longest)) return refuse_request(*error);
+    exchange.begin_events({{"X-Stream-Id", reading_.id.to_string()}});
+    wording_->append_opening(out);
+  }
+  const size_t turn_end = std::min<size_t>(tokens_.size(), worded_ + kTokensPerTurn);
+  for (; worded_ < turn_end && out.size() < kBytesPerTurn; ++worded_) {
+    const TextPiece piece = text_->push(tokens_[worded_]);
+    if (worded_ < reading_.cursor.token) continue;
+    wording_->append_token(worded_, tokens_[worded_], piece, out);
+    finish_sent_ = piece.finish != Finish::kNone;
+  }
+  const bool caught_up = worded_ == tokens_.size();
+  const bool last = caught_up && (ended_ || error_);
+  if (last) append_end(out);
+  if (first || !out.empty()) {
+    exchange.write(out, last);
+    last_write_at_ = now;
+  }
+  if (last) return Progress::kDone;
+  return caught_up ? Progress::kWaiting : Progress::kMoreToWrite;
+}
+
+void Reader::append_end(std::string& out) {
+  if (ended_) error_ = is_complete(finish_) ? cursor_past(tokens_.size()) : error_of(finish_, reading_.id);
+  if (!error_) return wording_->append_closing(answer(), finish_sent_, out);
+  front_.metrics.count_error(error_->code);
+  wording_->append_error(*error_, tokens_.size(), out);
+}
+
+void Reader::send_comment_if_quiet_since(Micros since, Micros now) {
+  if (!began_ || last_write_at_ > since || reading_.exchange->backed_up()) return;
+  reading_.exchange->write(": waiting\n\n", false);
+  last_write_at_ = now;
+}
+
+Reader::Progress Reader::refuse_request(const ApiError& error) {
+  front_.send_error(*reading_.exchange, error);
+  return Progress::kDone;
+}
+
+Reader::Progress Reader::respond(std::string body) {
+  reading_.exchange->respond(
+      {.body = std::move(body), .headers = {{"X-Stream-Id", reading_.id.to_string()}}});
+  return Progress::kDone;
+}
+
+std::optional<ApiError> Reader::cursor_past(size_t length) const {
+  if (reading_.cursor.token <= length) return std::nullopt;
+  return ApiError{
+      400, "invalid_value",
+      fmt::format("`from` is {}, but the stream has at most {} tokens", reading_.cursor.token, length),
+      "from"};
+}
+
+Answer Reader::answer() const {
+  Answer answer{.tokens = tokens_, .finish = finish_};
+  AnswerText text(&front_.tokenizer, front_.options.model, request_.generation);
+  for (const Token token : tokens_) answer.text += text.push(token).text;
+  return answer;
+}
+
+}  // namespace moehub

@@ -1,0 +1,173 @@
+#include "api/readers.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace moehub {
+namespace {
+
+ApiError resumable_error(std::string code, std::string message) {
+  return {.status = 503, .code = std::move(code), .message = std::move(message), .resumable = true};
+}
+
+// Before the acknowledgement, a request that we give up on may or may not have been saved.
+ApiError interruption(Reader& reader, const std::string& cause) {
+  if (reader.opened())
+    return resumable_error("unavailable", cause + "; resume the stream on another coordinator");
+  return resumable_error("outcome_unknown", cause + "; the outcome of this request is unknown");
+}
+
+ApiError error_of(const Refused& refused, Reader& reader) {
+  ApiError error = resumable_error("unavailable", refused.message);
+  error.retry_after_s = refused.retry_after_s;
+  const bool never_saved = !reader.opened() && reader.reading().submitted_at != 0;
+  switch (refused.why) {
+    case Refusal::kNotFound:
+      return unknown_stream();
+    case Refusal::kWrongModel:
+      return {409, "wrong_model", refused.message};
+    case Refusal::kOverloaded:
+      error.status = 429;
+      error.code = "overloaded";
+      [[fallthrough]];
+    case Refusal::kUnavailable:
+      error.resumable = !never_saved;
+      break;
+    case Refusal::kOutcomeUnknown:
+      error.code = "outcome_unknown";
+      break;
+    case Refusal::kStalled:
+      error.code = "stalled";
+      break;
+  }
+  return error;
+}
+
+}  // namespace
+
+Address Readers::control_lane_for(const StreamId& /*id*/) const {
+  return Address::of(transport_.self().node());
+}
+
+std::pair<ReaderId, Readers::Entry&> Readers::add(Reading reading) {
+  const ReaderId id = ++last_id_;
+  reading.exchange->watch([this, id] { update(id, [](Entry&) {}); });
+  const Address control = control_lane_for(reading.id);
+  Entry& entry = entries_.try_emplace(id, std::move(reading), front_, control).first->second;
+  make_due(id, entry);
+  return {id, entry};
+}
+
+void Readers::submit(Reading reading, Submission submission) {
+  const auto [id, entry] = add(std::move(reading));
+  transport_.send(entry.control,
+                  Submit{id, submission.id, std::move(submission.request), submission.idempotent});
+}
+
+void Readers::attach(Reading reading) {
+  const auto [id, entry] = add(std::move(reading));
+  const Reading& added = entry.reader.reading();
+  transport_.send(entry.control, Attach{id, added.id, added.caller->owner()});
+}
+
+void Readers::cancel(Reading reading) {
+  const auto [id, entry] = add(std::move(reading));
+  const Reading& added = entry.reader.reading();
+  entry.cancelling = true;
+  transport_.send(entry.control, Cancel{id, added.id, added.caller->owner()});
+}
+
+void Readers::fail_all(const std::string& message) {
+  for (auto& [id, entry] : entries_) {
+    entry.reader.fail(interruption(entry.reader, message));
+    make_due(id, entry);
+  }
+}
+
+template <typename Change>
+void Readers::update(ReaderId id, Change&& change) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return;
+  make_due(id, found->second);
+  std::forward<Change>(change)(found->second);
+}
+
+void Readers::make_due(ReaderId id, Entry& entry) {
+  if (!std::exchange(entry.due, true)) due_.push_back(id);
+}
+
+void Readers::on_message(const Envelope& envelope) {
+  if (envelope.kind == Delivered::kKind && wire::decode(envelope.body, delivered_)) {
+    return update(delivered_.reader, [this](Entry& entry) {
+      if (entry.reader.on_delivered(delivered_, clock_.now())) return;
+      MOEHUB_PROBE("api.tokens_out_of_order");
+      entry.reader.fail(interruption(entry.reader, "a message was lost"));
+    });
+  }
+  envelope.handle<Opened>([this](Opened& opened) {
+    update(opened.reader, [&](Entry& entry) { entry.reader.on_opened(std::move(opened), clock_.now()); });
+  });
+  envelope.handle<Ended>(
+      [this](const Ended& ended) { update(ended.reader, [&](Entry& entry) { on_ended(entry, ended); }); });
+  envelope.handle<Refused>([this](const Refused& refused) {
+    update(refused.reader, [&](Entry& entry) {
+      entry.attached = false;
+      entry.reader.fail(error_of(refused, entry.reader));
+    });
+  });
+}
+
+void Readers::on_ended(Entry& entry, const Ended& ended) {
+  entry.attached = false;
+  Reading& reading = entry.reader.reading();
+  if (!entry.cancelling || reading.form == Reading::Form::kEnding)
+    return entry.reader.on_ended(ended, clock_.now());
+  Reading next = std::move(reading);
+  entries_.erase(ended.reader);
+  attach(std::move(next));
+}
+
+void Readers::on_link_down(Address peer) {
+  for (auto& [id, entry] : entries_) {
+    if (entry.control != peer) continue;
+    entry.reader.fail(interruption(entry.reader, "the stream's coordinator cannot be reached"));
+    make_due(id, entry);
+  }
+}
+
+// Writing here, not as each message comes, puts all that is waiting for one client in one system call.
+Micros Readers::poll() {
+  if (entries_.empty()) return kNever;
+  const Micros now = clock_.now();
+  if (now >= next_sweep_) sweep(now);
+  advancing_.swap(due_);
+  for (const ReaderId id : advancing_) {
+    const auto found = entries_.find(id);
+    if (found == entries_.end()) continue;
+    Entry& entry = found->second;
+    entry.due = false;
+    const Reader::Progress progress = entry.reader.advance(now, scratch_);
+    if (progress == Reader::Progress::kMoreToWrite) make_due(id, entry);
+    if (progress != Reader::Progress::kDone) continue;
+    if (entry.attached) transport_.send(entry.control, Detach{id});
+    entries_.erase(found);
+  }
+  advancing_.clear();
+  return due_.empty() ? next_sweep_ : now;
+}
+
+void Readers::sweep(Micros now) {
+  const Micros keep_alive = front_.options.listen.limits.keep_alive_period;
+  const Micros period = keep_alive / 10;
+  next_sweep_ = now + period;
+  front_.keyring->refresh();
+  for (auto& [id, entry] : entries_) {
+    entry.reader.send_comment_if_quiet_since(now - keep_alive + period, now);
+    if (!entry.reader.reading().caller->revoked()) continue;
+    entry.reader.fail({401, "invalid_api_key", "the API key has been revoked"});
+    make_due(id, entry);
+  }
+}
+
+}  // namespace moehub

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "api/reader.h"
+
+namespace moehub {
+
+// The same for another owner's stream, so that ids cannot be probed.
+inline ApiError unknown_stream() { return {404, "stream_not_found", "the stream is expired or unknown"}; }
+
+// One API lane's side of protocol/reading.h: every request of its clients that concerns a stream.
+class Readers final : public Actor {
+ public:
+  Readers(Front& front, const Clock& clock, Transport& transport)
+      : front_(front), clock_(clock), transport_(transport) {}
+
+  void submit(Reading reading, Submission submission);
+  void attach(Reading reading);
+  // Cancels, then reads the stream unless the form is kEnding.
+  void cancel(Reading reading);
+  // Tells every client to resume elsewhere.
+  void fail_all(const std::string& message);
+
+  void on_message(const Envelope& envelope) override;
+  void on_link_down(Address peer) override;
+  Micros poll() override;
+
+ private:
+  struct Entry {
+    Entry(Reading reading, Front& front, Address control)
+        : reader(std::move(reading), front), control(control) {}
+
+    Reader reader;
+    Address control;
+    bool attached = true;  // the control lane has not sent its last message
+    bool cancelling = false;
+    bool due = false;
+  };
+
+  Address control_lane_for(const StreamId& id) const;
+  std::pair<ReaderId, Entry&> add(Reading reading);
+  // Calls `change` on the reader if it is still here, and has it advanced in the next poll.
+  template <typename Change>
+  void update(ReaderId id, Change&& change);
+  void on_ended(Entry& entry, const Ended& ended);
+  void make_due(ReaderId id, Entry& entry);
+  void sweep(Micros now);
+
+  Front& front_;
+  const Clock& clock_;
+  Transport& transport_;
+  std::unordered_map<ReaderId, Entry> entries_;
+  // From the time, so that a remote control lane cannot confuse our readers with those of an earlier process.
+  ReaderId last_id_ = static_cast<ReaderId>(clock_.wall());
+  std::vector<ReaderId> due_;
+  std::vector<ReaderId> advancing_;
+  Micros next_sweep_ = 0;
+  Delivered delivered_;
+  std::string scratch_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <unordered_map>
+
+#include "api/readers.h"
+#include "protocol/status.h"
+
+namespace moehub {
+
+// One API lane: the routes, over the protocols in protocol/reading.h and protocol/status.h.
+class ApiServer final : public Actor, public HttpHandler {
+ public:
+  // Runs `work` on some thread and then `finish` on this lane; or neither, and returns false, if too much is
+  // waiting. `bytes` is the size of the input.
+  using Offload = std::function<bool(size_t bytes, std::function<void()> work, std::function<void()> finish)>;
+
+  struct Surroundings {
+    Offload offload;
+    std::function<uint32_t()> count_connections;
+  };
+
+  ApiServer(std::shared_ptr<Front> front, const Clock& clock, Transport& transport,
+            Surroundings surroundings);
+
+  // Ends every open stream with a resumable error, and refuses all later requests.
+  void shut_down();
+
+  std::optional<HttpResponse> screen(const HttpRequest& head) override;
+  void handle(HttpRequest request, std::shared_ptr<Exchange> exchange) override;
+
+  void on_message(const Envelope& envelope) override;
+  void on_link_down(Address peer) override { readers_.on_link_down(peer); }
+  Micros poll() override { return readers_.poll(); }
+
+ private:
+  struct Call;
+  struct Route;
+  // Each either answers the call, now or later, or returns the refusal.
+  using Action = ApiResult<> (ApiServer::*)(Call&);
+
+  static const Route kRoutes[];
+
+  ApiResult<const Route*> admit(Call& call);
+
+  template <Shape shape>
+  ApiResult<> generate(Call& call);
+  template <auto convert>
+  ApiResult<> convert_text(Call& call);
+  template <typename Work, typename Then>
+  ApiResult<> parse_then(Call& call, Work work, Then then);
+
+  ApiResult<> resume_stream(Call& call);
+  ApiResult<> get_response(Call& call);
+  template <Reading::Form form>
+  ApiResult<> cancel(Call& call);
+  ApiResult<> read(Call& call, Reading::Form form, Cursor cursor);
+  static ApiResult<Reading> reading_of(const Call& call, Reading::Form form);
+
+  ApiResult<> list_models(Call& call);
+  ApiResult<> get_model(Call& call);
+  ApiResult<> get_health(Call& call);
+  ApiResult<> get_status(Call& call);
+  ApiResult<> get_metrics(Call& call);
+  ApiResult<> get_page(Call& call);
+  ApiResult<> get_description(Call& call);
+  template <AdminAction action>
+  ApiResult<> administer(Call& call);
+
+  nlohmann::json model_object() const;
+  void query_status(std::function<void(const std::string&)> then);
+  Address control_lane() const { return Address::of(transport_.self().node()); }
+
+  const std::shared_ptr<Front> front_;
+  const Clock& clock_;
+  Transport& transport_;
+  const Surroundings surroundings_;
+  Readers readers_;
+  std::string problem_ = "this node is starting";
+  bool shut_down_ = false;
+
+  uint64_t last_query_ = 0;
+  std::unordered_map<uint64_t, std::function<void(const std::string&)>> status_queries_;
+  std::unordered_map<uint64_t, std::shared_ptr<Exchange>> admin_queries_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,121 @@
+#include "api/service.h"
+
+#include <atomic>
+#include <future>
+#include <vector>
+
+#include <fmt/core.h>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include "api/http/listener.h"
+#include "api/server.h"
+
+namespace moehub {
+namespace {
+
+namespace asio = boost::asio;
+
+// Up to this size a body costs less than the two wake-ups of handing it to another thread.
+constexpr size_t kInlineBytes = 512;
+// Larger bodies have threads of their own, so that a short prompt never waits behind a long one.
+constexpr size_t kLongBodyBytes = 64 << 10;
+constexpr size_t kThreadsPerQueue = 2;
+// A few seconds of tokenizing.
+constexpr size_t kMaxQueuedBytes = 32 << 20;
+
+struct WorkQueue {
+  asio::thread_pool threads{kThreadsPerQueue};
+  std::atomic<size_t> bytes = 0;
+};
+
+struct WorkQueues {
+  WorkQueue short_bodies;
+  WorkQueue long_bodies;
+
+  bool run(asio::io_context& lane, size_t bytes, std::function<void()> work, std::function<void()> finish) {
+    if (bytes <= kInlineBytes) {
+      work();
+      finish();
+      return true;
+    }
+    WorkQueue& queue = bytes < kLongBodyBytes ? short_bodies : long_bodies;
+    if (queue.bytes > kMaxQueuedBytes) return false;
+    queue.bytes += bytes;
+    asio::post(queue.threads,
+               [&queue, &lane, bytes, work = std::move(work), finish = std::move(finish)]() mutable {
+                 work();
+                 queue.bytes -= bytes;
+                 asio::post(lane, std::move(finish));
+               });
+    return true;
+  }
+
+  // Work still queued holds connections, which must not outlive their lane's io_context.
+  void finish_all() {
+    short_bodies.threads.join();
+    long_bodies.threads.join();
+  }
+};
+
+class Service final : public ApiService {
+ public:
+  Service(std::shared_ptr<Front> front, std::unique_ptr<Listener> listener)
+      : front_(std::move(front)), listener_(std::move(listener)) {}
+
+  uint16_t port() const override { return listener_->port(); }
+
+  std::unique_ptr<Actor> add_lane(asio::io_context& io, const Clock& clock, Transport& transport) override {
+    auto server = std::make_unique<ApiServer>(
+        front_, clock, transport,
+        ApiServer::Surroundings{std::bind_front(&WorkQueues::run, queues_, std::ref(io)),
+                                [listener = listener_] { return listener->connections(); }});
+    listener_->add_handler(*server, &io);
+    lanes_.push_back({&io, server.get()});
+    return server;
+  }
+
+  void start() override { listener_->start(); }
+
+  void stop() override {
+    listener_->stop();
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(1);
+    for (const auto& [io, server] : std::exchange(lanes_, {})) {
+      std::packaged_task<void()> shut_down([server = server] { server->shut_down(); });
+      const std::future<void> done = shut_down.get_future();
+      asio::post(*io, [task = std::move(shut_down)]() mutable { task(); });
+      done.wait_until(deadline);
+    }
+    queues_->finish_all();
+  }
+
+ private:
+  struct ServedLane {
+    asio::io_context* io;
+    ApiServer* server;
+  };
+
+  std::shared_ptr<Front> front_;
+  std::shared_ptr<Listener> listener_;
+  std::shared_ptr<WorkQueues> queues_ = std::make_shared<WorkQueues>();
+  std::vector<ServedLane> lanes_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ApiService>> ApiService::open(ApiOptions options, const Tokenizer& tokenizer) {
+  auto keyring = Keyring::open(options.keys_file);
+  if (!keyring) return tl::unexpected(keyring.error());
+  auto listener = Listener::open(options.listen);
+  if (!listener) return tl::unexpected(listener.error());
+  if ((*keyring)->keyless() && !(*listener)->is_loopback()) {
+    return fail(
+        fmt::format("to listen on {}, which is not loopback, the API needs a keys file: see `moehub key add`",
+                    options.listen.host));
+  }
+  auto front = std::make_shared<Front>(std::move(options), tokenizer, std::move(*keyring));
+  return std::make_unique<Service>(std::move(front), std::move(*listener));
+}
+
+}  // namespace moehub

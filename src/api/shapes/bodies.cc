@@ -1,0 +1,196 @@
+#include "api/shapes/bodies.h"
+
+#include <array>
+
+#include <fmt/core.h>
+#include <openssl/rand.h>
+#include <openssl/sha.h>
+#include <nlohmann/json.hpp>
+
+#include "api/shapes/chat_prompt.h"
+#include "base/check.h"
+#include "base/wire.h"
+
+namespace moehub {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxMetadataBytes = 16 << 10;
+
+ApiError bad_request(const RequestError& error) { return {400, error.code, error.message, error.field}; }
+
+Parsed<const json*> require(const json& body, std::string_view field) {
+  if (const json* value = find_field(body, field)) return value;
+  return refuse_field(field, "missing_required_parameter", "is required");
+}
+
+// `neutral` is the one value, besides null, that changes nothing.
+Parsed<> refuse_unless_neutral(const json& body, const char* pointer, const json& neutral = nullptr) {
+  const json::json_pointer path(pointer);
+  if (!body.contains(path) || body[path].is_null() || body[path] == neutral) return {};
+  std::string field = pointer + 1;
+  std::ranges::replace(field, '/', '.');
+  return refuse_field(field, "unsupported_parameter", "is not supported");
+}
+
+Parsed<std::vector<Token>> parse_messages(const json& body, const Tokenizer& tokenizer,
+                                          const ModelConfig& config) {
+  return refuse_unless_neutral(body, "/add_generation_prompt", true)
+      .and_then([&] { return refuse_unless_neutral(body, "/continue_final_message", false); })
+      .and_then([&] { return refuse_unless_neutral(body, "/chat_template"); })
+      .and_then([&] { return require(body, "messages"); })
+      .and_then([&](const json* messages) { return encode_chat(*messages, "messages", tokenizer, config); });
+}
+
+Parsed<ParsedGeneration> parse_chat(const json& body, const Tokenizer& tokenizer, const ModelConfig& config) {
+  const char* limit = find_field(body, "max_completion_tokens") ? "max_completion_tokens" : "max_tokens";
+  return refuse_unless_neutral(body, "/modalities", json::array({"text"}))
+      .and_then([&] { return refuse_unless_neutral(body, "/web_search_options"); })
+      .and_then([&] { return parse_messages(body, tokenizer, config); })
+      .and_then([&](std::vector<Token> prompt) {
+        return parse_generation(body, std::move(prompt), config, {"messages", limit});
+      });
+}
+
+Parsed<std::vector<Token>> parse_input(const json& body, const Tokenizer& tokenizer,
+                                       const ModelConfig& config) {
+  const json* instructions = find_field(body, "instructions");
+  if (instructions != nullptr && !instructions->is_string()) {
+    return refuse_field("instructions", "invalid_type", "must be a string");
+  }
+  return require(body, "input").and_then([&](const json* input) {
+    const json messages =
+        input->is_string() ? json::array({{{"role", "user"}, {"content", *input}}}) : *input;
+    return encode_chat(messages, "input", tokenizer, config,
+                       instructions != nullptr ? instructions->get_ptr<const std::string*>() : nullptr);
+  });
+}
+
+Parsed<ParsedGeneration> parse_response(const json& body, const Tokenizer& tokenizer,
+                                        const ModelConfig& config) {
+  for (const char* pointer : {"/previous_response_id", "/conversation", "/prompt"}) {
+    if (auto neutral = refuse_unless_neutral(body, pointer); !neutral) return tl::unexpected(neutral.error());
+  }
+  return refuse_unless_neutral(body, "/text/format/type", "text")
+      .and_then([&] { return parse_input(body, tokenizer, config); })
+      .and_then([&](std::vector<Token> prompt) {
+        return parse_generation(body, std::move(prompt), config, {"input", "max_output_tokens"});
+      });
+}
+
+Parsed<std::string> parse_echoed(const json& body) {
+  json echoed{{"instructions", nullptr}, {"metadata", json::object()}, {"temperature", 1}, {"top_p", 1}};
+  for (const auto& item : echoed.items()) {
+    if (const json* given = find_field(body, item.key())) item.value() = *given;
+  }
+  if (const json& metadata = echoed["metadata"];
+      !metadata.is_object() || metadata.dump().size() > kMaxMetadataBytes) {
+    return refuse_field("metadata", "invalid_value",
+                        fmt::format("must be an object of at most {} bytes", kMaxMetadataBytes));
+  }
+  return echoed.dump();
+}
+
+// Fills in how the answer is to be delivered and worded.
+Parsed<> parse_delivery(const json& body, Shape shape, Submission& submission) {
+  Presentation presentation{.shape = shape};
+  const json* given_options = find_field(body, "stream_options");
+  const json options = given_options != nullptr ? *given_options : json::object();
+  if (!options.is_object()) return refuse_field("stream_options", "invalid_type", "must be an object");
+  struct Flag {
+    const json& object;
+    const char* field;
+    bool& value;
+  };
+  for (const auto& [object, field, value] :
+       {Flag{body, "stream", submission.streamed}, Flag{body, "background", submission.request.background},
+        Flag{body, "return_token_ids", presentation.token_ids},
+        Flag{options, "include_usage", presentation.final_usage},
+        Flag{options, "continuous_usage_stats", presentation.running_usage}}) {
+    const Parsed<bool> flag = parse_flag(object, field);
+    if (!flag) return tl::unexpected(flag.error());
+    value = *flag;
+  }
+  return (shape == Shape::kResponse ? parse_echoed(body) : std::string()).map([&](std::string echoed) {
+    presentation.echoed = std::move(echoed);
+    submission.request.presentation = presentation.encode();
+  });
+}
+
+// Two words for the id and one for a seed. With a key they hash all that will be saved, so that racing
+// retries make the same record.
+std::array<uint64_t, 4> draw_identity(std::string_view key, const Request& request, bool seed_given) {
+  std::array<uint64_t, 4> words{};
+  static_assert(sizeof words == SHA256_DIGEST_LENGTH);
+  auto* bytes = reinterpret_cast<uint8_t*>(words.data());
+  if (key.empty()) {
+    MOEHUB_CHECK(RAND_bytes(bytes, sizeof words) == 1);
+    return words;
+  }
+  Bytes hashed{seed_given};
+  wire::encode(key, hashed);
+  wire::encode(request, hashed);
+  SHA256(hashed.data(), hashed.size(), bytes);
+  return words;
+}
+
+}  // namespace
+
+ApiResult<json> BodyParser::parse_for_our_model(const std::string& text) const {
+  ApiResult<json> body = parse_request_body(text).map_error(bad_request);
+  const json* model = body ? find_field(*body, "model") : nullptr;
+  if (model == nullptr || *model == "" || *model == options_.model.name) return body;
+  if (!model->is_string()) return refuse(400, "invalid_type", "`model` must be a string", "model");
+  return refuse(404, "model_not_found",
+                fmt::format("`model` must be {}, the one served here", options_.model.name), "model");
+}
+
+ApiResult<Submission> BodyParser::submission(Shape shape, const HttpRequest& request, OwnerId owner) const {
+  const ApiResult<json> body = parse_for_our_model(request.body);
+  if (!body) return tl::unexpected(body.error());
+  constexpr std::array kParsers{parse_completion, parse_chat, parse_response};
+  auto parsed = kParsers.at(static_cast<size_t>(shape))(*body, tokenizer_, options_.model);
+  if (!parsed) return tl::unexpected(bad_request(parsed.error()));
+
+  const std::string_view key = request.header("idempotency-key");
+  Submission submission{.request = {std::move(parsed->generation), owner, options_.model_fingerprint},
+                        .idempotent = !key.empty()};
+  if (const auto delivery = parse_delivery(*body, shape, submission); !delivery) {
+    return tl::unexpected(bad_request(delivery.error()));
+  }
+  const auto identity = draw_identity(key, submission.request, parsed->seed_given);
+  submission.id = StreamId{identity[0], identity[1]}.in_group(options_.group);
+  if (!parsed->seed_given) submission.request.generation.sampling.seed = identity[2];
+  return submission;
+}
+
+ApiResult<std::string> BodyParser::tokenize(const std::string& text) const {
+  const auto encode = [this](const json& body) -> Parsed<std::vector<Token>> {
+    if (find_field(body, "messages") != nullptr) return parse_messages(body, tokenizer_, options_.model);
+    return require(body, "prompt").and_then([this](const json* prompt) -> Parsed<std::vector<Token>> {
+      if (!prompt->is_string()) return refuse_field("prompt", "invalid_type", "must be a string");
+      return tokenizer_.encode(prompt->get_ref<const std::string&>());
+    });
+  };
+  return parse_for_our_model(text)
+      .and_then([&](const json& body) { return encode(body).map_error(bad_request); })
+      .map([this](const std::vector<Token>& tokens) {
+        return json_text(
+            {{"tokens", tokens}, {"count", tokens.size()}, {"max_model_len", options_.model.context_limit}});
+      });
+}
+
+ApiResult<std::string> BodyParser::detokenize(const std::string& text) const {
+  return parse_for_our_model(text)
+      .and_then([this](const json& body) {
+        return require(body, "tokens")
+            .and_then([this](const json* list) { return parse_token_ids(*list, "tokens", options_.model); })
+            .map_error(bad_request);
+      })
+      .map([this](const std::vector<Token>& tokens) {
+        return json_text({{"prompt", tokenizer_.decode(tokens)}});
+      });
+}
+
+}  // namespace moehub

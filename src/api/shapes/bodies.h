@@ -1,0 +1,42 @@
+#pragma once
+
+// From request bodies to what they ask for. Thread-safe, and slow for a long prompt.
+
+#include <string>
+
+#include "api/http/error.h"
+#include "api/options.h"
+#include "api/shapes/presentation.h"
+#include "base/request.h"
+#include "model/tokenizer.h"
+
+namespace moehub {
+
+struct Submission {
+  StreamId id;
+  Request request;
+  bool idempotent = false;
+  bool streamed = false;
+};
+
+class BodyParser {
+ public:
+  // Both must outlive this.
+  BodyParser(const ApiOptions& options, const Tokenizer& tokenizer)
+      : options_(options), tokenizer_(tokenizer) {}
+
+  // Validates everything, and names the stream: at random, or by a hash if there is an Idempotency-Key.
+  ApiResult<Submission> submission(Shape shape, const HttpRequest& request, OwnerId owner) const;
+
+  // These two return the response's body.
+  ApiResult<std::string> tokenize(const std::string& body) const;
+  ApiResult<std::string> detokenize(const std::string& body) const;
+
+ private:
+  ApiResult<nlohmann::json> parse_for_our_model(const std::string& text) const;
+
+  const ApiOptions& options_;
+  const Tokenizer& tokenizer_;
+};
+
+}  // namespace moehub

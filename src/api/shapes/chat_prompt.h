@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "model/request_parsing.h"
+
+namespace moehub {
+
+// Each turn is "ROLE:\n", its text and the end token; then comes "assistant:\n". No text yields the end
+// token, so a message cannot forge a turn, and a conversation's tokens start with those of its earlier turns.
+//
+// `messages` is a chat's list, or the same list as the `input` of a response. `instructions`, if given, is a
+// system turn before them.
+Parsed<std::vector<Token>> encode_chat(const nlohmann::json& messages, std::string_view field,
+                                       const Tokenizer& tokenizer, const ModelConfig& config,
+                                       const std::string* instructions = nullptr);
+
+}  // namespace moehub

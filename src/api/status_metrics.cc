@@ -1,0 +1,77 @@
+#include <nlohmann/json.hpp>
+
+#include "api/metrics.h"
+
+namespace moehub {
+namespace {
+
+using nlohmann::json;
+using Labels = std::map<std::string, std::string>;
+
+// One number or flag of the status.
+struct Source {
+  const char* pointer;
+  const char* name;
+  const char* help;
+  double scale = 1;
+};
+
+constexpr double kMicros = 1e-6;
+
+constexpr Source kGroupSources[] = {
+    {"/running_streams", "moehub_group_running_streams", "Streams being computed."},
+    {"/waiting_streams", "moehub_group_waiting_streams", "Streams waiting for their turn."},
+    {"/round_trips_per_token", "moehub_group_round_trips_per_token", "Serial round trips in a token."},
+    {"/coverage/min_copies", "moehub_group_min_copies", "Machines that hold the least copied part."},
+    {"/counters/tokens", "moehub_group_tokens_total", "Tokens computed."},
+    {"/counters/prompt_tokens", "moehub_group_prompt_tokens_total", "Prompt tokens computed."},
+    {"/counters/reused_prompt_tokens", "moehub_group_reused_prompt_tokens_total",
+     "Prompt tokens found cached."},
+    {"/counters/replays", "moehub_group_replays_total", "Caches computed again after a loss."},
+    {"/counters/hedged_steps", "moehub_group_hedged_steps_total", "Steps run by a standby."},
+    {"/counters/link_bytes", "moehub_group_link_bytes_total", "Bytes sent between nodes."},
+    {"/counters/timed_steps", "moehub_group_steps_total", "Decoding steps that were timed."},
+    {"/counters/step_us", "moehub_group_step_seconds_total", "Time in those steps.", kMicros},
+    {"/counters/wire_us", "moehub_group_wire_seconds_total", "Their time on the wire.", kMicros},
+    {"/counters/timed_saves", "moehub_group_saves_total", "Saves on a majority that were timed."},
+    {"/counters/save_us", "moehub_group_save_seconds_total", "Time in those saves.", kMicros},
+};
+
+constexpr Source kNodeSources[] = {
+    {"/round_trip_us", "moehub_node_round_trip_seconds", "From this coordinator to the node and back.",
+     kMicros},
+    {"/clock_offset_us", "moehub_node_clock_offset_seconds", "The node's clock against this one's.", kMicros},
+    {"/step_us", "moehub_node_step_seconds", "A recent step's queue and compute time.", kMicros},
+    {"/load", "moehub_node_busy_ratio", "The share of the last seconds spent computing."},
+    {"/streams", "moehub_node_streams", "Streams that use the node."},
+    {"/cache_bytes", "moehub_node_cache_bytes", "Attention cache leased."},
+    {"/cache_capacity_bytes", "moehub_node_cache_capacity_bytes", "Attention cache in all."},
+    {"/slow", "moehub_node_slow", "1 while the node is a straggler."},
+    {"/safe_to_stop", "moehub_node_safe_to_stop", "1 if the group can serve without the node."},
+};
+
+void add(const Source& source, const json& object, const Labels& labels, std::vector<MetricSample>& samples) {
+  const json value = object.value(json::json_pointer(source.pointer), json());
+  if (!value.is_number() && !value.is_boolean()) return;
+  const double number = value.is_boolean() ? value.get<bool>() : value.get<double>();
+  samples.push_back({source.name, source.help, number * source.scale, labels});
+}
+
+}  // namespace
+
+std::vector<MetricSample> samples_from_status(const std::string& status_json) {
+  std::vector<MetricSample> samples;
+  const json status = json::parse(status_json, nullptr, false);
+  if (!status.is_object()) return samples;
+  const std::string group = std::to_string(status.value("group", 0));
+  for (const Source& source : kGroupSources) add(source, status, {{"group", group}}, samples);
+  for (const json& node : status.value("nodes", json::array())) {
+    Labels labels{{"group", group}, {"node", node.value("name", "")}, {"role", node.value("role", "")}};
+    for (const Source& source : kNodeSources) add(source, node, labels, samples);
+    labels["state"] = node.value("state", "");
+    samples.push_back({"moehub_node_state", "1 for the state that the node is in.", 1, labels});
+  }
+  return samples;
+}
+
+}  // namespace moehub
