@@ -1,0 +1,76 @@
+# The front door to the CMake build. Each target first installs whatever it lacks.
+
+VENV ?= .venv
+JOBS ?= $(shell nproc)
+# A test's cluster keeps several cores busy.
+CLUSTERS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
+FUZZ_SECONDS ?= 600
+PREFIX ?= /usr/local
+PYTEST = $(VENV)/bin/pytest --numprocesses $(CLUSTERS) $(PYTEST_FLAGS)
+CXX_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h')
+
+# $(call build,FOLDER,TARGET,CMAKE OPTIONS)
+build = { test -f $1/build.ninja || cmake -G Ninja -B $1 $3; } && cmake --build $1 --parallel $(JOBS) --target $2
+
+.PHONY: moehub demo test sanitize sanitize-address sanitize-thread fuzz lint format package install clean \
+	build-tools test-tools dev-tools
+.NOTPARALLEL:
+
+moehub: build-tools
+	$(call build,build,moehub)
+
+demo: moehub
+	scripts/demo.py build/moehub
+
+test: test-tools
+	$(call build,build,all)
+	ctest --test-dir build --parallel $(JOBS) --output-on-failure
+	$(PYTEST) tests
+
+sanitize: sanitize-address sanitize-thread
+
+sanitize-address: SANITIZERS = address,undefined
+sanitize-thread: SANITIZERS = thread
+sanitize-address sanitize-thread: sanitize-%: test-tools
+	$(call build,build-$*,moehub,-DMOEHUB_SANITIZE=$(SANITIZERS))
+	MOEHUB=build-$*/moehub $(PYTEST) tests/cluster
+
+fuzz: dev-tools
+	$(call build,build-fuzz,fuzzers,-DCMAKE_CXX_COMPILER=clang++-19 -DMOEHUB_FUZZ=ON)
+	scripts/fuzz.sh build-fuzz $(FUZZ_SECONDS) $(JOBS)
+
+lint: dev-tools
+	@clang-format-19 --dry-run --Werror $(CXX_FILES)
+	$(VENV)/bin/ruff check
+	$(VENV)/bin/ruff format --check
+	$(VENV)/bin/mypy
+	scripts/check_folder_order.py
+	$(call build,build,build.ninja)
+	run-clang-tidy-19 -p build -j $(JOBS) -quiet '$(CURDIR)/(src|tests|bench)/'
+
+format: dev-tools
+	@clang-format-19 -i $(CXX_FILES)
+	$(VENV)/bin/ruff format
+
+package: moehub
+	cpack --config build/CPackConfig.cmake -B dist
+
+install: moehub
+	cmake --install build --prefix $(PREFIX)
+
+clean:
+	rm -rf build build-address build-thread build-fuzz dist
+
+build-tools:
+	@scripts/install_packages.sh packages.txt
+
+test-tools: build-tools $(VENV)/installed
+	@scripts/install_packages.sh packages-test.txt
+
+dev-tools: test-tools
+	@scripts/install_packages.sh packages-dev.txt
+
+$(VENV)/installed: requirements-dev.txt | build-tools
+	python3 -m venv $(VENV)
+	$(VENV)/bin/pip install --quiet --requirement $<
+	touch $@

@@ -1,0 +1,11 @@
+# cmake -DPROGRAM=FILE -DDESTINATION=DIR -P copy_libraries.cmake
+# Copies the shared libraries that the program loads, except for libc's.
+
+file(REMOVE_RECURSE ${DESTINATION})
+file(GET_RUNTIME_DEPENDENCIES EXECUTABLES ${PROGRAM} RESOLVED_DEPENDENCIES_VAR libraries
+  PRE_EXCLUDE_REGEXES "^ld-linux" "^lib(c|m|dl|rt|pthread)\\.so")
+file(MAKE_DIRECTORY ${DESTINATION})
+foreach(library ${libraries})
+  cmake_path(GET library FILENAME name)
+  file(COPY_FILE ${library} ${DESTINATION}/${name})
+endforeach()

@@ -1,0 +1,43 @@
+// Any bytes, read as any message, are refused or give a value that encodes to as many bytes and reads back.
+
+#include <array>
+
+#include "base/check.h"
+#include "base/wire.h"
+#include "every_message.h"
+
+namespace moehub {
+namespace {
+
+template <typename Message>
+void check_message(ByteView input) {
+  ByteView rest = input;
+  Message message;
+  if (!wire::decode_prefix(rest, message)) return;
+  Bytes encoded;
+  wire::encode(message, encoded);
+  MOEHUB_CHECK(encoded.size() + rest.size() == input.size());
+
+  Message again;
+  MOEHUB_CHECK(wire::decode(encoded, again));
+  Bytes encoded_again;
+  wire::encode(again, encoded_again);
+  MOEHUB_CHECK(encoded_again == encoded);
+}
+
+// The first byte chooses the type.
+template <typename... Messages>
+void check_one_of(ByteView input) {
+  constexpr std::array kChecks = {&check_message<Messages>...};
+  if (!input.empty()) kChecks[input[0] % kChecks.size()](input.subspan(1));
+}
+
+void check_any_message(ByteView input) { check_one_of<MOEHUB_EVERY_MESSAGE>(input); }
+
+}  // namespace
+}  // namespace moehub
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  moehub::check_any_message({data, size});
+  return 0;
+}
