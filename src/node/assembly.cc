@@ -1,0 +1,110 @@
+#include "node/assembly.h"
+
+#include <algorithm>
+
+namespace moehub {
+namespace {
+
+uint64_t seed_for(const NodeSpec& spec, const Transport& transport, uint64_t purpose) {
+  return spec.seed + (transport.self().lane() * 4 + purpose) * 0x9e3779b97f4a7c15;
+}
+
+EngineContext engine_context(const NodeSpec& spec, Clock& clock, Transport& transport, ThreadPool* pool) {
+  return {spec.model, spec.layout, clock, transport, pool, seed_for(spec, transport, 0)};
+}
+
+uint64_t bytes_of(const ModelConfig& model, const PartWeights& weights) {
+  uint64_t bytes = weights.layers.size() * LayerWeights::bytes_for(model);
+  for (const ExpertWeights& experts : weights.experts)
+    bytes += ExpertWeights::bytes_for(model, experts.count());
+  return bytes;
+}
+
+uint64_t memory_beyond(const NodeSpec& spec, uint64_t weight_bytes) {
+  return spec.self().memory - std::min(spec.self().memory, weight_bytes);
+}
+
+}  // namespace
+
+WorkerActors::WorkerActors(const NodeSpec& spec, Clock& clock, Transport& transport, PartLoader& loader,
+                           ThreadPool* pool)
+    : spec_(spec),
+      loader_(loader),
+      holdings_(spec.layout),
+      context_(engine_context(spec, clock, transport, pool)),
+      experts_(make_expert_server(context_, holdings_)),
+      runner_(make_span_runner(context_, holdings_)),
+      agent_(spec.config, spec.layout, *this, clock, transport, seed_for(spec, transport, 1)) {
+  leave_the_rest_for_caches();
+}
+
+void WorkerActors::begin_load(PartId part) {
+  loading_ = part;
+  loader_.begin(part);
+}
+
+std::optional<Result<>> WorkerActors::finish_load() {
+  const std::optional<Result<LoadedPart>> loaded = loader_.finish();
+  if (!loaded) return {};
+  fault_ = *loaded ? "" : loaded->error().message;
+  return loaded->map([this](const LoadedPart& weights) {
+    holdings_.parts[loading_].weights = weights;
+    leave_the_rest_for_caches();
+  });
+}
+
+void WorkerActors::drop(PartId part) {
+  loader_.discard(std::exchange(holdings_.parts[part].weights, nullptr));
+  leave_the_rest_for_caches();
+}
+
+WorkerLoad WorkerActors::load() const {
+  WorkerLoad load{holdings_.cache_leased_bytes, holdings_.cache_capacity_bytes};
+  for (PartId id = 0; id < holdings_.parts.size(); ++id) {
+    const Holdings::Part& part = holdings_.parts[id];
+    if (part.weights) load.parts.push_back({id, part.streams, part.busy_us});
+  }
+  return load;
+}
+
+void WorkerActors::leave_the_rest_for_caches() {
+  uint64_t weight_bytes = 0;
+  for (const Holdings::Part& part : holdings_.parts) {
+    if (part.weights) weight_bytes += bytes_of(spec_.model, *part.weights);
+  }
+  holdings_.cache_capacity_bytes = memory_beyond(spec_, weight_bytes);
+}
+
+Result<HubWeights> HubWeights::load(const TensorSource& source, const Layout& layout, unsigned threads) {
+  return HeadWeights::load(source).and_then([&](const HeadWeights& head) -> Result<HubWeights> {
+    if (layout.kind != LayoutKind::kPerLayer) return HubWeights{head};
+    return load_part(source, layout, 0, threads).map([&](const LoadedPart& span) {
+      return HubWeights{head, span};
+    });
+  });
+}
+
+HubActors::HubActors(const NodeSpec& spec, Clock& clock, Transport& transport, const HubWeights& weights,
+                     const Tokenizer* tokenizer, ThreadPool* pool)
+    : holdings_(spec.layout),
+      context_(engine_context(spec, clock, transport, pool)),
+      hub_(make_hub(context_, weights.head, tokenizer)) {
+  if (!weights.span) return;
+  const uint64_t weight_bytes = HeadWeights::bytes_for(spec.model) + bytes_of(spec.model, *weights.span);
+  holdings_.parts[0].weights = weights.span;
+  holdings_.cache_capacity_bytes = memory_beyond(spec, weight_bytes) / spec.config.settings.hub_lanes;
+  runner_ = make_span_runner(context_, holdings_);
+}
+
+std::vector<Actor*> HubActors::actors() {
+  if (runner_) return {hub_.get(), runner_.get()};
+  return {hub_.get()};
+}
+
+ControlActors::ControlActors(const NodeSpec& spec, Clock& clock, Transport& transport, Store& store)
+    : membership_(spec.config, spec.model, spec.layout, clock, transport, seed_for(spec, transport, 1),
+                  spec.link_bytes),
+      coordinator_(spec.config, spec.model_fingerprint, clock, transport, store, membership_,
+                   seed_for(spec, transport, 2)) {}
+
+}  // namespace moehub

@@ -1,0 +1,118 @@
+#pragma once
+
+// The actors of each kind of lane, free of I/O: real nodes and the simulator both build them here. Everything
+// passed by reference must outlive what it is passed to.
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "coordinator/coordinator.h"
+#include "engine/actors.h"
+#include "membership/membership.h"
+#include "membership/worker_agent.h"
+#include "streams/store.h"
+
+namespace moehub {
+
+struct NodeSpec {
+  ClusterConfig config;  // after settle_layout, which gave `layout`
+  Layout layout;
+  ModelConfig model;
+  uint64_t model_fingerprint = 0;
+  std::string name;
+  uint64_t seed = 0;  // differs at each start
+  // Written to other nodes so far.
+  std::function<uint64_t()> link_bytes = [] { return uint64_t{0}; };
+
+  const NodeConfig& self() const { return *config.find(name); }
+};
+
+using LoadedPart = std::shared_ptr<const PartWeights>;
+
+// Reads and frees weights away from the lane. No call blocks.
+class PartLoader {
+ public:
+  virtual ~PartLoader() = default;
+  // One at a time.
+  virtual void begin(PartId part) = 0;
+  // Empty until that load has ended.
+  virtual std::optional<Result<LoadedPart>> finish() = 0;
+  virtual void discard(LoadedPart weights) = 0;
+};
+
+// A worker's only lane.
+class WorkerActors final : private PartHost {
+ public:
+  WorkerActors(const NodeSpec& spec, Clock& clock, Transport& transport, PartLoader& loader,
+               ThreadPool* pool = nullptr);
+
+  // In the order in which to poll them.
+  std::vector<Actor*> actors() { return {&agent_, experts_.get(), runner_.get()}; }
+  WorkerAgent& agent() { return agent_; }
+  const Holdings& holdings() const { return holdings_; }
+  // Why the last load failed; empty after a success.
+  const std::string& fault() const { return fault_; }
+
+ private:
+  void begin_load(PartId part) override;
+  std::optional<Result<>> finish_load() override;
+  void drop(PartId part) override;
+  WorkerLoad load() const override;
+  uint64_t link_bytes() const override { return spec_.link_bytes(); }
+  void leave_the_rest_for_caches();
+
+  const NodeSpec& spec_;
+  PartLoader& loader_;
+  Holdings holdings_;
+  PartId loading_ = 0;
+  std::string fault_;
+  const EngineContext context_;
+  std::unique_ptr<Actor> experts_;
+  std::unique_ptr<Actor> runner_;
+  WorkerAgent agent_;
+};
+
+// What a coordinator's hub lanes share.
+struct HubWeights {
+  HeadWeights head;
+  LoadedPart span;  // only in the per-layer layout
+
+  // Blocks.
+  static Result<HubWeights> load(const TensorSource& source, const Layout& layout, unsigned threads = 1);
+};
+
+// One of a coordinator's settings.hub_lanes lanes, from kFirstHubLane up.
+class HubActors {
+ public:
+  HubActors(const NodeSpec& spec, Clock& clock, Transport& transport, const HubWeights& weights,
+            const Tokenizer* tokenizer, ThreadPool* pool = nullptr);
+
+  std::vector<Actor*> actors();
+  const Holdings& holdings() const { return holdings_; }
+
+ private:
+  Holdings holdings_;
+  const EngineContext context_;
+  std::unique_ptr<Actor> hub_;
+  std::unique_ptr<Actor> runner_;
+};
+
+// A coordinator's control lane.
+class ControlActors {
+ public:
+  ControlActors(const NodeSpec& spec, Clock& clock, Transport& transport, Store& store);
+
+  std::vector<Actor*> actors() { return {&coordinator_, &membership_}; }
+  Membership& membership() { return membership_; }
+  Coordinator& coordinator() { return coordinator_; }
+
+ private:
+  Membership membership_;
+  Coordinator coordinator_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,93 @@
+#include <deque>
+
+#include <spdlog/spdlog.h>
+
+#include "api/service.h"
+#include "base/parallel.h"
+#include "kernels/thread_pool.h"
+#include "node/roles.h"
+#include "streams/rocks_store.h"
+
+namespace moehub {
+namespace {
+
+ApiOptions api_options(const NodeSpec& spec) {
+  const NodeConfig& self = spec.self();
+  return {.listen = {self.api.host, self.api.port, spec.config.tls_certificate, spec.config.tls_key},
+          .keys_file = spec.config.keys_file,
+          .node_name = spec.name,
+          .group = self.group,
+          .model = spec.model,
+          .model_fingerprint = spec.model_fingerprint};
+}
+
+class CoordinatorRole final : public NodeRole {
+ public:
+  CoordinatorRole(const NodeSpec& spec, const ModelFolder& model)
+      : spec_(spec), tokenizer_(model.tokenizer), pool_(spec.self().threads) {}
+
+  Result<> open(const TensorSource& source, Network& network) {
+    LaneHost& control = network.lane(kControlLane);
+    return HubWeights::load(source, spec_.layout, available_cores())
+        .and_then([&](HubWeights weights) {
+          weights_ = std::move(weights);
+          return open_rocks_store(
+              std::filesystem::path(spec_.self().data_dir) / "records", [&control] { control.wake(); },
+              uint64_t{spec_.config.settings.min_free_disk_mib} << 20);
+        })
+        .and_then([&](std::unique_ptr<Store> store) {
+          store_ = std::move(store);
+          return ApiService::open(api_options(spec_), *tokenizer_);
+        })
+        .map([&](std::unique_ptr<ApiService> api) {
+          api_ = std::move(api);
+          seat_actors(network);
+        });
+  }
+
+  void open_to_clients() override {
+    api_->start();
+    spdlog::info("the API is at {}", spec_.config.url_of(spec_.self()));
+  }
+  void close_to_clients() override { api_->stop(); }
+  void reconfigure(const ClusterConfig& config) override { control_->membership().reconfigure(config); }
+  void drain() override { control_->membership().drain(); }
+  bool drained() override { return control_->membership().drained(); }
+
+ private:
+  void seat_actors(Network& network) {
+    LaneHost& control = network.lane(kControlLane);
+    for (Actor* actor : control_.emplace(spec_, clock_, control, *store_).actors()) control.add(*actor);
+    ThreadPool* pool = pool_.threads() > 1 ? &pool_ : nullptr;
+    for (uint32_t index = 0; index < spec_.config.settings.hub_lanes; ++index) {
+      LaneHost& lane = network.lane(kFirstHubLane + index);
+      for (Actor* actor : hubs_.emplace_back(spec_, clock_, lane, weights_, tokenizer_.get(), pool).actors())
+        lane.add(*actor);
+    }
+    for (uint32_t index = 0; index < spec_.config.settings.api_lanes; ++index) {
+      LaneHost& lane = network.lane(kFirstApiLane + index);
+      lane.add(*api_actors_.emplace_back(api_->add_lane(lane.io(), clock_, lane)));
+    }
+  }
+
+  const NodeSpec& spec_;
+  const std::shared_ptr<const Tokenizer> tokenizer_;
+  SystemClock clock_;
+  ThreadPool pool_;
+  HubWeights weights_;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<ApiService> api_;
+  std::optional<ControlActors> control_;
+  std::deque<HubActors> hubs_;
+  std::vector<std::unique_ptr<Actor>> api_actors_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<NodeRole>> open_coordinator(const NodeSpec& spec, const ModelFolder& model,
+                                                   Network& network) {
+  auto role = std::make_unique<CoordinatorRole>(spec, model);
+  return role->open(*model.weights, network).map([&] { return std::unique_ptr<NodeRole>(std::move(role)); });
+}
+
+}  // namespace moehub

@@ -1,0 +1,48 @@
+#include "node/link_setup.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "base/files.h"
+
+namespace moehub {
+
+Result<std::string> read_secret(const std::string& path) {
+  constexpr size_t kShortestSecret = 16;
+  return read_file(path, 4096).and_then([&](std::string secret) -> Result<std::string> {
+    // Editors add these, and then only some machines would agree.
+    if (secret.starts_with("\xEF\xBB\xBF")) secret.erase(0, 3);
+    secret.erase(secret.find_last_not_of(" \t\r\n") + 1);
+    if (secret.size() < kShortestSecret)
+      return fail(fmt::format("{}: the cluster secret needs at least {} bytes", path, kShortestSecret));
+    return secret;
+  });
+}
+
+std::string coordinator_list(const ClusterConfig& config, GroupId group) {
+  std::vector<std::string> names;
+  for (const NodeConfig* node : config.coordinators(group)) names.push_back(node->name);
+  std::ranges::sort(names);
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+Identity identity_of(const NodeSpec& spec) {
+  const NodeConfig& self = spec.self();
+  return {.name = spec.name,
+          .model_fingerprint = spec.model_fingerprint,
+          .group = self.spare ? std::nullopt : std::optional(self.group),
+          .layout = fmt::format("{} with {} spans, {} shards and {} hub lanes", layout_name(spec.layout.kind),
+                                spec.layout.spans.size(), spec.layout.shards.size(),
+                                spec.config.settings.hub_lanes),
+          .coordinators = coordinator_list(spec.config, self.group)};
+}
+
+Directory directory_of(const ClusterConfig& config) {
+  Directory directory;
+  for (const NodeConfig& node : config.nodes)
+    directory[node.id()] = {node.name, node.link.host, node.link.port};
+  return directory;
+}
+
+}  // namespace moehub

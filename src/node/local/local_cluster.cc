@@ -1,0 +1,221 @@
+#include "node/local/local_cluster.h"
+
+#include <array>
+
+#include <fmt/format.h>
+#include <openssl/rand.h>
+
+#include "api/keys.h"
+#include "base/check.h"
+#include "base/files.h"
+#include "model/presets.h"
+#include "node/process.h"
+#include "plan/planner.h"
+
+namespace moehub {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint32_t kDefaultWorkers = 15;
+constexpr uint32_t kDefaultCoordinators = 3;
+constexpr uint16_t kDefaultPort = 8000;
+// Past this many expert weights, each node computes its own part instead of reading it.
+constexpr uint64_t kLargestWrittenModel = 256 << 20;
+
+Result<fs::path> write_preset(const std::string& preset, const fs::path& folder) {
+  return find_preset(preset)
+      .and_then([&](const ModelConfig& model) {
+        const uint64_t weights =
+            uint64_t{3} * model.layers * model.experts * model.hidden * model.expert_width;
+        return write_model(model, folder, {.with_weights = weights <= kLargestWrittenModel});
+      })
+      .map([&] { return folder; });
+}
+
+// The first coordinator of a group has a machine of its own, and the others share those of workers.
+Result<std::vector<NodeConfig>> make_nodes(const LocalOptions& options, const ModelConfig& model,
+                                           const fs::path& dir) {
+  const uint32_t groups = options.groups.value_or(1);
+  const uint32_t workers = options.workers.value_or(kDefaultWorkers);
+  const uint32_t coordinators = options.coordinators.value_or(kDefaultCoordinators);
+  if (workers < groups)
+    return fail(fmt::format("--workers is the total: {} cannot fill {} groups", workers, groups));
+
+  std::vector<NodeConfig> nodes;
+  const auto add = [&](Role role, const std::string& name, uint32_t group) -> NodeConfig& {
+    return nodes.emplace_back(
+        NodeConfig{.name = name, .role = role, .group = static_cast<GroupId>(group), .data_dir = dir / name});
+  };
+  for (uint32_t group = 0, first_worker = 0; group < groups; ++group) {
+    const uint32_t size = workers / groups + (group < workers % groups);
+    for (uint32_t i = 0; i < coordinators; ++i) {
+      NodeConfig& node = add(Role::kCoordinator, fmt::format("c{}", group * coordinators + i), group);
+      if (i > 0 && i <= size) node.machine = fmt::format("w{}", first_worker + i - 1);
+    }
+    for (uint32_t i = 0; i < size; ++i)
+      add(Role::kWorker, fmt::format("w{}", first_worker++), group).max_expert_share =
+          stand_in_expert_share(model, workers / groups);
+  }
+  for (uint32_t i = 0; i < options.spares; ++i) {
+    NodeConfig& node = add(Role::kWorker, fmt::format("s{}", i), 0);
+    node.spare = true;
+    node.max_expert_share = stand_in_expert_share(model, workers / groups);
+  }
+  std::ranges::stable_sort(nodes, {}, &NodeConfig::role);
+  return nodes;
+}
+
+Result<> design_new(const LocalOptions& options, LocalCluster& cluster) {
+  ClusterConfig& config = cluster.config;
+  config.secret_file = cluster.dir / "secret";
+  const Result<fs::path> folder =
+      options.model ? fs::weakly_canonical(fs::absolute(*options.model))
+                    : write_preset(options.preset.value_or("fernhollow"), cluster.dir / "model");
+  return folder
+      .and_then([&](const fs::path& path) {
+        config.model = path;
+        return open_model(path);
+      })
+      .and_then([&](const ModelFolder& model) {
+        cluster.model = model;
+        return make_nodes(options, model.config, cluster.dir);
+      })
+      .and_then([&](std::vector<NodeConfig> nodes) -> Result<> {
+        config.nodes = std::move(nodes);
+        if (fs::exists(config.secret_file)) return {};
+        std::array<uint8_t, 32> secret{};
+        MOEHUB_CHECK(RAND_bytes(secret.data(), secret.size()) == 1);
+        return write_file_atomically(config.secret_file, fmt::format("{:02x}\n", fmt::join(secret, "")),
+                                     0600);
+      });
+}
+
+Result<> check_same_cluster(const LocalOptions& options, const LocalCluster& cluster) {
+  const ClusterConfig& config = cluster.config;
+  const auto differs = [&](const char* option, const auto& saved) {
+    return fail(fmt::format("{} holds a cluster with {} {}: leave that option out, or use another --dir",
+                            cluster.dir.string(), option, saved));
+  };
+  if (options.preset && *options.preset != cluster.model.config.name)
+    return differs("--preset", cluster.model.config.name);
+  std::error_code missing;
+  if (options.model && !fs::equivalent(*options.model, config.model, missing))
+    return differs("--model", config.model);
+  const size_t groups = config.groups().size();
+  const size_t coordinators = config.coordinators(config.groups().front()).size();
+  if (options.groups.value_or(groups) != groups) return differs("--groups", groups);
+  if (options.coordinators.value_or(coordinators) != coordinators)
+    return differs("--coordinators", coordinators);
+  // Workers come and go by editing the file, so the command that made the folder must go on working.
+  const size_t workers =
+      std::ranges::count(config.nodes, Role::kWorker, &NodeConfig::role) - config.spares().size();
+  if (options.workers.value_or(workers) != workers)
+    fmt::print(stderr, "starting the {} workers that {} lists, whatever --workers says\n", workers,
+               cluster.cluster_file().string());
+  for (const NodeConfig& node : config.nodes) {
+    if (const auto lock = lock_folder(node.data_dir); !lock)
+      return fail(fmt::format("cannot start {}: {}", node.name, lock.error().message));
+  }
+  return {};
+}
+
+Result<> take_up_existing(const LocalOptions& options, LocalCluster& cluster) {
+  return read_cluster_config(cluster.cluster_file())
+      .and_then([&](ClusterConfig config) {
+        cluster.config = std::move(config);
+        return open_model(cluster.config.model);
+      })
+      .and_then([&](const ModelFolder& model) {
+        cluster.model = model;
+        return check_same_cluster(options, cluster);
+      });
+}
+
+Result<> apply_overrides(const LocalOptions& options, ClusterConfig& config) {
+  const auto apply_all = [&]() -> Result<> {
+    for (const std::string& assignment : options.overrides) {
+      if (const Result<> applied = apply_override(config, assignment); !applied) return applied;
+    }
+    return {};
+  };
+  const auto settled_kind = config.cut.kind;
+  return apply_all().and_then([&]() -> Result<> {
+    if (!settled_kind || config.cut.kind == settled_kind) return {};
+    // What was settled for the old layout does not suit a new one.
+    config.cut = {};
+    config.settings.hub_lanes = 0;
+    return apply_all();
+  });
+}
+
+// API ports count up from --port. Any other port stays as it is if it is free, and is otherwise picked.
+Result<> assign_ports(std::optional<uint16_t> first_api_port, LocalCluster& cluster) {
+  std::vector<Endpoint*> open;
+  uint32_t api_port = first_api_port.value_or(0);
+  for (NodeConfig& node : cluster.config.nodes) {
+    const bool serves_clients = node.role == Role::kCoordinator;
+    if (serves_clients && api_port > UINT16_MAX) return fail("--port leaves no room for every coordinator");
+    if (serves_clients && api_port != 0) node.api.port = api_port++;
+    for (Endpoint* endpoint : {&node.link, &node.api}) {
+      if (endpoint->port != 0 && cluster.ports.keep(endpoint->port)) continue;
+      if (serves_clients && endpoint == &node.api && first_api_port != 0)
+        return fail(fmt::format("port {} is in use: choose another with --port, or let --port 0 pick",
+                                endpoint->port));
+      open.push_back(endpoint);
+    }
+  }
+  for (Endpoint* endpoint : open) {
+    const Result<uint16_t> port = cluster.ports.pick();
+    if (!port) return tl::unexpected(port.error());
+    endpoint->port = *port;
+  }
+  return {};
+}
+
+// The keys file holds only hashes, so the key for nodes.json is kept beside it.
+Result<> provide_key(const LocalOptions& options, LocalCluster& cluster) {
+  const fs::path key_file = cluster.dir / "api-key";
+  std::string& keys_file = cluster.config.keys_file;
+  if (options.keys && keys_file.empty()) keys_file = cluster.dir / "keys.toml";
+  if (keys_file.empty() || (!options.keys && !fs::exists(key_file))) return {};
+  if (fs::exists(key_file))
+    return read_file(key_file).map([&](const std::string& key) { cluster.api_key = key; });
+  return add_key(keys_file, {.name = "local-admin", .admin = true}).and_then([&](const std::string& key) {
+    cluster.api_key = key;
+    return write_file_atomically(key_file, key, 0600);
+  });
+}
+
+}  // namespace
+
+Result<LocalCluster> prepare_local_cluster(const LocalOptions& options) {
+  LocalCluster cluster{.dir = fs::weakly_canonical(fs::absolute(options.dir))};
+  std::optional<uint16_t> port = options.port;
+  return lock_folder(cluster.dir / "logs")
+      .map_error([&](const Error& error) { return Error{"cannot run a cluster here: " + error.message}; })
+      .and_then([&](Descriptor lock) {
+        cluster.lock = std::move(lock);
+        fs::remove(cluster.dir / "nodes.json");
+        if (fs::exists(cluster.cluster_file())) return take_up_existing(options, cluster);
+        port = port.value_or(kDefaultPort);
+        return design_new(options, cluster);
+      })
+      .and_then([&] { return apply_overrides(options, cluster.config); })
+      .and_then([&] { return assign_ports(port, cluster); })
+      .and_then([&] { return settle_layout(cluster.config, cluster.model.config); })
+      .and_then([&](Layout layout) {
+        cluster.layout = std::move(layout);
+        return provide_key(options, cluster);
+      })
+      // Read back before it is saved, so that a mistake cannot stay in the folder.
+      .and_then(
+          [&] { return parse_cluster_config(format_cluster_config(cluster.config), cluster.cluster_file()); })
+      .and_then([&](ClusterConfig checked) {
+        cluster.config = std::move(checked);
+        return write_cluster_config(cluster.config, cluster.cluster_file());
+      })
+      .map([&] { return std::move(cluster); });
+}
+
+}  // namespace moehub

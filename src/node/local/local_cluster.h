@@ -1,0 +1,47 @@
+#pragma once
+
+// A whole cluster in one folder on this machine.
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "model/model_folder.h"
+#include "node/local/ports.h"
+#include "plan/cluster_config.h"
+
+namespace moehub {
+
+// What is absent keeps its value in an existing folder, and takes its default in a new one.
+struct LocalOptions {
+  std::filesystem::path dir;
+  std::optional<std::string> preset;
+  std::optional<std::string> model;
+  std::optional<uint32_t> workers;       // in all
+  std::optional<uint32_t> coordinators;  // in each group
+  std::optional<uint32_t> groups;
+  uint32_t spares = 0;
+  std::optional<uint16_t> port;        // of the first coordinator's API; 0 picks free ones
+  bool keys = false;                   // require an API key
+  std::vector<std::string> overrides;  // for apply_override
+};
+
+struct LocalCluster {
+  std::filesystem::path dir;
+  ClusterConfig config;
+  ModelFolder model;
+  Layout layout;
+  std::optional<std::string> api_key;
+  Descriptor lock;
+  PortKeeper ports;
+
+  std::filesystem::path cluster_file() const { return dir / "cluster.toml"; }
+  std::filesystem::path log_of(const std::string& node) const { return dir / "logs" / (node + ".log"); }
+};
+
+// Writes the folder's model, secret and cluster file, or takes up those that it has. Starts nothing.
+Result<LocalCluster> prepare_local_cluster(const LocalOptions& options);
+
+}  // namespace moehub

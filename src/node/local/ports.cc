@@ -1,0 +1,46 @@
+#include "node/local/ports.h"
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <random>
+
+#include <fmt/core.h>
+
+namespace moehub {
+namespace {
+
+constexpr uint16_t kFirstPort = 10'000;
+constexpr uint16_t kPortCount = 32'768 - kFirstPort;
+
+}  // namespace
+
+PortKeeper::PortKeeper() : next_(std::random_device()() % kPortCount) {}
+
+bool PortKeeper::keep(uint16_t port) { return bind(port, true); }
+
+Result<uint16_t> PortKeeper::pick() {
+  for (uint16_t tries = 0; tries < kPortCount; ++tries) {
+    next_ = (next_ + 1) % kPortCount;
+    if (bind(kFirstPort + next_, false)) return kFirstPort + next_;
+  }
+  return fail(fmt::format("no port from {} to {} is free", kFirstPort, kFirstPort + kPortCount - 1));
+}
+
+// Linux lets sockets share a port if all have SO_REUSEADDR and at most one listens. Setting it after the bind
+// claims a port that nobody else has, and then opens it to the node.
+bool PortKeeper::bind(uint16_t port, bool share) {
+  Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const auto allow_sharing = [&socket] {
+    const int on = 1;
+    setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  };
+  if (share) allow_sharing();
+  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) return false;
+  allow_sharing();
+  sockets_.push_back(std::move(socket));
+  return true;
+}
+
+}  // namespace moehub

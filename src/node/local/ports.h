@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/result.h"
+#include "net/descriptor.h"
+
+namespace moehub {
+
+// Keeps ports for nodes on this machine. A node can listen on a kept port, but another PortKeeper cannot pick
+// it, even while that node is down.
+class PortKeeper {
+ public:
+  PortKeeper();
+  // False if something listens there.
+  bool keep(uint16_t port);
+  // From below the ephemeral range, where no outgoing connection can take it before a restart.
+  Result<uint16_t> pick();
+
+ private:
+  bool bind(uint16_t port, bool share);
+
+  uint16_t next_;
+  std::vector<Descriptor> sockets_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,110 @@
+#include "node/local/supervisor.h"
+
+#include <fstream>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "base/files.h"
+#include "node/local/children.h"
+#include "node/local/readiness.h"
+#include "node/process.h"
+
+namespace moehub {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+bool asks_to_stop(int signal) { return signal == SIGINT || signal == SIGTERM; }
+
+std::string last_line_of(const std::filesystem::path& log) {
+  std::ifstream file(log);
+  std::string last;
+  for (std::string line; std::getline(file, line);) last = line;
+  return last;
+}
+
+// Returns what nodes.json will hold.
+Result<Json> start_nodes(const LocalCluster& cluster, Children& children) {
+  Json described{{"model", cluster.config.model},
+                 {"model_id", cluster.model.config.name},
+                 {"api_key", cluster.api_key ? Json(*cluster.api_key) : Json()},
+                 {"config", cluster.cluster_file()}};
+  const std::string program = std::filesystem::read_symlink("/proc/self/exe");
+  for (const NodeConfig& node : cluster.config.nodes) {
+    const std::vector<std::string> argv{program,  "node",   "--config", cluster.cluster_file(),
+                                        "--name", node.name};
+    const Result<pid_t> pid = children.start(node.name, argv, cluster.log_of(node.name));
+    if (!pid) return tl::unexpected(pid.error());
+    described["nodes"].push_back(
+        {{"name", node.name},
+         {"role", role_name(node.role)},
+         {"pid", *pid},
+         {"argv", argv},
+         {"data_dir", node.data_dir},
+         {node.role == Role::kCoordinator ? "url" : "metrics_url", cluster.config.url_of(node)},
+         {"group", node.spare ? Json() : Json(node.group)},
+         {"log", cluster.log_of(node.name)}});
+  }
+  return described;
+}
+
+// False if a signal came first.
+Result<bool> wait_until_ready(const LocalCluster& cluster, const Readiness& readiness, Children& children,
+                              const Signals& signals) {
+  const SystemClock clock;
+  Micros report_at = clock.now() + 3 * kSecond;
+  while (!asks_to_stop(signals.wait(5 * kMillisecond))) {
+    for (const auto& [name, how] : children.reap()) {
+      const auto log = cluster.log_of(name);
+      return fail(
+          fmt::format("{} {} while starting. {} ends:\n{}", name, how, log.string(), last_line_of(log)));
+    }
+    const Result<std::string> awaited = readiness.awaited();
+    if (!awaited) return tl::unexpected(awaited.error());
+    if (awaited->empty()) return true;
+    if (clock.now() < report_at) continue;
+    report_at = clock.now() + 3 * kSecond;
+    fmt::print(stderr, "waiting: {}\n", *awaited);
+  }
+  return false;
+}
+
+void announce(const LocalCluster& cluster) {
+  const ClusterConfig& config = cluster.config;
+  fmt::print("{} is ready: {} nodes, {} layout\n", cluster.model.config.name, config.nodes.size(),
+             layout_name(cluster.layout.kind));
+  for (const NodeConfig* node : config.coordinators(config.groups().front()))
+    fmt::print("  {}  {}\n", node->name, config.url_of(*node));
+  fmt::print("Nodes{} are listed in {}/nodes.json. Ctrl-C stops the cluster.\n",
+             cluster.api_key ? " and the API key" : "", cluster.dir.string());
+  std::fflush(stdout);
+}
+
+Result<> supervise(const LocalCluster& cluster) {
+  const Signals signals{SIGINT, SIGTERM, SIGCHLD};
+  Children children;
+  const Result<Json> described = start_nodes(cluster, children);
+  if (!described) return tl::unexpected(described.error());
+  const Result<bool> ready = Readiness::watch(cluster).and_then(
+      [&](const auto& readiness) { return wait_until_ready(cluster, *readiness, children, signals); });
+  if (ready != true) return ready.map([](bool) {});
+
+  return write_file_atomically(cluster.dir / "nodes.json", described->dump(2) + "\n", 0600).map([&] {
+    announce(cluster);
+    while (!asks_to_stop(signals.wait(3600 * kSecond))) {
+      // Not fmt::print, which throws when the reader of a pipe has gone.
+      for (const auto& [name, how] : children.reap())
+        std::fprintf(stderr, "%s %s\n", name.c_str(), how.c_str());
+    }
+  });
+}
+
+}  // namespace
+
+Result<> run_local_cluster(const LocalOptions& options) {
+  raise_descriptor_limit();
+  return prepare_local_cluster(options).and_then(supervise);
+}
+
+}  // namespace moehub

@@ -1,0 +1,167 @@
+#include "node/node.h"
+
+#include <malloc.h>
+#include <sys/stat.h>
+
+#include <atomic>
+#include <cmath>
+#include <random>
+#include <thread>
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "kernels/isa.h"
+#include "model/self_test.h"
+#include "node/link_setup.h"
+#include "node/process.h"
+#include "node/roles.h"
+#include "plan/planner.h"
+
+namespace moehub {
+namespace {
+
+constexpr int kLookAtTheFile = SIGUSR1;
+
+// Differs whenever the file has been edited or replaced.
+std::array<int64_t, 4> version_of(const std::string& path) {
+  struct stat status{};
+  stat(path.c_str(), &status);
+  return {static_cast<int64_t>(status.st_ino), status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
+}
+
+// A killed predecessor can hold the port for a moment after its lock has gone.
+Result<std::unique_ptr<Network>> listen_patiently(const NetworkOptions& options) {
+  for (int tries = 0;; ++tries) {
+    Result<std::unique_ptr<Network>> network = Network::listen(options);
+    if (network || tries == 20) return network;
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+}
+
+class Node {
+ public:
+  Node(std::string cluster_file, const std::string& name) : cluster_file_(std::move(cluster_file)) {
+    spec_.name = name;
+    spec_.seed = uint64_t{std::random_device()()} << 32 | std::random_device()();
+    spec_.link_bytes = [this] { return network_->traffic().bytes_sent; };
+  }
+
+  Result<> open() {
+    return arithmetic_self_test()
+        .and_then([this] { return read_cluster_config(cluster_file_); })
+        .and_then([this](ClusterConfig config) -> Result<ModelFolder> {
+          spec_.config = std::move(config);
+          if (!spec_.config.find(spec_.name))
+            return fail(fmt::format("{} has no node called {}", cluster_file_, spec_.name));
+          return open_model(spec_.config.model);
+        })
+        .and_then([this](const ModelFolder& model) { return open_with(model); });
+  }
+
+  void serve(const Signals& signals) {
+    network_->set_directory(directory_of(spec_.config));
+    network_->start();
+    role_->open_to_clients();
+    malloc_trim(0);  // what parsing a long cluster file left behind
+    int signal = 0;
+    while ((signal = signals.wait(kSecond)) != SIGINT && signal != SIGTERM) {
+      const auto version = version_of(cluster_file_);
+      if (std::exchange(file_version_, version) != version || signal == SIGHUP) reload();
+    }
+    if (signal == SIGTERM) drain(signals);
+    spdlog::info("stopping");
+    role_->close_to_clients();
+    network_->stop();
+  }
+
+ private:
+  Result<> open_with(const ModelFolder& model) {
+    spec_.model = model.config;
+    spec_.model_fingerprint = model.fingerprint;
+    const NodeConfig& self = spec_.self();
+    return settle_layout(spec_.config, spec_.model)
+        .and_then([&](Layout layout) {
+          spec_.layout = std::move(layout);
+          return lock_folder(self.data_dir);
+        })
+        .and_then([&](Descriptor lock) {
+          lock_ = std::move(lock);
+          return read_secret(spec_.config.secret_file);
+        })
+        .and_then([&](const std::string& secret) {
+          const Identity identity = identity_of(spec_);
+          spdlog::info("moehub " MOEHUB_VERSION " {} at {}: model {} ({:016x}), {}, {} kernels",
+                       role_name(self.role), self.link.to_string(), spec_.model.name, model.fingerprint,
+                       identity.layout, isa_name(active_isa()));
+          return listen_patiently({.identity = identity,
+                                   .secret = secret,
+                                   .host = self.link.host,
+                                   .port = self.link.port,
+                                   .delay = std::llround(spec_.config.rtt_ms * kMillisecond / 2),
+                                   .on_unknown_node = [] { kill(getpid(), kLookAtTheFile); }});
+        })
+        .and_then([&](std::unique_ptr<Network> network) {
+          network_ = std::move(network);
+          return (self.role == Role::kCoordinator ? open_coordinator : open_worker)(spec_, model, *network_);
+        })
+        .map([this](std::unique_ptr<NodeRole> role) { role_ = std::move(role); });
+  }
+
+  Result<ClusterConfig> read_compatible_config() const {
+    return read_cluster_config(cluster_file_).and_then([this](ClusterConfig config) -> Result<ClusterConfig> {
+      const NodeConfig& before = spec_.self();
+      const NodeConfig* self = config.find(spec_.name);
+      if (!self) return fail("it no longer lists this node");
+      if (self->role != before.role || self->spare != before.spare || self->group != before.group ||
+          coordinator_list(config, self->group) != coordinator_list(spec_.config, before.group))
+        return fail("this node's role, group or coordinators changed, which takes a restart");
+      config.cut = spec_.config.cut;
+      config.settings.hub_lanes = spec_.config.settings.hub_lanes;
+      config.settings.api_lanes = spec_.config.settings.api_lanes;
+      return config;
+    });
+  }
+
+  void reload() {
+    Result<ClusterConfig> config = read_compatible_config();
+    if (!config) return spdlog::error("ignored the changed cluster file: {}", config.error().message);
+    spdlog::info("read the cluster file again: {} nodes", config->nodes.size());
+    network_->set_directory(directory_of(*config));
+    network_->lane(kControlLane).post([this, config = std::move(*config)] { role_->reconfigure(config); });
+  }
+
+  void drain(const Signals& signals) {
+    spdlog::info("draining; another signal stops at once");
+    const SystemClock clock;
+    const Micros deadline = clock.now() + spec_.config.settings.drain_time;
+    LaneHost& control = network_->lane(kControlLane);
+    control.post([this] { role_->drain(); });
+    while (!drained_ && clock.now() < deadline) {
+      control.post([this] { drained_ = role_->drained(); });
+      const int signal = signals.wait(10 * kMillisecond);
+      if (signal == SIGINT || signal == SIGTERM) return;
+    }
+  }
+
+  const std::string cluster_file_;
+  std::array<int64_t, 4> file_version_ = version_of(cluster_file_);
+  NodeSpec spec_;
+  Descriptor lock_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<NodeRole> role_;
+  std::atomic<bool> drained_ = false;
+};
+
+}  // namespace
+
+Result<> run_node(const std::string& cluster_file, const std::string& name) {
+  const Signals signals{SIGINT, SIGTERM, SIGHUP, kLookAtTheFile};
+  const BackgroundLog log(name);
+  umask(0077);
+  raise_descriptor_limit();
+  Node node(cluster_file, name);
+  return node.open().map([&] { node.serve(signals); });
+}
+
+}  // namespace moehub

@@ -1,0 +1,62 @@
+#include "node/process.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <cstring>
+#include <thread>
+
+#include <spdlog/async.h>
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+namespace moehub {
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Result<Descriptor> lock_folder(const std::filesystem::path& folder) {
+  std::error_code error;
+  std::filesystem::create_directories(folder, error);
+  if (error) return fail(fmt::format("cannot create {}: {}", folder.string(), error.message()));
+  Descriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock || fchmod(lock.get(), 0700) != 0)
+    return fail(fmt::format("cannot use {}: {}", folder.string(), std::strerror(errno)));
+  for (int tries = 0; tries < 300; ++tries) {
+    if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  return fail(fmt::format("{} is in use by another process", folder.string()));
+}
+
+Signals::Signals(std::initializer_list<int> signals) {
+  sigemptyset(&set_);
+  for (const int signal : signals) sigaddset(&set_, signal);
+  pthread_sigmask(SIG_BLOCK, &set_, nullptr);
+  // A closed log pipe, or a file past its size limit, is then an ordinary write error.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+}
+
+int Signals::wait(Micros timeout) const {
+  const timespec time{timeout / kSecond, timeout % kSecond * 1000};
+  return std::max(sigtimedwait(&set_, nullptr, &time), 0);
+}
+
+BackgroundLog::BackgroundLog(const std::string& name) {
+  constexpr size_t kQueuedLines = 512;  // each slot takes 400 bytes from the start
+  spdlog::init_thread_pool(kQueuedLines, 1, [] { pthread_setname_np(pthread_self(), "log"); });
+  spdlog::set_default_logger(spdlog::stderr_logger_mt<spdlog::async_factory_nonblock>(name));
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %n %l: %v");
+  spdlog::cfg::load_env_levels();
+}
+
+BackgroundLog::~BackgroundLog() { spdlog::shutdown(); }
+
+}  // namespace moehub

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+
+#include "model/model_folder.h"
+#include "net/network.h"
+#include "node/assembly.h"
+
+namespace moehub {
+
+// A coordinator's or a worker's actors on real lanes, with the files and ports that they need.
+class NodeRole {
+ public:
+  virtual ~NodeRole() = default;
+
+  // On the main thread, while the lanes run.
+  virtual void open_to_clients() {}
+  virtual void close_to_clients() = 0;
+
+  // On the control lane.
+  virtual void reconfigure(const ClusterConfig& config) = 0;
+  virtual void drain() = 0;
+  virtual bool drained() = 0;
+};
+
+// Both add their actors to a network that has not started. Stop it before destroying the role, and destroy
+// it afterwards.
+Result<std::unique_ptr<NodeRole>> open_coordinator(const NodeSpec& spec, const ModelFolder& model,
+                                                   Network& network);
+Result<std::unique_ptr<NodeRole>> open_worker(const NodeSpec& spec, const ModelFolder& model,
+                                              Network& network);
+
+}  // namespace moehub
