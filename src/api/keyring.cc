@@ -30,16 +30,17 @@ ApiResult<> Caller::count_request(Micros now) {
   return {};
 }
 
-ApiResult<Caller::Slot> Caller::take_slot() {
+ApiResult<Caller::Slot> Caller::take_slot(const StreamId& stream) {
   const std::lock_guard lock(mutex_);
-  if (holder_.max_streams != 0 && open_streams_ >= holder_.max_streams) {
+  if (holder_.max_streams == 0) return nullptr;
+  if (slots_by_stream_.size() >= holder_.max_streams && !slots_by_stream_.contains(stream)) {
     return refuse(429, "too_many_streams",
                   fmt::format("this key may have {} streams open at once", holder_.max_streams));
   }
-  ++open_streams_;
-  return Slot(this, [self = shared_from_this()](void*) {
+  ++slots_by_stream_[stream];
+  return Slot(this, [self = shared_from_this(), stream](void*) {
     const std::lock_guard release(self->mutex_);
-    --self->open_streams_;
+    if (--self->slots_by_stream_[stream] == 0) self->slots_by_stream_.erase(stream);
   });
 }
 

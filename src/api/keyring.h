@@ -18,7 +18,7 @@ namespace moehub {
 // The holder of one key, and what they are using on this node. Thread-safe.
 class Caller : public std::enable_shared_from_this<Caller> {
  public:
-  // One open stream, counted until the last copy is dropped.
+  // Counts a stream as open until every slot for it has been dropped.
   using Slot = std::shared_ptr<void>;
 
   Caller(const KeyHolder& holder, OwnerId owner) : owner_(owner), holder_(holder) {}
@@ -27,9 +27,9 @@ class Caller : public std::enable_shared_from_this<Caller> {
   KeyHolder holder() const;
   bool revoked() const { return revoked_; }
 
-  // Each refuses with a 429 past the key's limit.
+  // Each refuses with a 429 past the key's limit. With no limit the slot is null.
   ApiResult<> count_request(Micros now);
-  ApiResult<Slot> take_slot();
+  ApiResult<Slot> take_slot(const StreamId& stream);
 
  private:
   friend class Keyring;
@@ -38,7 +38,7 @@ class Caller : public std::enable_shared_from_this<Caller> {
   std::atomic<bool> revoked_ = false;
   mutable std::mutex mutex_;
   KeyHolder holder_;
-  uint32_t open_streams_ = 0;
+  std::map<StreamId, uint32_t> slots_by_stream_;
   Micros paid_until_ = 0;  // each request costs a minute over the limit, and a minute's credit is allowed
 };
 

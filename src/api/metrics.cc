@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include <prometheus/counter.h>
+#include <prometheus/gauge.h>
 #include <prometheus/histogram.h>
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
@@ -47,6 +48,9 @@ struct ApiMetrics::Families {
   Counters& counters(const char* name, const char* help) {
     return prometheus::BuildCounter().Name(name).Help(help).Labels(labels).Register(registry);
   }
+  prometheus::Gauge& gauge(const char* name, const char* help) {
+    return prometheus::BuildGauge().Name(name).Help(help).Labels(labels).Register(registry).Add({});
+  }
   prometheus::Histogram& histogram(const char* name, const char* help, std::vector<double> bounds) {
     return prometheus::BuildHistogram().Name(name).Help(help).Labels(labels).Register(registry).Add({},
                                                                                                     bounds);
@@ -54,6 +58,8 @@ struct ApiMetrics::Families {
 
   std::map<std::string, std::string> labels;
   prometheus::Registry registry;
+  prometheus::Gauge& waiting = gauge("vllm:num_requests_waiting", "Readers here that have no token yet.");
+  prometheus::Gauge& running = gauge("vllm:num_requests_running", "Readers here that have had a token.");
   prometheus::Counter& prompt_tokens =
       counters("vllm:prompt_tokens_total", "Prompt tokens of requests accepted here.").Add({});
   prometheus::Counter& tokens =
@@ -82,6 +88,10 @@ ApiMetrics::ApiMetrics(const std::string& model_name) : families_(std::make_uniq
 }
 
 ApiMetrics::~ApiMetrics() = default;
+
+void ApiMetrics::add_waiting(int requests) { families_->waiting.Increment(requests); }
+
+void ApiMetrics::add_running(int requests) { families_->running.Increment(requests); }
 
 void ApiMetrics::count_accepted(size_t prompt_tokens) { families_->prompt_tokens.Increment(prompt_tokens); }
 

@@ -18,6 +18,8 @@ class ApiMetrics {
   explicit ApiMetrics(const std::string& model_name);
   ~ApiMetrics();
 
+  void add_waiting(int requests);
+  void add_running(int requests);
   void count_accepted(size_t prompt_tokens);
   void count_first_token(Micros wait);
   // `count` new tokens came together, `gap` after the one before them.

@@ -16,6 +16,12 @@ constexpr uint32_t kTokensPerTurn = 1024;
 
 }  // namespace
 
+Reader::Reader(Reading reading, Front& front) : reading_(std::move(reading)), front_(front) {
+  front_.metrics.add_waiting(1);
+}
+
+Reader::~Reader() { tokens_.empty() ? front_.metrics.add_waiting(-1) : front_.metrics.add_running(-1); }
+
 void Reader::on_opened(Opened opened, Micros now) {
   auto presentation = Presentation::decode(opened.request.presentation);
   if (!presentation) {
@@ -41,6 +47,10 @@ bool Reader::on_delivered(const Delivered& delivered, Micros now) {
   const auto known = [this](Token token) { return token < front_.tokenizer.size(); };
   if (!opened() || delivered.first_index != tokens_.size() || !std::ranges::all_of(delivered.tokens, known)) {
     return false;
+  }
+  if (tokens_.empty() && !delivered.tokens.empty()) {
+    front_.metrics.add_waiting(-1);
+    front_.metrics.add_running(1);
   }
   tokens_.insert(tokens_.end(), delivered.tokens.begin(), delivered.tokens.end());
   finish_ = delivered.finish;

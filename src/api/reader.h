@@ -36,7 +36,8 @@ class Reader {
  public:
   enum class Progress : uint8_t { kWaiting, kMoreToWrite, kDone };
 
-  Reader(Reading reading, Front& front) : reading_(std::move(reading)), front_(front) {}
+  Reader(Reading reading, Front& front);
+  ~Reader();
   Reader(const Reader&) = delete;
   Reader& operator=(const Reader&) = delete;
 
@@ -53,7 +54,6 @@ class Reader {
 
   Reading& reading() { return reading_; }
   bool opened() const { return wording_ != nullptr; }
-  bool ended() const { return ended_; }
 
  private:
   Progress advance_events(Micros now, std::string& out);

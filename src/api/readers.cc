@@ -61,6 +61,7 @@ std::pair<ReaderId, Readers::Entry&> Readers::add(Reading reading) {
 
 void Readers::submit(Reading reading, Submission submission) {
   const auto [id, entry] = add(std::move(reading));
+  entry.outlasts_client = submission.request.background && entry.reader.reading().slot;
   transport_.send(entry.control,
                   Submit{id, submission.id, std::move(submission.request), submission.idempotent});
 }
@@ -147,9 +148,12 @@ Micros Readers::poll() {
     if (found == entries_.end()) continue;
     Entry& entry = found->second;
     entry.due = false;
-    const Reader::Progress progress = entry.reader.advance(now, scratch_);
-    if (progress == Reader::Progress::kMoreToWrite) make_due(id, entry);
-    if (progress != Reader::Progress::kDone) continue;
+    if (!entry.answered) {
+      const Reader::Progress progress = entry.reader.advance(now, scratch_);
+      if (progress == Reader::Progress::kMoreToWrite) make_due(id, entry);
+      entry.answered = progress == Reader::Progress::kDone;
+    }
+    if (!entry.answered || (entry.attached && entry.outlasts_client)) continue;
     if (entry.attached) transport_.send(entry.control, Detach{id});
     entries_.erase(found);
   }
@@ -163,6 +167,7 @@ void Readers::sweep(Micros now) {
   next_sweep_ = now + period;
   front_.keyring->refresh();
   for (auto& [id, entry] : entries_) {
+    if (entry.answered) continue;
     entry.reader.send_comment_if_quiet_since(now - keep_alive + period, now);
     if (!entry.reader.reading().caller->revoked()) continue;
     entry.reader.fail({401, "invalid_api_key", "the API key has been revoked"});

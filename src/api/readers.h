@@ -37,6 +37,8 @@ class Readers final : public Actor {
     Address control;
     bool attached = true;  // the control lane has not sent its last message
     bool cancelling = false;
+    bool outlasts_client = false;  // a background stream counts against its key until it ends
+    bool answered = false;
     bool due = false;
   };
 

@@ -175,11 +175,9 @@ ApiResult<> ApiServer::parse_then(Call& call, Work work, Then then) {
 
 template <Shape shape>
 ApiResult<> ApiServer::generate(Call& call) {
-  auto slot = call.caller->take_slot();
-  if (!slot) return tl::unexpected(slot.error());
   const Reading base{.exchange = call.exchange,
                      .caller = call.caller,
-                     .slot = std::move(*slot),
+
                      .submitted_at = clock_.now()};
   return parse_then(
       call,
@@ -187,7 +185,10 @@ ApiResult<> ApiServer::generate(Call& call) {
         return front->parser.submission(shape, request, owner);
       },
       [this, base](Submission submission) {
+        auto slot = base.caller->take_slot(submission.id);
+        if (!slot) return front_->send_error(*base.exchange, slot.error());
         Reading reading = base;
+        reading.slot = std::move(*slot);
         reading.id = submission.id;
         const bool at_once = shape == Shape::kResponse && submission.request.background;
         if (!submission.streamed) reading.form = at_once ? Form::kSnapshot : Form::kWhole;
@@ -216,11 +217,12 @@ ApiResult<Reading> ApiServer::reading_of(const Call& call, Form form) {
 ApiResult<> ApiServer::read(Call& call, Form form, Cursor cursor) {
   return reading_of(call, form).and_then([&](Reading reading) {
     // A snapshot is over at once, and must work for a caller whose background streams use up the limit.
-    return (form == Form::kEvents ? call.caller->take_slot() : Caller::Slot()).map([&](Caller::Slot slot) {
-      reading.cursor = cursor;
-      reading.slot = std::move(slot);
-      readers_.attach(std::move(reading));
-    });
+    return (form == Form::kEvents ? call.caller->take_slot(reading.id) : Caller::Slot())
+        .map([&](Caller::Slot slot) {
+          reading.cursor = cursor;
+          reading.slot = std::move(slot);
+          readers_.attach(std::move(reading));
+        });
   });
 }
 

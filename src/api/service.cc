@@ -87,7 +87,7 @@ class Service final : public ApiService {
       asio::post(*io, [task = std::move(shut_down)]() mutable { task(); });
       done.wait_until(deadline);
     }
-    queues_->finish_all();
+    if (const auto queues = std::exchange(queues_, nullptr)) queues->finish_all();
   }
 
  private:

@@ -50,11 +50,16 @@ constexpr Source kNodeSources[] = {
     {"/safe_to_stop", "moehub_node_safe_to_stop", "1 if the group can serve without the node."},
 };
 
+std::optional<double> number_at(const json& object, const char* pointer) {
+  const json value = object.value(json::json_pointer(pointer), json());
+  if (value.is_boolean()) return value.get<bool>();
+  return value.is_number() ? std::optional(value.get<double>()) : std::nullopt;
+}
+
 void add(const Source& source, const json& object, const Labels& labels, std::vector<MetricSample>& samples) {
-  const json value = object.value(json::json_pointer(source.pointer), json());
-  if (!value.is_number() && !value.is_boolean()) return;
-  const double number = value.is_boolean() ? value.get<bool>() : value.get<double>();
-  samples.push_back({source.name, source.help, number * source.scale, labels});
+  if (const auto number = number_at(object, source.pointer)) {
+    samples.push_back({source.name, source.help, *number * source.scale, labels});
+  }
 }
 
 }  // namespace
@@ -65,12 +70,20 @@ std::vector<MetricSample> samples_from_status(const std::string& status_json) {
   if (!status.is_object()) return samples;
   const std::string group = std::to_string(status.value("group", 0));
   for (const Source& source : kGroupSources) add(source, status, {{"group", group}}, samples);
+  double cache_bytes = 0;
+  double cache_capacity = 0;
   for (const json& node : status.value("nodes", json::array())) {
     Labels labels{{"group", group}, {"node", node.value("name", "")}, {"role", node.value("role", "")}};
     for (const Source& source : kNodeSources) add(source, node, labels, samples);
+    cache_bytes += number_at(node, "/cache_bytes").value_or(0);
+    cache_capacity += number_at(node, "/cache_capacity_bytes").value_or(0);
     labels["state"] = node.value("state", "");
     samples.push_back({"moehub_node_state", "1 for the state that the node is in.", 1, labels});
   }
+  samples.push_back({"vllm:kv_cache_usage_perc",
+                     "The share of the group's attention cache that is leased.",
+                     cache_bytes / std::max(cache_capacity, 1.0),
+                     {{"model_name", status.value("model", "")}}});
   return samples;
 }
 
