@@ -23,7 +23,7 @@ struct Front {
   ApiMetrics metrics{options.model.name};
   const Micros started_wall = SystemClock().wall();
 
-  void send_error(Exchange& exchange, const ApiError& error) {
+  void send_error(HttpExchange& exchange, const ApiError& error) {
     metrics.count_error(error.code);
     exchange.respond(error.to_response());
   }

@@ -29,7 +29,7 @@ class HttpMonitor final : public Monitor, HttpHandler {
     return ApiError{404, "not_found", "a worker serves only /health and /metrics"}.to_response();
   }
 
-  void handle(HttpRequest request, std::shared_ptr<Exchange> exchange) override {
+  void handle(HttpRequest request, std::shared_ptr<HttpExchange> exchange) override {
     MonitorReport report = report_();
     if (request.path == "/health") return exchange->respond(health_response(report.problem));
     report.samples.push_back(serving_sample(report.problem));

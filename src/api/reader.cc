@@ -16,13 +16,15 @@ constexpr uint32_t kTokensPerTurn = 1024;
 
 }  // namespace
 
-Reader::Reader(Reading reading, Front& front) : reading_(std::move(reading)), front_(front) {
+ClientReader::ClientReader(Reading reading, Front& front) : reading_(std::move(reading)), front_(front) {
   front_.metrics.add_waiting(1);
 }
 
-Reader::~Reader() { tokens_.empty() ? front_.metrics.add_waiting(-1) : front_.metrics.add_running(-1); }
+ClientReader::~ClientReader() {
+  tokens_.empty() ? front_.metrics.add_waiting(-1) : front_.metrics.add_running(-1);
+}
 
-void Reader::on_opened(Opened opened, Micros now) {
+void ClientReader::on_opened(Opened opened, Micros now) {
   auto presentation = Presentation::decode(opened.request.presentation);
   if (!presentation) {
     return fail({.status = 503,
@@ -43,7 +45,7 @@ void Reader::on_opened(Opened opened, Micros now) {
   if (reading_.submitted_at != 0) front_.metrics.count_accepted(request_.generation.prompt.size());
 }
 
-bool Reader::on_delivered(const Delivered& delivered, Micros now) {
+bool ClientReader::on_delivered(const Delivered& delivered, Micros now) {
   const auto known = [this](Token token) { return token < front_.tokenizer.size(); };
   if (!opened() || delivered.first_index != tokens_.size() || !std::ranges::all_of(delivered.tokens, known)) {
     return false;
@@ -66,7 +68,7 @@ bool Reader::on_delivered(const Delivered& delivered, Micros now) {
   return true;
 }
 
-void Reader::on_ended(const Ended& ended, Micros now) {
+void ClientReader::on_ended(const Ended& ended, Micros now) {
   if (error_) return;
   if (reading_.form != Form::kEnding && (!opened() || ended.length > tokens_.size())) {
     return fail({.status = 503, .code = "unavailable", .message = "a message was lost", .resumable = true});
@@ -77,13 +79,13 @@ void Reader::on_ended(const Ended& ended, Micros now) {
   if (reading_.submitted_at != 0) front_.metrics.count_ending(finish_, now - reading_.submitted_at);
 }
 
-void Reader::fail(ApiError error) {
+void ClientReader::fail(ApiError error) {
   if (ended_ || error_) return;
   if (error.resumable) error.stream = reading_.id;
   error_ = std::move(error);
 }
 
-Reader::Progress Reader::advance(Micros now, std::string& scratch) {
+ClientReader::Progress ClientReader::advance(Micros now, std::string& scratch) {
   if (reading_.exchange->closed()) return Progress::kDone;
   if (opened() && reading_.form == Form::kEvents) return advance_events(now, scratch);
   if (error_) return refuse_request(*error_);
@@ -100,8 +102,8 @@ Reader::Progress Reader::advance(Micros now, std::string& scratch) {
   return respond(wording_->whole(answer()));
 }
 
-Reader::Progress Reader::advance_events(Micros now, std::string& out) {
-  Exchange& exchange = *reading_.exchange;
+ClientReader::Progress ClientReader::advance_events(Micros now, std::string& out) {
+  HttpExchange& exchange = *reading_.exchange;
   if (exchange.backed_up()) return Progress::kWaiting;
   out.clear();
   const bool first = !std::exchange(began_, true);
@@ -129,31 +131,31 @@ Reader::Progress Reader::advance_events(Micros now, std::string& out) {
   return caught_up ? Progress::kWaiting : Progress::kMoreToWrite;
 }
 
-void Reader::append_end(std::string& out) {
+void ClientReader::append_end(std::string& out) {
   if (ended_) error_ = is_complete(finish_) ? cursor_past(tokens_.size()) : error_of(finish_, reading_.id);
   if (!error_) return wording_->append_closing(answer(), finish_sent_, out);
   front_.metrics.count_error(error_->code);
   wording_->append_error(*error_, tokens_.size(), out);
 }
 
-void Reader::send_comment_if_quiet_since(Micros since, Micros now) {
+void ClientReader::send_comment_if_quiet_since(Micros since, Micros now) {
   if (!began_ || last_write_at_ > since || reading_.exchange->backed_up()) return;
   reading_.exchange->write(": waiting\n\n", false);
   last_write_at_ = now;
 }
 
-Reader::Progress Reader::refuse_request(const ApiError& error) {
+ClientReader::Progress ClientReader::refuse_request(const ApiError& error) {
   front_.send_error(*reading_.exchange, error);
   return Progress::kDone;
 }
 
-Reader::Progress Reader::respond(std::string body) {
+ClientReader::Progress ClientReader::respond(std::string body) {
   reading_.exchange->respond(
       {.body = std::move(body), .headers = {{"X-Stream-Id", reading_.id.to_string()}}});
   return Progress::kDone;
 }
 
-std::optional<ApiError> Reader::cursor_past(size_t length) const {
+std::optional<ApiError> ClientReader::cursor_past(size_t length) const {
   if (reading_.cursor.token <= length) return std::nullopt;
   return ApiError{
       400, "invalid_value",
@@ -161,8 +163,8 @@ std::optional<ApiError> Reader::cursor_past(size_t length) const {
       "from"};
 }
 
-Answer Reader::answer() const {
-  Answer answer{.tokens = tokens_, .finish = finish_};
+AnswerSoFar ClientReader::answer() const {
+  AnswerSoFar answer{.tokens = tokens_, .finish = finish_};
   AnswerText text(&front_.tokenizer, front_.options.model, request_.generation);
   for (const Token token : tokens_) answer.text += text.push(token).text;
   return answer;

@@ -24,7 +24,7 @@ struct Reading {
   Form form = Form::kEvents;
   Cursor cursor;
   bool as_response = false;  // worded as /v1/responses, however it was asked for
-  std::shared_ptr<Exchange> exchange;
+  std::shared_ptr<HttpExchange> exchange;
   std::shared_ptr<Caller> caller;
   Caller::Slot slot;
   Micros submitted_at = 0;  // 0 unless this request made the stream
@@ -32,14 +32,14 @@ struct Reading {
 
 // One client's progress through one stream. It keeps the tokens, and words them only as fast as the client
 // takes them.
-class Reader {
+class ClientReader {
  public:
   enum class Progress : uint8_t { kWaiting, kMoreToWrite, kDone };
 
-  Reader(Reading reading, Front& front);
-  ~Reader();
-  Reader(const Reader&) = delete;
-  Reader& operator=(const Reader&) = delete;
+  ClientReader(Reading reading, Front& front);
+  ~ClientReader();
+  ClientReader(const ClientReader&) = delete;
+  ClientReader& operator=(const ClientReader&) = delete;
 
   void on_opened(Opened opened, Micros now);
   // False if the tokens are not the next ones, which only a broken link can cause.
@@ -61,7 +61,7 @@ class Reader {
   Progress refuse_request(const ApiError& error);
   Progress respond(std::string body);
   std::optional<ApiError> cursor_past(size_t length) const;
-  Answer answer() const;
+  AnswerSoFar answer() const;
 
   Reading reading_;
   Front& front_;

@@ -12,13 +12,13 @@ ApiError resumable_error(std::string code, std::string message) {
 }
 
 // Before the acknowledgement, a request that we give up on may or may not have been saved.
-ApiError interruption(Reader& reader, const std::string& cause) {
+ApiError interruption(ClientReader& reader, const std::string& cause) {
   if (reader.opened())
     return resumable_error("unavailable", cause + "; resume the stream on another coordinator");
   return resumable_error("outcome_unknown", cause + "; the outcome of this request is unknown");
 }
 
-ApiError error_of(const Refused& refused, Reader& reader) {
+ApiError error_of(const Refused& refused, ClientReader& reader) {
   ApiError error = resumable_error("unavailable", refused.message);
   error.retry_after_s = refused.retry_after_s;
   const bool never_saved = !reader.opened() && reader.reading().submitted_at != 0;
@@ -149,9 +149,9 @@ Micros Readers::poll() {
     Entry& entry = found->second;
     entry.due = false;
     if (!entry.answered) {
-      const Reader::Progress progress = entry.reader.advance(now, scratch_);
-      if (progress == Reader::Progress::kMoreToWrite) make_due(id, entry);
-      entry.answered = progress == Reader::Progress::kDone;
+      const ClientReader::Progress progress = entry.reader.advance(now, scratch_);
+      if (progress == ClientReader::Progress::kMoreToWrite) make_due(id, entry);
+      entry.answered = progress == ClientReader::Progress::kDone;
     }
     if (!entry.answered || (entry.attached && entry.outlasts_client)) continue;
     if (entry.attached) transport_.send(entry.control, Detach{id});

@@ -33,7 +33,7 @@ class Readers final : public Actor {
     Entry(Reading reading, Front& front, Address control)
         : reader(std::move(reading), front), control(control) {}
 
-    Reader reader;
+    ClientReader reader;
     Address control;
     bool attached = true;  // the control lane has not sent its last message
     bool cancelling = false;

@@ -57,7 +57,7 @@ ApiError error_of(const AdminReply& reply) {
 
 struct ApiServer::Call {
   HttpRequest request;
-  std::shared_ptr<Exchange> exchange;
+  std::shared_ptr<HttpExchange> exchange;
   std::shared_ptr<Caller> caller;  // null on a route for anyone
   std::string name;                // the part of the path that names a stream, model or node
 
@@ -148,7 +148,7 @@ std::optional<HttpResponse> ApiServer::screen(const HttpRequest& head) {
   return route.error().to_response();
 }
 
-void ApiServer::handle(HttpRequest request, std::shared_ptr<Exchange> exchange) {
+void ApiServer::handle(HttpRequest request, std::shared_ptr<HttpExchange> exchange) {
   Call call{std::move(request), exchange};
   const ApiResult<> done =
       admit(call).and_then([&](const Route* route) { return (this->*route->action)(call); });

@@ -29,7 +29,7 @@ class ApiServer final : public Actor, public HttpHandler {
   void shut_down();
 
   std::optional<HttpResponse> screen(const HttpRequest& head) override;
-  void handle(HttpRequest request, std::shared_ptr<Exchange> exchange) override;
+  void handle(HttpRequest request, std::shared_ptr<HttpExchange> exchange) override;
 
   void on_message(const Envelope& envelope) override;
   void on_link_down(Address peer) override { readers_.on_link_down(peer); }
@@ -83,7 +83,7 @@ class ApiServer final : public Actor, public HttpHandler {
 
   uint64_t last_query_ = 0;
   std::unordered_map<uint64_t, std::function<void(const std::string&)>> status_queries_;
-  std::unordered_map<uint64_t, std::shared_ptr<Exchange>> admin_queries_;
+  std::unordered_map<uint64_t, std::shared_ptr<HttpExchange>> admin_queries_;
 };
 
 }  // namespace moehub

@@ -29,7 +29,7 @@ constexpr size_t kReadBytes = 8 << 10;
 constexpr Micros kLinger = 2 * kSecond;
 
 // A read is always outstanding, also during a response: that is how a client's leaving is noticed.
-class Connection final : public Exchange, public std::enable_shared_from_this<Connection> {
+class Connection final : public HttpExchange, public std::enable_shared_from_this<Connection> {
  public:
   Connection(HttpSocket socket, std::shared_ptr<Site> site, HttpHandler& handler)
       : site_(std::move(site)),

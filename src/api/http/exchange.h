@@ -37,9 +37,9 @@ struct HttpResponse {
 // One request's way back to its client: respond(), or begin_events(), write()s and a last write().
 // Only the connection's thread may call it. No call blocks or calls back, and none fails: what is sent to a
 // client that has gone is dropped.
-class Exchange {
+class HttpExchange {
  public:
-  virtual ~Exchange() = default;
+  virtual ~HttpExchange() = default;
 
   virtual void respond(const HttpResponse& response) = 0;
   // The head of a 200 with server-sent events. It goes out with the first write().
@@ -58,7 +58,7 @@ class HttpHandler {
   virtual ~HttpHandler() = default;
   // Sees the head alone, so that a stranger cannot make us hold a body. Returns the refusal, if any.
   virtual std::optional<HttpResponse> screen(const HttpRequest& head) = 0;
-  virtual void handle(HttpRequest request, std::shared_ptr<Exchange> exchange) = 0;
+  virtual void handle(HttpRequest request, std::shared_ptr<HttpExchange> exchange) = 0;
 };
 
 }  // namespace moehub

@@ -35,7 +35,7 @@ class CompletionWording final : public Wording {
     out += "}\n\n";
   }
 
-  void append_closing(const Answer& answer, bool finish_sent, std::string& out) const override {
+  void append_closing(const AnswerSoFar& answer, bool finish_sent, std::string& out) const override {
     if (!finish_sent) {
       out.append(chunk_start_)
           .append(R"("choices":[{"index":0,)")
@@ -56,7 +56,7 @@ class CompletionWording final : public Wording {
     out += fmt::format("data: {}\n\n", json_text({{"error", error.to_json()}}));
   }
 
-  std::string whole(const Answer& answer) const override {
+  std::string whole(const AnswerSoFar& answer) const override {
     std::string out = object_start(chat_ ? "chat.completion" : "text_completion");
     out += R"("choices":[{"index":0,)";
     out += chat_ ? R"("message":{"role":"assistant","refusal":null,"content":)" : R"("text":)";

@@ -73,7 +73,7 @@ class ResponseWording final : public Wording {
     out += "}\n\n";
   }
 
-  void append_closing(const Answer& answer, bool /*finish_sent*/, std::string& out) const override {
+  void append_closing(const AnswerSoFar& answer, bool /*finish_sent*/, std::string& out) const override {
     const uint32_t next = answer.tokens.size() + kOpeningEvents;
     append_event(next, "response.output_text.done",
                  in_part({{"text", answer.text}, {"logprobs", json::array()}}), out);
@@ -93,7 +93,7 @@ class ResponseWording final : public Wording {
     out += fmt::format("event: error\ndata: {}\n\n", json_text(event));
   }
 
-  std::string whole(const Answer& answer) const override { return json_text(response(answer)); }
+  std::string whole(const AnswerSoFar& answer) const override { return json_text(response(answer)); }
 
  private:
   void append_event(uint32_t number, std::string_view type, json event, std::string& out) const {
@@ -107,7 +107,7 @@ class ResponseWording final : public Wording {
     return event;
   }
 
-  json message(const Answer& answer) const {
+  json message(const AnswerSoFar& answer) const {
     const bool cut_short = answer.finish != Finish::kNone && answer.finish != Finish::kStop;
     return {{"id", item_id_},
             {"type", "message"},
@@ -116,7 +116,7 @@ class ResponseWording final : public Wording {
             {"content", answer.tokens.empty() ? json::array() : json::array({text_part(answer.text)})}};
   }
 
-  json response(const Answer& answer) const {
+  json response(const AnswerSoFar& answer) const {
     const Request& request = subject_.request;
     json object{{"id", "resp_" + subject_.id.to_string()},
                 {"object", "response"},

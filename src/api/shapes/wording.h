@@ -29,7 +29,7 @@ struct Subject {
 };
 
 // The tokens so far; `finish` is kNone while there may be more.
-struct Answer {
+struct AnswerSoFar {
   std::span<const Token> tokens;
   std::string text;
   Finish finish = Finish::kNone;
@@ -44,10 +44,10 @@ class Wording {
   // Allocates nothing.
   virtual void append_token(uint32_t index, Token token, const TextPiece& piece, std::string& out) const = 0;
   // For a complete answer. `finish_sent`: the last token's event went to this client.
-  virtual void append_closing(const Answer& answer, bool finish_sent, std::string& out) const = 0;
+  virtual void append_closing(const AnswerSoFar& answer, bool finish_sent, std::string& out) const = 0;
   virtual void append_error(const ApiError& error, uint32_t length, std::string& out) const = 0;
   // The body of a response that is not streamed.
-  virtual std::string whole(const Answer& answer) const = 0;
+  virtual std::string whole(const AnswerSoFar& answer) const = 0;
 };
 
 // /v1/completions and /v1/chat/completions.

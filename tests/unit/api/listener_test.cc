@@ -71,7 +71,7 @@ class ListenerTest : public testing::Test, public HttpHandler {
     return head.path == "/private" ? std::optional(HttpResponse{.status = 401, .body = "no"}) : std::nullopt;
   }
 
-  void handle(HttpRequest request, std::shared_ptr<Exchange> exchange) override {
+  void handle(HttpRequest request, std::shared_ptr<HttpExchange> exchange) override {
     if (request.path == "/echo") return exchange->respond({.body = "<" + request.body + ">"});
     exchange->begin_events({});
     exchange->write("first\n", request.path == "/short");
@@ -85,7 +85,7 @@ class ListenerTest : public testing::Test, public HttpHandler {
   }
 
   std::unique_ptr<Listener> listener_;
-  std::shared_ptr<Exchange> held_;
+  std::shared_ptr<HttpExchange> held_;
   std::promise<void> backed_up_;
   std::promise<void> left_;
 };
