@@ -120,7 +120,7 @@ class StreamCheck {
       report(Rule::kOutage, "acknowledged at {}, without a majority", acknowledged_);
     }
     for (const Exchange* exchange : exchanges_) {
-      if (!born_in_outage && exchange->acknowledged >= outage.begin) continue;
+      if (!born_in_outage && (exchange->acknowledged >= outage.begin || exchange->read_slowly)) continue;
       const Micros forbidden_from = born_in_outage ? outage.begin : outage.quiet_from;
       const auto first = std::ranges::lower_bound(exchange->tokens, forbidden_from, {}, &ReceivedToken::at);
       if (first != exchange->tokens.end() && first->at < outage.end) {

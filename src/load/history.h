@@ -49,6 +49,7 @@ struct Exchange {
   std::vector<ReceivedToken> tokens;
   Outcome outcome = Outcome::kLeft;
   Finish finish = Finish::kNone;
+  bool read_slowly = false;  // so its tokens may have been sent long before their times
   bool operator==(const Exchange&) const = default;
 };
 
@@ -62,7 +63,7 @@ struct Outage {
   Micros begin = 0;
   Micros end = 0;
   // From here to `end`, readers acknowledged before `begin` get nothing either, since all that was in flight
-  // has arrived. kNever if that is not certain, as with slow readers or a coordinator that wakes.
+  // has arrived. kNever if that is not certain, as when a coordinator wakes.
   Micros quiet_from = kNever;
   bool operator==(const Outage&) const = default;
 };
