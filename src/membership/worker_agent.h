@@ -43,6 +43,8 @@ class WorkerAgent final : public Actor {
   // For SIGTERM: asks hubs to move their streams elsewhere. Exit once drained(), or after drain_time.
   void drain();
   bool drained() const;
+  // Empty while it can serve; else a reason for its /health.
+  std::string problem() const;
   // Empty for a spare that nobody has claimed.
   std::optional<GroupId> group() const { return group_; }
 
@@ -53,7 +55,6 @@ class WorkerAgent final : public Actor {
   void set_draining(bool draining);
   void drop_released_parts();
   void load_assigned_parts();
-  bool emptied(PartId part, Micros leaving_since, const WorkerLoad& load) const;
   void report(NodeId coordinator, Micros answers);
 
   const uint32_t part_count_;
@@ -75,7 +76,9 @@ class WorkerAgent final : public Actor {
   Micros retry_load_at_ = 0;
   std::string fault_;
   std::optional<Micros> draining_since_;
+  bool stopping_ = false;
   bool changed_ = false;
+  Micros next_turn_ = 0;
 };
 
 }  // namespace moehub

@@ -30,6 +30,7 @@ struct Seat {
   uint32_t max_experts = 0;
   uint32_t speed = 100;
   std::vector<PartId> parts;  // ascending
+  bool operator==(const Seat&) const = default;
 };
 
 // An empty seat for a worker of a model with `total_experts` routed experts in all.

@@ -24,6 +24,7 @@
   /* Membership. */                                                                                    \
   DURATION(silence_timeout, 1, 0.5, 600)                                                               \
   DURATION(restore_after, 5, 0, 86'400)                                                                \
+  DURATION(max_clock_skew, 30, 0.1, 86'400)                                                            \
   DURATION(drain_time, 10, 0, 3600)                                                                    \
   DURATION(rebalance_interval, 30, 1, 86'400)                                                          \
   /* What the planner provides for, in each group. */                                                  \

@@ -13,6 +13,8 @@
 namespace moehub {
 
 constexpr Micros kRollCallInterval = 200 * kMillisecond;
+// Long enough for every hub to hear that a part is leaving, and for rows already sent to it to come back.
+constexpr Micros kLeavingNotice = 250 * kMillisecond;
 
 // Answered by a NodeReport. Only answers keep a node alive, so a link that works one way counts as broken.
 struct RollCall {
@@ -88,7 +90,6 @@ struct Claim {
 
 struct ClaimRefused {
   static constexpr MessageKind kKind = 0x0507;
-  GroupId held_by = 0;
 };
 
 }  // namespace moehub

@@ -1,0 +1,212 @@
+#include "membership/group_view.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "plan/planner.h"
+
+namespace moehub {
+namespace {
+
+constexpr size_t kEchoesKept = 9;
+
+// The fields that the roster and the plan depend on.
+auto standing(const NodeReport& report) {
+  return std::tie(report.boot, report.draining, report.can_propose, report.worker.plan,
+                  report.worker.assigned, report.worker.loaded, report.worker.fault);
+}
+
+}  // namespace
+
+Micros Member::round_trip() const {
+  std::vector<Echo> sorted(echoes.begin(), echoes.end());
+  std::ranges::sort(sorted);
+  return sorted.empty() ? 0 : sorted[(sorted.size() - 1) / 2].round_trip;
+}
+
+// The quickest echo has the smallest error.
+Micros Member::clock_offset() const { return echoes.empty() ? 0 : std::ranges::min(echoes).clock_offset; }
+
+GroupView::GroupView(const ClusterConfig& config, ModelConfig model, Layout layout, NodeId self, Micros now)
+    : model_(std::move(model)), layout_(std::move(layout)), self_(self), group_(config.find(self)->group) {
+  reconfigure(config, now);
+  find(self)->live = true;
+}
+
+void GroupView::reconfigure(const ClusterConfig& config, Micros now) {
+  const NodeConfig* self = config.find(self_);
+  if (!self || self->role != Role::kCoordinator || self->group != group_) {
+    return spdlog::error("ignoring a cluster file in which this node is not a coordinator of group {}",
+                         group_);
+  }
+  config_ = config;
+  std::vector<Member> earlier = std::exchange(members_, {});
+  for (const NodeConfig& node : config_.nodes) {
+    const auto known = index_.find(node.id());
+    if (node.spare ? known == index_.end() : node.group != group_) continue;
+    Member& member = add(node, now);
+    if (known == index_.end()) continue;
+    earlier[known->second].config = node;
+    earlier[known->second].machine = member.machine;
+    member = std::move(earlier[known->second]);
+  }
+  index_members();
+}
+
+Member& GroupView::add(const NodeConfig& node, Micros now) {
+  return members_.emplace_back(
+      Member{.config = node, .id = node.id(), .machine = node.machine_id(), .last_available = now});
+}
+
+void GroupView::index_members() {
+  index_.clear();
+  for (size_t i = 0; i < members_.size(); ++i) index_[members_[i].id] = i;
+  changed_ = true;
+}
+
+const Member* GroupView::find(NodeId node) const {
+  const auto found = index_.find(node);
+  return found == index_.end() ? nullptr : &members_[found->second];
+}
+
+Member* GroupView::find(NodeId node) { return const_cast<Member*>(std::as_const(*this).find(node)); }
+
+Member* GroupView::record(NodeId from, const NodeReport& report, Micros now, Micros wall) {
+  const auto unknown = [&](PartId part) { return part >= layout_.part_count(); };
+  if (report.group != group_ || std::ranges::any_of(report.worker.assigned, unknown) ||
+      std::ranges::any_of(report.worker.loaded, unknown)) {
+    return nullptr;
+  }
+  Member* member = find(from);
+  if (!member) {
+    const NodeConfig* node = config_.find(from);
+    if (!node || !node->spare) return nullptr;
+    member = &add(*node, now);
+    index_members();
+  }
+  changed_ |= standing(report) != standing(member->report);
+  member->report = report;
+  member->heard = true;
+  if (report.answers > 0 && report.answers <= now) {
+    if (!member->live) {
+      spdlog::info("{} is up", member->config.name);
+      member->echoes.clear();
+      member->live = changed_ = true;
+    }
+    const Micros round_trip = now - report.answers;
+    member->last_answer = now;
+    member->echoes.push_back({round_trip, report.wall - (wall - round_trip / 2)});
+    if (member->echoes.size() > kEchoesKept) member->echoes.pop_front();
+  }
+  if (member->available()) member->last_available = now;
+  return member;
+}
+
+void GroupView::lose(Member& member, const char* why) {
+  spdlog::warn("{} is down: {}", member.config.name, why);
+  member.live = false;
+  changed_ = true;
+}
+
+void GroupView::tick(Micros now, Micros overslept) {
+  for (Member& member : members_) {
+    member.last_answer = std::min(now, member.last_answer + overslept);
+    member.last_available = std::min(now, member.last_available + overslept);
+    if (member.live && member.id != self_ && now - member.last_answer > config_.settings.silence_timeout) {
+      MOEHUB_PROBE("membership.silent");
+      lose(member, "it has fallen silent");
+    }
+  }
+  const auto lost_spare = [&](const Member& member) {
+    return member.config.spare && !member.live &&
+           now - member.last_available > config_.settings.restore_after;
+  };
+  if (std::erase_if(members_, lost_spare) > 0) index_members();
+}
+
+Holder GroupView::holder_of(const Member& member) const {
+  Holder holder{.node = member.id, .machine = member.machine, .speed = member.config.speed};
+  const WorkerState& worker = member.report.worker;
+  for (const PartId part : worker.loaded) {
+    (holds(worker.assigned, part) && !member.report.draining ? holder.parts : holder.leaving).push_back(part);
+  }
+  if (!member.is_worker() && layout_.kind == LayoutKind::kPerLayer) {
+    (member.report.draining ? holder.leaving : holder.parts).push_back(0);
+  }
+  return holder;
+}
+
+bool GroupView::refresh() {
+  if (!std::exchange(changed_, false)) return false;
+  roster_.holders.clear();
+  std::vector<std::set<uint32_t>> machines(layout_.part_count());
+  std::vector<bool> served(layout_.part_count());
+  for (const Member& member : members_) {
+    Holder holder = holder_of(member);
+    if (!member.live || (holder.parts.empty() && holder.leaving.empty())) continue;
+    for (const PartId part : holder.parts) machines[part].insert(holder.machine);
+    for (const PartId part : holder.leaving) served[part] = true;
+    roster_.holders.push_back(std::move(holder));
+  }
+  // Every coordinator lists them in one order, whenever it first heard of each.
+  std::ranges::sort(roster_.holders, {}, &Holder::node);
+  copies_.clear();
+  missing_parts_.clear();
+  for (PartId part = 0; part < layout_.part_count(); ++part) {
+    copies_.push_back(machines[part].size());
+    if (machines[part].empty() && !served[part]) missing_parts_.push_back(part);
+  }
+  missing_coverage_.clear();
+  if (!missing_parts_.empty()) {
+    missing_coverage_ =
+        "no live worker holds the experts of layers " + format_layers(layers_of(layout_, missing_parts_));
+  }
+  return true;
+}
+
+const Holder* GroupView::holder(NodeId node) const {
+  const auto found = std::ranges::lower_bound(roster_.holders, node, {}, &Holder::node);
+  return found != roster_.holders.end() && found->node == node ? &*found : nullptr;
+}
+
+uint32_t GroupView::majority() const {
+  return std::ranges::count_if(members_, [](const Member& member) { return !member.is_worker(); }) / 2 + 1;
+}
+
+bool GroupView::sees_majority() const {
+  return std::ranges::count_if(members_, [](const Member& m) { return !m.is_worker() && m.live; }) >=
+         majority();
+}
+
+const Member* GroupView::proposer() const {
+  const auto found =
+      std::ranges::find_if(members_, [](const Member& m) { return m.live && m.report.can_propose; });
+  return found == members_.end() ? nullptr : &*found;
+}
+
+std::string GroupView::why_needed(const Member& member, const std::vector<NodeId>& about_to_drain) const {
+  const auto remains = [&](NodeId node) { return node != member.id && !holds(about_to_drain, node); };
+  if (!member.live) return {};
+  if (!member.is_worker()) {
+    const auto others = std::ranges::count_if(members_, [&](const Member& other) {
+      return other.available() && other.report.coordinator.caught_up && remains(other.id);
+    });
+    if (others >= majority()) return {};
+    return fmt::format("{} is needed for a majority: {} other coordinators are in service, and {} must be",
+                       member.config.name, others, majority());
+  }
+  std::vector<PartId> last_copies = member.report.worker.loaded;
+  for (const Holder& other : roster_.holders) {
+    if (remains(other.node))
+      std::erase_if(last_copies, [&](PartId part) { return holds(other.parts, part); });
+  }
+  if (last_copies.empty()) return {};
+  return fmt::format("{} holds the last copy of layers {}", member.config.name,
+                     format_layers(layers_of(layout_, last_copies)));
+}
+
+}  // namespace moehub

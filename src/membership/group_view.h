@@ -1,0 +1,101 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "model/config.h"
+#include "plan/cluster_config.h"
+#include "protocol/membership.h"
+#include "protocol/roster.h"
+
+namespace moehub {
+
+struct Member {
+  struct Echo {
+    Micros round_trip = 0;
+    Micros clock_offset = 0;
+    auto operator<=>(const Echo&) const = default;
+  };
+
+  NodeConfig config;
+  NodeId id = 0;
+  uint32_t machine = 0;
+  NodeReport report;  // the latest, kept while it is down
+  bool heard = false;
+  bool live = false;
+  Micros last_answer = 0;
+  Micros last_available = 0;  // or when it became a member
+  std::deque<Echo> echoes;    // the last few
+
+  bool is_worker() const { return config.role == Role::kWorker; }
+  // It can be counted on to go on serving.
+  bool available() const { return live && !report.draining && report.worker.fault.empty(); }
+  Micros round_trip() const;    // the median
+  Micros clock_offset() const;  // ahead of ours
+};
+
+// What one coordinator knows of its group: itself, its peers, the workers and any claimed spares.
+class GroupView {
+ public:
+  GroupView(const ClusterConfig& config, ModelConfig model, Layout layout, NodeId self, Micros now);
+
+  void reconfigure(const ClusterConfig& config, Micros now);
+  // Null unless `from` is a member, or a spare that has joined this group.
+  Member* record(NodeId from, const NodeReport& report, Micros now, Micros wall);
+  void lose(Member& member, const char* why);
+  // Loses the silent, and forgets lost spares. `overslept` is time in which this node was not listening.
+  void tick(Micros now, Micros overslept);
+  // True once after each change in who is alive or holds what; the roster is then up to date.
+  bool refresh();
+
+  const ClusterConfig& config() const { return config_; }
+  const ModelConfig& model() const { return model_; }
+  const Layout& layout() const { return layout_; }
+  GroupId group() const { return group_; }
+  const std::vector<Member>& members() const { return members_; }  // in the file's order, then spares
+  const Member& self() const { return *find(self_); }
+  const Member* find(NodeId node) const;
+  Member* find(NodeId node);
+
+  const Roster& roster() const { return roster_; }
+  const Holder* holder(NodeId node) const;
+  // Machines on which each part is staying.
+  const std::vector<uint32_t>& copies() const { return copies_; }
+  const std::vector<PartId>& missing_parts() const { return missing_parts_; }
+  const std::string& missing_coverage() const { return missing_coverage_; }
+  bool sees_majority() const;
+  // The first live coordinator that is able to; null if there is none.
+  const Member* proposer() const;
+  // Empty if the group would still serve without `member` and the nodes that are `about_to_drain`.
+  std::string why_needed(const Member& member, const std::vector<NodeId>& about_to_drain = {}) const;
+
+ private:
+  Member& add(const NodeConfig& node, Micros now);
+  void index_members();
+  Holder holder_of(const Member& member) const;
+  uint32_t majority() const;
+
+  ClusterConfig config_;
+  const ModelConfig model_;
+  const Layout layout_;
+  const NodeId self_;
+  const GroupId group_;
+  std::vector<Member> members_;
+  std::unordered_map<NodeId, size_t> index_;
+  bool changed_ = true;
+
+  Roster roster_;
+  std::vector<uint32_t> copies_;
+  std::vector<PartId> missing_parts_;
+  std::string missing_coverage_ = "starting";
+};
+
+inline bool holds(const std::vector<PartId>& parts, PartId part) {
+  return std::find(parts.begin(), parts.end(), part) != parts.end();
+}
+
+}  // namespace moehub

@@ -1,0 +1,285 @@
+#include "membership/membership.h"
+
+#include <algorithm>
+#include <map>
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "membership/group_view.h"
+#include "membership/ledger.h"
+#include "membership/proposer.h"
+#include "membership/status_json.h"
+
+namespace moehub {
+namespace {
+
+// Time to hear what the workers hold, before a starting coordinator plans around those that it has not.
+constexpr Micros kListenBeforeProposing = 3 * kRollCallInterval;
+constexpr Micros kCommandTimeout = 3 * kSecond;
+
+}  // namespace
+
+class Membership::Impl {
+ public:
+  Impl(const ClusterConfig& config, const ModelConfig& model, const Layout& layout, Clock& clock,
+       Transport& transport, uint64_t seed, std::function<uint64_t()> link_bytes)
+      : view(config, model, layout, transport.self().node(), clock.now()),
+        clock(clock),
+        transport_(transport),
+        boot_(seed),
+        link_bytes_(std::move(link_bytes)),
+        hub_lanes_(config.settings.hub_lanes),
+        ledger_(layout),
+        proposer_(view, ledger_, clock, transport),
+        started_(clock.now()),
+        last_tick_(started_ - kRollCallInterval) {}
+
+  void on_message(const Envelope& envelope) {
+    const Address from = envelope.from;
+    if ((envelope.kind >> 8) != (RollCall::kKind >> 8) && envelope.kind != HubReport::kKind) return;
+    envelope.handle<HubReport>([&](const HubReport& report) { lane_reports_[from.lane()] = report; });
+    envelope.handle<RollCall>([&](const RollCall& call) { on_roll_call(from, call); });
+    envelope.handle<NodeReport>([&](const NodeReport& report) { on_report(from.node(), report); });
+    envelope.handle<SetDraining>([&](const SetDraining& order) { set_draining(order.draining); });
+    envelope.handle<ClaimRefused>([&](const ClaimRefused&) { proposer_.on_claim_refused(); });
+    envelope.handle<AdminCommand>([&](const AdminCommand& command) { on_command(from, command); });
+    envelope.handle<StatusQuery>([&](const StatusQuery& query) {
+      record_self();
+      publish(false);
+      transport_.send(from, StatusReply{query.query, status_json(view, ledger_, health)});
+    });
+  }
+
+  void on_link_down(Address peer) {
+    Member* member = peer.lane() == kControlLane ? view.find(peer.node()) : nullptr;
+    if (!member || !member->live || member == &view.self()) return;
+    view.lose(*member, "its link broke");
+    call(*member);
+  }
+
+  Micros poll() {
+    const Micros now = clock.now();
+    const bool due = now >= last_tick_ + kRollCallInterval;
+    if (due) tick(now);
+    publish(due);
+    if (!commands_.empty()) answer_commands(now);
+    return last_tick_ + kRollCallInterval;
+  }
+
+  void set_draining(bool draining) {
+    if (stopping || draining == draining_since.has_value()) return;
+    spdlog::info(draining ? "draining" : "back in service");
+    draining_since = draining ? std::optional(clock.now()) : std::nullopt;
+    announce();
+  }
+
+  bool drained() const {
+    return draining_since && clock.now() >= *draining_since + kLeavingNotice && state.streams == 0;
+  }
+
+  GroupView view;
+  Clock& clock;
+  CoordinatorState state;
+  Health health;
+  std::string clock_problem;
+  std::optional<Micros> draining_since;
+  bool stopping = false;
+
+ private:
+  struct Command {
+    Address from;
+    uint64_t query = 0;
+    NodeId node = 0;
+    bool draining = false;
+    Micros deadline = 0;
+  };
+
+  NodeReport own_report(Micros answers) const {
+    NodeReport report{.boot = boot_,
+                      .group = view.group(),
+                      .answers = answers,
+                      .wall = clock.wall(),
+                      .draining = draining_since.has_value(),
+                      .drained = drained(),
+                      .link_bytes = link_bytes_(),
+                      .coordinator = state,
+                      .can_propose = can_propose()};
+    for (const auto& [lane, totals] : lane_reports_) add_hub_report(totals, report.hubs);
+    return report;
+  }
+
+  bool can_propose() const {
+    const bool has_listened = clock.now() >= started_ + kListenBeforeProposing ||
+                              std::ranges::all_of(view.members(), &Member::heard);
+    return has_listened && view.sees_majority();
+  }
+
+  void call(const Member& member) { transport_.send(Address::of(member.id), RollCall{clock.now()}); }
+
+  void on_roll_call(Address from, const RollCall& roll_call) {
+    if (view.find(from.node())) transport_.send(from, own_report(roll_call.sent_at));
+  }
+
+  void on_report(NodeId from, const NodeReport& report) {
+    const Member* member = view.record(from, report, clock.now(), clock.wall());
+    if (!member) return;
+    ledger_.record(*member, view);
+    if (!member->live) call(*member);
+  }
+
+  void record_self() { on_report(view.self().id, own_report(0)); }
+
+  void announce() {
+    record_self();
+    for (const Member& member : view.members()) {
+      if (!member.is_worker() && &member != &view.self())
+        transport_.send(Address::of(member.id), view.self().report);
+    }
+  }
+
+  void tick(Micros now) {
+    const Micros elapsed = now - std::exchange(last_tick_, now);
+    const Micros overslept = elapsed - kRollCallInterval;
+    if (overslept > view.config().settings.silence_timeout) MOEHUB_PROBE("membership.woke_from_pause");
+    view.tick(now, overslept);
+    ledger_.fade(elapsed);
+    // A first, unasked report makes the peers call us at once.
+    view.self().heard ? record_self() : announce();
+    for (const Member& member : view.members()) {
+      if (&member != &view.self()) call(member);
+    }
+    check_clock();
+  }
+
+  void check_clock() {
+    uint32_t peers = 0;
+    Micros nearest = kNever;
+    for (const Member& member : view.members()) {
+      if (member.is_worker() || !member.live || &member == &view.self()) continue;
+      ++peers;
+      nearest = std::min(nearest, std::abs(member.clock_offset()));
+    }
+    clock_problem.clear();
+    if (peers >= 2 && nearest > view.config().settings.max_clock_skew) {
+      clock_problem = fmt::format("this node's clock is {} s from its peers'", nearest / kSecond);
+    }
+  }
+
+  // Acts on changes to the view. Whatever may have been lost on a link is sent again when `repeat` is set.
+  void publish(bool repeat) {
+    if (!view.refresh() && !repeat) return;
+    if (can_propose() != view.self().report.can_propose) {
+      announce();
+      view.refresh();
+    }
+    const bool changed = view.roster().holders != sent_roster_.holders;
+    if (changed) {
+      sent_roster_ = view.roster();
+      for (Lane lane = 0; lane < hub_lanes_; ++lane) {
+        transport_.send(Address::of(view.self().id, kFirstHubLane + lane), sent_roster_);
+      }
+    }
+    if ((changed || repeat) && view.layout().kind == LayoutKind::kMixed) send_roster_to_runners();
+    proposer_.step(repeat);
+  }
+
+  void send_roster_to_runners() {
+    const auto is_span = [&](PartId part) { return view.layout().is_span(part); };
+    for (const Member& member : view.members()) {
+      const WorkerState& worker = member.report.worker;
+      const bool runs_spans =
+          std::ranges::any_of(worker.assigned, is_span) || std::ranges::any_of(worker.loaded, is_span);
+      if (member.live && runs_spans) transport_.send(Address::of(member.id), sent_roster_);
+    }
+  }
+
+  void on_command(Address from, const AdminCommand& command) {
+    if (command.action != AdminAction::kDrain && command.action != AdminAction::kUndrain) return;
+    const auto refuse = [&](AdminOutcome outcome, std::string message) {
+      transport_.send(from, AdminReply{command.query, outcome, std::move(message)});
+    };
+    const NodeConfig* node = view.config().find(command.node);
+    if (!node) return refuse(AdminOutcome::kUnknownNode, "the cluster file has no node of that name");
+    const Member* member = view.find(node->id());
+    if (!member) {
+      const std::string whose = node->spare ? "a spare" : fmt::format("in group {}", node->group);
+      return refuse(AdminOutcome::kUnknownNode, fmt::format("{} is {}, and this coordinator serves group {}",
+                                                            node->name, whose, view.group()));
+    }
+    if (!member->live) return refuse(AdminOutcome::kRefused, node->name + " is down");
+
+    const bool draining = command.action == AdminAction::kDrain;
+    if (draining && !member->report.draining) {
+      std::vector<NodeId> about_to_drain;
+      for (const Command& earlier : commands_) {
+        if (earlier.draining) about_to_drain.push_back(earlier.node);
+      }
+      publish(false);
+      std::string objection = view.why_needed(*member, about_to_drain);
+      if (!objection.empty()) return refuse(AdminOutcome::kRefused, std::move(objection));
+    }
+    commands_.push_back({from, command.query, member->id, draining, clock.now() + kCommandTimeout});
+    transport_.send(Address::of(member->id), SetDraining{draining});
+  }
+
+  void answer_commands(Micros now) {
+    std::erase_if(commands_, [&](const Command& command) {
+      const Member* member = view.find(command.node);
+      AdminReply reply{command.query, AdminOutcome::kUnavailable, "the node did not confirm; try again"};
+      if (member && member->report.draining == command.draining) {
+        reply.outcome = AdminOutcome::kDone;
+        reply.message = member->config.name + (command.draining ? " is draining" : " is in service");
+      } else if (now < command.deadline) {
+        return false;
+      }
+      transport_.send(command.from, reply);
+      return true;
+    });
+  }
+
+  Transport& transport_;
+  const uint64_t boot_;
+  const std::function<uint64_t()> link_bytes_;
+  const uint32_t hub_lanes_;
+  Ledger ledger_;
+  Proposer proposer_;
+  const Micros started_;
+  Micros last_tick_;
+  std::map<Lane, HubReport> lane_reports_;
+  Roster sent_roster_;
+  std::vector<Command> commands_;
+};
+
+Membership::Membership(const ClusterConfig& config, const ModelConfig& model, const Layout& layout,
+                       Clock& clock, Transport& transport, uint64_t seed,
+                       std::function<uint64_t()> link_bytes)
+    : impl_(std::make_unique<Impl>(config, model, layout, clock, transport, seed, std::move(link_bytes))) {}
+Membership::~Membership() = default;
+
+void Membership::on_message(const Envelope& envelope) { impl_->on_message(envelope); }
+void Membership::on_link_down(Address peer) { impl_->on_link_down(peer); }
+Micros Membership::poll() { return impl_->poll(); }
+void Membership::reconfigure(const ClusterConfig& config) {
+  impl_->view.reconfigure(config, impl_->clock.now());
+}
+
+const std::string& Membership::missing_coverage() const { return impl_->view.missing_coverage(); }
+const std::string& Membership::clock_problem() const { return impl_->clock_problem; }
+const Roster& Membership::roster() const { return impl_->view.roster(); }
+bool Membership::is_live(NodeId node) const {
+  const Member* member = impl_->view.find(node);
+  return member && member->live;
+}
+
+bool Membership::draining() const { return impl_->draining_since.has_value(); }
+bool Membership::drained() const { return impl_->drained(); }
+void Membership::drain() {
+  impl_->set_draining(true);
+  impl_->stopping = true;
+}
+
+void Membership::set_state(const CoordinatorState& state) { impl_->state = state; }
+void Membership::set_health(const Health& health) { impl_->health = health; }
+
+}  // namespace moehub

@@ -1,0 +1,224 @@
+#include "membership/proposer.h"
+
+#include <algorithm>
+#include <set>
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "plan/planner.h"
+
+namespace moehub {
+namespace {
+
+// Below this no part is worth a move, and the measurement is mostly fixed costs.
+constexpr double kBusyWorker = 0.5;
+// A lull does not undo what was learnt under load.
+constexpr Micros kMeasurementLife = 600 * kSecond;
+constexpr Micros kClaimTimeout = 400 * kMillisecond;
+constexpr Micros kRestAfterAskingEverySpare = 5 * kSecond;
+constexpr uint64_t kCoordinatorSlots = 8;
+
+}  // namespace
+
+Proposer::Proposer(const GroupView& view, const Ledger& ledger, Clock& clock, Transport& transport)
+    : view_(view), ledger_(ledger), clock_(clock), transport_(transport) {}
+
+void Proposer::step(bool resend) {
+  if (view_.proposer() != &view_.self()) {
+    plan_ = 0;
+    targets_.clear();
+    improved_.clear();
+    return;
+  }
+  // Two proposers that cannot hear each other take turns at the pace of roll calls, not of messages.
+  const auto overruled = [&](const Member& member) {
+    return member.live && member.report.worker.plan > plan_;
+  };
+  if (plan_ != 0 && !resend && std::ranges::any_of(view_.members(), overruled)) return;
+
+  std::erase_if(targets_, [&](const auto& entry) {
+    const Member* member = view_.find(entry.first);
+    return !member || !counts(*member);
+  });
+  // Parts move only when every earlier change is complete, and every copy that is counted is really there.
+  const bool settled = std::ranges::all_of(view_.members(), [&](const Member& member) {
+    const WorkerState& worker = member.report.worker;
+    return !counts(member) || (dismissed(member) && worker.loaded.empty()) ||
+           (member.available() && worker.plan == plan_ && worker.loaded == worker.assigned);
+  });
+  const int wanted = spares_wanted();
+  if (wanted > 0 && clock_.now() >= next_claim_) claim_next_spare();
+  if (wanted < 0 && settled) dismiss_a_spare();
+
+  std::vector<Seat> seats = current_seats();
+  improve(seats, settled && !renumber_);
+  adopt(seats);
+  send_assignments(resend);
+}
+
+bool Proposer::counts(const Member& member) const {
+  const bool in_grace = clock_.now() - member.last_available <= view_.config().settings.restore_after;
+  return member.is_worker() && (member.available() || in_grace);
+}
+
+bool Proposer::dismissed(const Member& member) const {
+  return targets_.contains(member.id) && targets_.at(member.id).dismissed;
+}
+
+std::vector<PartId> Proposer::intended_parts(const Member& member) const {
+  const WorkerState& worker = member.report.worker;
+  const auto target = targets_.find(member.id);
+  if (target == targets_.end()) return worker.assigned;
+  // What it holds counts for more than a plan that it never got, or that another proposer has overruled.
+  return worker.plan > target->second.plan ? worker.assigned : target->second.parts;
+}
+
+template <typename Keeps>
+bool Proposer::two_others(const Member& member, Keeps keeps) const {
+  std::set<uint32_t> machines;
+  uint32_t keepers = 0;
+  bool one_machine = true;
+  for (const Member& other : view_.members()) {
+    if (other.id == member.id || !other.is_worker() || !other.available()) continue;
+    one_machine &= other.machine == member.machine;
+    if (!keeps(other)) continue;
+    machines.insert(other.machine);
+    ++keepers;
+  }
+  return (one_machine ? keepers : machines.size()) >= 2;
+}
+
+std::vector<Seat> Proposer::current_seats() {
+  std::vector<Seat> seats;
+  for (const Member& member : view_.members()) {
+    if (!counts(member)) continue;
+    Seat seat = seat_for(member.config, view_.model().layers * view_.model().experts);
+    seat.parts = intended_parts(member);
+    const auto stranded = [&](PartId part) {
+      return !holds(seat.parts, part) &&
+             !two_others(member, [&](const Member& other) { return holds(intended_parts(other), part); });
+    };
+    if (member.available() && std::ranges::any_of(member.report.worker.loaded, stranded)) {
+      MOEHUB_PROBE("membership.move_undone");
+      seat.parts = member.report.worker.loaded;
+      if (dismissed(member)) targets_.erase(member.id);
+    }
+    if (!dismissed(member)) seats.push_back(std::move(seat));
+  }
+  return seats;
+}
+
+void Proposer::improve(std::vector<Seat>& seats, bool settled) {
+  const Micros now = clock_.now();
+  const Settings& settings = view_.config().settings;
+  if (seats == improved_ && now < next_rebalance_) return;
+
+  const auto busy = [&](const Seat& seat) { return ledger_.busy_share(seat.node) > kBusyWorker; };
+  if (std::ranges::any_of(seats, busy)) {
+    measured_loads_ = ledger_.part_loads();
+    measured_at_ = now;
+  }
+  std::vector<PartNeed> needs = part_needs(view_.layout(), view_.model(), settings);
+  if (!measured_loads_.empty() && now - measured_at_ < kMeasurementLife) {
+    // The model's estimate, far smaller than any measurement, orders the parts that have done no work.
+    for (PartId part = 0; part < needs.size(); ++part) needs[part].load += measured_loads_[part];
+  }
+
+  const std::vector<Seat> before = seats;
+  const bool all_empty = std::ranges::all_of(seats, [](const Seat& seat) { return seat.parts.empty(); });
+  place_required_copies(needs, seats, all_empty ? Moves::kAny : settled ? Moves::kOneEach : Moves::kNone);
+  place_extra_copies(needs, seats);
+  if (!settled || seats != before) {
+    next_rebalance_ = now + settings.rebalance_interval;
+  } else if (now >= next_rebalance_) {
+    next_rebalance_ = now + settings.rebalance_interval;
+    if (move_copy_to_hottest(needs, seats)) MOEHUB_PROBE("membership.hot_part_copied");
+  }
+  improved_ = settled && seats == before ? seats : std::vector<Seat>();
+}
+
+void Proposer::adopt(const std::vector<Seat>& seats) {
+  uint64_t highest = plan_;
+  for (const Seat& seat : seats) {
+    const auto [target, added] = targets_.try_emplace(seat.node);
+    renumber_ |= added || target->second.parts != seat.parts;
+    target->second.parts = seat.parts;
+    highest = std::max(highest, view_.find(seat.node)->report.worker.plan);
+  }
+  if (!std::exchange(renumber_, false) && plan_ != 0 && highest == plan_) return;
+  // The wall clock keeps a restarted proposer from using a number again that only absent workers know.
+  const uint64_t round =
+      std::max<uint64_t>(highest / kCoordinatorSlots + 1, std::max<Micros>(clock_.wall(), 0));
+  const auto coordinators = view_.config().coordinators(view_.group());
+  const auto slot = std::ranges::find(coordinators, view_.self().id, &NodeConfig::id) - coordinators.begin();
+  plan_ = round * kCoordinatorSlots + slot;
+}
+
+void Proposer::send_assignments(bool resend) {
+  for (auto& [node, target] : targets_) {
+    const Member& member = *view_.find(node);
+    if (!member.live) continue;
+    std::vector<PartId> released;
+    for (const PartId part : member.report.worker.loaded) {
+      const auto confirms = [&](const Member& other) {
+        const WorkerState& worker = other.report.worker;
+        return worker.plan == plan_ && holds(worker.assigned, part) && holds(worker.loaded, part);
+      };
+      if (!holds(target.parts, part) && two_others(member, confirms)) released.push_back(part);
+    }
+    const uint64_t has = member.report.worker.plan;
+    const bool news = target.plan != plan_ || released != target.released;
+    // A worker that has just started is not kept waiting for the next roll call.
+    if (!news && has != 0 && !(resend && (has != plan_ || !released.empty()))) continue;
+    target.plan = plan_;
+    target.released = std::move(released);
+    transport_.send(Address::of(node), target);
+  }
+}
+
+// One for each of the group's own workers that is gone; negative if some are no longer needed.
+int Proposer::spares_wanted() const {
+  int wanted = 0;
+  for (const Member& member : view_.members()) {
+    if (member.is_worker())
+      wanted += member.config.spare ? -(counts(member) && !dismissed(member)) : !counts(member);
+  }
+  return wanted;
+}
+
+// One at a time, and each group starts at another place in the list, so that few claims collide.
+void Proposer::claim_next_spare() {
+  const auto spares = view_.config().spares();
+  next_claim_ = clock_.now() + kClaimTimeout;
+  for (size_t tried = 0; tried < spares.size(); ++tried) {
+    const NodeId spare =
+        spares[(node_id_of(std::to_string(view_.group())) + claims_made_++) % spares.size()]->id();
+    const bool ours = view_.find(spare) != nullptr;
+    if (!ours) transport_.send(Address::of(spare), Claim{view_.group()});
+    if (claims_made_ % spares.size() == 0) next_claim_ = clock_.now() + kRestAfterAskingEverySpare;
+    if (!ours) return;
+  }
+}
+
+void Proposer::on_claim_refused() {
+  if (next_claim_ <= clock_.now() + kClaimTimeout) next_claim_ = 0;
+  step(false);
+}
+
+void Proposer::dismiss_a_spare() {
+  const uint32_t enough = std::max(2U, view_.config().settings.min_copies);
+  for (const Member& member : view_.members()) {
+    const auto has_enough_others = [&](PartId part) { return view_.copies()[part] > enough; };
+    if (!member.config.spare || !targets_.contains(member.id) || dismissed(member) ||
+        !std::ranges::all_of(member.report.worker.loaded, has_enough_others)) {
+      continue;
+    }
+    MOEHUB_PROBE("membership.spare_dismissed");
+    targets_[member.id].parts.clear();
+    targets_[member.id].dismissed = renumber_ = true;
+    return;
+  }
+}
+
+}  // namespace moehub

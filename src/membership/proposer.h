@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "membership/group_view.h"
+#include "membership/ledger.h"
+#include "plan/placement.h"
+
+namespace moehub {
+
+// Decides who holds what, while it is this coordinator's turn. It saves nothing: a new proposer starts from
+// the workers' reports. Two at once are safe, because a worker follows the higher number, and drops a part
+// only when two others keep it under that same number.
+class Proposer {
+ public:
+  Proposer(const GroupView& view, const Ledger& ledger, Clock& clock, Transport& transport);
+
+  // After each change of the view, and with `resend` at each roll call.
+  void step(bool resend);
+  void on_claim_refused();
+
+ private:
+  // Absent workers keep their place for restore_after, so that a restart moves nothing.
+  bool counts(const Member& member) const;
+  bool dismissed(const Member& member) const;
+  std::vector<PartId> intended_parts(const Member& member) const;
+  // Whether two available workers besides `member`, on different machines, satisfy `keeps`.
+  template <typename Keeps>
+  bool two_others(const Member& member, Keeps keeps) const;
+
+  std::vector<Seat> current_seats();
+  void improve(std::vector<Seat>& seats, bool settled);
+  void adopt(const std::vector<Seat>& seats);
+  void send_assignments(bool resend);
+  int spares_wanted() const;
+  void claim_next_spare();
+  void dismiss_a_spare();
+
+  const GroupView& view_;
+  const Ledger& ledger_;
+  Clock& clock_;
+  Transport& transport_;
+
+  uint64_t plan_ = 0;  // 0 while another coordinator proposes
+  bool renumber_ = false;
+  std::map<NodeId, Assignment> targets_;  // `plan` is the number last sent, or 0
+  std::vector<Seat> improved_;            // the last result of improve(), if it was free to move parts
+  std::vector<double> measured_loads_;
+  Micros measured_at_ = 0;
+  Micros next_rebalance_ = 0;
+  size_t claims_made_ = 0;
+  Micros next_claim_ = 0;
+};
+
+}  // namespace moehub

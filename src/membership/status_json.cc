@@ -1,0 +1,180 @@
+#include "membership/status_json.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "membership/diagnosis.h"
+#include "plan/cost_model.h"
+#include "plan/planner.h"
+
+namespace moehub {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::vector<PartId> parts_to_load(const Member& member) {
+  std::vector<PartId> parts = member.live ? member.report.worker.assigned : std::vector<PartId>();
+  std::erase_if(parts, [&](PartId part) { return holds(member.report.worker.loaded, part); });
+  return parts;
+}
+
+// The state, then its detail.
+std::pair<const char*, std::string> state_of(const Member& member) {
+  const NodeReport& report = member.report;
+  if (!member.live) return {"down", member.heard ? "" : "not heard from yet"};
+  if (!report.worker.fault.empty()) return {"failed", report.worker.fault};
+  if (report.draining) return {report.drained ? "drained" : "draining", ""};
+  if (!member.is_worker())
+    return report.coordinator.caught_up ? std::pair("up", "") : std::pair("loading", "catching up");
+  if (report.worker.plan == 0) return {"loading", "waiting for an assignment"};
+  const size_t all = report.worker.assigned.size();
+  const size_t left = parts_to_load(member).size();
+  if (left > 0) return {"loading", fmt::format("{} of {} parts loaded", all - left, all)};
+  return {"up", all == 0 ? "has room for no part" : ""};
+}
+
+Json node_json(const Member& member, const GroupView& view, const Ledger& ledger) {
+  const Holder holder = view.holder(member.id) ? *view.holder(member.id) : Holder{};
+  std::vector<PartId> served = holder.parts;
+  served.insert(served.end(), holder.leaving.begin(), holder.leaving.end());
+  const NodeReport report = member.live ? member.report : NodeReport{};
+  uint32_t streams = report.coordinator.streams;
+  for (const PartUse& use : report.worker.load.parts) streams += use.streams;
+  const Ledger::Recent recent = ledger.recent(member.id);
+  const auto [state, detail] = state_of(member);
+  return {{"name", member.config.name},
+          {"role", role_name(member.config.role)},
+          {"machine", member.config.machine_name()},
+          {"url", member.config.api.port != 0 ? Json(view.config().url_of(member.config)) : Json()},
+          {"spare", member.config.spare},
+          {"state", state},
+          {"detail", detail},
+          {"parts", holder.parts},
+          {"leaving", holder.leaving},
+          {"loading", parts_to_load(member)},
+          {"layers", layers_of(view.layout(), served)},
+          {"round_trip_us", member.live ? member.round_trip() : 0},
+          {"clock_offset_us", member.live ? member.clock_offset() : 0},
+          {"load", std::round(ledger.busy_share(member.id) * 1000) / 1000},
+          {"streams", streams},
+          {"cache_bytes", report.worker.load.cache_bytes},
+          {"cache_capacity_bytes", report.worker.load.cache_capacity_bytes},
+          {"step_us", recent.steps >= 1 ? std::llround(recent.step_us / recent.steps) : 0},
+          {"safe_to_stop", view.why_needed(member).empty()}};
+}
+
+Json parts_json(const GroupView& view) {
+  const Layout& layout = view.layout();
+  Json parts = Json::array();
+  for (PartId part = 0; part < layout.part_count(); ++part) {
+    Json experts;
+    if (!layout.is_span(part)) {
+      const Shard& shard = layout.shard(part);
+      experts = {shard.first_expert, shard.first_expert + shard.expert_count - 1};
+    } else if (layout.shards.empty()) {
+      experts = {0, view.model().experts - 1};
+    }
+    parts.push_back({{"id", part},
+                     {"kind", layout.is_span(part) ? "span" : "shard"},
+                     {"layers", layers_of(layout, {part}).front()},
+                     {"experts", experts},
+                     {"holders", Json::array()},
+                     {"copies", view.copies()[part]}});
+  }
+  for (const Member& member : view.members()) {
+    const Holder* holder = view.holder(member.id);
+    if (!holder) continue;
+    for (const auto* list : {&holder->parts, &holder->leaving}) {
+      for (const PartId part : *list) parts[part]["holders"].push_back(member.config.name);
+    }
+  }
+  return parts;
+}
+
+Json groups_json(const ClusterConfig& config) {
+  Json groups = Json::array();
+  for (const GroupId group : config.groups()) {
+    Json urls = Json::array();
+    for (const NodeConfig* node : config.coordinators(group)) urls.push_back(config.url_of(*node));
+    groups.push_back({{"group", group}, {"coordinators", urls}, {"workers", config.workers(group).size()}});
+  }
+  return groups;
+}
+
+Json counters_json(const Ledger::Totals& totals) {
+  Json spans = Json::array();
+  for (const Ledger::SpanTimes& span : totals.spans) {
+    spans.push_back({{"steps", span.steps}, {"queue_us", span.queue_us}, {"compute_us", span.compute_us}});
+  }
+  return {{"tokens", totals.hubs.tokens},
+          {"prompt_tokens", totals.hubs.prompt_tokens},
+          {"reused_prompt_tokens", totals.hubs.reused_prompt_tokens},
+          {"replays", totals.hubs.replays},
+          {"link_bytes", totals.link_bytes},
+          {"hedged_steps", totals.hedged_steps},
+          {"timed_steps", totals.hubs.timed_steps},
+          {"step_us", totals.hubs.step_us},
+          {"wire_us", totals.wire_us},
+          {"sample_us", totals.hubs.sample_us},
+          {"timed_saves", totals.timed_saves},
+          {"save_us", totals.save_us},
+          {"spans", spans}};
+}
+
+}  // namespace
+
+std::string status_json(const GroupView& view, const Ledger& ledger, const Health& health) {
+  const std::vector<Straggler> stragglers = find_stragglers(view, ledger);
+  Json slow = Json::array();
+  for (const Straggler& straggler : stragglers) {
+    slow.push_back({{"node", straggler.member->config.name}, {"reason", straggler.reason}});
+  }
+  Json nodes = Json::array();
+  Json safe_to_stop = Json::array();
+  uint32_t running = 0;
+  uint32_t waiting = 0;
+  for (const Member& member : view.members()) {
+    Json& node = nodes.emplace_back(node_json(member, view, ledger));
+    node["slow"] = std::ranges::count(stragglers, &member, &Straggler::member) > 0;
+    if (!member.live) continue;
+    if (node["safe_to_stop"]) safe_to_stop.push_back(member.config.name);
+    running += member.report.hubs.running_streams;
+    waiting += member.report.hubs.waiting_streams;
+  }
+  const Layout& layout = view.layout();
+  const Json status{{"version", 1},
+                    {"coordinator", view.self().config.name},
+                    {"group", view.group()},
+                    {"model", view.model().name},
+                    {"proposer", view.proposer() ? Json(view.proposer()->config.name) : Json()},
+                    {"health", {{"serving", health.serving}, {"reason", health.reason}}},
+                    {"layout",
+                     {{"kind", layout_name(layout.kind)},
+                      {"layers", view.model().layers},
+                      {"experts", view.model().experts},
+                      {"spans", layout.spans.size()},
+                      {"shards", layout.shards.size()}}},
+                    {"round_trips_per_token", round_trips_per_token(layout, view.model())},
+                    {"round_trip_us", median_round_trip(view)},
+                    {"running_streams", running},
+                    {"waiting_streams", waiting},
+                    {"nodes", nodes},
+                    {"parts", parts_json(view)},
+                    {"coverage",
+                     {{"complete", view.missing_parts().empty()},
+                      {"min_copies", std::ranges::min(view.copies())},
+                      {"missing", view.missing_parts()}}},
+                    {"slow", slow},
+                    {"at_risk", find_risks(view)},
+                    {"safe_to_stop", safe_to_stop},
+                    {"groups", groups_json(view.config())},
+                    {"spares", view.config().spares().size()},
+                    {"counters", counters_json(ledger.totals())}};
+  // A fault may quote a path that is not UTF-8.
+  return status.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace moehub

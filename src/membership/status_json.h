@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+
+#include "membership/group_view.h"
+#include "membership/ledger.h"
+#include "protocol/status.h"
+
+namespace moehub {
+
+// protocol/status.h gives the shape.
+std::string status_json(const GroupView& view, const Ledger& ledger, const Health& health);
+
+}  // namespace moehub
