@@ -256,6 +256,39 @@ TEST_F(NetworkTest, NoMessageBeatsTheInjectedDelay) {
   }
 }
 
+TEST_F(NetworkTest, TimeThatAReceiverIsBusyCountsTowardsTheDelay) {
+  NetworkOptions options = options_for("a");
+  options.delay = 100 * kMillisecond;
+  TestNode a(options);
+  options.identity.name = "b";
+  TestNode b(options);
+  a.learn(b);
+  const auto send_and_wait_for_the_write = [&](uint32_t number) {
+    a.send(b.address(), number);
+    while (a.network->traffic().writes <= number) std::this_thread::sleep_for(1ms);
+  };
+  send_and_wait_for_the_write(0);
+  b.recorders[0].after(1);
+
+  LaneHost& busy = b.network->lane(0);
+  std::promise<void> began;
+  std::promise<void> release;
+  std::promise<size_t> seen_by_the_next_turn;
+  busy.post([&] {
+    began.set_value();
+    release.get_future().wait();
+  });
+  began.get_future().wait();
+  send_and_wait_for_the_write(1);
+  std::this_thread::sleep_for(600ms);
+  send_and_wait_for_the_write(2);
+  busy.post(
+      [&] { busy.post([&] { seen_by_the_next_turn.set_value(b.recorders[0].after(0).numbers.size()); }); });
+  release.set_value();
+  // Both come in one read, whose only kernel time is that of the second.
+  EXPECT_GE(seen_by_the_next_turn.get_future().get(), 2);
+}
+
 TEST_F(NetworkTest, AnAsioHandlerMaySend) {
   TestNode a(options_for("a"));
   LaneHost& lane = a.network->lane(1);

@@ -1,0 +1,24 @@
+#include "node/node.h"
+
+#include <memory>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/command.h"
+
+namespace moehub {
+namespace {
+
+CommandAction declare(CLI::App& app) {
+  const auto config = std::make_shared<std::string>();
+  const auto name = std::make_shared<std::string>();
+  app.add_option("--config", *config, "The cluster file")->required();
+  app.add_option("--name", *name, "Which of its nodes to run")->required();
+  app.footer("SIGTERM drains the node and then stops it, SIGINT stops it at once, SIGHUP rereads the file.");
+  return [=] { return run_node(*config, *name); };
+}
+
+const Command kNode("node", "Run one coordinator or worker", declare);
+
+}  // namespace
+}  // namespace moehub

@@ -1,0 +1,193 @@
+"""`moehub up` and the life of a node's process."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import stat
+import time
+from pathlib import Path
+
+import pytest
+from harness import MOEHUB, completion, moehub, wait_until
+
+SANITIZED = any(mark in Path(MOEHUB).read_bytes() for mark in (b"__asan_init", b"__tsan_init"))
+
+
+def log_of(cluster, name):
+    return (cluster.dir / "logs" / f"{name}.log").read_text()
+
+
+def status_of(cluster, name):
+    return next((node for node in cluster.coordinators[0].status()["nodes"] if node["name"] == name), {})
+
+
+def assert_answers(cluster, seed=1):
+    body = completion(seed)
+    for node in cluster.serving():
+        assert cluster.finish(node.stream(body)) == cluster.expected(body)
+
+
+def cpu_seconds(node):
+    fields = Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def private_bytes(node):
+    lines = Path(f"/proc/{node.pid}/status").read_text().splitlines()
+    return 1024 * next(int(line.split()[1]) for line in lines if line.startswith("RssAnon"))
+
+
+@pytest.mark.parametrize("layout", ["spans", "per-layer", "mixed"])
+def test_every_layout_answers_with_injected_delay(start_cluster, layout):
+    cluster = start_cluster(layout=layout, rtt_ms=2)
+    assert_answers(cluster)
+    assert cluster.coordinators[0].status()["round_trip_us"] >= 2000
+
+
+def test_nodes_json_describes_the_processes(shared_cluster):
+    assert [node.name for node in shared_cluster.nodes] == ["c0", "c1", "c2", "w0", "w1", "w2", "w3"]
+    assert shared_cluster.model_id == "tiny"
+    for node in shared_cluster.nodes:
+        assert Path(f"/proc/{node.pid}/cmdline").read_text().split("\0")[:-1] == node.argv
+        assert stat.S_IMODE(node.data_dir.stat().st_mode) == 0o700
+    for name in ("secret", "nodes.json"):
+        assert stat.S_IMODE((shared_cluster.dir / name).stat().st_mode) == 0o600
+
+
+def test_a_running_cluster_or_node_cannot_be_started_twice(shared_cluster):
+    for argv in (["up", "--dir", shared_cluster.dir], shared_cluster.coordinators[0].argv[1:]):
+        refused = moehub(*argv, check=False)
+        assert refused.returncode == 1 and "in use by another process" in refused.stderr
+    assert (shared_cluster.dir / "nodes.json").exists()
+    assert_answers(shared_cluster)
+
+
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer multiplies CPU time")
+def test_an_idle_cluster_uses_almost_no_cpu(shared_cluster):
+    assert_answers(shared_cluster)
+    before = [cpu_seconds(node) for node in shared_cluster.nodes]
+    time.sleep(3)
+    for node, earlier in zip(shared_cluster.nodes, before, strict=True):
+        assert cpu_seconds(node) - earlier < 0.03 * 3, node
+
+
+def test_an_existing_folder_comes_back_with_its_streams_and_key(start_cluster):
+    cluster = start_cluster("--keys")
+    first = cluster.coordinators[0].stream(completion(2)).read()
+    before = cluster.api_key, [node.url for node in cluster.coordinators]
+    cluster.stop()
+    assert "--preset tiny" in moehub("up", "--dir", cluster.dir, "--preset", "medium", check=False).stderr
+    cluster.start()
+    assert (cluster.api_key, [node.url for node in cluster.coordinators]) == before
+    assert cluster.coordinators[1].resume(first.stream_id).read().tokens == first.tokens
+    assert cluster.coordinators[1].resume(first.stream_id, key=None).status == 401
+
+
+@pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+def test_the_nodes_end_with_up(cluster, how):
+    cluster.workers[0].freeze()
+    for node in cluster.nodes:
+        node.expected_alive = False
+    cluster._up.send_signal(how)
+    wait_until(lambda: not any(node.alive() for node in cluster.nodes), "every node to end")
+    assert cluster._up.wait() == (-how if how == signal.SIGKILL else 0)
+
+
+def test_sigterm_drains_a_node_and_its_argv_brings_it_back(cluster):
+    for node in (cluster.workers[0], cluster.coordinators[2]):
+        node.kill(signal.SIGTERM)
+        assert "draining" in log_of(cluster, node.name)
+        assert_answers(cluster)
+        node.wipe()
+        node.restart()
+        wait_until(lambda node=node: status_of(cluster, node.name)["state"] == "up", f"{node} to be back")
+    cluster.wait_healthy()
+    assert_answers(cluster)
+
+
+def test_a_worker_added_to_the_file_joins_and_a_broken_file_is_ignored(cluster):
+    file = cluster.dir / "cluster.toml"
+    text = file.read_text()
+    file.write_text(text + "[[node")
+    wait_until(lambda: "ignored the changed cluster file" in log_of(cluster, "c0"), "the complaint")
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    file.write_text(text + f'\n[[node]]\nname = "extra"\nrole = "worker"\nlink = "127.0.0.1:{port}"\n')
+    cluster.spawn([MOEHUB, "node", "--config", file, "--name", "extra"], "extra")
+    wait_until(lambda: status_of(cluster, "extra").get("parts"), "the newcomer to hold a part")
+    assert_answers(cluster)
+
+
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer multiplies memory")
+def test_each_worker_loads_only_its_share(start_cluster):
+    cluster = start_cluster(preset="medium", workers=15)
+    expert_bytes = 48 * 128 * 3 * 256 * 128
+    for worker in cluster.workers:
+        assert "loaded part" in log_of(cluster, worker.name)
+        assert private_bytes(worker) < 1.25 * expert_bytes * 10 / 48
+    for coordinator in cluster.coordinators:
+        assert private_bytes(coordinator) < expert_bytes / 8
+
+
+def cut_short(file):
+    os.truncate(file, file.stat().st_size - 100)
+
+
+def flip_a_byte(file):
+    data = bytearray(file.read_bytes())
+    data[-1] ^= 1
+    file.write_bytes(data)
+
+
+@pytest.mark.parametrize("damage", [cut_short, flip_a_byte])
+def test_a_damaged_weight_file_is_named_and_keeps_the_worker_out(start_cluster, tmp_path, damage):
+    cluster = start_cluster(workers=2, layout="spans")
+    file = max(Path(cluster.model).rglob("*expert*.safetensors"))
+    shutil.copy(file, tmp_path / "intact")
+    damage(file)
+    cluster.workers[0].restart()
+    wait_until(lambda: status_of(cluster, "w0")["state"] == "failed", "the load to fail")
+    assert file.name in status_of(cluster, "w0")["detail"]
+    assert not status_of(cluster, "w0")["parts"]
+    response = cluster.coordinators[0].stream(completion(3)).read()
+
+    refused = moehub(
+        "up", "--dir", tmp_path / "up", "--model", cluster.model, "--workers", 2, "--port", 0, check=False
+    )
+    assert refused.returncode == 1 and file.name in refused.stderr
+
+    shutil.copy(tmp_path / "intact", file)
+    assert response.tokens == cluster.expected(completion(3))
+    wait_until(lambda: status_of(cluster, "w0")["parts"], "the repaired file to load")
+
+
+def test_groups_share_the_workers(start_cluster):
+    cluster = start_cluster(groups=2, workers=5, coordinators=1)
+    nodes = json.loads((cluster.dir / "nodes.json").read_text())["nodes"]
+    assert [node["group"] for node in nodes] == [0, 1, 0, 0, 0, 1, 1]
+    assert_answers(cluster)
+
+
+@pytest.mark.parametrize(
+    ("options", "complaint"),
+    [
+        (["--set", "retension_s=5"], "retension_s"),
+        (["--rtt-ms", "-1"], "rtt_ms"),
+        (["--layout", "diagonal"], "diagonal"),
+        (["--worker-memory", "100KB"], "short of"),
+        (["--groups", "3", "--workers", "2"], "--workers is the total"),
+    ],
+)
+def test_a_mistake_is_named_and_leaves_no_cluster_behind(tmp_path, options, complaint):
+    refused = moehub("up", "--dir", tmp_path, "--preset", "tiny", "--port", 0, *options, check=False)
+    assert refused.returncode == 1 and complaint in refused.stderr
+    assert not (tmp_path / "cluster.toml").exists()
+
+
+def test_a_taken_port_is_named(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        port = taken.getsockname()[1]
+        refused = moehub("up", "--dir", tmp_path, "--preset", "tiny", "--port", port, check=False)
+    assert f"port {port} is in use" in refused.stderr
