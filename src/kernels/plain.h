@@ -33,6 +33,8 @@ struct History {
 
 Bytes compact(ValueView residual);
 Values expand(ByteView hidden);
+// The compact hidden state of an embedding row.
+Bytes embed(std::span<const int8_t> row, int32_t scale);
 Values normalize(ValueView residual, std::span<const int16_t> gains);
 Quantized quantize(ValueView values);
 Values multiply(std::span<const int8_t> weights, std::span<const int16_t> scales, const Quantized& input);

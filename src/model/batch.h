@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/wire.h"
-#include "kernels/fixed_point.h"
+#include "kernels/kernels.h"
 #include "kernels/rows.h"
 #include "kernels/thread_pool.h"
 #include "model/hidden.h"
@@ -59,7 +59,9 @@ class Batch {
     Rotation key_rotation;
   };
 
-  void attend(uint32_t layer, Rows<int32_t>& qkv, Rows<int32_t>& attended);
+  // One attention for each KV head and row, so that the rows of a prompt meet the same head in turn.
+  void plan_attention(uint32_t layer, std::vector<Attention>& attentions) const;
+  void attend(const Rows<int32_t>& qkv, std::span<Attention> attentions, Rows<int32_t>& attended) const;
 
   ModelConfig config_;
   ThreadPool* pool_;

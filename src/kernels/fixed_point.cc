@@ -1,0 +1,92 @@
+#include "kernels/fixed_point.h"
+
+namespace moehub {
+namespace {
+
+constexpr int64_t kOne = int64_t{1} << 30;
+
+constexpr int64_t compute_exp2_negative(uint32_t power) {
+  int64_t result = kOne;
+  int64_t root = kOne / 2;
+  for (int bit = 15; bit >= 0; --bit) {
+    root = static_cast<int64_t>(integer_sqrt(root << 30));
+    if ((power >> bit & 1) != 0) result = result * root >> 30;
+  }
+  return result >> (power >> 16);
+}
+
+constexpr int32_t exp2_entry(uint32_t power) { return round_shift(compute_exp2_negative(power) * 32767, 30); }
+constexpr int32_t sigmoid_entry(uint32_t halves) {
+  return (kOne << kWeightBits) / (kOne + compute_exp2_negative(halves * kLog2E / 2));
+}
+
+template <typename Array>
+constexpr Array tabulate(auto entry) {
+  Array table{};
+  for (uint32_t i = 0; i < table.size(); ++i) table[i] = entry(i);
+  return table;
+}
+
+constexpr uint32_t kQuarterTurn = 1024;
+constexpr auto kQuarterSine = tabulate<std::array<int16_t, kQuarterTurn + 1>>([](uint32_t step) {
+  constexpr int64_t kHalfPi = 1686629713;  // times 2^30
+  const int64_t angle = kHalfPi * step / kQuarterTurn;
+  const int64_t square = angle * angle >> 30;
+  int64_t series = kOne;
+  for (int64_t n = 10; n > 0; n -= 2) series = kOne - (series * square >> 30) / (n * (n + 1));
+  return round_shift(series * angle, 60 - kRotationBits);
+});
+
+int32_t sine(uint32_t step) {
+  const uint32_t in_half = step % (2 * kQuarterTurn);
+  const int32_t magnitude = kQuarterSine[std::min(in_half, 2 * kQuarterTurn - in_half)];
+  return (step & 2 * kQuarterTurn) != 0 ? -magnitude : magnitude;
+}
+
+void set_pair(Rotation& rotation, uint32_t pair, int32_t cosine, int32_t sine) {
+  rotation.cosines[2 * pair] = rotation.cosines[2 * pair + 1] = cosine;
+  rotation.sines[2 * pair] = -sine;
+  rotation.sines[2 * pair + 1] = sine;
+}
+
+}  // namespace
+
+constinit const Table kExp2Coarse = tabulate<Table>([](uint32_t i) { return exp2_entry(i << 12); });
+constinit const Table kExp2Fine = tabulate<Table>([](uint32_t i) { return exp2_entry(i << 8); });
+constinit const Table kSigmoid = tabulate<Table>(sigmoid_entry);
+constinit const Table kSigmoidRise =
+    tabulate<Table>([](uint32_t i) { return sigmoid_entry(i + 1) - sigmoid_entry(i); });
+constinit const std::array<int16_t, 768> kInverseRoot =
+    tabulate<std::array<int16_t, 768>>([](uint32_t i) { return integer_sqrt((4 * kOne) / (256 + i)); });
+
+int64_t exp2_negative(uint32_t power) { return compute_exp2_negative(power); }
+
+void weigh_choices(const int32_t* logits, std::span<Choice> choices) {
+  const auto weight = [&](const Choice& choice) -> int64_t {
+    return softmax_weight(logits[choices[0].expert] - logits[choice.expert], softmax_rate(1U << 16));
+  };
+  int64_t total = 0;
+  for (const Choice& choice : choices) total += weight(choice);
+  for (Choice& choice : choices) choice.weight = (weight(choice) << kWeightBits) / total;
+}
+
+Rope::Rope(uint32_t head_size)
+    : pairs_(head_size / 2), query_scale_((kLog2E << 15) / integer_sqrt(uint64_t{head_size} << 32)) {
+  constexpr int64_t kTurnsPerRadian = 683565276;  // times 2^32
+  constexpr uint32_t kBaseOctaves = 16;
+  for (uint32_t pair = 0; pair < pairs_; ++pair) {
+    turns_[pair] = kTurnsPerRadian * exp2_negative((kBaseOctaves << 16) * pair / pairs_) >> 30;
+  }
+}
+
+void Rope::at(uint32_t position, Rotation& query, Rotation& key) const {
+  for (uint32_t pair = 0; pair < pairs_; ++pair) {
+    const uint32_t step = position * turns_[pair] >> 20;
+    const int32_t cos = sine(step + kQuarterTurn);
+    const int32_t sin = sine(step);
+    set_pair(key, pair, cos, sin);
+    set_pair(query, pair, round_shift(cos * query_scale_, 15), round_shift(sin * query_scale_, 15));
+  }
+}
+
+}  // namespace moehub

@@ -1,0 +1,78 @@
+#include "kernels/isa.h"
+
+#include <algorithm>
+#include <atomic>
+#include <cstdlib>
+#include <string>
+
+#include "base/check.h"
+#include "kernels/kernels.h"
+
+namespace moehub {
+
+namespace portable {
+extern const Kernels kKernels;
+}
+namespace avx2 {
+extern const Kernels kKernels;
+}
+namespace avx512 {
+extern const Kernels kKernels;
+}
+
+namespace {
+
+std::atomic<Isa>& active() {
+  static std::atomic<Isa> isa = configured_isa().value_or(supported_isas().back());
+  return isa;
+}
+
+}  // namespace
+
+std::string_view isa_name(Isa isa) {
+  constexpr std::string_view kNames[] = {"portable", "avx2", "avx512"};
+  return kNames[static_cast<size_t>(isa)];
+}
+
+std::vector<Isa> supported_isas() {
+  std::vector<Isa> isas{Isa::kPortable};
+#ifdef __x86_64__
+  if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("bmi2")) return isas;
+  isas.push_back(Isa::kAvx2);
+  if (__builtin_cpu_supports("avx512vnni") && __builtin_cpu_supports("avx512bw") &&
+      __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl")) {
+    isas.push_back(Isa::kAvx512);
+  }
+#endif
+  return isas;
+}
+
+Result<Isa> configured_isa() {
+  const char* wanted = std::getenv("MOEHUB_ISA");
+  if (wanted == nullptr || *wanted == '\0') return supported_isas().back();
+  std::string names;
+  for (const Isa isa : supported_isas()) {
+    if (isa_name(isa) == wanted) return isa;
+    names.append(names.empty() ? "" : ", ").append(isa_name(isa));
+  }
+  return fail(std::string("MOEHUB_ISA is \"") + wanted + "\", but this processor runs only: " + names);
+}
+
+Isa active_isa() { return active().load(std::memory_order_relaxed); }
+
+void force_isa(Isa isa) {
+  MOEHUB_CHECK(isa <= supported_isas().back());
+  active().store(isa, std::memory_order_relaxed);
+}
+
+const Kernels& kernels_for([[maybe_unused]] Isa isa) {
+#ifdef __x86_64__
+  if (isa == Isa::kAvx512) return avx512::kKernels;
+  if (isa == Isa::kAvx2) return avx2::kKernels;
+#endif
+  return portable::kKernels;
+}
+
+const Kernels& kernels() { return kernels_for(active_isa()); }
+
+}  // namespace moehub

@@ -1,0 +1,75 @@
+#pragma once
+
+// The vector kernels. Each gives the bits of its twin in plain.h. Lengths are multiples of kTile unless
+// noted, and only packed matrices and caches need alignment.
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "base/request.h"
+#include "kernels/fixed_point.h"
+#include "kernels/isa.h"
+#include "kernels/layouts.h"
+
+namespace moehub {
+
+// out[row * out_stride + output] for every row and (padded) output.
+struct Product {
+  PackedMatrix matrix;
+  const QuantizedRow* rows = nullptr;
+  size_t row_count = 0;
+  int32_t* out = nullptr;
+  size_t out_stride = 0;
+};
+
+// The query heads of one row that share a KV head, over positions [first, last].
+struct Attention {
+  HeadCache cache;
+  uint32_t first = 0;
+  uint32_t last = 0;
+  uint32_t heads = 0;
+  const int32_t* queries = nullptr;  // not yet rotated
+  const Rotation* rotation = nullptr;
+  int32_t* out = nullptr;
+
+  static constexpr uint32_t kHeadsAtOnce = 4;
+  uint32_t tiles() const { return last / kTile - first / kTile + 1; }
+  size_t scratch_values() const { return size_t{tiles()} * kTile * kHeadsAtOnce; }
+};
+
+struct Kernels {
+  void (*compact)(const int32_t* residual, uint32_t count, uint8_t* hidden);
+  void (*expand)(const uint8_t* hidden, uint32_t count, int32_t* residual);
+  // These three end by quantizing. `out.values` needs room for the exponent bytes too.
+  void (*quantize)(const int32_t* values, uint32_t count, QuantizedRow out);
+  void (*normalize)(const int32_t* residual, const int16_t* gains, uint32_t count, QuantizedRow out);
+  void (*swiglu)(const int32_t* gate_up, uint32_t width, QuantizedRow out);
+  // Fills in `row.blocks` from values and exponent bytes that came over a wire.
+  void (*restore_scales)(uint32_t count, QuantizedRow row);
+
+  // `upcoming` is the data that the caller will read next, to be fetched meanwhile.
+  void (*multiply)(const Product& product, const uint8_t* upcoming);
+
+  // Rotates the key, and quantizes both into a row for HeadCache::write().
+  void (*make_cache_row)(const int32_t* key, const int32_t* value, const Rotation& rotation,
+                         uint32_t head_size, uint8_t* row);
+  void (*attend)(const Attention& attention, const Attention& upcoming, int32_t* scratch);
+
+  // `experts` may be any number; `logits` is padded to a multiple of kTile.
+  void (*route)(const int32_t* logits, uint32_t experts, std::span<Choice> choices);
+  void (*add_weighted)(const int32_t* values, int32_t weight, uint32_t count, int32_t* total);
+  void (*store_partial)(const int32_t* total, uint32_t count, uint8_t* partial);
+  void (*add_partial)(const uint8_t* partial, uint32_t count, int32_t* total);
+
+  // `vocabulary` may be any number; `logits`, which is overwritten, and `scratch` are padded as above.
+  Token (*sample)(int32_t* logits, uint32_t vocabulary, const Sampling& sampling, uint32_t position,
+                  int32_t* scratch);
+};
+
+// `isa` must be supported.
+const Kernels& kernels_for(Isa isa);
+// Those of active_isa().
+const Kernels& kernels();
+
+}  // namespace moehub

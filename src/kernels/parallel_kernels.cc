@@ -1,0 +1,91 @@
+#include "kernels/parallel_kernels.h"
+
+#include <algorithm>
+#include <functional>
+#include <vector>
+
+#include "kernels/rows.h"
+
+namespace moehub {
+namespace {
+
+// Work is counted in multiply-adds, and a byte from memory takes about as long as this many.
+constexpr size_t kWorkPerByte = 8;
+// About 25 us, which is what it takes to wake a sleeping thread.
+constexpr size_t kTaskWork = size_t{8} << 20;
+constexpr size_t kTasksPerThread = 4;
+
+size_t work_of(const Product& product) { return product.matrix.bytes() * (kWorkPerByte + product.row_count); }
+
+size_t work_of(const Attention& attention) {
+  return 2 * attention.cache.tile_bytes() * attention.tiles() * (kWorkPerByte + 2 * attention.heads);
+}
+
+// 1 means that the caller should do it all.
+template <typename Job>
+size_t task_count(std::span<const Job> jobs, const ThreadPool* pool) {
+  if (pool == nullptr || pool->threads() == 1) return 1;
+  size_t work = 0;
+  for (const Job& job : jobs) work += work_of(job);
+  return work < 4 * kTaskWork ? 1 : std::min(work / kTaskWork, pool->threads() * kTasksPerThread);
+}
+
+// Gives each task an equal run of the jobs.
+template <typename Job>
+void share_out(std::span<const Job> jobs, size_t tasks, ThreadPool& pool, const auto& run) {
+  tasks = std::min(tasks, jobs.size());
+  const auto task = [&](size_t index) {
+    const size_t first = jobs.size() * index / tasks;
+    run(jobs.subspan(first, jobs.size() * (index + 1) / tasks - first));
+  };
+  pool.run(tasks, std::cref(task));
+}
+
+void multiply_in_order(std::span<const Product> products, const uint8_t* upcoming) {
+  const auto multiply = kernels().multiply;
+  for (size_t i = 0; i + 1 < products.size(); ++i) multiply(products[i], products[i + 1].matrix.data);
+  const PackedMatrix& last = products.back().matrix;
+  multiply(products.back(), upcoming != nullptr ? upcoming : last.data + last.bytes());
+}
+
+void attend_in_order(std::span<const Attention> attentions) {
+  thread_local Rows<int32_t> scratch;
+  const auto attend = kernels().attend;
+  for (size_t i = 0; i < attentions.size(); ++i) {
+    scratch.reshape(1, attentions[i].scratch_values());
+    attend(attentions[i], attentions[std::min(i + 1, attentions.size() - 1)], scratch[0]);
+  }
+}
+
+}  // namespace
+
+void multiply_all(std::span<const Product> products, ThreadPool* pool, const uint8_t* upcoming) {
+  if (products.empty()) return;
+  const size_t tasks = task_count(products, pool);
+  if (tasks == 1) {
+    multiply_in_order(products, upcoming);
+    return;
+  }
+  thread_local std::vector<Product> panels;
+  panels.clear();
+  for (const Product& product : products) {
+    for (uint32_t first = 0; first < product.matrix.outputs; first += PackedMatrix::kPanelOutputs) {
+      Product& panel = panels.emplace_back(product);
+      panel.matrix = product.matrix.slice(first, PackedMatrix::kPanelOutputs);
+      panel.out += first;
+    }
+  }
+  share_out<Product>(panels, tasks, *pool,
+                     [](std::span<const Product> some) { multiply_in_order(some, nullptr); });
+}
+
+void attend_all(std::span<const Attention> attentions, ThreadPool* pool) {
+  const size_t tasks = task_count(attentions, pool);
+  if (tasks == 1) {
+    attend_in_order(attentions);
+    return;
+  }
+  share_out(attentions, tasks, *pool, attend_in_order);
+}
+
+}  // namespace moehub

@@ -1,0 +1,72 @@
+// The vector operations on AVX2. portable.cc says what each one means.
+
+#ifdef __x86_64__
+#include <immintrin.h>
+
+#include "kernels/vector/prelude.h"
+
+#pragma GCC target("avx2,bmi,bmi2,lzcnt")
+
+namespace moehub::avx2 {
+
+constexpr uint32_t kLanes = 8;
+constexpr int kRowsAtOnce = 4;
+constexpr int kVectorsAtOnce = 2;
+using Vec = int32_t __attribute__((vector_size(32)));
+using Wide = int64_t __attribute__((vector_size(32)));
+
+MOEHUB_INLINE __m256i raw(Vec v) { return reinterpret_cast<__m256i>(v); }
+MOEHUB_INLINE Vec vec(__m256i v) { return reinterpret_cast<Vec>(v); }
+MOEHUB_INLINE __m128i load_128(const void* from) {
+  return _mm_loadu_si128(static_cast<const __m128i*>(from));
+}
+MOEHUB_INLINE __m128i narrow(Vec v) {
+  return _mm_packs_epi32(_mm256_castsi256_si128(raw(v)), _mm256_extracti128_si256(raw(v), 1));
+}
+
+MOEHUB_INLINE Vec load_int16(const void* from) { return vec(_mm256_cvtepi16_epi32(load_128(from))); }
+MOEHUB_INLINE Vec load_int8(const void* from) { return vec(_mm256_cvtepi8_epi32(_mm_loadu_si64(from))); }
+MOEHUB_INLINE void store_int16(Vec v, void* to) { _mm_storeu_si128(static_cast<__m128i*>(to), narrow(v)); }
+MOEHUB_INLINE void store_int8(Vec v, void* to) { _mm_storeu_si64(to, _mm_packs_epi16(narrow(v), narrow(v))); }
+
+MOEHUB_INLINE Vec lookup(const Table& table, Vec index) {
+  const auto* halves = reinterpret_cast<const __m256i*>(table.data());
+  const Vec low = vec(_mm256_permutevar8x32_epi32(_mm256_loadu_si256(halves), raw(index)));
+  const Vec high = vec(_mm256_permutevar8x32_epi32(_mm256_loadu_si256(halves + 1), raw(index)));
+  return vec(_mm256_slli_epi32(raw(index), 28)) < 0 ? high : low;
+}
+MOEHUB_INLINE Vec shift_out(Vec v, Vec count) { return vec(_mm256_srlv_epi32(raw(v), raw(count))); }
+
+template <int Distance>
+MOEHUB_INLINE Vec exchange(Vec v) {
+  if constexpr (Distance == 4) return vec(_mm256_permute2x128_si256(raw(v), raw(v), 1));
+  return vec(_mm256_shuffle_epi32(raw(v), Distance == 2 ? 0x4e : 0xb1));
+}
+
+MOEHUB_INLINE Wide square_even(Vec v) { return reinterpret_cast<Wide>(_mm256_mul_epi32(raw(v), raw(v))); }
+
+MOEHUB_INLINE Vec load_pairs(const void* from) { return vec(_mm256_cvtepi8_epi16(load_128(from))); }
+MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) { return sum + vec(_mm256_madd_epi16(raw(a), raw(b))); }
+
+// Bytes are widened to 16 bits first, because the 8-bit multiply-add saturates.
+struct Widened {
+  Vec even;
+  Vec odd;
+};
+using UnsignedQuads = Widened;
+using SignedQuad = Widened;
+
+MOEHUB_INLINE Widened unsigned_quads(Vec bytes) {
+  return {bytes & 0x00ff00ff, vec(_mm256_srli_epi16(raw(bytes), 8))};
+}
+MOEHUB_INLINE Widened signed_quads(Vec bytes) {
+  return {vec(_mm256_srai_epi16(_mm256_slli_epi16(raw(bytes), 8), 8)), vec(_mm256_srai_epi16(raw(bytes), 8))};
+}
+MOEHUB_INLINE Vec dot_quads(Vec sum, const Widened& a, const Widened& b) {
+  return dot_pairs(dot_pairs(sum, a.even, b.even), a.odd, b.odd);
+}
+
+#include "kernels/vector/table.inc"
+
+}  // namespace moehub::avx2
+#endif

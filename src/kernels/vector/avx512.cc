@@ -1,0 +1,63 @@
+// The vector operations on AVX-512 with VNNI. portable.cc says what each one means.
+
+#ifdef __x86_64__
+// GCC 12 mistakes the intrinsics' deliberately undefined vectors for uninitialized ones.
+#pragma GCC diagnostic ignored "-Wuninitialized"
+#ifndef __clang__
+#pragma GCC diagnostic ignored "-Wmaybe-uninitialized"
+#endif
+#include <immintrin.h>
+
+#include "kernels/vector/prelude.h"
+
+#pragma GCC target("avx512f,avx512bw,avx512dq,avx512vl,avx512vnni,bmi,bmi2,lzcnt")
+
+namespace moehub::avx512 {
+
+constexpr uint32_t kLanes = 16;
+constexpr int kRowsAtOnce = 6;
+constexpr int kVectorsAtOnce = 4;
+using Vec = int32_t __attribute__((vector_size(64)));
+using Wide = int64_t __attribute__((vector_size(64)));
+using UnsignedQuads = Vec;
+using SignedQuad = Vec;
+
+MOEHUB_INLINE __m512i raw(Vec v) { return reinterpret_cast<__m512i>(v); }
+MOEHUB_INLINE Vec vec(__m512i v) { return reinterpret_cast<Vec>(v); }
+
+MOEHUB_INLINE Vec load_int16(const void* from) {
+  return vec(_mm512_cvtepi16_epi32(_mm256_loadu_epi16(from)));
+}
+MOEHUB_INLINE Vec load_int8(const void* from) { return vec(_mm512_cvtepi8_epi32(_mm_loadu_epi8(from))); }
+MOEHUB_INLINE void store_int16(Vec v, void* to) { _mm256_storeu_epi16(to, _mm512_cvtsepi32_epi16(raw(v))); }
+MOEHUB_INLINE void store_int8(Vec v, void* to) { _mm_storeu_epi8(to, _mm512_cvtepi32_epi8(raw(v))); }
+
+MOEHUB_INLINE Vec lookup(const Table& table, Vec index) {
+  return vec(_mm512_permutexvar_epi32(raw(index), _mm512_loadu_si512(table.data())));
+}
+MOEHUB_INLINE Vec shift_out(Vec v, Vec count) { return vec(_mm512_srlv_epi32(raw(v), raw(count))); }
+
+template <int Distance>
+MOEHUB_INLINE Vec exchange(Vec v) {
+  if constexpr (Distance == 8) return vec(_mm512_shuffle_i32x4(raw(v), raw(v), 0x4e));
+  if constexpr (Distance == 4) return vec(_mm512_shuffle_i32x4(raw(v), raw(v), 0xb1));
+  return vec(_mm512_shuffle_epi32(raw(v), Distance == 2 ? _MM_PERM_BADC : _MM_PERM_CDAB));
+}
+
+MOEHUB_INLINE Wide square_even(Vec v) { return reinterpret_cast<Wide>(_mm512_mul_epi32(raw(v), raw(v))); }
+
+MOEHUB_INLINE UnsignedQuads unsigned_quads(Vec bytes) { return bytes; }
+MOEHUB_INLINE SignedQuad signed_quads(Vec bytes) { return bytes; }
+MOEHUB_INLINE Vec dot_quads(Vec sum, UnsignedQuads a, SignedQuad b) {
+  return vec(_mm512_dpbusd_epi32(raw(sum), raw(a), raw(b)));
+}
+
+MOEHUB_INLINE Vec load_pairs(const void* from) { return vec(_mm512_cvtepi8_epi16(_mm256_loadu_epi8(from))); }
+MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
+  return vec(_mm512_dpwssd_epi32(raw(sum), raw(a), raw(b)));
+}
+
+#include "kernels/vector/table.inc"
+
+}  // namespace moehub::avx512
+#endif

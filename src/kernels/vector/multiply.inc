@@ -1,0 +1,141 @@
+// Matrix products. Outputs lie across the lanes, so no sum ever has to cross them.
+
+// Enough lines in flight to cover the latency of memory.
+constexpr size_t kPrefetchBytes = 4096;
+
+// Some outputs of one panel.
+struct Strip {
+  const uint8_t* weights;
+  const uint8_t* scales;
+  size_t quad_bytes;  // from one four inputs to the next
+  uint32_t inputs;
+  // Reading a weight fetches the one `ahead` bytes on; from `turn` on, `ahead_after_turn` bytes.
+  size_t ahead;
+  const uint8_t* turn;
+  size_t ahead_after_turn;
+};
+
+template <int Rows, int Vectors>
+MOEHUB_INLINE void dot_block(const Strip& strip, const QuantizedRow* rows, uint32_t block,
+                             Vec (&sums)[Rows][Vectors]) {
+  const size_t start = size_t{block} * kBlockSize;
+  const size_t end = std::min<size_t>(start + kBlockSize, strip.inputs);
+  const int8_t* values[Rows];
+  MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) {
+    values[r] = rows[r].values;
+    MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) sums[r][v] = splat(rows[r].blocks[block].correction);
+  }
+  const size_t quad_bytes = strip.quad_bytes;
+  const uint8_t* weights = strip.weights + start / 4 * quad_bytes;
+  uintptr_t fetch =
+      reinterpret_cast<uintptr_t>(weights) + (weights < strip.turn ? strip.ahead : strip.ahead_after_turn);
+  size_t input = start;
+  do {
+    UnsignedQuads quads[Vectors];
+    MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) {
+      const size_t offset = v * sizeof(Vec);
+      // NOLINTNEXTLINE(performance-no-int-to-ptr): the address may lie outside any object
+      if (offset % kCacheLine == 0) __builtin_prefetch(reinterpret_cast<const void*>(fetch + offset));
+      quads[v] = unsigned_quads(load(weights + offset));
+    }
+    MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) {
+      const SignedQuad quad = signed_quads(splat_bytes(values[r] + input));
+      MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) sums[r][v] = dot_quads(sums[r][v], quads[v], quad);
+    }
+    weights += quad_bytes;
+    fetch += quad_bytes;
+    input += 4;
+  } while (input < end);
+}
+
+MOEHUB_INLINE Vec rescale(Vec sum, const uint8_t* scales, int vector, int shift) {
+  return saturate(
+      round_shift(sum * load_int16(scales + vector * kLanes * sizeof(int16_t)), std::max(shift, 0)));
+}
+
+template <int Rows, int Vectors>
+void multiply_one_block(const Strip& strip, const QuantizedRow* rows, int32_t* out, size_t out_stride) {
+  Vec sums[Rows][Vectors];
+  dot_block(strip, rows, 0, sums);
+  const int bits = scale_bits(strip.inputs);
+  MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) {
+    const int shift = bits - rows[r].blocks[0].exponent;
+    MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) {
+      store(rescale(sums[r][v], strip.scales, v, shift), out + r * out_stride + v * kLanes);
+    }
+  }
+}
+
+template <int Rows, int Vectors>
+void multiply_many_blocks(const Strip& strip, const QuantizedRow* rows, int32_t* out, size_t out_stride) {
+  const uint32_t blocks = block_count(strip.inputs);
+  int tops[Rows] = {};
+  for (uint32_t block = 0; block < blocks; ++block) {
+    MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) tops[r] = std::max(tops[r], rows[r].blocks[block].exponent);
+  }
+  Vec totals[Rows][Vectors] = {};
+  for (uint32_t block = 0; block < blocks; ++block) {
+    Vec sums[Rows][Vectors];
+    dot_block(strip, rows, block, sums);
+    MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) {
+      const int below_top = tops[r] - rows[r].blocks[block].exponent;
+      MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) { totals[r][v] += sums[r][v] >> below_top; }
+    }
+  }
+  const int headroom = ceil_log2(blocks);
+  for (int r = 0; r < Rows; ++r) {
+    const int shift = scale_bits(strip.inputs) - headroom - tops[r];
+    for (int v = 0; v < Vectors; ++v) {
+      store(rescale(totals[r][v] >> headroom, strip.scales, v, shift), out + r * out_stride + v * kLanes);
+    }
+  }
+}
+
+// For 1 to Rows rows.
+template <int Vectors, int Rows = kRowsAtOnce>
+MOEHUB_INLINE void multiply_rows(const Strip& strip, const QuantizedRow* rows, size_t count, int32_t* out,
+                                 size_t out_stride) {
+  if constexpr (Rows > 1) {
+    if (count < Rows) return multiply_rows<Vectors, Rows - 1>(strip, rows, count, out, out_stride);
+  }
+  if (strip.inputs <= kBlockSize) return multiply_one_block<Rows, Vectors>(strip, rows, out, out_stride);
+  multiply_many_blocks<Rows, Vectors>(strip, rows, out, out_stride);
+}
+
+// Returns how many of the `available` outputs it did.
+template <int Vectors = kVectorsAtOnce>
+MOEHUB_INLINE uint32_t multiply_strip(const Strip& strip, uint32_t available, const Product& product,
+                                      int32_t* out) {
+  if constexpr (Vectors * kLanes > kTile) {
+    if (available < Vectors * kLanes) return multiply_strip<Vectors / 2>(strip, available, product, out);
+  }
+  for (size_t row = 0; row < product.row_count; row += kRowsAtOnce) {
+    multiply_rows<Vectors>(strip, product.rows + row, product.row_count - row, out + row * product.out_stride,
+                           product.out_stride);
+  }
+  return Vectors * kLanes;
+}
+
+void multiply(const Product& product, const uint8_t* upcoming) {
+  const PackedMatrix& matrix = product.matrix;
+  const size_t ahead = std::min(kPrefetchBytes, matrix.bytes());
+  const uint8_t* turn = matrix.data + (matrix.bytes() - ahead);
+  const size_t ahead_after_turn = reinterpret_cast<uintptr_t>(upcoming) - reinterpret_cast<uintptr_t>(turn);
+  __builtin_prefetch(upcoming);
+  __builtin_prefetch(upcoming + kCacheLine);
+  const uint8_t* panel = matrix.data;
+  for (uint32_t first = 0; first < matrix.outputs; first += PackedMatrix::kPanelOutputs) {
+    const uint32_t width = std::min(PackedMatrix::kPanelOutputs, matrix.outputs - first);
+    for (size_t done = 0; done < width;) {
+      const Strip strip{panel + PackedMatrix::kScaleBytes + 4 * done,
+                        panel + sizeof(int16_t) * done,
+                        size_t{4} * width,
+                        matrix.inputs,
+                        ahead,
+                        turn,
+                        ahead_after_turn};
+      done += multiply_strip(strip, width - done, product, product.out + first + done);
+    }
+    panel += matrix.panel_bytes();
+  }
+}

@@ -1,0 +1,91 @@
+// The vector operations for any processor, in the compiler's generic vectors. The .inc files build every
+// kernel from these, once for each instruction set.
+
+#include "kernels/vector/prelude.h"
+
+namespace moehub::portable {
+
+static_assert(std::endian::native == std::endian::little);
+
+constexpr uint32_t kLanes = 4;
+// The block of sums that a matrix product keeps in registers.
+constexpr int kRowsAtOnce = 2;
+constexpr int kVectorsAtOnce = 4;
+using Vec = int32_t __attribute__((vector_size(16)));
+using Wide = int64_t __attribute__((vector_size(16)));
+using Halves = int16_t __attribute__((vector_size(16)));
+
+template <typename Narrow, typename Out, size_t Count>
+MOEHUB_INLINE Out widen(const void* from) {
+  Narrow values[Count];
+  std::memcpy(values, from, sizeof values);
+  Out out{};
+  for (size_t i = 0; i < Count; ++i) out[i] = values[i];  // NOLINT(bugprone-signed-char-misuse): numbers
+  return out;
+}
+
+template <typename Narrow>
+MOEHUB_INLINE void narrow(Vec v, void* to) {
+  Narrow values[kLanes];
+  for (size_t i = 0; i < kLanes; ++i) values[i] = std::clamp<int32_t>(v[i], INT16_MIN, INT16_MAX);
+  std::memcpy(to, values, sizeof values);
+}
+
+MOEHUB_INLINE Vec load_int16(const void* from) { return widen<int16_t, Vec, kLanes>(from); }
+MOEHUB_INLINE Vec load_int8(const void* from) { return widen<int8_t, Vec, kLanes>(from); }
+// Saturates.
+MOEHUB_INLINE void store_int16(Vec v, void* to) { narrow<int16_t>(v, to); }
+// The lanes must fit.
+MOEHUB_INLINE void store_int8(Vec v, void* to) { narrow<int8_t>(v, to); }
+
+// By the low four bits of each lane.
+MOEHUB_INLINE Vec lookup(const Table& table, Vec index) {
+  return Vec{table[index[0] & 15], table[index[1] & 15], table[index[2] & 15], table[index[3] & 15]};
+}
+// Shifts lanes that are not negative to the right, by any count that is not negative.
+MOEHUB_INLINE Vec shift_out(Vec v, Vec count) { return v >> (count < 31 ? count : 31); }
+
+// Lane i takes lane i ^ Distance.
+template <int Distance>
+MOEHUB_INLINE Vec exchange(Vec v) {
+  return Vec{v[0 ^ Distance], v[1 ^ Distance], v[2 ^ Distance], v[3 ^ Distance]};
+}
+
+MOEHUB_INLINE Wide square_even(Vec v) { return Wide{int64_t{v[0]} * v[0], int64_t{v[2]} * v[2]}; }
+
+// Two int8 a lane, widened to two int16.
+MOEHUB_INLINE Vec load_pairs(const void* from) {
+  return reinterpret_cast<Vec>(widen<int8_t, Halves, 2 * kLanes>(from));
+}
+MOEHUB_INLINE Vec low_half(Vec v) { return v << 16 >> 16; }
+// Adds to each lane the dot product of its two int16 in `a` and in `b`.
+MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
+  return sum + low_half(a) * low_half(b) + (a >> 16) * (b >> 16);
+}
+
+// Four bytes a lane, made ready for dot_quads().
+struct Widened {
+  Halves even;
+  Halves odd;
+};
+using UnsignedQuads = Widened;
+using SignedQuad = Widened;
+
+MOEHUB_INLINE Widened unsigned_quads(Vec bytes) {
+  const auto halves = reinterpret_cast<Halves>(bytes);
+  return {halves & 0xff, halves >> 8 & 0xff};
+}
+MOEHUB_INLINE Widened signed_quads(Vec bytes) {
+  const auto halves = reinterpret_cast<Halves>(bytes);
+  return {((halves & 0xff) ^ 0x80) - 0x80, halves >> 8};
+}
+// Adds to each lane the dot product of its four bytes in `a` and in `b`. One product fits in 16 bits.
+MOEHUB_INLINE Vec dot_quads(Vec sum, const Widened& a, const Widened& b) {
+  const auto even = reinterpret_cast<Vec>(a.even * b.even);
+  const auto odd = reinterpret_cast<Vec>(a.odd * b.odd);
+  return sum + low_half(even) + (even >> 16) + low_half(odd) + (odd >> 16);
+}
+
+#include "kernels/vector/table.inc"
+
+}  // namespace moehub::portable

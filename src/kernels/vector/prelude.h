@@ -1,0 +1,17 @@
+#pragma once
+
+// Everything that the shared kernel bodies use from outside. Each instruction set's file includes this before
+// it switches target, so that no inline function of a library is compiled for a processor that may be absent.
+
+#include <algorithm>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <type_traits>
+
+#include "kernels/kernels.h"
+
+#define MOEHUB_INLINE inline __attribute__((always_inline))
+#define MOEHUB_UNROLL _Pragma("GCC unroll 16")

@@ -1,0 +1,123 @@
+// Choosing experts and tokens without sorting. A rank key holds a logit above the complement of its id, so
+// keys are distinct, and the larger key wins even among equal logits.
+
+constexpr int32_t kNoKey = INT32_MIN;
+
+MOEHUB_INLINE Vec rank_keys(const int32_t* logits, int32_t first, int32_t count, int id_bits) {
+  const Vec ids = lane_numbers() + first;
+  return ids < count ? (load(logits + first) << id_bits) + ((1 << id_bits) - 1 - ids) : splat(kNoKey);
+}
+
+MOEHUB_INLINE uint32_t id_of(int32_t key, int id_bits) { return ~key & ((1 << id_bits) - 1); }
+
+void route(const int32_t* logits, uint32_t experts, std::span<Choice> choices) {
+  constexpr int kIdBits = 16;
+  Vec taken = splat(INT32_MAX);
+  for (Choice& choice : choices) {
+    Vec best = splat(kNoKey);
+    for (uint32_t first = 0; first < experts; first += kLanes) {
+      const Vec keys = rank_keys(logits, first, experts, kIdBits);
+      best = keys < taken ? max(best, keys) : best;
+    }
+    taken = max_across(best);
+    choice.expert = id_of(taken[0], kIdBits);
+  }
+  weigh_choices(logits, choices);
+}
+
+// A vocabulary's rank keys and softmax weights.
+struct Candidates {
+  const int32_t* keys;
+  const int32_t* weights;
+  size_t count;
+  int32_t lowest_key;
+  int32_t best_key;
+
+  MOEHUB_INLINE Vec kept_weights(size_t i, int32_t threshold) const {
+    return load(keys + i) >= threshold ? load(weights + i) : Vec{};
+  }
+
+  int64_t mass_from(int32_t threshold) const {
+    constexpr size_t kRun = 512 * kLanes;  // 512 weights fit in a lane
+    int64_t mass = 0;
+    for (size_t start = 0; start < count; start += kRun) {
+      Vec sum{};
+      for (size_t i = start; i < std::min(count, start + kRun); i += kLanes)
+        sum += kept_weights(i, threshold);
+      mass += wide_sum_across(sum);
+    }
+    return mass;
+  }
+
+  int64_t count_from(int32_t threshold) const {
+    Vec sum{};
+    for (size_t i = 0; i < count; i += kLanes) sum -= load(keys + i) >= threshold;
+    return sum_across(sum);
+  }
+
+  // The highest threshold from `lowest_key` up at which `measure` still reaches `wanted`.
+  int32_t highest_threshold(int64_t wanted, int64_t (Candidates::*measure)(int32_t) const) const {
+    int64_t low = lowest_key;
+    int64_t high = best_key;
+    while (low < high) {
+      const int64_t middle = high - (high - low) / 2;
+      if ((this->*measure)(middle) >= wanted) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  // The kept token in whose weight `point` falls, counting in id order.
+  Token token_at(int64_t point) const {
+    size_t id = 0;
+    for (;; id += kLanes) {
+      const int32_t mass = sum_across(kept_weights(id, lowest_key));
+      if (point < mass) break;
+      point -= mass;
+    }
+    for (;; ++id) {
+      if (keys[id] >= lowest_key) point -= weights[id];
+      if (point < 0) return id;
+    }
+  }
+};
+
+Token sample(int32_t* logits, uint32_t vocabulary, const Sampling& sampling, uint32_t position,
+             int32_t* scratch) {
+  const int id_bits = ceil_log2(vocabulary);
+  const size_t count = round_up(vocabulary, kLanes);
+  int32_t* keys = logits;
+  Vec best = splat(kNoKey);
+  for (size_t i = 0; i < count; i += kLanes) {
+    const Vec some = rank_keys(logits, i, vocabulary, id_bits);
+    store(some, keys + i);
+    best = max(best, some);
+  }
+  const int32_t best_key = max_across(best)[0];
+  if (sampling.temperature == 0) return id_of(best_key, id_bits);
+
+  const int32_t rate = softmax_rate(sampling.temperature);
+  // Logits further down than this weigh nothing; stopping here keeps the product within 32 bits.
+  const int32_t reach = std::min((kSoftmaxSteps << 16) / std::max(rate, 1) + 1, 2 * kValueLimit);
+  const int32_t best_logit = best_key >> id_bits;
+  for (size_t i = 0; i < count; i += kLanes) {
+    const Vec steps = (best_logit - max(load(keys + i) >> id_bits, splat(best_logit - reach))) * rate >> 16;
+    store(shift_out(lookup(kExp2Coarse, steps >> 4) * lookup(kExp2Fine, steps), 8 + (steps >> 8)),
+          scratch + i);
+  }
+
+  Candidates candidates{keys, scratch, count, std::max(best_logit - reach, -kValueLimit) * (1 << id_bits),
+                        best_key};
+  if (sampling.top_k != 0 && sampling.top_k < vocabulary) {
+    candidates.lowest_key = candidates.highest_threshold(sampling.top_k, &Candidates::count_from);
+  }
+  if (sampling.top_p < Sampling::kOne) {
+    const uint64_t wanted = nucleus_mass(candidates.mass_from(candidates.lowest_key), sampling.top_p);
+    candidates.lowest_key = candidates.highest_threshold(wanted, &Candidates::mass_from);
+  }
+  return candidates.token_at(
+      draw_below(candidates.mass_from(candidates.lowest_key), sampling.seed, position));
+}

@@ -1,0 +1,25 @@
+#pragma once
+
+// SwiGLU experts over a batch's rows. Each expert's weights are read once, for all the rows that chose it.
+
+#include <cstddef>
+
+#include "kernels/rows.h"
+#include "kernels/thread_pool.h"
+#include "model/weights.h"
+
+namespace moehub {
+
+struct ExpertRows {
+  size_t count;
+  const QuantizedRows& inputs;
+  // Each output is rounded on its own and then added here.
+  Rows<int32_t>& totals;
+  ThreadPool* pool;
+};
+
+void run_shared_expert(const Expert& expert, const ExpertRows& rows);
+// Choices that `weights` does not hold are skipped.
+void run_routed_experts(const ExpertWeights& weights, const Rows<Choice>& choices, const ExpertRows& rows);
+
+}  // namespace moehub

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "model/tensors.h"
+
+namespace moehub {
+
+// The reference's weights, as stored. A part is read when first asked for, and kept while the memory limit
+// allows. Thread-safe.
+class ReferenceWeights {
+ public:
+  struct Expert {
+    Matrix gate_up;
+    Matrix down;
+  };
+  struct Layer {
+    std::vector<int16_t> attention_gains;
+    Matrix qkv;
+    Matrix attention_output;
+    std::vector<int16_t> expert_gains;
+    Matrix router;
+    Expert shared;
+  };
+  struct Head {
+    Matrix embedding;
+    std::vector<int16_t> gains;
+    Matrix output;
+  };
+  // Owns the part only if there was no room to keep it.
+  template <typename Part>
+  using Loan = Result<std::shared_ptr<const Part>>;
+
+  ReferenceWeights(const TensorSource& source, size_t memory_limit);
+
+  Loan<Head> head();
+  Loan<Layer> layer(uint32_t layer);
+  Loan<Expert> expert(uint32_t layer, uint32_t expert);
+
+ private:
+  template <typename Part>
+  struct Slot {
+    std::atomic<const Part*> kept = nullptr;
+    std::shared_ptr<const Part> owner;
+  };
+
+  template <typename Part>
+  Loan<Part> borrow(Slot<Part>& slot, const auto& read_part);
+
+  const TensorSource& source_;
+  size_t memory_limit_;
+  std::atomic<size_t> kept_bytes_ = 0;
+  Slot<Head> head_;
+  std::vector<Slot<Layer>> layers_;
+  std::vector<Slot<Expert>> experts_;
+};
+
+}  // namespace moehub

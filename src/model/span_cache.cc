@@ -1,0 +1,100 @@
+#include "model/span_cache.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/check.h"
+#include "kernels/fixed_point.h"
+
+namespace moehub {
+namespace {
+
+uint32_t slots_for(const ModelConfig& config, uint32_t layer, uint32_t capacity) {
+  const uint32_t rows =
+      config.attends_to_all(layer) ? capacity : std::min(capacity, config.window + kRingSlack);
+  return round_up(std::max(rows, 1U), HeadCache::kSlotMultiple);
+}
+
+// Positions [0, length) of caches in which they have the same slots.
+void copy_slots(const HeadCache& from, const HeadCache& to, uint32_t length) {
+  const size_t slots = std::min<size_t>(round_up(length, kTile), to.slots);
+  std::memcpy(to.exponents(), from.exponents(), slots);
+  std::memcpy(to.keys(), from.keys(), slots * to.head_size);
+  std::memcpy(to.values(), from.values(), slots * to.head_size);
+}
+
+}  // namespace
+
+size_t SpanCache::bytes_for(const ModelConfig& config, uint32_t first_layer, uint32_t layer_count,
+                            uint32_t capacity) {
+  size_t slots = 0;
+  for (uint32_t i = 0; i < layer_count; ++i) slots += slots_for(config, first_layer + i, capacity);
+  return slots * config.kv_heads * HeadCache::row_bytes(config.head_size);
+}
+
+SpanCache::SpanCache(const ModelConfig& config, uint32_t first_layer, uint32_t layer_count, uint32_t capacity)
+    : first_layer_(first_layer),
+      kv_heads_(config.kv_heads),
+      capacity_(capacity),
+      head_row_bytes_(HeadCache::row_bytes(config.head_size)),
+      memory_(allocate_lazy_pages(bytes_for(config, first_layer, layer_count, capacity))) {
+  heads_.reserve(size_t{layer_count} * kv_heads_);
+  uint8_t* next = memory_.get();
+  for (uint32_t layer = first_layer; layer < first_layer + layer_count; ++layer) {
+    const uint32_t slots = slots_for(config, layer, capacity);
+    for (uint32_t head = 0; head < kv_heads_; ++head, next += slots * head_row_bytes_) {
+      heads_.push_back({{next, slots, config.head_size}, !config.attends_to_all(layer)});
+    }
+    if (config.attends_to_all(layer)) full_heads_ += kv_heads_;
+  }
+}
+
+size_t SpanCache::row_bytes(bool with_window_layers) const {
+  return (with_window_layers ? heads_.size() : full_heads_) * head_row_bytes_;
+}
+
+void SpanCache::export_rows(uint32_t from, uint32_t to, bool with_window_layers, Bytes& out) const {
+  MOEHUB_CHECK(from <= to && to <= capacity_);
+  const size_t start = out.size();
+  out.resize(start + (to - from) * row_bytes(with_window_layers));
+  uint8_t* row = out.data() + start;
+  for (const auto& [cache, is_window] : heads_) {
+    if (is_window && !with_window_layers) continue;
+    for (uint32_t position = from; position < to; ++position, row += head_row_bytes_)
+      cache.read(position, row);
+  }
+}
+
+bool SpanCache::import_rows(uint32_t from, uint32_t to, bool with_window_layers, ByteView rows) {
+  if (from > to || to > capacity_ || rows.size() != (to - from) * row_bytes(with_window_layers)) return false;
+  for (size_t end = head_row_bytes_; end <= rows.size(); end += head_row_bytes_) {
+    const uint8_t exponents = rows[end - 1];
+    if (std::max(exponents & 15, exponents >> 4) > kCacheExponentLimit) return false;
+  }
+  // A mirror's lines are cold, and stores would wait for them one after another.
+  if (with_window_layers) {
+    for (const Head& head : heads_) head.cache.prefetch(from);
+  }
+  const uint8_t* row = rows.data();
+  for (const auto& [cache, is_window] : heads_) {
+    if (is_window && !with_window_layers) continue;
+    for (uint32_t position = from; position < to; ++position, row += head_row_bytes_)
+      cache.write(position, row);
+  }
+  return true;
+}
+
+void SpanCache::copy_from(const SpanCache& other, uint32_t length) {
+  MOEHUB_CHECK(first_layer_ == other.first_layer_ && heads_.size() == other.heads_.size());
+  MOEHUB_CHECK(length <= capacity_ && length <= other.capacity_);
+  // Rings differ in size only where the capacity cut one short, and then `length` has wrapped neither.
+  for (size_t i = 0; i < heads_.size(); ++i) copy_slots(other.heads_[i].cache, heads_[i].cache, length);
+}
+
+HeadCache SpanCache::head(uint32_t layer, uint32_t kv_head) const {
+  const size_t index = size_t{layer - first_layer_} * kv_heads_ + kv_head;
+  MOEHUB_CHECK(index < heads_.size());
+  return heads_[index].cache;
+}
+
+}  // namespace moehub

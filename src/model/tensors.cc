@@ -1,0 +1,131 @@
+#include "model/tensors.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include <fmt/format.h>
+
+#include "kernels/fixed_point.h"
+#include "kernels/layouts.h"
+
+namespace moehub {
+namespace {
+
+ExpertSpec expert_named(const ModelConfig& config, const std::string& name, const std::string& group) {
+  return {{name + ".gate_up", group, 2 * config.expert_width, config.hidden},
+          {name + ".down", group, config.hidden, config.expert_width}};
+}
+
+TensorSpec gains_named(const ModelConfig& config, const std::string& name, const std::string& group) {
+  return {name + ".gain", TensorType::kInt16, {config.hidden}, group};
+}
+
+template <typename T>
+Result<> read_values(const TensorSource& source, const TensorSpec& spec, std::vector<T>& out) {
+  out.resize(tensor_bytes(spec) / sizeof(T));
+  return source.read(spec, {reinterpret_cast<uint8_t*>(out.data()), out.size() * sizeof(T)});
+}
+
+Result<> read_within(const TensorSource& source, const TensorSpec& spec, int32_t limit,
+                     std::vector<int16_t>& out) {
+  return read_values(source, spec, out).and_then([&]() -> Result<> {
+    if (std::ranges::all_of(out, [limit](int32_t value) { return std::abs(value) <= limit; })) return {};
+    return fail(fmt::format("tensor {} has a value outside -{}..{}", spec.name, limit, limit));
+  });
+}
+
+}  // namespace
+
+Result<> check_supported(const ModelConfig& config) {
+  struct Range {
+    const char* field;
+    uint64_t value;
+    uint64_t least;
+    uint64_t most;
+    uint64_t multiple = 1;
+  };
+  constexpr uint32_t kWidest = 8192;
+  constexpr uint32_t kLongest = 1U << 17;
+  const Range ranges[] = {
+      {"layers", config.layers, 1, 256},
+      {"experts", config.experts, 1, 1024},
+      {"experts_per_token", config.experts_per_token, 1, std::min(config.experts, 16U)},
+      {"hidden", config.hidden, kTile, kWidest, kTile},
+      {"expert_width", config.expert_width, kTile, kWidest, kTile},
+      {"head_size", config.head_size, kTile, kHeadSizeLimit, kTile},
+      {"kv_heads", config.kv_heads, 1, kWidest / kHeadSizeLimit},
+      {"query_heads", config.query_heads, config.kv_heads, kWidest / kHeadSizeLimit, config.kv_heads},
+      {"vocabulary", config.vocabulary, 2, 1U << 16},
+      {"context_limit", config.context_limit, 2, kLongest},
+      {"window", config.window, 1, kLongest},
+      {"full_attention_period", config.full_attention_period, 1, UINT32_MAX},
+      {"eos_token", config.eos_token, 0, config.vocabulary - 1},
+  };
+  for (const auto& [field, value, least, most, multiple] : ranges) {
+    if (value >= least && value <= most && value % multiple == 0) continue;
+    return fail(fmt::format("{} is {}, but must be {}from {} to {}", field, value,
+                            multiple > 1 ? fmt::format("a multiple of {} ", multiple) : "", least, most));
+  }
+  return {};
+}
+
+ExpertSpec expert_spec(const ModelConfig& config, uint32_t layer, uint32_t expert) {
+  return expert_named(config, fmt::format("layers.{}.experts.{}", layer, expert),
+                      fmt::format("layer-{:03}-experts-{:03}", layer, expert - expert % kExpertsPerGroup));
+}
+
+LayerSpec layer_spec(const ModelConfig& config, uint32_t layer) {
+  const std::string prefix = fmt::format("layers.{}.", layer);
+  const std::string group = fmt::format("layer-{:03}", layer);
+  return {
+      gains_named(config, prefix + "attention_norm", group),
+      {prefix + "qkv", group, (config.query_heads + 2 * config.kv_heads) * config.head_size, config.hidden},
+      {prefix + "attention_output", group, config.hidden, config.query_heads * config.head_size},
+      gains_named(config, prefix + "expert_norm", group),
+      {prefix + "router", group, config.experts, config.hidden},
+      expert_named(config, prefix + "shared", group)};
+}
+
+HeadSpec head_spec(const ModelConfig& config) {
+  return {{"embedding", "head", config.vocabulary, config.hidden},
+          gains_named(config, "final_norm", "head"),
+          {"head", "head", config.vocabulary, config.hidden}};
+}
+
+std::vector<TensorSpec> model_tensors(const ModelConfig& config) {
+  std::vector<TensorSpec> tensors;
+  const auto add = [&tensors](const auto&... matrices) {
+    (tensors.insert(tensors.end(), {matrices.weight(), matrices.scale()}), ...);
+  };
+  const HeadSpec head = head_spec(config);
+  tensors.push_back(head.norm);
+  add(head.embedding, head.output);
+  for (uint32_t layer = 0; layer < config.layers; ++layer) {
+    const LayerSpec dense = layer_spec(config, layer);
+    tensors.insert(tensors.end(), {dense.attention_norm, dense.expert_norm});
+    add(dense.qkv, dense.attention_output, dense.router, dense.shared.gate_up, dense.shared.down);
+    for (uint32_t id = 0; id < config.experts; ++id) {
+      const ExpertSpec expert = expert_spec(config, layer, id);
+      add(expert.gate_up, expert.down);
+    }
+  }
+  return tensors;
+}
+
+size_t tensor_bytes(const TensorSpec& tensor) {
+  size_t bytes = size_t{1} << static_cast<int>(tensor.type);
+  for (const uint32_t extent : tensor.shape) bytes *= extent;
+  return bytes;
+}
+
+Result<> read_matrix(const TensorSource& source, const MatrixSpec& spec, Matrix& out) {
+  return read_values(source, spec.weight(), out.weights).and_then([&] {
+    return read_within(source, spec.scale(), kScaleLimit, out.scales);
+  });
+}
+
+Result<> read_gains(const TensorSource& source, const TensorSpec& spec, std::vector<int16_t>& out) {
+  return read_within(source, spec, kGainLimit, out);
+}
+
+}  // namespace moehub

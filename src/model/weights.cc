@@ -1,0 +1,133 @@
+#include "model/weights.h"
+
+#include <cstring>
+#include <utility>
+
+#include "base/check.h"
+#include "kernels/plain.h"
+#include "model/hidden.h"
+#include "model/tensors.h"
+
+namespace moehub {
+namespace {
+
+size_t packed_bytes(const MatrixSpec& spec) { return PackedMatrix::bytes_for(spec.outputs, spec.inputs); }
+size_t packed_bytes(const TensorSpec& gains) { return round_up(tensor_bytes(gains), kCacheLine); }
+size_t packed_bytes(const ExpertSpec& spec) { return packed_bytes(spec.gate_up) + packed_bytes(spec.down); }
+
+// Packs tensors one after another, in the order of their use, until one fails to load.
+class Packer {
+ public:
+  Packer(const TensorSource& source, uint8_t* storage) : source_(source), next_(storage) {}
+
+  PackedMatrix add(const MatrixSpec& spec) {
+    if (outcome_) outcome_ = read_matrix(source_, spec, matrix_);
+    if (!outcome_) return {};
+    return PackedMatrix::pack(matrix_.weights, matrix_.scales, take(packed_bytes(spec)));
+  }
+  const int16_t* add(const TensorSpec& spec) {
+    std::vector<int16_t> gains;
+    if (outcome_) outcome_ = read_gains(source_, spec, gains);
+    if (!outcome_) return nullptr;
+    return static_cast<const int16_t*>(
+        std::memcpy(take(packed_bytes(spec)), gains.data(), tensor_bytes(spec)));
+  }
+  Expert add(const ExpertSpec& spec) { return {add(spec.gate_up), add(spec.down)}; }
+
+  // Every token's compact hidden state, ready to copy.
+  const uint8_t* add_embedding(const MatrixSpec& spec) {
+    if (outcome_) outcome_ = read_matrix(source_, spec, matrix_);
+    if (!outcome_) return nullptr;
+    const uint8_t* first = next_;
+    for (size_t token = 0; token < spec.outputs; ++token) {
+      const Bytes hidden = plain::embed(std::span(matrix_.weights).subspan(token * spec.inputs, spec.inputs),
+                                        matrix_.scales[token]);
+      std::ranges::copy(hidden, take(hidden.size()));
+    }
+    return first;
+  }
+
+  template <typename Weights>
+  Result<Weights> finish(const Weights& weights) const {
+    return outcome_.map([&] { return weights; });
+  }
+
+ private:
+  uint8_t* take(size_t bytes) { return std::exchange(next_, next_ + bytes); }
+
+  const TensorSource& source_;
+  uint8_t* next_;
+  Matrix matrix_;
+  Result<> outcome_;
+};
+
+}  // namespace
+
+size_t LayerWeights::bytes_for(const ModelConfig& config) {
+  const LayerSpec spec = layer_spec(config, 0);
+  return packed_bytes(spec.attention_norm) + packed_bytes(spec.qkv) + packed_bytes(spec.attention_output) +
+         packed_bytes(spec.expert_norm) + packed_bytes(spec.router) + packed_bytes(spec.shared);
+}
+
+Result<LayerWeights> LayerWeights::load(const TensorSource& source, uint32_t layer) {
+  MOEHUB_CHECK(layer < source.config().layers);
+  const LayerSpec spec = layer_spec(source.config(), layer);
+  LayerWeights weights;
+  weights.layer_ = layer;
+  weights.memory_ = allocate_huge_pages(bytes_for(source.config()));
+  Packer packer(source, weights.memory_.get());
+  weights.attention_gains_ = packer.add(spec.attention_norm);
+  weights.qkv_ = packer.add(spec.qkv);
+  weights.attention_output_ = packer.add(spec.attention_output);
+  weights.expert_gains_ = packer.add(spec.expert_norm);
+  weights.router_ = packer.add(spec.router);
+  weights.shared_ = packer.add(spec.shared);
+  return packer.finish(weights);
+}
+
+size_t ExpertWeights::bytes_for(const ModelConfig& config, uint32_t count) {
+  return count * packed_bytes(expert_spec(config, 0, 0));
+}
+
+Result<ExpertWeights> ExpertWeights::load(const TensorSource& source, uint32_t layer, uint32_t first_expert,
+                                          uint32_t count) {
+  const ModelConfig& config = source.config();
+  MOEHUB_CHECK(layer < config.layers && uint64_t{first_expert} + count <= config.experts);
+  ExpertWeights weights;
+  weights.layer_ = layer;
+  weights.first_expert_ = first_expert;
+  weights.count_ = count;
+  weights.stride_ = bytes_for(config, 1);
+  weights.memory_ = allocate_huge_pages(count * weights.stride_);
+  Packer packer(source, weights.memory_.get());
+  for (uint32_t index = 0; index < count; ++index) {
+    const Expert expert = packer.add(expert_spec(config, layer, first_expert + index));
+    if (index == 0) weights.first_ = expert;
+  }
+  return packer.finish(weights);
+}
+
+size_t HeadWeights::bytes_for(const ModelConfig& config) {
+  const HeadSpec spec = head_spec(config);
+  return packed_bytes(spec.norm) + packed_bytes(spec.output) + config.vocabulary * hidden_bytes(config);
+}
+
+Result<HeadWeights> HeadWeights::load(const TensorSource& source) {
+  const HeadSpec spec = head_spec(source.config());
+  HeadWeights weights;
+  weights.vocabulary_ = source.config().vocabulary;
+  weights.hidden_bytes_ = hidden_bytes(source.config());
+  weights.memory_ = allocate_huge_pages(bytes_for(source.config()));
+  Packer packer(source, weights.memory_.get());
+  weights.gains_ = packer.add(spec.norm);
+  weights.output_ = packer.add(spec.output);
+  weights.embedded_ = packer.add_embedding(spec.embedding);
+  return packer.finish(weights);
+}
+
+void HeadWeights::embed(Token token, uint8_t* hidden) const {
+  MOEHUB_CHECK(token < vocabulary_);
+  std::memcpy(hidden, embedded_ + token * hidden_bytes_, hidden_bytes_);
+}
+
+}  // namespace moehub

@@ -1,0 +1,243 @@
+// The batched path against the reference, however rows, experts and caches are arranged.
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "model/layers.h"
+#include "model/presets.h"
+#include "model/reference.h"
+#include "model/synthetic.h"
+#include "model/whole_model.h"
+
+namespace moehub {
+namespace {
+
+// Nothing in it is a whole panel, block or vector.
+ModelConfig ragged_config() {
+  return {.name = "ragged",
+          .layers = 3,
+          .experts = 7,
+          .experts_per_token = 3,
+          .hidden = 144,
+          .expert_width = 80,
+          .query_heads = 10,
+          .kv_heads = 2,
+          .head_size = 48,
+          .vocabulary = 259,
+          .window = 21,
+          .full_attention_period = 2,
+          .seed = 5};
+}
+
+// A random text, and the reference's checksum after each of its tokens.
+struct Text {
+  Text(const TensorSource& source, size_t length, uint64_t seed) {
+    const ReferenceModel model(source);
+    ReferenceStream stream(model);
+    for (size_t i = 0; i < length; ++i) {
+      tokens.push_back(random_at(seed, i) % source.config().vocabulary);
+      EXPECT_TRUE(stream.feed(tokens.back()));
+      checksums.push_back(stream.checksum());
+    }
+  }
+
+  std::vector<Token> tokens;
+  std::vector<uint64_t> checksums;
+};
+
+class BatchTest : public testing::TestWithParam<Isa> {
+ protected:
+  void SetUp() override { force_isa(GetParam()); }
+  void TearDown() override { force_isa(*configured_isa()); }
+
+  void use(const ModelConfig& config) {
+    source_ = SyntheticWeights(config);
+    model_ = WholeModel::load(source_).value();
+  }
+  const ModelConfig& config() const { return source_.config(); }
+  SpanCache make_cache(uint32_t capacity) const { return {config(), 0, config().layers, capacity}; }
+
+  // Runs positions [from, to) in pieces, and checks every row.
+  void expect_reference(const Text& text, SpanCache& cache, uint32_t from, uint32_t to, uint32_t piece = 64,
+                        ThreadPool* pool = nullptr) const {
+    Batch batch(config(), pool);
+    for (; from < to; from += piece) {
+      batch.clear();
+      model_.add_tokens(batch, cache, from, std::span(text.tokens).subspan(from, std::min(piece, to - from)));
+      model_.run_layers(batch);
+      for (size_t row = 0; row < batch.rows(); ++row) {
+        ASSERT_EQ(hidden_checksum(batch.hidden(row)), text.checksums[from + row])
+            << "position " << from + row;
+      }
+    }
+  }
+
+  SyntheticWeights source_{{}};
+  WholeModel model_;
+};
+
+INSTANTIATE_TEST_SUITE_P(EveryIsa, BatchTest, testing::ValuesIn(supported_isas()),
+                         [](const auto& info) { return std::string(isa_name(info.param)); });
+
+TEST_P(BatchTest, SelfTestPasses) {
+  const Result<> outcome = arithmetic_self_test();
+  EXPECT_TRUE(outcome) << outcome.error().message;
+}
+
+TEST_P(BatchTest, AnyCutOfAPromptGivesTheReferenceBits) {
+  for (const ModelConfig& shape : {ragged_config(), *find_preset("tiny"), *find_preset("fernhollow")}) {
+    use(shape);
+    const uint32_t length = shape.layers > 8 ? 150 : 700;
+    const Text text(source_, length, 1);
+    for (const uint32_t piece : {1, 7, 192}) {
+      SpanCache cache = make_cache(length);
+      expect_reference(text, cache, 0, length, piece);
+    }
+  }
+}
+
+TEST_P(BatchTest, StreamsShareBatchesAndStepBack) {
+  use(ragged_config());
+  constexpr uint32_t kLength = 400;
+  struct Stream {
+    Text text;
+    SpanCache cache;
+    uint32_t reached = 0;
+  };
+  std::vector<Stream> streams;
+  for (uint64_t seed = 0; seed < 4; ++seed)
+    streams.push_back({Text(source_, kLength, seed), make_cache(kLength)});
+  std::mt19937 random(1);
+  Batch batch(config(), nullptr);
+  while (streams[0].reached < kLength) {
+    batch.clear();
+    std::vector<uint64_t> expected;
+    for (auto& [text, cache, reached] : streams) {
+      const uint32_t first = reached - (random() % 4 == 0 ? std::min(reached, kRingSlack) : 0);
+      const uint32_t count = std::min<uint32_t>(random() % 40, kLength - first);
+      model_.add_tokens(batch, cache, first, std::span(text.tokens).subspan(first, count));
+      expected.insert(expected.end(), text.checksums.begin() + first, text.checksums.begin() + first + count);
+      reached = std::max(reached, first + count);
+    }
+    model_.run_layers(batch);
+    for (size_t row = 0; row < batch.rows(); ++row)
+      ASSERT_EQ(hidden_checksum(batch.hidden(row)), expected[row]);
+  }
+}
+
+TEST_P(BatchTest, RemoteExpertsCombineInAnyOrderWhileOtherBatchesRun) {
+  use(ragged_config());
+  const Text text(source_, 30, 2);
+  SpanCache cache = make_cache(30);
+  Batch batch(config(), nullptr);
+  ExpertBatch server(config(), nullptr);
+  model_.add_tokens(batch, cache, 0, text.tokens);
+  for (uint32_t layer = 0; layer < config().layers; ++layer) {
+    const auto slice = [&](uint32_t first, uint32_t count) {
+      return *ExpertWeights::load(source_, layer, first, count);
+    };
+    batch.attend_and_route(model_.layers[layer]);
+    SpanCache other = make_cache(30);
+    expect_reference(text, other, 0, 9);
+    for (const auto& held : {std::vector{slice(5, 2), slice(0, 1)}, std::vector{slice(1, 2)}}) {
+      server.clear();
+      for (size_t row = 0; row < batch.rows(); ++row)
+        server.add_row(batch.expert_input(row), batch.choices(row));
+      for (const ExpertWeights& weights : held) server.run(weights);
+      for (size_t row = 0; row < batch.rows(); ++row) batch.add_partial(row, server.partial(row));
+    }
+    batch.add_experts(slice(3, 2));
+    batch.add_shared_expert(model_.layers[layer]);
+    batch.finish_layer();
+  }
+  for (size_t row = 0; row < batch.rows(); ++row)
+    EXPECT_EQ(hidden_checksum(batch.hidden(row)), text.checksums[row]);
+}
+
+TEST_P(BatchTest, ThreadsChangeNothing) {
+  ModelConfig wide = ragged_config();
+  wide.layers = 2;
+  wide.hidden = 528;
+  wide.expert_width = 400;
+  use(wide);
+  const Text text(source_, 300, 3);
+  SpanCache cache = make_cache(300);
+  ThreadPool pool(3);
+  expect_reference(text, cache, 0, 300, 150, &pool);
+}
+
+TEST_P(BatchTest, SamplerDrawsTheReferenceTokens) {
+  use(ragged_config());
+  const ReferenceModel reference(source_);
+  ReferenceStream stream(reference);
+  std::vector<Bytes> hiddens(30);
+  std::vector<Sampler::Draw> draws;
+  std::vector<Token> expected;
+  for (uint32_t i = 0; i < hiddens.size(); ++i) {
+    ASSERT_TRUE(stream.feed(i));
+    hiddens[i].assign(stream.hidden().begin(), stream.hidden().end());
+    const Sampling sampling{.seed = i, .temperature = i * 5000, .top_p = 60000, .top_k = i % 3 * 20};
+    draws.push_back({hiddens[i], sampling, i + 1});
+    expected.push_back(*stream.next_token(sampling));
+  }
+  std::vector<Token> tokens(draws.size());
+  Sampler().next_tokens(model_.head, draws, tokens);
+  EXPECT_EQ(tokens, expected);
+}
+
+TEST_P(BatchTest, RowsOfAnotherTextPastTheStepDoNotMatter) {
+  use(ragged_config());
+  SpanCache cache = make_cache(100);
+  expect_reference(Text(source_, 100, 1), cache, 0, 100);
+  expect_reference(Text(source_, 100, 2), cache, 0, 100, 3);
+}
+
+TEST_P(BatchTest, AMirrorCarriesOn) {
+  use(ragged_config());
+  const Text text(source_, 520, 4);
+  SpanCache primary = make_cache(520);
+  SpanCache mirror = make_cache(600);
+  expect_reference(text, primary, 0, 500);
+  for (const auto& [from, to, with_windows] :
+       {std::tuple{0, 470, false}, {470, 499, true}, {499, 500, true}}) {
+    Bytes rows;
+    primary.export_rows(from, to, with_windows, rows);
+    ASSERT_TRUE(mirror.import_rows(from, to, with_windows, rows));
+  }
+  expect_reference(text, mirror, 500, 520);
+}
+
+TEST_P(BatchTest, ACopiedPrefixCarriesOnAtAnyCapacity) {
+  use(ragged_config());
+  const Text text(source_, 520, 5);
+  for (const auto& [filled, length, capacity] : {std::tuple{50, 45, 520}, {500, 333, 400}, {200, 33, 60}}) {
+    SpanCache original = make_cache(filled);
+    expect_reference(text, original, 0, filled);
+    SpanCache copy = make_cache(capacity);
+    copy.copy_from(original, length);
+    expect_reference(text, copy, length, capacity);
+  }
+}
+
+TEST(SpanCacheTest, RefusesRowsThatCannotBeAnExport) {
+  SpanCache cache(ragged_config(), 1, 2, 10);
+  Bytes rows;
+  cache.export_rows(8, 10, true, rows);
+  EXPECT_TRUE(cache.import_rows(8, 10, true, rows));
+  EXPECT_FALSE(cache.import_rows(9, 11, true, rows));
+  EXPECT_FALSE(cache.import_rows(10, 8, true, rows));
+  EXPECT_FALSE(cache.import_rows(8, 9, true, rows));
+  EXPECT_FALSE(cache.import_rows(8, 10, false, rows));
+
+  const Bytes before = rows;
+  rows.front() ^= 1;
+  rows.back() = kCacheExponentLimit + 1;
+  EXPECT_FALSE(cache.import_rows(8, 10, true, rows));
+  rows.clear();
+  cache.export_rows(8, 10, true, rows);
+  EXPECT_EQ(rows, before);
+}
+
+}  // namespace
+}  // namespace moehub
