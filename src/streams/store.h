@@ -34,8 +34,10 @@ class Store {
   virtual void scan(std::string first, std::string end, size_t limit, ReadDone done) = 0;
   // There is room left only for the streams already admitted.
   virtual bool low_on_space() const = 0;
-  // Runs the callbacks that are due. Returns when to poll again, or kNever if the store wakes its caller.
-  virtual Micros poll() = 0;
+  // Runs the callbacks that are due.
+  virtual void poll() = 0;
+  // When to poll next, for a store that does not wake its caller.
+  virtual Micros due_at() const { return kNever; }
 };
 
 }  // namespace moehub

@@ -72,14 +72,15 @@ class MemoryStore final : public Store {
 
   bool low_on_space() const override { return disk_.low || disk_.full; }
 
-  Micros poll() override {
+  void poll() override {
     while (!steps_.empty() && steps_.front().first <= clock_.now()) {
       const auto step = std::move(steps_.front().second);
       steps_.pop_front();
       step();
     }
-    return steps_.empty() ? kNever : steps_.front().first;
   }
+
+  Micros due_at() const override { return steps_.empty() ? kNever : steps_.front().first; }
 
  private:
   // A write takes two steps, so each gets half of the latency.

@@ -1,0 +1,174 @@
+#pragma once
+
+// Between the control lanes of one group's coordinators; docs/records.md explains the protocol. Every message
+// but MemberStatus is preceded by the 64-bit session that its receiver gave to its sender.
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/request.h"
+#include "protocol/actor.h"
+
+namespace moehub {
+
+// How far a member's answers about one record can be relied on.
+enum class Trust : uint8_t {
+  kNone,   // it may have forgotten what it said before it started
+  kSaves,  // its disk seems intact: enough for anything but cutting an answer short
+  kFull,
+};
+
+// The part of a record that is written once.
+struct Origin {
+  Request request;
+  // The boot id of each member when the record was made, or 0. That boot cannot have forgotten the record.
+  std::vector<uint64_t> boots;
+  bool keyed = false;  // the id is not random, so the record may be older than `boots` say
+};
+
+// A member's place in the vote on one ending. Everyone starts at ballot 0, whose value is "carry on".
+struct Stand {
+  uint64_t promised = 0;
+  uint64_t accepted = 0;
+  bool operator==(const Stand&) const = default;
+};
+
+struct Ending {
+  Finish reason = Finish::kNone;  // as a ballot's value, kNone means "carry on"
+  uint32_t length = 0;
+};
+
+// The part of a record that grows.
+struct Progress {
+  std::vector<Token> tokens;
+  Finish complete = Finish::kNone;  // set if the last token completes the answer
+  uint32_t saved = 0;               // tokens known to be on a majority
+  uint64_t driver = 0;
+  Stand stand;
+  Finish wanted = Finish::kNone;  // why stand.promised was called
+  Ending value;                   // of stand.accepted
+  Finish ending = Finish::kNone;  // chosen, at tokens.size()
+  Micros ended_wall = 0;
+};
+
+struct RecordCopy {
+  StreamId id;
+  Origin origin;
+  Progress progress;
+};
+
+// A place in a member's changes, meaningful for one of its boots.
+struct ChangeCursor {
+  uint64_t unfinished = 0;
+  uint64_t finished = 0;
+  bool operator==(const ChangeCursor&) const = default;
+};
+
+// The greeting and the heartbeat.
+struct MemberStatus {
+  static constexpr MessageKind kKind = 0x0301;
+  std::vector<NodeId> members;
+  uint64_t boot = 0;
+  uint64_t session = 0;  // for the receiver to use; replaced whenever its boot id changes
+  uint64_t echo = 0;     // the session that the receiver last gave
+  bool hears_you = false;
+  uint64_t write_counter = 0;  // 0 until the receiver has said what it remembers
+  uint64_t your_write_counter = 0;
+  Micros wall = 0;
+  bool can_write = false;
+  bool disk_low = false;
+  std::vector<uint32_t> lost_versions;
+  ChangeCursor head;
+};
+
+struct TokenRun {
+  StreamId id;
+  uint32_t first = 0;
+  uint32_t count = 0;
+  uint32_t prefix_hash = 0;  // of the tokens before `first`
+  Finish complete = Finish::kNone;
+  uint64_t driver = 0;
+};
+
+// New tokens and claims of many streams, from their driver. The token log stores the same form.
+struct TokenRuns {
+  static constexpr MessageKind kKind = 0x0302;
+  std::vector<TokenRun> runs;
+  std::vector<Token> tokens;  // of each run in turn
+};
+
+// What the sender has on disk. It is the acknowledgement of a save, a promise and an acceptance alike.
+struct DiskReport {
+  StreamId id;
+  uint32_t length = 0;
+  uint32_t hash = 0;
+  uint32_t saved = 0;
+  Trust trust = Trust::kNone;
+  bool ended = false;          // the sender knows the ending; this is news, not a vote
+  std::optional<Stand> stand;  // absent at ballot 0
+};
+
+struct DiskReports {
+  static constexpr MessageKind kKind = 0x0303;
+  std::vector<DiskReport> reports;
+};
+
+struct RecordQuestion {
+  StreamId id;
+  uint32_t number = 0;
+};
+
+// Answered by DiskReports or RecordsLacked, unless the receiver cannot be trusted to say.
+struct AskRecords {
+  static constexpr MessageKind kKind = 0x0304;
+  std::vector<RecordQuestion> questions;
+};
+
+// Only from a current member.
+struct RecordsLacked {
+  static constexpr MessageKind kKind = 0x0305;
+  std::vector<RecordQuestion> questions;
+};
+
+struct FetchRecords {
+  static constexpr MessageKind kKind = 0x0306;
+  uint64_t number = 0;
+  std::vector<StreamId> ids;
+};
+
+// The answer to a fetch, or with number 0 a new record or ballot.
+struct RecordCopies {
+  static constexpr MessageKind kKind = 0x0307;
+  uint64_t number = 0;
+  std::vector<RecordCopy> copies;
+};
+
+struct PullChanges {
+  static constexpr MessageKind kKind = 0x0308;
+  uint64_t number = 0;
+  ChangeCursor after;
+  bool current = false;
+};
+
+// Enough to tell whether a copy is worth fetching.
+struct RecordSummary {
+  StreamId id;
+  uint32_t length = 0;
+  uint32_t saved = 0;
+  uint64_t driver = 0;
+  std::optional<Stand> stand;
+  std::optional<Micros> ended_wall;
+};
+
+// Every unfinished record that changed after the cursor, then a page of the finished ones.
+struct RecordChanges {
+  static constexpr MessageKind kKind = 0x0309;
+  uint64_t number = 0;
+  std::vector<RecordSummary> summaries;
+  ChangeCursor through;
+  bool more = false;
+  bool current = false;
+};
+
+}  // namespace moehub

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "streams/disk_format.h"
+#include "streams/group.h"
+#include "streams/record.h"
+#include "streams/store.h"
+
+namespace moehub {
+
+using Records = std::unordered_map<StreamId, Record>;
+
+// Group commit: one write is in flight, and the next takes everything that changed meanwhile. New tokens of
+// all streams go into one slot of a ring, and a record is rewritten before the ring comes round to its oldest
+// slot.
+class Committer {
+ public:
+  // Given the report of what is now on disk. The record may have changed again since.
+  using OnDurable = std::function<void(Record&, const DiskReport&)>;
+
+  Committer(Records& records, Group& group, Store& store, const Clock& clock, uint32_t log_slots,
+            OnDurable on_durable);
+
+  void start(uint64_t log_position);
+  // The record must then stay in memory until is_clean().
+  void mark(Record& record, Rewrite rewrite);
+  static bool is_clean(const Record& record) {
+    return record.rewrite == Rewrite::kNothing && !record.writing;
+  }
+  // Goes before the records in the next commit.
+  void add(Store::Entry entry) { batch_.push_back(std::move(entry)); }
+  void erase_body(const StreamId& id);
+  Micros poll();
+
+  // Records to be written in full by the next commit.
+  size_t backlog() const { return backlog_; }
+  const std::string& error() const { return error_; }
+  uint64_t commits() const { return commits_; }
+  Micros commit_time() const { return commit_time_; }
+
+ private:
+  void fold_old_slots();
+  void add_record(Record& record);
+  void write(Store::Entries batch);
+  void on_written();
+
+  Records& records_;
+  Group& group_;
+  Store& store_;
+  const Clock& clock_;
+  const uint32_t log_slots_;
+  const OnDurable on_durable_;
+
+  std::vector<Record*> marked_;
+  size_t backlog_ = 0;
+  Store::Entries batch_;
+  LogEntry log_;  // the next slot's
+  std::deque<std::pair<uint64_t, StreamId>> logged_;
+
+  bool busy_ = false;
+  std::vector<std::pair<Record*, DiskReport>> writing_;
+  Store::Entries failed_batch_;
+  Micros retry_at_ = kNever;
+  std::string error_;
+  Micros began_at_ = 0;
+  uint64_t commits_ = 0;
+  Micros commit_time_ = 0;
+};
+
+}  // namespace moehub

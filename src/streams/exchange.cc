@@ -1,0 +1,287 @@
+#include "streams/exchange.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "streams/quorum.h"
+
+namespace moehub {
+namespace {
+
+// A fraction of one commit's time. Without it a busy lane would write to each peer for nearly every token.
+constexpr Micros kRunsGap = 200;
+constexpr Micros kRetryTick = 20 * kMillisecond;
+constexpr Micros kFirstRetry = 40 * kMillisecond;
+constexpr Micros kBallotTime = 100 * kMillisecond;
+constexpr uint32_t kMostDoublings = 4;
+
+bool wants_ending(const Record& record) {
+  return record.sealed() || record.diverged || record.calling != Finish::kNone;
+}
+
+bool needs_answers(const Record& record) {
+  if (record.ended() || record.dropped) return false;
+  return wants_ending(record) || record.progress.complete != Finish::kNone ||
+         record.watch == Watch::kOpening ||
+         (record.watch == Watch::kOpened && record.progress.saved < record.length());
+}
+
+}  // namespace
+
+Exchange::Exchange(Group& group, RecordTable& table, Repair& repair, const Clock& clock)
+    : group_(group), table_(table), repair_(repair), clock_(clock) {}
+
+void Exchange::append(Record& record, uint32_t index, Token token, Finish finish) {
+  if (index > record.length()) return;
+  const TokenRun run{.first = index, .prefix_hash = record.hash_before(index), .complete = finish};
+  const Growth growth = record.extend(run, {&token, 1});
+  if (growth != Growth::kDiverged) queue_run(record, index);
+  note_growth(record, growth, clock_.now());
+}
+
+uint64_t Exchange::claim(Record& record, uint64_t above) {
+  // The clock keeps numbers rising past claims that this member never heard of, or has forgotten.
+  const uint64_t count = (std::max(record.progress.driver, above) >> kMemberBits) + 1;
+  record.progress.driver = std::max<uint64_t>(count, clock_.wall()) << kMemberBits | group_.self();
+  queue_run(record, record.length());
+  note_growth(record, Growth::kGrew, clock_.now());
+  return record.progress.driver;
+}
+
+void Exchange::queue_run(Record& record, uint32_t first) {
+  if (record.unsent == Record::kAllSent) unsent_.push_back(record.id);
+  record.unsent = std::min(record.unsent, first);
+}
+
+void Exchange::note_growth(Record& record, Growth growth, Micros now) {
+  if (growth == Growth::kGrew) {
+    record.active_at = now;
+    table_.touch(record, Rewrite::kTokens);
+  }
+  record.diverged |= growth == Growth::kDiverged;
+  review(record);
+}
+
+void Exchange::push(const Record& record) { group_.send(group_.peers(), RecordCopies{0, {record.copy()}}); }
+
+void Exchange::ask(const StreamId& id, uint32_t number) { asks_.questions.push_back({id, number}); }
+
+void Exchange::reread(Record& record) {
+  record.answers = {};
+  retry(record, clock_.now());
+}
+
+void Exchange::announce(Record& record) {
+  if (record.watch != Watch::kNone && !std::exchange(record.has_news, true)) news_.push_back(record.id);
+}
+
+void Exchange::take_news(std::vector<StreamId>& ids) {
+  ids.clear();
+  ids.swap(news_);
+}
+
+void Exchange::review(Record& record) {
+  if (record.watch == Watch::kOpening) announce(record);
+  if (record.ended() || record.dropped) return;
+  const uint32_t saved = record.progress.saved;
+  if (const auto ending = tally(record, group_)) {
+    if (ending->reason == Finish::kDiverged) {
+      spdlog::critical(
+          "stream {} stopped after {} tokens: two machines computed different ones, so one is broken",
+          record.id.to_string(), ending->length);
+    }
+    table_.end(record, *ending);
+    return announce(record);
+  }
+  const bool progressed = record.progress.saved > saved;
+  if (progressed) announce(record);
+  if (wants_ending(record)) vote(record);
+  if (progressed || !record.attended) {
+    record.retries = 0;
+    record.retry_at = 0;
+  }
+  if (!record.attended && needs_answers(record)) {
+    record.attended = true;
+    attended_.push_back(record.id);
+  }
+}
+
+void Exchange::vote(Record& record) {
+  Progress& progress = record.progress;
+  const Micros now = clock_.now();
+  const bool left_alone = progress.stand.promised == record.seen_ballot && now >= record.vote_at;
+  if (left_alone && may_call_ballot(record, group_)) {
+    if (record.sealed()) MOEHUB_PROBE("records.ballot_taken_over");
+    // The random part keeps a member that lost its disk from using a ballot twice.
+    const uint64_t round = (progress.stand.promised >> 32) + 1;
+    record.own_ballot = round << 32 | static_cast<uint32_t>(group_.random() << kMemberBits) | group_.self();
+    progress.stand.promised = record.own_ballot;
+    if (record.calling != Finish::kNone) progress.wanted = record.calling;
+    if (record.diverged) progress.wanted = Finish::kDiverged;
+    table_.touch(record, Rewrite::kProgress);
+    push(record);
+  } else if (progress.stand.promised == record.own_ballot && progress.stand.accepted != record.own_ballot) {
+    if (const auto value = value_to_propose(record, group_)) {
+      progress.stand.accepted = record.own_ballot;
+      progress.value = *value;
+      table_.touch(record, Rewrite::kProgress);
+      push(record);
+    }
+  }
+  if (std::exchange(record.seen_ballot, progress.stand.promised) != progress.stand.promised) {
+    const Micros time = kBallotTime << std::min(record.ballots_seen++, kMostDoublings);
+    record.vote_at = now + time + static_cast<Micros>(group_.random() % time);
+  }
+}
+
+void Exchange::take_answer(Record& record, Member from, const DiskReport& report) {
+  Answer& answer = record.answers[from];
+  const uint64_t session = group_.session(from);
+  const uint32_t agreed = answer.session == session ? std::min(answer.agreed, report.length) : 0;
+  // A run that was replaced after a divergence must be compared again.
+  const bool replaced = report.length == answer.length && report.hash != answer.hash;
+  answer = {session,      report.stand.value_or(Stand{}), report.length, report.hash,
+            report.saved, replaced ? 0 : agreed,          report.trust};
+  review(record);
+}
+
+void Exchange::on_durable(Record& record, const DiskReport& report) {
+  if (record.dropped) return;
+  if (!report.ended) take_answer(record, group_.self(), report);
+  if (report.trust == Trust::kNone && !report.ended) return;
+  reports_.reports.push_back(report);
+  // The count that this very commit completed, unless that ended the record, which the next report will say.
+  if (!record.ended()) reports_.reports.back().saved = std::min(record.progress.saved, report.length);
+}
+
+std::optional<DiskReport> Exchange::report_of_clean(Record& record) {
+  if (!Committer::is_clean(record)) return std::nullopt;
+  const DiskReport report = record.report(group_.trust_for(record.origin));
+  take_answer(record, group_.self(), report);
+  return report.trust == Trust::kNone ? std::nullopt : std::optional(report);
+}
+
+void Exchange::on_message(Member from, const Envelope& envelope) {
+  envelope.handle<TokenRuns>([&](const TokenRuns& runs) {
+    const Micros now = clock_.now();
+    for_each_run(runs,
+                 [&](const TokenRun& run, std::span<const Token> tokens) { on_run(from, run, tokens, now); });
+  });
+  envelope.handle<DiskReports>([&](const DiskReports& reports) {
+    for (const DiskReport& report : reports.reports) on_report(from, report);
+  });
+  envelope.handle<AskRecords>([&](const AskRecords& asks) {
+    for (const RecordQuestion& question : asks.questions) on_question(from, question);
+    if (!replies_.reports.empty()) group_.send(only(from), std::exchange(replies_, {}));
+    if (!lacked_.questions.empty()) group_.send(only(from), std::exchange(lacked_, {}));
+  });
+}
+
+void Exchange::on_run(Member from, const TokenRun& run, std::span<const Token> tokens, Micros now) {
+  Record* record = table_.find(run.id);
+  if (record == nullptr) {
+    if (table_.find_ended(run.id) == nullptr) repair_.want(from, run.id);
+    return;
+  }
+  if (record->ended() || record->dropped) return;
+  Growth growth = record->extend(run, tokens);
+  if (growth == Growth::kGap) {
+    MOEHUB_PROBE("records.gap");
+    repair_.want(from, run.id);
+  }
+  if (run.driver > record->progress.driver) {
+    record->progress.driver = run.driver;
+    announce(*record);
+    if (growth != Growth::kDiverged) growth = Growth::kGrew;
+  }
+  note_growth(*record, growth, now);
+}
+
+void Exchange::on_report(Member from, const DiskReport& report) {
+  if (report.ended) table_.note_ending_known(from, report.id);
+  Record* record = table_.find(report.id);
+  if (record == nullptr || record->ended()) {
+    const EndedEntry* ended = table_.find_ended(report.id);
+    if (ended == nullptr || report.saved > ended->length) repair_.want(from, report.id);
+    return;
+  }
+  if (record->dropped) return;
+  if (report.ended) return repair_.want(from, report.id);
+  take_answer(*record, from, report);
+  // Running tokens reach this member from their driver, so being behind in them is no reason to fetch yet.
+  const bool urgent = record->watch == Watch::kOpening ||
+                      report.stand.value_or(Stand{}) != record->progress.stand || record->sealed();
+  if (urgent && !record->ended() && is_ahead(record->answers[from], *record)) repair_.want(from, report.id);
+}
+
+void Exchange::on_question(Member from, const RecordQuestion& question) {
+  Record* record = table_.find(question.id);
+  if (record != nullptr && !record->ended() && !table_.is_expired(*record)) {
+    if (is_ahead(record->answers[from], *record)) repair_.want(from, question.id);
+    if (const auto report = report_of_clean(*record)) replies_.reports.push_back(*report);
+  } else if (const EndedEntry* ended = table_.find_ended(question.id)) {
+    replies_.reports.push_back(
+        {.id = question.id, .length = ended->length, .saved = ended->length, .ended = true});
+  } else if (question.number != 0 && group_.current()) {
+    lacked_.questions.push_back(question);
+  }
+}
+
+void Exchange::retry() {
+  const Micros now = clock_.now();
+  if (now < retry_at()) return;
+  for (const StreamId& id : std::exchange(attended_, {})) {
+    Record* record = table_.find(id);
+    if (record == nullptr || !(record->attended = needs_answers(*record))) continue;
+    attended_.push_back(id);
+    if (record->retry_at == 0) record->retry_at = now + kFirstRetry;
+    // An unwatched record that this member may not speak for waits until it may.
+    const bool mute = record->watch == Watch::kNone && group_.trust_for(record->origin) == Trust::kNone;
+    if (now >= record->retry_at && !mute) {
+      MOEHUB_PROBE("records.asked_again");
+      ++record->retries;
+      retry(*record, now);
+    } else if (wants_ending(*record)) {
+      vote(*record);
+    }
+  }
+  retry_at_ = now + kRetryTick;
+}
+
+void Exchange::retry(Record& record, Micros now) {
+  if (const auto report = report_of_clean(record)) reports_.reports.push_back(*report);
+  ask(record.id, 0);
+  const MemberSet peers = answered(record, group_, Trust::kSaves) & group_.live_peers();
+  for (Member member = 0; member < group_.size(); ++member) {
+    if ((peers & only(member)) != 0 && is_ahead(record.answers[member], record))
+      repair_.want(member, record.id);
+  }
+  review(record);
+  record.retry_at = now + (kFirstRetry << std::min(record.retries, kMostDoublings - 1));
+}
+
+Micros Exchange::flush() {
+  // Tokens go before any report that mentions them.
+  if (!unsent_.empty() && (!reports_.reports.empty() || clock_.now() >= runs_at_)) {
+    for (const StreamId& id : unsent_) {
+      Record* record = table_.find(id);
+      if (record == nullptr) continue;
+      const uint32_t first = std::exchange(record->unsent, Record::kAllSent);
+      if (first <= record->length()) record->add_run_to(runs_, first);
+    }
+    group_.send(group_.peers(), runs_);
+    unsent_.clear();
+    runs_.runs.clear();
+    runs_.tokens.clear();
+    runs_at_ = clock_.now() + kRunsGap;
+  }
+  if (!reports_.reports.empty()) group_.send(group_.peers(), reports_);
+  reports_.reports.clear();
+  if (!asks_.questions.empty()) group_.send(group_.peers(), asks_);
+  asks_.questions.clear();
+  return unsent_.empty() ? kNever : runs_at_;
+}
+
+}  // namespace moehub

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <vector>
+
+#include "streams/group.h"
+#include "streams/record_table.h"
+#include "streams/repair.h"
+
+namespace moehub {
+
+// Saving and voting. Drivers send tokens to everyone, everyone reports each commit to everyone, and each
+// member works out from the reports what is saved and chosen. Records that stop moving are asked about again.
+class Exchange {
+ public:
+  Exchange(Group& group, RecordTable& table, Repair& repair, const Clock& clock);
+
+  void append(Record& record, uint32_t index, Token token, Finish finish);
+  uint64_t claim(Record& record, uint64_t above);
+  // Sends the whole record to every peer now.
+  void push(const Record& record);
+  // Asks every peer for its report, or with a number also whether it lacks the record.
+  void ask(const StreamId& id, uint32_t number);
+  // Forgets the peers' answers, so that the next ones show everything saved by now.
+  void reread(Record& record);
+
+  // Acts on any change to the record or its answers.
+  void review(Record& record);
+  void on_durable(Record& record, const DiskReport& report);
+  void on_message(Member from, const Envelope& envelope);
+  // Fills `ids` with the watched records that may have something to tell their watcher.
+  void take_news(std::vector<StreamId>& ids);
+  void announce(Record& record);
+  bool has_news() const { return !news_.empty(); }
+
+  void retry();
+  Micros retry_at() const { return attended_.empty() ? kNever : retry_at_; }
+  Micros flush();
+
+ private:
+  void on_run(Member from, const TokenRun& run, std::span<const Token> tokens, Micros now);
+  void on_report(Member from, const DiskReport& report);
+  void on_question(Member from, const RecordQuestion& question);
+  void note_growth(Record& record, Growth growth, Micros now);
+  void take_answer(Record& record, Member from, const DiskReport& report);
+  // Empty while a commit is pending, since that will report to everyone.
+  std::optional<DiskReport> report_of_clean(Record& record);
+  void queue_run(Record& record, uint32_t first);
+  void vote(Record& record);
+  void retry(Record& record, Micros now);
+
+  Group& group_;
+  RecordTable& table_;
+  Repair& repair_;
+  const Clock& clock_;
+
+  std::vector<StreamId> news_;
+  std::vector<StreamId> attended_;
+  Micros retry_at_ = 0;
+
+  std::vector<StreamId> unsent_;
+  Micros runs_at_ = 0;
+  TokenRuns runs_;
+  DiskReports reports_;
+  AskRecords asks_;
+  DiskReports replies_;
+  RecordsLacked lacked_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,278 @@
+#include "streams/group.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kHeartbeat = 100 * kMillisecond;
+constexpr Micros kSilence = 500 * kMillisecond;
+// Longer than it takes the members of a restarted group to find each other.
+constexpr Micros kAbsence = kSecond;
+constexpr size_t kBootsKept = 64;
+
+}  // namespace
+
+Group::Group(std::vector<NodeId> members, Micros max_clock_skew, const Clock& clock, Transport& transport,
+             uint64_t seed)
+    : max_clock_skew_(max_clock_skew),
+      clock_(clock),
+      transport_(transport),
+      random_(seed ^ clock.wall()),
+      boot_(random_() | 1),
+      peers_(members.size()) {
+  MOEHUB_CHECK(members.size() <= kMaxMembers);
+  std::ranges::sort(members);
+  standing_.write_counters.resize(members.size());
+  standing_.lost_versions.resize(members.size());
+  standing_.members = std::move(members);
+  standing_.self = transport.self().node();
+  const auto self = member_of(standing_.self);
+  MOEHUB_CHECK(self);
+  self_ = *self;
+  alive_ = only(self_);
+  for (Peer& peer : peers_) peer.session = random_() | 1;
+  peers_[self_].status.boot = boot_;
+}
+
+Result<> Group::start(std::optional<Standing> stored) {
+  if (stored) {
+    if (stored->self != standing_.self) return fail("the data folder belongs to another coordinator");
+    if (stored->members != standing_.members) {
+      return fail("the data folder was written by a group with other coordinators");
+    }
+    standing_ = std::move(*stored);
+  }
+  if (standing_.disk != DiskState::kIntact) {
+    if (standing_.boots.size() == kBootsKept) standing_.boots.erase(standing_.boots.begin());
+    standing_.boots.push_back(boot_);
+  }
+  counter_at_start_ = durable_counter_ = standing_.write_counters[self_];
+  polled_at_ = clock_.now();
+  for (Peer& peer : peers_) peer.alive_at = polled_at_;
+  started_ = standing_changed_ = true;
+  return {};
+}
+
+std::optional<Member> Group::member_of(NodeId node) const {
+  const auto found = std::ranges::find(standing_.members, node);
+  if (found == standing_.members.end()) return std::nullopt;
+  return found - standing_.members.begin();
+}
+
+std::optional<Group::Incoming> Group::receive(const Envelope& envelope) {
+  if (!started_ || envelope.kind >> 8 != MemberStatus::kKind >> 8) return std::nullopt;
+  const auto from = member_of(envelope.from.node());
+  if (!from || *from == self_) return std::nullopt;
+  if (envelope.kind == MemberStatus::kKind) {
+    envelope.handle<MemberStatus>([&](MemberStatus& status) { on_status(*from, std::move(status)); });
+    return std::nullopt;
+  }
+  ByteView body = envelope.body;
+  uint64_t session = 0;
+  if (!wire::decode_prefix(body, session) || session != peers_[*from].session) {
+    MOEHUB_PROBE("records.message_of_old_session");
+    return std::nullopt;
+  }
+  return Incoming{*from, {envelope.from, envelope.kind, body}};
+}
+
+void Group::on_status(Member from, MemberStatus status) {
+  if (status.members != standing_.members || status.lost_versions.size() != size()) return;
+  const Micros now = clock_.now();
+  Peer& peer = peers_[from];
+  // A late status of an earlier boot also lands here. That boot can never echo the new session.
+  if (status.boot != peer.status.boot) peer.session = random_() | 1;
+  const bool knows_me = status.echo == peer.session;
+  peer.owed_status |=
+      !knows_me || !status.hears_you || status.session != peer.status.session || (alive_ & only(from)) == 0;
+  if (knows_me) {
+    if ((greeted_ & only(from)) == 0) compare_write_counter(status.your_write_counter);
+    greeted_ |= only(from);
+    standing_.write_counters[from] = std::max(standing_.write_counters[from], status.write_counter);
+    merge_lost_versions(from, status.lost_versions);
+  }
+  peer.clock_offset = status.wall - now;
+  peer.heard_at = now;
+  peer.status = std::move(status);
+  const bool alive = knows_me && peer.status.hears_you;
+  alive_ = alive ? alive_ | only(from) : alive_ & ~only(from);
+  // It must have this member's session before anything else that is sent to it.
+  if (alive && peer.owed_status) send_status(from, now);
+}
+
+void Group::compare_write_counter(uint64_t remembered) {
+  if (remembered <= counter_at_start_) return;
+  // Stored with the suspicion, so that the next start is judged only by what happens from here on.
+  standing_.write_counters[self_] = std::max(standing_.write_counters[self_], remembered);
+  standing_changed_ = true;
+  if (current_) return;
+  MOEHUB_PROBE("records.disk_behind");
+  if (standing_.disk != DiskState::kBehind) {
+    spdlog::warn("the stream store is older than a peer remembers; older streams wait for every peer");
+  }
+  standing_.disk = DiskState::kBehind;
+  standing_.boots = {boot_};
+}
+
+void Group::merge_lost_versions(Member from, const std::vector<uint32_t>& versions) {
+  for (Member member = 0; member < size(); ++member) {
+    uint32_t version = std::max(standing_.lost_versions[member], versions[member]);
+    if (member == from || member == self_) version += version % 2;
+    standing_changed_ |= std::exchange(standing_.lost_versions[member], version) != version;
+  }
+}
+
+void Group::on_link_down(Address peer) {
+  const auto member = member_of(peer.node());
+  if (!member || *member == self_ || peer.lane() != kControlLane) return;
+  peers_[*member].heard_at = 0;
+  alive_ &= ~only(*member);
+}
+
+Micros Group::poll(const Condition& condition) {
+  if (!started_) return kNever;
+  const Micros now = clock_.now();
+  update_alive(now);
+  const bool to_all = now >= heartbeat_at_ || condition.can_write != condition_.can_write;
+  if (to_all) heartbeat_at_ = now + kHeartbeat;
+  condition_ = condition;
+  for (Member member = 0; member < size(); ++member) {
+    if (member != self_ && (to_all || peers_[member].owed_status)) send_status(member, now);
+  }
+  return heartbeat_at_;
+}
+
+void Group::update_alive(Micros now) {
+  // Time that this process spent paused is not its peers' silence.
+  const Micros paused = std::max<Micros>(0, now - std::exchange(polled_at_, now) - 2 * kHeartbeat);
+  for (Member member = 0; member < size(); ++member) {
+    if (member == self_) continue;
+    Peer& peer = peers_[member];
+    if (peer.heard_at != 0) peer.heard_at = std::min(now, peer.heard_at + paused);
+    if (now - peer.heard_at > kSilence) alive_ &= ~only(member);
+    peer.alive_at = (alive_ & only(member)) != 0 ? now : peer.alive_at + paused;
+  }
+}
+
+void Group::send_status(Member to, Micros now) {
+  Peer& peer = peers_[to];
+  peer.owed_status = false;
+  transport_.send(Address::of(node(to)),
+                  MemberStatus{.members = standing_.members,
+                               .boot = boot_,
+                               .session = peer.session,
+                               .echo = peer.status.session,
+                               .hears_you = peer.heard_at != 0 && now - peer.heard_at <= kSilence,
+                               .write_counter = (greeted_ & only(to)) != 0 ? durable_counter_ : 0,
+                               .your_write_counter = standing_.write_counters[to],
+                               .wall = clock_.wall(),
+                               .can_write = condition_.can_write,
+                               .disk_low = condition_.disk_low,
+                               .lost_versions = standing_.lost_versions,
+                               .head = condition_.head});
+}
+
+void Group::send_scratch(MemberSet to, MessageKind kind) {
+  for (Member member = 0; member < size(); ++member) {
+    if ((to & live_peers() & only(member)) == 0) continue;
+    std::memcpy(scratch_.data(), &peers_[member].status.session, sizeof(uint64_t));
+    transport_.send_bytes(Address::of(node(member)), kind, scratch_);
+  }
+}
+
+MemberSet Group::absent() const {
+  return select(
+      [&](Member member) { return member != self_ && polled_at_ - peers_[member].alive_at >= kAbsence; });
+}
+
+MemberSet Group::lost() const {
+  return select([&](Member member) { return standing_.lost_versions[member] % 2 == 1; });
+}
+
+Result<> Group::declare_lost(NodeId node) {
+  const auto member = member_of(node);
+  if (!member) return fail("it is not a coordinator of this group");
+  if ((alive_ & only(*member)) != 0) return fail("it is running; stop it before declaring it lost");
+  if (!has_majority()) return fail("this coordinator cannot reach a majority");
+  standing_.lost_versions[*member] |= 1;
+  standing_changed_ = true;
+  heartbeat_at_ = 0;
+  return {};
+}
+
+bool Group::has_majority() const {
+  return is_majority(alive_ & select([&](Member member) {
+                       return member == self_ ? condition_.can_write : peers_[member].status.can_write;
+                     }));
+}
+
+bool Group::disk_low() const {
+  const MemberSet low = alive_ & select([&](Member member) { return peers_[member].status.disk_low; });
+  return condition_.disk_low || (low != 0 && !is_majority(alive_ & ~low));
+}
+
+std::vector<uint64_t> Group::boots() const {
+  std::vector<uint64_t> boots;
+  boots.reserve(size());
+  for (const Peer& peer : peers_) boots.push_back(peer.status.boot);
+  return boots;
+}
+
+void Group::become_current() {
+  settled_ = current_ = standing_changed_ = true;
+  standing_.disk = DiskState::kIntact;
+  standing_.boots.clear();
+}
+
+Trust Group::trust_for(const Origin& origin) const {
+  if (current_) return Trust::kFull;
+  const uint64_t boot = origin.boots[self_];
+  if (boot == boot_ && !origin.keyed) return Trust::kFull;
+  if (!settled_) return Trust::kNone;
+  if (boot == boot_) return standing_.disk == DiskState::kBehind ? Trust::kSaves : Trust::kFull;
+  const bool kept = standing_.disk == DiskState::kIntact || std::ranges::count(standing_.boots, boot) > 0;
+  return kept ? Trust::kSaves : Trust::kNone;
+}
+
+const Standing& Group::begin_commit() {
+  committing_counter_ = ++standing_.write_counters[self_];
+  standing_changed_ = false;
+  return standing_;
+}
+
+std::vector<Micros> Group::sorted_clocks() const {
+  std::vector<Micros> clocks{clock_.wall()};
+  const Micros now = clock_.now();
+  for (const Peer& peer : peers_) {
+    if (peer.clock_offset) clocks.push_back(now + *peer.clock_offset);
+  }
+  std::ranges::sort(clocks);
+  return clocks;
+}
+
+Micros Group::wall() const {
+  const std::vector<Micros> clocks = sorted_clocks();
+  return clocks[std::min<size_t>(majority(), clocks.size()) - 1];
+}
+
+Micros Group::majority_wall() const {
+  const std::vector<Micros> clocks = sorted_clocks();
+  return clocks.size() < majority() ? 0 : clocks[clocks.size() - majority()];
+}
+
+bool Group::clock_far_off() const {
+  const Micros own_offset = clock_.wall() - clock_.now();
+  return is_majority(live_peers() & select([&](Member member) {
+                       return std::abs(peers_[member].clock_offset.value_or(0) - own_offset) >
+                              max_clock_skew_;
+                     }));
+}
+
+}  // namespace moehub

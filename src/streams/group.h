@@ -1,0 +1,156 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "base/result.h"
+#include "protocol/records.h"
+#include "streams/record.h"
+
+namespace moehub {
+
+// One bit for each member.
+using MemberSet = uint32_t;
+constexpr MemberSet only(Member member) { return 1U << member; }
+
+enum class DiskState : uint8_t { kIntact, kEmpty, kBehind };
+
+// What a member stores about itself and its peers, in every commit.
+struct Standing {
+  std::vector<NodeId> members;
+  NodeId self = 0;
+  std::vector<uint64_t> write_counters;  // its own, and the highest heard from each peer
+  std::vector<uint32_t> lost_versions;   // odd while a member is declared lost
+  DiskState disk = DiskState::kEmpty;    // until it is next current
+  std::vector<uint64_t> boots;           // since the disk became suspect; it has all that they saved
+};
+
+// This member's view of its group: sessions, who is alive, clocks, and how far it may trust its own disk.
+class Group {
+ public:
+  // What the heartbeat says about the rest of the replica.
+  struct Condition {
+    bool can_write = false;
+    bool disk_low = false;
+    ChangeCursor head;
+  };
+  struct Incoming {
+    Member from;
+    Envelope envelope;
+  };
+
+  Group(std::vector<NodeId> members, Micros max_clock_skew, const Clock& clock, Transport& transport,
+        uint64_t seed);
+
+  // Starts greeting, given what the disk held. Refuses another member's disk.
+  Result<> start(std::optional<Standing> stored);
+  // Handles a status itself, and returns any other message that came in the sender's present session.
+  std::optional<Incoming> receive(const Envelope& envelope);
+  void on_link_down(Address peer);
+  Micros poll(const Condition& condition);
+
+  // Skips this member and those that are not alive.
+  template <typename Message>
+  void send(MemberSet to, const Message& message) {
+    if ((to & live_peers()) == 0) return;
+    scratch_.resize(sizeof(uint64_t));
+    wire::encode(message, scratch_);
+    send_scratch(to, Message::kKind);
+  }
+
+  Member size() const { return standing_.members.size(); }
+  Member self() const { return self_; }
+  NodeId node(Member member) const { return member < size() ? standing_.members[member] : 0; }
+  std::optional<Member> member_of(NodeId node) const;
+  MemberSet everyone() const { return only(size()) - 1; }
+  MemberSet peers() const { return everyone() & ~only(self_); }
+  Member majority() const { return size() / 2 + 1; }
+  bool is_majority(MemberSet members) const { return Member(std::popcount(members)) >= majority(); }
+
+  template <typename Test>
+  MemberSet select(Test test) const {
+    MemberSet members = 0;
+    for (Member member = 0; member < size(); ++member) members |= test(member) ? only(member) : 0;
+    return members;
+  }
+
+  MemberSet alive() const { return alive_; }
+  MemberSet live_peers() const { return alive_ & ~only(self_); }
+  // Unreachable for long enough to start without.
+  MemberSet absent() const;
+  // They know this boot, so they have discarded the answers of earlier ones.
+  MemberSet greeted() const { return greeted_; }
+  MemberSet lost() const;
+  Result<> declare_lost(NodeId node);
+  bool has_majority() const;
+  bool disk_low() const;
+  // Changes when the member starts again. Never 0.
+  uint64_t session(Member member) const { return peers_[member].session; }
+  ChangeCursor head_of(Member member) const { return peers_[member].status.head; }
+  std::vector<uint64_t> boots() const;
+
+  // Settled: merged from every peer that it can reach. Current: from all. Both last until it stops.
+  bool settled() const { return settled_; }
+  bool current() const { return current_; }
+  void settle() { settled_ = true; }
+  void become_current();
+  Trust trust_for(const Origin& origin) const;
+  DiskState disk() const { return standing_.disk; }
+
+  bool standing_changed() const { return standing_changed_; }
+  // Counts a commit, and returns what it must store.
+  const Standing& begin_commit();
+  void end_commit() { durable_counter_ = committing_counter_; }
+
+  Micros wall() const;
+  // A time that a majority's clocks have reached, or 0 if too few are known.
+  Micros majority_wall() const;
+  bool clock_far_off() const;
+
+  uint64_t random() { return random_(); }
+
+ private:
+  struct Peer {
+    MemberStatus status;   // the latest
+    uint64_t session = 0;  // given to it
+    Micros heard_at = 0;   // 0 after a broken link
+    Micros alive_at = 0;
+    std::optional<Micros> clock_offset;  // its wall clock, less our monotonic one
+    bool owed_status = false;
+  };
+
+  void on_status(Member from, MemberStatus status);
+  void compare_write_counter(uint64_t remembered);
+  void merge_lost_versions(Member from, const std::vector<uint32_t>& versions);
+  void update_alive(Micros now);
+  void send_status(Member to, Micros now);
+  void send_scratch(MemberSet to, MessageKind kind);
+  std::vector<Micros> sorted_clocks() const;
+
+  const Micros max_clock_skew_;
+  const Clock& clock_;
+  Transport& transport_;
+  std::mt19937_64 random_;
+  uint64_t boot_;
+  Standing standing_;
+  Member self_ = 0;
+  std::vector<Peer> peers_;  // by member, with a place for this one
+  Condition condition_;
+  MemberSet alive_ = 0;
+  MemberSet greeted_ = 0;
+  bool started_ = false;
+  bool settled_ = false;
+  bool current_ = false;
+  bool standing_changed_ = false;
+  uint64_t counter_at_start_ = 0;
+  uint64_t committing_counter_ = 0;
+  uint64_t durable_counter_ = 0;
+  Micros polled_at_ = 0;
+  Micros heartbeat_at_ = 0;
+  Bytes scratch_;
+};
+
+}  // namespace moehub

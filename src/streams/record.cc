@@ -1,0 +1,159 @@
+#include "streams/record.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace moehub {
+namespace {
+
+// One-to-one in each argument, so runs that differ in a single token never hash alike.
+uint32_t next_hash(uint32_t hash, Token token) {
+  hash = (hash + token + 1) * 0x9E3779B1U;
+  return hash ^ (hash >> 15);
+}
+
+std::optional<Stand> unless_initial(Stand stand) {
+  return stand == Stand{} ? std::nullopt : std::optional(stand);
+}
+
+template <typename T>
+bool raise(T& value, T other) {
+  if (other <= value) return false;
+  value = other;
+  return true;
+}
+
+}  // namespace
+
+Record::Record(RecordCopy copy)
+    : id(copy.id), progress(std::move(copy.progress)), origin(std::move(copy.origin)) {
+  hash_new_tokens();
+  diverged = progress.wanted == Finish::kDiverged;
+}
+
+void Record::hash_new_tokens() {
+  while (hashes_.size() <= length()) {
+    hashes_.push_back(next_hash(hashes_.back(), progress.tokens[hashes_.size() - 1]));
+  }
+}
+
+Growth Record::extend(const TokenRun& run, std::span<const Token> tokens) {
+  if (run.first > length()) return Growth::kGap;
+  const size_t held = std::min<size_t>(length() - run.first, tokens.size());
+  if (hashes_[run.first] != run.prefix_hash ||
+      !std::equal(tokens.begin(), tokens.begin() + held, progress.tokens.begin() + run.first)) {
+    return Growth::kDiverged;
+  }
+  if (held == tokens.size()) return Growth::kSame;
+  if (progress.complete != Finish::kNone) return Growth::kDiverged;
+  progress.tokens.insert(progress.tokens.end(), tokens.begin() + held, tokens.end());
+  progress.complete = run.complete;
+  hash_new_tokens();
+  return Growth::kGrew;
+}
+
+Rewrite Record::merge(RecordCopy other) {
+  const Progress& theirs = other.progress;
+  if (ended()) {
+    if (theirs.saved <= length()) return Rewrite::kNothing;
+    MOEHUB_PROBE("records.ending_overruled");
+  } else if (theirs.ending == Finish::kNone) {
+    const bool origin_changed = merge_origin(other.origin);
+    const bool tokens_changed = merge_tokens(theirs);
+    const bool vote_changed = merge_vote(theirs);
+    const bool driver_changed = raise(progress.driver, theirs.driver);
+    if (origin_changed) return Rewrite::kAll;
+    return tokens_changed || vote_changed || driver_changed ? Rewrite::kProgress : Rewrite::kNothing;
+  } else if (theirs.tokens.size() < progress.saved) {
+    // Saved tokens win. Rewriting lists this copy again, so that the other member finds out.
+    MOEHUB_PROBE("records.short_ending_refused");
+    return Rewrite::kProgress;
+  }
+  replace_tokens(theirs);
+  progress = std::move(other.progress);
+  origin = std::move(other.origin);
+  return Rewrite::kAll;
+}
+
+bool Record::merge_origin(const Origin& other) {
+  bool changed = raise(origin.request.created_wall, other.request.created_wall);
+  changed |= raise(origin.request.deadline_wall, other.request.deadline_wall);
+  for (size_t member = 0; member < origin.boots.size(); ++member) {
+    if (origin.boots[member] == 0 || origin.boots[member] == other.boots[member]) continue;
+    origin.boots[member] = 0;
+    changed = true;
+  }
+  return changed;
+}
+
+bool Record::merge_tokens(const Progress& other) {
+  const Growth growth = extend({.complete = other.complete}, other.tokens);
+  if (growth != Growth::kDiverged) {
+    raise(progress.saved, other.saved);
+    return growth == Growth::kGrew;
+  }
+  diverged = true;
+  const uint32_t same = std::ranges::mismatch(progress.tokens, other.tokens).in1 - progress.tokens.begin();
+  const bool theirs_voted_on = other.stand.accepted > progress.stand.accepted && other.value.length > same;
+  if (progress.saved > same || (other.saved <= same && !theirs_voted_on)) {
+    raise(progress.saved, std::min(other.saved, same));
+    return false;
+  }
+  MOEHUB_PROBE("records.diverged_tokens_replaced");
+  replace_tokens(other);
+  progress.value.length = std::min(progress.value.length, length());
+  raise(progress.saved, other.saved);
+  return true;
+}
+
+bool Record::merge_vote(const Progress& other) {
+  const bool promised = raise(progress.stand.promised, other.stand.promised);
+  if (promised) progress.wanted = other.wanted;
+  diverged |= other.wanted == Finish::kDiverged;
+  // A value is only ever held together with its tokens.
+  const bool accepted =
+      other.value.length <= length() && raise(progress.stand.accepted, other.stand.accepted);
+  if (accepted) progress.value = other.value;
+  return promised || accepted;
+}
+
+void Record::replace_tokens(const Progress& other) {
+  progress.tokens = other.tokens;
+  progress.complete = other.complete;
+  hashes_.resize(1);
+  hash_new_tokens();
+  answers = {};
+}
+
+void Record::end(Ending ending, Micros wall) {
+  MOEHUB_CHECK(progress.saved <= ending.length && ending.length <= length());
+  if (ending.length < length()) progress.complete = Finish::kNone;
+  progress.tokens.resize(ending.length);
+  hashes_.resize(ending.length + 1);
+  progress.saved = ending.length;
+  progress.ending = ending.reason;
+  progress.ended_wall = wall;
+}
+
+void Record::add_run_to(TokenRuns& runs, uint32_t first) const {
+  runs.runs.push_back({id, first, length() - first, hashes_[first], progress.complete, progress.driver});
+  runs.tokens.insert(runs.tokens.end(), progress.tokens.begin() + first, progress.tokens.end());
+}
+
+RecordSummary Record::summary() const {
+  return {id, length(), progress.saved, progress.driver, unless_initial(progress.stand), std::nullopt};
+}
+
+DiskReport Record::report(Trust trust) const {
+  return {id, length(), hashes_.back(), progress.saved, trust, ended(), unless_initial(progress.stand)};
+}
+
+bool is_well_formed(const Progress& progress) {
+  const size_t length = progress.tokens.size();
+  if (progress.ending != Finish::kNone) return progress.saved == length;
+  return progress.saved <= length && progress.value.length <= length;
+}
+
+}  // namespace moehub

@@ -1,0 +1,113 @@
+#pragma once
+
+// One member's copy of a record, and the pure rules by which copies grow and merge.
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "protocol/records.h"
+
+namespace moehub {
+
+// An index into the group's sorted members.
+using Member = uint32_t;
+constexpr Member kMaxMembers = 5;
+// The low bits of ballots and driver numbers name their member, which makes them unique.
+constexpr int kMemberBits = 3;
+
+// The latest report from one member.
+struct Answer {
+  uint64_t session = 0;  // void unless this is still the member's session
+  Stand stand;
+  uint32_t length = 0;
+  uint32_t hash = 0;
+  uint32_t saved = 0;
+  uint32_t agreed = 0;  // this many of its tokens are known to equal ours
+  Trust trust = Trust::kNone;
+};
+
+enum class Watch : uint8_t { kNone, kOpening, kOpened };
+// What must be written; each includes those before it.
+enum class Rewrite : uint8_t { kNothing, kTokens, kProgress, kAll };
+enum class Growth : uint8_t { kSame, kGrew, kGap, kDiverged };
+
+struct Record {
+  static constexpr uint32_t kAllSent = UINT32_MAX;
+
+  explicit Record(RecordCopy copy);
+
+  uint32_t length() const { return progress.tokens.size(); }
+  bool ended() const { return progress.ending != Finish::kNone; }
+  // A sealed member acknowledges no save.
+  bool sealed() const {
+    return progress.stand.promised != progress.stand.accepted || progress.value.reason != Finish::kNone;
+  }
+  uint32_t hash_before(uint32_t index) const { return hashes_[index]; }
+
+  Growth extend(const TokenRun& run, std::span<const Token> tokens);
+  // Takes whatever `other` has that this lacks.
+  Rewrite merge(RecordCopy other);
+  void end(Ending ending, Micros wall);
+  // Appends the tokens from `first` on.
+  void add_run_to(TokenRuns& runs, uint32_t first) const;
+  RecordCopy copy() const { return {id, origin, progress}; }
+  RecordSummary summary() const;
+  DiskReport report(Trust trust) const;
+
+  StreamId id;
+  Progress progress;
+  Micros active_at = 0;
+  bool diverged = false;
+
+  // The table's.
+  Rewrite rewrite = Rewrite::kNothing;
+  bool writing = false;
+  bool dropped = false;    // expired while still in use
+  bool unshared = false;   // read from disk at start, and listed by no peer since
+  uint32_t written = 0;    // tokens handed to the store
+  uint64_t logged_at = 0;  // the oldest log position that holds tokens missing from the stored progress
+  uint64_t change = 0;
+
+  // The exchange's.
+  Watch watch = Watch::kNone;
+  bool has_news = false;
+  bool attended = false;
+  Finish calling = Finish::kNone;  // the ending that this member wants
+  uint32_t unsent = kAllSent;
+  uint32_t retries = 0;
+  Micros retry_at = 0;
+  uint64_t own_ballot = 0;
+  uint64_t seen_ballot = 0;
+  uint32_t ballots_seen = 0;
+  Micros vote_at = 0;  // leave seen_ballot alone until then
+  std::array<Answer, kMaxMembers> answers;
+
+  Origin origin;
+
+ private:
+  void hash_new_tokens();
+  bool merge_origin(const Origin& other);
+  bool merge_tokens(const Progress& other);
+  bool merge_vote(const Progress& other);
+  void replace_tokens(const Progress& other);
+
+  std::vector<uint32_t> hashes_{0};  // of each prefix, the empty one first
+};
+
+// Whether the lengths in it stay within its tokens.
+bool is_well_formed(const Progress& progress);
+
+// Calls `visit` with each run and its tokens, and stops at a run that claims more than there are.
+template <typename Visit>
+void for_each_run(const TokenRuns& runs, Visit visit) {
+  std::span<const Token> tokens = runs.tokens;
+  for (const TokenRun& run : runs.runs) {
+    if (run.count > tokens.size()) return;
+    visit(run, tokens.first(run.count));
+    tokens = tokens.subspan(run.count);
+  }
+}
+
+}  // namespace moehub

@@ -1,0 +1,301 @@
+#include "streams/record_table.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kExpiryPeriod = 250 * kMillisecond;
+// Each of these keeps one turn of the lane well under a millisecond.
+constexpr size_t kExpiriesPerTurn = 64;
+constexpr size_t kEndedPerPage = 512;
+constexpr size_t kExpectedRecords = 8192;
+
+}  // namespace
+
+RecordTable::RecordTable(Group& group, Store& store, const Clock& clock, Observer& observer, Micros retention,
+                         uint32_t log_slots)
+    : group_(group),
+      store_(store),
+      clock_(clock),
+      observer_(observer),
+      retention_(retention),
+      committer_(records_, group, store, clock, log_slots, [this](Record& record, const DiskReport& report) {
+        observer_.on_record_durable(record, report);
+        if (record.ended() || record.dropped) release(record);
+      }) {
+  records_.reserve(kExpectedRecords);
+  recover(store, [this](Result<Recovered> recovered) {
+    const Result<> started = recovered.and_then([this](const Recovered& found) {
+      return group_.start(found.header ? std::optional(found.header->standing) : std::nullopt);
+    });
+    if (started) return on_recovered(std::move(*recovered));
+    start_error_ = started.error().message;
+    spdlog::error("cannot use the stream store: {}", start_error_);
+  });
+}
+
+void RecordTable::on_recovered(Recovered recovered) {
+  ready_ = true;
+  committer_.start(recovered.header ? recovered.header->log_position : 0);
+  for (const auto& [id, entry] : recovered.ended) index(id, entry);
+  for (auto& [id, stored] : recovered.unfinished) {
+    const Rewrite rewrite = std::exchange(stored.rewrite, Rewrite::kNothing);
+    Record& record = insert(std::move(stored));
+    record.unshared = true;
+    // The first commit folds in the whole log, so that any slot may be reused.
+    touch(record, rewrite);
+    observer_.on_record_changed(record);
+  }
+}
+
+Micros RecordTable::poll() {
+  if (!ready_) return kNever;
+  for (const StreamId& id : releasing_) {
+    const Record* record = find(id);
+    if (record != nullptr && (record->ended() || record->dropped) && record->watch == Watch::kNone &&
+        Committer::is_clean(*record)) {
+      records_.erase(id);
+    }
+  }
+  releasing_.clear();
+  if (const Micros now = clock_.now(); now >= expire_at_ || majority_wall_ == 0) {
+    majority_wall_ = group_.majority_wall();
+    const bool more = expire_ended();
+    if (!more && majority_wall_ != 0) expire_unfinished();
+    expire_at_ = now + (more ? kMillisecond : kExpiryPeriod);
+  }
+  return std::min(expire_at_, committer_.poll());
+}
+
+Record* RecordTable::find(const StreamId& id) {
+  const auto found = records_.find(id);
+  return found == records_.end() ? nullptr : &found->second;
+}
+
+const EndedEntry* RecordTable::find_ended(const StreamId& id) {
+  const EndedIndex::Item* item = ended_.find(id);
+  return item == nullptr || item->entry.tombstone || has_expired(item->entry.ended_wall) ? nullptr
+                                                                                         : &item->entry;
+}
+
+size_t RecordTable::unfinished_count() const {
+  return std::ranges::count_if(records_,
+                               [](const auto& item) { return !item.second.ended() && !item.second.dropped; });
+}
+
+bool RecordTable::is_expired(const Record& record) const {
+  return record.dropped ||
+         has_expired(record.ended() ? record.progress.ended_wall : record.origin.request.deadline_wall);
+}
+
+Record& RecordTable::insert(Record record) {
+  record.written = record.length();
+  record.active_at = clock_.now();
+  const StreamId id = record.id;
+  return records_.emplace(id, std::move(record)).first->second;
+}
+
+void RecordTable::touch(Record& record, Rewrite rewrite) {
+  record.change = ++changes_;
+  if (rewrite != Rewrite::kNothing) committer_.mark(record, rewrite);
+}
+
+void RecordTable::end(Record& record, Ending ending) {
+  record.end(ending, group_.wall());
+  store_ending(record);
+  touch(record, Rewrite::kProgress);
+}
+
+// The same key and request, sent again after the first stream expired, make a new record with the same id.
+bool RecordTable::supersedes(const RecordCopy& copy, const EndedEntry& entry) const {
+  return copy.origin.request.created_wall >= expiry_of(entry.ended_wall);
+}
+
+void RecordTable::absorb(RecordCopy copy) {
+  const Progress& progress = copy.progress;
+  if (!is_well_formed(progress) || copy.origin.boots.size() != group_.size()) return;
+  if (has_expired(progress.ending != Finish::kNone ? progress.ended_wall : copy.origin.request.deadline_wall))
+    return;
+  const StreamId id = copy.id;
+  const EndedIndex::Item* ended = ended_.find(id);
+  Record* record = find(id);
+  Rewrite rewrite = Rewrite::kAll;
+  if (record != nullptr) {
+    if (is_expired(*record)) return;
+    const auto before = std::pair(record->length(), record->progress.driver);
+    rewrite = record->merge(std::move(copy));
+    if (before != std::pair(record->length(), record->progress.driver)) record->active_at = clock_.now();
+  } else {
+    // What cannot be written would pile up in memory.
+    if (!error().empty()) return;
+    if (ended != nullptr) {
+      if (supersedes(copy, ended->entry)) {
+        MOEHUB_PROBE("records.id_reused");
+      } else if (!ended->entry.tombstone && progress.saved > ended->entry.length) {
+        MOEHUB_PROBE("records.ending_overruled");
+      } else {
+        return;
+      }
+    }
+    record = &insert(Record(std::move(copy)));
+  }
+  if (rewrite != Rewrite::kNothing) {
+    if (ended != nullptr) unindex(id);
+    if (record->ended()) store_ending(*record);
+    touch(*record, rewrite);
+  }
+  observer_.on_record_changed(*record);
+}
+
+void RecordTable::index(const StreamId& id, const EndedEntry& entry) {
+  ended_.put(id, entry, expiry_of(entry.tombstone ? entry.deadline_wall : entry.ended_wall));
+}
+
+void RecordTable::store_ending(const Record& record) {
+  const EndedEntry entry{record.progress.ended_wall, record.origin.request.deadline_wall, record.length()};
+  index(record.id, entry);
+  committer_.add(entry_of(key_of(KeyKind::kEnded, record.id), entry));
+}
+
+void RecordTable::unindex(const StreamId& id) {
+  ended_.erase(id);
+  committer_.add({key_of(KeyKind::kEnded, id)});
+  committer_.erase_body(id);
+}
+
+void RecordTable::drop(Record& record) {
+  record.dropped = true;
+  committer_.mark(record, Rewrite::kAll);
+  observer_.on_record_changed(record);
+}
+
+void RecordTable::expire_unfinished() {
+  for (auto& [id, record] : records_) {
+    if (record.ended() || record.dropped || !is_expired(record)) continue;
+    MOEHUB_PROBE("records.unfinished_expired");
+    drop(record);
+  }
+}
+
+bool RecordTable::expire_ended() {
+  for (size_t count = 0; count < kExpiriesPerTurn; ++count) {
+    const auto id = ended_.first_due(majority_wall_);
+    if (!id) return false;
+    const EndedIndex::Item& item = *ended_.find(*id);
+    if (records_.contains(*id)) {
+      ended_.postpone(*id, majority_wall_ + 1);
+    } else if (item.known_to == group_.peers() || has_expired(item.entry.deadline_wall)) {
+      MOEHUB_PROBE("records.expired");
+      unindex(*id);
+    } else {
+      MOEHUB_PROBE("records.tombstone_kept");
+      EndedEntry entry = item.entry;
+      entry.tombstone = true;
+      index(*id, entry);
+      committer_.add(entry_of(key_of(KeyKind::kEnded, *id), entry));
+      committer_.erase_body(*id);
+    }
+  }
+  return true;
+}
+
+void RecordTable::load(const StreamId& id) {
+  read_copies({id}, [this](std::vector<RecordCopy> copies) {
+    for (RecordCopy& copy : copies) {
+      const EndedEntry* entry = find_ended(copy.id);
+      if (records_.contains(copy.id) || entry == nullptr || entry->length != copy.progress.saved) continue;
+      Record& record = insert(Record(std::move(copy)));
+      observer_.on_record_changed(record);
+      release(record);
+    }
+  });
+}
+
+void RecordTable::read_copies(const std::vector<StreamId>& ids,
+                              std::function<void(std::vector<RecordCopy>)> done) {
+  std::vector<std::string> keys;
+  std::vector<RecordCopy> copies;
+  for (const StreamId& id : ids) {
+    if (const Record* record = find(id)) {
+      if (!is_expired(*record)) copies.push_back(record->copy());
+    } else if (find_ended(id) != nullptr) {
+      keys.push_back(key_of(KeyKind::kOrigin, id));
+      keys.push_back(key_of(KeyKind::kFinished, id));
+    }
+  }
+  if (keys.empty()) return done(std::move(copies));
+  store_.read(std::move(keys), [copies = std::move(copies),
+                                done = std::move(done)](Result<Store::Entries> found) mutable {
+    if (!found) return spdlog::error("cannot read the stream store: {}", found.error().message);
+    for (size_t i = 0; i < found->size(); i += 2) {
+      RecordCopy copy{*id_in((*found)[i].key)};
+      // A record that expired meanwhile is simply missing.
+      if (decode_entry((*found)[i], copy.origin) && decode_entry((*found)[i + 1], copy.progress)) {
+        copies.push_back(std::move(copy));
+      }
+    }
+    done(std::move(copies));
+  });
+}
+
+RecordChanges RecordTable::changes_after(ChangeCursor cursor) const {
+  RecordChanges changes{.current = group_.current()};
+  for (const auto& [id, record] : records_) {
+    if (record.change > cursor.unfinished && !record.ended() && !is_expired(record)) {
+      changes.summaries.push_back(record.summary());
+    }
+  }
+  changes.through = {changes_, ended_.list(cursor.finished, kEndedPerPage, changes.summaries)};
+  changes.more = changes.through.finished < ended_.head();
+  return changes;
+}
+
+void RecordTable::note_summary(Member from, const RecordSummary& summary) {
+  if (summary.ended_wall) note_ending_known(from, summary.id);
+  Record* record = find(summary.id);
+  if (record == nullptr || record->ended() || record->dropped) return;
+  record->unshared = false;
+  if (summary.ended_wall && has_expired(*summary.ended_wall) &&
+      record->origin.request.created_wall < expiry_of(*summary.ended_wall)) {
+    MOEHUB_PROBE("records.dropped_by_tombstone");
+    drop(*record);
+  }
+}
+
+void RecordTable::note_ending_known(Member to, const StreamId& id) {
+  EndedIndex::Item* item = ended_.find(id);
+  if (item == nullptr) return;
+  item->known_to |= only(to);
+  if (item->entry.tombstone && item->known_to == group_.peers()) unindex(id);
+}
+
+bool RecordTable::is_behind(const RecordSummary& summary) {
+  if (summary.ended_wall && has_expired(*summary.ended_wall)) return false;
+  if (const EndedIndex::Item* item = ended_.find(summary.id)) {
+    return find_ended(summary.id) == nullptr || summary.saved > item->entry.length;
+  }
+  const Record* record = find(summary.id);
+  if (record == nullptr || summary.ended_wall) return true;
+  const Progress& progress = record->progress;
+  const Stand stand = summary.stand.value_or(Stand{});
+  return summary.length > record->length() || summary.driver > progress.driver ||
+         stand.promised > progress.stand.promised || stand.accepted > progress.stand.accepted;
+}
+
+// An old disk can hold an unfinished copy of a stream that has since ended and expired everywhere.
+void RecordTable::drop_forgotten_records() {
+  majority_wall_ = group_.majority_wall();
+  for (auto& [id, record] : records_) {
+    if (!record.unshared || record.ended() || record.dropped) continue;
+    if (!has_expired(record.origin.request.created_wall)) continue;
+    MOEHUB_PROBE("records.forgotten_record_dropped");
+    drop(record);
+  }
+}
+
+}  // namespace moehub

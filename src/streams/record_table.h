@@ -1,0 +1,94 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "streams/committer.h"
+#include "streams/ended_index.h"
+#include "streams/recovery.h"
+
+namespace moehub {
+
+// All of one member's records. Unfinished ones are in memory; a finished one only while it is watched or
+// being written, and otherwise just in the index.
+class RecordTable {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    // It came into memory, was merged into, or was dropped. Setting `watch` keeps it in memory.
+    virtual void on_record_changed(Record& record) = 0;
+    virtual void on_record_durable(Record& record, const DiskReport& report) = 0;
+  };
+
+  RecordTable(Group& group, Store& store, const Clock& clock, Observer& observer, Micros retention,
+              uint32_t log_slots);
+
+  // The disk has been read and the group started.
+  bool ready() const { return ready_; }
+  // Why it cannot read or write, or empty.
+  const std::string& error() const { return start_error_.empty() ? committer_.error() : start_error_; }
+  const Committer& committer() const { return committer_; }
+  Micros poll();
+
+  Record* find(const StreamId& id);
+  const Records& in_memory() const { return records_; }
+  // Null if there is none, or it has expired.
+  const EndedEntry* find_ended(const StreamId& id);
+  size_t unfinished_count() const;
+  size_t ended_count() const { return ended_.size(); }
+  bool is_expired(const Record& record) const;
+
+  // Call after changing a record in memory.
+  void touch(Record& record, Rewrite rewrite);
+  void end(Record& record, Ending ending);
+  // Merges a copy, unless it has expired.
+  void absorb(RecordCopy copy);
+  // Brings a finished record into memory, later.
+  void load(const StreamId& id);
+  // Lets a record leave memory if nothing needs it. Only poll() removes it.
+  void release(const Record& record) { releasing_.push_back(record.id); }
+
+  // `done` gets those that are held and unexpired, now or later; it is not called if the disk fails.
+  void read_copies(const std::vector<StreamId>& ids, std::function<void(std::vector<RecordCopy>)> done);
+  ChangeCursor head() const { return {changes_, ended_.head()}; }
+  RecordChanges changes_after(ChangeCursor cursor) const;
+  // Learns what it can from a peer's summary alone.
+  void note_summary(Member from, const RecordSummary& summary);
+  void note_ending_known(Member to, const StreamId& id);
+  bool is_behind(const RecordSummary& summary);
+  // For when every peer is current and has listed all that it holds.
+  void drop_forgotten_records();
+
+ private:
+  void on_recovered(Recovered recovered);
+  bool has_expired(Micros wall) const { return wall <= majority_wall_ - retention_; }
+  Micros expiry_of(Micros wall) const { return std::min(wall, kNever - retention_) + retention_; }
+  bool supersedes(const RecordCopy& copy, const EndedEntry& entry) const;
+  Record& insert(Record record);
+  void index(const StreamId& id, const EndedEntry& entry);
+  void store_ending(const Record& record);
+  void unindex(const StreamId& id);
+  void drop(Record& record);
+  void expire_unfinished();
+  bool expire_ended();
+
+  Group& group_;
+  Store& store_;
+  const Clock& clock_;
+  Observer& observer_;
+  const Micros retention_;
+
+  Records records_;
+  EndedIndex ended_;
+  Committer committer_;
+  std::vector<StreamId> releasing_;
+  uint64_t changes_ = 0;
+  bool ready_ = false;
+  std::string start_error_;
+  Micros majority_wall_ = 0;
+  Micros expire_at_ = 0;
+};
+
+}  // namespace moehub

@@ -1,0 +1,197 @@
+#include "streams/repair.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kPullPeriod = 250 * kMillisecond;
+constexpr Micros kReplyTimeout = 500 * kMillisecond;
+// A peer is often ahead only by tokens that are already on their way here.
+constexpr Micros kInFlightAllowance = 50 * kMillisecond;
+// About 200 KB of typical records, which holds up the tokens behind it on the link by well under a
+// millisecond.
+constexpr size_t kRecordsPerFetch = 16;
+constexpr Micros kFetchGap = kMillisecond;
+
+}  // namespace
+
+Repair::Repair(Group& group, RecordTable& table, const Clock& clock)
+    : group_(group), table_(table), clock_(clock), sources_(group.size()) {}
+
+Repair::Source& Repair::source_of(Member member) {
+  Source& source = sources_[member];
+  if (source.session != group_.session(member)) source = {.session = group_.session(member)};
+  return source;
+}
+
+void Repair::want(Member from, const StreamId& id) {
+  if (!is_being_fetched(id)) source_of(from).wanted.insert(id);
+}
+
+void Repair::on_message(Member from, const Envelope& envelope) {
+  envelope.handle<PullChanges>([&](auto& pull) { on_pull(from, pull); }) ||
+      envelope.handle<RecordChanges>([&](auto& changes) { on_changes(from, changes); }) ||
+      envelope.handle<FetchRecords>([&](auto& fetch) { on_fetch(from, fetch); }) ||
+      envelope.handle<RecordCopies>([&](auto& copies) { on_copies(from, copies); });
+}
+
+void Repair::on_pull(Member from, const PullChanges& pull) {
+  // Until it has caught up, this disk may hold records that a current member has rightly forgotten.
+  if (pull.current && !group_.settled()) return;
+  RecordChanges changes = table_.changes_after(pull.after);
+  changes.number = pull.number;
+  group_.send(only(from), changes);
+}
+
+void Repair::on_changes(Member from, const RecordChanges& changes) {
+  Source& source = source_of(from);
+  if (source.pull == 0 || changes.number != source.pull) return;
+  source.pull = 0;
+  source.cursor = changes.through;
+  source.more = changes.more;
+  source.current = changes.current;
+  source.page_open = true;
+  source.listed_due = clock_.now() + (catching_up() || changes.more ? 0 : kInFlightAllowance);
+  for (const RecordSummary& summary : changes.summaries) {
+    table_.note_summary(from, summary);
+    if (table_.is_behind(summary)) source.listed.push_back(summary);
+  }
+}
+
+void Repair::on_fetch(Member from, const FetchRecords& fetch) {
+  if (fetch.ids.size() > kRecordsPerFetch) return;
+  table_.read_copies(fetch.ids,
+                     [this, from, session = group_.session(from), number = fetch.number](auto copies) {
+                       if (group_.session(from) == session)
+                         group_.send(only(from), RecordCopies{number, std::move(copies)});
+                     });
+}
+
+void Repair::on_copies(Member from, RecordCopies& copies) {
+  for (RecordCopy& copy : copies.copies) table_.absorb(std::move(copy));
+  Source& source = source_of(from);
+  // A table that cannot write turns copies away, so that fetch is left to time out.
+  if (source.fetch == 0 || copies.number != source.fetch || !table_.error().empty()) return;
+  source.fetch = 0;
+  source.fetch_at = clock_.now() + kFetchGap;
+  source.fetching.clear();
+  source.fetching_listed.clear();
+}
+
+Micros Repair::poll() {
+  const Micros now = clock_.now();
+  Micros next = kNever;
+  for (Member member = 0; member < group_.size(); ++member) {
+    if (member == group_.self()) continue;
+    Source& source = source_of(member);
+    if ((group_.alive() & only(member)) != 0 && table_.error().empty()) {
+      next = std::min(next, fetch_from(member, now));
+      next = std::min(next, pull_from(member, now));
+    } else {
+      // Whatever is in flight is probably lost, and must not keep other peers from being asked.
+      source.pull_at = source.fetch_at = 0;
+      source.fetching.clear();
+      source.wanted.clear();
+    }
+  }
+  if (!group_.current()) advance_standing();
+  return next;
+}
+
+Micros Repair::fetch_from(Member member, Micros now) {
+  Source& source = sources_[member];
+  if (source.fetch == 0 && source.wanted.empty() && source.listed.empty()) return kNever;
+  if (now < source.fetch_at) return source.fetch_at;
+  if (std::exchange(source.fetch, 0) != 0) {
+    MOEHUB_PROBE("records.fetch_timed_out");
+    source.listed.insert(source.listed.begin(), source.fetching_listed.begin(), source.fetching_listed.end());
+    source.fetching.clear();
+    source.fetching_listed.clear();
+  }
+  // The commit that clears the backlog brings another poll.
+  if (table_.committer().backlog() >= 2 * kRecordsPerFetch) return kNever;
+
+  while (!source.wanted.empty() && source.fetching.size() < kRecordsPerFetch) {
+    const StreamId id = source.wanted.extract(source.wanted.begin()).value();
+    if (!is_being_fetched(id)) source.fetching.push_back(id);
+  }
+  if (now >= source.listed_due) choose_listed(source);
+  if (source.fetching.empty())
+    return source.listed.empty() ? kNever : std::max(source.listed_due, now + kFetchGap);
+  MOEHUB_PROBE("records.fetched");
+  source.fetch = ++numbers_;
+  group_.send(only(member), FetchRecords{source.fetch, source.fetching});
+  return source.fetch_at = now + kReplyTimeout;
+}
+
+void Repair::choose_listed(Source& source) {
+  for (size_t left = source.listed.size(); left > 0 && source.fetching.size() < kRecordsPerFetch; --left) {
+    const RecordSummary summary = source.listed.front();
+    source.listed.pop_front();
+    if (!table_.is_behind(summary)) continue;
+    if (is_being_fetched(summary.id)) {
+      source.listed.push_back(summary);
+    } else {
+      source.fetching.push_back(summary.id);
+      source.fetching_listed.push_back(summary);
+    }
+  }
+}
+
+bool Repair::is_being_fetched(const StreamId& id) const {
+  return std::ranges::any_of(
+      sources_, [&](const Source& source) { return std::ranges::count(source.fetching, id) > 0; });
+}
+
+Micros Repair::pull_from(Member member, Micros now) {
+  Source& source = sources_[member];
+  if (source.page_open) {
+    if (!source.listed.empty() || !source.fetching_listed.empty()) return kNever;
+    source.page_open = false;
+    if (!source.more) source.merged_with_greeted = source.greeted_at_pull;
+    source.pull_at = source.more ? now : now + kPullPeriod;
+  }
+  const bool unmerged = !group_.current() && (merged() & only(member)) == 0;
+  if (source.pull == 0 && !unmerged && !source.more && source.cursor == group_.head_of(member)) return kNever;
+  if (now < source.pull_at && (source.pull != 0 || !unmerged)) return source.pull_at;
+  source.pull = ++numbers_;
+  source.greeted_at_pull = group_.greeted();
+  group_.send(only(member), PullChanges{source.pull, source.cursor, group_.current()});
+  return source.pull_at = now + kReplyTimeout;
+}
+
+// A pass counts only if it began after the last greeting. Before it, that peer could still count an answer of
+// an earlier boot together with one that another peer gave after being read.
+MemberSet Repair::merged() const {
+  return group_.greeted() & group_.select([&](Member member) {
+    return sources_[member].merged_with_greeted == group_.greeted();
+  });
+}
+
+void Repair::advance_standing() {
+  const MemberSet unmerged = group_.peers() & ~merged();
+  if (!group_.is_majority(group_.everyone() & ~unmerged)) return;
+  if ((unmerged & ~group_.lost()) == 0) {
+    if (group_.select([&](Member member) { return sources_[member].current; }) == group_.peers() &&
+        unmerged == 0 && group_.size() > 1) {
+      table_.drop_forgotten_records();
+    }
+    spdlog::info("stream records are current");
+    group_.become_current();
+  } else if (!group_.settled() && (unmerged & ~group_.absent()) == 0) {
+    MOEHUB_PROBE("records.settled_without_a_peer");
+    spdlog::warn("stream records have caught up with a coordinator absent");
+    group_.settle();
+  }
+}
+
+bool Repair::catching_up() const {
+  return !group_.current() && (!group_.settled() || (group_.live_peers() & ~merged()) != 0);
+}
+
+}  // namespace moehub

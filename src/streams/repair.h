@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <set>
+#include <vector>
+
+#include "streams/group.h"
+#include "streams/record_table.h"
+
+namespace moehub {
+
+// Pulls each peer's changes and fetches the records in which it is ahead, a few at a time. Catching up after
+// a start is the first pass of the same work, and this class says when it is over.
+class Repair {
+ public:
+  Repair(Group& group, RecordTable& table, const Clock& clock);
+
+  // Fetches this record before any that are merely listed.
+  void want(Member from, const StreamId& id);
+  void on_message(Member from, const Envelope& envelope);
+  Micros poll();
+  bool catching_up() const;
+
+ private:
+  // What is being taken from one peer, in one of its sessions.
+  struct Source {
+    uint64_t session = 0;
+    ChangeCursor cursor;
+    uint64_t pull = 0;  // the number of the one in flight
+    Micros pull_at = 0;
+    MemberSet greeted_at_pull = 0;
+
+    // The latest page.
+    std::deque<RecordSummary> listed;
+    Micros listed_due = 0;
+    bool page_open = false;
+    bool more = false;
+    bool current = false;
+
+    std::set<StreamId> wanted;
+    uint64_t fetch = 0;
+    Micros fetch_at = 0;
+    std::vector<StreamId> fetching;
+    std::vector<RecordSummary> fetching_listed;
+
+    MemberSet merged_with_greeted = 0;  // who had been greeted before the last whole pass began
+  };
+
+  Source& source_of(Member member);
+  void on_pull(Member from, const PullChanges& pull);
+  void on_changes(Member from, const RecordChanges& changes);
+  void on_fetch(Member from, const FetchRecords& fetch);
+  void on_copies(Member from, RecordCopies& copies);
+  Micros pull_from(Member member, Micros now);
+  Micros fetch_from(Member member, Micros now);
+  void choose_listed(Source& source);
+  bool is_being_fetched(const StreamId& id) const;
+  MemberSet merged() const;
+  void advance_standing();
+
+  Group& group_;
+  RecordTable& table_;
+  const Clock& clock_;
+  std::vector<Source> sources_;
+  uint64_t numbers_ = 0;
+};
+
+}  // namespace moehub

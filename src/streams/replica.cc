@@ -1,0 +1,313 @@
+#include "streams/replica.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/check.h"
+#include "base/probe.h"
+#include "streams/exchange.h"
+#include "streams/quorum.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kOpenRetry = 40 * kMillisecond;
+// Their summaries must fit in one message.
+constexpr size_t kMostUnfinished = 200'000;
+
+}  // namespace
+
+// Joins the parts together, and takes each watched record from open() or create() to its first event.
+class Replica::Parts final : private RecordTable::Observer {
+ public:
+  Parts(const ReplicaOptions& options, const Clock& clock, Transport& transport, Store& store,
+        RecordListener& listener, uint64_t seed)
+      : group(options.members, options.max_clock_skew, clock, transport, seed),
+        table(group, store, clock, *this, options.retention, options.log_slots),
+        repair(group, table, clock),
+        exchange(group, table, repair, clock),
+        clock_(clock),
+        store_(store),
+        listener_(listener),
+        open_timeout_(options.open_timeout) {}
+
+  void watch(const StreamId& id, std::optional<Origin> to_create) {
+    Record* record = table.find(id);
+    if (record != nullptr && record->watch == Watch::kOpened) return;
+    const auto [place, added] = openings_.try_emplace(id);
+    Opening& opening = place->second;
+    if (!added && (!to_create || opening.creating)) return;
+    opening = {.number = ++questions_,
+               .fail_at = clock_.now() + open_timeout_,
+               .creating = to_create.has_value(),
+               .to_create = std::move(to_create)};
+    advance_at_ = 0;
+  }
+
+  void close(const StreamId& id) {
+    openings_.erase(id);
+    if (Record* record = table.find(id)) {
+      record->watch = Watch::kNone;
+      record->calling = Finish::kNone;
+      table.release(*record);
+    }
+  }
+
+  Record* find_running(const StreamId& id) {
+    Record* record = table.find(id);
+    if (record == nullptr || record->watch != Watch::kOpened) return nullptr;
+    return record->ended() || record->dropped ? nullptr : record;
+  }
+
+  RecordView view_of(const Record& record) const {
+    const Progress& progress = record.progress;
+    const NodeId driver = progress.driver == 0 ? 0 : group.node(progress.driver % (1 << kMemberBits));
+    return {record.id,       record.origin.request, std::span(progress.tokens).first(progress.saved),
+            progress.ending, progress.driver,       driver,
+            record.active_at};
+  }
+
+  void on_message(const Envelope& envelope) {
+    const auto incoming = group.receive(envelope);
+    if (!incoming) return;
+    exchange.on_message(incoming->from, incoming->envelope);
+    repair.on_message(incoming->from, incoming->envelope);
+    incoming->envelope.handle<RecordsLacked>([&](const RecordsLacked& lacked) {
+      for (const RecordQuestion& question : lacked.questions) {
+        const auto found = openings_.find(question.id);
+        if (found == openings_.end() || found->second.number != question.number) continue;
+        found->second.lacking |= only(incoming->from);
+        advance_at_ = 0;
+      }
+    });
+  }
+
+  Micros poll() {
+    store_.poll();
+    const bool can_write = table.ready() && table.error().empty();
+    Micros next = group.poll({can_write, store_.low_on_space(), table.head()});
+    exchange.retry();
+    advance_openings();
+    tell_listener();
+    next = std::min(next, table.poll());
+    next = std::min(next, exchange.flush());
+    if (table.ready()) next = std::min(next, repair.poll());
+    next = std::min({next, store_.due_at(), advance_at_, exchange.retry_at()});
+    return exchange.has_news() ? clock_.now() : next;
+  }
+
+  Group group;
+  RecordTable table;
+  Repair repair;
+  Exchange exchange;
+
+ private:
+  struct Opening {
+    uint32_t number = 0;
+    Micros fail_at = 0;
+    Micros retry_at = 0;
+    bool creating = false;
+    bool sent = false;  // the request has left this call
+    MemberSet lacking = 0;
+    std::optional<Origin> to_create;
+  };
+
+  void on_record_changed(Record& record) override {
+    if (record.watch == Watch::kNone && openings_.contains(record.id) && !table.is_expired(record)) {
+      record.watch = Watch::kOpening;
+    }
+    exchange.announce(record);
+    exchange.review(record);
+  }
+
+  void on_record_durable(Record& record, const DiskReport& report) override {
+    exchange.on_durable(record, report);
+  }
+
+  void advance_openings() {
+    const Micros now = clock_.now();
+    if (now < advance_at_) return;
+    advance_at_ = kNever;
+    std::vector<std::pair<StreamId, OpenFailure>> failures;
+    for (auto& [id, opening] : openings_) {
+      if (is_known_absent(id, opening)) {
+        MOEHUB_PROBE("records.no_such_stream");
+        failures.emplace_back(id, OpenFailure::kNoSuchStream);
+      } else if (now >= opening.fail_at) {
+        MOEHUB_PROBE("records.open_timed_out");
+        failures.emplace_back(id, opening.sent ? OpenFailure::kOutcomeUnknown : OpenFailure::kUnavailable);
+      } else {
+        if (now >= opening.retry_at) {
+          opening.retry_at = now + kOpenRetry;
+          if (table.ready()) try_opening(id, opening);
+        }
+        advance_at_ = std::min({advance_at_, opening.retry_at, opening.fail_at});
+      }
+    }
+    const uint32_t asked = questions_;
+    for (const auto& [id, why] : failures) {
+      // An earlier event may have made the listener close this one, or take it over.
+      const auto found = openings_.find(id);
+      if (found == openings_.end() || found->second.number > asked) continue;
+      close(id);
+      listener_.on_open_failed(id, why);
+    }
+  }
+
+  bool is_known_absent(const StreamId& id, Opening& opening) {
+    if (opening.creating || opening.retry_at == 0 || table.find_ended(id) != nullptr) return false;
+    const Record* record = table.find(id);
+    const bool held = record != nullptr && !table.is_expired(*record);
+    // A copy that can be trusted is passed on to the peers, and so becomes saved.
+    if (held && group.trust_for(record->origin) != Trust::kNone) return false;
+    return group.is_majority(opening.lacking | (group.current() && !held ? only(group.self()) : 0));
+  }
+
+  void try_opening(const StreamId& id, Opening& opening) {
+    if (Record* record = table.find(id); record != nullptr && !table.is_expired(*record)) {
+      opening.sent = opening.creating;
+      if (std::exchange(record->watch, Watch::kOpening) == Watch::kNone) {
+        if (record->ended()) return exchange.announce(*record);
+        exchange.reread(*record);
+      }
+      if (!opening.creating && group.trust_for(record->origin) == Trust::kNone)
+        exchange.ask(id, opening.number);
+    } else if (table.find_ended(id) != nullptr) {
+      table.load(id);
+    } else if (opening.creating) {
+      try_creating(id, opening);
+    } else {
+      exchange.ask(id, opening.number);
+      if (group.size() == 1) advance_at_ = 0;
+    }
+  }
+
+  void try_creating(const StreamId& id, Opening& opening) {
+    if (Record* expired = table.find(id)) {
+      expired->watch = Watch::kNone;
+      return table.release(*expired);
+    }
+    if (!group.has_majority() || table.in_memory().size() >= kMostUnfinished) return;
+    opening.to_create->boots = group.boots();
+    table.absorb({id, *opening.to_create});
+    const Record* record = table.find(id);
+    if (record == nullptr) return;
+    opening.sent = true;
+    exchange.push(*record);
+    // Peers that hold it already have nothing to commit, and so would not report.
+    if (record->origin.keyed) exchange.ask(id, 0);
+  }
+
+  void tell_listener() {
+    exchange.take_news(news_);
+    for (const StreamId& id : news_) {
+      Record* record = table.find(id);
+      if (record == nullptr) continue;
+      record->has_news = false;
+      if (record->watch == Watch::kOpened) {
+        listener_.on_changed(id);
+      } else if (record->watch == Watch::kOpening && !record->dropped &&
+                 (record->ended() || is_read_from_majority(*record, group))) {
+        record->watch = Watch::kOpened;
+        openings_.erase(id);
+        listener_.on_opened(id);
+      }
+    }
+  }
+
+  const Clock& clock_;
+  Store& store_;
+  RecordListener& listener_;
+  const Micros open_timeout_;
+  std::map<StreamId, Opening> openings_;
+  Micros advance_at_ = kNever;
+  uint32_t questions_ = 0;
+  std::vector<StreamId> news_;
+};
+
+Replica::Replica(const ReplicaOptions& options, const Clock& clock, Transport& transport, Store& store,
+                 RecordListener& listener, uint64_t seed)
+    : parts_(std::make_unique<Parts>(options, clock, transport, store, listener, seed)) {}
+
+Replica::~Replica() = default;
+
+void Replica::create(const StreamId& id, Request request, bool may_exist) {
+  parts_->watch(id, Origin{.request = std::move(request), .keyed = may_exist});
+}
+
+void Replica::open(const StreamId& id) { parts_->watch(id, std::nullopt); }
+
+void Replica::close(const StreamId& id) { parts_->close(id); }
+
+std::optional<RecordView> Replica::view(const StreamId& id) const {
+  const Record* record = parts_->table.find(id);
+  if (record == nullptr || record->watch != Watch::kOpened) return std::nullopt;
+  return parts_->view_of(*record);
+}
+
+uint64_t Replica::claim(const StreamId& id, uint64_t above) {
+  Record* record = parts_->find_running(id);
+  return record == nullptr ? 0 : parts_->exchange.claim(*record, above);
+}
+
+void Replica::append(const StreamId& id, uint32_t index, Token token, Finish finish) {
+  if (Record* record = parts_->find_running(id)) parts_->exchange.append(*record, index, token, finish);
+}
+
+void Replica::end(const StreamId& id, Finish reason) {
+  MOEHUB_CHECK(reason >= Finish::kCancelled);
+  Record* record = parts_->find_running(id);
+  if (record == nullptr || record->calling != Finish::kNone) return;
+  record->calling = reason;
+  parts_->exchange.review(*record);
+}
+
+void Replica::for_each_unfinished(const std::function<void(const RecordView&)>& visit) const {
+  if (!parts_->group.settled()) return;
+  for (const auto& [id, record] : parts_->table.in_memory()) {
+    if (!record.ended() && !parts_->table.is_expired(record)) visit(parts_->view_of(record));
+  }
+}
+
+Micros Replica::wall() const { return parts_->group.wall(); }
+
+bool Replica::has_passed(Micros wall_time) const {
+  const Micros reached = parts_->group.majority_wall();
+  return reached != 0 && reached >= wall_time;
+}
+
+bool Replica::is_alive(NodeId member) const {
+  const auto index = parts_->group.member_of(member);
+  return index && (parts_->group.alive() & only(*index)) != 0;
+}
+
+ReplicaHealth Replica::health() const {
+  const Group& group = parts_->group;
+  const RecordTable& table = parts_->table;
+  ReplicaHealth health{.has_majority = group.has_majority(),
+                       .catching_up = parts_->repair.catching_up(),
+                       .current = group.current(),
+                       .disk_suspect = table.ready() && group.disk() != DiskState::kIntact,
+                       .disk_low = group.disk_low(),
+                       .clock_far_off = group.clock_far_off(),
+                       .store_error = table.error(),
+                       .unfinished_records = table.unfinished_count(),
+                       .finished_records = table.ended_count(),
+                       .commits = table.committer().commits(),
+                       .commit_us = static_cast<uint64_t>(table.committer().commit_time())};
+  for (Member member = 0; member < group.size(); ++member) {
+    if ((group.alive() & only(member)) == 0) health.absent.push_back(group.node(member));
+    if ((group.lost() & only(member)) != 0) health.lost.push_back(group.node(member));
+  }
+  return health;
+}
+
+Result<> Replica::declare_lost(NodeId member) { return parts_->group.declare_lost(member); }
+
+void Replica::on_message(const Envelope& envelope) { parts_->on_message(envelope); }
+
+void Replica::on_link_down(Address peer) { parts_->group.on_link_down(peer); }
+
+Micros Replica::poll() { return parts_->poll(); }
+
+}  // namespace moehub
