@@ -1,0 +1,184 @@
+#pragma once
+
+// The engine's actors on a simulated network, with the least control lane that can drive them.
+
+#include <map>
+#include <memory>
+#include <random>
+#include <vector>
+
+#include <gtest/gtest.h>
+
+#include "engine/actors.h"
+#include "model/answer.h"
+#include "model/presets.h"
+#include "model/synthetic.h"
+#include "protocol/driving.h"
+#include "protocol/roster.h"
+#include "support/sim_network.h"
+
+namespace moehub {
+
+// Keeps the tokens that its hub makes, and calls each one saved.
+class FakeControl final : public Actor {
+ public:
+  explicit FakeControl(SimLane& lane) : lane_(lane) { lane.add(*this); }
+
+  void on_message(const Envelope& envelope) override {
+    envelope.handle<TokenMade>([&](const TokenMade& token) {
+      made[token.id].push_back(token);
+      Micros& last = last_token_at_.try_emplace(token.id, lane_.now()).first->second;
+      longest_pause = std::max(longest_pause, lane_.now() - std::exchange(last, lane_.now()));
+      lane_.send(envelope.from, TokensSaved{token.id, token.index + 1});
+    });
+    envelope.handle<Superseded>([&](const Superseded&) { ++superseded; });
+    envelope.handle<HubReport>([&](const HubReport& latest) { report = latest; });
+  }
+  Micros poll() override { return kNever; }
+
+  std::map<StreamId, std::vector<TokenMade>> made;
+  Micros longest_pause = 0;
+  int superseded = 0;
+  HubReport report;
+
+ private:
+  SimLane& lane_;
+  std::map<StreamId, Micros> last_token_at_;
+};
+
+class EngineCluster {
+ public:
+  static constexpr NodeId kHub = 1;
+  static constexpr NodeId kOtherHub = 2;
+  static constexpr NodeId kFirstWorker = 10;
+
+  static Layout spans_layout() { return {LayoutKind::kSpans, {{0, 3}, {3, 5}}, {}}; }
+  static Layout per_layer_layout() { return {LayoutKind::kPerLayer, {{0, 8}}, shards()}; }
+  static Layout mixed_layout() { return {LayoutKind::kMixed, {{0, 3}, {3, 5}}, shards()}; }
+
+  // The copies of each part in turn are dealt round the workers.
+  EngineCluster(Layout layout, uint32_t workers, uint32_t copies, uint64_t seed = 1)
+      : network(seed), layout_(std::move(layout)), random_(seed) {
+    const bool spans_on_hubs = layout_.kind == LayoutKind::kPerLayer;
+    for (PartId part = 0; part < layout_.part_count(); ++part) {
+      weights_.push_back(*load_part(source_, layout_, part));
+      for (uint32_t copy = 0; copy < copies && !(spans_on_hubs && part == 0); ++copy) {
+        parts_of_[kFirstWorker + (part * copies + copy) % workers].push_back(part);
+      }
+    }
+    for (const NodeId hub : {kHub, kOtherHub}) parts_of_[hub] = spans_on_hubs ? std::vector<PartId>{0} : std::vector<PartId>{};
+    for (const auto& [node, parts] : parts_of_) boot(node);
+    publish_roster();
+  }
+
+  void boot(NodeId id) {
+    Node& node = nodes_[id] = Node{std::make_unique<Holdings>(layout_)};
+    node.holdings->cache_capacity_bytes = 1 << 30;
+    for (const PartId part : parts_of_[id]) node.holdings->parts[part].weights = weights_[part];
+    const bool is_hub = id < kFirstWorker;
+    SimLane& lane = network.lane(Address::of(id, is_hub ? kFirstHubLane : kControlLane));
+    const EngineContext context{source_.config(), layout_, lane, lane, nullptr, random_()};
+    node.actors.push_back(make_span_runner(context, *node.holdings));
+    node.actors.push_back(is_hub ? make_hub(context, head_, nullptr) : make_expert_server(context, *node.holdings));
+    for (const auto& actor : node.actors) lane.add(*actor);
+    if (is_hub) node.control = std::make_unique<FakeControl>(network.lane(Address::of(id)));
+  }
+
+  void kill(NodeId id) {
+    network.crash(id);
+    nodes_.erase(id);
+    publish_roster();
+  }
+
+  void publish_roster(NodeId leaving = 0) {
+    Roster roster;
+    for (const auto& [id, node] : nodes_) {
+      Holder& holder = roster.holders.emplace_back(Holder{id, id});
+      (id == leaving ? holder.leaving : holder.parts) = parts_of_[id];
+    }
+    for (const auto& [id, node] : nodes_) {
+      network.lane(Address::of(id)).send(Address::of(id, node.control ? kFirstHubLane : kControlLane), roster);
+    }
+  }
+
+  Generation random_generation(uint32_t prompt_length, uint32_t max_tokens) {
+    Generation generation{.sampling = {.seed = random_()}, .max_tokens = max_tokens, .ignore_eos = true};
+    for (uint32_t i = 0; i < prompt_length; ++i) generation.prompt.push_back(random_() % source_.config().vocabulary);
+    return generation;
+  }
+
+  StreamId start(const Generation& generation, OwnerId owner = 0) {
+    const StreamId id{random_(), random_()};
+    generations_[id] = generation;
+    send_start(kHub, {id, 1, owner, generation, {}, true});
+    return id;
+  }
+
+  void start_many(uint32_t count, uint32_t longest_prompt, uint32_t max_tokens) {
+    for (uint32_t i = 0; i < count; ++i) start(random_generation(1 + random_() % longest_prompt, max_tokens));
+  }
+
+  // Hands every stream to the other hub, less its last `unsaved` tokens.
+  void take_over(uint32_t unsaved) {
+    for (auto [id, made] : control().made) {
+      made.resize(made.size() - unsaved);
+      StartStream start{id, 2, 0, generations_[id]};
+      for (const TokenMade& token : made) start.tokens.push_back(token.token);
+      control(kOtherHub).made[id] = made;
+      send_start(kOtherHub, start);
+    }
+  }
+
+  [[nodiscard]] bool run_to_token(uint32_t count, NodeId hub = kHub) {
+    const auto reached = [&](const auto& stream) {
+      return control(hub).made[stream.first].size() >= std::min(count, stream.second.max_tokens);
+    };
+    return network.run_until([&] { return std::ranges::all_of(generations_, reached); }, 60 * kSecond);
+  }
+
+  void expect_reference_answers(NodeId hub = kHub) {
+    ASSERT_TRUE(run_to_token(UINT32_MAX, hub));
+    for (const auto& [id, generation] : generations_) {
+      const Answer expected = *reference_answer(reference_, nullptr, generation);
+      Answer made;
+      for (const TokenMade& token : control(hub).made[id]) {
+        made.tokens.push_back(token.token);
+        made.checksums.push_back(token.hidden_checksum);
+      }
+      EXPECT_EQ(made.tokens, expected.tokens);
+      EXPECT_EQ(made.checksums, expected.checksums);
+      EXPECT_EQ(control(hub).made[id].back().finish, expected.finish);
+    }
+    network.run_for(kSecond);
+  }
+
+  FakeControl& control(NodeId hub = kHub) { return *nodes_.at(hub).control; }
+  Holdings& holdings(NodeId node) { return *nodes_.at(node).holdings; }
+  const ModelConfig& config() const { return source_.config(); }
+
+  SimNetwork network;
+
+ private:
+  struct Node {
+    std::unique_ptr<Holdings> holdings;
+    std::vector<std::unique_ptr<Actor>> actors;
+    std::unique_ptr<FakeControl> control;
+  };
+
+  static std::vector<Shard> shards() { return {{0, 5, 0, 16}, {5, 3, 0, 5}, {5, 3, 5, 11}}; }
+  void send_start(NodeId hub, const StartStream& start) {
+    network.lane(Address::of(hub)).send(Address::of(hub, kFirstHubLane), start);
+  }
+
+  SyntheticWeights source_{*find_preset("tiny")};
+  ReferenceModel reference_{source_};
+  HeadWeights head_ = *HeadWeights::load(source_);
+  Layout layout_;
+  std::mt19937_64 random_;
+  std::vector<std::shared_ptr<const PartWeights>> weights_;
+  std::map<NodeId, std::vector<PartId>> parts_of_;
+  std::map<NodeId, Node> nodes_;
+  std::map<StreamId, Generation> generations_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,167 @@
+#include "protocol/steps.h"
+#include "unit/engine/engine_cluster.h"
+
+namespace moehub {
+namespace {
+
+constexpr NodeId kWorker = EngineCluster::kFirstWorker;
+
+class EveryLayout : public testing::TestWithParam<Layout> {};
+
+INSTANTIATE_TEST_SUITE_P(Engine, EveryLayout,
+                         testing::Values(EngineCluster::spans_layout(), EngineCluster::per_layer_layout(),
+                                         EngineCluster::mixed_layout()));
+
+TEST_P(EveryLayout, MatchesTheReferenceForAnyWorkerCountBatchMixAndInstructionSet) {
+  for (const Isa isa : supported_isas()) {
+    force_isa(isa);
+    for (const uint32_t workers : {1U, 3U, 7U}) {
+      EngineCluster cluster(GetParam(), workers, std::min(workers, 2U), workers);
+      cluster.network.turn_time = 30 * workers;
+      cluster.start_many(1 + workers, 400, 20);
+      ASSERT_TRUE(cluster.run_to_token(5));
+      cluster.start_many(3, 100, 12);
+      cluster.expect_reference_answers();
+      EXPECT_EQ(cluster.holdings(kWorker).cache_leased_bytes, 0);
+    }
+  }
+}
+
+TEST_P(EveryLayout, DeathsInARowCostNoReplay) {
+  EngineCluster cluster(GetParam(), 6, 3);
+  cluster.start_many(6, 600, 260);
+  for (uint32_t death = 0; death < 4; ++death) {
+    ASSERT_TRUE(cluster.run_to_token(20 + death * 60));
+    if (death > 0) cluster.boot(kWorker + death - 1);
+    cluster.kill(kWorker + death);
+  }
+  cluster.expect_reference_answers();
+  EXPECT_EQ(cluster.control().report.replays, 0);
+  EXPECT_LT(cluster.control().longest_pause, 25 * kMillisecond);
+}
+
+TEST_P(EveryLayout, AFrozenWorkerIsCoveredAndItsLateRepliesChangeNothing) {
+  EngineCluster cluster(GetParam(), 6, 3);
+  cluster.start_many(6, 200, 450);
+  ASSERT_TRUE(cluster.run_to_token(30));
+  cluster.network.pause(kWorker + 1);
+  ASSERT_TRUE(cluster.run_to_token(400));
+  cluster.network.resume(kWorker + 1);
+  cluster.expect_reference_answers();
+  EXPECT_LT(cluster.control().longest_pause, 25 * kMillisecond);
+}
+
+TEST_P(EveryLayout, StreamsPauseWithoutAHolderAndGoOnWhenOneReturns) {
+  EngineCluster cluster(GetParam(), 4, 2);
+  cluster.start_many(8, 500, 60);
+  ASSERT_TRUE(cluster.run_to_token(10));
+  for (NodeId worker = kWorker; worker < kWorker + 4; ++worker) cluster.kill(worker);
+  EXPECT_FALSE(cluster.run_to_token(60));
+  for (NodeId worker = kWorker; worker < kWorker + 4; ++worker) cluster.boot(worker);
+  cluster.publish_roster();
+  cluster.expect_reference_answers();
+}
+
+TEST_P(EveryLayout, ANewDriverStepsBackInTheOldOnesCaches) {
+  EngineCluster cluster(GetParam(), 6, 3);
+  cluster.start_many(5, 700, 150);
+  ASSERT_TRUE(cluster.run_to_token(80));
+  cluster.take_over(kRunAhead);
+  cluster.kill(EngineCluster::kHub);
+  cluster.expect_reference_answers(EngineCluster::kOtherHub);
+  EXPECT_EQ(cluster.control(EngineCluster::kOtherHub).report.replays, 0);
+}
+
+TEST(Engine, TheOlderOfTwoDriversGivesWay) {
+  EngineCluster cluster(EngineCluster::spans_layout(), 6, 3);
+  cluster.start_many(4, 100, 200);
+  ASSERT_TRUE(cluster.run_to_token(20));
+  cluster.take_over(3);
+  cluster.expect_reference_answers(EngineCluster::kOtherHub);
+  EXPECT_EQ(cluster.control().superseded, 4);
+}
+
+TEST(Engine, ADriverFarBehindTheCachesReplays) {
+  EngineCluster cluster(EngineCluster::spans_layout(), 4, 2);
+  cluster.start(cluster.random_generation(300, 400));
+  ASSERT_TRUE(cluster.run_to_token(350));
+  cluster.take_over(300);
+  cluster.expect_reference_answers(EngineCluster::kOtherHub);
+  EXPECT_EQ(cluster.control(EngineCluster::kOtherHub).report.replays, 1);
+}
+
+TEST(Engine, ALeavingWorkerIsEmptiedWithoutAPause) {
+  EngineCluster cluster(EngineCluster::spans_layout(), 6, 3);
+  cluster.start_many(9, 400, 200);
+  ASSERT_TRUE(cluster.run_to_token(10));
+  ASSERT_GT(cluster.holdings(kWorker).parts[0].streams, 0);
+  cluster.publish_roster(kWorker);
+  ASSERT_TRUE(cluster.run_to_token(60));
+  EXPECT_EQ(cluster.holdings(kWorker).parts[0].streams, 0);
+  cluster.expect_reference_answers();
+  EXPECT_LT(cluster.control().longest_pause, 5 * kMillisecond);
+}
+
+TEST(Engine, StreamsLeaveASlowWorkerAndReturnWhenItRecovers) {
+  EngineCluster cluster(EngineCluster::spans_layout(), 6, 3);
+  cluster.start_many(9, 10, 6000);
+  ASSERT_TRUE(cluster.run_to_token(50));
+  const auto steps_sent_during = [&](Micros duration) {
+    int steps = 0;
+    cluster.network.on_send = [&](Address to, const Envelope& envelope) {
+      envelope.handle<Step>([&](const Step& step) { steps += to.node() == kWorker && step.route[step.span].primary == to; });
+    };
+    cluster.network.run_for(duration);
+    cluster.network.on_send = nullptr;
+    return steps;
+  };
+  const int healthy = steps_sent_during(200 * kMillisecond);
+  for (NodeId peer = kWorker + 1; peer < kWorker + 6; ++peer) cluster.network.set_delay(kWorker, peer, {20'000, 0});
+  cluster.network.run_for(500 * kMillisecond);
+  EXPECT_LT(steps_sent_during(200 * kMillisecond), healthy / 4);
+  cluster.network.set_delay({});
+  cluster.network.run_for(1500 * kMillisecond);
+  EXPECT_GT(steps_sent_during(200 * kMillisecond), healthy / 4);
+}
+
+TEST(Engine, StreamsWaitForCacheRoomAndAllFinish) {
+  EngineCluster cluster(EngineCluster::spans_layout(), 4, 2);
+  const uint64_t room = 2 * SpanCache::bytes_for(cluster.config(), 3, 5, 120);
+  for (NodeId worker = kWorker; worker < kWorker + 4; ++worker) cluster.holdings(worker).cache_capacity_bytes = room;
+  for (int i = 0; i < 7; ++i) cluster.start(cluster.random_generation(100, 20));
+  cluster.network.on_send = [&](Address, const Envelope&) {
+    EXPECT_LE(cluster.holdings(kWorker + 2).cache_leased_bytes, room);
+  };
+  cluster.expect_reference_answers();
+}
+
+TEST_P(EveryLayout, AFollowUpReusesItsOwnersRowsOnly) {
+  EngineCluster cluster(GetParam(), 6, 3);
+  Generation turn = cluster.random_generation(600, 70);
+  const StreamId first = cluster.start(turn, 1);
+  cluster.expect_reference_answers();
+  for (const TokenMade& made : cluster.control().made[first]) turn.prompt.push_back(made.token);
+  turn.prompt.insert(turn.prompt.end(), 30, 7);
+  cluster.start(turn, 2);
+  cluster.expect_reference_answers();
+  EXPECT_EQ(cluster.control().report.reused_prompt_tokens, 0);
+  cluster.start(turn, 1);
+  cluster.expect_reference_answers();
+  EXPECT_EQ(cluster.control().report.reused_prompt_tokens, 640);
+}
+
+TEST(Engine, ASystemPromptSeenTwiceIsReused) {
+  EngineCluster cluster(EngineCluster::spans_layout(), 6, 3);
+  const Generation shared = cluster.random_generation(400, 1);
+  for (int request = 0; request < 4; ++request) {
+    Generation generation = cluster.random_generation(300, 5);
+    generation.prompt.insert(generation.prompt.begin(), shared.prompt.begin(), shared.prompt.end());
+    cluster.start(generation);
+    ASSERT_TRUE(cluster.run_to_token(5));
+  }
+  cluster.expect_reference_answers();
+  EXPECT_EQ(cluster.control().report.reused_prompt_tokens, 2 * 384);
+}
+
+}  // namespace
+}  // namespace moehub
