@@ -10,8 +10,6 @@ namespace moehub {
 namespace {
 
 constexpr Micros kCostSmoothing = 64;
-// A runner that gets no steps looks cheaper by half this often, so it is tried again with a stream or two.
-constexpr Micros kCostHalfLife = kSecond;
 // One stream at a time, so that the hubs, which cannot see each other, do not overshoot together.
 constexpr Micros kMoveInterval = 20 * kMillisecond;
 constexpr Micros kNegligibleUs = 100;
@@ -22,8 +20,10 @@ bool contains(const std::vector<PartId>& parts, PartId part) {
 
 }  // namespace
 
-Micros Router::Runner::cost(Micros now) const {
-  return primaries > 0 ? cost_us : cost_us >> std::min<Micros>((now - cost_seen_at) / kCostHalfLife, 32);
+// A runner that gets no steps looks ever cheaper, so in time it is tried again with a stream or two.
+Micros Router::cost(const Runner& runner, Micros now) const {
+  const Micros half_life = 2 * patience_us_;
+  return runner.cost_us >> std::min<Micros>((now - runner.cost_seen_at) / half_life, 32);
 }
 
 Router::Router(const EngineContext& context)
@@ -36,7 +36,10 @@ void Router::on_roster(const Roster& roster) {
   // A coordinator runs spans on its hub lanes, each for the streams of the same lane everywhere.
   const Lane lane =
       context_.layout.kind == LayoutKind::kPerLayer ? context_.transport.self().lane() : kControlLane;
-  for (auto& [address, runner] : by_address_) runner.in_roster = false;
+  for (auto& [address, runner] : by_address_) {
+    // Coming back into the roster outweighs a link that broke before.
+    if (!std::exchange(runner.in_roster, false)) runner.down_until = 0;
+  }
   for (auto& candidates : staying_) candidates.clear();
   runners_.clear();
   std::vector<bool> covered(staying_.size());
@@ -75,8 +78,9 @@ void Router::observe(const Route& route, Micros now) {
     runner.times.queue_us += hop.queue_us;
     runner.times.compute_us += hop.compute_us;
     // A hedged step shows only what the standby took; the primary would have taken longer.
-    const Micros cost = (Micros{hop.queue_us} + hop.compute_us) * (hop.hedged ? 3 : 1);
-    runner.cost_us += (cost - runner.cost_us) / kCostSmoothing;
+    const Micros took = (Micros{hop.queue_us} + hop.compute_us) * (hop.hedged ? 3 : 1);
+    runner.cost_us = cost(runner, now);
+    runner.cost_us += (took - runner.cost_us) / kCostSmoothing;
     runner.cost_seen_at = now;
   }
 }
@@ -94,7 +98,7 @@ bool Router::is_staying(Address runner, PartId span, Micros now) const {
 bool Router::is_slow(const Runner& runner, PartId span, Micros now) const {
   return std::ranges::any_of(staying_[span], [&](const Candidate& candidate) {
     const Runner& other = by_address_.at(candidate.address);
-    return other.primaries > 0 && runner.cost(now) > 2 * other.cost(now) + 5 * kNegligibleUs;
+    return other.primaries > 0 && cost(runner, now) > 2 * cost(other, now) + 5 * kNegligibleUs;
   });
 }
 
@@ -155,7 +159,12 @@ bool Router::should_swap(const Hop& hop, PartId span, Micros now) {
   Runner& primary = by_address_.at(hop.primary);
   Runner& standby = by_address_.at(hop.standby);
   if (hop.primary == context_.transport.self() || now < primary.next_move_at) return false;
-  if (primary.cost(now) <= standby.cost(now) * 5 / 4 + kNegligibleUs) return false;
+  const Micros here = cost(primary, now);
+  const Micros there = cost(standby, now);
+  const bool evens_the_load = uint64_t{primary.primaries - 1} * standby.holder.speed >=
+                              uint64_t{standby.primaries + 1} * primary.holder.speed;
+  if (here <= there * 5 / 4 + 2 * kNegligibleUs && !(evens_the_load && there <= here + kNegligibleUs))
+    return false;
   primary.next_move_at = now + std::max(kMoveInterval, 8 * primary.cost_us);
   return true;
 }

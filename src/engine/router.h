@@ -56,10 +56,9 @@ class Router {
     Micros cost_seen_at = 0;
     Micros next_move_at = 0;
     RunnerTimes times;
-
-    Micros cost(Micros now) const;
   };
 
+  Micros cost(const Runner& runner, Micros now) const;
   bool is_staying(Address runner, PartId span, Micros now) const;
   bool is_slow(const Runner& runner, PartId span, Micros now) const;
   Address best(PartId span, const std::vector<Candidate>& candidates, Address primary, Micros now);

@@ -66,7 +66,8 @@ class EngineCluster {
         parts_of_[kFirstWorker + (part * copies + copy) % workers].push_back(part);
       }
     }
-    for (const NodeId hub : {kHub, kOtherHub}) parts_of_[hub] = spans_on_hubs ? std::vector<PartId>{0} : std::vector<PartId>{};
+    for (const NodeId hub : {kHub, kOtherHub})
+      parts_of_[hub] = spans_on_hubs ? std::vector<PartId>{0} : std::vector<PartId>{};
     for (const auto& [node, parts] : parts_of_) boot(node);
     publish_roster();
   }
@@ -79,7 +80,8 @@ class EngineCluster {
     SimLane& lane = network.lane(Address::of(id, is_hub ? kFirstHubLane : kControlLane));
     const EngineContext context{source_.config(), layout_, lane, lane, nullptr, random_()};
     node.actors.push_back(make_span_runner(context, *node.holdings));
-    node.actors.push_back(is_hub ? make_hub(context, head_, nullptr) : make_expert_server(context, *node.holdings));
+    node.actors.push_back(is_hub ? make_hub(context, head_, nullptr)
+                                 : make_expert_server(context, *node.holdings));
     for (const auto& actor : node.actors) lane.add(*actor);
     if (is_hub) node.control = std::make_unique<FakeControl>(network.lane(Address::of(id)));
   }
@@ -97,13 +99,15 @@ class EngineCluster {
       (id == leaving ? holder.leaving : holder.parts) = parts_of_[id];
     }
     for (const auto& [id, node] : nodes_) {
-      network.lane(Address::of(id)).send(Address::of(id, node.control ? kFirstHubLane : kControlLane), roster);
+      network.lane(Address::of(id))
+          .send(Address::of(id, node.control ? kFirstHubLane : kControlLane), roster);
     }
   }
 
   Generation random_generation(uint32_t prompt_length, uint32_t max_tokens) {
     Generation generation{.sampling = {.seed = random_()}, .max_tokens = max_tokens, .ignore_eos = true};
-    for (uint32_t i = 0; i < prompt_length; ++i) generation.prompt.push_back(random_() % source_.config().vocabulary);
+    for (uint32_t i = 0; i < prompt_length; ++i)
+      generation.prompt.push_back(random_() % source_.config().vocabulary);
     return generation;
   }
 

@@ -104,30 +104,33 @@ TEST(Engine, ALeavingWorkerIsEmptiedWithoutAPause) {
 
 TEST(Engine, StreamsLeaveASlowWorkerAndReturnWhenItRecovers) {
   EngineCluster cluster(EngineCluster::spans_layout(), 6, 3);
-  cluster.start_many(9, 10, 6000);
+  cluster.start_many(9, 10, 20000);
   ASSERT_TRUE(cluster.run_to_token(50));
   const auto steps_sent_during = [&](Micros duration) {
     int steps = 0;
     cluster.network.on_send = [&](Address to, const Envelope& envelope) {
-      envelope.handle<Step>([&](const Step& step) { steps += to.node() == kWorker && step.route[step.span].primary == to; });
+      envelope.handle<Step>(
+          [&](const Step& step) { steps += to.node() == kWorker && step.route[step.span].primary == to; });
     };
     cluster.network.run_for(duration);
     cluster.network.on_send = nullptr;
     return steps;
   };
   const int healthy = steps_sent_during(200 * kMillisecond);
-  for (NodeId peer = kWorker + 1; peer < kWorker + 6; ++peer) cluster.network.set_delay(kWorker, peer, {20'000, 0});
+  for (NodeId peer = kWorker + 1; peer < kWorker + 6; ++peer)
+    cluster.network.set_delay(kWorker, peer, {20'000, 0});
   cluster.network.run_for(500 * kMillisecond);
   EXPECT_LT(steps_sent_during(200 * kMillisecond), healthy / 4);
   cluster.network.set_delay({});
-  cluster.network.run_for(1500 * kMillisecond);
+  cluster.network.run_for(4000 * kMillisecond);
   EXPECT_GT(steps_sent_during(200 * kMillisecond), healthy / 4);
 }
 
 TEST(Engine, StreamsWaitForCacheRoomAndAllFinish) {
   EngineCluster cluster(EngineCluster::spans_layout(), 4, 2);
   const uint64_t room = 2 * SpanCache::bytes_for(cluster.config(), 3, 5, 120);
-  for (NodeId worker = kWorker; worker < kWorker + 4; ++worker) cluster.holdings(worker).cache_capacity_bytes = room;
+  for (NodeId worker = kWorker; worker < kWorker + 4; ++worker)
+    cluster.holdings(worker).cache_capacity_bytes = room;
   for (int i = 0; i < 7; ++i) cluster.start(cluster.random_generation(100, 20));
   cluster.network.on_send = [&](Address, const Envelope&) {
     EXPECT_LE(cluster.holdings(kWorker + 2).cache_leased_bytes, room);
