@@ -27,7 +27,8 @@ Result<LocalNodes> parse_nodes(const std::filesystem::path& dir, const json& fil
   for (const json& entry : file.at("nodes")) {
     LocalNode node{.name = entry.at("name"),
                    .argv = entry.at("argv").get<std::vector<std::string>>(),
-                   .data_dir = entry.at("data_dir").get<std::string>()};
+                   .data_dir = entry.at("data_dir").get<std::string>(),
+                   .log = entry.value("log", "/dev/null")};
     if (node.argv.empty()) return fail(fmt::format("{} has no argv in nodes.json", node.name));
     node.process = ProcessHandle::find(entry.at("pid"), node.argv);
     if (entry.at("role") == "coordinator") {
@@ -60,7 +61,7 @@ Result<LocalNode*> LocalNodes::find(const std::string& name) {
 
 Result<> LocalNodes::restart(LocalNode& node) const {
   kill_node(node);
-  Result<ProcessHandle> process = ProcessHandle::spawn(node.argv, dir / (node.name + ".log"));
+  Result<ProcessHandle> process = ProcessHandle::spawn(node.argv, node.log);
   if (!process) return tl::unexpected(process.error());
   node.process = std::move(*process);
   const std::filesystem::path path = dir / "nodes.json";

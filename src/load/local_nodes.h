@@ -16,6 +16,7 @@ struct LocalNode {
   std::string name;
   std::vector<std::string> argv;
   std::filesystem::path data_dir;
+  std::filesystem::path log;
   std::optional<size_t> endpoint;  // a coordinator's place in the target
   ProcessHandle process;
 };

@@ -1,0 +1,157 @@
+#include "load/chaos_cluster.h"
+
+#include <sys/resource.h>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "load/run_clock.h"
+
+namespace moehub {
+namespace {
+
+using nlohmann::json;
+
+template <typename T>
+T or_throw(Result<T> result) {
+  if (!result) throw ChaosFailure(result.error().message);
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
+}
+
+bool is_calm(const json& status) {
+  return status.at("health").at("serving") && status.at("coverage").at("complete") &&
+         std::ranges::all_of(status.at("nodes"), [](const json& node) { return node.at("state") == "up"; });
+}
+
+}  // namespace
+
+ChaosCluster::ChaosCluster(const std::filesystem::path& dir, const std::vector<std::string>& up_arguments,
+                           Micros patience)
+    : patience_(patience) {
+  // Nodes inherit this, so that a write past the file size limit fails and does not kill.
+  std::signal(SIGXFSZ, SIG_IGN);
+  const std::filesystem::path cluster_dir = dir / "cluster";
+  std::vector<std::string> argv = {
+      std::filesystem::read_symlink("/proc/self/exe"), "up", "--dir", cluster_dir, "--port", "0"};
+  argv.insert(argv.end(), up_arguments.begin(), up_arguments.end());
+  up_ = or_throw(ProcessHandle::spawn(argv, dir / "up.log"));
+  try {
+    await("the cluster to start", [&] { return exists(cluster_dir / "nodes.json") || !up_.alive(); });
+    if (!up_.alive())
+      throw ChaosFailure(fmt::format("the cluster did not start; see {}/up.log", dir.string()));
+    local_ = or_throw(LocalNodes::open(cluster_dir));
+  } catch (...) {
+    stop();
+    throw;
+  }
+  for (LocalNode& node : local_.nodes) (node.endpoint ? coordinators_ : workers_).push_back(&node);
+}
+
+ChaosCluster::~ChaosCluster() { stop(); }
+
+void ChaosCluster::stop() {
+  for (const LocalNode& node : local_.nodes) kill_node(node);
+  up_.signal(SIGINT);
+  up_.wait(patience_);
+}
+
+NodeList ChaosCluster::everyone() const {
+  NodeList nodes = coordinators_;
+  nodes.insert(nodes.end(), workers_.begin(), workers_.end());
+  return nodes;
+}
+
+void ChaosCluster::kill(const NodeList& nodes, int signal) {
+  check_alive();
+  for (const LocalNode* node : nodes) {
+    node->process.signal(signal);
+    killed_.insert(node);
+  }
+  for (const LocalNode* node : nodes) {
+    await(node->name + " to end", [node] { return node->process.wait(20 * kMillisecond); });
+  }
+}
+
+void ChaosCluster::restart(const NodeList& nodes) {
+  kill(nodes);
+  for (LocalNode* node : nodes) {
+    or_throw(local_.restart(*node));
+    killed_.erase(node);
+  }
+}
+
+void ChaosCluster::freeze(const NodeList& nodes) {
+  for (const LocalNode* node : nodes) node->process.signal(SIGSTOP);
+}
+
+void ChaosCluster::wake(const NodeList& nodes) {
+  for (const LocalNode* node : nodes) node->process.signal(SIGCONT);
+}
+
+void ChaosCluster::refuse_writes(const LocalNode& node, bool on) {
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  if (on) limit.rlim_cur = 0;
+  if (!node.process.alive() || prlimit(node.process.pid(), RLIMIT_FSIZE, &limit, nullptr) != 0) {
+    throw ChaosFailure(fmt::format("cannot limit the file size of {}", node.name));
+  }
+}
+
+bool ChaosCluster::administer(const LocalNode& node, std::string_view action) const {
+  const std::string path = fmt::format("/admin/nodes/{}/{}", node.name, action);
+  return std::ranges::any_of(coordinators_, [&](const LocalNode* coordinator) {
+    return fetch_json(local_.target, *coordinator->endpoint, path, ClientMethod::kPost).has_value();
+  });
+}
+
+NodeList ChaosCluster::holders_of(uint32_t layer) const {
+  const json status = or_throw(fetch_json(local_.target, 0, "/status"));
+  const bool sharded = status.at("layout").at("shards") > 0;
+  std::set<json> parts;
+  for (const json& part : status.at("parts")) {
+    const json& layers = part.at("layers");
+    if ((part.at("kind") == "shard") == sharded && layers[0] <= layer && layer <= layers[1]) {
+      parts.insert(part.at("id"));
+    }
+  }
+  NodeList holders;
+  for (const json& node : status.at("nodes")) {
+    const bool holds = std::ranges::any_of(std::array{"parts", "leaving", "loading"}, [&](const char* list) {
+      return std::ranges::any_of(node.at(list), [&](const json& id) { return parts.contains(id); });
+    });
+    std::ranges::copy_if(workers_, std::back_inserter(holders),
+                         [&](const LocalNode* worker) { return holds && node.at("name") == worker->name; });
+  }
+  return holders;
+}
+
+void ChaosCluster::await(std::string_view what, const std::function<bool()>& condition) const {
+  const Micros deadline = run_time() + patience_;
+  while (!condition()) {
+    check_alive();
+    if (interrupted()) throw ChaosFailure("interrupted");
+    if (run_time() > deadline) {
+      throw ChaosFailure(fmt::format("waited {:.0f} s for {}", to_seconds(patience_), what));
+    }
+    sleep_for(10 * kMillisecond);
+  }
+}
+
+void ChaosCluster::await_calm() const {
+  for (const LocalNode* coordinator : coordinators_) {
+    await(coordinator->name + " to serve and see every node up", [&] {
+      const Result<json> status = fetch_json(local_.target, *coordinator->endpoint, "/status");
+      return status && is_calm(*status);
+    });
+  }
+}
+
+void ChaosCluster::check_alive() const {
+  for (const LocalNode& node : local_.nodes) {
+    if (!killed_.contains(&node) && !node.process.alive()) {
+      throw ChaosFailure(fmt::format("{} died by itself; see {}", node.name, node.log.string()));
+    }
+  }
+}
+
+}  // namespace moehub

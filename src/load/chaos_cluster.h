@@ -1,0 +1,63 @@
+#pragma once
+
+#include <csignal>
+#include <functional>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "load/local_nodes.h"
+
+namespace moehub {
+
+using NodeList = std::vector<LocalNode*>;
+
+// Why a chaos run cannot go on. Scenarios are scripts of many steps that can each fail, so they throw it.
+struct ChaosFailure : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// A `moehub up` of our own, and what can be done to it. Its processes end with it. Methods throw
+// ChaosFailure.
+class ChaosCluster {
+ public:
+  ChaosCluster(const std::filesystem::path& dir, const std::vector<std::string>& up_arguments,
+               Micros patience);
+  ChaosCluster(const ChaosCluster&) = delete;
+  ~ChaosCluster();
+
+  const LocalNodes& local() const { return local_; }
+  const NodeList& coordinators() const { return coordinators_; }
+  const NodeList& workers() const { return workers_; }
+  NodeList everyone() const;
+
+  void kill(const NodeList& nodes, int signal = SIGKILL);
+  void restart(const NodeList& nodes);
+  static void freeze(const NodeList& nodes);
+  static void wake(const NodeList& nodes);
+  // While on, every write to a file fails, as on a full disk.
+  static void refuse_writes(const LocalNode& node, bool on);
+  // False if the cluster refuses, as it should when that would remove a last copy.
+  bool administer(const LocalNode& node, std::string_view action) const;
+  // The workers with the layer's experts, by /status; those that are loading them too.
+  NodeList holders_of(uint32_t layer) const;
+
+  void await(std::string_view what, const std::function<bool()>& condition) const;
+  // Until every coordinator serves, has caught up and sees every node up.
+  void await_calm() const;
+  // Fails if a node has died that was not killed.
+  void check_alive() const;
+
+ private:
+  void stop();
+
+  Micros patience_;
+  ProcessHandle up_;
+  LocalNodes local_;
+  NodeList coordinators_;
+  NodeList workers_;
+  std::set<const LocalNode*> killed_;
+};
+
+}  // namespace moehub
