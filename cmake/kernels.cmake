@@ -1,2 +1,7 @@
 # The plain loops rely on the compiler to vectorise them, which GCC 12 does only at -O3.
 target_compile_options(moehub_kernels PRIVATE $<$<CONFIG:Release>:-O3>)
+
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  add_executable(kernel_bench bench/kernels.cc bench/kernel_limits.cc)
+  target_link_libraries(kernel_bench moehub_model)
+endif()

@@ -4,33 +4,26 @@
 
 #include <fmt/format.h>
 
-#include "model/sampler.h"
+#include "kernels/isa.h"
 #include "model/synthetic.h"
 #include "model/whole_model.h"
 
 namespace moehub {
 namespace {
 
-constexpr uint32_t kPromptLength = 40;
-constexpr uint32_t kAnswerLength = 8;
-// Of the last hidden state, which depends on every sampled token.
-constexpr uint64_t kExpectedChecksum = 0x4b18da1d88e53f26;
+constexpr uint64_t kExpectedChecksum = 0x454943006b9daacd;
 
-uint64_t generate(const WholeModel& model) {
-  const Sampling sampling{.seed = 1, .temperature = 52429, .top_p = 62259, .top_k = 50};
-  SpanCache cache(model.config, 0, model.config.layers, kPromptLength + kAnswerLength);
+// Of every hidden state of a sampled text, so that one wrong bit anywhere shows.
+uint64_t text_checksum(const WholeModel& model) {
+  std::vector<Token> text(40);
+  std::iota(text.begin(), text.end(), 0);
+  const auto answer = model.generate(text, {.seed = 1, .temperature = 52429, .top_p = 62259, .top_k = 50}, 8);
+  text.insert(text.end(), answer.begin(), answer.end());
+  SpanCache cache(model.config, 0, model.config.layers, text.size());
   Batch batch(model.config, nullptr);
-  Sampler sampler;
-  std::vector<Token> tokens(kPromptLength);
-  std::iota(tokens.begin(), tokens.end(), 0);
-  for (uint32_t length = 0; length < cache.capacity();) {
-    batch.clear();
-    model.add_tokens(batch, cache, length, tokens);
-    model.run_layers(batch);
-    length += tokens.size();
-    tokens = {sampler.next_token(model.head, batch.hidden(batch.rows() - 1), sampling, length)};
-  }
-  return hidden_checksum(batch.hidden(0));
+  model.add_tokens(batch, cache, 0, text);
+  model.run_layers(batch);
+  return hidden_checksum({batch.hidden(0).data(), text.size() * hidden_bytes(model.config)});
 }
 
 }  // namespace
@@ -50,7 +43,7 @@ Result<> arithmetic_self_test() {
                                   .vocabulary = 256,
                                   .window = 16,
                                   .full_attention_period = 2});
-  return WholeModel::load(weights).map(generate).and_then([](uint64_t checksum) -> Result<> {
+  return WholeModel::load(weights).map(text_checksum).and_then([](uint64_t checksum) -> Result<> {
     if (checksum == kExpectedChecksum) return {};
     return fail(
         fmt::format("the arithmetic self-test gave {:016x} instead of {:016x} with the {} kernels; this "

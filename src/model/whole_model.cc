@@ -1,5 +1,9 @@
 #include "model/whole_model.h"
 
+#include <algorithm>
+
+#include "model/sampler.h"
+
 namespace moehub {
 
 Result<WholeModel> WholeModel::load(const TensorSource& source) {
@@ -25,13 +29,33 @@ void WholeModel::add_tokens(Batch& batch, SpanCache& cache, uint32_t first_posit
   batch.add_rows(&cache, first_position, tokens.size(), hidden.data());
 }
 
+void WholeModel::run_layer(Batch& batch, uint32_t layer) const {
+  batch.attend_and_route(layers[layer]);
+  batch.add_shared_expert(layers[layer]);
+  batch.add_experts(experts[layer]);
+  batch.finish_layer();
+}
+
 void WholeModel::run_layers(Batch& batch) const {
-  for (size_t layer = 0; layer < layers.size(); ++layer) {
-    batch.attend_and_route(layers[layer]);
-    batch.add_shared_expert(layers[layer]);
-    batch.add_experts(experts[layer]);
-    batch.finish_layer();
+  for (uint32_t layer = 0; layer < config.layers; ++layer) run_layer(batch, layer);
+}
+
+std::vector<Token> WholeModel::generate(std::span<const Token> prompt, const Sampling& sampling,
+                                        uint32_t count) const {
+  std::vector<Token> text(prompt.begin(), prompt.end());
+  SpanCache cache(config, 0, config.layers, prompt.size() + count);
+  Batch batch(config, nullptr);
+  Sampler sampler;
+  for (size_t fed = 0; text.size() < cache.capacity();) {
+    batch.clear();
+    add_tokens(batch, cache, fed,
+               std::span(text).subspan(fed, std::min<size_t>(text.size() - fed, kRingSlack)));
+    run_layers(batch);
+    fed += batch.rows();
+    if (fed == text.size())
+      text.push_back(sampler.next_token(head, batch.hidden(batch.rows() - 1), sampling, fed));
   }
+  return {text.end() - count, text.end()};
 }
 
 }  // namespace moehub

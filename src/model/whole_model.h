@@ -14,7 +14,10 @@ struct WholeModel {
   // Embeds `tokens` and adds them to `batch`, from `first_position` of the stream that owns `cache`.
   void add_tokens(Batch& batch, SpanCache& cache, uint32_t first_position,
                   std::span<const Token> tokens) const;
+  void run_layer(Batch& batch, uint32_t layer) const;
   void run_layers(Batch& batch) const;
+  // Exactly `count` tokens; the end token does not stop it.
+  std::vector<Token> generate(std::span<const Token> prompt, const Sampling& sampling, uint32_t count) const;
 
   ModelConfig config;
   HeadWeights head;

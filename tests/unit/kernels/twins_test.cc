@@ -1,0 +1,251 @@
+// Every vector kernel against its plain twin, on every instruction set that this processor has.
+
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include <cstdlib>
+#include <random>
+
+#include "kernels/kernels.h"
+#include "kernels/pages.h"
+#include "kernels/plain.h"
+#include "kernels/rows.h"
+
+namespace moehub {
+namespace {
+
+using plain::Values;
+
+// The largest magnitude that a residual reaches within a layer.
+constexpr int32_t kWidestResidual = kResidualLimit + 1 + 3 * kValueLimit;
+
+// Inputs drawn from one seed, which lean heavily towards the ends of their ranges.
+class Dice {
+ public:
+  explicit Dice(uint64_t seed) : random_(seed) {}
+
+  int32_t between(int32_t least, int32_t most) { return std::uniform_int_distribution(least, most)(random_); }
+  uint32_t one_of(std::initializer_list<uint32_t> options) {
+    return options.begin()[random_() % options.size()];
+  }
+  uint32_t length() { return one_of({16, 32, 48, 64, 64, 80, 128, 176, 256, 2560, 8192}); }
+
+  template <typename T = int32_t>
+  std::vector<T> values(size_t count, int32_t least, int32_t most) {
+    const int style = between(0, 7);
+    const int quieter = between(0, std::bit_width(static_cast<uint32_t>(most)));
+    std::vector<T> out(count);
+    for (T& value : out) {
+      const int32_t options[] = {least,
+                                 most,
+                                 random_() % 2 != 0 ? least : most,
+                                 0,
+                                 between(least, most),
+                                 between(least, most) >> between(0, quieter),
+                                 between(least, most) >> quieter};
+      value = options[std::min(style, 6)];
+    }
+    if (random_() % 3 == 0) out[random_() % count] = random_() % 2 != 0 ? least : most;
+    return out;
+  }
+  Values saturated(size_t count) { return values(count, -kValueLimit, kValueLimit); }
+
+ private:
+  std::mt19937_64 random_;
+};
+
+// Values, then an exponent byte a block.
+std::vector<int8_t> wire_form(const plain::Quantized& quantized) {
+  std::vector<int8_t> bytes = quantized.values;
+  bytes.insert(bytes.end(), quantized.exponents.begin(), quantized.exponents.end());
+  return bytes;
+}
+
+void expect_quantizes_to(const plain::Quantized& expected, const auto& run_kernel) {
+  const uint32_t count = expected.values.size();
+  QuantizedRows rows;
+  rows.reshape(1, count);
+  run_kernel(rows[0]);
+  RC_ASSERT(std::vector(rows[0].values, rows[0].values + count + block_count(count)) == wire_form(expected));
+  std::vector<int32_t> sums(block_count(count));
+  for (size_t i = 0; i < count; ++i) sums[i / kBlockSize] += expected.values[i];
+  for (size_t block = 0; block < sums.size(); ++block) {
+    RC_ASSERT(rows[0].blocks[block].exponent == expected.exponents[block]);
+    RC_ASSERT(rows[0].blocks[block].correction == -kUnsignedOffset * sums[block]);
+  }
+}
+
+class TwinsTest : public testing::TestWithParam<Isa> {
+ protected:
+  // RC_PARAMS, if set, replaces the fixed seed and count.
+  static void check(const std::function<void(Dice&)>& property) {
+    setenv("RC_PARAMS", "seed=1 max_success=400", 0);
+    EXPECT_TRUE(rc::check([&] {
+      Dice dice(*rc::gen::noShrink(rc::gen::resize(rc::kNominalSize, rc::gen::arbitrary<uint64_t>())));
+      property(dice);
+    }));
+  }
+
+  const Kernels& kernel_ = kernels_for(GetParam());
+};
+
+INSTANTIATE_TEST_SUITE_P(EveryIsa, TwinsTest, testing::ValuesIn(supported_isas()),
+                         [](const auto& info) { return std::string(isa_name(info.param)); });
+
+TEST_P(TwinsTest, Compact) {
+  check([&](Dice& dice) {
+    const Values residual = dice.values(dice.length(), -kWidestResidual, kWidestResidual);
+    Bytes hidden(2 * residual.size() + 2, 0xff);
+    kernel_.compact(residual.data(), residual.size(), hidden.data());
+    RC_ASSERT(hidden == plain::compact(residual));
+  });
+}
+
+TEST_P(TwinsTest, ExpandAnyBytes) {
+  check([&](Dice& dice) {
+    Values residual(dice.length());
+    const Bytes hidden = dice.values<uint8_t>(2 * residual.size() + 2, 0, 255);
+    kernel_.expand(hidden.data(), residual.size(), residual.data());
+    RC_ASSERT(residual == plain::expand(hidden));
+  });
+}
+
+TEST_P(TwinsTest, Quantize) {
+  check([&](Dice& dice) {
+    const Values values = dice.values(dice.length(), -(1 << 20), 1 << 20);
+    expect_quantizes_to(plain::quantize(values),
+                        [&](QuantizedRow out) { kernel_.quantize(values.data(), values.size(), out); });
+  });
+}
+
+TEST_P(TwinsTest, Normalize) {
+  check([&](Dice& dice) {
+    const Values residual = dice.values(dice.length(), -kWidestResidual, kWidestResidual);
+    const auto gains = dice.values<int16_t>(residual.size(), -kGainLimit, kGainLimit);
+    expect_quantizes_to(plain::quantize(plain::normalize(residual, gains)), [&](QuantizedRow out) {
+      kernel_.normalize(residual.data(), gains.data(), gains.size(), out);
+    });
+  });
+}
+
+TEST_P(TwinsTest, Swiglu) {
+  check([&](Dice& dice) {
+    const Values gate_up = dice.saturated(2 * dice.length());
+    expect_quantizes_to(plain::quantize(plain::swiglu(gate_up)),
+                        [&](QuantizedRow out) { kernel_.swiglu(gate_up.data(), gate_up.size() / 2, out); });
+  });
+}
+
+TEST_P(TwinsTest, Multiply) {
+  check([&](Dice& dice) {
+    const uint32_t inputs = dice.length();
+    const uint32_t outputs = dice.between(1, inputs > 256 ? 20 : 200);
+    const auto weights = dice.values<int8_t>(inputs * outputs, -128, 127);
+    const auto scales = dice.values<int16_t>(outputs, -kScaleLimit, kScaleLimit);
+    const Pages storage = allocate_lazy_pages(PackedMatrix::bytes_for(outputs, inputs));
+    const PackedMatrix matrix = PackedMatrix::pack(weights, scales, storage.get());
+
+    std::vector<plain::Quantized> given(dice.between(1, 14));
+    QuantizedRows rows;
+    rows.reshape(given.size(), inputs);
+    for (size_t row = 0; row < given.size(); ++row) {
+      given[row] = {dice.values<int8_t>(inputs, -128, 127),
+                    dice.values(block_count(inputs), 0, kBlockExponentLimit)};
+      std::ranges::copy(wire_form(given[row]), rows[row].values);
+      kernel_.restore_scales(inputs, rows[row]);
+    }
+    Rows<int32_t> out;
+    out.reshape(given.size(), matrix.outputs);
+    kernel_.multiply({matrix, rows.data(), given.size(), out[0], out.width()}, matrix.data);
+    for (size_t row = 0; row < given.size(); ++row) {
+      RC_ASSERT(Values(out[row], out[row] + outputs) == plain::multiply(weights, scales, given[row]));
+    }
+  });
+}
+
+TEST_P(TwinsTest, AttendAroundARing) {
+  check([&](Dice& dice) {
+    const uint32_t size = dice.one_of({16, 32, 48, 64});
+    const uint32_t slots = dice.one_of({64, 320, 1216});
+    const Pages storage = allocate_lazy_pages(slots * HeadCache::row_bytes(size));
+    const HeadCache cache{storage.get(), slots, size};
+    const uint32_t last = dice.between(0, slots + 100);
+    const uint32_t first = last - dice.between(0, std::min(last, slots - 1));
+
+    const Rope rope(size);
+    Rotation query_rotation{};
+    Rotation key_rotation{};
+    plain::History history;
+    const Values keys = dice.saturated((last + 1) * size);
+    const Values values = dice.saturated((last + 1) * size);
+    const uint32_t turning = dice.one_of({0, 1, 1});
+    for (uint32_t position = 0; position <= last; ++position) {
+      const auto key = std::span(keys).subspan(position * size, size);
+      const auto value = std::span(values).subspan(position * size, size);
+      rope.at(position * turning, query_rotation, key_rotation);
+      history.append(plain::quantize(plain::rotate(key, key_rotation)), plain::quantize(value));
+      Bytes row(HeadCache::row_bytes(size));
+      kernel_.make_cache_row(key.data(), value.data(), key_rotation, size, row.data());
+      cache.write(position, row.data());
+    }
+
+    const uint32_t heads = dice.between(1, 9);
+    const Values queries = dice.saturated(heads * size);
+    Values out(queries.size());
+    const Attention attention{cache, first, last, heads, queries.data(), &query_rotation, out.data()};
+    Values scratch(attention.scratch_values());
+    kernel_.attend(attention, attention, scratch.data());
+    for (uint32_t start = 0; start < out.size(); start += size) {
+      const auto query =
+          plain::quantize(plain::rotate(std::span(queries).subspan(start, size), query_rotation));
+      RC_ASSERT(Values(out.begin() + start, out.begin() + start + size) ==
+                plain::attend(query, history, first));
+    }
+  });
+}
+
+TEST_P(TwinsTest, Route) {
+  check([&](Dice& dice) {
+    const uint32_t experts = dice.one_of({1, 7, 16, 128, 1000});
+    const Values padded = dice.saturated(round_up(experts, kTile));
+    std::vector<Choice> choices(dice.between(1, std::min(experts, 16U)));
+    kernel_.route(padded.data(), experts, choices);
+    RC_ASSERT(choices == plain::route(std::span(padded).first(experts), choices.size()));
+  });
+}
+
+TEST_P(TwinsTest, PartialSumsOfRoutedExpertsFitTheWire) {
+  check([&](Dice& dice) {
+    const uint32_t count = dice.one_of({16, 80});
+    const Values same = dice.saturated(count);
+    Values expected(count);
+    Values total(count);
+    for (const Choice& choice : plain::route(dice.saturated(16), dice.between(1, 16))) {
+      plain::add_weighted(same, choice.weight, expected);
+      kernel_.add_weighted(same.data(), choice.weight, count, total.data());
+    }
+    Bytes partial(2 * count);
+    kernel_.store_partial(total.data(), count, partial.data());
+    Values received(count);
+    kernel_.add_partial(partial.data(), count, received.data());
+    RC_ASSERT(received == expected);
+  });
+}
+
+TEST_P(TwinsTest, Sample) {
+  check([&](Dice& dice) {
+    const uint32_t vocabulary = dice.between(0, 50) == 0 ? 65536 : dice.one_of({2, 16, 259, 4096});
+    Values padded = dice.saturated(round_up(vocabulary, kTile));
+    const Sampling sampling{.seed = static_cast<uint64_t>(dice.between(-5, 1000)),
+                            .temperature = dice.one_of({0, 1, 700, 52429, 52429, 65536, 131072, UINT32_MAX}),
+                            .top_p = dice.one_of({0, 1, 32768, 62259, 65535, 65536, UINT32_MAX}),
+                            .top_k = dice.one_of({0, 0, 1, 2, 40, vocabulary - 1, vocabulary, UINT32_MAX})};
+    const uint32_t position = dice.between(0, 32768);
+    const Token expected = plain::sample(std::span(padded).first(vocabulary), sampling, position);
+    Values scratch(padded.size());
+    RC_ASSERT(kernel_.sample(padded.data(), vocabulary, sampling, position, scratch.data()) == expected);
+  });
+}
+
+}  // namespace
+}  // namespace moehub
