@@ -20,7 +20,7 @@ moehub: build-tools
 	$(call build,build,moehub)
 
 demo: moehub
-	scripts/demo.py build/moehub
+	bench/demo.py build/moehub
 
 test: test-tools
 	$(call build,build,all)

@@ -1,0 +1,28 @@
+"""Runs `moehub bench` against a throwaway cluster on this machine."""
+
+import contextlib
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+# Not /tmp, which may be held in memory: saving must cost what a disk costs.
+SCRATCH = "/var/tmp"
+
+
+@contextlib.contextmanager
+def local_cluster(moehub: Path, *options: str) -> Iterator[Path]:
+    """Runs `moehub up` with the Fernhollow run's round trip, and gives its folder once it can answer."""
+    with tempfile.TemporaryDirectory(prefix="moehub-", dir=SCRATCH) as scratch:
+        folder = Path(scratch) / "cluster"
+        argv = [str(moehub), "up", "--dir", str(folder), "--port", "0", "--rtt-ms", "0.3", *options]
+        with subprocess.Popen(argv, stdout=subprocess.DEVNULL) as cluster:
+            try:
+                while not (folder / "nodes.json").exists():
+                    if cluster.poll() is not None:
+                        raise SystemExit("The cluster did not start.")
+                    time.sleep(0.1)
+                yield folder
+            finally:
+                cluster.terminate()
