@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Measures the total tokens a second of moehub and of llama.cpp, on models of the same shape, in one run.
 
-moehub does its whole job: 18 processes, added round trips, prompts, sampling, saving and HTTP. llama.cpp is timed
-on decoding alone, with no network, at the same mean context. Its figure is the best of the settings tried here.
+moehub does its whole job: 18 processes, added round trips, prompts, sampling, saving and HTTP. llama.cpp is
+timed on decoding alone, with no network, at the same mean context, and is given its best of two settings.
 """
 
 import argparse

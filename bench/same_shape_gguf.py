@@ -1,6 +1,6 @@
 """Writes a GGUF model with random 8-bit weights in the shape of a moehub config.json.
 
-llama.cpp's exaone-moe architecture has the same parts: a top-k router, a shared expert and windowed attention.
+llama.cpp's exaone-moe has the same parts: a top-k router, a shared expert and windowed attention.
 """
 
 from collections.abc import Iterator
@@ -28,7 +28,8 @@ def tensor_shapes(config: Config) -> Iterator[tuple[str, Shape]]:
         "ffn_norm": (hidden,),
         "ffn_gate_inp": (config["num_experts"], hidden),
     }
-    for part, shape in {"gate": (width, hidden), "up": (width, hidden), "down": (hidden, width)}.items():
+    expert: dict[str, Shape] = {"gate": (width, hidden), "up": (width, hidden), "down": (hidden, width)}
+    for part, shape in expert.items():
         layer_shapes[f"ffn_{part}_exps"] = (config["num_experts"], *shape)
         layer_shapes[f"ffn_{part}_shexp"] = shape
 

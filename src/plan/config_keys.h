@@ -6,8 +6,7 @@
 #include <string>
 #include <vector>
 
-#include <toml++/toml.h>
-
+#include "base/toml.h"
 #include "plan/cluster_config.h"
 
 namespace moehub {
