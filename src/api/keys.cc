@@ -17,10 +17,10 @@
 #include <fmt/ranges.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
-#include <toml++/toml.h>
 
 #include "base/check.h"
 #include "base/files.h"
+#include "base/toml.h"
 
 namespace moehub {
 namespace {

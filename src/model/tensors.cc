@@ -47,19 +47,19 @@ Result<> check_supported(const ModelConfig& config) {
   constexpr uint32_t kWidest = 8192;
   constexpr uint32_t kLongest = 1U << 17;
   const Range ranges[] = {
-      {"layers", config.layers, 1, 256},
-      {"experts", config.experts, 1, 1024},
-      {"experts_per_token", config.experts_per_token, 1, std::min(config.experts, 16U)},
-      {"hidden", config.hidden, kTile, kWidest, kTile},
-      {"expert_width", config.expert_width, kTile, kWidest, kTile},
-      {"head_size", config.head_size, kTile, kHeadSizeLimit, kTile},
-      {"kv_heads", config.kv_heads, 1, kWidest / kHeadSizeLimit},
-      {"query_heads", config.query_heads, config.kv_heads, kWidest / kHeadSizeLimit, config.kv_heads},
-      {"vocabulary", config.vocabulary, 2, 1U << 16},
-      {"context_limit", config.context_limit, 2, kLongest},
-      {"window", config.window, 1, kLongest},
-      {"full_attention_period", config.full_attention_period, 1, UINT32_MAX},
-      {"eos_token", config.eos_token, 0, config.vocabulary - 1},
+      {"num_hidden_layers", config.layers, 1, 256},
+      {"num_experts", config.experts, 1, 1024},
+      {"num_experts_per_tok", config.experts_per_token, 1, std::min(config.experts, 16U)},
+      {"hidden_size", config.hidden, kTile, kWidest, kTile},
+      {"moe_intermediate_size", config.expert_width, kTile, kWidest, kTile},
+      {"head_dim", config.head_size, kTile, kHeadSizeLimit, kTile},
+      {"num_key_value_heads", config.kv_heads, 1, kWidest / kHeadSizeLimit},
+      {"num_attention_heads", config.query_heads, config.kv_heads, kWidest / kHeadSizeLimit, config.kv_heads},
+      {"vocab_size", config.vocabulary, 2, 1U << 16},
+      {"max_position_embeddings", config.context_limit, 2, kLongest},
+      {"sliding_window", config.window, 1, kLongest},
+      {"full_attention_interval", config.full_attention_period, 1, UINT32_MAX},
+      {"eos_token_id", config.eos_token, 0, config.vocabulary - 1},
   };
   for (const auto& [field, value, least, most, multiple] : ranges) {
     if (value >= least && value <= most && value % multiple == 0) continue;
