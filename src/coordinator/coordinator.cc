@@ -56,6 +56,7 @@ void Coordinator::assess() {
 
   CoordinatorState state = streams_.state();
   state.caught_up = !records.catching_up && records.store_error.empty();
+  state.current = records.current;
   membership_.set_state(state);
 
   if (condition.health == announced_) return;

@@ -25,6 +25,7 @@ class StreamService final : public Actor, private RecordListener {
 
   const StreamOptions& options() const { return options_; }
   Replica& replica() { return replica_; }
+  const Replica& replica() const { return replica_; }
   CoordinatorState state() const;
   // No reader, queued request or watched record is left.
   bool idle() const { return readers_.empty() && streams_.empty() && admission_.running() == 0; }

@@ -147,6 +147,7 @@ std::string status_json(const GroupView& view, const Ledger& ledger, const Healt
   const Layout& layout = view.layout();
   const Json status{{"version", 1},
                     {"coordinator", view.self().config.name},
+                    {"caught_up", view.self().report.coordinator.current},
                     {"group", view.group()},
                     {"model", view.model().name},
                     {"proposer", view.proposer() ? Json(view.proposer()->config.name) : Json()},

@@ -26,7 +26,7 @@ struct StatusQuery {
 // The body of GET /status. It covers this coordinator's group, and is at most a quarter second old.
 //
 // {"version": 1, "coordinator": "c0", "group": 0, "model": "fernhollow", "proposer": "c0" | null,
-//  "health": {"serving": true, "reason": ""},
+//  "health": {"serving": true, "reason": ""}, "caught_up": true (it has merged every peer's records),
 //  "layout": {"kind": "spans", "layers": 48, "experts": 128, "spans": 5, "shards": 0},
 //  "round_trips_per_token": 3.0, "round_trip_us": 380 (the median over live workers),
 //  "running_streams": 400, "waiting_streams": 0,

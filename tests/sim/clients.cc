@@ -1,0 +1,312 @@
+#include "sim/clients.h"
+
+#include "base/probe.h"
+#include "sim/faults.h"
+
+namespace moehub {
+namespace {
+
+Address api_lane_of(NodeId node) { return Address::of(node, kFirstApiLane); }
+
+}  // namespace
+
+Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
+  const auto open_front = [this](NodeId node) {
+    const Address address = api_lane_of(node);
+    cluster_.network.lane(address).add(fronts_.try_emplace(address, *this, address).first->second);
+  };
+  open_front(kRemoteFrontNode);
+  cluster.on_coordinator_start = [open_front](SimNode& node) { open_front(node.id); };
+  cluster.on_coordinator_crash = [this](SimNode& node) { break_connections(api_lane_of(node.id), node.id); };
+  cluster.network.on_send = [this](Address /*to*/, const Envelope& envelope) {
+    envelope.handle<TokenMade>([this](const TokenMade& made) { check_token_made(made); });
+  };
+}
+
+Clients::User& Clients::make_user() {
+  const StreamId id = StreamId{dice_.bits(), dice_.bits()}.in_group(0);
+  return users_[id] = {.id = id,
+                       .sample = dice_.between(0, Workload::kFirstLongSample - 1),
+                       .owner = dice_.pick({1U, 1U, 1U, 2U}),
+                       .began = cluster_.network.now()};
+}
+
+void Clients::add_user() {
+  User& user = make_user();
+  const std::vector<Workload::Sample>& samples = cluster_.workload.samples();
+  if (dice_.one_in(6)) user.sample = dice_.between(Workload::kFirstLongSample, samples.size() - 1);
+  // After its record has expired, a retry would rightly begin a second life of the stream.
+  user.idempotent = dice_.one_in(2) && !cluster_.scenario.short_retention;
+  user.background = dice_.one_in(4);
+  const uint32_t length = samples[user.sample].answer.tokens.size();
+  const auto soon = [&] { return dice_.duration(10, cluster_.scenario.answer_time()); };
+
+  Task task{.user = &user, .tries_left = dice_.between(0, 6)};
+  if (dice_.one_in(3)) task.leave_at_token = dice_.between(0, length);
+  connect(task);
+  if (user.idempotent && dice_.one_in(3)) later(soon(), {.user = &user, .tries_left = 2});
+  while (dice_.one_in(3)) later(soon(), {.user = &user, .verb = Verb::kResume, .tries_left = 3});
+  while (dice_.one_in(5)) later(soon(), {.user = &user, .verb = Verb::kCancel, .tries_left = 2});
+  if (dice_.one_in(6)) user.cancel_at_token = length - std::min(length, dice_.between(1, 6));
+  if (dice_.one_in(10)) {
+    later(soon(), {.user = &user, .verb = dice_.pick({Verb::kResume, Verb::kCancel}), .stranger = true});
+  }
+}
+
+void Clients::audit() {
+  history_.audited = true;
+  while (!connections_.empty()) hang_up(connections_.begin()->first, Outcome::kLeft);
+  const auto insist = [this](User& user, Verb verb, SimNode* coordinator) {
+    ++audits_left_;
+    user.audit_pending = true;
+    later(0, {.user = &user, .verb = verb, .insists = true, .coordinator = coordinator});
+  };
+  for (auto& [id, user] : users_) {
+    if (user.acknowledged) insist(user, Verb::kAudit, nullptr);
+  }
+  for (SimNode* coordinator : cluster_.coordinators) {
+    if (coordinator->process) insist(make_user(), Verb::kSubmit, coordinator);
+  }
+}
+
+bool Clients::only_votes_are_awaited() const {
+  const Scenario& scenario = cluster_.scenario;
+  return std::ranges::all_of(users_, [&](const auto& entry) {
+    const User& user = entry.second;
+    return !user.audit_pending || user.cancel_sent || scenario.short_deadline || scenario.short_retention;
+  });
+}
+
+void Clients::send_admin_command(SimNode& coordinator, AdminAction action, const SimNode& subject) {
+  if (!coordinator.process) return;
+  cluster_.network.lane(api_lane_of(coordinator.id))
+      .send(Address::of(coordinator.id), AdminCommand{0, action, subject.name});
+}
+
+void Clients::later(Micros delay, const Task& task) {
+  cluster_.network.after(delay, [this, task] {
+    if (task.insists || !history_.audited) connect(task);
+  });
+}
+
+void Clients::connect(Task task) {
+  User& user = *task.user;
+  SimNode& coordinator = task.coordinator != nullptr ? *task.coordinator : *dice_.pick(cluster_.coordinators);
+  const bool remote = dice_.one_in(6);
+  if (!coordinator.process && !remote) return retry(task);
+
+  const ReaderId reader = ++last_reader_;
+  const Micros now = cluster_.network.now();
+  SimLane& lane = cluster_.network.lane(api_lane_of(remote ? kRemoteFrontNode : coordinator.id));
+  const bool impatient = !task.insists && dice_.one_in(3);
+  connections_[reader] = {
+      .task = task,
+      .exchange = {task.verb, user.sample, user.id, task.next_index, now},
+      .coordinator = &coordinator,
+      .lane = &lane,
+      .heard_at = now,
+      .patience = impatient ? dice_.duration(5 * kMillisecond, 2 * kSecond) : longest_silence()};
+  watch(reader);
+
+  const Address control = Address::of(coordinator.id);
+  const OwnerId owner = task.stranger ? 99 : user.owner;
+  cluster_.note("reader {}: verb {} for {} from {} at {}", reader, static_cast<int>(task.verb),
+                user.id.to_string(), task.next_index, coordinator.name);
+  if (task.verb == Verb::kSubmit) {
+    user.submitted = true;
+    const Generation& generation = cluster_.workload.samples()[user.sample].generation;
+    lane.send(control, Submit{reader, user.id, {generation, owner, 1, user.background}, user.idempotent});
+  } else if (task.verb == Verb::kCancel) {
+    user.cancel_sent |= !task.stranger;
+    lane.send(control, Cancel{reader, user.id, owner});
+  } else {
+    lane.send(control, Attach{reader, user.id, owner});
+  }
+}
+
+// Looking for an earlier attempt, queueing and saving each take a few seconds at most.
+Micros Clients::longest_silence() const {
+  return std::max(cluster_.scenario.config.settings.stall_timeout, 9 * kSecond) + kSecond;
+}
+
+void Clients::watch(ReaderId reader) {
+  const auto found = connections_.find(reader);
+  if (found == connections_.end()) return;
+  const Connection& connection = found->second;
+  const Micros left = connection.heard_at + connection.patience - cluster_.network.now();
+  if (left > 0) return cluster_.network.after(left, [this, reader] { watch(reader); });
+  const SimNode& coordinator = *connection.coordinator;
+  const bool could_speak = connection.lane->self().node() == coordinator.id && !coordinator.paused &&
+                           coordinator.resumed_at < connection.heard_at;
+  hang_up(reader,
+          could_speak && connection.patience == longest_silence() ? Outcome::kSilent : Outcome::kLeft);
+}
+
+void Clients::hang_up(ReaderId reader, Outcome outcome) {
+  const Connection& connection = connections_.at(reader);
+  connection.lane->send(Address::of(connection.coordinator->id), Detach{reader});
+  finish(reader, outcome);
+}
+
+void Clients::break_connections(Address front, NodeId coordinator) {
+  for (auto entry = connections_.begin(); entry != connections_.end();) {
+    const auto& [reader, connection] = *entry++;
+    if (connection.lane->self() == front && connection.coordinator->id == coordinator) {
+      finish(reader, Outcome::kBroken);
+    }
+  }
+}
+
+void Clients::finish(ReaderId reader, Outcome outcome) {
+  Connection connection = std::move(connections_.extract(reader).mapped());
+  Task& task = connection.task;
+  cluster_.note("reader {}: outcome {} at {} tokens", reader, static_cast<int>(outcome), connection.length);
+  if (task.stranger) return;
+  connection.exchange.outcome = outcome;
+  connection.exchange.ended = cluster_.network.now();
+  history_.exchanges.push_back(std::move(connection.exchange));
+  if (outcome != Outcome::kEnded && outcome != Outcome::kNotFound) return retry(task);
+  if (!task.insists) return;
+  if (task.verb != Verb::kAudit && task.user->acknowledged) {
+    return later(0, {.user = task.user, .verb = Verb::kAudit, .insists = true});
+  }
+  task.user->audit_pending = false;
+  --audits_left_;
+}
+
+void Clients::retry(Task task) {
+  if (!task.insists && task.tries_left-- == 0) return;
+  if (task.verb == Verb::kAudit) task.next_index = 0;
+  const User& user = *task.user;
+  if (task.verb == Verb::kSubmit && user.submitted && !user.idempotent) {
+    // Without an Idempotency-Key, asking again is asking for another stream.
+    if (task.insists && !user.acknowledged) {
+      task.user->audit_pending = false;
+      task.user = &make_user();
+      task.user->audit_pending = true;
+    } else {
+      task.verb = Verb::kResume;
+    }
+  } else if (task.verb == Verb::kSubmit && user.acknowledged) {
+    task.verb = dice_.pick({Verb::kSubmit, Verb::kResume});
+    if (task.verb == Verb::kSubmit) task.next_index = 0;
+  }
+  later(task.insists ? 200 * kMillisecond : dice_.duration(50, 3 * kSecond), task);
+}
+
+void Clients::on_message(const Envelope& envelope) {
+  const auto heard = [this](ReaderId reader) -> Connection* {
+    const auto found = connections_.find(reader);
+    if (found == connections_.end()) return nullptr;
+    found->second.heard_at = cluster_.network.now();
+    return &found->second;
+  };
+  envelope.handle<Opened>([&](const Opened& opened) {
+    if (Connection* connection = heard(opened.reader)) on_opened(*connection, opened);
+  });
+  envelope.handle<Delivered>([&](const Delivered& delivered) {
+    if (Connection* connection = heard(delivered.reader)) on_delivered(*connection, delivered);
+  });
+  envelope.handle<Ended>([&](const Ended& ended) {
+    if (Connection* connection = heard(ended.reader)) on_ended(*connection, ended);
+  });
+  envelope.handle<Refused>([&](const Refused& refused) {
+    if (heard(refused.reader) != nullptr) on_refused(refused);
+  });
+}
+
+void Clients::on_opened(Connection& connection, const Opened& opened) {
+  User& user = *connection.task.user;
+  if (connection.task.stranger) return cluster_.violation("ownership: a stranger read a stream");
+  if (opened.request.generation != cluster_.workload.samples()[user.sample].generation) {
+    cluster_.violation("saved: a stream's request changed");
+  }
+  connection.exchange.acknowledged = cluster_.network.now();
+  user.acknowledged = true;
+  told_.try_emplace(user.id);
+  maybe_drill(20);
+}
+
+void Clients::on_delivered(Connection& connection, const Delivered& delivered) {
+  Task& task = connection.task;
+  User& user = *task.user;
+  uint32_t index = delivered.first_index;
+  for (const Token token : delivered.tokens) {
+    // As the API does, skip what the client has already.
+    if (index >= connection.exchange.from) {
+      connection.exchange.tokens.push_back({index, token, cluster_.network.now()});
+      task.next_index = index + 1;
+    }
+    connection.length = ++index;
+  }
+  told_[user.id].tokens = std::max(told_[user.id].tokens, index);
+  maybe_drill(150);
+  if (index > user.cancel_at_token) {
+    user.cancel_at_token = UINT32_MAX;
+    later(0, {.user = &user, .verb = Verb::kCancel, .tries_left = 2});
+  }
+  if (index > task.leave_at_token) {
+    task.leave_at_token = UINT32_MAX;
+    hang_up(delivered.reader, Outcome::kLeft);
+  }
+}
+
+void Clients::on_ended(Connection& connection, const Ended& ended) {
+  User& user = *connection.task.user;
+  if (connection.task.stranger) return cluster_.violation("ownership: a stranger cancelled a stream");
+  const Micros age = cluster_.network.now() - user.began;
+  if ((ended.finish == Finish::kCancelled && !user.cancel_sent) ||
+      (ended.finish == Finish::kDeadline &&
+       age < cluster_.scenario.config.settings.deadline - 2 * kSmallSkew)) {
+    cluster_.violation(fmt::format("one-ending: stream {} was ended without cause", user.id.to_string()));
+  }
+  Told& told = told_[user.id];
+  if (ended.length < told.tokens ||
+      (told.ending != Finish::kNone && (told.ending != ended.finish || told.tokens != ended.length))) {
+    cluster_.violation(fmt::format("one-ending: stream {} ended at {} tokens, against what was said before",
+                                   user.id.to_string(), ended.length));
+  }
+  told = {ended.length, ended.finish};
+  if (ended.finish == Finish::kCancelled) MOEHUB_PROBE("sim.ended_by_cancel");
+  if (ended.finish == Finish::kDeadline) MOEHUB_PROBE("sim.ended_by_deadline");
+  if (connection.task.verb == Verb::kCancel) {
+    if (ended.finish != Finish::kCancelled) MOEHUB_PROBE("sim.cancel_came_too_late");
+    connection.exchange.acknowledged = cluster_.network.now();
+    user.acknowledged = true;
+  }
+  connection.exchange.finish = ended.finish;
+  maybe_drill(20);
+  finish(ended.reader, Outcome::kEnded);
+}
+
+void Clients::on_refused(const Refused& refused) {
+  cluster_.note("reader {}: {}", refused.reader, refused.message);
+  finish(refused.reader, refused.why == Refusal::kNotFound ? Outcome::kNotFound : Outcome::kRefused);
+}
+
+// A wrong hidden state seldom changes the very next token, so look at the state itself.
+void Clients::check_token_made(const TokenMade& made) {
+  MOEHUB_PROBE("sim.tokens_made");
+  const std::vector<uint64_t>& checksums = cluster_.workload.samples()[users_.at(made.id).sample].checksums;
+  if (made.index < checksums.size() && made.hidden_checksum == checksums[made.index]) return;
+  cluster_.violation(fmt::format("reference: stream {}: the hidden state for index {} is not the reference's",
+                                 made.id.to_string(), made.index));
+}
+
+void Clients::maybe_drill(uint32_t one_in) {
+  if (drills_left_ == 0 || cluster_.scenario.short_retention || !dice_.one_in(one_in)) return;
+  --drills_left_;
+  run_recovery_drill(cluster_, told_);
+}
+
+void Clients::check() {
+  while (!connections_.empty()) hang_up(connections_.begin()->first, Outcome::kLeft);
+  history_.outages = cluster_.outages;
+  history_.retention = cluster_.scenario.config.settings.retention - 2 * kSmallSkew;
+  const auto reference = [this](uint32_t sample) { return &cluster_.workload.samples()[sample].answer; };
+  for (const Violation& violation : check_history(history_, reference)) {
+    cluster_.violation(violation.to_string());
+  }
+}
+
+}  // namespace moehub

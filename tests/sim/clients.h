@@ -1,0 +1,103 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "protocol/reading.h"
+#include "sim/recovery_drill.h"
+
+namespace moehub {
+
+// Users who submit, leave, resume, retry and cancel through protocol/reading.h, and the history that they
+// see.
+class Clients {
+ public:
+  explicit Clients(SimCluster& cluster);
+
+  // One new stream, and whatever its user then does to it.
+  void add_user();
+  // Ends all retrying. Then reads every acknowledged stream to its ending, and asks each live coordinator for
+  // a new one.
+  void audit();
+  bool audits_done() const { return audits_left_ == 0; }
+  // Whether all that the audits still wait for may be a vote, which an absent coordinator can hold up.
+  bool only_votes_are_awaited() const;
+  void send_admin_command(SimNode& coordinator, AdminAction action, const SimNode& subject);
+  // Adds the violations in the history to the cluster's.
+  void check();
+
+ private:
+  struct User {
+    StreamId id;
+    uint32_t sample = 0;
+    OwnerId owner = 0;
+    bool idempotent = false;
+    bool background = false;
+    Micros began = 0;
+    bool submitted = false;
+    bool acknowledged = false;
+    bool cancel_sent = false;
+    bool audit_pending = false;
+    uint32_t cancel_at_token = UINT32_MAX;
+  };
+  // One thread of a user's program, which may take several exchanges.
+  struct Task {
+    User* user = nullptr;
+    Verb verb = Verb::kSubmit;
+    uint32_t tries_left = 0;
+    uint32_t next_index = 0;
+    uint32_t leave_at_token = UINT32_MAX;
+    bool insists = false;  // part of the audit
+    bool stranger = false;
+    SimNode* coordinator = nullptr;  // null for any
+  };
+  struct Connection {
+    Task task;
+    Exchange exchange;
+    SimNode* coordinator = nullptr;
+    SimLane* lane = nullptr;
+    Micros heard_at = 0;
+    Micros patience = 0;
+    uint32_t length = 0;
+  };
+  // Stands for an API lane: a coordinator's own, or that of a remote node.
+  struct Front final : Actor {
+    Front(Clients& owner, Address self) : clients(owner), address(self) {}
+    void on_message(const Envelope& envelope) override { clients.on_message(envelope); }
+    void on_link_down(Address peer) override { clients.break_connections(address, peer.node()); }
+    Micros poll() override { return kNever; }
+    Clients& clients;
+    Address address;
+  };
+
+  User& make_user();
+  void later(Micros delay, const Task& task);
+  void connect(Task task);
+  void watch(ReaderId reader);
+  void hang_up(ReaderId reader, Outcome outcome);
+  void break_connections(Address front, NodeId coordinator);
+  void finish(ReaderId reader, Outcome outcome);
+  void retry(Task task);
+
+  void on_message(const Envelope& envelope);
+  void on_opened(Connection& connection, const Opened& opened);
+  void on_delivered(Connection& connection, const Delivered& delivered);
+  void on_ended(Connection& connection, const Ended& ended);
+  void on_refused(const Refused& refused);
+  void check_token_made(const TokenMade& made);
+  void maybe_drill(uint32_t one_in);
+  Micros longest_silence() const;
+
+  SimCluster& cluster_;
+  Dice& dice_;
+  std::map<Address, Front> fronts_;
+  std::map<StreamId, User> users_;
+  std::map<ReaderId, Connection> connections_;
+  std::map<StreamId, Told> told_;
+  History history_;
+  ReaderId last_reader_ = 0;
+  uint32_t drills_left_ = 4;
+  uint32_t audits_left_ = 0;
+};
+
+}  // namespace moehub

@@ -1,0 +1,134 @@
+#include "sim/cluster.h"
+
+namespace moehub {
+
+void SimLoader::begin(PartId part) {
+  part_ = part;
+  ready_at_ = clock_.now() + dice_.duration(100, 50 * kMillisecond);
+}
+
+std::optional<Result<LoadedPart>> SimLoader::finish() {
+  if (clock_.now() < ready_at_) return std::nullopt;
+  if (dice_.one_in(200)) return fail("a simulated read error");
+  return workload_.part(layout_, part_);
+}
+
+SimCluster::SimCluster(Workload& shared, uint64_t seed, bool verbose)
+    : workload(shared),
+      dice(seed),
+      scenario(Scenario::draw(dice, shared.model())),
+      network(dice.bits()),
+      verbose_(verbose) {
+  network.set_delay(scenario.delay);
+  network.link_timeout = scenario.link_timeout;
+  network.turn_time = dice.duration(5, 2 * scenario.delay.least);
+  for (const NodeConfig& config : scenario.config.nodes) add_node(config);
+  note("{}", scenario.describe());
+}
+
+SimNode& SimCluster::add_node(const NodeConfig& config) {
+  SimNode& node = nodes.emplace_back(
+      SimNode{.name = config.name, .id = config.id(), .is_coordinator = config.role == Role::kCoordinator});
+  node.disk.min_latency = scenario.disk_latency / 4;
+  node.disk.max_latency = scenario.disk_latency * dice.pick({1, 1, 3});
+  (node.is_coordinator ? coordinators : workers).push_back(&node);
+  return node;
+}
+
+void SimCluster::start(SimNode& node) {
+  if (node.process) return;
+  note("start {}", node.name);
+  ++node.starts;
+  node.process = std::make_unique<SimProcess>();
+  SimProcess& process = *node.process;
+  process.spec = {scenario.config, scenario.layout, workload.model(), 1, node.name, dice.bits()};
+  const auto host = [](SimLane& lane, const std::vector<Actor*>& actors) {
+    for (Actor* actor : actors) lane.add(*actor);
+  };
+  SimLane& lane = network.lane(Address::of(node.id));
+  if (!node.is_coordinator) {
+    process.loader = std::make_unique<SimLoader>(workload, scenario.layout, lane, dice.bits());
+    process.worker = std::make_unique<WorkerActors>(process.spec, lane, lane, *process.loader);
+    host(lane, process.worker->actors());
+    return track_outage(Outage::Kind::kNoLayer, false);
+  }
+  process.store = std::make_unique<MemoryStore>(node.disk, lane, dice.bits());
+  process.control = std::make_unique<ControlActors>(process.spec, lane, lane, *process.store);
+  host(lane, process.control->actors());
+  for (uint32_t index = 0; index < scenario.config.settings.hub_lanes; ++index) {
+    SimLane& hub = network.lane(Address::of(node.id, kFirstHubLane + index));
+    const HubWeights& weights = workload.hub_weights(scenario.layout);
+    host(hub, process.hubs.emplace_back(process.spec, hub, hub, weights, nullptr).actors());
+  }
+  on_coordinator_start(node);
+  const auto is_down = [](const SimNode* one) { return !one->process; };
+  track_outage(Outage::Kind::kNoMajority,
+               std::cmp_greater(std::ranges::count_if(coordinators, is_down), minority()));
+}
+
+void SimCluster::crash(SimNode& node) {
+  if (!node.process) return;
+  note("crash {}", node.name);
+  network.crash(node.id);
+  node.process.reset();
+  node.paused = false;
+  const auto is_down = [](const SimNode* one) { return !one->process; };
+  if (!node.is_coordinator)
+    return track_outage(Outage::Kind::kNoLayer, std::ranges::all_of(workers, is_down));
+  on_coordinator_crash(node);
+  track_outage(Outage::Kind::kNoMajority,
+               std::cmp_greater(std::ranges::count_if(coordinators, is_down), minority()));
+}
+
+void SimCluster::pause(SimNode& node) {
+  if (!node.process || std::exchange(node.paused, true)) return;
+  note("pause {}", node.name);
+  network.pause(node.id);
+}
+
+void SimCluster::resume(SimNode& node) {
+  if (!std::exchange(node.paused, false)) return;
+  note("resume {}", node.name);
+  node.resumed_at = network.now();
+  network.resume(node.id);
+}
+
+void SimCluster::add_worker() {
+  NodeConfig config = *scenario.config.workers(0).front();
+  config.name = config.machine = fmt::format("added{}", nodes.size());
+  scenario.config.nodes.push_back(config);
+  for (SimNode& node : nodes) {
+    if (!node.process) continue;
+    if (node.is_coordinator) {
+      node.process->control->membership().reconfigure(scenario.config);
+    } else {
+      node.process->worker->agent().reconfigure(scenario.config);
+    }
+    network.lane(Address::of(node.id)).wake();
+  }
+  start(add_node(config));
+}
+
+size_t SimCluster::damaged_disks() {
+  for (SimNode* node : coordinators) {
+    if (node->disk_damaged && node->process &&
+        node->process->control->coordinator().streams().replica().health().current) {
+      node->disk_damaged = false;
+    }
+  }
+  return std::ranges::count(coordinators, true, &SimNode::disk_damaged);
+}
+
+void SimCluster::violation(std::string what) {
+  note("VIOLATION {}", what);
+  violations.push_back(std::move(what));
+}
+
+void SimCluster::track_outage(Outage::Kind kind, bool out) {
+  const auto open =
+      std::ranges::find_if(outages, [&](const Outage& one) { return one.kind == kind && one.end == kNever; });
+  if (out && open == outages.end()) outages.push_back({kind, network.now(), kNever});
+  if (!out && open != outages.end()) open->end = network.now();
+}
+
+}  // namespace moehub

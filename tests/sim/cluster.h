@@ -1,0 +1,103 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sim/scenario.h"
+#include "sim/workload.h"
+#include "support/memory_store.h"
+
+namespace moehub {
+
+// Hands over a part's weights after a while, and now and then fails to.
+class SimLoader final : public PartLoader {
+ public:
+  SimLoader(Workload& workload, const Layout& layout, const Clock& clock, uint64_t seed)
+      : workload_(workload), layout_(layout), clock_(clock), dice_(seed) {}
+
+  void begin(PartId part) override;
+  std::optional<Result<LoadedPart>> finish() override;
+  void discard(LoadedPart /*weights*/) override {}
+
+ private:
+  Workload& workload_;
+  const Layout& layout_;
+  const Clock& clock_;
+  Dice dice_;
+  PartId part_ = 0;
+  Micros ready_at_ = 0;
+};
+
+// All that a crash destroys.
+struct SimProcess {
+  NodeSpec spec;
+  std::unique_ptr<MemoryStore> store;
+  std::unique_ptr<ControlActors> control;
+  std::deque<HubActors> hubs;
+  std::unique_ptr<SimLoader> loader;
+  std::unique_ptr<WorkerActors> worker;
+};
+
+struct SimNode {
+  std::string name;
+  NodeId id = 0;
+  bool is_coordinator = false;
+  MemoryDisk disk;
+  std::vector<std::map<std::string, Bytes>> backups;
+  // Wiped or rolled back, and not yet current again. The promises allow a minority of such disks.
+  bool disk_damaged = false;
+  std::unique_ptr<SimProcess> process;  // null while it is down
+  uint32_t starts = 0;
+  bool paused = false;
+  Micros resumed_at = 0;
+};
+
+// The product's own actors, as node/assembly.h builds them, on simulated links, clocks and disks.
+class SimCluster {
+ public:
+  SimCluster(Workload& workload, uint64_t seed, bool verbose);
+
+  // Each does nothing to a node that is in that state already.
+  void start(SimNode& node);
+  void crash(SimNode& node);
+  void pause(SimNode& node);
+  void resume(SimNode& node);
+  void add_worker();
+
+  // Counts the disks that are still damaged.
+  size_t damaged_disks();
+  size_t minority() const { return coordinators.size() / 2; }
+
+  template <typename... Args>
+  void note(fmt::format_string<Args...> format, Args&&... args) {
+    if (!verbose_) return;
+    fmt::print("{:11.6f} {}\n", static_cast<double>(network.now()) / kSecond,
+               fmt::format(format, std::forward<Args>(args)...));
+  }
+  void violation(std::string what);
+
+  Workload& workload;
+  Dice dice;
+  Scenario scenario;
+  SimNetwork network;
+  std::deque<SimNode> nodes;
+  std::vector<SimNode*> coordinators;
+  std::vector<SimNode*> workers;
+  std::function<void(SimNode&)> on_coordinator_start;
+  std::function<void(SimNode&)> on_coordinator_crash;
+  std::vector<Outage> outages;
+  std::vector<std::string> violations;
+
+ private:
+  SimNode& add_node(const NodeConfig& config);
+  void track_outage(Outage::Kind kind, bool out);
+
+  const bool verbose_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,246 @@
+#include "sim/faults.h"
+
+#include "base/probe.h"
+
+namespace moehub {
+
+Faults::Faults(SimCluster& cluster, Clients& clients)
+    : cluster_(cluster),
+      clients_(clients),
+      dice_(cluster.dice),
+      network_(cluster.network),
+      longest_(dice_.pick({kSecond / 5, 2 * kSecond, 8 * kSecond})) {
+  while (kinds_.empty()) {
+    for (const auto kind :
+         {&Faults::crash, &Faults::crash, &Faults::lose_power, &Faults::crash_many, &Faults::pause,
+          &Faults::cut_off, &Faults::split, &Faults::reset_links, &Faults::slow_link, &Faults::damage_disk,
+          &Faults::damage_disk, &Faults::fill_disk, &Faults::slow_disk, &Faults::skew_clock, &Faults::drain,
+          &Faults::terminate, &Faults::add_worker}) {
+      if (dice_.one_in(3)) kinds_.push_back(kind);
+    }
+  }
+}
+
+void Faults::inflict_one() {
+  if (healed_) return;
+  SimNode& backed_up = *dice_.pick(cluster_.coordinators);
+  backed_up.backups.push_back(backed_up.disk.contents);
+  (this->*dice_.pick(kinds_))();
+}
+
+void Faults::heal() {
+  cluster_.note("heal");
+  healed_ = true;
+  network_.heal();
+  network_.set_delay(cluster_.scenario.delay);
+  size_t may_stay_down = dice_.one_in(3) ? cluster_.minority() - cluster_.damaged_disks() : 0;
+  bool worker_may_stay_down = dice_.one_in(3) && !cluster_.scenario.tight_memory;
+  for (SimNode& node : cluster_.nodes) {
+    node.disk.full = node.disk.low = false;
+    node.disk.max_latency = cluster_.scenario.disk_latency;
+    network_.set_wall_skew(node.id, 0);
+    cluster_.resume(node);
+    if (node.is_coordinator && may_stay_down > 0 && (!node.process || dice_.one_in(4))) {
+      MOEHUB_PROBE("sim.coordinator_stayed_down");
+      --may_stay_down;
+      cluster_.crash(node);
+    } else if (!node.is_coordinator && !node.process && std::exchange(worker_may_stay_down, false)) {
+      MOEHUB_PROBE("sim.worker_stayed_down");
+    } else {
+      cluster_.start(node);
+    }
+  }
+}
+
+SimNode& Faults::any_node() {
+  return *dice_.pick(dice_.one_in(2) ? cluster_.coordinators : cluster_.workers);
+}
+
+void Faults::after(Micros delay, std::function<void()> action) {
+  network_.after(delay, [this, action = std::move(action)] {
+    if (!healed_) action();
+  });
+}
+
+void Faults::undo_later(std::function<void()> undo) {
+  after(dice_.duration(kMillisecond, longest_), std::move(undo));
+}
+
+void Faults::heal_links_later() {
+  undo_later([this] {
+    cluster_.note("heal the links");
+    network_.heal();
+  });
+}
+
+void Faults::crash_for_a_while(SimNode& node) {
+  cluster_.crash(node);
+  undo_later([this, &node] {
+    cluster_.start(node);
+    // Recovery is when a second fault hurts most.
+    if (dice_.one_in(4))
+      after(dice_.duration(10, cluster_.scenario.answer_time()), [this] { inflict_one(); });
+  });
+}
+
+void Faults::crash() {
+  MOEHUB_PROBE("fault.crash");
+  crash_for_a_while(any_node());
+}
+
+void Faults::lose_power() {
+  MOEHUB_PROBE("fault.silent_death");
+  SimNode& node = any_node();
+  cluster_.note("isolate {}", node.name);
+  network_.isolate(node.id);
+  crash_for_a_while(node);
+  heal_links_later();
+}
+
+void Faults::crash_many() {
+  MOEHUB_PROBE("fault.crash_many");
+  const bool coordinators = dice_.one_in(2);
+  const bool workers = !coordinators || dice_.one_in(2);
+  const SimNode* spared = dice_.one_in(2) ? &any_node() : nullptr;
+  for (SimNode& node : cluster_.nodes) {
+    if (&node != spared && (node.is_coordinator ? coordinators : workers)) crash_for_a_while(node);
+  }
+}
+
+void Faults::pause() {
+  MOEHUB_PROBE("fault.pause");
+  SimNode& node = any_node();
+  cluster_.pause(node);
+  undo_later([this, &node] { cluster_.resume(node); });
+}
+
+void Faults::cut_off() {
+  MOEHUB_PROBE("fault.one_way_partition");
+  const SimNode& node = any_node();
+  const bool deaf = dice_.one_in(2);
+  const uint32_t one_peer_in = dice_.between(1, 3);
+  for (const SimNode& peer : cluster_.nodes) {
+    if (&peer == &node || !dice_.one_in(one_peer_in)) continue;
+    const auto [from, to] = deaf ? std::pair(&peer, &node) : std::pair(&node, &peer);
+    cluster_.note("cut {} -> {}", from->name, to->name);
+    network_.cut_one_way(from->id, to->id);
+  }
+  heal_links_later();
+}
+
+void Faults::split() {
+  MOEHUB_PROBE("fault.two_way_partition");
+  // Side 2 reaches both others.
+  const uint32_t last_side = dice_.between(1, 2);
+  std::map<NodeId, uint32_t> sides{{kRemoteFrontNode, 0}};
+  for (const SimNode& node : cluster_.nodes) {
+    sides[node.id] = dice_.between(0, last_side);
+    cluster_.note("split: {} is on side {}", node.name, sides[node.id]);
+  }
+  for (const auto& [first, first_side] : sides) {
+    for (const auto& [second, second_side] : sides) {
+      if (first_side == 0 && second_side == 1) network_.cut(first, second);
+    }
+  }
+  heal_links_later();
+}
+
+void Faults::reset_links() {
+  MOEHUB_PROBE("fault.link_reset");
+  const SimNode& node = any_node();
+  cluster_.note("reset links of {}", node.name);
+  if (dice_.one_in(2)) network_.reset_links(node.id, kRemoteFrontNode);
+  for (const SimNode& peer : cluster_.nodes) {
+    if (dice_.one_in(2)) network_.reset_links(node.id, peer.id);
+  }
+}
+
+void Faults::slow_link() {
+  MOEHUB_PROBE("fault.slow_link");
+  const SimNode& from = any_node();
+  const SimNode& to = any_node();
+  const Micros delay = dice_.duration(kMillisecond, kSecond / 2);
+  cluster_.note("delay {} -> {} by {} us", from.name, to.name, delay);
+  network_.set_delay(from.id, to.id, {delay, delay});
+  undo_later([this, &from, &to] { network_.set_delay(from.id, to.id, cluster_.scenario.delay); });
+}
+
+void Faults::damage_disk() {
+  SimNode& node = *dice_.pick(cluster_.coordinators);
+  if (cluster_.damaged_disks() + (node.disk_damaged ? 0 : 1) > cluster_.minority()) return crash();
+  crash_for_a_while(node);
+  node.disk_damaged = true;
+  if (node.backups.empty() || dice_.one_in(2)) {
+    MOEHUB_PROBE("fault.wiped_disk");
+    cluster_.note("wipe {}", node.name);
+    node.disk.contents.clear();
+  } else {
+    MOEHUB_PROBE("fault.rolled_back_disk");
+    cluster_.note("roll back {}", node.name);
+    node.disk.contents = dice_.pick(node.backups);
+  }
+}
+
+void Faults::fill_disk() {
+  MOEHUB_PROBE("fault.full_disk");
+  SimNode& node = *dice_.pick(cluster_.coordinators);
+  (dice_.one_in(3) ? node.disk.low : node.disk.full) = true;
+  cluster_.note("fill the disk of {}", node.name);
+  undo_later([&node] { node.disk.low = node.disk.full = false; });
+}
+
+void Faults::slow_disk() {
+  MOEHUB_PROBE("fault.slow_disk");
+  SimNode& node = *dice_.pick(cluster_.coordinators);
+  node.disk.max_latency = dice_.duration(cluster_.scenario.disk_latency + 1, kSecond);
+  cluster_.note("slow the disk of {} to {} us", node.name, node.disk.max_latency);
+  undo_later([this, &node] { node.disk.max_latency = cluster_.scenario.disk_latency; });
+}
+
+void Faults::skew_clock() {
+  MOEHUB_PROBE("fault.clock_skew");
+  const uint32_t index = dice_.between(0, cluster_.coordinators.size() - 1);
+  const SimNode& node = *cluster_.coordinators[index];
+  const Micros most = index < cluster_.minority() ? 10'000 * kSecond : kSmallSkew;
+  const Micros skew = dice_.duration(kMillisecond, most) * dice_.pick({-1, 1});
+  cluster_.note("skew the clock of {} by {} us", node.name, skew);
+  network_.set_wall_skew(node.id, skew);
+  undo_later([this, &node] { network_.set_wall_skew(node.id, 0); });
+}
+
+void Faults::drain() {
+  MOEHUB_PROBE("fault.drain");
+  const SimNode& node = any_node();
+  cluster_.note("drain {}", node.name);
+  clients_.send_admin_command(*dice_.pick(cluster_.coordinators), AdminAction::kDrain, node);
+  undo_later([this, &node] {
+    clients_.send_admin_command(*dice_.pick(cluster_.coordinators), AdminAction::kUndrain, node);
+  });
+}
+
+// SIGTERM, then a restart.
+void Faults::terminate() {
+  SimNode& node = any_node();
+  if (!node.process) return;
+  MOEHUB_PROBE("fault.terminate");
+  cluster_.note("terminate {}", node.name);
+  if (node.is_coordinator) {
+    node.process->control->membership().drain();
+  } else {
+    node.process->worker->agent().drain();
+  }
+  network_.lane(Address::of(node.id)).wake();
+  network_.after(cluster_.scenario.config.settings.drain_time, [this, &node, starts = node.starts] {
+    if (node.starts != starts || !node.process) return;
+    cluster_.crash(node);
+    cluster_.start(node);
+  });
+}
+
+void Faults::add_worker() {
+  if (cluster_.workers.size() >= 7) return crash();
+  MOEHUB_PROBE("fault.added_worker");
+  cluster_.add_worker();
+}
+
+}  // namespace moehub

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <vector>
+
+#include "sim/clients.h"
+
+namespace moehub {
+
+// Any clock may be this far off. A minority of coordinators' clocks may be off by hours.
+constexpr Micros kSmallSkew = 200 * kMillisecond;
+// A node whose API lane passes requests on to the cluster's coordinators.
+constexpr NodeId kRemoteFrontNode = 1;
+
+// Inflicts faults, each of which undoes itself after a while. A seed draws from only some of the kinds, so
+// that rare combinations of a few are not drowned by all the others.
+class Faults {
+ public:
+  Faults(SimCluster& cluster, Clients& clients);
+
+  void inflict_one();
+  // Undoes everything, except that a minority of coordinators and one worker may stay down for good.
+  void heal();
+
+ private:
+  void crash();
+  void lose_power();
+  void crash_many();
+  void pause();
+  void cut_off();
+  void split();
+  void reset_links();
+  void slow_link();
+  void damage_disk();
+  void fill_disk();
+  void slow_disk();
+  void skew_clock();
+  void drain();
+  void terminate();
+  void add_worker();
+
+  SimNode& any_node();
+  void crash_for_a_while(SimNode& node);
+  // Unless the cluster has been healed by then.
+  void after(Micros delay, std::function<void()> action);
+  void undo_later(std::function<void()> undo);
+  void heal_links_later();
+
+  SimCluster& cluster_;
+  Clients& clients_;
+  Dice& dice_;
+  SimNetwork& network_;
+  std::vector<void (Faults::*)()> kinds_;
+  Micros longest_;
+  bool healed_ = false;
+};
+
+}  // namespace moehub

@@ -1,0 +1,65 @@
+#include "sim/recovery_drill.h"
+
+#include "base/probe.h"
+#include "streams/replica.h"
+
+namespace moehub {
+namespace {
+
+struct Survivor final : RecordListener {
+  Survivor(SimLane& lane, const ReplicaOptions& options, const MemoryDisk& copied, uint64_t seed)
+      : disk{.contents = copied.contents},
+        store(disk, lane, seed),
+        replica(options, lane, lane, store, *this, seed) {
+    lane.add(replica);
+  }
+
+  void on_opened(const StreamId& /*id*/) override {}
+  void on_open_failed(const StreamId& /*id*/, OpenFailure /*why*/) override {}
+  void on_changed(const StreamId& /*id*/) override {}
+
+  // Empty if nothing is.
+  std::string what_is_missing(const StreamId& id, const Told& told) const {
+    const std::optional<RecordView> record = replica.view(id);
+    if (!record) return "the acknowledged request";
+    if (record->saved.size() < told.tokens) return fmt::format("delivered token {}", record->saved.size());
+    if (told.ending != Finish::kNone && record->ending != told.ending) return "the ending";
+    return {};
+  }
+
+  MemoryDisk disk;
+  MemoryStore store;
+  Replica replica;
+};
+
+}  // namespace
+
+void run_recovery_drill(SimCluster& cluster, const std::map<StreamId, Told>& told) {
+  MOEHUB_PROBE("sim.recovery_drill");
+  Dice& dice = cluster.dice;
+  SimNetwork network(dice.bits());
+  network.run_for(cluster.network.now() - network.now());
+  ReplicaOptions options;
+  for (const SimNode* node : cluster.coordinators) options.members.push_back(node->id);
+
+  std::set<const SimNode*> wiped;
+  while (wiped.size() + cluster.damaged_disks() < cluster.minority())
+    wiped.insert(dice.pick(cluster.coordinators));
+  std::deque<Survivor> survivors;
+  for (const SimNode* node : cluster.coordinators) {
+    const MemoryDisk empty;
+    survivors.emplace_back(network.lane(Address::of(node->id)), options,
+                           wiped.contains(node) ? empty : node->disk, dice.bits());
+  }
+
+  Survivor& asked = dice.pick(survivors);
+  for (const auto& [id, said] : told) asked.replica.open(id);
+  for (const auto& entry : told) {
+    const auto missing = [&] { return asked.what_is_missing(entry.first, entry.second); };
+    if (network.run_until([&] { return missing().empty(); })) continue;
+    return cluster.violation(fmt::format("durability: stream {}: a power cut now would lose {}",
+                                         entry.first.to_string(), missing()));
+  }
+}
+
+}  // namespace moehub

@@ -1,0 +1,81 @@
+#include "sim/scenario.h"
+
+#include <fmt/format.h>
+
+#include "model/span_cache.h"
+#include "plan/planner.h"
+
+namespace moehub {
+namespace {
+
+void add_nodes(ClusterConfig& config, Role role, char prefix, uint32_t count) {
+  for (uint32_t index = 0; index < count; ++index) {
+    const std::string name = fmt::format("{}{}", prefix, index);
+    config.nodes.push_back({.name = name, .role = role, .spare = prefix == 's', .machine = name});
+  }
+}
+
+// The least that the planner accepts, and room on each lane for one stream of the greatest length.
+void tighten_memory(ClusterConfig& config, const ModelConfig& model) {
+  const auto give = [&](uint64_t bytes) {
+    for (NodeConfig& node : config.nodes) node.memory = bytes;
+  };
+  uint64_t bytes = 32 << 10;
+  for (give(bytes); !settle_layout(config, model); give(bytes)) bytes += bytes / 8;
+  give(bytes + config.settings.hub_lanes * SpanCache::bytes_for(model, 0, model.layers, model.context_limit));
+}
+
+}  // namespace
+
+Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
+  Scenario scenario;
+  scenario.delay.least = dice.duration(20, 3 * kMillisecond);
+  scenario.delay.jitter = scenario.delay.least * dice.pick({0, 1, 1, 4});
+  scenario.link_timeout = dice.duration(300 * kMillisecond, 5 * kSecond);
+  scenario.disk_latency = dice.duration(100, 20 * kMillisecond);
+  scenario.tight_memory = dice.one_in(5);
+  scenario.short_deadline = dice.one_in(4);
+  scenario.short_retention = dice.one_in(10);
+
+  ClusterConfig& config = scenario.config;
+  add_nodes(config, Role::kCoordinator, 'c', dice.pick({1, 3, 3, 3, 3, 3, 3, 3, 5, 5}));
+  add_nodes(config, Role::kWorker, 'w', dice.between(2, 5));
+  add_nodes(config, Role::kWorker, 's', dice.one_in(6) ? 1 : 0);
+  config.cut.kind =
+      dice.pick({LayoutKind::kSpans, LayoutKind::kSpans, LayoutKind::kPerLayer, LayoutKind::kMixed});
+  config.cut.spans = dice.between(1, model.layers);
+  config.cut.shards_per_layer = dice.between(1, 2);
+
+  Settings& settings = config.settings;
+  settings.hub_lanes = dice.between(1, 2);
+  settings.api_lanes = 1;
+  settings.max_running_streams = dice.pick({1, 2, 100, 100});
+  settings.max_queued_streams = dice.pick({0, 2, 100});
+  settings.queue_timeout = kSecond;
+  settings.stall_timeout = dice.duration(2 * kSecond, 6 * kSecond);
+  settings.reader_grace = dice.duration(kMillisecond, 2 * kSecond);
+  settings.restore_after = dice.duration(100 * kMillisecond, 3 * kSecond);
+  settings.drain_time = dice.duration(10 * kMillisecond, 3 * kSecond);
+  settings.rebalance_interval = dice.pick({kSecond, 30 * kSecond});
+  settings.planned_streams = 2;
+  if (scenario.short_deadline) settings.deadline = dice.duration(scenario.answer_time() / 4, 5 * kSecond);
+  if (scenario.short_retention) settings.retention = 5 * kSecond;
+
+  if (scenario.tight_memory) tighten_memory(config, model);
+  scenario.layout = settle_layout(config, model).value();
+  return scenario;
+}
+
+Micros Scenario::answer_time() const {
+  const Micros hops = layout.kind == LayoutKind::kSpans && !layout.spans.empty() ? 3 : 8;
+  return 30 * hops * (delay.least + delay.jitter / 2) + 4 * disk_latency;
+}
+
+std::string Scenario::describe() const {
+  return fmt::format("{} coordinators, {} workers, {} layout, {} spans, links {} us, disks {} us{}{}{}",
+                     config.coordinators(0).size(), config.workers(0).size(), layout_name(layout.kind),
+                     layout.spans.size(), delay.least, disk_latency, tight_memory ? ", tight memory" : "",
+                     short_deadline ? ", short deadline" : "", short_retention ? ", short retention" : "");
+}
+
+}  // namespace moehub

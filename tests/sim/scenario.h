@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+
+#include "model/config.h"
+#include "plan/cluster_config.h"
+#include "sim/dice.h"
+#include "support/sim_network.h"
+
+namespace moehub {
+
+// The cluster that one seed runs.
+struct Scenario {
+  ClusterConfig config;
+  Layout layout;
+  LinkDelay delay;
+  Micros link_timeout = 0;
+  Micros disk_latency = 0;
+  bool tight_memory = false;
+  bool short_deadline = false;
+  bool short_retention = false;
+
+  static Scenario draw(Dice& dice, const ModelConfig& model);
+  // Roughly the time that a short answer takes. Faults and races are aimed within it.
+  Micros answer_time() const;
+  std::string describe() const;
+};
+
+}  // namespace moehub

@@ -1,0 +1,105 @@
+#include "sim/simulation.h"
+
+#include "base/probe.h"
+#include "sim/faults.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kRecoveryLimit = 60 * kSecond;
+// A cache whose release was lost is freed after a minute.
+constexpr Micros kCacheIdleLimit = 70 * kSecond;
+
+class Simulation {
+ public:
+  Simulation(Workload& workload, uint64_t seed, bool verbose)
+      : cluster_(workload, seed, verbose), clients_(cluster_), faults_(cluster_, clients_) {}
+
+  Verdict run() {
+    for (SimNode& node : cluster_.nodes) cluster_.start(node);
+    network_.run_for(dice_.one_in(8) ? dice_.duration(1, kSecond) : kSecond);
+    for (uint32_t bursts = dice_.between(2, 6); bursts > 0; --bursts) run_burst();
+    faults_.heal();
+    demand_progress();
+    clients_.check();
+    if (cluster_.violations.empty()) demand_rest();
+    return {cluster_.violations, network_.trace_hash()};
+  }
+
+ private:
+  // Timeouts take seconds and answers milliseconds, so faults at random times would nearly all miss the
+  // streams. Arrivals and faults come together instead, with quiet of any length between bursts.
+  void run_burst() {
+    const Micros span = cluster_.scenario.answer_time();
+    const auto soon = [&] { return span * dice_.between(0, 1000) / 1000; };
+    for (uint32_t users = dice_.between(1, 4); users > 0; --users) {
+      network_.after(soon() / 2, [this] { clients_.add_user(); });
+    }
+    for (uint32_t faults = dice_.between(0, 4); faults > 0; --faults) {
+      network_.after(soon(), [this] { faults_.inflict_one(); });
+    }
+    network_.run_for(span + dice_.duration(kMillisecond, 5 * kSecond));
+  }
+
+  void demand_progress() {
+    clients_.audit();
+    if (await_audits(AdminAction::kUndrain)) return;
+    const bool all_up =
+        std::ranges::all_of(cluster_.coordinators, [](SimNode* node) { return !!node->process; });
+    if (!all_up && clients_.only_votes_are_awaited()) {
+      MOEHUB_PROBE("sim.operator_declared_a_loss");
+      if (await_audits(AdminAction::kDeclareLost)) return;
+    }
+    cluster_.violation("progress: service did not return after the faults healed");
+  }
+
+  // Meanwhile the operator repeats `action` for each node that it suits.
+  bool await_audits(AdminAction action) {
+    for (Micros waited = 0; waited < kRecoveryLimit; waited += kSecond) {
+      for (const SimNode& node : cluster_.nodes) {
+        if ((action == AdminAction::kDeclareLost) == !!node.process) continue;
+        clients_.send_admin_command(*dice_.pick(cluster_.coordinators), action, node);
+      }
+      if (network_.run_until([&] { return clients_.audits_done(); }, kSecond)) return true;
+    }
+    return false;
+  }
+
+  // With no client left, nothing may stay watched, counted or leased.
+  void demand_rest() {
+    if (!dice_.one_in(8) ||
+        !std::ranges::all_of(cluster_.nodes, [](SimNode& node) { return !!node.process; }))
+      return;
+    for (Micros waited = 0; waited < kCacheIdleLimit && !first_busy_node().empty(); waited += kSecond) {
+      network_.run_for(kSecond);
+    }
+    const std::string busy = first_busy_node();
+    if (!busy.empty()) cluster_.violation(fmt::format("leak: {} still holds a stream", busy));
+  }
+
+  std::string first_busy_node() const {
+    const auto leases = [](const auto& actors) { return actors.holdings().cache_leased_bytes > 0; };
+    for (const SimNode& node : cluster_.nodes) {
+      const SimProcess& process = *node.process;
+      const bool busy = node.is_coordinator ? !process.control->coordinator().streams().idle() ||
+                                                  std::ranges::any_of(process.hubs, leases)
+                                            : leases(*process.worker);
+      if (busy) return node.name;
+    }
+    return {};
+  }
+
+  SimCluster cluster_;
+  Dice& dice_ = cluster_.dice;
+  SimNetwork& network_ = cluster_.network;
+  Clients clients_;
+  Faults faults_;
+};
+
+}  // namespace
+
+Verdict simulate(Workload& workload, uint64_t seed, bool verbose) {
+  return Simulation(workload, seed, verbose).run();
+}
+
+}  // namespace moehub

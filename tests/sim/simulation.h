@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "sim/workload.h"
+
+namespace moehub {
+
+struct Verdict {
+  std::vector<std::string> violations;
+  uint64_t trace_hash = 0;  // equal whenever the seed is run
+};
+
+// Starts a cluster, loads it while inflicting faults, heals it, demands progress and checks every promise.
+Verdict simulate(Workload& workload, uint64_t seed, bool verbose);
+
+}  // namespace moehub

@@ -1,0 +1,72 @@
+#include "sim/workload.h"
+
+#include "base/check.h"
+#include "model/answer.h"
+#include "model/span_cache.h"
+#include "sim/dice.h"
+
+namespace moehub {
+namespace {
+
+ModelConfig micro_model() {
+  return {.name = "micro",
+          .layers = 3,
+          .experts = 4,
+          .experts_per_token = 2,
+          .hidden = 16,
+          .expert_width = 16,
+          .query_heads = 1,
+          .kv_heads = 1,
+          .head_size = 16,
+          .vocabulary = 64,
+          .context_limit = 512,
+          .window = 16,
+          .full_attention_period = 2};
+}
+
+}  // namespace
+
+Workload::Workload() : source_(micro_model()) {
+  const ReferenceModel reference(source_);
+  Dice dice(1);
+  const auto add = [&](std::vector<Token> prompt, uint32_t new_tokens, uint32_t max_tokens) {
+    while (new_tokens-- > 0) prompt.push_back(dice.between(0, model().vocabulary - 1));
+    const Generation generation{.prompt = std::move(prompt),
+                                .sampling = {.seed = dice.bits()},
+                                .max_tokens = max_tokens,
+                                .ignore_eos = !dice.one_in(3)};
+    const Answer answer = reference_answer(reference, nullptr, generation).value();
+    samples_.push_back({generation, {answer.tokens, answer.finish}, answer.checksums});
+  };
+  while (samples_.size() < kFirstLongSample) {
+    const uint32_t longest = dice.pick({2U, 12U, 40U, 40U, 2 * kRunAhead + 20});
+    add({}, dice.between(1, 40), dice.between(longest / 2, longest));
+  }
+
+  constexpr uint32_t kLongPrompt = 300;
+  MOEHUB_CHECK(kLongPrompt > model().window + kRingSlack);
+  add({}, kLongPrompt, 90);
+  const Sample first = samples_.back();
+  for (const int shared : {128, 130, 256, 270}) {
+    add({first.generation.prompt.begin(), first.generation.prompt.begin() + shared}, dice.between(1, 70), 30);
+  }
+  std::vector<Token> conversation = first.generation.prompt;
+  conversation.insert(conversation.end(), first.answer.tokens.begin(), first.answer.tokens.end());
+  add(conversation, 20, 40);
+  add({}, 100, 240);
+}
+
+const HubWeights& Workload::hub_weights(const Layout& layout) {
+  if (!hub_weights_.contains(layout.kind)) {
+    hub_weights_.emplace(layout.kind, HubWeights::load(source_, layout).value());
+  }
+  return hub_weights_.at(layout.kind);
+}
+
+const LoadedPart& Workload::part(const Layout& layout, PartId part) {
+  LoadedPart& weights = parts_[{layout.kind, layout.spans.size(), layout.shards.size(), part}];
+  if (!weights) weights = load_part(source_, layout, part).value();
+  return weights;
+}
+
+}  // namespace moehub

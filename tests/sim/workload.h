@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <tuple>
+#include <vector>
+
+#include "load/history.h"
+#include "model/synthetic.h"
+#include "node/assembly.h"
+
+namespace moehub {
+
+// What every seed shares: a micro model, and requests with the reference's answers to them.
+class Workload {
+ public:
+  struct Sample {
+    Generation generation;
+    ExpectedAnswer answer;
+    std::vector<uint64_t> checksums;
+  };
+  // The samples before this one are short. The rest wrap the cache rings and share prefixes.
+  static constexpr uint32_t kFirstLongSample = 40;
+
+  Workload();
+
+  const ModelConfig& model() const { return source_.config(); }
+  const std::vector<Sample>& samples() const { return samples_; }
+  const HubWeights& hub_weights(const Layout& layout);
+  const LoadedPart& part(const Layout& layout, PartId part);
+
+ private:
+  SyntheticWeights source_;
+  std::vector<Sample> samples_;
+  std::map<LayoutKind, HubWeights> hub_weights_;
+  std::map<std::tuple<LayoutKind, size_t, size_t, PartId>, LoadedPart> parts_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,99 @@
+#include "coordinator/admission.h"
+
+#include <gmock/gmock.h>
+
+namespace moehub {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Requests are numbered from 1, and each arrives a microsecond after the last.
+class Gate {
+ public:
+  Gate(uint32_t max_running, uint32_t max_queued) : admission(max_running, max_queued) {}
+
+  void offer(OwnerId owner, uint32_t count = 1) {
+    while (count-- > 0) {
+      owners_.push_back(owner);
+      admission.enqueue(owner, {{}, owners_.size()}, static_cast<Micros>(owners_.size()));
+      settle();
+    }
+  }
+  void finish(OwnerId owner) {
+    admission.remove_running(owner);
+    settle();
+  }
+  void settle() {
+    while (const auto next = admission.pop_next()) {
+      admission.add_running(owners_[next->reader - 1]);
+      started.push_back(next->reader);
+    }
+    while (const auto excess = admission.pop_excess()) refused.push_back(excess->reader);
+  }
+
+  Admission admission;
+  std::vector<ReaderId> started;
+  std::vector<ReaderId> refused;
+
+ private:
+  std::vector<OwnerId> owners_;
+};
+
+TEST(Admission, StartsUpToTheLimitQueuesAFewAndRefusesTheRest) {
+  Gate gate(2, 2);
+  gate.offer(1, 6);
+  EXPECT_THAT(gate.started, ElementsAre(1, 2));
+  EXPECT_THAT(gate.refused, ElementsAre(5, 6));
+  gate.finish(1);
+  EXPECT_THAT(gate.started, ElementsAre(1, 2, 3));
+}
+
+TEST(Admission, AFloodingOwnerCannotShutOutAnother) {
+  Gate gate(16, 4);
+  gate.offer(1, 100);
+  gate.offer(2, 3);
+  EXPECT_EQ(gate.admission.running(), 18);
+  EXPECT_EQ(gate.started.back(), 102);
+  EXPECT_EQ(gate.refused.back(), 20) << "the flood gives up its newest place in the queue";
+  gate.finish(1);
+  EXPECT_EQ(gate.started.back(), 103);
+}
+
+TEST(Admission, TwoFloodsEndUpWithEqualShares) {
+  Gate gate(16, 100);
+  gate.offer(1, 50);
+  gate.offer(2, 50);
+  for (int finished = 0; finished < 8; ++finished) gate.finish(1);
+  EXPECT_EQ(std::ranges::count_if(gate.started, [](ReaderId request) { return request > 50; }), 8);
+  EXPECT_EQ(gate.admission.running(), 16);
+}
+
+TEST(Admission, ManyOwnersCannotPassTheHeadroom) {
+  Gate gate(16, 0);
+  for (OwnerId owner = 1; owner <= 100; ++owner) gate.offer(owner);
+  EXPECT_EQ(gate.admission.running(), 18);
+}
+
+TEST(Admission, ResumedStreamsGoAheadOfNewOnes) {
+  Gate gate(1, 1);
+  gate.offer(1, 2);
+  gate.admission.add_running(1);
+  gate.finish(1);
+  EXPECT_THAT(gate.started, ElementsAre(1));
+  gate.finish(1);
+  EXPECT_THAT(gate.started, ElementsAre(1, 2));
+}
+
+TEST(Admission, WaitsWhileTheHubsAreShortOfCacheRoom) {
+  Gate gate(100, 10);
+  gate.admission.set_backlog(50);
+  gate.offer(1);
+  EXPECT_THAT(gate.started, IsEmpty());
+  gate.admission.set_backlog(0);
+  gate.settle();
+  EXPECT_THAT(gate.started, ElementsAre(1));
+}
+
+}  // namespace
+}  // namespace moehub

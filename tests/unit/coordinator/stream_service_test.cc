@@ -1,0 +1,354 @@
+#include "coordinator/stream_service.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "support/memory_store.h"
+#include "support/sim_network.h"
+
+namespace moehub {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr StreamId kStream{1, 2};
+constexpr OwnerId kOwner = 7;
+constexpr uint32_t kLength = 1000;
+constexpr Micros kTokenTime = 10 * kMillisecond;
+
+// Token N is N.
+class CountingHub final : public Actor {
+ public:
+  explicit CountingHub(SimLane& lane) : lane_(lane) { lane.add(*this); }
+
+  void on_message(const Envelope& envelope) override {
+    envelope.handle<StartStream>([&](const StartStream& start) {
+      starts.push_back(start);
+      const auto saved = static_cast<uint32_t>(start.tokens.size());
+      running[start.id] = {saved, saved};
+    });
+    envelope.handle<TokensSaved>([&](const TokensSaved& saved) {
+      if (running.contains(saved.id)) running[saved.id].saved = saved.count;
+    });
+    envelope.handle<StopStream>([&](const StopStream& stop) { running.erase(stop.id); });
+  }
+
+  Micros poll() override {
+    if (lane_.now() < next_token_at_) return next_token_at_;
+    for (auto& [id, progress] : running) {
+      if (stuck || progress.made >= progress.saved + kRunAhead) continue;
+      const uint32_t index = progress.made++;
+      lane_.send(Address::of(lane_.self().node()),
+                 TokenMade{id, index, index, progress.made == kLength ? Finish::kLength : Finish::kNone});
+    }
+    std::erase_if(running, [](const auto& entry) { return entry.second.made == kLength; });
+    return next_token_at_ = lane_.now() + kTokenTime;
+  }
+
+  struct Progress {
+    uint32_t made = 0;
+    uint32_t saved = 0;
+  };
+  std::map<StreamId, Progress> running;
+  std::vector<StartStream> starts;
+  bool stuck = false;
+
+ private:
+  SimLane& lane_;
+  Micros next_token_at_ = 0;
+};
+
+// One coordinator, whose surroundings the test sets.
+class Member final : public Actor {
+ public:
+  Member(SimNetwork& network, NodeId id, const StreamOptions& options)
+      : control(network.lane(Address::of(id))),
+        api(network.lane(Address::of(id, kFirstApiLane))),
+        store(disk, control, id),
+        service(options, control, control, store, id),
+        hub(network.lane(Address::of(id, kFirstHubLane))),
+        mail(api) {
+    control.add(*this);
+    control.add(service);
+  }
+
+  void on_message(const Envelope& /*envelope*/) override {}
+  Micros poll() override {
+    service.set_condition(assess_condition(service.replica().health(), missing_coverage, draining));
+    return control.now() + 50 * kMillisecond;
+  }
+
+  template <typename Message>
+  void ask(const Message& message) {
+    api.send(control.self(), message);
+  }
+  void submit(ReaderId reader, StreamId id = kStream, bool background = false, bool idempotent = false) {
+    ask(Submit{reader, id, {{.prompt = {1}, .max_tokens = kLength}, kOwner, 0, background}, idempotent});
+  }
+  std::vector<Token> tokens() {
+    std::vector<Token> all;
+    for (const Delivered& batch : mail.all<Delivered>()) {
+      EXPECT_EQ(batch.first_index, all.size());
+      all.insert(all.end(), batch.tokens.begin(), batch.tokens.end());
+    }
+    return all;
+  }
+  std::vector<Refusal> refusals() {
+    std::vector<Refusal> all;
+    for (const Refused& refused : mail.all<Refused>()) all.push_back(refused.why);
+    return all;
+  }
+
+  SimLane& control;
+  SimLane& api;
+  MemoryDisk disk;
+  MemoryStore store;
+  StreamService service;
+  CountingHub hub;
+  Mailbox mail;
+  std::string missing_coverage;
+  bool draining = false;
+};
+
+struct StreamServiceTest : testing::Test {
+  static StreamOptions make_options() {
+    StreamOptions options{.members = {1, 2, 3}};
+    options.settings.hub_lanes = 1;
+    options.settings.max_running_streams = 1;
+    options.settings.max_queued_streams = 1;
+    options.settings.drain_time = 3 * kSecond;
+    options.settings.deadline = 200 * kSecond;
+    return options;
+  }
+
+  void SetUp() override { network.run_for(2 * kSecond); }
+
+  void begin_stream(bool background = false) {
+    first.submit(1, kStream, background);
+    network.run_for(kSecond);
+    ASSERT_THAT(first.tokens(), testing::Not(IsEmpty()));
+  }
+  void expect_whole_answer(Member& member) {
+    ASSERT_TRUE(network.run_until([&] { return member.mail.count<Ended>() > 0; }, 60 * kSecond));
+    std::vector<Token> expected(kLength);
+    std::iota(expected.begin(), expected.end(), 0);
+    EXPECT_EQ(member.tokens(), expected);
+    EXPECT_EQ(member.mail.all<Delivered>().back().finish, Finish::kLength);
+    EXPECT_EQ(member.mail.all<Ended>().back().length, kLength);
+  }
+
+  StreamOptions options = make_options();
+  SimNetwork network;
+  Member first{network, 1, options};
+  Member second{network, 2, options};
+  Member third{network, 3, options};
+};
+
+TEST_F(StreamServiceTest, DeliversAWholeAnswerAndThenHoldsNothing) {
+  first.submit(1);
+  expect_whole_answer(first);
+  EXPECT_EQ(first.mail.count<Opened>(), 1);
+  EXPECT_TRUE(first.hub.starts.at(0).fresh);
+  EXPECT_TRUE(first.service.idle());
+  EXPECT_GT(first.service.state().timed_saves, 0);
+
+  second.missing_coverage = "a finished stream needs no workers";
+  second.ask(Attach{1, kStream, kOwner});
+  expect_whole_answer(second);
+  EXPECT_THAT(second.hub.starts, IsEmpty());
+}
+
+TEST_F(StreamServiceTest, AnotherOwnersStreamIsUnknown) {
+  begin_stream();
+  second.ask(Attach{1, kStream, kOwner + 1});
+  second.ask(Cancel{2, kStream, kOwner + 1});
+  second.ask(Attach{3, {9, 9}, kOwner});
+  expect_whole_answer(first);
+  EXPECT_THAT(second.refusals(), ElementsAre(Refusal::kNotFound, Refusal::kNotFound, Refusal::kNotFound));
+}
+
+TEST_F(StreamServiceTest, PausesWithoutAMajorityAndThenSaysSo) {
+  begin_stream();
+  network.isolate(1);
+  network.run_for(100 * kMillisecond);
+  const size_t delivered = first.tokens().size();
+  network.run_for(options.settings.stall_timeout - kSecond);
+  EXPECT_THAT(first.refusals(), IsEmpty());
+  network.run_for(2 * kSecond);
+  EXPECT_EQ(first.tokens().size(), delivered);
+  EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kStalled));
+}
+
+TEST_F(StreamServiceTest, TakesOverAtOnceFromADeadDriver) {
+  begin_stream();
+  network.crash(1);
+  second.ask(Attach{1, kStream, kOwner});
+  ASSERT_TRUE(network.run_until([&] { return !second.hub.starts.empty(); }, 10 * kMillisecond));
+  EXPECT_GT(second.hub.starts[0].driver, first.hub.starts[0].driver);
+  EXPECT_FALSE(second.hub.starts[0].fresh);
+  expect_whole_answer(second);
+}
+
+TEST_F(StreamServiceTest, TakesOverFromAFrozenDriver) {
+  begin_stream();
+  network.pause(1);
+  second.ask(Attach{1, kStream, kOwner});
+  EXPECT_TRUE(network.run_until([&] { return !second.hub.starts.empty(); }, 150 * kMillisecond));
+  network.resume(1);
+  expect_whole_answer(second);
+  expect_whole_answer(first);
+}
+
+TEST_F(StreamServiceTest, FollowsADriverUntilItsReaderLeaves) {
+  begin_stream();
+  second.ask(Attach{1, kStream, kOwner});
+  first.hub.stuck = true;
+  network.run_for(3 * kSecond);
+  first.hub.stuck = false;
+  network.run_for(kSecond);
+  EXPECT_THAT(second.hub.starts, IsEmpty());
+  first.ask(Detach{1});
+  EXPECT_TRUE(network.run_until([&] { return !second.hub.starts.empty(); }, 10 * kMillisecond));
+  expect_whole_answer(second);
+  EXPECT_TRUE(first.service.idle());
+}
+
+TEST_F(StreamServiceTest, TakesOverFromADriverThatAnswersButMakesNothing) {
+  begin_stream();
+  first.hub.stuck = true;
+  second.ask(Attach{1, kStream, kOwner});
+  expect_whole_answer(second);
+}
+
+TEST_F(StreamServiceTest, ClaimsAboveANumberThatOnlyARunnerRemembers) {
+  begin_stream();
+  const uint64_t remembered = first.hub.starts[0].driver + (uint64_t{1} << 40);
+  first.hub.running.clear();
+  network.lane(Address::of(1, kFirstHubLane)).send(first.control.self(), Superseded{kStream, remembered});
+  expect_whole_answer(first);
+  EXPECT_GT(first.hub.starts.back().driver, remembered);
+}
+
+TEST_F(StreamServiceTest, ParksAStreamWithoutReadersAndResumesIt) {
+  begin_stream();
+  first.ask(Detach{1});
+  network.run_for(options.settings.reader_grace - 100 * kMillisecond);
+  EXPECT_EQ(first.hub.running.size(), 1);
+  network.run_for(200 * kMillisecond);
+  EXPECT_EQ(first.hub.running.size(), 0);
+  EXPECT_TRUE(first.service.idle());
+  third.ask(Attach{1, kStream, kOwner});
+  expect_whole_answer(third);
+}
+
+TEST_F(StreamServiceTest, OnePeerAdoptsADeadDriversBackgroundStream) {
+  begin_stream(true);
+  network.crash(1);
+  network.run_for(kLength * kTokenTime + 3 * kSecond);
+  EXPECT_EQ(second.hub.starts.size() + third.hub.starts.size(), 1);
+  second.ask(Attach{1, kStream, kOwner});
+  expect_whole_answer(second);
+  EXPECT_EQ(second.mail.all<Opened>().at(0).saved_tokens, kLength);
+}
+
+TEST_F(StreamServiceTest, ACancelElsewhereEndsEveryReaderAlike) {
+  begin_stream();
+  second.ask(Cancel{1, kStream, kOwner});
+  network.run_for(kSecond);
+  for (Member* member : {&first, &second}) {
+    const Ended ended = member->mail.all<Ended>().at(0);
+    EXPECT_EQ(ended.finish, Finish::kCancelled);
+    EXPECT_EQ(ended.length, first.tokens().size());
+  }
+  EXPECT_EQ(first.hub.running.size(), 0);
+}
+
+TEST_F(StreamServiceTest, AParkedStreamFailsAtItsDeadline) {
+  begin_stream();
+  first.ask(Detach{1});
+  network.run_for(options.settings.deadline + 3 * kSecond);
+  EXPECT_EQ(second.service.replica().health().unfinished_records, 0);
+  second.ask(Attach{1, kStream, kOwner});
+  network.run_for(kSecond);
+  EXPECT_EQ(second.mail.all<Ended>().at(0).finish, Finish::kDeadline);
+}
+
+TEST_F(StreamServiceTest, ItsOwnFreezeIsNoStall) {
+  begin_stream();
+  for (const NodeId node : {1, 2, 3}) network.pause(node);
+  network.run_for(2 * options.settings.stall_timeout);
+  for (const NodeId node : {1, 2, 3}) network.resume(node);
+  expect_whole_answer(first);
+}
+
+TEST_F(StreamServiceTest, HoldsARequestThroughAShortOutageOnly) {
+  first.missing_coverage = second.missing_coverage = "no holder";
+  network.run_for(100 * kMillisecond);
+  first.submit(1);
+  second.submit(1, {3, 4});
+  network.run_for(2 * kSecond);
+  EXPECT_EQ(first.mail.count<Opened>(), 0);
+  first.missing_coverage.clear();
+  expect_whole_answer(first);
+  EXPECT_EQ(second.mail.all<Refused>().at(0).message, "no holder");
+}
+
+TEST_F(StreamServiceTest, SendsReadersToAPeerThatCanReachTheWorkers) {
+  begin_stream();
+  first.hub.stuck = true;
+  first.missing_coverage = "no holder";
+  network.run_for(4 * kSecond);
+  EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kUnavailable));
+}
+
+TEST_F(StreamServiceTest, WhenFullRefusesNewStreamsButNotARetry) {
+  second.submit(1, {5, 6}, false, true);
+  begin_stream();
+  first.submit(2, {7, 8});
+  first.submit(3, {9, 10}, false, true);
+  first.submit(4, {5, 6}, false, true);
+  network.run_for(100 * kMillisecond);
+  EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kOverloaded));
+  EXPECT_EQ(first.mail.all<Refused>().at(0).reader, 3);
+  EXPECT_EQ(first.mail.all<Opened>().back().reader, 4);
+  network.run_for(options.settings.queue_timeout);
+  EXPECT_EQ(first.mail.all<Opened>().back().reader, 2);
+}
+
+TEST_F(StreamServiceTest, ALowDiskRefusesNewStreamsAndFinishesOldOnes) {
+  begin_stream();
+  first.disk.low = true;
+  network.run_for(kSecond);
+  first.submit(2, {7, 8});
+  expect_whole_answer(first);
+  EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kUnavailable));
+}
+
+TEST_F(StreamServiceTest, ADrainLetsReadersGoOnForAWhileAndHandsOverBackgroundStreams) {
+  begin_stream(true);
+  first.draining = true;
+  first.submit(2, {7, 8});
+  network.run_for(kSecond);
+  EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kUnavailable));
+  network.run_for(options.settings.drain_time - kSecond);
+  EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kUnavailable, Refusal::kUnavailable));
+  EXPECT_EQ(second.hub.running.size() + third.hub.running.size(), 1);
+  EXPECT_EQ(first.service.state().streams, 0);
+}
+
+TEST_F(StreamServiceTest, DropsTheReadersOfARemoteLaneWhoseLinkBreaks) {
+  SimLane& remote = network.lane(Address::of(9, kFirstApiLane));
+  Mailbox mail(remote);
+  remote.send(first.control.self(), Submit{1, kStream, {{.prompt = {1}, .max_tokens = kLength}, kOwner}});
+  network.run_for(kSecond);
+  EXPECT_GT(mail.count<Delivered>(), 0);
+  network.crash(9);
+  network.run_for(options.settings.reader_grace + kSecond);
+  EXPECT_TRUE(first.service.idle());
+  EXPECT_EQ(second.service.replica().health().unfinished_records, 1);
+}
+
+}  // namespace
+}  // namespace moehub
