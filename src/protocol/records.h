@@ -20,7 +20,7 @@ enum class Trust : uint8_t {
 };
 
 // The part of a record that is written once.
-struct Origin {
+struct RecordOrigin {
   Request request;
   // The boot id of each member when the record was made, or 0. That boot cannot have forgotten the record.
   std::vector<uint64_t> boots;
@@ -34,28 +34,28 @@ struct Stand {
   bool operator==(const Stand&) const = default;
 };
 
-struct Ending {
+struct RecordEnding {
   Finish reason = Finish::kNone;  // as a ballot's value, kNone means "carry on"
   uint32_t length = 0;
 };
 
 // The part of a record that grows.
-struct Progress {
+struct RecordProgress {
   std::vector<Token> tokens;
   Finish complete = Finish::kNone;  // set if the last token completes the answer
   uint32_t saved = 0;               // tokens known to be on a majority
   uint64_t driver = 0;
   Stand stand;
   Finish wanted = Finish::kNone;  // why stand.promised was called
-  Ending value;                   // of stand.accepted
+  RecordEnding value;             // of stand.accepted
   Finish ending = Finish::kNone;  // chosen, at tokens.size()
   Micros ended_wall = 0;
 };
 
 struct RecordCopy {
   StreamId id;
-  Origin origin;
-  Progress progress;
+  RecordOrigin origin;
+  RecordProgress progress;
 };
 
 // A place in a member's changes, meaningful for one of its boots.

@@ -13,8 +13,8 @@ constexpr Micros kWriteRetry = 250 * kMillisecond;
 
 }  // namespace
 
-Committer::Committer(Records& records, Group& group, Store& store, const Clock& clock, uint32_t log_slots,
-                     OnDurable on_durable)
+Committer::Committer(Records& records, ReplicaGroup& group, Store& store, const Clock& clock,
+                     uint32_t log_slots, OnDurable on_durable)
     : records_(records),
       group_(group),
       store_(store),

@@ -23,7 +23,7 @@ class Committer {
   // Given the report of what is now on disk. The record may have changed again since.
   using OnDurable = std::function<void(Record&, const DiskReport&)>;
 
-  Committer(Records& records, Group& group, Store& store, const Clock& clock, uint32_t log_slots,
+  Committer(Records& records, ReplicaGroup& group, Store& store, const Clock& clock, uint32_t log_slots,
             OnDurable on_durable);
 
   void start(uint64_t log_position);
@@ -50,7 +50,7 @@ class Committer {
   void on_written();
 
   Records& records_;
-  Group& group_;
+  ReplicaGroup& group_;
   Store& store_;
   const Clock& clock_;
   const uint32_t log_slots_;

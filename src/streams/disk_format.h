@@ -21,8 +21,8 @@ enum class KeyKind : char {
   kHeader = 'b',
   kEnded = 'e',       // + id
   kLog = 'l',         // + slot
-  kUnfinished = 'p',  // + id: Progress, less what the log adds
-  kFinished = 'x',    // + id: Progress
+  kUnfinished = 'p',  // + id: RecordProgress, less what the log adds
+  kFinished = 'x',    // + id: RecordProgress
   kOrigin = 'y',      // + id
 };
 

@@ -24,16 +24,16 @@ bool wants_ending(const Record& record) {
 bool needs_answers(const Record& record) {
   if (record.ended() || record.dropped) return false;
   return wants_ending(record) || record.progress.complete != Finish::kNone ||
-         record.watch == Watch::kOpening ||
-         (record.watch == Watch::kOpened && record.progress.saved < record.length());
+         record.watch == WatchState::kOpening ||
+         (record.watch == WatchState::kOpened && record.progress.saved < record.length());
 }
 
 }  // namespace
 
-Exchange::Exchange(Group& group, RecordTable& table, Repair& repair, const Clock& clock)
+ReportExchange::ReportExchange(ReplicaGroup& group, RecordTable& table, Repair& repair, const Clock& clock)
     : group_(group), table_(table), repair_(repair), clock_(clock) {}
 
-void Exchange::append(Record& record, uint32_t index, Token token, Finish finish) {
+void ReportExchange::append(Record& record, uint32_t index, Token token, Finish finish) {
   if (index > record.length()) return;
   const TokenRun run{.first = index, .prefix_hash = record.hash_before(index), .complete = finish};
   const Growth growth = record.extend(run, {&token, 1});
@@ -41,7 +41,7 @@ void Exchange::append(Record& record, uint32_t index, Token token, Finish finish
   note_growth(record, growth, clock_.now());
 }
 
-uint64_t Exchange::claim(Record& record, uint64_t above) {
+uint64_t ReportExchange::claim(Record& record, uint64_t above) {
   // The clock keeps numbers rising past claims that this member never heard of, or has forgotten.
   const uint64_t count = (std::max(record.progress.driver, above) >> kMemberBits) + 1;
   record.progress.driver = std::max<uint64_t>(count, clock_.wall()) << kMemberBits | group_.self();
@@ -50,12 +50,12 @@ uint64_t Exchange::claim(Record& record, uint64_t above) {
   return record.progress.driver;
 }
 
-void Exchange::queue_run(Record& record, uint32_t first) {
+void ReportExchange::queue_run(Record& record, uint32_t first) {
   if (record.unsent == Record::kAllSent) unsent_.push_back(record.id);
   record.unsent = std::min(record.unsent, first);
 }
 
-void Exchange::note_growth(Record& record, Growth growth, Micros now) {
+void ReportExchange::note_growth(Record& record, Growth growth, Micros now) {
   if (growth == Growth::kGrew) {
     record.active_at = now;
     table_.touch(record, Rewrite::kTokens);
@@ -64,26 +64,28 @@ void Exchange::note_growth(Record& record, Growth growth, Micros now) {
   review(record);
 }
 
-void Exchange::push(const Record& record) { group_.send(group_.peers(), RecordCopies{0, {record.copy()}}); }
+void ReportExchange::push(const Record& record) {
+  group_.send(group_.peers(), RecordCopies{0, {record.copy()}});
+}
 
-void Exchange::ask(const StreamId& id, uint32_t number) { asks_.questions.push_back({id, number}); }
+void ReportExchange::ask(const StreamId& id, uint32_t number) { asks_.questions.push_back({id, number}); }
 
-void Exchange::reread(Record& record) {
+void ReportExchange::reread(Record& record) {
   record.answers = {};
   retry(record, clock_.now());
 }
 
-void Exchange::announce(Record& record) {
-  if (record.watch != Watch::kNone && !std::exchange(record.has_news, true)) news_.push_back(record.id);
+void ReportExchange::announce(Record& record) {
+  if (record.watch != WatchState::kNone && !std::exchange(record.has_news, true)) news_.push_back(record.id);
 }
 
-void Exchange::take_news(std::vector<StreamId>& ids) {
+void ReportExchange::take_news(std::vector<StreamId>& ids) {
   ids.clear();
   ids.swap(news_);
 }
 
-void Exchange::review(Record& record) {
-  if (record.watch == Watch::kOpening) announce(record);
+void ReportExchange::review(Record& record) {
+  if (record.watch == WatchState::kOpening) announce(record);
   if (record.ended() || record.dropped) return;
   const uint32_t saved = record.progress.saved;
   if (const auto ending = tally(record, group_)) {
@@ -108,8 +110,8 @@ void Exchange::review(Record& record) {
   }
 }
 
-void Exchange::vote(Record& record) {
-  Progress& progress = record.progress;
+void ReportExchange::vote(Record& record) {
+  RecordProgress& progress = record.progress;
   const Micros now = clock_.now();
   const bool left_alone = progress.stand.promised == record.seen_ballot && now >= record.vote_at;
   if (left_alone && may_call_ballot(record, group_)) {
@@ -136,8 +138,8 @@ void Exchange::vote(Record& record) {
   }
 }
 
-void Exchange::take_answer(Record& record, Member from, const DiskReport& report) {
-  Answer& answer = record.answers[from];
+void ReportExchange::take_answer(Record& record, Seat from, const DiskReport& report) {
+  LastReport& answer = record.answers[from];
   const uint64_t session = group_.session(from);
   const uint32_t agreed = answer.session == session ? std::min(answer.agreed, report.length) : 0;
   // A run that was replaced after a divergence must be compared again.
@@ -147,7 +149,7 @@ void Exchange::take_answer(Record& record, Member from, const DiskReport& report
   review(record);
 }
 
-void Exchange::on_durable(Record& record, const DiskReport& report) {
+void ReportExchange::on_durable(Record& record, const DiskReport& report) {
   if (record.dropped) return;
   if (!report.ended) take_answer(record, group_.self(), report);
   if (report.trust == Trust::kNone && !report.ended) return;
@@ -156,14 +158,14 @@ void Exchange::on_durable(Record& record, const DiskReport& report) {
   if (!record.ended()) reports_.reports.back().saved = std::min(record.progress.saved, report.length);
 }
 
-std::optional<DiskReport> Exchange::report_of_clean(Record& record) {
+std::optional<DiskReport> ReportExchange::report_of_clean(Record& record) {
   if (!Committer::is_clean(record)) return std::nullopt;
   const DiskReport report = record.report(group_.trust_for(record.origin));
   take_answer(record, group_.self(), report);
   return report.trust == Trust::kNone ? std::nullopt : std::optional(report);
 }
 
-void Exchange::on_message(Member from, const Envelope& envelope) {
+void ReportExchange::on_message(Seat from, const Envelope& envelope) {
   envelope.handle<TokenRuns>([&](const TokenRuns& runs) {
     const Micros now = clock_.now();
     for_each_run(runs,
@@ -179,7 +181,7 @@ void Exchange::on_message(Member from, const Envelope& envelope) {
   });
 }
 
-void Exchange::on_run(Member from, const TokenRun& run, std::span<const Token> tokens, Micros now) {
+void ReportExchange::on_run(Seat from, const TokenRun& run, std::span<const Token> tokens, Micros now) {
   Record* record = table_.find(run.id);
   if (record == nullptr) {
     if (table_.find_ended(run.id) == nullptr) repair_.want(from, run.id);
@@ -199,7 +201,7 @@ void Exchange::on_run(Member from, const TokenRun& run, std::span<const Token> t
   note_growth(*record, growth, now);
 }
 
-void Exchange::on_report(Member from, const DiskReport& report) {
+void ReportExchange::on_report(Seat from, const DiskReport& report) {
   if (report.ended) table_.note_ending_known(from, report.id);
   Record* record = table_.find(report.id);
   if (record == nullptr || record->ended()) {
@@ -211,12 +213,12 @@ void Exchange::on_report(Member from, const DiskReport& report) {
   if (report.ended) return repair_.want(from, report.id);
   take_answer(*record, from, report);
   // Running tokens reach this member from their driver, so being behind in them is no reason to fetch yet.
-  const bool urgent = record->watch == Watch::kOpening ||
+  const bool urgent = record->watch == WatchState::kOpening ||
                       report.stand.value_or(Stand{}) != record->progress.stand || record->sealed();
   if (urgent && !record->ended() && is_ahead(record->answers[from], *record)) repair_.want(from, report.id);
 }
 
-void Exchange::on_question(Member from, const RecordQuestion& question) {
+void ReportExchange::on_question(Seat from, const RecordQuestion& question) {
   Record* record = table_.find(question.id);
   if (record != nullptr && !record->ended() && !table_.is_expired(*record)) {
     if (is_ahead(record->answers[from], *record)) repair_.want(from, question.id);
@@ -229,7 +231,7 @@ void Exchange::on_question(Member from, const RecordQuestion& question) {
   }
 }
 
-void Exchange::retry() {
+void ReportExchange::retry() {
   const Micros now = clock_.now();
   if (now < retry_at()) return;
   for (const StreamId& id : std::exchange(attended_, {})) {
@@ -238,7 +240,7 @@ void Exchange::retry() {
     attended_.push_back(id);
     if (record->retry_at == 0) record->retry_at = now + kFirstRetry;
     // An unwatched record that this member may not speak for waits until it may.
-    const bool mute = record->watch == Watch::kNone && group_.trust_for(record->origin) == Trust::kNone;
+    const bool mute = record->watch == WatchState::kNone && group_.trust_for(record->origin) == Trust::kNone;
     if (now >= record->retry_at && !mute) {
       MOEHUB_PROBE("records.asked_again");
       ++record->retries;
@@ -250,11 +252,11 @@ void Exchange::retry() {
   retry_at_ = now + kRetryTick;
 }
 
-void Exchange::retry(Record& record, Micros now) {
+void ReportExchange::retry(Record& record, Micros now) {
   if (const auto report = report_of_clean(record)) reports_.reports.push_back(*report);
   ask(record.id, 0);
   const MemberSet peers = answered(record, group_, Trust::kSaves) & group_.live_peers();
-  for (Member member = 0; member < group_.size(); ++member) {
+  for (Seat member = 0; member < group_.size(); ++member) {
     if ((peers & only(member)) != 0 && is_ahead(record.answers[member], record))
       repair_.want(member, record.id);
   }
@@ -262,7 +264,7 @@ void Exchange::retry(Record& record, Micros now) {
   record.retry_at = now + (kFirstRetry << std::min(record.retries, kMostDoublings - 1));
 }
 
-Micros Exchange::flush() {
+Micros ReportExchange::flush() {
   // Tokens go before any report that mentions them.
   if (!unsent_.empty() && (!reports_.reports.empty() || clock_.now() >= runs_at_)) {
     for (const StreamId& id : unsent_) {

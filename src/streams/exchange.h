@@ -10,9 +10,9 @@ namespace moehub {
 
 // Saving and voting. Drivers send tokens to everyone, everyone reports each commit to everyone, and each
 // member works out from the reports what is saved and chosen. Records that stop moving are asked about again.
-class Exchange {
+class ReportExchange {
  public:
-  Exchange(Group& group, RecordTable& table, Repair& repair, const Clock& clock);
+  ReportExchange(ReplicaGroup& group, RecordTable& table, Repair& repair, const Clock& clock);
 
   void append(Record& record, uint32_t index, Token token, Finish finish);
   uint64_t claim(Record& record, uint64_t above);
@@ -26,7 +26,7 @@ class Exchange {
   // Acts on any change to the record or its answers.
   void review(Record& record);
   void on_durable(Record& record, const DiskReport& report);
-  void on_message(Member from, const Envelope& envelope);
+  void on_message(Seat from, const Envelope& envelope);
   // Fills `ids` with the watched records that may have something to tell their watcher.
   void take_news(std::vector<StreamId>& ids);
   void announce(Record& record);
@@ -37,18 +37,18 @@ class Exchange {
   Micros flush();
 
  private:
-  void on_run(Member from, const TokenRun& run, std::span<const Token> tokens, Micros now);
-  void on_report(Member from, const DiskReport& report);
-  void on_question(Member from, const RecordQuestion& question);
+  void on_run(Seat from, const TokenRun& run, std::span<const Token> tokens, Micros now);
+  void on_report(Seat from, const DiskReport& report);
+  void on_question(Seat from, const RecordQuestion& question);
   void note_growth(Record& record, Growth growth, Micros now);
-  void take_answer(Record& record, Member from, const DiskReport& report);
+  void take_answer(Record& record, Seat from, const DiskReport& report);
   // Empty while a commit is pending, since that will report to everyone.
   std::optional<DiskReport> report_of_clean(Record& record);
   void queue_run(Record& record, uint32_t first);
   void vote(Record& record);
   void retry(Record& record, Micros now);
 
-  Group& group_;
+  ReplicaGroup& group_;
   RecordTable& table_;
   Repair& repair_;
   const Clock& clock_;

@@ -19,8 +19,8 @@ constexpr size_t kBootsKept = 64;
 
 }  // namespace
 
-Group::Group(std::vector<NodeId> members, Micros max_clock_skew, const Clock& clock, Transport& transport,
-             uint64_t seed)
+ReplicaGroup::ReplicaGroup(std::vector<NodeId> members, Micros max_clock_skew, const Clock& clock,
+                           Transport& transport, uint64_t seed)
     : max_clock_skew_(max_clock_skew),
       clock_(clock),
       transport_(transport),
@@ -41,7 +41,7 @@ Group::Group(std::vector<NodeId> members, Micros max_clock_skew, const Clock& cl
   peers_[self_].status.boot = boot_;
 }
 
-Result<> Group::start(std::optional<Standing> stored) {
+Result<> ReplicaGroup::start(std::optional<Standing> stored) {
   if (stored) {
     if (stored->self != standing_.self) return fail("the data folder belongs to another coordinator");
     if (stored->members != standing_.members) {
@@ -60,13 +60,13 @@ Result<> Group::start(std::optional<Standing> stored) {
   return {};
 }
 
-std::optional<Member> Group::member_of(NodeId node) const {
+std::optional<Seat> ReplicaGroup::member_of(NodeId node) const {
   const auto found = std::ranges::find(standing_.members, node);
   if (found == standing_.members.end()) return std::nullopt;
   return found - standing_.members.begin();
 }
 
-std::optional<Group::Incoming> Group::receive(const Envelope& envelope) {
+std::optional<ReplicaGroup::Incoming> ReplicaGroup::receive(const Envelope& envelope) {
   if (!started_ || envelope.kind >> 8 != MemberStatus::kKind >> 8) return std::nullopt;
   const auto from = member_of(envelope.from.node());
   if (!from || *from == self_) return std::nullopt;
@@ -83,7 +83,7 @@ std::optional<Group::Incoming> Group::receive(const Envelope& envelope) {
   return Incoming{*from, {envelope.from, envelope.kind, body}};
 }
 
-void Group::on_status(Member from, MemberStatus status) {
+void ReplicaGroup::on_status(Seat from, MemberStatus status) {
   if (status.members != standing_.members || status.lost_versions.size() != size()) return;
   const Micros now = clock_.now();
   Peer& peer = peers_[from];
@@ -107,7 +107,7 @@ void Group::on_status(Member from, MemberStatus status) {
   if (alive && peer.owed_status) send_status(from, now);
 }
 
-void Group::compare_write_counter(uint64_t remembered) {
+void ReplicaGroup::compare_write_counter(uint64_t remembered) {
   if (remembered <= counter_at_start_) return;
   // Stored with the suspicion, so that the next start is judged only by what happens from here on.
   standing_.write_counters[self_] = std::max(standing_.write_counters[self_], remembered);
@@ -121,38 +121,38 @@ void Group::compare_write_counter(uint64_t remembered) {
   standing_.boots = {boot_};
 }
 
-void Group::merge_lost_versions(Member from, const std::vector<uint32_t>& versions) {
-  for (Member member = 0; member < size(); ++member) {
+void ReplicaGroup::merge_lost_versions(Seat from, const std::vector<uint32_t>& versions) {
+  for (Seat member = 0; member < size(); ++member) {
     uint32_t version = std::max(standing_.lost_versions[member], versions[member]);
     if (member == from || member == self_) version += version % 2;
     standing_changed_ |= std::exchange(standing_.lost_versions[member], version) != version;
   }
 }
 
-void Group::on_link_down(Address peer) {
+void ReplicaGroup::on_link_down(Address peer) {
   const auto member = member_of(peer.node());
   if (!member || *member == self_ || peer.lane() != kControlLane) return;
   peers_[*member].heard_at = 0;
   alive_ &= ~only(*member);
 }
 
-Micros Group::poll(const Condition& condition) {
+Micros ReplicaGroup::poll(const Condition& condition) {
   if (!started_) return kNever;
   const Micros now = clock_.now();
   update_alive(now);
   const bool to_all = now >= heartbeat_at_ || condition.can_write != condition_.can_write;
   if (to_all) heartbeat_at_ = now + kHeartbeat;
   condition_ = condition;
-  for (Member member = 0; member < size(); ++member) {
+  for (Seat member = 0; member < size(); ++member) {
     if (member != self_ && (to_all || peers_[member].owed_status)) send_status(member, now);
   }
   return heartbeat_at_;
 }
 
-void Group::update_alive(Micros now) {
+void ReplicaGroup::update_alive(Micros now) {
   // Time that this process spent paused is not its peers' silence.
   const Micros paused = std::max<Micros>(0, now - std::exchange(polled_at_, now) - 2 * kHeartbeat);
-  for (Member member = 0; member < size(); ++member) {
+  for (Seat member = 0; member < size(); ++member) {
     if (member == self_) continue;
     Peer& peer = peers_[member];
     if (peer.heard_at != 0) peer.heard_at = std::min(now, peer.heard_at + paused);
@@ -161,7 +161,7 @@ void Group::update_alive(Micros now) {
   }
 }
 
-void Group::send_status(Member to, Micros now) {
+void ReplicaGroup::send_status(Seat to, Micros now) {
   Peer& peer = peers_[to];
   peer.owed_status = false;
   transport_.send(Address::of(node(to)),
@@ -179,24 +179,24 @@ void Group::send_status(Member to, Micros now) {
                                .head = condition_.head});
 }
 
-void Group::send_scratch(MemberSet to, MessageKind kind) {
-  for (Member member = 0; member < size(); ++member) {
+void ReplicaGroup::send_scratch(MemberSet to, MessageKind kind) {
+  for (Seat member = 0; member < size(); ++member) {
     if ((to & live_peers() & only(member)) == 0) continue;
     std::memcpy(scratch_.data(), &peers_[member].status.session, sizeof(uint64_t));
     transport_.send_bytes(Address::of(node(member)), kind, scratch_);
   }
 }
 
-MemberSet Group::absent() const {
+MemberSet ReplicaGroup::absent() const {
   return select(
-      [&](Member member) { return member != self_ && polled_at_ - peers_[member].alive_at >= kAbsence; });
+      [&](Seat member) { return member != self_ && polled_at_ - peers_[member].alive_at >= kAbsence; });
 }
 
-MemberSet Group::lost() const {
-  return select([&](Member member) { return standing_.lost_versions[member] % 2 == 1; });
+MemberSet ReplicaGroup::lost() const {
+  return select([&](Seat member) { return standing_.lost_versions[member] % 2 == 1; });
 }
 
-Result<> Group::declare_lost(NodeId node) {
+Result<> ReplicaGroup::declare_lost(NodeId node) {
   const auto member = member_of(node);
   if (!member) return fail("it is not a coordinator of this group");
   if ((alive_ & only(*member)) != 0) return fail("it is running; stop it before declaring it lost");
@@ -207,31 +207,31 @@ Result<> Group::declare_lost(NodeId node) {
   return {};
 }
 
-bool Group::has_majority() const {
-  return is_majority(alive_ & select([&](Member member) {
+bool ReplicaGroup::has_majority() const {
+  return is_majority(alive_ & select([&](Seat member) {
                        return member == self_ ? condition_.can_write : peers_[member].status.can_write;
                      }));
 }
 
-bool Group::disk_low() const {
-  const MemberSet low = alive_ & select([&](Member member) { return peers_[member].status.disk_low; });
+bool ReplicaGroup::disk_low() const {
+  const MemberSet low = alive_ & select([&](Seat member) { return peers_[member].status.disk_low; });
   return condition_.disk_low || (low != 0 && !is_majority(alive_ & ~low));
 }
 
-std::vector<uint64_t> Group::boots() const {
+std::vector<uint64_t> ReplicaGroup::boots() const {
   std::vector<uint64_t> boots;
   boots.reserve(size());
   for (const Peer& peer : peers_) boots.push_back(peer.status.boot);
   return boots;
 }
 
-void Group::become_current() {
+void ReplicaGroup::become_current() {
   settled_ = current_ = standing_changed_ = true;
   standing_.disk = DiskState::kIntact;
   standing_.boots.clear();
 }
 
-Trust Group::trust_for(const Origin& origin) const {
+Trust ReplicaGroup::trust_for(const RecordOrigin& origin) const {
   if (current_) return Trust::kFull;
   const uint64_t boot = origin.boots[self_];
   if (boot == boot_ && !origin.keyed) return Trust::kFull;
@@ -241,13 +241,13 @@ Trust Group::trust_for(const Origin& origin) const {
   return kept ? Trust::kSaves : Trust::kNone;
 }
 
-const Standing& Group::begin_commit() {
+const Standing& ReplicaGroup::begin_commit() {
   committing_counter_ = ++standing_.write_counters[self_];
   standing_changed_ = false;
   return standing_;
 }
 
-std::vector<Micros> Group::sorted_clocks() const {
+std::vector<Micros> ReplicaGroup::sorted_clocks() const {
   std::vector<Micros> clocks{clock_.wall()};
   const Micros now = clock_.now();
   for (const Peer& peer : peers_) {
@@ -257,19 +257,19 @@ std::vector<Micros> Group::sorted_clocks() const {
   return clocks;
 }
 
-Micros Group::wall() const {
+Micros ReplicaGroup::wall() const {
   const std::vector<Micros> clocks = sorted_clocks();
   return clocks[std::min<size_t>(majority(), clocks.size()) - 1];
 }
 
-Micros Group::majority_wall() const {
+Micros ReplicaGroup::majority_wall() const {
   const std::vector<Micros> clocks = sorted_clocks();
   return clocks.size() < majority() ? 0 : clocks[clocks.size() - majority()];
 }
 
-bool Group::clock_far_off() const {
+bool ReplicaGroup::clock_far_off() const {
   const Micros own_offset = clock_.wall() - clock_.now();
-  return is_majority(live_peers() & select([&](Member member) {
+  return is_majority(live_peers() & select([&](Seat member) {
                        return std::abs(peers_[member].clock_offset.value_or(0) - own_offset) >
                               max_clock_skew_;
                      }));

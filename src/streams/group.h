@@ -14,7 +14,7 @@ namespace moehub {
 
 // One bit for each member.
 using MemberSet = uint32_t;
-constexpr MemberSet only(Member member) { return 1U << member; }
+constexpr MemberSet only(Seat member) { return 1U << member; }
 
 enum class DiskState : uint8_t { kIntact, kEmpty, kBehind };
 
@@ -29,7 +29,7 @@ struct Standing {
 };
 
 // This member's view of its group: sessions, who is alive, clocks, and how far it may trust its own disk.
-class Group {
+class ReplicaGroup {
  public:
   // What the heartbeat says about the rest of the replica.
   struct Condition {
@@ -38,12 +38,12 @@ class Group {
     ChangeCursor head;
   };
   struct Incoming {
-    Member from;
+    Seat from;
     Envelope envelope;
   };
 
-  Group(std::vector<NodeId> members, Micros max_clock_skew, const Clock& clock, Transport& transport,
-        uint64_t seed);
+  ReplicaGroup(std::vector<NodeId> members, Micros max_clock_skew, const Clock& clock, Transport& transport,
+               uint64_t seed);
 
   // Starts greeting, given what the disk held. Refuses another member's disk.
   Result<> start(std::optional<Standing> stored);
@@ -61,19 +61,19 @@ class Group {
     send_scratch(to, Message::kKind);
   }
 
-  Member size() const { return standing_.members.size(); }
-  Member self() const { return self_; }
-  NodeId node(Member member) const { return member < size() ? standing_.members[member] : 0; }
-  std::optional<Member> member_of(NodeId node) const;
+  Seat size() const { return standing_.members.size(); }
+  Seat self() const { return self_; }
+  NodeId node(Seat member) const { return member < size() ? standing_.members[member] : 0; }
+  std::optional<Seat> member_of(NodeId node) const;
   MemberSet everyone() const { return only(size()) - 1; }
   MemberSet peers() const { return everyone() & ~only(self_); }
-  Member majority() const { return size() / 2 + 1; }
-  bool is_majority(MemberSet members) const { return Member(std::popcount(members)) >= majority(); }
+  Seat majority() const { return size() / 2 + 1; }
+  bool is_majority(MemberSet members) const { return Seat(std::popcount(members)) >= majority(); }
 
   template <typename Test>
   MemberSet select(Test test) const {
     MemberSet members = 0;
-    for (Member member = 0; member < size(); ++member) members |= test(member) ? only(member) : 0;
+    for (Seat member = 0; member < size(); ++member) members |= test(member) ? only(member) : 0;
     return members;
   }
 
@@ -88,8 +88,8 @@ class Group {
   bool has_majority() const;
   bool disk_low() const;
   // Changes when the member starts again. Never 0.
-  uint64_t session(Member member) const { return peers_[member].session; }
-  ChangeCursor head_of(Member member) const { return peers_[member].status.head; }
+  uint64_t session(Seat member) const { return peers_[member].session; }
+  ChangeCursor head_of(Seat member) const { return peers_[member].status.head; }
   std::vector<uint64_t> boots() const;
 
   // Settled: merged from every peer that it can reach. Current: from all. Both last until it stops.
@@ -97,7 +97,7 @@ class Group {
   bool current() const { return current_; }
   void settle() { settled_ = true; }
   void become_current();
-  Trust trust_for(const Origin& origin) const;
+  Trust trust_for(const RecordOrigin& origin) const;
   DiskState disk() const { return standing_.disk; }
 
   bool standing_changed() const { return standing_changed_; }
@@ -122,11 +122,11 @@ class Group {
     bool owed_status = false;
   };
 
-  void on_status(Member from, MemberStatus status);
+  void on_status(Seat from, MemberStatus status);
   void compare_write_counter(uint64_t remembered);
-  void merge_lost_versions(Member from, const std::vector<uint32_t>& versions);
+  void merge_lost_versions(Seat from, const std::vector<uint32_t>& versions);
   void update_alive(Micros now);
-  void send_status(Member to, Micros now);
+  void send_status(Seat to, Micros now);
   void send_scratch(MemberSet to, MessageKind kind);
   std::vector<Micros> sorted_clocks() const;
 
@@ -136,7 +136,7 @@ class Group {
   std::mt19937_64 random_;
   uint64_t boot_;
   Standing standing_;
-  Member self_ = 0;
+  Seat self_ = 0;
   std::vector<Peer> peers_;  // by member, with a place for this one
   Condition condition_;
   MemberSet alive_ = 0;

@@ -10,20 +10,20 @@
 namespace moehub {
 
 // The members whose answer is from their present boot and has at least this trust.
-MemberSet answered(const Record& record, const Group& group, Trust least);
+MemberSet answered(const Record& record, const ReplicaGroup& group, Trust least);
 // Whether the answer has tokens or ballots that the record lacks.
-bool is_ahead(const Answer& answer, const Record& record);
+bool is_ahead(const LastReport& answer, const Record& record);
 
 // Checks the answers against the tokens held, raises the saved count, and returns the ending once it is
 // chosen.
-std::optional<Ending> tally(Record& record, const Group& group);
+std::optional<RecordEnding> tally(Record& record, const ReplicaGroup& group);
 
 // Whether a majority has answered, and this copy has all that they hold.
-bool is_read_from_majority(const Record& record, const Group& group);
+bool is_read_from_majority(const Record& record, const ReplicaGroup& group);
 
 // Whether a new ballot could get anywhere. Sealing a record that nobody may cut short would only stall it.
-bool may_call_ballot(const Record& record, const Group& group);
+bool may_call_ballot(const Record& record, const ReplicaGroup& group);
 // The value for this member's own ballot, once enough members have promised.
-std::optional<Ending> value_to_propose(const Record& record, const Group& group);
+std::optional<RecordEnding> value_to_propose(const Record& record, const ReplicaGroup& group);
 
 }  // namespace moehub

@@ -55,7 +55,7 @@ Growth Record::extend(const TokenRun& run, std::span<const Token> tokens) {
 }
 
 Rewrite Record::merge(RecordCopy other) {
-  const Progress& theirs = other.progress;
+  const RecordProgress& theirs = other.progress;
   if (ended()) {
     if (theirs.saved <= length()) return Rewrite::kNothing;
     MOEHUB_PROBE("records.ending_overruled");
@@ -77,7 +77,7 @@ Rewrite Record::merge(RecordCopy other) {
   return Rewrite::kAll;
 }
 
-bool Record::merge_origin(const Origin& other) {
+bool Record::merge_origin(const RecordOrigin& other) {
   bool changed = raise(origin.request.created_wall, other.request.created_wall);
   changed |= raise(origin.request.deadline_wall, other.request.deadline_wall);
   for (size_t member = 0; member < origin.boots.size(); ++member) {
@@ -88,7 +88,7 @@ bool Record::merge_origin(const Origin& other) {
   return changed;
 }
 
-bool Record::merge_tokens(const Progress& other) {
+bool Record::merge_tokens(const RecordProgress& other) {
   const Growth growth = extend({.complete = other.complete}, other.tokens);
   if (growth != Growth::kDiverged) {
     raise(progress.saved, other.saved);
@@ -108,7 +108,7 @@ bool Record::merge_tokens(const Progress& other) {
   return true;
 }
 
-bool Record::merge_vote(const Progress& other) {
+bool Record::merge_vote(const RecordProgress& other) {
   const bool promised = raise(progress.stand.promised, other.stand.promised);
   if (promised) progress.wanted = other.wanted;
   diverged |= other.wanted == Finish::kDiverged;
@@ -119,7 +119,7 @@ bool Record::merge_vote(const Progress& other) {
   return promised || accepted;
 }
 
-void Record::replace_tokens(const Progress& other) {
+void Record::replace_tokens(const RecordProgress& other) {
   progress.tokens = other.tokens;
   progress.complete = other.complete;
   hashes_.resize(1);
@@ -127,7 +127,7 @@ void Record::replace_tokens(const Progress& other) {
   answers = {};
 }
 
-void Record::end(Ending ending, Micros wall) {
+void Record::end(RecordEnding ending, Micros wall) {
   MOEHUB_CHECK(progress.saved <= ending.length && ending.length <= length());
   if (ending.length < length()) progress.complete = Finish::kNone;
   progress.tokens.resize(ending.length);
@@ -150,7 +150,7 @@ DiskReport Record::report(Trust trust) const {
   return {id, length(), hashes_.back(), progress.saved, trust, ended(), unless_initial(progress.stand)};
 }
 
-bool is_well_formed(const Progress& progress) {
+bool is_well_formed(const RecordProgress& progress) {
   const size_t length = progress.tokens.size();
   if (progress.ending != Finish::kNone) return progress.saved == length;
   return progress.saved <= length && progress.value.length <= length;

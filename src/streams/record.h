@@ -12,13 +12,13 @@
 namespace moehub {
 
 // An index into the group's sorted members.
-using Member = uint32_t;
-constexpr Member kMaxMembers = 5;
+using Seat = uint32_t;
+constexpr Seat kMaxMembers = 5;
 // The low bits of ballots and driver numbers name their member, which makes them unique.
 constexpr int kMemberBits = 3;
 
 // The latest report from one member.
-struct Answer {
+struct LastReport {
   uint64_t session = 0;  // void unless this is still the member's session
   Stand stand;
   uint32_t length = 0;
@@ -28,7 +28,7 @@ struct Answer {
   Trust trust = Trust::kNone;
 };
 
-enum class Watch : uint8_t { kNone, kOpening, kOpened };
+enum class WatchState : uint8_t { kNone, kOpening, kOpened };
 // What must be written; each includes those before it.
 enum class Rewrite : uint8_t { kNothing, kTokens, kProgress, kAll };
 enum class Growth : uint8_t { kSame, kGrew, kGap, kDiverged };
@@ -49,7 +49,7 @@ struct Record {
   Growth extend(const TokenRun& run, std::span<const Token> tokens);
   // Takes whatever `other` has that this lacks.
   Rewrite merge(RecordCopy other);
-  void end(Ending ending, Micros wall);
+  void end(RecordEnding ending, Micros wall);
   // Appends the tokens from `first` on.
   void add_run_to(TokenRuns& runs, uint32_t first) const;
   RecordCopy copy() const { return {id, origin, progress}; }
@@ -57,7 +57,7 @@ struct Record {
   DiskReport report(Trust trust) const;
 
   StreamId id;
-  Progress progress;
+  RecordProgress progress;
   Micros active_at = 0;
   bool diverged = false;
 
@@ -71,7 +71,7 @@ struct Record {
   uint64_t change = 0;
 
   // The exchange's.
-  Watch watch = Watch::kNone;
+  WatchState watch = WatchState::kNone;
   bool has_news = false;
   bool attended = false;
   Finish calling = Finish::kNone;  // the ending that this member wants
@@ -82,22 +82,22 @@ struct Record {
   uint64_t seen_ballot = 0;
   uint32_t ballots_seen = 0;
   Micros vote_at = 0;  // leave seen_ballot alone until then
-  std::array<Answer, kMaxMembers> answers;
+  std::array<LastReport, kMaxMembers> answers;
 
-  Origin origin;
+  RecordOrigin origin;
 
  private:
   void hash_new_tokens();
-  bool merge_origin(const Origin& other);
-  bool merge_tokens(const Progress& other);
-  bool merge_vote(const Progress& other);
-  void replace_tokens(const Progress& other);
+  bool merge_origin(const RecordOrigin& other);
+  bool merge_tokens(const RecordProgress& other);
+  bool merge_vote(const RecordProgress& other);
+  void replace_tokens(const RecordProgress& other);
 
   std::vector<uint32_t> hashes_{0};  // of each prefix, the empty one first
 };
 
 // Whether the lengths in it stay within its tokens.
-bool is_well_formed(const Progress& progress);
+bool is_well_formed(const RecordProgress& progress);
 
 // Calls `visit` with each run and its tokens, and stops at a run that claims more than there are.
 template <typename Visit>

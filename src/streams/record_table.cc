@@ -17,8 +17,8 @@ constexpr size_t kExpectedRecords = 8192;
 
 }  // namespace
 
-RecordTable::RecordTable(Group& group, Store& store, const Clock& clock, Observer& observer, Micros retention,
-                         uint32_t log_slots)
+RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, Observer& observer,
+                         Micros retention, uint32_t log_slots)
     : group_(group),
       store_(store),
       clock_(clock),
@@ -57,7 +57,7 @@ Micros RecordTable::poll() {
   if (!ready_) return kNever;
   for (const StreamId& id : releasing_) {
     const Record* record = find(id);
-    if (record != nullptr && (record->ended() || record->dropped) && record->watch == Watch::kNone &&
+    if (record != nullptr && (record->ended() || record->dropped) && record->watch == WatchState::kNone &&
         Committer::is_clean(*record)) {
       records_.erase(id);
     }
@@ -105,7 +105,7 @@ void RecordTable::touch(Record& record, Rewrite rewrite) {
   if (rewrite != Rewrite::kNothing) committer_.mark(record, rewrite);
 }
 
-void RecordTable::end(Record& record, Ending ending) {
+void RecordTable::end(Record& record, RecordEnding ending) {
   record.end(ending, group_.wall());
   store_ending(record);
   touch(record, Rewrite::kProgress);
@@ -117,7 +117,7 @@ bool RecordTable::supersedes(const RecordCopy& copy, const EndedEntry& entry) co
 }
 
 void RecordTable::absorb(RecordCopy copy) {
-  const Progress& progress = copy.progress;
+  const RecordProgress& progress = copy.progress;
   if (!is_well_formed(progress) || copy.origin.boots.size() != group_.size()) return;
   if (has_expired(progress.ending != Finish::kNone ? progress.ended_wall : copy.origin.request.deadline_wall))
     return;
@@ -255,7 +255,7 @@ RecordChanges RecordTable::changes_after(ChangeCursor cursor) const {
   return changes;
 }
 
-void RecordTable::note_summary(Member from, const RecordSummary& summary) {
+void RecordTable::note_summary(Seat from, const RecordSummary& summary) {
   if (summary.ended_wall) note_ending_known(from, summary.id);
   Record* record = find(summary.id);
   if (record == nullptr || record->ended() || record->dropped) return;
@@ -267,7 +267,7 @@ void RecordTable::note_summary(Member from, const RecordSummary& summary) {
   }
 }
 
-void RecordTable::note_ending_known(Member to, const StreamId& id) {
+void RecordTable::note_ending_known(Seat to, const StreamId& id) {
   EndedIndex::Item* item = ended_.find(id);
   if (item == nullptr) return;
   item->known_to |= only(to);
@@ -281,7 +281,7 @@ bool RecordTable::is_behind(const RecordSummary& summary) {
   }
   const Record* record = find(summary.id);
   if (record == nullptr || summary.ended_wall) return true;
-  const Progress& progress = record->progress;
+  const RecordProgress& progress = record->progress;
   const Stand stand = summary.stand.value_or(Stand{});
   return summary.length > record->length() || summary.driver > progress.driver ||
          stand.promised > progress.stand.promised || stand.accepted > progress.stand.accepted;

@@ -22,7 +22,7 @@ class RecordTable {
     virtual void on_record_durable(Record& record, const DiskReport& report) = 0;
   };
 
-  RecordTable(Group& group, Store& store, const Clock& clock, Observer& observer, Micros retention,
+  RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, Observer& observer, Micros retention,
               uint32_t log_slots);
 
   // The disk has been read and the group started.
@@ -42,7 +42,7 @@ class RecordTable {
 
   // Call after changing a record in memory.
   void touch(Record& record, Rewrite rewrite);
-  void end(Record& record, Ending ending);
+  void end(Record& record, RecordEnding ending);
   // Merges a copy, unless it has expired.
   void absorb(RecordCopy copy);
   // Brings a finished record into memory, later.
@@ -55,8 +55,8 @@ class RecordTable {
   ChangeCursor head() const { return {changes_, ended_.head()}; }
   RecordChanges changes_after(ChangeCursor cursor) const;
   // Learns what it can from a peer's summary alone.
-  void note_summary(Member from, const RecordSummary& summary);
-  void note_ending_known(Member to, const StreamId& id);
+  void note_summary(Seat from, const RecordSummary& summary);
+  void note_ending_known(Seat to, const StreamId& id);
   bool is_behind(const RecordSummary& summary);
   // For when every peer is current and has listed all that it holds.
   void drop_forgotten_records();
@@ -74,7 +74,7 @@ class RecordTable {
   void expire_unfinished();
   bool expire_ended();
 
-  Group& group_;
+  ReplicaGroup& group_;
   Store& store_;
   const Clock& clock_;
   Observer& observer_;

@@ -20,27 +20,27 @@ constexpr Micros kFetchGap = kMillisecond;
 
 }  // namespace
 
-Repair::Repair(Group& group, RecordTable& table, const Clock& clock)
+Repair::Repair(ReplicaGroup& group, RecordTable& table, const Clock& clock)
     : group_(group), table_(table), clock_(clock), sources_(group.size()) {}
 
-Repair::Source& Repair::source_of(Member member) {
+Repair::Source& Repair::source_of(Seat member) {
   Source& source = sources_[member];
   if (source.session != group_.session(member)) source = {.session = group_.session(member)};
   return source;
 }
 
-void Repair::want(Member from, const StreamId& id) {
+void Repair::want(Seat from, const StreamId& id) {
   if (!is_being_fetched(id)) source_of(from).wanted.insert(id);
 }
 
-void Repair::on_message(Member from, const Envelope& envelope) {
+void Repair::on_message(Seat from, const Envelope& envelope) {
   envelope.handle<PullChanges>([&](auto& pull) { on_pull(from, pull); }) ||
       envelope.handle<RecordChanges>([&](auto& changes) { on_changes(from, changes); }) ||
       envelope.handle<FetchRecords>([&](auto& fetch) { on_fetch(from, fetch); }) ||
       envelope.handle<RecordCopies>([&](auto& copies) { on_copies(from, copies); });
 }
 
-void Repair::on_pull(Member from, const PullChanges& pull) {
+void Repair::on_pull(Seat from, const PullChanges& pull) {
   // Until it has caught up, this disk may hold records that a current member has rightly forgotten.
   if (pull.current && !group_.settled()) return;
   RecordChanges changes = table_.changes_after(pull.after);
@@ -48,7 +48,7 @@ void Repair::on_pull(Member from, const PullChanges& pull) {
   group_.send(only(from), changes);
 }
 
-void Repair::on_changes(Member from, const RecordChanges& changes) {
+void Repair::on_changes(Seat from, const RecordChanges& changes) {
   Source& source = source_of(from);
   if (source.pull == 0 || changes.number != source.pull) return;
   source.pull = 0;
@@ -63,7 +63,7 @@ void Repair::on_changes(Member from, const RecordChanges& changes) {
   }
 }
 
-void Repair::on_fetch(Member from, const FetchRecords& fetch) {
+void Repair::on_fetch(Seat from, const FetchRecords& fetch) {
   if (fetch.ids.size() > kRecordsPerFetch) return;
   table_.read_copies(fetch.ids,
                      [this, from, session = group_.session(from), number = fetch.number](auto copies) {
@@ -72,7 +72,7 @@ void Repair::on_fetch(Member from, const FetchRecords& fetch) {
                      });
 }
 
-void Repair::on_copies(Member from, RecordCopies& copies) {
+void Repair::on_copies(Seat from, RecordCopies& copies) {
   for (RecordCopy& copy : copies.copies) table_.absorb(std::move(copy));
   Source& source = source_of(from);
   // A table that cannot write turns copies away, so that fetch is left to time out.
@@ -86,7 +86,7 @@ void Repair::on_copies(Member from, RecordCopies& copies) {
 Micros Repair::poll() {
   const Micros now = clock_.now();
   Micros next = kNever;
-  for (Member member = 0; member < group_.size(); ++member) {
+  for (Seat member = 0; member < group_.size(); ++member) {
     if (member == group_.self()) continue;
     Source& source = source_of(member);
     if ((group_.alive() & only(member)) != 0 && table_.error().empty()) {
@@ -103,7 +103,7 @@ Micros Repair::poll() {
   return next;
 }
 
-Micros Repair::fetch_from(Member member, Micros now) {
+Micros Repair::fetch_from(Seat member, Micros now) {
   Source& source = sources_[member];
   if (source.fetch == 0 && source.wanted.empty() && source.listed.empty()) return kNever;
   if (now < source.fetch_at) return source.fetch_at;
@@ -148,7 +148,7 @@ bool Repair::is_being_fetched(const StreamId& id) const {
       sources_, [&](const Source& source) { return std::ranges::count(source.fetching, id) > 0; });
 }
 
-Micros Repair::pull_from(Member member, Micros now) {
+Micros Repair::pull_from(Seat member, Micros now) {
   Source& source = sources_[member];
   if (source.page_open) {
     if (!source.listed.empty() || !source.fetching_listed.empty()) return kNever;
@@ -168,16 +168,15 @@ Micros Repair::pull_from(Member member, Micros now) {
 // A pass counts only if it began after the last greeting. Before it, that peer could still count an answer of
 // an earlier boot together with one that another peer gave after being read.
 MemberSet Repair::merged() const {
-  return group_.greeted() & group_.select([&](Member member) {
-    return sources_[member].merged_with_greeted == group_.greeted();
-  });
+  return group_.greeted() &
+         group_.select([&](Seat member) { return sources_[member].merged_with_greeted == group_.greeted(); });
 }
 
 void Repair::advance_standing() {
   const MemberSet unmerged = group_.peers() & ~merged();
   if (!group_.is_majority(group_.everyone() & ~unmerged)) return;
   if ((unmerged & ~group_.lost()) == 0) {
-    if (group_.select([&](Member member) { return sources_[member].current; }) == group_.peers() &&
+    if (group_.select([&](Seat member) { return sources_[member].current; }) == group_.peers() &&
         unmerged == 0 && group_.size() > 1) {
       table_.drop_forgotten_records();
     }

@@ -13,11 +13,11 @@ namespace moehub {
 // a start is the first pass of the same work, and this class says when it is over.
 class Repair {
  public:
-  Repair(Group& group, RecordTable& table, const Clock& clock);
+  Repair(ReplicaGroup& group, RecordTable& table, const Clock& clock);
 
   // Fetches this record before any that are merely listed.
-  void want(Member from, const StreamId& id);
-  void on_message(Member from, const Envelope& envelope);
+  void want(Seat from, const StreamId& id);
+  void on_message(Seat from, const Envelope& envelope);
   Micros poll();
   bool catching_up() const;
 
@@ -46,19 +46,19 @@ class Repair {
     MemberSet merged_with_greeted = 0;  // who had been greeted before the last whole pass began
   };
 
-  Source& source_of(Member member);
-  void on_pull(Member from, const PullChanges& pull);
-  void on_changes(Member from, const RecordChanges& changes);
-  void on_fetch(Member from, const FetchRecords& fetch);
-  void on_copies(Member from, RecordCopies& copies);
-  Micros pull_from(Member member, Micros now);
-  Micros fetch_from(Member member, Micros now);
+  Source& source_of(Seat member);
+  void on_pull(Seat from, const PullChanges& pull);
+  void on_changes(Seat from, const RecordChanges& changes);
+  void on_fetch(Seat from, const FetchRecords& fetch);
+  void on_copies(Seat from, RecordCopies& copies);
+  Micros pull_from(Seat member, Micros now);
+  Micros fetch_from(Seat member, Micros now);
   void choose_listed(Source& source);
   bool is_being_fetched(const StreamId& id) const;
   MemberSet merged() const;
   void advance_standing();
 
-  Group& group_;
+  ReplicaGroup& group_;
   RecordTable& table_;
   const Clock& clock_;
   std::vector<Source> sources_;

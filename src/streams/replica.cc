@@ -31,9 +31,9 @@ class Replica::Parts final : private RecordTable::Observer {
         listener_(listener),
         open_timeout_(options.open_timeout) {}
 
-  void watch(const StreamId& id, std::optional<Origin> to_create) {
+  void watch(const StreamId& id, std::optional<RecordOrigin> to_create) {
     Record* record = table.find(id);
-    if (record != nullptr && record->watch == Watch::kOpened) return;
+    if (record != nullptr && record->watch == WatchState::kOpened) return;
     const auto [place, added] = openings_.try_emplace(id);
     Opening& opening = place->second;
     if (!added && (!to_create || opening.creating)) return;
@@ -47,7 +47,7 @@ class Replica::Parts final : private RecordTable::Observer {
   void close(const StreamId& id) {
     openings_.erase(id);
     if (Record* record = table.find(id)) {
-      record->watch = Watch::kNone;
+      record->watch = WatchState::kNone;
       record->calling = Finish::kNone;
       table.release(*record);
     }
@@ -55,12 +55,12 @@ class Replica::Parts final : private RecordTable::Observer {
 
   Record* find_running(const StreamId& id) {
     Record* record = table.find(id);
-    if (record == nullptr || record->watch != Watch::kOpened) return nullptr;
+    if (record == nullptr || record->watch != WatchState::kOpened) return nullptr;
     return record->ended() || record->dropped ? nullptr : record;
   }
 
   RecordView view_of(const Record& record) const {
-    const Progress& progress = record.progress;
+    const RecordProgress& progress = record.progress;
     const NodeId driver = progress.driver == 0 ? 0 : group.node(progress.driver % (1 << kMemberBits));
     return {record.id,       record.origin.request, std::span(progress.tokens).first(progress.saved),
             progress.ending, progress.driver,       driver,
@@ -96,10 +96,10 @@ class Replica::Parts final : private RecordTable::Observer {
     return exchange.has_news() ? clock_.now() : next;
   }
 
-  Group group;
+  ReplicaGroup group;
   RecordTable table;
   Repair repair;
-  Exchange exchange;
+  ReportExchange exchange;
 
  private:
   struct Opening {
@@ -109,12 +109,12 @@ class Replica::Parts final : private RecordTable::Observer {
     bool creating = false;
     bool sent = false;  // the request has left this call
     MemberSet lacking = 0;
-    std::optional<Origin> to_create;
+    std::optional<RecordOrigin> to_create;
   };
 
   void on_record_changed(Record& record) override {
-    if (record.watch == Watch::kNone && openings_.contains(record.id) && !table.is_expired(record)) {
-      record.watch = Watch::kOpening;
+    if (record.watch == WatchState::kNone && openings_.contains(record.id) && !table.is_expired(record)) {
+      record.watch = WatchState::kOpening;
     }
     exchange.announce(record);
     exchange.review(record);
@@ -166,7 +166,7 @@ class Replica::Parts final : private RecordTable::Observer {
   void try_opening(const StreamId& id, Opening& opening) {
     if (Record* record = table.find(id); record != nullptr && !table.is_expired(*record)) {
       opening.sent = opening.creating;
-      if (std::exchange(record->watch, Watch::kOpening) == Watch::kNone) {
+      if (std::exchange(record->watch, WatchState::kOpening) == WatchState::kNone) {
         if (record->ended()) return exchange.announce(*record);
         exchange.reread(*record);
       }
@@ -184,7 +184,7 @@ class Replica::Parts final : private RecordTable::Observer {
 
   void try_creating(const StreamId& id, Opening& opening) {
     if (Record* expired = table.find(id)) {
-      expired->watch = Watch::kNone;
+      expired->watch = WatchState::kNone;
       return table.release(*expired);
     }
     if (!group.has_majority() || table.in_memory().size() >= kMostUnfinished) return;
@@ -204,11 +204,11 @@ class Replica::Parts final : private RecordTable::Observer {
       Record* record = table.find(id);
       if (record == nullptr) continue;
       record->has_news = false;
-      if (record->watch == Watch::kOpened) {
+      if (record->watch == WatchState::kOpened) {
         listener_.on_changed(id);
-      } else if (record->watch == Watch::kOpening && !record->dropped &&
+      } else if (record->watch == WatchState::kOpening && !record->dropped &&
                  (record->ended() || is_read_from_majority(*record, group))) {
-        record->watch = Watch::kOpened;
+        record->watch = WatchState::kOpened;
         openings_.erase(id);
         listener_.on_opened(id);
       }
@@ -232,7 +232,7 @@ Replica::Replica(const ReplicaOptions& options, const Clock& clock, Transport& t
 Replica::~Replica() = default;
 
 void Replica::create(const StreamId& id, Request request, bool may_exist) {
-  parts_->watch(id, Origin{.request = std::move(request), .keyed = may_exist});
+  parts_->watch(id, RecordOrigin{.request = std::move(request), .keyed = may_exist});
 }
 
 void Replica::open(const StreamId& id) { parts_->watch(id, std::nullopt); }
@@ -241,7 +241,7 @@ void Replica::close(const StreamId& id) { parts_->close(id); }
 
 std::optional<RecordView> Replica::view(const StreamId& id) const {
   const Record* record = parts_->table.find(id);
-  if (record == nullptr || record->watch != Watch::kOpened) return std::nullopt;
+  if (record == nullptr || record->watch != WatchState::kOpened) return std::nullopt;
   return parts_->view_of(*record);
 }
 
@@ -282,7 +282,7 @@ bool Replica::is_alive(NodeId member) const {
 }
 
 ReplicaHealth Replica::health() const {
-  const Group& group = parts_->group;
+  const ReplicaGroup& group = parts_->group;
   const RecordTable& table = parts_->table;
   ReplicaHealth health{.has_majority = group.has_majority(),
                        .catching_up = parts_->repair.catching_up(),
@@ -295,7 +295,7 @@ ReplicaHealth Replica::health() const {
                        .finished_records = table.ended_count(),
                        .commits = table.committer().commits(),
                        .commit_us = static_cast<uint64_t>(table.committer().commit_time())};
-  for (Member member = 0; member < group.size(); ++member) {
+  for (Seat member = 0; member < group.size(); ++member) {
     if ((group.alive() & only(member)) == 0) health.absent.push_back(group.node(member));
     if ((group.lost() & only(member)) != 0) health.lost.push_back(group.node(member));
   }
