@@ -1,0 +1,138 @@
+#include <fstream>
+
+#include <gmock/gmock.h>
+
+#include "api/service.h"
+#include "base/files.h"
+#include "support/temp_dir.h"
+#include "unit/api/server_fixture.h"
+
+namespace moehub {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+using testing::HasSubstr;
+
+class AccessTest : public ServerFixture {
+ protected:
+  HttpHeaders new_key(const KeyHolder& holder) {
+    return {{"authorization", "Bearer " + add_key(file_, holder).value()}};
+  }
+  int models_status(const HttpHeaders& headers) {
+    return call("GET", "/v1/models", {}, headers)->response.status;
+  }
+  ClientPtr ask(const HttpHeaders& headers) {
+    return call("POST", "/v1/completions", {{"prompt", "hello"}, {"stream", true}}, headers);
+  }
+
+  TempDir folder_;
+  fs::path file_ = folder_.path() / "keys.toml";
+};
+
+TEST_F(AccessTest, StoresOnlyHashesInAPrivateFile) {
+  const std::string key = add_key(file_, {.name = "a.b@c", .max_streams = 3}).value();
+  EXPECT_THAT(read_file(file_).value(), testing::Not(HasSubstr(key)));
+  EXPECT_EQ(fs::status(file_).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_EQ(read_keys(file_)->at(0).holder.name, "a.b@c");
+  EXPECT_EQ(read_keys(file_)->at(0).holder.max_streams, 3);
+  EXPECT_FALSE(add_key(file_, {.name = "a.b@c"}));
+  EXPECT_FALSE(add_key(file_, {.name = "two\nlines"}));
+  EXPECT_FALSE(revoke_key(file_, "nobody"));
+}
+
+TEST_F(AccessTest, ReadsAWindowsFileAndNamesTheLineOfAMistake) {
+  const std::string text = "\xEF\xBB\xBFversion = 1\r\n[keys.a]\r\nsha256 = '" + hash_key("k") + "'\r\n";
+  std::ofstream(file_) << text;
+  EXPECT_EQ(read_keys(file_)->size(), 1);
+  std::ofstream(file_) << text << "max_streams = -1\r\n";
+  EXPECT_THAT(read_keys(file_).error().message, HasSubstr("keys.toml:4: keys.a: max_streams"));
+  EXPECT_FALSE(add_key(file_, {.name = "b"})) << "a broken file must not be overwritten";
+}
+
+TEST_F(AccessTest, FollowsTheFileWhileRunning) {
+  const HttpHeaders first = new_key({.name = "first"});
+  start(file_);
+  const HttpHeaders second = new_key({.name = "second"});
+  EXPECT_EQ(models_status({}), 401);
+  EXPECT_EQ(models_status(second), 200);
+
+  const ClientPtr reading = ask(first);
+  accept();
+  ASSERT_TRUE(revoke_key(file_, "first"));
+  network_.run_for(2 * kSecond);
+  EXPECT_EQ(reading->events().at(0)["error"]["code"], "invalid_api_key");
+  EXPECT_EQ(models_status(first), 401);
+
+  std::ofstream(file_) << "not toml";
+  EXPECT_EQ(models_status(second), 200);
+  EXPECT_EQ(models_status(first), 401);
+}
+
+TEST_F(AccessTest, PassesOnOnlyAnAdminsCommands) {
+  const HttpHeaders user = new_key({.name = "user"});
+  const HttpHeaders admin = new_key({.name = "admin", .admin = true});
+  start(file_);
+  EXPECT_EQ(call("POST", "/admin/nodes/w0/drain", {}, user)->response.status, 403);
+  EXPECT_EQ(control_.count<AdminCommand>(), 0);
+  const ClientPtr client = call("POST", "/admin/nodes/w0/undrain", {}, admin);
+  EXPECT_EQ(last<AdminCommand>().node, "w0");
+  EXPECT_EQ(last<AdminCommand>().action, AdminAction::kUndrain);
+  reply(AdminReply{last<AdminCommand>().query, AdminOutcome::kRefused, "last copy"});
+  EXPECT_EQ(client->response.status, 409);
+}
+
+TEST_F(AccessTest, CountsABackgroundStreamAgainstItsKeyUntilItEnds) {
+  const HttpHeaders key = new_key({.name = "user", .max_streams = 1});
+  start(file_);
+  const ClientPtr background = call("POST", "/v1/responses", {{"input", "hello"}, {"background", true}}, key);
+  const Submit submit = accept();
+  EXPECT_EQ(background->json()["status"], "in_progress");
+  EXPECT_EQ(ask(key)->response.status, 429);
+
+  const ClientPtr reader = call("GET", "/v1/streams/" + submit.id.to_string(), {}, key);
+  replay(submit, {2}, Finish::kStop);
+  EXPECT_EQ(reader->response.status, 200) << "reading the same stream takes no second slot";
+
+  finish_with(submit.reader, {2}, Finish::kStop);
+  ask(key);
+  EXPECT_EQ(control_.count<Submit>(), 2);
+}
+
+TEST_F(AccessTest, LimitsOneKeysRateAndNotAnothers) {
+  const HttpHeaders limited = new_key({.name = "limited", .requests_per_minute = 2});
+  const HttpHeaders other = new_key({.name = "other", .requests_per_minute = 2});
+  start(file_);
+  ask(limited);
+  ask(limited);
+  EXPECT_EQ(ask(limited)->header("Retry-After"), "30");
+  ask(other);
+  network_.run_for(30 * kSecond);
+  ask(limited);
+  EXPECT_EQ(control_.count<Submit>(), 4);
+}
+
+TEST_F(AccessTest, KeepsOtherSitesPagesOutOfAKeylessCluster) {
+  start();
+  for (const char* host : {"localhost:8000", "127.0.0.1:8000", "[::1]:8000"}) {
+    EXPECT_EQ(models_status({{"host", host}, {"origin", std::string("http://") + host}}), 200);
+  }
+  for (const char* host : {"site.example", "localhost.site.example:8000", "127.0.0.1.site.example"}) {
+    EXPECT_EQ(models_status({{"host", host}}), 403);
+  }
+  for (const char* origin : {"null", "http://site.example", "http://localhost:9"}) {
+    EXPECT_EQ(models_status({{"host", "localhost:8000"}, {"origin", origin}}), 403);
+  }
+  EXPECT_EQ(models_status({{"sec-fetch-site", "cross-site"}}), 403);
+  EXPECT_EQ(ask({{"content-type", "Text/Plain;charset=UTF-8"}})->response.status, 415);
+  EXPECT_EQ(control_.count<Submit>(), 0);
+}
+
+TEST_F(AccessTest, RefusesToListenOffLoopbackWithoutKeys) {
+  const auto service = ApiService::open({.listen = {.host = "0.0.0.0", .port = 0}}, *tokenizer_);
+  ASSERT_FALSE(service);
+  EXPECT_THAT(service.error().message, HasSubstr("keys file"));
+}
+
+}  // namespace
+}  // namespace moehub

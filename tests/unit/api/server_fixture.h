@@ -1,0 +1,125 @@
+#pragma once
+
+// An ApiServer on simulated time, between fake clients and a control lane that the test plays.
+
+#include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
+
+#include "api/server.h"
+#include "model/presets.h"
+#include "support/sim_network.h"
+
+namespace moehub {
+
+class FakeClient final : public HttpExchange {
+ public:
+  void respond(const HttpResponse& given) override {
+    EXPECT_FALSE(complete);
+    response = given;
+    complete = true;
+  }
+  void begin_events(const HttpHeaders& headers) override { response = {.headers = headers}; }
+  void write(std::string_view events, bool last) override {
+    EXPECT_FALSE(complete);
+    response.body += events;
+    complete = last;
+    ++writes;
+  }
+  bool backed_up() const override { return stalled; }
+  bool closed() const override { return gone; }
+  void watch(std::function<void()> callback) override { on_change = std::move(callback); }
+
+  std::string header(const std::string& name) const {
+    return std::string(HttpRequest{.headers = response.headers}.header(name));
+  }
+  nlohmann::json json() const { return nlohmann::json::parse(response.body); }
+  // Every data line; [DONE] becomes a string.
+  std::vector<nlohmann::json> events() const {
+    std::vector<nlohmann::json> parsed;
+    std::istringstream lines(response.body);
+    for (std::string line; std::getline(lines, line);) {
+      if (line.starts_with("data: "))
+        parsed.push_back(line == "data: [DONE]" ? "[DONE]" : nlohmann::json::parse(line.substr(6)));
+    }
+    return parsed;
+  }
+
+  HttpResponse response{.status = 0};
+  bool complete = false;
+  bool stalled = false;
+  bool gone = false;
+  int writes = 0;
+  std::function<void()> on_change;
+};
+
+using ClientPtr = std::shared_ptr<FakeClient>;
+
+class ServerFixture : public testing::Test {
+ protected:
+  void start(const std::filesystem::path& keys_file = {}) {
+    front_ = std::make_shared<Front>(ApiOptions{.model = find_preset("tiny").value()}, *tokenizer_,
+                                     Keyring::open(keys_file).value());
+    const auto in_place = [](size_t, const std::function<void()>& work, const std::function<void()>& finish) {
+      work();
+      finish();
+      return true;
+    };
+    server_.emplace(front_, lane_, lane_, ApiServer::Surroundings{in_place, [] { return 0U; }});
+    lane_.add(*server_);
+  }
+
+  void settle() { network_.run_for(10 * kMillisecond); }
+
+  ClientPtr call(const std::string& method, const std::string& target, const nlohmann::json& body = {},
+                 HttpHeaders headers = {}) {
+    const size_t mark = target.find('?');
+    auto client = std::make_shared<FakeClient>();
+    server_->handle({method, target.substr(0, mark), mark == std::string::npos ? "" : target.substr(mark + 1),
+                     std::move(headers), body.dump()},
+                    client);
+    settle();
+    return client;
+  }
+
+  template <typename Message>
+  void reply(const Message& message) {
+    control_lane_.send(lane_.self(), message);
+    settle();
+  }
+
+  template <typename Message>
+  Message last() {
+    return control_.all<Message>().at(control_.count<Message>() - 1);
+  }
+
+  // Acknowledges the last Submit.
+  Submit accept() {
+    Submit submit = last<Submit>();
+    reply(Opened{submit.reader, submit.id, submit.request, 0});
+    return submit;
+  }
+
+  // Answers the last Attach with a stream that has ended.
+  void replay(const Submit& submit, const std::vector<Token>& tokens, Finish finish) {
+    const ReaderId reader = last<Attach>().reader;
+    control_lane_.send(lane_.self(),
+                       Opened{reader, submit.id, submit.request, static_cast<uint32_t>(tokens.size())});
+    finish_with(reader, tokens, finish);
+  }
+
+  void finish_with(ReaderId reader, const std::vector<Token>& tokens, Finish finish) {
+    control_lane_.send(lane_.self(),
+                       Delivered{reader, 0, tokens, is_complete(finish) ? finish : Finish::kNone});
+    reply(Ended{reader, finish, static_cast<uint32_t>(tokens.size())});
+  }
+
+  std::shared_ptr<const Tokenizer> tokenizer_ = Tokenizer::synthetic();
+  SimNetwork network_;
+  SimLane& lane_ = network_.lane(Address::of(1, kFirstApiLane));
+  SimLane& control_lane_ = network_.lane(Address::of(1));
+  Mailbox control_{control_lane_};
+  std::shared_ptr<Front> front_;
+  std::optional<ApiServer> server_;
+};
+
+}  // namespace moehub
