@@ -9,17 +9,26 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "model/config.h"
+#include "plan/settings.h"
 
 namespace moehub {
 
 struct HttpLimits {
-  size_t body_bytes = 2 << 20;  // a prompt at the context limit is about 0.25 MB
+  static HttpLimits from(const Settings& settings) {
+    return {.body_bytes = size_t{settings.max_body_kib} << 10,
+            .connections = settings.max_connections,
+            .request_timeout = settings.request_timeout,
+            .keep_alive_period = settings.keep_alive};
+  }
+
+  size_t body_bytes = size_t{Settings().max_body_kib}
+                      << 10;  // a prompt at the context limit is about 0.25 MB
   uint32_t header_bytes = 16 << 10;
-  uint32_t connections = 16384;
-  Micros request_timeout = 30 * kSecond;  // to send one whole request, TLS handshake included
-  Micros idle_timeout = 120 * kSecond;    // between requests
-  Micros write_timeout = 600 * kSecond;   // for a reader that takes no bytes; it can resume
-  Micros keep_alive_period = 10 * kSecond;
+  uint32_t connections = Settings().max_connections;
+  Micros request_timeout = Settings().request_timeout;  // to send one whole request, TLS handshake included
+  Micros idle_timeout = 120 * kSecond;                  // between requests
+  Micros write_timeout = 600 * kSecond;                 // for a reader that takes no bytes; it can resume
+  Micros keep_alive_period = Settings().keep_alive;
 };
 
 struct ListenOptions {

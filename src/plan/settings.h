@@ -16,6 +16,11 @@
   COUNT(max_queued_streams, 512, 0, 1'000'000)                                                         \
   DURATION(queue_timeout, 10, 0.1, 3600)                                                               \
   COUNT(min_free_disk_mib, 256, 0, 1'000'000'000)                                                      \
+  /* HTTP, for each coordinator. */                                                                    \
+  COUNT(max_body_kib, 2048, 1, 65'536)                                                                 \
+  COUNT(max_connections, 16'384, 1, 1'000'000)                                                         \
+  DURATION(request_timeout, 30, 0.1, 3600)                                                             \
+  DURATION(keep_alive, 10, 0.05, 3600)                                                                 \
   /* A stream's life. */                                                                               \
   DURATION(stall_timeout, 30, 0.1, 86'400)                                                             \
   DURATION(reader_grace, 5, 0, 86'400)                                                                 \

@@ -7,22 +7,27 @@ namespace {
 
 constexpr uint8_t kPresentationVersion = 1;
 
+struct Versioned {
+  uint8_t version = 0;
+  Presentation presentation;
+};
+
 }  // namespace
 
 std::string Presentation::encode() const {
-  Bytes bytes{kPresentationVersion};
-  wire::encode(*this, bytes);
+  Bytes bytes;
+  wire::encode(Versioned{kPresentationVersion, *this}, bytes);
   return {bytes.begin(), bytes.end()};
 }
 
 std::optional<Presentation> Presentation::decode(const std::string& saved) {
   const ByteView bytes(reinterpret_cast<const uint8_t*>(saved.data()), saved.size());
-  Presentation presentation;
-  if (bytes.empty() || bytes[0] != kPresentationVersion || !wire::decode(bytes.subspan(1), presentation) ||
-      presentation.shape > Shape::kResponse) {
+  Versioned read;
+  if (!wire::decode(bytes, read) || read.version != kPresentationVersion ||
+      read.presentation.shape > Shape::kResponse) {
     return std::nullopt;
   }
-  return presentation;
+  return read.presentation;
 }
 
 }  // namespace moehub
