@@ -100,19 +100,26 @@ Result<> claim_folder(const fs::path& dir, const ModelConfig& config) {
   return fail(fmt::format("{} holds another model; remove it or choose another folder", dir.string()));
 }
 
+std::vector<std::vector<TensorSpec>> tensors_by_file(const ModelConfig& config) {
+  std::vector<std::vector<TensorSpec>> files;
+  for (TensorSpec& tensor : model_tensors(config)) {
+    if (files.empty() || files.back().front().group != tensor.group) files.emplace_back();
+    files.back().push_back(std::move(tensor));
+  }
+  return files;
+}
+
 Result<> write_weights(const ModelConfig& config, const fs::path& dir, const WriteOptions& options,
                        Manifest& manifest) {
-  std::map<std::string, std::vector<TensorSpec>> by_file;
-  const std::vector<TensorSpec> all = model_tensors(config);
-  for (const TensorSpec& tensor : all) by_file[file_name_of(tensor)].push_back(tensor);
-  const uint64_t bytes_total = total_bytes(all);
-  const std::vector<std::pair<std::string, std::vector<TensorSpec>>> files(by_file.begin(), by_file.end());
+  const auto files = tensors_by_file(config);
+  uint64_t bytes_total = 0;
+  for (const auto& tensors : files) bytes_total += total_bytes(tensors);
   const SyntheticWeights source(config);
   std::mutex mutex;
   uint64_t bytes_done = 0;
   return run_in_parallel(files.size(), [&](size_t index) {
-    const std::string& name = files[index].first;
-    const std::vector<TensorSpec>& tensors = files[index].second;
+    const std::vector<TensorSpec>& tensors = files[index];
+    const std::string name = file_name_of(tensors.front());
     return write_safetensors(dir / name, tensors, source).map([&](const FileRecord& record) {
       const std::lock_guard lock(mutex);
       manifest.files[name] = record;
@@ -145,10 +152,14 @@ Result<ModelFolder> open_model(const fs::path& dir) {
 
 Result<> verify_weights(const ModelFolder& model) {
   if (model.weightless) return {};
-  const std::vector<TensorSpec> tensors = model_tensors(model.config);
-  return run_in_parallel(tensors.size(), [&](size_t index) {
-    std::vector<uint8_t> values(tensor_bytes(tensors[index]));
-    return model.weights->read(tensors[index], values);
+  const auto files = tensors_by_file(model.config);
+  return run_in_parallel(files.size(), [&](size_t index) -> Result<> {
+    std::vector<uint8_t> values;
+    for (const TensorSpec& tensor : files[index]) {
+      values.resize(tensor_bytes(tensor));
+      if (Result<> read = model.weights->read(tensor, values); !read) return read;
+    }
+    return {};
   });
 }
 
