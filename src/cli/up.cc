@@ -1,13 +1,25 @@
+#include <csignal>
 #include <memory>
 
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
+#include "load/local_nodes.h"
 #include "model/presets.h"
 #include "node/local/supervisor.h"
 
 namespace moehub {
 namespace {
+
+// `moehub bench --fault` and `moehub chaos` restart nodes, which are then no longer our children.
+void stop_restarted_nodes(const std::filesystem::path& dir) {
+  const Result<LocalNodes> cluster = LocalNodes::open(dir);
+  if (!cluster) return;
+  for (const LocalNode& node : cluster->nodes) node.process.signal(SIGINT);
+  for (const LocalNode& node : cluster->nodes) {
+    if (!node.process.wait(kSecond)) kill_node(node);
+  }
+}
 
 CommandAction declare(CLI::App& app) {
   const auto options = std::make_shared<LocalOptions>();
@@ -46,7 +58,7 @@ CommandAction declare(CLI::App& app) {
          },
          "Any key of the cluster file: retention_s=5, workers.threads=2, w0.memory=1GiB")
       ->type_name("KEY=VALUE");
-  return [options] { return run_local_cluster(*options); };
+  return [options] { return run_local_cluster(*options).map([&] { stop_restarted_nodes(options->dir); }); };
 }
 
 const Command kUp("up", "Run a whole cluster on this machine", declare);

@@ -95,7 +95,8 @@ class AsioDoor final : public Door {
   void stop() override {
     io_.stop();
     if (thread_.joinable()) thread_.join();
-    acceptor_.close();
+    error_code ignored;
+    std::ignore = acceptor_.close(ignored);
   }
 
   void dial(Lane from, Address to) override {

@@ -64,8 +64,7 @@ Result<LoadedPart> BackgroundLoader::load(PartId part) const {
   const PartLabel label = label_of(layout_, part);
   spdlog::info("loading {}", label.text);
   const SystemClock clock;
-  const Micros began = clock.now();
-  std::atomic<Micros> reported_at = began;
+  std::atomic<Micros> reported_at = clock.now();
   std::atomic<uint32_t> layers_done = 0;
   Result<LoadedPart> loaded = load_part(*this, layout_, part, available_cores(), [&] {
     const uint32_t done = ++layers_done;
@@ -75,11 +74,6 @@ Result<LoadedPart> BackgroundLoader::load(PartId part) const {
   });
   // Each loading thread's arena would otherwise keep its read buffers.
   malloc_trim(0);
-  if (loaded) {
-    spdlog::info("loaded {} in {} ms", label.text, (clock.now() - began) / kMillisecond);
-  } else if (!stopping_) {
-    spdlog::error("cannot load {}: {}", label.text, loaded.error().message);
-  }
   return loaded;
 }
 

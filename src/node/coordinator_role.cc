@@ -13,9 +13,9 @@ namespace {
 
 ApiOptions api_options(const NodeSpec& spec) {
   const NodeConfig& self = spec.self();
-  return {.listen = {self.api.host, self.api.port, spec.config.tls_certificate, spec.config.tls_key},
+  return {.listen = {self.api.host, self.api.port, spec.config.tls_certificate, spec.config.tls_key,
+                     HttpLimits::from(spec.config.settings)},
           .keys_file = spec.config.keys_file,
-          .node_name = spec.name,
           .group = self.group,
           .model = spec.model,
           .model_fingerprint = spec.model_fingerprint};

@@ -176,7 +176,7 @@ def test_groups_share_the_workers(start_cluster):
         (["--set", "retension_s=5"], "retension_s"),
         (["--rtt-ms", "-1"], "rtt_ms"),
         (["--layout", "diagonal"], "diagonal"),
-        (["--worker-memory", "100KB"], "short of"),
+        (["--worker-memory", "10KB"], "short of"),
         (["--groups", "3", "--workers", "2"], "--workers is the total"),
     ],
 )

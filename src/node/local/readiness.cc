@@ -62,7 +62,7 @@ void Readiness::on_message(const Envelope& envelope) {
 Micros Readiness::poll() {
   if (clock_.now() < ask_at_) return ask_at_;
   const std::lock_guard lock(mutex_);
-  for (const auto& [coordinator, awaited] : unready_) lane_->send(coordinator, StatusQuery{});
+  for (const auto& [coordinator, awaited] : unready_) lane_->send(coordinator, StatusQuery{++queries_});
   // A large cluster is slow enough to start without being asked all the time.
   return ask_at_ = clock_.now() + (20 + 5 * unready_.size()) * kMillisecond;
 }
