@@ -28,6 +28,12 @@ def moehub(*arguments, check=True, timeout=5 * PATIENCE, **options):
     return done
 
 
+def assert_no_crash_in_logs(folder):
+    for path in folder.rglob("*.log"):
+        text = path.read_text(errors="replace")
+        assert not any(mark in text for mark in CRASH_MARKS), f"{path}:\n{text[-20000:]}"
+
+
 def wait_until(condition, what="the condition", timeout=PATIENCE):
     """Returns the first true value of condition()."""
     deadline = time.monotonic() + timeout
@@ -47,9 +53,9 @@ def completion(seed, prompt_tokens=20, max_tokens=40, **fields):
 class Response:
     """One HTTP response on its own connection: `status`, `headers`, then json(), text() or events."""
 
-    def __init__(self, url, method, path, body, headers):
-        self._connection = http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc, timeout=PATIENCE)
-        self._connection.request(method, path, body, headers)
+    def __init__(self, connection):
+        self._connection = connection
+        self.socket = connection.sock
         self._response = self._connection.getresponse()
         self._text = None
         self.status = self._response.status
@@ -108,7 +114,9 @@ class Response:
 
     @property
     def finish_reason(self):
-        return next((choice["finish_reason"] for choice in self._choices if choice.get("finish_reason")), None)
+        return next(
+            (choice["finish_reason"] for choice in self._choices if choice.get("finish_reason")), None
+        )
 
     def close(self):
         self._response.close()
@@ -172,13 +180,18 @@ class Node:
         self.pid = self._process.pid
         self.expected_alive = True
 
-    def request(self, method, path, body=None, headers=None, key=...):
+    def _send(self, method, path, body=None, headers=None, key=...):
         """`body` is bytes or a JSON value. `key` defaults to the cluster's; None sends none."""
         key = self._cluster.api_key if key is ... else key
         sent = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {key}"} if key else {})
         if body is not None and not isinstance(body, bytes):
             body = json.dumps(body).encode()
-        return Response(self.url, method, path, body, sent | (headers or {}))
+        connection = http.client.HTTPConnection(urllib.parse.urlsplit(self.url).netloc, timeout=PATIENCE)
+        connection.request(method, path, body, sent | (headers or {}))
+        return connection
+
+    def request(self, *arguments, **options):
+        return Response(self._send(*arguments, **options))
 
     def get(self, path, **options):
         return self.request("GET", path, **options)
@@ -186,10 +199,14 @@ class Node:
     def post(self, path, body=None, **options):
         return self.request("POST", path, body, **options)
 
+    def send_only(self, body, **options):
+        """Posts a streamed completion, and returns the connection without waiting for an answer."""
+        fields = {"model": self._cluster.model_id, "stream": True}
+        return self._send("POST", "/v1/completions", fields | body, **options)
+
     def stream(self, body, **options):
         """Posts a streamed completion and returns once its status line is in."""
-        fields = {"model": self._cluster.model_id, "stream": True}
-        return self.post("/v1/completions", fields | body, **options)
+        return Response(self.send_only(body, **options))
 
     def resume(self, stream_id, start=0, **options):
         return self.get(f"/v1/streams/{stream_id}?from={start}", **options)
@@ -199,6 +216,10 @@ class Node:
 
     def status(self):
         return self.get("/status").json()
+
+    def states(self):
+        """Each node's state by name, as this coordinator sees it."""
+        return {node["name"]: node["state"] for node in self.status()["nodes"]}
 
     def healthy(self):
         try:
@@ -242,13 +263,11 @@ class Cluster:
         self.stop()
         print(self.logs())
         assert not dead, f"died unasked: {dead}"
-        for path in self.folder.rglob("*.log"):
-            text = path.read_text(errors="replace")
-            assert not any(mark in text for mark in CRASH_MARKS), f"{path}:\n{text[-20000:]}"
+        assert_no_crash_in_logs(self.folder)
 
     def spawn(self, argv, log_name):
         """Starts a process that ends with the cluster, in a process group of its own."""
-        with open(self.folder / f"{log_name}.log", "ab") as log:
+        with (self.folder / f"{log_name}.log").open("ab") as log:
             process = subprocess.Popen(
                 argv, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self._env, start_new_session=True
             )
@@ -297,6 +316,24 @@ class Cluster:
     def wait_healthy(self):
         for node in self.serving():
             wait_until(node.healthy, f"{node} to be healthy")
+
+    def wait_calm(self):
+        """Until every coordinator serves and sees every node up."""
+        self.wait_healthy()
+        for node in self.serving():
+            wait_until(lambda node=node: set(node.states().values()) == {"up"}, f"{node} to see all up")
+
+    def bench(self, *arguments, check=True):
+        """Runs `moehub bench` with short prompts and returns its JSON report."""
+        defaults = [] if "--prompt-tokens" in arguments else ["--prompt-tokens", 20]
+        done = moehub("bench", "--dir", self.dir, "--json", *defaults, *arguments, check=check)
+        return json.loads(done.stdout)
+
+    def spawn_bench(self, *arguments):
+        """The same in the background. After terminate(), its exit code says whether any stream failed."""
+        return self.spawn(
+            [MOEHUB, "bench", "--dir", str(self.dir), "--warmup", "0", *map(str, arguments)], "bench"
+        )
 
     def logs(self, lines=15):
         """The end of each text log."""

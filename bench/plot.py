@@ -1,0 +1,95 @@
+#!/usr/bin/env python3
+"""Draws plots from `moehub bench --json` files. Give each as FILE or LABEL=FILE."""
+
+import argparse
+import json
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+from matplotlib.ticker import FuncFormatter, NullFormatter
+
+Runs = list[tuple[str, dict[str, Any]]]
+PLAIN_NUMBER = FuncFormatter(lambda value, _: f"{value:,g}")
+
+
+def plot_gaps(figure: Figure, runs: Runs) -> None:
+    axes = figure.subplots()
+    for label, run in runs:
+        gaps, counts = zip(*run["gap_histogram"], strict=True)
+        total = sum(counts)
+        shares = [100 * sum(counts[i:]) / total for i in range(len(counts))]
+        axes.step(gaps, shares, label=f"{label} (p99 {run['gap_ms']['p99']:.1f} ms)")
+    axes.axhline(1, color="grey", linestyle=":")
+    axes.set(
+        xscale="log", yscale="log", xlabel="Gap between tokens (ms)", ylabel="Gaps at least this long (%)"
+    )
+    axes.set_xlim(left=min(run["gap_ms"]["p50"] for _, run in runs) / 4 or None)
+    axes.legend()
+
+
+def plot_timeline(figure: Figure, runs: Runs) -> None:
+    rate_axes, gap_axes = figure.subplots(2, sharex=True)
+    for label, run in runs:
+        steps = run["timeline"][1:-1]  # the first and last are partial
+        seconds = [step["second"] for step in steps]
+        rate_axes.plot(seconds, [step["tokens"] / (seconds[1] - seconds[0]) for step in steps], label=label)
+        for field, name in (("longest_gap_ms", "longest"), ("p99_gap_ms", "p99")):
+            gaps = [step[field] or float("nan") for step in steps]
+            gap_axes.plot(seconds, gaps, label=name if len(runs) == 1 else f"{label}, {name}")
+        for fault in run["faults"]:
+            for axes in (rate_axes, gap_axes):
+                axes.axvline(fault["second"], color="grey", linestyle=":")
+            where = rate_axes.get_xaxis_transform()
+            rate_axes.text(fault["second"], 0.03, fault["fault"], rotation=90, ha="right", transform=where)
+    rate_axes.set(ylabel="Tokens/s", ylim=(0, None))
+    gap_axes.set(yscale="log", xlabel="Seconds", ylabel="Gap between tokens (ms)")
+    gap_axes.legend()
+
+
+def plot_scaling(figure: Figure, runs: Runs) -> None:
+    """Runs with the same label form one line."""
+    rate_axes, gap_axes = figure.subplots(1, 2)
+    lines = defaultdict(list)
+    for label, run in runs:
+        lines[label].append((run["users"], run["tokens_per_second"], run["gap_ms"]["p99"]))
+    for label, points in lines.items():
+        users, rates, gaps = zip(*sorted(points), strict=True)
+        rate_axes.plot(users, rates, marker="o", label=label)
+        gap_axes.plot(users, gaps, marker="o")
+    rate_axes.set(xscale="log", yscale="log", xlabel="Streams", ylabel="Total tokens/s")
+    gap_axes.set(xscale="log", xlabel="Streams", ylabel="p99 gap (ms)", ylim=(0, None))
+    rate_axes.legend()
+
+
+def tidy(axes: Axes) -> None:
+    axes.grid(alpha=0.3)
+    for axis, (low, high) in ((axes.xaxis, axes.get_xlim()), (axes.yaxis, axes.get_ylim())):
+        axis.set_major_formatter(PLAIN_NUMBER)
+        axis.set_minor_formatter(PLAIN_NUMBER if high < 10 * low else NullFormatter())
+
+
+def main() -> None:
+    plots = {"gaps": plot_gaps, "timeline": plot_timeline, "scaling": plot_scaling}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("kind", choices=plots)
+    parser.add_argument("runs", nargs="+", metavar="[LABEL=]FILE")
+    parser.add_argument("--out", required=True, help="an .svg or .png file")
+    arguments = parser.parse_args()
+
+    runs = []
+    for argument in arguments.runs:
+        label, _, file = argument.rpartition("=")
+        run = json.loads(Path(file).read_text())
+        runs.append((label or (run["model"] if arguments.kind == "scaling" else Path(file).stem), run))
+    figure = Figure(figsize=(9, 5), layout="constrained")
+    plots[arguments.kind](figure, runs)
+    for axes in figure.axes:
+        tidy(axes)
+    figure.savefig(arguments.out, dpi=130)
+
+
+if __name__ == "__main__":
+    main()
