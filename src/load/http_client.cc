@@ -153,14 +153,13 @@ bool ClientConnection::succeeded(const error_code& error) {
   return failure_ == Failure::kNone;
 }
 
-asio::awaitable<bool> ClientConnection::connect(const ApiEndpoint& endpoint) {
+asio::awaitable<void> ClientConnection::connect(const ApiEndpoint& endpoint) {
   const asio::ip::tcp::endpoint peer(asio::ip::make_address(endpoint.address), endpoint.port);
   error_code error;
   tls_.reset();
   input_.clear();
   co_await socket_.async_connect(peer, into(error));
-  if (!succeeded(error) || !succeeded(socket_.set_option(asio::ip::tcp::no_delay(true), error)))
-    co_return false;
+  if (!succeeded(error) || !succeeded(socket_.set_option(asio::ip::tcp::no_delay(true), error))) co_return;
   if (endpoint.tls) {
     tls_.emplace(socket_, loop_.tls_context());
     tls_->set_verify_callback(asio::ssl::host_name_verification(endpoint.host));
@@ -168,7 +167,7 @@ asio::awaitable<bool> ClientConnection::connect(const ApiEndpoint& endpoint) {
       SSL_set_tlsext_host_name(tls_->native_handle(), endpoint.host.c_str());
     co_await tls_->async_handshake(asio::ssl::stream_base::client, into(error));
   }
-  co_return succeeded(error);
+  succeeded(error);
 }
 
 asio::awaitable<bool> ClientConnection::start(const ClientRequest& request) {
@@ -183,9 +182,8 @@ asio::awaitable<bool> ClientConnection::start(const ClientRequest& request) {
   parser_->body_limit(boost::none);
 
   const ApiEndpoint& endpoint = loop_.target_.endpoints[endpoint_];
-  if (!reusable) {
-    if (!co_await connect(endpoint)) co_return false;
-  }
+  if (!reusable) co_await connect(endpoint);
+  if (failure_ != Failure::kNone) co_return false;
   const std::string text = serialize(request, endpoint);
   error_code error;
   if (tls_) {
@@ -220,7 +218,8 @@ asio::awaitable<bool> ClientConnection::read_rest() {
 }
 
 asio::awaitable<bool> ClientConnection::fetch(const ClientRequest& request) {
-  if (!co_await start(request)) co_return false;
+  const bool started = co_await start(request);
+  if (!started) co_return false;
   co_return co_await read_rest();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 // HTTP for many clients on one thread. Deadlines are found by a periodic sweep, so a token costs no timer.
+// Never put co_await in a condition: GCC 12 miscompiles that in some coroutines.
 
 #include <functional>
 #include <optional>
@@ -103,7 +104,7 @@ class ClientConnection {
 
  private:
   friend class ClientLoop;
-  asio::awaitable<bool> connect(const ApiEndpoint& endpoint);
+  asio::awaitable<void> connect(const ApiEndpoint& endpoint);
   bool in_progress() const { return socket_.is_open() && !complete(); }
   bool succeeded(const boost::system::error_code& error);
 

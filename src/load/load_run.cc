@@ -36,7 +36,7 @@ class LoadRun::Thread {
         loop_(std::in_place, run.target_) {
     for (uint32_t user = number; user < options_.users; user += options_.threads) loop_->spawn(be_user(user));
     if (options_.visitors_per_second > 0) loop_->spawn(send_steady_visitors());
-    if (options_.burst_size > 0) loop_->spawn(send_bursts());
+    if (options_.burst_size > number) loop_->spawn(send_bursts());
     thread_ = std::jthread([this] {
       loop_->run();
       ended_at = run_time();
@@ -72,7 +72,7 @@ class LoadRun::Thread {
     co_await client.pause(options_.ramp * user / options_.users);
     // Multiples of the golden ratio spread evenly, whatever the number of users and their starting order.
     double progress = options_.out_of_step ? std::fmod(user * std::numbers::phi, 1) : 0;
-    while (co_await ask_next(client, source, progress)) progress = 0;
+    while (wants_more()) co_await ask_next(client, source, std::exchange(progress, 0));
   }
 
   asio::awaitable<void> be_visitor() {
@@ -82,42 +82,40 @@ class LoadRun::Thread {
     co_await ask_next(client, source, 0);
   }
 
-  asio::awaitable<bool> ask_next(StreamClient& client, JobSource& source, double progress) {
+  asio::awaitable<void> ask_next(StreamClient& client, JobSource& source, double progress) {
     const uint64_t number = run_.state_.next_job++;
-    if (client.stopping() || (options_.requests > 0 && number >= options_.requests)) co_return false;
+    if (options_.requests > 0 && number >= options_.requests) co_return;
     Transcript transcript{.job = source.next(number, run_time() - run_.started_, progress)};
     co_await client.ask(transcript);
     if (transcript.complete) source.answered(transcript.answer);
     const bool refused = transcript.answer.empty() && !transcript.stream;
     keep(std::move(transcript));
     if (refused) co_await client.pause(100 * kMillisecond);
-    co_return true;
   }
 
   asio::awaitable<void> send_steady_visitors() {
     std::exponential_distribution wait(options_.visitors_per_second / options_.threads);
-    Micros next = run_time();
-    while (co_await wait_for_arrival(next += from_seconds(wait(random_)))) loop_->spawn(be_visitor());
+    for (Micros next = run_time(); wants_more(); next += from_seconds(wait(random_)))
+      co_await send_visitor_at(next);
   }
 
   asio::awaitable<void> send_bursts() {
-    for (Micros burst = run_.started_ + options_.ramp;; burst += options_.burst_period) {
-      if (!co_await wait_for_arrival(burst)) co_return;
+    for (Micros burst = run_.started_ + options_.ramp; wants_more(); burst += options_.burst_period) {
       for (uint32_t i = number_; i < options_.burst_size; i += options_.threads) {
-        if (!co_await wait_for_arrival(burst + kSecond * i / options_.burst_size)) co_return;
-        loop_->spawn(be_visitor());
+        co_await send_visitor_at(burst + kSecond * i / options_.burst_size);
       }
     }
   }
 
-  // False if the run ends first.
-  asio::awaitable<bool> wait_for_arrival(Micros time) {
-    const RunState& state = run_.state_;
-    while (run_time() < state.stop_at && (options_.requests == 0 || state.next_job < options_.requests)) {
-      if (run_time() >= time) co_return true;
+  asio::awaitable<void> send_visitor_at(Micros time) {
+    while (wants_more() && run_time() < time)
       co_await loop_->sleep(std::min(time - run_time(), 100 * kMillisecond));
-    }
-    co_return false;
+    if (wants_more()) loop_->spawn(be_visitor());
+  }
+
+  bool wants_more() const {
+    return run_time() < run_.state_.stop_at &&
+           (options_.requests == 0 || run_.state_.next_job < options_.requests);
   }
 
   asio::awaitable<void> be_auditor(uint64_t number) {

@@ -126,7 +126,8 @@ asio::awaitable<void> StreamClient::exchange(Transcript& transcript, Verb verb) 
   }
   retry_after_ = 0;
 
-  if (co_await connection_.start(request)) {
+  const bool answered = co_await connection_.start(request);
+  if (answered) {
     if (verb == Verb::kSubmit) record.stream = StreamId::parse(connection_.header("X-Stream-Id"));
     if (connection_.status() != 200) {
       co_await read_refusal(record);
@@ -186,7 +187,8 @@ asio::awaitable<void> StreamClient::read_events(Transcript& transcript, Exchange
       co_return;
     }
     if (stopping()) co_return connection_.close();
-    if (!co_await connection_.read_more()) co_return note_failed_connection(record);
+    const bool read = co_await connection_.read_more();
+    if (!read) co_return note_failed_connection(record);
   }
   if (record.outcome == Outcome::kEnded) {
     co_await connection_.read_rest();

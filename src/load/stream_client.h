@@ -32,9 +32,9 @@ class StreamClient {
   asio::awaitable<void> audit(Transcript& transcript);
   // Ends early if the run stops.
   asio::awaitable<void> pause(Micros duration);
-  bool stopping() const;
 
  private:
+  bool stopping() const;
   asio::awaitable<void> exchange(Transcript& transcript, Verb verb);
   asio::awaitable<void> read_events(Transcript& transcript, Exchange& record);
   asio::awaitable<void> read_refusal(Exchange& record);

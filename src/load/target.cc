@@ -14,7 +14,8 @@ namespace {
 asio::awaitable<void> get_json(ClientLoop& loop, ClientRequest request, Result<nlohmann::json>& result) {
   ClientConnection connection(loop);
   const std::string url = loop.target().endpoints[request.endpoint].url + request.path;
-  if (!co_await connection.fetch(request)) {
+  const bool answered = co_await connection.fetch(request);
+  if (!answered) {
     result = fail(fmt::format("{}: {}", url, connection.problem()));
   } else if (connection.status() != 200) {
     result = fail(fmt::format("{}: {} {:.300}", url, connection.status(), connection.body()));
