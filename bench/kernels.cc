@@ -23,6 +23,7 @@ struct Options {
   std::vector<std::string> presets{"fernhollow", "medium", "full"};
   std::vector<uint32_t> decode_rows{1, 4, 8, 32, 128};
   std::vector<uint32_t> prompt_rows{32, 128};
+  uint32_t layers = 0;
   uint32_t streams = 400;
   uint32_t context = 2000;
   uint32_t threads = 1;
@@ -175,9 +176,9 @@ void run(const Options& options) {
       "|\n|---|---|---|---|---|\n");
   for (const std::string& preset : options.presets) {
     ModelConfig config = find_preset(preset).value();
-    if (preset == "full") {
-      config.name = "full, one window layer";
-      config.layers = 1;
+    if (options.layers != 0 || preset == "full") {
+      config.layers = std::max(options.layers, 1U);
+      config.name += fmt::format(", {} layer(s)", config.layers);
     }
     Rig rig(config, options, limits);
     for (const uint32_t rows : options.decode_rows) rig.time_decoding(rows);
@@ -197,6 +198,8 @@ int main(int argc, char** argv) try {
   app.add_option("--presets", options.presets)->check(CLI::IsMember(moehub::preset_names()));
   app.add_option("--decode-rows", options.decode_rows, "Streams in a batch")->check(CLI::Range(1, 256));
   app.add_option("--prompt-rows", options.prompt_rows, "Tokens in a piece")->check(CLI::Range(1, 128));
+  app.add_option("--layers", options.layers, "Only the first so many (default: all, but one of full)")
+      ->check(CLI::Range(1, 48));
   app.add_option("--streams", options.streams, "Streams that take turns")->check(CLI::PositiveNumber);
   app.add_option("--context", options.context)->check(CLI::Range(2, 32000));
   app.add_option("--threads", options.threads)->check(CLI::Range(1, 256));

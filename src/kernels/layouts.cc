@@ -82,4 +82,16 @@ void HeadCache::prefetch(uint32_t position) const {
   __builtin_prefetch(slot.exponents);
 }
 
+void HeadCache::prefetch_range(uint32_t first, uint32_t last) const {
+  const size_t tiles = std::min<size_t>(last / kTile - first / kTile + 1, kPrefetchBytes / tile_bytes());
+  for (uint32_t tile = 0; tile < tiles; ++tile) {
+    const Slot slot = locate(*this, (first / kTile + tile) * kTile);
+    __builtin_prefetch(slot.exponents);
+    for (size_t offset = 0; offset < tile_bytes(); offset += kCacheLine) {
+      __builtin_prefetch(slot.key + offset);
+      __builtin_prefetch(slot.value + offset);
+    }
+  }
+}
+
 }  // namespace moehub

@@ -9,6 +9,8 @@
 namespace moehub {
 
 constexpr size_t kCacheLine = 64;
+// How far reads run ahead: enough lines in flight to cover the latency of memory.
+constexpr size_t kPrefetchBytes = 8192;
 // Lengths given to kernels are multiples of this: the int32 lanes of the widest vector.
 constexpr uint32_t kTile = 16;
 // Weights and keys are stored plus this, because the dot-product instruction wants one side unsigned.
@@ -75,6 +77,8 @@ struct HeadCache {
   void read(uint32_t position, uint8_t* row) const;
   // Starts fetching the lines that write() or read() will touch.
   void prefetch(uint32_t position) const;
+  // Starts fetching positions [first, last], or the first kPrefetchBytes of their keys and of their values.
+  void prefetch_range(uint32_t first, uint32_t last) const;
 };
 
 }  // namespace moehub

@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kWorkPerByte = 8;
 // About 25 us, which is what it takes to wake a sleeping thread.
 constexpr size_t kTaskWork = size_t{8} << 20;
+constexpr size_t kLeastSharedWork = 4 * kTaskWork;
 constexpr size_t kTasksPerThread = 4;
 
 size_t work_of(const Product& product) { return product.matrix.bytes() * (kWorkPerByte + product.row_count); }
@@ -27,7 +28,7 @@ size_t task_count(std::span<const Job> jobs, const ThreadPool* pool) {
   if (pool == nullptr || pool->threads() == 1) return 1;
   size_t work = 0;
   for (const Job& job : jobs) work += work_of(job);
-  return work < 4 * kTaskWork ? 1 : std::min(work / kTaskWork, pool->threads() * kTasksPerThread);
+  return work < kLeastSharedWork ? 1 : std::min(work / kTaskWork, pool->threads() * kTasksPerThread);
 }
 
 // Gives each task an equal run of the jobs.
@@ -41,11 +42,12 @@ void share_out(std::span<const Job> jobs, size_t tasks, ThreadPool& pool, const 
   pool.run(tasks, std::cref(task));
 }
 
-void multiply_in_order(std::span<const Product> products, const uint8_t* upcoming) {
+void multiply_in_order(std::span<const Product> products) {
   const auto multiply = kernels().multiply;
   for (size_t i = 0; i + 1 < products.size(); ++i) multiply(products[i], products[i + 1].matrix.data);
+  // Matrices are stored in the order of their use.
   const PackedMatrix& last = products.back().matrix;
-  multiply(products.back(), upcoming != nullptr ? upcoming : last.data + last.bytes());
+  multiply(products.back(), last.data + last.bytes());
 }
 
 void attend_in_order(std::span<const Attention> attentions) {
@@ -59,11 +61,11 @@ void attend_in_order(std::span<const Attention> attentions) {
 
 }  // namespace
 
-void multiply_all(std::span<const Product> products, ThreadPool* pool, const uint8_t* upcoming) {
+void multiply_all(std::span<const Product> products, ThreadPool* pool) {
   if (products.empty()) return;
   const size_t tasks = task_count(products, pool);
   if (tasks == 1) {
-    multiply_in_order(products, upcoming);
+    multiply_in_order(products);
     return;
   }
   thread_local std::vector<Product> panels;
@@ -75,8 +77,11 @@ void multiply_all(std::span<const Product> products, ThreadPool* pool, const uin
       panel.out += first;
     }
   }
-  share_out<Product>(panels, tasks, *pool,
-                     [](std::span<const Product> some) { multiply_in_order(some, nullptr); });
+  share_out<Product>(panels, tasks, *pool, multiply_in_order);
+}
+
+bool pays_to_share(size_t bytes, size_t rows, const ThreadPool* pool) {
+  return pool != nullptr && pool->threads() > 1 && bytes * (kWorkPerByte + rows) >= kLeastSharedWork;
 }
 
 void attend_all(std::span<const Attention> attentions, ThreadPool* pool) {

@@ -10,8 +10,9 @@
 
 namespace moehub {
 
-// `upcoming` is what the caller reads afterwards; null means whatever follows the last matrix.
-void multiply_all(std::span<const Product> products, ThreadPool* pool, const uint8_t* upcoming = nullptr);
+void multiply_all(std::span<const Product> products, ThreadPool* pool);
+// Whether `rows` rows through `bytes` bytes of weights would be shared out.
+bool pays_to_share(size_t bytes, size_t rows, const ThreadPool* pool);
 void attend_all(std::span<const Attention> attentions, ThreadPool* pool);
 
 }  // namespace moehub

@@ -1,7 +1,9 @@
 #include "kernels/plain.h"
 
 #include <cstdlib>
+#include <functional>
 #include <numeric>
+#include <queue>
 
 // Lets the compiler vectorise the same loops for the processor at hand. ThreadSanitizer cannot run the
 // resolvers that this needs.
@@ -22,20 +24,31 @@ inline uint32_t largest_magnitude(ValueView values) {
   return largest;
 }
 
-inline int32_t dot(const int8_t* left, const int8_t* right, size_t count) {
+inline int32_t dot(const int8_t* left, const int16_t* right, size_t count) {
   int32_t sum = 0;
   for (size_t i = 0; i < count; ++i) sum += left[i] * right[i];
   return sum;
 }
 
-// Ids from the largest logit to the smallest, ties to the lower id; only the first `count` are returned.
-std::vector<uint32_t> ranking(ValueView logits, size_t count) {
-  std::vector<int64_t> order(logits.size());
-  for (size_t id = 0; id < order.size(); ++id) order[id] = (-int64_t{logits[id]} << 32) + id;
-  std::ranges::nth_element(order, order.begin() + count - 1);
-  std::sort(order.begin(), order.begin() + count);
-  return {order.begin(), order.begin() + count};
-}
+// Gives out ids from the largest logit to the smallest, ties to the lower id.
+class Ranking {
+ public:
+  explicit Ranking(ValueView logits) {
+    std::vector<int64_t> order(logits.size());
+    for (size_t id = 0; id < order.size(); ++id) order[id] = (-int64_t{logits[id]} << 32) + id;
+    heap_ = Heap({}, std::move(order));
+  }
+
+  uint32_t next() {
+    const auto id = static_cast<uint32_t>(heap_.top());
+    heap_.pop();
+    return id;
+  }
+
+ private:
+  using Heap = std::priority_queue<int64_t, std::vector<int64_t>, std::greater<>>;
+  Heap heap_;
+};
 
 }  // namespace
 
@@ -109,16 +122,16 @@ MOEHUB_CLONED Values multiply(std::span<const int8_t> weights, std::span<const i
   for (size_t block = 0; block < input.exponents.size(); ++block) {
     const size_t start = block * kBlockSize;
     const int below_top = top - input.exponents[block];
-    const auto add_block = [&](size_t length) __attribute__((always_inline)) {
-      for (size_t row = 0; row < out.size(); ++row) {
-        out[row] += dot(&weights[row * inputs + start], &input.values[start], length) >> below_top;
-      }
-    };
-    // The same loop either way; a constant length lets the compiler unroll it.
-    if (inputs - start >= kBlockSize) {
-      add_block(kBlockSize);
-    } else {
-      add_block(inputs - start);
+    const size_t length = std::min<size_t>(kBlockSize, inputs - start);
+    std::array<int16_t, kBlockSize> values{};
+    std::copy_n(&input.values[start], length, values.begin());
+    for (size_t row = 0; row < out.size(); ++row) {
+      const int8_t* row_weights = &weights[row * inputs + start];
+      // The same sum each way; a constant length lets the compiler unroll it.
+      const int32_t sum = length == 64   ? dot(row_weights, values.data(), 64)
+                          : length == 32 ? dot(row_weights, values.data(), 32)
+                                         : dot(row_weights, values.data(), length);
+      out[row] += sum >> below_top;
     }
   }
   const int headroom = ceil_log2(input.exponents.size());
@@ -194,10 +207,15 @@ MOEHUB_CLONED Values swiglu(ValueView gate_up) {
   return out;
 }
 
-std::vector<Choice> route(ValueView logits, uint32_t count) {
-  std::vector<Choice> choices;
-  choices.reserve(count);
-  for (const uint32_t expert : ranking(logits, count)) choices.push_back({static_cast<uint16_t>(expert), 0});
+MOEHUB_CLONED std::vector<Choice> route(ValueView logits, uint32_t count) {
+  std::vector<Choice> choices(count);
+  Values left(logits.begin(), logits.end());
+  for (Choice& choice : choices) {
+    int32_t best = INT32_MIN;
+    for (const int32_t logit : left) best = std::max(best, logit);
+    choice.expert = std::ranges::find(left, best) - left.begin();
+    left[choice.expert] = INT32_MIN;
+  }
   weigh_choices(logits.data(), choices);
   return choices;
 }
@@ -207,20 +225,25 @@ MOEHUB_CLONED void add_weighted(ValueView values, int32_t weight, Values& total)
 }
 
 Token sample(ValueView logits, const Sampling& sampling, uint32_t position) {
-  if (sampling.temperature == 0) return ranking(logits, 1)[0];
-  const bool limited = sampling.top_k != 0 && sampling.top_k < logits.size();
-  const std::vector<uint32_t> ranked = ranking(logits, limited ? sampling.top_k : logits.size());
+  if (sampling.temperature == 0) return Ranking(logits).next();
+  const int32_t best = std::ranges::max(logits);
   const int32_t rate = softmax_rate(sampling.temperature);
-  const auto weight_of = [&](uint32_t id) { return softmax_weight(logits[ranked[0]] - logits[id], rate); };
+  const auto weight_of = [&](uint32_t id) { return softmax_weight(best - logits[id], rate); };
 
   uint64_t total = 0;
-  for (const uint32_t id : ranked) total += weight_of(id);
-  const uint64_t wanted = nucleus_mass(total, sampling.top_p);
+  if (sampling.top_k != 0 && sampling.top_k < logits.size()) {
+    Ranking ranking(logits);
+    for (uint32_t rank = 0; rank < sampling.top_k; ++rank) total += weight_of(ranking.next());
+  } else {
+    for (uint32_t id = 0; id < logits.size(); ++id) total += weight_of(id);
+  }
+
   std::vector<uint64_t> kept(logits.size());
   uint64_t mass = 0;
-  for (size_t rank = 0; mass < wanted; ++rank) {
-    kept[ranked[rank]] = weight_of(ranked[rank]);
-    mass += kept[ranked[rank]];
+  for (Ranking ranking(logits); mass < nucleus_mass(total, sampling.top_p);) {
+    const uint32_t id = ranking.next();
+    kept[id] = weight_of(id);
+    mass += kept[id];
   }
 
   std::partial_sum(kept.begin(), kept.end(), kept.begin());

@@ -98,6 +98,8 @@ void Batch::plan_attention(uint32_t layer, std::vector<Attention>& attentions) c
                       .rotation = &place.query_rotation};
     }
   }
+  // Each attention fetches the next one's rows; the first one's arrive during the projections.
+  if (!attentions.empty()) attentions[0].cache.prefetch_range(attentions[0].first, attentions[0].last);
 }
 
 void Batch::attend(const Rows<int32_t>& qkv, std::span<Attention> attentions, Rows<int32_t>& attended) const {

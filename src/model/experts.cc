@@ -39,32 +39,61 @@ Scratch& thread_scratch() {
 }
 
 void multiply_groups(PackedMatrix Expert::* matrix, const QuantizedRow* inputs, Scratch& scratch,
-                     ThreadPool* pool, const uint8_t* upcoming) {
+                     ThreadPool* pool) {
   scratch.outputs.reshape(scratch.visits.size(), (scratch.groups[0].expert.*matrix).outputs);
   scratch.products.resize(scratch.groups.size());
   std::ranges::transform(scratch.groups, scratch.products.begin(), [&](const Group& group) {
     return Product{group.expert.*matrix, inputs + group.first, group.count, scratch.outputs[group.first],
                    scratch.outputs.width()};
   });
-  multiply_all(scratch.products, pool, upcoming);
+  multiply_all(scratch.products, pool);
+}
+
+// Every expert's first matrix, then every expert's second: two rounds of the pool in all.
+void run_in_stages(Scratch& scratch, const ExpertRows& rows) {
+  const Kernels& kernel = kernels();
+  const size_t count = scratch.visits.size();
+  const PackedMatrix& down = scratch.groups[0].expert.down;
+  multiply_groups(&Expert::gate_up, scratch.inputs.data(), scratch, rows.pool);
+  for (size_t i = 0; i < count; ++i) kernel.swiglu(scratch.outputs[i], down.inputs, scratch.activations[i]);
+  multiply_groups(&Expert::down, scratch.activations.data(), scratch, rows.pool);
+  for (size_t i = 0; i < count; ++i) {
+    const Visit& visit = scratch.visits[i];
+    kernel.add_weighted(scratch.outputs[i], visit.weight, down.outputs, rows.totals[visit.row]);
+  }
+}
+
+// One expert after another, so that all of its arithmetic overlaps with fetching the next.
+void run_in_turn(Scratch& scratch, const ExpertRows& rows) {
+  const Kernels& kernel = kernels();
+  Rows<int32_t>& outputs = scratch.outputs;
+  for (size_t index = 0; index < scratch.groups.size(); ++index) {
+    const auto& [expert, first, count] = scratch.groups[index];
+    const Expert& next = scratch.groups[std::min(index + 1, scratch.groups.size() - 1)].expert;
+    outputs.reshape(count, std::max(expert.gate_up.outputs, expert.down.outputs));
+    kernel.multiply({expert.gate_up, &scratch.inputs[first], count, outputs[0], outputs.width()},
+                    next.gate_up.data);
+    for (size_t i = 0; i < count; ++i) kernel.swiglu(outputs[i], expert.down.inputs, scratch.activations[i]);
+    kernel.multiply({expert.down, scratch.activations.data(), count, outputs[0], outputs.width()},
+                    next.down.data);
+    for (size_t i = 0; i < count; ++i) {
+      const Visit& visit = scratch.visits[first + i];
+      kernel.add_weighted(outputs[i], visit.weight, expert.down.outputs, rows.totals[visit.row]);
+    }
+  }
 }
 
 void run_groups(Scratch& scratch, const ExpertRows& rows) {
   const size_t count = scratch.visits.size();
   if (count == 0) return;
-  const Kernels& kernel = kernels();
   const PackedMatrix& down = scratch.groups[0].expert.down;
   scratch.inputs.resize(count);
   for (size_t i = 0; i < count; ++i) scratch.inputs[i] = rows.inputs[scratch.visits[i].row];
-  multiply_groups(&Expert::gate_up, scratch.inputs.data(), scratch, rows.pool, down.data);
-
   scratch.activations.reshape(count, down.inputs);
-  for (size_t i = 0; i < count; ++i) kernel.swiglu(scratch.outputs[i], down.inputs, scratch.activations[i]);
-  multiply_groups(&Expert::down, scratch.activations.data(), scratch, rows.pool, down.data);
-
-  for (size_t i = 0; i < count; ++i) {
-    const Visit& visit = scratch.visits[i];
-    kernel.add_weighted(scratch.outputs[i], visit.weight, down.outputs, rows.totals[visit.row]);
+  if (pays_to_share(down.bytes() * scratch.groups.size(), count / scratch.groups.size(), rows.pool)) {
+    run_in_stages(scratch, rows);
+  } else {
+    run_in_turn(scratch, rows);
   }
 }
 

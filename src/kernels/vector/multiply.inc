@@ -1,8 +1,5 @@
 // Matrix products. Outputs lie across the lanes, so no sum ever has to cross them.
 
-// Enough lines in flight to cover the latency of memory.
-constexpr size_t kPrefetchBytes = 4096;
-
 // Some outputs of one panel.
 struct Strip {
   const uint8_t* weights;

@@ -41,9 +41,12 @@ struct Candidates {
     constexpr size_t kRun = 512 * kLanes;  // 512 weights fit in a lane
     int64_t mass = 0;
     for (size_t start = 0; start < count; start += kRun) {
+      const size_t end = std::min(count, start + kRun);
       Vec sum{};
-      for (size_t i = start; i < std::min(count, start + kRun); i += kLanes)
-        sum += kept_weights(i, threshold);
+      size_t i = start;
+      for (; i + 2 * kLanes <= end; i += 2 * kLanes)
+        sum += kept_weights(i, threshold) + kept_weights(i + kLanes, threshold);
+      if (i < end) sum += kept_weights(i, threshold);
       mass += wide_sum_across(sum);
     }
     return mass;
@@ -55,19 +58,21 @@ struct Candidates {
     return sum_across(sum);
   }
 
-  // The highest threshold from `lowest_key` up at which `measure` still reaches `wanted`.
-  int32_t highest_threshold(int64_t wanted, int64_t (Candidates::*measure)(int32_t) const) const {
-    int64_t low = lowest_key;
+  // Raises `lowest_key` as far as `measure` still reaches `wanted`, from `kept`, and returns what is left.
+  // `least(key)` is the least that a token from that key up adds to the measure.
+  int64_t raise_threshold(int64_t wanted, int64_t kept, const auto& measure, const auto& least) {
     int64_t high = best_key;
-    while (low < high) {
-      const int64_t middle = high - (high - low) / 2;
-      if ((this->*measure)(middle) >= wanted) {
-        low = middle;
+    // The search ends once no further token can go, which is long before the two ends meet.
+    while (lowest_key < high && kept - least(lowest_key) >= wanted) {
+      const int64_t middle = high - (high - lowest_key) / 2;
+      if (const int64_t measured = measure(middle); measured >= wanted) {
+        lowest_key = middle;
+        kept = measured;
       } else {
         high = middle - 1;
       }
     }
-    return low;
+    return kept;
   }
 
   // The kept token in whose weight `point` falls, counting in id order.
@@ -112,12 +117,13 @@ Token sample(int32_t* logits, uint32_t vocabulary, const Sampling& sampling, uin
   Candidates candidates{keys, scratch, count, std::max(best_logit - reach, -kValueLimit) * (1 << id_bits),
                         best_key};
   if (sampling.top_k != 0 && sampling.top_k < vocabulary) {
-    candidates.lowest_key = candidates.highest_threshold(sampling.top_k, &Candidates::count_from);
+    candidates.raise_threshold(
+        sampling.top_k, vocabulary, [&](int32_t key) { return candidates.count_from(key); },
+        [](int32_t) { return 1; });
   }
-  if (sampling.top_p < Sampling::kOne) {
-    const uint64_t wanted = nucleus_mass(candidates.mass_from(candidates.lowest_key), sampling.top_p);
-    candidates.lowest_key = candidates.highest_threshold(wanted, &Candidates::mass_from);
-  }
-  return candidates.token_at(
-      draw_below(candidates.mass_from(candidates.lowest_key), sampling.seed, position));
+  int64_t mass = candidates.mass_from(candidates.lowest_key);
+  mass = candidates.raise_threshold(
+      nucleus_mass(mass, sampling.top_p), mass, [&](int32_t key) { return candidates.mass_from(key); },
+      [&](int32_t key) { return std::max(softmax_weight(best_logit - (key >> id_bits), rate), 1); });
+  return candidates.token_at(draw_below(mass, sampling.seed, position));
 }
