@@ -6,8 +6,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/probe.h"
-
 namespace moehub {
 
 KeyHolder Caller::holder() const {
@@ -68,10 +66,9 @@ void Keyring::refresh() {
   if (keyless()) return;
   const std::lock_guard lock(mutex_);
   if (file_version() == loaded_) return;
-  if (const Result<> loaded = load(); !loaded) {
-    MOEHUB_PROBE("api.keys_unreadable");
-    spdlog::error("keeping the earlier API keys: {}", loaded.error().message);
-  }
+  const Result<> loaded = load();
+  stale_ = !loaded;
+  if (!loaded) spdlog::error("keeping the earlier API keys: {}", loaded.error().message);
 }
 
 Keyring::FileVersion Keyring::file_version() const {

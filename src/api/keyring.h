@@ -53,6 +53,8 @@ class Keyring {
   std::shared_ptr<Caller> find(std::string_view key);
   // One stat() unless the file has changed. If it has become unreadable, the last good keys stay.
   void refresh();
+  // The keys in use are earlier ones.
+  bool stale() const { return stale_; }
 
  private:
   using FileVersion = std::tuple<uint64_t, int64_t, int64_t, int64_t>;
@@ -64,6 +66,7 @@ class Keyring {
   std::shared_ptr<Caller> everyone_;
   std::mutex mutex_;
   FileVersion loaded_;
+  std::atomic<bool> stale_ = false;
   std::map<std::string, std::shared_ptr<Caller>> by_hash_;
 };
 

@@ -298,6 +298,8 @@ ApiResult<> ApiServer::get_metrics(Call& call) {
                          connections = static_cast<double>(surroundings_.count_connections())] {
       std::vector<MetricSample> samples = samples_from_status(status);
       samples.push_back(serving);
+      samples.push_back({"moehub_keys_stale", "1 while the keys file cannot be read.",
+                         front->keyring->stale() ? 1.0 : 0.0});
       samples.push_back({"moehub_api_connections", "Open HTTP connections.", connections});
       *text = front->metrics.render(std::move(samples));
     };

@@ -1,0 +1,39 @@
+# For `promtool test rules`: a healthy cluster raises nothing, and a broken one raises everything.
+rule_files: [../../deploy/alerts.yml]
+tests:
+  - name: healthy
+    interval: 1m
+    input_series:
+      - {series: 'up{job="moehub", instance="c0"}', values: 1x20}
+      - {series: 'moehub_serving{instance="c0"}', values: 1x20}
+      - {series: 'moehub_api_connections{instance="c0"}', values: 9x20}
+      - {series: 'moehub_keys_stale{instance="c0"}', values: 0x20}
+      - {series: 'moehub_group_min_copies{group="0"}', values: 2x20}
+      - {series: 'moehub_node_state{node="w0", state="up"}', values: 1x20}
+      - {series: 'moehub_node_slow{node="w0"}', values: 0x9 1 0x9}
+      - {series: 'moehub_node_clock_offset_seconds{node="c1", role="coordinator"}', values: 0.01x20}
+      - {series: 'moehub_api_errors_total{code="stalled"}', values: 4x20}
+      - {series: 'vllm:inter_token_latency_seconds_bucket{le="0.01"}', values: 0+999x20}
+      - {series: 'vllm:inter_token_latency_seconds_bucket{le="+Inf"}', values: 0+1000x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+
+  - name: broken
+    interval: 1m
+    input_series:
+      - {series: 'moehub_serving{instance="c0"}', values: 0x20}
+      - {series: 'moehub_serving{instance="w1"}', values: 1x20}
+      - {series: 'moehub_api_connections{instance="c0"}', values: 9x20}
+      - {series: 'moehub_keys_stale{instance="c0"}', values: 1x20}
+      - {series: 'moehub_group_min_copies{group="0"}', values: 1x20}
+      - {series: 'moehub_node_state{node="w0", state="down"}', values: 1x20}
+      - {series: 'moehub_node_slow{node="w1"}', values: 1x20}
+      - {series: 'moehub_node_clock_offset_seconds{node="c1", role="coordinator"}', values: -9x20}
+      - {series: 'moehub_api_errors_total{code="stalled"}', values: 0+1x20}
+      - {series: 'moehub_api_errors_total{code="diverged"}', values: 0x15 1x4}
+      - {series: 'moehub_api_errors_total{code="overloaded"}', values: 0+60x20}
+      - {series: 'vllm:inter_token_latency_seconds_bucket{le="0.04"}', values: 0+900x20}
+      - {series: 'vllm:inter_token_latency_seconds_bucket{le="0.1"}', values: 0+1000x20}
+      - {series: 'vllm:inter_token_latency_seconds_bucket{le="+Inf"}', values: 0+1000x20}
+    promql_expr_test:
+      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 20m, exp_samples: [{value: 11}]}

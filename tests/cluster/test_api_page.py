@@ -1,0 +1,72 @@
+"""The built-in page, and other sites' pages, in headless Chromium."""
+
+import functools
+import http.server
+import shutil
+import threading
+
+import pytest
+from harness import PATIENCE, completion
+from playwright.sync_api import expect, sync_playwright
+
+
+@pytest.fixture
+def page():
+    expect.set_options(timeout=1000 * PATIENCE)
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        yield browser.new_page()
+        browser.close()
+
+
+def test_the_page_signs_in_follows_the_cluster_and_answers(start_cluster, page):
+    cluster = start_cluster("--keys", rtt_ms=2)
+    node = cluster.coordinators[0]
+    fetched, errors = [], []
+    page.on("request", lambda request: fetched.append(request.url))
+    page.on("pageerror", lambda error: errors.append(error))
+    page.goto(node.url)
+    page.get_by_label("API key").fill(cluster.api_key)
+    page.get_by_role("button", name="Sign in").click()
+    expect(page.locator("#health")).to_have_text("serving")
+    expect(page.locator("#nodes tr")).to_have_count(len(cluster.nodes))
+    assert page.locator("#nodes .held").count() >= 2 * node.status()["layout"]["layers"]
+
+    page.get_by_role("button", name="Send").click()
+    expect(page.locator("#outcome")).to_contain_text("finished")
+    assert page.locator("#answer").text_content()
+
+    busy = node.stream(completion(1, max_tokens=30000))
+    expect(page.locator("#gap")).to_contain_text("ms")
+    expect(page.locator("#rate")).not_to_have_text("0")
+    busy.close()
+
+    worker = cluster.workers[0]
+    worker.kill()
+    expect(page.locator("#nodes tr", has_text=worker.name)).to_contain_text("down")
+    node.kill()
+    expect(page.locator("#health")).to_contain_text("no answer")
+    assert not errors
+    assert all(url.startswith(node.url) for url in fetched)
+
+
+def test_an_answer_is_shown_as_text(shared_cluster, page):
+    markup = "<img src=x>"
+    event = f'data: {{"token_index": 0, "choices": [{{"delta": {{"content": "{markup}"}}}}]}}\n\n'
+    page.route("**/v1/chat/completions", lambda route: route.fulfill(body=event))
+    page.goto(shared_cluster.coordinators[0].url)
+    page.get_by_role("button", name="Send").click()
+    expect(page.locator("#answer")).to_have_text(markup)
+
+
+def test_a_page_of_another_origin_cannot_use_a_keyless_cluster(shared_cluster, page, tmp_path):
+    node = shared_cluster.coordinators[0]
+    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=tmp_path)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as site:
+        threading.Thread(target=site.serve_forever, daemon=True).start()
+        page.goto(f"http://127.0.0.1:{site.server_port}")
+        for path in ("/v1/completions", "/admin/nodes/w0/drain"):
+            send = """url => fetch(url, {method: 'POST', mode: 'no-cors', body: new Blob(['{"prompt": "a"}'])}).catch(() => {})"""
+            page.evaluate(send, node.url + path)
+        site.shutdown()
+    assert 'code="forbidden_origin"} 2' in node.get("/metrics").text()
