@@ -4,10 +4,12 @@ import contextlib
 import copy
 import json
 import re
+import shutil
 import socket
 import subprocess
 import urllib.request
 
+import pytest
 from harness import REPOSITORY, completion, wait_until
 
 ALERTS = REPOSITORY / "deploy/alerts.yml"
@@ -83,6 +85,7 @@ def test_every_node_has_metrics_and_the_alerts_use_real_ones(cluster):
             assert b"moehub_serving 1" in response.read()
 
 
+@pytest.mark.skipif(not shutil.which("promtool"), reason="promtool comes with packages-dev.txt")
 def test_the_alerts_fire_when_they_should_and_each_has_a_runbook():
     subprocess.run(["promtool", "test", "rules", REPOSITORY / "tests/cluster/alerts_test.yml"], check=True)
     runbook = (REPOSITORY / "docs/monitoring.md").read_text()

@@ -9,6 +9,9 @@ import pytest
 from harness import PATIENCE, completion
 from playwright.sync_api import expect, sync_playwright
 
+POST_WITHOUT_PREFLIGHT = """url =>
+    fetch(url, {method: "POST", mode: "no-cors", body: new Blob(['{"prompt": "a"}'])}).catch(() => {})"""
+
 
 @pytest.fixture
 def page():
@@ -66,7 +69,6 @@ def test_a_page_of_another_origin_cannot_use_a_keyless_cluster(shared_cluster, p
         threading.Thread(target=site.serve_forever, daemon=True).start()
         page.goto(f"http://127.0.0.1:{site.server_port}")
         for path in ("/v1/completions", "/admin/nodes/w0/drain"):
-            send = """url => fetch(url, {method: 'POST', mode: 'no-cors', body: new Blob(['{"prompt": "a"}'])}).catch(() => {})"""
-            page.evaluate(send, node.url + path)
+            page.evaluate(POST_WITHOUT_PREFLIGHT, node.url + path)
         site.shutdown()
     assert 'code="forbidden_origin"} 2' in node.get("/metrics").text()
