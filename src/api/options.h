@@ -42,7 +42,7 @@ struct ListenOptions {
 struct ApiOptions {
   ListenOptions listen;
   std::filesystem::path keys_file;  // empty for a keyless cluster, which may listen only on loopback
-  std::string node_name;
+
   GroupId group = 0;
   ModelConfig model;  // its name is the id in /v1/models
   uint64_t model_fingerprint = 0;

@@ -90,7 +90,7 @@ ClientReader::Progress ClientReader::advance(Micros now, std::string& scratch) {
   if (opened() && reading_.form == Form::kEvents) return advance_events(now, scratch);
   if (error_) return refuse_request(*error_);
   if (reading_.form == Form::kSnapshot && opened() && tokens_.size() >= saved_at_opening_) {
-    return respond(wording_->whole(answer()));
+    return reading_.follow_up ? hand_to_follow_up() : respond(wording_->whole(answer()));
   }
   if (!ended_) return Progress::kWaiting;
   if (reading_.form == Form::kEnding) {
@@ -152,6 +152,16 @@ ClientReader::Progress ClientReader::refuse_request(const ApiError& error) {
 ClientReader::Progress ClientReader::respond(std::string body) {
   reading_.exchange->respond(
       {.body = std::move(body), .headers = {{"X-Stream-Id", reading_.id.to_string()}}});
+  return Progress::kDone;
+}
+
+ClientReader::Progress ClientReader::hand_to_follow_up() {
+  if (finish_ == Finish::kNone) {
+    return refuse_request({400, "invalid_value",
+                           "`previous_response_id` names a response that is still in progress",
+                           "previous_response_id"});
+  }
+  reading_.follow_up({request_, answer().text});
   return Progress::kDone;
 }
 

@@ -28,6 +28,8 @@ struct Reading {
   std::shared_ptr<Caller> caller;
   Caller::Slot slot;
   Micros submitted_at = 0;  // 0 unless this request made the stream
+  // If set, a finished stream's snapshot goes here, not to the client.
+  std::function<void(EarlierStream)> follow_up;
 };
 
 // One client's progress through one stream. It keeps the tokens, and words them only as fast as the client
@@ -60,6 +62,7 @@ class ClientReader {
   void append_end(std::string& out);
   Progress refuse_request(const ApiError& error);
   Progress respond(std::string body);
+  Progress hand_to_follow_up();
   std::optional<ApiError> cursor_past(size_t length) const;
   AnswerSoFar answer() const;
 

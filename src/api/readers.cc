@@ -155,7 +155,7 @@ Micros Readers::poll() {
     }
     if (!entry.answered || (entry.attached && entry.outlasts_client)) continue;
     if (entry.attached) transport_.send(entry.control, Detach{id});
-    entries_.erase(found);
+    entries_.erase(id);  // a follow-up may have added an entry, and so spoilt `found`
   }
   advancing_.clear();
   return due_.empty() ? next_sweep_ : now;

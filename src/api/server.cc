@@ -155,57 +155,72 @@ void ApiServer::handle(HttpRequest request, std::shared_ptr<HttpExchange> exchan
   if (!done) front_->send_error(*exchange, done.error());
 }
 
-// `work` takes the request and returns an ApiResult, off the lane if the body is large; `then` takes its
-// value.
+// `work` returns an ApiResult, and runs off the lane unless `bytes` is small. `then` takes its value.
 template <typename Work, typename Then>
-ApiResult<> ApiServer::parse_then(Call& call, Work work, Then then) {
-  if (auto counted = call.caller->count_request(clock_.now()); !counted) return counted;
-  const size_t bytes = call.request.body.size();
-  const auto result = std::make_shared<std::invoke_result_t<Work, const HttpRequest&>>();
+void ApiServer::offload(const std::shared_ptr<HttpExchange>& exchange, size_t bytes, Work work, Then then) {
+  const auto result = std::make_shared<std::invoke_result_t<Work>>();
   const bool taken = surroundings_.offload(
-      bytes, [result, work, request = std::move(call.request)] { *result = work(request); },
-      [this, result, then, exchange = call.exchange] {
+      bytes, [result, work = std::move(work)] { *result = work(); },
+      [this, result, exchange, then = std::move(then)] {
         if (exchange->closed()) return;
         if (shut_down_) *result = refuse(503, "unavailable", kStopping);
         *result ? then(std::move(**result)) : front_->send_error(*exchange, result->error());
       });
-  if (!taken) return refuse(429, "overloaded", "too many prompts are waiting to be tokenized");
-  return {};
+  if (!taken)
+    front_->send_error(*exchange, {429, "overloaded", "too many prompts are waiting to be tokenized"});
 }
 
 template <Shape shape>
 ApiResult<> ApiServer::generate(Call& call) {
-  const Reading base{.exchange = call.exchange,
-                     .caller = call.caller,
+  return call.caller->count_request(clock_.now()).map([&] {
+    parse_and_submit(shape, std::make_shared<const HttpRequest>(std::move(call.request)),
+                     {.exchange = call.exchange, .caller = call.caller, .submitted_at = clock_.now()},
+                     std::nullopt);
+  });
+}
 
-                     .submitted_at = clock_.now()};
-  return parse_then(
-      call,
-      [front = front_, owner = call.caller->owner()](const HttpRequest& request) {
-        return front->parser.submission(shape, request, owner);
+void ApiServer::parse_and_submit(Shape shape, const std::shared_ptr<const HttpRequest>& request,
+                                 const Reading& reading, const std::optional<EarlierStream>& earlier) {
+  offload(
+      reading.exchange, request->body.size() + (earlier ? earlier->answer.size() : 0),
+      [=, front = front_, owner = reading.caller->owner()] {
+        return front->parser.submission(shape, *request, owner, earlier);
       },
-      [this, base](Submission submission) {
-        auto slot = base.caller->take_slot(submission.id);
-        if (!slot) return front_->send_error(*base.exchange, slot.error());
-        Reading reading = base;
-        reading.slot = std::move(*slot);
-        reading.id = submission.id;
-        const bool at_once = shape == Shape::kResponse && submission.request.background;
-        if (!submission.streamed) reading.form = at_once ? Form::kSnapshot : Form::kWhole;
-        readers_.submit(std::move(reading), std::move(submission));
+      [=, this](Submission submission) {
+        if (!submission.follows) return submit(shape, reading, std::move(submission));
+        readers_.attach({.id = *submission.follows,
+                         .form = Form::kSnapshot,
+                         .exchange = reading.exchange,
+                         .caller = reading.caller,
+                         .follow_up = [=, this](EarlierStream read) {
+                           parse_and_submit(shape, request, reading, std::move(read));
+                         }});
       });
+}
+
+void ApiServer::submit(Shape shape, Reading reading, Submission submission) {
+  auto slot = reading.caller->take_slot(submission.id);
+  if (!slot) return front_->send_error(*reading.exchange, slot.error());
+  reading.slot = std::move(*slot);
+  reading.id = submission.id;
+  const bool at_once = shape == Shape::kResponse && submission.request.background;
+  if (!submission.streamed) reading.form = at_once ? Form::kSnapshot : Form::kWhole;
+  readers_.submit(std::move(reading), std::move(submission));
 }
 
 template <auto convert>
 ApiResult<> ApiServer::convert_text(Call& call) {
-  return parse_then(
-      call, [front = front_](const HttpRequest& request) { return (front->parser.*convert)(request.body); },
-      [exchange = call.exchange](std::string body) { exchange->respond({.body = std::move(body)}); });
+  const size_t bytes = call.request.body.size();
+  return call.caller->count_request(clock_.now()).map([&] {
+    offload(
+        call.exchange, bytes,
+        [front = front_, body = std::move(call.request.body)] { return (front->parser.*convert)(body); },
+        [exchange = call.exchange](std::string body) { exchange->respond({.body = std::move(body)}); });
+  });
 }
 
-// The id may be bare, or as an object carries it: cmpl-ID, chatcmpl-ID or resp_ID.
 ApiResult<Reading> ApiServer::reading_of(const Call& call, Form form) {
-  const auto id = StreamId::parse(std::string_view(call.name).substr(call.name.find_first_of("-_") + 1));
+  const auto id = parse_public_id(call.name);
   if (!id) return tl::unexpected(unknown_stream());
   return Reading{.id = *id,
                  .form = form,
@@ -293,20 +308,18 @@ ApiResult<> ApiServer::get_status(Call& call) {
 // Rendering takes a millisecond or more, so it is done off the lane.
 ApiResult<> ApiServer::get_metrics(Call& call) {
   query_status([this, exchange = call.exchange](const std::string& status) {
-    const auto text = std::make_shared<std::string>();
-    const auto render = [text, status, front = front_, serving = serving_sample(problem_),
-                         connections = static_cast<double>(surroundings_.count_connections())] {
+    const std::vector<MetricSample> own{
+        serving_sample(problem_),
+        {"moehub_api_connections", "Open HTTP connections.",
+         static_cast<double>(surroundings_.count_connections())},
+        {"moehub_keys_stale", "1 while the keys file cannot be read.", front_->keyring->stale() ? 1.0 : 0.0}};
+    const auto render = [status, own, front = front_]() -> ApiResult<std::string> {
       std::vector<MetricSample> samples = samples_from_status(status);
-      samples.push_back(serving);
-      samples.push_back({"moehub_keys_stale", "1 while the keys file cannot be read.",
-                         front->keyring->stale() ? 1.0 : 0.0});
-      samples.push_back({"moehub_api_connections", "Open HTTP connections.", connections});
-      *text = front->metrics.render(std::move(samples));
+      samples.insert(samples.end(), own.begin(), own.end());
+      return front->metrics.render(std::move(samples));
     };
-    if (!surroundings_.offload(status.size(), render,
-                               [text, exchange] { exchange->respond(metrics_response(*text)); })) {
-      front_->send_error(*exchange, {429, "overloaded", "too much work is waiting"});
-    }
+    offload(exchange, status.size(), render,
+            [exchange](std::string text) { exchange->respond(metrics_response(std::move(text))); });
   });
   return {};
 }

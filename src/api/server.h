@@ -50,7 +50,10 @@ class ApiServer final : public Actor, public HttpHandler {
   template <auto convert>
   ApiResult<> convert_text(Call& call);
   template <typename Work, typename Then>
-  ApiResult<> parse_then(Call& call, Work work, Then then);
+  void offload(const std::shared_ptr<HttpExchange>& exchange, size_t bytes, Work work, Then then);
+  void parse_and_submit(Shape shape, const std::shared_ptr<const HttpRequest>& request,
+                        const Reading& reading, const std::optional<EarlierStream>& earlier);
+  void submit(Shape shape, Reading reading, Submission submission);
 
   ApiResult<> resume_stream(Call& call);
   ApiResult<> get_response(Call& call);

@@ -81,7 +81,7 @@ def test_every_node_has_metrics_and_the_alerts_use_real_ones(cluster):
         if entry["role"] == "worker"
     ]
     for worker in workers:
-        with urllib.request.urlopen(worker["metrics_url"]) as response:
+        with urllib.request.urlopen(worker["metrics_url"] + "/metrics") as response:
             assert b"moehub_serving 1" in response.read()
 
 

@@ -15,6 +15,9 @@ EXAMPLE = REPOSITORY / "examples/resuming_client.py"
 QUESTION = [{"role": "system", "content": "Be brief."}, {"role": "user", "content": "Café \u2581 😀?"}]
 LONG = {"seed": 5, "ignore_eos": True}
 
+# The SDK has deprecated its completions method.
+pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
+
 
 def sdk(node):
     """A client that also checks every object against the SDK's types."""
@@ -119,6 +122,21 @@ def test_response_whole_and_through_the_helper(shared_cluster, client):
         assert [event.to_dict() for event in stream] == [event.to_dict() for event in events[7:]]
 
 
+def test_a_follow_up_equals_sending_the_conversation_again(shared_cluster, client):
+    asked = {"model": shared_cluster.model_id, "max_output_tokens": 20, "extra_body": LONG}
+    first = client.responses.create(**asked, instructions="Old.", input="One")
+    second = sdk(shared_cluster.coordinators[1]).responses.create(
+        **asked, instructions="New.", input="Two", previous_response_id=first.id
+    )
+    turns = [("system", "New."), ("user", "One"), ("assistant", first.output_text), ("user", "Two")]
+    messages = [{"role": role, "content": content} for role, content in turns]
+    assert second.output_text == expected_chat(shared_cluster, messages, max_tokens=20, **LONG)["text"]
+    again = client.responses.create(**asked, input=[*messages[:2], *first.output, messages[3]])
+    assert again.output_text == second.output_text
+    with pytest.raises(openai.NotFoundError):
+        client.responses.create(**asked, input="Two", previous_response_id="resp_" + "0" * 32)
+
+
 def test_background_response_is_polled_or_cancelled_elsewhere(shared_cluster, client):
     other = sdk(shared_cluster.coordinators[2])
     asked = {"model": shared_cluster.model_id, "input": "a", "background": True, "extra_body": LONG}
@@ -127,6 +145,8 @@ def test_background_response_is_polled_or_cancelled_elsewhere(shared_cluster, cl
 
     endless = client.responses.create(**asked, max_output_tokens=32000)
     assert endless.status == "in_progress"
+    with pytest.raises(openai.BadRequestError, match="in progress"):
+        client.responses.create(**asked, previous_response_id=endless.id)
     cancelled = other.responses.cancel(endless.id)
     assert cancelled.status == "cancelled"
     assert client.responses.cancel(endless.id) == client.responses.retrieve(endless.id) == cancelled

@@ -53,34 +53,57 @@ Parsed<ParsedGeneration> parse_chat(const json& body, const Tokenizer& tokenizer
       });
 }
 
+// The same tokens as if the client had sent the conversation again. As with OpenAI, instructions do not carry
+// over.
+std::vector<Token> turns_of(const EarlierStream& earlier, const Tokenizer& tokenizer,
+                            const ModelConfig& config) {
+  std::vector<Token> turns = earlier.request.generation.prompt;
+  const std::string saved =
+      Presentation::decode(earlier.request.presentation).value_or(Presentation()).echoed;
+  const auto first_end = std::ranges::find(turns, config.eos_token);
+  if (find_field(json::parse(saved, nullptr, false), "instructions") != nullptr && first_end != turns.end()) {
+    turns.erase(turns.begin(), first_end + 1);
+  }
+  std::ranges::copy(tokenizer.encode(earlier.answer), std::back_inserter(turns));
+  turns.push_back(config.eos_token);
+  return turns;
+}
+
 Parsed<std::vector<Token>> parse_input(const json& body, const Tokenizer& tokenizer,
-                                       const ModelConfig& config) {
+                                       const ModelConfig& config,
+                                       const std::optional<EarlierStream>& earlier) {
   const json* instructions = find_field(body, "instructions");
   if (instructions != nullptr && !instructions->is_string()) {
     return refuse_field("instructions", "invalid_type", "must be a string");
   }
+  Preamble preamble;
+  if (instructions != nullptr) preamble.instructions = instructions->get_ptr<const std::string*>();
+  if (earlier) preamble.earlier_turns = turns_of(*earlier, tokenizer, config);
   return require(body, "input").and_then([&](const json* input) {
     const json messages =
         input->is_string() ? json::array({{{"role", "user"}, {"content", *input}}}) : *input;
-    return encode_chat(messages, "input", tokenizer, config,
-                       instructions != nullptr ? instructions->get_ptr<const std::string*>() : nullptr);
+    return encode_chat(messages, "input", tokenizer, config, preamble);
   });
 }
 
 Parsed<ParsedGeneration> parse_response(const json& body, const Tokenizer& tokenizer,
-                                        const ModelConfig& config) {
-  for (const char* pointer : {"/previous_response_id", "/conversation", "/prompt"}) {
-    if (auto neutral = refuse_unless_neutral(body, pointer); !neutral) return tl::unexpected(neutral.error());
-  }
+                                        const ModelConfig& config,
+                                        const std::optional<EarlierStream>& earlier) {
   return refuse_unless_neutral(body, "/text/format/type", "text")
-      .and_then([&] { return parse_input(body, tokenizer, config); })
+      .and_then([&] { return refuse_unless_neutral(body, "/conversation"); })
+      .and_then([&] { return refuse_unless_neutral(body, "/prompt"); })
+      .and_then([&] { return parse_input(body, tokenizer, config, earlier); })
       .and_then([&](std::vector<Token> prompt) {
         return parse_generation(body, std::move(prompt), config, {"input", "max_output_tokens"});
       });
 }
 
 Parsed<std::string> parse_echoed(const json& body) {
-  json echoed{{"instructions", nullptr}, {"metadata", json::object()}, {"temperature", 1}, {"top_p", 1}};
+  json echoed{{"instructions", nullptr},
+              {"previous_response_id", nullptr},
+              {"metadata", json::object()},
+              {"temperature", 1},
+              {"top_p", 1}};
   for (const auto& item : echoed.items()) {
     if (const json* given = find_field(body, item.key())) item.value() = *given;
   }
@@ -146,11 +169,20 @@ ApiResult<json> BodyParser::parse_for_our_model(const std::string& text) const {
                 fmt::format("`model` must be {}, the one served here", options_.model.name), "model");
 }
 
-ApiResult<Submission> BodyParser::submission(Shape shape, const HttpRequest& request, OwnerId owner) const {
+ApiResult<Submission> BodyParser::submission(Shape shape, const HttpRequest& request, OwnerId owner,
+                                             const std::optional<EarlierStream>& earlier) const {
   const ApiResult<json> body = parse_for_our_model(request.body);
   if (!body) return tl::unexpected(body.error());
-  constexpr std::array kParsers{parse_completion, parse_chat, parse_response};
-  auto parsed = kParsers.at(static_cast<size_t>(shape))(*body, tokenizer_, options_.model);
+  const json* previous = find_field(*body, "previous_response_id");
+  if (shape == Shape::kResponse && previous != nullptr && !earlier) {
+    const auto id = previous->is_string() ? parse_public_id(previous->get<std::string>()) : std::nullopt;
+    if (id) return Submission{.follows = id};
+    return refuse(400, "invalid_value", "`previous_response_id` is not a response's id",
+                  "previous_response_id");
+  }
+  auto parsed = shape == Shape::kCompletion ? parse_completion(*body, tokenizer_, options_.model)
+                : shape == Shape::kChat     ? parse_chat(*body, tokenizer_, options_.model)
+                                            : parse_response(*body, tokenizer_, options_.model, earlier);
   if (!parsed) return tl::unexpected(bad_request(parsed.error()));
 
   const std::string_view key = request.header("idempotency-key");

@@ -45,7 +45,7 @@ Parsed<std::string_view> parse_role(const json& message, const std::string& fiel
 
 Parsed<std::vector<Token>> encode_chat(const json& messages, std::string_view field,
                                        const Tokenizer& tokenizer, const ModelConfig& config,
-                                       const std::string* instructions) {
+                                       const Preamble& preamble) {
   if (!messages.is_array()) return refuse_field(field, "invalid_type", "must be a list of messages");
   if (messages.empty()) return refuse_field(field, "invalid_value", "must not be empty");
   std::vector<Token> prompt;
@@ -59,7 +59,9 @@ Parsed<std::vector<Token>> encode_chat(const json& messages, std::string_view fi
       prompt.push_back(config.eos_token);
     });
   };
-  Parsed<> turns = instructions != nullptr ? append_turn("system", *instructions) : Parsed<>();
+  Parsed<> turns =
+      preamble.instructions != nullptr ? append_turn("system", *preamble.instructions) : Parsed<>();
+  append(preamble.earlier_turns);
   for (size_t i = 0; turns && i < messages.size(); ++i) {
     const json& message = messages[i];
     const std::string place = fmt::format("{}[{}]", field, i);

@@ -7,13 +7,18 @@
 
 namespace moehub {
 
+// What comes before a chat's messages, in this order.
+struct Preamble {
+  const std::string* instructions = nullptr;  // a system turn
+  std::vector<Token> earlier_turns;
+};
+
 // Each turn is "ROLE:\n", its text and the end token; then comes "assistant:\n". No text yields the end
 // token, so a message cannot forge a turn, and a conversation's tokens start with those of its earlier turns.
 //
-// `messages` is a chat's list, or the same list as the `input` of a response. `instructions`, if given, is a
-// system turn before them.
+// `messages` is a chat's list, or the same list as the `input` of a response.
 Parsed<std::vector<Token>> encode_chat(const nlohmann::json& messages, std::string_view field,
                                        const Tokenizer& tokenizer, const ModelConfig& config,
-                                       const std::string* instructions = nullptr);
+                                       const Preamble& preamble = {});
 
 }  // namespace moehub

@@ -33,7 +33,7 @@ json text_part(const std::string& text) {
 
 json usage(size_t input, size_t output) {
   return {{"input_tokens", input},
-          {"input_tokens_details", {{"cached_tokens", 0}}},
+          {"input_tokens_details", {{"cached_tokens", 0}, {"cache_write_tokens", 0}}},
           {"output_tokens", output},
           {"output_tokens_details", {{"reasoning_tokens", 0}}},
           {"total_tokens", input + output}};
