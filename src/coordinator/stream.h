@@ -28,6 +28,7 @@ struct Reader {
   bool cancels = false;
   bool submits = false;
   bool idempotent = false;
+  bool joined_late = false;  // after the look-up began, so "no such stream" may be older than this reader
   std::optional<Request> unsaved;  // until admitted
   uint32_t delivered = 0;
   Micros progress_at = 0;

@@ -84,6 +84,7 @@ Stream& StreamService::watch(const StreamId& id) {
 }
 
 void StreamService::join(Reader& reader) {
+  reader.joined_late = streams_.contains(reader.stream);
   Stream& stream = watch(reader.stream);
   reader.stage = Reader::Stage::kOpening;
   stream.readers.push_back(&reader);
@@ -107,10 +108,10 @@ void StreamService::on_opened(const StreamId& id) {
 
 void StreamService::on_open_failed(const StreamId& id, OpenFailure why) {
   Stream& stream = streams_.at(id);
-  std::vector<ReaderKey> not_yet_submitted;
+  std::vector<ReaderKey> trying_again;
   for (Reader* reader : std::vector(stream.readers)) {
-    if (reader->unsaved) {
-      not_yet_submitted.push_back(reader->key);
+    if (reader->unsaved || (why == OpenFailure::kNoSuchStream && reader->joined_late)) {
+      trying_again.push_back(reader->key);
       leave_stream(*reader);
     } else if (why == OpenFailure::kNoSuchStream) {
       refuse(*reader, Refusal::kNotFound, kUnknownStream);
@@ -123,7 +124,16 @@ void StreamService::on_open_failed(const StreamId& id, OpenFailure why) {
     }
   }
   close(stream);
-  for (const ReaderKey& key : not_yet_submitted) enqueue(readers_.at(key));
+  for (const ReaderKey& key : trying_again) {
+    Reader& reader = readers_.at(key);
+    if (reader.unsaved) {
+      enqueue(reader);
+    } else {
+      MOEHUB_PROBE("readers.looked_again");
+      join(reader);
+      reader.joined_late = false;
+    }
+  }
 }
 
 void StreamService::welcome(Stream& stream, Reader& reader) {

@@ -26,9 +26,11 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
       lane_clock_(clock),
       clock_(clock),
       transport_(transport),
-      replica_(
-          {.members = options_.members, .retention = options_.settings.retention, .open_timeout = kHoldTime},
-          clock, transport, store, *this, seed),
+      replica_({.members = options_.members,
+                .retention = options_.settings.retention,
+                .open_timeout = kHoldTime,
+                .log_slots = options_.settings.token_log_commits},
+               clock, transport, store, *this, seed),
       admission_(options_.settings.max_running_streams, options_.settings.max_queued_streams),
       driving_(options_, condition_, clock_, transport, replica_, admission_),
       could_drive_at_(clock_.now()) {}

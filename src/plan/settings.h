@@ -16,6 +16,8 @@
   COUNT(max_queued_streams, 512, 0, 1'000'000)                                                         \
   DURATION(queue_timeout, 10, 0.1, 3600)                                                               \
   COUNT(min_free_disk_mib, 256, 0, 1'000'000'000)                                                      \
+  /* Commits that the token log holds; a start reads them all. */                                      \
+  COUNT(token_log_commits, 4096, 4, 1'000'000)                                                         \
   /* HTTP, for each coordinator. */                                                                    \
   COUNT(max_body_kib, 2048, 1, 65'536)                                                                 \
   COUNT(max_connections, 16'384, 1, 1'000'000)                                                         \

@@ -227,6 +227,7 @@ std::vector<uint64_t> ReplicaGroup::boots() const {
 
 void ReplicaGroup::become_current() {
   settled_ = current_ = standing_changed_ = true;
+  counter_when_current_ = standing_.write_counters[self_];
   standing_.disk = DiskState::kIntact;
   standing_.boots.clear();
 }

@@ -95,6 +95,8 @@ class ReplicaGroup {
   // Settled: merged from every peer that it can reach. Current: from all. Both last until it stops.
   bool settled() const { return settled_; }
   bool current() const { return current_; }
+  // And what it merged has been committed, so that its disk can now stand in for a peer's.
+  bool current_on_disk() const { return current_ && durable_counter_ > counter_when_current_; }
   void settle() { settled_ = true; }
   void become_current();
   Trust trust_for(const RecordOrigin& origin) const;
@@ -146,6 +148,7 @@ class ReplicaGroup {
   bool current_ = false;
   bool standing_changed_ = false;
   uint64_t counter_at_start_ = 0;
+  uint64_t counter_when_current_ = 0;
   uint64_t committing_counter_ = 0;
   uint64_t durable_counter_ = 0;
   Micros polled_at_ = 0;

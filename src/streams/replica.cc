@@ -286,7 +286,7 @@ ReplicaHealth Replica::health() const {
   const RecordTable& table = parts_->table;
   ReplicaHealth health{.has_majority = group.has_majority(),
                        .catching_up = parts_->repair.catching_up(),
-                       .current = group.current(),
+                       .current = group.current_on_disk(),
                        .disk_suspect = table.ready() && group.disk() != DiskState::kIntact,
                        .disk_low = group.disk_low(),
                        .clock_far_off = group.clock_far_off(),

@@ -63,7 +63,7 @@ class RecordListener {
 struct ReplicaHealth {
   bool has_majority = false;  // of members that hear each other and can write
   bool catching_up = true;    // reading its disk, or merging from the peers that it can reach
-  bool current = false;       // has merged from every peer since it started
+  bool current = false;       // has merged from every peer since it started, and saved all that
   bool disk_suspect = false;  // started empty or rolled back, and is not yet current
   bool disk_low = false;      // here, or on so many peers that no majority has room: admit nothing
   bool clock_far_off = false;

@@ -11,6 +11,7 @@ Address api_lane_of(NodeId node) { return Address::of(node, kFirstApiLane); }
 }  // namespace
 
 Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
+  history_.retention = cluster_.scenario.config.settings.retention - 2 * kSmallSkew;
   const auto open_front = [this](NodeId node) {
     const Address address = api_lane_of(node);
     cluster_.network.lane(address).add(fronts_.try_emplace(address, *this, address).first->second);
@@ -18,36 +19,42 @@ Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
   open_front(kRemoteFrontNode);
   cluster.on_coordinator_start = [open_front](SimNode& node) { open_front(node.id); };
   cluster.on_coordinator_crash = [this](SimNode& node) { break_connections(api_lane_of(node.id), node.id); };
-  cluster.network.on_send = [this](Address /*to*/, const Envelope& envelope) {
+  cluster.observers.emplace_back([this](Address /*to*/, const Envelope& envelope) {
     envelope.handle<TokenMade>([this](const TokenMade& made) { check_token_made(made); });
-  };
+  });
 }
 
 Clients::User& Clients::make_user() {
   const StreamId id = StreamId{dice_.bits(), dice_.bits()}.in_group(0);
   return users_[id] = {.id = id,
                        .sample = dice_.between(0, Workload::kFirstLongSample - 1),
-                       .owner = dice_.pick({1U, 1U, 1U, 2U}),
-                       .began = cluster_.network.now()};
+                       .owner = dice_.pick({1U, 1U, 1U, 2U})};
 }
 
 void Clients::add_user() {
   User& user = make_user();
   const std::vector<Workload::Sample>& samples = cluster_.workload.samples();
-  if (dice_.one_in(6)) user.sample = dice_.between(Workload::kFirstLongSample, samples.size() - 1);
+  if (dice_.one_in(cluster_.scenario.long_prompt_one_in))
+    user.sample = dice_.between(Workload::kFirstLongSample, samples.size() - 1);
   // After its record has expired, a retry would rightly begin a second life of the stream.
   user.idempotent = dice_.one_in(2) && !cluster_.scenario.short_retention;
   user.background = dice_.one_in(4);
   const uint32_t length = samples[user.sample].answer.tokens.size();
-  const auto soon = [&] { return dice_.duration(10, cluster_.scenario.answer_time()); };
+  const auto soon = [&] {
+    const Micros span = cluster_.scenario.answer_time();
+    return dice_.one_in(5) ? dice_.duration(span, span + 10 * kSecond)
+                           : dice_.duration(dice_.pick({Micros{10}, span / 10}), span);
+  };
 
   Task task{.user = &user, .tries_left = dice_.between(0, 6)};
   if (dice_.one_in(3)) task.leave_at_token = dice_.between(0, length);
   connect(task);
   if (user.idempotent && dice_.one_in(3)) later(soon(), {.user = &user, .tries_left = 2});
   while (dice_.one_in(3)) later(soon(), {.user = &user, .verb = Verb::kResume, .tries_left = 3});
-  while (dice_.one_in(5)) later(soon(), {.user = &user, .verb = Verb::kCancel, .tries_left = 2});
-  if (dice_.one_in(6)) user.cancel_at_token = length - std::min(length, dice_.between(1, 6));
+  while (dice_.one_in(cluster_.scenario.cancel_one_in))
+    later(soon(), {.user = &user, .verb = Verb::kCancel, .tries_left = 2});
+  if (dice_.one_in(cluster_.scenario.cancel_one_in))
+    user.cancel_at_token = length - std::min(length, dice_.between(1, 6));
   if (dice_.one_in(10)) {
     later(soon(), {.user = &user, .verb = dice_.pick({Verb::kResume, Verb::kCancel}), .stranger = true});
   }
@@ -98,6 +105,7 @@ void Clients::connect(Task task) {
   const ReaderId reader = ++last_reader_;
   const Micros now = cluster_.network.now();
   SimLane& lane = cluster_.network.lane(api_lane_of(remote ? kRemoteFrontNode : coordinator.id));
+  if (!task.stranger) user.began = std::min(user.began, now);
   const bool impatient = !task.insists && dice_.one_in(3);
   connections_[reader] = {
       .task = task,
@@ -164,6 +172,10 @@ void Clients::finish(ReaderId reader, Outcome outcome) {
   if (task.stranger) return;
   connection.exchange.outcome = outcome;
   connection.exchange.ended = cluster_.network.now();
+  if (may_be_a_ghost(*task.user)) {
+    connection.exchange.tokens.clear();
+    if (outcome == Outcome::kEnded) connection.exchange.outcome = Outcome::kNotFound;
+  }
   history_.exchanges.push_back(std::move(connection.exchange));
   if (outcome != Outcome::kEnded && outcome != Outcome::kNotFound) return retry(task);
   if (!task.insists) return;
@@ -239,7 +251,10 @@ void Clients::on_delivered(Connection& connection, const Delivered& delivered) {
     }
     connection.length = ++index;
   }
-  told_[user.id].tokens = std::max(told_[user.id].tokens, index);
+  if (Told& told = told_[user.id]; index > told.tokens) {
+    told.tokens = index;
+    last_news_at_ = cluster_.network.now();
+  }
   maybe_drill(150);
   if (index > user.cancel_at_token) {
     user.cancel_at_token = UINT32_MAX;
@@ -261,11 +276,14 @@ void Clients::on_ended(Connection& connection, const Ended& ended) {
     cluster_.violation(fmt::format("one-ending: stream {} was ended without cause", user.id.to_string()));
   }
   Told& told = told_[user.id];
-  if (ended.length < told.tokens ||
-      (told.ending != Finish::kNone && (told.ending != ended.finish || told.tokens != ended.length))) {
+  const bool contradicts =
+      ended.length < told.tokens ||
+      (told.ending != Finish::kNone && (told.ending != ended.finish || told.tokens != ended.length));
+  if (contradicts && !may_be_a_ghost(user)) {
     cluster_.violation(fmt::format("one-ending: stream {} ended at {} tokens, against what was said before",
                                    user.id.to_string(), ended.length));
   }
+  if (told.ending == Finish::kNone) last_news_at_ = cluster_.network.now();
   told = {ended.length, ended.finish};
   if (ended.finish == Finish::kCancelled) MOEHUB_PROBE("sim.ended_by_cancel");
   if (ended.finish == Finish::kDeadline) MOEHUB_PROBE("sim.ended_by_deadline");
@@ -293,6 +311,12 @@ void Clients::check_token_made(const TokenMade& made) {
                                  made.id.to_string(), made.index));
 }
 
+// Once a stream has expired everywhere, an old disk can bring back an unfinished copy, which may end anew.
+// docs/guarantees.md states this limit.
+bool Clients::may_be_a_ghost(const User& user) const {
+  return cluster_.disk_rolled_back && cluster_.network.now() - user.began >= history_.retention;
+}
+
 void Clients::maybe_drill(uint32_t one_in) {
   if (drills_left_ == 0 || cluster_.scenario.short_retention || !dice_.one_in(one_in)) return;
   --drills_left_;
@@ -302,7 +326,6 @@ void Clients::maybe_drill(uint32_t one_in) {
 void Clients::check() {
   while (!connections_.empty()) hang_up(connections_.begin()->first, Outcome::kLeft);
   history_.outages = cluster_.outages;
-  history_.retention = cluster_.scenario.config.settings.retention - 2 * kSmallSkew;
   const auto reference = [this](uint32_t sample) { return &cluster_.workload.samples()[sample].answer; };
   for (const Violation& violation : check_history(history_, reference)) {
     cluster_.violation(violation.to_string());

@@ -20,6 +20,8 @@ class Clients {
   // a new one.
   void audit();
   bool audits_done() const { return audits_left_ == 0; }
+  // When a client last got a token or an ending that none had had before.
+  Micros last_news_at() const { return last_news_at_; }
   // Whether all that the audits still wait for may be a vote, which an absent coordinator can hold up.
   bool only_votes_are_awaited() const;
   void send_admin_command(SimNode& coordinator, AdminAction action, const SimNode& subject);
@@ -33,7 +35,7 @@ class Clients {
     OwnerId owner = 0;
     bool idempotent = false;
     bool background = false;
-    Micros began = 0;
+    Micros began = kNever;
     bool submitted = false;
     bool acknowledged = false;
     bool cancel_sent = false;
@@ -86,6 +88,7 @@ class Clients {
   void on_refused(const Refused& refused);
   void check_token_made(const TokenMade& made);
   void maybe_drill(uint32_t one_in);
+  bool may_be_a_ghost(const User& user) const;
   Micros longest_silence() const;
 
   SimCluster& cluster_;
@@ -95,6 +98,7 @@ class Clients {
   std::map<ReaderId, Connection> connections_;
   std::map<StreamId, Told> told_;
   History history_;
+  Micros last_news_at_ = 0;
   ReaderId last_reader_ = 0;
   uint32_t drills_left_ = 4;
   uint32_t audits_left_ = 0;

@@ -22,6 +22,9 @@ SimCluster::SimCluster(Workload& shared, uint64_t seed, bool verbose)
   network.set_delay(scenario.delay);
   network.link_timeout = scenario.link_timeout;
   network.turn_time = dice.duration(5, 2 * scenario.delay.least);
+  network.on_send = [this](Address to, const Envelope& envelope) {
+    for (const auto& observe : observers) observe(to, envelope);
+  };
   for (const NodeConfig& config : scenario.config.nodes) add_node(config);
   note("{}", scenario.describe());
 }
@@ -117,6 +120,23 @@ size_t SimCluster::damaged_disks() {
     }
   }
   return std::ranges::count(coordinators, true, &SimNode::disk_damaged);
+}
+
+void SimCluster::note_holdings() {
+  for (const SimNode& node : nodes) {
+    if (!node.process) continue;
+    const auto describe = [&](const Holdings& holdings) {
+      std::vector<std::string> parts;
+      for (PartId part = 0; part < holdings.parts.size(); ++part) {
+        if (holdings.holds(part))
+          parts.push_back(fmt::format("{} ({} streams)", part, holdings.parts[part].streams));
+      }
+      note("{} has leased {} of {} bytes, and holds parts {}", node.name, holdings.cache_leased_bytes,
+           holdings.cache_capacity_bytes, fmt::join(parts, ", "));
+    };
+    if (node.process->worker) describe(node.process->worker->holdings());
+    for (const HubActors& hub : node.process->hubs) describe(hub.holdings());
+  }
 }
 
 void SimCluster::violation(std::string what) {

@@ -79,6 +79,7 @@ class SimCluster {
     fmt::print("{:11.6f} {}\n", static_cast<double>(network.now()) / kSecond,
                fmt::format(format, std::forward<Args>(args)...));
   }
+  void note_holdings();
   void violation(std::string what);
 
   Workload& workload;
@@ -90,6 +91,8 @@ class SimCluster {
   std::vector<SimNode*> workers;
   std::function<void(SimNode&)> on_coordinator_start;
   std::function<void(SimNode&)> on_coordinator_crash;
+  std::vector<std::function<void(Address to, const Envelope&)>> observers;  // of every message sent
+  bool disk_rolled_back = false;
   std::vector<Outage> outages;
   std::vector<std::string> violations;
 

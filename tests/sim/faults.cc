@@ -9,7 +9,9 @@ Faults::Faults(SimCluster& cluster, Clients& clients)
       clients_(clients),
       dice_(cluster.dice),
       network_(cluster.network),
-      longest_(dice_.pick({kSecond / 5, 2 * kSecond, 8 * kSecond})) {
+      longest_(dice_.pick({kSecond / 5, 2 * kSecond, 8 * kSecond, 30 * kSecond})),
+      coordinator_percent_(dice_.pick({10, 50, 90})) {
+  cluster.observers.emplace_back([this](Address to, const Envelope& envelope) { on_send(to, envelope); });
   while (kinds_.empty()) {
     for (const auto kind :
          {&Faults::crash, &Faults::crash, &Faults::lose_power, &Faults::crash_many, &Faults::pause,
@@ -26,6 +28,26 @@ void Faults::inflict_one() {
   SimNode& backed_up = *dice_.pick(cluster_.coordinators);
   backed_up.backups.push_back(backed_up.disk.contents);
   (this->*dice_.pick(kinds_))();
+  victim_ = nullptr;
+}
+
+void Faults::lay_ambush() {
+  if (!kinds_seen_.empty()) ambushes_[dice_.pick(kinds_seen_)] = dice_.between(1, 6);
+}
+
+void Faults::on_send(Address to, const Envelope& envelope) {
+  const auto [ambush, first_seen] = ambushes_.try_emplace(envelope.kind);
+  if (first_seen) kinds_seen_.push_back(envelope.kind);
+  if (ambush->second == 0 || --ambush->second > 0) return;
+  const NodeId target = dice_.pick({to, envelope.from}).node();
+  after(dice_.duration(1, 2 * cluster_.scenario.delay.least + cluster_.scenario.disk_latency),
+        [this, target] {
+          MOEHUB_PROBE("fault.ambush");
+          const auto found = std::ranges::find(cluster_.nodes, target, &SimNode::id);
+          if (found != cluster_.nodes.end()) victim_ = &*found;
+          inflict_one();
+          if (dice_.one_in(2)) inflict_one();
+        });
 }
 
 void Faults::heal() {
@@ -53,7 +75,13 @@ void Faults::heal() {
 }
 
 SimNode& Faults::any_node() {
-  return *dice_.pick(dice_.one_in(2) ? cluster_.coordinators : cluster_.workers);
+  if (victim_ != nullptr) return *std::exchange(victim_, nullptr);
+  return *dice_.pick(dice_.between(1, 100) <= coordinator_percent_ ? cluster_.coordinators
+                                                                   : cluster_.workers);
+}
+
+SimNode& Faults::any_coordinator() {
+  return victim_ != nullptr && victim_->is_coordinator ? any_node() : *dice_.pick(cluster_.coordinators);
 }
 
 void Faults::after(Micros delay, std::function<void()> action) {
@@ -63,7 +91,7 @@ void Faults::after(Micros delay, std::function<void()> action) {
 }
 
 void Faults::undo_later(std::function<void()> undo) {
-  after(dice_.duration(kMillisecond, longest_), std::move(undo));
+  after(dice_.duration(dice_.pick({kMillisecond, longest_ / 8}), longest_), std::move(undo));
 }
 
 void Faults::heal_links_later() {
@@ -166,7 +194,7 @@ void Faults::slow_link() {
 }
 
 void Faults::damage_disk() {
-  SimNode& node = *dice_.pick(cluster_.coordinators);
+  SimNode& node = any_coordinator();
   if (cluster_.damaged_disks() + (node.disk_damaged ? 0 : 1) > cluster_.minority()) return crash();
   crash_for_a_while(node);
   node.disk_damaged = true;
@@ -177,13 +205,14 @@ void Faults::damage_disk() {
   } else {
     MOEHUB_PROBE("fault.rolled_back_disk");
     cluster_.note("roll back {}", node.name);
+    cluster_.disk_rolled_back = true;
     node.disk.contents = dice_.pick(node.backups);
   }
 }
 
 void Faults::fill_disk() {
   MOEHUB_PROBE("fault.full_disk");
-  SimNode& node = *dice_.pick(cluster_.coordinators);
+  SimNode& node = any_coordinator();
   (dice_.one_in(3) ? node.disk.low : node.disk.full) = true;
   cluster_.note("fill the disk of {}", node.name);
   undo_later([&node] { node.disk.low = node.disk.full = false; });
@@ -191,7 +220,7 @@ void Faults::fill_disk() {
 
 void Faults::slow_disk() {
   MOEHUB_PROBE("fault.slow_disk");
-  SimNode& node = *dice_.pick(cluster_.coordinators);
+  SimNode& node = any_coordinator();
   node.disk.max_latency = dice_.duration(cluster_.scenario.disk_latency + 1, kSecond);
   cluster_.note("slow the disk of {} to {} us", node.name, node.disk.max_latency);
   undo_later([this, &node] { node.disk.max_latency = cluster_.scenario.disk_latency; });

@@ -18,6 +18,9 @@ class Faults {
   Faults(SimCluster& cluster, Clients& clients);
 
   void inflict_one();
+  // Waits for a message of a kind drawn from those seen so far, then strikes its sender or receiver. Rare
+  // messages mark the narrow windows that faults at random times would miss.
+  void lay_ambush();
   // Undoes everything, except that a minority of coordinators and one worker may stay down for good.
   void heal();
 
@@ -38,7 +41,9 @@ class Faults {
   void terminate();
   void add_worker();
 
+  void on_send(Address to, const Envelope& envelope);
   SimNode& any_node();
+  SimNode& any_coordinator();
   void crash_for_a_while(SimNode& node);
   // Unless the cluster has been healed by then.
   void after(Micros delay, std::function<void()> action);
@@ -51,6 +56,10 @@ class Faults {
   SimNetwork& network_;
   std::vector<void (Faults::*)()> kinds_;
   Micros longest_;
+  uint32_t coordinator_percent_;
+  std::vector<MessageKind> kinds_seen_;
+  std::map<MessageKind, uint32_t> ambushes_;  // messages left until the strike; 0 for none
+  SimNode* victim_ = nullptr;
   bool healed_ = false;
 };
 

@@ -20,19 +20,23 @@ void tighten_memory(ClusterConfig& config, const ModelConfig& model) {
   const auto give = [&](uint64_t bytes) {
     for (NodeConfig& node : config.nodes) node.memory = bytes;
   };
-  uint64_t bytes = 32 << 10;
+  uint64_t bytes = 8 << 10;
   for (give(bytes); !settle_layout(config, model); give(bytes)) bytes += bytes / 8;
-  give(bytes + config.settings.hub_lanes * SpanCache::bytes_for(model, 0, model.layers, model.context_limit));
+  const uint32_t lanes = config.cut.kind == LayoutKind::kPerLayer ? config.settings.hub_lanes : 1;
+  give(bytes + lanes * SpanCache::bytes_for(model, 0, model.layers, model.context_limit));
 }
 
 }  // namespace
 
 Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   Scenario scenario;
-  scenario.delay.least = dice.duration(20, 3 * kMillisecond);
+  scenario.delay.least = dice.duration(20, 15 * kMillisecond);
   scenario.delay.jitter = scenario.delay.least * dice.pick({0, 1, 1, 4});
   scenario.link_timeout = dice.duration(300 * kMillisecond, 5 * kSecond);
   scenario.disk_latency = dice.duration(100, 20 * kMillisecond);
+  scenario.long_prompt_one_in = dice.pick({1, 3, 20, 20});
+  scenario.cancel_one_in = dice.pick({2, 5, 50});
+  scenario.most_users_in_a_burst = dice.pick({2, 4, 4, 10});
   scenario.tight_memory = dice.one_in(5);
   scenario.short_deadline = dice.one_in(4);
   scenario.short_retention = dice.one_in(10);
@@ -57,7 +61,8 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   settings.restore_after = dice.duration(100 * kMillisecond, 3 * kSecond);
   settings.drain_time = dice.duration(10 * kMillisecond, 3 * kSecond);
   settings.rebalance_interval = dice.pick({kSecond, 30 * kSecond});
-  settings.planned_streams = 2;
+  settings.planned_streams = 1;
+  settings.token_log_commits = dice.pick({4, 64, 4096});
   if (scenario.short_deadline) settings.deadline = dice.duration(scenario.answer_time() / 4, 5 * kSecond);
   if (scenario.short_retention) settings.retention = 5 * kSecond;
 
@@ -67,7 +72,7 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
 }
 
 Micros Scenario::answer_time() const {
-  const Micros hops = layout.kind == LayoutKind::kSpans && !layout.spans.empty() ? 3 : 8;
+  const Micros hops = layout.kind == LayoutKind::kSpans ? 3 : 8;
   return 30 * hops * (delay.least + delay.jitter / 2) + 4 * disk_latency;
 }
 

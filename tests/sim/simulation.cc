@@ -6,7 +6,8 @@
 namespace moehub {
 namespace {
 
-constexpr Micros kRecoveryLimit = 60 * kSecond;
+// Without a new token or ending for any audited stream.
+constexpr Micros kRecoveryLimit = 30 * kSecond;
 // A cache whose release was lost is freed after a minute.
 constexpr Micros kCacheIdleLimit = 70 * kSecond;
 
@@ -19,6 +20,7 @@ class Simulation {
     for (SimNode& node : cluster_.nodes) cluster_.start(node);
     network_.run_for(dice_.one_in(8) ? dice_.duration(1, kSecond) : kSecond);
     for (uint32_t bursts = dice_.between(2, 6); bursts > 0; --bursts) run_burst();
+    if (dice_.one_in(3)) network_.run_for(dice_.duration(kSecond, 12 * kSecond));
     faults_.heal();
     demand_progress();
     clients_.check();
@@ -32,12 +34,13 @@ class Simulation {
   void run_burst() {
     const Micros span = cluster_.scenario.answer_time();
     const auto soon = [&] { return span * dice_.between(0, 1000) / 1000; };
-    for (uint32_t users = dice_.between(1, 4); users > 0; --users) {
+    for (uint32_t users = dice_.between(1, cluster_.scenario.most_users_in_a_burst); users > 0; --users) {
       network_.after(soon() / 2, [this] { clients_.add_user(); });
     }
     for (uint32_t faults = dice_.between(0, 4); faults > 0; --faults) {
       network_.after(soon(), [this] { faults_.inflict_one(); });
     }
+    while (!dice_.one_in(3)) faults_.lay_ambush();
     network_.run_for(span + dice_.duration(kMillisecond, 5 * kSecond));
   }
 
@@ -50,12 +53,14 @@ class Simulation {
       MOEHUB_PROBE("sim.operator_declared_a_loss");
       if (await_audits(AdminAction::kDeclareLost)) return;
     }
+    cluster_.note_holdings();
     cluster_.violation("progress: service did not return after the faults healed");
   }
 
   // Meanwhile the operator repeats `action` for each node that it suits.
   bool await_audits(AdminAction action) {
-    for (Micros waited = 0; waited < kRecoveryLimit; waited += kSecond) {
+    const Micros began = network_.now();
+    while (network_.now() - std::max(began, clients_.last_news_at()) < kRecoveryLimit) {
       for (const SimNode& node : cluster_.nodes) {
         if ((action == AdminAction::kDeclareLost) == !!node.process) continue;
         clients_.send_admin_command(*dice_.pick(cluster_.coordinators), action, node);
