@@ -17,6 +17,8 @@ if(MOEHUB_FUZZ)
 endif()
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+# GCC 12 sees an overflow in a correct vector::insert at the end of an empty vector.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow>)
 add_compile_definitions(MOEHUB_VERSION="${PROJECT_VERSION}" FMT_HEADER_ONLY XXH_INLINE_ALL)
 add_link_options(-fuse-ld=mold)
 if(MOEHUB_SANITIZE)

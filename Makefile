@@ -44,7 +44,7 @@ lint: dev-tools
 	$(VENV)/bin/ruff check
 	$(VENV)/bin/ruff format --check
 	$(VENV)/bin/mypy
-	scripts/check_folder_order.py
+	scripts/check_structure.py
 	$(call build,build,build.ninja)
 	run-clang-tidy-19 -p build -j $(JOBS) -quiet '$(CURDIR)/(src|tests|bench)/'
 
