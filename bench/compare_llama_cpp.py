@@ -21,7 +21,8 @@ from same_shape_gguf import write_gguf
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 PEER_PACKAGE = "llama.cpp=9222=cpu*"
-# With and without flash attention, from the trials in journal/peer.md. An 8-bit cache needs heads of at least 32 values.
+# With and without flash attention, from the trials in journal/peer.md.
+# An 8-bit cache needs heads of at least 32 values.
 PLAIN_ATTENTION = "--flash-attn off --cache-type-k f32 --cache-type-v f32"
 PEER_SETTINGS = {
     "fernhollow": [PLAIN_ATTENTION, "--flash-attn on --cache-type-k f16 --cache-type-v f16"],

@@ -65,4 +65,10 @@ Result<json> parse_json_object(std::string_view text, size_t max_values) {
   return value;
 }
 
+uint64_t json_count(const json& value) {
+  if (!value.is_number_unsigned())
+    throw json::type_error::create(302, "a count must be a whole number", &value);
+  return value;
+}
+
 }  // namespace moehub

@@ -70,7 +70,7 @@ Result<Manifest> manifest_from_json(std::string_view text) try {
                     .weightless = object->at("weightless"),
                     .synthetic_seal = object->value("synthetic_seal", "")};
   for (const auto& [name, file] : object->at("files").items()) {
-    manifest.files[name] = {file.at("bytes"), file.at("header_xxh3")};
+    manifest.files[name] = {json_count(file.at("bytes")), file.at("header_xxh3")};
   }
   return manifest;
 } catch (const json::exception& error) {

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include <fmt/format.h>
+#include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
@@ -96,8 +96,8 @@ Result<SafetensorsFile> SafetensorsFile::open(const std::filesystem::path& path,
       if (name == kMetadata) continue;
       file.entries_[name] = {
           .type = entry.at("dtype"),
-          .shape = entry.at("shape"),
-          .offset = kLengthBytes + header->size() + entry.at("data_offsets").at(0).get<uint64_t>(),
+          .shape = entry.at("shape").dump(),
+          .offset = kLengthBytes + header->size() + json_count(entry.at("data_offsets").at(0)),
           .checksum = index->at(kMetadata).at(checksum_key(name))};
     }
   } catch (const json::exception& error) {
@@ -110,10 +110,10 @@ Result<> SafetensorsFile::read(const TensorSpec& tensor, std::span<uint8_t> out)
   const auto found = entries_.find(tensor.name);
   if (found == entries_.end()) return fail(fmt::format("{} has no tensor {}", path_.string(), tensor.name));
   const Entry& entry = found->second;
-  if (entry.type != type_name(tensor.type) || entry.shape != tensor.shape) {
-    return fail(fmt::format("{} has {} as {} [{}], but config.json makes it {} [{}]", path_.string(),
-                            tensor.name, entry.type, fmt::join(entry.shape, ", "), type_name(tensor.type),
-                            fmt::join(tensor.shape, ", ")));
+  const std::string shape = json(tensor.shape).dump();
+  if (entry.type != type_name(tensor.type) || entry.shape != shape) {
+    return fail(fmt::format("{} has {} as {} {}, but config.json makes it {} {}", path_.string(), tensor.name,
+                            entry.type, entry.shape, type_name(tensor.type), shape));
   }
   if (auto read = read_file_range(path_, entry.offset, out); !read) return read;
   if (checksum_of(out) != entry.checksum) return damaged(path_, tensor.name + " fails its checksum");

@@ -35,7 +35,7 @@ class SafetensorsFile {
  private:
   struct Entry {
     std::string type;
-    std::vector<uint32_t> shape;
+    std::string shape;  // as JSON
     uint64_t offset = 0;
     std::string checksum;
   };
