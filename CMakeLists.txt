@@ -66,10 +66,11 @@ moehub_folder(net moehub_protocol OpenSSL::SSL)
 moehub_folder(api moehub_net prometheus-cpp-core)
 moehub_folder(node moehub_engine moehub_coordinator moehub_api)
 moehub_folder(load moehub_model OpenSSL::SSL)
+moehub_folder(admin moehub_node moehub_load)
 
 file(GLOB commands CONFIGURE_DEPENDS src/cli/*.cc)
 add_executable(moehub ${commands})
-target_link_libraries(moehub moehub_node moehub_load)
+target_link_libraries(moehub moehub_admin)
 
 file(GLOB extras CONFIGURE_DEPENDS cmake/*.cmake)
 foreach(extra ${extras})

@@ -97,9 +97,8 @@ Member* GroupView::record(NodeId from, const NodeReport& report, Micros now, Mic
       member->echoes.clear();
       member->live = changed_ = true;
     }
-    const Micros round_trip = now - report.answers;
     member->last_answer = now;
-    member->echoes.push_back({round_trip, report.wall - (wall - round_trip / 2)});
+    member->echoes.push_back(Member::Echo::of(now - report.answers, report.wall, wall));
     if (member->echoes.size() > kEchoesKept) member->echoes.pop_front();
   }
   if (member->available()) member->last_available = now;
@@ -183,9 +182,12 @@ bool GroupView::sees_majority() const {
 }
 
 const Member* GroupView::proposer() const {
-  const auto found =
-      std::ranges::find_if(members_, [](const Member& m) { return m.live && m.report.can_propose; });
-  return found == members_.end() ? nullptr : &*found;
+  const Member* first = nullptr;
+  for (const Member& member : members_) {
+    const bool able = member.live && member.report.can_propose;
+    if (able && (!first || member.config.name < first->config.name)) first = &member;
+  }
+  return first;
 }
 
 std::string GroupView::why_needed(const Member& member, const std::vector<NodeId>& about_to_drain) const {

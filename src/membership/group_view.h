@@ -18,6 +18,11 @@ struct Member {
   struct Echo {
     Micros round_trip = 0;
     Micros clock_offset = 0;
+
+    // The answer is taken to have left halfway through the round trip.
+    static Echo of(Micros round_trip, Micros their_wall, Micros our_wall) {
+      return {round_trip, their_wall - (our_wall - round_trip / 2)};
+    }
     auto operator<=>(const Echo&) const = default;
   };
 
@@ -68,7 +73,7 @@ class GroupView {
   const std::vector<PartId>& missing_parts() const { return missing_parts_; }
   const std::string& missing_coverage() const { return missing_coverage_; }
   bool sees_majority() const;
-  // The first live coordinator that is able to; null if there is none.
+  // The first live coordinator, by name, that is able to; null if there is none.
   const Member* proposer() const;
   // Empty if the group would still serve without `member` and the nodes that are `about_to_drain`.
   std::string why_needed(const Member& member, const std::vector<NodeId>& about_to_drain = {}) const;

@@ -38,6 +38,7 @@ class Membership::Impl {
   void on_message(const Envelope& envelope) {
     const Address from = envelope.from;
     if ((envelope.kind >> 8) != (RollCall::kKind >> 8) && envelope.kind != HubReport::kKind) return;
+    answer_sounding(envelope, clock, transport_);
     envelope.handle<HubReport>([&](const HubReport& report) { lane_reports_[from.lane()] = report; });
     envelope.handle<RollCall>([&](const RollCall& call) { on_roll_call(from, call); });
     envelope.handle<NodeReport>([&](const NodeReport& report) { on_report(from.node(), report); });

@@ -13,6 +13,9 @@ namespace {
 
 // Below this no part is worth a move, and the measurement is mostly fixed costs.
 constexpr double kBusyWorker = 0.5;
+// Measured loads wander; estimated ones do not.
+constexpr double kMeasuredMargin = 1.25;
+constexpr double kEstimatedMargin = 1.05;
 // A lull does not undo what was learnt under load.
 constexpr Micros kMeasurementLife = 600 * kSecond;
 constexpr Micros kClaimTimeout = 400 * kMillisecond;
@@ -120,7 +123,8 @@ void Proposer::improve(std::vector<Seat>& seats, bool settled) {
     measured_at_ = now;
   }
   std::vector<PartNeed> needs = part_needs(view_.layout(), view_.model(), settings);
-  if (!measured_loads_.empty() && now - measured_at_ < kMeasurementLife) {
+  const bool measured = !measured_loads_.empty() && now - measured_at_ < kMeasurementLife;
+  if (measured) {
     // The model's estimate, far smaller than any measurement, orders the parts that have done no work.
     for (PartId part = 0; part < needs.size(); ++part) needs[part].load += measured_loads_[part];
   }
@@ -133,7 +137,8 @@ void Proposer::improve(std::vector<Seat>& seats, bool settled) {
     next_rebalance_ = now + settings.rebalance_interval;
   } else if (now >= next_rebalance_) {
     next_rebalance_ = now + settings.rebalance_interval;
-    if (move_copy_to_hottest(needs, seats)) MOEHUB_PROBE("membership.hot_part_copied");
+    const double margin = measured ? kMeasuredMargin : kEstimatedMargin;
+    if (move_copy_to_hottest(needs, seats, margin)) MOEHUB_PROBE("membership.hot_part_copied");
   }
   improved_ = settled && seats == before ? seats : std::vector<Seat>();
 }
@@ -150,8 +155,9 @@ void Proposer::adopt(const std::vector<Seat>& seats) {
   // The wall clock keeps a restarted proposer from using a number again that only absent workers know.
   const uint64_t round =
       std::max<uint64_t>(highest / kCoordinatorSlots + 1, std::max<Micros>(clock_.wall(), 0));
-  const auto coordinators = view_.config().coordinators(view_.group());
-  const auto slot = std::ranges::find(coordinators, view_.self().id, &NodeConfig::id) - coordinators.begin();
+  const auto slot = std::ranges::count_if(view_.members(), [&](const Member& member) {
+    return !member.is_worker() && member.id < view_.self().id;
+  });
   plan_ = round * kCoordinatorSlots + slot;
 }
 

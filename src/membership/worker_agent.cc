@@ -48,6 +48,7 @@ void WorkerAgent::join(GroupId group) {
 
 void WorkerAgent::on_message(const Envelope& envelope) {
   if (envelope.handle<Claim>([&](const Claim& claim) { on_claim(envelope.from, claim); })) return;
+  if (answer_sounding(envelope, clock_, transport_)) return;
   if (envelope.from.lane() != kControlLane || !report_due_.contains(envelope.from.node())) return;
   envelope.handle<RollCall>([&](const RollCall& call) { report(envelope.from.node(), call.sent_at); });
   envelope.handle<Assignment>([&](const Assignment& assignment) { on_assignment(assignment); });

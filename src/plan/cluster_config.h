@@ -103,6 +103,7 @@ Result<> write_cluster_config(const ClusterConfig& config, const std::string& pa
 // Applies "key=value" for a top-level key ("layout=spans") or a setting ("retention_s=5"). "node.key=value"
 // sets a key of the node with that name, and "workers.key=value" of every worker.
 Result<> apply_override(ClusterConfig& config, std::string_view assignment);
+Result<> apply_overrides(ClusterConfig& config, const std::vector<std::string>& assignments);
 
 // "per-layer", "spans", "mixed" or "auto".
 std::string_view layout_name(std::optional<LayoutKind> kind);

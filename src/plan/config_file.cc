@@ -228,4 +228,11 @@ Result<> apply_override(ClusterConfig& config, std::string_view assignment) {
   return result;
 }
 
+Result<> apply_overrides(ClusterConfig& config, const std::vector<std::string>& assignments) {
+  for (const std::string& assignment : assignments) {
+    if (Result<> applied = apply_override(config, assignment); !applied) return applied;
+  }
+  return {};
+}
+
 }  // namespace moehub

@@ -10,7 +10,6 @@
 namespace moehub {
 namespace {
 
-constexpr double kMoveMargin = 1.25;
 constexpr uint32_t kCopiesLeftByAMove = 2;
 
 // The seats, with the running totals that each choice needs.
@@ -211,7 +210,7 @@ void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& s
   }
 }
 
-bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<Seat>& seats) {
+bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<Seat>& seats, double margin) {
   Board board(needs, seats);
   std::optional<PartId> hot;
   for (PartId part = 0; part < needs.size(); ++part) {
@@ -219,7 +218,7 @@ bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<Seat>&
     if (can_grow && (!hot || board.pressure(part) > board.pressure(*hot))) hot = part;
   }
   if (!hot) return false;
-  const double limit = board.pressure(*hot) / kMoveMargin;
+  const double limit = board.pressure(*hot) / margin;
   for (size_t seat = 0; seat < seats.size(); ++seat) {
     const auto give_up = [&](PartId other, std::optional<size_t>&) {
       return board.is_extra(seat, other) && board.pressure(other, seats[seat].speed) < limit;

@@ -50,8 +50,8 @@ std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs, 
 // Fills the remaining room, each copy going to the part with the most load for its holders' speed.
 void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& seats);
 
-// Turns one extra copy of a cool part into a copy of the hottest, if the cool one stays clearly cooler than
-// the hot one was. That margin is why no later call undoes it. False if nothing moved.
-bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<Seat>& seats);
+// Turns one extra copy of a cool part into a copy of the hottest, if the cool one stays `margin` times
+// cooler than the hot one was, which is why no later call undoes it. False if nothing moved.
+bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<Seat>& seats, double margin);
 
 }  // namespace moehub

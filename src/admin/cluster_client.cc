@@ -1,0 +1,150 @@
+#include "admin/cluster_client.h"
+
+#include <future>
+#include <thread>
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "load/local_nodes.h"
+#include "plan/cluster_config.h"
+
+namespace moehub {
+namespace {
+
+using nlohmann::json;
+
+constexpr const char* kDefaultUrl = "http://127.0.0.1:8000";
+
+const json* find_node(const json& status, const std::string& name) {
+  if (!status.contains("nodes")) return nullptr;
+  for (const json& node : status["nodes"]) {
+    if (node.at("name") == name) return &node;
+  }
+  return nullptr;
+}
+
+// The server's own words, if the failure quotes an error body.
+std::optional<std::string> server_message(const Error& error) {
+  const size_t body = error.message.find('{');
+  if (body == std::string::npos) return {};
+  const json parsed = json::parse(error.message.substr(body), nullptr, false);
+  if (!parsed.is_object()) return {};
+  return parsed.value("/error/message"_json_pointer, error.message);
+}
+
+}  // namespace
+
+Result<ClusterClient> ClusterClient::connect(const ClusterAddress& address) {
+  ClusterClient client;
+  client.urls_ = address.urls;
+  client.credentials_.ca_file = address.ca_file;
+  if (!address.dir.empty()) {
+    const Result<LocalNodes> local = LocalNodes::open(address.dir);
+    if (!local) return tl::unexpected(local.error());
+    for (const ApiEndpoint& endpoint : local->target.endpoints) client.urls_.push_back(endpoint.url);
+    client.credentials_.api_keys = local->target.api_keys;
+  } else if (client.urls_.empty() && !address.config.empty()) {
+    const Result<ClusterConfig> config = read_cluster_config(address.config);
+    if (!config) return tl::unexpected(config.error());
+    for (const NodeConfig& node : config->nodes) {
+      if (node.role == Role::kCoordinator) client.urls_.push_back(config->url_of(node));
+    }
+  }
+  if (client.urls_.empty()) client.urls_ = {kDefaultUrl};
+  if (!address.api_key.empty()) client.credentials_.api_keys = {address.api_key};
+  return client;
+}
+
+Result<json> ClusterClient::fetch(const std::string& url, const std::string& path,
+                                  ClientMethod method) const {
+  return resolve_endpoint(url).and_then([&](const ApiEndpoint& endpoint) {
+    Target target = credentials_;
+    target.endpoints = {endpoint};
+    return fetch_json(target, 0, path, method, (method == ClientMethod::kGet ? 2 : 5) * kSecond);
+  });
+}
+
+Result<json> ClusterClient::status() const {
+  std::optional<json> unhealthy;
+  std::string failures;
+  for (const std::string& url : urls_) {
+    Result<json> status = fetch(url, "/status", ClientMethod::kGet);
+    if (status && status->value("version", json()) != 1)
+      status = fail(url + ": not a status that this program reads");
+    if (!status) {
+      failures += fmt::format("\n  {}", status.error().message);
+    } else if (status->at("health").at("serving") == true) {
+      return status;
+    } else if (!unhealthy) {
+      unhealthy = std::move(*status);
+    }
+  }
+  if (unhealthy) return *unhealthy;
+  return fail("no coordinator gave its status:" + failures);
+}
+
+ClusterClient ClusterClient::for_group(const json& group) const {
+  ClusterClient client = *this;
+  client.urls_ = group.at("coordinators").get<std::vector<std::string>>();
+  return client;
+}
+
+std::vector<json> ClusterClient::group_statuses(const json& status) const {
+  std::vector<std::future<json>> replies;
+  for (const json& group : status.at("groups")) {
+    replies.push_back(std::async(std::launch::async, [&]() -> json {
+      if (group.at("group") == status.at("group")) return status;
+      const Result<json> reply = for_group(group).status();
+      return reply ? *reply : json{{"group", group.at("group")}, {"error", reply.error().message}};
+    }));
+  }
+  std::vector<json> statuses;
+  statuses.reserve(replies.size());
+  for (auto& reply : replies) statuses.push_back(reply.get());
+  return statuses;
+}
+
+Result<ClusterClient> ClusterClient::for_node(const std::string& node) const {
+  return status().and_then([&](const json& first) -> Result<ClusterClient> {
+    // With one group the given addresses stay in use: they may be a proxy's.
+    if (first.at("groups").size() == 1 && find_node(first, node)) return *this;
+    const std::vector<json> statuses = group_statuses(first);
+    for (size_t i = 0; i < statuses.size(); ++i) {
+      if (find_node(statuses[i], node)) return for_group(first.at("groups")[i]);
+    }
+    return fail(fmt::format("no group that answered has a node called {}", node));
+  });
+}
+
+Result<std::string> ClusterClient::command(const std::string& node, const std::string& action) const {
+  std::string failures;
+  for (const std::string& url : urls_) {
+    const Result<json> reply =
+        fetch(url, fmt::format("/admin/nodes/{}/{}", node, action), ClientMethod::kPost);
+    if (reply) return reply->value("message", "");
+    if (const auto refusal = server_message(reply.error())) return fail(*refusal);
+    failures += fmt::format("\n  {}", reply.error().message);
+  }
+  return fail("no coordinator took the command:" + failures);
+}
+
+Result<> await_drained(const ClusterClient& group, const std::string& node, Micros timeout) {
+  const SystemClock clock;
+  const Micros deadline = clock.now() + timeout;
+  while (true) {
+    const Result<json> status = group.status();
+    if (!status) return tl::unexpected(status.error());
+    const json* entry = find_node(*status, node);
+    if (!entry || entry->at("state") == "down") return fail(node + " went down while draining");
+    if (entry->at("state") == "drained" && entry->at("safe_to_stop") == true) return {};
+    if (clock.now() >= deadline) {
+      return fail(entry->at("safe_to_stop") == true
+                      ? fmt::format("{} is still draining, with {} streams", node, entry->value("streams", 0))
+                      : fmt::format("{} is not safe to stop: see `moehub status`", node));
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+}
+
+}  // namespace moehub

@@ -1,0 +1,48 @@
+#pragma once
+
+// An operator's blocking calls to a running cluster.
+
+#include <string>
+#include <vector>
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "base/result.h"
+#include "load/target.h"
+
+namespace moehub {
+
+// Any one of these finds the cluster.
+struct ClusterAddress {
+  std::vector<std::string> urls;
+  std::string config;  // a cluster file
+  std::string dir;     // of `moehub up`
+  std::string api_key;
+  std::string ca_file;
+};
+
+class ClusterClient {
+ public:
+  static Result<ClusterClient> connect(const ClusterAddress& address);
+
+  // From the first coordinator that answers, preferring one that serves.
+  Result<nlohmann::json> status() const;
+  // For each group that `status` lists: a status, or {"group", "error"}.
+  std::vector<nlohmann::json> group_statuses(const nlohmann::json& status) const;
+  // A client for the group that `node` is in.
+  Result<ClusterClient> for_node(const std::string& node) const;
+  // POST /admin/nodes/NODE/ACTION. Returns the coordinator's message, or its refusal.
+  Result<std::string> command(const std::string& node, const std::string& action) const;
+
+ private:
+  ClusterClient for_group(const nlohmann::json& group) const;
+  Result<nlohmann::json> fetch(const std::string& url, const std::string& path, ClientMethod method) const;
+
+  std::vector<std::string> urls_;
+  Target credentials_;
+};
+
+// Waits until the node has no streams and the group can do without it.
+Result<> await_drained(const ClusterClient& group, const std::string& node, Micros timeout);
+
+}  // namespace moehub

@@ -1,0 +1,121 @@
+#include "admin/deployment.h"
+
+#include <set>
+#include <sstream>
+
+#include <fmt/format.h>
+#include <openssl/rand.h>
+
+#include "api/keys.h"
+#include "base/files.h"
+#include "plan/planner.h"
+
+namespace moehub {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kClusterFile = "cluster.toml";
+
+uint64_t whole_mebibytes(uint64_t bytes) { return bytes >> 20 << 20; }
+
+Result<> write_new_secret(const fs::path& file) {
+  std::array<uint8_t, 32> secret{};
+  if (RAND_bytes(secret.data(), secret.size()) != 1) return fail("the system gives no random bytes");
+  return write_file_atomically(file, fmt::format("{:02x}\n", fmt::join(secret, "")), 0600);
+}
+
+Result<> check_hosts(const Deployment& deployment) {
+  std::set<std::string> seen;
+  for (const std::string& host : deployment.hosts) {
+    if (!Endpoint::parse(Endpoint{host, 1}.to_string()) || std::ranges::count(host, ':') == 1) {
+      return fail(fmt::format("{:?} is not a host name or address", host));
+    }
+    if (!seen.insert(host).second) return fail(host + " is listed twice");
+  }
+  const size_t least = deployment.groups * std::max(2U, deployment.coordinators) + deployment.spares;
+  if (deployment.hosts.size() >= least) return {};
+  return fail(fmt::format("{} hosts are too few: {} groups of {} coordinators and {} spares need {}",
+                          deployment.hosts.size(), deployment.groups, deployment.coordinators,
+                          deployment.spares, least));
+}
+
+// An eighth of each machine is left to the system and to buffers. A coordinator that shares a machine takes
+// one `coordinator_fraction`th of the rest.
+std::vector<NodeConfig> nodes_for(const Deployment& deployment, uint32_t coordinator_fraction) {
+  const uint64_t usable = whole_mebibytes(deployment.machine_memory / 8 * 7);
+  const uint64_t shared = whole_mebibytes(usable / coordinator_fraction);
+  std::vector<NodeConfig> nodes;
+  const auto add = [&](const std::string& name, Role role, const std::string& host, GroupId group,
+                       uint64_t memory) {
+    const bool worker = role == Role::kWorker;
+    nodes.push_back({.name = name,
+                     .role = role,
+                     .group = group,
+                     .machine = host,
+                     .link = {host, static_cast<uint16_t>(deployment.link_port + worker)},
+                     .api = {host, static_cast<uint16_t>(deployment.api_port + worker)},
+                     .data_dir = fs::path(deployment.data_dir) / name,
+                     .memory = memory,
+                     .threads = worker ? deployment.threads : 1});
+  };
+  auto host = deployment.hosts.begin();
+  const uint32_t grouped = deployment.hosts.size() - deployment.spares;
+  for (uint32_t group = 0, coordinators = 0, workers = 0; group < deployment.groups; ++group) {
+    const uint32_t size = grouped / deployment.groups + (group < grouped % deployment.groups);
+    for (uint32_t i = 0; i < size; ++i, ++host) {
+      const bool coordinates = i < deployment.coordinators;
+      if (coordinates)
+        add(fmt::format("c{}", coordinators++), Role::kCoordinator, *host, group, i == 0 ? usable : shared);
+      if (i > 0)
+        add(fmt::format("w{}", workers++), Role::kWorker, *host, group, usable - (coordinates ? shared : 0));
+    }
+  }
+  for (uint32_t i = 0; i < deployment.spares; ++i) {
+    add(fmt::format("s{}", i), Role::kWorker, *host++, 0, usable);
+    nodes.back().spare = true;
+  }
+  std::ranges::stable_sort(nodes, {}, &NodeConfig::role);
+  return nodes;
+}
+
+}  // namespace
+
+std::vector<std::string> parse_host_list(std::string_view text) {
+  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
+  std::vector<std::string> hosts;
+  std::istringstream lines{std::string(text)};
+  for (std::string line; std::getline(lines, line);) {
+    line = line.substr(0, line.find('#'));
+    line.erase(line.find_last_not_of(" \t\r") + 1);
+    if (!line.empty()) hosts.push_back(line.substr(line.find_first_not_of(" \t\r")));
+  }
+  return hosts;
+}
+
+Result<ClusterConfig> design_deployment(const Deployment& deployment, const ModelConfig& model) {
+  ClusterConfig config{.model = deployment.model, .secret_file = "secret", .keys_file = "keys.toml"};
+  const auto lay_out = [&](uint32_t coordinator_fraction) {
+    config.nodes = nodes_for(deployment, coordinator_fraction);
+    return apply_overrides(config, deployment.overrides);
+  };
+  return check_hosts(deployment)
+      .and_then([&] { return lay_out(14); })
+      // Only in the per-layer layout do coordinators hold caches.
+      .and_then([&] { return config.cut.kind == LayoutKind::kPerLayer ? lay_out(3) : Result<>(); })
+      .and_then([&] { return parse_cluster_config(format_cluster_config(config), kClusterFile); })
+      .and_then([&](const ClusterConfig&) { return settle_layout(config, model); })
+      .map([&](const Layout&) { return config; });
+}
+
+Result<std::string> write_deployment(const ClusterConfig& config, const fs::path& dir) {
+  for (const fs::path& file : {dir / kClusterFile, dir / config.secret_file, dir / config.keys_file}) {
+    if (fs::exists(file)) return fail(file.string() + " exists already; choose another --out");
+  }
+  fs::create_directories(dir);
+  return write_new_secret(dir / config.secret_file)
+      .and_then([&] { return write_cluster_config(config, dir / kClusterFile); })
+      .and_then([&] { return add_key(dir / config.keys_file, {.name = "admin", .admin = true}); });
+}
+
+}  // namespace moehub

@@ -1,0 +1,41 @@
+#pragma once
+
+// From a list of hosts to the files that every machine needs.
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "model/config.h"
+#include "plan/cluster_config.h"
+
+namespace moehub {
+
+struct Deployment {
+  std::vector<std::string> hosts;
+  std::string model;  // the folder's path on every host
+  std::string data_dir = "/var/lib/moehub";
+  uint64_t machine_memory = 0;
+  uint32_t threads = 1;
+  uint32_t coordinators = 3;  // in each group
+  uint32_t groups = 1;
+  uint32_t spares = 0;
+  uint16_t link_port = 7000;  // a coordinator's; a worker's is the next
+  uint16_t api_port = 8000;   // likewise
+  std::vector<std::string> overrides;
+};
+
+// One host a line; "#" starts a comment.
+std::vector<std::string> parse_host_list(std::string_view text);
+
+// A group's first host runs only a coordinator. Each other host runs a worker, and the next few also run the
+// other coordinators. The last hosts are the spares. The cut is settled.
+Result<ClusterConfig> design_deployment(const Deployment& deployment, const ModelConfig& model);
+
+// Writes cluster.toml, secret and keys.toml, unless one of them exists. Returns the admin's key.
+Result<std::string> write_deployment(const ClusterConfig& config, const std::filesystem::path& dir);
+
+}  // namespace moehub

@@ -1,0 +1,190 @@
+#include "admin/preflight.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include <fmt/format.h>
+
+#include "admin/soundings.h"
+#include "admin/text_table.h"
+#include "api/keys.h"
+#include "base/files.h"
+#include "load/target.h"
+#include "model/model_folder.h"
+#include "model/self_test.h"
+#include "node/link_setup.h"
+#include "plan/planner.h"
+
+namespace moehub {
+namespace {
+
+namespace fs = std::filesystem;
+using Level = Finding::Level;
+
+// An hour of the planned load saves a few hundred megabytes, and compaction needs as much again.
+constexpr uint64_t kComfortableDisk = uint64_t{4} << 30;
+constexpr Micros kNoticeableSkew = kSecond;
+
+class Preflight {
+ public:
+  explicit Preflight(NodeSpec spec) : spec_(std::move(spec)), self_(spec_.self()) {}
+
+  std::vector<Finding> run(Micros wait) {
+    note("arithmetic", arithmetic_self_test(), "the self-test passes");
+    const bool planned = check_model();
+    check_memory();
+    check_disk();
+    const Result<std::string> secret = read_secret(spec_.config.secret_file);
+    check_private("secret", spec_.config.secret_file, secret.map([](const std::string&) {}));
+    if (self_.role == Role::kCoordinator) check_api_files();
+    const bool port_free = check_port("link port", self_.link);
+    if (self_.api.port != 0) check_port("api port", self_.api);
+    if (planned && secret && wait > 0) check_peers(*secret, port_free, wait);
+    return findings_;
+  }
+
+ private:
+  template <typename T>
+  bool note(const char* topic, const Result<T>& result, const std::string& success) {
+    findings_.push_back(
+        {result ? Level::kOk : Level::kFailure, topic, result ? success : result.error().message});
+    return result.has_value();
+  }
+
+  bool check_model() {
+    const Result<ModelFolder> model = open_model(spec_.config.model);
+    if (!model) return note("model", model, "");
+    spec_.model = model->config;
+    spec_.model_fingerprint = model->fingerprint;
+    note("model", model, fmt::format("{}, fingerprint {:016x}", model->config.name, model->fingerprint));
+    const Cut written = spec_.config.cut;
+    const Result<Layout> layout = settle_layout(spec_.config, spec_.model);
+    if (layout) spec_.layout = *layout;
+    if (!note("plan", layout, identity_of(spec_).layout)) return false;
+    if (written != spec_.config.cut) {
+      findings_.push_back(
+          {Level::kWarning, "plan",
+           "the file leaves the cut open, so adding a worker could change it; set layout, spans "
+           "and shards_per_layer as `moehub plan` prints them"});
+    }
+    return true;
+  }
+
+  void check_memory() {
+    uint64_t promised = 0;
+    for (const NodeConfig& node : spec_.config.nodes) {
+      if (node.machine_name() == self_.machine_name()) promised += node.memory;
+    }
+    const uint64_t present = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+    findings_.push_back({promised <= present ? Level::kOk : Level::kFailure, "memory",
+                         fmt::format("this machine has {}, and its nodes may use {}", format_bytes(present),
+                                     format_bytes(promised))});
+  }
+
+  void check_disk() {
+    fs::path folder = self_.data_dir;
+    std::error_code error;
+    while (!fs::exists(folder, error) && folder != folder.parent_path()) folder = folder.parent_path();
+    const uint64_t free = fs::space(folder, error).available;
+    if (error || !fs::is_directory(folder) || access(folder.c_str(), W_OK) != 0) {
+      return findings_.push_back({Level::kFailure, "disk", "this user cannot write in " + folder.string()});
+    }
+    Level level = Level::kOk;
+    if (self_.role == Role::kCoordinator && free < kComfortableDisk) level = Level::kWarning;
+    if (self_.role == Role::kCoordinator && free >> 20 < spec_.config.settings.min_free_disk_mib)
+      level = Level::kFailure;
+    findings_.push_back({level, "disk", fmt::format("{} free in {}", format_bytes(free), folder.string())});
+  }
+
+  void check_private(const char* topic, const std::string& path, Result<> readable) {
+    if (readable && (fs::status(path).permissions() & fs::perms::others_read) != fs::perms::none) {
+      readable = fail(path + " is readable by every user");
+    }
+    note(topic, readable, path);
+  }
+
+  void check_api_files() {
+    const ClusterConfig& config = spec_.config;
+    const auto readable = [](const auto& contents) { return contents.map([](const auto&) {}); };
+    if (!config.keys_file.empty())
+      check_private("keys", config.keys_file, readable(read_keys(config.keys_file)));
+    if (!config.tls_key.empty()) {
+      note("tls", read_file(config.tls_certificate), config.tls_certificate);
+      check_private("tls", config.tls_key, readable(read_file(config.tls_key)));
+    } else if (!self_.api.is_loopback()) {
+      findings_.push_back(
+          {Level::kWarning, "tls", "not set, so keys and prompts cross the network in the clear"});
+    }
+  }
+
+  bool check_port(const char* topic, const Endpoint& endpoint) {
+    // Debian's /etc/hosts gives a machine's own name a loopback address.
+    const Result<ApiEndpoint> resolved = resolve_endpoint("http://" + endpoint.to_string());
+    if (resolved && !endpoint.is_loopback() && Endpoint{resolved->address}.is_loopback()) {
+      return note(topic,
+                  Result<>(fail(fmt::format("{} is {} here, where no other machine can reach it",
+                                            endpoint.host, resolved->address))),
+                  "");
+    }
+    const NetworkOptions options{.identity = {.name = self_.name},
+                                 .secret = "only the port is tried",
+                                 .host = endpoint.host,
+                                 .port = endpoint.port};
+    return note(topic, Network::listen(options), endpoint.to_string() + " is free");
+  }
+
+  void check_peers(const std::string& secret, bool port_free, Micros wait) {
+    const ClusterConfig& config = spec_.config;
+    const GroupId group = self_.spare ? config.groups().front() : self_.group;
+    std::vector<const NodeConfig*> peers = config.coordinators(group);
+    if (self_.role == Role::kCoordinator) std::ranges::copy(config.workers(group), std::back_inserter(peers));
+    std::erase(peers, &self_);
+
+    NetworkOptions options{identity_of(spec_), secret, self_.link.host, self_.link.port};
+    if (!port_free) {
+      // The node may be running; its links must not be taken over.
+      options.identity.name = fmt::format("(preflight of {})", self_.name);
+      options.host = Endpoint().host;
+      options.port = 0;
+    }
+    const Result<Soundings> soundings = take_soundings(options, directory_of(config), peers, wait);
+    if (!soundings) return void(note("link", soundings, ""));
+    for (const NodeConfig* peer : peers) findings_.push_back(judge_link(*peer, *soundings));
+  }
+
+  Finding judge_link(const NodeConfig& peer, const Soundings& soundings) const {
+    const std::string topic = "link to " + peer.name;
+    const auto found = soundings.find(peer.id());
+    if (found == soundings.end()) {
+      return {
+          Level::kFailure, topic,
+          fmt::format("no answer from {}; if it refused us, the log above says why", peer.link.to_string())};
+    }
+    const auto [round_trip, offset] = found->second;
+    const Level level = std::abs(offset) > spec_.config.settings.max_clock_skew ? Level::kFailure
+                        : std::abs(offset) > kNoticeableSkew                    ? Level::kWarning
+                                                                                : Level::kOk;
+    return {level, topic,
+            fmt::format("round trip {:.2f} ms, clock {:+.1f} ms, same secret and fingerprint",
+                        round_trip / 1e3, offset / 1e3)};
+  }
+
+  NodeSpec spec_;
+  const NodeConfig& self_;
+  std::vector<Finding> findings_;
+};
+
+}  // namespace
+
+Result<std::vector<Finding>> run_preflight(const std::string& cluster_file, const std::string& name,
+                                           Micros wait) {
+  return read_cluster_config(cluster_file)
+      .and_then([&](const ClusterConfig& config) -> Result<std::vector<Finding>> {
+        if (!config.find(name)) return fail(fmt::format("{} has no node called {}", cluster_file, name));
+        return Preflight({.config = config, .name = name}).run(wait);
+      });
+}
+
+}  // namespace moehub

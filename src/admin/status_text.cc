@@ -1,0 +1,116 @@
+#include "admin/status_text.h"
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "admin/text_table.h"
+#include "plan/planner.h"
+
+namespace moehub {
+namespace {
+
+using nlohmann::json;
+
+std::string milliseconds(double us) { return us > 0 ? fmt::format("{:.2f} ms", us / 1000) : "-"; }
+
+std::string health_of(const json& status) {
+  const json& health = status.at("health");
+  return health.at("serving") == true ? "serving" : "NOT SERVING: " + health.value("reason", "");
+}
+
+TableRow node_row(const json& node) {
+  const double capacity = node.at("cache_capacity_bytes");
+  const bool computes = capacity > 0;
+  return {node.at("name"),
+          node.at("spare") == true ? "spare" : node.at("role"),
+          node.at("machine"),
+          node.at("state").get<std::string>() + (node.at("slow") == true ? ", slow" : ""),
+          milliseconds(node.at("round_trip_us")),
+          milliseconds(node.at("step_us")),
+          computes ? fmt::format("{:.0f}%", node.at("load").get<double>() * 100) : "-",
+          node.at("streams").dump(),
+          computes ? fmt::format("{:.0f}%", node.at("cache_bytes").get<double>() / capacity * 100) : "-",
+          format_layers(node.at("layers").get<LayerRanges>()),
+          node.at("detail")};
+}
+
+std::string time_budget(const json& counters) {
+  const double steps = counters.at("timed_steps");
+  if (steps == 0) return "";
+  const auto mean = [](const json& total, double count) {
+    return total.get<double>() / std::max(1.0, count);
+  };
+  std::vector<TableRow> rows{{"  wire", milliseconds(mean(counters.at("wire_us"), steps))}};
+  for (const json& span : counters.at("spans")) {
+    const double queue = mean(span.at("queue_us"), steps);
+    const double compute = mean(span.at("compute_us"), steps);
+    rows.push_back({fmt::format("  span {}", rows.size() - 1), milliseconds(queue + compute),
+                    "queue " + milliseconds(queue), "compute " + milliseconds(compute)});
+  }
+  rows.push_back({"  sampling", milliseconds(mean(counters.at("sample_us"), steps))});
+  rows.push_back({"  saving", milliseconds(mean(counters.at("save_us"), counters.at("timed_saves"))),
+                  "delays delivery, not the next step"});
+  return "\nA token's time, on average since this coordinator started:\n" + format_table(rows);
+}
+
+std::string section(const char* title, const std::vector<std::string>& lines) {
+  if (lines.empty()) return fmt::format("{}: nothing\n", title);
+  return fmt::format("{}:\n  {}\n", title, fmt::join(lines, "\n  "));
+}
+
+}  // namespace
+
+std::string describe_status(const json& status) {
+  const json& layout = status.at("layout");
+  std::string text = fmt::format(
+      "Group {}, as {} sees it: {}\n"
+      "Model {}, {} layout: {} spans, {} shards, {} round trips a token at {}\n"
+      "Coverage: {}, at least {} copies of each part\n"
+      "Streams: {} running, {} waiting\n\n",
+      status.value("group", 0), status.value("coordinator", ""), health_of(status), status.value("model", ""),
+      layout.value("kind", ""), layout.value("spans", 0), layout.value("shards", 0),
+      status.value("round_trips_per_token", 0.0), milliseconds(status.at("round_trip_us")),
+      status.at("coverage").at("complete") == true ? "complete" : "INCOMPLETE",
+      status.at("coverage").value("min_copies", 0), status.value("running_streams", 0),
+      status.value("waiting_streams", 0));
+
+  std::vector<TableRow> rows{
+      {"NODE", "ROLE", "MACHINE", "STATE", "ROUND TRIP", "STEP", "BUSY", "STREAMS", "CACHE", "LAYERS"}};
+  for (const json& node : status.at("nodes")) rows.push_back(node_row(node));
+  text += format_table(rows) + time_budget(status.at("counters")) + "\n";
+
+  std::vector<std::string> slow;
+  for (const json& entry : status.at("slow"))
+    slow.push_back(entry.value("node", "") + ": " + entry.value("reason", ""));
+  const std::vector<std::string> safe = status.at("safe_to_stop");
+  return text + section("Slow", slow) + section("At risk", status.at("at_risk")) +
+         fmt::format("Safe to stop, one at a time: {}\n",
+                     safe.empty() ? "nothing" : fmt::to_string(fmt::join(safe, " ")));
+}
+
+std::string describe_groups(const std::vector<json>& statuses) {
+  std::vector<TableRow> rows{{"GROUP", "NODES UP", "COPIES", "STREAMS", "SLOW", "RISKS", "STATE"}};
+  size_t nodes = 0;
+  size_t nodes_up = 0;
+  size_t streams = 0;
+  for (const json& status : statuses) {
+    if (status.contains("error")) {
+      rows.push_back({status.at("group").dump(), "-", "-", "-", "-", "-", "UNREACHABLE"});
+      continue;
+    }
+    const json& members = status.at("nodes");
+    const size_t up =
+        std::count_if(members.begin(), members.end(), [](const json& n) { return n.at("state") == "up"; });
+    nodes += members.size();
+    nodes_up += up;
+    streams += status.value("running_streams", 0);
+    rows.push_back({status.at("group").dump(), fmt::format("{}/{}", up, members.size()),
+                    status.at("coverage").at("min_copies").dump(), status.at("running_streams").dump(),
+                    std::to_string(status.at("slow").size()), std::to_string(status.at("at_risk").size()),
+                    health_of(status)});
+  }
+  rows.push_back({"all", fmt::format("{}/{}", nodes_up, nodes), "", std::to_string(streams)});
+  return format_table(rows);
+}
+
+}  // namespace moehub

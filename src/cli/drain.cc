@@ -1,0 +1,44 @@
+// The three commands that change a node's standing.
+
+#include <fmt/core.h>
+
+#include "cli/command.h"
+#include "cli/operator_options.h"
+
+namespace moehub {
+namespace {
+
+Result<> run_command(const ClusterClient& group, const std::string& node, const char* action) {
+  return group.command(node, action).map([](const std::string& message) { fmt::print("{}\n", message); });
+}
+
+CommandAction declare_drain(CLI::App& app) {
+  const auto wait_s = std::make_shared<uint32_t>(60);
+  app.add_option("--wait", *wait_s, "Seconds to wait until it is safe to stop; 0 returns at once")
+      ->capture_default_str();
+  return add_node_command(app, [=](const ClusterClient& group, const std::string& node) {
+    Result<> begun = run_command(group, node, "drain");
+    if (!begun || *wait_s == 0) return begun;
+    return await_drained(group, node, *wait_s * kSecond).map([&] {
+      fmt::print("{} is safe to stop\n", node);
+    });
+  });
+}
+
+CommandAction declare_undrain(CLI::App& app) {
+  return add_node_command(
+      app, [](const auto& group, const auto& node) { return run_command(group, node, "undrain"); });
+}
+
+CommandAction declare_lost(CLI::App& app) {
+  app.footer("Only for a disk that is gone for good: what no other coordinator has saved is given up.");
+  return add_node_command(
+      app, [](const auto& group, const auto& node) { return run_command(group, node, "lost"); });
+}
+
+const Command kDrain("drain", "Move streams off a node, so that it can be stopped", declare_drain);
+const Command kUndrain("undrain", "Put a drained node back in service", declare_undrain);
+const Command kLost("declare-lost", "Stop waiting for a coordinator whose disk is gone", declare_lost);
+
+}  // namespace
+}  // namespace moehub

@@ -1,0 +1,83 @@
+#include <memory>
+
+#include <fmt/core.h>
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "admin/plan_report.h"
+#include "cli/command.h"
+#include "model/model_folder.h"
+#include "model/presets.h"
+#include "plan/planner.h"
+
+namespace moehub {
+namespace {
+
+struct PlanArguments {
+  std::string config;
+  std::string preset;
+  std::string model;
+  uint32_t workers = 15;
+  std::vector<std::string> overrides;
+  bool json = false;
+};
+
+Result<ModelConfig> model_for(const PlanArguments& arguments, const std::string& listed) {
+  const std::string& folder = arguments.model.empty() ? listed : arguments.model;
+  if (!arguments.preset.empty()) return find_preset(arguments.preset);
+  if (folder.empty()) return find_preset("fernhollow");
+  return open_model(folder).map([](const ModelFolder& model) { return model.config; });
+}
+
+std::vector<NodeConfig> stand_in_nodes(const ModelConfig& model, uint32_t workers) {
+  std::vector<NodeConfig> nodes;
+  nodes.reserve(3 + workers);
+  for (int i = 0; i < 3; ++i) nodes.push_back({.name = fmt::format("c{}", i), .role = Role::kCoordinator});
+  for (uint32_t i = 0; i < workers; ++i) {
+    nodes.push_back(
+        {.name = fmt::format("w{}", i), .max_expert_share = stand_in_expert_share(model, workers)});
+  }
+  return nodes;
+}
+
+Result<> show_plan(const PlanArguments& arguments) {
+  Result<ClusterConfig> config =
+      arguments.config.empty() ? ClusterConfig() : read_cluster_config(arguments.config);
+  if (!config) return tl::unexpected(config.error());
+  const Result<ModelConfig> model = model_for(arguments, config->model);
+  if (!model) return tl::unexpected(model.error());
+  if (arguments.config.empty()) config->nodes = stand_in_nodes(*model, arguments.workers);
+  return apply_overrides(*config, arguments.overrides)
+      .and_then([&] { return plan_report(*config, *model); })
+      .map([&](const nlohmann::ordered_json& report) {
+        fmt::print("{}", arguments.json ? report.dump(2) + "\n" : describe_plan(report));
+      });
+}
+
+CommandAction declare(CLI::App& app) {
+  const auto arguments = std::make_shared<PlanArguments>();
+  auto* config =
+      app.add_option("--config", arguments->config, "A cluster file; else the cluster that `up` makes");
+  auto* preset = app.add_option("--preset", arguments->preset, "A synthetic model [fernhollow]");
+  app.add_option("--model", arguments->model, "A model folder")->excludes(preset);
+  app.add_option("--workers", arguments->workers, "In one group [15]")
+      ->check(CLI::Range(1, 4096))
+      ->excludes(config);
+  for (const auto& [flag, key] : {std::pair("--rtt-ms", "rtt_ms="), std::pair("--layout", "layout="),
+                                  std::pair("--worker-memory", "workers.memory="), std::pair("--set", "")}) {
+    const std::string prefix = key;
+    app.add_option_function<std::vector<std::string>>(
+        flag,
+        [=](const auto& values) {
+          for (const std::string& value : values) arguments->overrides.push_back(prefix + value);
+        },
+        prefix.empty() ? "KEY=VALUE, for any key of the cluster file" : "Short for --set " + prefix + "...");
+  }
+  app.add_flag("--json", arguments->json, "For scripts");
+  return [=] { return show_plan(*arguments); };
+}
+
+const Command kPlan("plan", "Show where the model would go and how fast it should run", declare);
+
+}  // namespace
+}  // namespace moehub

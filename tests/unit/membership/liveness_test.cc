@@ -1,0 +1,198 @@
+#include <gmock/gmock.h>
+
+#include "unit/membership/simulated_group.h"
+
+namespace moehub {
+namespace {
+
+using testing::Contains;
+using testing::Each;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Liveness : public testing::Test, public SimulatedGroup {
+ protected:
+  Liveness() : SimulatedGroup(fernhollow_cluster()) { start_all(); }
+
+  bool live(const std::string& name) { return membership().is_live(node_id_of(name)); }
+  static std::vector<std::string> strings(const nlohmann::json& list) { return list; }
+};
+
+TEST_F(Liveness, EveryHubGetsTheSameFullRoster) {
+  EXPECT_EQ(hub_roster().holders.size(), 15);
+  EXPECT_EQ(hub_roster("c2").holders, hub_roster().holders);
+  EXPECT_EQ(membership().missing_coverage(), "");
+  EXPECT_EQ(status()["round_trips_per_token"], 3);
+  EXPECT_EQ(status()["coverage"]["min_copies"], 3);
+  EXPECT_NEAR(status_of("w3")["round_trip_us"].get<double>(), 350, 60);
+  EXPECT_THAT(status()["at_risk"], IsEmpty());
+  EXPECT_EQ(status()["safe_to_stop"].size(), 18);
+}
+
+TEST_F(Liveness, ACrashedWorkerIsGoneAtOnceAndBackAsSoonAsItHasLoaded) {
+  const auto parts = host("w4").parts;
+  crash("w4");
+  network.run_for(kMillisecond);
+  EXPECT_EQ(hub_roster().holders.size(), 14);
+  EXPECT_THAT(strings(status()["at_risk"]), Contains("w4 is down"));
+  start("w4");
+  network.run_for(30 * kMillisecond);
+  EXPECT_EQ(hub_roster("c1").holders.size(), 15);
+  EXPECT_EQ(host("w4").parts, parts);
+}
+
+TEST_F(Liveness, AFrozenWorkerIsGoneAfterASecond) {
+  network.pause(node_id_of("w4"));
+  network.run_for(700 * kMillisecond);
+  EXPECT_TRUE(live("w4"));
+  network.run_for(700 * kMillisecond);
+  EXPECT_FALSE(live("w4"));
+  network.resume(node_id_of("w4"));
+  network.run_for(10 * kMillisecond);
+  EXPECT_TRUE(live("w4"));
+}
+
+TEST_F(Liveness, AWorkerThatCannotHearUsIsGone) {
+  network.cut_one_way(node_id_of("c0"), node_id_of("w4"));
+  network.run_for(1500 * kMillisecond);
+  EXPECT_FALSE(live("w4"));
+  EXPECT_TRUE(membership("c1").is_live(node_id_of("w4")));
+}
+
+TEST_F(Liveness, ACoordinatorThatWasPausedLosesNobody) {
+  uint32_t rosters = 0;
+  network.on_send = [&](Address, const Envelope& sent) { rosters += sent.kind == Roster::kKind; };
+  network.pause(node_id_of("c0"));
+  network.run_for(30 * kSecond);
+  EXPECT_EQ(status("c1")["proposer"], "c1");
+  network.resume(node_id_of("c0"));
+  network.run_for(3 * kSecond);
+  EXPECT_EQ(rosters, 0);
+  EXPECT_EQ(drops, 0);
+  EXPECT_EQ(status("c1")["proposer"], "c0");
+}
+
+TEST_F(Liveness, CoverageNamesTheLostLayers) {
+  for (const std::string& name : holders_of(1)) crash(name);
+  network.run_for(kMillisecond);
+  EXPECT_THAT(membership().missing_coverage(), HasSubstr("layers 10-19"));
+  EXPECT_EQ(status()["coverage"]["complete"], false);
+}
+
+TEST_F(Liveness, AWorkerWithDamagedWeightsStaysOutUntilTheyAreMended) {
+  crash("w2");
+  start("w2");
+  host("w2").fault = "layer-20.safetensors is cut short";
+  network.run_for(8 * kSecond);
+  EXPECT_EQ(hub_roster().holders.size(), 14);
+  EXPECT_EQ(status_of("w2")["state"], "failed");
+  EXPECT_EQ(status_of("w2")["detail"], host("w2").fault);
+  EXPECT_EQ(agent("w2").problem(), host("w2").fault);
+  host("w2").fault.clear();
+  network.run_for(6 * kSecond);
+  EXPECT_THAT(copies(), Each(3));
+}
+
+TEST_F(Liveness, OnlyTheCoordinatorWithTheOddClockIsBlamed) {
+  network.set_wall_skew(node_id_of("c1"), 100 * kSecond);
+  network.run_for(3 * kSecond);
+  EXPECT_THAT(membership("c1").clock_problem(), HasSubstr("clock"));
+  EXPECT_EQ(membership("c0").clock_problem(), "");
+}
+
+TEST_F(Liveness, ADrainedWorkerKeepsItsWeightsAndListsThemAsLeaving) {
+  host("w0").streams = 5;
+  EXPECT_EQ(command(AdminAction::kDrain, "w0", "c1").outcome, AdminOutcome::kDone);
+  network.run_for(kSecond);
+  EXPECT_EQ(status_of("w0")["state"], "draining");
+  EXPECT_EQ(status_of("w0")["leaving"], nlohmann::json({0}));
+  host("w0").streams = 0;
+  network.run_for(20 * kSecond);
+  EXPECT_EQ(status_of("w0")["state"], "drained");
+  EXPECT_EQ(command(AdminAction::kUndrain, "w0").outcome, AdminOutcome::kDone);
+  EXPECT_EQ(status_of("w0")["parts"], nlohmann::json({0}));
+  EXPECT_EQ(drops, 0);
+}
+
+TEST_F(Liveness, ADrainRefusesTheLastCopyAndTheMajority) {
+  const auto holders = holders_of(2);
+  EXPECT_EQ(command(AdminAction::kDrain, holders[0]).outcome, AdminOutcome::kDone);
+  EXPECT_EQ(command(AdminAction::kDrain, holders[1], "c2").outcome, AdminOutcome::kDone);
+  network.run_for(kMillisecond);
+  EXPECT_EQ(command(AdminAction::kDrain, holders[2]).message,
+            holders[2] + " holds the last copy of layers 20-29");
+  EXPECT_EQ(status_of(holders[2])["safe_to_stop"], false);
+
+  EXPECT_EQ(command(AdminAction::kDrain, "c0").outcome, AdminOutcome::kDone);
+  EXPECT_TRUE(membership("c0").draining());
+  EXPECT_EQ(command(AdminAction::kDrain, "c0").outcome, AdminOutcome::kDone);
+  network.run_for(kMillisecond);
+  EXPECT_THAT(command(AdminAction::kDrain, "c2", "c1").message, HasSubstr("needed for a majority"));
+  EXPECT_EQ(command(AdminAction::kDrain, "nobody").outcome, AdminOutcome::kUnknownNode);
+}
+
+TEST_F(Liveness, ADrainThatIsNotConfirmedSaysSo) {
+  network.pause(node_id_of("w0"));
+  EXPECT_EQ(command(AdminAction::kDrain, "w0").outcome, AdminOutcome::kUnavailable);
+}
+
+TEST_F(Liveness, AStoppingWorkerCannotBeUndrained) {
+  agent("w0").drain();
+  EXPECT_FALSE(agent("w0").drained());
+  network.run_for(kSecond);
+  EXPECT_TRUE(agent("w0").drained());
+  EXPECT_NE(command(AdminAction::kUndrain, "w0").outcome, AdminOutcome::kDone);
+}
+
+HubReport report_of(uint64_t steps_each, const std::string& slow) {
+  HubReport report{.tokens = 3 * steps_each, .timed_steps = 3 * steps_each};
+  for (int i = 0; i < 15; ++i) {
+    const std::string name = "w" + std::to_string(i);
+    const uint64_t queue_us = name == slow ? 5000 : 100;
+    report.runners.push_back({node_id_of(name), steps_each, 0, steps_each * queue_us, steps_each * 200});
+    report.step_us += steps_each * (queue_us + 200 + 160);
+  }
+  return report;
+}
+
+TEST_F(Liveness, StatusNamesTheStragglerAndSplitsATokensTime) {
+  send_to("c1", kFirstHubLane, report_of(100, "w7"));
+  send_to("c1", kFirstHubLane + 1, report_of(100, "w7"));
+  network.run_for(kSecond);
+  const nlohmann::json now = status();
+  ASSERT_EQ(now["slow"].size(), 1);
+  EXPECT_EQ(now["slow"][0]["node"], "w7");
+  EXPECT_EQ(now["counters"]["tokens"], 600);
+  EXPECT_EQ(now["counters"]["wire_us"], 600 * 5 * 160);
+  EXPECT_EQ(now["counters"]["spans"][0]["compute_us"], 600 * 200);
+  network.run_for(20 * kSecond);
+  EXPECT_THAT(status()["slow"], IsEmpty());
+}
+
+TEST_F(Liveness, StatusNamesAWorkerBehindASlowLink) {
+  network.set_delay(node_id_of("w9"), node_id_of("c0"), {20 * kMillisecond, 0});
+  network.run_for(2 * kSecond);
+  EXPECT_EQ(status()["slow"][0]["node"], "w9");
+}
+
+TEST_F(Liveness, CountersKeepRisingWhenAPeerRestarts) {
+  send_to("c1", kFirstHubLane, report_of(100, ""));
+  network.run_for(kSecond);
+  crash("c1");
+  start("c1");
+  send_to("c1", kFirstHubLane, report_of(10, ""));
+  network.run_for(kSecond);
+  EXPECT_EQ(status()["counters"]["tokens"], 330);
+}
+
+TEST(PerLayerRoster, TheLiveCoordinatorsHoldTheSpan) {
+  SimulatedGroup group(fernhollow_cluster(LayoutKind::kPerLayer));
+  group.start_all();
+  EXPECT_EQ(group.status()["parts"][0]["holders"], nlohmann::json({"c0", "c1", "c2"}));
+  group.crash("c1");
+  group.network.run_for(kMillisecond);
+  EXPECT_EQ(group.status()["parts"][0]["holders"], nlohmann::json({"c0", "c2"}));
+}
+
+}  // namespace
+}  // namespace moehub

@@ -1,0 +1,184 @@
+#include "plan/planner.h"
+
+#include <map>
+#include <random>
+#include <set>
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "model/presets.h"
+#include "plan/cost_model.h"
+#include "support/cluster_configs.h"
+
+namespace moehub {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::Ge;
+using testing::HasSubstr;
+
+ModelConfig preset(const char* name) { return find_preset(name).value(); }
+
+// Checks every limit, and returns the number of machines that hold each part.
+std::vector<size_t> checked_copies(const std::vector<PartNeed>& needs, const std::vector<Seat>& seats) {
+  std::vector<std::set<uint32_t>> machines(needs.size());
+  for (const Seat& seat : seats) {
+    uint64_t bytes = 0;
+    uint32_t experts = 0;
+    for (const PartId part : seat.parts) {
+      bytes += needs[part].bytes();
+      experts += needs[part].experts;
+      machines[part].insert(seat.machine);
+    }
+    EXPECT_LE(bytes, seat.memory);
+    EXPECT_LE(experts, seat.max_experts);
+  }
+  std::vector<size_t> copies;
+  for (PartId part = 0; part < needs.size(); ++part) {
+    if (needs[part].max_copies > 0) copies.push_back(machines[part].size());
+  }
+  return copies;
+}
+
+struct Planned {
+  Planned(ClusterConfig cluster, const ModelConfig& model)
+      : config(std::move(cluster)),
+        layout(settle_layout(config, model).value()),
+        seats(place_group(config, 0, model, layout).value()),
+        copies(checked_copies(part_needs(layout, model, config.settings), seats)),
+        token_us(predict(config, model, layout, seats, 400).token_us) {}
+
+  ClusterConfig config;
+  Layout layout;
+  std::vector<Seat> seats;
+  std::vector<size_t> copies;
+  double token_us;
+};
+
+ClusterConfig with(ClusterConfig config, const std::vector<std::string>& overrides) {
+  EXPECT_TRUE(apply_overrides(config, overrides));
+  return config;
+}
+
+TEST(Planner, FernhollowIsFiveSpansOfThreeCopies) {
+  const Planned plan(cluster_of(15, {10, 48}), preset("fernhollow"));
+  EXPECT_THAT(plan.layout.spans,
+              ElementsAre(Span{0, 10}, Span{10, 10}, Span{20, 10}, Span{30, 9}, Span{39, 9}));
+  EXPECT_THAT(plan.copies, Each(3));
+  EXPECT_EQ(plan.config.cut, (Cut{LayoutKind::kSpans, 5, 0}));
+  EXPECT_EQ(plan.config.settings.hub_lanes, 2);
+}
+
+TEST(Planner, PerLayerInterleavesWholeLayers) {
+  const Planned plan(with(cluster_of(15, {10, 48}), {"layout=per-layer"}), preset("fernhollow"));
+  EXPECT_EQ(plan.layout.shards.size(), 48);
+  EXPECT_THAT(plan.copies, Each(Ge(3)));
+  EXPECT_EQ(plan.config.settings.hub_lanes, 4);
+  for (const Seat& seat : plan.seats) EXPECT_GE(layers_of(plan.layout, seat.parts).size(), 7);
+}
+
+TEST(Planner, ShardsCoverEveryExpertOnce) {
+  const ModelConfig model = preset("tiny");
+  std::map<std::pair<uint32_t, uint32_t>, int> covered;
+  for (const Shard& shard : make_layout({LayoutKind::kMixed, 3, 5}, model).shards) {
+    for (uint32_t i = 0; i < shard.expert_count; ++i) ++covered[{shard.first_layer, shard.first_expert + i}];
+  }
+  EXPECT_EQ(covered.size(), model.layers * model.experts);
+  EXPECT_THAT(covered, Each(testing::Pair(testing::_, 1)));
+}
+
+TEST(Planner, StandInWorkersAlwaysFit) {
+  for (const char* name : {"tiny", "fernhollow"}) {
+    for (const uint32_t workers : {1, 2, 3, 4, 5, 6, 7, 9, 14, 15, 16, 200}) {
+      for (const char* layout : {"layout=spans", "layout=per-layer", "layout=mixed"}) {
+        const ModelConfig model = preset(name);
+        const Planned plan(with(cluster_of(workers, stand_in_expert_share(model, workers)), {layout}), model);
+        EXPECT_THAT(plan.copies, Each(Ge(std::min(2U, workers)))) << name << workers << layout;
+      }
+    }
+  }
+}
+
+TEST(Planner, OneWorkerWithHalfTheMemoryStillFits) {
+  for (const auto& [workers, gib] :
+       {std::pair(3, 128), std::pair(7, 48), std::pair(14, 32), std::pair(15, 32)}) {
+    const Planned plan(with(cluster_of(workers), {"workers.memory=" + std::to_string(gib) + "GiB",
+                                                  "w1.memory=" + std::to_string(gib / 2) + "GiB"}),
+                       preset("full"));
+    EXPECT_THAT(plan.copies, Each(Ge(2))) << workers;
+  }
+}
+
+TEST(Planner, TooLittleMemoryIsRefusedWithTheShortfall) {
+  ClusterConfig config = with(cluster_of(9), {"workers.memory=32GiB", "layout=spans", "spans=5"});
+  const ModelConfig model = preset("full");
+  const uint64_t lacking = part_needs(make_layout(config.cut, model), model, config.settings)[3].bytes();
+  EXPECT_THAT(settle_layout(config, model).error().message,
+              HasSubstr("short of " + std::to_string(lacking) + " bytes"));
+  config =
+      with(cluster_of(15), {"workers.memory=32GiB", "layout=per-layer", "c1.memory=1GiB", "c0.memory=32GiB"});
+  EXPECT_THAT(settle_layout(config, model).error().message, HasSubstr("coordinator c1 is short of"));
+}
+
+TEST(Planner, LayersAreCutWhenNoWorkerCanHoldOne) {
+  const Planned plan(cluster_of(200, {1, 80}), preset("fernhollow"));
+  EXPECT_GE(plan.config.cut.shards_per_layer, 2);
+  EXPECT_THAT(plan.copies, Each(Ge(2)));
+}
+
+TEST(Planner, AWrittenCutSurvivesNewWorkers) {
+  const Planned before(cluster_of(10, {10, 48}), preset("fernhollow"));
+  ClusterConfig config = parse_cluster_config(format_cluster_config(before.config), "/c.toml").value();
+  for (const char* name : {"big0", "big1", "big2"}) add_node(config, name, Role::kWorker);
+  EXPECT_EQ(Planned(config, preset("fernhollow")).layout, before.layout);
+}
+
+TEST(Planner, CopiesAvoidSharingAMachine) {
+  ClusterConfig config = with(cluster_of(10, {10, 48}), {"layout=spans"});
+  for (int i = 0; i < 10; ++i) node_named(config, "w" + std::to_string(i)).machine = std::to_string(i % 5);
+  EXPECT_THAT(Planned(config, preset("fernhollow")).copies, Each(2));
+}
+
+TEST(Planner, SlowWorkersBringTheirSpanMoreCopies) {
+  const Planned plan(with(cluster_of(11, {10, 48}), {"w1.speed=20", "w2.speed=20"}), preset("fernhollow"));
+  std::vector<uint32_t> speed(5);
+  for (const Seat& seat : plan.seats) speed[seat.parts.at(0)] += seat.speed;
+  EXPECT_THAT(speed, Each(Ge(120)));
+}
+
+TEST(CostModel, RoundTripsSetAFloor) {
+  const ModelConfig model = preset("fernhollow");
+  const Planned spans(with(cluster_of(15, {10, 48}), {"rtt_ms=2"}), model);
+  const Planned per_layer(with(cluster_of(15, {10, 48}), {"rtt_ms=2", "layout=per-layer"}), model);
+  EXPECT_GT(spans.token_us, 3 * 2000);
+  EXPECT_GT(per_layer.token_us, 48 * 2000);
+  EXPECT_LT(spans.token_us, per_layer.token_us / 5);
+  EXPECT_GT(predict(spans.config, model, spans.layout, spans.seats, 4000).token_us, spans.token_us);
+}
+
+TEST(Placement, RandomGroupsKeepEveryLimitAndNeverGiveUpARequiredCopy) {
+  std::mt19937 random(7);
+  for (int round = 0; round < 2000; ++round) {
+    std::vector<PartNeed> needs(1 + random() % 8);
+    for (PartNeed& need : needs) need = {1 + random() % 5, 0, 1, 1.0 + random() % 9, 2, 100};
+    std::vector<Seat> seats(3 + random() % 8);
+    for (uint32_t i = 0; i < seats.size(); ++i) seats[i] = {i + 1, i / 2, 3 + random() % 12, 4, 100};
+    const std::vector<uint32_t> missing = place_required_copies(needs, seats, Moves::kAny);
+    place_extra_copies(needs, seats);
+    const std::vector<size_t> before = checked_copies(needs, seats);
+    for (PartId part = 0; part < needs.size(); ++part) ASSERT_GE(before[part] + missing[part], 2);
+
+    for (PartNeed& need : needs) need.load = 1.0 + random() % 30;
+    for (int moves = 0; move_copy_to_hottest(needs, seats, 1.05); ++moves)
+      ASSERT_LT(moves, 100) << "it flaps";
+    place_required_copies(needs, seats, Moves::kOneEach);
+    const std::vector<size_t> after = checked_copies(needs, seats);
+    for (PartId part = 0; part < needs.size(); ++part)
+      ASSERT_GE(after[part], std::min<size_t>(2, before[part]));
+  }
+}
+
+}  // namespace
+}  // namespace moehub
