@@ -28,6 +28,10 @@ double step_us(const Ledger::Recent& recent) {
   return recent.steps >= kStepsToJudgeBy ? recent.step_us / recent.steps : 0;
 }
 
+double hedged_share(const Ledger::Recent& recent) {
+  return recent.hedged_steps / std::max({recent.steps, recent.hedged_steps, kStepsToJudgeBy});
+}
+
 bool is_avoided(NodeId node, const GroupView& view) {
   return std::ranges::any_of(view.members(), [node](const Member& hub) {
     const auto avoids = [node](const RunnerTimes& runner) { return runner.node == node && runner.avoided; };
@@ -47,10 +51,15 @@ Micros median_round_trip(const GroupView& view) {
 
 std::vector<Straggler> find_stragglers(const GroupView& view, const Ledger& ledger) {
   std::vector<double> step_times;
+  std::vector<double> hedged_shares;
   for (const Member& member : view.members()) {
-    if (const double time = step_us(ledger.recent(member.id)); time > 0) step_times.push_back(time);
+    const Ledger::Recent recent = ledger.recent(member.id);
+    if (step_us(recent) == 0) continue;
+    step_times.push_back(step_us(recent));
+    hedged_shares.push_back(hedged_share(recent));
   }
   const double usual_step = median(step_times);
+  const double usual_hedged = median(hedged_shares);
   const double usual_trip = median_round_trip(view);
 
   std::vector<Straggler> stragglers;
@@ -69,9 +78,8 @@ std::vector<Straggler> find_stragglers(const GroupView& view, const Ledger& ledg
       blame(trip / usual_trip, fmt::format("a round trip takes {:.1f} ms, against {:.1f} ms to most",
                                            trip / 1000, usual_trip / 1000));
     }
-    const double hedged =
-        recent.hedged_steps / std::max({recent.steps, recent.hedged_steps, kStepsToJudgeBy});
-    if (hedged > kSlowHedgedShare) {
+    const double hedged = hedged_share(recent);
+    if (hedged > std::max(kSlowHedgedShare, kSlowFactor * usual_hedged)) {
       blame(hedged / kSlowHedgedShare, fmt::format("standbys ran {:.0f}% of its steps", hedged * 100));
     }
     if (is_avoided(member.id, view)) blame(kSlowFactor, "hubs are keeping streams away from it");
