@@ -19,7 +19,8 @@ T or_throw(Result<T> result) {
 }
 
 bool is_calm(const json& status) {
-  return status.at("health").at("serving") && status.at("coverage").at("complete") &&
+  return status.at("caught_up") && status.at("health").at("serving") &&
+         status.at("coverage").at("complete") &&
          std::ranges::all_of(status.at("nodes"), [](const json& node) { return node.at("state") == "up"; });
 }
 

@@ -318,10 +318,11 @@ class Cluster:
             wait_until(node.healthy, f"{node} to be healthy")
 
     def wait_calm(self):
-        """Until every coordinator serves and sees every node up."""
+        """Until every coordinator serves, has caught up and sees every node up."""
         self.wait_healthy()
         for node in self.serving():
             wait_until(lambda node=node: set(node.states().values()) == {"up"}, f"{node} to see all up")
+            wait_until(lambda node=node: node.status()["caught_up"], f"{node} to catch up")
 
     def bench(self, *arguments, check=True):
         """Runs `moehub bench` with short prompts and returns its JSON report."""

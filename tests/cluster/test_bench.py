@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from harness import REPOSITORY, completion, moehub
+from harness import REPOSITORY, completion, moehub, wait_until
 
 
 class LyingServer(BaseHTTPRequestHandler):
@@ -63,12 +63,15 @@ def test_streams_that_fail_are_counted(start_cluster):
 def test_scheduled_faults_are_inflicted_survived_and_plotted(start_cluster, tmp_path):
     cluster = start_cluster(rtt_ms=2)
     cluster.node("c1").expected_alive = False
-    faults = ["--fault", "0.5:freeze:c0", "2:wake:c0", "2.5:kill:c1", "--slow-worker", "w0"]
+    faults = ["--fault", "0.5:freeze:c0", "2:wake:c0", "2.5:kill:c1", "3:restart:c1", "--slow-worker", "w0"]
     report = cluster.bench(
         "--users", 12, "--max-tokens", 5000, "--warmup", 0, "--seconds", 4, "--check", 2, *faults
     )
-    assert [fault["fault"] for fault in report["faults"]] == ["freeze c0", "wake c0", "kill c1"]
+    assert [fault["fault"] for fault in report["faults"]] == ["freeze c0", "wake c0", "kill c1", "restart c1"]
     assert not cluster.node("c1").alive()
+    wait_until(cluster.node("c1").healthy, "the new c1")
+    cluster.stop()
+    assert not cluster.node("c1").healthy()
     assert report["resumes"] >= 4
     assert sum(step["tokens"] for step in report["timeline"]) == report["tokens"]
 
