@@ -65,9 +65,8 @@ struct Shortfall {
   std::string message;
 };
 
-// Places the required copies in `seats`.
-Shortfall find_shortfall(const ClusterConfig& config, GroupId group, const ModelConfig& model,
-                         const Layout& layout, std::vector<Seat>& seats) {
+Shortfall coordinators_shortfall(const ClusterConfig& config, GroupId group, const ModelConfig& model,
+                                 const Layout& layout) {
   const uint64_t hub_bytes = coordinator_bytes(layout, model, config.settings);
   for (const NodeConfig* node : config.coordinators(group)) {
     if (node->memory >= hub_bytes) continue;
@@ -75,11 +74,17 @@ Shortfall find_shortfall(const ClusterConfig& config, GroupId group, const Model
     return {bytes, fmt::format("coordinator {} is short of {} bytes of memory: the {} layout needs {} there",
                                node->name, bytes, layout_name(layout.kind), hub_bytes)};
   }
+  return {};
+}
+
+// Places the required copies in `seats`.
+Shortfall find_shortfall(const ClusterConfig& config, GroupId group, const ModelConfig& model,
+                         const Layout& layout, std::vector<Seat>& seats) {
   const std::vector<PartNeed> needs = part_needs(layout, model, config.settings);
   const std::vector<uint32_t> missing = place_required_copies(needs, seats, Moves::kAny);
   uint64_t bytes = 0;
   for (PartId part = 0; part < needs.size(); ++part) bytes += missing[part] * needs[part].bytes();
-  if (bytes == 0) return {};
+  if (bytes == 0) return coordinators_shortfall(config, group, model, layout);
   return {bytes,
           fmt::format("group {} is short of {} bytes: its {} workers have no room, within their memory and "
                       "max_expert_share, for {} copies of the model on different machines with caches "
