@@ -9,7 +9,8 @@
 namespace moehub {
 namespace {
 
-constexpr Micros kWriteRetry = 250 * kMillisecond;
+constexpr Micros kWriteRetry = 500 * kMillisecond;
+constexpr Micros kStuckWrite = 5 * kSecond;
 
 }  // namespace
 
@@ -41,6 +42,10 @@ Micros Committer::poll() {
   if (retry_at_ != kNever && clock_.now() >= retry_at_) {
     retry_at_ = kNever;
     write(std::move(failed_batch_));
+  }
+  if (busy_ && error_.empty() && clock_.now() - began_at_ > kStuckWrite) {
+    MOEHUB_PROBE("records.write_stuck");
+    set_error(fmt::format("a write has not finished in {} s", kStuckWrite / kSecond));
   }
   if (busy_ || (marked_.empty() && batch_.empty() && !group_.standing_changed())) return retry_at_;
 
@@ -101,11 +106,15 @@ void Committer::write(Store::Entries batch) {
   store_.write(std::move(batch), [this](Result<> outcome, Store::Entries failed_batch) {
     if (outcome) return on_written();
     MOEHUB_PROBE("records.write_failed");
-    if (error_.empty()) spdlog::error("cannot write the stream store: {}", outcome.error().message);
-    error_ = std::move(outcome.error().message);
+    set_error(std::move(outcome.error().message));
     failed_batch_ = std::move(failed_batch);
     retry_at_ = clock_.now() + kWriteRetry;
   });
+}
+
+void Committer::set_error(std::string error) {
+  if (error_.empty()) spdlog::error("cannot write the stream store: {}", error);
+  error_ = std::move(error);
 }
 
 void Committer::on_written() {

@@ -47,6 +47,7 @@ class Committer {
   void fold_old_slots();
   void add_record(Record& record);
   void write(Store::Entries batch);
+  void set_error(std::string error);
   void on_written();
 
   Records& records_;

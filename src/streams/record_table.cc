@@ -205,8 +205,12 @@ bool RecordTable::expire_ended() {
 }
 
 void RecordTable::load(const StreamId& id) {
-  read_copies({id}, [this](std::vector<RecordCopy> copies) {
-    for (RecordCopy& copy : copies) {
+  // Asking a slow disk again would only make it slower.
+  if (!loading_.insert(id).second) return;
+  read_copies({id}, [this, id](Result<std::vector<RecordCopy>> copies) {
+    loading_.erase(id);
+    if (!copies) return;
+    for (RecordCopy& copy : *copies) {
       const EndedEntry* entry = find_ended(copy.id);
       if (records_.contains(copy.id) || entry == nullptr || entry->length != copy.progress.saved) continue;
       Record& record = insert(Record(std::move(copy)));
@@ -216,8 +220,7 @@ void RecordTable::load(const StreamId& id) {
   });
 }
 
-void RecordTable::read_copies(const std::vector<StreamId>& ids,
-                              std::function<void(std::vector<RecordCopy>)> done) {
+void RecordTable::read_copies(const std::vector<StreamId>& ids, CopiesDone done) {
   std::vector<std::string> keys;
   std::vector<RecordCopy> copies;
   for (const StreamId& id : ids) {
@@ -231,7 +234,10 @@ void RecordTable::read_copies(const std::vector<StreamId>& ids,
   if (keys.empty()) return done(std::move(copies));
   store_.read(std::move(keys), [copies = std::move(copies),
                                 done = std::move(done)](Result<Store::Entries> found) mutable {
-    if (!found) return spdlog::error("cannot read the stream store: {}", found.error().message);
+    if (!found) {
+      spdlog::error("cannot read the stream store: {}", found.error().message);
+      return done(tl::unexpected(found.error()));
+    }
     for (size_t i = 0; i < found->size(); i += 2) {
       RecordCopy copy{*id_in((*found)[i].key)};
       // A record that expired meanwhile is simply missing.

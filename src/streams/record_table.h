@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,8 @@ class RecordTable {
     virtual void on_record_changed(Record& record) = 0;
     virtual void on_record_durable(Record& record, const DiskReport& report) = 0;
   };
+
+  using CopiesDone = std::function<void(Result<std::vector<RecordCopy>>)>;
 
   RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, Observer& observer, Micros retention,
               uint32_t log_slots);
@@ -50,8 +53,8 @@ class RecordTable {
   // Lets a record leave memory if nothing needs it. Only poll() removes it.
   void release(const Record& record) { releasing_.push_back(record.id); }
 
-  // `done` gets those that are held and unexpired, now or later; it is not called if the disk fails.
-  void read_copies(const std::vector<StreamId>& ids, std::function<void(std::vector<RecordCopy>)> done);
+  // `done` gets those that are held and unexpired, now or later.
+  void read_copies(const std::vector<StreamId>& ids, CopiesDone done);
   ChangeCursor head() const { return {changes_, ended_.head()}; }
   RecordChanges changes_after(ChangeCursor cursor) const;
   // Learns what it can from a peer's summary alone.
@@ -84,6 +87,7 @@ class RecordTable {
   EndedIndex ended_;
   Committer committer_;
   std::vector<StreamId> releasing_;
+  std::set<StreamId> loading_;
   uint64_t changes_ = 0;
   bool ready_ = false;
   std::string start_error_;

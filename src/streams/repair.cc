@@ -67,8 +67,8 @@ void Repair::on_fetch(Seat from, const FetchRecords& fetch) {
   if (fetch.ids.size() > kRecordsPerFetch) return;
   table_.read_copies(fetch.ids,
                      [this, from, session = group_.session(from), number = fetch.number](auto copies) {
-                       if (group_.session(from) == session)
-                         group_.send(only(from), RecordCopies{number, std::move(copies)});
+                       if (copies && group_.session(from) == session)
+                         group_.send(only(from), RecordCopies{number, std::move(*copies)});
                      });
 }
 

@@ -115,6 +115,8 @@ class Replica::Parts final : private RecordTable::Observer {
   void on_record_changed(Record& record) override {
     if (record.watch == WatchState::kNone && openings_.contains(record.id) && !table.is_expired(record)) {
       record.watch = WatchState::kOpening;
+      // Peers that hold it already have nothing to commit, and so would not report.
+      if (record.origin.keyed || !openings_.at(record.id).creating) exchange.ask(record.id, 0);
     }
     exchange.announce(record);
     exchange.review(record);
@@ -194,8 +196,6 @@ class Replica::Parts final : private RecordTable::Observer {
     if (record == nullptr) return;
     opening.sent = true;
     exchange.push(*record);
-    // Peers that hold it already have nothing to commit, and so would not report.
-    if (record->origin.keyed) exchange.ask(id, 0);
   }
 
   void tell_listener() {

@@ -5,10 +5,11 @@
 #include <atomic>
 #include <chrono>
 #include <mutex>
+#include <shared_mutex>
 
 #include <fmt/format.h>
 #include <rocksdb/db.h>
-#include <rocksdb/table.h>
+
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
@@ -46,12 +47,8 @@ Bytes bytes_of(const rocksdb::Slice& slice) { return {slice.data(), slice.data()
 
 class RocksStore final : public Store {
  public:
-  RocksStore(std::unique_ptr<rocksdb::DB> db, fs::path folder, std::function<void()> wake,
-             uint64_t reserve_bytes)
-      : db_(std::move(db)),
-        folder_(std::move(folder)),
-        wake_(std::move(wake)),
-        reserve_bytes_(reserve_bytes) {
+  RocksStore(fs::path folder, std::function<void()> wake, uint64_t reserve_bytes)
+      : folder_(std::move(folder)), wake_(std::move(wake)), reserve_bytes_(reserve_bytes) {
     asio::post(writer_, [] { pthread_setname_np(pthread_self(), "store-write"); });
     asio::post(reader_, [] { pthread_setname_np(pthread_self(), "store-read"); });
     check_space();
@@ -63,9 +60,21 @@ class RocksStore final : public Store {
     reader_.join();
   }
 
+  // After a failed write RocksDB refuses all others, so that is followed by opening it again.
+  Result<> open() {
+    const std::unique_lock lock(db_mutex_);
+    db_.reset();
+    rocksdb::DB* db = nullptr;
+    const rocksdb::Status status = rocksdb::DB::Open(tuned_options(), folder_.string(), &db);
+    db_.reset(db);
+    return checked(status);
+  }
+
   void write(Entries batch, WriteDone done) override {
     asio::post(writer_, [this, batch = std::move(batch), done = std::move(done)]() mutable {
-      const Result<> outcome = write_now(batch);
+      const Result<> outcome =
+          (write_failed_ ? open() : Result<>()).and_then([&] { return write_now(batch); });
+      write_failed_ = !outcome;
       if (outcome) batch.clear();
       complete([outcome, batch = std::move(batch), done = std::move(done)]() mutable {
         done(outcome, std::move(batch));
@@ -132,7 +141,10 @@ class RocksStore final : public Store {
   void run_read(ReadDone done, Read read) {
     asio::post(reader_, [this, done = std::move(done), read = std::move(read)]() mutable {
       Entries entries;
-      Result<Entries> found = checked(read(entries)).map([&] { return std::move(entries); });
+      const std::shared_lock lock(db_mutex_);
+      const rocksdb::Status status =
+          db_ ? read(entries) : rocksdb::Status::IOError("closed after a failed write");
+      Result<Entries> found = checked(status).map([&] { return std::move(entries); });
       complete([done = std::move(done), found = std::move(found)]() mutable { done(std::move(found)); });
     });
   }
@@ -155,7 +167,9 @@ class RocksStore final : public Store {
     });
   }
 
-  const std::unique_ptr<rocksdb::DB> db_;
+  std::unique_ptr<rocksdb::DB> db_;  // replaced only by the writer
+  std::shared_mutex db_mutex_;
+  bool write_failed_ = false;
   const fs::path folder_;
   const std::function<void()> wake_;
   const uint64_t reserve_bytes_;
@@ -173,18 +187,15 @@ class RocksStore final : public Store {
 
 Result<std::unique_ptr<Store>> open_rocks_store(const fs::path& folder, std::function<void()> wake,
                                                 uint64_t reserve_bytes) {
-  const auto refuse = [&](const std::string& why) {
-    return fail(fmt::format("cannot open the stream store in {}: {}", folder.string(), why));
-  };
   std::error_code error;
   fs::create_directories(folder, error);
   if (!error) fs::permissions(folder, fs::perms::owner_all, error);
-  if (error) return refuse(error.message());
-  rocksdb::DB* db = nullptr;
-  const rocksdb::Status status = rocksdb::DB::Open(tuned_options(), folder.string(), &db);
-  if (!status.ok()) return refuse(status.ToString());
-  return std::make_unique<RocksStore>(std::unique_ptr<rocksdb::DB>(db), folder, std::move(wake),
-                                      reserve_bytes);
+  if (error)
+    return fail(fmt::format("cannot make the stream store {}: {}", folder.string(), error.message()));
+  auto store = std::make_unique<RocksStore>(folder, std::move(wake), reserve_bytes);
+  if (const Result<> opened = store->open(); !opened)
+    return fail("cannot open the stream store " + opened.error().message);
+  return store;
 }
 
 }  // namespace moehub

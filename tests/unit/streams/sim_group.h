@@ -3,10 +3,12 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include <spdlog/spdlog.h>
 
+#include "streams/recovery.h"
 #include "streams/replica.h"
 #include "support/memory_store.h"
 #include "support/sim_network.h"
@@ -16,14 +18,15 @@ namespace moehub {
 inline Token true_token(const StreamId& id, uint32_t index) { return (id.low * 31 + index * 7919) % 4096; }
 
 // A replica on a simulated lane and disk, which remembers what its listener was told.
-class SimMember final : public RecordListener {
+class SimMember final : public RecordListener, private Transport {
  public:
   SimMember(SimNetwork& network, NodeId node, ReplicaOptions options)
       : node(node), network_(network), lane_(network.lane(Address::of(node))), options_(std::move(options)) {}
 
   void start() {
+    Transport& transport = *this;
     store_ = std::make_unique<MemoryStore>(disk, lane_, network_.random()());
-    replica_ = std::make_unique<Replica>(options_, lane_, lane_, *store_, *this, network_.random()());
+    replica_ = std::make_unique<Replica>(options_, lane_, transport, *store_, *this, network_.random()());
     lane_.add(*replica_);
   }
   void crash() {
@@ -51,11 +54,19 @@ class SimMember final : public RecordListener {
 
   const NodeId node;
   MemoryDisk disk;
+  // What it sends of these kinds to these members is lost without notice.
+  std::set<std::pair<NodeId, MessageKind>> muted;
   std::map<StreamId, OpenFailure> failures;
   std::function<void(const RecordView&)> on_view;
   std::function<void(const StreamId&, OpenFailure)> on_failure;
 
  private:
+  Address self() const override { return lane_.self(); }
+  size_t queued_bytes(Address to) const override { return lane_.queued_bytes(to); }
+  void send_bytes(Address to, MessageKind kind, ByteView body) override {
+    if (!muted.contains({to.node(), kind})) lane_.send_bytes(to, kind, body);
+  }
+
   SimNetwork& network_;
   SimLane& lane_;
   ReplicaOptions options_;
@@ -72,6 +83,23 @@ inline std::vector<std::unique_ptr<SimMember>> make_members(SimNetwork& network,
   for (NodeId node = 1; node <= size; ++node)
     members.push_back(std::make_unique<SimMember>(network, node, options));
   return members;
+}
+
+// The length of each record that a start from this disk would find.
+inline std::map<StreamId, uint32_t> stored_lengths(MemoryDisk disk) {
+  struct Hurry : Clock {
+    Micros now() const override { return time += kSecond; }
+    Micros wall() const override { return time; }
+    mutable Micros time = 0;
+  } clock;
+  MemoryStore store(disk, clock, 1);
+  std::map<StreamId, uint32_t> lengths;
+  recover(store, [&](const Result<Recovered>& found) {
+    for (const auto& [id, entry] : found.value().ended) lengths[id] = entry.length;
+    for (const auto& [id, record] : found.value().unfinished) lengths[id] = record.length();
+  });
+  store.poll();
+  return lengths;
 }
 
 inline Request make_request(Micros wall, uint32_t max_tokens) {

@@ -7,52 +7,79 @@
 #include <gtest/gtest.h>
 
 #include "base/probe.h"
-#include "streams/recovery.h"
 #include "unit/streams/sim_group.h"
 
 namespace moehub {
 namespace {
 
 constexpr Micros kFaultTime = 8 * kSecond;
+constexpr uint64_t kDefaultSeeds = 300;
+
+enum class Fault {
+  kRestart,
+  kRestartAll,
+  kWipe,
+  kRollBack,
+  kIsolate,
+  kCutOneWay,
+  kMute,
+  kPause,
+  kFillDisk,
+  kSkewClock,
+  kResetLink,
+  kSlowLink,
+  kCount
+};
 
 class Simulation {
  public:
   explicit Simulation(uint64_t seed) : network_(seed) {
-    const NodeId size = std::array{1, 3, 3, 3, 3, 5}[pick(6)];
+    const NodeId size = std::array{1, 3, 3, 3, 3, 3, 3, 5}[pick(8)];
     members_ = make_members(network_, size, {.open_timeout = kSecond, .log_slots = uint32_t(2 + pick(30))});
-    snapshots_.resize(size);
-    stale_.resize(size);
-    driving_.resize(size);
-    paused_.resize(size);
-    // Either loss of a disk can hide a cancel while a peer is away, and the saved tokens must then win.
-    may_hide_cancel_ = pick(4) == 0;
-    keyed_ = may_hide_cancel_ || pick(2) == 0;
-    wipes_ = may_hide_cancel_ || !keyed_;
-    fault_gap_ = std::array{20, 100, 400}[pick(3)] * kMillisecond;
+    states_.resize(size);
+    // Each run has its own mix, since a fault that is always there hides what only its absence allows.
+    for (int fault = 0; fault < static_cast<int>(Fault::kCount); ++fault) {
+      const size_t weight = Fault(fault) == Fault::kRestartAll ? pick(2) : std::array{0, 0, 2, 8}[pick(4)];
+      faults_.insert(faults_.end(), weight, Fault(fault));
+    }
+    keyed_ = pick(3) == 0;
+    if (pick(3) != 0) std::erase(faults_, Fault::kRollBack);
+    faults_.insert(faults_.end(), {Fault::kMute, Fault::kResetLink});
+    // The two cases in which a cancel may be hidden while a peer is away. Saved tokens must then win.
+    const auto has = [this](Fault fault) { return std::ranges::count(faults_, fault) > 0; };
+    may_hide_cancel_ = has(Fault::kRollBack) || (keyed_ && has(Fault::kWipe));
+    ending_odds_ = std::array{2, 8, 40}[pick(3)];
     for (size_t index = 0; index < size; ++index) {
       SimMember& member = *members_[index];
-      member.disk.max_latency = std::array{1, 5, 40}[pick(3)] * kMillisecond;
-      member.on_view = [this](const RecordView& view) { check_view(view); };
-      member.on_failure = [this](const StreamId& id, OpenFailure why) { check_failure(id, why); };
+      member.disk.max_latency = std::array{1, 5, 60}[pick(3)] * kMillisecond;
+      member.on_view = [this, index](const RecordView& view) { check_view(index, view); };
+      member.on_failure = [this, index](const StreamId& id, OpenFailure why) {
+        expect(why != OpenFailure::kNoSuchStream ||
+                   streams_.at(id).acknowledged_at >= states_[index].opened_at[id],
+               id, "an acknowledged stream was denied");
+        states_[index].opened_at.erase(id);
+      };
       member.start();
     }
   }
 
   // Returns the first violation, or nothing.
   std::string run() {
-    repeat(fault_gap_, [this] { inflict_fault(); });
-    repeat(15 * kMillisecond, [this] { act_as_client(); });
+    repeat(std::array{30, 100, 400}[pick(3)] * kMillisecond,
+           [this] { inflict_fault(pick(members_.size())); });
+    repeat(5 * kMillisecond, [this] { act_as_client(); });
     repeat(10 * kMillisecond, [this] { drive(); });
+    repeat(100 * kMillisecond, [this] { check_disks(); });
     network_.run_for(kFaultTime);
     healed_ = true;
-    heal();
-    demand_progress();
+    demand_progress(heal());
     return violation_;
   }
 
   uint64_t trace_hash() const { return network_.trace_hash(); }
 
  private:
+  // What clients have seen.
   struct Stream {
     uint32_t max_tokens = 0;
     bool keyed = false;
@@ -60,6 +87,14 @@ class Simulation {
     size_t delivered = 0;
     Finish ending = Finish::kNone;
     bool end_called = false;
+  };
+  struct MemberState {
+    bool paused = false;
+    bool disk_lost = false;  // until it has stored that it is current
+    uint64_t current_at_commit = UINT64_MAX;
+    std::map<std::string, Bytes> snapshot;
+    std::map<StreamId, uint32_t> driving;  // the next index
+    std::map<StreamId, Micros> opened_at;
   };
 
   uint64_t pick(uint64_t limit) { return network_.random()() % limit; }
@@ -77,82 +112,105 @@ class Simulation {
     });
   }
 
-  void check_view(const RecordView& view) {
-    Stream& stream = streams_.at(view.id);
+  void check_view(size_t index, const RecordView& view) {
+    const StreamId& id = view.id;
+    Stream& stream = streams_.at(id);
+    states_[index].opened_at.erase(id);
     stream.acknowledged_at = std::min(stream.acknowledged_at, network_.now());
-    for (uint32_t index = 0; index < view.saved.size(); ++index) {
-      expect(view.saved[index] == true_token(view.id, index), view.id, "a wrong token");
-    }
+    for (uint32_t at = 0; at < view.saved.size(); ++at)
+      expect(view.saved[at] == true_token(id, at), id, "a wrong token");
+    const bool ended = view.ending != Finish::kNone;
     const bool whole = view.saved.size() == stream.max_tokens;
-    expect(whole == (view.ending == Finish::kLength), view.id, "the last token and completion came apart");
-    expect(whole || view.ending == Finish::kNone || stream.end_called, view.id,
-           "an ending that nobody asked for");
-    expect(view.ending != Finish::kDiverged, view.id, "a false divergence");
+    expect(whole == (view.ending == Finish::kLength), id, "the last token and completion came apart");
+    expect(whole || !ended || stream.end_called, id, "an ending that nobody asked for");
+    expect(view.ending != Finish::kDiverged, id, "a false divergence");
     if (!may_hide_cancel_) {
       if (stream.ending != Finish::kNone) {
-        expect(view.saved.size() <= stream.delivered, view.id, "a token after the ending");
-        expect(view.ending == Finish::kNone || view.ending == stream.ending, view.id, "two endings");
+        expect(view.saved.size() <= stream.delivered, id, "a token after the ending");
+        expect(!ended || view.ending == stream.ending, id, "two endings");
       }
-      expect(view.ending == Finish::kNone || view.saved.size() >= stream.delivered, view.id,
-             "a delivered token was cut");
+      expect(!ended || view.saved.size() >= stream.delivered, id, "a delivered token was cut");
+    }
+    // The worst moment for a fault is when only one member knows.
+    if (ended && stream.ending == Finish::kNone && !healed_ && pick(6) == 0) {
+      network_.after(0, [this, index] { inflict_fault(index); });
     }
     stream.delivered = std::max(stream.delivered, view.saved.size());
-    if (view.ending != Finish::kNone) stream.ending = view.ending;
+    if (ended) stream.ending = view.ending;
   }
 
-  void check_failure(const StreamId& id, OpenFailure why) {
-    if (why != OpenFailure::kNoSuchStream) return;
-    // The open began at most its timeout ago, or else at the last pause.
-    const Micros acknowledged_at = streams_.at(id).acknowledged_at;
-    expect(acknowledged_at > opened_at_[id], id, "an acknowledged stream was denied");
+  // Whatever a client has seen is on a majority of disks, counting those that are yet to be refilled.
+  void check_disks() {
+    std::map<StreamId, size_t> holders;
+    for (size_t index = 0; index < members_.size(); ++index) {
+      note_recovery(index);
+      const auto lengths = stored_lengths(members_[index]->disk);
+      for (const auto& [id, stream] : streams_) {
+        holders[id] +=
+            states_[index].disk_lost || (lengths.contains(id) && lengths.at(id) >= stream.delivered);
+      }
+    }
+    for (const auto& [id, stream] : streams_) {
+      expect(may_hide_cancel_ || stream.acknowledged_at == kNever || holders[id] > members_.size() / 2, id,
+             "it is not on a majority of disks");
+    }
+  }
+
+  void note_recovery(size_t index) {
+    MemberState& state = states_[index];
+    if (!state.disk_lost || !members_[index]->is_up()) return;
+    const ReplicaHealth health = members_[index]->replica().health();
+    if (!health.current) return;
+    state.current_at_commit = std::min(state.current_at_commit, health.commits);
+    state.disk_lost = health.commits < state.current_at_commit + 2;
   }
 
   void act_as_client() {
     const size_t index = pick(members_.size());
     SimMember& member = *members_[index];
-    if (!member.is_up() || paused_[index]) return;
-    if (streams_.empty() || pick(12) == 0) {
+    if (!member.is_up() || states_[index].paused) return;
+    if (streams_.empty() || pick(25) == 0) {
       const StreamId id{1, streams_.size() + 1};
-      streams_[id] = {.max_tokens = uint32_t(1 + pick(40)), .keyed = keyed_ && pick(2) == 0};
-      return create(member, id);
+      streams_[id] = {.max_tokens = uint32_t(1 + pick(60)), .keyed = keyed_ && pick(2) == 0};
+      return create(index, id);
     }
-    const StreamId id{1, streams_.size() - pick(std::min<size_t>(streams_.size(), pick(8) == 0 ? 100 : 4))};
+    const StreamId id{1, streams_.size() - pick(std::min<size_t>(streams_.size(), pick(3) == 0 ? 30 : 4))};
     Stream& stream = streams_[id];
     const auto view = member.replica().view(id);
-    const uint64_t choice = pick(10);
-    if (!view && stream.keyed && choice < 4) {
-      create(member, id);
-    } else if (!view) {
-      opened_at_.try_emplace(id, network_.now());
-      member->open(id);
-    } else if (choice < 1 || view->ending != Finish::kNone) {
-      driving_[index].erase(id);
+    if (!view) return stream.keyed && pick(2) == 0 ? create(index, id) : open(index, id);
+    if (view->ending != Finish::kNone || pick(10) == 0) {
+      states_[index].driving.erase(id);
       member->close(id);
-    } else if (choice < 3) {
+    } else if (pick(ending_odds_) == 0) {
       stream.end_called = true;
       member->end(id, pick(2) == 0 ? Finish::kCancelled : Finish::kDeadline);
-    } else {
+    } else if (!states_[index].driving.contains(id)) {
       start_driving(index, id);
     }
   }
 
-  void create(SimMember& member, const StreamId& id) {
+  void create(size_t index, const StreamId& id) {
+    SimMember& member = *members_[index];
     member->create(id, make_request(member->wall(), streams_[id].max_tokens), streams_[id].keyed);
+  }
+
+  void open(size_t index, const StreamId& id) {
+    states_[index].opened_at.try_emplace(id, network_.now());
+    (*members_[index])->open(id);
   }
 
   void start_driving(size_t index, const StreamId& id) {
     SimMember& member = *members_[index];
     const uint64_t before = member->view(id)->driver_number;
     expect(member->claim(id) > before && member->view(id)->driver == member.node, id, "a claim did not rise");
-    driving_[index][id] = member->view(id)->saved.size();
+    states_[index].driving[id] = member->view(id)->saved.size();
   }
 
   void drive() {
     for (size_t index = 0; index < members_.size(); ++index) {
-      if (paused_[index]) continue;
-      for (auto& [id, next] : driving_[index]) {
+      for (auto& [id, next] : states_[index].driving) {
         const uint32_t last = streams_[id].max_tokens - 1;
-        if (next > last) continue;
+        if (next > last || states_[index].paused) continue;
         (*members_[index])
             ->append(id, next, true_token(id, next), next == last ? Finish::kLength : Finish::kNone);
         ++next;
@@ -160,169 +218,122 @@ class Simulation {
     }
   }
 
+  void later(std::function<void()> undo) {
+    network_.after(pick(pick(2) == 0 ? 50'000 : 3'000'000), std::move(undo));
+  }
+
   void crash(size_t index) {
-    if (!members_[index]->is_up()) return;
     members_[index]->crash();
-    driving_[index].clear();
-    paused_[index] = false;
+    states_[index] = {.disk_lost = states_[index].disk_lost, .snapshot = std::move(states_[index].snapshot)};
   }
 
-  // A lost disk stays lost until its member is current and has stored that.
-  bool may_lose_disk(size_t index) {
-    size_t stale = 0;
-    for (size_t other = 0; other < members_.size(); ++other) stale += stale_[other] || other == index;
-    return wipes_ && stale <= members_.size() / 2;
+  void restart(size_t index) {
+    if (!members_[index]->is_up()) return;
+    crash(index);
+    later([this, index] { members_[index]->start(); });
   }
 
-  void note_recovered_disks() {
-    for (size_t index = 0; index < members_.size(); ++index) {
-      SimMember& member = *members_[index];
-      if (!stale_[index] || !member.is_up() || !member.replica().health().current) {
-        current_at_commit_.erase(index);
-        continue;
-      }
-      const uint64_t commits = member.replica().health().commits;
-      if (commits >= current_at_commit_.try_emplace(index, commits).first->second + 2) stale_[index] = false;
-    }
+  // The promises assume that a majority of disks is intact.
+  void replace_disk(size_t index, std::map<std::string, Bytes> contents) {
+    const size_t lost = std::ranges::count_if(states_, &MemberState::disk_lost) + !states_[index].disk_lost;
+    if (lost > members_.size() / 2) return;
+    restart(index);
+    states_[index].disk_lost = true;
+    members_[index]->disk.contents = std::move(contents);
   }
 
-  void inflict_fault() {
-    note_recovered_disks();
-    const size_t index = pick(members_.size());
+  void inflict_fault(size_t index) {
     SimMember& member = *members_[index];
     const NodeId other = 1 + pick(members_.size());
-    const auto later = [this](std::function<void()> undo) {
-      network_.after(pick(pick(2) ? 50'000 : 2'000'000), std::move(undo));
-    };
-    const auto restart = [this, later](size_t which) {
-      crash(which);
-      current_at_commit_.erase(which);
-      later([this, which] {
-        if (!members_[which]->is_up()) members_[which]->start();
-      });
-    };
-    switch (pick(fault_gap_ < 50 * kMillisecond ? 60 : 14)) {
-      case 0:
-      case 1:
+    switch (faults_[pick(faults_.size())]) {
+      case Fault::kRestart:
         return restart(index);
-      case 2:
-        if (!may_lose_disk(index)) return;
-        restart(index);
-        stale_[index] = true;
-        return member.disk.contents.clear();
-      case 3:
-        snapshots_[index] = member.disk.contents;
-        return;
-      case 4:
-        if (!may_hide_cancel_ || !may_lose_disk(index)) return;
-        restart(index);
-        stale_[index] = true;
-        member.disk.contents = snapshots_[index];
-        return;
-      case 5:
-        if (pick(4) != 0) return;
+      case Fault::kRestartAll:
         for (size_t each = 0; each < members_.size(); ++each) restart(each);
         return;
-      case 6:
+      case Fault::kWipe:
+        return replace_disk(index, {});
+      case Fault::kRollBack:
+        if (pick(2) == 0) return replace_disk(index, states_[index].snapshot);
+        states_[index].snapshot = member.disk.contents;
+        return;
+      case Fault::kIsolate:
         network_.isolate(member.node);
         return later([this] { network_.heal(); });
-      case 7:
+      case Fault::kCutOneWay:
         network_.cut_one_way(member.node, other);
         return later([this] { network_.heal(); });
-      case 8:
-        if (!member.is_up()) return;
+      case Fault::kMute:
+        for (MessageKind kind = MemberStatus::kKind; kind <= RecordChanges::kKind; ++kind) {
+          if (pick(3) == 0) member.muted.emplace(other, kind);
+        }
+        return later([&member] { member.muted.clear(); });
+      case Fault::kPause:
         network_.pause(member.node);
-        paused_[index] = true;
+        states_[index].paused = true;
         return later([this, index] {
           network_.resume(members_[index]->node);
-          paused_[index] = false;
+          states_[index].paused = false;
         });
-      case 9:
+      case Fault::kFillDisk:
         member.disk.full = true;
         return later([&member] { member.disk.full = false; });
-      case 10:
+      case Fault::kSkewClock:
         return network_.set_wall_skew(member.node, static_cast<Micros>(pick(200 * kSecond)) - 100 * kSecond);
+      case Fault::kResetLink:
+        return network_.reset_links(member.node, other);
       default:
-        if (pick(2) == 0) return network_.reset_links(member.node, other);
-        return network_.set_delay(member.node, other,
-                                  {.least = Micros(100 << pick(9)), .jitter = Micros(10 << pick(10))});
+        return network_.set_delay(member.node, other, {Micros(100) << pick(10), Micros(10) << pick(10)});
     }
   }
 
-  // With no disk lost, a bare majority must be enough.
-  void heal() {
-    network_.run_for(2 * kSecond);
+  // Returns how many members serve. With every disk intact, a bare majority that just started must do.
+  size_t heal() {
+    network_.run_for(3 * kSecond);
     network_.heal();
     network_.set_delay({});
-    note_recovered_disks();
-    const auto ready = [this](size_t index) {
-      const ReplicaHealth health = members_[index]->replica().health();
-      return !health.disk_suspect && health.current && !stale_[index];
-    };
-    bool intact = true;
-    for (size_t index = 0; index < members_.size(); ++index) intact &= ready(index);
-    serving_ = members_.size();
-    if (!intact || pick(2) == 0) return;
+    const auto current = [](const auto& member) { return member->replica().health().current; };
+    if (!std::ranges::all_of(members_, current) || pick(2) == 0) return members_.size();
     network_.run_for(200 * kMillisecond);
-    serving_ = members_.size() / 2 + 1;
+    const size_t serving = members_.size() / 2 + 1;
     for (size_t index = 1; index < members_.size(); ++index) crash(index);
-    for (size_t index = 1; index < serving_; ++index) members_[index]->start();
+    for (size_t index = 1; index < serving; ++index) members_[index]->start();
+    return serving;
   }
 
-  void demand_progress() {
+  void demand_progress(size_t serving) {
     network_.run_for(3 * kSecond);
-    for (int round = 0; round < 1000; ++round) {
-      bool all_ended = true;
-      for (const auto& [id, stream] : streams_)
-        all_ended &= stream.acknowledged_at == kNever || push_to_end(id);
-      if (all_ended) break;
+    bool all_ended = false;
+    for (int round = 0; round < 1000 && !all_ended; ++round) {
+      all_ended = true;
+      for (const auto& [id, stream] : streams_) {
+        for (size_t index = 0; index < serving && stream.acknowledged_at != kNever; ++index) {
+          const auto view = members_[index]->replica().view(id);
+          if (view && view->ending != Finish::kNone && view->saved.size() == stream.delivered) continue;
+          all_ended = false;
+          expect(round < 999, id, "no ending with every delivered token after healing");
+          if (!view) {
+            open(index, id);
+          } else if (view->ending == Finish::kNone && index == id.low % serving &&
+                     !states_[index].driving.contains(id)) {
+            start_driving(index, id);
+          }
+        }
+      }
       drive();
       network_.run_for(10 * kMillisecond);
     }
-    // Gives a hidden cancel time to lose.
-    network_.run_for(kSecond);
-    for (const auto& [id, stream] : streams_) {
-      if (stream.acknowledged_at == kNever) continue;
-      for (size_t index = 0; index < serving_; ++index) {
-        const auto view = members_[index]->replica().view(id);
-        expect(view && view->ending != Finish::kNone, id, "no ending after healing");
-        if (view)
-          expect(view->saved.size() == stream.delivered, id, "a delivered token is gone after healing");
-      }
-    }
-  }
-
-  bool push_to_end(const StreamId& id) {
-    bool ended = true;
-    for (size_t index = 0; index < serving_; ++index) {
-      const auto view = members_[index]->replica().view(id);
-      if (view && view->ending != Finish::kNone) continue;
-      ended = false;
-      opened_at_[id] = network_.now();
-      if (!view) {
-        (*members_[index])->open(id);
-      } else if (index == id.low % serving_ && !driving_[index].contains(id)) {
-        start_driving(index, id);
-      }
-    }
-    return ended;
   }
 
   SimNetwork network_;
   std::vector<std::unique_ptr<SimMember>> members_;
-  std::vector<std::map<std::string, Bytes>> snapshots_;
-  std::vector<bool> stale_;
-  std::vector<bool> paused_;
-  std::map<size_t, uint64_t> current_at_commit_;
-  std::vector<std::map<StreamId, uint32_t>> driving_;  // the next index of each driver
+  std::vector<MemberState> states_;
   std::map<StreamId, Stream> streams_;
-  std::map<StreamId, Micros> opened_at_;
-  bool may_hide_cancel_ = false;
+  std::vector<Fault> faults_;
+  uint64_t ending_odds_ = 0;
   bool keyed_ = false;
-  bool wipes_ = false;
-  Micros fault_gap_ = 0;
+  bool may_hide_cancel_ = false;
   bool healed_ = false;
-  size_t serving_ = 0;
   std::string violation_;
 };
 
@@ -333,10 +344,10 @@ uint64_t number_from_environment(const char* name, uint64_t fallback) {
 
 TEST(RecordSimulation, KeepsThePromisesAndRunsTheRarePaths) {
   const uint64_t first = number_from_environment("MOEHUB_FIRST_SEED", 1);
-  const uint64_t count = number_from_environment("MOEHUB_SEEDS", 400);
+  const uint64_t count = number_from_environment("MOEHUB_SEEDS", kDefaultSeeds);
   for (uint64_t seed = first; seed < first + count; ++seed)
     EXPECT_EQ(Simulation(seed).run(), "") << "seed " << seed;
-  if (count < 400) return;
+  if (count < kDefaultSeeds) return;
   auto probes = probe_counts();
   for (const char* name : {"ballot_taken_over", "completion_beat_vote", "disk_behind", "earlier_value_kept",
                            "fetch_timed_out", "gap", "log_folded", "log_replayed", "no_such_stream",

@@ -1,0 +1,2 @@
+add_executable(records_bench bench/records_bench.cc)
+target_link_libraries(records_bench moehub_streams moehub_net)

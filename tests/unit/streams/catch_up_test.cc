@@ -1,0 +1,187 @@
+#include "unit/streams/group_fixture.h"
+
+namespace moehub {
+namespace {
+
+class CatchUp : public GroupFixture {
+ protected:
+  // C holds the request, and only A and B the first ten tokens.
+  void leave_c_behind() {
+    create(a_);
+    wait();
+    network_.isolate(c_.node);
+    wait(3 * kSecond);
+    drive(a_, 10);
+  }
+  void replace_a_by_c() {
+    a_.crash();
+    network_.heal();
+    wait(3 * kSecond);
+  }
+};
+
+TEST_F(CatchUp, TwoDieAndOneComesBack) {
+  create(a_);
+  drive(a_, 10);
+  b_.crash();
+  c_.crash();
+  drive(a_, 20);
+  b_.start();
+  wait();
+  EXPECT_EQ(saved(a_), 20);
+  EXPECT_FALSE(b_->health().catching_up);
+  EXPECT_FALSE(b_->health().current);
+}
+
+TEST_F(CatchUp, AnOlderStreamIsCutShortOnlyByCurrentMembers) {
+  create(a_);
+  c_.crash();
+  restart(b_);
+  wait();
+  cancel(a_);
+  drive(a_, 10);
+  EXPECT_EQ(ending(a_), Finish::kNone);
+  EXPECT_EQ(saved(a_), 10);
+  EXPECT_EQ(open(a_, {9, 9}), OpenFailure::kUnavailable);
+
+  c_.start();
+  wait();
+  EXPECT_EQ(ending(a_), Finish::kCancelled);
+  EXPECT_EQ(open(a_, {9, 9}), OpenFailure::kNoSuchStream);
+}
+
+TEST_F(CatchUp, AWipedMemberBesideALaggingOneServesOnlyNewStreams) {
+  leave_c_behind();
+  b_.crash();
+  replace_a_by_c();
+  wipe(b_);
+  wait();
+  EXPECT_TRUE(b_->health().disk_suspect);
+  EXPECT_EQ(open(c_), OpenFailure::kUnavailable);
+  const StreamId fresh{1, 2};
+  create(c_, fresh);
+  restart(b_);
+  wait();
+  drive(c_, 5, fresh);
+  EXPECT_EQ(saved(c_, fresh), 5);
+  EXPECT_EQ(open(c_), OpenFailure::kUnavailable);
+
+  a_.start();
+  wait();
+  ASSERT_EQ(open(b_), std::nullopt);
+  EXPECT_EQ(saved(b_), 10);
+}
+
+TEST_F(CatchUp, APeerNoticesARolledBackDisk) {
+  const auto old_disk = b_.disk.contents;
+  leave_c_behind();
+  b_.crash();
+  replace_a_by_c();
+  restart(b_, old_disk);
+  wait();
+  EXPECT_TRUE(b_->health().disk_suspect);
+  EXPECT_EQ(open(c_), OpenFailure::kUnavailable);
+}
+
+TEST_F(CatchUp, SavedTokensWinOverACancelThatARollbackHid) {
+  create(a_);
+  wait();
+  const auto old_disk = b_.disk.contents;
+  c_.crash();
+  cancel(a_);
+  ASSERT_EQ(ending(a_), Finish::kCancelled);
+  a_.crash();
+  restart(b_, old_disk);
+  c_.start();
+  ASSERT_EQ(open(c_), std::nullopt);
+  drive(c_, 10);
+  a_.start();
+  wait();
+  ASSERT_EQ(open(a_), std::nullopt);
+  EXPECT_EQ(ending(a_), Finish::kNone);
+  EXPECT_EQ(saved(a_), 10);
+}
+
+TEST_F(CatchUp, AnAnswerOfAnEarlierBootIsNotCounted) {
+  create(b_);
+  open(a_);
+  wait();
+  // A hears that B has ten tokens, but never gets them.
+  mute(b_, a_);
+  mute(b_, c_);
+  b_.muted.erase({a_.node, DiskReports::kKind});
+  drive(b_, 10);
+  wipe(b_);
+  b_.muted.clear();
+  wait();
+  mute(a_, b_);
+  mute(a_, c_);
+  drive(a_, 10);
+  EXPECT_EQ(saved(a_), 0);
+}
+
+TEST_F(CatchUp, MergesAgainAfterTheLastGreeting) {
+  c_.crash();
+  wipe(b_);
+  wait();
+  // What A took in after B first read it could still be counted by C together with B's old answers.
+  mute(a_, b_);
+  c_.start();
+  wait();
+  EXPECT_FALSE(b_->health().current);
+  a_.muted.clear();
+  wait();
+  EXPECT_TRUE(b_->health().current);
+}
+
+TEST_F(CatchUp, DeclaringAPeerLostEndsTheWaitUntilItReturns) {
+  create(a_);
+  EXPECT_FALSE(a_->declare_lost(c_.node));
+  c_.crash();
+  wipe(b_);
+  wait();
+  drive(a_, 10);
+  ASSERT_EQ(saved(a_), 0);
+  ASSERT_TRUE(a_->declare_lost(c_.node));
+  wait();
+  EXPECT_EQ(saved(a_), 10);
+  restart(a_);
+  restart(b_);
+  wait();
+  EXPECT_TRUE(b_->health().current);
+  EXPECT_THAT(b_->health().lost, testing::ElementsAre(c_.node));
+  c_.start();
+  wait();
+  EXPECT_THAT(b_->health().lost, testing::IsEmpty());
+}
+
+TEST_F(CatchUp, EveryDiskCanBeReplacedInTurn) {
+  constexpr uint64_t kStreams = 1200;
+  for (uint64_t n = 0; n < kStreams; ++n) {
+    create(a_, {2, n});
+    a_->append({2, n}, 0, n, Finish::kStop);
+    a_->close({2, n});
+  }
+  for (const auto& member : members_) {
+    wait(100 * kMillisecond);
+    wipe(*member);
+    ASSERT_TRUE(network_.run_until([&] { return !member->replica().health().catching_up; }));
+  }
+  for (uint64_t n = 0; n < kStreams; ++n) {
+    ASSERT_EQ(open(c_, {2, n}), std::nullopt);
+    ASSERT_THAT(c_->view({2, n})->saved, testing::ElementsAre(n));
+  }
+}
+
+TEST_F(CatchUp, RefusesAnotherMembersDiskAndAnotherFormat) {
+  restart(a_, b_.disk.contents);
+  c_.disk.contents.at(key_of(KeyKind::kVersion))[0] = 99;
+  restart(c_);
+  wait();
+  EXPECT_THAT(a_->health().store_error, testing::HasSubstr("another coordinator"));
+  EXPECT_THAT(c_->health().store_error, testing::HasSubstr("version 99"));
+  EXPECT_FALSE(b_->health().has_majority);
+}
+
+}  // namespace
+}  // namespace moehub

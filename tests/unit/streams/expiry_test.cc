@@ -1,0 +1,100 @@
+#include "unit/streams/group_fixture.h"
+
+namespace moehub {
+namespace {
+
+class Expiry : public GroupFixture {
+ protected:
+  static constexpr Micros kRetention = 5 * kSecond;
+
+  Expiry() : GroupFixture({.retention = kRetention, .log_slots = 8}) {}
+
+  void finish(const StreamId& id) {
+    drive(a_, kMaxTokens, id);
+    a_->close(id);
+  }
+  static size_t records(const SimMember& member) {
+    const ReplicaHealth health = member.replica().health();
+    return health.finished_records + health.unfinished_records;
+  }
+};
+
+TEST_F(Expiry, LeavesNothingBehindButRunningStreams) {
+  create(a_);
+  for (uint64_t n = 0; n < 300; ++n) {
+    create(a_, {2, n});
+    finish({2, n});
+  }
+  EXPECT_EQ(open(b_, {2, 299}), std::nullopt);
+  b_->close({2, 299});
+  wait(kRetention + kSecond);
+  EXPECT_EQ(open(b_, {2, 299}), OpenFailure::kNoSuchStream);
+  for (const auto& member : members_) {
+    EXPECT_EQ(records(*member), 1);
+    // The version, the header, the log, and one record's two keys.
+    EXPECT_LE(member->disk.contents.size(), 2 + 8 + 2);
+  }
+}
+
+TEST_F(Expiry, AnUnfinishedRecordGoesAfterItsDeadline) {
+  Request request = make_request(a_->wall(), kMaxTokens);
+  request.deadline_wall = request.created_wall + kSecond;
+  a_->create(kId, request, false);
+  wait();
+  a_->close(kId);
+  EXPECT_EQ(records(b_), 1);
+  wait(kRetention);
+  for (const auto& member : members_) EXPECT_EQ(stored_lengths(member->disk).size(), 0);
+}
+
+TEST_F(Expiry, ALaggingMemberDoesNotBringARecordBack) {
+  create(a_);
+  wait();
+  network_.isolate(c_.node);
+  finish(kId);
+  wait(2 * kRetention);
+  network_.heal();
+  wait();
+  for (const auto& member : members_) EXPECT_EQ(open(*member), OpenFailure::kNoSuchStream);
+  EXPECT_EQ(records(c_), 0);
+}
+
+TEST_F(Expiry, AnOldDiskDoesNotBringARecordBack) {
+  create(a_);
+  wait();
+  const auto old_disk = c_.disk.contents;
+  finish(kId);
+  wait(2 * kRetention);
+  restart(c_, old_disk);
+  wait();
+  for (const auto& member : members_) EXPECT_EQ(records(*member), 0);
+}
+
+TEST_F(Expiry, AKeyJoinsItsStreamUntilThatExpiresAndThenStartsAnother) {
+  c_.crash();
+  create(a_, kId, true);
+  cancel(a_);
+  a_->close(kId);
+  create(b_, kId, true);
+  EXPECT_EQ(ending(b_), Finish::kCancelled);
+  b_->close(kId);
+  wait(kRetention);
+  create(b_, kId, true);
+  drive(b_, kMaxTokens);
+  EXPECT_EQ(ending(b_), Finish::kLength);
+}
+
+TEST_F(Expiry, OneWildClockExpiresNothingAndPassesNoDeadline) {
+  create(a_);
+  network_.set_wall_skew(c_.node, 24 * 3600 * kSecond);
+  finish(kId);
+  wait();
+  EXPECT_TRUE(c_->health().clock_far_off);
+  EXPECT_FALSE(a_->health().clock_far_off);
+  EXPECT_FALSE(c_->has_passed(a_->wall() + kSecond));
+  EXPECT_TRUE(c_->has_passed(a_->wall() - kSecond));
+  EXPECT_EQ(open(c_), std::nullopt);
+}
+
+}  // namespace
+}  // namespace moehub

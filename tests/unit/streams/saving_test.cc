@@ -1,0 +1,193 @@
+#include "unit/streams/group_fixture.h"
+
+namespace moehub {
+namespace {
+
+using Saving = GroupFixture;
+using Endings = GroupFixture;
+
+TEST_F(Saving, AFollowerSeesTheDriversClaimAndTokens) {
+  create(a_);
+  ASSERT_EQ(open(b_), std::nullopt);
+  const uint64_t number = a_->claim(kId);
+  drive(a_, kMaxTokens - 1);
+  EXPECT_EQ(saved(b_), kMaxTokens - 1);
+  EXPECT_EQ(b_->view(kId)->driver, a_.node);
+  EXPECT_GT(b_->claim(kId), number);
+  drive(b_, kMaxTokens);
+  EXPECT_EQ(ending(a_), Finish::kLength);
+}
+
+TEST_F(Saving, NeedsOnlyTheFastestMajority) {
+  a_.disk.min_latency = a_.disk.max_latency = 60 * kSecond;
+  create(a_);
+  drive(a_, 10);
+  EXPECT_EQ(saved(a_), 10);
+  wait(6 * kSecond);
+  EXPECT_THAT(a_->health().store_error, testing::HasSubstr("has not finished"));
+}
+
+TEST_F(Saving, PausesWithoutAMajorityAndSaysSo) {
+  create(a_);
+  b_.crash();
+  c_.disk.full = true;
+  drive(a_, 10);
+  a_->create({1, 2}, make_request(a_->wall(), 1), false);
+  wait(4 * kSecond);
+  EXPECT_EQ(saved(a_), 0);
+  EXPECT_FALSE(a_->health().has_majority);
+  EXPECT_THAT(c_->health().store_error, testing::HasSubstr("no space"));
+  EXPECT_EQ(a_.failures.at({1, 2}), OpenFailure::kUnavailable);
+
+  c_.disk.full = false;
+  wait();
+  EXPECT_EQ(saved(a_), 10);
+  EXPECT_TRUE(a_->health().has_majority);
+}
+
+TEST_F(Saving, ARequestThatOnlyItsMakerHoldsHasAnUnknownOutcome) {
+  network_.isolate(a_.node);
+  a_->create(kId, make_request(a_->wall(), 1), false);
+  wait(4 * kSecond);
+  EXPECT_EQ(a_.failures.at(kId), OpenFailure::kOutcomeUnknown);
+}
+
+TEST_F(Saving, DiskIsLowOnceNoMajorityHasRoom) {
+  b_.disk.low = true;
+  wait();
+  EXPECT_TRUE(b_->health().disk_low);
+  EXPECT_FALSE(a_->health().disk_low);
+  c_.disk.low = true;
+  wait();
+  EXPECT_TRUE(a_->health().disk_low);
+}
+
+TEST_F(Saving, ManyStreamsShareAFewMessages) {
+  constexpr uint64_t kStreams = 500;
+  for (uint64_t n = 0; n < kStreams; ++n) create(a_, {2, n});
+  wait();
+  size_t messages = 0;
+  network_.on_send = [&](Address, const Envelope& envelope) {
+    messages += envelope.kind != MemberStatus::kKind;
+  };
+  for (uint64_t n = 0; n < kStreams; ++n) a_->append({2, n}, 0, 5, Finish::kNone);
+  wait(10 * kMillisecond);
+  EXPECT_EQ(saved(a_, {2, kStreams - 1}), 1);
+  EXPECT_EQ(messages, 2 + 3 * 2);
+
+  wait();
+  messages = 0;
+  const uint64_t commits = a_->health().commits;
+  wait(10 * kSecond);
+  EXPECT_EQ(messages, 0);
+  EXPECT_EQ(a_->health().commits, commits);
+}
+
+TEST_F(Saving, APausedMemberDoesNotTakeItsPeersForDead) {
+  mute(b_, a_);
+  b_.muted.emplace(a_.node, MemberStatus::kKind);
+  network_.pause(a_.node);
+  wait(10 * kSecond);
+  network_.resume(a_.node);
+  wait(50 * kMillisecond);
+  EXPECT_TRUE(a_->is_alive(b_.node));
+  wait(kSecond);
+  EXPECT_FALSE(a_->is_alive(b_.node));
+}
+
+TEST_F(Endings, ACancelStopsAnotherMembersDriving) {
+  create(a_);
+  drive(a_, 10);
+  open(b_);
+  cancel(b_);
+  drive(a_, kMaxTokens);
+  EXPECT_EQ(ending(a_), Finish::kCancelled);
+  EXPECT_EQ(saved(a_), 10);
+}
+
+TEST_F(Endings, ASealedMemberAcknowledgesNoSaveEvenOfTokensThatItHolds) {
+  create(a_);
+  open(c_);
+  // B gets C's ballot and its value, but C never learns that it won.
+  network_.cut(a_.node, c_.node);
+  c_->end(kId, Finish::kCancelled);
+  network_.on_send = [&](Address, const Envelope& envelope) {
+    if (envelope.from.node() == b_.node && envelope.kind == DiskReports::kKind) b_.disk.full = true;
+  };
+  wait(10 * kMillisecond);
+  network_.on_send = {};
+  drive(a_, 10);
+  b_.disk.full = false;
+  wait();
+  EXPECT_EQ(ending(c_), Finish::kCancelled);
+  EXPECT_EQ(ending(a_), Finish::kCancelled);
+  EXPECT_EQ(saved(a_), saved(c_));
+}
+
+TEST_F(Endings, AChosenValueOutlivesItsProposer) {
+  create(a_);
+  drive(a_, 10);
+  open(c_);
+  // Only A hears enough to know that the cancel is chosen.
+  network_.cut(a_.node, c_.node);
+  mute(b_, c_);
+  a_.muted.emplace(b_.node, DiskReports::kKind);
+  a_->end(kId, Finish::kCancelled);
+  ASSERT_TRUE(network_.run_until([&] { return ending(a_) == Finish::kCancelled; }));
+  a_.crash();
+  b_.muted.clear();
+  drive(c_, kMaxTokens);
+  wait();
+  EXPECT_EQ(ending(c_), Finish::kCancelled);
+  EXPECT_EQ(saved(c_), 10);
+}
+
+TEST_F(Endings, ACompleteAnswerThatOnlyItsDriverSawBeatsALaterCancel) {
+  create(a_);
+  open(c_);
+  network_.cut(a_.node, c_.node);
+  mute(b_, c_);
+  mute(a_, b_);
+  a_.muted.erase({b_.node, TokenRuns::kKind});
+  drive(a_, kMaxTokens);
+  ASSERT_EQ(ending(a_), Finish::kLength);
+  a_.crash();
+  b_.muted.clear();
+  cancel(c_);
+  EXPECT_EQ(ending(c_), Finish::kLength);
+  EXPECT_EQ(saved(c_), kMaxTokens);
+}
+
+TEST_F(Endings, ADifferentTokenStopsTheStreamAndKeepsWhatWasSaved) {
+  create(a_);
+  open(c_);
+  network_.isolate(c_.node);
+  drive(a_, 10);
+  c_->append(kId, 0, true_token(kId, 0) + 1, Finish::kNone);
+  wait(100 * kMillisecond);
+  network_.heal();
+  wait();
+  for (SimMember* member : {&a_, &c_}) {
+    ASSERT_EQ(ending(*member), Finish::kDiverged);
+    ASSERT_EQ(saved(*member), 10);
+    EXPECT_EQ(member->replica().view(kId)->saved[0], true_token(kId, 0));
+  }
+}
+
+TEST_F(Endings, TwoDriversThatDisagreeAtOnceNeverBothDeliver) {
+  create(a_);
+  open(b_);
+  c_.crash();
+  a_.muted.emplace(b_.node, TokenRuns::kKind);
+  b_.muted.emplace(a_.node, TokenRuns::kKind);
+  a_->append(kId, 0, 1, Finish::kNone);
+  b_->append(kId, 0, 2, Finish::kNone);
+  wait();
+  for (SimMember* member : {&a_, &b_}) {
+    EXPECT_EQ(ending(*member), Finish::kDiverged);
+    EXPECT_EQ(saved(*member), 0);
+  }
+}
+
+}  // namespace
+}  // namespace moehub
