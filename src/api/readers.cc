@@ -170,7 +170,7 @@ void Readers::sweep(Micros now) {
     if (entry.answered) continue;
     entry.reader.send_comment_if_quiet_since(now - keep_alive + period, now);
     if (!entry.reader.reading().caller->revoked()) continue;
-    entry.reader.fail({401, "invalid_api_key", "the API key has been revoked"});
+    entry.reader.fail({.status = 401, .code = "invalid_api_key", .message = "the API key has been revoked", .resumable = true});
     make_due(id, entry);
   }
 }

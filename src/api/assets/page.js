@@ -4,6 +4,7 @@
 
 const POLL_MS = 1000;
 const HISTORY_POINTS = 60;
+const WARNINGS_SHOWN = 4;
 const ANSWER_TOKENS = 200;
 
 const byId = (id) => document.getElementById(id);
@@ -123,6 +124,9 @@ function showCluster(status) {
   byId("nodes").replaceChildren(...status.nodes.map((node) => nodeRow(node, status)));
 
   const warnings = [...status.at_risk, ...status.slow.map(({ node, reason }) => `${node} is slow: ${reason}`)];
+  if (warnings.length > WARNINGS_SHOWN) {
+    warnings.push(`and ${warnings.splice(WARNINGS_SHOWN - 1).length} more: see moehub status`);
+  }
   byId("warnings").replaceChildren(...warnings.map((warning) => element("li", warning)));
   byId("warnings").hidden = warnings.length === 0;
 
