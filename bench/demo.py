@@ -19,7 +19,7 @@ def main(moehub: str, *bench_options: str) -> int:
     checked = min(cores * 2, 32)
     if users < FULL_USERS:
         print(
-            f"This machine has {cores} cores, so the load is scaled down from {FULL_USERS} users to {users}."
+            f"Under {FULL_CORES} cores here, so the load is scaled down from {FULL_USERS} users to {users}."
         )
     print("Starting 3 coordinators and 15 workers, with 0.3 ms added to each round trip.", flush=True)
     with local_cluster(Path(moehub), "--preset", "fernhollow") as folder:
