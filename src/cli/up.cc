@@ -58,7 +58,13 @@ CommandAction declare(CLI::App& app) {
          },
          "Any key of the cluster file: retention_s=5, workers.threads=2, w0.memory=1GiB")
       ->type_name("KEY=VALUE");
-  return [options] { return run_local_cluster(*options).map([&] { stop_restarted_nodes(options->dir); }); };
+  return [options] {
+    return run_local_cluster(*options).map([&] {
+      stop_restarted_nodes(options->dir);
+      // Its presence means that the cluster can answer.
+      std::filesystem::remove(options->dir / "nodes.json");
+    });
+  };
 }
 
 const Command kUp("up", "Run a whole cluster on this machine", declare);

@@ -28,6 +28,8 @@ class CoordinatorRole final : public NodeRole {
 
   Result<> open(const TensorSource& source, Network& network) {
     LaneHost& control = network.lane(kControlLane);
+    if (spec_.layout.kind == LayoutKind::kPerLayer)
+      spdlog::info("loading attention, routers and shared experts");
     return HubWeights::load(source, spec_.layout, available_cores())
         .and_then([&](HubWeights weights) {
           weights_ = std::move(weights);

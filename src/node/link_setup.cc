@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "base/files.h"
 
@@ -16,6 +17,9 @@ Result<std::string> read_secret(const std::string& path) {
     secret.erase(secret.find_last_not_of(" \t\r\n") + 1);
     if (secret.size() < kShortestSecret)
       return fail(fmt::format("{}: the cluster secret needs at least {} bytes", path, kShortestSecret));
+    using std::filesystem::perms;
+    if ((std::filesystem::status(path).permissions() & perms::others_read) != perms::none)
+      spdlog::warn("{}: every user of this machine can read the cluster secret; run chmod 600 on it", path);
     return secret;
   });
 }

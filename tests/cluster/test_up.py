@@ -78,11 +78,21 @@ def test_an_existing_folder_comes_back_with_its_streams_and_key(start_cluster):
     first = cluster.coordinators[0].stream(completion(2)).read()
     before = cluster.api_key, [node.url for node in cluster.coordinators]
     cluster.stop()
+    assert not (cluster.dir / "nodes.json").exists()
     assert "--preset tiny" in moehub("up", "--dir", cluster.dir, "--preset", "medium", check=False).stderr
     cluster.start()
     assert (cluster.api_key, [node.url for node in cluster.coordinators]) == before
     assert cluster.coordinators[1].resume(first.stream_id).read().tokens == first.tokens
     assert cluster.coordinators[1].resume(first.stream_id, key=None).status == 401
+
+
+def test_an_existing_folder_can_change_its_layout(start_cluster):
+    cluster = start_cluster(layout="spans")
+    cluster.stop()
+    cluster._argv[cluster._argv.index("spans")] = "per-layer"
+    cluster.start()
+    assert cluster.coordinators[0].status()["layout"]["kind"] == "per-layer"
+    assert_answers(cluster)
 
 
 @pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
@@ -164,9 +174,9 @@ def test_a_damaged_weight_file_is_named_and_keeps_the_worker_out(start_cluster, 
 
 
 def test_groups_share_the_workers(start_cluster):
-    cluster = start_cluster(groups=2, workers=5, coordinators=1)
+    cluster = start_cluster(groups=2, workers=5, coordinators=1, spares=1)
     nodes = json.loads((cluster.dir / "nodes.json").read_text())["nodes"]
-    assert [node["group"] for node in nodes] == [0, 1, 0, 0, 0, 1, 1]
+    assert [node["group"] for node in nodes] == [0, 1, 0, 0, 0, 1, 1, None]
     assert_answers(cluster)
 
 

@@ -36,6 +36,7 @@ Result<std::unique_ptr<Readiness>> Readiness::watch(const LocalCluster& cluster)
           if (node.role == Role::kCoordinator)
             self->unready_[Address::of(node.id())] = node.name + " is starting";
         }
+        wire::encode(StatusQuery{}, self->query_);
         self->network_ = std::move(network);
         self->lane_ = &self->network_->lane(kControlLane);
         self->lane_->add(*self);
@@ -62,7 +63,8 @@ void Readiness::on_message(const Envelope& envelope) {
 Micros Readiness::poll() {
   if (clock_.now() < ask_at_) return ask_at_;
   const std::lock_guard lock(mutex_);
-  for (const auto& [coordinator, awaited] : unready_) lane_->send(coordinator, StatusQuery{++queries_});
+  for (const auto& [coordinator, awaited] : unready_)
+    lane_->send_bytes(coordinator, StatusQuery::kKind, query_);
   // A large cluster is slow enough to start without being asked all the time.
   return ask_at_ = clock_.now() + (20 + 5 * unready_.size()) * kMillisecond;
 }

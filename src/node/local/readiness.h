@@ -26,7 +26,7 @@ class Readiness final : private Actor {
 
   SystemClock clock_;
   Micros ask_at_ = 0;
-  uint64_t queries_ = 0;
+  Bytes query_;
   mutable std::mutex mutex_;
   std::map<Address, Result<std::string>> unready_;
   std::unique_ptr<Network> network_;
