@@ -13,9 +13,6 @@ namespace {
 
 // Below this no part is worth a move, and the measurement is mostly fixed costs.
 constexpr double kBusyWorker = 0.5;
-// Measured loads wander; estimated ones do not.
-constexpr double kMeasuredMargin = 1.25;
-constexpr double kEstimatedMargin = 1.05;
 // A lull does not undo what was learnt under load.
 constexpr Micros kMeasurementLife = 600 * kSecond;
 constexpr Micros kClaimTimeout = 400 * kMillisecond;
@@ -137,8 +134,8 @@ void Proposer::improve(std::vector<Seat>& seats, bool settled) {
     next_rebalance_ = now + settings.rebalance_interval;
   } else if (now >= next_rebalance_) {
     next_rebalance_ = now + settings.rebalance_interval;
-    const double margin = measured ? kMeasuredMargin : kEstimatedMargin;
-    if (move_copy_to_hottest(needs, seats, margin)) MOEHUB_PROBE("membership.hot_part_copied");
+    const Loads loads = measured ? Loads::kMeasured : Loads::kEstimated;
+    if (move_copy_to_hottest(needs, seats, loads)) MOEHUB_PROBE("membership.hot_part_copied");
   }
   improved_ = settled && seats == before ? seats : std::vector<Seat>();
 }
@@ -178,6 +175,7 @@ void Proposer::send_assignments(bool resend) {
     // A worker that has just started is not kept waiting for the next roll call.
     if (!news && has != 0 && !(resend && (has != plan_ || !released.empty()))) continue;
     target.plan = plan_;
+    target.urgent = !view_.missing_parts().empty();
     target.released = std::move(released);
     transport_.send(Address::of(node), target);
   }

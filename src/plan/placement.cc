@@ -11,6 +11,10 @@ namespace moehub {
 namespace {
 
 constexpr uint32_t kCopiesLeftByAMove = 2;
+constexpr uint32_t kComfortableCopies = 3;
+// Measured loads wander; estimated ones do not.
+constexpr double kMeasuredMargin = 1.25;
+constexpr double kEstimatedMargin = 1.05;
 
 // The seats, with the running totals that each choice needs.
 class Board {
@@ -31,6 +35,8 @@ class Board {
 
   uint32_t copies(PartId part) const { return holders_[part].domains.size(); }
   uint32_t required(PartId part) const { return std::min<uint32_t>(needs_[part].min_copies, domain_count_); }
+  bool is_thin(PartId part) const { return holders_[part].count < kComfortableCopies; }
+  bool is_plentiful(PartId part) const { return holders_[part].count > kComfortableCopies; }
   bool wants_more(PartId part) const { return holders_[part].count < needs_[part].max_copies; }
   double pressure(PartId part, double lost_speed = 0) const {
     return needs_[part].load / std::max(holders_[part].speed - lost_speed, 1e-9);
@@ -200,7 +206,8 @@ void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& s
   std::vector<PartId> open(needs.size());
   std::iota(open.begin(), open.end(), 0);
   while (!open.empty()) {
-    const auto part = std::ranges::max_element(open, {}, [&](PartId each) { return board.pressure(each); });
+    const auto part = std::ranges::max_element(
+        open, {}, [&](PartId each) { return std::pair(board.is_thin(each), board.pressure(each)); });
     const auto seat = board.best_seat(*part, [&](size_t) { return board.wants_more(*part); });
     if (seat) {
       board.add(*seat, *part);
@@ -210,18 +217,24 @@ void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& s
   }
 }
 
-bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<Seat>& seats, double margin) {
+bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<Seat>& seats, Loads loads) {
   Board board(needs, seats);
+  const bool estimated = loads == Loads::kEstimated;
+  const auto need = [&](PartId part) {
+    return std::pair(estimated && board.is_thin(part), board.pressure(part));
+  };
   std::optional<PartId> hot;
   for (PartId part = 0; part < needs.size(); ++part) {
     const bool can_grow = board.wants_more(part) && board.copies(part) > 0;
-    if (can_grow && (!hot || board.pressure(part) > board.pressure(*hot))) hot = part;
+    if (can_grow && (!hot || need(part) > need(*hot))) hot = part;
   }
   if (!hot) return false;
-  const double limit = board.pressure(*hot) / margin;
+  const bool for_survival = need(*hot).first;
+  const double limit = board.pressure(*hot) / (estimated ? kEstimatedMargin : kMeasuredMargin);
   for (size_t seat = 0; seat < seats.size(); ++seat) {
     const auto give_up = [&](PartId other, std::optional<size_t>&) {
-      return board.is_extra(seat, other) && board.pressure(other, seats[seat].speed) < limit;
+      return board.is_extra(seat, other) && (!estimated || board.is_plentiful(other)) &&
+             (for_survival || board.pressure(other, seats[seat].speed) < limit);
     };
     if (board.swap_in(seat, *hot, give_up)) return true;
   }

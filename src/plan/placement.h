@@ -47,11 +47,15 @@ enum class Moves : uint8_t {
 std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& seats,
                                             Moves moves);
 
-// Fills the remaining room, each copy going to the part with the most load for its holders' speed.
+// Fills the remaining room. Each copy goes to the part with the most load for its holders' speed, but every
+// part gets a third before any gets a fourth: with three, streams still have a standby after one loss.
 void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& seats);
 
-// Turns one extra copy of a cool part into a copy of the hottest, if the cool one stays `margin` times
-// cooler than the hot one was, which is why no later call undoes it. False if nothing moved.
-bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<Seat>& seats, double margin);
+enum class Loads : uint8_t { kEstimated, kMeasured };
+
+// Turns one extra copy of a cool part into a copy of the hottest, if the cool one stays cooler than the hot
+// one was by a margin, which is why no later call undoes it. Only measured loads can outweigh a third copy.
+// False if nothing moved.
+bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<Seat>& seats, Loads loads);
 
 }  // namespace moehub

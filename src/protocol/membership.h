@@ -74,6 +74,7 @@ struct Assignment {
   uint64_t plan = 0;
   std::vector<PartId> parts;
   std::vector<PartId> released;  // two others have confirmed keeping these under `plan`
+  bool urgent = false;           // a part has no holder, so streams are paused and cannot move off
   bool dismissed = false;        // a spare leaves the group once it holds nothing
 };
 

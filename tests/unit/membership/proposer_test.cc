@@ -43,6 +43,8 @@ TEST(Proposer, NothingIsAssignedWithoutAMajority) {
 TEST(Proposer, LostCopiesAreRestoredFromExtraOnesAfterTheGrace) {
   SimulatedGroup group(fernhollow_cluster());
   group.start_all();
+  // Paused streams cannot move, so the parts that make way do not wait for them.
+  for (const NodeConfig* worker : group.config.workers(0)) group.host(worker->name).streams = 1;
   for (const std::string& name : group.holders_of(3)) group.crash(name);
   group.network.run_for(4 * kSecond);
   EXPECT_THAT(group.copies(), ElementsAre(3, 3, 3, 0, 3));

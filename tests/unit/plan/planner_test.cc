@@ -141,6 +141,11 @@ TEST(Planner, CopiesAvoidSharingAMachine) {
   EXPECT_THAT(Planned(config, preset("fernhollow")).copies, Each(2));
 }
 
+TEST(Planner, EveryPartGetsAThirdCopyBeforeTheHeaviestGetsAFourth) {
+  EXPECT_THAT(Planned(with(cluster_of(6, {1, 2}), {"spans=2"}), preset("tiny")).copies, ElementsAre(3, 3));
+  EXPECT_THAT(Planned(with(cluster_of(7, {1, 2}), {"spans=2"}), preset("tiny")).copies, ElementsAre(3, 4));
+}
+
 TEST(Planner, SlowWorkersBringTheirSpanMoreCopies) {
   const Planned plan(with(cluster_of(11, {10, 48}), {"w1.speed=20", "w2.speed=20"}), preset("fernhollow"));
   std::vector<uint32_t> speed(5);
@@ -171,7 +176,8 @@ TEST(Placement, RandomGroupsKeepEveryLimitAndNeverGiveUpARequiredCopy) {
     for (PartId part = 0; part < needs.size(); ++part) ASSERT_GE(before[part] + missing[part], 2);
 
     for (PartNeed& need : needs) need.load = 1.0 + random() % 30;
-    for (int moves = 0; move_copy_to_hottest(needs, seats, 1.05); ++moves)
+    const Loads loads = round % 2 == 0 ? Loads::kEstimated : Loads::kMeasured;
+    for (int moves = 0; move_copy_to_hottest(needs, seats, loads); ++moves)
       ASSERT_LT(moves, 100) << "it flaps";
     place_required_copies(needs, seats, Moves::kOneEach);
     const std::vector<size_t> after = checked_copies(needs, seats);
