@@ -10,7 +10,7 @@
 
 namespace moehub {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, precision_bits, buckets, count, sum, max)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, buckets, count, sum, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimelineStep, tokens, gaps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultFigures, name, at, longest_pause, gaps, bystander_gaps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Figures, begin, end, users, tokens, gaps, first_token_waits, slowest_rate,
