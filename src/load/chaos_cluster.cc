@@ -93,7 +93,7 @@ void ChaosCluster::refuse_writes(const LocalNode& node, bool on) {
   rlimit limit{};
   getrlimit(RLIMIT_FSIZE, &limit);
   if (on) limit.rlim_cur = 0;
-  if (!node.process.alive() || prlimit(node.process.pid(), RLIMIT_FSIZE, &limit, nullptr) != 0) {
+  if (node.process.alive() && prlimit(node.process.pid(), RLIMIT_FSIZE, &limit, nullptr) != 0) {
     throw ChaosFailure(fmt::format("cannot limit the file size of {}", node.name));
   }
 }

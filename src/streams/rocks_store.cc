@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <array>
 #include <atomic>
 #include <chrono>
 #include <mutex>
@@ -9,6 +10,7 @@
 
 #include <fmt/format.h>
 #include <rocksdb/db.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -22,6 +24,19 @@ namespace fs = std::filesystem;
 
 constexpr auto kSpaceCheckPeriod = std::chrono::seconds(1);
 
+// In place of RocksDB's own log file, which aborts the process at its second write to a full disk.
+class RocksLog final : public rocksdb::Logger {
+ public:
+  RocksLog() : Logger(rocksdb::WARN_LEVEL) {}
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 512> line{};
+    std::vsnprintf(line.data(), line.size(), format, arguments);
+    spdlog::debug("rocksdb: {}", line.data());
+  }
+};
+
 rocksdb::Options tuned_options() {
   rocksdb::Options options;
   options.create_if_missing = true;
@@ -34,9 +49,7 @@ rocksdb::Options tuned_options() {
   // Background files reach the disk in small pieces, so that no commit waits behind a large one.
   options.bytes_per_sync = 256 << 10;
   options.max_open_files = 256;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
-  options.max_log_file_size = 1 << 20;
+  options.info_log = std::make_shared<RocksLog>();
   options.max_manifest_file_size = 4 << 20;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
