@@ -51,7 +51,7 @@ struct ApiMetrics::Families {
   prometheus::Gauge& gauge(const char* name, const char* help) {
     return prometheus::BuildGauge().Name(name).Help(help).Labels(labels).Register(registry).Add({});
   }
-  prometheus::Histogram& histogram(const char* name, const char* help, std::vector<double> bounds) {
+  prometheus::Histogram& histogram(const char* name, const char* help, const std::vector<double>& bounds) {
     return prometheus::BuildHistogram().Name(name).Help(help).Labels(labels).Register(registry).Add({},
                                                                                                     bounds);
   }

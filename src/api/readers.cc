@@ -50,7 +50,7 @@ Address Readers::control_lane_for(const StreamId& /*id*/) const {
   return Address::of(transport_.self().node());
 }
 
-std::pair<ReaderId, Readers::Entry&> Readers::add(Reading reading) {
+std::pair<ReaderId, Readers::Entry&> Readers::add(Reading&& reading) {
   const ReaderId id = ++last_id_;
   reading.exchange->watch([this, id] { update(id, [](Entry&) {}); });
   const Address control = control_lane_for(reading.id);
@@ -170,7 +170,10 @@ void Readers::sweep(Micros now) {
     if (entry.answered) continue;
     entry.reader.send_comment_if_quiet_since(now - keep_alive + period, now);
     if (!entry.reader.reading().caller->revoked()) continue;
-    entry.reader.fail({.status = 401, .code = "invalid_api_key", .message = "the API key has been revoked", .resumable = true});
+    entry.reader.fail({.status = 401,
+                       .code = "invalid_api_key",
+                       .message = "the API key has been revoked",
+                       .resumable = true});
     make_due(id, entry);
   }
 }

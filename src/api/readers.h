@@ -43,7 +43,7 @@ class Readers final : public Actor {
   };
 
   Address control_lane_for(const StreamId& id) const;
-  std::pair<ReaderId, Entry&> add(Reading reading);
+  std::pair<ReaderId, Entry&> add(Reading&& reading);
   // Calls `change` on the reader if it is still here, and has it advanced in the next poll.
   template <typename Change>
   void update(ReaderId id, Change&& change);

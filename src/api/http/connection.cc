@@ -4,6 +4,7 @@
 #include <array>
 #include <charconv>
 #include <iterator>
+#include <tuple>
 
 #include <fmt/format.h>
 #include <boost/algorithm/string/case_conv.hpp>
@@ -41,7 +42,7 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
 
   void start() {
     error_code ignored;
-    socket_.non_blocking(true, ignored);
+    std::ignore = socket_.non_blocking(true, ignored);
     expire_in(over_limit_ ? kLinger : site_->limits.request_timeout);
     if (!site_->tls) return read();
     tls_.emplace(socket_, *site_->tls);
@@ -210,7 +211,7 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
       phase_ = Phase::kLingering;
       input_.clear();
       error_code ignored;
-      socket_.shutdown(HttpSocket::shutdown_send, ignored);
+      std::ignore = socket_.shutdown(HttpSocket::shutdown_send, ignored);
       expire_in(kLinger);
     }
     read();
@@ -253,7 +254,7 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
 
   void close() {
     error_code ignored;
-    socket_.close(ignored);
+    std::ignore = socket_.close(ignored);
     timer_.cancel();
     parser_.reset();
     if (const auto on_change = std::exchange(on_change_, nullptr)) on_change();

@@ -163,7 +163,7 @@ std::array<uint64_t, 4> draw_identity(std::string_view key, const Request& reque
 ApiResult<json> BodyParser::parse_for_our_model(const std::string& text) const {
   ApiResult<json> body = parse_request_body(text).map_error(bad_request);
   const json* model = body ? find_field(*body, "model") : nullptr;
-  if (model == nullptr || *model == "" || *model == options_.model.name) return body;
+  if (model == nullptr || *model == options_.model.name) return body;
   if (!model->is_string()) return refuse(400, "invalid_type", "`model` must be a string", "model");
   return refuse(404, "model_not_found",
                 fmt::format("`model` must be {}, the one served here", options_.model.name), "model");

@@ -221,5 +221,26 @@ TEST_F(StreamingTest, RefusesByNameBeforeSavingAnything) {
   EXPECT_EQ(control_.count<Submit>(), 0);
 }
 
+// An exception here would end the coordinator, and then the next one that the client tries.
+TEST_F(StreamingTest, RefusesOrWordsAnyValueInAnyField) {
+  const json values =
+      json::parse(R"([null, true, -1, 1e300, 0.5, "", "\u0000", "resp_1", [], {}, [[]], [null], ["a"],
+      {"format": 1}, {"format": []}, {"include_usage": []}, [{"role": [], "content": {}}],
+      [{"role": "user", "content": [{"type": "text", "text": 1}], "tool_calls": 1}]])");
+  for (const char* route : {"completions", "chat/completions", "responses"}) {
+    for (const char* field :
+         {"model", "messages", "input", "instructions", "metadata", "previous_response_id", "text",
+          "temperature", "stop", "stream", "stream_options", "background", "modalities"}) {
+      for (const json& value : values) {
+        control_.clear();
+        const ClientPtr client = ask(route, {{field, value}});
+        if (control_.count<Submit>() > 0) finish_with(accept().reader, tokens_, Finish::kLength);
+        ASSERT_TRUE(client->complete) << route << ' ' << field << ' ' << value;
+        EXPECT_THAT(client->response.status, testing::AnyOf(200, 400, 404));
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace moehub
