@@ -11,7 +11,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import MOEHUB, PATIENCE, Node, completion, moehub, wait_until
+from harness import MOEHUB, PATIENCE, REPOSITORY, Node, completion, moehub, wait_until
 
 
 class Clients:
@@ -294,3 +294,11 @@ def test_preflight_names_what_is_wrong(deployment):
     assert done.returncode == 1
     assert failed[:3] == ["memory", "secret", "api port"], done.stdout
     assert "no answer from" in done.stdout
+
+
+def test_every_key_of_the_cluster_file_is_documented():
+    refusals = [moehub("plan", "--set", key, check=False).stderr for key in ("what=1", "w0.what=1")]
+    keys = [key for refusal in refusals for key in refusal.strip().partition(" are ")[2].split(", ")]
+    page = (REPOSITORY / "docs/configuration.md").read_text()
+    assert {"layout", "retention_s", "memory"} <= set(keys)
+    assert [key for key in keys if f"`{key}`" not in page] == []
