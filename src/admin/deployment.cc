@@ -57,7 +57,7 @@ std::vector<NodeConfig> nodes_for(const Deployment& deployment, uint32_t coordin
                      .api = {host, static_cast<uint16_t>(deployment.api_port + worker)},
                      .data_dir = fs::path(deployment.data_dir) / name,
                      .memory = memory,
-                     .threads = worker ? deployment.threads : 1});
+                     .threads = deployment.threads});
   };
   auto host = deployment.hosts.begin();
   const uint32_t grouped = deployment.hosts.size() - deployment.spares;

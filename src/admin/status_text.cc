@@ -48,8 +48,10 @@ std::string time_budget(const json& counters) {
                     "queue " + milliseconds(queue), "compute " + milliseconds(compute)});
   }
   rows.push_back({"  sampling", milliseconds(mean(counters.at("sample_us"), steps))});
-  rows.push_back({"  saving", milliseconds(mean(counters.at("save_us"), counters.at("timed_saves"))),
-                  "delays delivery, not the next step"});
+  rows.push_back({
+      "  then saving",
+      milliseconds(mean(counters.at("save_us"), counters.at("timed_saves"))),
+  });
   return "\nA token's time, on average since this coordinator started:\n" + format_table(rows);
 }
 

@@ -56,7 +56,8 @@ CommandAction declare(CLI::App& app) {
       ->required();
   app.add_option("--memory", arguments->memory, "Each machine's memory, such as 32GiB")->required();
   app.add_option("--out", arguments->out, "The folder to write the files in")->required();
-  app.add_option("--threads", deployment.threads, "That compute on each worker")->check(CLI::Range(1, 256));
+  app.add_option("--threads", deployment.threads, "That share a large batch, on each node")
+      ->check(CLI::Range(1, 256));
   app.add_option("--coordinators", deployment.coordinators, "In each group")->check(CLI::IsMember({1, 3, 5}));
   app.add_option("--groups", deployment.groups, "The hosts are shared out among them")
       ->check(CLI::Range(1, 1024));

@@ -32,13 +32,6 @@ double hedged_share(const Ledger::Recent& recent) {
   return recent.hedged_steps / std::max({recent.steps, recent.hedged_steps, kStepsToJudgeBy});
 }
 
-bool is_avoided(NodeId node, const GroupView& view) {
-  return std::ranges::any_of(view.members(), [node](const Member& hub) {
-    const auto avoids = [node](const RunnerTimes& runner) { return runner.node == node && runner.avoided; };
-    return hub.live && std::ranges::any_of(hub.report.hubs.runners, avoids);
-  });
-}
-
 }  // namespace
 
 Micros median_round_trip(const GroupView& view) {
@@ -82,7 +75,8 @@ std::vector<Straggler> find_stragglers(const GroupView& view, const Ledger& ledg
     if (hedged > std::max(kSlowHedgedShare, kSlowFactor * usual_hedged)) {
       blame(hedged / kSlowHedgedShare, fmt::format("standbys ran {:.0f}% of its steps", hedged * 100));
     }
-    if (is_avoided(member.id, view)) blame(kSlowFactor, "hubs are keeping streams away from it");
+    if (recent.steps >= 1 && recent.avoided > recent.verdicts / 2)
+      blame(kSlowFactor, "hubs are keeping streams away from it");
     if (member.live && straggler.severity > 0) stragglers.push_back(straggler);
   }
   std::ranges::stable_sort(stragglers, std::greater(), &Straggler::severity);

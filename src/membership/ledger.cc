@@ -34,10 +34,11 @@ void add_hub_report(const HubReport& lane, HubReport& sum) {
   for (const auto counter : kHubCounters) sum.*counter += lane.*counter;
   for (const RunnerTimes& runner : lane.runners) {
     auto found = std::ranges::find(sum.runners, runner.node, &RunnerTimes::node);
-    RunnerTimes& total =
-        found != sum.runners.end() ? *found : sum.runners.emplace_back(RunnerTimes{runner.node});
+    RunnerTimes& total = found != sum.runners.end()
+                             ? *found
+                             : sum.runners.emplace_back(RunnerTimes{.node = runner.node, .avoided = true});
     for (const auto counter : kRunnerCounters) total.*counter += runner.*counter;
-    total.avoided |= runner.avoided;
+    total.avoided &= runner.avoided;
   }
 }
 
@@ -75,6 +76,8 @@ void Ledger::record_runners(const HubReport& now, const HubReport& before, const
     for (const auto counter : kRunnerCounters) runner.*counter = gain(runner.*counter, earlier.*counter);
     totals_.hedged_steps += runner.hedged_steps;
     Recent& recent = recent_[runner.node];
+    recent.verdicts += 1;
+    recent.avoided += runner.avoided;
     recent.steps += runner.steps;
     recent.hedged_steps += runner.hedged_steps;
     recent.step_us += runner.queue_us + runner.compute_us;
@@ -98,7 +101,10 @@ void Ledger::fade(Micros elapsed) {
   const double kept = kRecentUs / (kRecentUs + elapsed);
   recent_us_ = (recent_us_ + elapsed) * kept;
   for (auto& [node, recent] : recent_) {
-    for (double* sum : {&recent.busy_us, &recent.steps, &recent.hedged_steps, &recent.step_us}) *sum *= kept;
+    for (double* sum : {&recent.busy_us, &recent.steps, &recent.hedged_steps, &recent.step_us,
+                        &recent.verdicts, &recent.avoided}) {
+      *sum *= kept;
+    }
   }
   for (double& load : part_loads_) load *= kPartLoadUs / (kPartLoadUs + elapsed);
 }

@@ -35,6 +35,8 @@ class Ledger {
     double steps = 0;
     double hedged_steps = 0;
     double step_us = 0;
+    double verdicts = 0;  // reports in which a hub judged it
+    double avoided = 0;
   };
 
   explicit Ledger(const Layout& layout);

@@ -83,7 +83,6 @@ class Membership::Impl {
   Clock& clock;
   CoordinatorState state;
   Health health;
-  std::string clock_problem;
   std::optional<Micros> draining_since;
   bool stopping = false;
 
@@ -149,21 +148,6 @@ class Membership::Impl {
     view.self().heard ? record_self() : announce();
     for (const Member& member : view.members()) {
       if (&member != &view.self()) call(member);
-    }
-    check_clock();
-  }
-
-  void check_clock() {
-    uint32_t peers = 0;
-    Micros nearest = kNever;
-    for (const Member& member : view.members()) {
-      if (member.is_worker() || !member.live || &member == &view.self()) continue;
-      ++peers;
-      nearest = std::min(nearest, std::abs(member.clock_offset()));
-    }
-    clock_problem.clear();
-    if (peers >= 2 && nearest > view.config().settings.max_clock_skew) {
-      clock_problem = fmt::format("this node's clock is {} s from its peers'", nearest / kSecond);
     }
   }
 
@@ -266,7 +250,6 @@ void Membership::reconfigure(const ClusterConfig& config) {
 }
 
 const std::string& Membership::missing_coverage() const { return impl_->view.missing_coverage(); }
-const std::string& Membership::clock_problem() const { return impl_->clock_problem; }
 const Roster& Membership::roster() const { return impl_->view.roster(); }
 bool Membership::is_live(NodeId node) const {
   const Member* member = impl_->view.find(node);

@@ -93,13 +93,6 @@ bool WorkerAgent::drained() const {
          std::ranges::all_of(host_.load().parts, [](const PartUse& use) { return use.streams == 0; });
 }
 
-std::string WorkerAgent::problem() const {
-  if (!fault_.empty()) return fault_;
-  if (draining_since_) return "draining";
-  if (group_ && assignment_.plan == 0) return "waiting for a coordinator to assign parts";
-  return loading_ ? fmt::format("loading part {}", *loading_) : "";
-}
-
 Micros WorkerAgent::poll() {
   const Micros now = clock_.now();
   if (!changed_ && now < next_turn_) return next_turn_;

@@ -43,8 +43,6 @@ class WorkerAgent final : public Actor {
   // For SIGTERM: asks hubs to move their streams elsewhere. Exit once drained(), or after drain_time.
   void drain();
   bool drained() const;
-  // Empty while it can serve; else a reason for its /health.
-  std::string problem() const;
   // Empty for a spare that nobody has claimed.
   std::optional<GroupId> group() const { return group_; }
 

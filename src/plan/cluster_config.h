@@ -50,7 +50,7 @@ struct NodeConfig {
   std::string data_dir;
   uint64_t memory = uint64_t{4} << 30;  // bytes for weights and caches
   Share max_expert_share;
-  uint32_t threads = 1;  // that compute on a worker
+  uint32_t threads = 1;  // that share a large batch
   uint32_t speed = 100;  // relative to the other workers
 
   NodeId id() const { return node_id_of(name); }

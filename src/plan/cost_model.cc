@@ -101,14 +101,16 @@ class Network {
     server.waited -= dispatches.uses * (1 - (1 + kCosts.fan_out_wait * std::log2(fan_out_)) / fan_out_);
   }
 
-  void add_hubs(uint32_t coordinators, uint32_t lanes) {
-    Server& server = servers.emplace_back(Server{.copies = 1.0 * coordinators * lanes, .is_hub = true});
+  void add_hubs(const std::vector<const NodeConfig*>& coordinators, uint32_t lanes) {
+    Server& server =
+        servers.emplace_back(Server{.copies = 1.0 * coordinators.size() * lanes, .is_hub = true});
     const double share = 1 / server.copies;
     const double head = 1.0 * model_.vocabulary * model_.hidden;
     server.demands.push_back(
         {1, head / kCosts.memory_bytes_per_us, share, kCosts.sample_us + head / kCosts.multiply_adds_per_us});
     if (layout_.kind == LayoutKind::kPerLayer) {
-      add_span(server, layout_.spans[0], share, 1, lanes);
+      const double pace = std::max(1.0, 1.0 * coordinators.front()->threads / lanes);
+      add_span(server, layout_.spans[0], share, pace, lanes);
     } else {
       add_messages(server, 1, share, hidden_bytes(model_), lanes);
     }
@@ -189,7 +191,7 @@ Prediction predict(const ClusterConfig& config, const ModelConfig& model, const 
     for (const PartId part : seat.parts) shares.emplace_back(part, seat.speed / holder_speed[part]);
     network.add_worker(*config.find(seat.node), shares);
   }
-  network.add_hubs(config.coordinators(config.find(seats.front().node)->group).size(),
+  network.add_hubs(config.coordinators(config.find(seats.front().node)->group),
                    hub_lanes_for(config.settings, layout.kind));
 
   const double round_trip_us = config.rtt_ms * 1000 + config.settings.network_round_trip_us;

@@ -87,17 +87,16 @@ TEST_F(Liveness, AWorkerWithDamagedWeightsStaysOutUntilTheyAreMended) {
   EXPECT_EQ(hub_roster().holders.size(), 14);
   EXPECT_EQ(status_of("w2")["state"], "failed");
   EXPECT_EQ(status_of("w2")["detail"], host("w2").fault);
-  EXPECT_EQ(agent("w2").problem(), host("w2").fault);
   host("w2").fault.clear();
   network.run_for(6 * kSecond);
   EXPECT_THAT(copies(), Each(3));
 }
 
-TEST_F(Liveness, OnlyTheCoordinatorWithTheOddClockIsBlamed) {
+TEST_F(Liveness, AWrongClockIsARisk) {
   network.set_wall_skew(node_id_of("c1"), 100 * kSecond);
   network.run_for(3 * kSecond);
-  EXPECT_THAT(membership("c1").clock_problem(), HasSubstr("clock"));
-  EXPECT_EQ(membership("c0").clock_problem(), "");
+  EXPECT_NEAR(status_of("c1")["clock_offset_us"].get<double>(), 100 * kSecond, 100);
+  EXPECT_THAT(strings(status()["at_risk"]), Contains(HasSubstr("the clocks of c1 and c0 differ")));
 }
 
 TEST_F(Liveness, ADrainedWorkerKeepsItsWeightsAndListsThemAsLeaving) {
@@ -167,6 +166,18 @@ TEST_F(Liveness, StatusNamesTheStragglerAndSplitsATokensTime) {
   EXPECT_EQ(now["counters"]["spans"][0]["compute_us"], 600 * 200);
   network.run_for(20 * kSecond);
   EXPECT_THAT(status()["slow"], IsEmpty());
+}
+
+TEST_F(Liveness, OnlyAWorkerThatMostHubsKeepAvoidingIsSlow) {
+  HubReport report = report_of(100, "");
+  report.runners[3].avoided = true;
+  send_to("c0", kFirstHubLane, report);
+  report.runners[5].avoided = true;
+  send_to("c1", kFirstHubLane, report);
+  send_to("c2", kFirstHubLane, report_of(100, ""));
+  network.run_for(2 * kSecond);
+  ASSERT_EQ(status()["slow"].size(), 1);
+  EXPECT_EQ(status()["slow"][0]["node"], "w3");
 }
 
 TEST_F(Liveness, StatusNamesAWorkerBehindASlowLink) {
