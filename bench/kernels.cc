@@ -72,12 +72,12 @@ class Rig {
                 [&](Work& work) { add_step(random_() % (options_.context / 2), rows, work); });
   }
 
-  void time_sampling_and_mirroring() {
+  void time_sampling_and_copying() {
     Sampler sampler;
     for (const size_t rows : {1, 8}) {
-      std::vector<Sampler::Draw> draws;
+      std::vector<Sampler::Draw> draws(rows);
       for (uint32_t row = 0; row < rows; ++row)
-        draws.push_back({batch_.hidden(row % batch_.rows()), kUsual, row});
+        draws[row] = {batch_.hidden(row % batch_.rows()), kUsual, row};
       std::vector<Token> tokens(rows);
       report(fmt::format("head and sampling, {} rows", rows), rows,
              [&] { sampler.next_tokens(model_.head, draws, tokens); });
@@ -87,6 +87,9 @@ class Rig {
     report("importing a cache row", 1, [&] {
       const uint32_t position = random_() % options_.context;
       MOEHUB_CHECK(next_cache().import_rows(position, position + 1, true, row));
+    });
+    report("making, copying into and freeing a cache", 1, [&] {
+      SpanCache(config(), 0, config().layers, options_.context).copy_from(next_cache(), options_.context);
     });
   }
 
@@ -172,7 +175,7 @@ void run(const Options& options) {
   fmt::print("{}, {} thread(s): at most {:.0f} G multiply-adds/s and {:.1f} GB/s from memory\n\n",
              isa_name(active_isa()), options.threads, limits.multiply_adds / 1e9, limits.bytes / 1e9);
   fmt::print(
-      "| Model | Work | us a token | Of the multiply-add limit | Of the memory limit "
+      "| Model | Work | us a token or cache | Of the multiply-add limit | Of the memory limit "
       "|\n|---|---|---|---|---|\n");
   for (const std::string& preset : options.presets) {
     ModelConfig config = find_preset(preset).value();
@@ -183,7 +186,7 @@ void run(const Options& options) {
     Rig rig(config, options, limits);
     for (const uint32_t rows : options.decode_rows) rig.time_decoding(rows);
     for (const uint32_t rows : options.prompt_rows) rig.time_prompts(rows);
-    rig.time_sampling_and_mirroring();
+    rig.time_sampling_and_copying();
     if (options.with_reference) rig.time_the_reference();
   }
 }

@@ -10,8 +10,8 @@
 namespace moehub::avx2 {
 
 constexpr uint32_t kLanes = 8;
-constexpr int kRowsAtOnce = 4;
-constexpr int kVectorsAtOnce = 2;
+constexpr int kRowsAtOnce = 2;
+constexpr int kVectorsAtOnce = 4;
 using Vec = int32_t __attribute__((vector_size(32)));
 using Wide = int64_t __attribute__((vector_size(32)));
 

@@ -28,16 +28,16 @@ MOEHUB_INLINE void dot_block(const Strip& strip, const QuantizedRow* rows, uint3
       reinterpret_cast<uintptr_t>(weights) + (weights < strip.turn ? strip.ahead : strip.ahead_after_turn);
   size_t input = start;
   do {
-    UnsignedQuads quads[Vectors];
-    MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) {
-      const size_t offset = v * sizeof(Vec);
+    // The whole panel's width, so that memory is read in order even when the strip is narrower.
+    MOEHUB_UNROLL for (size_t offset = 0; offset < 4 * PackedMatrix::kPanelOutputs; offset += kCacheLine) {
       // NOLINTNEXTLINE(performance-no-int-to-ptr): the address may lie outside any object
-      if (offset % kCacheLine == 0) __builtin_prefetch(reinterpret_cast<const void*>(fetch + offset));
-      quads[v] = unsigned_quads(load(weights + offset));
+      __builtin_prefetch(reinterpret_cast<const void*>(fetch + offset));
     }
-    MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) {
-      const SignedQuad quad = signed_quads(splat_bytes(values[r] + input));
-      MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) sums[r][v] = dot_quads(sums[r][v], quads[v], quad);
+    SignedQuad quads[Rows];
+    MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) quads[r] = signed_quads(splat_bytes(values[r] + input));
+    MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) {
+      const UnsignedQuads some = unsigned_quads(load(weights + v * sizeof(Vec)));
+      MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) sums[r][v] = dot_quads(sums[r][v], some, quads[r]);
     }
     weights += quad_bytes;
     fetch += quad_bytes;

@@ -106,6 +106,7 @@ TEST_P(BatchTest, StreamsShareBatchesAndStepBack) {
     uint32_t reached = 0;
   };
   std::vector<Stream> streams;
+  streams.reserve(4);
   for (uint64_t seed = 0; seed < 4; ++seed)
     streams.push_back({Text(source_, kLength, seed), make_cache(kLength)});
   std::mt19937 random(1);
