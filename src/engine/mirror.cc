@@ -7,7 +7,9 @@ namespace moehub {
 namespace {
 
 // About 30 us of copying and encrypting: small beside a batch.
-constexpr uint32_t kChunkBytes = 48 * 1024;
+constexpr uint32_t kChunkBytes = 32 * 1024;
+constexpr size_t kChunksInFlight = 4;
+constexpr Micros kQuietUs = 300;
 
 // False if the rows would leave a gap, or overwrite ring slots that a batch under way has still to read.
 bool import(const MirrorRows& rows, StreamCache& cache) {
@@ -36,6 +38,7 @@ bool Mirror::is_current(const StreamCache& cache, Address peer, uint32_t positio
 
 void Mirror::after_step(const CachePtr& cache, const Step& step, Address peer, Micros now) {
   if (!peer) return;
+  peers_[peer].last_sent = now;
   MirrorProgress& progress = cache->mirror;
   const uint32_t end = step.position + step.count;
   if (is_current(*cache, peer, step.position)) {
@@ -59,7 +62,12 @@ void Mirror::on_rows(Address from, const MirrorRows& rows, StreamCache* cache) {
 }
 
 void Mirror::on_length(Address from, const MirrorLength& answer, const CachePtr& cache, Micros now) {
-  if (answer.asked) peers_[from].answer_due = 0;
+  Peer& peer = peers_[from];
+  const auto is_answered = [&](const Chunk& chunk) {
+    return answer.asked && chunk.cache->id == answer.id && chunk.cache->span == answer.span;
+  };
+  // Back to the front: a mirror is of no use until it is whole.
+  if (std::erase_if(peer.unanswered, is_answered) > 0 && cache) peer.behind.push_front(cache);
   if (!cache || cache->mirror.peer != from) return;
   MirrorProgress& progress = cache->mirror;
   if (!answer.length) {
@@ -71,19 +79,33 @@ void Mirror::on_length(Address from, const MirrorLength& answer, const CachePtr&
   }
 }
 
+void Mirror::note_standby(Address peer, Micros now) {
+  if (peer) peers_[peer].last_needed = now;
+}
+
+void Mirror::show_life(Micros now) {
+  for (auto& [address, peer] : peers_) {
+    if (now - peer.last_sent < kQuietUs || now - peer.last_needed > patience_us_) continue;
+    context_.transport.send(address, StillWorking{});
+    peer.last_sent = now;
+  }
+}
+
 Micros Mirror::poll(Micros now) {
   Micros next = kNever;
   for (auto& [address, peer] : peers_) {
-    while (!peer.behind.empty() && now >= peer.answer_due) {
-      StreamCache& cache = *peer.behind.front();
-      if (cache.retired || cache.mirror.peer != address || !cache.mirror.catching_up) {
-        peer.behind.pop_front();
-        continue;
-      }
-      send_chunk(cache);
-      peer.answer_due = now + patience_us_;
+    for (; !peer.unanswered.empty() && now >= peer.unanswered.front().answer_due;
+         peer.unanswered.pop_front()) {
+      peer.behind.push_back(peer.unanswered.front().cache);
     }
-    if (!peer.behind.empty()) next = std::min(next, peer.answer_due);
+    for (; !peer.behind.empty() && peer.unanswered.size() < kChunksInFlight; peer.behind.pop_front()) {
+      const CachePtr& cache = peer.behind.front();
+      if (cache->retired || cache->mirror.peer != address || !cache->mirror.catching_up) continue;
+      if (std::ranges::count(peer.unanswered, cache, &Chunk::cache) > 0) continue;
+      send_chunk(*cache);
+      peer.unanswered.push_back({cache, now + patience_us_});
+    }
+    if (!peer.unanswered.empty()) next = std::min(next, peer.unanswered.front().answer_due);
   }
   return next;
 }

@@ -9,7 +9,8 @@
 namespace moehub {
 
 // Keeps the other runner of each hop supplied with cache rows, without gaps. New rows go out with each step.
-// A peer that is behind is caught up one acknowledged chunk at a time, so that steps never queue behind bulk.
+// A peer that is behind is caught up a few acknowledged chunks at a time, so that steps never queue behind
+// bulk.
 class Mirror {
  public:
   explicit Mirror(const EngineContext& context);
@@ -22,12 +23,22 @@ class Mirror {
   // `cache` is null if we cannot keep a copy.
   void on_rows(Address from, const MirrorRows& rows, StreamCache* cache);
   void on_length(Address from, const MirrorLength& answer, const CachePtr& cache, Micros now);
+  // `peer` holds a step that we are to run, and listens for us.
+  void note_standby(Address peer, Micros now);
+  // Call after each stretch of work. Tells the standbys that have heard nothing lately.
+  void show_life(Micros now);
   Micros poll(Micros now);
 
  private:
+  struct Chunk {
+    CachePtr cache;
+    Micros answer_due = 0;
+  };
   struct Peer {
     std::deque<CachePtr> behind;
-    Micros answer_due = 0;
+    std::deque<Chunk> unanswered;  // oldest first, at most one a cache
+    Micros last_needed = 0;        // when it last stood by for a step of ours
+    Micros last_sent = 0;
   };
 
   void catch_up(const CachePtr& cache, Micros now);

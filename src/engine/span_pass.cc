@@ -3,8 +3,8 @@
 namespace moehub {
 namespace {
 
-// Longer than a usual batch of a light model, so only a long context or a heavy model is interrupted.
-constexpr Micros kTimeSlice = kMillisecond;
+// Bounds a healthy runner's silence, and how long a piece of a prompt holds up decoding.
+constexpr Micros kTimeSlice = 500;
 
 }  // namespace
 

@@ -43,6 +43,8 @@ class SpanRunner final : public Actor {
     const Address from = envelope.from;
     if (envelope.kind == Step::kKind) return on_step(envelope);
     envelope.handle<MirrorRows>([&](const MirrorRows& rows) { on_mirror_rows(from, rows); });
+    envelope.handle<StillWorking>(
+        [&](const StillWorking&) { standby_.heard_from(from, context_.clock.now()); });
     envelope.handle<ExpertReply>([&](const ExpertReply& reply) { dispatcher_.on_reply(from, reply); });
     envelope.handle<MirrorLength>([&](const MirrorLength& answer) {
       mirror_.on_length(from, answer, caches_.find(answer.id, answer.span), context_.clock.now());
@@ -65,6 +67,8 @@ class SpanRunner final : public Actor {
       if (SpanPass* pass = next_pass(decoding, now)) {
         last_was_decoding_ = decoding;
         advance(*pass, decoding, now);
+        // A pass that waits for remote experts would show life a hundred times.
+        if (!remote_experts_) mirror_.show_life(context_.clock.now());
         return 0;
       }
     }
@@ -95,6 +99,7 @@ class SpanRunner final : public Actor {
     }
     if (step.prefix && !cache->running_from) caches_.take_prefix(*cache, *step.prefix, step.position);
     const bool held = waiting.held;
+    if (!held) mirror_.note_standby(step.route[step.span].standby, now);
     const Step* added = queue_.add(cache, std::move(waiting));
     if (added && held) standby_.hold(cache, *added, now);
     queue_.consider(cache, now);

@@ -134,6 +134,12 @@ struct MirrorLength {
   std::optional<uint32_t> length;  // absent if the receiver cannot keep a copy
 };
 
+// From a busy primary that has had no rows for this standby lately, so that silence means a stall.
+struct StillWorking {
+  static constexpr MessageKind kKind = 0x010b;
+  uint8_t unused = 0;
+};
+
 struct ExpertChoice {
   uint32_t row = 0;
   Choice choice;
