@@ -226,7 +226,7 @@ class Membership::Impl {
   Transport& transport_;
   const uint64_t boot_;
   const std::function<uint64_t()> link_bytes_;
-  const uint32_t hub_lanes_;
+  const Lane hub_lanes_;
   Ledger ledger_;
   Proposer proposer_;
   const Micros started_;

@@ -17,7 +17,7 @@ std::string quoted(std::string_view text) {
 
 // `field` gives a reference to the value in its owner. `parse` gives an optional value from a TOML node.
 template <typename Owner, typename Field, typename Parse, typename Format>
-ConfigKey<Owner> key(const std::string& name, const std::string& expected, Field field, Parse parse,
+ConfigKey<Owner> key(const std::string& name, const std::string& expected, Field field, const Parse& parse,
                      Format format) {
   const auto read = [=](Owner& owner, const toml::node& node) {
     const auto value = parse(node);
@@ -51,8 +51,8 @@ ConfigKey<Owner> number_key(const std::string& name, Field field, double least, 
 
 // A value written as a string. A bare integer, such as a port, is read as its digits.
 template <typename Owner, typename Field, typename Parse, typename Format>
-ConfigKey<Owner> worded_key(const std::string& name, const std::string& expected, Field field, Parse parse,
-                            Format format) {
+ConfigKey<Owner> worded_key(const std::string& name, const std::string& expected, Field field,
+                            const Parse& parse, Format format) {
   const auto parse_node = [=](const toml::node& node) -> decltype(parse("")) {
     if (const auto* text = node.as_string()) return parse(text->get());
     if (const auto* number = node.as_integer()) return parse(fmt::to_string(number->get()));
@@ -91,7 +91,7 @@ std::string format_size(uint64_t bytes) {
 }
 
 ConfigKey<NodeConfig> endpoint_key(const std::string& name, Endpoint NodeConfig::* field) {
-  return worded_key<NodeConfig>(name, R"("host:port", with a port from 1 to 65535)", field, Endpoint::parse,
+  return worded_key<NodeConfig>(name, R"("host:port", with a port from 1 to 65535)", field, &Endpoint::parse,
                                 std::mem_fn(&Endpoint::to_string));
 }
 
@@ -130,7 +130,7 @@ const std::vector<ConfigKey<Settings>>& setting_keys() {
 const std::vector<ConfigKey<NodeConfig>>& node_keys() {
   using N = NodeConfig;
   static const std::vector<ConfigKey<N>> keys{
-      worded_key<N>("name", "1 to 63 letters, digits, - and _", &N::name, parse_name, std::identity()),
+      worded_key<N>("name", "1 to 63 letters, digits, - and _", &N::name, &parse_name, std::identity()),
       worded_key<N>("role", R"("coordinator" or "worker")", &N::role,
                     one_of<Role>({Role::kCoordinator, Role::kWorker}, role_name), role_name),
       count_key<N>("group", &N::group, 0, 65'535),
@@ -141,8 +141,8 @@ const std::vector<ConfigKey<NodeConfig>>& node_keys() {
       endpoint_key("link", &N::link),
       endpoint_key("api", &N::api),
       text_key("data_dir", &N::data_dir),
-      worded_key<N>("memory", R"(a size such as "32GiB")", &N::memory, parse_byte_size, format_size),
-      worded_key<N>("max_expert_share", R"(a fraction such as "10/48")", &N::max_expert_share, Share::parse,
+      worded_key<N>("memory", R"(a size such as "32GiB")", &N::memory, &parse_byte_size, format_size),
+      worded_key<N>("max_expert_share", R"(a fraction such as "10/48")", &N::max_expert_share, &Share::parse,
                     [](Share share) { return fmt::format("{}/{}", share.numerator, share.denominator); }),
       count_key<N>("threads", &N::threads, 1, 256),
       count_key<N>("speed", &N::speed, 1, 100'000),

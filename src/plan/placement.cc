@@ -16,11 +16,13 @@ constexpr uint32_t kComfortableCopies = 3;
 constexpr double kMeasuredMargin = 1.25;
 constexpr double kEstimatedMargin = 1.05;
 
+enum class Prefer : uint8_t { kLeastBusy, kMostRoom };
+
 // The seats, with the running totals that each choice needs.
 class Board {
  public:
-  Board(const std::vector<PartNeed>& needs, std::vector<Seat>& seats)
-      : needs_(needs), seats_(seats), used_(seats.size()), holders_(needs.size()) {
+  Board(const std::vector<PartNeed>& needs, std::vector<Seat>& seats, Prefer prefer = Prefer::kLeastBusy)
+      : needs_(needs), seats_(seats), prefer_(prefer), used_(seats.size()), holders_(needs.size()) {
     std::set<uint32_t> machines;
     for (const Seat& seat : seats) machines.insert(seat.machine);
     // On a single machine, copies can still outlive a process.
@@ -51,15 +53,14 @@ class Board {
            !std::ranges::binary_search(seats_[seat].parts, part);
   }
 
-  // The least busy seat with room, on a machine without a copy if possible.
+  // The preferred seat with room, on a machine without a copy if possible.
   template <typename Allowed>
   std::optional<size_t> best_seat(PartId part, Allowed allowed) const {
     std::optional<size_t> best;
     std::pair<bool, double> best_rank;
     for (size_t seat = 0; seat < seats_.size(); ++seat) {
       if (!fits(seat, part) || !allowed(seat)) continue;
-      const std::pair rank(!adds_a_domain(seat, part),
-                           (used_[seat].load + needs_[part].load) / seats_[seat].speed);
+      const std::pair rank(!adds_a_domain(seat, part), drawback(seat, needs_[part]));
       if (best && rank >= best_rank) continue;
       best = seat;
       best_rank = rank;
@@ -124,6 +125,13 @@ class Board {
 
   uint32_t domain(size_t seat) const { return one_machine_ ? seats_[seat].node : seats_[seat].machine; }
 
+  double drawback(size_t seat, const PartNeed& need) const {
+    if (prefer_ == Prefer::kLeastBusy) return (used_[seat].load + need.load) / seats_[seat].speed;
+    const double room = 1.0 * (seats_[seat].memory - used_[seat].bytes) / need.bytes();
+    if (need.experts == 0) return -room;
+    return -std::min(room, 1.0 * (seats_[seat].max_experts - used_[seat].experts) / need.experts);
+  }
+
   void count(size_t seat, PartId part, int sign) {
     used_[seat].bytes += sign * needs_[part].bytes();
     used_[seat].experts += sign * needs_[part].experts;
@@ -131,11 +139,13 @@ class Board {
     Holders& holders = holders_[part];
     holders.count += sign;
     holders.speed += sign * static_cast<double>(seats_[seat].speed);
-    if ((holders.domains[domain(seat)] += sign) == 0) holders.domains.erase(domain(seat));
+    holders.domains[domain(seat)] += sign;
+    if (holders.domains[domain(seat)] == 0) holders.domains.erase(domain(seat));
   }
 
   const std::vector<PartNeed>& needs_;
   std::vector<Seat>& seats_;
+  const Prefer prefer_;
   std::vector<Used> used_;
   std::vector<Holders> holders_;
   bool one_machine_ = false;
@@ -165,20 +175,9 @@ bool make_room(Board& board, PartId part, Moves moves, std::vector<bool>& moved)
   return false;
 }
 
-}  // namespace
-
-Seat seat_for(const NodeConfig& worker, uint32_t total_experts) {
-  const Share share = worker.max_expert_share;
-  return {.node = worker.id(),
-          .machine = worker.machine_id(),
-          .memory = worker.memory,
-          .max_experts = static_cast<uint32_t>(uint64_t{total_experts} * share.numerator / share.denominator),
-          .speed = worker.speed};
-}
-
-std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& seats,
-                                            Moves moves) {
-  Board board(needs, seats);
+std::vector<uint32_t> try_required_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& seats,
+                                          Moves moves, Prefer prefer) {
+  Board board(needs, seats, prefer);
   std::vector<PartId> largest_first(needs.size());
   std::iota(largest_first.begin(), largest_first.end(), 0);
   std::ranges::stable_sort(largest_first, std::greater(),
@@ -199,6 +198,32 @@ std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs, 
     }
   }
   return missing;
+}
+
+}  // namespace
+
+Seat seat_for(const NodeConfig& worker, uint32_t total_experts) {
+  const Share share = worker.max_expert_share;
+  return {.node = worker.id(),
+          .machine = worker.machine_id(),
+          .memory = worker.memory,
+          .max_experts = static_cast<uint32_t>(uint64_t{total_experts} * share.numerator / share.denominator),
+          .speed = worker.speed};
+}
+
+std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& seats,
+                                            Moves moves) {
+  const auto total = [](const std::vector<uint32_t>& counts) {
+    return std::reduce(counts.begin(), counts.end());
+  };
+  std::vector<Seat> packed = seats;
+  std::vector<uint32_t> missing = try_required_copies(needs, seats, moves, Prefer::kLeastBusy);
+  if (total(missing) == 0 || moves != Moves::kAny) return missing;
+  // Spreading the load can strand room on a large worker, which may hold each part only once.
+  std::vector<uint32_t> still_missing = try_required_copies(needs, packed, moves, Prefer::kMostRoom);
+  if (total(still_missing) >= total(missing)) return missing;
+  seats = std::move(packed);
+  return still_missing;
 }
 
 void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& seats) {

@@ -104,12 +104,12 @@ TEST_F(Liveness, ADrainedWorkerKeepsItsWeightsAndListsThemAsLeaving) {
   EXPECT_EQ(command(AdminAction::kDrain, "w0", "c1").outcome, AdminOutcome::kDone);
   network.run_for(kSecond);
   EXPECT_EQ(status_of("w0")["state"], "draining");
-  EXPECT_EQ(status_of("w0")["leaving"], nlohmann::json({0}));
+  EXPECT_EQ(status_of("w0")["leaving"], "[0]"_json);
   host("w0").streams = 0;
   network.run_for(20 * kSecond);
   EXPECT_EQ(status_of("w0")["state"], "drained");
   EXPECT_EQ(command(AdminAction::kUndrain, "w0").outcome, AdminOutcome::kDone);
-  EXPECT_EQ(status_of("w0")["parts"], nlohmann::json({0}));
+  EXPECT_EQ(status_of("w0")["parts"], "[0]"_json);
   EXPECT_EQ(drops, 0);
 }
 

@@ -15,6 +15,11 @@ const testing::Environment* const kQuiet = [] {
   return nullptr;
 }();
 
+void lose_copies_while_streams_stay(SimulatedGroup& group, int copies) {
+  for (const NodeConfig* worker : group.config.workers(0)) group.host(worker->name).streams = 1;
+  while (copies-- > 0) group.crash(group.holders_of(3)[0]);
+}
+
 TEST(Proposer, NodesStartInAnyOrder) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     SimulatedGroup group(fernhollow_cluster(seed % 2 ? LayoutKind::kSpans : LayoutKind::kPerLayer), seed);
@@ -44,8 +49,7 @@ TEST(Proposer, LostCopiesAreRestoredFromExtraOnesAfterTheGrace) {
   SimulatedGroup group(fernhollow_cluster());
   group.start_all();
   // Paused streams cannot move, so the parts that make way do not wait for them.
-  for (const NodeConfig* worker : group.config.workers(0)) group.host(worker->name).streams = 1;
-  for (const std::string& name : group.holders_of(3)) group.crash(name);
+  lose_copies_while_streams_stay(group, 3);
   group.network.run_for(4 * kSecond);
   EXPECT_THAT(group.copies(), ElementsAre(3, 3, 3, 0, 3));
   group.network.run_for(3 * kSecond);
@@ -57,9 +61,7 @@ TEST(Proposer, LostCopiesAreRestoredFromExtraOnesAfterTheGrace) {
 TEST(Proposer, APartLeavesOnlyWhenItsStreamsHaveOrAfterTheDrainTime) {
   SimulatedGroup group(fernhollow_cluster());
   group.start_all();
-  for (const NodeConfig* worker : group.config.workers(0)) group.host(worker->name).streams = 1;
-  group.crash(group.holders_of(3)[0]);
-  group.crash(group.holders_of(3)[0]);
+  lose_copies_while_streams_stay(group, 2);
   group.network.run_for(12 * kSecond);
   EXPECT_EQ(group.drops, 0);
   EXPECT_EQ(
@@ -72,9 +74,7 @@ TEST(Proposer, APartLeavesOnlyWhenItsStreamsHaveOrAfterTheDrainTime) {
 TEST(Proposer, AMoveIsUndoneWhenTheCopiesThatAllowedItDie) {
   SimulatedGroup group(fernhollow_cluster());
   group.start_all();
-  for (const NodeConfig* worker : group.config.workers(0)) group.host(worker->name).streams = 1;
-  group.crash(group.holders_of(3)[0]);
-  group.crash(group.holders_of(3)[0]);
+  lose_copies_while_streams_stay(group, 2);
   group.network.run_for(7 * kSecond);
   const Roster roster = group.hub_roster();
   const Holder mover =

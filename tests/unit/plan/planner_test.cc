@@ -163,6 +163,13 @@ TEST(CostModel, RoundTripsSetAFloor) {
   EXPECT_GT(predict(spans.config, model, spans.layout, spans.seats, 4000).token_us, spans.token_us);
 }
 
+TEST(Placement, ALargeWorkerTakesACopyOfEverythingWhenOnlyThatFits) {
+  const std::vector<PartNeed> needs(6, PartNeed{10, 0, 1, 1.0, 2, 100});
+  std::vector<Seat> seats{{1, 1, 20, 6}, {2, 2, 20, 6}, {3, 3, 20, 6}, {4, 4, 60, 6}};
+  EXPECT_THAT(place_required_copies(needs, seats, Moves::kAny), Each(0));
+  EXPECT_THAT(checked_copies(needs, seats), Each(2));
+}
+
 TEST(Placement, RandomGroupsKeepEveryLimitAndNeverGiveUpARequiredCopy) {
   std::mt19937 random(7);
   for (int round = 0; round < 2000; ++round) {

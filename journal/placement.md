@@ -1,0 +1,59 @@
+# Cutting the model and placing its parts
+
+## The problem
+
+Fifteen workers, each with room for 10 of 48 layers, must hold every expert on two machines, and go on doing so while
+workers die, return, drain and are added. There is no leader to decide, and a wrong drop stops every stream.
+
+## A fixed cut and a moving placement
+
+Attention caches, routes and handshakes all name spans, so cutting again would invalidate every cache at once. The cut
+is therefore three numbers in the cluster file, chosen once, and only who holds each part changes. The price is that a
+cluster which grows keeps the round trips of its first cut until it is stopped.
+
+Among the cuts that fit, a cost model chooses. Each thread is a server that takes all waiting rows as its next batch,
+and pays once for each link, layer and expert that the batch touches. That one rule covers both round trips on small
+models and memory traffic on large ones. A finer cut must promise 5% more speed to win. The constants are in
+`plan/cost_model.h`; they started from the earlier design study's measured costs.
+
+In `per-layer` a shard is one whole layer by default. The earlier design study's simulation gave 37 tokens/s with each
+layer on two workers, against 12 with every layer on all 15, though the second also ran as one batch. The planner tries
+finer shards too, and takes them when a layer fits on no worker or the cost model prefers them.
+
+## Packing
+
+Extra copies follow EPLB's rule: the next copy goes to the part with the most load for each holder, on the least loaded
+worker. EPLB packs from nothing into equal slots. Ours must start from what is already loaded, on unequal machines, so
+required copies can get stuck. We drew 20,000 tight random groups (3 to 6 parts of size 9 or 10, 3 to 5 workers of unequal
+memory, two copies), and an exhaustive search found that 11,080 fit.
+
+| Method | Refused although they fit |
+|---|---|
+| Least loaded worker first | 2,239 (20%) |
+| Then hand one worker's part on to another, to make room | 643 (5.8%) |
+| If that fails, start again with the worker that has most room | 401 (3.6%) |
+
+We kept the last. An exact search is exponential, and when the cut is open a refusal only moves on to a finer cut.
+
+## Wrong guesses
+
+- **Load alone should decide the extra copies.** On `tiny` with six workers that gave the span with the full-attention
+  layer four copies and the other two. A test that killed two workers lost a whole span, though three and three would
+  have fitted. Now every part gets a third copy before any gets a fourth, and only measured load can take it away.
+- **One margin suits all moves.** With 25% against flapping, a random-fault test ended at 2, 3, 3, 3, 4 copies for good,
+  because the span with four is heavier. Estimated loads do not wander, so they now need only 5%.
+- **A part should always wait for its streams before it is dropped.** While another part has no holder, streams are
+  paused and cannot leave. Repair took 11.2 s with a grace of 1 s, the rest being `drain_time_s`. It now skips that wait.
+- **A worker that any hub avoids is slow.** On an overloaded machine status named 9 workers of 16. It now takes most
+  hubs' verdicts over a few seconds.
+
+## Liveness
+
+Coordinators call the roll five times a second and only an answer counts, so one pair of messages gives the report, the
+round trip and the clock offset, and a link that works one way counts as broken. Time in which a coordinator was itself
+not polled is taken off everyone's silence, so waking from a pause loses nobody.
+
+The proposer saves nothing, and a new one starts from the workers' reports. Confirmations for a drop pass through the
+proposer instead of between workers. That is as safe, since they hold only under one plan number, and workers need no
+links for it. A drain keeps its flag on the drained node and drops no weights, so no agreement is needed, undraining is
+instant, and a restart clears it.
