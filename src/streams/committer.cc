@@ -86,13 +86,10 @@ void Committer::add_record(Record& record) {
     add({key_of(KeyKind::kUnfinished, record.id)});
     erase_body(record.id);
   } else if (rewrite == Rewrite::kTokens) {
-    LogEntry entry{log_.position++};
-    record.add_run_to(entry.runs, record.written);
-    record.run_keys.push_back(key_of(KeyKind::kLog, record.id) + std::to_string(record.written));
-    add(entry_of(record.run_keys.back(), entry));
+    record.add_run_to(log_.runs, record.written);
+    if (record.logged_at == 0) logged_.emplace_back(record.logged_at = log_.position, record.id);
   } else {
     record.logged_at = 0;
-    for (std::string& key : std::exchange(record.run_keys, {})) add({std::move(key)});
     if (rewrite == Rewrite::kAll) add(entry_of(key_of(KeyKind::kOrigin, record.id), record.origin));
     if (record.ended()) add({key_of(KeyKind::kUnfinished, record.id)});
     add(entry_of(key_of(record.ended() ? KeyKind::kFinished : KeyKind::kUnfinished, record.id),

@@ -69,7 +69,6 @@ struct Record {
   uint32_t written = 0;    // tokens handed to the store
   uint64_t logged_at = 0;  // the oldest log position that holds tokens missing from the stored progress
   uint64_t change = 0;
-  std::vector<std::string> run_keys;
 
   // The exchange's.
   WatchState watch = WatchState::kNone;
