@@ -89,11 +89,6 @@ void ReportExchange::review(Record& record) {
   if (record.ended() || record.dropped) return;
   const uint32_t saved = record.progress.saved;
   if (const auto ending = tally(record, group_)) {
-    if (ending->reason == Finish::kDiverged) {
-      spdlog::critical(
-          "stream {} stopped after {} tokens: two machines computed different ones, so one is broken",
-          record.id.to_string(), ending->length);
-    }
     table_.end(record, *ending);
     return announce(record);
   }
@@ -112,6 +107,11 @@ void ReportExchange::review(Record& record) {
 
 void ReportExchange::vote(Record& record) {
   RecordProgress& progress = record.progress;
+  if (record.diverged && !std::exchange(record.divergence_logged, true)) {
+    MOEHUB_PROBE("records.diverged");
+    spdlog::critical("stopping stream {}: two machines computed different tokens, so one of them is broken",
+                     record.id.to_string());
+  }
   const Micros now = clock_.now();
   const bool left_alone = progress.stand.promised == record.seen_ballot && now >= record.vote_at;
   if (left_alone && may_call_ballot(record, group_)) {

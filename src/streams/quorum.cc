@@ -7,6 +7,9 @@
 namespace moehub {
 namespace {
 
+// Members take turns at random, so by then those that agree have almost surely had one.
+constexpr uint32_t kBallotsToFindAgreement = 5;
+
 void compare_tokens(LastReport& answer, Record& record) {
   if (answer.agreed == answer.length || answer.length > record.length()) return;
   const bool same = record.hash_before(answer.length) == answer.hash;
@@ -14,8 +17,11 @@ void compare_tokens(LastReport& answer, Record& record) {
   record.diverged |= !same;
 }
 
+// A diverged stream cannot carry on, so there is nothing to gain by waiting for current members.
+Trust trust_to_cut_short(const Record& record) { return record.diverged ? Trust::kSaves : Trust::kFull; }
+
 bool may_cut_short(const Record& record, const ReplicaGroup& group) {
-  return group.is_majority(answered(record, group, Trust::kFull) & group.alive());
+  return group.is_majority(answered(record, group, trust_to_cut_short(record)) & group.alive());
 }
 
 }  // namespace
@@ -53,10 +59,9 @@ std::optional<RecordEnding> tally(Record& record, const ReplicaGroup& group) {
     lengths[place] = answer.agreed;
   }
   if (voters >= group.majority()) {
-    const uint32_t on_majority = lengths[group.majority() - 1];
     if (progress.value.reason == Finish::kNone) {
-      progress.saved = std::max(progress.saved, on_majority);
-    } else if (on_majority >= progress.value.length && progress.value.length >= progress.saved) {
+      progress.saved = std::max(progress.saved, lengths[group.majority() - 1]);
+    } else if (progress.value.length >= progress.saved) {
       return progress.value;
     }
   }
@@ -91,7 +96,18 @@ std::optional<RecordEnding> value_to_propose(const Record& record, const Replica
     MOEHUB_PROBE("records.earlier_value_kept");
     return progress.value;
   }
-  if (progress.complete != Finish::kNone && !record.diverged) {
+  // Lengths bound what was saved only among members that hold the same tokens.
+  const MemberSet agreeing = promised & group.select([&](Seat member) {
+    return record.answers[member].agreed == record.answers[member].length;
+  });
+  if (!group.is_majority(agreeing & answered(record, group, Trust::kSaves))) {
+    // An absent member could have made a majority with either version, so it is awaited.
+    if (record.ballots_seen < kBallotsToFindAgreement || (promised | group.lost()) != group.everyone())
+      return std::nullopt;
+    MOEHUB_PROBE("records.no_version_on_a_majority");
+    return RecordEnding{Finish::kDiverged, progress.saved};
+  }
+  if (progress.complete != Finish::kNone) {
     MOEHUB_PROBE("records.completion_beat_vote");
     return RecordEnding{progress.complete, record.length()};
   }
@@ -99,12 +115,8 @@ std::optional<RecordEnding> value_to_propose(const Record& record, const Replica
     MOEHUB_PROBE("records.seal_lifted");
     return RecordEnding{};
   }
-  if (!group.is_majority(promised & answered(record, group, Trust::kFull))) return std::nullopt;
-  if (!record.diverged) return RecordEnding{progress.wanted, record.length()};
-  // Lengths say nothing here: only a member that counted a token as saved knows which version was delivered.
-  const MemberSet reachable = group.alive() & answered(record, group, Trust::kSaves);
-  if ((reachable & ~promised) != 0) return std::nullopt;
-  return RecordEnding{Finish::kDiverged, progress.saved};
+  if (!group.is_majority(agreeing & answered(record, group, trust_to_cut_short(record)))) return std::nullopt;
+  return RecordEnding{record.diverged ? Finish::kDiverged : progress.wanted, record.length()};
 }
 
 }  // namespace moehub

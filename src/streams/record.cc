@@ -113,8 +113,10 @@ bool Record::merge_vote(const RecordProgress& other) {
   if (promised) progress.wanted = other.wanted;
   diverged |= other.wanted == Finish::kDiverged;
   // A value is only ever held together with its tokens.
-  const bool accepted =
-      other.value.length <= length() && raise(progress.stand.accepted, other.stand.accepted);
+  const bool held =
+      other.value.length <= length() &&
+      std::equal(other.tokens.begin(), other.tokens.begin() + other.value.length, progress.tokens.begin());
+  const bool accepted = held && raise(progress.stand.accepted, other.stand.accepted);
   if (accepted) progress.value = other.value;
   return promised || accepted;
 }

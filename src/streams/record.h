@@ -74,6 +74,7 @@ struct Record {
   WatchState watch = WatchState::kNone;
   bool has_news = false;
   bool attended = false;
+  bool divergence_logged = false;
   Finish calling = Finish::kNone;  // the ending that this member wants
   uint32_t unsent = kAllSent;
   uint32_t retries = 0;

@@ -108,20 +108,26 @@ TEST_F(Endings, ACancelStopsAnotherMembersDriving) {
 TEST_F(Endings, ASealedMemberAcknowledgesNoSaveEvenOfTokensThatItHolds) {
   create(a_);
   open(c_);
-  // B gets C's ballot and its value, but C never learns that it won.
-  network_.cut(a_.node, c_.node);
-  c_->end(kId, Finish::kCancelled);
-  network_.on_send = [&](Address, const Envelope& envelope) {
-    if (envelope.from.node() == b_.node && envelope.kind == DiskReports::kKind) b_.disk.full = true;
-  };
-  wait(10 * kMillisecond);
-  network_.on_send = {};
-  drive(a_, 10);
-  b_.disk.full = false;
   wait();
-  EXPECT_EQ(ending(c_), Finish::kCancelled);
+  // B promises while it has no tokens, and C's value is held up. A sees B's reports but no ballot.
+  network_.cut(a_.node, c_.node);
+  b_.muted.emplace(a_.node, RecordCopies::kKind);
+  c_->end(kId, Finish::kCancelled);
+  network_.cut_one_way(b_.node, c_.node);
+  wait(10 * kMillisecond);
+  network_.heal();
+  network_.cut(a_.node, c_.node);
+  network_.cut_one_way(c_.node, b_.node);
+  wait(10 * kMillisecond);
+  drive(a_, 10);
+  EXPECT_EQ(stored_lengths(b_.disk)[kId], 10);
+  EXPECT_EQ(saved(a_), 0);
+
+  network_.heal();
+  b_.muted.clear();
+  wait();
   EXPECT_EQ(ending(a_), Finish::kCancelled);
-  EXPECT_EQ(saved(a_), saved(c_));
+  EXPECT_EQ(saved(a_), 0);
 }
 
 TEST_F(Endings, AChosenValueOutlivesItsProposer) {
@@ -182,7 +188,11 @@ TEST_F(Endings, TwoDriversThatDisagreeAtOnceNeverBothDeliver) {
   b_.muted.emplace(a_.node, TokenRuns::kKind);
   a_->append(kId, 0, 1, Finish::kNone);
   b_->append(kId, 0, 2, Finish::kNone);
-  wait();
+  wait(10 * kSecond);
+  // For all that they know, C has delivered one of the two.
+  EXPECT_EQ(ending(a_), Finish::kNone);
+  ASSERT_TRUE(a_->declare_lost(c_.node));
+  wait(10 * kSecond);
   for (SimMember* member : {&a_, &b_}) {
     EXPECT_EQ(ending(*member), Finish::kDiverged);
     EXPECT_EQ(saved(*member), 0);

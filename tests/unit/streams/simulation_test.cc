@@ -48,6 +48,7 @@ class Simulation {
     // The two cases in which a cancel may be hidden while a peer is away. Saved tokens must then win.
     const auto has = [this](Fault fault) { return std::ranges::count(faults_, fault) > 0; };
     may_hide_cancel_ = has(Fault::kRollBack) || (keyed_ && has(Fault::kWipe));
+    if (!may_hide_cancel_ && pick(5) == 0) broken_ = pick(size);
     ending_odds_ = std::array{2, 8, 40}[pick(3)];
     for (size_t index = 0; index < size; ++index) {
       SimMember& member = *members_[index];
@@ -84,9 +85,10 @@ class Simulation {
     uint32_t max_tokens = 0;
     bool keyed = false;
     Micros acknowledged_at = kNever;
-    size_t delivered = 0;
+    std::vector<Token> delivered;
     Finish ending = Finish::kNone;
     bool end_called = false;
+    bool miscomputed = false;
   };
   struct MemberState {
     bool paused = false;
@@ -116,26 +118,29 @@ class Simulation {
     const StreamId& id = view.id;
     Stream& stream = streams_.at(id);
     states_[index].opened_at.erase(id);
+
     stream.acknowledged_at = std::min(stream.acknowledged_at, network_.now());
-    for (uint32_t at = 0; at < view.saved.size(); ++at)
-      expect(view.saved[at] == true_token(id, at), id, "a wrong token");
+    for (uint32_t at = 0; at < view.saved.size(); ++at) {
+      expect(at < stream.delivered.size() || stream.ending == Finish::kNone || may_hide_cancel_, id,
+             "a token after the ending");
+      if (at == stream.delivered.size()) stream.delivered.push_back(view.saved[at]);
+      expect(view.saved[at] == stream.delivered[at], id, "a delivered token changed");
+      expect(view.saved[at] == true_token(id, at) || stream.miscomputed, id, "a wrong token");
+    }
     const bool ended = view.ending != Finish::kNone;
     const bool whole = view.saved.size() == stream.max_tokens;
     expect(whole == (view.ending == Finish::kLength), id, "the last token and completion came apart");
-    expect(whole || !ended || stream.end_called, id, "an ending that nobody asked for");
-    expect(view.ending != Finish::kDiverged, id, "a false divergence");
+    const bool has_cause = view.ending == Finish::kDiverged ? stream.miscomputed : stream.end_called;
+    expect(whole || !ended || has_cause, id, "an ending without a cause");
     if (!may_hide_cancel_) {
-      if (stream.ending != Finish::kNone) {
-        expect(view.saved.size() <= stream.delivered, id, "a token after the ending");
-        expect(!ended || view.ending == stream.ending, id, "two endings");
-      }
-      expect(!ended || view.saved.size() >= stream.delivered, id, "a delivered token was cut");
+      expect(!ended || stream.ending == Finish::kNone || view.ending == stream.ending, id, "two endings");
+      expect(!ended || view.saved.size() == stream.delivered.size(), id, "a delivered token was cut");
     }
     // The worst moment for a fault is when only one member knows.
     if (ended && stream.ending == Finish::kNone && !healed_ && pick(6) == 0) {
       network_.after(0, [this, index] { inflict_fault(index); });
     }
-    stream.delivered = std::max(stream.delivered, view.saved.size());
+
     if (ended) stream.ending = view.ending;
   }
 
@@ -147,7 +152,7 @@ class Simulation {
       const auto lengths = stored_lengths(members_[index]->disk);
       for (const auto& [id, stream] : streams_) {
         holders[id] +=
-            states_[index].disk_lost || (lengths.contains(id) && lengths.at(id) >= stream.delivered);
+            states_[index].disk_lost || (lengths.contains(id) && lengths.at(id) >= stream.delivered.size());
       }
     }
     for (const auto& [id, stream] : streams_) {
@@ -211,8 +216,10 @@ class Simulation {
       for (auto& [id, next] : states_[index].driving) {
         const uint32_t last = streams_[id].max_tokens - 1;
         if (next > last || states_[index].paused) continue;
+        const bool wrong = broken_ == index && pick(20) == 0;
+        streams_[id].miscomputed |= wrong;
         (*members_[index])
-            ->append(id, next, true_token(id, next), next == last ? Finish::kLength : Finish::kNone);
+            ->append(id, next, true_token(id, next) + wrong, next == last ? Finish::kLength : Finish::kNone);
         ++next;
       }
     }
@@ -293,7 +300,8 @@ class Simulation {
     network_.heal();
     network_.set_delay({});
     const auto current = [](const auto& member) { return member->replica().health().current; };
-    if (!std::ranges::all_of(members_, current) || pick(2) == 0) return members_.size();
+    // Two versions of a stream can be told apart only by the member that is away.
+    if (broken_ || !std::ranges::all_of(members_, current) || pick(2) == 0) return members_.size();
     network_.run_for(200 * kMillisecond);
     const size_t serving = members_.size() / 2 + 1;
     for (size_t index = 1; index < members_.size(); ++index) crash(index);
@@ -309,7 +317,8 @@ class Simulation {
       for (const auto& [id, stream] : streams_) {
         for (size_t index = 0; index < serving && stream.acknowledged_at != kNever; ++index) {
           const auto view = members_[index]->replica().view(id);
-          if (view && view->ending != Finish::kNone && view->saved.size() == stream.delivered) continue;
+          if (view && view->ending != Finish::kNone && view->saved.size() == stream.delivered.size())
+            continue;
           all_ended = false;
           expect(round < 999, id, "no ending with every delivered token after healing");
           if (!view) {
@@ -331,6 +340,7 @@ class Simulation {
   std::map<StreamId, Stream> streams_;
   std::vector<Fault> faults_;
   uint64_t ending_odds_ = 0;
+  std::optional<size_t> broken_;  // sometimes computes a wrong token
   bool keyed_ = false;
   bool may_hide_cancel_ = false;
   bool healed_ = false;
@@ -349,9 +359,10 @@ TEST(RecordSimulation, KeepsThePromisesAndRunsTheRarePaths) {
     EXPECT_EQ(Simulation(seed).run(), "") << "seed " << seed;
   if (count < kDefaultSeeds) return;
   auto probes = probe_counts();
-  for (const char* name : {"ballot_taken_over", "completion_beat_vote", "disk_behind", "earlier_value_kept",
-                           "fetch_timed_out", "gap", "log_folded", "log_replayed", "no_such_stream",
-                           "open_timed_out", "seal_lifted", "settled_without_a_peer", "write_failed"}) {
+  for (const char* name :
+       {"ballot_taken_over", "completion_beat_vote", "disk_behind", "diverged_tokens_replaced",
+        "earlier_value_kept", "fetch_timed_out", "gap", "log_folded", "log_replayed", "no_such_stream",
+        "open_timed_out", "seal_lifted", "settled_without_a_peer", "write_failed"}) {
     EXPECT_GT(probes[std::string("records.") + name], 0) << name;
   }
 }
