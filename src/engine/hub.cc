@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/variant.h"
+
 namespace moehub {
 namespace {
 
@@ -35,6 +37,8 @@ Hub::Hub(const EngineContext& context, const HeadWeights& head, const Tokenizer*
       router_(context) {}
 
 void Hub::on_message(const Envelope& envelope) {
+  if (Step step; MOEHUB_IS_VARIANT("relay") && envelope.read(step))
+    return send_step(context_.transport, step);
   if (envelope.read(done_)) return on_step_done(done_);
   envelope.handle<TokensSaved>([&](const TokensSaved& saved) {
     HubStream* stream = find(saved.id);

@@ -7,6 +7,7 @@
 #include "engine/span_pass.h"
 #include "engine/standby.h"
 #include "engine/tuning.h"
+#include "engine/variant.h"
 
 namespace moehub {
 namespace {
@@ -33,7 +34,8 @@ class SpanRunner final : public Actor {
         standby_(tuning_.patience_us,
                  [this](const CachePtr& cache) { queue_.consider(cache, context_.clock.now()); }),
         dispatcher_(context) {
-    for (size_t i = 0; i < (remote_experts_ ? kRemoteDecodingPasses : 1); ++i)
+    for (size_t i = 0;
+         i < (remote_experts_ ? (MOEHUB_IS_VARIANT("unbatched") ? 64 : kRemoteDecodingPasses) : 1); ++i)
       decoding_passes_.emplace_back(context);
     for (size_t i = 0; i < (remote_experts_ ? kRemotePiecePasses : 1); ++i)
       piece_passes_.emplace_back(context);
@@ -88,7 +90,7 @@ class SpanRunner final : public Actor {
     WaitingStep waiting{queue_.spare_step(), now};
     const Step& step = waiting.step;
     if (!envelope.read(waiting.step) || !is_well_formed(step)) return;
-    waiting.held = step.route[step.span].primary != context_.transport.self();
+    waiting.held = !MOEHUB_IS_VARIANT("double") && step.route[step.span].primary != context_.transport.self();
     const CachePtr cache = caches_.open(step.id, step.span, step.capacity, step.stamp, now);
     if (!cache || step.stamp.driver < cache->done.driver || step.capacity != cache->rows.capacity) {
       MOEHUB_PROBE("engine.step_refused");
@@ -99,9 +101,9 @@ class SpanRunner final : public Actor {
     }
     if (step.prefix && !cache->running_from) caches_.take_prefix(*cache, *step.prefix, step.position);
     const bool held = waiting.held;
-    if (!held) mirror_.note_standby(step.route[step.span].standby, now);
+    if (!held && !MOEHUB_IS_VARIANT("double")) mirror_.note_standby(step.route[step.span].standby, now);
     const Step* added = queue_.add(cache, std::move(waiting));
-    if (added && held) standby_.hold(cache, *added, now);
+    if (added && held && !MOEHUB_IS_VARIANT("unhedged")) standby_.hold(cache, *added, now);
     queue_.consider(cache, now);
   }
 
@@ -141,7 +143,8 @@ class SpanRunner final : public Actor {
       if (decoding) queue_.take(*span, true, kMostHeavyRows, pass.steps);
       queue_.take(*span, false, kPositionsInFlight, pass.steps);
     } else if (decoding) {
-      last_decoding_rows_ = queue_.take(*span, true, kMostDecodingRows, pass.steps);
+      last_decoding_rows_ =
+          queue_.take(*span, true, MOEHUB_IS_VARIANT("unbatched") ? 1 : kMostDecodingRows, pass.steps);
     } else {
       const uint32_t share = std::max(tuning_.piece_rows, std::exchange(last_decoding_rows_, 0));
       queue_.take(*span, false, remote_experts_ ? kPositionsInFlight : share, pass.steps);
@@ -181,6 +184,11 @@ class SpanRunner final : public Actor {
     hop.compute_us = now - began;
     hop.hedged = hop.primary != context_.transport.self();
     hop.mirrored = Mirror::is_current(cache, other_runner(hop), *cache.running_from);
+    if (MOEHUB_IS_VARIANT("double")) std::tie(hop.hedged, hop.mirrored) = std::pair(false, true);
+    if (MOEHUB_IS_VARIANT("relay") && step.span + 1 < step.route.size()) {
+      ++step.span;
+      return context_.transport.send(step.hub, step);
+    }
     if (++step.span < step.route.size()) return send_step(context_.transport, step);
     done_.id = step.id;
     done_.end = step.position + step.count;
@@ -195,7 +203,8 @@ class SpanRunner final : public Actor {
     RowRange& range = cache->rows.range;
     range.length = std::max(range.length, step.position + step.count);
     cache->last_used = now;
-    mirror_.after_step(cache, step, other_runner(step.route[cache->span]), now);
+    if (!MOEHUB_IS_VARIANT("double"))
+      mirror_.after_step(cache, step, other_runner(step.route[cache->span]), now);
     if (step.prefix) caches_.take_prefix(*cache, *step.prefix, step.position);
     caches_.keep_prefix(*cache);
   }
