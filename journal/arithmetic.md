@@ -38,8 +38,8 @@ keeps all 15, and the denominator undoes it exactly.
 
 **Ranks are distinct keys.** A logit above the complement of its id orders tokens totally, with ties to the lower id.
 Top-k and top-p then become one bisection each, and need no special case for ties. Bisecting to the end took 28 passes,
-and a token with its head cost 7.1 us (6e4660e). Stopping once no further token can go, with an unrolled sum, gave 2.6 us
-(26d9d00).
+and a token with its head cost 7.1 us (6e4660e). Stopping once no further token can go, with an unrolled sum, gave about
+2.5 us (26d9d00), on the same busy machine.
 
 ## How it is checked
 

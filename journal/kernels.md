@@ -23,7 +23,7 @@ with rows of 64 values, a sum across lanes would cost more than the dot product 
 
 The machine was busy with other work, and separate runs differed by 20%, which hid every effect. So variants were
 switched batch by batch within one process. Each line compares with its own control, in us a token, on `fernhollow`
-with 300 streams taking turns. Only the first and the last were ever committed; the others were temporary switches.
+with 300 streams taking turns. Only the first line has a commit for its loser; the others were temporary switches.
 
 | Variant | Decode, 8 rows | Prompt, 32 rows | Kept |
 |---|---|---|---|
