@@ -50,8 +50,9 @@ We kept the last. An exact search is exponential, and when the cut is open a ref
 ## Liveness
 
 Coordinators call the roll five times a second and only an answer counts, so one pair of messages gives the report, the
-round trip and the clock offset, and a link that works one way counts as broken. Time in which a coordinator was itself
-not polled is taken off everyone's silence, so waking from a pause loses nobody.
+round trip and the clock offset, and a link that works one way counts as broken. The calls are spread out: made all at
+once to 200 workers on a busy machine, they measured 25 ms, and they share a thread with saving. Time in which a
+coordinator was itself not polled is taken off everyone's silence, so waking from a pause loses nobody.
 
 The proposer saves nothing, and a new one starts from the workers' reports. Confirmations for a drop pass through the
 proposer instead of between workers. That is as safe, since they hold only under one plan number, and workers need no

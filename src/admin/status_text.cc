@@ -60,6 +60,17 @@ std::string section(const char* title, const std::vector<std::string>& lines) {
   return fmt::format("{}:\n  {}\n", title, fmt::join(lines, "\n  "));
 }
 
+std::string safe_nodes(const json& status) {
+  std::vector<std::string> needed;
+  for (const json& node : status.at("nodes")) {
+    if (node.at("safe_to_stop") != true) needed.push_back(node.at("name"));
+  }
+  const std::vector<std::string> safe = status.at("safe_to_stop");
+  if (needed.empty()) return "any node";
+  if (safe.size() > needed.size()) return fmt::format("any node but {}", fmt::join(needed, " "));
+  return safe.empty() ? "none" : fmt::to_string(fmt::join(safe, " "));
+}
+
 }  // namespace
 
 std::string describe_status(const json& status) {
@@ -84,10 +95,8 @@ std::string describe_status(const json& status) {
   std::vector<std::string> slow;
   for (const json& entry : status.at("slow"))
     slow.push_back(entry.value("node", "") + ": " + entry.value("reason", ""));
-  const std::vector<std::string> safe = status.at("safe_to_stop");
   return text + section("Slow", slow) + section("At risk", status.at("at_risk")) +
-         fmt::format("Safe to stop, one at a time: {}\n",
-                     safe.empty() ? "nothing" : fmt::to_string(fmt::join(safe, " ")));
+         fmt::format("Safe to stop, one at a time: {}\n", safe_nodes(status));
 }
 
 std::string describe_groups(const std::vector<json>& statuses) {

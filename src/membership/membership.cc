@@ -65,7 +65,7 @@ class Membership::Impl {
     if (due) tick(now);
     publish(due);
     if (!commands_.empty()) answer_commands(now);
-    return last_tick_ + kRollCallInterval;
+    return std::min(last_tick_ + kRollCallInterval, call_the_roll(now));
   }
 
   void set_draining(bool draining) {
@@ -144,11 +144,22 @@ class Membership::Impl {
     if (overslept > view.config().settings.silence_timeout) MOEHUB_PROBE("membership.woke_from_pause");
     view.tick(now, overslept);
     ledger_.fade(elapsed);
+    called_ = 0;
+    if (view.self().heard) return record_self();
     // A first, unasked report makes the peers call us at once.
-    view.self().heard ? record_self() : announce();
-    for (const Member& member : view.members()) {
-      if (&member != &view.self()) call(member);
+    announce();
+    call_the_roll(kNever);
+  }
+
+  // Spread over half the interval: calls made together would hold up this lane's tokens, and time each other.
+  Micros call_the_roll(Micros now) {
+    const std::vector<Member>& members = view.members();
+    for (; called_ < members.size(); ++called_) {
+      const Micros due = last_tick_ + kRollCallInterval / 2 * called_ / members.size();
+      if (due > now) return due;
+      if (&members[called_] != &view.self()) call(members[called_]);
     }
+    return kNever;
   }
 
   // Acts on changes to the view. Whatever may have been lost on a link is sent again when `repeat` is set.
@@ -231,6 +242,7 @@ class Membership::Impl {
   Proposer proposer_;
   const Micros started_;
   Micros last_tick_;
+  size_t called_ = 0;  // members, since the last tick
   std::map<Lane, HubReport> lane_reports_;
   Roster sent_roster_;
   std::vector<Command> commands_;

@@ -74,6 +74,13 @@ std::vector<PartId> Proposer::intended_parts(const Member& member) const {
   return worker.plan > target->second.plan ? worker.assigned : target->second.parts;
 }
 
+// A worker loads nothing until it has dropped what is leaving, so workers could otherwise wait in a circle.
+bool Proposer::will_keep(const Member& member, PartId part) const {
+  const std::vector<PartId> intended = intended_parts(member);
+  const std::vector<PartId>& loaded = member.report.worker.loaded;
+  return holds(intended, part) && (holds(loaded, part) || std::ranges::includes(intended, loaded));
+}
+
 template <typename Keeps>
 bool Proposer::two_others(const Member& member, Keeps keeps) const {
   std::set<uint32_t> machines;
@@ -97,7 +104,7 @@ std::vector<Seat> Proposer::current_seats() {
     seat.parts = intended_parts(member);
     const auto stranded = [&](PartId part) {
       return !holds(seat.parts, part) &&
-             !two_others(member, [&](const Member& other) { return holds(intended_parts(other), part); });
+             !two_others(member, [&](const Member& other) { return will_keep(other, part); });
     };
     if (member.available() && std::ranges::any_of(member.report.worker.loaded, stranded)) {
       MOEHUB_PROBE("membership.move_undone");

@@ -26,6 +26,7 @@ class Proposer {
   bool counts(const Member& member) const;
   bool dismissed(const Member& member) const;
   std::vector<PartId> intended_parts(const Member& member) const;
+  bool will_keep(const Member& member, PartId part) const;
   // Whether two available workers besides `member`, on different machines, satisfy `keeps`.
   template <typename Keeps>
   bool two_others(const Member& member, Keeps keeps) const;

@@ -123,6 +123,38 @@ TEST(Proposer, AWorkerRefusesAnOlderPlanAndAnUnreleasedDrop) {
   EXPECT_EQ(group.drops, 0);
 }
 
+// Two proposers that start together can hand out different first plans.
+TEST(Proposer, WorkersThatWaitForEachOthersPartsKeepTheirOwn) {
+  SimulatedGroup group(fernhollow_cluster(LayoutKind::kSpans, 10));
+  group.start_all();
+  SimLane& rival = group.network.lane(Address::of(node_id_of("c1")));
+  for (const NodeConfig* worker : group.config.workers(0)) {
+    const PartId next = (*group.host(worker->name).parts.begin() + 1) % 5;
+    rival.send(Address::of(worker->id()), Assignment{.plan = uint64_t{1} << 60, .parts = {next}});
+  }
+  group.network.run_for(2 * kSecond);
+  for (const NodeConfig* worker : group.config.workers(0))
+    EXPECT_EQ(group.status_of(worker->name)["state"], "up");
+  EXPECT_THAT(group.copies(), Each(2));
+}
+
+TEST(Proposer, TwoHundredWorkersSettleAfterARaggedStart) {
+  for (const uint64_t seed : {1, 6}) {
+    SimulatedGroup group(cluster_of(200, {1, 80}), seed);
+    auto& random = group.network.random();
+    group.network.set_delay({kMillisecond, 300 * kMillisecond});
+    for (const NodeConfig& node : group.config.nodes) {
+      group.network.after(random() % (seed * 1500 * kMillisecond), [&] { group.start(node.name); });
+    }
+    group.network.run_for(10 * kSecond);
+    group.network.set_delay({});
+    group.network.run_for(4 * kSecond);
+    const nlohmann::json status = group.status();
+    for (const auto& node : status["nodes"]) EXPECT_EQ(node["state"], "up") << "seed " << seed << node;
+    EXPECT_THAT(group.copies(), Each(Ge(2))) << "seed " << seed;
+  }
+}
+
 TEST(Proposer, AHotPartGetsAnotherCopyOnceAndKeepsIt) {
   SimulatedGroup group(fernhollow_cluster());
   group.start_all();
