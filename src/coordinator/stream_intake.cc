@@ -5,11 +5,6 @@
 #include "coordinator/stream_service.h"
 
 namespace moehub {
-namespace {
-
-constexpr const char* kUnknownStream = "this stream is expired or unknown";
-
-}  // namespace
 
 Reader& StreamService::add_reader(ReaderKey key, const StreamId& id, OwnerId owner) {
   if (const auto earlier = readers_.find(key); earlier != readers_.end()) remove(earlier->second);

@@ -161,6 +161,11 @@ void StreamService::review(Stream& stream) {
     }
     return close(stream);
   }
+  if (record->expired) {
+    MOEHUB_PROBE("readers.record_expired");
+    while (!stream.readers.empty()) refuse(*stream.readers.back(), Refusal::kNotFound, kUnknownStream);
+    return close(stream);
+  }
   if (!stream.overdue && replica_.has_passed(record->request.deadline_wall)) {
     MOEHUB_PROBE("readers.deadline_passed");
     stream.overdue = true;

@@ -31,6 +31,8 @@ class StreamService final : public Actor, private RecordListener {
   bool idle() const { return readers_.empty() && streams_.empty() && admission_.running() == 0; }
 
  private:
+  static constexpr const char* kUnknownStream = "this stream is expired or unknown";
+
   // Arrivals, in stream_intake.cc.
   void on_submit(Address from, Submit& submit);
   void on_attach(Address from, const Attach& attach, bool cancels);

@@ -64,7 +64,7 @@ class Replica::Parts final : private RecordTable::Observer {
     const NodeId driver = progress.driver == 0 ? 0 : group.node(progress.driver % (1 << kMemberBits));
     return {record.id,       record.origin.request, std::span(progress.tokens).first(progress.saved),
             progress.ending, progress.driver,       driver,
-            record.active_at};
+            record.active_at, record.dropped};
   }
 
   void on_message(const Envelope& envelope) {

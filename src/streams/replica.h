@@ -40,6 +40,8 @@ struct RecordView {
   NodeId driver = 0;
   // The Clock::now() at which this member last learned of a new token or claim, or first held the record.
   Micros active_at = 0;
+  // It had no ending by its deadline plus the retention, and will get neither tokens nor an ending now.
+  bool expired = false;
 };
 
 enum class OpenFailure : uint8_t {

@@ -72,6 +72,7 @@ void SimCluster::start(SimNode& node) {
 void SimCluster::crash(SimNode& node) {
   if (!node.process) return;
   note("crash {}", node.name);
+  refresh_disk_states();
   network.crash(node.id);
   node.process.reset();
   node.paused = false;
@@ -112,13 +113,17 @@ void SimCluster::add_worker() {
   start(add_node(config));
 }
 
-size_t SimCluster::damaged_disks() {
+void SimCluster::refresh_disk_states() {
   for (SimNode* node : coordinators) {
-    if (node->disk_damaged && node->process &&
+    if (node->process &&
         node->process->control->coordinator().streams().replica().health().current) {
-      node->disk_damaged = false;
+      node->disk_damaged = node->disk_new = false;
     }
   }
+}
+
+size_t SimCluster::damaged_disks() {
+  refresh_disk_states();
   return std::ranges::count(coordinators, true, &SimNode::disk_damaged);
 }
 

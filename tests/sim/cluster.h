@@ -51,6 +51,8 @@ struct SimNode {
   std::vector<std::map<std::string, Bytes>> backups;
   // Wiped or rolled back, and not yet current again. The promises allow a minority of such disks.
   bool disk_damaged = false;
+  // It has never been current, so nobody can tell its disk from a wiped one.
+  bool disk_new = true;
   std::unique_ptr<SimProcess> process;  // null while it is down
   uint32_t starts = 0;
   bool paused = false;
@@ -98,6 +100,7 @@ class SimCluster {
 
  private:
   SimNode& add_node(const NodeConfig& config);
+  void refresh_disk_states();
   void track_outage(Outage::Kind kind, bool out);
 
   const bool verbose_;

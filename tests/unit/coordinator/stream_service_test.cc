@@ -275,6 +275,18 @@ TEST_F(StreamServiceTest, AParkedStreamFailsAtItsDeadline) {
   EXPECT_EQ(second.mail.all<Ended>().at(0).finish, Finish::kDeadline);
 }
 
+TEST_F(StreamServiceTest, AnUnknownStreamIsLookedUpAgainForALaterReader) {
+  second.ask(Attach{1, kStream, kOwner});
+  network.run_for(100);
+  network.pause(2);
+  network.run_for(kMillisecond);
+  begin_stream();
+  second.ask(Attach{2, kStream, kOwner});
+  network.resume(2);
+  expect_whole_answer(second);
+  EXPECT_EQ(second.mail.all<Ended>().back().reader, 2);
+}
+
 TEST_F(StreamServiceTest, ItsOwnFreezeIsNoStall) {
   begin_stream();
   for (const NodeId node : {1, 2, 3}) network.pause(node);

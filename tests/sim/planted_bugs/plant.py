@@ -1,0 +1,69 @@
+#!/usr/bin/env python3
+"""Shows that the simulator's checks can fail: plants each bug of bugs.toml in a scratch copy, and runs it."""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+REPOSITORY = HERE.parents[2]
+
+
+def planted(source: str, bug: dict) -> str:
+    pattern = r"\s+".join(map(re.escape, bug["find"].split()))
+    changed, count = re.subn(pattern, lambda _: bug["replace"], source)
+    if count != 1:
+        sys.exit(f"{bug['file']} has {count} places that match {bug['find']!r}; update bugs.toml")
+    return changed
+
+
+def first_failure(copy: Path, rules: list[str], options: argparse.Namespace) -> tuple[int, str] | None:
+    """The earliest seed that breaks one of the rules, and what the simulator said."""
+    jobs = str(options.jobs)
+    build = ["cmake", "--build", copy / "build", "--parallel", jobs, "--target", "moehub_sim"]
+    built = subprocess.run(build, capture_output=True, text=True)
+    if built.returncode != 0:
+        sys.exit(built.stdout)
+    run = [copy / "build/moehub_sim", "--first", "1", "--seeds", str(options.seeds), "--jobs", jobs]
+    output = subprocess.run([*run, "--max-failures", "3"], capture_output=True, text=True).stdout
+    failures = re.findall(rf"--replay (\d+): ((?:{'|'.join(rules)}):.*)", output)
+    return min(((int(seed), what) for seed, what in failures), default=None)
+
+
+def main() -> int:
+    bugs = tomllib.loads((HERE / "bugs.toml").read_text())
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--only", action="append", choices=bugs, help="plant this bug alone; repeatable")
+    parser.add_argument("--seeds", type=int, default=100_000, help="give up on a bug after this many")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    options = parser.parse_args()
+
+    missed = 0
+    with tempfile.TemporaryDirectory(prefix="moehub-planted-") as scratch:
+        copy = Path(scratch) / "moehub"
+        shutil.copytree(REPOSITORY, copy, ignore=shutil.ignore_patterns(".*", "build", "build-*", "dist"))
+        subprocess.run(
+            ["cmake", "-G", "Ninja", "-S", copy, "-B", copy / "build"], check=True, stdout=subprocess.DEVNULL
+        )
+        for name in options.only or bugs:
+            file = copy / bugs[name]["file"]
+            sound = file.read_text()
+            file.write_text(planted(sound, bugs[name]))
+            failure = first_failure(copy, bugs[name]["rules"], options)
+            file.write_text(sound)
+            missed += failure is None
+            print(
+                f"{name}: " + (f"caught by seed {failure[0]}: {failure[1]}" if failure else "MISSED"),
+                flush=True,
+            )
+    return 1 if missed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
