@@ -29,6 +29,7 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
       replica_({.members = options_.members,
                 .retention = options_.settings.retention,
                 .open_timeout = kHoldTime,
+                .max_clock_skew = options_.settings.max_clock_skew,
                 .log_slots = options_.settings.token_log_commits},
                clock, transport, store, *this, seed),
       admission_(options_.settings.max_running_streams, options_.settings.max_queued_streams),

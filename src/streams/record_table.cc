@@ -139,6 +139,7 @@ void RecordTable::absorb(RecordCopy copy) {
       } else if (!ended->entry.tombstone && progress.saved > ended->entry.length) {
         MOEHUB_PROBE("records.ending_overruled");
       } else {
+        if (ended->entry.tombstone && progress.ending == Finish::kNone) list_tombstone_again(id);
         return;
       }
     }
@@ -154,6 +155,15 @@ void RecordTable::absorb(RecordCopy copy) {
 
 void RecordTable::index(const StreamId& id, const EndedEntry& entry) {
   ended_.put(id, entry, expiry_of(entry.tombstone ? entry.deadline_wall : entry.ended_wall));
+}
+
+// A peer that read the tombstone first, and got an unfinished copy from another peer later, must see it
+// again.
+void RecordTable::list_tombstone_again(const StreamId& id) {
+  MOEHUB_PROBE("records.tombstone_listed_again");
+  EndedIndex::Item& item = *ended_.find(id);
+  item.known_to = 0;
+  index(id, EndedEntry(item.entry));
 }
 
 void RecordTable::store_ending(const Record& record) {

@@ -71,6 +71,7 @@ class RecordTable {
   bool supersedes(const RecordCopy& copy, const EndedEntry& entry) const;
   Record& insert(Record record);
   void index(const StreamId& id, const EndedEntry& entry);
+  void list_tombstone_again(const StreamId& id);
   void store_ending(const Record& record);
   void unindex(const StreamId& id);
   void drop(Record& record);

@@ -115,8 +115,7 @@ void SimCluster::add_worker() {
 
 void SimCluster::refresh_disk_states() {
   for (SimNode* node : coordinators) {
-    if (node->process &&
-        node->process->control->coordinator().streams().replica().health().current) {
+    if (node->process && node->process->control->coordinator().streams().replica().health().current) {
       node->disk_damaged = node->disk_new = false;
     }
   }

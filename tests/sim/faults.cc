@@ -24,7 +24,8 @@ Faults::Faults(SimCluster& cluster, Clients& clients)
 }
 
 void Faults::inflict_one() {
-  if (healed_) return;
+  if (healed_ || faults_left_ == 0) return;
+  --faults_left_;
   SimNode& backed_up = *dice_.pick(cluster_.coordinators);
   backed_up.backups.push_back(backed_up.disk.contents);
   (this->*dice_.pick(kinds_))();

@@ -60,6 +60,7 @@ class Faults {
   std::vector<MessageKind> kinds_seen_;
   std::map<MessageKind, uint32_t> ambushes_;  // messages left until the strike; 0 for none
   SimNode* victim_ = nullptr;
+  uint32_t faults_left_ = 100;  // faults beget faults, and could do so for ever
   bool healed_ = false;
 };
 

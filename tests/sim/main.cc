@@ -20,7 +20,7 @@
 namespace moehub {
 namespace {
 
-constexpr unsigned kHangSeconds = 300;
+constexpr unsigned kHangSeconds = 120;
 constexpr uint64_t kSeedsPerCore = 125;
 constexpr uint64_t kReplayedOneIn = 64;
 

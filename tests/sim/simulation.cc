@@ -50,7 +50,10 @@ class Simulation {
     const bool all_up =
         std::ranges::all_of(cluster_.coordinators, [](SimNode* node) { return !!node->process; });
     // An intact majority needs no operator for tokens. Endings by vote, and a disk that seems wiped, do.
-    const bool all_intact = cluster_.damaged_disks() == 0 && std::ranges::none_of(cluster_.coordinators, [](SimNode* node) { return node->process && node->disk_new; });
+    const bool all_intact =
+        cluster_.damaged_disks() == 0 && std::ranges::none_of(cluster_.coordinators, [](SimNode* node) {
+          return node->process && node->disk_new;
+        });
     if (!all_up && (!all_intact || clients_.only_votes_are_awaited())) {
       MOEHUB_PROBE("sim.operator_declared_a_loss");
       if (await_audits(AdminAction::kDeclareLost)) return;

@@ -280,11 +280,15 @@ TEST_F(StreamServiceTest, AnUnknownStreamIsLookedUpAgainForALaterReader) {
   network.run_for(100);
   network.pause(2);
   network.run_for(kMillisecond);
+  network.isolate(2);
   begin_stream();
   second.ask(Attach{2, kStream, kOwner});
   network.resume(2);
+  network.run_for(kMillisecond);
+  network.heal();
   expect_whole_answer(second);
-  EXPECT_EQ(second.mail.all<Ended>().back().reader, 2);
+  EXPECT_EQ(second.mail.all<Refused>().at(0).reader, 1);
+  EXPECT_EQ(second.mail.all<Ended>().at(0).reader, 2);
 }
 
 TEST_F(StreamServiceTest, ItsOwnFreezeIsNoStall) {
