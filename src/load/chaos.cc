@@ -16,7 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 // Short enough that parking, stall errors and drains all happen between faults.
-const std::array kQuickSettings = {"stall_timeout_s=5", "reader_grace_s=0.5", "drain_time_s=1"};
+const std::array kQuickSettings = {"--set=stall_timeout_s=5", "--set=reader_grace_s=0.5",
+                                   "--set=drain_time_s=1"};
 
 template <typename... Args>
 void say(fmt::format_string<Args...> format, Args&&... args) {
@@ -77,7 +78,7 @@ Result<> inflict(const std::vector<ChaosScenario>& faults, ChaosStage& stage, co
       say("{:6.1f} s  {:>4}/{}  {:<22}{} tokens so far", to_seconds(run_time() - began), i + 1, faults.size(),
           faults[i].name, stage.load.tokens.load());
       faults[i].play(stage);
-      sleep_for(static_cast<Micros>(stage.random() % 400) * kMillisecond);
+      sleep_for(static_cast<Micros>(stage.random() % 200) * kMillisecond);
     }
     stage.cluster.await_calm();
   } catch (const ChaosFailure& failure) {
@@ -87,8 +88,7 @@ Result<> inflict(const std::vector<ChaosScenario>& faults, ChaosStage& stage, co
 }
 
 Result<> run_in(const fs::path& dir, const ChaosOptions& options) {
-  std::vector<std::string> arguments;
-  for (const char* setting : kQuickSettings) arguments.push_back(fmt::format("--set={}", setting));
+  std::vector<std::string> arguments(kQuickSettings.begin(), kQuickSettings.end());
   arguments.insert(arguments.end(), options.up_arguments.begin(), options.up_arguments.end());
   std::optional<ChaosCluster> cluster(std::in_place, dir, arguments, options.patience_s * kSecond);
   const Result<ModelFolder> model = open_model(cluster->local().model);
