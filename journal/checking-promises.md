@@ -1,0 +1,51 @@
+# Checking the promises from outside
+
+## The problem
+
+The promises are about what clients see, and three tools produce such records: the simulator, `moehub bench` and
+`moehub chaos`. A checker for each would drift apart, so there is one (`src/load/history.h`), over plain structs,
+with the reference passed in as a function. Its unit tests break each rule in turn.
+
+## Choices
+
+**"Nothing delivered without a majority" is not visible as stated.** A token saved just before an outage may
+rightly arrive during it, and a resumed reader may rightly get old tokens. So the rule has two sound halves. A
+stream first submitted inside the outage may get nothing. A prompt reader that was open before it may get nothing
+once all that was in flight has arrived, taken as 1 s. The injector records an outage only when it is certain: the
+processes are confirmed dead, and no other worker has taken the layer on. A repeated `Idempotency-Key` POST dates
+from its first attempt, even one that never learned the stream's id.
+
+**Every answer is compared, from a bounded pool.** A long run delivers over 20 million tokens, too many for the
+plain reference. A sample of streams could miss the few that a fault touches. So chaos draws from 2,000 distinct
+requests. Repeats also exercise prefix reuse, at the price of fewer cold prompts.
+
+**A full disk is a file size limit** (`prlimit` with SIGXFSZ ignored), which needs no privileges and no hook in the
+product. The error is EFBIG, not ENOSPC, and the free-space check does not see it. Partitions have no such
+trick, short of network namespaces or a proxy on every link, so they stay in the simulator.
+
+**The load generator's users start out of step.** Shortening each first answer spreads the endings, but leaves
+all contexts near 1,000 tokens until a whole answer has passed, which flatters a short run. So the first prompt is
+lengthened by what the answer loses. A pause that is still open at the end counts as a gap for the same reason.
+
+## What it found
+
+| Finding | Fix |
+|---|---|
+| After one failed write, RocksDB refused all later ones, and the coordinator never served again | Reopen the store before the retry |
+| With that fix, the process aborted: Debian's RocksDB asserts at the second failed write to its own log file | Its log goes to ours |
+| On a busy machine every worker passed the fixed 2% share of hedged steps, so status named them all as slow | Compare with the median worker |
+| GCC 12 miscompiled `if (co_await ...)` in two of the generator's coroutines | No `co_await` in a condition |
+
+The first two are behaviour of the real store, which the simulator replaces with one in memory.
+
+## Runs
+
+`moehub chaos --layout L --faults N` at b36c690: `tiny`, 400 users, 5 cores of a heavily loaded machine. At that
+commit faults were up to 0.4 s apart.
+
+| Layout | Faults | Their time | Streams | Tokens | Resumes | Longest pause | Violations, failed streams |
+|---|---|---|---|---|---|---|---|
+| `spans` | 500 | 601 s | 50,323 | 23.9 million | 100,965 | 7.1 s | 0, 0 |
+| `per-layer` | 500 | 565 s | 18,734 | 6.9 million | 87,597 | 7.2 s | 0, 0 |
+
+Reading everything again and checking it took another 165 s and 115 s.
