@@ -119,3 +119,4 @@ def test_tls(tmp_path):
         with urllib.request.urlopen(url, json.dumps(body).encode(), context=trust) as response:
             chunks = [json.loads(line[6:]) for line in response if line.startswith(b"data: {")]
         assert [chunk["choices"][0]["token_ids"][0] for chunk in chunks] == cluster.expected(body)
+        assert cluster.bench("--requests", 4, "--max-tokens", 20, "--ca-file", certificate)["completed"] == 4
