@@ -4,10 +4,10 @@
 #include <sstream>
 
 #include <fmt/format.h>
-#include <openssl/rand.h>
 
 #include "api/keys.h"
 #include "base/files.h"
+#include "node/link_setup.h"
 #include "plan/planner.h"
 
 namespace moehub {
@@ -18,12 +18,6 @@ namespace fs = std::filesystem;
 constexpr const char* kClusterFile = "cluster.toml";
 
 uint64_t whole_mebibytes(uint64_t bytes) { return bytes >> 20 << 20; }
-
-Result<> write_new_secret(const fs::path& file) {
-  std::array<uint8_t, 32> secret{};
-  if (RAND_bytes(secret.data(), secret.size()) != 1) return fail("the system gives no random bytes");
-  return write_file_atomically(file, fmt::format("{:02x}\n", fmt::join(secret, "")), 0600);
-}
 
 Result<> check_hosts(const Deployment& deployment) {
   std::set<std::string> seen;

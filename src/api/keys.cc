@@ -21,6 +21,7 @@
 #include "base/check.h"
 #include "base/files.h"
 #include "base/toml.h"
+#include "net/descriptor.h"
 
 namespace moehub {
 namespace {
@@ -30,20 +31,6 @@ namespace fs = std::filesystem;
 constexpr int64_t kKeysFileVersion = 1;
 constexpr size_t kMaxNameBytes = 64;
 constexpr size_t kHashDigits = 2 * SHA256_DIGEST_LENGTH;
-
-class Descriptor {
- public:
-  explicit Descriptor(int number) : number_(number) {}
-  Descriptor(const Descriptor&) = delete;
-  Descriptor& operator=(const Descriptor&) = delete;
-  ~Descriptor() {
-    if (number_ >= 0) close(number_);
-  }
-  int get() const { return number_; }
-
- private:
-  int number_;
-};
 
 tl::unexpected<Error> fail_with_errno(std::string_view verb, const fs::path& path) {
   return fail(fmt::format("cannot {} {}: {}", verb, path.string(), std::generic_category().message(errno)));

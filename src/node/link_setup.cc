@@ -3,11 +3,18 @@
 #include <algorithm>
 
 #include <fmt/format.h>
+#include <openssl/rand.h>
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
 
 namespace moehub {
+
+Result<> write_new_secret(const std::string& path) {
+  std::array<uint8_t, 32> secret{};
+  if (RAND_bytes(secret.data(), secret.size()) != 1) return fail("the system gives no random bytes");
+  return write_file_atomically(path, fmt::format("{:02x}\n", fmt::join(secret, "")), 0600);
+}
 
 Result<std::string> read_secret(const std::string& path) {
   constexpr size_t kShortestSecret = 16;

@@ -9,6 +9,7 @@
 
 namespace moehub {
 
+Result<> write_new_secret(const std::string& path);
 Result<std::string> read_secret(const std::string& path);
 // The group's coordinators by name, in one order whatever the file's.
 std::string coordinator_list(const ClusterConfig& config, GroupId group);

@@ -1,14 +1,11 @@
 #include "node/local/local_cluster.h"
 
-#include <array>
-
 #include <fmt/format.h>
-#include <openssl/rand.h>
 
 #include "api/keys.h"
-#include "base/check.h"
 #include "base/files.h"
 #include "model/presets.h"
+#include "node/link_setup.h"
 #include "node/process.h"
 #include "plan/planner.h"
 
@@ -84,10 +81,7 @@ Result<> design_new(const LocalOptions& options, LocalCluster& cluster) {
       .and_then([&](std::vector<NodeConfig> nodes) -> Result<> {
         config.nodes = std::move(nodes);
         if (fs::exists(config.secret_file)) return {};
-        std::array<uint8_t, 32> secret{};
-        MOEHUB_CHECK(RAND_bytes(secret.data(), secret.size()) == 1);
-        return write_file_atomically(config.secret_file, fmt::format("{:02x}\n", fmt::join(secret, "")),
-                                     0600);
+        return write_new_secret(config.secret_file);
       });
 }
 
@@ -132,20 +126,14 @@ Result<> take_up_existing(const LocalOptions& options, LocalCluster& cluster) {
       });
 }
 
-Result<> apply_overrides(const LocalOptions& options, ClusterConfig& config) {
-  const auto apply_all = [&]() -> Result<> {
-    for (const std::string& assignment : options.overrides) {
-      if (const Result<> applied = apply_override(config, assignment); !applied) return applied;
-    }
-    return {};
-  };
+Result<> apply_options(const LocalOptions& options, ClusterConfig& config) {
   const auto settled_kind = config.cut.kind;
-  return apply_all().and_then([&]() -> Result<> {
+  return apply_overrides(config, options.overrides).and_then([&]() -> Result<> {
     if (!settled_kind || config.cut.kind == settled_kind) return {};
     // What was settled for the old layout does not suit a new one.
     config.cut = {};
     config.settings.hub_lanes = 0;
-    return apply_all();
+    return apply_overrides(config, options.overrides);
   });
 }
 
@@ -201,7 +189,7 @@ Result<LocalCluster> prepare_local_cluster(const LocalOptions& options) {
         port = port.value_or(kDefaultPort);
         return design_new(options, cluster);
       })
-      .and_then([&] { return apply_overrides(options, cluster.config); })
+      .and_then([&] { return apply_options(options, cluster.config); })
       .and_then([&] { return assign_ports(port, cluster); })
       .and_then([&] { return settle_layout(cluster.config, cluster.model.config); })
       .and_then([&](Layout layout) {
