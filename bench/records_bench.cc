@@ -20,6 +20,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr int kWarmUpSeconds = 1;
+
 struct Options {
   fs::path dir;
   size_t members = 3;
@@ -29,6 +31,7 @@ struct Options {
   uint32_t answer = 2000;
   double seconds = 20;
   double rtt_ms = 0.3;
+  int retention_s = 3600;
   bool wipe = false;
 };
 
@@ -48,7 +51,7 @@ class Driver final : public Actor, private RecordListener {
             .value();
     LaneHost& lane = network_->lane(kControlLane);
     store_ = open_rocks_store(options.dir / name_, [&lane] { lane.wake(); }).value();
-    ReplicaOptions group;
+    ReplicaOptions group{.retention = options.retention_s * kSecond};
     for (size_t i = 0; i < options.members; ++i) group.members.push_back(node_id_of(fmt::format("c{}", i)));
     RecordListener& listener = *this;
     replica_ = std::make_unique<Replica>(group, clock_, lane, *store_, listener, random_());
@@ -75,6 +78,7 @@ class Driver final : public Actor, private RecordListener {
       begin_stream(1 + random_() % options_.answer);
     next_token_at_ = clock_.now();
   }
+  void forget_waits() { waits_.clear(); }
   std::vector<Micros> stop_load() {
     next_token_at_ = kNever;
     return std::move(waits_);
@@ -165,10 +169,14 @@ void time_saving(const Options& options, const Drivers& drivers) {
   Driver& first = *drivers[0];
   const auto lane_cpu = [&] { return first.on_lane([] { return cpu_time(CLOCK_THREAD_CPUTIME_ID); }); };
   for (const auto& driver : drivers) driver->on_lane([&] { driver->start_load(); });
+  // Saving every stream's request at once is not the steady load.
+  std::this_thread::sleep_for(std::chrono::seconds(kWarmUpSeconds));
+  for (const auto& driver : drivers) driver->on_lane([&] { driver->forget_waits(); });
   std::this_thread::sleep_for(std::chrono::duration<double>(options.seconds));
   std::vector<std::vector<Micros>> each;
   for (const auto& driver : drivers) each.push_back(driver->on_lane([&] { return driver->stop_load(); }));
-  const double run_us = options.seconds * kSecond;
+  const double run_s = options.seconds + kWarmUpSeconds;
+ const double run_us = run_s * kSecond;
   const double lane_share = lane_cpu() / run_us;
   const double all_share = cpu_time(CLOCK_PROCESS_CPUTIME_ID) / run_us / options.members;
   std::vector<Micros> waits;
@@ -185,8 +193,8 @@ void time_saving(const Options& options, const Drivers& drivers) {
   fmt::print(
       "a member: {:.0f} commits/s of {} us, lane {:.2f} cores, in all {:.2f} cores, {:.0f} bytes sent a "
       "token\n",
-      health.commits / options.seconds, health.commit_us / health.commits, lane_share, all_share,
-      static_cast<double>(first.network().traffic().bytes_sent) / waits.size());
+      health.commits / run_s, health.commit_us / health.commits, lane_share, all_share,
+      static_cast<double>(first.network().traffic().bytes_sent) / waits.size() * options.seconds / run_s);
 
   std::this_thread::sleep_for(std::chrono::seconds(1));
   const Micros idle_from = lane_cpu();
@@ -236,6 +244,7 @@ int main(int argc, char** argv) try {
   app.add_option("--answer", options.answer)->check(CLI::PositiveNumber);
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
   app.add_option("--rtt-ms", options.rtt_ms);
+  app.add_option("--retention-s", options.retention_s)->check(CLI::PositiveNumber);
   app.add_flag("--wipe", options.wipe, "Then time a restart of one member, and its catch-up from nothing");
   CLI11_PARSE(app, argc, argv);
   moehub::measure(options);

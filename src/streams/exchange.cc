@@ -236,7 +236,9 @@ void ReportExchange::retry() {
   if (now < retry_at()) return;
   for (const StreamId& id : std::exchange(attended_, {})) {
     Record* record = table_.find(id);
-    if (record == nullptr || !(record->attended = needs_answers(*record))) continue;
+    if (record == nullptr) continue;
+    record->attended = needs_answers(*record);
+    if (!record->attended) continue;
     attended_.push_back(id);
     if (record->retry_at == 0) record->retry_at = now + kFirstRetry;
     // An unwatched record that this member may not speak for waits until it may.
