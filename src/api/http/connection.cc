@@ -221,6 +221,11 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
   void send() {
     if (closed()) unsent_.clear();
     if (backed_up() || unsent_.empty()) return;
+    if (!tls_) {
+      error_code ignored;
+      unsent_.erase(0, socket_.write_some(asio::buffer(unsent_), ignored));
+      if (unsent_.empty()) return;
+    }
     sending_.swap(unsent_);
     auto on_sent = [self = shared_from_this()](error_code error, size_t) {
       error ? self->close() : self->on_sent();
