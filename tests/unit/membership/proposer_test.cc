@@ -138,20 +138,23 @@ TEST(Proposer, WorkersThatWaitForEachOthersPartsKeepTheirOwn) {
   EXPECT_THAT(group.copies(), Each(2));
 }
 
-TEST(Proposer, TwoHundredWorkersSettleAfterARaggedStart) {
-  for (const uint64_t seed : {1, 6}) {
-    SimulatedGroup group(cluster_of(200, {1, 80}), seed);
+TEST(Proposer, EveryWorkerSettlesAfterARaggedStart) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    SimulatedGroup group(fernhollow_cluster(LayoutKind::kSpans, 10), seed);
     auto& random = group.network.random();
-    group.network.set_delay({kMillisecond, 300 * kMillisecond});
+    group.config.settings.restore_after = kSecond;
+    group.network.set_delay({kMillisecond, 700 * kMillisecond});
     for (const NodeConfig& node : group.config.nodes) {
-      group.network.after(random() % (seed * 1500 * kMillisecond), [&] { group.start(node.name); });
+      group.network.after(random() % (4 * kSecond), [&] { group.start(node.name); });
+      group.network.after(random() % (4 * kSecond), [&] { group.network.pause(node.id()); });
+      group.network.after(4 * kSecond + random() % (2 * kSecond), [&] { group.network.resume(node.id()); });
     }
     group.network.run_for(10 * kSecond);
     group.network.set_delay({});
-    group.network.run_for(4 * kSecond);
+    group.network.run_for(5 * kSecond);
     const nlohmann::json status = group.status();
-    for (const auto& node : status["nodes"]) EXPECT_EQ(node["state"], "up") << "seed " << seed << node;
-    EXPECT_THAT(group.copies(), Each(Ge(2))) << "seed " << seed;
+    for (const auto& node : status["nodes"]) EXPECT_EQ(node["state"], "up") << "seed " << seed;
+    EXPECT_THAT(group.copies(), Each(2)) << "seed " << seed;
   }
 }
 
