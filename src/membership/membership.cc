@@ -16,6 +16,8 @@ namespace {
 
 // Time to hear what the workers hold, before a starting coordinator plans around those that it has not.
 constexpr Micros kListenBeforeProposing = 3 * kRollCallInterval;
+// Writing the status takes the thread that saves tokens, so many askers share one.
+constexpr Micros kStatusLife = 100 * kMillisecond;
 constexpr Micros kCommandTimeout = 3 * kSecond;
 
 }  // namespace
@@ -45,11 +47,7 @@ class Membership::Impl {
     envelope.handle<SetDraining>([&](const SetDraining& order) { set_draining(order.draining); });
     envelope.handle<ClaimRefused>([&](const ClaimRefused&) { proposer_.on_claim_refused(); });
     envelope.handle<AdminCommand>([&](const AdminCommand& command) { on_command(from, command); });
-    envelope.handle<StatusQuery>([&](const StatusQuery& query) {
-      record_self();
-      publish(false);
-      transport_.send(from, StatusReply{query.query, status_json(view, ledger_, health)});
-    });
+    envelope.handle<StatusQuery>([&](const StatusQuery& query) { queries_.emplace_back(from, query.query); });
   }
 
   void on_link_down(Address peer) {
@@ -64,6 +62,7 @@ class Membership::Impl {
     const bool due = now >= last_tick_ + kRollCallInterval;
     if (due) tick(now);
     publish(due);
+    if (!queries_.empty()) answer_queries(now);
     if (!commands_.empty()) answer_commands(now);
     return std::min(last_tick_ + kRollCallInterval, call_the_roll(now));
   }
@@ -85,6 +84,7 @@ class Membership::Impl {
   Health health;
   std::optional<Micros> draining_since;
   bool stopping = false;
+  Micros status_expires = 0;
 
  private:
   struct Command {
@@ -165,6 +165,7 @@ class Membership::Impl {
   // Acts on changes to the view. Whatever may have been lost on a link is sent again when `repeat` is set.
   void publish(bool repeat) {
     if (!view.refresh() && !repeat) return;
+    status_expires = 0;
     if (can_propose() != view.self().report.can_propose) {
       announce();
       view.refresh();
@@ -187,6 +188,19 @@ class Membership::Impl {
       const bool runs_spans =
           std::ranges::any_of(worker.assigned, is_span) || std::ranges::any_of(worker.loaded, is_span);
       if (member.live && runs_spans) transport_.send(Address::of(member.id), sent_roster_);
+    }
+  }
+
+  void answer_queries(Micros now) {
+    if (now >= status_expires) {
+      record_self();
+      publish(false);
+      status_.json = status_json(view, ledger_, health);
+      status_expires = now + kStatusLife;
+    }
+    for (const auto& [asker, query] : std::exchange(queries_, {})) {
+      status_.query = query;
+      transport_.send(asker, status_);
     }
   }
 
@@ -246,6 +260,8 @@ class Membership::Impl {
   std::map<Lane, HubReport> lane_reports_;
   Roster sent_roster_;
   std::vector<Command> commands_;
+  std::vector<std::pair<Address, uint64_t>> queries_;
+  StatusReply status_;
 };
 
 Membership::Membership(const ClusterConfig& config, const ModelConfig& model, const Layout& layout,
@@ -276,6 +292,8 @@ void Membership::drain() {
 }
 
 void Membership::set_state(const CoordinatorState& state) { impl_->state = state; }
-void Membership::set_health(const Health& health) { impl_->health = health; }
+void Membership::set_health(const Health& health) {
+  if (std::exchange(impl_->health, health) != health) impl_->status_expires = 0;
+}
 
 }  // namespace moehub

@@ -23,7 +23,7 @@ struct StatusQuery {
   uint64_t query = 0;
 };
 
-// The body of GET /status. It covers this coordinator's group, and is at most a quarter second old.
+// The body of GET /status. It covers this coordinator's group, and is at most half a second old.
 //
 // {"version": 1, "coordinator": "c0", "group": 0, "model": "fernhollow", "proposer": "c0" | null,
 //  "health": {"serving": true, "reason": ""}, "caught_up": true (it has merged every peer's records),
