@@ -176,7 +176,7 @@ void time_saving(const Options& options, const Drivers& drivers) {
   std::vector<std::vector<Micros>> each;
   for (const auto& driver : drivers) each.push_back(driver->on_lane([&] { return driver->stop_load(); }));
   const double run_s = options.seconds + kWarmUpSeconds;
- const double run_us = run_s * kSecond;
+  const double run_us = run_s * kSecond;
   const double lane_share = lane_cpu() / run_us;
   const double all_share = cpu_time(CLOCK_PROCESS_CPUTIME_ID) / run_us / options.members;
   std::vector<Micros> waits;

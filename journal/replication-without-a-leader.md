@@ -22,7 +22,7 @@ every member learns an ending without another round. The request and reply form 
 
 ## What had to change in the proposal
 
-The first five were found by reasoning, and each has a test.
+These were found by reasoning, before the code was written.
 
 | Gap | Change |
 |---|---|
