@@ -155,7 +155,9 @@ void ReportExchange::on_durable(Record& record, const DiskReport& report) {
   if (report.trust == Trust::kNone && !report.ended) return;
   reports_.reports.push_back(report);
   // The count that this very commit completed, unless that ended the record, which the next report will say.
-  if (!record.ended()) reports_.reports.back().saved = std::min(record.progress.saved, report.length);
+  // After a divergence the commit may hold a version that the count is not about.
+  if (!record.ended() && !record.diverged)
+    reports_.reports.back().saved = std::min(record.progress.saved, report.length);
 }
 
 std::optional<DiskReport> ReportExchange::report_of_clean(Record& record) {

@@ -7,7 +7,7 @@
 namespace moehub {
 namespace {
 
-// Members take turns at random, so by then those that agree have almost surely had one.
+// By then repair has brought members that agree to the same length.
 constexpr uint32_t kBallotsToFindAgreement = 5;
 
 void compare_tokens(LastReport& answer, Record& record) {
@@ -22,6 +22,18 @@ Trust trust_to_cut_short(const Record& record) { return record.diverged ? Trust:
 
 bool may_cut_short(const Record& record, const ReplicaGroup& group) {
   return group.is_majority(answered(record, group, trust_to_cut_short(record)) & group.alive());
+}
+
+// A majority holds the same tokens, and they are not these, so one of that majority must propose.
+bool is_odd_one_out(const Record& record, const ReplicaGroup& group) {
+  const MemberSet trusted = answered(record, group, Trust::kSaves) & group.alive();
+  return record.diverged && group.select([&](Seat one) {
+    const LastReport& version = record.answers[one];
+    const MemberSet holders = group.select([&](Seat other) {
+      return record.answers[other].length == version.length && record.answers[other].hash == version.hash;
+    });
+    return version.agreed != version.length && group.is_majority(holders & trusted);
+  }) != 0;
 }
 
 }  // namespace
@@ -79,6 +91,7 @@ bool is_read_from_majority(const Record& record, const ReplicaGroup& group) {
 
 bool may_call_ballot(const Record& record, const ReplicaGroup& group) {
   if (!record.sealed()) return may_cut_short(record, group);
+  if (is_odd_one_out(record, group)) return false;
   return group.is_majority(answered(record, group, Trust::kSaves) & group.alive());
 }
 
@@ -104,6 +117,7 @@ std::optional<RecordEnding> value_to_propose(const Record& record, const Replica
     // An absent member could have made a majority with either version, so it is awaited.
     if (record.ballots_seen < kBallotsToFindAgreement || (promised | group.lost()) != group.everyone())
       return std::nullopt;
+    if (is_odd_one_out(record, group)) return std::nullopt;
     MOEHUB_PROBE("records.no_version_on_a_majority");
     return RecordEnding{Finish::kDiverged, progress.saved};
   }
