@@ -34,7 +34,8 @@ ReportExchange::ReportExchange(ReplicaGroup& group, RecordTable& table, Repair& 
     : group_(group), table_(table), repair_(repair), clock_(clock) {}
 
 void ReportExchange::append(Record& record, uint32_t index, Token token, Finish finish) {
-  if (index > record.length()) return;
+  // Diverged runs must stand still, so that members with the same version reach the same length.
+  if (index > record.length() || record.diverged) return;
   const TokenRun run{.first = index, .prefix_hash = record.hash_before(index), .complete = finish};
   const Growth growth = record.extend(run, {&token, 1});
   if (growth != Growth::kDiverged) queue_run(record, index);
