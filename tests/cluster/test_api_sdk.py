@@ -119,7 +119,7 @@ def test_response_whole_and_through_the_helper(shared_cluster, client):
     with sdk(shared_cluster.coordinators[1]).responses.stream(
         response_id=final.id, starting_after=6
     ) as stream:
-        assert [event.to_dict() for event in stream] == [event.to_dict() for event in events[7:]]
+        assert list(stream) == events[7:]
 
 
 def test_a_follow_up_equals_sending_the_conversation_again(shared_cluster, client):
