@@ -274,6 +274,7 @@ void StreamService::adopt_and_expire() {
   const std::vector<NodeId>& members = options_.members;
   const auto position =
       static_cast<uint64_t>(std::ranges::find(members, transport_.self().node()) - members.begin());
+  const Micros wall = replica_.wall();
   std::vector<StreamId> neglected;
   replica_.for_each_unfinished([&](const RecordView& record) {
     const Request& request = record.request;
@@ -281,7 +282,7 @@ void StreamService::adopt_and_expire() {
     const bool orphaned = request.background && condition_.can_drive &&
                           request.model_fingerprint == options_.model_fingerprint &&
                           lane_clock_.now() - record.active_at >= kSweepInterval + delay;
-    if ((orphaned || replica_.has_passed(request.deadline_wall + delay)) &&
+    if ((orphaned || wall >= request.deadline_wall + delay) &&
         neglected.size() < kMostOpensPerSweep && !streams_.contains(record.id)) {
       neglected.push_back(record.id);
     }

@@ -1,0 +1,46 @@
+# Admission and who drives a stream
+
+## The problem
+
+A coordinator that takes every request slows every stream. One that has only a cap lets the first key to fill it shut
+out all others for as long as its answers last, which for 2,000 tokens at 25 a second is 80 s. And when a coordinator
+dies, a third of all streams arrive at the other two at once and must not be turned away.
+
+## What was chosen
+
+- **Requests wait unsaved.** Saving and acknowledging first would make the queue a promise: nothing could be evicted
+  from it, and a flood would fill three disks. The cost is that a queued client sees no status line yet. The wait is
+  bounded by `queue_timeout_s`.
+- **The next to start belongs to the owner that runs fewest, and the one refused to the owner that asks for most.**
+  With one queue in arrival order a second key would wait behind the whole flood.
+- **An owner below an equal share may go an eighth past the cap.** Fair ordering alone still makes it wait for one of
+  the flood's answers to finish. Two alternatives were set aside without being built. Keeping an eighth in reserve
+  wastes it whenever there is one key, which is the usual case in a benchmark or behind a gateway. Preempting a running
+  stream breaks "accepted streams keep their pace". The price is that the true limit is 9/8 of `max_running_streams`.
+- **Resumes and adoptions are counted but never asked.** They push the count over the cap, so new streams wait until
+  it is back under. A retry with an `Idempotency-Key` is a resume if its stream exists, so a full coordinator looks it
+  up first, at the cost of one round trip to its peers.
+- **Cache room pushes back too.** While more than an eighth of the cap waits at the hubs for memory, new requests stay
+  in the queue, where they can still be refused, instead of being acknowledged and then stalling.
+- **The cap is a number, not a controller.** Admitting by the measured token gap would need a target for each model:
+  the `full` preset is slower at one stream than `fernhollow` should ever be.
+
+`tests/unit/coordinator/admission_test.cc` pins the outcome. With a cap of 16 and a queue of 4, a key that sends 100
+requests gets 16 started and 80 refused at once; a second key's first two start immediately and its third takes a
+place in the queue from the flood. Two floods converge on 8 each.
+
+## Who drives
+
+Any coordinator may drive, and two at once only waste work, so this is about time alone.
+
+The simplest rule, "the newest reader's coordinator drives", makes every onlooker move a stream. The opposite, "follow
+until it stalls", costs a timeout at every handover and cannot tell a long prompt from a dead driver. So a follower
+asks. The driver answers whether it still has a reader, and speaks up unasked when that reader leaves. A broken link
+needs no question. No answer within 100 ms means a frozen driver.
+
+Two details came from reading how runners free caches. An outranked hub runs on for a second, because its release
+could otherwise reach a worker before the new driver's first step and turn a handover into a replay. And the 100 ms
+double with each drive lost, because two coordinators that are cut off from each other but both reach the workers
+would otherwise take the stream from each other for ever.
+
+MEASURED
