@@ -43,4 +43,3 @@ could otherwise reach a worker before the new driver's first step and turn a han
 double with each drive lost, because two coordinators that are cut off from each other but both reach the workers
 would otherwise take the stream from each other for ever.
 
-MEASURED

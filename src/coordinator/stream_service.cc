@@ -282,8 +282,8 @@ void StreamService::adopt_and_expire() {
     const bool orphaned = request.background && condition_.can_drive &&
                           request.model_fingerprint == options_.model_fingerprint &&
                           lane_clock_.now() - record.active_at >= kSweepInterval + delay;
-    if ((orphaned || wall >= request.deadline_wall + delay) &&
-        neglected.size() < kMostOpensPerSweep && !streams_.contains(record.id)) {
+    if ((orphaned || wall >= request.deadline_wall + delay) && neglected.size() < kMostOpensPerSweep &&
+        !streams_.contains(record.id)) {
       neglected.push_back(record.id);
     }
   });

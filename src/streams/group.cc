@@ -15,6 +15,7 @@ constexpr Micros kHeartbeat = 100 * kMillisecond;
 constexpr Micros kSilence = 500 * kMillisecond;
 // Longer than it takes the members of a restarted group to find each other.
 constexpr Micros kAbsence = kSecond;
+constexpr uint32_t kSlowReadingsToBelieve = 4;
 constexpr size_t kBootsKept = 64;
 
 }  // namespace
@@ -98,13 +99,25 @@ void ReplicaGroup::on_status(Seat from, MemberStatus status) {
     standing_.write_counters[from] = std::max(standing_.write_counters[from], status.write_counter);
     merge_lost_versions(from, status.lost_versions);
   }
-  peer.clock_offset = status.wall - now;
+  read_clock(peer, status.wall, now);
   peer.heard_at = now;
   peer.status = std::move(status);
   const bool alive = knows_me && peer.status.hears_you;
   alive_ = alive ? alive_ | only(from) : alive_ & ~only(from);
   // It must have this member's session before anything else that is sent to it.
   if (alive && peer.owed_status) send_status(from, now);
+}
+
+// A status that a pause or a partition held up makes its sender's clock look slow. Such statuses arrive all
+// at once, so a clock that has fallen back is believed only after several separate arrivals.
+void ReplicaGroup::read_clock(Peer& peer, Micros wall, Micros now) {
+  const Micros offset = wall - now;
+  if (peer.clock_offset && offset < *peer.clock_offset - kHeartbeat / 2) {
+    if (now - peer.heard_at >= kHeartbeat / 2) ++peer.slow_readings;
+    if (peer.slow_readings < kSlowReadingsToBelieve) return;
+  }
+  peer.clock_offset = offset;
+  peer.slow_readings = 0;
 }
 
 void ReplicaGroup::compare_write_counter(uint64_t remembered) {

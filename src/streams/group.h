@@ -121,10 +121,12 @@ class ReplicaGroup {
     Micros heard_at = 0;   // 0 after a broken link
     Micros alive_at = 0;
     std::optional<Micros> clock_offset;  // its wall clock, less our monotonic one
+    uint32_t slow_readings = 0;
     bool owed_status = false;
   };
 
   void on_status(Seat from, MemberStatus status);
+  static void read_clock(Peer& peer, Micros wall, Micros now);
   void compare_write_counter(uint64_t remembered);
   void merge_lost_versions(Seat from, const std::vector<uint32_t>& versions);
   void update_alive(Micros now);

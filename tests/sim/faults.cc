@@ -39,7 +39,8 @@ void Faults::lay_ambush() {
 void Faults::on_send(Address to, const Envelope& envelope) {
   const auto [ambush, first_seen] = ambushes_.try_emplace(envelope.kind);
   if (first_seen) kinds_seen_.push_back(envelope.kind);
-  if (ambush->second == 0 || --ambush->second > 0) return;
+  if (ambush->second == 0) return;
+  if (--ambush->second > 0) return;
   const NodeId target = dice_.pick({to, envelope.from}).node();
   after(dice_.duration(1, 2 * cluster_.scenario.delay.least + cluster_.scenario.disk_latency),
         [this, target] {

@@ -293,7 +293,10 @@ TEST_F(StreamServiceTest, AnUnknownStreamIsLookedUpAgainForALaterReader) {
 
 TEST_F(StreamServiceTest, ItsOwnFreezeIsNoStall) {
   begin_stream();
-  for (const NodeId node : {1, 2, 3}) network.pause(node);
+  // The first to freeze wakes to heartbeats that are a minute old.
+  network.pause(1);
+  network.run_for(200 * kMillisecond);
+  for (const NodeId node : {2, 3}) network.pause(node);
   network.run_for(2 * options.settings.stall_timeout);
   for (const NodeId node : {1, 2, 3}) network.resume(node);
   expect_whole_answer(first);
