@@ -47,5 +47,6 @@ commit faults were up to 0.4 s apart.
 |---|---|---|---|---|---|---|---|
 | `spans` | 500 | 601 s | 50,323 | 23.9 million | 100,965 | 7.1 s | 0, 0 |
 | `per-layer` | 500 | 565 s | 18,734 | 6.9 million | 87,597 | 7.2 s | 0, 0 |
+| `mixed` | 300 | 380 s | 13,213 | 4.9 million | 73,337 | 9.9 s | 0, 0 |
 
-Reading everything again and checking it took another 165 s and 115 s.
+Reading everything again and checking it took two to three minutes more.

@@ -332,9 +332,7 @@ class Cluster:
 
     def spawn_bench(self, *arguments):
         """The same in the background. After terminate(), its exit code says whether any stream failed."""
-        return self.spawn(
-            [MOEHUB, "bench", "--dir", str(self.dir), "--warmup", "0", *map(str, arguments)], "bench"
-        )
+        return self.spawn([MOEHUB, "bench", "--dir", str(self.dir), *map(str, arguments)], "bench")
 
     def logs(self, lines=15):
         """The end of each text log."""

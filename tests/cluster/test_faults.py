@@ -188,7 +188,7 @@ def test_work_leaves_a_slow_worker_and_comes_back(start_cluster):
     cluster = start_cluster(layout="spans", rtt_ms=2)
     observer = cluster.coordinators[0]
     victim = holders_of_an_expert(cluster)[0]
-    load = cluster.spawn_bench("--users", 24, "--max-tokens", 200, "--seconds", 10 * PATIENCE)
+    load = cluster.spawn_bench("--users", 24, "--max-tokens", 200, "--requests", 10**9)
 
     def seen():
         return next(node for node in observer.status()["nodes"] if node["name"] == victim.name)
@@ -199,10 +199,11 @@ def test_work_leaves_a_slow_worker_and_comes_back(start_cluster):
             time.sleep(0.02)
             victim.wake()
             time.sleep(0.002)
-        return seen()["slow"]
+        return [entry["node"] for entry in observer.status()["slow"]][:1] == [victim.name]
 
+    wait_until(lambda: observer.status()["counters"]["tokens"] > 1000, "the load to run")
     wait_until(lambda: seen()["streams"] > 0, "the worker to have streams")
-    wait_until(slowed_until_named, "status to name the slow worker")
+    wait_until(slowed_until_named, "status to name it as the slowest")
     wait_until(
         lambda: not (node := seen())["slow"] and node["load"] > 0 and node["streams"] > 0, "its return"
     )
