@@ -70,5 +70,10 @@ The second simulation found three real faults:
   cut tokens which an absent member had delivered (8 of 6,000 seeds). It now ends as a cancel does, among members that
   hold the same tokens, and waits for an absent member when only that can tell which version was delivered.
 
+Runs of 30,000 to 50,000 seeds then found rarer faults, all after a divergence: a report that paired a replaced run with
+the saved count of its replacement; a member in the minority that kept winning the ballot; and runs that still grew, so
+that two members with one version looked different. One seed in the last 50,000 had a broken member and a wiped disk
+together, and changed a delivered token. No rule can recover it, so that pair is now outside the simulation's faults.
+
 Skewed clocks, reordering and pauses found nothing. Expiry and declaring a member lost have scripts but are not in this
 simulation.

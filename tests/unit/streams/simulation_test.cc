@@ -49,6 +49,8 @@ class Simulation {
     const auto has = [this](Fault fault) { return std::ranges::count(faults_, fault) > 0; };
     may_hide_cancel_ = has(Fault::kRollBack) || (keyed_ && has(Fault::kWipe));
     if (!may_hide_cancel_ && pick(5) == 0) broken_ = pick(size);
+    // With one copy of a delivered token wiped and a rival version stored, nothing says which was delivered.
+    if (broken_) std::erase(faults_, Fault::kWipe);
     ending_odds_ = std::array{2, 8, 40}[pick(3)];
     for (size_t index = 0; index < size; ++index) {
       SimMember& member = *members_[index];
