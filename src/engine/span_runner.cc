@@ -16,10 +16,10 @@ constexpr uint32_t kMostDecodingRows = 64;
 constexpr uint32_t kMostHeavyRows = 256;
 // With remote experts, several passes hide each other's round trips; more would only make more messages.
 constexpr size_t kRemoteDecodingPasses = 3;
-constexpr size_t kRemotePiecePasses = 2;
-// Lets a finished pass's streams come back from the hub together, instead of losing their turn to one
-// newcomer.
-constexpr Micros kRegroupUs = 150;
+constexpr size_t kRemotePiecePasses = 6;
+// A finished pass's streams are back from a hub on this lane in two turns. Waiting for them keeps them together,
+// where otherwise one newcomer would take their place.
+constexpr int kTurnsToRegroup = 2;
 
 class SpanRunner final : public Actor {
  public:
@@ -64,6 +64,7 @@ class SpanRunner final : public Actor {
     // Silences are judged now, while everything that has arrived has been read.
     const Micros next = std::min({standby_.poll(now), dispatcher_.poll(now), queue_.refuse_stuck(now),
                                   mirror_.poll(now), caches_.sweep(now)});
+    regrouping_turns_ = std::max(regrouping_turns_ - 1, 0);
     // Decoding and pieces take turns, so neither a long prompt nor a crowd of streams starves the other.
     for (const bool decoding : {!last_was_decoding_, last_was_decoding_}) {
       if (SpanPass* pass = next_pass(decoding, now)) {
@@ -74,7 +75,7 @@ class SpanRunner final : public Actor {
         return 0;
       }
     }
-    return now < regrouped_at_ ? std::min(next, regrouped_at_) : next;
+    return regrouping_turns_ > 0 ? 0 : next;
   }
 
  private:
@@ -132,7 +133,7 @@ class SpanRunner final : public Actor {
   }
 
   bool begin(SpanPass& pass, bool decoding, Micros now) {
-    if (decoding && now < regrouped_at_) return false;
+    if (decoding && regrouping_turns_ > 0) return false;
     const std::optional<PartId> span = queue_.next_span(decoding);
     // The sweep retires the caches of a span that has gone.
     if (!span || !holdings_.holds(*span)) return false;
@@ -170,7 +171,7 @@ class SpanRunner final : public Actor {
       queue_.consider(cache, now);
     }
     pass.steps.clear();
-    if (remote_experts_ && decoding && context_.layout.spans.size() == 1) regrouped_at_ = now + kRegroupUs;
+    if (decoding && context_.layout.kind == LayoutKind::kPerLayer) regrouping_turns_ = kTurnsToRegroup;
   }
 
   Address other_runner(const Hop& hop) const {
@@ -222,7 +223,7 @@ class SpanRunner final : public Actor {
   std::deque<SpanPass> piece_passes_;
   bool last_was_decoding_ = false;
   uint32_t last_decoding_rows_ = 0;
-  Micros regrouped_at_ = 0;
+  int regrouping_turns_ = 0;
   StepDone done_;
 };
 
