@@ -33,7 +33,8 @@ sanitize-address: SANITIZERS = address,undefined
 sanitize-thread: SANITIZERS = thread
 sanitize-address sanitize-thread: sanitize-%: test-tools
 	$(call build,build-$*,moehub,-DMOEHUB_SANITIZE=$(SANITIZERS))
-	MOEHUB=build-$*/moehub $(PYTEST) tests/cluster
+	MOEHUB=build-$*/moehub TSAN_OPTIONS=suppressions=$(CURDIR)/tests/cluster/tsan_suppressions.txt \
+		$(PYTEST) tests/cluster
 
 fuzz: dev-tools
 	$(call build,build-fuzz,fuzzers,-DCMAKE_CXX_COMPILER=clang++-19 -DMOEHUB_FUZZ=ON)
