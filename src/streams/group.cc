@@ -250,7 +250,9 @@ Trust ReplicaGroup::trust_for(const RecordOrigin& origin) const {
   const uint64_t boot = origin.boots[self_];
   if (boot == boot_ && !origin.keyed) return Trust::kFull;
   if (!settled_) return Trust::kNone;
-  if (boot == boot_) return standing_.disk == DiskState::kBehind ? Trust::kSaves : Trust::kFull;
+  // A repeated key makes a record that looks new, although this disk may have forgotten that it ended.
+  if (origin.keyed && standing_.disk == DiskState::kBehind) return Trust::kNone;
+  if (boot == boot_) return Trust::kFull;
   const bool kept = standing_.disk == DiskState::kIntact || std::ranges::count(standing_.boots, boot) > 0;
   return kept ? Trust::kSaves : Trust::kNone;
 }
