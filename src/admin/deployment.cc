@@ -89,6 +89,7 @@ std::vector<std::string> parse_host_list(std::string_view text) {
 
 Result<ClusterConfig> design_deployment(const Deployment& deployment, const ModelConfig& model) {
   ClusterConfig config{.model = deployment.model, .secret_file = "secret", .keys_file = "keys.toml"};
+  config.settings.key_groups = deployment.groups;
   const auto lay_out = [&](uint32_t coordinator_fraction) {
     config.nodes = nodes_for(deployment, coordinator_fraction);
     return apply_overrides(config, deployment.overrides);

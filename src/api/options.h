@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "model/config.h"
 #include "plan/settings.h"
+#include "protocol/groups.h"
 
 namespace moehub {
 
@@ -43,7 +44,7 @@ struct ApiOptions {
   ListenOptions listen;
   std::filesystem::path keys_file;  // empty for a keyless cluster, which may listen only on loopback
 
-  GroupId group = 0;
+  GroupTable groups;  // as the cluster file lists them
   ModelConfig model;  // its name is the id in /v1/models
   uint64_t model_fingerprint = 0;
 };

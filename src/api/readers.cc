@@ -46,15 +46,10 @@ ApiError error_of(const Refused& refused, ClientReader& reader) {
 
 }  // namespace
 
-Address Readers::control_lane_for(const StreamId& /*id*/) const {
-  return Address::of(transport_.self().node());
-}
-
 std::pair<ReaderId, Readers::Entry&> Readers::add(Reading&& reading) {
   const ReaderId id = ++last_id_;
   reading.exchange->watch([this, id] { update(id, [](Entry&) {}); });
-  const Address control = control_lane_for(reading.id);
-  Entry& entry = entries_.try_emplace(id, std::move(reading), front_, control).first->second;
+  Entry& entry = entries_.try_emplace(id, std::move(reading), front_).first->second;
   make_due(id, entry);
   return {id, entry};
 }
@@ -62,21 +57,20 @@ std::pair<ReaderId, Readers::Entry&> Readers::add(Reading&& reading) {
 void Readers::submit(Reading reading, Submission submission) {
   const auto [id, entry] = add(std::move(reading));
   entry.outlasts_client = submission.request.background && entry.reader.reading().slot;
-  transport_.send(entry.control,
-                  Submit{id, submission.id, std::move(submission.request), submission.idempotent});
+  relay_.begin(Submit{id, submission.id, std::move(submission.request), submission.idempotent});
 }
 
 void Readers::attach(Reading reading) {
   const auto [id, entry] = add(std::move(reading));
   const Reading& added = entry.reader.reading();
-  transport_.send(entry.control, Attach{id, added.id, added.caller->owner()});
+  relay_.begin(Attach{id, added.id, added.caller->owner()});
 }
 
 void Readers::cancel(Reading reading) {
   const auto [id, entry] = add(std::move(reading));
   const Reading& added = entry.reader.reading();
   entry.cancelling = true;
-  transport_.send(entry.control, Cancel{id, added.id, added.caller->owner()});
+  relay_.begin(Cancel{id, added.id, added.caller->owner()});
 }
 
 void Readers::fail_all(const std::string& message) {
@@ -98,48 +92,58 @@ void Readers::make_due(ReaderId id, Entry& entry) {
   if (!std::exchange(entry.due, true)) due_.push_back(id);
 }
 
-void Readers::on_message(const Envelope& envelope) {
-  if (envelope.kind == Delivered::kKind && wire::decode(envelope.body, delivered_)) {
-    return update(delivered_.reader, [this](Entry& entry) {
-      if (entry.reader.on_delivered(delivered_, clock_.now())) return;
-      MOEHUB_PROBE("api.tokens_out_of_order");
-      entry.reader.fail(interruption(entry.reader, "a message was lost"));
-    });
-  }
-  envelope.handle<Opened>([this](Opened& opened) {
-    update(opened.reader, [&](Entry& entry) { entry.reader.on_opened(std::move(opened), clock_.now()); });
-  });
-  envelope.handle<Ended>(
-      [this](const Ended& ended) { update(ended.reader, [&](Entry& entry) { on_ended(entry, ended); }); });
-  envelope.handle<Refused>([this](const Refused& refused) {
-    update(refused.reader, [&](Entry& entry) {
-      entry.attached = false;
-      entry.reader.fail(error_of(refused, entry.reader));
-    });
+void Readers::on_moved(ReaderId reader, const StreamId& id) {
+  update(reader, [&](Entry& entry) {
+    Reading& reading = entry.reader.reading();
+    reading.id = id;
+    reading.slot.reset();
+    ApiResult<Caller::Slot> slot = reading.caller->take_slot(id);
+    if (!slot) return entry.reader.fail(slot.error());
+    reading.slot = std::move(*slot);
   });
 }
 
-void Readers::on_ended(Entry& entry, const Ended& ended) {
-  entry.attached = false;
-  Reading& reading = entry.reader.reading();
-  if (!entry.cancelling || reading.form == Reading::Form::kEnding)
-    return entry.reader.on_ended(ended, clock_.now());
-  Reading next = std::move(reading);
-  entries_.erase(ended.reader);
-  attach(std::move(next));
+void Readers::on_opened(Opened opened) {
+  update(opened.reader, [&](Entry& entry) { entry.reader.on_opened(std::move(opened), clock_.now()); });
 }
 
-void Readers::on_link_down(Address peer) {
-  for (auto& [id, entry] : entries_) {
-    if (entry.control != peer) continue;
-    entry.reader.fail(interruption(entry.reader, "the stream's coordinator cannot be reached"));
-    make_due(id, entry);
-  }
+void Readers::on_delivered(const Delivered& delivered) {
+  update(delivered.reader, [&](Entry& entry) {
+    if (entry.reader.on_delivered(delivered, clock_.now())) return;
+    MOEHUB_PROBE("api.tokens_out_of_order");
+    entry.reader.fail(interruption(entry.reader, "a message was lost"));
+  });
+}
+
+void Readers::on_ended(const Ended& ended) {
+  update(ended.reader, [&](Entry& entry) {
+    entry.attached = false;
+    Reading& reading = entry.reader.reading();
+    if (!entry.cancelling || reading.form == Reading::Form::kEnding)
+      return entry.reader.on_ended(ended, clock_.now());
+    Reading next = std::move(reading);
+    entries_.erase(ended.reader);
+    attach(std::move(next));
+  });
+}
+
+void Readers::on_refused(const Refused& refused) {
+  update(refused.reader, [&](Entry& entry) {
+    entry.attached = false;
+    entry.reader.fail(error_of(refused, entry.reader));
+  });
+}
+
+// The relay goes last, because advancing may give it a reader to watch over.
+Micros Readers::poll() {
+  const Micros readers_due = advance_readers();
+  const Micros relay_due = relay_.poll();
+  return due_.empty() ? std::min(readers_due, relay_due) : clock_.now();
 }
 
 // Writing here, not as each message comes, puts all that is waiting for one client in one system call.
-Micros Readers::poll() {
-  if (entries_.empty()) return kNever;
+Micros Readers::advance_readers() {
+  if (entries_.empty() && due_.empty()) return kNever;
   const Micros now = clock_.now();
   if (now >= next_sweep_) sweep(now);
   advancing_.swap(due_);
@@ -154,11 +158,11 @@ Micros Readers::poll() {
       entry.answered = progress == ClientReader::Progress::kDone;
     }
     if (!entry.answered || (entry.attached && entry.outlasts_client)) continue;
-    if (entry.attached) transport_.send(entry.control, Detach{id});
+    if (entry.attached) relay_.detach(id);
     entries_.erase(id);  // a follow-up may have added an entry, and so spoilt `found`
   }
   advancing_.clear();
-  return due_.empty() ? next_sweep_ : now;
+  return next_sweep_;
 }
 
 void Readers::sweep(Micros now) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "api/reader.h"
+#include "groups/relay.h"
 
 namespace moehub {
 
@@ -12,11 +13,15 @@ namespace moehub {
 inline ApiError unknown_stream() { return {404, "stream_not_found", "the stream is expired or unknown"}; }
 
 // One API lane's side of protocol/reading.h: every request of its clients that concerns a stream.
-class Readers final : public Actor {
+class Readers final : public Actor, private RelayListener {
  public:
   Readers(Front& front, const Clock& clock, Transport& transport)
-      : front_(front), clock_(clock), transport_(transport) {}
+      : front_(front),
+        clock_(clock),
+        relay_(front.options.groups, clock, transport, *this, clock.wall() ^ transport.self().bits) {}
 
+  // The id to submit it under, which names its group.
+  StreamId place(const Submission& submission) { return relay_.place(submission.id, submission.idempotent); }
   void submit(Reading reading, Submission submission);
   void attach(Reading reading);
   // Cancels, then reads the stream unless the form is kEnding.
@@ -24,17 +29,15 @@ class Readers final : public Actor {
   // Tells every client to resume elsewhere.
   void fail_all(const std::string& message);
 
-  void on_message(const Envelope& envelope) override;
-  void on_link_down(Address peer) override;
+  void on_message(const Envelope& envelope) override { relay_.on_message(envelope); }
+  void on_link_down(Address peer) override { relay_.on_link_down(peer); }
   Micros poll() override;
 
  private:
   struct Entry {
-    Entry(Reading reading, Front& front, Address control)
-        : reader(std::move(reading), front), control(control) {}
+    Entry(Reading reading, Front& front) : reader(std::move(reading), front) {}
 
     ClientReader reader;
-    Address control;
     bool attached = true;  // the control lane has not sent its last message
     bool cancelling = false;
     bool outlasts_client = false;  // a background stream counts against its key until it ends
@@ -42,25 +45,28 @@ class Readers final : public Actor {
     bool due = false;
   };
 
-  Address control_lane_for(const StreamId& id) const;
   std::pair<ReaderId, Entry&> add(Reading&& reading);
   // Calls `change` on the reader if it is still here, and has it advanced in the next poll.
   template <typename Change>
   void update(ReaderId id, Change&& change);
-  void on_ended(Entry& entry, const Ended& ended);
+  void on_moved(ReaderId reader, const StreamId& id) override;
+  void on_opened(Opened opened) override;
+  void on_delivered(const Delivered& delivered) override;
+  void on_ended(const Ended& ended) override;
+  void on_refused(const Refused& refused) override;
+  Micros advance_readers();
   void make_due(ReaderId id, Entry& entry);
   void sweep(Micros now);
 
   Front& front_;
   const Clock& clock_;
-  Transport& transport_;
+  Relay relay_;
   std::unordered_map<ReaderId, Entry> entries_;
   // From the time, so that a remote control lane cannot confuse our readers with those of an earlier process.
   ReaderId last_id_ = static_cast<ReaderId>(clock_.wall());
   std::vector<ReaderId> due_;
   std::vector<ReaderId> advancing_;
   Micros next_sweep_ = 0;
-  Delivered delivered_;
   std::string scratch_;
 };
 

@@ -199,6 +199,7 @@ void ApiServer::parse_and_submit(Shape shape, const std::shared_ptr<const HttpRe
 }
 
 void ApiServer::submit(Shape shape, Reading reading, Submission submission) {
+  submission.id = readers_.place(submission);
   auto slot = reading.caller->take_slot(submission.id);
   if (!slot) return front_->send_error(*reading.exchange, slot.error());
   reading.slot = std::move(*slot);

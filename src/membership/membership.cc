@@ -1,11 +1,14 @@
 #include "membership/membership.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "groups/gossiper.h"
+#include "membership/group_news.h"
 #include "membership/group_view.h"
 #include "membership/ledger.h"
 #include "membership/proposer.h"
@@ -18,6 +21,8 @@ namespace {
 constexpr Micros kListenBeforeProposing = 3 * kRollCallInterval;
 // Writing the status takes the thread that saves tokens, so many askers share one.
 constexpr Micros kStatusLife = 100 * kMillisecond;
+// Of each roll call in the group's token rate, which so covers about a second.
+constexpr double kRateWeight = 0.2;
 constexpr Micros kCommandTimeout = 3 * kSecond;
 
 }  // namespace
@@ -28,6 +33,7 @@ class Membership::Impl {
        Transport& transport, uint64_t seed, std::function<uint64_t()> link_bytes)
       : view(config, model, layout, transport.self().node(), clock.now()),
         clock(clock),
+        gossiper(config, clock, transport, seed, [this] { return own_news(); }),
         transport_(transport),
         boot_(seed),
         link_bytes_(std::move(link_bytes)),
@@ -39,13 +45,17 @@ class Membership::Impl {
 
   void on_message(const Envelope& envelope) {
     const Address from = envelope.from;
+    if ((envelope.kind >> 8) == (Gossip::kKind >> 8)) return gossiper.on_message(envelope);
     if ((envelope.kind >> 8) != (RollCall::kKind >> 8) && envelope.kind != HubReport::kKind) return;
     answer_sounding(envelope, clock, transport_);
     envelope.handle<HubReport>([&](const HubReport& report) { lane_reports_[from.lane()] = report; });
     envelope.handle<RollCall>([&](const RollCall& call) { on_roll_call(from, call); });
     envelope.handle<NodeReport>([&](const NodeReport& report) { on_report(from.node(), report); });
     envelope.handle<SetDraining>([&](const SetDraining& order) { set_draining(order.draining); });
-    envelope.handle<ClaimRefused>([&](const ClaimRefused&) { proposer_.on_claim_refused(); });
+    envelope.handle<ClaimRefused>([&](const ClaimRefused&) {
+      transport_.hang_up(from);
+      proposer_.on_claim_refused();
+    });
     envelope.handle<AdminCommand>([&](const AdminCommand& command) { on_command(from, command); });
     envelope.handle<StatusQuery>([&](const StatusQuery& query) { queries_.emplace_back(from, query.query); });
   }
@@ -64,7 +74,7 @@ class Membership::Impl {
     publish(due);
     if (!queries_.empty()) answer_queries(now);
     if (!commands_.empty()) answer_commands(now);
-    return std::min(last_tick_ + kRollCallInterval, call_the_roll(now));
+    return std::min({last_tick_ + kRollCallInterval, call_the_roll(now), gossiper.poll()});
   }
 
   void set_draining(bool draining) {
@@ -80,6 +90,7 @@ class Membership::Impl {
 
   GroupView view;
   Clock& clock;
+  Gossiper gossiper;
   CoordinatorState state;
   Health health;
   std::optional<Micros> draining_since;
@@ -107,6 +118,10 @@ class Membership::Impl {
                       .can_propose = can_propose()};
     for (const auto& [lane, totals] : lane_reports_) add_hub_report(totals, report.hubs);
     return report;
+  }
+
+  Gossiper::OwnNews own_news() const {
+    return {news_of(view, std::lround(token_rate_)), can_propose(), draining_since.has_value()};
   }
 
   bool can_propose() const {
@@ -144,6 +159,10 @@ class Membership::Impl {
     if (overslept > view.config().settings.silence_timeout) MOEHUB_PROBE("membership.woke_from_pause");
     view.tick(now, overslept);
     ledger_.fade(elapsed);
+    const uint64_t tokens = ledger_.totals().hubs.tokens;
+    const double rate =
+        static_cast<double>(tokens - std::exchange(tokens_at_tick_, tokens)) * kSecond / elapsed;
+    token_rate_ += (rate - token_rate_) * kRateWeight;
     called_ = 0;
     if (view.self().heard) return record_self();
     // A first, unasked report makes the peers call us at once.
@@ -195,7 +214,7 @@ class Membership::Impl {
     if (now >= status_expires) {
       record_self();
       publish(false);
-      status_.json = status_json(view, ledger_, health);
+      status_.json = status_json(view, ledger_, health, gossiper.table());
       status_expires = now + kStatusLife;
     }
     for (const auto& [asker, query] : std::exchange(queries_, {})) {
@@ -258,6 +277,8 @@ class Membership::Impl {
   Micros last_tick_;
   size_t called_ = 0;  // members, since the last tick
   std::map<Lane, HubReport> lane_reports_;
+  uint64_t tokens_at_tick_ = 0;
+  double token_rate_ = 0;
   Roster sent_roster_;
   std::vector<Command> commands_;
   std::vector<std::pair<Address, uint64_t>> queries_;
@@ -275,6 +296,7 @@ void Membership::on_link_down(Address peer) { impl_->on_link_down(peer); }
 Micros Membership::poll() { return impl_->poll(); }
 void Membership::reconfigure(const ClusterConfig& config) {
   impl_->view.reconfigure(config, impl_->clock.now());
+  impl_->gossiper.reconfigure(impl_->view.config());
 }
 
 const std::string& Membership::missing_coverage() const { return impl_->view.missing_coverage(); }

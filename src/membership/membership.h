@@ -16,7 +16,7 @@ namespace moehub {
 
 // A coordinator's view of its group, on the control lane beside the Coordinator. It tracks who is alive and
 // holds what, sends the Roster, proposes placements when it is this node's turn, and answers StatusQuery and
-// the drain and undrain commands. It reads HubReports too.
+// the drain and undrain commands. It reads HubReports too, and hosts the Gossiper.
 class Membership final : public Actor {
  public:
   // `config` has been through settle_layout, which gave `layout`, and lists transport.self(). `seed` differs

@@ -94,12 +94,27 @@ Json parts_json(const GroupView& view) {
   return parts;
 }
 
-Json groups_json(const ClusterConfig& config) {
+const char* state_of(const GroupNews& news) {
+  if (!news.fresh()) return "silent";
+  if (!news.serving) return "not serving";
+  return news.full ? "full" : "serving";
+}
+
+Json groups_json(const ClusterConfig& config, const GroupTable& table) {
   Json groups = Json::array();
-  for (const GroupId group : config.groups()) {
+  for (const GroupNews& row : table.groups) {
     Json urls = Json::array();
-    for (const NodeConfig* node : config.coordinators(group)) urls.push_back(config.url_of(*node));
-    groups.push_back({{"group", group}, {"coordinators", urls}, {"workers", config.workers(group).size()}});
+    for (const NodeConfig* node : config.coordinators(row.group)) urls.push_back(config.url_of(*node));
+    const GroupNews news = row.fresh() ? row : GroupNews{.nodes = row.nodes};
+    groups.push_back({{"group", row.group},
+                      {"coordinators", urls},
+                      {"workers", config.workers(row.group).size()},
+                      {"state", state_of(row)},
+                      {"nodes", news.nodes},
+                      {"nodes_up", news.nodes_up},
+                      {"min_copies", news.min_copies},
+                      {"streams", news.streams()},
+                      {"tokens_per_second", news.tokens_per_second}});
   }
   return groups;
 }
@@ -126,7 +141,8 @@ Json counters_json(const Ledger::Totals& totals) {
 
 }  // namespace
 
-std::string status_json(const GroupView& view, const Ledger& ledger, const Health& health) {
+std::string status_json(const GroupView& view, const Ledger& ledger, const Health& health,
+                        const GroupTable& groups) {
   const std::vector<Straggler> stragglers = find_stragglers(view, ledger);
   Json slow = Json::array();
   for (const Straggler& straggler : stragglers) {
@@ -171,7 +187,7 @@ std::string status_json(const GroupView& view, const Ledger& ledger, const Healt
                     {"slow", slow},
                     {"at_risk", find_risks(view)},
                     {"safe_to_stop", safe_to_stop},
-                    {"groups", groups_json(view.config())},
+                    {"groups", groups_json(view.config(), groups)},
                     {"spares", view.config().spares().size()},
                     {"counters", counters_json(ledger.totals())}};
   // A fault may quote a path that is not UTF-8.

@@ -4,11 +4,13 @@
 
 #include "membership/group_view.h"
 #include "membership/ledger.h"
+#include "protocol/groups.h"
 #include "protocol/status.h"
 
 namespace moehub {
 
 // protocol/status.h gives the shape.
-std::string status_json(const GroupView& view, const Ledger& ledger, const Health& health);
+std::string status_json(const GroupView& view, const Ledger& ledger, const Health& health,
+                        const GroupTable& groups);
 
 }  // namespace moehub

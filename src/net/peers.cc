@@ -55,6 +55,13 @@ size_t Peers::queued_bytes(Address to) const {
   return peer.queue.size() + (peer.link ? peer.link->unsent_bytes() : 0);
 }
 
+void Peers::hang_up(Address address) {
+  const auto found = peers_.find(address);
+  if (found == peers_.end()) return;
+  drop_links(found->second);
+  Bytes().swap(found->second.queue);
+}
+
 void Peers::flush() {
   if (next_dial_ != kNever && next_dial_ <= clock_.now()) {
     for (Peer* peer : std::exchange(to_dial_, {})) list(*peer);
@@ -196,11 +203,15 @@ bool Peers::hold_frames(Peer& peer, Link& link, Micros arrived, Micros previous_
   return !link.frames().broken();
 }
 
-void Peers::close_links(Peer& peer) {
+void Peers::drop_links(Peer& peer) {
   links_.add(-(peer.link != nullptr) - (peer.crossed != nullptr));
   peer.link.reset();
   peer.crossed.reset();
   peer.blocked = false;
+}
+
+void Peers::close_links(Peer& peer) {
+  drop_links(peer);
   // News of a break travels like a message, and never overtakes one.
   peer.last_due = std::max(peer.last_due, clock_.now() + delay_);
   arrived_.hold_link_down(peer.last_due, peer.address);

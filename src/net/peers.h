@@ -31,6 +31,7 @@ class Peers {
 
   void send(Address to, MessageKind kind, ByteView body);
   size_t queued_bytes(Address to) const;
+  void hang_up(Address address);
   // Writes once to each peer that was sent to, and starts the dials that are due.
   void flush();
   // The time by which to flush again.
@@ -75,6 +76,7 @@ class Peers {
   bool read(Peer& peer, Link& link, Micros previous_look);
   bool hold_frames(Peer& peer, Link& link, Micros arrived, Micros previous_look);
   void watch(Peer& peer, const Link& link, int operation);
+  void drop_links(Peer& peer);
   void close_links(Peer& peer);
   void fail(Peer& peer);
 

@@ -4,6 +4,7 @@
 
 #include "api/service.h"
 #include "base/parallel.h"
+#include "groups/gossiper.h"
 #include "kernels/thread_pool.h"
 #include "node/roles.h"
 #include "streams/rocks_store.h"
@@ -16,7 +17,7 @@ ApiOptions api_options(const NodeSpec& spec) {
   return {.listen = {self.api.host, self.api.port, spec.config.tls_certificate, spec.config.tls_key,
                      HttpLimits::from(spec.config.settings)},
           .keys_file = spec.config.keys_file,
-          .group = self.group,
+          .groups = table_of(spec.config, self.group),
           .model = spec.model,
           .model_fingerprint = spec.model_fingerprint};
 }

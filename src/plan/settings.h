@@ -34,6 +34,8 @@
   DURATION(max_clock_skew, 30, 0.1, 86'400)                                                            \
   DURATION(drain_time, 10, 0, 3600)                                                                    \
   DURATION(rebalance_interval, 30, 1, 86'400)                                                          \
+  /* How many of the lowest-numbered groups share the Idempotency-Keys. */                             \
+  COUNT(key_groups, 1, 1, 65'536)                                                                      \
   /* What the planner provides for, in each group. */                                                  \
   COUNT(min_copies, 2, 1, 8)                                                                           \
   COUNT(planned_streams, 400, 1, 1'000'000)                                                            \

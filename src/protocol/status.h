@@ -42,7 +42,10 @@ struct StatusQuery {
 //  "coverage": {"complete": true, "min_copies": 3, "missing": [part ids]},
 //  "slow": [{"node": "w3", "reason": "..."}] (worst first), "at_risk": ["a sentence"],
 //  "safe_to_stop": ["w0"] (any one of them),
-//  "groups": [{"group": 0, "coordinators": ["http://..."], "workers": 15}], "spares": 0,
+//  "groups": [{"group": 0, "coordinators": ["http://..."], "workers": 15,
+//              "state": "serving" | "full" | "not serving" | "silent", "nodes": 18, "nodes_up": 18,
+//              "min_copies": 3, "streams": 400, "tokens_per_second": 9000}] (others' are about a second old),
+//  "spares": 0,
 //  "counters": {"tokens", "prompt_tokens", "reused_prompt_tokens", "replays", "link_bytes", "hedged_steps",
 //               "timed_steps", "step_us", "wire_us", "sample_us", "timed_saves", "save_us",
 //               "spans": [{"steps", "queue_us", "compute_us"}]}}

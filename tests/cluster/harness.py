@@ -7,6 +7,7 @@ import os
 import random
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import urllib.parse
@@ -41,6 +42,12 @@ def wait_until(condition, what="the condition", timeout=PATIENCE):
         assert time.monotonic() < deadline, f"waited {timeout} s for {what}"
         time.sleep(0.05)
     return value
+
+
+def free_port():
+    with socket.socket() as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]
 
 
 def completion(seed, prompt_tokens=20, max_tokens=40, **fields):
@@ -308,6 +315,21 @@ class Cluster:
 
     def node(self, name):
         return next(node for node in self.nodes if node.name == name)
+
+    def add_node(self, name, role, start=True, **keys):
+        """Appends a table to the cluster file. `api` is a port."""
+        config = self.dir / "cluster.toml"
+        table = {"name": name, "role": role, "link": free_port(), "data_dir": str(self.dir / name)} | keys
+        with config.open("a") as file:
+            file.write("[[node]]\n" + "".join(f"{key} = {json.dumps(table[key])}\n" for key in table))
+        argv = [MOEHUB, "node", "--config", str(config), "--name", name]
+        url = f"http://127.0.0.1:{keys['api']}" if "api" in keys else None
+        node = Node(self, table | {"pid": 0, "argv": argv, "url": url})
+        node.expected_alive = False
+        self.nodes.append(node)
+        if start:
+            node.restart()
+        return node
 
     def serving(self):
         """The coordinators that have not been killed or frozen."""

@@ -11,7 +11,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import MOEHUB, PATIENCE, REPOSITORY, Node, completion, moehub, wait_until
+from harness import MOEHUB, PATIENCE, REPOSITORY, completion, free_port, moehub, wait_until
 
 
 class Clients:
@@ -95,25 +95,9 @@ def await_state(cluster, name, state):
     wait_until(lambda: entry(cluster, name).get("state") == state, f"{name} to be {state}")
 
 
-def free_port():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
-
-
 def add_worker(cluster, name):
-    config = cluster.dir / "cluster.toml"
-    share = tomllib.loads(config.read_text())["node"][-1]["max_expert_share"]
-    with config.open("a") as file:
-        file.write(f'[[node]]\nname = "{name}"\nrole = "worker"\n')
-        file.write(f'link = {free_port()}\nmax_expert_share = "{share}"\n')
-    argv = [MOEHUB, "node", "--config", str(config), "--name", name]
-    node = Node(
-        cluster, {"name": name, "role": "worker", "pid": 0, "argv": argv, "data_dir": cluster.dir / name}
-    )
-    node.expected_alive = False
-    node.restart()
-    cluster.nodes.append(node)
+    share = tomllib.loads((cluster.dir / "cluster.toml").read_text())["node"][-1]["max_expert_share"]
+    cluster.add_node(name, "worker", max_expert_share=share)
 
 
 @pytest.mark.parametrize("layout", ["spans", "per-layer"])

@@ -113,8 +113,35 @@ function nodeRow(node, status) {
   ]);
 }
 
+function groupRow(name, group) {
+  const whole = group.state === "serving" && group.nodes_up === group.nodes;
+  const working = group.state === "serving" || group.state === "full";
+  const figures = [`${count(group.nodes_up)} of ${count(group.nodes)}`, group.min_copies, count(group.streams), count(group.tokens_per_second)];
+  return element("tr", [
+    element("td", name),
+    element("td", `● ${group.state}`, whole ? "good" : working ? "warn" : "bad"),
+    ...figures.map((figure) => element("td", String(figure), "number")),
+  ]);
+}
+
+function showGroups({ groups, group: home, spares }) {
+  byId("cluster").hidden = groups.length < 2;
+  const sum = (field) => groups.reduce((total, group) => total + group[field], 0);
+  const serving = groups.filter(({ state }) => state === "serving").length;
+  const all = {
+    ...Object.fromEntries(["nodes", "nodes_up", "streams", "tokens_per_second"].map((field) => [field, sum(field)])),
+    state: serving === groups.length ? "serving" : `${serving} of ${groups.length} have room`,
+    min_copies: Math.min(...groups.map((group) => group.min_copies)),
+  };
+  const link = ({ group, coordinators: [url] }) =>
+    group === home || !url ? `Group ${group}` : Object.assign(element("a", `Group ${group}`), { href: url });
+  byId("groups").replaceChildren(groupRow("Whole cluster", all), ...groups.map((group) => groupRow(link(group), group)));
+  byId("home").textContent =
+    `${count(sum("workers"))} workers and ${spares} spares in all. The rest of this page is about group ${home}.`;
+}
+
 function showCluster(status) {
-  const { health, layout, groups } = status;
+  const { health, layout } = status;
   showHealth(health.serving ? "serving" : `not serving: ${health.reason}`, health.serving ? "good" : "bad");
   byId("summary").textContent =
     `${status.model} · ${layout.layers} layers of ${layout.experts} experts · ${layout.kind} layout · seen from ${status.coordinator}`;
@@ -130,10 +157,7 @@ function showCluster(status) {
   byId("warnings").replaceChildren(...warnings.map((warning) => element("li", warning)));
   byId("warnings").hidden = warnings.length === 0;
 
-  const workers = groups.reduce((total, group) => total + group.workers, 0);
-  byId("groups").textContent =
-    `This is group ${status.group} of ${groups.length}. The whole cluster has ${count(workers)} workers and ${status.spares} spares.`;
-  byId("groups").hidden = groups.length < 2;
+  showGroups(status);
 }
 
 async function refresh() {

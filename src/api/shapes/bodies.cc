@@ -192,7 +192,7 @@ ApiResult<Submission> BodyParser::submission(Shape shape, const HttpRequest& req
     return tl::unexpected(bad_request(delivery.error()));
   }
   const auto identity = draw_identity(key, submission.request, parsed->seed_given);
-  submission.id = StreamId{identity[0], identity[1]}.in_group(options_.group);
+  submission.id = {identity[0], identity[1]};
   if (!parsed->seed_given) submission.request.generation.sampling.seed = identity[2];
   return submission;
 }

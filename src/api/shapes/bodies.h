@@ -14,7 +14,7 @@
 namespace moehub {
 
 struct Submission {
-  StreamId id;
+  StreamId id;  // not yet in a group
   Request request;
   bool idempotent = false;
   bool streamed = false;

@@ -80,6 +80,7 @@ Result<> design_new(const LocalOptions& options, LocalCluster& cluster) {
       })
       .and_then([&](std::vector<NodeConfig> nodes) -> Result<> {
         config.nodes = std::move(nodes);
+        config.settings.key_groups = config.groups().size();
         if (fs::exists(config.secret_file)) return {};
         return write_new_secret(config.secret_file);
       });

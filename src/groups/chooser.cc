@@ -1,0 +1,105 @@
+#include "groups/chooser.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace moehub {
+namespace {
+
+// Staying home saves a hop for each token and finds cached prefixes, which is worth this much unevenness, and
+// a stream for each worker besides.
+constexpr double kHomeAllowance = 1.05;
+constexpr double kUsualCoordinatorAllowance = 1.25;
+constexpr double kUsualCoordinatorSlack = 8;
+// For each table; news is about two rounds old.
+constexpr double kPlacedFade = 0.6;
+
+uint64_t scramble(uint64_t value) {
+  for (int round = 0; round < 2; ++round) value = (value ^ value >> 32) * 0x9e3779b97f4a7c15;
+  return value ^ value >> 32;
+}
+
+bool is_open(const GroupNews& group) {
+  return group.fresh() && group.serving && !group.full && group.speed > 0 && !group.coordinators.empty();
+}
+
+}  // namespace
+
+// Rendezvous hashing. Saved streams are found by it, so it must never change.
+uint32_t slot_of(uint64_t hash, uint32_t slots) {
+  const auto score = [hash](uint32_t slot) { return scramble(hash ^ scramble(slot + 1)); };
+  uint32_t best = 0;
+  for (uint32_t slot = 1; slot < slots; ++slot) {
+    if (score(slot) > score(best)) best = slot;
+  }
+  return best;
+}
+
+Chooser::Chooser(GroupTable table, Address self, uint64_t seed)
+    : table_(std::move(table)), self_(self), random_(seed) {}
+
+void Chooser::update(GroupTable table) {
+  table_ = std::move(table);
+  for (auto& [coordinator, count] : just_placed_) count *= kPlacedFade;
+  std::erase_if(just_placed_, [](const auto& entry) { return entry.second < 0.1; });
+}
+
+const GroupNews* Chooser::find(GroupId group) const {
+  const auto row = std::ranges::lower_bound(table_.groups, group, {}, &GroupNews::group);
+  return row != table_.groups.end() && row->group == group ? &*row : nullptr;
+}
+
+GroupId Chooser::group_for_key(const StreamId& id) const {
+  const std::vector<GroupId>& holders = table_.key_holders;
+  return holders.empty() ? table_.home : holders[slot_of(id.low, holders.size())];
+}
+
+double Chooser::streams_of(const CoordinatorLoad& coordinator) const {
+  const auto placed = just_placed_.find(coordinator.node);
+  return coordinator.streams + (placed == just_placed_.end() ? 0 : placed->second);
+}
+
+double Chooser::streams_of(const GroupNews& group) const {
+  double streams = 0;
+  for (const CoordinatorLoad& coordinator : group.coordinators) streams += streams_of(coordinator);
+  return streams;
+}
+
+std::optional<GroupId> Chooser::group_with_room(const std::vector<GroupId>& tried) {
+  std::vector<const GroupNews*> open;
+  double streams = 1;  // the new one, which leaves some group below its share
+  double speed = 0;
+  for (const GroupNews& group : table_.groups) {
+    if (!is_open(group) || std::ranges::count(tried, group.group) > 0) continue;
+    open.push_back(&group);
+    streams += streams_of(group);
+    speed += group.speed;
+  }
+  if (open.empty()) return std::nullopt;
+  std::vector<double> room;
+  for (const GroupNews* group : open) {
+    const double share = streams * group->speed / speed;
+    if (group->group == table_.home && streams_of(*group) < share * kHomeAllowance + group->workers) {
+      return table_.home;
+    }
+    room.push_back(std::max(0.0, share - streams_of(*group)));
+  }
+  return open[std::discrete_distribution<size_t>(room.begin(), room.end())(random_)]->group;
+}
+
+NodeId Chooser::coordinator_in(GroupId group, const std::vector<NodeId>& tried,
+                               const std::function<bool(NodeId)>& doubted) const {
+  const GroupNews* row = find(group);
+  if (!row || row->coordinators.empty()) return 0;
+  const CoordinatorLoad& usual = row->coordinators[scramble(self_.bits + group) % row->coordinators.size()];
+  const auto rank = [&](const CoordinatorLoad& one) {
+    const double streams = streams_of(one);
+    return std::tuple(
+        std::ranges::count(tried, one.node) > 0, doubted(one.node), row->fresh() && !one.serving,
+        &one == &usual ? streams : streams * kUsualCoordinatorAllowance + kUsualCoordinatorSlack);
+  };
+  const CoordinatorLoad& best = *std::ranges::min_element(row->coordinators, {}, rank);
+  return std::get<0>(rank(best)) ? 0 : best.node;
+}
+
+}  // namespace moehub

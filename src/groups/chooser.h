@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <random>
+#include <unordered_map>
+#include <vector>
+
+#include "protocol/groups.h"
+
+namespace moehub {
+
+// Which of `slots` a key's hash belongs to. One more slot takes an equal share from each, and moves no other.
+uint32_t slot_of(uint64_t hash, uint32_t slots);
+
+// One API lane's choice of a group for a new stream, and of a coordinator in another group.
+class Chooser {
+ public:
+  Chooser(GroupTable table, Address self, uint64_t seed);
+
+  void update(GroupTable table);
+  const GroupTable& table() const { return table_; }
+  // Null if nothing is known of it.
+  const GroupNews* find(GroupId group) const;
+
+  // Depends on nothing but the id and the cluster file's key_groups.
+  GroupId group_for_key(const StreamId& id) const;
+  // Home while it is about as busy as the others. Otherwise a group below the mean, at random by how far
+  // below: every lane has the same old news, and they must not all pick the emptiest. Nothing if no group
+  // outside `tried` has room.
+  std::optional<GroupId> group_with_room(const std::vector<GroupId>& tried);
+  // Keeps to one coordinator of each group, and so to one link, unless it is much busier than another. It
+  // takes one that is `doubted`, or said not to serve, only as a last resort. 0 if all have been tried.
+  NodeId coordinator_in(GroupId group, const std::vector<NodeId>& tried,
+                        const std::function<bool(NodeId)>& doubted) const;
+  // Counts a new stream until the news includes it.
+  void count_placed(NodeId coordinator) { ++just_placed_[coordinator]; }
+
+ private:
+  double streams_of(const GroupNews& group) const;
+  double streams_of(const CoordinatorLoad& coordinator) const;
+
+  GroupTable table_;
+  const Address self_;
+  std::mt19937_64 random_;
+  std::unordered_map<NodeId, double> just_placed_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,146 @@
+#include "groups/gossiper.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace moehub {
+namespace {
+
+constexpr size_t kPartners = 2;
+constexpr Micros kPartnerSilence = 2 * kSecond;
+// Partners change now and then, so that no unlucky choice splits the cluster for good. Each change costs a
+// handshake.
+constexpr Micros kShortestPartnership = 10 * kSecond;
+constexpr Micros kForgetAfter = 60 * kSecond;
+
+}  // namespace
+
+GroupTable table_of(const ClusterConfig& config, GroupId home) {
+  GroupTable table{.home = home, .silence_timeout = config.settings.silence_timeout};
+  for (const GroupId group : config.groups()) {
+    if (table.key_holders.size() < config.settings.key_groups) table.key_holders.push_back(group);
+    GroupNews& row = table.groups.emplace_back(GroupNews{.group = group});
+    for (const NodeConfig* node : config.coordinators(group)) row.coordinators.push_back({node->id()});
+  }
+  return table;
+}
+
+Gossiper::Gossiper(const ClusterConfig& config, const Clock& clock, Transport& transport, uint64_t seed,
+                   std::function<OwnNews()> observe)
+    : clock_(clock),
+      transport_(transport),
+      home_(config.find(transport.self().node())->group),
+      api_lanes_(config.settings.api_lanes),
+      observe_(std::move(observe)),
+      random_(seed) {
+  reconfigure(config);
+}
+
+void Gossiper::reconfigure(const ClusterConfig& config) {
+  const bool had_strangers = !strangers_.empty();
+  listed_ = table_of(config, home_);
+  peers_.clear();
+  strangers_.clear();
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::kCoordinator || node.id() == transport_.self().node()) continue;
+    (node.group == home_ ? peers_ : strangers_).push_back(node.id());
+  }
+  for (Partner& partner : partners_) partner.until = 0;
+  if (had_strangers) tell_api_lanes();
+  next_round_ = 0;
+}
+
+GroupTable Gossiper::table() const {
+  GroupTable table = listed_;
+  table.draining = own_.draining;
+  const auto fill = [&](const GroupNews& news, Micros age) {
+    auto row = std::ranges::lower_bound(table.groups, news.group, {}, &GroupNews::group);
+    if (row == table.groups.end() || row->group != news.group) row = table.groups.emplace(row);
+    std::vector<CoordinatorLoad> coordinators = std::move(row->coordinators);
+    for (CoordinatorLoad& listed : coordinators) {
+      const auto told = std::ranges::find(news.coordinators, listed.node, &CoordinatorLoad::node);
+      if (told != news.coordinators.end()) listed = *told;
+    }
+    *row = news;
+    row->age = age;
+    row->coordinators = std::move(coordinators);
+  };
+  for (const auto& [group, heard] : heard_) fill(heard.news, clock_.now() - heard.seen_at);
+  fill(observe_().news, 0);
+  return table;
+}
+
+void Gossiper::on_message(const Envelope& envelope) {
+  if (envelope.kind == AreYouThere::kKind) return transport_.send(envelope.from, StillHere{});
+  envelope.handle<Gossip>([&](Gossip& told) {
+    merge(told);
+    if (told.wants_answer) return transport_.send(envelope.from, gossip(false));
+    const auto partner = std::ranges::find(partners_, envelope.from.node(), &Partner::node);
+    if (partner != partners_.end()) {
+      partner->answered_at = clock_.now();
+    } else if (std::ranges::count(peers_, envelope.from.node()) == 0) {
+      transport_.hang_up(envelope.from);  // a former partner dialled back, to answer late
+    }
+  });
+}
+
+void Gossiper::merge(Gossip& gossip) {
+  const Micros now = clock_.now();
+  for (GroupNews& news : gossip.groups) {
+    if (news.group == home_ || news.age < 0 || !news.fresh()) continue;
+    const auto [known, added] = heard_.try_emplace(news.group);
+    const Micros seen_at = now - news.age;
+    if (added || seen_at > known->second.seen_at) known->second = {std::move(news), seen_at};
+  }
+}
+
+Gossip Gossiper::gossip(bool wants_answer) const {
+  Gossip gossip{wants_answer};
+  if (own_.speaks_for_group) gossip.groups.emplace_back(own_.news).age = 0;
+  for (const auto& [group, heard] : heard_) {
+    const Micros age = clock_.now() - heard.seen_at;
+    if (age < kNewsLife) gossip.groups.emplace_back(heard.news).age = age;
+  }
+  return gossip;
+}
+
+Micros Gossiper::poll() {
+  if (strangers_.empty() && heard_.empty()) return kNever;
+  const Micros now = clock_.now();
+  if (now < next_round_) return next_round_;
+  next_round_ = now + kGossipInterval;
+  own_ = observe_();
+  std::erase_if(heard_, [&](const auto& entry) { return now - entry.second.seen_at > kForgetAfter; });
+  renew_partners(now);
+  const Gossip asking = gossip(true);
+  for (const Partner& partner : partners_) transport_.send(Address::of(partner.node), asking);
+  if (!peers_.empty()) transport_.send(Address::of(peers_[rounds_++ % peers_.size()]), gossip(false));
+  tell_api_lanes();
+  return next_round_;
+}
+
+void Gossiper::renew_partners(Micros now) {
+  std::erase_if(partners_, [&](const Partner& partner) {
+    const bool silent = now - partner.answered_at > kPartnerSilence;
+    if (!silent && now < partner.until) return false;
+    if (silent) MOEHUB_PROBE("groups.partner_silent");
+    transport_.hang_up(Address::of(partner.node));
+    return true;
+  });
+  while (partners_.size() < std::min(kPartners, strangers_.size())) {
+    const NodeId node = strangers_[random_() % strangers_.size()];
+    if (std::ranges::count(partners_, node, &Partner::node) > 0) continue;
+    const Micros term = kShortestPartnership + static_cast<Micros>(random_() % (2 * kShortestPartnership));
+    partners_.push_back({node, now, now + term});
+  }
+}
+
+void Gossiper::tell_api_lanes() {
+  const GroupTable current = table();
+  for (uint32_t lane = 0; lane < api_lanes_; ++lane) {
+    transport_.send(Address::of(transport_.self().node(), kFirstApiLane + lane), current);
+  }
+}
+
+}  // namespace moehub

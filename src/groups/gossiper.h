@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <random>
+#include <vector>
+
+#include "plan/cluster_config.h"
+#include "protocol/groups.h"
+
+namespace moehub {
+
+// The table before any news has come.
+GroupTable table_of(const ClusterConfig& config, GroupId home);
+
+// Keeps a control lane's table of groups. Each round it swaps tables with two coordinators of other groups
+// and one of its own, however many groups there are. With one group it sends nothing to other nodes.
+class Gossiper final : public Actor {
+ public:
+  struct OwnNews {
+    GroupNews news;
+    bool speaks_for_group = false;  // it sees a majority, so its view is worth passing on
+    bool draining = false;
+  };
+
+  Gossiper(const ClusterConfig& config, const Clock& clock, Transport& transport, uint64_t seed,
+           std::function<OwnNews()> observe);
+
+  void reconfigure(const ClusterConfig& config);
+  // As of now.
+  GroupTable table() const;
+
+  void on_message(const Envelope& envelope) override;
+  Micros poll() override;
+
+ private:
+  struct Heard {
+    GroupNews news;
+    Micros seen_at = 0;  // by its own coordinator, on this node's clock
+  };
+  struct Partner {
+    NodeId node = 0;
+    Micros answered_at = 0;
+    Micros until = 0;
+  };
+
+  void merge(Gossip& gossip);
+  Gossip gossip(bool wants_answer) const;
+  void renew_partners(Micros now);
+  void tell_api_lanes();
+
+  const Clock& clock_;
+  Transport& transport_;
+  const GroupId home_;
+  const uint32_t api_lanes_;
+  const std::function<OwnNews()> observe_;
+  std::mt19937_64 random_;
+  GroupTable listed_;
+  std::vector<NodeId> peers_;      // this group's other coordinators
+  std::vector<NodeId> strangers_;  // every other group's
+  std::vector<Partner> partners_;
+  std::map<GroupId, Heard> heard_;
+  OwnNews own_;
+  uint64_t rounds_ = 0;
+  Micros next_round_ = 0;
+};
+
+}  // namespace moehub

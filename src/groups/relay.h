@@ -1,0 +1,94 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <unordered_map>
+#include <variant>
+#include <vector>
+
+#include "groups/chooser.h"
+#include "protocol/reading.h"
+
+namespace moehub {
+
+// Gets each reader's messages of protocol/reading.h as if from one control lane that never fails. It may call
+// the Relay.
+class RelayListener {
+ public:
+  virtual ~RelayListener() = default;
+  // Before Opened: the new stream went to another group, and has another id.
+  virtual void on_moved(ReaderId reader, const StreamId& id) = 0;
+  virtual void on_opened(Opened opened) = 0;
+  virtual void on_delivered(const Delivered& delivered) = 0;
+  virtual void on_ended(const Ended& ended) = 0;
+  virtual void on_refused(const Refused& refused) = 0;
+};
+
+// Takes an API lane's readers to a control lane of their stream's group: this node's for its own group. When
+// another group's coordinator dies, falls silent or drains, the readers go on at the next one, and see no
+// token twice. They are refused only when all have been tried. Reader ids are below 2^56.
+class Relay final : public Actor {
+ public:
+  // `table` serves until the control lane sends one.
+  Relay(GroupTable table, const Clock& clock, Transport& transport, RelayListener& listener, uint64_t seed);
+
+  // The id that a new stream is to have.
+  StreamId place(const StreamId& drawn, bool keyed);
+  // The listener is not called from these.
+  void begin(std::variant<Submit, Attach, Cancel> request);
+  void detach(ReaderId reader);
+
+  void on_message(const Envelope& envelope) override;
+  void on_link_down(Address peer) override;
+  Micros poll() override;
+
+ private:
+  // One reader's way to its stream.
+  struct Trip {
+    ReaderId reader = 0;
+    StreamId id;
+    OwnerId owner = 0;
+    std::optional<Submit> submit;  // until Opened
+    bool keyed = false;
+    bool cancels = false;
+    bool opened = false;
+    bool in_doubt = false;  // an earlier attempt may have saved the request or the cancel
+    uint32_t delivered = 0;
+    uint8_t attempt = 0;
+    NodeId control = 0;
+    std::vector<NodeId> tried;  // since the last new token
+    std::vector<GroupId> left;
+
+    // Each attempt has its own number on the wire, so that late answers to another are ignored.
+    ReaderId wire_id() const { return reader << 8 | attempt; }
+  };
+  // A coordinator of another group.
+  struct Remote {
+    uint32_t trips = 0;
+    Micros heard_at = 0;
+    Micros used_at = 0;
+    Micros doubted_until = 0;
+  };
+
+  bool send_on(Trip& trip);
+  void leave_control(Trip& trip);
+  Trip* find_trip(ReaderId wire_id);
+  void on_delivered();
+  void on_refused(Trip& trip, Refused refused);
+  bool move_to_another_group(Trip& trip);
+  void give_up(Trip& trip, Refused refused);
+  void lose(NodeId coordinator);
+  void watch_remotes(Micros now);
+
+  const Clock& clock_;
+  Transport& transport_;
+  RelayListener& listener_;
+  Chooser chooser_;
+  std::unordered_map<ReaderId, Trip> trips_;
+  std::unordered_map<NodeId, Remote> remotes_;
+  std::vector<ReaderId> stranded_;  // to be refused in the next poll
+  Delivered delivered_;
+  Micros watched_at_ = 0;
+};
+
+}  // namespace moehub

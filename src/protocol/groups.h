@@ -1,0 +1,70 @@
+#pragma once
+
+// Between groups, and from a control lane to its API lanes about the other groups.
+
+#include <cstdint>
+#include <vector>
+
+#include "protocol/actor.h"
+
+namespace moehub {
+
+constexpr Micros kGossipInterval = 250 * kMillisecond;
+// News crosses a hundred groups in about a second, so a group with none this fresh is cut off or down.
+constexpr Micros kNewsLife = 5 * kSecond;
+
+struct CoordinatorLoad {
+  NodeId node = 0;
+  bool serving = false;
+  uint32_t streams = 0;
+};
+
+// A group as one of its own coordinators saw it, `age` ago. Ages need no agreement between clocks.
+struct GroupNews {
+  GroupId group = 0;
+  Micros age = kNever;
+  bool serving = false;
+  bool full = false;     // new streams would wait for cache room or for admission
+  uint32_t workers = 0;  // in service, spares included
+  uint32_t speed = 0;    // the sum of theirs
+  uint32_t nodes = 0;
+  uint32_t nodes_up = 0;
+  uint32_t min_copies = 0;
+  uint32_t tokens_per_second = 0;
+  std::vector<CoordinatorLoad> coordinators;
+
+  bool fresh() const { return age < kNewsLife; }
+  uint32_t streams() const {
+    uint32_t total = 0;
+    for (const CoordinatorLoad& coordinator : coordinators) total += coordinator.streams;
+    return total;
+  }
+};
+
+struct Gossip {
+  static constexpr MessageKind kKind = 0x0601;
+  bool wants_answer = false;
+  std::vector<GroupNews> groups;
+};
+
+// Pushed to the API lanes after each round of gossip. A row's coordinators are those of this node's cluster
+// file, so a group that is known only from gossip has none.
+struct GroupTable {
+  static constexpr MessageKind kKind = 0x0602;
+  GroupId home = 0;
+  bool draining = false;  // this coordinator is
+  Micros silence_timeout = kSecond;
+  std::vector<GroupId> key_holders;  // of the Idempotency-Keys' slots
+  std::vector<GroupNews> groups;     // ascending
+};
+
+// From an API lane to another group's control lane that has been quiet.
+struct AreYouThere {
+  static constexpr MessageKind kKind = 0x0603;
+};
+
+struct StillHere {
+  static constexpr MessageKind kKind = 0x0604;
+};
+
+}  // namespace moehub

@@ -1,0 +1,191 @@
+#include "groups/relay.h"
+
+#include <gtest/gtest.h>
+
+#include "many_groups.h"
+
+namespace moehub {
+namespace {
+
+constexpr ReaderId kReader = 5;
+constexpr StreamId kAtHome{1, 2};
+constexpr StreamId kAway = kAtHome.in_group(1);
+
+// A relay on c0, with three groups whose control lanes the test plays.
+class RelayTest : public testing::Test, public RelayListener {
+ protected:
+  struct Asked {
+    NodeId node = 0;
+    MessageKind kind = 0;
+    ReaderId reader = 0;
+    StreamId id;
+  };
+
+  class Control final : public Actor {
+   public:
+    Control(SimLane& lane, std::vector<Asked>& asked) : lane_(lane), asked_(asked) { lane.add(*this); }
+    void on_message(const Envelope& envelope) override {
+      const auto note = [&](const auto& one) {
+        asked_.push_back({lane_.self().node(), envelope.kind, one.reader, one.id});
+      };
+      envelope.handle<Submit>(note);
+      envelope.handle<Attach>(note);
+      envelope.handle<Cancel>(note);
+      if (envelope.kind == AreYouThere::kKind) lane_.send(envelope.from, StillHere{});
+    }
+    Micros poll() override { return kNever; }
+
+   private:
+    SimLane& lane_;
+    std::vector<Asked>& asked_;
+  };
+
+  RelayTest() {
+    for (uint32_t i = 0; i < 9; ++i)
+      controls_.emplace_back(network_.lane(Address::of(coordinator(i))), asked_);
+    lane_.add(relay_);
+  }
+
+  void on_moved(ReaderId /*reader*/, const StreamId& id) override { moved_to_ = id; }
+  void on_opened(Opened /*opened*/) override { ++openings_; }
+  void on_delivered(const Delivered& delivered) override {
+    EXPECT_EQ(delivered.reader, kReader);
+    EXPECT_EQ(delivered.first_index, tokens_.size());
+    tokens_.insert(tokens_.end(), delivered.tokens.begin(), delivered.tokens.end());
+  }
+  void on_ended(const Ended& ended) override { ending_ = ended.finish; }
+  void on_refused(const Refused& refused) override { refusal_ = refused.why; }
+
+  void settle() { network_.run_for(20 * kMillisecond); }
+  void begin(std::variant<Submit, Attach, Cancel> request) {
+    relay_.begin(std::move(request));
+    settle();
+  }
+  template <typename Message>
+  void answer(Asked asked, Message message) {
+    message.reader = asked.reader;
+    network_.lane(Address::of(asked.node)).send(lane_.self(), message);
+    settle();
+  }
+  template <typename Message>
+  void answer(Message message) {
+    answer(asked_.back(), std::move(message));
+  }
+  void crash_group_one() {
+    for (const uint32_t number : {3, 4, 5}) network_.crash(coordinator(number));
+    network_.run_for(kSecond);
+  }
+
+  SimNetwork network_;
+  SimLane& lane_ = network_.lane(Address::of(coordinator(0), kFirstApiLane));
+  Relay relay_{{.key_holders = {1}, .groups = {serving_group(0), serving_group(1), serving_group(2)}},
+               lane_,
+               lane_,
+               *this,
+               1};
+  std::vector<Asked> asked_;
+  std::deque<Control> controls_;
+  std::optional<StreamId> moved_to_;
+  int openings_ = 0;
+  std::vector<Token> tokens_;
+  Finish ending_ = Finish::kNone;
+  std::optional<Refusal> refusal_;
+};
+
+TEST_F(RelayTest, AKeyGoesToItsSlotAndAnythingElseStaysHome) {
+  EXPECT_EQ(relay_.place(kAtHome, true), kAway);
+  EXPECT_EQ(relay_.place(kAway, false), kAtHome);
+}
+
+TEST_F(RelayTest, AReaderOutlivesItsCoordinatorAndSeesEachTokenOnce) {
+  begin(Submit{kReader, kAway});
+  answer(Opened{});
+  answer(Delivered{.tokens = {7, 8, 9}});
+  network_.crash(asked_.back().node);
+  settle();
+  ASSERT_EQ(asked_.size(), 2);
+  EXPECT_EQ(asked_[1].kind, Attach::kKind);
+  answer(Opened{});
+  answer(Delivered{.tokens = {7, 8}});
+  answer(Delivered{.first_index = 2, .tokens = {9, 10}});
+  answer(Ended{.finish = Finish::kLength, .length = 4});
+  EXPECT_EQ(openings_, 1);
+  EXPECT_EQ(tokens_, (std::vector<Token>{7, 8, 9, 10}));
+  EXPECT_EQ(ending_, Finish::kLength);
+}
+
+TEST_F(RelayTest, AQuietCoordinatorIsKeptAndAFrozenOneIsLeft) {
+  begin(Attach{kReader, kAway});
+  network_.run_for(20 * kSecond);
+  ASSERT_EQ(asked_.size(), 1);
+  network_.pause(asked_[0].node);
+  network_.run_for(2 * kSecond);
+  ASSERT_EQ(asked_.size(), 2);
+  network_.resume(asked_[0].node);
+  answer(asked_[0], Refused{.why = Refusal::kStalled});
+  EXPECT_EQ(refusal_, std::nullopt);
+}
+
+TEST_F(RelayTest, ItsOwnPauseIsNobodysSilence) {
+  begin(Attach{kReader, kAway});
+  network_.pause(coordinator(0));
+  network_.run_for(10 * kSecond);
+  network_.resume(coordinator(0));
+  network_.run_for(5 * kSecond);
+  EXPECT_EQ(asked_.size(), 1);
+}
+
+TEST_F(RelayTest, AFrozenGroupGivesAnErrorAndNotSilence) {
+  for (const uint32_t number : {3, 4, 5}) network_.pause(coordinator(number));
+  begin(Attach{kReader, kAway});
+  network_.run_for(6 * kSecond);
+  EXPECT_EQ(refusal_, Refusal::kUnavailable);
+}
+
+TEST_F(RelayTest, ARefusedNewStreamMovesTwiceAtMost) {
+  begin(Submit{kReader, kAtHome});
+  for (int i = 0; i < 3; ++i) answer(Refused{.why = Refusal::kOverloaded});
+  ASSERT_EQ(asked_.size(), 3);
+  EXPECT_EQ(asked_[1].id.group() + asked_[2].id.group(), 3);
+  EXPECT_EQ(moved_to_, asked_[2].id);
+  EXPECT_EQ(refusal_, Refusal::kOverloaded);
+}
+
+TEST_F(RelayTest, ANewStreamLeavesADeadGroup) {
+  begin(Submit{kReader, kAway});
+  crash_group_one();
+  EXPECT_EQ(moved_to_, kAtHome);
+  EXPECT_EQ(refusal_, std::nullopt);
+}
+
+TEST_F(RelayTest, WhatMayHaveBeenSavedInADeadGroupHasAnUnknownOutcome) {
+  crash_group_one();
+  const std::vector<std::variant<Submit, Attach, Cancel>> requests{
+      Submit{kReader, kAway, {}, true}, Submit{kReader, kAway, {.background = true}}, Cancel{kReader, kAway}};
+  for (const auto& request : requests) {
+    refusal_.reset();
+    begin(request);
+    network_.run_for(kSecond);
+    EXPECT_EQ(refusal_, Refusal::kOutcomeUnknown);
+  }
+  EXPECT_EQ(moved_to_, std::nullopt);
+}
+
+TEST_F(RelayTest, ARefusalAfterALostAttemptDoesNotClaimThatNothingWasSaved) {
+  begin(Submit{kReader, kAway, {}, true});
+  network_.crash(asked_.back().node);
+  settle();
+  answer(Refused{.why = Refusal::kOverloaded});
+  EXPECT_EQ(refusal_, Refusal::kOutcomeUnknown);
+}
+
+TEST_F(RelayTest, ACancelGoesOnPastADrainingCoordinator) {
+  begin(Cancel{kReader, kAway});
+  answer(Refused{.why = Refusal::kUnavailable});
+  EXPECT_EQ(asked_.at(1).kind, Cancel::kKind);
+  answer(Ended{.finish = Finish::kCancelled});
+  EXPECT_EQ(ending_, Finish::kCancelled);
+}
+
+}  // namespace
+}  // namespace moehub
