@@ -134,8 +134,14 @@ def test_a_group_is_added_while_it_runs_and_keys_stay_where_they_were(start_clus
     await_groups(entry, ["serving"] * 2)
     await_groups(added, ["serving"] * 2)
     assert keyed_ids(entry) == keyed_ids(added) == before
-    responses = [entry.stream(completion(seed, max_tokens=LONG)) for seed in range(60)]
-    assert {group_of(response) for response in responses} == {0, 1}
+    responses = []
+
+    def overflowed():
+        responses.extend(entry.stream(completion(8, max_tokens=LONG)) for _ in range(5))
+        return [response for response in responses if group_of(response) == 1]
+
+    moved = wait_until(overflowed, "a stream to go to the new group")[0]
+    assert moved.read(20).tokens == cluster.expected(completion(8, max_tokens=20))
 
 
 def test_a_spare_replaces_a_dead_worker_under_load_and_the_status_sums_up(start_cluster):
