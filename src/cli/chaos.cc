@@ -13,11 +13,9 @@ namespace {
 
 struct ChaosArguments {
   ChaosOptions options;
-  std::map<std::string, std::string> up_flags = {{"--preset", "tiny"},
-                                                 {"--workers", "6"},
-                                                 {"--coordinators", "3"},
-                                                 {"--layout", "auto"},
-                                                 {"--rtt-ms", "2"}};
+  std::map<std::string, std::string> up_flags = {{"--preset", "tiny"},    {"--workers", "6"},
+                                                 {"--coordinators", "3"}, {"--groups", "1"},
+                                                 {"--layout", "auto"},    {"--rtt-ms", "2"}};
   std::vector<std::string> settings;
 };
 

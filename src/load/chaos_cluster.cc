@@ -45,7 +45,9 @@ ChaosCluster::ChaosCluster(const std::filesystem::path& dir, const std::vector<s
     stop();
     throw;
   }
-  for (LocalNode& node : local_.nodes) (node.endpoint ? coordinators_ : workers_).push_back(&node);
+  for (LocalNode& node : local_.nodes) {
+    if (node.group == kStruckGroup) (node.endpoint ? coordinators_ : workers_).push_back(&node);
+  }
 }
 
 ChaosCluster::~ChaosCluster() { stop(); }

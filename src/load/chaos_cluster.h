@@ -22,6 +22,9 @@ struct ChaosFailure : std::runtime_error {
 // ChaosFailure.
 class ChaosCluster {
  public:
+  // The nodes below are this group's. Other groups only serve, and pass clients on to it.
+  static constexpr GroupId kStruckGroup = 0;
+
   ChaosCluster(const std::filesystem::path& dir, const std::vector<std::string>& up_arguments,
                Micros patience);
   ChaosCluster(const ChaosCluster&) = delete;

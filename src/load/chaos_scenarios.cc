@@ -41,7 +41,7 @@ void calm_down(ChaosStage& stage) {
 void hold_outage(ChaosStage& stage, Outage::Kind kind) {
   const Micros begin = run_time();
   linger(stage, 300, 1600);
-  stage.outages.push_back({kind, begin, run_time(), begin + kInFlight});
+  stage.outages.push_back({kind, begin, run_time(), begin + kInFlight, ChaosCluster::kStruckGroup});
 }
 
 void kill_and_restart(ChaosStage& stage, const NodeList& nodes) {

@@ -115,6 +115,7 @@ class StreamCheck {
   }
 
   void check_outage(const Outage& outage) {
+    if (outage.group && outage.group != id_.group()) return;
     const bool born_in_outage = submitted_here_ && first_started_ > outage.begin;
     if (born_in_outage && outage.kind == Outage::Kind::kNoMajority && acknowledged_ < outage.end) {
       report(Rule::kOutage, "acknowledged at {}, without a majority", acknowledged_);

@@ -65,6 +65,7 @@ struct Outage {
   // From here to `end`, readers acknowledged before `begin` get nothing either, since all that was in flight
   // has arrived. kNever if that is not certain, as when a coordinator wakes.
   Micros quiet_from = kNever;
+  std::optional<GroupId> group;  // if set, other groups' streams may go on
   bool operator==(const Outage&) const = default;
 };
 

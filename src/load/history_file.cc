@@ -95,6 +95,7 @@ Result<> add_outage(const json& line, History& history) {
   outage.begin = line.at("begin");
   outage.end = line.at("end");
   outage.quiet_from = time_or_never(line.at("quiet_from"));
+  if (!line.value("group", json()).is_null()) outage.group = line["group"].get<GroupId>();
   if (!parse_name(line.at("outage"), kOutages, outage.kind)) return fail("its kind of outage is unknown");
   return {};
 }
@@ -118,7 +119,8 @@ Result<> write_history(const History& history, const std::filesystem::path& path
     file << json{{"outage", name_of(outage.kind, kOutages)},
                  {"begin", outage.begin},
                  {"end", outage.end},
-                 {"quiet_from", time_or_null(outage.quiet_from)}}
+                 {"quiet_from", time_or_null(outage.quiet_from)},
+                 {"group", outage.group ? json(*outage.group) : json()}}
          << '\n';
   }
   for (const Exchange& exchange : history.exchanges) file << exchange_line(exchange) << '\n';

@@ -30,6 +30,7 @@ Result<LocalNodes> parse_nodes(const std::filesystem::path& dir, const json& fil
                    .data_dir = entry.at("data_dir").get<std::string>(),
                    .log = entry.value("log", "/dev/null")};
     if (node.argv.empty()) return fail(fmt::format("{} has no argv in nodes.json", node.name));
+    if (const json group = entry.value("group", json(0)); !group.is_null()) node.group = group.get<GroupId>();
     node.process = ProcessHandle::find(entry.at("pid"), node.argv);
     if (entry.at("role") == "coordinator") {
       const Result<ApiEndpoint> endpoint = resolve_endpoint(entry.at("url"));

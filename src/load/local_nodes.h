@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "load/process.h"
 #include "load/target.h"
 
@@ -17,6 +18,7 @@ struct LocalNode {
   std::vector<std::string> argv;
   std::filesystem::path data_dir;
   std::filesystem::path log;
+  std::optional<GroupId> group;    // none for a spare
   std::optional<size_t> endpoint;  // a coordinator's place in the target
   ProcessHandle process;
 };

@@ -160,3 +160,8 @@ def test_a_spare_replaces_a_dead_worker_under_load_and_the_status_sums_up(start_
     assert [any(node["spare"] for node in status["nodes"]) for status in statuses] == [False, False, True]
     load.terminate()
     assert load.wait() == 0
+
+
+def test_the_promises_hold_for_clients_of_other_groups_under_chaos(tmp_path):
+    done = moehub("chaos", "--dir", tmp_path, "--groups", 2, "--workers", 8, "--faults", 6, "--users", 30)
+    assert "0 failed streams, 0 violations" in done.stdout + done.stderr
