@@ -107,6 +107,7 @@ struct DiskReport {
   Trust trust = Trust::kNone;
   bool ended = false;          // the sender knows the ending; this is news, not a vote
   std::optional<Stand> stand;  // absent at ballot 0
+  bool unsynced = false;       // the ending is not on its disk yet, so it may still forget it
 };
 
 struct DiskReports {
@@ -159,6 +160,7 @@ struct RecordSummary {
   uint64_t driver = 0;
   std::optional<Stand> stand;
   std::optional<Micros> ended_wall;
+  bool unsynced = false;  // as in DiskReport
 };
 
 // Every unfinished record that changed after the cursor, then a page of the finished ones.

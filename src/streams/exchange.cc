@@ -205,7 +205,7 @@ void ReportExchange::on_run(Seat from, const TokenRun& run, std::span<const Toke
 }
 
 void ReportExchange::on_report(Seat from, const DiskReport& report) {
-  if (report.ended) table_.note_ending_known(from, report.id);
+  if (report.ended && !report.unsynced) table_.note_ending_known(from, report.id);
   Record* record = table_.find(report.id);
   if (record == nullptr || record->ended()) {
     const EndedEntry* ended = table_.find_ended(report.id);
@@ -227,8 +227,11 @@ void ReportExchange::on_question(Seat from, const RecordQuestion& question) {
     if (is_ahead(record->answers[from], *record)) repair_.want(from, question.id);
     if (const auto report = report_of_clean(*record)) replies_.reports.push_back(*report);
   } else if (const EndedEntry* ended = table_.find_ended(question.id)) {
-    replies_.reports.push_back(
-        {.id = question.id, .length = ended->length, .saved = ended->length, .ended = true});
+    replies_.reports.push_back({.id = question.id,
+                                .length = ended->length,
+                                .saved = ended->length,
+                                .ended = true,
+                                .unsynced = table_.is_unsynced(question.id)});
   } else if (question.number != 0 && group_.current()) {
     lacked_.questions.push_back(question);
   }

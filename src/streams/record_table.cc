@@ -268,11 +268,18 @@ RecordChanges RecordTable::changes_after(ChangeCursor cursor) const {
   }
   changes.through = {changes_, ended_.list(cursor.finished, kEndedPerPage, changes.summaries)};
   changes.more = changes.through.finished < ended_.head();
+  for (RecordSummary& summary : changes.summaries)
+    summary.unsynced = summary.ended_wall && is_unsynced(summary.id);
   return changes;
 }
 
+bool RecordTable::is_unsynced(const StreamId& id) const {
+  const auto found = records_.find(id);
+  return found != records_.end() && !Committer::is_clean(found->second);
+}
+
 void RecordTable::note_summary(Seat from, const RecordSummary& summary) {
-  if (summary.ended_wall) note_ending_known(from, summary.id);
+  if (summary.ended_wall && !summary.unsynced) note_ending_known(from, summary.id);
   Record* record = find(summary.id);
   if (record == nullptr || record->ended() || record->dropped) return;
   record->unshared = false;

@@ -36,6 +36,7 @@ class RecordTable {
   Micros poll();
 
   Record* find(const StreamId& id);
+  bool is_unsynced(const StreamId& id) const;
   const Records& in_memory() const { return records_; }
   // Null if there is none, or it has expired.
   const EndedEntry* find_ended(const StreamId& id);
