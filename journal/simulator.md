@@ -1,0 +1,65 @@
+# The simulator
+
+## The problem
+
+The record protocol is our own, and the earlier design study had model-checked only part of it. The engine's mirrors
+and hedges had not been checked at all. Real processes give a few faults a second and never the same run twice, and
+an unprivileged test cannot partition them or drop their unsynced writes.
+
+## Choices
+
+- **Host the real actors.** `node/assembly.h` builds each lane for a real node and for the simulator alike. Only the
+  transport, the clock, the store and the loading of weights are stand-ins.
+- **Real arithmetic on a three-layer model,** not made-up tokens. A stale cache row or a doubled expert shows only if
+  the numbers are real. Every token's hidden state is compared with the reference's, since a wrong state seldom changes
+  the very next token. A seed takes about 20 ms and makes about 360 tokens.
+- **Durability is checked by recovering, not by reading the disks.** Determinism hides a lost token: the cluster just
+  computes it again, and the history looks perfect. So at random deliveries the simulator copies the disks, wipes a
+  minority and starts bare replicas on them. This needs no knowledge of the stored format. It is the rule that catches
+  the planted "deliver before saving" and "skip fsync" first, within five seeds.
+- **Processes, not threads,** so that a failed assertion or a hang is pinned on its seed and the run goes on.
+
+## A clean first run was a warning
+
+The first version had 1 failure in 20,000 seeds. Its counters explained why: in 8,000 seeds a reader stalled 4 times,
+a seal was lifted 12 times, and no cancel ever timed out. Answers take milliseconds and faults were mostly shorter than
+the timeouts. The second version added long faults, slower links, a token log small enough to wrap, seeds that
+specialise in a few kinds of fault, and ambushes: a fault aimed at the sender or receiver of a message whose kind is
+drawn evenly, so that a rare message is hit as often as a heartbeat. In 12,000 seeds those three counts became 894, 74
+and 84, and every later bug below came from this version.
+
+## Bugs found
+
+| About one seed in | Bug | Fix |
+|---|---|---|
+| 20,000 | A wiped member called itself current before what it had merged was on its disk. An operator who then replaced the next member could lose records | `current` waits for the commit |
+| 12,000 | A reader joined a look-up that had begun before the stream existed, on a frozen node, and was told that an acknowledged stream was unknown | A reader that joins late gets a look-up of its own |
+| 8,000 | A record expired while its coordinator was still trying to end it, and stayed watched for ever. Its readers could only stall | The view says that it has expired, and readers are told |
+| 100,000 | Two members passed an expired stream back and forth, each having read its tombstone before getting the copy. It could be neither read nor denied | The tombstone is listed again whenever such a copy turns up |
+| 30,000 | Heartbeats held up by a pause or a partition made peers' clocks look slow. New requests got early deadlines, and after a long freeze a node took its own clock to be wrong and sent its readers away | A clock that falls back is believed only after four separate arrivals |
+| 200,000 | A repeated `Idempotency-Key` made a record that looked new, so a wiped member helped a cancelled stream run on while the peers that knew were away | A member that is known to have lost data stays out of keyed streams until it is current. Such requests get 503 meanwhile if it is needed for the majority |
+| 200,000 | A member with a full disk knew an ending only in memory. Its peers counted that and kept no tombstone; it crashed, and brought the cancelled stream back after it had expired | Only an ending on disk counts |
+
+It found no wrong token or hidden state in the engine.
+
+One finding is not fixed. A disk restored from before a stream that has since expired everywhere can bring that stream
+back, to end anew (about one seed in 12,000). Closing that needs a tombstone for every stream on every disk, wiped ones
+included, until its deadline plus the retention, and then a short retention would not bound the disk. It is a stated
+limit in `docs/guarantees.md`, and the simulator does not compare such a stream's endings.
+
+## Where the simulator itself was wrong
+
+- It gave recovery a fixed 60 s. With 15 ms links, a 240-token answer in the per-layer layout needs that long while
+  healthy. The rule is now 30 s without a new token or ending.
+- It counted a coordinator that had crashed before ever catching up as an intact disk, and demanded recovery without an
+  operator while a peer stayed down. Nobody can tell that disk from a wiped one, and the design has it wait. The
+  operator may now declare the peer lost in that case.
+- A restart could trigger a crash of many nodes, whose restarts triggered more. Three seeds in 100,000 never ended. A
+  seed now has at most 100 faults.
+
+## Not reached
+
+Of the 76 counted paths in the coordinator, records, membership and engine, 100,000 seeds reach about 70. The
+simulator has no machine that miscomputes and no write that hangs for seconds, so the paths for divergence and stuck
+writes are left to `streams_test`. Computing takes no simulated time, so it says nothing about hot parts or about
+hedging under load.
