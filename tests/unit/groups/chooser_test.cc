@@ -48,8 +48,8 @@ TEST(Chooser, SpreadsABurstBySpeedWithoutAnyNews) {
 }
 
 TEST(Chooser, PassesOverGroupsThatAreFullSilentBrokenOrTried) {
-  std::vector<GroupNews> groups;
-  for (GroupId group = 0; group < 5; ++group) groups.push_back(serving_group(group, group == 4 ? 500 : 0));
+  std::vector groups{serving_group(0), serving_group(1), serving_group(2), serving_group(3),
+                     serving_group(4, 500)};
   groups[0].full = true;
   groups[1].age = kNewsLife;
   groups[2].serving = false;
@@ -62,7 +62,7 @@ TEST(Chooser, TakesADoubtedCoordinatorLast) {
   const Chooser chooser = chooser_of({serving_group(0), serving_group(1)});
   const NodeId usual = chooser.coordinator_in(1, {}, never);
   std::vector<NodeId> tried;
-  for (int i = 0; i < 4; ++i) {
+  while (tried.size() < 4) {
     tried.push_back(chooser.coordinator_in(1, tried, [&](NodeId node) { return node == usual; }));
   }
   EXPECT_EQ(tried[2], usual);
