@@ -1,0 +1,76 @@
+"""The long run: several clusters side by side. Exits with 1 on any violation, and then keeps the evidence."""
+
+import argparse
+import random
+import shutil
+import sys
+import tempfile
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from .record import Record
+from .rules import History, violations
+from .trial import Trial
+
+# Every stream is checked, and the reference is slow, so the 48-layer model gets a lighter load.
+LIGHT = {"users": 6, "longest_prompt": 384, "longest_answer": 150}
+TRIALS = {
+    "spans": Trial("--layout spans --preset tiny --workers 12 --set spans=4 --rtt-ms 2", users=32),
+    "per-layer": Trial("--layout per-layer --preset tiny --workers 6 --rtt-ms 0.5"),
+    "mixed": Trial("--layout mixed --preset tiny --workers 6 --rtt-ms 0.5"),
+    "five": Trial("--layout spans --preset tiny --workers 4 --set spans=2 --coordinators 5 --rtt-ms 4"),
+    "deadlines": Trial("--layout spans --preset tiny --workers 4 --set spans=2 --rtt-ms 8", deadline_s=3),
+    "fernhollow-spans": Trial("--layout spans --rtt-ms 4", **LIGHT),
+    "fernhollow-per-layer": Trial("--layout per-layer --rtt-ms 0.3", **LIGHT),
+}
+
+
+def judge(name: str, record: Record) -> bool:
+    history = History(record)
+    found = violations(history)
+    endings = Counter(
+        next((r.ending for r in rs if r.ending), None) for rs in history.acknowledged().values()
+    )
+    lines = [
+        f"{name}: {'FAILED' if found else 'passed'}, {len(record.exchanges)} exchanges, "
+        f"{sum(len(r.tokens) for r in history.readings)} tokens, {endings.total()} streams",
+        f"  faults  {dict(Counter(period.note for period in record.periods_of('fault')))}",
+        f"  endings {dict(endings)}",
+        f"  errors  {dict(Counter(r.error['code'] for r in history.readings if r.error))}",
+    ]
+    for rule, sentences in found.items():
+        lines += [f"  {rule}: {len(sentences)} violations", *(f"    {s[:600]}" for s in sentences[:4])]
+    print("\n".join(lines), flush=True)
+    return not found
+
+
+def run(name: str, arguments: argparse.Namespace) -> bool:
+    folder = Path(tempfile.mkdtemp(prefix=f"moehub-independent-{name}-"))
+    seed = arguments.seed * len(TRIALS) + list(TRIALS).index(name)
+    record = TRIALS[name].run(arguments.moehub.resolve(), folder, seed, arguments.seconds)
+    if judge(name, record):
+        shutil.rmtree(folder)
+        return True
+    record.save(folder / "record.json.gz")
+    print(f"{name}: the record and the nodes' logs are in {folder}", flush=True)
+    return False
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python3 -m tests.independent", description=__doc__)
+    parser.add_argument("--moehub", type=Path, default=Path("build/moehub"))
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6))
+    parser.add_argument("--seconds", type=float, default=90, help="for how long faults strike")
+    parser.add_argument("--trials", nargs="+", choices=TRIALS, default=list(TRIALS))
+    parser.add_argument("--judge", type=Path, metavar="RECORD", help="only apply the rules to a kept record")
+    arguments = parser.parse_args()
+    if arguments.judge:
+        return 0 if judge(str(arguments.judge), Record.load(arguments.judge)) else 1
+    print(f"seed {arguments.seed}", flush=True)
+    with ProcessPoolExecutor(len(arguments.trials)) as pool:
+        return 0 if all(list(pool.map(run, arguments.trials, [arguments] * len(arguments.trials)))) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,220 @@
+"""The faults. Each starts from a whole cluster and stays within what docs/guarantees.md assumes."""
+
+import asyncio
+import contextlib
+import json
+import random
+import time
+
+from .nodes import Node, until
+from .reading import COMPLETE
+from .record import Period
+from .users import Users
+
+FAULTS = (
+    "one_worker",
+    "one_coordinator",
+    "no_majority",
+    "no_layer",
+    "lost_disk",
+    "everything",
+    "lonely_disk",
+    "bare_majority",
+    "storm",
+    "drain",
+    "long_outage",
+)
+
+
+class Faults:
+    def __init__(self, users: Users, rng: random.Random, patience_s: float):
+        self.users, self.cluster, self.record = users, users.cluster, users.recorder.record
+        self.rng, self.patience_s = rng, patience_s
+        self.current = "start"
+
+    @contextlib.contextmanager
+    def period(self, kind: str):
+        period = Period(kind, time.monotonic(), note=self.current)
+        self.record.periods.append(period)
+        try:
+            yield period
+        finally:
+            period.end = min(period.end, time.monotonic())
+
+    @contextlib.asynccontextmanager
+    async def patiently(self):
+        """Gives up quietly: the rules judge what was missed."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self.patience_s):
+                yield
+
+    async def inflict(self, fault: str) -> None:
+        self.current = fault
+        with self.period("fault"):
+            await getattr(self, fault)()
+            await self.heal()
+
+    async def strike(self, nodes: list[Node], kind: str | None = None) -> None:
+        for node in nodes:
+            node.strike(kind or self.rng.choice(["dead", "frozen"]))
+        if not await until(lambda: all(node.is_still() for node in nodes), self.patience_s):
+            raise RuntimeError(f"{self.current}: a node outlived its signal")
+
+    def working(self) -> list[Node]:
+        return [node for node in self.cluster.coordinators if not node.fault]
+
+    def some_coordinators(self, majority: bool) -> list[Node]:
+        return self.rng.sample(self.cluster.coordinators, len(self.cluster.coordinators) // 2 + majority)
+
+    async def status(self, node: Node) -> dict | None:
+        exchange = (await self.users.ask("GET", "/status", node)).exchange
+        reply, exchange.reply = exchange.reply, None  # long, and no rule reads it
+        return json.loads(reply) if reply and exchange.status == 200 else None
+
+    async def is_whole(self, node: Node) -> bool:
+        status = await self.status(node)
+        if not status or not status["caught_up"] or not status["health"]["serving"]:
+            return False
+        return all(n["state"] == "up" and not n["loading"] and not n["leaving"] for n in status["nodes"])
+
+    async def heal(self) -> None:
+        for node in self.rng.sample(list(self.cluster.nodes.values()), len(self.cluster.nodes)):
+            node.revive()
+        async with asyncio.timeout(self.patience_s):
+            for node in self.cluster.coordinators:
+                while not await self.is_whole(node):
+                    await asyncio.sleep(0.1)
+        await self.expect_service()
+
+    async def expect_service(self) -> None:
+        """Waits for a new request to complete, and for every stream that has a reader to move."""
+        users = self.users
+        with self.period("must-serve") as period:
+            async with self.patiently():
+                while (await users.short_request(self.rng.choice(self.working()))).ending not in COMPLETE:
+                    await asyncio.sleep(0.1)
+            since, followed = time.monotonic(), list(+users.followers)
+
+            def stuck() -> list[str]:
+                return [id for id in followed if users.followers[id] and users.streams[id].heard < since]
+
+            await until(lambda: not stuck(), self.patience_s)
+            period.streams = [id for id in followed if users.streams[id].heard >= since] + stuck()
+
+    async def outage(self, kind: str, seconds: float, certain_until: float = float("inf")) -> None:
+        """Tries new requests, cancels and /health while nothing should be served."""
+        users = self.users
+        with self.period(kind) as period:
+            period.end = certain_until
+            attempts = [users.short_request(node) for node in self.working()]
+            attempts += [users.cancel(users.streams[id]) for id in list(+users.followers)[:2]]
+            tasks = [asyncio.ensure_future(attempt) for attempt in attempts]
+            await asyncio.sleep(seconds)
+            for node in self.working():
+                await users.ask("GET", "/health", node)
+        for task in tasks:
+            task.cancel()
+
+    async def recall(self) -> None:
+        """With every node dead, starts only the coordinators, and reads the latest tokens again."""
+        users, crash = self.users, time.monotonic()
+        await until(lambda: all(e.closed or e.sent > crash for e in self.record.exchanges), self.patience_s)
+        await asyncio.sleep(0.05)
+        latest = sorted((s for s in users.streams.values() if s.reach), key=lambda s: s.heard)[-80:]
+        with self.period("recall") as period:
+            period.streams = [stream.id for stream in latest]
+            for node in self.cluster.coordinators:
+                node.revive()
+            async with self.patiently():
+                await asyncio.gather(*(users.follow(s, s.reach - 1, s.reach) for s in latest))
+
+    async def one_worker(self) -> None:
+        with self.period("tolerated"):
+            await self.strike([self.rng.choice(self.cluster.workers)])
+            await asyncio.sleep(self.rng.uniform(0, 1.5))
+            await self.expect_service()
+
+    async def one_coordinator(self) -> None:
+        victims = self.some_coordinators(majority=False)
+        with self.period("tolerated"):
+            await self.strike(victims)
+            for node in victims:
+                if node.exited():
+                    node.copy_disk()
+            await asyncio.sleep(self.rng.uniform(0, 1.5))
+            await self.expect_service()
+
+    async def no_majority(self) -> None:
+        await self.strike(self.some_coordinators(majority=True))
+        await self.outage("no-majority", self.rng.uniform(1, 3.5))
+
+    async def no_layer(self) -> None:
+        status = await self.status(self.cluster.coordinators[0])
+        layer = self.rng.randrange(status["layout"]["layers"])
+        kind = "span" if status["layout"]["kind"] == "spans" else "shard"
+        parts = [
+            p for p in status["parts"] if p["kind"] == kind and p["layers"][0] <= layer <= p["layers"][1]
+        ]
+        restorable = time.monotonic() + self.record.settings["restore_after_s"]
+        await self.strike(
+            [self.cluster.nodes[name] for name in sorted({h for p in parts for h in p["holders"]})]
+        )
+        await self.outage("no-experts", self.rng.uniform(1, 3.5), restorable)
+
+    async def long_outage(self) -> None:
+        """Outlasts the stall timeout, so that readers are owed an error."""
+        if self.rng.random() < 0.5:
+            kind, victims = "no-experts", self.cluster.workers
+        else:
+            kind, victims = "no-majority", self.some_coordinators(majority=True)
+        await self.strike(victims)
+        await self.outage(kind, self.record.settings["stall_timeout_s"] + self.record.slack_s + 0.5)
+
+    async def lost_disk(self) -> None:
+        victim = self.rng.choice(self.cluster.coordinators)
+        await self.strike([victim], "dead")
+        victim.lose_disk(roll_back=self.rng.random() < 0.5)
+
+    async def everything(self) -> None:
+        await self.strike(list(self.cluster.nodes.values()), "dead")
+        victim = self.rng.choice(self.cluster.coordinators)
+        victim.lose_disk(roll_back=self.rng.random() < 0.5)
+        for node in self.cluster.coordinators:
+            if node is not victim:
+                node.copy_disk()
+        await self.recall()
+
+    async def lonely_disk(self) -> None:
+        """A coordinator is left alone and then loses its disk, with any token that only it had saved."""
+        lonely = self.rng.choice(self.cluster.coordinators)
+        await self.strike([node for node in self.cluster.coordinators if node is not lonely], "frozen")
+        await self.outage("no-majority", 0.4)
+        await self.strike(list(self.cluster.nodes.values()), "dead")
+        lonely.lose_disk(roll_back=False)
+        await self.recall()
+
+    async def bare_majority(self) -> None:
+        """Coordinators die one after another, and only the first returns, with a disk that lags."""
+        first, *others = self.some_coordinators(majority=True)
+        await self.strike([first], "dead")
+        await asyncio.sleep(self.rng.uniform(0, 0.5))
+        await self.strike(others, "dead")
+        first.revive()
+        await self.expect_service()
+
+    async def storm(self) -> None:
+        """Blows that land during the recovery from earlier ones."""
+        for _ in range(20):
+            node = self.rng.choice(self.rng.choice([self.cluster.coordinators, self.cluster.workers]))
+            if not node.fault:
+                await self.strike([node])
+            for other in self.cluster.nodes.values():
+                if other.fault and self.rng.random() < 0.35:
+                    other.revive()
+            await asyncio.sleep(self.rng.uniform(0, 0.25))
+
+    async def drain(self) -> None:
+        await self.strike(
+            [self.rng.choice(self.cluster.coordinators), self.rng.choice(self.cluster.workers)], "draining"
+        )
+        await self.expect_service()

@@ -1,0 +1,137 @@
+"""Starts a cluster with `moehub up`, and kills, freezes and restarts its nodes by way of nodes.json."""
+
+import asyncio
+import contextlib
+import json
+import os
+import select
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from .record import Period, Record
+
+
+async def until(condition: Callable[[], object], patience_s: float) -> bool:
+    limit = time.monotonic() + patience_s
+    while not condition():
+        if time.monotonic() > limit:
+            return False
+        await asyncio.sleep(0.01)
+    return True
+
+
+class Node:
+    def __init__(self, entry: dict, record: Record):
+        self.name, self.argv, self.url = entry["name"], entry["argv"], entry.get("url")
+        self.data_dir, self.log = Path(entry["data_dir"]), Path(entry["log"])
+        self.old_copy = self.data_dir.with_suffix(".old")
+        self.record = record
+        self.fault: Period | None = None
+        self.child: subprocess.Popen | None = None
+        self._watch(entry["pid"])
+
+    def _watch(self, pid: int) -> None:
+        self.pid = pid
+        self.handle = os.pidfd_open(pid)  # unlike a pid, it cannot come to name another process
+
+    def exited(self) -> bool:
+        return bool(select.select([self.handle], [], [], 0)[0])
+
+    def is_frozen(self) -> bool:
+        return self.fault is not None and self.fault.kind == "frozen"
+
+    def note_crash(self) -> None:
+        if self.exited() and (self.fault is None or self.is_frozen()):
+            self.record.periods.append(Period("crashed", time.monotonic(), node=self.name))
+            self._enter("dead")
+
+    def _enter(self, kind: str | None) -> None:
+        now = time.monotonic()
+        if self.fault:
+            self.fault.end = now
+        self.fault = Period(kind, now, node=self.name) if kind else None
+        if self.fault:
+            self.record.periods.append(self.fault)
+
+    def _signal(self, number: int) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self.handle, number)
+
+    def strike(self, kind: str) -> None:
+        self.note_crash()
+        if not self.exited():
+            self._enter(kind)
+            self._signal({"dead": signal.SIGKILL, "frozen": signal.SIGSTOP, "draining": signal.SIGTERM}[kind])
+
+    def is_still(self) -> bool:
+        """Whether the signal has taken effect on every thread."""
+        if self.exited() or not self.is_frozen():
+            return self.exited()
+        threads = Path(f"/proc/{self.pid}/task").glob("*/stat")
+        return all(stat.read_text().rpartition(") ")[2][0] == "T" for stat in threads)
+
+    def revive(self) -> None:
+        self.note_crash()
+        if self.is_frozen():
+            self._signal(signal.SIGCONT)
+        elif self.fault:
+            self.end()
+            with self.log.open("ab") as log:
+                self.child = subprocess.Popen(self.argv, stdout=log, stderr=log, cwd="/")
+            self._watch(self.child.pid)
+        self._enter(None)
+
+    def end(self) -> None:
+        self._signal(signal.SIGKILL)
+        select.select([self.handle], [], [])
+        os.close(self.handle)
+        if self.child:
+            self.child.wait()
+
+    def copy_disk(self) -> None:
+        if not self.old_copy.exists():
+            shutil.copytree(self.data_dir, self.old_copy)
+
+    def lose_disk(self, roll_back: bool) -> None:
+        shutil.rmtree(self.data_dir)
+        if roll_back and self.old_copy.exists():
+            self.old_copy.rename(self.data_dir)
+        else:
+            self.data_dir.mkdir()
+
+
+class Cluster:
+    def __init__(self, listing: dict, record: Record, strangers_key: str):
+        self.model, self.key, self.strangers_key = listing["model"], listing["api_key"], strangers_key
+        self.nodes = {entry["name"]: Node(entry, record) for entry in listing["nodes"]}
+        self.coordinators = [self.nodes[e["name"]] for e in listing["nodes"] if e["role"] == "coordinator"]
+        self.workers = [node for node in self.nodes.values() if node not in self.coordinators]
+
+
+@contextlib.asynccontextmanager
+async def running_cluster(program: Path, folder: Path, options: list[str], record: Record):
+    command = [program, "up", "--dir", folder, "--port", "0", "--keys", *options]
+    for name, value in record.settings.items():
+        command += ["--set", f"{name}={value}"]
+    listing, log = folder / "nodes.json", folder.with_suffix(".log")
+    with contextlib.ExitStack() as cleanup:
+        output = cleanup.enter_context(log.open("wb"))
+        up = cleanup.enter_context(subprocess.Popen(command, stdout=output, stderr=output))
+        cleanup.callback(up.send_signal, signal.SIGINT)
+        await until(lambda: listing.exists() or up.poll() is not None, 300)
+        if not listing.exists():
+            raise RuntimeError(f"the cluster did not start: {log.read_text()}")
+        added = subprocess.check_output(
+            [program, "key", "add", "--file", folder / "keys.toml", "stranger"], text=True, stderr=output
+        )
+        strangers_key = next(word for word in added.split() if word.startswith("mh-"))
+        cluster = Cluster(json.loads(listing.read_text()), record, strangers_key)
+        for node in cluster.nodes.values():
+            cleanup.callback(node.end)
+        yield cluster
+        for node in cluster.nodes.values():
+            node.note_crash()

@@ -1,0 +1,40 @@
+"""Asks `moehub reference` for the answer to every request that has a stream."""
+
+import json
+import subprocess
+from pathlib import Path
+
+from .prompts import CHAT, COMPLETIONS
+from .reading import COMPLETE, read
+from .record import Record
+
+SETTINGS = ("seed", "temperature", "top_p", "top_k", "stop", "ignore_eos", "max_tokens")
+
+
+async def reference_requests(record: Record, tokenize) -> dict[str, dict]:
+    """The /v1/completions body for each stream. `tokenize` turns a chat into its prompt."""
+    requests, chats, texts = {}, {}, {}
+    for reading in [read(exchange) for exchange in record.exchanges]:
+        stream, body, path = reading.stream, reading.exchange.body, reading.exchange.path
+        if reading.ending in COMPLETE and reading.text is not None:
+            texts[stream] = reading.text
+        if not reading.creates or not stream or stream in requests or body["seed"] is None:
+            continue
+        request = {name: body.get(name) for name in SETTINGS}
+        if path == COMPLETIONS:
+            request["prompt"] = body["prompt"]
+        elif path == CHAT:
+            request["prompt"] = await tokenize(body["messages"])
+        else:
+            earlier = body.get("previous_response_id", "").removeprefix("resp_")
+            history = [*chats[earlier], {"role": "assistant", "content": texts[earlier]}] if earlier else []
+            chats[stream] = [*history, {"role": "user", "content": body["input"]}]
+            request |= {"prompt": await tokenize(chats[stream]), "max_tokens": body["max_output_tokens"]}
+        requests[stream] = request
+    return requests
+
+
+def reference_answers(program: Path, model: str, requests: dict[str, dict]) -> dict[str, dict]:
+    lines = "".join(json.dumps(request) + "\n" for request in requests.values())
+    output = subprocess.check_output([program, "reference", "--model", model], input=lines.encode())
+    return dict(zip(requests, map(json.loads, output.splitlines()), strict=True))

@@ -1,0 +1,68 @@
+"""Seeded requests for the three APIs."""
+
+import random
+from dataclasses import dataclass
+
+from .reading import PROMPT_PATHS
+
+COMPLETIONS, CHAT, RESPONSES = PROMPT_PATHS
+WORDS = ["revenue", "fell", "in", "the", "third", "quarter", "naïve", "東京", "🙂", "\n", '"', "data:", "12%"]
+STOPS = ["t s", "ea", "n th", "ou", " the ", "t  ", "\ufffd"]  # some straddle tokens, some only nearly match
+
+
+@dataclass
+class Request:
+    path: str
+    body: dict
+    limit: int
+    key: str | None = None
+
+
+class Prompts:
+    def __init__(self, rng: random.Random, longest_prompt: int, longest_answer: int):
+        self.rng, self.longest_prompt, self.longest_answer = rng, longest_prompt, longest_answer
+        self.shared_ids = self.ids(longest_prompt)
+        self.shared_text = self.text(150)
+
+    def ids(self, count: int) -> list[int]:
+        return [self.rng.randrange(3, 4096) for _ in range(count)]
+
+    def text(self, words: int) -> str:
+        return " ".join(self.rng.choices(WORDS, k=words))
+
+    def request(self, path: str | None = None, endless: bool = False) -> Request:
+        """A streamed request. An `endless` one runs to its limit."""
+        rng = self.rng
+        path = path or rng.choice([COMPLETIONS, *PROMPT_PATHS])
+        limit = rng.choice(
+            [1, 2, rng.randint(3, 40), *(rng.randint(20, self.longest_answer) for _ in range(4))]
+        )
+        body = {
+            "max_output_tokens" if path == RESPONSES else "max_tokens": limit,
+            "seed": rng.randrange(2**31),
+            "temperature": rng.choice([0, 0.7, 1, 1, 2]),
+            "top_p": rng.choice([None, 0.9]),
+            "top_k": rng.choice([None, None, 40]),
+            "ignore_eos": endless or rng.random() < 0.5,
+            "stop": rng.sample(STOPS, 2) if not endless and rng.random() < 0.3 else None,
+            "stream": True,
+            "return_token_ids": True,
+        }
+        if path != RESPONSES and rng.random() < 0.3:
+            body["stream_options"] = {"include_usage": True}
+        text = rng.choice(["", self.shared_text]) + self.text(rng.randint(1, 12))
+        if path == COMPLETIONS:
+            body["prompt"] = text if rng.random() < 0.3 else self._token_prompt()
+        elif path == CHAT:
+            body["messages"] = [{"role": "user", "content": text}]
+        else:
+            body["input"] = text
+        return Request(path, body, limit, f"key-{rng.getrandbits(64)}" if rng.random() < 0.5 else None)
+
+    def _token_prompt(self) -> list[int]:
+        rng = self.rng
+        if rng.random() < 0.1:
+            return self.ids(rng.randint(1, self.longest_prompt))
+        # Cached prefixes are cut at multiples of 128.
+        shared = 128 * rng.randint(1, self.longest_prompt // 128) + rng.choice([-1, 0, 0, 1])
+        return self.shared_ids[:shared] + self.ids(rng.choice([0, 1, 30]))

@@ -1,0 +1,155 @@
+"""What an exchange means, by docs/api.md."""
+
+import json
+from dataclasses import dataclass, field
+from urllib.parse import parse_qs, urlsplit
+
+from .record import Exchange
+
+PROMPT_PATHS = ("/v1/completions", "/v1/chat/completions", "/v1/responses")
+EVENTS_BEFORE_FIRST_TOKEN = 4  # in the Responses API
+COMPLETE = ("stop", "length")
+
+
+@dataclass
+class Token:
+    time: float
+    index: int
+    ids: list[int]
+    text: str
+    event: str
+
+
+@dataclass
+class Reading:
+    exchange: Exchange
+    stream: str | None = None
+    first: int = 0  # the token index asked for
+    first_number: int | None = None  # the Responses event asked for
+    tokens: list[Token] = field(default_factory=list)
+    numbered: list[tuple[int, str]] = field(default_factory=list)  # Responses events
+    ending: str | None = None  # a finish reason, or the code of a saved failure
+    length: int | None = None  # of the whole stream, if stated
+    text: str | None = None  # of the whole stream, if stated
+    ids: list[int] | None = None  # likewise
+    error: dict | None = None
+    done: bool = False
+    flaws: list[str] = field(default_factory=list)
+
+    @property
+    def creates(self) -> bool:
+        return self.exchange.path in PROMPT_PATHS
+
+    @property
+    def cancels(self) -> bool:
+        return self.exchange.path.endswith("/cancel")
+
+    @property
+    def streamed(self) -> bool:
+        return self.exchange.headers.get("content-type", "").startswith("text/event-stream")
+
+    def __str__(self) -> str:
+        e = self.exchange
+        return f"{e.method} {e.node}{e.path} ({self.stream}, sent {e.sent:.3f}, {e.status}, {e.outcome})"
+
+
+def read(exchange: Exchange) -> Reading:
+    reading = Reading(exchange, exchange.headers.get("x-stream-id"))
+    url = urlsplit(exchange.path)
+    if url.path.startswith(("/v1/streams/", "/v1/responses/")):
+        reading.stream = url.path.split("/")[3].removeprefix("resp_")
+    query = {name: values[0] for name, values in parse_qs(url.query).items()}
+    reading.first = int(query.get("from", 0))
+    if "starting_after" in query:
+        reading.first_number = int(query["starting_after"]) + 1
+        reading.first = max(0, reading.first_number - EVENTS_BEFORE_FIRST_TOKEN)
+    elif reading.first == 0:
+        reading.first_number = 0
+    try:
+        for time, event in exchange.events:
+            _take_event(reading, time, event)
+        if exchange.reply is not None and url.path.startswith("/v1/"):
+            _take_reply(reading, json.loads(exchange.reply))
+    except (ValueError, KeyError, IndexError, TypeError) as problem:
+        reading.flaws.append(f"unreadable: {problem!r}")
+    if reading.ending and reading.length is None and reading.streamed:
+        if reading.tokens:
+            reading.length = reading.tokens[-1].index + 1
+        elif reading.first == 0:
+            reading.length = 0
+    return reading
+
+
+def _take_event(reading: Reading, time: float, event: str) -> None:
+    event.encode()  # raises unless it was valid UTF-8
+    if event.startswith(":"):
+        return
+    *others, last = event.split("\n")
+    if not last.startswith("data: ") or not all(line.startswith("event: ") for line in others):
+        raise ValueError(event)
+    if reading.done or reading.error:
+        reading.flaws.append(f"an event after the end: {event}")
+    if last == "data: [DONE]":
+        reading.done = True
+        return
+    data = json.loads(last.removeprefix("data: "))
+    if data.get("error"):
+        _take_error(reading, data["error"])
+    if "sequence_number" in data and not (reading.error and reading.error["resumable"]):
+        reading.numbered.append((data["sequence_number"], event))
+    choice = (data.get("choices") or [{}])[0]
+    if "token_index" in data:
+        if reading.ending:
+            reading.flaws.append(f"a token after the finish reason: {event}")
+        ids = (choice or data)["token_ids"]
+        reading.tokens.append(Token(time, data["token_index"], ids, _text(choice or data), event))
+    if choice.get("finish_reason"):
+        reading.ending = choice["finish_reason"]
+    if data.get("usage") and reading.ending:
+        reading.length = data["usage"]["completion_tokens"]
+    if "response" in data:
+        _take_response(reading, data["response"])
+
+
+def _text(holder: dict) -> str:
+    if "text" in holder:
+        return holder["text"]
+    part = holder["message"] if "message" in holder else holder["delta"]
+    return part if isinstance(part, str) else part.get("content", "")
+
+
+def _take_error(reading: Reading, error: dict) -> None:
+    reading.error = error
+    if not error["resumable"] and (
+        reading.streamed or error["code"] in ("cancelled", "deadline_exceeded", "diverged")
+    ):
+        reading.ending = error["code"]
+
+
+def _take_response(reading: Reading, response: dict) -> None:
+    status = response["status"]
+    if status in ("completed", "incomplete"):
+        reading.ending = "stop" if status == "completed" else "length"
+        reading.length = response["usage"]["output_tokens"]
+        reading.text = "".join(part["text"] for item in response["output"] for part in item["content"])
+    elif status == "cancelled":
+        reading.ending = status
+    elif status == "failed":  # OpenAI's codes have none for a deadline, so only the message tells
+        reading.ending = "deadline_exceeded" if "deadline" in response["error"]["message"] else status
+
+
+def _take_reply(reading: Reading, reply: dict) -> None:
+    if reading.exchange.status != 200:
+        _take_error(reading, reply["error"])
+    elif reply.get("object") == "response":
+        _take_response(reading, reply)
+    elif reading.cancels:
+        reading.ending, reading.length = reply["finish_reason"], reply["length"]
+    else:
+        choice = reply["choices"][0]
+        reading.ending, reading.text, reading.ids = (
+            choice["finish_reason"],
+            _text(choice),
+            choice["token_ids"],
+        )
+        reading.length = reply["usage"]["completion_tokens"]

@@ -1,0 +1,72 @@
+"""Everything that clients sent and got back, and everything done to the nodes, on one clock."""
+
+import gzip
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+
+
+@dataclass
+class Exchange:
+    node: str
+    method: str
+    path: str
+    body: dict | None = None
+    idempotency_key: str | None = None
+    stranger: bool = False  # sent with another user's key
+    sent: float = 0.0
+    answered: float | None = None
+    status: int | None = None
+    headers: dict = field(default_factory=dict)
+    events: list = field(default_factory=list)  # [time, text] for each server-sent event or comment
+    reply: str | None = None  # the body, if it is not an event stream
+    closed: float | None = None
+    # "whole" HTTP message, "left" by the client, "broken" by the server, "refused" connection, or "silent"
+    outcome: str | None = None
+
+
+@dataclass
+class Period:
+    """A time for which a node was "dead", "frozen" or "draining", or for which something held of the cluster:
+
+    no-majority, no-experts  that much was certainly out of action
+    must-serve               the docs promise service, to new requests and to `streams`
+    tolerated                the docs promise that clients of the other coordinators get no error
+    recall                   no worker runs, so whatever `streams` deliver comes from disks
+    crashed                  `node` exited unasked
+    """
+
+    kind: str
+    start: float
+    end: float = float("inf")
+    node: str | None = None
+    streams: list = field(default_factory=list)
+    note: str = ""
+
+    def covers(self, time: float) -> bool:
+        return self.start <= time <= self.end
+
+    def overlap(self, start: float, end: float) -> float:
+        return max(0.0, min(end, self.end) - max(start, self.start))
+
+
+@dataclass
+class Record:
+    settings: dict  # the cluster's [settings]
+    slack_s: float  # what a time limit allows for scheduling
+    exchanges: list[Exchange] = field(default_factory=list)
+    periods: list[Period] = field(default_factory=list)
+    answers: dict = field(default_factory=dict)  # stream id -> the output of `moehub reference`
+
+    def periods_of(self, *kinds: str, node: str | None = None) -> list[Period]:
+        return [p for p in self.periods if p.kind in kinds and node in (None, p.node)]
+
+    def save(self, path: Path) -> None:
+        path.write_bytes(gzip.compress(json.dumps(self, default=vars).encode(), compresslevel=1))
+
+    @staticmethod
+    def load(path: Path) -> "Record":
+        record = Record(**json.loads(gzip.decompress(path.read_bytes())))
+        record.exchanges = [Exchange(**fields) for fields in record.exchanges]
+        record.periods = [Period(**fields) for fields in record.periods]
+        return record

@@ -1,0 +1,316 @@
+"""One rule for each promise. A rule yields a sentence for each violation in a record."""
+
+import json
+from collections import defaultdict
+from itertools import pairwise
+
+from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, Reading, read
+from .record import Record
+
+
+class History:
+    def __init__(self, record: Record):
+        self.record = record
+        everything = [read(exchange) for exchange in record.exchanges]
+        self.strangers = [r for r in everything if r.exchange.stranger]
+        self.readings = [r for r in everything if not r.exchange.stranger]
+        self.streams: dict[str, list[Reading]] = defaultdict(list)
+        for reading in self.readings:
+            if reading.stream:
+                self.streams[reading.stream].append(reading)
+
+    def acknowledged(self) -> dict[str, list[Reading]]:
+        return {id: rs for id, rs in self.streams.items() if any(r.exchange.status == 200 for r in rs)}
+
+    def first_sent(self, stream: str) -> float:
+        """The earliest time at which the stream can have existed. An unanswered POST may have made it."""
+        post = self.streams[stream][0].exchange
+        return next(e.sent for e in self.record.exchanges if e.body == post.body)
+
+
+def reach(readings: list[Reading]) -> int:
+    return max((r.tokens[-1].index + 1 for r in readings if r.tokens), default=0)
+
+
+def order(history: History):
+    """Each connection gives the tokens from the index asked for, one to a chunk, without gaps or repeats."""
+    for r in history.readings:
+        for expected, token in enumerate(r.tokens, r.first):
+            if token.index != expected or len(token.ids) != 1:
+                yield f"{r}: expected token {expected}, got {token.event}"
+                break
+        if r.tokens and r.length not in (None, r.tokens[-1].index + 1):
+            yield f"{r}: ended at length {r.length} after token {r.tokens[-1].index}"
+        if r.streamed and r.ending and not r.tokens and (r.length or 0) > r.first:
+            yield f"{r}: ended at length {r.length} with no token"
+        if r.numbered:
+            start = r.first + EVENTS_BEFORE_FIRST_TOKEN if r.first_number is None else r.first_number
+            numbers, events = [number for number, _ in r.numbered], dict(r.numbered)
+            if not r.tokens and r.first_number is None:
+                start = numbers[0]  # it may have asked for a token past the ending
+            if numbers != list(range(start, start + len(numbers))):
+                yield f"{r}: events are not numbered from {start} without gaps: {numbers}"
+            elif any(events.get(t.index + EVENTS_BEFORE_FIRST_TOKEN) != t.event for t in r.tokens):
+                yield f"{r}: token N is not event N + 4"
+
+
+def reference(history: History):
+    """Tokens, text, length and finish reason are the reference's."""
+    for stream, answer in history.record.answers.items():
+        ids, readings = answer["token_ids"], history.streams[stream]
+        whole = {"ending": answer["finish_reason"], "length": len(ids), "text": answer["text"], "ids": ids}
+        for r in readings:
+            wrong = next((t for t in r.tokens if t.ids != ids[t.index : t.index + 1]), None)
+            if wrong:
+                yield f"{r}: token {wrong.index} is {wrong.ids}, not {ids[wrong.index : wrong.index + 1]}"
+            for name, value in whole.items():
+                if r.ending in COMPLETE and getattr(r, name) not in (None, value):
+                    yield f"{r}: {name} is {getattr(r, name)!r}, not {value!r}"
+        pieces = {token.index: token.text for r in readings for token in r.tokens}
+        known = next(index for index in range(len(pieces) + 1) if index not in pieces)
+        text = "".join(pieces[index] for index in range(known))
+        if not answer["text"].startswith(text) or (known == len(ids) and text != answer["text"]):
+            yield f"{stream}: the text is {text!r}, not {answer['text']!r}"
+
+
+def replay(history: History):
+    """An event is the same, byte for byte, for every reader and on every coordinator."""
+    for readings in history.streams.values():
+        seen = {}
+        for r in readings:
+            for place, event in r.numbered or [(token.index, token.event) for token in r.tokens]:
+                if seen.setdefault(place, event) != event:
+                    yield f"{r}: {event} was earlier {seen[place]}"
+                    break
+
+
+def saved(history: History):
+    """What a client was told outlives any crash, and can be read again with no worker to recompute it."""
+    for readings in history.acknowledged().values():
+        acknowledged = min(r.exchange.answered for r in readings if r.exchange.status == 200)
+        for r in readings:
+            if r.exchange.status == 404 and r.exchange.sent > acknowledged:
+                yield f"{r}: an acknowledged stream is unknown"
+            if r.length is not None and r.length < reach(readings):
+                yield f"{r}: ended at {r.length}, but {reach(readings)} tokens were delivered"
+    for period in history.record.periods_of("recall"):
+        for stream in period.streams:
+            readings = history.streams[stream]
+            before = reach([r for r in readings if r.exchange.closed < period.start])
+            again = [
+                t.index + 1
+                for r in readings
+                if r.exchange.sent > period.start
+                for t in r.tokens
+                if period.covers(t.time)
+            ]
+            if max(again, default=0) < before:
+                yield f"{stream}: token {before - 1} was delivered, but not recalled after {period.note}"
+
+
+def one_ending(history: History):
+    """A stream has one ending at one length. It is cut short only by a cancel or by its deadline."""
+    for stream, readings in history.streams.items():
+        ended = [r for r in readings if r.ending]
+        if len({r.ending for r in ended}) > 1 or len({r.length for r in ended} - {None}) > 1:
+            yield f"{stream}: endings differ: {[(str(r), r.ending, r.length) for r in ended]}"
+        for r in ended:
+            if r.ending == "cancelled":
+                justified = any(c.cancels and c.exchange.sent < r.exchange.closed for c in readings)
+            elif r.ending == "deadline_exceeded":
+                justified = (
+                    r.exchange.closed
+                    >= history.first_sent(stream) + history.record.settings["deadline_s"] - 0.01
+                )
+            else:
+                justified = r.ending in COMPLETE
+            if not justified:
+                yield f"{r}: ended as {r.ending} for no reason"
+
+
+def fresh(history: History):
+    """Once a client has seen a response end, no coordinator says that it is in progress."""
+    for readings in history.streams.values():
+        ended = min((r.exchange.closed for r in readings if r.ending), default=float("inf"))
+        for r in readings:
+            e = r.exchange
+            if e.sent > ended and e.status == 200 and e.reply and not r.ending:
+                yield f"{r}: in progress {1000 * (e.sent - ended):.0f} ms after its ending was delivered"
+
+
+def idempotency(history: History):
+    """One key and body name one stream, and no two requests share a stream."""
+    by_request, by_stream = defaultdict(set), defaultdict(set)
+    for number, r in enumerate(history.readings):
+        if r.creates and r.stream:
+            request = (r.exchange.idempotency_key or number, json.dumps(r.exchange.body))
+            by_request[request].add(r.stream)
+            by_stream[r.stream].add(request)
+    yield from (f"key {key} made streams {ids}" for (key, _), ids in by_request.items() if len(ids) > 1)
+    yield from (f"{stream} answers several requests" for stream, asked in by_stream.items() if len(asked) > 1)
+
+
+def _outage(history: History, kind: str):
+    slack = history.record.slack_s
+    for period in history.record.periods_of(kind):
+        for r in history.readings:
+            e = r.exchange
+            if e.sent > period.end or e.closed < period.start:
+                continue
+            if (
+                e.path == "/health"
+                and e.status == 200
+                and period.start + slack < e.sent
+                and e.closed < period.end
+            ):
+                yield f"{r}: healthy after {e.sent - period.start:.1f} s with {kind}"
+            times = [token.time for token in r.tokens if period.covers(token.time)]
+            if r.ending in COMPLETE and period.covers(e.closed):
+                times.append(e.closed)
+            if not times:
+                continue
+            if history.first_sent(r.stream) > period.start:
+                yield f"{r}: a new stream was answered with {kind}"
+            elif r.tokens and e.answered < period.start and times[-1] > period.start + slack:
+                yield f"{r}: still delivering after {times[-1] - period.start:.1f} s with {kind}"
+
+
+def experts(history: History):
+    """Nothing new is delivered while a layer's experts have no live copy, and /health says so."""
+    yield from _outage(history, "no-experts")
+
+
+def majority(history: History):
+    """Nothing new is delivered, acknowledged or cancelled without a majority, and /health says so."""
+    yield from _outage(history, "no-majority")
+    for period in history.record.periods_of("no-majority"):
+        for r in history.readings:
+            if r.exchange.status != 200 or not period.covers(r.exchange.answered):
+                continue
+            if r.creates and history.first_sent(r.stream) > period.start:
+                yield f"{r}: acknowledged without a majority"
+            cancels = [c.exchange.sent for c in history.streams.get(r.stream, []) if c.cancels]
+            if r.cancels and r.ending == "cancelled" and min(cancels) > period.start:
+                yield f"{r}: cancelled without a majority"
+
+
+def never_silent(history: History):
+    """Every acknowledged stream ends. A live coordinator never cuts a reader off or leaves it unanswered."""
+    record = history.record
+    for stream, readings in history.acknowledged().items():
+        if not any(r.ending and not r.cancels for r in readings):
+            yield f"{stream} never ended; the last try was {readings[-1]}"
+    for r in history.readings:
+        e = r.exchange
+        stops = record.periods_of("dead", "draining", node=e.node)
+        excused = any(p.start <= e.closed and e.sent <= p.end for p in stops)
+        if e.outcome == "broken" and not excused:
+            yield f"{r}: a live coordinator broke the connection"
+        if not r.streamed:
+            if e.outcome == "silent" and not any(
+                p.overlap(e.sent, e.closed) for p in record.periods_of("frozen", node=e.node)
+            ):
+                yield f"{r}: no answer"
+            continue
+        if e.outcome == "whole" and not r.error and not (r.ending and r.done):
+            yield f"{r}: a clean end with neither an ending nor an error"
+        # A reader that asked for a later token waits in silence while the stream makes progress.
+        data = [time for time, event in e.events if not event.startswith(":")]
+        waiting_since = (
+            [e.answered]
+            if r.first <= reach([o for o in history.streams[r.stream] if o.exchange.closed <= e.sent])
+            else []
+        )
+        for setting, times in (
+            ("stall_timeout_s", [*waiting_since, *data, e.closed]),
+            ("keep_alive_s", [e.answered, *(time for time, _ in e.events), e.closed]),
+        ):
+            limit = record.settings[setting] + record.slack_s
+            for start, end in pairwise(times):
+                if end - start > limit:
+                    frozen = sum(p.overlap(start, end) for p in record.periods_of("frozen", node=e.node))
+                    if end - start - frozen > limit:
+                        yield f"{r}: nothing for {end - start:.1f} s from {start:.3f}, despite {setting}"
+
+
+def progress(history: History):
+    """With a majority and a copy of every part, new requests are served and streams move."""
+    for period in history.record.periods_of("must-serve"):
+        where = f"from {period.start:.3f} to {period.end:.3f}, in {period.note}"
+        fresh = (r for r in history.readings if r.creates and r.exchange.sent >= period.start)
+        if not any(r.ending in COMPLETE and period.covers(r.exchange.closed) for r in fresh):
+            yield f"no new request was served {where}"
+        for stream in period.streams:
+            readings = [r for r in history.streams[stream] if not r.cancels]
+            times = [t.time for r in readings for t in r.tokens] + [
+                r.exchange.closed for r in readings if r.ending
+            ]
+            if not any(map(period.covers, times)):
+                yield f"{stream} did not move {where}"
+    for period in history.record.periods_of("unhealed"):
+        yield f"the cluster did not become whole after {period.note}"
+
+
+def undisturbed(history: History):
+    """Losing a worker or a minority of coordinators gives no error. With no experts, cancelling works."""
+    for period in history.record.periods_of("tolerated", "no-experts"):
+        for r in history.readings:
+            if r.error and not r.ending and period.covers(r.exchange.closed):
+                spared = period.kind == "tolerated" or (r.cancels and period.covers(r.exchange.sent))
+                if spared and r.error["resumable"]:
+                    yield f"{r}: {r.error} in {period.note}"
+
+
+def refusals(history: History):
+    """Replies have the documented form, and a valid request is refused only as one to try again."""
+    for r in history.readings:
+        e = r.exchange
+        yield from (f"{r}: {flaw}" for flaw in r.flaws)
+        if e.status in (429, 503):
+            if e.path.startswith("/v1/") and "retry-after" not in e.headers:
+                yield f"{r}: no Retry-After"
+            if r.error and r.error["code"] == "outcome_unknown" and "x-stream-id" not in e.headers:
+                yield f"{r}: an unknown outcome with no X-Stream-Id"
+        elif e.status == 200:
+            if r.creates and not r.stream:
+                yield f"{r}: acknowledged with no X-Stream-Id"
+        elif e.status and not r.ending:
+            lengths = [o.length for o in history.streams.get(r.stream, []) if o.length is not None]
+            if not (e.status == 400 and lengths and r.first > max(lengths)):
+                yield f"{r}: refused with {e.reply}"
+
+
+def ownership(history: History):
+    """Another user can neither read nor cancel a stream."""
+    for r in history.strangers:
+        if r.exchange.status not in (None, 404, 503):
+            yield f"{r}: a stranger was not told that the stream is unknown"
+
+
+def no_crash(history: History):
+    """No node dies unless it is killed."""
+    for period in history.record.periods_of("crashed"):
+        yield f"{period.node} had exited unasked by {period.start:.3f}"
+
+
+RULES = (
+    order,
+    reference,
+    replay,
+    saved,
+    one_ending,
+    fresh,
+    idempotency,
+    experts,
+    majority,
+    never_silent,
+    progress,
+    undisturbed,
+    refusals,
+    ownership,
+    no_crash,
+)
+
+
+def violations(history: History) -> dict[str, list[str]]:
+    return {rule.__name__: found for rule in RULES if (found := list(rule(history)))}

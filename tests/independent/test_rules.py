@@ -1,0 +1,176 @@
+"""Each rule passes a faultless record, and fails a doctored one."""
+
+import json
+
+import pytest
+
+from .record import Exchange, Period, Record
+from .rules import RULES, History, violations
+
+IDS, TEXTS = [11, 12, 13], ["a", "b", "c"]
+CANCELLED = {"code": "cancelled", "resumable": False}
+
+
+def data(value: dict) -> str:
+    return f"data: {json.dumps(value)}"
+
+
+def chunk(index: int, created: int = 1, **changes) -> str:
+    choice = {
+        "text": TEXTS[index],
+        "token_ids": [IDS[index]],
+        "finish_reason": "length" if index == 2 else None,
+    }
+    return data({"created": created, "token_index": index, "choices": [choice | changes]})
+
+
+def exchange(method: str, path: str, sent: float, events=(), reply=None, status=200, **fields) -> Exchange:
+    """Its events come 0.1 s apart."""
+    return Exchange(
+        "c0",
+        method,
+        path,
+        sent=sent,
+        answered=sent + 0.05,
+        status=status,
+        headers={"x-stream-id": "s", "content-type": "text/event-stream" if events else "application/json"},
+        events=[[sent + 0.1 * number, event] for number, event in enumerate(events, 1)],
+        reply=reply and json.dumps(reply),
+        closed=sent + 0.1 * (len(events) + 1),
+        outcome="whole",
+        **fields,
+    )
+
+
+class Story:
+    """One answer, and its last token read again with no workers."""
+
+    def __init__(self):
+        whole = [chunk(0), chunk(1), chunk(2), "data: [DONE]"]
+        self.post = exchange("POST", "/v1/completions", 1, whole, body={"seed": 1}, idempotency_key="k")
+        self.resume = exchange("GET", "/v1/streams/s?from=2", 10, whole[2:])
+        self.record = Record(
+            {"stall_timeout_s": 3, "keep_alive_s": 1, "deadline_s": 60},
+            slack_s=0.5,
+            exchanges=[self.post, self.resume],
+            periods=[Period("must-serve", 0, 2, streams=["s"]), Period("recall", 9, 11, streams=["s"])],
+            answers={"s": {"token_ids": list(IDS), "text": "abc", "finish_reason": "length"}},
+        )
+
+    def add(self, *arguments, **fields) -> Exchange:
+        self.record.exchanges.append(exchange(*arguments, **fields))
+        return self.record.exchanges[-1]
+
+    def during(self, *arguments, **fields) -> None:
+        self.record.periods.append(Period(*arguments, **fields))
+
+    def cancel(self, sent: float, reason: str, length: int) -> None:
+        self.add("POST", "/v1/streams/s/cancel", sent, reply={"finish_reason": reason, "length": length})
+
+    def reread(self, *events: str) -> Exchange:
+        return self.add("GET", "/v1/streams/s?from=0", 20, events)
+
+    def refuse(self, status: int, **fields) -> None:
+        reply = {"error": {"code": "some_code", "resumable": False}}
+        self.add("GET", "/v1/streams/s?from=0", 20, reply=reply, status=status, **fields)
+
+    def only(self, *events: str) -> Exchange:
+        self.record.exchanges.clear()
+        return self.add("POST", "/v1/completions", 1, events, body={"seed": 1})
+
+
+def second_stream_for_a_key(story: Story) -> None:
+    retry = story.add("POST", "/v1/completions", 20, [chunk(0)], body={"seed": 1}, idempotency_key="k")
+    retry.headers["x-stream-id"] = "t"
+
+
+def delivery_deep_into_an_outage(story: Story) -> None:
+    story.post.events[2][0] = story.post.closed = 2.2
+    story.during("no-majority", 1.25, 3)
+
+
+def cancel_without_a_majority(story: Story) -> None:
+    story.cancel(20, "cancelled", 3)
+    story.during("no-majority", 19, 21)
+
+
+def health_without_experts(story: Story) -> None:
+    story.add("GET", "/health", 20)
+    story.during("no-experts", 18, 21)
+
+
+def error_in_a_tolerated_fault(story: Story) -> None:
+    story.reread(data({"error": {"code": "stalled", "resumable": True}}))
+    story.during("tolerated", 19, 21)
+
+
+DOCTORINGS = [
+    ("order", "expected token 1", lambda s: s.post.events.pop(1)),
+    ("order", "expected token 1", lambda s: s.reread(chunk(0), chunk(0))),
+    ("order", "expected token 2", lambda s: s.resume.events.insert(0, [10.1, chunk(1)])),
+    ("order", "not numbered", lambda s: s.reread(data({"sequence_number": 0}), data({"sequence_number": 2}))),
+    ("reference", "token 1 is", lambda s: s.reread(chunk(0), chunk(1, token_ids=[99]))),
+    ("reference", "the text is", lambda s: s.record.answers["s"].update(text="abcd")),
+    ("reference", "ending is", lambda s: s.record.answers["s"].update(finish_reason="stop")),
+    ("reference", "length is", lambda s: s.record.answers["s"]["token_ids"].append(14)),
+    ("replay", "was earlier", lambda s: s.reread(chunk(0, created=2))),
+    ("saved", "is unknown", lambda s: s.refuse(404)),
+    ("saved", "ended at 2", lambda s: s.cancel(20, "cancelled", 2)),
+    ("saved", "not recalled", lambda s: s.resume.events.clear()),
+    ("one_ending", "endings differ", lambda s: s.cancel(20, "cancelled", 3)),
+    ("one_ending", "no reason", lambda s: s.only(data({"error": CANCELLED}))),
+    ("one_ending", "no reason", lambda s: s.only(data({"error": CANCELLED | {"code": "deadline_exceeded"}}))),
+    (
+        "fresh",
+        "in progress",
+        lambda s: s.add(
+            "GET", "/v1/responses/resp_s", 20, reply={"object": "response", "status": "in_progress"}
+        ),
+    ),
+    ("idempotency", "made streams", second_stream_for_a_key),
+    (
+        "idempotency",
+        "several requests",
+        lambda s: s.add("POST", "/v1/completions", 20, body={}, idempotency_key="k"),
+    ),
+    ("experts", "a new stream", lambda s: s.during("no-experts", 0, 2)),
+    ("experts", "healthy", health_without_experts),
+    ("majority", "acknowledged", lambda s: s.during("no-majority", 0, 1.07)),
+    ("majority", "still delivering", delivery_deep_into_an_outage),
+    ("majority", "cancelled", cancel_without_a_majority),
+    ("never_silent", "never ended", lambda s: s.only(chunk(0))),
+    ("never_silent", "a clean end", lambda s: s.resume.events.pop()),
+    ("never_silent", "broke the connection", lambda s: setattr(s.resume, "outcome", "broken")),
+    (
+        "never_silent",
+        "no answer",
+        lambda s: setattr(s.add("GET", "/health", 20, status=None), "outcome", "silent"),
+    ),
+    ("never_silent", "keep_alive_s", lambda s: setattr(s.reread(chunk(0)), "closed", 22)),
+    ("never_silent", "stall_timeout_s", lambda s: s.reread(*[":"] * 40)),
+    ("progress", "no new request", lambda s: s.during("must-serve", 9, 11)),
+    ("progress", "did not move", lambda s: s.during("must-serve", 3, 4, streams=["s"])),
+    ("progress", "become whole", lambda s: s.during("unhealed", 20)),
+    ("undisturbed", "stalled", error_in_a_tolerated_fault),
+    ("refusals", "Retry-After", lambda s: s.refuse(503)),
+    ("refusals", "refused with", lambda s: s.refuse(500)),
+    ("refusals", "unreadable", lambda s: s.reread("id: 1\n" + chunk(0))),
+    ("ownership", "stranger", lambda s: s.add("GET", "/v1/streams/s", 20, [chunk(0)], stranger=True)),
+    ("no_crash", "exited", lambda s: s.during("crashed", 20, node="w0")),
+]
+
+
+def test_a_faultless_record_passes(tmp_path):
+    Story().record.save(tmp_path / "record")
+    assert violations(History(Record.load(tmp_path / "record"))) == {}
+
+
+@pytest.mark.parametrize(("rule", "words", "doctor"), DOCTORINGS)
+def test_a_doctored_record_fails(rule, words, doctor):
+    story = Story()
+    doctor(story)
+    assert any(words in sentence for sentence in violations(History(story.record)).get(rule, []))
+
+
+def test_every_rule_has_a_doctored_record():
+    assert {rule for rule, _, _ in DOCTORINGS} == {rule.__name__ for rule in RULES}

@@ -1,0 +1,104 @@
+"""One cluster's run: load, faults, healing, and a last reading of every stream."""
+
+import asyncio
+import itertools
+import json
+import random
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from .faults import FAULTS, Faults
+from .nodes import running_cluster
+from .oracle import reference_answers, reference_requests
+from .prompts import Prompts, Request
+from .reading import read
+from .record import Period, Record
+from .recorder import Recorder
+from .users import Stream, Users
+
+
+@dataclass(frozen=True)
+class Trial:
+    options: str  # for `moehub up`
+    users: int = 24
+    longest_prompt: int = 1500
+    longest_answer: int = 400
+    deadline_s: float = 3600
+    slack_s: float = 2.5
+    patience_s: float = 25  # for service to return
+    faults: tuple[str, ...] = FAULTS
+
+    def run(self, program: Path, folder: Path, seed: int, seconds: float | None = None) -> Record:
+        """Inflicts each fault once, or shuffled rounds of them for `seconds`. The seed fixes their order."""
+        settings = {
+            "stall_timeout_s": 3,
+            "keep_alive_s": 1,
+            "reader_grace_s": 0.5,
+            "drain_time_s": 2,
+            "restore_after_s": 5,
+            "deadline_s": self.deadline_s,
+        }
+        record = Record(settings, self.slack_s)
+        model, requests = asyncio.run(self._drive(program, folder, record, seed, seconds))
+        record.answers = reference_answers(program, model, requests)
+        return record
+
+    async def _drive(self, program, folder, record, seed, seconds):
+        async with running_cluster(program, folder / "cluster", self.options.split(), record) as cluster:
+            urls = {node.name: node.url for node in cluster.coordinators}
+            rng = random.Random(f"users {seed}")
+            prompts = Prompts(rng, self.longest_prompt, self.longest_answer)
+            users = Users(cluster, Recorder(record, urls, cluster.key, cluster.strangers_key), prompts, rng)
+            faults = Faults(users, random.Random(f"faults {seed}"), self.patience_s)
+            async with asyncio.TaskGroup() as group:
+                load = [group.create_task(users.live()) for _ in range(self.users)]
+                await self._inflict(faults, random.Random(seed), seconds)
+                for task in load:
+                    task.cancel()
+            await self._read_everything(users, faults)
+
+            async def tokenize(messages: list[dict]) -> list[int]:
+                return json.loads(
+                    (await users.ask("POST", "/tokenize", body={"messages": messages})).exchange.reply
+                )["tokens"]
+
+            return cluster.model, await reference_requests(record, tokenize)
+
+    async def _inflict(self, faults: Faults, rng: random.Random, seconds: float | None) -> None:
+        end = time.monotonic() + (seconds or float("inf"))
+        for _ in itertools.count() if seconds else [0]:
+            for fault in rng.sample(self.faults, len(self.faults)):
+                await asyncio.sleep(rng.uniform(0.2, 0.8))
+                if time.monotonic() > end:
+                    return
+                try:
+                    await faults.inflict(fault)
+                except TimeoutError:
+                    faults.record.periods.append(Period("unhealed", time.monotonic(), note=fault))
+                    return
+
+    @staticmethod
+    async def _read_everything(users: Users, faults: Faults) -> None:
+        faults.current = "the wait for background streams"
+        with faults.period("must-serve") as period:
+            period.streams = [stream.id for stream in users.unattended]
+            await users.short_request()
+            async with faults.patiently():
+                for stream in users.unattended:
+                    while not (await users.ask("GET", f"/v1/responses/resp_{stream.id}")).ending:
+                        await asyncio.sleep(0.1)
+
+        for e in faults.record.exchanges:
+            if e.body and e.status == 200:  # also those whose user was stopped in mid-answer
+                id = read(e).stream
+                users.streams.setdefault(id, Stream(id, Request(e.path, e.body, 0)))
+        waiting = list(users.streams.values())
+
+        async def reread() -> None:
+            while waiting:
+                stream = waiting.pop()
+                async with faults.patiently():
+                    await users.follow(stream, 0)
+
+        await asyncio.gather(*(reread() for _ in range(64)))
