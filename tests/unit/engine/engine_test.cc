@@ -122,7 +122,7 @@ TEST(Engine, StreamsLeaveASlowWorkerAndReturnWhenItRecovers) {
   cluster.network.run_for(500 * kMillisecond);
   EXPECT_LT(steps_sent_during(200 * kMillisecond), healthy / 4);
   cluster.network.set_delay({});
-  cluster.network.run_for(4000 * kMillisecond);
+  cluster.network.run_for(1500 * kMillisecond);
   EXPECT_GT(steps_sent_during(200 * kMillisecond), healthy / 4);
 }
 
