@@ -143,6 +143,7 @@ struct RecordCopies {
   static constexpr MessageKind kKind = 0x0307;
   uint64_t number = 0;
   std::vector<RecordCopy> copies;
+  std::vector<StreamId> left_out;  // held, but too much for one message: ask again
 };
 
 struct PullChanges {

@@ -152,6 +152,13 @@ DiskReport Record::report(Trust trust) const {
   return {id, length(), hashes_.back(), progress.saved, trust, ended(), unless_initial(progress.stand)};
 }
 
+size_t bytes_of(const Request& request) {
+  size_t bytes =
+      sizeof request + request.generation.prompt.size() * sizeof(Token) + request.presentation.size();
+  for (const std::string& stop : request.generation.stop) bytes += stop.size();
+  return bytes;
+}
+
 bool is_well_formed(const RecordProgress& progress) {
   const size_t length = progress.tokens.size();
   if (progress.ending != Finish::kNone) return progress.saved == length;

@@ -97,6 +97,9 @@ struct Record {
   std::vector<uint32_t> hashes_{0};  // of each prefix, the empty one first
 };
 
+// Roughly what it takes in memory or in a message.
+size_t bytes_of(const Request& request);
+
 // Whether the lengths in it stay within its tokens.
 bool is_well_formed(const RecordProgress& progress);
 

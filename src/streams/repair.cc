@@ -17,6 +17,23 @@ constexpr Micros kInFlightAllowance = 50 * kMillisecond;
 // millisecond.
 constexpr size_t kRecordsPerFetch = 16;
 constexpr Micros kFetchGap = kMillisecond;
+// A reply stops at the record that passes this. The largest requests would not all fit in a message.
+constexpr size_t kReplyBytes = 1 << 20;
+
+RecordCopies reply_of(uint64_t number, std::vector<RecordCopy> copies) {
+  RecordCopies reply{number};
+  size_t bytes = 0;
+  for (RecordCopy& copy : copies) {
+    if (bytes >= kReplyBytes) {
+      MOEHUB_PROBE("records.left_out_of_reply");
+      reply.left_out.push_back(copy.id);
+      continue;
+    }
+    bytes += bytes_of(copy.origin.request) + copy.progress.tokens.size() * sizeof(Token);
+    reply.copies.push_back(std::move(copy));
+  }
+  return reply;
+}
 
 }  // namespace
 
@@ -68,7 +85,7 @@ void Repair::on_fetch(Seat from, const FetchRecords& fetch) {
   table_.read_copies(fetch.ids,
                      [this, from, session = group_.session(from), number = fetch.number](auto copies) {
                        if (copies && group_.session(from) == session)
-                         group_.send(only(from), RecordCopies{number, std::move(*copies)});
+                         group_.send(only(from), reply_of(number, std::move(*copies)));
                      });
 }
 
@@ -79,6 +96,14 @@ void Repair::on_copies(Seat from, RecordCopies& copies) {
   if (source.fetch == 0 || copies.number != source.fetch || !table_.error().empty()) return;
   source.fetch = 0;
   source.fetch_at = clock_.now() + kFetchGap;
+  for (const StreamId& id : copies.left_out) {
+    const auto listed = std::ranges::find(source.fetching_listed, id, &RecordSummary::id);
+    if (listed == source.fetching_listed.end()) {
+      source.wanted.insert(id);
+    } else {
+      source.listed.push_front(*listed);
+    }
+  }
   source.fetching.clear();
   source.fetching_listed.clear();
 }

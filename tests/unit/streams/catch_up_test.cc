@@ -173,6 +173,22 @@ TEST_F(CatchUp, EveryDiskCanBeReplacedInTurn) {
   }
 }
 
+TEST_F(CatchUp, RecordsTooLargeForOneMessageAreFetchedInSeveral) {
+  constexpr uint64_t kStreams = 20;
+  for (uint64_t n = 0; n < kStreams; ++n) {
+    Request request = make_request(a_->wall(), kMaxTokens);
+    request.presentation.assign(kMaxMessageBytes / 12, 'x');
+    a_->create({2, n}, std::move(request), false);
+    wait(100 * kMillisecond);
+    if (n % 2 == 0) a_->append({2, n}, 0, n, Finish::kStop);
+    a_->close({2, n});
+  }
+  wait();
+  wipe(c_);
+  ASSERT_TRUE(network_.run_until([&] { return c_->health().current; }, 400 * kMillisecond));
+  EXPECT_EQ(stored_lengths(c_.disk).size(), kStreams);
+}
+
 TEST_F(CatchUp, RefusesAnotherMembersDiskAndAnotherFormat) {
   restart(a_, b_.disk.contents);
   c_.disk.contents.at(key_of(KeyKind::kVersion))[0] = 99;
