@@ -18,6 +18,7 @@ Condition assess_condition(const ReplicaHealth& records, const std::string& miss
   const bool can_drive = reason.empty();
   if (draining) reason = "this coordinator is draining";
   if (reason.empty() && records.disk_low) reason = "too little disk space is left for new streams";
+  if (reason.empty() && records.memory_full) reason = "too many unfinished streams are being kept";
   return {.health = {reason.empty(), reason},
           .has_majority = records.has_majority,
           .can_drive = can_drive,

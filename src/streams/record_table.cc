@@ -59,6 +59,7 @@ Micros RecordTable::poll() {
     const Record* record = find(id);
     if (record != nullptr && (record->ended() || record->dropped) && record->watch == WatchState::kNone &&
         Committer::is_clean(*record)) {
+      request_bytes_ -= bytes_of(record->origin.request);
       records_.erase(id);
     }
   }
@@ -83,11 +84,6 @@ const EndedEntry* RecordTable::find_ended(const StreamId& id) {
                                                                                          : &item->entry;
 }
 
-size_t RecordTable::unfinished_count() const {
-  return std::ranges::count_if(records_,
-                               [](const auto& item) { return !item.second.ended() && !item.second.dropped; });
-}
-
 bool RecordTable::is_expired(const Record& record) const {
   return record.dropped ||
          has_expired(record.ended() ? record.progress.ended_wall : record.origin.request.deadline_wall);
@@ -96,6 +92,7 @@ bool RecordTable::is_expired(const Record& record) const {
 Record& RecordTable::insert(Record record) {
   record.written = record.length();
   record.active_at = clock_.now();
+  request_bytes_ += bytes_of(record.origin.request);
   const StreamId id = record.id;
   return records_.emplace(id, std::move(record)).first->second;
 }

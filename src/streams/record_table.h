@@ -40,7 +40,8 @@ class RecordTable {
   const Records& in_memory() const { return records_; }
   // Null if there is none, or it has expired.
   const EndedEntry* find_ended(const StreamId& id);
-  size_t unfinished_count() const;
+  // Of the records in memory.
+  uint64_t request_bytes() const { return request_bytes_; }
   size_t ended_count() const { return ended_.size(); }
   bool is_expired(const Record& record) const;
 
@@ -91,6 +92,7 @@ class RecordTable {
   std::vector<StreamId> releasing_;
   std::set<StreamId> loading_;
   uint64_t changes_ = 0;
+  uint64_t request_bytes_ = 0;
   bool ready_ = false;
   std::string start_error_;
   Micros majority_wall_ = 0;

@@ -29,7 +29,8 @@ class Replica::Parts final : private RecordTable::Observer {
         clock_(clock),
         store_(store),
         listener_(listener),
-        open_timeout_(options.open_timeout) {}
+        open_timeout_(options.open_timeout),
+        most_request_bytes_(options.most_request_bytes) {}
 
   void watch(const StreamId& id, std::optional<RecordOrigin> to_create) {
     Record* record = table.find(id);
@@ -57,6 +58,10 @@ class Replica::Parts final : private RecordTable::Observer {
     Record* record = table.find(id);
     if (record == nullptr || record->watch != WatchState::kOpened) return nullptr;
     return record->ended() || record->dropped ? nullptr : record;
+  }
+
+  bool is_memory_full() const {
+    return table.in_memory().size() >= kMostUnfinished || table.request_bytes() >= most_request_bytes_;
   }
 
   RecordView view_of(const Record& record) const {
@@ -189,7 +194,7 @@ class Replica::Parts final : private RecordTable::Observer {
       expired->watch = WatchState::kNone;
       return table.release(*expired);
     }
-    if (!group.has_majority() || table.in_memory().size() >= kMostUnfinished) return;
+    if (!group.has_majority() || is_memory_full()) return;
     opening.to_create->boots = group.boots();
     table.absorb({id, *opening.to_create});
     const Record* record = table.find(id);
@@ -219,6 +224,7 @@ class Replica::Parts final : private RecordTable::Observer {
   Store& store_;
   RecordListener& listener_;
   const Micros open_timeout_;
+  const uint64_t most_request_bytes_;
   std::map<StreamId, Opening> openings_;
   Micros advance_at_ = kNever;
   uint32_t questions_ = 0;
@@ -289,9 +295,10 @@ ReplicaHealth Replica::health() const {
                        .current = group.current_on_disk(),
                        .disk_suspect = table.ready() && group.disk() != DiskState::kIntact,
                        .disk_low = group.disk_low(),
+                       .memory_full = parts_->is_memory_full(),
                        .clock_far_off = group.clock_far_off(),
                        .store_error = table.error(),
-                       .unfinished_records = table.unfinished_count(),
+                       .records_in_memory = table.in_memory().size(),
                        .finished_records = table.ended_count(),
                        .commits = table.committer().commits(),
                        .commit_us = static_cast<uint64_t>(table.committer().commit_time())};

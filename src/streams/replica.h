@@ -24,6 +24,8 @@ struct ReplicaOptions {
   Micros max_clock_skew = 30 * kSecond;
   // Commits that the token log holds. Simulations shrink it so that it wraps.
   uint32_t log_slots = 4096;
+  // Unfinished records are in memory until their deadline, even if nobody reads them.
+  uint64_t most_request_bytes = uint64_t{2} << 30;
 };
 
 // Valid until the next call to the replica that is not const.
@@ -68,11 +70,12 @@ struct ReplicaHealth {
   bool current = false;       // has merged from every peer since it started, and saved all that
   bool disk_suspect = false;  // started empty or rolled back, and is not yet current
   bool disk_low = false;      // here, or on so many peers that no majority has room: admit nothing
+  bool memory_full = false;   // of unfinished records: admit nothing
   bool clock_far_off = false;
   std::string store_error;  // why it cannot read or write; empty if it can
   std::vector<NodeId> absent;
-  std::vector<NodeId> lost;  // absent and declared lost
-  uint64_t unfinished_records = 0;
+  std::vector<NodeId> lost;        // absent and declared lost
+  uint64_t records_in_memory = 0;  // the unfinished, and finished ones in use
   uint64_t finished_records = 0;
   uint64_t commits = 0;  // totals since the start
   uint64_t commit_us = 0;

@@ -28,11 +28,13 @@ TEST(Condition, HoldsRequestsOnlyWhenOtherNodesAreTheCause) {
   EXPECT_FALSE(assess_condition(records, "", false).in_outage());
 }
 
-TEST(Condition, ALowDiskOrADrainStopsOnlyNewStreams) {
+TEST(Condition, ALowDiskAFullMemoryOrADrainStopsOnlyNewStreams) {
   ReplicaHealth low = sound_records();
   low.disk_low = true;
-  for (const Condition& condition :
-       {assess_condition(low, "", false), assess_condition(sound_records(), "", true)}) {
+  ReplicaHealth full = sound_records();
+  full.memory_full = true;
+  for (const Condition& condition : {assess_condition(low, "", false), assess_condition(full, "", false),
+                                     assess_condition(sound_records(), "", true)}) {
     EXPECT_FALSE(condition.health.serving);
     EXPECT_TRUE(condition.can_drive);
     EXPECT_FALSE(condition.in_outage());

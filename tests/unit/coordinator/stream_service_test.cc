@@ -95,6 +95,11 @@ class Member final : public Actor {
     }
     return all;
   }
+  size_t unfinished_records() const {
+    size_t count = 0;
+    service.replica().for_each_unfinished([&](const RecordView&) { ++count; });
+    return count;
+  }
   std::vector<Refusal> refusals() {
     std::vector<Refusal> all;
     for (const Refused& refused : mail.all<Refused>()) all.push_back(refused.why);
@@ -269,7 +274,7 @@ TEST_F(StreamServiceTest, AParkedStreamFailsAtItsDeadline) {
   begin_stream();
   first.ask(Detach{1});
   network.run_for(options.settings.deadline + 3 * kSecond);
-  EXPECT_EQ(second.service.replica().health().unfinished_records, 0);
+  EXPECT_EQ(second.unfinished_records(), 0);
   second.ask(Attach{1, kStream, kOwner});
   network.run_for(kSecond);
   EXPECT_EQ(second.mail.all<Ended>().at(0).finish, Finish::kDeadline);
@@ -366,7 +371,7 @@ TEST_F(StreamServiceTest, DropsTheReadersOfARemoteLaneWhoseLinkBreaks) {
   network.crash(9);
   network.run_for(options.settings.reader_grace + kSecond);
   EXPECT_TRUE(first.service.idle());
-  EXPECT_EQ(second.service.replica().health().unfinished_records, 1);
+  EXPECT_EQ(second.unfinished_records(), 1);
 }
 
 }  // namespace

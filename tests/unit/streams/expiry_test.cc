@@ -15,7 +15,7 @@ class Expiry : public GroupFixture {
   }
   static size_t records(const SimMember& member) {
     const ReplicaHealth health = member.replica().health();
-    return health.finished_records + health.unfinished_records;
+    return health.finished_records + health.records_in_memory;
   }
 };
 

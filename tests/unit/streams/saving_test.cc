@@ -62,6 +62,27 @@ TEST_F(Saving, DiskIsLowOnceNoMajorityHasRoom) {
   EXPECT_TRUE(a_->health().disk_low);
 }
 
+class SavingInLittleMemory : public GroupFixture {
+ protected:
+  SavingInLittleMemory() : GroupFixture({.most_request_bytes = 2 * bytes_of(make_request(0, kMaxTokens))}) {}
+};
+
+TEST_F(SavingInLittleMemory, AbandonedRequestsStopNewOnesUntilOneEnds) {
+  create(a_);
+  create(a_, {2, 1});
+  a_->close({2, 1});
+  wait();
+  EXPECT_TRUE(b_->health().memory_full);
+  b_->create({2, 2}, make_request(b_->wall(), kMaxTokens), false);
+  wait(4 * kSecond);
+  EXPECT_EQ(b_.failures.at({2, 2}), OpenFailure::kUnavailable);
+
+  drive(a_, kMaxTokens);
+  wait();
+  EXPECT_FALSE(b_->health().memory_full);
+  create(b_, {2, 2});
+}
+
 TEST_F(Saving, ManyStreamsShareAFewMessages) {
   constexpr uint64_t kStreams = 500;
   for (uint64_t n = 0; n < kStreams; ++n) create(a_, {2, n});
