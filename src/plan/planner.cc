@@ -176,8 +176,14 @@ std::vector<PartNeed> part_needs(const Layout& layout, const ModelConfig& model,
     } else {
       const Span& span = layout.spans[part];
       need.weight_bytes = span.layer_count * LayerWeights::bytes_for(model);
+      const auto lease = [&](uint32_t positions) {
+        return SpanCache::bytes_for(model, span.first_layer, span.layer_count, positions);
+      };
+      // However few streams are planned, the longest request must fit on each runner.
+      const uint32_t runners =
+          layout.kind == LayoutKind::kPerLayer ? hub_lanes_for(settings, layout.kind) : 1;
       need.cache_bytes =
-          settings.planned_streams * SpanCache::bytes_for(model, span.first_layer, span.layer_count, context);
+          std::max(settings.planned_streams * lease(context), runners * lease(model.context_limit));
       if (layout.kind == LayoutKind::kSpans) {
         need.weight_bytes += span.layer_count * ExpertWeights::bytes_for(model, model.experts);
         need.experts = span.layer_count * model.experts;

@@ -15,15 +15,13 @@ void add_nodes(ClusterConfig& config, Role role, char prefix, uint32_t count) {
   }
 }
 
-// The least that the planner accepts, and room on each lane for one stream of the greatest length.
+// The least that the planner accepts.
 void tighten_memory(ClusterConfig& config, const ModelConfig& model) {
   const auto give = [&](uint64_t bytes) {
     for (NodeConfig& node : config.nodes) node.memory = bytes;
   };
   uint64_t bytes = 8 << 10;
   for (give(bytes); !settle_layout(config, model); give(bytes)) bytes += bytes / 8;
-  const uint32_t lanes = config.cut.kind == LayoutKind::kPerLayer ? config.settings.hub_lanes : 1;
-  give(bytes + lanes * SpanCache::bytes_for(model, 0, model.layers, model.context_limit));
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include <gtest/gtest.h>
 
 #include "model/presets.h"
+#include "model/span_cache.h"
 #include "plan/cost_model.h"
 #include "support/cluster_configs.h"
 
@@ -120,6 +121,17 @@ TEST(Planner, TooLittleMemoryIsRefusedWithTheShortfall) {
   config =
       with(cluster_of(15), {"workers.memory=32GiB", "layout=per-layer", "c1.memory=1GiB", "c0.memory=32GiB"});
   EXPECT_THAT(settle_layout(config, model).error().message, HasSubstr("coordinator c1 is short of"));
+}
+
+// Otherwise a request that the API accepts would wait for room until its deadline.
+TEST(Planner, EveryRunnerHasRoomForOneWholeContext) {
+  const ModelConfig model = preset("fernhollow");
+  const Settings settings{.hub_lanes = 4, .planned_streams = 1, .planned_context = 100};
+  const uint64_t context = SpanCache::bytes_for(model, 0, model.layers, model.context_limit);
+  EXPECT_EQ(part_needs(make_layout({LayoutKind::kSpans, 1, 0}, model), model, settings)[0].cache_bytes,
+            context);
+  EXPECT_EQ(part_needs(make_layout({LayoutKind::kPerLayer, 1, 1}, model), model, settings)[0].cache_bytes,
+            4 * context);
 }
 
 TEST(Planner, LayersAreCutWhenNoWorkerCanHoldOne) {
