@@ -8,6 +8,9 @@ namespace moehub {
 namespace {
 
 constexpr Micros kReportPeriod = 250 * kMillisecond;
+// Deadlines are found by a scan of all streams. One scan for each would cost the square of the waiting
+// streams.
+constexpr Micros kDeadlineTick = 2 * kMillisecond;
 
 std::vector<Address> runners_of(const Route& route) {
   std::vector<Address> runners;
@@ -74,6 +77,7 @@ Micros Hub::poll() {
       if (now >= stream.deadline) on_deadline(stream, now);
       next_deadline_ = std::min(next_deadline_, stream.deadline);
     }
+    next_deadline_ = std::max(next_deadline_, now + kDeadlineTick);
   }
   start_replays(now);
   return std::min(next_deadline_, report(now));

@@ -138,6 +138,26 @@ TEST(Engine, StreamsWaitForCacheRoomAndAllFinish) {
   cluster.expect_reference_answers();
 }
 
+TEST(Engine, WaitingStreamsShareTheirWakeUps) {
+  struct TurnCounter final : Actor {
+    void on_message(const Envelope& /*envelope*/) override {}
+    Micros poll() override {
+      ++turns;
+      return kNever;
+    }
+    int turns = 0;
+  } counter;
+  EngineCluster cluster(EngineCluster::spans_layout(), 2, 1);
+  cluster.kill(kWorker);
+  for (int i = 0; i < 1000; ++i) {
+    cluster.start_many(1, 2, 2);
+    cluster.network.run_for(100);
+  }
+  cluster.network.lane(Address::of(EngineCluster::kHub, kFirstHubLane)).add(counter);
+  cluster.network.run_for(kSecond);
+  EXPECT_LT(counter.turns, 1000);
+}
+
 TEST_P(EveryLayout, AFollowUpReusesItsOwnersRowsOnly) {
   EngineCluster cluster(GetParam(), 6, 3);
   Generation turn = cluster.random_generation(600, 70);
