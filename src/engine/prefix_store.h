@@ -12,6 +12,9 @@ namespace moehub {
 // Rows kept for later prompts that start alike. The least recently used go first.
 class PrefixStore {
  public:
+  // Each is a memory mapping, of which Linux gives a process 65,530.
+  static constexpr size_t kMostEntries = 8192;
+
   // Null if absent; valid until the next change. Counts as a use.
   const CacheRows* find(PartId span, const PrefixKey& key) {
     const auto found = by_name_.find({span, key});
@@ -27,7 +30,7 @@ class PrefixStore {
   }
 
   void shrink_to(uint64_t bytes) {
-    while (bytes_ > bytes) {
+    while (bytes_ > bytes || by_age_.size() > kMostEntries) {
       bytes_ -= by_age_.front().rows.bytes;
       by_name_.erase(by_age_.front().name);
       by_age_.pop_front();

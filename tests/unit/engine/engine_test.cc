@@ -1,3 +1,4 @@
+#include "engine/prefix_store.h"
 #include "protocol/steps.h"
 #include "unit/engine/engine_cluster.h"
 
@@ -171,6 +172,14 @@ TEST_P(EveryLayout, AFollowUpReusesItsOwnersRowsOnly) {
   cluster.start(turn, 1);
   cluster.expect_reference_answers();
   EXPECT_EQ(cluster.control().report.reused_prompt_tokens, 640);
+}
+
+TEST(PrefixStore, KeepsABoundedNumberHoweverMuchRoomThereIs) {
+  PrefixStore store;
+  for (PartId span = 0; span <= PrefixStore::kMostEntries; ++span) store.add(span, {}, {.bytes = 1});
+  store.shrink_to(UINT64_MAX);
+  EXPECT_EQ(store.find(0, {}), nullptr);
+  EXPECT_NE(store.find(1, {}), nullptr);
 }
 
 TEST(Engine, ASystemPromptSeenTwiceIsReused) {
