@@ -7,9 +7,9 @@ namespace moehub {
 namespace {
 
 // In units of Tuning::patience_us. A cache whose driver died waits for the next driver, but not at the cost
-// of refusing other streams.
+// of refusing other streams or holding up a drain.
 constexpr int kIdleLimit = 300;
-constexpr int kIdleLimitWhenFull = 25;
+constexpr int kIdleLimitWhenPressed = 25;
 constexpr int kReleaseMemory = 25;
 constexpr Micros kSweepPeriod = 500 * kMillisecond;
 
@@ -120,8 +120,8 @@ void CacheTable::keep_prefix(StreamCache& cache) {
 Micros CacheTable::sweep(Micros now) {
   if (streams_.empty()) return kNever;
   if (now < next_sweep_) return next_sweep_;
-  const Micros idle_limit =
-      patience_us_ * (std::exchange(short_of_room_, false) ? kIdleLimitWhenFull : kIdleLimit);
+  const bool pressed = std::exchange(short_of_room_, false) || holdings_.draining;
+  const Micros idle_limit = patience_us_ * (pressed ? kIdleLimitWhenPressed : kIdleLimit);
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     Stream& stream = entry->second;
     std::erase_if(stream.caches, [&](const CachePtr& cache) {

@@ -39,6 +39,7 @@ struct Holdings {
   std::vector<Part> parts;
   uint64_t cache_capacity_bytes = 0;  // set by the owner, at any time
   uint64_t cache_leased_bytes = 0;    // to streams; kept prefixes use what is left
+  bool draining = false;              // set by the owner, which then waits for every cache to go
 };
 
 }  // namespace moehub

@@ -85,6 +85,7 @@ void WorkerAgent::set_draining(bool draining) {
   if (stopping_ || draining == draining_since_.has_value()) return;
   spdlog::info(draining ? "draining" : "back in service");
   draining_since_ = draining ? std::optional(clock_.now()) : std::nullopt;
+  host_.set_draining(draining);
   changed_ = true;
 }
 

@@ -23,6 +23,8 @@ class PartHost {
   virtual std::optional<Result<>> finish_load() = 0;
   // Stops serving a loaded part, and frees its weights and caches.
   virtual void drop(PartId part) = 0;
+  // While draining, the host lets go of idle caches sooner.
+  virtual void set_draining(bool draining) = 0;
   virtual WorkerLoad load() const = 0;
   // Written to other processes since the start.
   virtual uint64_t link_bytes() const = 0;

@@ -61,6 +61,7 @@ class WorkerActors final : private PartHost {
   void begin_load(PartId part) override;
   std::optional<Result<>> finish_load() override;
   void drop(PartId part) override;
+  void set_draining(bool draining) override { holdings_.draining = draining; }
   WorkerLoad load() const override;
   uint64_t link_bytes() const override { return spec_.link_bytes(); }
   void leave_the_rest_for_caches();

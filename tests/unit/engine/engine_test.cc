@@ -103,6 +103,17 @@ TEST(Engine, ALeavingWorkerIsEmptiedWithoutAPause) {
   EXPECT_LT(cluster.control().longest_pause, 5 * kMillisecond);
 }
 
+TEST(Engine, ADrainingWorkerSoonFreesTheCachesOfADeadDriver) {
+  EngineCluster cluster(EngineCluster::spans_layout(), 4, 2);
+  cluster.start_many(3, 100, 200);
+  ASSERT_TRUE(cluster.run_to_token(10));
+  cluster.kill(EngineCluster::kHub);
+  cluster.holdings(kWorker).draining = true;
+  cluster.network.run_for(6 * kSecond);
+  EXPECT_EQ(cluster.holdings(kWorker).parts[0].streams, 0);
+  EXPECT_EQ(cluster.holdings(kWorker + 1).parts[0].streams, 3);
+}
+
 TEST(Engine, StreamsLeaveASlowWorkerAndReturnWhenItRecovers) {
   EngineCluster cluster(EngineCluster::spans_layout(), 6, 3);
   cluster.start_many(9, 10, 20000);

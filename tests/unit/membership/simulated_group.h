@@ -33,6 +33,7 @@ class FakeHost final : public PartHost {
     EXPECT_EQ(parts.erase(part), 1);
     on_drop(part);
   }
+  void set_draining(bool /*draining*/) override {}
   WorkerLoad load() const override {
     WorkerLoad load;
     for (const PartId part : parts)
