@@ -68,6 +68,7 @@ struct Stream {
   Micros last_read_at = 0;
   uint32_t saved = 0;
   Micros progress_at = 0;
+  uint32_t rows_computed = 0;  // the most since the last saved token, so that starting over is no progress
   Micros review_at = kNever;
 
   Drive drive;

@@ -62,6 +62,14 @@ void StreamService::on_driving_message(const Envelope& envelope) {
   envelope.handle<TokenMade>([&](const TokenMade& made) {
     if (Stream* stream = find_opened(made.id)) driving_.on_token(*stream, made);
   });
+  envelope.handle<RowsComputed>([&](const RowsComputed& rows) {
+    Stream* stream = find_opened(rows.id);
+    if (stream == nullptr || rows.end <= stream->rows_computed) return;
+    stream->rows_computed = rows.end;
+    for (Reader* reader : stream->readers) {
+      if (reader->stage == Reader::Stage::kReading) reader->progress_at = clock_.now();
+    }
+  });
   envelope.handle<Superseded>([&](const Superseded& superseded) {
     if (Stream* stream = find_opened(superseded.id)) {
       driving_.on_superseded(*stream, superseded.driver);
@@ -128,6 +136,7 @@ void StreamService::on_changed(const StreamId& id) {
   if (record->saved.size() > stream.saved) {
     stream.saved = record->saved.size();
     stream.progress_at = clock_.now();
+    stream.rows_computed = 0;
     for (Reader* reader : stream.readers) deliver(*reader, *record);
     driving_.on_saved(stream);
   }

@@ -189,6 +189,7 @@ void Hub::on_step_done(const StepDone& done) {
   stream->timeouts = 0;
   stream->confirmed = done.end;
   if (done.end == stream->tokens.size()) return make_token(*stream, done.last_hidden, now);
+  context_.transport.send(control_, RowsComputed{done.id, done.end});
   send_steps(*stream, now);
 }
 

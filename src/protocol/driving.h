@@ -50,6 +50,13 @@ struct TokenMade {
   uint64_t hidden_checksum = 0;  // of the last layer's hidden state that the token was drawn from
 };
 
+// A prompt or a replay has got as far as `end`. A long one makes no token for longer than a stall takes.
+struct RowsComputed {
+  static constexpr MessageKind kKind = 0x0207;
+  StreamId id;
+  uint32_t end = 0;
+};
+
 // The hub has dropped the stream, because a runner has seen the higher number `driver`.
 struct Superseded {
   static constexpr MessageKind kKind = 0x0205;

@@ -21,6 +21,7 @@ Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
   cluster.on_coordinator_crash = [this](SimNode& node) { break_connections(api_lane_of(node.id), node.id); };
   cluster.observers.emplace_back([this](Address /*to*/, const Envelope& envelope) {
     envelope.handle<TokenMade>([this](const TokenMade& made) { check_token_made(made); });
+    envelope.handle<RowsComputed>([&](const RowsComputed& rows) { note_rows(envelope.from.node(), rows); });
   });
 }
 
@@ -137,6 +138,19 @@ Micros Clients::longest_silence() const {
   return std::max(cluster_.scenario.config.settings.stall_timeout, 9 * kSecond) + kSecond;
 }
 
+// Getting further into a prompt or a replay is progress too, for the readers on that coordinator.
+void Clients::note_rows(NodeId coordinator, const RowsComputed& rows) {
+  for (auto& [reader, connection] : connections_) {
+    const Task& task = connection.task;
+    if (connection.coordinator->id != coordinator || task.user->id != rows.id || task.verb == Verb::kCancel ||
+        rows.end <= connection.rows_computed) {
+      continue;
+    }
+    connection.rows_computed = rows.end;
+    connection.heard_at = cluster_.network.now();
+  }
+}
+
 void Clients::watch(ReaderId reader) {
   const auto found = connections_.find(reader);
   if (found == connections_.end()) return;
@@ -211,6 +225,7 @@ void Clients::on_message(const Envelope& envelope) {
     const auto found = connections_.find(reader);
     if (found == connections_.end()) return nullptr;
     found->second.heard_at = cluster_.network.now();
+    found->second.rows_computed = 0;
     return &found->second;
   };
   envelope.handle<Opened>([&](const Opened& opened) {

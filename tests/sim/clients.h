@@ -61,6 +61,7 @@ class Clients {
     Micros heard_at = 0;
     Micros patience = 0;
     uint32_t length = 0;
+    uint32_t rows_computed = 0;  // since it last heard anything
   };
   // Stands for an API lane: a coordinator's own, or that of a remote node.
   struct Front final : Actor {
@@ -86,6 +87,7 @@ class Clients {
   void on_delivered(Connection& connection, const Delivered& delivered);
   void on_ended(Connection& connection, const Ended& ended);
   void on_refused(const Refused& refused);
+  void note_rows(NodeId coordinator, const RowsComputed& rows);
   void check_token_made(const TokenMade& made);
   void maybe_drill(uint32_t one_in);
   bool may_be_a_ghost(const User& user) const;

@@ -186,6 +186,21 @@ TEST_F(StreamServiceTest, PausesWithoutAMajorityAndThenSaysSo) {
   EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kStalled));
 }
 
+TEST_F(StreamServiceTest, ALongPromptIsNoStallUnlessItKeepsStartingOver) {
+  first.hub.stuck = true;
+  first.submit(1);
+  const auto compute_rows_up_to = [&](uint32_t last) {
+    for (uint32_t end = 1; end <= last; ++end) {
+      network.run_for(options.settings.stall_timeout / 2);
+      network.lane(Address::of(1, kFirstHubLane)).send(first.control.self(), RowsComputed{kStream, end});
+    }
+  };
+  compute_rows_up_to(4);
+  EXPECT_THAT(first.refusals(), IsEmpty());
+  compute_rows_up_to(3);
+  EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kStalled));
+}
+
 TEST_F(StreamServiceTest, TakesOverAtOnceFromADeadDriver) {
   begin_stream();
   network.crash(1);

@@ -73,6 +73,17 @@ TEST_P(EveryLayout, ANewDriverStepsBackInTheOldOnesCaches) {
   EXPECT_EQ(cluster.control(EngineCluster::kOtherHub).report.replays, 0);
 }
 
+TEST(Engine, APromptReportsEachPieceAndDecodingReportsNone) {
+  EngineCluster cluster(EngineCluster::spans_layout(), 4, 2);
+  std::vector<uint32_t> ends;
+  cluster.network.on_send = [&](Address, const Envelope& envelope) {
+    envelope.handle<RowsComputed>([&](const RowsComputed& rows) { ends.push_back(rows.end); });
+  };
+  cluster.start(cluster.random_generation(100, 20));
+  cluster.expect_reference_answers();
+  EXPECT_EQ(ends, (std::vector<uint32_t>{32, 64, 96}));
+}
+
 TEST(Engine, TheOlderOfTwoDriversGivesWay) {
   EngineCluster cluster(EngineCluster::spans_layout(), 6, 3);
   cluster.start_many(4, 100, 200);
