@@ -21,6 +21,7 @@ TRIALS = {
     "mixed": Trial("--layout mixed --preset tiny --workers 6 --rtt-ms 0.5"),
     "five": Trial("--layout spans --preset tiny --workers 4 --set spans=2 --coordinators 5 --rtt-ms 4"),
     "deadlines": Trial("--layout spans --preset tiny --workers 4 --set spans=2 --rtt-ms 8", deadline_s=3),
+    "groups": Trial("--layout spans --preset tiny --groups 2 --workers 8 --set spans=2 --rtt-ms 4"),
     "fernhollow-spans": Trial("--layout spans --rtt-ms 4", **LIGHT),
     "fernhollow-per-layer": Trial("--layout per-layer --rtt-ms 0.3", **LIGHT),
 }

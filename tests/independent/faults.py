@@ -81,7 +81,7 @@ class Faults:
         for node in self.rng.sample(list(self.cluster.nodes.values()), len(self.cluster.nodes)):
             node.revive()
         async with asyncio.timeout(self.patience_s):
-            for node in self.cluster.coordinators:
+            for node in self.cluster.entrances:
                 while not await self.is_whole(node):
                     await asyncio.sleep(0.1)
         await self.expect_service()
@@ -123,7 +123,7 @@ class Faults:
         latest = sorted((s for s in users.streams.values() if s.reach), key=lambda s: s.heard)[-80:]
         with self.period("recall") as period:
             period.streams = [stream.id for stream in latest]
-            for node in self.cluster.coordinators:
+            for node in self.cluster.entrances:
                 node.revive()
             async with self.patiently():
                 await asyncio.gather(*(users.follow(s, s.reach - 1, s.reach) for s in latest))

@@ -108,8 +108,11 @@ class Cluster:
     def __init__(self, listing: dict, record: Record, strangers_key: str):
         self.model, self.key, self.strangers_key = listing["model"], listing["api_key"], strangers_key
         self.nodes = {entry["name"]: Node(entry, record) for entry in listing["nodes"]}
-        self.coordinators = [self.nodes[e["name"]] for e in listing["nodes"] if e["role"] == "coordinator"]
-        self.workers = [node for node in self.nodes.values() if node not in self.coordinators]
+        # Clients call every group's coordinators. Faults that pick their victims strike group 0.
+        self.entrances = [self.nodes[e["name"]] for e in listing["nodes"] if e["role"] == "coordinator"]
+        group = [self.nodes[entry["name"]] for entry in listing["nodes"] if entry["group"] == 0]
+        self.coordinators = [node for node in group if node in self.entrances]
+        self.workers = [node for node in group if node not in self.entrances]
 
 
 @contextlib.asynccontextmanager

@@ -28,6 +28,11 @@ class History:
         return next(e.sent for e in self.record.exchanges if e.body == post.body)
 
 
+def in_struck_group(reading: Reading) -> bool:
+    """Outages are those of group 0, and a stream's id begins with its group."""
+    return reading.stream is None or reading.stream.startswith("0000")
+
+
 def reach(readings: list[Reading]) -> int:
     return max((r.tokens[-1].index + 1 for r in readings if r.tokens), default=0)
 
@@ -155,7 +160,7 @@ def _outage(history: History, kind: str):
     for period in history.record.periods_of(kind):
         for r in history.readings:
             e = r.exchange
-            if e.sent > period.end or e.closed < period.start:
+            if e.sent > period.end or e.closed < period.start or not in_struck_group(r):
                 continue
             if (
                 e.path == "/health"
@@ -185,7 +190,7 @@ def majority(history: History):
     yield from _outage(history, "no-majority")
     for period in history.record.periods_of("no-majority"):
         for r in history.readings:
-            if r.exchange.status != 200 or not period.covers(r.exchange.answered):
+            if r.exchange.status != 200 or not period.covers(r.exchange.answered) or not in_struck_group(r):
                 continue
             if r.creates and history.first_sent(r.stream) > period.start:
                 yield f"{r}: acknowledged without a majority"

@@ -33,7 +33,10 @@ def exchange(method: str, path: str, sent: float, events=(), reply=None, status=
         sent=sent,
         answered=sent + 0.05,
         status=status,
-        headers={"x-stream-id": "s", "content-type": "text/event-stream" if events else "application/json"},
+        headers={
+            "x-stream-id": "0000s",
+            "content-type": "text/event-stream" if events else "application/json",
+        },
         events=[[sent + 0.1 * number, event] for number, event in enumerate(events, 1)],
         reply=reply and json.dumps(reply),
         closed=sent + 0.1 * (len(events) + 1),
@@ -48,13 +51,16 @@ class Story:
     def __init__(self):
         whole = [chunk(0), chunk(1), chunk(2), "data: [DONE]"]
         self.post = exchange("POST", "/v1/completions", 1, whole, body={"seed": 1}, idempotency_key="k")
-        self.resume = exchange("GET", "/v1/streams/s?from=2", 10, whole[2:])
+        self.resume = exchange("GET", "/v1/streams/0000s?from=2", 10, whole[2:])
         self.record = Record(
             {"stall_timeout_s": 3, "keep_alive_s": 1, "deadline_s": 60},
             slack_s=0.5,
             exchanges=[self.post, self.resume],
-            periods=[Period("must-serve", 0, 2, streams=["s"]), Period("recall", 9, 11, streams=["s"])],
-            answers={"s": {"token_ids": list(IDS), "text": "abc", "finish_reason": "length"}},
+            periods=[
+                Period("must-serve", 0, 2, streams=["0000s"]),
+                Period("recall", 9, 11, streams=["0000s"]),
+            ],
+            answers={"0000s": {"token_ids": list(IDS), "text": "abc", "finish_reason": "length"}},
         )
 
     def add(self, *arguments, **fields) -> Exchange:
@@ -65,14 +71,14 @@ class Story:
         self.record.periods.append(Period(*arguments, **fields))
 
     def cancel(self, sent: float, reason: str, length: int) -> None:
-        self.add("POST", "/v1/streams/s/cancel", sent, reply={"finish_reason": reason, "length": length})
+        self.add("POST", "/v1/streams/0000s/cancel", sent, reply={"finish_reason": reason, "length": length})
 
     def reread(self, *events: str) -> Exchange:
-        return self.add("GET", "/v1/streams/s?from=0", 20, events)
+        return self.add("GET", "/v1/streams/0000s?from=0", 20, events)
 
     def refuse(self, status: int, **fields) -> None:
         reply = {"error": {"code": "some_code", "resumable": False}}
-        self.add("GET", "/v1/streams/s?from=0", 20, reply=reply, status=status, **fields)
+        self.add("GET", "/v1/streams/0000s?from=0", 20, reply=reply, status=status, **fields)
 
     def only(self, *events: str) -> Exchange:
         self.record.exchanges.clear()
@@ -110,9 +116,9 @@ DOCTORINGS = [
     ("order", "expected token 2", lambda s: s.resume.events.insert(0, [10.1, chunk(1)])),
     ("order", "not numbered", lambda s: s.reread(data({"sequence_number": 0}), data({"sequence_number": 2}))),
     ("reference", "token 1 is", lambda s: s.reread(chunk(0), chunk(1, token_ids=[99]))),
-    ("reference", "the text is", lambda s: s.record.answers["s"].update(text="abcd")),
-    ("reference", "ending is", lambda s: s.record.answers["s"].update(finish_reason="stop")),
-    ("reference", "length is", lambda s: s.record.answers["s"]["token_ids"].append(14)),
+    ("reference", "the text is", lambda s: s.record.answers["0000s"].update(text="abcd")),
+    ("reference", "ending is", lambda s: s.record.answers["0000s"].update(finish_reason="stop")),
+    ("reference", "length is", lambda s: s.record.answers["0000s"]["token_ids"].append(14)),
     ("replay", "was earlier", lambda s: s.reread(chunk(0, created=2))),
     ("saved", "is unknown", lambda s: s.refuse(404)),
     ("saved", "ended at 2", lambda s: s.cancel(20, "cancelled", 2)),
@@ -124,7 +130,7 @@ DOCTORINGS = [
         "fresh",
         "in progress",
         lambda s: s.add(
-            "GET", "/v1/responses/resp_s", 20, reply={"object": "response", "status": "in_progress"}
+            "GET", "/v1/responses/resp_0000s", 20, reply={"object": "response", "status": "in_progress"}
         ),
     ),
     ("idempotency", "made streams", second_stream_for_a_key),
@@ -149,13 +155,13 @@ DOCTORINGS = [
     ("never_silent", "keep_alive_s", lambda s: setattr(s.reread(chunk(0)), "closed", 22)),
     ("never_silent", "stall_timeout_s", lambda s: s.reread(*[":"] * 40)),
     ("progress", "no new request", lambda s: s.during("must-serve", 9, 11)),
-    ("progress", "did not move", lambda s: s.during("must-serve", 3, 4, streams=["s"])),
+    ("progress", "did not move", lambda s: s.during("must-serve", 3, 4, streams=["0000s"])),
     ("progress", "become whole", lambda s: s.during("unhealed", 20)),
     ("undisturbed", "stalled", error_in_a_tolerated_fault),
     ("refusals", "Retry-After", lambda s: s.refuse(503)),
     ("refusals", "refused with", lambda s: s.refuse(500)),
     ("refusals", "unreadable", lambda s: s.reread("id: 1\n" + chunk(0))),
-    ("ownership", "stranger", lambda s: s.add("GET", "/v1/streams/s", 20, [chunk(0)], stranger=True)),
+    ("ownership", "stranger", lambda s: s.add("GET", "/v1/streams/0000s", 20, [chunk(0)], stranger=True)),
     ("no_crash", "exited", lambda s: s.during("crashed", 20, node="w0")),
 ]
 

@@ -46,7 +46,7 @@ class Trial:
 
     async def _drive(self, program, folder, record, seed, seconds):
         async with running_cluster(program, folder / "cluster", self.options.split(), record) as cluster:
-            urls = {node.name: node.url for node in cluster.coordinators}
+            urls = {node.name: node.url for node in cluster.entrances}
             rng = random.Random(f"users {seed}")
             prompts = Prompts(rng, self.longest_prompt, self.longest_answer)
             users = Users(cluster, Recorder(record, urls, cluster.key, cluster.strangers_key), prompts, rng)

@@ -33,7 +33,7 @@ class Users:
 
     async def ask(self, method: str, path: str, node=None, tokens: int = FOREVER, **fields) -> Reading:
         """One exchange, left after `tokens` tokens, or soon after its coordinator is frozen."""
-        node = node or self.rng.choice(self.cluster.coordinators)
+        node = node or self.rng.choice(self.cluster.entrances)
         exchange = Exchange(node.name, method, path, **fields)
 
         def stay(event: str) -> bool:
@@ -119,7 +119,8 @@ class Users:
         request = self.prompts.request()
         readings = await self.complete(request)
         if request.path == RESPONSES:
-            await self.ask("GET", f"/v1/responses/resp_{readings[0].stream}")
+            path = f"/v1/responses/resp_{readings[0].stream}"
+            await asyncio.gather(*(self.ask("GET", path, node) for node in self.cluster.entrances))
 
     async def unstreamed(self) -> None:
         request = self.prompts.request()
@@ -149,11 +150,11 @@ class Users:
         await asyncio.gather(self.follow(stream, 0), self.follow(stream, stream.reach), *ahead)
 
     async def retrying(self) -> None:
-        """One key on every coordinator at once, perhaps with no seed; then with another body."""
+        """One key on several coordinators at once, perhaps with no seed; then with another body."""
         request = replace(self.prompts.request(), key=f"race-{self.rng.getrandbits(64)}")
         if self.rng.random() < 0.5:
             request.body["seed"] = None
-        await asyncio.gather(*(self.complete(request, node) for node in self.cluster.coordinators))
+        await asyncio.gather(*(self.complete(request, node) for node in self.cluster.entrances[-5:]))
         await self.complete(request)
         if self.rng.random() < 0.3:
             await self.complete(replace(self.prompts.request(request.path), key=request.key))
