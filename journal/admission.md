@@ -43,3 +43,6 @@ could otherwise reach a worker before the new driver's first step and turn a han
 double with each drive lost, because two coordinators that are cut off from each other but both reach the workers
 would otherwise take the stream from each other for ever.
 
+One run on real processes (`tiny`, 4 workers, 0.3 ms, 60 users, `moehub bench --fault 3:kill:c1`) had a longest pause
+of 29 ms across the coordinator's death, with 19 resumes and no replay. The machine's load average was about 90. Runs of
+the cap under threefold overload on that machine were too noisy to compare, so the default cap is not yet tuned.
