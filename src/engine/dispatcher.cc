@@ -10,6 +10,7 @@ namespace moehub {
 Dispatcher::Dispatcher(const EngineContext& context)
     : context_(context),
       patience_us_(Tuning(context.config).patience_us),
+      least_silence_us_(Tuning(context.config).least_silence_us),
       shards_of_layer_(context.config.layers),
       holders_(context.layout.part_count()),
       random_(context.seed),
@@ -175,7 +176,8 @@ Micros Dispatcher::watch_servers(Micros now) {
   const Micros most_limit = 2 * total_limit / static_cast<Micros>(servers_.size());
   const auto due = [&](const Server& server) {
     if (server.silent || server.calls == 0) return kNever;
-    return server.silence.reaches(budget_.stretch(std::min(server.silence.limit(), most_limit)));
+    const Micros limit = std::max(least_silence_us_, std::min(server.silence.limit(), most_limit));
+    return server.silence.reaches(budget_.stretch(limit));
   };
   for (const auto& [address, server] : servers_) {
     if (now >= due(server)) shun(address, now);

@@ -51,6 +51,7 @@ class Dispatcher {
 
   EngineContext context_;
   Micros patience_us_;
+  Micros least_silence_us_;
   std::vector<std::vector<PartId>> shards_of_layer_;
   std::vector<std::vector<Address>> holders_;  // by part
   std::map<Address, Server> servers_;

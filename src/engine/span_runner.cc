@@ -17,8 +17,8 @@ constexpr uint32_t kMostHeavyRows = 256;
 // With remote experts, several passes hide each other's round trips; more would only make more messages.
 constexpr size_t kRemoteDecodingPasses = 3;
 constexpr size_t kRemotePiecePasses = 6;
-// A finished pass's streams are back from a hub on this lane in two turns. Waiting for them keeps them together,
-// where otherwise one newcomer would take their place.
+// A finished pass's streams are back from a hub on this lane in two turns. Waiting for them keeps them
+// together, where otherwise one newcomer would take their place.
 constexpr int kTurnsToRegroup = 2;
 
 class SpanRunner final : public Actor {
@@ -31,8 +31,7 @@ class SpanRunner final : public Actor {
         caches_(context, holdings),
         queue_(context),
         mirror_(context),
-        standby_(tuning_.patience_us,
-                 [this](const CachePtr& cache) { queue_.consider(cache, context_.clock.now()); }),
+        standby_(tuning_, [this](const CachePtr& cache) { queue_.consider(cache, context_.clock.now()); }),
         dispatcher_(context) {
     for (size_t i = 0;
          i < (remote_experts_ ? (MOEHUB_IS_VARIANT("unbatched") ? 64 : kRemoteDecodingPasses) : 1); ++i)

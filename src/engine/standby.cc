@@ -31,12 +31,13 @@ Micros Standby::poll(Micros now) {
 
   Micros next = kNever;
   for (auto& [address, primary] : primaries_) {
-    const Micros limit = std::min(primary.silence.limit(), 2 * best_limit);
+    const Micros limit =
+        std::max(tuning_.least_silence_us, std::min(primary.silence.limit(), 2 * best_limit));
     while (primary.owes()) {
       auto& steps = primary.decoding.empty() ? primary.pieces : primary.decoding;
       // A step that never reached a lively primary is noticed by its age.
       const Micros lost_at =
-          steps.front().since + (primary.decoding.empty() ? 5 * patience_us_ + limit : 16 * limit);
+          steps.front().since + (primary.decoding.empty() ? 5 * tuning_.patience_us + limit : 16 * limit);
       const Micros due = std::min(primary.silence.reaches(budget_.stretch(limit)), lost_at);
       if (now < due) {
         next = std::min(next, due);

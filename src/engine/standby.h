@@ -6,6 +6,7 @@
 
 #include "engine/silence.h"
 #include "engine/stream_cache.h"
+#include "engine/tuning.h"
 
 namespace moehub {
 
@@ -13,8 +14,8 @@ namespace moehub {
 // that it is alive; when those stop, the steps become ours, with no word from the hub.
 class Standby {
  public:
-  Standby(Micros patience_us, std::function<void(const CachePtr&)> on_taken_over)
-      : patience_us_(patience_us), on_taken_over_(std::move(on_taken_over)) {}
+  Standby(const Tuning& tuning, std::function<void(const CachePtr&)> on_taken_over)
+      : tuning_(tuning), on_taken_over_(std::move(on_taken_over)) {}
 
   void hold(const CachePtr& cache, const Step& step, Micros now);
   // Call after the steps that the message settles have left their cache.
@@ -38,7 +39,7 @@ class Standby {
 
   void take_over_oldest(std::deque<Held>& steps);
 
-  Micros patience_us_;
+  Tuning tuning_;
   std::function<void(const CachePtr&)> on_taken_over_;
   std::map<Address, Primary> primaries_;
   HedgeBudget budget_;

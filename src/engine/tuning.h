@@ -21,6 +21,8 @@ struct Tuning {
     piece_rows = heavy ? 64 : 32;
     constexpr int64_t kSlowestBytesPerMicro = 125;
     patience_us = std::max(200 * kMillisecond, bytes_per_token / kSlowestBytesPerMicro);
+    constexpr int64_t kOneCoreBytesPerMicro = 10'000;
+    least_silence_us = expert_bytes * config.experts / kOneCoreBytesPerMicro;
   }
 
   // Reading the weights costs more than the arithmetic, so rows gain from sharing a batch.
@@ -29,6 +31,8 @@ struct Tuning {
   uint32_t piece_rows;
   // No healthy decoding step takes this long. Every last-resort timeout is a multiple of it.
   Micros patience_us;
+  // A healthy runner says nothing while it computes a layer, and a large batch reads all of its experts.
+  Micros least_silence_us;
 };
 
 }  // namespace moehub

@@ -1,0 +1,33 @@
+#include "engine/standby.h"
+
+#include <gtest/gtest.h>
+
+#include "model/presets.h"
+
+namespace moehub {
+namespace {
+
+// When a standby takes over a step that it has held since time 0, with no word from the primary.
+Micros takeover_time(const char* preset) {
+  bool taken = false;
+  Standby standby(Tuning(*find_preset(preset, 0)), [&](const CachePtr&) { taken = true; });
+  const auto cache = std::make_shared<StreamCache>();
+  const Step step{.stamp = {1, 1}, .decoding = true, .route = {{Address::of(1), Address::of(2)}}};
+  cache->waiting.push_back({.step = step, .held = true});
+  standby.hold(cache, step, 0);
+  const Micros due = standby.poll(0);
+  standby.poll(due - 1);
+  EXPECT_FALSE(taken);
+  standby.poll(due);
+  EXPECT_TRUE(taken);
+  return due;
+}
+
+TEST(Standby, WaitsOutOneLayerOfALargeModel) {
+  EXPECT_LT(takeover_time("fernhollow"), 10 * kMillisecond);
+  EXPECT_GT(takeover_time("full"), 200 * kMillisecond);
+  EXPECT_LT(takeover_time("full"), 500 * kMillisecond);
+}
+
+}  // namespace
+}  // namespace moehub
