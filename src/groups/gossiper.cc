@@ -17,7 +17,9 @@ constexpr Micros kForgetAfter = 60 * kSecond;
 }  // namespace
 
 GroupTable table_of(const ClusterConfig& config, GroupId home) {
-  GroupTable table{.home = home, .silence_timeout = config.settings.silence_timeout};
+  GroupTable table{.home = home,
+                   .silence_timeout = config.settings.silence_timeout,
+                   .stall_timeout = config.settings.stall_timeout};
   for (const GroupId group : config.groups()) {
     if (table.key_holders.size() < config.settings.key_groups) table.key_holders.push_back(group);
     GroupNews& row = table.groups.emplace_back(GroupNews{.group = group});

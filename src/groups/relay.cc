@@ -113,6 +113,7 @@ void Relay::on_message(const Envelope& envelope) {
     Trip* trip = find_trip(opened.reader);
     if (!trip || std::exchange(trip->opened, true)) return;
     trip->submit.reset();
+    trip->progress_at = clock_.now();
     opened.reader = trip->reader;
     listener_.on_opened(std::move(opened));
   });
@@ -142,6 +143,7 @@ void Relay::on_delivered() {
   }
   trip->delivered += tokens.size();
   trip->tried.assign(1, trip->control);
+  trip->progress_at = clock_.now();
   delivered_.reader = trip->reader;
   listener_.on_delivered(delivered_);
 }
@@ -204,7 +206,10 @@ void Relay::lose(NodeId coordinator) {
 Micros Relay::poll() {
   if (remotes_.empty() && stranded_.empty()) return kNever;
   const Micros now = clock_.now();
-  if (now >= watched_at_ + kWatchInterval) watch_remotes(now);
+  if (now >= watched_at_ + kWatchInterval) {
+    watch_remotes(now);
+    end_stalls(now);
+  }
   for (const ReaderId reader : std::exchange(stranded_, {})) {
     const auto found = trips_.find(reader);
     if (found == trips_.end() || move_to_another_group(found->second)) continue;
@@ -213,6 +218,22 @@ Micros Relay::poll() {
                                                    found->second.id.group())});
   }
   return stranded_.empty() ? watched_at_ + kWatchInterval : now;
+}
+
+// Each coordinator times a stall from when the reader came to it, so after a change only this lane knows.
+void Relay::end_stalls(Micros now) {
+  const Micros limit = chooser_.table().stall_timeout;
+  std::vector<ReaderId> stalled;
+  for (const auto& [reader, trip] : trips_) {
+    if (trip.opened && trip.tried.size() > 1 && now - trip.progress_at >= limit) stalled.push_back(reader);
+  }
+  for (const ReaderId reader : stalled) {
+    MOEHUB_PROBE("groups.stalled");
+    detach(reader);
+    listener_.on_refused(
+        {reader, Refusal::kStalled,
+         fmt::format("the stream has made no progress for {:g} s", static_cast<double>(limit) / kSecond)});
+  }
 }
 
 void Relay::watch_remotes(Micros now) {

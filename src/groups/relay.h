@@ -54,6 +54,7 @@ class Relay final : public Actor {
     bool opened = false;
     bool in_doubt = false;  // an earlier attempt may have saved the request or the cancel
     uint32_t delivered = 0;
+    Micros progress_at = 0;  // of the opening or the last new token
     uint8_t attempt = 0;
     NodeId control = 0;
     std::vector<NodeId> tried;  // since the last new token
@@ -79,6 +80,7 @@ class Relay final : public Actor {
   void give_up(Trip& trip, Refused refused);
   void lose(NodeId coordinator);
   void watch_remotes(Micros now);
+  void end_stalls(Micros now);
 
   const Clock& clock_;
   Transport& transport_;

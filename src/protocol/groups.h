@@ -54,6 +54,7 @@ struct GroupTable {
   GroupId home = 0;
   bool draining = false;  // this coordinator is
   Micros silence_timeout = kSecond;
+  Micros stall_timeout = kNever;
   std::vector<GroupId> key_holders;  // of the Idempotency-Keys' slots
   std::vector<GroupNews> groups;     // ascending
 };

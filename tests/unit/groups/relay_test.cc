@@ -78,7 +78,9 @@ class RelayTest : public testing::Test, public RelayListener {
 
   SimNetwork network_;
   SimLane& lane_ = network_.lane(Address::of(coordinator(0), kFirstApiLane));
-  Relay relay_{{.key_holders = {1}, .groups = {serving_group(0), serving_group(1), serving_group(2)}},
+  Relay relay_{{.stall_timeout = 30 * kSecond,
+                .key_holders = {1},
+                .groups = {serving_group(0), serving_group(1), serving_group(2)}},
                lane_,
                lane_,
                *this,
@@ -140,6 +142,18 @@ TEST_F(RelayTest, AFrozenGroupGivesAnErrorAndNotSilence) {
   begin(Attach{kReader, kAway});
   network_.run_for(6 * kSecond);
   EXPECT_EQ(refusal_, Refusal::kUnavailable);
+}
+
+TEST_F(RelayTest, AChangeOfCoordinatorDoesNotPutOffTheStallError) {
+  begin(Attach{kReader, kAway});
+  answer(Opened{});
+  network_.run_for(20 * kSecond);
+  network_.crash(asked_.back().node);
+  network_.run_for(9 * kSecond);
+  answer(Opened{});
+  EXPECT_EQ(refusal_, std::nullopt);
+  network_.run_for(1300 * kMillisecond);
+  EXPECT_EQ(refusal_, Refusal::kStalled);
 }
 
 TEST_F(RelayTest, ARefusedNewStreamMovesTwiceAtMost) {
