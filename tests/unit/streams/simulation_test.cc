@@ -49,8 +49,6 @@ class Simulation {
     const auto has = [this](Fault fault) { return std::ranges::count(faults_, fault) > 0; };
     may_hide_cancel_ = has(Fault::kRollBack) || (keyed_ && has(Fault::kWipe));
     if (!may_hide_cancel_ && pick(5) == 0) broken_ = pick(size);
-    // With one copy of a delivered token wiped and a rival version stored, nothing says which was delivered.
-    if (broken_) std::erase(faults_, Fault::kWipe);
     ending_odds_ = std::array{2, 8, 40}[pick(3)];
     for (size_t index = 0; index < size; ++index) {
       SimMember& member = *members_[index];
@@ -91,6 +89,10 @@ class Simulation {
     Finish ending = Finish::kNone;
     bool end_called = false;
     bool miscomputed = false;
+    bool met_a_lost_disk = false;
+
+    // With one copy of a delivered token wiped and a rival version stored, nothing says which was delivered.
+    bool may_have_two_versions() const { return miscomputed && met_a_lost_disk; }
   };
   struct MemberState {
     bool paused = false;
@@ -122,6 +124,7 @@ class Simulation {
     states_[index].opened_at.erase(id);
 
     stream.acknowledged_at = std::min(stream.acknowledged_at, network_.now());
+    if (stream.may_have_two_versions()) return;
     for (uint32_t at = 0; at < view.saved.size(); ++at) {
       expect(at < stream.delivered.size() || stream.ending == Finish::kNone || may_hide_cancel_, id,
              "a token after the ending");
@@ -158,6 +161,7 @@ class Simulation {
       }
     }
     for (const auto& [id, stream] : streams_) {
+      if (stream.may_have_two_versions()) continue;
       expect(may_hide_cancel_ || stream.acknowledged_at == kNever || holders[id] > members_.size() / 2, id,
              "it is not on a majority of disks");
     }
@@ -248,6 +252,7 @@ class Simulation {
     if (lost > members_.size() / 2) return;
     restart(index);
     states_[index].disk_lost = true;
+    for (auto& [id, stream] : streams_) stream.met_a_lost_disk = true;
     members_[index]->disk.contents = std::move(contents);
   }
 
@@ -302,8 +307,7 @@ class Simulation {
     network_.heal();
     network_.set_delay({});
     const auto current = [](const auto& member) { return member->replica().health().current; };
-    // Two versions of a stream can be told apart only by the member that is away.
-    if (broken_ || !std::ranges::all_of(members_, current) || pick(2) == 0) return members_.size();
+    if (!std::ranges::all_of(members_, current) || pick(2) == 0) return members_.size();
     network_.run_for(200 * kMillisecond);
     const size_t serving = members_.size() / 2 + 1;
     for (size_t index = 1; index < members_.size(); ++index) crash(index);
@@ -317,10 +321,14 @@ class Simulation {
     for (int round = 0; round < 1000 && !all_ended; ++round) {
       all_ended = true;
       for (const auto& [id, stream] : streams_) {
+        // Two versions of a stream may be told apart only by the member that is away.
+        if (stream.miscomputed && serving < members_.size()) continue;
         for (size_t index = 0; index < serving && stream.acknowledged_at != kNever; ++index) {
           const auto view = members_[index]->replica().view(id);
-          if (view && view->ending != Finish::kNone && view->saved.size() == stream.delivered.size())
+          if (view && view->ending != Finish::kNone &&
+              (view->saved.size() == stream.delivered.size() || stream.may_have_two_versions())) {
             continue;
+          }
           all_ended = false;
           expect(round < 999, id, "no ending with every delivered token after healing");
           if (!view) {
