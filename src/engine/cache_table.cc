@@ -57,6 +57,18 @@ Stamp CacheTable::newest(const StreamId& id) const {
   return newest;
 }
 
+bool CacheTable::renew(const StreamId& id, Micros now) {
+  const auto stream = streams_.find(id);
+  if (stream == streams_.end()) return false;
+  bool queued = false;
+  for (const CachePtr& cache : stream->second.caches) {
+    cache->last_used = now;
+    queued |=
+        (cache->queued || cache->running_from) && now - holdings_.parts[cache->span].worked_at < patience_us_;
+  }
+  return queued;
+}
+
 void CacheTable::release(const Release& release, Micros now) {
   Stream& stream = streams_[release.id];
   stream.released = std::max(stream.released, release.stamp);

@@ -20,6 +20,8 @@ class CacheTable {
   CachePtr open(const StreamId& id, PartId span, uint32_t capacity, Stamp stamp, Micros now);
   // The newest stamp that has been run or released here.
   Stamp newest(const StreamId& id) const;
+  // Marks the caches as used. True if one has a step to run here, and its span is being worked on.
+  bool renew(const StreamId& id, Micros now);
   void release(const Release& release, Micros now);
   Located locate(const Locate& question);
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/result.h"
 #include "model/layers.h"
 #include "model/tensor_source.h"
@@ -31,6 +32,7 @@ struct Holdings {
     uint32_t streams = 0;                        // with a cache for this span, mirrors included
     uint64_t rows = 0;                           // computed so far
     uint64_t busy_us = 0;
+    Micros worked_at = 0;
   };
 
   explicit Holdings(const Layout& layout) : parts(layout.part_count()) {}

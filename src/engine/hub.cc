@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
 #include "engine/variant.h"
 
 namespace moehub {
@@ -11,6 +12,8 @@ constexpr Micros kReportPeriod = 250 * kMillisecond;
 // Deadlines are found by a scan of all streams. One scan for each would cost the square of the waiting
 // streams.
 constexpr Micros kDeadlineTick = 2 * kMillisecond;
+// In units of Tuning::patience_us. Twice this is still less than a runner lets a cache lie idle.
+constexpr int kLongestWaitToRenew = 10;
 
 std::vector<Address> runners_of(const Route& route) {
   std::vector<Address> runners;
@@ -57,6 +60,10 @@ void Hub::on_message(const Envelope& envelope) {
   });
   envelope.handle<Located>([&](const Located& located) { on_located(envelope.from, located); });
   envelope.handle<StepRefused>([&](const StepRefused& refused) { on_refused(refused); });
+  envelope.handle<StepsQueued>([&](const StepsQueued& queued) {
+    HubStream* stream = find(queued.id);
+    if (stream && stream->phase == HubStream::Phase::kRunning) await_steps(*stream, context_.clock.now());
+  });
   envelope.handle<Roster>([&](const Roster& roster) {
     router_.on_roster(roster);
     reroute_lost(context_.clock.now());
@@ -158,9 +165,27 @@ void Hub::send_steps(HubStream& stream, Micros now) {
     stream.sent += count;
   }
   stream.since = now;
+  await_steps(stream, now);
+}
+
+Micros Hub::step_timeout(const HubStream& stream) const {
   const Micros patience = std::max(tuning_.patience_us, 8 * usual_step_us_) * (stream.is_decoding() ? 1 : 10);
-  set_deadline(stream,
-               stream.sent == stream.confirmed ? kNever : now + (patience << std::min(stream.timeouts, 2U)));
+  return patience << std::min(stream.timeouts, 2U);
+}
+
+// Halfway to the timeout the hub asks whether the steps are only queued. Taking those for lost, or their idle
+// caches on other spans for abandoned, would add work to an overloaded cluster until nothing finishes.
+void Hub::await_steps(HubStream& stream, Micros now) {
+  stream.asked_if_queued = false;
+  const Micros wait = std::min(step_timeout(stream) / 2, kLongestWaitToRenew * tuning_.patience_us);
+  set_deadline(stream, stream.sent == stream.confirmed ? kNever : now + wait);
+}
+
+void Hub::ask_if_queued(HubStream& stream, Micros now) {
+  MOEHUB_PROBE("engine.steps_late");
+  stream.asked_if_queued = true;
+  for (const Address runner : runners_of(stream.route)) context_.transport.send(runner, StepsLate{stream.id});
+  set_deadline(stream, now + step_timeout(stream) / 2);
 }
 
 // A result is right whichever attempt it comes from, so the first to arrive is taken.

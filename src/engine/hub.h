@@ -38,6 +38,7 @@ struct HubStream {
   Micros since = 0;  // the last progress in this phase
   Micros deadline = kNever;
   uint32_t timeouts = 0;  // in a row
+  bool asked_if_queued = false;
   bool replaying = false;
 
   std::vector<Address> unanswered;
@@ -68,6 +69,9 @@ class Hub final : public Actor {
   void start(StartStream& start);
   void drop(HubStream& stream);
   void send_steps(HubStream& stream, Micros now);
+  Micros step_timeout(const HubStream& stream) const;
+  void await_steps(HubStream& stream, Micros now);
+  void ask_if_queued(HubStream& stream, Micros now);
   void on_step_done(const StepDone& done);
   void make_token(HubStream& stream, ByteView hidden, Micros now);
   void set_deadline(HubStream& stream, Micros deadline);

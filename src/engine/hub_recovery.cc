@@ -197,6 +197,7 @@ void Hub::on_deadline(HubStream& stream, Micros now) {
     return;
   }
   if (stream.phase == Phase::kRunning) {
+    if (!stream.asked_if_queued) return ask_if_queued(stream, now);
     MOEHUB_PROBE("engine.step_timed_out");
     ++stream.timeouts;
   }

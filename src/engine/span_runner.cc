@@ -52,6 +52,9 @@ class SpanRunner final : public Actor {
     });
     envelope.handle<Locate>(
         [&](const Locate& question) { context_.transport.send(from, caches_.locate(question)); });
+    envelope.handle<StepsLate>([&](const StepsLate& late) {
+      if (caches_.renew(late.id, context_.clock.now())) context_.transport.send(from, StepsQueued{late.id});
+    });
     envelope.handle<Release>([&](const Release& release) { caches_.release(release, context_.clock.now()); });
     envelope.handle<Roster>([&](const Roster& roster) { dispatcher_.on_roster(roster); });
   }
@@ -158,6 +161,7 @@ class SpanRunner final : public Actor {
     const bool finished = pass.advance(dispatcher_);
     const Micros now = context_.clock.now();
     part.busy_us += now - started;
+    part.worked_at = now;
     if (!finished) return;
     part.rows += pass.rows();
     // Onward first: if we die in between, the standby still runs the steps, and so has their rows.

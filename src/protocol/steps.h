@@ -76,6 +76,18 @@ struct StepRefused {
   uint64_t newest_driver = 0;
 };
 
+// From a hub whose steps are late, to the runners of their route. It counts as a use of the stream's caches.
+struct StepsLate {
+  static constexpr MessageKind kKind = 0x010c;
+  StreamId id;
+};
+
+// The answer of a runner that is at work and has one of those steps to run. The others say nothing.
+struct StepsQueued {
+  static constexpr MessageKind kKind = 0x010d;
+  StreamId id;
+};
+
 // Frees a stream's caches, unless something with a later stamp has used them.
 struct Release {
   static constexpr MessageKind kKind = 0x0104;

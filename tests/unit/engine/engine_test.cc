@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "engine/prefix_store.h"
 #include "protocol/steps.h"
 #include "unit/engine/engine_cluster.h"
@@ -159,6 +160,21 @@ TEST(Engine, StreamsWaitForCacheRoomAndAllFinish) {
     EXPECT_LE(cluster.holdings(kWorker + 2).cache_leased_bytes, room);
   };
   cluster.expect_reference_answers();
+}
+
+TEST_P(EveryLayout, StepsThatQueueForSecondsLoseNoWork) {
+  EngineCluster cluster(GetParam(), 4, 2);
+  cluster.network.turn_time = 50 * kMillisecond;
+  for (const NodeId node :
+       {EngineCluster::kHub, EngineCluster::kOtherHub, kWorker, kWorker + 1, kWorker + 2, kWorker + 3})
+    cluster.holdings(node).cache_capacity_bytes = 100 * SpanCache::bytes_for(cluster.config(), 3, 5, 300);
+  auto before = probe_counts();
+  for (int i = 0; i < 120; ++i) cluster.start(cluster.random_generation(290, 10));
+  for (int minutes = 0; !cluster.run_to_token(10); ++minutes) ASSERT_LT(minutes, 10);
+  auto after = probe_counts();
+  EXPECT_GT(after["engine.no_cache_room"], before["engine.no_cache_room"]);
+  EXPECT_EQ(after["engine.cache_abandoned"], before["engine.cache_abandoned"]);
+  EXPECT_EQ(after["engine.started_afresh"], before["engine.started_afresh"]);
 }
 
 TEST(Engine, WaitingStreamsShareTheirWakeUps) {
