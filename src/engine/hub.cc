@@ -40,7 +40,8 @@ Hub::Hub(const EngineContext& context, const HeadWeights& head, const Tokenizer*
       head_(head),
       tokenizer_(tokenizer),
       control_(Address::of(context.transport.self().node())),
-      router_(context) {}
+      router_(context),
+      random_(context.seed) {}
 
 void Hub::on_message(const Envelope& envelope) {
   if (Step step; MOEHUB_IS_VARIANT("relay") && envelope.read(step))

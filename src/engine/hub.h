@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <random>
 #include <vector>
 
 #include "engine/actors.h"
@@ -39,6 +40,7 @@ struct HubStream {
   Micros deadline = kNever;
   uint32_t timeouts = 0;  // in a row
   bool asked_if_queued = false;
+  uint32_t collisions = 0;  // times that it got part of its room and had to give that back
   bool replaying = false;
 
   std::vector<Address> unanswered;
@@ -99,6 +101,7 @@ class Hub final : public Actor {
   Address control_;
   Sampler sampler_;
   Router router_;
+  std::minstd_rand random_;
   RecentPrefixes recent_prefixes_;
   std::map<StreamId, HubStream> streams_;
   std::deque<StreamId> replay_queue_;

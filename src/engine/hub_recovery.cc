@@ -12,6 +12,7 @@ using Phase = HubStream::Phase;
 constexpr uint32_t kReplaysAtOnce = 4;
 // After this many timeouts in a row the copies are taken to be out of each other's reach.
 constexpr uint32_t kTimeoutsBeforeStartingAfresh = 5;
+constexpr uint32_t kMostBackOffs = 4;
 
 bool is_on(const Route& route, Address runner) {
   return std::ranges::any_of(route,
@@ -165,8 +166,11 @@ void Hub::wait(HubStream& stream, Phase phase, Micros now) {
     const Route route = std::exchange(stream.route, {});
     router_.forget(route);
     for (const Hop& hop : route) release_unused(stream, {hop.primary, hop.standby});
+    stream.collisions = std::min(stream.collisions + 1, kMostBackOffs);
   }
-  set_deadline(stream, now + std::min(tuning_.patience_us / 2, kSecond));
+  // At random, or the same streams would share out the room again in the same way.
+  const Micros usual = std::min(tuning_.patience_us / 2, kSecond);
+  set_deadline(stream, now + usual / 2 + static_cast<Micros>(random_() % (usual << stream.collisions)));
 }
 
 void Hub::release_unused(HubStream& stream, const std::vector<Address>& runners) {

@@ -162,6 +162,17 @@ TEST(Engine, StreamsWaitForCacheRoomAndAllFinish) {
   cluster.expect_reference_answers();
 }
 
+TEST(Engine, StreamsThatEachGetPartOfTheRoomDoNotRetryInStep) {
+  for (const int streams : {2, 200}) {
+    EngineCluster cluster(EngineCluster::spans_layout(), 2, 2);
+    cluster.network.set_delay({3 * kMillisecond, 0});
+    for (const NodeId worker : {kWorker, kWorker + 1})
+      cluster.holdings(worker).cache_capacity_bytes = SpanCache::bytes_for(cluster.config(), 0, 8, 12);
+    for (int i = 0; i < streams; ++i) cluster.start(cluster.random_generation(10, 2));
+    cluster.expect_reference_answers();
+  }
+}
+
 TEST_P(EveryLayout, StepsThatQueueForSecondsLoseNoWork) {
   EngineCluster cluster(GetParam(), 4, 2);
   cluster.network.turn_time = 50 * kMillisecond;
