@@ -158,6 +158,23 @@ TEST(Proposer, EveryWorkerSettlesAfterARaggedStart) {
   }
 }
 
+TEST(Proposer, TwoHundredWorkersSettleAfterARaggedStart) {
+  for (const uint64_t seed : {1, 6}) {
+    SimulatedGroup group(cluster_of(200, {1, 80}), seed);
+    auto& random = group.network.random();
+    group.network.set_delay({kMillisecond, 300 * kMillisecond});
+    for (const NodeConfig& node : group.config.nodes) {
+      group.network.after(random() % (seed * 1500 * kMillisecond), [&] { group.start(node.name); });
+    }
+    group.network.run_for(10 * kSecond);
+    group.network.set_delay({});
+    group.network.run_for(4 * kSecond);
+    const nlohmann::json status = group.status();
+    for (const auto& node : status["nodes"]) EXPECT_EQ(node["state"], "up") << "seed " << seed << node;
+    EXPECT_THAT(group.copies(), Each(Ge(2))) << "seed " << seed;
+  }
+}
+
 TEST(Proposer, AHotPartGetsAnotherCopyOnceAndKeepsIt) {
   SimulatedGroup group(fernhollow_cluster());
   group.start_all();
