@@ -258,7 +258,11 @@ void Clients::on_delivered(Connection& connection, const Delivered& delivered) {
   Task& task = connection.task;
   User& user = *task.user;
   uint32_t index = delivered.first_index;
+  const std::vector<Token>& reference = cluster_.workload.samples()[user.sample].answer.tokens;
   for (const Token token : delivered.tokens) {
+    // The history leaves out ghosts, whose tokens must be right too.
+    if (index >= reference.size() || token != reference[index])
+      cluster_.violation(fmt::format("reference: stream {}: wrong token {}", user.id.to_string(), index));
     // As the API does, skip what the client has already.
     if (index >= connection.exchange.from) {
       connection.exchange.tokens.push_back({index, token, cluster_.network.now()});
