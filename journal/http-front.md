@@ -48,3 +48,14 @@ These were reasoned, not measured.
 With strict validation on, OpenAI's Python SDK 3.77 refused our Responses usage, which lacked `cache_write_tokens`.
 GuideLLM 0.8.1 (24 requests on each of the three APIs) and LiteLLM 1.116 (all three, streamed and not, as `openai`
 and as `hosted_vllm`, with its mapping of context and key errors) then ran without a failure.
+
+## What the independent check found
+
+- **A finished response read as in progress,** in 28 of 30 tries at an 8 ms round trip. I had assumed that the driver
+  knows most, but a follower counts the last token as saved half a round trip before the driver does. A snapshot of a
+  running stream now costs one round trip to a peer. Waiting only when the node itself holds the last token would have
+  mended that case and not a cancel, or a node that is cut off.
+- **`created` changed between replays,** once in about 14,000 streams: racing attempts each stamped the record, and
+  copies merge by the later time. Merging by the earlier one fails when the first attempt's coordinator returns late.
+  Agreeing on the time needs a vote, so two more synced writes before each keyed acknowledgement; I did not build it.
+  The time is now part of the request, and is 0 where separate requests must make the same record.

@@ -14,6 +14,16 @@ using Form = Reading::Form;
 constexpr size_t kBytesPerTurn = 32 << 10;
 constexpr uint32_t kTokensPerTurn = 1024;
 
+// The stream that could not be read is the previous turn's. The client's own has not begun, and must not be
+// mistaken for it.
+ApiError refusal_of_follow_up(ApiError error) {
+  error.message = "cannot read `previous_response_id`: " + error.message;
+  error.field = "previous_response_id";
+  error.resumable = false;
+  if (error.status == 503) error.code = "unavailable";
+  return error;
+}
+
 }  // namespace
 
 ClientReader::ClientReader(Reading reading, Front& front) : reading_(std::move(reading)), front_(front) {
@@ -40,6 +50,7 @@ void ClientReader::on_opened(Opened opened, Micros now) {
   text_.emplace(&front_.tokenizer, front_.options.model, request_.generation);
   tokens_.reserve(request_.generation.max_tokens);
   saved_at_opening_ = opened.saved_tokens;
+  ended_at_opening_ = opened.ended;
   last_token_at_ = now;
   if (saved_at_opening_ > 0) reading_.submitted_at = 0;  // a retry that joined
   if (reading_.submitted_at != 0) front_.metrics.count_accepted(request_.generation.prompt.size());
@@ -81,12 +92,18 @@ void ClientReader::on_ended(const Ended& ended, Micros now) {
 
 void ClientReader::fail(ApiError error) {
   if (ended_ || error_) return;
-  if (error.resumable) error.stream = reading_.id;
+  if (reading_.follow_up) {
+    error = refusal_of_follow_up(std::move(error));
+  } else if (error.resumable) {
+    error.stream = reading_.id;
+  }
   error_ = std::move(error);
 }
 
 ClientReader::Progress ClientReader::advance(Micros now, std::string& scratch) {
   if (reading_.exchange->closed()) return Progress::kDone;
+  // So that the answer about an ended stream does not depend on how its messages were batched.
+  if (ended_at_opening_ && !ended_ && !error_) return Progress::kWaiting;
   if (opened() && reading_.form == Form::kEvents) return advance_events(now, scratch);
   if (error_) return refuse_request(*error_);
   if (reading_.form == Form::kSnapshot && opened() && tokens_.size() >= saved_at_opening_) {

@@ -75,6 +75,7 @@ class ClientReader {
 
   std::vector<Token> tokens_;
   uint32_t saved_at_opening_ = 0;
+  bool ended_at_opening_ = false;
   uint32_t worded_ = 0;
   Finish finish_ = Finish::kNone;
   bool ended_ = false;

@@ -57,13 +57,14 @@ std::pair<ReaderId, Readers::Entry&> Readers::add(Reading&& reading) {
 void Readers::submit(Reading reading, Submission submission) {
   const auto [id, entry] = add(std::move(reading));
   entry.outlasts_client = submission.request.background && entry.reader.reading().slot;
-  relay_.begin(Submit{id, submission.id, std::move(submission.request), submission.idempotent});
+  const bool snapshot = entry.reader.reading().form == Reading::Form::kSnapshot;
+  relay_.begin(Submit{id, submission.id, std::move(submission.request), submission.idempotent, snapshot});
 }
 
 void Readers::attach(Reading reading) {
   const auto [id, entry] = add(std::move(reading));
   const Reading& added = entry.reader.reading();
-  relay_.begin(Attach{id, added.id, added.caller->owner()});
+  relay_.begin(Attach{id, added.id, added.caller->owner(), added.form == Reading::Form::kSnapshot});
 }
 
 void Readers::cancel(Reading reading) {

@@ -47,6 +47,13 @@ ApiResult<int32_t> parse_parameter(const HttpRequest& request, const char* name,
                 name);
 }
 
+// A stream lives on although this node is too busy, or stopping, to read or cancel it.
+ApiError refusal_of(const HttpRequest& request, ApiError error) {
+  const bool names_stream = match("/v1/streams/*", request.path) || match("/v1/responses/*", request.path);
+  error.resumable |= names_stream && (error.status == 429 || error.status == 503);
+  return error;
+}
+
 ApiError error_of(const AdminReply& reply) {
   if (reply.outcome == AdminOutcome::kUnknownNode) return {404, "node_not_found", reply.message};
   if (reply.outcome == AdminOutcome::kRefused) return {409, "refused", reply.message};
@@ -145,14 +152,14 @@ std::optional<HttpResponse> ApiServer::screen(const HttpRequest& head) {
   const auto route = admit(call);
   if (route) return std::nullopt;
   front_->metrics.count_error(route.error().code);
-  return route.error().to_response();
+  return refusal_of(head, route.error()).to_response();
 }
 
 void ApiServer::handle(HttpRequest request, std::shared_ptr<HttpExchange> exchange) {
   Call call{std::move(request), exchange};
   const ApiResult<> done =
       admit(call).and_then([&](const Route* route) { return (this->*route->action)(call); });
-  if (!done) front_->send_error(*exchange, done.error());
+  if (!done) front_->send_error(*exchange, refusal_of(call.request, done.error()));
 }
 
 // `work` returns an ApiResult, and runs off the lane unless `bytes` is small. `then` takes its value.
@@ -183,8 +190,8 @@ void ApiServer::parse_and_submit(Shape shape, const std::shared_ptr<const HttpRe
                                  const Reading& reading, const std::optional<EarlierStream>& earlier) {
   offload(
       reading.exchange, request->body.size() + (earlier ? earlier->answer.size() : 0),
-      [=, front = front_, owner = reading.caller->owner()] {
-        return front->parser.submission(shape, *request, owner, earlier);
+      [=, front = front_, owner = reading.caller->owner(), wall = clock_.wall()] {
+        return front->parser.submission(shape, *request, owner, wall, earlier);
       },
       [=, this](Submission submission) {
         if (!submission.follows) return submit(shape, reading, std::move(submission));

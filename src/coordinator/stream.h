@@ -19,7 +19,7 @@ struct StreamOptions {
 
 // One HTTP request, from its arrival until its last message.
 struct Reader {
-  enum class Stage : uint8_t { kQueued, kOpening, kReading, kCancelling };
+  enum class Stage : uint8_t { kQueued, kOpening, kConfirming, kReading, kCancelling };
 
   ReaderKey key;
   StreamId stream;
@@ -28,6 +28,8 @@ struct Reader {
   bool cancels = false;
   bool submits = false;
   bool idempotent = false;
+  bool up_to_date = false;
+  std::optional<uint64_t> question;  // the first that was put to the peers in Stage::kConfirming
   bool joined_late = false;  // after the look-up began, so "no such stream" may be older than this reader
   std::optional<Request> unsaved;  // until admitted
   uint32_t delivered = 0;

@@ -15,6 +15,7 @@ void StreamService::on_submit(Address from, Submit& submit) {
   Reader& reader = add_reader({from, submit.reader}, submit.id, submit.request.owner);
   reader.submits = true;
   reader.idempotent = submit.idempotent;
+  reader.up_to_date = submit.up_to_date && submit.idempotent;
   reader.unsaved = std::move(submit.request);
   const bool starts_now = condition_.health.serving && admission_.has_room(reader.owner);
   // A retry of a request that was accepted is a resume, and is owed a place however full this node is.
@@ -29,6 +30,7 @@ void StreamService::on_submit(Address from, Submit& submit) {
 void StreamService::on_attach(Address from, const Attach& attach, bool cancels) {
   Reader& reader = add_reader({from, attach.reader}, attach.id, attach.owner);
   reader.cancels = cancels;
+  reader.up_to_date = attach.up_to_date;
   if (condition_.broken || (condition_.draining && !cancels)) return turn_away(reader);
   join(reader);
 }
@@ -115,7 +117,7 @@ void StreamService::on_open_failed(const StreamId& id, OpenFailure why) {
       refuse(*reader, Refusal::kOutcomeUnknown,
              "no majority of coordinators confirmed the request in time; it may or may not be saved");
     } else {
-      refuse(*reader, Refusal::kUnavailable, "too few coordinators that know this stream can be reached");
+      refuse(*reader, Refusal::kUnavailable, kTooFewKnow);
     }
   }
   close(stream);
@@ -145,12 +147,41 @@ void StreamService::welcome(Stream& stream, Reader& reader) {
   if (record->ending == Finish::kNone && record->request.model_fingerprint != options_.model_fingerprint) {
     return refuse(reader, Refusal::kWrongModel, "this unfinished stream was begun with another model");
   }
+  if (reader.up_to_date && record->ending == Finish::kNone) {
+    reader.stage = Reader::Stage::kConfirming;
+  } else {
+    begin_reading(stream, reader, *record);
+  }
+}
+
+// Asks at each review, since a peer that is unsure says nothing.
+void StreamService::seek_confirmation(Reader& reader) {
+  if (clock_.now() - reader.progress_at >= kHoldTime) {
+    MOEHUB_PROBE("readers.not_confirmed");
+    return refuse(reader, reader.submits ? Refusal::kOutcomeUnknown : Refusal::kUnavailable, kTooFewKnow);
+  }
+  const uint64_t question = replica_.ask_if_running(reader.stream);
+  reader.question = reader.question.value_or(question);
+}
+
+void StreamService::let_confirmed_read(Stream& stream, const RecordView& record) {
+  for (Reader* reader : stream.readers) {
+    if (reader->stage != Reader::Stage::kConfirming) continue;
+    if (record.ending != Finish::kNone ||
+        (reader->question && replica_.was_running_at(stream.id, *reader->question))) {
+      begin_reading(stream, *reader, record);
+    }
+  }
+}
+
+void StreamService::begin_reading(Stream& stream, Reader& reader, const RecordView& record) {
   reader.stage = Reader::Stage::kReading;
   // A follower asks again, because a driver without readers gives way to one that has them.
   if (stream.reading++ == 0) stream.following.answered_at.reset();
-  transport_.send(reader.key.lane, Opened{reader.key.reader, stream.id, record->request,
-                                          static_cast<uint32_t>(record->saved.size())});
-  deliver(reader, *record);
+  transport_.send(reader.key.lane,
+                  Opened{reader.key.reader, stream.id, record.request,
+                         static_cast<uint32_t>(record.saved.size()), record.ending != Finish::kNone});
+  deliver(reader, record);
 }
 
 }  // namespace moehub

@@ -13,8 +13,6 @@ namespace {
 
 constexpr Micros kTickInterval = 250 * kMillisecond;
 constexpr Micros kSweepInterval = 500 * kMillisecond;
-// How long a request waits out an outage, and a cancel its vote. The SDKs' own retries last 1.3 s.
-constexpr Micros kHoldTime = 3 * kSecond;
 // Bounds the work that one sweep can start after a long outage.
 constexpr size_t kMostOpensPerSweep = 512;
 
@@ -140,6 +138,7 @@ void StreamService::on_changed(const StreamId& id) {
     for (Reader* reader : stream.readers) deliver(*reader, *record);
     driving_.on_saved(stream);
   }
+  let_confirmed_read(stream, *record);
   const uint64_t known_driver = std::max(stream.drive.number, stream.following.number);
   if (record->ending != Finish::kNone || record->driver_number > std::max(known_driver, stream.lost_to)) {
     review(stream);
@@ -162,6 +161,7 @@ void StreamService::review(Stream& stream) {
   const std::optional<RecordView> record = replica_.view(stream.id);
   MOEHUB_CHECK(record.has_value());
   if (record->ending != Finish::kNone) {
+    let_confirmed_read(stream, *record);
     while (!stream.readers.empty()) {
       Reader& reader = *stream.readers.back();
       deliver(reader, *record);
@@ -190,6 +190,7 @@ void StreamService::review(Stream& stream) {
 }
 
 void StreamService::time_out(Reader& reader) {
+  if (reader.stage == Reader::Stage::kConfirming) return seek_confirmation(reader);
   const Micros waited = clock_.now() - reader.progress_at;
   if (reader.cancels) {
     if (waited < kHoldTime) return;

@@ -32,6 +32,9 @@ class StreamService final : public Actor, private RecordListener {
 
  private:
   static constexpr const char* kUnknownStream = "this stream is expired or unknown";
+  static constexpr const char* kTooFewKnow = "too few coordinators that know this stream can be reached";
+  // How long a request waits out an outage, and a cancel its vote. The SDKs' own retries last 1.3 s.
+  static constexpr Micros kHoldTime = 3 * kSecond;
 
   // Arrivals, in stream_intake.cc.
   void on_submit(Address from, Submit& submit);
@@ -44,6 +47,9 @@ class StreamService final : public Actor, private RecordListener {
   void on_opened(const StreamId& id) override;
   void on_open_failed(const StreamId& id, OpenFailure why) override;
   void welcome(Stream& stream, Reader& reader);
+  void begin_reading(Stream& stream, Reader& reader, const RecordView& record);
+  void seek_confirmation(Reader& reader);
+  void let_confirmed_read(Stream& stream, const RecordView& record);
 
   // Open streams.
   void on_changed(const StreamId& id) override;

@@ -37,9 +37,12 @@ void Relay::begin(std::variant<Submit, Attach, Cancel> request) {
     made.owner = submit->request.owner;
     made.keyed = submit->idempotent;
     made.submit = std::move(*submit);
+  } else if (const Attach* attach = std::get_if<Attach>(&request)) {
+    made.owner = attach->owner;
+    made.up_to_date = attach->up_to_date;
   } else {
-    made.cancels = std::holds_alternative<Cancel>(request);
-    made.owner = made.cancels ? std::get<Cancel>(request).owner : std::get<Attach>(request).owner;
+    made.owner = std::get<Cancel>(request).owner;
+    made.cancels = true;
   }
   Trip& trip = trips_[made.reader] = std::move(made);
   if (!send_on(trip)) stranded_.push_back(trip.reader);
@@ -77,7 +80,7 @@ bool Relay::send_on(Trip& trip) {
   } else if (trip.cancels) {
     transport_.send(to, Cancel{trip.wire_id(), trip.id, trip.owner});
   } else {
-    transport_.send(to, Attach{trip.wire_id(), trip.id, trip.owner});
+    transport_.send(to, Attach{trip.wire_id(), trip.id, trip.owner, trip.up_to_date});
   }
   return true;
 }

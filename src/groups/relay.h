@@ -51,6 +51,7 @@ class Relay final : public Actor {
     std::optional<Submit> submit;  // until Opened
     bool keyed = false;
     bool cancels = false;
+    bool up_to_date = false;
     bool opened = false;
     bool in_doubt = false;  // an earlier attempt may have saved the request or the cancel
     uint32_t delivered = 0;

@@ -21,6 +21,7 @@ struct Submit {
   StreamId id;
   Request request;
   bool idempotent = false;  // the id comes from an Idempotency-Key, so the stream may exist already
+  bool up_to_date = false;  // as in Attach
 };
 
 // Reads an existing stream, always from index 0, because a token's text depends on those before it.
@@ -29,6 +30,8 @@ struct Attach {
   ReaderId reader = 0;
   StreamId id;
   OwnerId owner = 0;
+  // Opened must tell of any ending that a client anywhere has seen, which can cost a round trip.
+  bool up_to_date = false;
 };
 
 // The reader has gone. Not needed after Ended or Refused.
@@ -52,6 +55,7 @@ struct Opened {
   StreamId id;
   Request request;
   uint32_t saved_tokens = 0;
+  bool ended = false;  // Ended follows at once too
 };
 
 // Saved on a majority; in order and without gaps. The batch with a complete answer's last token has `finish`

@@ -174,4 +174,17 @@ struct RecordChanges {
   bool current = false;
 };
 
+struct AskIfRunning {
+  static constexpr MessageKind kKind = 0x030A;
+  StreamId id;
+  uint64_t question = 0;
+};
+
+// The sender holds neither the last token nor a proposed ending. Otherwise there is no answer.
+struct StillRunning {
+  static constexpr MessageKind kKind = 0x030B;
+  StreamId id;
+  uint64_t question = 0;
+};
+
 }  // namespace moehub

@@ -76,6 +76,12 @@ void ReportExchange::reread(Record& record) {
   retry(record, clock_.now());
 }
 
+uint64_t ReportExchange::ask_if_running(Record& record) {
+  group_.send(group_.peers(), AskIfRunning{record.id, ++running_questions_});
+  announce(record);  // a lone member is its own majority
+  return running_questions_;
+}
+
 void ReportExchange::announce(Record& record) {
   if (record.watch != WatchState::kNone && !std::exchange(record.has_news, true)) news_.push_back(record.id);
 }
@@ -181,6 +187,17 @@ void ReportExchange::on_message(Seat from, const Envelope& envelope) {
     for (const RecordQuestion& question : asks.questions) on_question(from, question);
     if (!replies_.reports.empty()) group_.send(only(from), std::exchange(replies_, {}));
     if (!lacked_.questions.empty()) group_.send(only(from), std::exchange(lacked_, {}));
+  });
+  envelope.handle<AskIfRunning>([&](const AskIfRunning& ask) {
+    const Record* record = table_.find(ask.id);
+    if (record != nullptr && is_surely_running(*record, group_))
+      group_.send(only(from), StillRunning{ask.id, ask.question});
+  });
+  envelope.handle<StillRunning>([&](const StillRunning& answer) {
+    if (Record* record = table_.find(answer.id)) {
+      record->running_as_of[from] = answer.question;
+      announce(*record);
+    }
   });
 }
 

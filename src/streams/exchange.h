@@ -22,6 +22,8 @@ class ReportExchange {
   void ask(const StreamId& id, uint32_t number);
   // Forgets the peers' answers, so that the next ones show everything saved by now.
   void reread(Record& record);
+  // Returns the question's number, which is above all earlier ones.
+  uint64_t ask_if_running(Record& record);
 
   // Acts on any change to the record or its answers.
   void review(Record& record);
@@ -56,6 +58,7 @@ class ReportExchange {
   std::vector<StreamId> news_;
   std::vector<StreamId> attended_;
   Micros retry_at_ = 0;
+  uint64_t running_questions_ = 0;
 
   std::vector<StreamId> unsent_;
   Micros runs_at_ = 0;

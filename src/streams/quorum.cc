@@ -89,6 +89,18 @@ bool is_read_from_majority(const Record& record, const ReplicaGroup& group) {
   return group.is_majority(merged & answered(record, group, Trust::kSaves));
 }
 
+bool is_surely_running(const Record& record, const ReplicaGroup& group) {
+  return !record.ended() && record.progress.complete == Finish::kNone &&
+         record.progress.value.reason == Finish::kNone && group.trust_for(record.origin) != Trust::kNone;
+}
+
+bool is_running_on_majority(const Record& record, const ReplicaGroup& group, uint64_t question) {
+  return group.is_majority(group.select([&](Seat member) {
+    return member == group.self() ? is_surely_running(record, group)
+                                  : record.running_as_of[member] >= question;
+  }));
+}
+
 bool may_call_ballot(const Record& record, const ReplicaGroup& group) {
   if (!record.sealed()) return may_cut_short(record, group);
   if (is_odd_one_out(record, group)) return false;

@@ -20,6 +20,10 @@ std::optional<RecordEnding> tally(Record& record, const ReplicaGroup& group);
 
 // Whether a majority has answered, and this copy has all that they hold.
 bool is_read_from_majority(const Record& record, const ReplicaGroup& group);
+// Whether this member can vouch that no majority which includes it has ended the record.
+bool is_surely_running(const Record& record, const ReplicaGroup& group);
+// Whether a majority has vouched for that since the question was asked.
+bool is_running_on_majority(const Record& record, const ReplicaGroup& group, uint64_t question);
 
 // Whether a new ballot could get anywhere. Sealing a record that nobody may cut short would only stall it.
 bool may_call_ballot(const Record& record, const ReplicaGroup& group);

@@ -84,6 +84,7 @@ struct Record {
   uint32_t ballots_seen = 0;
   Micros vote_at = 0;  // leave seen_ballot alone until then
   std::array<LastReport, kMaxMembers> answers;
+  std::array<uint64_t, kMaxMembers> running_as_of{};  // the latest question answered with StillRunning
 
   RecordOrigin origin;
 

@@ -268,6 +268,17 @@ void Replica::end(const StreamId& id, Finish reason) {
   parts_->exchange.review(*record);
 }
 
+uint64_t Replica::ask_if_running(const StreamId& id) {
+  Record* record = parts_->find_running(id);
+  MOEHUB_CHECK(record != nullptr);
+  return parts_->exchange.ask_if_running(*record);
+}
+
+bool Replica::was_running_at(const StreamId& id, uint64_t question) const {
+  const Record* record = parts_->find_running(id);
+  return record != nullptr && is_running_on_majority(*record, parts_->group, question);
+}
+
 void Replica::for_each_unfinished(const std::function<void(const RecordView&)>& visit) const {
   if (!parts_->group.settled()) return;
   for (const auto& [id, record] : parts_->table.in_memory()) {

@@ -117,6 +117,12 @@ class Replica : public Actor {
   // older than a member's start needs a majority of current members; until then its tokens are still saved.
   void end(const StreamId& id, Finish reason);
 
+  // A view can lag behind what another member has delivered. This asks the peers once about an opened record
+  // that has not ended, and returns the question's number. Each answer leads to on_changed.
+  uint64_t ask_if_running(const StreamId& id);
+  // Whether a majority has shown that the record had no ending when that question was asked.
+  bool was_running_at(const StreamId& id, uint64_t question) const;
+
   // Every unfinished, unexpired record held here, watched or not; none until the first catch-up is over.
   // Linear in their number, so call it on a timer. `visit` may call only const methods.
   void for_each_unfinished(const std::function<void(const RecordView&)>& visit) const;

@@ -137,6 +137,24 @@ def test_a_follow_up_equals_sending_the_conversation_again(shared_cluster, clien
         client.responses.create(**asked, input="Two", previous_response_id="resp_" + "0" * 32)
 
 
+def test_a_response_that_ended_elsewhere_is_never_in_progress(start_cluster):
+    cluster = start_cluster(rtt_ms=8)
+    driver, follower, _ = cluster.coordinators
+    for seed in range(10):
+        body = {"input": "Hi", "seed": seed, "max_output_tokens": 4, "ignore_eos": True, "stream": True}
+        begun = driver.post("/v1/responses", body).read(1)
+        begun.close()
+        assert follower.resume(begun.stream_id).read().done
+        assert driver.get(f"/v1/responses/{begun.stream_id}").json()["status"] == "incomplete"
+
+
+def test_a_lone_coordinator_says_that_a_response_is_in_progress(start_cluster):
+    (node,) = start_cluster(coordinators=1, rtt_ms=8).coordinators
+    body = {"input": "Hi", "max_output_tokens": 30_000, "ignore_eos": True, "background": True}
+    begun = node.post("/v1/responses", body, headers={"Idempotency-Key": "k"}).json()
+    assert node.get(f"/v1/responses/{begun['id']}").json()["status"] == "in_progress"
+
+
 def test_background_response_is_polled_or_cancelled_elsewhere(shared_cluster, client):
     other = sdk(shared_cluster.coordinators[2])
     asked = {"model": shared_cluster.model_id, "input": "a", "background": True, "extra_body": LONG}

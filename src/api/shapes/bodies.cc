@@ -116,8 +116,8 @@ Parsed<std::string> parse_echoed(const json& body) {
 }
 
 // Fills in how the answer is to be delivered and worded.
-Parsed<> parse_delivery(const json& body, Shape shape, Submission& submission) {
-  Presentation presentation{.shape = shape};
+Parsed<> parse_delivery(const json& body, Shape shape, Micros wall, Submission& submission) {
+  Presentation presentation{.shape = shape, .created = submission.idempotent ? 0 : wall / kSecond};
   const json* given_options = find_field(body, "stream_options");
   const json options = given_options != nullptr ? *given_options : json::object();
   if (!options.is_object()) return refuse_field("stream_options", "invalid_type", "must be an object");
@@ -170,7 +170,7 @@ ApiResult<json> BodyParser::parse_for_our_model(const std::string& text) const {
 }
 
 ApiResult<Submission> BodyParser::submission(Shape shape, const HttpRequest& request, OwnerId owner,
-                                             const std::optional<EarlierStream>& earlier) const {
+                                             Micros wall, const std::optional<EarlierStream>& earlier) const {
   const ApiResult<json> body = parse_for_our_model(request.body);
   if (!body) return tl::unexpected(body.error());
   const json* previous = find_field(*body, "previous_response_id");
@@ -188,7 +188,7 @@ ApiResult<Submission> BodyParser::submission(Shape shape, const HttpRequest& req
   const std::string_view key = request.header("idempotency-key");
   Submission submission{.request = {std::move(parsed->generation), owner, options_.model_fingerprint},
                         .idempotent = !key.empty()};
-  if (const auto delivery = parse_delivery(*body, shape, submission); !delivery) {
+  if (const auto delivery = parse_delivery(*body, shape, wall, submission); !delivery) {
     return tl::unexpected(bad_request(delivery.error()));
   }
   const auto identity = draw_identity(key, submission.request, parsed->seed_given);

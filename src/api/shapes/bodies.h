@@ -40,7 +40,7 @@ class BodyParser {
       : options_(options), tokenizer_(tokenizer) {}
 
   // Validates everything, and names the stream: at random, or by a hash if there is an Idempotency-Key.
-  ApiResult<Submission> submission(Shape shape, const HttpRequest& request, OwnerId owner,
+  ApiResult<Submission> submission(Shape shape, const HttpRequest& request, OwnerId owner, Micros wall,
                                    const std::optional<EarlierStream>& earlier) const;
 
   // These two return the response's body.

@@ -80,7 +80,7 @@ class CompletionWording final : public Wording {
   std::string object_start(std::string_view object) const {
     return fmt::format(R"({{"id":"{}-{}","object":"{}","created":{},"model":{},)",
                        chat_ ? "chatcmpl" : "cmpl", subject_.id.to_string(), object,
-                       subject_.request.created_wall / kSecond, json_text(subject_.model_name));
+                       subject_.presentation.created, json_text(subject_.model_name));
   }
 
   static void append_choice_end(Finish finish, std::string& out) {

@@ -15,6 +15,9 @@ struct Presentation {
   bool final_usage = false;
   bool running_usage = false;
   std::string echoed;  // a JSON object: the request's fields that a Response object repeats
+  // Seconds since 1970, or 0 with an Idempotency-Key. Request::created_wall will not do: racing attempts
+  // stamp it differently, and it changes when their copies merge.
+  int64_t created = 0;
 
   std::string encode() const;
   // Empty if another version wrote it.

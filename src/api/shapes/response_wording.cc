@@ -120,7 +120,7 @@ class ResponseWording final : public Wording {
     const Request& request = subject_.request;
     json object{{"id", "resp_" + subject_.id.to_string()},
                 {"object", "response"},
-                {"created_at", request.created_wall / kSecond},
+                {"created_at", subject_.presentation.created},
                 {"model", subject_.model_name},
                 {"status", status_of(answer.finish)},
                 {"background", request.background},
@@ -140,7 +140,9 @@ class ResponseWording final : public Wording {
       object["usage"] = usage(request.generation.prompt.size(), answer.tokens.size());
     if (answer.finish == Finish::kLength) object["incomplete_details"] = {{"reason", "max_output_tokens"}};
     if (object["status"] == "failed") {
-      object["error"] = {{"code", "server_error"}, {"message", error_of(answer.finish, subject_.id).message}};
+      // OpenAI's closed list of codes has none of ours, and strict SDKs enforce it.
+      const ApiError error = error_of(answer.finish, subject_.id);
+      object["error"] = {{"code", "server_error"}, {"reason", error.code}, {"message", error.message}};
     }
     return object;
   }

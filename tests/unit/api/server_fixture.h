@@ -103,7 +103,7 @@ class ServerFixture : public testing::Test {
   void replay(const Submit& submit, const std::vector<Token>& tokens, Finish finish) {
     const ReaderId reader = last<Attach>().reader;
     control_lane_.send(lane_.self(),
-                       Opened{reader, submit.id, submit.request, static_cast<uint32_t>(tokens.size())});
+                       Opened{reader, submit.id, submit.request, static_cast<uint32_t>(tokens.size()), true});
     finish_with(reader, tokens, finish);
   }
 

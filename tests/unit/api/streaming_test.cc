@@ -178,8 +178,62 @@ TEST_F(StreamingTest, NamesTheStreamOnlyIfItMayExist) {
   EXPECT_EQ(unknown->header("X-Stream-Id"), last<Submit>().id.to_string());
 }
 
+TEST_F(StreamingTest, ARefusedFollowUpDoesNotNameThePreviousTurn) {
+  const json follow_up{{"previous_response_id", "resp_" + StreamId{1, 2}.to_string()}};
+  for (const auto& [why, status] : {std::pair{Refusal::kUnavailable, 503}, {Refusal::kNotFound, 404}}) {
+    const ClientPtr client = ask("responses", follow_up);
+    reply(Refused{last<Attach>().reader, why, "no"});
+    EXPECT_EQ(client->response.status, status);
+    EXPECT_EQ(client->header("X-Stream-Id"), "");
+    EXPECT_EQ(client->header("X-Should-Retry"), "");
+    EXPECT_EQ(client->json()["error"]["param"], "previous_response_id");
+    EXPECT_EQ(client->json()["error"]["resumable"], false);
+  }
+  const ClientPtr interrupted = ask("responses", follow_up);
+  server_->shut_down();
+  EXPECT_EQ(interrupted->json()["error"]["code"], "unavailable");
+  EXPECT_EQ(interrupted->header("X-Stream-Id"), "");
+}
+
+TEST_F(StreamingTest, AStoppingNodeTellsAReaderThatItsStreamLives) {
+  server_->shut_down();
+  EXPECT_EQ(resume({.id = {1, 2}}, 0)->json()["error"]["resumable"], true);
+  EXPECT_EQ(ask("completions")->json()["error"]["resumable"], false);
+}
+
+TEST_F(StreamingTest, ASnapshotIsUpToDateAndWaitsForAnEndingThatIsOnItsWay) {
+  ask("responses");
+  const Submit submit = accept();
+  const ClientPtr client = call("GET", "/v1/responses/" + submit.id.to_string());
+  const Attach attach = last<Attach>();
+  EXPECT_TRUE(attach.up_to_date);
+  reply(Opened{attach.reader, submit.id, submit.request, 0, true});
+  reply(Ended{attach.reader, Finish::kDeadline, 0});
+  EXPECT_EQ(client->json()["status"], "failed");
+  EXPECT_EQ(client->json()["error"]["reason"], "deadline_exceeded");
+}
+
+TEST_F(StreamingTest, ReplaysAlikeAfterRacingAttemptsHaveChangedTheRecordsTime) {
+  for (const char* route : {"completions", "responses"}) {
+    for (const std::string key : {"", "key"}) {
+      const ClientPtr client = ask(route, json::object(), {{"idempotency-key", key}});
+      Submit submit = accept();
+      finish_with(submit.reader, tokens_, Finish::kLength);
+      const json first = client->events().at(0);
+      const json& created = first.contains("response") ? first["response"]["created_at"] : first["created"];
+      EXPECT_NEAR(created.get<double>(), key.empty() ? lane_.wall() / kSecond : 0, 1);
+
+      submit.request.created_wall += 5 * kSecond;
+      const ClientPtr again = resume(submit, 0);
+      replay(submit, tokens_, Finish::kLength);
+      EXPECT_EQ(again->events(), client->events());
+    }
+  }
+}
+
 TEST_F(StreamingTest, DerivesIdAndSeedFromTheIdempotencyKeyAndTheBody) {
   const auto identity = [this](const std::string& key, const json& extra = json::object()) {
+    network_.run_for(kSecond);
     ask("completions", extra, {{"idempotency-key", key}});
     return std::pair(last<Submit>().id, last<Submit>().request.generation.sampling.seed);
   };

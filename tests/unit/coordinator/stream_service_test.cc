@@ -165,6 +165,32 @@ TEST_F(StreamServiceTest, DeliversAWholeAnswerAndThenHoldsNothing) {
   EXPECT_THAT(second.hub.starts, IsEmpty());
 }
 
+TEST_F(StreamServiceTest, AnUpToDateReaderSeesAnEndingThatAnotherMemberHasDelivered) {
+  begin_stream();
+  second.ask(Attach{1, kStream, kOwner});
+  for (const NodeId peer : {2, 3}) network.set_delay(peer, 1, {20 * kMillisecond, 0});
+  expect_whole_answer(second);
+  ASSERT_EQ(first.mail.count<Ended>(), 0);
+  first.ask(Attach{2, kStream, kOwner, true});
+  ASSERT_TRUE(network.run_until([&] { return first.mail.count<Opened>() == 2; }));
+  EXPECT_TRUE(first.mail.all<Opened>().back().ended);
+}
+
+TEST_F(StreamServiceTest, OnlyAMajorityCanSayThatAStreamIsStillRunning) {
+  begin_stream();
+  network.isolate(3);
+  first.ask(Attach{2, kStream, kOwner, true});
+  network.run_for(20 * kMillisecond);
+  ASSERT_EQ(first.mail.count<Opened>(), 2);
+  EXPECT_FALSE(first.mail.all<Opened>().back().ended);
+
+  network.isolate(2);
+  first.ask(Attach{3, kStream, kOwner, true});
+  network.run_for(4 * kSecond);
+  EXPECT_EQ(first.mail.count<Opened>(), 2);
+  EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kUnavailable));
+}
+
 TEST_F(StreamServiceTest, AnotherOwnersStreamIsUnknown) {
   begin_stream();
   second.ask(Attach{1, kStream, kOwner + 1});
