@@ -19,7 +19,8 @@ struct HttpLimits {
     return {.body_bytes = size_t{settings.max_body_kib} << 10,
             .connections = settings.max_connections,
             .request_timeout = settings.request_timeout,
-            .keep_alive_period = settings.keep_alive};
+            .keep_alive_period = settings.keep_alive,
+            .longest_hold = settings.smoothing};
   }
 
   size_t body_bytes = size_t{Settings().max_body_kib}
@@ -30,6 +31,7 @@ struct HttpLimits {
   Micros idle_timeout = 120 * kSecond;                  // between requests
   Micros write_timeout = 600 * kSecond;                 // for a reader that takes no bytes; it can resume
   Micros keep_alive_period = Settings().keep_alive;
+  Micros longest_hold = Settings().smoothing;
 };
 
 struct ListenOptions {

@@ -26,7 +26,8 @@ ApiError refusal_of_follow_up(ApiError error) {
 
 }  // namespace
 
-ClientReader::ClientReader(Reading reading, Front& front) : reading_(std::move(reading)), front_(front) {
+ClientReader::ClientReader(Reading reading, Front& front)
+    : reading_(std::move(reading)), front_(front), pacer_(front.options.listen.limits.longest_hold) {
   front_.metrics.add_waiting(1);
 }
 
@@ -70,6 +71,7 @@ bool ClientReader::on_delivered(const Delivered& delivered, Micros now) {
 
   size_t fresh =
       tokens_.size() - std::min<size_t>(tokens_.size(), std::max(saved_at_opening_, delivered.first_index));
+  for (size_t i = 0; i < fresh; ++i) pacer_.on_arrival(now);
   if (fresh > 0 && delivered.first_index == 0 && reading_.submitted_at != 0) {
     front_.metrics.count_first_token(now - reading_.submitted_at);
     last_token_at_ = now;
@@ -130,7 +132,8 @@ ClientReader::Progress ClientReader::advance_events(Micros now, std::string& out
     exchange.begin_events({{"X-Stream-Id", reading_.id.to_string()}});
     wording_->append_opening(out);
   }
-  const size_t turn_end = std::min<size_t>(tokens_.size(), worded_ + kTokensPerTurn);
+  const size_t due = tokens_.size() - (ended_ || error_ ? 0 : pacer_.release(now));
+  const size_t turn_end = std::min<size_t>(due, worded_ + kTokensPerTurn);
   for (; worded_ < turn_end && out.size() < kBytesPerTurn; ++worded_) {
     const TextPiece piece = text_->push(tokens_[worded_]);
     if (worded_ < reading_.cursor.token) continue;
@@ -145,7 +148,8 @@ ClientReader::Progress ClientReader::advance_events(Micros now, std::string& out
     last_write_at_ = now;
   }
   if (last) return Progress::kDone;
-  return caught_up ? Progress::kWaiting : Progress::kMoreToWrite;
+  if (caught_up) return Progress::kWaiting;
+  return worded_ < due ? Progress::kMoreToWrite : Progress::kHolding;
 }
 
 void ClientReader::append_end(std::string& out) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "api/front.h"
+#include "api/pacer.h"
 #include "api/shapes/wording.h"
 #include "protocol/reading.h"
 
@@ -36,7 +37,7 @@ struct Reading {
 // takes them.
 class ClientReader {
  public:
-  enum class Progress : uint8_t { kWaiting, kMoreToWrite, kDone };
+  enum class Progress : uint8_t { kWaiting, kMoreToWrite, kHolding, kDone };
 
   ClientReader(Reading reading, Front& front);
   ~ClientReader();
@@ -53,6 +54,9 @@ class ClientReader {
   // Writes a bounded amount of what is due. `scratch` is only for its capacity.
   Progress advance(Micros now, std::string& scratch);
   void send_comment_if_quiet_since(Micros since, Micros now);
+
+  // After kHolding: when to advance again.
+  Micros due_at() const { return pacer_.due_at(); }
 
   Reading& reading() { return reading_; }
   bool opened() const { return wording_ != nullptr; }
@@ -74,6 +78,7 @@ class ClientReader {
   bool worded_as_response_ = false;
 
   std::vector<Token> tokens_;
+  Pacer pacer_;
   uint32_t saved_at_opening_ = 0;
   bool ended_at_opening_ = false;
   uint32_t worded_ = 0;

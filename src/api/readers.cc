@@ -147,6 +147,7 @@ Micros Readers::advance_readers() {
   if (entries_.empty() && due_.empty()) return kNever;
   const Micros now = clock_.now();
   if (now >= next_sweep_) sweep(now);
+  ring_alarms(now);
   advancing_.swap(due_);
   for (const ReaderId id : advancing_) {
     const auto found = entries_.find(id);
@@ -156,6 +157,7 @@ Micros Readers::advance_readers() {
     if (!entry.answered) {
       const ClientReader::Progress progress = entry.reader.advance(now, scratch_);
       if (progress == ClientReader::Progress::kMoreToWrite) make_due(id, entry);
+      if (progress == ClientReader::Progress::kHolding) set_alarm(id, entry);
       entry.answered = progress == ClientReader::Progress::kDone;
     }
     if (!entry.answered || (entry.attached && entry.outlasts_client)) continue;
@@ -163,7 +165,26 @@ Micros Readers::advance_readers() {
     entries_.erase(id);  // a follow-up may have added an entry, and so spoilt `found`
   }
   advancing_.clear();
-  return next_sweep_;
+  return alarms_.empty() ? next_sweep_ : std::min(next_sweep_, alarms_.top().first);
+}
+
+void Readers::set_alarm(ReaderId id, Entry& entry) {
+  // On a grid, so that many readers share one wake-up.
+  constexpr Micros kGrid = 250;
+  const Micros time = (entry.reader.due_at() + kGrid - 1) / kGrid * kGrid;
+  if (time >= entry.alarm_at) return;
+  entry.alarm_at = time;
+  alarms_.emplace(time, id);
+}
+
+void Readers::ring_alarms(Micros now) {
+  for (; !alarms_.empty() && alarms_.top().first <= now; alarms_.pop()) {
+    const auto [time, id] = alarms_.top();
+    const auto found = entries_.find(id);
+    if (found == entries_.end() || found->second.alarm_at != time) continue;
+    found->second.alarm_at = kNever;
+    make_due(id, found->second);
+  }
 }
 
 void Readers::sweep(Micros now) {

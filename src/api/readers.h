@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <queue>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -43,6 +45,7 @@ class Readers final : public Actor, private RelayListener {
     bool outlasts_client = false;  // a background stream counts against its key until it ends
     bool answered = false;
     bool due = false;
+    Micros alarm_at = kNever;
   };
 
   std::pair<ReaderId, Entry&> add(Reading&& reading);
@@ -56,6 +59,8 @@ class Readers final : public Actor, private RelayListener {
   void on_refused(const Refused& refused) override;
   Micros advance_readers();
   void make_due(ReaderId id, Entry& entry);
+  void set_alarm(ReaderId id, Entry& entry);
+  void ring_alarms(Micros now);
   void sweep(Micros now);
 
   Front& front_;
@@ -64,6 +69,8 @@ class Readers final : public Actor, private RelayListener {
   std::unordered_map<ReaderId, Entry> entries_;
   // From the time, so that a remote control lane cannot confuse our readers with those of an earlier process.
   ReaderId last_id_ = static_cast<ReaderId>(clock_.wall());
+  using Alarm = std::pair<Micros, ReaderId>;
+  std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
   std::vector<ReaderId> due_;
   std::vector<ReaderId> advancing_;
   Micros next_sweep_ = 0;

@@ -22,6 +22,7 @@
   COUNT(max_body_kib, 2048, 1, 65'536)                                                                 \
   COUNT(max_connections, 16'384, 1, 1'000'000)                                                         \
   DURATION(request_timeout, 30, 0.1, 3600)                                                             \
+  DURATION(smoothing, 0.05, 0, 10)                                                                     \
   DURATION(keep_alive, 10, 0.05, 3600)                                                                 \
   /* A stream's life. */                                                                               \
   DURATION(stall_timeout, 30, 0.1, 86'400)                                                             \

@@ -1,0 +1,53 @@
+#include "api/pacer.h"
+
+#include <random>
+#include <vector>
+
+#include <gtest/gtest.h>
+
+namespace moehub {
+namespace {
+
+constexpr Micros kTick = 100;
+
+// When each token is let go.
+std::vector<Micros> pace(const std::vector<Micros>& arrivals, Micros longest_hold) {
+  Pacer pacer(longest_hold);
+  std::vector<Micros> releases;
+  size_t arrived = 0;
+  for (Micros now = kTick; releases.size() < arrivals.size(); now += kTick) {
+    for (; arrived < arrivals.size() && arrivals[arrived] <= now; ++arrived) pacer.on_arrival(now);
+    releases.resize(arrived - pacer.release(now), now);
+  }
+  return releases;
+}
+
+// One every 8 ms, each up to 12 ms late, with one long stall and one burst.
+std::vector<Micros> uneven_arrivals() {
+  std::mt19937 random(1);
+  std::vector<Micros> arrivals{kTick};
+  for (int i = 1; i < 1000; ++i) {
+    const Micros on_time = i * 8 * kMillisecond + (i >= 900 ? kSecond : 0);
+    const bool in_burst = i > 950 && i < 980;
+    arrivals.push_back(in_burst ? arrivals.back()
+                                : std::max<Micros>(arrivals.back(), on_time + random() % 120 * kTick));
+  }
+  return arrivals;
+}
+
+TEST(Pacer, EvensOutGapsOnceItHasAReserve) {
+  const auto releases = pace(uneven_arrivals(), 50 * kMillisecond);
+  for (size_t i = 100; i < 900; ++i) EXPECT_LT(releases[i] - releases[i - 1], 10 * kMillisecond) << i;
+}
+
+TEST(Pacer, HoldsNoTokenPastTheLimitAndTheFirstNotAtAll) {
+  const auto arrivals = uneven_arrivals();
+  for (const Micros limit : {Micros{0}, 5 * kMillisecond, 50 * kMillisecond}) {
+    const auto releases = pace(arrivals, limit);
+    EXPECT_EQ(releases[0], arrivals[0]);
+    for (size_t i = 0; i < arrivals.size(); ++i) EXPECT_LE(releases[i] - arrivals[i], limit) << i;
+  }
+}
+
+}  // namespace
+}  // namespace moehub
