@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 
 #include "model/config.h"
 #include "plan/layout.h"
@@ -10,6 +11,15 @@ namespace moehub {
 
 class ThreadPool;
 
+// A second thread, which runs one task at a time beside a lane and then has the lane polled.
+class SideThread {
+ public:
+  virtual ~SideThread() = default;
+  // Only while it is not busy.
+  virtual void start(std::function<void()> task) = 0;
+  virtual bool is_busy() const = 0;
+};
+
 // What the engine's actors on one lane share. All of it outlives them.
 struct EngineContext {
   const ModelConfig& config;
@@ -18,6 +28,7 @@ struct EngineContext {
   Transport& transport;
   ThreadPool* pool = nullptr;
   uint64_t seed = 0;  // differs between lanes and between boots
+  SideThread* side_thread = nullptr;
 };
 
 }  // namespace moehub

@@ -9,13 +9,13 @@ namespace {
 // About 30 us of copying and encrypting: small beside a batch.
 constexpr uint32_t kChunkBytes = 32 * 1024;
 constexpr size_t kChunksInFlight = 4;
-constexpr Micros kQuietUs = 300;
+constexpr Micros kQuietUs = 400;
 
 // False if the rows would leave a gap, or overwrite ring slots that a batch under way has still to read.
 bool import(const MirrorRows& rows, StreamCache& cache) {
   RowRange& range = cache.rows.range;
   if (rows.to <= range.length) return true;
-  if (rows.from > range.length || rows.to > cache.rows.capacity) return false;
+  if (rows.from > range.length || rows.to > cache.rows.capacity || cache.running_aside) return false;
   if (cache.running_from && (!rows.with_window_layers || rows.to > *cache.running_from + kRingSlack)) {
     MOEHUB_PROBE("engine.mirror_overtook_batch");
     return false;
@@ -83,12 +83,13 @@ void Mirror::note_standby(Address peer, Micros now) {
   if (peer) peers_[peer].last_needed = now;
 }
 
-void Mirror::show_life(Micros now) {
+Micros Mirror::show_life(Micros now) {
   for (auto& [address, peer] : peers_) {
     if (now - peer.last_sent < kQuietUs || now - peer.last_needed > patience_us_) continue;
     context_.transport.send(address, StillWorking{});
     peer.last_sent = now;
   }
+  return now + kQuietUs;
 }
 
 Micros Mirror::poll(Micros now) {
@@ -102,6 +103,11 @@ Micros Mirror::poll(Micros now) {
       const CachePtr& cache = peer.behind.front();
       if (cache->retired || cache->mirror.peer != address || !cache->mirror.catching_up) continue;
       if (std::ranges::count(peer.unanswered, cache, &Chunk::cache) > 0) continue;
+      if (cache->running_aside) {
+        // after_step() starts it again.
+        cache->mirror.catching_up = false;
+        continue;
+      }
       send_chunk(*cache);
       peer.unanswered.push_back({cache, now + patience_us_});
     }

@@ -26,7 +26,8 @@ class Mirror {
   // `peer` holds a step that we are to run, and listens for us.
   void note_standby(Address peer, Micros now);
   // Call after each stretch of work. Tells the standbys that have heard nothing lately.
-  void show_life(Micros now);
+  // Returns when it would next have to.
+  Micros show_life(Micros now);
   Micros poll(Micros now);
 
  private:

@@ -35,7 +35,7 @@ class Silence {
 
  private:
   static constexpr Micros kSmoothing = 16;
-  static constexpr Micros kMarginUs = 200;
+  static constexpr Micros kMarginUs = kMillisecond;
 
   Micros since_ = kNever;
   Micros mean_ = 2 * kMillisecond;

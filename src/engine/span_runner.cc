@@ -12,7 +12,10 @@
 namespace moehub {
 namespace {
 
-constexpr uint32_t kMostDecodingRows = 64;
+// A pass takes this many decoding rows, or half of a longer queue: more would send streams round in a few
+// convoys with idle runners in between, and fewer would read the weights for too little.
+constexpr uint32_t kUsualDecodingRows = 20;
+constexpr uint32_t kMostDecodingRows = 128;
 constexpr uint32_t kMostHeavyRows = 256;
 // With remote experts, several passes hide each other's round trips; more would only make more messages.
 constexpr size_t kRemoteDecodingPasses = 3;
@@ -32,7 +35,9 @@ class SpanRunner final : public Actor {
         queue_(context),
         mirror_(context),
         standby_(tuning_, [this](const CachePtr& cache) { queue_.consider(cache, context_.clock.now()); }),
-        dispatcher_(context) {
+        dispatcher_(context),
+        side_thread_(remote_experts_ || tuning_.heavy ? nullptr : context.side_thread),
+        side_pass_(context) {
     for (size_t i = 0;
          i < (remote_experts_ ? (MOEHUB_IS_VARIANT("unbatched") ? 64 : kRemoteDecodingPasses) : 1); ++i)
       decoding_passes_.emplace_back(context);
@@ -67,6 +72,7 @@ class SpanRunner final : public Actor {
     const Micros next = std::min({standby_.poll(now), dispatcher_.poll(now), queue_.refuse_stuck(now),
                                   mirror_.poll(now), caches_.sweep(now)});
     regrouping_turns_ = std::max(regrouping_turns_ - 1, 0);
+    if (side_thread_ && !side_thread_->is_busy() && tend_side_pass(now)) return 0;
     // Decoding and pieces take turns, so neither a long prompt nor a crowd of streams starves the other.
     for (const bool decoding : {!last_was_decoding_, last_was_decoding_}) {
       if (SpanPass* pass = next_pass(decoding, now)) {
@@ -77,6 +83,7 @@ class SpanRunner final : public Actor {
         return 0;
       }
     }
+    if (!side_pass_.is_idle()) return std::min(next, mirror_.show_life(now));
     return regrouping_turns_ > 0 ? 0 : next;
   }
 
@@ -122,6 +129,21 @@ class SpanRunner final : public Actor {
     standby_.heard_from(from, now);
   }
 
+  // True if a pass has finished, and so there is something to send.
+  bool tend_side_pass(Micros now) {
+    const bool finished = !side_pass_.is_idle();
+    if (finished) {
+      for (auto& [cache, waiting] : side_pass_.steps) cache->running_aside = false;
+      finish(side_pass_, now);
+    }
+    const bool lane_is_behind = queue_.decoding_count() > kUsualDecodingRows;
+    if (begin(side_pass_, false, now) || (lane_is_behind && begin(side_pass_, true, now))) {
+      for (auto& [cache, waiting] : side_pass_.steps) cache->running_aside = true;
+      side_thread_->start([this] { side_pass_.run_to_end(dispatcher_); });
+    }
+    return finished;
+  }
+
   // The pass of this kind that has been under way longest and can go on, or else a new one.
   SpanPass* next_pass(bool decoding, Micros now) {
     SpanPass* oldest = nullptr;
@@ -131,6 +153,7 @@ class SpanRunner final : public Actor {
       if (pass.can_advance() && (!oldest || pass.began() < oldest->began())) oldest = &pass;
     }
     if (oldest) return oldest;
+    if (side_thread_ && !decoding) return nullptr;
     return idle && begin(*idle, decoding, now) ? idle : nullptr;
   }
 
@@ -146,11 +169,15 @@ class SpanRunner final : public Actor {
       if (decoding) queue_.take(*span, true, kMostHeavyRows, pass.steps);
       queue_.take(*span, false, kPositionsInFlight, pass.steps);
     } else if (decoding) {
-      last_decoding_rows_ =
-          queue_.take(*span, true, MOEHUB_IS_VARIANT("unbatched") ? 1 : kMostDecodingRows, pass.steps);
+      const uint32_t rows =
+          std::clamp<uint32_t>(queue_.decoding_count() / 2, kUsualDecodingRows, kMostDecodingRows);
+      queue_.take(*span, true,
+                  MOEHUB_IS_VARIANT("unbatched") ? 1
+                  : remote_experts_              ? kMostDecodingRows
+                                                 : rows,
+                  pass.steps);
     } else {
-      const uint32_t share = std::max(tuning_.piece_rows, std::exchange(last_decoding_rows_, 0));
-      queue_.take(*span, false, remote_experts_ ? kPositionsInFlight : share, pass.steps);
+      queue_.take(*span, false, kPositionsInFlight, pass.steps);
     }
     pass.begin(holdings_.parts[*span].weights, now);
     return true;
@@ -163,7 +190,14 @@ class SpanRunner final : public Actor {
     part.busy_us += now - started;
     part.worked_at = now;
     if (!finished) return;
+    finish(pass, now);
+    if (decoding && context_.layout.kind == LayoutKind::kPerLayer) regrouping_turns_ = kTurnsToRegroup;
+  }
+
+  void finish(SpanPass& pass, Micros now) {
+    Holdings::Part& part = holdings_.parts[pass.steps.front().cache->span];
     part.rows += pass.rows();
+    part.worked_at = now;
     // Onward first: if we die in between, the standby still runs the steps, and so has their rows.
     for (auto& [cache, waiting] : pass.steps) {
       if (!cache->retired) forward(*cache, waiting, pass.began(), now);
@@ -174,7 +208,6 @@ class SpanRunner final : public Actor {
       queue_.consider(cache, now);
     }
     pass.steps.clear();
-    if (decoding && context_.layout.kind == LayoutKind::kPerLayer) regrouping_turns_ = kTurnsToRegroup;
   }
 
   Address other_runner(const Hop& hop) const {
@@ -222,10 +255,11 @@ class SpanRunner final : public Actor {
   Mirror mirror_;
   Standby standby_;
   Dispatcher dispatcher_;
+  SideThread* side_thread_;  // takes the pieces, if they gain nothing from sharing a pass with decoding
+  SpanPass side_pass_;
   std::deque<SpanPass> decoding_passes_;
   std::deque<SpanPass> piece_passes_;
   bool last_was_decoding_ = false;
-  uint32_t last_decoding_rows_ = 0;
   int regrouping_turns_ = 0;
   StepDone done_;
 };

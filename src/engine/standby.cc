@@ -38,7 +38,9 @@ Micros Standby::poll(Micros now) {
       // A step that never reached a lively primary is noticed by its age.
       const Micros lost_at =
           steps.front().since + (primary.decoding.empty() ? 5 * tuning_.patience_us + limit : 16 * limit);
-      const Micros due = std::min(primary.silence.reaches(budget_.stretch(limit)), lost_at);
+      // A piece costs many rows to repeat, and nobody sees it come a little late.
+      const Micros silence = budget_.stretch(limit) * (primary.decoding.empty() ? 4 : 1);
+      const Micros due = std::min(primary.silence.reaches(silence), lost_at);
       if (now < due) {
         next = std::min(next, due);
         break;

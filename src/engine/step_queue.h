@@ -30,6 +30,7 @@ class StepQueue {
   // Queues the cache if it has a step that can run. Call after any change to its rows or steps.
   void consider(const CachePtr& cache, Micros now);
 
+  size_t decoding_count() const { return decoding_.size(); }
   // The span of the step that has waited longest.
   std::optional<PartId> next_span(bool decoding);
   // Moves steps of up to `most_rows` rows to `out`, and marks their caches as running. Returns the rows.

@@ -65,6 +65,7 @@ struct StreamCache {
   std::optional<Prefix> prefix_to_keep;
   MirrorProgress mirror;
   Micros last_used = 0;
+  bool running_aside = false;  // on the side thread, so the lane must not touch the rows
   bool queued = false;
   bool retired = false;
 

@@ -9,8 +9,9 @@ uint64_t seed_for(const NodeSpec& spec, const Transport& transport, uint64_t pur
   return spec.seed + (transport.self().lane() * 4 + purpose) * 0x9e3779b97f4a7c15;
 }
 
-EngineContext engine_context(const NodeSpec& spec, Clock& clock, Transport& transport, ThreadPool* pool) {
-  return {spec.model, spec.layout, clock, transport, pool, seed_for(spec, transport, 0)};
+EngineContext engine_context(const NodeSpec& spec, Clock& clock, Transport& transport, ThreadPool* pool,
+                             SideThread* side_thread = nullptr) {
+  return {spec.model, spec.layout, clock, transport, pool, seed_for(spec, transport, 0), side_thread};
 }
 
 uint64_t bytes_of(const ModelConfig& model, const PartWeights& weights) {
@@ -27,11 +28,11 @@ uint64_t memory_beyond(const NodeSpec& spec, uint64_t weight_bytes) {
 }  // namespace
 
 WorkerActors::WorkerActors(const NodeSpec& spec, Clock& clock, Transport& transport, PartLoader& loader,
-                           ThreadPool* pool)
+                           ThreadPool* pool, SideThread* side_thread)
     : spec_(spec),
       loader_(loader),
       holdings_(spec.layout),
-      context_(engine_context(spec, clock, transport, pool)),
+      context_(engine_context(spec, clock, transport, pool, side_thread)),
       experts_(make_expert_server(context_, holdings_)),
       runner_(make_span_runner(context_, holdings_)),
       agent_(spec.config, spec.layout, *this, clock, transport, seed_for(spec, transport, 1)) {

@@ -1,9 +1,11 @@
 #include <future>
 
 #include "api/monitor.h"
+#include "engine/tuning.h"
 #include "kernels/thread_pool.h"
 #include "node/background_loader.h"
 #include "node/roles.h"
+#include "node/side_thread.h"
 
 namespace moehub {
 namespace {
@@ -46,9 +48,14 @@ class WorkerRole final : public NodeRole {
         lane_(network.lane(kControlLane)),
         pool_(spec.self().threads),
         loader_(model.weights, spec.layout),
-        worker_(spec, clock_, lane_, loader_, pool_.threads() > 1 ? &pool_ : nullptr) {
+        side_thread_(pool_.threads() > 1 ? std::make_unique<LaneSideThread>(lane_) : nullptr),
+        worker_(spec, clock_, lane_, loader_, side_thread_ && Tuning(spec.model).heavy ? &pool_ : nullptr,
+                side_thread_.get()) {
     for (Actor* actor : worker_.actors()) lane_.add(*actor);
   }
+
+  // Its task uses the actors.
+  ~WorkerRole() override { side_thread_.reset(); }
 
   Result<> open_monitor(const Endpoint& endpoint) {
     if (endpoint.port == 0) return {};
@@ -75,6 +82,7 @@ class WorkerRole final : public NodeRole {
   SystemClock clock_;
   ThreadPool pool_;
   BackgroundLoader loader_;
+  std::unique_ptr<LaneSideThread> side_thread_;
   WorkerActors worker_;
   std::unique_ptr<Monitor> monitor_;
 };

@@ -4,6 +4,7 @@
 
 #include "api/keys.h"
 #include "base/files.h"
+#include "base/parallel.h"
 #include "model/presets.h"
 #include "node/link_setup.h"
 #include "node/process.h"
@@ -58,6 +59,9 @@ Result<std::vector<NodeConfig>> make_nodes(const LocalOptions& options, const Mo
     NodeConfig& node = add(Role::kWorker, fmt::format("s{}", i), 0);
     node.spare = true;
     node.max_expert_share = stand_in_expert_share(model, workers / groups);
+  }
+  for (NodeConfig& node : nodes) {
+    if (node.role == Role::kWorker) node.threads = std::max(1U, available_cores() / workers);
   }
   std::ranges::stable_sort(nodes, {}, &NodeConfig::role);
   return nodes;

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "engine/context.h"
+#include "net/lane.h"
+
+namespace moehub {
+
+// Waits for a running task when destroyed.
+class LaneSideThread final : public SideThread {
+ public:
+  explicit LaneSideThread(LaneHost& lane) : lane_(lane) {}
+
+  void start(std::function<void()> task) override {
+    {
+      const std::lock_guard lock(mutex_);
+      task_ = std::move(task);
+      busy_ = true;
+    }
+    task_arrived_.notify_one();
+  }
+  bool is_busy() const override { return busy_; }
+
+ private:
+  void run(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    while (task_arrived_.wait(lock, stop, [this] { return busy_.load(); })) {
+      task_();
+      busy_ = false;
+      lane_.wake();
+    }
+  }
+
+  LaneHost& lane_;
+  std::mutex mutex_;
+  std::condition_variable_any task_arrived_;
+  std::function<void()> task_;
+  std::atomic<bool> busy_ = false;
+  std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
+};
+
+}  // namespace moehub
