@@ -57,7 +57,15 @@ it got first. Nothing is lost, and the cost is one more socket when two dials cr
 
 Dropping only the message that does not fit would leave a gap that neither side knows about. Breaking the link tells both.
 
-## Not measured
+## Dropped packets
 
-Recovery from a partition rests on `TCP_USER_TIMEOUT` (3 s) and a 1.5 s limit on dials. By those numbers a link is back
-within about 3 s of healing. The tests cover resets, refusals and a restarted peer's half-open link, but not dropped packets.
+Recovery from a partition rests on `TCP_USER_TIMEOUT` (3 s) and a 1.5 s limit on dials, so the guess was that a link is back
+within about 3 s of healing. It was tested with 16 network namespaces on one machine. A sender was given a wrong hardware
+address for its peer, which loses packets in silence and in one direction; a missing route would have told the sender.
+
+After a cut of 8 s, a coordinator saw all 13 lost workers again within 0.2 s, and its readers had tokens after 0.3 s. Cut
+from its peers as well, it served again after 0.9 s. That fits a dial that is always under way and repeats its SYN after a
+second. `docs/guarantees.md` has every cut. No real network has been tried.
+
+The links were not the weak point. When workers lose each other but not the coordinators, every roster stays whole, and a
+hub keeps choosing routes that cross the cut. It learns of workers that fail, and has no notion of a pair that does.

@@ -20,7 +20,8 @@ struct Tuning {
     heavy = expert_bytes > 32 * 1024;
     piece_rows = heavy ? 64 : 32;
     constexpr int64_t kSlowestBytesPerMicro = 125;
-    patience_us = std::max(200 * kMillisecond, bytes_per_token / kSlowestBytesPerMicro);
+    // The upper bound lets a lost step be sent again well before its reader is told of a stall.
+    patience_us = std::clamp(bytes_per_token / kSlowestBytesPerMicro, 200 * kMillisecond, 5 * kSecond);
     constexpr int64_t kOneCoreBytesPerMicro = 10'000;
     least_silence_us = expert_bytes * config.experts / kOneCoreBytesPerMicro;
   }
