@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "model/presets.h"
+#include "plan/settings.h"
 
 namespace moehub {
 namespace {
@@ -27,6 +28,11 @@ TEST(Standby, WaitsOutOneLayerOfALargeModel) {
   EXPECT_LT(takeover_time("fernhollow"), 10 * kMillisecond);
   EXPECT_GT(takeover_time("full"), 200 * kMillisecond);
   EXPECT_LT(takeover_time("full"), 500 * kMillisecond);
+}
+
+TEST(Tuning, ALostStepIsSentAgainBeforeItsReaderIsToldOfAStall) {
+  for (const std::string& name : preset_names())
+    EXPECT_LT(2 * Tuning(*find_preset(name, 0)).patience_us, Settings().stall_timeout) << name;
 }
 
 }  // namespace
