@@ -26,13 +26,13 @@ def upward_includes() -> list[str]:
 
 
 def clashing_types() -> list[str]:
-    """Two headers may not define one name: the linker would silently keep one destructor for both."""
+    """No two files may define one name: the linker can silently keep one destructor for both."""
     first_homes: dict[tuple[str, str], Path] = {}
     found = []
-    for path in sorted((REPOSITORY / "src").rglob("*.h")):
+    for path in sorted([*(REPOSITORY / "src").rglob("*.h"), *(REPOSITORY / "src").rglob("*.cc")]):
         namespace = ""
         for line in path.read_text().splitlines():
-            if line.startswith("namespace "):
+            if re.match(r"namespace [\w:]+ \{", line):
                 namespace = line.split()[1]
             elif match := re.match(r"(?:class|struct|enum class) (\w+) .*[{:]", line):
                 home = first_homes.setdefault((namespace, match[1]), path)

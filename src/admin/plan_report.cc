@@ -16,7 +16,7 @@ using Json = nlohmann::ordered_json;
 
 // `config` is settled. The prediction is for its first group.
 Json speed_of(const ClusterConfig& config, const ModelConfig& model, const Layout& layout) {
-  const std::vector<Seat> seats = *place_group(config, config.groups().front(), model, layout);
+  const std::vector<WorkerSeat> seats = *place_group(config, config.groups().front(), model, layout);
   Json loads = Json::array();
   for (const uint32_t streams : std::set<uint32_t>{1, 32, config.settings.planned_streams}) {
     const Prediction prediction = predict(config, model, layout, seats, streams);
@@ -37,8 +37,8 @@ Json placement_of(const ClusterConfig& config, const ModelConfig& model, const L
   const std::vector<PartNeed> needs = part_needs(layout, model, config.settings);
   Json workers = Json::array();
   for (const GroupId group : config.groups()) {
-    const std::vector<Seat> seats = *place_group(config, group, model, layout);
-    for (const Seat& seat : seats) {
+    const std::vector<WorkerSeat> seats = *place_group(config, group, model, layout);
+    for (const WorkerSeat& seat : seats) {
       PartNeed sum;
       for (const PartId part : seat.parts) {
         sum.weight_bytes += needs[part].weight_bytes;

@@ -20,4 +20,7 @@ Result<> read_file_range(const std::filesystem::path& path, uint64_t offset, std
 // Readers, and a restart after a power loss, see the old contents or the new, never a mixture.
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents, int mode = 0644);
 
+// To the hard limit.
+void raise_descriptor_limit();
+
 }  // namespace moehub

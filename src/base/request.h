@@ -46,4 +46,6 @@ struct Request {
 // kStop (end token or stop string) and kLength follow from the tokens; the others need a majority's vote.
 enum class Finish : uint8_t { kNone, kStop, kLength, kCancelled, kDeadline, kDiverged };
 
+constexpr bool is_complete(Finish finish) { return finish == Finish::kStop || finish == Finish::kLength; }
+
 }  // namespace moehub

@@ -147,11 +147,10 @@ void StreamService::on_changed(const StreamId& id) {
 
 void StreamService::deliver(Reader& reader, const RecordView& record) {
   if (reader.stage != Reader::Stage::kReading || reader.delivered >= record.saved.size()) return;
-  const bool complete = record.ending == Finish::kStop || record.ending == Finish::kLength;
   delivered_.reader = reader.key.reader;
   delivered_.first_index = reader.delivered;
   delivered_.tokens.assign(record.saved.begin() + reader.delivered, record.saved.end());
-  delivered_.finish = complete ? record.ending : Finish::kNone;
+  delivered_.finish = is_complete(record.ending) ? record.ending : Finish::kNone;
   transport_.send(reader.key.lane, delivered_);
   reader.delivered = record.saved.size();
   reader.progress_at = clock_.now();

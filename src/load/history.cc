@@ -13,7 +13,6 @@ namespace {
 constexpr std::array<std::string_view, 7> kRuleNames = {"order",  "unchanged",  "reference",   "saved",
                                                         "outage", "one-ending", "never-silent"};
 
-bool is_complete(Finish finish) { return finish == Finish::kStop || finish == Finish::kLength; }
 bool shows_ending(const Exchange& exchange) {
   return exchange.verb != Verb::kCancel && exchange.outcome == Outcome::kEnded;
 }

@@ -1,12 +1,11 @@
 #include "load/load_run.h"
 
-#include <sys/resource.h>
-
 #include <cmath>
 #include <numbers>
 #include <thread>
 #include <unordered_map>
 
+#include "base/files.h"
 #include "load/run_clock.h"
 #include "load/stream_client.h"
 
@@ -14,13 +13,6 @@ namespace moehub {
 namespace {
 
 constexpr size_t kAuditorsPerThread = 48;
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 }  // namespace
 

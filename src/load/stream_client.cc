@@ -70,7 +70,7 @@ asio::awaitable<void> StreamClient::ask(Transcript& transcript) {
     co_await move_on();
   }
 
-  transcript.complete = !hopeless_ && (finish == Finish::kStop || finish == Finish::kLength);
+  transcript.complete = !hopeless_ && is_complete(finish);
   meter_.on_answer_over(timing_, run_time(), transcript.complete);
   meter_.figures().completed += transcript.complete;
   state_.completed += transcript.complete;

@@ -26,7 +26,7 @@ std::vector<Received> received_by_request(const History& history) {
     Received& received = by_request[exchange.request];
     for (const ReceivedToken& token : exchange.tokens)
       received.length = std::max(received.length, token.index + 1);
-    received.complete |= exchange.finish == Finish::kStop || exchange.finish == Finish::kLength;
+    received.complete |= is_complete(exchange.finish);
   }
   return by_request;
 }

@@ -51,7 +51,7 @@ void Proposer::step(bool resend) {
   if (wanted > 0 && clock_.now() >= next_claim_) claim_next_spare();
   if (wanted < 0 && settled) dismiss_a_spare();
 
-  std::vector<Seat> seats = current_seats();
+  std::vector<WorkerSeat> seats = current_seats();
   improve(seats, settled && !renumber_);
   adopt(seats);
   send_assignments(resend);
@@ -96,11 +96,11 @@ bool Proposer::two_others(const Member& member, Keeps keeps) const {
   return (one_machine ? keepers : machines.size()) >= 2;
 }
 
-std::vector<Seat> Proposer::current_seats() {
-  std::vector<Seat> seats;
+std::vector<WorkerSeat> Proposer::current_seats() {
+  std::vector<WorkerSeat> seats;
   for (const Member& member : view_.members()) {
     if (!counts(member)) continue;
-    Seat seat = seat_for(member.config, view_.model().layers * view_.model().experts);
+    WorkerSeat seat = seat_for(member.config, view_.model().layers * view_.model().experts);
     seat.parts = intended_parts(member);
     const auto stranded = [&](PartId part) {
       return !holds(seat.parts, part) &&
@@ -116,12 +116,12 @@ std::vector<Seat> Proposer::current_seats() {
   return seats;
 }
 
-void Proposer::improve(std::vector<Seat>& seats, bool settled) {
+void Proposer::improve(std::vector<WorkerSeat>& seats, bool settled) {
   const Micros now = clock_.now();
   const Settings& settings = view_.config().settings;
   if (seats == improved_ && now < next_rebalance_) return;
 
-  const auto busy = [&](const Seat& seat) { return ledger_.busy_share(seat.node) > kBusyWorker; };
+  const auto busy = [&](const WorkerSeat& seat) { return ledger_.busy_share(seat.node) > kBusyWorker; };
   if (std::ranges::any_of(seats, busy)) {
     measured_loads_ = ledger_.part_loads();
     measured_at_ = now;
@@ -133,8 +133,9 @@ void Proposer::improve(std::vector<Seat>& seats, bool settled) {
     for (PartId part = 0; part < needs.size(); ++part) needs[part].load += measured_loads_[part];
   }
 
-  const std::vector<Seat> before = seats;
-  const bool all_empty = std::ranges::all_of(seats, [](const Seat& seat) { return seat.parts.empty(); });
+  const std::vector<WorkerSeat> before = seats;
+  const bool all_empty =
+      std::ranges::all_of(seats, [](const WorkerSeat& seat) { return seat.parts.empty(); });
   place_required_copies(needs, seats, all_empty ? Moves::kAny : settled ? Moves::kOneEach : Moves::kNone);
   place_extra_copies(needs, seats);
   if (!settled || seats != before) {
@@ -144,12 +145,12 @@ void Proposer::improve(std::vector<Seat>& seats, bool settled) {
     const Loads loads = measured ? Loads::kMeasured : Loads::kEstimated;
     if (move_copy_to_hottest(needs, seats, loads)) MOEHUB_PROBE("membership.hot_part_copied");
   }
-  improved_ = settled && seats == before ? seats : std::vector<Seat>();
+  improved_ = settled && seats == before ? seats : std::vector<WorkerSeat>();
 }
 
-void Proposer::adopt(const std::vector<Seat>& seats) {
+void Proposer::adopt(const std::vector<WorkerSeat>& seats) {
   uint64_t highest = plan_;
-  for (const Seat& seat : seats) {
+  for (const WorkerSeat& seat : seats) {
     const auto [target, added] = targets_.try_emplace(seat.node);
     renumber_ |= added || target->second.parts != seat.parts;
     target->second.parts = seat.parts;

@@ -31,9 +31,9 @@ class Proposer {
   template <typename Keeps>
   bool two_others(const Member& member, Keeps keeps) const;
 
-  std::vector<Seat> current_seats();
-  void improve(std::vector<Seat>& seats, bool settled);
-  void adopt(const std::vector<Seat>& seats);
+  std::vector<WorkerSeat> current_seats();
+  void improve(std::vector<WorkerSeat>& seats, bool settled);
+  void adopt(const std::vector<WorkerSeat>& seats);
   void send_assignments(bool resend);
   int spares_wanted() const;
   void claim_next_spare();
@@ -47,7 +47,7 @@ class Proposer {
   uint64_t plan_ = 0;  // 0 while another coordinator proposes
   bool renumber_ = false;
   std::map<NodeId, Assignment> targets_;  // `plan` is the number last sent, or 0
-  std::vector<Seat> improved_;            // the last result of improve(), if it was free to move parts
+  std::vector<WorkerSeat> improved_;      // the last result of improve(), if it was free to move parts
   std::vector<double> measured_loads_;
   Micros measured_at_ = 0;
   Micros next_rebalance_ = 0;

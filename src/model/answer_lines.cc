@@ -17,7 +17,7 @@
 namespace moehub {
 namespace {
 
-struct Job {
+struct NumberedRequest {
   size_t order = 0;
   Generation generation;
 };
@@ -27,7 +27,7 @@ class RequestReader {
  public:
   RequestReader(const ModelFolder& model, std::istream& in) : model_(model), in_(in) {}
 
-  std::optional<Job> next() {
+  std::optional<NumberedRequest> next() {
     const std::lock_guard lock(mutex_);
     for (std::string line; outcome_ && std::getline(in_, line);) {
       ++line_number_;
@@ -35,7 +35,7 @@ class RequestReader {
       auto request = parse_request_body(line).and_then([&](const nlohmann::json& body) {
         return parse_completion(body, *model_.tokenizer, model_.config);
       });
-      if (request) return Job{jobs_++, std::move(request->generation)};
+      if (request) return NumberedRequest{jobs_++, std::move(request->generation)};
       outcome_ = fail(fmt::format("line {}: {}", line_number_, request.error().message));
     }
     if (in_.bad()) outcome_ = fail("cannot read the requests");
@@ -92,7 +92,7 @@ Result<> answer_lines(const ModelFolder& model, std::istream& in, std::ostream& 
   RequestReader reader(model, in);
   OrderedWriter writer(out);
   const auto work = [&](size_t) -> Result<> {
-    while (const std::optional<Job> job = reader.next()) {
+    while (const std::optional<NumberedRequest> job = reader.next()) {
       Result<> done = reference_answer(reference, model.tokenizer.get(), job->generation)
                           .and_then([&](const Answer& answer) {
                             return writer.write(job->order, to_line(answer, options.checksums));

@@ -11,7 +11,7 @@ namespace moehub {
 namespace {
 
 // Lives for one call and is shared by all of a thread's batches, so that it stays in the processor's cache.
-struct Scratch {
+struct LayerScratch {
   QuantizedRows normalized;
   Rows<int32_t> products;
   std::vector<Attention> attentions;
@@ -19,8 +19,8 @@ struct Scratch {
   QuantizedRows quantized;
 };
 
-Scratch& thread_scratch() {
-  thread_local Scratch scratch;
+LayerScratch& thread_scratch() {
+  thread_local LayerScratch scratch;
   return scratch;
 }
 
@@ -50,7 +50,7 @@ void Batch::add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, 
 
 void Batch::attend_and_route(const LayerWeights& weights) {
   const Kernels& kernel = kernels();
-  Scratch& scratch = thread_scratch();
+  LayerScratch& scratch = thread_scratch();
   const size_t count = rows();
   const uint32_t hidden = config_.hidden;
   residuals_.reshape(count, hidden);

@@ -23,7 +23,7 @@ struct Group {
 };
 
 // Shared by all of a thread's batches, so that it stays in the processor's cache.
-struct Scratch {
+struct ExpertScratch {
   std::vector<uint32_t> starts;
   std::vector<Visit> visits;
   std::vector<Group> groups;
@@ -33,12 +33,12 @@ struct Scratch {
   QuantizedRows activations;
 };
 
-Scratch& thread_scratch() {
-  thread_local Scratch scratch;
+ExpertScratch& thread_scratch() {
+  thread_local ExpertScratch scratch;
   return scratch;
 }
 
-void multiply_groups(PackedMatrix Expert::* matrix, const QuantizedRow* inputs, Scratch& scratch,
+void multiply_groups(PackedMatrix Expert::* matrix, const QuantizedRow* inputs, ExpertScratch& scratch,
                      ThreadPool* pool) {
   scratch.outputs.reshape(scratch.visits.size(), (scratch.groups[0].expert.*matrix).outputs);
   scratch.products.resize(scratch.groups.size());
@@ -50,7 +50,7 @@ void multiply_groups(PackedMatrix Expert::* matrix, const QuantizedRow* inputs, 
 }
 
 // Every expert's first matrix, then every expert's second: two rounds of the pool in all.
-void run_in_stages(Scratch& scratch, const ExpertRows& rows) {
+void run_in_stages(ExpertScratch& scratch, const ExpertRows& rows) {
   const Kernels& kernel = kernels();
   const size_t count = scratch.visits.size();
   const PackedMatrix& down = scratch.groups[0].expert.down;
@@ -64,7 +64,7 @@ void run_in_stages(Scratch& scratch, const ExpertRows& rows) {
 }
 
 // One expert after another, so that all of its arithmetic overlaps with fetching the next.
-void run_in_turn(Scratch& scratch, const ExpertRows& rows) {
+void run_in_turn(ExpertScratch& scratch, const ExpertRows& rows) {
   const Kernels& kernel = kernels();
   Rows<int32_t>& outputs = scratch.outputs;
   for (size_t index = 0; index < scratch.groups.size(); ++index) {
@@ -83,7 +83,7 @@ void run_in_turn(Scratch& scratch, const ExpertRows& rows) {
   }
 }
 
-void run_groups(Scratch& scratch, const ExpertRows& rows) {
+void run_groups(ExpertScratch& scratch, const ExpertRows& rows) {
   const size_t count = scratch.visits.size();
   if (count == 0) return;
   const PackedMatrix& down = scratch.groups[0].expert.down;
@@ -100,7 +100,7 @@ void run_groups(Scratch& scratch, const ExpertRows& rows) {
 }  // namespace
 
 void run_shared_expert(const Expert& expert, const ExpertRows& rows) {
-  Scratch& scratch = thread_scratch();
+  ExpertScratch& scratch = thread_scratch();
   scratch.visits.resize(rows.count);
   for (uint32_t row = 0; row < rows.count; ++row) scratch.visits[row] = {row, 1 << kWeightBits};
   scratch.groups.assign(1, {expert, 0, static_cast<uint32_t>(rows.count)});
@@ -108,7 +108,7 @@ void run_shared_expert(const Expert& expert, const ExpertRows& rows) {
 }
 
 void run_routed_experts(const ExpertWeights& weights, const Rows<Choice>& choices, const ExpertRows& rows) {
-  Scratch& scratch = thread_scratch();
+  ExpertScratch& scratch = thread_scratch();
   const auto for_each_held = [&](const auto& body) {
     for (uint32_t row = 0; row < rows.count; ++row) {
       for (const Choice& choice : std::span(choices[row], choices.width())) {

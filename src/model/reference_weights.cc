@@ -4,7 +4,7 @@ namespace moehub {
 namespace {
 
 // Reads tensors until one fails.
-struct Reader {
+struct TensorReader {
   const TensorSource& source;
   Result<> outcome;
   size_t bytes = 0;
@@ -37,7 +37,7 @@ template <typename Part>
 ReferenceWeights::Loan<Part> ReferenceWeights::borrow(Slot<Part>& slot, const auto& read_part) {
   // A kept part is lent without a reference count, on which every thread would otherwise contend.
   if (const Part* kept = slot.kept.load()) return std::shared_ptr<const Part>(std::shared_ptr<void>(), kept);
-  Reader read{source_, {}};
+  TensorReader read{source_, {}};
   auto part = std::make_shared<const Part>(read_part(read));
   if (!read.outcome) return tl::unexpected(read.outcome.error());
   const Part* empty = nullptr;
@@ -49,14 +49,14 @@ ReferenceWeights::Loan<Part> ReferenceWeights::borrow(Slot<Part>& slot, const au
 }
 
 ReferenceWeights::Loan<ReferenceWeights::Head> ReferenceWeights::head() {
-  return borrow(head_, [&](Reader& read) {
+  return borrow(head_, [&](TensorReader& read) {
     const HeadSpec spec = head_spec(source_.config());
     return Head{read(spec.embedding), read(spec.norm), read(spec.output)};
   });
 }
 
 ReferenceWeights::Loan<ReferenceWeights::Layer> ReferenceWeights::layer(uint32_t layer) {
-  return borrow(layers_[layer], [&](Reader& read) {
+  return borrow(layers_[layer], [&](TensorReader& read) {
     const LayerSpec spec = layer_spec(source_.config(), layer);
     return Layer{read(spec.attention_norm), read(spec.qkv),    read(spec.attention_output),
                  read(spec.expert_norm),    read(spec.router), read(spec.shared)};
@@ -65,7 +65,7 @@ ReferenceWeights::Loan<ReferenceWeights::Layer> ReferenceWeights::layer(uint32_t
 
 ReferenceWeights::Loan<ReferenceWeights::Expert> ReferenceWeights::expert(uint32_t layer, uint32_t expert) {
   return borrow(experts_[layer * source_.config().experts + expert],
-                [&](Reader& read) { return read(expert_spec(source_.config(), layer, expert)); });
+                [&](TensorReader& read) { return read(expert_spec(source_.config(), layer, expert)); });
 }
 
 }  // namespace moehub

@@ -11,6 +11,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "base/files.h"
 #include "kernels/isa.h"
 #include "model/self_test.h"
 #include "node/link_setup.h"

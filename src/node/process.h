@@ -12,9 +12,6 @@
 
 namespace moehub {
 
-// To the hard limit.
-void raise_descriptor_limit();
-
 // Creates the folder, readable only by its owner, and holds it against other processes while the result
 // lives. Waits briefly for a holder that has just been killed.
 Result<Descriptor> lock_folder(const std::filesystem::path& folder);

@@ -32,9 +32,9 @@ std::string key_names(const std::vector<ConfigKey<Owner>>& keys) {
 }
 
 // Keeps the first mistake.
-class Reader {
+class ConfigReader {
  public:
-  explicit Reader(const std::string& path) : path_(path) {}
+  explicit ConfigReader(const std::string& path) : path_(path) {}
 
   Result<ClusterConfig> read(const toml::table& file) {
     if (file["version"].value_exact<int64_t>() != kClusterFileVersion) {
@@ -175,7 +175,7 @@ Result<ClusterConfig> parse_cluster_config(std::string_view text, const std::str
     return fail(path + ":1: the file is UTF-16; save it as UTF-8");
   }
   try {
-    return Reader(path).read(toml::parse(text));
+    return ConfigReader(path).read(toml::parse(text));
   } catch (const toml::parse_error& error) {
     return fail(fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));
   }

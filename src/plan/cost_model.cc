@@ -67,9 +67,9 @@ double dense_row_us(const ModelConfig& model, const Span& span) {
 }
 
 // Builds the servers of one group.
-class Network {
+class QueueingNetwork {
  public:
-  Network(const ClusterConfig& config, const ModelConfig& model, const Layout& layout)
+  QueueingNetwork(const ClusterConfig& config, const ModelConfig& model, const Layout& layout)
       : model_(model), layout_(layout), link_bytes_per_us_(config.settings.network_mbit_s / 8.0) {
     const double shards = std::max<double>(1, layout.shards.size()) / model.layers;
     if (!layout.shards.empty()) fan_out_ = shards * (1 - std::pow(1 - 1 / shards, model.experts_per_token));
@@ -179,13 +179,13 @@ uint32_t hub_lanes_for(const Settings& settings, LayoutKind kind) {
 }
 
 Prediction predict(const ClusterConfig& config, const ModelConfig& model, const Layout& layout,
-                   const std::vector<Seat>& seats, uint32_t streams) {
+                   const std::vector<WorkerSeat>& seats, uint32_t streams) {
   std::vector<double> holder_speed(layout.part_count());
-  for (const Seat& seat : seats) {
+  for (const WorkerSeat& seat : seats) {
     for (const PartId part : seat.parts) holder_speed[part] += seat.speed;
   }
-  Network network(config, model, layout);
-  for (const Seat& seat : seats) {
+  QueueingNetwork network(config, model, layout);
+  for (const WorkerSeat& seat : seats) {
     std::vector<std::pair<PartId, double>> shares;
     shares.reserve(seat.parts.size());
     for (const PartId part : seat.parts) shares.emplace_back(part, seat.speed / holder_speed[part]);

@@ -41,7 +41,7 @@ double part_work_us(const Layout& layout, PartId part, const ModelConfig& model)
 
 // For `streams` at once in the group that `seats` are the workers of. Every part has a holder.
 Prediction predict(const ClusterConfig& config, const ModelConfig& model, const Layout& layout,
-                   const std::vector<Seat>& seats, uint32_t streams);
+                   const std::vector<WorkerSeat>& seats, uint32_t streams);
 
 // settings.hub_lanes, or else the default for this kind of layout.
 uint32_t hub_lanes_for(const Settings& settings, LayoutKind kind);

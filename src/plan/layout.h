@@ -37,7 +37,6 @@ struct Layout {
 
   uint32_t part_count() const { return spans.size() + shards.size(); }
   bool is_span(PartId part) const { return part < spans.size(); }
-  PartId part_of_shard(uint32_t shard) const { return spans.size() + shard; }
   const Shard& shard(PartId part) const { return shards[part - spans.size()]; }
   bool operator==(const Layout&) const = default;
 };

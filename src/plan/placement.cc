@@ -21,10 +21,11 @@ enum class Prefer : uint8_t { kLeastBusy, kMostRoom };
 // The seats, with the running totals that each choice needs.
 class Board {
  public:
-  Board(const std::vector<PartNeed>& needs, std::vector<Seat>& seats, Prefer prefer = Prefer::kLeastBusy)
+  Board(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats,
+        Prefer prefer = Prefer::kLeastBusy)
       : needs_(needs), seats_(seats), prefer_(prefer), used_(seats.size()), holders_(needs.size()) {
     std::set<uint32_t> machines;
-    for (const Seat& seat : seats) machines.insert(seat.machine);
+    for (const WorkerSeat& seat : seats) machines.insert(seat.machine);
     // On a single machine, copies can still outlive a process.
     one_machine_ = machines.size() == 1;
     domain_count_ = one_machine_ ? seats.size() : machines.size();
@@ -144,7 +145,7 @@ class Board {
   }
 
   const std::vector<PartNeed>& needs_;
-  std::vector<Seat>& seats_;
+  std::vector<WorkerSeat>& seats_;
   const Prefer prefer_;
   std::vector<Used> used_;
   std::vector<Holders> holders_;
@@ -175,7 +176,7 @@ bool make_room(Board& board, PartId part, Moves moves, std::vector<bool>& moved)
   return false;
 }
 
-std::vector<uint32_t> try_required_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& seats,
+std::vector<uint32_t> try_required_copies(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats,
                                           Moves moves, Prefer prefer) {
   Board board(needs, seats, prefer);
   std::vector<PartId> largest_first(needs.size());
@@ -202,7 +203,7 @@ std::vector<uint32_t> try_required_copies(const std::vector<PartNeed>& needs, st
 
 }  // namespace
 
-Seat seat_for(const NodeConfig& worker, uint32_t total_experts) {
+WorkerSeat seat_for(const NodeConfig& worker, uint32_t total_experts) {
   const Share share = worker.max_expert_share;
   return {.node = worker.id(),
           .machine = worker.machine_id(),
@@ -211,12 +212,12 @@ Seat seat_for(const NodeConfig& worker, uint32_t total_experts) {
           .speed = worker.speed};
 }
 
-std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& seats,
-                                            Moves moves) {
+std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs,
+                                            std::vector<WorkerSeat>& seats, Moves moves) {
   const auto total = [](const std::vector<uint32_t>& counts) {
     return std::reduce(counts.begin(), counts.end());
   };
-  std::vector<Seat> packed = seats;
+  std::vector<WorkerSeat> packed = seats;
   std::vector<uint32_t> missing = try_required_copies(needs, seats, moves, Prefer::kLeastBusy);
   if (total(missing) == 0 || moves != Moves::kAny) return missing;
   // Spreading the load can strand room on a large worker, which may hold each part only once.
@@ -226,7 +227,7 @@ std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs, 
   return still_missing;
 }
 
-void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& seats) {
+void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats) {
   Board board(needs, seats);
   std::vector<PartId> open(needs.size());
   std::iota(open.begin(), open.end(), 0);
@@ -242,7 +243,7 @@ void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& s
   }
 }
 
-bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<Seat>& seats, Loads loads) {
+bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats, Loads loads) {
   Board board(needs, seats);
   const bool estimated = loads == Loads::kEstimated;
   const auto need = [&](PartId part) {

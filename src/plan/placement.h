@@ -23,18 +23,18 @@ struct PartNeed {
   uint64_t bytes() const { return weight_bytes + cache_bytes; }
 };
 
-struct Seat {
+struct WorkerSeat {
   NodeId node = 0;
   uint32_t machine = 0;
   uint64_t memory = 0;
   uint32_t max_experts = 0;
   uint32_t speed = 100;
   std::vector<PartId> parts;  // ascending
-  bool operator==(const Seat&) const = default;
+  bool operator==(const WorkerSeat&) const = default;
 };
 
 // An empty seat for a worker of a model with `total_experts` routed experts in all.
-Seat seat_for(const NodeConfig& worker, uint32_t total_experts);
+WorkerSeat seat_for(const NodeConfig& worker, uint32_t total_experts);
 
 enum class Moves : uint8_t {
   kNone,     // only add copies
@@ -44,18 +44,18 @@ enum class Moves : uint8_t {
 
 // Gives each part min_copies before anything else, if need be in place of another part's extra copy. Returns
 // how many of those copies found no room, for each part.
-std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& seats,
-                                            Moves moves);
+std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs,
+                                            std::vector<WorkerSeat>& seats, Moves moves);
 
 // Fills the remaining room. Each copy goes to the part with the most load for its holders' speed, but every
 // part gets a third before any gets a fourth: with three, streams still have a standby after one loss.
-void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<Seat>& seats);
+void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats);
 
 enum class Loads : uint8_t { kEstimated, kMeasured };
 
 // Turns one extra copy of a cool part into a copy of the hottest, if the cool one stays cooler than the hot
 // one was by a margin, which is why no later call undoes it. Only measured loads can outweigh a third copy.
 // False if nothing moved.
-bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<Seat>& seats, Loads loads);
+bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats, Loads loads);
 
 }  // namespace moehub

@@ -52,8 +52,8 @@ std::vector<Cut> candidate_cuts(const Cut& wanted, LayoutKind kind, const ModelC
   return cuts;
 }
 
-std::vector<Seat> empty_seats(const ClusterConfig& config, GroupId group, const ModelConfig& model) {
-  std::vector<Seat> seats;
+std::vector<WorkerSeat> empty_seats(const ClusterConfig& config, GroupId group, const ModelConfig& model) {
+  std::vector<WorkerSeat> seats;
   for (const NodeConfig* worker : config.workers(group)) {
     seats.push_back(seat_for(*worker, model.layers * model.experts));
   }
@@ -79,7 +79,7 @@ Shortfall coordinators_shortfall(const ClusterConfig& config, GroupId group, con
 
 // Places the required copies in `seats`.
 Shortfall find_shortfall(const ClusterConfig& config, GroupId group, const ModelConfig& model,
-                         const Layout& layout, std::vector<Seat>& seats) {
+                         const Layout& layout, std::vector<WorkerSeat>& seats) {
   const std::vector<PartNeed> needs = part_needs(layout, model, config.settings);
   const std::vector<uint32_t> missing = place_required_copies(needs, seats, Moves::kAny);
   uint64_t bytes = 0;
@@ -107,7 +107,7 @@ Result<Cut> choose_cut(const ClusterConfig& config, const ModelConfig& model) {
       const Layout layout = make_layout(cut, model);
       Shortfall shortfall;
       for (size_t i = 0; i < groups.size() && shortfall.bytes == 0; ++i) {
-        std::vector<Seat> seats = empty_seats(config, groups[i], model);
+        std::vector<WorkerSeat> seats = empty_seats(config, groups[i], model);
         shortfall = find_shortfall(config, groups[i], model, layout, seats);
       }
       if (shortfall.bytes > 0) {
@@ -115,7 +115,7 @@ Result<Cut> choose_cut(const ClusterConfig& config, const ModelConfig& model) {
         continue;
       }
       if (config.cut.kind && cuts.size() == 1) return cut;
-      const std::vector<Seat> seats = *place_group(config, groups.front(), model, layout);
+      const std::vector<WorkerSeat> seats = *place_group(config, groups.front(), model, layout);
       const double token_us = predict(config, model, layout, seats, config.settings.planned_streams).token_us;
       if (token_us * kWorthwhileGain < best_us) {
         best = cut;
@@ -203,9 +203,9 @@ uint64_t coordinator_bytes(const Layout& layout, const ModelConfig& model, const
   return HeadWeights::bytes_for(model) + (runs_the_span ? part_needs(layout, model, settings)[0].bytes() : 0);
 }
 
-Result<std::vector<Seat>> place_group(const ClusterConfig& config, GroupId group, const ModelConfig& model,
-                                      const Layout& layout) {
-  std::vector<Seat> seats = empty_seats(config, group, model);
+Result<std::vector<WorkerSeat>> place_group(const ClusterConfig& config, GroupId group,
+                                            const ModelConfig& model, const Layout& layout) {
+  std::vector<WorkerSeat> seats = empty_seats(config, group, model);
   const Shortfall shortfall = find_shortfall(config, group, model, layout, seats);
   if (shortfall.bytes > 0) return fail(shortfall.message);
   place_extra_copies(part_needs(layout, model, config.settings), seats);

@@ -28,8 +28,8 @@ std::vector<PartNeed> part_needs(const Layout& layout, const ModelConfig& model,
 uint64_t coordinator_bytes(const Layout& layout, const ModelConfig& model, const Settings& settings);
 
 // Where a group's parts go when all its workers start empty, or the shortfall.
-Result<std::vector<Seat>> place_group(const ClusterConfig& config, GroupId group, const ModelConfig& model,
-                                      const Layout& layout);
+Result<std::vector<WorkerSeat>> place_group(const ClusterConfig& config, GroupId group,
+                                            const ModelConfig& model, const Layout& layout);
 
 // Inclusive, ascending and merged.
 using LayerRanges = std::vector<std::pair<uint32_t, uint32_t>>;

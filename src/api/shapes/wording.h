@@ -65,6 +65,5 @@ void append_json_string(std::string_view text, std::string& out);
 std::string_view name_of(Finish finish);
 // For an ending that is not a complete answer.
 ApiError error_of(Finish finish, const StreamId& id);
-inline bool is_complete(Finish finish) { return finish == Finish::kStop || finish == Finish::kLength; }
 
 }  // namespace moehub

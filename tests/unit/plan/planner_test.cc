@@ -23,9 +23,9 @@ using testing::HasSubstr;
 ModelConfig preset(const char* name) { return find_preset(name).value(); }
 
 // Checks every limit, and returns the number of machines that hold each part.
-std::vector<size_t> checked_copies(const std::vector<PartNeed>& needs, const std::vector<Seat>& seats) {
+std::vector<size_t> checked_copies(const std::vector<PartNeed>& needs, const std::vector<WorkerSeat>& seats) {
   std::vector<std::set<uint32_t>> machines(needs.size());
-  for (const Seat& seat : seats) {
+  for (const WorkerSeat& seat : seats) {
     uint64_t bytes = 0;
     uint32_t experts = 0;
     for (const PartId part : seat.parts) {
@@ -53,7 +53,7 @@ struct Planned {
 
   ClusterConfig config;
   Layout layout;
-  std::vector<Seat> seats;
+  std::vector<WorkerSeat> seats;
   std::vector<size_t> copies;
   double token_us;
 };
@@ -77,7 +77,7 @@ TEST(Planner, PerLayerInterleavesWholeLayers) {
   EXPECT_EQ(plan.layout.shards.size(), 48);
   EXPECT_THAT(plan.copies, Each(Ge(3)));
   EXPECT_EQ(plan.config.settings.hub_lanes, 4);
-  for (const Seat& seat : plan.seats) EXPECT_GE(layers_of(plan.layout, seat.parts).size(), 7);
+  for (const WorkerSeat& seat : plan.seats) EXPECT_GE(layers_of(plan.layout, seat.parts).size(), 7);
 }
 
 TEST(Planner, ShardsCoverEveryExpertOnce) {
@@ -161,7 +161,7 @@ TEST(Planner, EveryPartGetsAThirdCopyBeforeTheHeaviestGetsAFourth) {
 TEST(Planner, SlowWorkersBringTheirSpanMoreCopies) {
   const Planned plan(with(cluster_of(11, {10, 48}), {"w1.speed=20", "w2.speed=20"}), preset("fernhollow"));
   std::vector<uint32_t> speed(5);
-  for (const Seat& seat : plan.seats) speed[seat.parts.at(0)] += seat.speed;
+  for (const WorkerSeat& seat : plan.seats) speed[seat.parts.at(0)] += seat.speed;
   EXPECT_THAT(speed, Each(Ge(120)));
 }
 
@@ -177,7 +177,7 @@ TEST(CostModel, RoundTripsSetAFloor) {
 
 TEST(Placement, ALargeWorkerTakesACopyOfEverythingWhenOnlyThatFits) {
   const std::vector<PartNeed> needs(6, PartNeed{10, 0, 1, 1.0, 2, 100});
-  std::vector<Seat> seats{{1, 1, 20, 6}, {2, 2, 20, 6}, {3, 3, 20, 6}, {4, 4, 60, 6}};
+  std::vector<WorkerSeat> seats{{1, 1, 20, 6}, {2, 2, 20, 6}, {3, 3, 20, 6}, {4, 4, 60, 6}};
   EXPECT_THAT(place_required_copies(needs, seats, Moves::kAny), Each(0));
   EXPECT_THAT(checked_copies(needs, seats), Each(2));
 }
@@ -187,7 +187,7 @@ TEST(Placement, RandomGroupsKeepEveryLimitAndNeverGiveUpARequiredCopy) {
   for (int round = 0; round < 2000; ++round) {
     std::vector<PartNeed> needs(1 + random() % 8);
     for (PartNeed& need : needs) need = {1 + random() % 5, 0, 1, 1.0 + random() % 9, 2, 100};
-    std::vector<Seat> seats(3 + random() % 8);
+    std::vector<WorkerSeat> seats(3 + random() % 8);
     for (uint32_t i = 0; i < seats.size(); ++i) seats[i] = {i + 1, i / 2, 3 + random() % 12, 4, 100};
     const std::vector<uint32_t> missing = place_required_copies(needs, seats, Moves::kAny);
     place_extra_copies(needs, seats);
