@@ -30,6 +30,8 @@ class Admission {
   void remove_running(OwnerId owner);
   // Streams that have started but wait for cache room. While there are many, more would only join them.
   void set_backlog(uint32_t streams) { backlog_ = streams; }
+  // Streams already running stay, whatever the new limit.
+  void set_max_running(uint32_t streams) { max_running_ = streams; }
   bool has_room(OwnerId owner) const;
 
   // Follow it with pop_next() and then pop_excess(), each until it returns nothing.
@@ -58,7 +60,7 @@ class Admission {
   std::map<OwnerId, Use>::iterator first_waiting_owner(Rank rank);
   void forget_if_idle(OwnerId owner);
 
-  const uint32_t max_running_;
+  uint32_t max_running_;
   const uint32_t max_queued_;
   std::map<OwnerId, Use> owners_;
   uint32_t running_ = 0;

@@ -30,7 +30,8 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
                 .max_clock_skew = options_.settings.max_clock_skew,
                 .log_slots = options_.settings.token_log_commits},
                clock, transport, store, *this, seed),
-      admission_(options_.settings.max_running_streams, options_.settings.max_queued_streams),
+      pace_limit_(options_.settings, clock_.now()),
+      admission_(pace_limit_.streams(clock_.now()), options_.settings.max_queued_streams),
       driving_(options_, condition_, clock_, transport, replica_, admission_),
       could_drive_at_(clock_.now()) {}
 
@@ -58,6 +59,7 @@ void StreamService::on_message(const Envelope& envelope) {
 void StreamService::on_driving_message(const Envelope& envelope) {
   const Address from = envelope.from;
   envelope.handle<TokenMade>([&](const TokenMade& made) {
+    pace_limit_.count_token();
     if (Stream* stream = find_opened(made.id)) driving_.on_token(*stream, made);
   });
   envelope.handle<RowsComputed>([&](const RowsComputed& rows) {
@@ -85,6 +87,7 @@ void StreamService::on_driving_message(const Envelope& envelope) {
   envelope.handle<FitToDrive>([&](const FitToDrive& fitness) { driving_.on_fitness(from.node(), fitness); });
   envelope.handle<HubReport>([&](const HubReport& report) {
     hub_backlogs_[from.lane()] = report.waiting_streams;
+    admission_.set_max_running(pace_limit_.streams(clock_.now()));
     admission_.set_backlog(std::reduce(hub_backlogs_.begin(), hub_backlogs_.end()));
     may_admit_ = true;
   });

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "coordinator/driving.h"
+#include "coordinator/pace_limit.h"
 
 namespace moehub {
 
@@ -77,6 +78,7 @@ class StreamService final : public Actor, private RecordListener {
   Transport& transport_;
   Condition condition_;
   Replica replica_;
+  PaceLimit pace_limit_;
   Admission admission_;
   Driving driving_;
 

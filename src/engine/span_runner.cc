@@ -219,6 +219,7 @@ class SpanRunner final : public Actor {
     Hop& hop = step.route[cache.span];
     hop.queue_us = began - waiting.arrived;
     hop.compute_us = now - began;
+    if (step.decoding) standby_.note_own_step(now - waiting.arrived);
     hop.hedged = hop.primary != context_.transport.self();
     hop.mirrored = Mirror::is_current(cache, other_runner(hop), *cache.running_from);
     if (MOEHUB_IS_VARIANT("double")) std::tie(hop.hedged, hop.mirrored) = std::pair(false, true);

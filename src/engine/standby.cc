@@ -29,10 +29,13 @@ Micros Standby::poll(Micros now) {
   for (const auto& [address, primary] : primaries_)
     best_limit = std::min(best_limit, primary.silence.limit());
 
+  // A hedge joins our own queue, so it cannot win against a silence shorter than that.
+  const Micros least =
+      std::max(tuning_.least_silence_us, std::min(2 * usual_step_us_, tuning_.patience_us / 20));
+
   Micros next = kNever;
   for (auto& [address, primary] : primaries_) {
-    const Micros limit =
-        std::max(tuning_.least_silence_us, std::min(primary.silence.limit(), 2 * best_limit));
+    const Micros limit = std::max(least, std::min(primary.silence.limit(), 2 * best_limit));
     while (primary.owes()) {
       auto& steps = primary.decoding.empty() ? primary.pieces : primary.decoding;
       // A step that never reached a lively primary is noticed by its age.

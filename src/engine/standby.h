@@ -20,6 +20,8 @@ class Standby {
   void hold(const CachePtr& cache, const Step& step, Micros now);
   // Call after the steps that the message settles have left their cache.
   void heard_from(Address primary, Micros now);
+  // How long one of our own decoding steps took here, queueing included.
+  void note_own_step(Micros took) { usual_step_us_ += (took - usual_step_us_) / 64; }
   Micros poll(Micros now);
 
  private:
@@ -43,6 +45,7 @@ class Standby {
   std::function<void(const CachePtr&)> on_taken_over_;
   std::map<Address, Primary> primaries_;
   HedgeBudget budget_;
+  Micros usual_step_us_ = 0;
 };
 
 }  // namespace moehub

@@ -13,6 +13,7 @@
   COUNT(api_lanes, 2, 1, 7)                                                                            \
   /* Admission, for each coordinator. */                                                               \
   COUNT(max_running_streams, 2048, 1, 1'000'000)                                                       \
+  COUNT(kept_tokens_per_s, 30, 0, 1'000'000)                                                           \
   COUNT(max_queued_streams, 512, 0, 1'000'000)                                                         \
   DURATION(queue_timeout, 10, 0.1, 3600)                                                               \
   COUNT(min_free_disk_mib, 256, 0, 1'000'000'000)                                                      \
@@ -22,7 +23,7 @@
   COUNT(max_body_kib, 2048, 1, 65'536)                                                                 \
   COUNT(max_connections, 16'384, 1, 1'000'000)                                                         \
   DURATION(request_timeout, 30, 0.1, 3600)                                                             \
-  DURATION(smoothing, 0.05, 0, 10)                                                                     \
+  DURATION(smoothing, 0.12, 0, 10)                                                                     \
   DURATION(keep_alive, 10, 0.05, 3600)                                                                 \
   /* A stream's life. */                                                                               \
   DURATION(stall_timeout, 30, 0.1, 86'400)                                                             \

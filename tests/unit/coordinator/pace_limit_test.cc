@@ -1,0 +1,29 @@
+#include "coordinator/pace_limit.h"
+
+#include <gtest/gtest.h>
+
+namespace moehub {
+namespace {
+
+uint32_t limit_at(int tokens_per_s, const Settings& settings = {}) {
+  PaceLimit limit(settings, 0);
+  uint32_t streams = 0;
+  for (Micros now = kSecond; now < 60 * kSecond; now += kSecond) {
+    for (int token = 0; token < tokens_per_s; ++token) limit.count_token();
+    streams = limit.streams(now);
+  }
+  return streams;
+}
+
+TEST(PaceLimit, LetsInAsManyAsTheRateKeepsAtPace) { EXPECT_NEAR(limit_at(18'000), 600, 1); }
+
+TEST(PaceLimit, StaysBetweenThePlannedAndTheMostStreams) {
+  EXPECT_EQ(limit_at(100), 400);
+  EXPECT_EQ(limit_at(100'000), 2048);
+  EXPECT_EQ(limit_at(100, {.max_running_streams = 16}), 16);
+}
+
+TEST(PaceLimit, CanBeTurnedOff) { EXPECT_EQ(limit_at(100, {.kept_tokens_per_s = 0}), 2048); }
+
+}  // namespace
+}  // namespace moehub
