@@ -15,6 +15,7 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 MOEHUB = str(Path(os.environ.get("MOEHUB", REPOSITORY / "build/moehub")).resolve())
+SANITIZED = any(mark in Path(MOEHUB).read_bytes() for mark in (b"__asan_init", b"__tsan_init"))
 # Only a hang should reach this, even under a sanitizer on a busy machine.
 PATIENCE = float(os.environ.get("MOEHUB_TEST_PATIENCE", "120"))
 CRASH_MARKS = ("Sanitizer:", "runtime error:", "broken invariant", "terminate called")
@@ -158,6 +159,10 @@ class Node:
             return state != "Z" or len(list((process / "task").iterdir())) > 1
         except (FileNotFoundError, ProcessLookupError):
             return False
+
+    def private_bytes(self):
+        lines = Path(f"/proc/{self.pid}/status").read_text().splitlines()
+        return 1024 * next(int(line.split()[1]) for line in lines if line.startswith("RssAnon"))
 
     def kill(self, how=signal.SIGKILL):
         """Sends the signal and waits for the process to end."""

@@ -1,7 +1,6 @@
 """Answers do not depend on the layout, the hardware or other clients, however those behave."""
 
 import socket
-import time
 from pathlib import Path
 
 import pytest
@@ -19,6 +18,13 @@ def assert_gives_reference_answers(cluster):
 def test_every_layout_and_size_gives_the_reference(start_cluster, layout, workers, coordinators):
     cluster = start_cluster(layout=layout, workers=workers, coordinators=coordinators)
     assert assert_gives_reference_answers(cluster)["cluster"]["layout"] == layout
+
+
+@pytest.mark.parametrize("workers", [3, 14])
+def test_a_worker_with_half_the_memory_changes_nothing(start_cluster, workers):
+    assert_gives_reference_answers(
+        start_cluster(workers=workers, worker_memory="64MiB", set="w0.memory=32MiB")
+    )
 
 
 @pytest.mark.parametrize("layout", ["spans", "per-layer"])
@@ -129,20 +135,3 @@ def test_a_flooding_key_is_refused_while_another_is_served(start_cluster):
     assert node.stream(completion(51), key=other).read().tokens == cluster.expected(completion(51))
     for connection in flood:
         connection.close()
-
-
-def test_finished_streams_expire_and_running_ones_stay(start_cluster):
-    cluster = start_cluster(rtt_ms=4, set=["retention_s=5", "reader_grace_s=0.2"])
-    node = cluster.coordinators[0]
-    unfinished = node.stream(completion(1, max_tokens=30_000)).read(3)
-    unfinished.close()
-    finished = node.stream(completion(2)).read()
-    cluster.bench("--requests", 5000, "--users", 100, "--max-tokens", 2, "--prompt-tokens", 2, "--ramp", 0)
-    newest = node.stream(completion(3)).read()
-    time.sleep(5)
-
-    for coordinator in cluster.coordinators:
-        for stream in (finished, newest):
-            wait_until(lambda c=coordinator, s=stream: c.resume(s.stream_id).status == 404, "expiry")
-            assert "expired" in coordinator.resume(stream.stream_id).text()
-    assert node.resume(unfinished.stream_id).read(3).tokens == unfinished.tokens

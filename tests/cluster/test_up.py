@@ -10,9 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import MOEHUB, completion, moehub, wait_until
-
-SANITIZED = any(mark in Path(MOEHUB).read_bytes() for mark in (b"__asan_init", b"__tsan_init"))
+from harness import MOEHUB, SANITIZED, completion, moehub, wait_until
 
 
 def log_of(cluster, name):
@@ -32,11 +30,6 @@ def assert_answers(cluster, seed=1):
 def cpu_seconds(node):
     fields = Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
-def private_bytes(node):
-    lines = Path(f"/proc/{node.pid}/status").read_text().splitlines()
-    return 1024 * next(int(line.split()[1]) for line in lines if line.startswith("RssAnon"))
 
 
 @pytest.mark.parametrize("layout", ["spans", "per-layer", "mixed"])
@@ -136,9 +129,9 @@ def test_each_worker_loads_only_its_share(start_cluster):
     expert_bytes = 48 * 128 * 3 * 256 * 128
     for worker in cluster.workers:
         assert "loaded part" in log_of(cluster, worker.name)
-        assert private_bytes(worker) < 1.25 * expert_bytes * 10 / 48
+        assert worker.private_bytes() < 1.25 * expert_bytes * 10 / 48
     for coordinator in cluster.coordinators:
-        assert private_bytes(coordinator) < expert_bytes / 8
+        assert coordinator.private_bytes() < expert_bytes / 8
 
 
 def cut_short(file):
