@@ -13,6 +13,11 @@ constexpr int kIdleLimitWhenPressed = 25;
 constexpr int kReleaseMemory = 25;
 constexpr Micros kSweepPeriod = 500 * kMillisecond;
 
+template <typename Caches, typename Predicate>
+void erase_caches_if(Caches& caches, Predicate predicate) {
+  caches.erase(std::remove_if(caches.begin(), caches.end(), predicate), caches.end());
+}
+
 void copy_rows(const CacheRows& from, uint32_t length, CacheRows& to) {
   to.storage->copy_from(*from.storage, length);
   to.range = from.range;
@@ -73,7 +78,7 @@ void CacheTable::release(const Release& release, Micros now) {
   Stream& stream = streams_[release.id];
   stream.released = std::max(stream.released, release.stamp);
   stream.released_at = now;
-  std::erase_if(stream.caches, [&](const CachePtr& cache) {
+  erase_caches_if(stream.caches, [&](const CachePtr& cache) {
     if (cache->done > release.stamp ||
         (!cache->waiting.empty() && cache->waiting.back().step.stamp > release.stamp)) {
       MOEHUB_PROBE("engine.stale_release");
@@ -136,14 +141,14 @@ Micros CacheTable::sweep(Micros now) {
   const Micros idle_limit = patience_us_ * (pressed ? kIdleLimitWhenPressed : kIdleLimit);
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     Stream& stream = entry->second;
-    std::erase_if(stream.caches, [&](const CachePtr& cache) {
+    erase_caches_if(stream.caches, [&](const CachePtr& cache) {
       if (holdings_.holds(cache->span) && now - cache->last_used < idle_limit) return false;
       MOEHUB_PROBE("engine.cache_abandoned");
       retire(*cache);
       return true;
     });
     const bool forget = stream.caches.empty() && now - stream.released_at > kReleaseMemory * patience_us_;
-    entry = forget ? streams_.erase(entry) : std::next(entry);
+    if (const auto current = entry++; forget) streams_.erase(current);
   }
   trim_prefixes();
   return next_sweep_ = now + kSweepPeriod;

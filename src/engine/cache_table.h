@@ -1,7 +1,7 @@
 #pragma once
 
-#include <unordered_map>
-#include <vector>
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "engine/context.h"
 #include "engine/holdings.h"
@@ -36,7 +36,7 @@ class CacheTable {
  private:
   // Stays for a while after a release, so that late messages lease nothing.
   struct Stream {
-    std::vector<CachePtr> caches;
+    boost::container::small_vector<CachePtr, 1> caches;
     Stamp released;
     Micros released_at = 0;
   };
@@ -50,7 +50,8 @@ class CacheTable {
   EngineContext context_;
   Holdings& holdings_;
   Micros patience_us_;
-  std::unordered_map<StreamId, Stream> streams_;
+  // Flat, because every message looks here with cold caches: chasing nodes took 5% of a worker.
+  boost::unordered_flat_map<StreamId, Stream, std::hash<StreamId>> streams_;
   PrefixStore prefixes_;
   Micros next_sweep_ = 0;
   bool short_of_room_ = false;

@@ -57,6 +57,9 @@ void SpanCache::export_rows(uint32_t from, uint32_t to, bool with_window_layers,
   MOEHUB_CHECK(from <= to && to <= capacity_);
   const size_t start = out.size();
   out.resize(start + (to - from) * row_bytes(with_window_layers));
+  if (with_window_layers) {
+    for (const Head& head : heads_) head.cache.prefetch(from);
+  }
   uint8_t* row = out.data() + start;
   for (const auto& [cache, is_window] : heads_) {
     if (is_window && !with_window_layers) continue;
