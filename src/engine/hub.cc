@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "engine/variant.h"
 
 namespace moehub {
 namespace {
@@ -44,8 +43,6 @@ Hub::Hub(const EngineContext& context, const HeadWeights& head, const Tokenizer*
       random_(context.seed) {}
 
 void Hub::on_message(const Envelope& envelope) {
-  if (Step step; MOEHUB_IS_VARIANT("relay") && envelope.read(step))
-    return send_step(context_.transport, step);
   if (envelope.read(done_)) return on_step_done(done_);
   envelope.handle<TokensSaved>([&](const TokensSaved& saved) {
     HubStream* stream = find(saved.id);

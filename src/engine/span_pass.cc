@@ -1,7 +1,5 @@
 #include "engine/span_pass.h"
 
-#include "engine/variant.h"
-
 namespace moehub {
 namespace {
 
@@ -34,10 +32,6 @@ bool SpanPass::advance(Dispatcher& dispatcher) {
         if (experts_are_here) {
           batch_.add_experts(weights_->experts[layer_index_]);
           break;
-        }
-        if (MOEHUB_IS_VARIANT("serial-shared")) {
-          batch_.add_shared_expert(layer);
-          stage_ = Stage::kCombine;
         }
         // Returning lets the rows leave, so that the shared expert is computed while they travel.
         dispatcher.dispatch(batch_, rows(), layer.layer(), calls_open_);

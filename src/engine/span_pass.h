@@ -22,13 +22,9 @@ class SpanPass {
   void begin(std::shared_ptr<const PartWeights> weights, Micros now);
   bool is_idle() const { return steps.empty(); }
   bool can_advance() const { return !is_idle() && (stage_ != Stage::kCombine || calls_open_ == 0); }
-  // True once the last layer is done; the steps then carry their new hidden states.
+  // True once the last layer is done; the steps then carry their new hidden states. A span that has its
+  // experts touches only the pass and its caches' rows, so any thread may advance it.
   bool advance(Dispatcher& dispatcher);
-  // For a span that has its experts. Touches only the pass and its caches' rows, so any thread may call it.
-  void run_to_end(Dispatcher& unused) {
-    while (!advance(unused)) {
-    }
-  }
 
   Micros began() const { return began_; }
   uint32_t rows() const { return batch_.rows(); }

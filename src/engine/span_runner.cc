@@ -7,7 +7,6 @@
 #include "engine/span_pass.h"
 #include "engine/standby.h"
 #include "engine/tuning.h"
-#include "engine/variant.h"
 
 namespace moehub {
 namespace {
@@ -38,8 +37,7 @@ class SpanRunner final : public Actor {
         dispatcher_(context),
         side_thread_(remote_experts_ || tuning_.heavy ? nullptr : context.side_thread),
         side_pass_(context) {
-    for (size_t i = 0;
-         i < (remote_experts_ ? (MOEHUB_IS_VARIANT("unbatched") ? 64 : kRemoteDecodingPasses) : 1); ++i)
+    for (size_t i = 0; i < (remote_experts_ ? kRemoteDecodingPasses : 1); ++i)
       decoding_passes_.emplace_back(context);
     for (size_t i = 0; i < (remote_experts_ ? kRemotePiecePasses : 1); ++i)
       piece_passes_.emplace_back(context);
@@ -100,7 +98,7 @@ class SpanRunner final : public Actor {
     WaitingStep waiting{queue_.spare_step(), now};
     const Step& step = waiting.step;
     if (!envelope.read(waiting.step) || !is_well_formed(step)) return;
-    waiting.held = !MOEHUB_IS_VARIANT("double") && step.route[step.span].primary != context_.transport.self();
+    waiting.held = step.route[step.span].primary != context_.transport.self();
     const CachePtr cache = caches_.open(step.id, step.span, step.capacity, step.stamp, now);
     if (!cache || step.stamp.driver < cache->done.driver || step.capacity != cache->rows.capacity) {
       MOEHUB_PROBE("engine.step_refused");
@@ -111,9 +109,9 @@ class SpanRunner final : public Actor {
     }
     if (step.prefix && !cache->running_from) caches_.take_prefix(*cache, *step.prefix, step.position);
     const bool held = waiting.held;
-    if (!held && !MOEHUB_IS_VARIANT("double")) mirror_.note_standby(step.route[step.span].standby, now);
+    if (!held) mirror_.note_standby(step.route[step.span].standby, now);
     const Step* added = queue_.add(cache, std::move(waiting));
-    if (added && held && !MOEHUB_IS_VARIANT("unhedged")) standby_.hold(cache, *added, now);
+    if (added && held) standby_.hold(cache, *added, now);
     queue_.consider(cache, now);
   }
 
@@ -139,7 +137,10 @@ class SpanRunner final : public Actor {
     const bool lane_is_behind = queue_.decoding_count() > kUsualDecodingRows;
     if (begin(side_pass_, false, now) || (lane_is_behind && begin(side_pass_, true, now))) {
       for (auto& [cache, waiting] : side_pass_.steps) cache->running_aside = true;
-      side_thread_->start([this] { side_pass_.run_to_end(dispatcher_); });
+      side_thread_->start([this] {
+        while (!side_pass_.advance(dispatcher_)) {
+        }
+      });
     }
     return finished;
   }
@@ -171,11 +172,7 @@ class SpanRunner final : public Actor {
     } else if (decoding) {
       const uint32_t rows =
           std::clamp<uint32_t>(queue_.decoding_count() / 2, kUsualDecodingRows, kMostDecodingRows);
-      queue_.take(*span, true,
-                  MOEHUB_IS_VARIANT("unbatched") ? 1
-                  : remote_experts_              ? kMostDecodingRows
-                                                 : rows,
-                  pass.steps);
+      queue_.take(*span, true, remote_experts_ ? kMostDecodingRows : rows, pass.steps);
     } else {
       queue_.take(*span, false, kPositionsInFlight, pass.steps);
     }
@@ -222,11 +219,6 @@ class SpanRunner final : public Actor {
     if (step.decoding) standby_.note_own_step(now - waiting.arrived);
     hop.hedged = hop.primary != context_.transport.self();
     hop.mirrored = Mirror::is_current(cache, other_runner(hop), *cache.running_from);
-    if (MOEHUB_IS_VARIANT("double")) std::tie(hop.hedged, hop.mirrored) = std::pair(false, true);
-    if (MOEHUB_IS_VARIANT("relay") && step.span + 1 < step.route.size()) {
-      ++step.span;
-      return context_.transport.send(step.hub, step);
-    }
     if (++step.span < step.route.size()) return send_step(context_.transport, step);
     done_.id = step.id;
     done_.end = step.position + step.count;
@@ -241,8 +233,7 @@ class SpanRunner final : public Actor {
     RowRange& range = cache->rows.range;
     range.length = std::max(range.length, step.position + step.count);
     cache->last_used = now;
-    if (!MOEHUB_IS_VARIANT("double"))
-      mirror_.after_step(cache, step, other_runner(step.route[cache->span]), now);
+    mirror_.after_step(cache, step, other_runner(step.route[cache->span]), now);
     if (step.prefix) caches_.take_prefix(*cache, *step.prefix, step.position);
     caches_.keep_prefix(*cache);
   }

@@ -16,6 +16,7 @@
 #include "protocol/driving.h"
 #include "protocol/roster.h"
 #include "support/sim_network.h"
+#include "support/sim_side_thread.h"
 
 namespace moehub {
 
@@ -78,7 +79,9 @@ class EngineCluster {
     for (const PartId part : parts_of_[id]) node.holdings->parts[part].weights = weights_[part];
     const bool is_hub = id < kFirstWorker;
     SimLane& lane = network.lane(Address::of(id, is_hub ? kFirstHubLane : kControlLane));
-    const EngineContext context{source_.config(), layout_, lane, lane, nullptr, random_()};
+    if (id % 2 == 1) node.side_thread = std::make_unique<SimSideThread>(network, lane);
+    const EngineContext context{source_.config(),      layout_, lane, lane, nullptr, random_(),
+                                node.side_thread.get()};
     node.actors.push_back(make_span_runner(context, *node.holdings));
     node.actors.push_back(is_hub ? make_hub(context, head_, nullptr)
                                  : make_expert_server(context, *node.holdings));
@@ -167,6 +170,7 @@ class EngineCluster {
     std::unique_ptr<Holdings> holdings;
     std::vector<std::unique_ptr<Actor>> actors;
     std::unique_ptr<FakeControl> control;
+    std::unique_ptr<SimSideThread> side_thread;
   };
 
   static std::vector<Shard> shards() { return {{0, 5, 0, 16}, {5, 3, 0, 5}, {5, 3, 5, 11}}; }
