@@ -105,6 +105,7 @@ Micros Mirror::poll(Micros now) {
       if (std::ranges::count(peer.unanswered, cache, &Chunk::cache) > 0) continue;
       if (cache->running_aside) {
         // after_step() starts it again.
+        MOEHUB_PROBE("engine.mirror_waited_for_side_thread");
         cache->mirror.catching_up = false;
         continue;
       }

@@ -51,7 +51,9 @@ void SimCluster::start(SimNode& node) {
   SimLane& lane = network.lane(Address::of(node.id));
   if (!node.is_coordinator) {
     process.loader = std::make_unique<SimLoader>(workload, scenario.layout, lane, dice.bits());
-    process.worker = std::make_unique<WorkerActors>(process.spec, lane, lane, *process.loader);
+    if (dice.bits() % 2 == 0) process.side_thread = std::make_unique<SimSideThread>(network, lane);
+    process.worker = std::make_unique<WorkerActors>(process.spec, lane, lane, *process.loader, nullptr,
+                                                    process.side_thread.get());
     host(lane, process.worker->actors());
     return track_outage(Outage::Kind::kNoLayer, false);
   }

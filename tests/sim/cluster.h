@@ -11,6 +11,7 @@
 #include "sim/scenario.h"
 #include "sim/workload.h"
 #include "support/memory_store.h"
+#include "support/sim_side_thread.h"
 
 namespace moehub {
 
@@ -40,6 +41,7 @@ struct SimProcess {
   std::unique_ptr<ControlActors> control;
   std::deque<HubActors> hubs;
   std::unique_ptr<SimLoader> loader;
+  std::unique_ptr<SimSideThread> side_thread;
   std::unique_ptr<WorkerActors> worker;
 };
 
