@@ -22,8 +22,11 @@ dies, a third of all streams arrive at the other two at once and must not be tur
   up first, at the cost of one round trip to its peers.
 - **Cache room pushes back too.** While more than an eighth of the cap waits at the hubs for memory, new requests stay
   in the queue, where they can still be refused, instead of being acknowledged and then stalling.
-- **The cap is a number, not a controller.** Admitting by the measured token gap would need a target for each model:
-  the `full` preset is slower at one stream than `fernhollow` should ever be.
+- **The cap follows the measured rate.** It was first a fixed 2,048 a coordinator, since a target gap cannot suit every
+  model. But the Fernhollow cluster makes about 50,000 tokens/s however many streams share them, so that cap would leave
+  each 8 a second. A coordinator now runs its own rate divided by `kept_tokens_per_s`, and never fewer than
+  `planned_streams`, which covers models that cannot reach that pace. Steering by the gap itself was not built: a burst
+  is admitted before the gap can react.
 
 `tests/unit/coordinator/admission_test.cc` pins the outcome. With a cap of 16 and a queue of 4, a key that sends 100
 requests gets 16 started and 80 refused at once; a second key's first two start immediately and its third takes a
@@ -44,5 +47,4 @@ double with each drive lost, because two coordinators that are cut off from each
 would otherwise take the stream from each other for ever.
 
 One run on real processes (`tiny`, 4 workers, 0.3 ms, 60 users, `moehub bench --fault 3:kill:c1`) had a longest pause
-of 29 ms across the coordinator's death, with 19 resumes and no replay. The machine's load average was about 90. Runs of
-the cap under threefold overload on that machine were too noisy to compare, so the default cap is not yet tuned.
+of 29 ms across the coordinator's death, with 19 resumes and no replay. The machine's load average was about 90.

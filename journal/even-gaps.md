@@ -1,0 +1,32 @@
+# Even gaps
+
+## The problem
+
+With the mean gap at 8 to 9 ms, the p99 was 17 to 19 ms. No one cause was left: five queues in a row, an fsync on a
+shared disk and a host that takes a virtual core away for milliseconds each added their part, and removing hedging or
+forwarding moved nothing. But a stream that is late with one token is not slow. It only needs something in hand.
+
+## Options
+
+- **Make the mean smaller.** A p99 of 14 ms would need a mean under 7 ms, and the machine was full.
+- **Cap every stream's rate,** so that decoding runs ahead into a reserve. Not built: the right cap differs with each
+  model, machine and load, and it would slow a lone stream for nothing.
+- **Follow each stream's own pace.** The API lane writes at 112% of the usual gap when it holds one token, 106% with two,
+  100% with three, and faster beyond. Chosen.
+
+| Two consecutive runs | Tokens/s a stream | p50 gap | p99 gap |
+|---|---|---|---|
+| Each token written at once | 107 | 9.1 ms | 18.6 ms |
+| With the reserve | 96 | 10.4 ms | 13.8 ms |
+
+The rates differ by the machine's noise; later runs with the reserve gave up to 135. It cannot change a rate, because it
+never holds more than seven tokens and gives them all up at the end.
+
+## The cost
+
+This hides jitter and does not remove it. In mid-answer a token reaches the client about three gaps later than it
+could, some 25 ms here. The first token and the last are not delayed. `docs/performance.md` gives the gap both ways, and
+`smoothing_s = 0` turns it off.
+
+The longest hold was first 50 ms. At 1,600 streams that is under two tokens, and the p99 gap was 50 ms; with 120 ms, and
+fewer hedges, it was 40.
