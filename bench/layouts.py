@@ -20,7 +20,8 @@ def ask(moehub: Path, *arguments: str, timeout: float) -> Any:
 def measure(arguments: argparse.Namespace, case: str) -> str:
     rtt_ms, layout, *settings = case.split(",")
     # Admission would give a slow layout fewer streams than a fast one.
-    options = ["--preset", arguments.preset, "--layout", layout, "--set", "kept_tokens_per_s=0", *settings]
+    options = ["--preset", arguments.preset, "--layout", layout, "--set", "kept_tokens_per_s=0"]
+    options += [f"--set={setting}" for setting in settings]
     load = ["--prompt-tokens", str(arguments.prompt_tokens), "--max-tokens", str(2 * arguments.prompt_tokens)]
     with local_cluster(arguments.moehub, *options, rtt_ms=rtt_ms) as folder:
         plan = ask(arguments.moehub, "plan", "--config", str(folder / "cluster.toml"), timeout=60)

@@ -13,7 +13,7 @@ SCRATCH = "/var/tmp"
 
 @contextlib.contextmanager
 def local_cluster(moehub: Path, *options: str, rtt_ms: str = "0.3") -> Iterator[Path]:
-    """Runs `moehub up` (by default with the Fernhollow round trip) and gives its folder once it can answer."""
+    """Runs `moehub up` (by default at the Fernhollow round trip) and gives its folder once it can answer."""
     with tempfile.TemporaryDirectory(prefix="moehub-", dir=SCRATCH) as scratch:
         folder = Path(scratch) / "cluster"
         argv = [str(moehub), "up", "--dir", str(folder), "--port", "0", "--rtt-ms", rtt_ms, *options]
