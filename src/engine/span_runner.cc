@@ -35,7 +35,7 @@ class SpanRunner final : public Actor {
         mirror_(context),
         standby_(tuning_, [this](const CachePtr& cache) { queue_.consider(cache, context_.clock.now()); }),
         dispatcher_(context),
-        side_thread_(remote_experts_ || tuning_.heavy ? nullptr : context.side_thread),
+        side_thread_(remote_experts_ ? nullptr : context.side_thread),
         side_pass_(context) {
     for (size_t i = 0; i < (remote_experts_ ? kRemoteDecodingPasses : 1); ++i)
       decoding_passes_.emplace_back(context);
@@ -163,7 +163,7 @@ class SpanRunner final : public Actor {
     const std::optional<PartId> span = queue_.next_span(decoding);
     // The sweep retires the caches of a span that has gone.
     if (!span || !holdings_.holds(*span)) return false;
-    if (tuning_.heavy) {
+    if (tuning_.heavy && !side_thread_) {
       // One pass over the weights serves both kinds.
       if (!decoding && !remote_experts_ && (!decoding_passes_.front().is_idle() || queue_.next_span(true)))
         return false;
@@ -247,7 +247,7 @@ class SpanRunner final : public Actor {
   Mirror mirror_;
   Standby standby_;
   Dispatcher dispatcher_;
-  SideThread* side_thread_;  // takes the pieces, if they gain nothing from sharing a pass with decoding
+  SideThread* side_thread_;  // takes the pieces, and decoding when the lane is behind
   SpanPass side_pass_;
   std::deque<SpanPass> decoding_passes_;
   std::deque<SpanPass> piece_passes_;

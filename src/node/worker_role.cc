@@ -41,16 +41,21 @@ MonitorReport report_on(const WorkerActors& worker, const Traffic& traffic) {
   return report;
 }
 
+// Two threads do more with a pass each than by sharing one, and a light model's pass is too short to share.
+bool wants_side_thread(const NodeSpec& spec) {
+  const uint32_t threads = spec.self().threads;
+  return spec.layout.shards.empty() && threads > 1 && (threads == 2 || !Tuning(spec.model).heavy);
+}
+
 class WorkerRole final : public NodeRole {
  public:
   WorkerRole(const NodeSpec& spec, const ModelFolder& model, Network& network)
       : network_(network),
         lane_(network.lane(kControlLane)),
-        pool_(spec.self().threads),
+        pool_(wants_side_thread(spec) ? 1 : spec.self().threads),
         loader_(model.weights, spec.layout),
-        side_thread_(pool_.threads() > 1 ? std::make_unique<LaneSideThread>(lane_) : nullptr),
-        worker_(spec, clock_, lane_, loader_, side_thread_ && Tuning(spec.model).heavy ? &pool_ : nullptr,
-                side_thread_.get()) {
+        side_thread_(wants_side_thread(spec) ? std::make_unique<LaneSideThread>(lane_) : nullptr),
+        worker_(spec, clock_, lane_, loader_, pool_.threads() > 1 ? &pool_ : nullptr, side_thread_.get()) {
     for (Actor* actor : worker_.actors()) lane_.add(*actor);
   }
 
