@@ -135,7 +135,10 @@ class SpanRunner final : public Actor {
       finish(side_pass_, now);
     }
     const bool lane_is_behind = queue_.decoding_count() > kUsualDecodingRows;
-    if (begin(side_pass_, false, now) || (lane_is_behind && begin(side_pass_, true, now))) {
+    // Pieces go first, but only every other turn when running streams are far behind.
+    const bool decoding_first = side_ran_pieces_ && queue_.decoding_count() > 3 * kUsualDecodingRows;
+    side_ran_pieces_ = !decoding_first && begin(side_pass_, false, now);
+    if (side_ran_pieces_ || (lane_is_behind && begin(side_pass_, true, now))) {
       for (auto& [cache, waiting] : side_pass_.steps) cache->running_aside = true;
       side_thread_->start([this] {
         while (!side_pass_.advance(dispatcher_)) {
@@ -249,6 +252,7 @@ class SpanRunner final : public Actor {
   Dispatcher dispatcher_;
   SideThread* side_thread_;  // takes the pieces, and decoding when the lane is behind
   SpanPass side_pass_;
+  bool side_ran_pieces_ = false;
   std::deque<SpanPass> decoding_passes_;
   std::deque<SpanPass> piece_passes_;
   bool last_was_decoding_ = false;
