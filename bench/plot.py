@@ -64,22 +64,6 @@ def plot_scaling(figure: Figure, runs: Runs) -> None:
     rate_axes.legend()
 
 
-def plot_machines(figure: Figure, runs: Runs) -> None:
-    """Each label is a number of machines."""
-    total_axes, share_axes = figure.subplots(1, 2)
-    machines, rates = zip(*sorted((int(label), run["tokens_per_second"]) for label, run in runs), strict=True)
-    linear = [rates[0] * count / machines[0] for count in machines]
-    total_axes.plot(machines, linear, color="grey", linestyle=":", label="in proportion to the smallest run")
-    total_axes.plot(machines, rates, marker="o", label="measured")
-    total_axes.set(xscale="log", yscale="log", xlabel="Machines", ylabel="Total tokens/s")
-    total_axes.legend()
-    share_axes.plot(machines, [rate / count for rate, count in zip(rates, machines, strict=True)], marker="o")
-    share_axes.set(xscale="log", xlabel="Machines", ylabel="Tokens/s for each machine")
-    share_axes.set_ylim(0, 1.1 * share_axes.get_ylim()[1])
-    for axes in (total_axes, share_axes):
-        axes.set_xticks(machines)
-
-
 def tidy(axes: Axes) -> None:
     axes.grid(alpha=0.3)
     for axis, (low, high) in ((axes.xaxis, axes.get_xlim()), (axes.yaxis, axes.get_ylim())):
@@ -88,7 +72,7 @@ def tidy(axes: Axes) -> None:
 
 
 def main() -> None:
-    plots = {"gaps": plot_gaps, "timeline": plot_timeline, "scaling": plot_scaling, "machines": plot_machines}
+    plots = {"gaps": plot_gaps, "timeline": plot_timeline, "scaling": plot_scaling}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kind", choices=plots)
     parser.add_argument("runs", nargs="+", metavar="[LABEL=]FILE")
