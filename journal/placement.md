@@ -20,6 +20,37 @@ In `per-layer` a shard is one whole layer by default. The earlier design study's
 layer on two workers, against 12 with every layer on all 15, though the second also ran as one batch. The planner tries
 finer shards too, and takes them when a layer fits on no worker or the cost model prefers them.
 
+## Calibrating the cost model
+
+The first comparison with runs ([the table](../docs/planner.md)) found the right choice and the wrong speeds. On the AVX-512
+machine at 0.3 ms, `fernhollow` was predicted at 185 tokens/s a stream in `spans` and measured at 115, and at 15 in
+`per-layer` against 36. The errors had opposite signs, so no scaling could fix them. Two guesses about structure were wrong.
+
+- **Threads multiply a worker's speed.** That holds only for heavy models. With a light one the second thread takes prompts
+  and overflow, which gains about 20%, and further threads gain nothing.
+- **Each shard costs a message.** Rows for one peer share a write. The model said that 5 shards a layer would cut
+  `per-layer` to 42% of its speed, and the run kept 91%. Messages are now counted by peer.
+
+Then a coordinate search fitted six constants and the AVX2 machine's `speed` to 27 runs, by least squares of the log
+ratios, with a weak pull toward the old values. The two AVX-512 runs weighed six times as much, and `tiny` in 8 spans 0.3.
+
+| Constant | Before | After |
+|---|---|---|
+| Multiply-adds a microsecond | 80,000 | 56,000 |
+| Bytes from memory a microsecond | 10,000 | 10,000 |
+| A row in a layer, µs | 0.6 | 0.2 |
+| A message, µs | 25 | 4 |
+| A row in a message, µs | 0.3 | 0.2 |
+| Sampling a token, µs | 15 | 28 |
+
+These are fitted values, not separate measurements. Three later runs were left out of the fit, and were predicted 2% (`fernhollow`
+in 10 spans), 18% (`medium` in 10 spans) and 35% (`medium` in `mixed`) too high. The fit cost some accuracy on four layers
+of `full`: for 400 streams in `spans`, measured at 1,570 tokens/s, the prediction fell from 1,042 to 901.
+
+`medium` in `spans` stays over-predicted, and we did not find why. Thirty worker threads on 32 virtual cores may not each get a
+whole core, or two threads may share a pass poorly. The model also misses what 8 spans cost `tiny`: it predicts the speed of
+4, and the run gave 54% of it. The 5% that a finer cut must promise is what keeps that choice right.
+
 ## Packing
 
 Extra copies follow EPLB's rule: the next copy goes to the part with the most load for each holder, on the least loaded

@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "model/config.h"
+#include "plan/cost_model.h"
 
 namespace moehub {
 
@@ -17,7 +18,7 @@ struct Tuning {
   explicit Tuning(const ModelConfig& config) {
     const int64_t expert_bytes = int64_t{3} * config.hidden * config.expert_width;
     const int64_t bytes_per_token = expert_bytes * (config.experts_per_token + 1) * config.layers;
-    heavy = expert_bytes > 32 * 1024;
+    heavy = is_heavy(config);
     piece_rows = heavy ? 64 : 32;
     constexpr int64_t kSlowestBytesPerMicro = 125;
     // The upper bound lets a lost step be sent again well before its reader is told of a stall.
@@ -26,7 +27,7 @@ struct Tuning {
     least_silence_us = expert_bytes * config.experts / kOneCoreBytesPerMicro;
   }
 
-  // Reading the weights costs more than the arithmetic, so rows gain from sharing a batch.
+  // Rows gain from sharing a batch.
   bool heavy;
   // A prompt is cut into pieces of this many positions; it divides kPrefixBlock.
   uint32_t piece_rows;

@@ -69,8 +69,13 @@ double dense_row_us(const ModelConfig& model, const Span& span) {
 // Builds the servers of one group.
 class QueueingNetwork {
  public:
-  QueueingNetwork(const ClusterConfig& config, const ModelConfig& model, const Layout& layout)
-      : model_(model), layout_(layout), link_bytes_per_us_(config.settings.network_mbit_s / 8.0) {
+  QueueingNetwork(const ClusterConfig& config, const ModelConfig& model, const Layout& layout, double workers,
+                  double hubs)
+      : model_(model),
+        layout_(layout),
+        link_bytes_per_us_(config.settings.network_mbit_s / 8.0),
+        workers_(workers),
+        hubs_(hubs) {
     const double shards = std::max<double>(1, layout.shards.size()) / model.layers;
     if (!layout.shards.empty()) fan_out_ = shards * (1 - std::pow(1 - 1 / shards, model.experts_per_token));
   }
@@ -79,9 +84,9 @@ class QueueingNetwork {
   void add_worker(const NodeConfig& node, const std::vector<std::pair<PartId, double>>& shares) {
     if (shares.empty()) return;
     Server& server = servers.emplace_back();
-    const double pace = node.threads * node.speed / 100.0;
+    const double pace = gain_from(node.threads) * node.speed / 100.0;
     Demand experts;
-    Demand dispatches;
+    double dispatches = 0;
     for (const auto& [part, share] : shares) {
       if (layout_.is_span(part)) {
         add_span(server, layout_.spans[part], share, pace, 1);
@@ -92,24 +97,24 @@ class QueueingNetwork {
       const double fraction = share * shard.expert_count / model_.experts;
       experts.things += shard.expert_count;
       experts.uses += fraction * model_.experts_per_token;
-      dispatches.things += 1;
-      dispatches.uses += fraction * fan_out_;
+      dispatches += fraction * fan_out_;
     }
-    if (dispatches.things == 0) return;
+    if (dispatches == 0) return;
     add_experts(server, experts.things, experts.uses, pace);
-    add_messages(server, dispatches.things, dispatches.uses, partial_bytes(model_), 1);
-    server.waited -= dispatches.uses * (1 - (1 + kCosts.fan_out_wait * std::log2(fan_out_)) / fan_out_);
+    const double runners = layout_.kind == LayoutKind::kPerLayer ? hubs_ : workers_;
+    add_messages(server, runners, dispatches, partial_bytes(model_), 1);
+    server.waited -= dispatches * (1 - (1 + kCosts.fan_out_wait * std::log2(fan_out_)) / fan_out_);
   }
 
-  void add_hubs(const std::vector<const NodeConfig*>& coordinators, uint32_t lanes) {
-    Server& server =
-        servers.emplace_back(Server{.copies = 1.0 * coordinators.size() * lanes, .is_hub = true});
+  void add_hubs(const NodeConfig& coordinator, uint32_t lanes) {
+    Server& server = servers.emplace_back(Server{.copies = hubs_, .is_hub = true});
     const double share = 1 / server.copies;
     const double head = 1.0 * model_.vocabulary * model_.hidden;
     server.demands.push_back(
         {1, head / kCosts.memory_bytes_per_us, share, kCosts.sample_us + head / kCosts.multiply_adds_per_us});
     if (layout_.kind == LayoutKind::kPerLayer) {
-      const double pace = std::max(1.0, 1.0 * coordinators.front()->threads / lanes);
+      const double pace =
+          gain_from(std::max(1.0, 1.0 * coordinator.threads / lanes)) * coordinator.speed / 100.0;
       add_span(server, layout_.spans[0], share, pace, lanes);
     } else {
       add_messages(server, 1, share, hidden_bytes(model_), lanes);
@@ -120,6 +125,12 @@ class QueueingNetwork {
   double link_bytes = 0;
 
  private:
+  // A light model's pass is too short to share, so one more thread takes whole prompts and the rest idle.
+  double gain_from(double threads) const {
+    if (is_heavy(model_)) return threads;
+    return threads >= 2 && layout_.shards.empty() ? kCosts.side_thread_gain : 1;
+  }
+
   // `sharers` threads share the node's link.
   void add_messages(Server& server, double links, double rows, double row_bytes, double sharers) {
     server.demands.push_back({links, kCosts.message_us, rows, kCosts.message_row_us});
@@ -148,18 +159,24 @@ class QueueingNetwork {
     if (layout_.shards.empty()) {
       return add_experts(server, layers * model_.experts, share * layers * model_.experts_per_token, pace);
     }
-    // A row waits once for each layer, however many shards it goes to.
-    add_messages(server, layers, share * layers, fan_out_ * expert_input_bytes(model_), sharers);
-    server.demands.push_back({layers, kCosts.message_us * (fan_out_ - 1), share * layers, 0});
+    // Rows for one worker share a write. A row waits once for each layer, however many shards it goes to.
+    const double sent = share * layers * fan_out_;
+    add_messages(server, workers_, sent, expert_input_bytes(model_), sharers);
+    server.visits -= sent - share * layers;
+    server.waited -= sent - share * layers;
   }
 
   const ModelConfig& model_;
   const Layout& layout_;
   const double link_bytes_per_us_;
+  const double workers_;
+  const double hubs_;  // lanes of all coordinators
   double fan_out_ = 1;
 };
 
 }  // namespace
+
+bool is_heavy(const ModelConfig& model) { return expert_multiply_adds(model) > 32 * 1024; }
 
 double round_trips_per_token(const Layout& layout, const ModelConfig& model) {
   const double forwarding = layout.kind == LayoutKind::kPerLayer ? 0 : (layout.spans.size() + 1) / 2.0;
@@ -184,15 +201,17 @@ Prediction predict(const ClusterConfig& config, const ModelConfig& model, const 
   for (const WorkerSeat& seat : seats) {
     for (const PartId part : seat.parts) holder_speed[part] += seat.speed;
   }
-  QueueingNetwork network(config, model, layout);
+  const std::vector<const NodeConfig*> coordinators =
+      config.coordinators(config.find(seats.front().node)->group);
+  const uint32_t lanes = hub_lanes_for(config.settings, layout.kind);
+  QueueingNetwork network(config, model, layout, seats.size(), coordinators.size() * lanes);
   for (const WorkerSeat& seat : seats) {
     std::vector<std::pair<PartId, double>> shares;
     shares.reserve(seat.parts.size());
     for (const PartId part : seat.parts) shares.emplace_back(part, seat.speed / holder_speed[part]);
     network.add_worker(*config.find(seat.node), shares);
   }
-  network.add_hubs(config.coordinators(config.find(seats.front().node)->group),
-                   hub_lanes_for(config.settings, layout.kind));
+  network.add_hubs(*coordinators.front(), lanes);
 
   const double round_trip_us = config.rtt_ms * 1000 + config.settings.network_round_trip_us;
   Prediction prediction{.wire_us = round_trips_per_token(layout, model) * round_trip_us,

@@ -14,16 +14,18 @@
 namespace moehub {
 
 // One core of an AMD EPYC with AVX-512 VNNI, which is what speed = 100 means. Only ratios choose a layout.
+// Fitted to the runs in docs/planner.md.
 struct MachineCosts {
-  double multiply_adds_per_us = 80'000;
+  double multiply_adds_per_us = 56'000;
   double memory_bytes_per_us = 10'000;
-  double layer_row_us = 0.6;  // norms, softmax and routing for one row in one layer
-  double message_us = 25;     // to read, wake for and write one batch on a link
-  double message_row_us = 0.3;
-  double sample_us = 15;       // embedding, sampling and reporting one token, without the head's matrix
-  double prompt_rows = 0.5;    // for each token made
-  double fan_out_wait = 0.15;  // the last of several replies is this much later for each doubling
-  uint32_t context = 2000;     // of the average step
+  double layer_row_us = 0.2;  // norms, softmax and routing for one row in one layer
+  double message_us = 4;      // to read, wake for and write one batch on a link
+  double message_row_us = 0.2;
+  double sample_us = 28;          // embedding, sampling and reporting one token, without the head's matrix
+  double prompt_rows = 0.5;       // for each token made
+  double fan_out_wait = 0.15;     // the last of several replies is this much later for each doubling
+  double side_thread_gain = 1.2;  // of a light model's worker, from its second thread
+  uint32_t context = 2000;        // of the average step
 };
 constexpr MachineCosts kMachineCosts;
 
@@ -33,6 +35,9 @@ struct Prediction {
   double link_bytes_per_token = 0;
   std::string bottleneck;  // where a token spends the most time: "round trips", "workers" or "hubs"
 };
+
+// Reading the weights costs more than the arithmetic, and a pass is long enough to share among threads.
+bool is_heavy(const ModelConfig& model);
 
 double round_trips_per_token(const Layout& layout, const ModelConfig& model);
 

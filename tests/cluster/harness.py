@@ -255,7 +255,9 @@ class Cluster:
         self._env = os.environ | (env or {})
         self._children = []
         self._up = None
-        defaults = {"workers": 4, "port": 0} | ({} if "model" in options else {"preset": "tiny"})
+        # On so small a cluster the planner's choice is close, and would depend on the machine's cores.
+        defaults = {"workers": 4, "port": 0, "layout": "spans"}
+        defaults |= {} if "model" in options else {"preset": "tiny"}
         self._argv = [MOEHUB, "up", "--dir", str(self.dir), *map(str, arguments)]
         for name, values in (defaults | options).items():
             for value in values if isinstance(values, list) else [values]:
