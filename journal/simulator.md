@@ -63,3 +63,11 @@ Of the 76 counted paths in the coordinator, records, membership and engine, 100,
 simulator has no machine that miscomputes and no write that hangs for seconds, so the paths for divergence and stuck
 writes are left to `streams_test`. Computing takes no simulated time, so it says nothing about hot parts or about
 hedging under load.
+
+## A false alarm from the progress rule
+
+Seed 3858757079 at d62da51 failed with "service did not return". The workers had room for one long stream, and a
+background stream with no reader was using it, at 7 tokens a second over 11 ms links. Two other streams rightly waited
+for more than 30 s, getting resumable errors, and the rule counted only tokens that a client saw. It now also counts each
+index of a background stream, once. An answer is finite, so every stream must still end, and a loop of replays is still
+caught.

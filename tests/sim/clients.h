@@ -40,6 +40,7 @@ class Clients {
     bool acknowledged = false;
     bool cancel_sent = false;
     bool audit_pending = false;
+    uint32_t tokens_made = 0;
     uint32_t cancel_at_token = UINT32_MAX;
   };
   // One thread of a user's program, which may take several exchanges.
