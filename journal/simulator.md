@@ -69,5 +69,5 @@ hedging under load.
 Seed 3858757079 at d62da51 failed with "service did not return". The workers had room for one long stream, and a
 background stream with no reader was using it, at 7 tokens a second over 11 ms links. Two other streams rightly waited
 for more than 30 s, getting resumable errors, and the rule counted only tokens that a client saw. It now also counts each
-index of a background stream, once. An answer is finite, so every stream must still end, and a loop of replays is still
-caught.
+index, once, of a background stream that no client is waiting for. An answer is finite, so every stream that a client
+awaits must still end, and a loop of replays is still caught.

@@ -326,7 +326,8 @@ void Clients::check_token_made(const TokenMade& made) {
   MOEHUB_PROBE("sim.tokens_made");
   User& user = users_.at(made.id);
   // Nobody may be reading a background stream, yet others rightly wait for its room. Each index counts once.
-  if (user.background && made.index >= user.tokens_made) last_news_at_ = cluster_.network.now();
+  if (user.background && !user.audit_pending && made.index >= user.tokens_made)
+    last_news_at_ = cluster_.network.now();
   user.tokens_made = std::max(user.tokens_made, made.index + 1);
   const std::vector<uint64_t>& checksums = cluster_.workload.samples()[user.sample].checksums;
   if (made.index < checksums.size() && made.hidden_checksum == checksums[made.index]) return;
