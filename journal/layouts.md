@@ -30,7 +30,8 @@ is that the hub no longer sees where a step is stuck, which [the standby](standb
 
 A row then goes to about three workers and waits for the slowest. Whole layers are the default for light models. The
 2 ms runs do not separate the two: both were still reading their first prompts, since a lane then had only two prompt
-passes in flight. It now has six, and was not measured there again.
+passes in flight. It now has six. With 2 ms injected on one machine with AVX2 only, whole layers then gave 9.0 and
+five shards 8.6.
 
 ## What batching and the overlap gain
 

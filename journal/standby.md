@@ -16,8 +16,8 @@ hears only from the last span, so it cannot see which worker is silent.
 | The standby holds a copy of each step, and runs it when the primary's mirror rows stop | Chosen |
 
 The mirror rows are already a heartbeat between exactly the right two nodes, and the copy of the step rides in a write
-that the previous span makes anyway. The hub is not involved, so a kill or a freeze of any length is covered in about
-2 ms. Moving a stream is swapping the two, which costs nothing.
+that the previous span makes anyway. The hub is not involved, so a kill or a freeze of any length is covered within a
+few milliseconds. Moving a stream is swapping the two, which costs nothing.
 
 The earlier design had the hub keep each span's recent inputs, and named prefixes by a hash in every step. Neither is
 needed. A stream's id fixes its tokens, so the id names the cache. Rings have room to step back, so any resend starts
