@@ -13,6 +13,7 @@ void Figures::merge(const Figures& other) {
   gaps.merge(other.gaps);
   first_token_waits.merge(other.first_token_waits);
   slowest_rate = std::min(slowest_rate, other.slowest_rate);
+  for (const auto& [rate, time] : other.time_by_rate) time_by_rate[rate] += time;
   for (const auto& [cause, count] : other.failures) failures[cause] += count;
   for (const auto& [number, step] : other.timeline) {
     timeline[number].tokens += step.tokens;

@@ -38,6 +38,7 @@ struct Figures {
   Histogram gaps;
   Histogram first_token_waits;
   double slowest_rate = std::numeric_limits<double>::max();
+  std::map<uint32_t, Micros> time_by_rate;   // answers' measured time, by their whole tokens a second
   std::map<int64_t, TimelineStep> timeline;  // by run_time() / kTimelineStep
   std::vector<FaultFigures> faults;
 

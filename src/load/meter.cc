@@ -7,6 +7,7 @@ namespace {
 
 // An answer that the measured time only grazed has no meaningful rate.
 constexpr uint64_t kGapsForRate = 100;
+constexpr double kHighestRate = 1000;
 constexpr size_t kMaxFailureCauses = 20;
 
 }  // namespace
@@ -35,10 +36,11 @@ void Meter::on_answer_over(AnswerTiming& answer, Micros at, bool complete) {
       figures_.first_token_waits.add(at - answer.asked_at);
     }
   }
+  if (answer.measured_time == 0) return;
+  const double rate = static_cast<double>(answer.measured_gaps) / to_seconds(answer.measured_time);
+  figures_.time_by_rate[static_cast<uint32_t>(std::min(rate, kHighestRate))] += answer.measured_time;
   const bool whole = complete && answer.asked_at >= state_.measure_from;
-  if (answer.measured_time > 0 &&
-      (whole || answer.measured_gaps >= kGapsForRate || answer.measured_time >= kSecond)) {
-    const double rate = static_cast<double>(answer.measured_gaps) / to_seconds(answer.measured_time);
+  if (whole || answer.measured_gaps >= kGapsForRate || answer.measured_time >= kSecond) {
     figures_.slowest_rate = std::min(figures_.slowest_rate, rate);
   }
 }

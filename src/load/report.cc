@@ -13,7 +13,7 @@ namespace moehub {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, buckets, count, sum, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimelineStep, tokens, gaps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultFigures, name, at, longest_pause, gaps, bystander_gaps)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Figures, begin, end, users, tokens, gaps, first_token_waits, slowest_rate,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Figures, begin, end, users, tokens, gaps, first_token_waits, slowest_rate, time_by_rate,
                                    timeline, faults, requests, completed, failed, refusals, resumes, failures,
                                    checked_answers, violations)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerFigures, layout, round_trips_per_token, round_trip_us, counters)
@@ -24,6 +24,7 @@ namespace {
 using nlohmann::json;
 
 constexpr int kReportVersion = 1;
+constexpr uint32_t kReadingPace = 25;
 
 double to_ms(Micros duration) { return static_cast<double>(duration) / kMillisecond; }
 double p99_ms(const Histogram& histogram) { return to_ms(histogram.quantile(0.99)); }
@@ -33,6 +34,13 @@ double rate(uint64_t count, Micros time) {
 double total_rate(const Figures& figures) { return rate(figures.tokens, figures.end - figures.begin); }
 double mean_rate(const Figures& figures) { return rate(figures.gaps.count, figures.gaps.sum); }
 double slowest_rate(const Figures& figures) { return std::min(figures.slowest_rate, mean_rate(figures)); }
+
+// The mean number of answers under way at that many tokens a second or more.
+double streams_at(const Figures& figures, uint32_t pace) {
+  Micros total = 0;
+  for (const auto& [rate, time] : figures.time_by_rate) total += rate >= pace ? time : 0;
+  return rate(total, figures.end - figures.begin) / kSecond;
+}
 
 json spread_ms(const Histogram& histogram) {
   return {{"p50", to_ms(histogram.quantile(0.5))},
@@ -127,6 +135,7 @@ std::string report_table(const BenchReport& report) {
   row("Longest pause", "{:.1f} ms", to_ms(figures.gaps.max));
   row("Time to first token", "{}", spread_text(figures.first_token_waits));
   row("Rate of a stream", "mean {:.1f} tokens/s, slowest {:.1f}", mean_rate(figures), slowest_rate(figures));
+  row("Streams held", "{:.0f}, of which {:.0f} at {} tokens/s or more", streams_at(figures, 0), streams_at(figures, kReadingPace), kReadingPace);
   row("Total rate", "{:.0f} tokens/s", total_rate(figures));
   row("Requests", "{} made, {} complete, {} failed, {} refusals, {} resumes", figures.requests,
       figures.completed, figures.failed, figures.refusals, figures.resumes);
@@ -163,6 +172,8 @@ std::string report_json(const BenchReport& report) {
               {"tokens", figures.tokens},
               {"tokens_per_second", total_rate(figures)},
               {"stream_rate", {{"mean", mean_rate(figures)}, {"slowest", slowest_rate(figures)}}},
+              {"streams", streams_at(figures, 0)},
+              {"streams_at_25", streams_at(figures, kReadingPace)},
               {"gap_ms", spread_ms(figures.gaps)},
               {"longest_pause_ms", to_ms(figures.gaps.max)},
               {"first_token_ms", spread_ms(figures.first_token_waits)},

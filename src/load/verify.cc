@@ -1,6 +1,7 @@
 #include "load/verify.h"
 
 #include <algorithm>
+#include <random>
 #include <set>
 
 #include <fmt/format.h>
@@ -54,6 +55,8 @@ Result<Verdict> verify_history(const History& history, const std::optional<Model
     for (uint32_t i = 0; i < received.size(); ++i) {
       if (received[i].length > 0 || received[i].complete) chosen.push_back(i);
     }
+    // A history is in order of ending, and its first answers ended before any fault.
+    std::ranges::shuffle(chosen, std::mt19937_64(history.exchanges.size()));
     std::ranges::stable_partition(chosen, [&](uint32_t i) { return received[i].complete; });
     chosen.resize(std::min(chosen.size(), limit));
     const ReferenceModel reference(*model->weights);
