@@ -62,7 +62,11 @@ bool ClientReader::on_delivered(const Delivered& delivered, Micros now) {
   if (!opened() || delivered.first_index != tokens_.size() || !std::ranges::all_of(delivered.tokens, known)) {
     return false;
   }
-  if (tokens_.empty() && !delivered.tokens.empty()) {
+  if (delivered.tokens.empty()) {
+    send_comment(": computing\n\n", now);
+    return true;
+  }
+  if (tokens_.empty()) {
     front_.metrics.add_waiting(-1);
     front_.metrics.add_running(1);
   }
@@ -160,8 +164,12 @@ void ClientReader::append_end(std::string& out) {
 }
 
 void ClientReader::send_comment_if_quiet_since(Micros since, Micros now) {
-  if (!began_ || last_write_at_ > since || reading_.exchange->backed_up()) return;
-  reading_.exchange->write(": waiting\n\n", false);
+  if (last_write_at_ <= since) send_comment(": waiting\n\n", now);
+}
+
+void ClientReader::send_comment(std::string_view comment, Micros now) {
+  if (!began_ || reading_.exchange->backed_up()) return;
+  reading_.exchange->write(comment, false);
   last_write_at_ = now;
 }
 

@@ -63,6 +63,7 @@ class ClientReader {
 
  private:
   Progress advance_events(Micros now, std::string& out);
+  void send_comment(std::string_view comment, Micros now);
   void append_end(std::string& out);
   Progress refuse_request(const ApiError& error);
   Progress respond(std::string body);

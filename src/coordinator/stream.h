@@ -34,6 +34,7 @@ struct Reader {
   std::optional<Request> unsaved;  // until admitted
   uint32_t delivered = 0;
   Micros progress_at = 0;
+  Micros untold_progress = 0;  // the time in which rows were computed since it last heard of that
 };
 
 // This coordinator's own computing of a stream.

@@ -66,9 +66,7 @@ void StreamService::on_driving_message(const Envelope& envelope) {
     Stream* stream = find_opened(rows.id);
     if (stream == nullptr || rows.end <= stream->rows_computed) return;
     stream->rows_computed = rows.end;
-    for (Reader* reader : stream->readers) {
-      if (reader->stage == Reader::Stage::kReading) reader->progress_at = clock_.now();
-    }
+    for (Reader* reader : stream->readers) note_rows_computed(*reader);
   });
   envelope.handle<Superseded>([&](const Superseded& superseded) {
     if (Stream* stream = find_opened(superseded.id)) {
@@ -157,6 +155,15 @@ void StreamService::deliver(Reader& reader, const RecordView& record) {
   transport_.send(reader.key.lane, delivered_);
   reader.delivered = record.saved.size();
   reader.progress_at = clock_.now();
+}
+
+void StreamService::note_rows_computed(Reader& reader) {
+  if (reader.stage != Reader::Stage::kReading) return;
+  const Micros now = clock_.now();
+  reader.untold_progress += now - std::exchange(reader.progress_at, now);
+  if (reader.untold_progress < options_.settings.keep_alive / 2) return;
+  reader.untold_progress = 0;
+  transport_.send(reader.key.lane, Delivered{reader.key.reader, reader.delivered});
 }
 
 void StreamService::review(Stream& stream) {

@@ -55,6 +55,7 @@ class StreamService final : public Actor, private RecordListener {
   // Open streams.
   void on_changed(const StreamId& id) override;
   void on_driving_message(const Envelope& envelope);
+  void note_rows_computed(Reader& reader);
   void deliver(Reader& reader, const RecordView& record);
   void review(Stream& stream);
   void review_soon(Stream& stream) { schedule(stream, clock_.now()); }

@@ -54,6 +54,7 @@ std::optional<StreamEvent> scan_event(std::string_view& text) {
     const std::string_view line = text.substr(0, end);
     text.remove_prefix(end + 1);
     if (line.starts_with(kPrefix)) return parse_data(line.substr(kPrefix.size()));
+    if (line.starts_with(": computing")) return StreamEvent{.kind = StreamEvent::Kind::kComputing};
   }
   return std::nullopt;
 }

@@ -27,7 +27,7 @@ enum class Outcome : uint8_t {
   kEnded,     // the stream's saved ending, in Exchange::finish
   kRefused,   // an explicit error that is not the stream's ending: 429, 503, or `resumable: true`
   kNotFound,  // "expired or unknown"
-  kSilent,    // a live node sent neither a token nor an error for too long, or ended cleanly with no ending
+  kSilent,    // a live node showed neither progress nor an error for too long, or ended with no ending
 };
 
 struct ReceivedToken {

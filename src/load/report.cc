@@ -13,9 +13,10 @@ namespace moehub {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, buckets, count, sum, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimelineStep, tokens, gaps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultFigures, name, at, longest_pause, gaps, bystander_gaps)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Figures, begin, end, users, tokens, gaps, first_token_waits, slowest_rate, time_by_rate,
-                                   timeline, faults, requests, completed, failed, refusals, resumes, failures,
-                                   checked_answers, violations)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Figures, begin, end, users, tokens, gaps, first_token_waits,
+                                                slowest_rate, time_by_rate, timeline, faults, requests,
+                                                completed, failed, refusals, resumes, failures,
+                                                checked_answers, violations)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerFigures, layout, round_trips_per_token, round_trip_us, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BenchReport, model_id, figures, server, generator_cores)
 
@@ -135,7 +136,8 @@ std::string report_table(const BenchReport& report) {
   row("Longest pause", "{:.1f} ms", to_ms(figures.gaps.max));
   row("Time to first token", "{}", spread_text(figures.first_token_waits));
   row("Rate of a stream", "mean {:.1f} tokens/s, slowest {:.1f}", mean_rate(figures), slowest_rate(figures));
-  row("Streams held", "{:.0f}, of which {:.0f} at {} tokens/s or more", streams_at(figures, 0), streams_at(figures, kReadingPace), kReadingPace);
+  row("Streams held", "{:.0f}, of which {:.0f} at {} tokens/s or more", streams_at(figures, 0),
+      streams_at(figures, kReadingPace), kReadingPace);
   row("Total rate", "{:.0f} tokens/s", total_rate(figures));
   row("Requests", "{} made, {} complete, {} failed, {} refusals, {} resumes", figures.requests,
       figures.completed, figures.failed, figures.refusals, figures.resumes);

@@ -201,6 +201,10 @@ asio::awaitable<void> StreamClient::read_events(Transcript& transcript, Exchange
 bool StreamClient::take_events(Transcript& transcript, Exchange& record) {
   std::string_view unread = connection_.body();
   while (const std::optional<StreamEvent> event = scan_event(unread)) {
+    if (event->kind == StreamEvent::Kind::kComputing) {
+      note_computing();
+      continue;
+    }
     if (event->finish != Finish::kNone) record.finish = event->finish;
     if (event->kind == StreamEvent::Kind::kChunk) {
       const uint32_t due = record.from + record.tokens.size();
@@ -263,7 +267,7 @@ asio::awaitable<void> StreamClient::cancel(Transcript& transcript) {
 }
 
 void StreamClient::note_failed_connection(Exchange& record) {
-  const Micros heard_at = std::max(record.started, progress_at_);
+  const Micros heard_at = std::max({record.started, progress_at_, computing_at_});
   problem_ = fmt::format("{}: {}", loop_.target().endpoints[timing_.endpoint].url, connection_.problem());
   if (connection_.failure() == ClientConnection::Failure::kBroken) {
     record.outcome = Outcome::kBroken;
@@ -271,6 +275,7 @@ void StreamClient::note_failed_connection(Exchange& record) {
   } else if (connection_.failure() == ClientConnection::Failure::kDeadline &&
              run_time() - heard_at >= options_.silence_limit) {
     record.outcome = Outcome::kSilent;
+    problem_ += ": the coordinator was silent";
     hopeless_ = true;
   }
 }
@@ -279,6 +284,13 @@ void StreamClient::note_progress(Micros at) {
   progress_at_ = at;
   fruitless_tries_ = 0;
   connection_.set_deadline(at + std::min(options_.patience, options_.silence_limit));
+}
+
+// It is no token, so a server that says this for ever still runs out of the client's patience.
+void StreamClient::note_computing() {
+  computing_at_ = connection_.last_read_at();
+  connection_.set_deadline(
+      std::min(progress_at_ + options_.patience, computing_at_ + options_.silence_limit));
 }
 
 void StreamClient::note_heard() {

@@ -44,6 +44,7 @@ class StreamClient {
   void take_token(Transcript& transcript, Exchange& record, uint32_t index, Token token);
   void note_failed_connection(Exchange& record);
   void note_progress(Micros at);
+  void note_computing();
   void note_heard();
 
   ClientLoop& loop_;
@@ -59,6 +60,7 @@ class StreamClient {
   AnswerTiming timing_;
   Mishap mishap_ = Mishap::kNone;  // still to come
   Micros progress_at_ = 0;
+  Micros computing_at_ = 0;  // when the server last said that the prompt had got further
   Micros retry_after_ = 0;
   uint32_t fruitless_tries_ = 0;
   std::string problem_;  // the latest

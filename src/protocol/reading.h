@@ -59,7 +59,8 @@ struct Opened {
 };
 
 // Saved on a majority; in order and without gaps. The batch with a complete answer's last token has `finish`
-// set (kStop or kLength), and Ended follows.
+// set (kStop or kLength), and Ended follows. A batch with no tokens says that a long prompt or replay has
+// just got further than ever before.
 struct Delivered {
   static constexpr MessageKind kKind = 0x0406;
   ReaderId reader = 0;

@@ -1,9 +1,11 @@
 """`moehub bench` and `moehub check` report what happened, also when it is bad."""
 
+import contextlib
 import json
 import subprocess
 import sys
 import threading
+import time
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -51,6 +53,43 @@ def test_bench_fails_on_a_server_that_lies(tmp_path, indexes, ending, rule):
         server.shutdown()
     assert done.returncode == 1
     assert f"{rule}: stream" in done.stderr
+
+
+class SlowServer(LyingServer):
+    """Sends the server's `comments`, ten a second, before a whole answer."""
+
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        comments = [f": {comment}\n\n" for comment in self.server.comments]
+        self.send_response(200)
+        self.send_header("X-Stream-Id", uuid.uuid4().hex)
+        self.send_header("Content-Length", str(len("".join(comments) + ENDING)))
+        self.end_headers()
+        with contextlib.suppress(ConnectionError):
+            for text in [*comments, ENDING]:
+                self.wfile.write(text.encode())
+                time.sleep(0.1)
+
+
+@pytest.mark.parametrize(
+    ("comments", "patience", "completed", "silences"),
+    [
+        (["computing"] * 40, 120, 1, 0),
+        (["waiting"] * 100, 120, 0, 1),
+        (["computing"] * 5 + ["waiting"] * 100, 120, 0, 1),
+        (["computing"] * 100, 3, 0, 0),
+    ],
+)
+def test_only_a_prompt_that_gets_further_is_no_silence(comments, patience, completed, silences):
+    with ThreadingHTTPServer(("127.0.0.1", 0), SlowServer) as server:
+        server.comments = comments
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        limits = ["--silence-limit", 2, "--patience", patience, "--frozen-after", 60]
+        target = ["--url", f"http://127.0.0.1:{server.server_port}", "--requests", 1, "--max-tokens", 3]
+        report = json.loads(moehub("bench", *target, *limits, "--json", check=False).stdout)
+        server.shutdown()
+    assert (report["completed"], report["failed"]) == (completed, 1 - completed)
+    assert sum("silent" in cause for cause in report["failures"]) == silences
 
 
 def test_streams_that_fail_are_counted(start_cluster):

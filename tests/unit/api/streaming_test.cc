@@ -124,6 +124,12 @@ TEST_F(StreamingTest, WritesNothingToAStalledClientAndLosesNothing) {
   EXPECT_GT(client->writes, 10) << "a replay must yield to other streams";
 }
 
+TEST_F(StreamingTest, SaysWhenALongPromptGetsFurther) {
+  const ClientPtr client = ask("completions");
+  reply(Delivered{accept().reader});
+  EXPECT_EQ(client->response.body, ": computing\n\n");
+}
+
 TEST_F(StreamingTest, CommentsEveryTenSecondsOfPauseAndDetachesAClientThatLeaves) {
   const ClientPtr client = ask("completions");
   const Submit submit = accept();

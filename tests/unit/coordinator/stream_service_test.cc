@@ -224,6 +224,8 @@ TEST_F(StreamServiceTest, ALongPromptIsNoStallUnlessItKeepsStartingOver) {
   compute_rows_up_to(4);
   EXPECT_THAT(first.refusals(), IsEmpty());
   compute_rows_up_to(3);
+  EXPECT_EQ(first.mail.all<Delivered>().size(), 4) << "the reader hears of new rows, and only of those";
+  EXPECT_THAT(first.tokens(), IsEmpty());
   EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kStalled));
 }
 
