@@ -12,6 +12,8 @@ namespace {
 constexpr Micros kCostSmoothing = 64;
 // One stream at a time, so that the hubs, which cannot see each other, do not overshoot together.
 constexpr Micros kMoveInterval = 20 * kMillisecond;
+// For this many times the patience, a runner that has joined takes over standbys.
+constexpr Micros kNewcomerPatiences = 100;
 constexpr Micros kNegligibleUs = 100;
 
 bool contains(const std::vector<PartId>& parts, PartId part) {
@@ -37,8 +39,10 @@ void Router::on_roster(const Roster& roster) {
   const Lane lane =
       context_.layout.kind == LayoutKind::kPerLayer ? context_.transport.self().lane() : kControlLane;
   for (auto& [address, runner] : by_address_) {
+    if (std::exchange(runner.in_roster, false)) continue;
     // Coming back into the roster outweighs a link that broke before.
-    if (!std::exchange(runner.in_roster, false)) runner.down_until = 0;
+    runner.down_until = 0;
+    runner.holder.parts.clear();
   }
   for (auto& candidates : staying_) candidates.clear();
   runners_.clear();
@@ -52,6 +56,7 @@ void Router::on_roster(const Roster& roster) {
     }
     if (!runs_a_span) continue;
     Runner& runner = by_address_[address];
+    if (runner.holder.parts != holder.parts) runner.joined_at = context_.clock.now();
     runner.holder = holder;
     runner.in_roster = true;
     runner.times.node = holder.node;
@@ -143,6 +148,10 @@ bool Router::revise(Route& route, Micros now, std::vector<Address>& dropped) {
     if (!is_staying(revised.standby, span, now)) {
       if (revised.standby) dropped.push_back(revised.standby);
       revised = {revised.primary, best(span, staying_[span], revised.primary, now)};
+    } else if (const Address newcomer = newcomer_for(revised, span, now)) {
+      MOEHUB_PROBE("engine.standby_moved");
+      dropped.push_back(revised.standby);
+      revised = {revised.primary, newcomer};
     }
     if (revised.primary == hop.primary && revised.standby == hop.standby) continue;
     count(hop, -1);
@@ -167,6 +176,28 @@ bool Router::should_swap(const Hop& hop, PartId span, Micros now) {
     return false;
   primary.next_move_at = now + std::max(kMoveInterval, 8 * primary.cost_us);
   return true;
+}
+
+// A swap needs a mirror, so a spare or a restarted worker would otherwise get only new streams. A stream has
+// no mirror while the new one catches up, so they go one at a time, and only until the newcomer has most of
+// its share.
+Address Router::newcomer_for(const Hop& hop, PartId span, Micros now) {
+  if (!hop.mirrored) return {};
+  const auto copies = [](const Runner& runner) { return uint64_t{runner.primaries} + runner.standbys; };
+  for (const auto& [address, rank] : staying_[span]) {
+    if (address == hop.primary || address == hop.standby || hop.standby == context_.transport.self())
+      continue;
+    Runner& runner = by_address_.at(address);
+    if (now > runner.joined_at + kNewcomerPatiences * patience_us_ || now < runner.next_standby_at) continue;
+    const Runner& standby = by_address_.at(hop.standby);
+    if ((copies(runner) + 4) * 3 * standby.holder.speed >= copies(standby) * 2 * runner.holder.speed ||
+        runner.holder.machine == by_address_.at(hop.primary).holder.machine || is_gone(address, span, now)) {
+      continue;
+    }
+    runner.next_standby_at = now + patience_us_ / 10;
+    return address;
+  }
+  return {};
 }
 
 void Router::count(const Hop& hop, int change) {

@@ -55,6 +55,8 @@ class Router {
     Micros cost_us = 0;  // a moving mean of what a decoding step takes there
     Micros cost_seen_at = 0;
     Micros next_move_at = 0;
+    Micros joined_at = 0;  // when it last got another set of parts
+    Micros next_standby_at = 0;
     RunnerTimes times;
   };
 
@@ -63,6 +65,7 @@ class Router {
   bool is_slow(const Runner& runner, PartId span, Micros now) const;
   Address best(PartId span, const std::vector<Candidate>& candidates, Address primary, Micros now);
   bool should_swap(const Hop& hop, PartId span, Micros now);
+  Address newcomer_for(const Hop& hop, PartId span, Micros now);
   void count(const Hop& hop, int change);
 
   EngineContext context_;
