@@ -1,6 +1,7 @@
 #include "api/shapes/bodies.h"
 
 #include <array>
+#include <regex>
 
 #include <fmt/core.h>
 #include <openssl/rand.h>
@@ -115,9 +116,9 @@ Parsed<std::string> parse_echoed(const json& body) {
   return echoed.dump();
 }
 
-// Fills in how the answer is to be delivered and worded.
-Parsed<> parse_delivery(const json& body, Shape shape, Micros wall, Submission& submission) {
-  Presentation presentation{.shape = shape, .created = submission.idempotent ? 0 : wall / kSecond};
+// Fills in how the answer is to be delivered, and returns how it is to be worded.
+Parsed<Presentation> parse_delivery(const json& body, Shape shape, Submission& submission) {
+  Presentation presentation{.shape = shape};
   const json* given_options = find_field(body, "stream_options");
   const json options = given_options != nullptr ? *given_options : json::object();
   if (!options.is_object()) return refuse_field("stream_options", "invalid_type", "must be an object");
@@ -137,8 +138,17 @@ Parsed<> parse_delivery(const json& body, Shape shape, Micros wall, Submission& 
   }
   return (shape == Shape::kResponse ? parse_echoed(body) : std::string()).map([&](std::string echoed) {
     presentation.echoed = std::move(echoed);
-    submission.request.presentation = presentation.encode();
+    return presentation;
   });
+}
+
+// The time in a version 7 UUID (RFC 9562), which is the same for every attempt; 0 for any other key.
+int64_t seconds_in_key(std::string_view key) {
+  static const std::regex kTimeOrderedUuid(
+      R"("?([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}"?)", std::regex::icase);
+  std::match_results<std::string_view::const_iterator> fields;
+  if (!std::regex_match(key.begin(), key.end(), fields, kTimeOrderedUuid)) return 0;
+  return std::stoll(fields.str(1) + fields.str(2), nullptr, 16) / 1000;
 }
 
 // Two words for the id and one for a seed. With a key they hash all that will be saved, so that racing
@@ -188,10 +198,13 @@ ApiResult<Submission> BodyParser::submission(Shape shape, const HttpRequest& req
   const std::string_view key = request.header("idempotency-key");
   Submission submission{.request = {std::move(parsed->generation), owner, options_.model_fingerprint},
                         .idempotent = !key.empty()};
-  if (const auto delivery = parse_delivery(*body, shape, wall, submission); !delivery) {
-    return tl::unexpected(bad_request(delivery.error()));
-  }
+  Parsed<Presentation> presentation = parse_delivery(*body, shape, submission);
+  if (!presentation) return tl::unexpected(bad_request(presentation.error()));
+  // The id leaves out the time, so that a retry finds a stream that version 0.1.0 saved.
+  submission.request.presentation = presentation->encode();
   const auto identity = draw_identity(key, submission.request, parsed->seed_given);
+  presentation->created = key.empty() ? wall / kSecond : seconds_in_key(key);
+  submission.request.presentation = presentation->encode();
   submission.id = {identity[0], identity[1]};
   if (!parsed->seed_given) submission.request.generation.sampling.seed = identity[2];
   return submission;

@@ -15,8 +15,8 @@ struct Presentation {
   bool final_usage = false;
   bool running_usage = false;
   std::string echoed;  // a JSON object: the request's fields that a Response object repeats
-  // Seconds since 1970, or 0 with an Idempotency-Key. Request::created_wall will not do: racing attempts
-  // stamp it differently, and it changes when their copies merge.
+  // Seconds since 1970. With an Idempotency-Key it is the key's own time, or 0. Request::created_wall will
+  // not do: racing attempts stamp it differently, and it changes when their copies merge.
   int64_t created = 0;
 
   std::string encode() const;

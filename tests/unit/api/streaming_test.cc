@@ -221,13 +221,19 @@ TEST_F(StreamingTest, ASnapshotIsUpToDateAndWaitsForAnEndingThatIsOnItsWay) {
 
 TEST_F(StreamingTest, ReplaysAlikeAfterRacingAttemptsHaveChangedTheRecordsTime) {
   for (const char* route : {"completions", "responses"}) {
-    for (const std::string key : {"", "key"}) {
+    const std::map<std::string, int64_t> created_by_key{
+        {"", lane_.wall() / kSecond},
+        {"key", 0},
+        {"017f22e2-79b0-4cc3-98c4-dc0c0c07398f", 0},
+        {"017F22E2-79B0-7CC3-98C4-DC0C0C07398F", 1'645'557'742},
+        {R"("017f22e2-79b0-7cc3-98c4-dc0c0c07398f")", 1'645'557'742}};
+    for (const auto& [key, seconds] : created_by_key) {
       const ClientPtr client = ask(route, json::object(), {{"idempotency-key", key}});
       Submit submit = accept();
       finish_with(submit.reader, tokens_, Finish::kLength);
       const json first = client->events().at(0);
       const json& created = first.contains("response") ? first["response"]["created_at"] : first["created"];
-      EXPECT_NEAR(created.get<double>(), key.empty() ? lane_.wall() / kSecond : 0, 1);
+      EXPECT_NEAR(created.get<double>(), seconds, 1);
 
       submit.request.created_wall += 5 * kSecond;
       const ClientPtr again = resume(submit, 0);
