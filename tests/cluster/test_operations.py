@@ -9,6 +9,7 @@ import subprocess
 import threading
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from harness import MOEHUB, PATIENCE, REPOSITORY, completion, free_port, moehub, wait_until
@@ -113,6 +114,25 @@ def test_a_worker_is_added_and_another_drained_without_an_error(start_cluster, l
         cluster.node("w0").kill()
         clients.progress()
         assert status(cluster)["coverage"]["complete"]
+
+
+def test_a_newcomer_serves_only_verified_weights(start_cluster):
+    cluster = start_cluster()
+    files = list(Path(cluster.model).rglob("*expert*.safetensors"))
+
+    def flip_a_byte_of_each():
+        for file in files:
+            data = file.read_bytes()
+            file.write_bytes(data[:-1] + bytes([data[-1] ^ 1]))
+
+    with Clients(cluster, may_resume=False) as clients:
+        flip_a_byte_of_each()
+        add_worker(cluster, "newcomer")
+        await_state(cluster, "newcomer", "failed")
+        clients.progress()
+        assert (entry(cluster, "newcomer")["parts"], entry(cluster, "newcomer")["streams"]) == ([], 0)
+        flip_a_byte_of_each()
+        wait_until(lambda: entry(cluster, "newcomer")["streams"] > 0, "the newcomer to serve")
 
 
 def test_a_drain_refuses_the_last_copy_and_the_majority(cluster):

@@ -1,10 +1,18 @@
 """Answers do not depend on the layout, the hardware or other clients, however those behave."""
 
+import re
 import socket
+import time
 from pathlib import Path
 
 import pytest
 from harness import completion, moehub, wait_until
+
+
+def readers(node):
+    """How many have had a token, and how many have not."""
+    counts = dict(re.findall(r"^vllm:num_requests_(\w+)\S* (\d+)", node.get("/metrics").text(), re.MULTILINE))
+    return int(counts["running"]), int(counts["waiting"])
 
 
 def assert_gives_reference_answers(cluster):
@@ -20,7 +28,7 @@ def test_every_layout_and_size_gives_the_reference(start_cluster, layout, worker
     assert assert_gives_reference_answers(cluster)["cluster"]["layout"] == layout
 
 
-@pytest.mark.parametrize("workers", [3, 14])
+@pytest.mark.parametrize("workers", [3, 7, 14, 15])
 def test_a_worker_with_half_the_memory_changes_nothing(start_cluster, workers):
     assert_gives_reference_answers(
         start_cluster(workers=workers, worker_memory="64MiB", set="w0.memory=32MiB")
@@ -70,13 +78,14 @@ def test_vanished_clients_free_compute_and_cache(start_cluster):
     decoding = [node.stream(body).read(1) for body in bodies[1:10]]
     others = [cluster.coordinators[i % 3].send_only(body) for i, body in enumerate(bodies[10:])]
     wait_until(lambda: node.status()["running_streams"] > 20, "streams to run")
+    wait_until(lambda: sum(readers(node)) > 60, "requests to queue")
     for connection in decoding + others:
         connection.close()
 
     def freed():
         status = node.status()
         held = sum(entry["streams"] for entry in status["nodes"] if entry["role"] == "worker")
-        return status["running_streams"] == status["waiting_streams"] == held == 0
+        return status["running_streams"] == status["waiting_streams"] == held == sum(readers(node)) == 0
 
     wait_until(freed, "compute and cache to be freed")
     returned = node.resume(decoding[0].stream_id).read(5)
@@ -88,14 +97,18 @@ def test_vanished_clients_free_compute_and_cache(start_cluster):
     assert node.resume(kept.stream_id).read().tokens == cluster.expected(background)
 
 
-def test_a_client_that_stops_reading_holds_up_nobody_and_loses_nothing(cluster):
+def test_a_client_that_stops_reading_holds_up_nobody_and_loses_nothing(start_cluster):
+    """The answer is larger than the sockets' buffers, and the stall outlasts a connection's timers."""
+    cluster = start_cluster(set=["request_timeout_s=2", "keep_alive_s=0.1", "reader_grace_s=0.2"])
     node = cluster.coordinators[0]
-    body = completion(1, max_tokens=8000)
+    usage = {"include_usage": True, "continuous_usage_stats": True}
+    body = completion(1, max_tokens=30_000, stream_options=usage)
     stalled = node.stream(body).read(1)
     stalled.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
     assert cluster.bench("--requests", 50, "--max-tokens", 200)["completed"] == 50
     expected = cluster.expected(body)
     assert node.resume(stalled.stream_id).read().tokens == expected
+    time.sleep(3)
     assert stalled.read().tokens == expected
 
 
@@ -121,15 +134,17 @@ def test_a_short_prompt_does_not_wait_for_one_near_the_context_limit(start_clust
 
 
 def test_a_flooding_key_is_refused_while_another_is_served(start_cluster):
-    cluster = start_cluster("--keys", rtt_ms=10, set=["max_running_streams=8", "max_queued_streams=4"])
+    """A refusal cannot come from waiting in the queue, and the flood never ends by itself."""
+    limits = ["max_running_streams=8", "max_queued_streams=4", "queue_timeout_s=3600"]
+    cluster = start_cluster("--keys", rtt_ms=10, set=limits)
     node = cluster.coordinators[0]
     flooder, other = (
         moehub("key", "add", "--file", cluster.dir / "keys.toml", name).stdout.strip() for name in "ab"
     )
     wait_until(lambda: node.get("/v1/models", key=other).status == 200, "the new keys")
-    flood = [node.send_only(completion(seed, max_tokens=300), key=flooder) for seed in range(12)]
-    wait_until(lambda: node.status()["running_streams"] >= 6, "the flood to run")
-    refused = wait_until(lambda: (r := node.stream(completion(50), key=flooder)).status != 200 and r)
+    flood = [node.send_only(completion(seed, max_tokens=30_000), key=flooder) for seed in range(12)]
+    wait_until(lambda: readers(node) == (8, 4), "the flood to fill the queue")
+    refused = node.stream(completion(50), key=flooder)
     assert refused.status == 429
     assert int(refused.headers["Retry-After"]) >= 1
     assert node.stream(completion(51), key=other).read().tokens == cluster.expected(completion(51))

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -132,6 +133,31 @@ def test_each_worker_loads_only_its_share(start_cluster):
         assert worker.private_bytes() < 1.25 * expert_bytes * 10 / 48
     for coordinator in cluster.coordinators:
         assert coordinator.private_bytes() < expert_bytes / 8
+
+
+@pytest.mark.parametrize("workers", [4, 15])
+def test_workers_load_their_own_parts_without_waiting_for_each_other(start_cluster, workers):
+    cluster = start_cluster(workers=workers, set="restore_after_s=3600")
+    cluster.wait_calm()
+
+    def loads_in(log):
+        return [tuple(map(int, load)) for load in re.findall(r"loaded part (\d+) \((\d+) of (\d+)\)", log)]
+
+    held = {worker.name: status_of(cluster, worker.name)["parts"] for worker in cluster.workers}
+    for name, parts in held.items():
+        assert 0 < len(parts) < len(cluster.coordinators[0].status()["parts"])
+        assert sorted(part for part, *_ in loads_in(log_of(cluster, name))) == parts
+
+    restarted, *others = cluster.workers
+    for other in others:
+        other.freeze()
+    restarted.restart()
+    count = len(held[restarted.name])
+    log = cluster.folder / f"{restarted.name}-restarted.log"
+    wait_until(lambda: len(loads_in(log.read_text())) >= count, "it to load alone")
+    loads = loads_in(log.read_text())
+    assert sorted(part for part, *_ in loads) == held[restarted.name]
+    assert [progress for _, *progress in loads] == [[done + 1, count] for done in range(count)]
 
 
 def cut_short(file):

@@ -144,10 +144,11 @@ TEST(Engine, StreamsLeaveASlowWorkerAndReturnWhenItRecovers) {
   for (NodeId peer = kWorker + 1; peer < kWorker + 6; ++peer)
     cluster.network.set_delay(kWorker, peer, {20'000, 0});
   cluster.network.run_for(500 * kMillisecond);
-  EXPECT_LT(steps_sent_during(200 * kMillisecond), healthy / 4);
+  // In every window, or the work would be flapping.
+  for (int window = 0; window < 5; ++window) EXPECT_LT(steps_sent_during(200 * kMillisecond), healthy / 4);
   cluster.network.set_delay({});
   cluster.network.run_for(1500 * kMillisecond);
-  EXPECT_GT(steps_sent_during(200 * kMillisecond), healthy / 4);
+  for (int window = 0; window < 3; ++window) EXPECT_GT(steps_sent_during(200 * kMillisecond), healthy / 4);
 }
 
 TEST(Engine, StreamsWaitForCacheRoomAndAllFinish) {
