@@ -1,6 +1,8 @@
 #include "groups/chooser.h"
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 #include <tuple>
 
 namespace moehub {
@@ -13,6 +15,9 @@ constexpr double kUsualCoordinatorAllowance = 1.25;
 constexpr double kUsualCoordinatorSlack = 8;
 // For each table; news is about two rounds old.
 constexpr double kPlacedFade = 0.6;
+// With fewer streams a group's rate shows the demand, not what it can do.
+constexpr uint32_t kBusyStreamsPerWorker = 16;
+constexpr double kLargestSpeedError = 1.5;
 
 uint64_t scramble(uint64_t value) {
   for (int round = 0; round < 2; ++round) value = (value ^ value >> 32) * 0x9e3779b97f4a7c15;
@@ -21,6 +26,30 @@ uint64_t scramble(uint64_t value) {
 
 bool is_open(const GroupNews& group) {
   return group.fresh() && group.serving && !group.full && group.speed > 0 && !group.coordinators.empty();
+}
+
+// Machines of one kind differ, and a lost worker costs more than its share. Busy groups are therefore weighed
+// by the tokens that they make, which leads to the same pace for every stream.
+std::vector<double> real_speeds(const std::vector<const GroupNews*>& groups) {
+  const auto is_busy = [](const GroupNews* group) {
+    return group->streams() >= kBusyStreamsPerWorker * group->workers;
+  };
+  double busy_tokens = 0;
+  double busy_speed = 0;
+  for (const GroupNews* group : groups) {
+    if (!is_busy(group)) continue;
+    busy_tokens += group->tokens_per_second;
+    busy_speed += group->speed;
+  }
+  std::vector<double> speeds;
+  for (const GroupNews* group : groups) {
+    const double stated = group->speed;
+    speeds.push_back(!is_busy(group) || busy_tokens == 0
+                         ? stated
+                         : std::clamp(group->tokens_per_second * busy_speed / busy_tokens,
+                                      stated / kLargestSpeedError, stated * kLargestSpeedError));
+  }
+  return speeds;
 }
 
 }  // namespace
@@ -36,7 +65,7 @@ uint32_t slot_of(uint64_t hash, uint32_t slots) {
 }
 
 Chooser::Chooser(GroupTable table, Address self, uint64_t seed)
-    : table_(std::move(table)), self_(self), random_(seed) {}
+    : table_(std::move(table)), self_(self), seed_(scramble(seed ^ scramble(self.bits))) {}
 
 void Chooser::update(GroupTable table) {
   table_ = std::move(table);
@@ -65,26 +94,33 @@ double Chooser::streams_of(const GroupNews& group) const {
   return streams;
 }
 
-std::optional<GroupId> Chooser::group_with_room(const std::vector<GroupId>& tried) {
+// Fixed for this lane. Its square is exponentially distributed, so over many lanes a group has the most room
+// for its distance with a chance in proportion to the square of its room.
+double Chooser::distance_to(GroupId group) const {
+  return std::sqrt(-std::log(std::ldexp(static_cast<double>(scramble(seed_ + group) >> 12) + 0.5, -52)));
+}
+
+std::optional<GroupId> Chooser::group_with_room(const std::vector<GroupId>& tried) const {
   std::vector<const GroupNews*> open;
   double streams = 1;  // the new one, which leaves some group below its share
-  double speed = 0;
   for (const GroupNews& group : table_.groups) {
     if (!is_open(group) || std::ranges::count(tried, group.group) > 0) continue;
     open.push_back(&group);
     streams += streams_of(group);
-    speed += group.speed;
   }
   if (open.empty()) return std::nullopt;
-  std::vector<double> room;
-  for (const GroupNews* group : open) {
-    const double share = streams * group->speed / speed;
-    if (group->group == table_.home && streams_of(*group) < share * kHomeAllowance + group->workers) {
+  const std::vector<double> speeds = real_speeds(open);
+  const double total_speed = std::reduce(speeds.begin(), speeds.end());
+  std::vector<double> appeal;
+  for (size_t i = 0; i < open.size(); ++i) {
+    const GroupNews& group = *open[i];
+    const double share = streams * speeds[i] / total_speed;
+    if (group.group == table_.home && streams_of(group) < share * kHomeAllowance + group.workers) {
       return table_.home;
     }
-    room.push_back(std::max(0.0, share - streams_of(*group)));
+    appeal.push_back((share - streams_of(group)) / distance_to(group.group));
   }
-  return open[std::discrete_distribution<size_t>(room.begin(), room.end())(random_)]->group;
+  return open[std::ranges::max_element(appeal) - appeal.begin()]->group;
 }
 
 NodeId Chooser::coordinator_in(GroupId group, const std::vector<NodeId>& tried,

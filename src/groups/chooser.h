@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <optional>
-#include <random>
 #include <unordered_map>
 #include <vector>
 
@@ -25,10 +24,10 @@ class Chooser {
 
   // Depends on nothing but the id and the cluster file's key_groups.
   GroupId group_for_key(const StreamId& id) const;
-  // Home while it is about as busy as the others. Otherwise a group below the mean, at random by how far
-  // below: every lane has the same old news, and they must not all pick the emptiest. Nothing if no group
-  // outside `tried` has room.
-  std::optional<GroupId> group_with_room(const std::vector<GroupId>& tried);
+  // Home while it is about as busy as the others. Otherwise a group below its share. Each lane favours a few
+  // of those: lanes with the same old news must not all pick the emptiest, and each group that a lane uses
+  // costs a link. Nothing if no group outside `tried` has room.
+  std::optional<GroupId> group_with_room(const std::vector<GroupId>& tried) const;
   // Keeps to one coordinator of each group, and so to one link, unless it is much busier than another. It
   // takes one that is `doubted`, or said not to serve, only as a last resort. 0 if all have been tried.
   NodeId coordinator_in(GroupId group, const std::vector<NodeId>& tried,
@@ -37,12 +36,13 @@ class Chooser {
   void count_placed(NodeId coordinator) { ++just_placed_[coordinator]; }
 
  private:
+  double distance_to(GroupId group) const;
   double streams_of(const GroupNews& group) const;
   double streams_of(const CoordinatorLoad& coordinator) const;
 
   GroupTable table_;
   const Address self_;
-  std::mt19937_64 random_;
+  const uint64_t seed_;
   std::unordered_map<NodeId, double> just_placed_;
 };
 

@@ -1,5 +1,9 @@
 #include "groups/chooser.h"
 
+#include <deque>
+#include <random>
+#include <set>
+
 #include <gtest/gtest.h>
 
 #include "many_groups.h"
@@ -45,6 +49,50 @@ TEST(Chooser, SpreadsABurstBySpeedWithoutAnyNews) {
   }
   for (const GroupId group : {0, 1, 2}) EXPECT_NEAR(by_group[group], 1000, 70);
   for (const uint32_t number : {9, 10, 11}) EXPECT_NEAR(by_coordinator[coordinator(number)], 660, 120);
+}
+
+TEST(Chooser, LeavesABusyGroupWhoseStreamsAreSlower) {
+  const auto choice = [](uint32_t streams_each, uint32_t tokens_at_home) {
+    std::vector groups{serving_group(0, streams_each), serving_group(1, streams_each)};
+    groups[0].tokens_per_second = tokens_at_home;
+    groups[1].tokens_per_second = 10'000;
+    return chooser_of(groups).group_with_room({});
+  };
+  EXPECT_EQ(choice(200, 9500), 0);
+  EXPECT_EQ(choice(200, 7000), 1);
+  EXPECT_EQ(choice(20, 3000), 0);
+}
+
+// The lanes of every second group get three times the requests. News comes once a round, and an answer lasts
+// 100.
+TEST(Chooser, ManyLanesLevelTheGroupsOverFewLinks) {
+  constexpr uint32_t kGroups = 60;
+  GroupTable news;
+  for (GroupId group = 0; group < kGroups; ++group) news.groups.push_back(serving_group(group));
+  std::vector<Chooser> lanes;
+  for (uint32_t lane = 0; lane < 3 * kGroups; ++lane)
+    lanes.emplace_back(news, Address::of(coordinator(lane), kFirstApiLane), lane);
+  std::deque<std::pair<uint32_t, GroupId>> running;
+  for (int round = 0; round < 200; ++round) {
+    const GroupTable old_news = news;
+    for (uint32_t lane = 0; lane < lanes.size(); ++lane) {
+      GroupTable table = old_news;
+      table.home = lane / 3;
+      lanes[lane].update(table);
+      for (uint32_t i = 0; i < (table.home % 2 == 0 ? 3 : 1); ++i) {
+        const GroupId group = lanes[lane].group_with_room({}).value_or(0);
+        lanes[lane].count_placed(coordinator(3 * group));
+        ++news.groups[group].coordinators[0].streams;
+        running.emplace_back(lane, group);
+        if (round < 100) continue;
+        --news.groups[running.front().second].coordinators[0].streams;
+        running.pop_front();
+      }
+    }
+  }
+  for (const GroupNews& group : news.groups) EXPECT_NEAR(group.streams(), 600, 90);
+  const std::set links(running.begin(), running.end());
+  EXPECT_LT(links.size(), 6 * lanes.size());
 }
 
 TEST(Chooser, PassesOverGroupsThatAreFullSilentBrokenOrTried) {
