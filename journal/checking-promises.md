@@ -50,3 +50,18 @@ commit faults were up to 0.4 s apart.
 | `mixed` | 300 | 380 s | 13,213 | 4.9 million | 73,337 | 9.9 s | 0, 0 |
 
 Reading everything again and checking it took two to three minutes more.
+
+## A long prompt is not silence
+
+The `never-silent` rule allowed 60 s without a token or an error. A healthy prompt can take longer, and from outside it
+looked the same as a dead one: both got only keep-alives.
+
+| Option | Why not, or why |
+|---|---|
+| Count keep-alives as life | Not built. The API lane sends them by itself, so a stuck control lane would pass |
+| A longer limit before the first token | Not built. It would pass real silence of that length |
+| Tell the client of progress (chosen) | The control lane already knew when a prompt got further than ever before, since that holds off its own stall error |
+
+It says so with an empty batch of tokens, at most every 5 s, and the client sees `: computing`. Only that comment
+restarts the 60 s. It does not restart the client's patience, so a server that says it for ever still fails the stream,
+and breaks `never-silent` when the stream is read again.

@@ -42,11 +42,41 @@ at about 310, and no news in between:
 | Rule | Most new streams in one group | Busiest group afterwards |
 |---|---|---|
 | The emptiest, counting the lane's own placements (a throwaway loop) | 540 | 840 |
-| Home if near the mean, else at random by the room below the mean (chosen) | 75 | 450 |
+| Home if near the mean, else at random by the room below the mean (first choice) | 75 | 450 |
 
 The admission limit is a poor meaning of "room": a group is slow long before 2,048 streams on each coordinator. The
 allowance at home keeps even traffic from being relayed at all. Its price showed in a test: 60 streams opened at once
 all stayed out of a newly added group with a quarter of the speed, since each of two lanes had seen only 30.
+
+### Few links
+
+A fresh draw for each stream links a busy lane to every group that has room, which breaks the rule that a node's
+connections do not grow with the cluster. Each lane now has a fixed random distance to each group, and takes the most
+room for the distance. In `ManyLanesLevelTheGroupsOverFewLinks` (60 groups with a mean of 600 streams, every second one
+called three times as often):
+
+| Rule | Other groups that a busy lane uses | Emptiest and busiest group |
+|---|---|---|
+| A fresh draw by room (78e873d) | 28.5 | 549, 633 |
+| Room over an exponential distance | 1.6 | 505, 633 |
+| Room over its square root (chosen) | 2.1 | 538, 633 |
+| Room over its fourth root | 4.6 | 558, 633 |
+
+I expected the plain exponential to do, since over many lanes it gives the same chances as the fresh draw. But with 90
+lanes some group is nobody's favourite, and that one stayed 16% short.
+
+### Unequal groups
+
+Equal shares suit only equal groups. Two groups of 12 workers ran `fernhollow` on one machine, one on 12 cores and the
+other on 8, with 700 users calling each, for answers of 200 tokens. One run of 7 s each:
+
+| Shares by | Streams in each | A stream's tokens/s: 5th, 25th, 95th percentile | Total |
+|---|---|---|---|
+| `speed` (78e873d) | 683, 699 | 34, 38, 71 | 70,900 |
+| Measured rate (chosen) | 791, 572 | 41, 46, 57 | 68,600 |
+
+The total gains nothing, because both groups were busy either way. What grows is the number of streams that can all be
+kept above a given pace. A group with few streams is still weighed by `speed`: its rate shows only the demand.
 
 ## Idempotency keys
 
