@@ -23,6 +23,7 @@ Condition assess_condition(const ReplicaHealth& records, const std::string& miss
           .has_majority = records.has_majority,
           .can_drive = can_drive,
           .broken = !records.store_error.empty() || records.clock_far_off,
+          .cut_off = !records.has_majority && !missing_coverage.empty(),
           .draining = draining};
 }
 

@@ -13,6 +13,7 @@ struct Condition {
   bool has_majority = false;
   bool can_drive = false;  // tokens can be computed and saved from here
   bool broken = false;     // its own disk or clock is at fault, so waiting here is pointless
+  bool cut_off = false;    // from its peers and from workers too, so the others are probably serving
   bool draining = false;
 
   // The cause lies with other nodes and may pass in a moment, so a new request is worth holding.

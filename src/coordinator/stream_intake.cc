@@ -17,7 +17,8 @@ void StreamService::on_submit(Address from, Submit& submit) {
   reader.idempotent = submit.idempotent;
   reader.up_to_date = submit.up_to_date && submit.idempotent;
   reader.unsaved = std::move(submit.request);
-  const bool starts_now = condition_.health.serving && admission_.has_room(reader.owner);
+  const bool starts_now =
+      condition_.health.serving && admission_.has_room(reader.owner) && replica_.has_room_for(reader.owner);
   // A retry of a request that was accepted is a resume, and is owed a place however full this node is.
   if (reader.idempotent && !starts_now && condition_.has_majority && !condition_.draining) {
     MOEHUB_PROBE("admission.looked_for_earlier_attempt");
@@ -49,6 +50,12 @@ void StreamService::admit_waiting() {
     const std::optional<ReaderKey> next = admission_.pop_next();
     if (!next) return;
     Reader& reader = readers_.at(*next);
+    if (!replica_.has_room_for(reader.owner)) {
+      MOEHUB_PROBE("admission.over_share_of_memory");
+      refuse(reader, Refusal::kOverloaded,
+             "this key has too many unfinished streams; read or cancel some of them");
+      continue;
+    }
     std::optional<Request> request = std::exchange(reader.unsaved, std::nullopt);
     MOEHUB_CHECK(request.has_value());
     Stream& stream = streams_.try_emplace(reader.stream, Stream{.id = reader.stream}).first->second;

@@ -28,7 +28,8 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
                 .retention = options_.settings.retention,
                 .open_timeout = kHoldTime,
                 .max_clock_skew = options_.settings.max_clock_skew,
-                .log_slots = options_.settings.token_log_commits},
+                .log_slots = options_.settings.token_log_commits,
+                .most_request_bytes = uint64_t{options_.settings.max_unfinished_mib} << 20},
                clock, transport, store, *this, seed),
       pace_limit_(options_.settings, clock_.now()),
       admission_(pace_limit_.streams(clock_.now()), options_.settings.max_queued_streams),
@@ -210,7 +211,7 @@ void StreamService::time_out(Reader& reader) {
   // While nobody else can do better, a pause serves a client that cannot resume better than an error does.
   const bool better_elsewhere = !condition_.can_drive && waited >= kHoldTime &&
                                 clock_.now() - could_drive_at_ >= kHoldTime &&
-                                driving_.fit_peer(reader.stream) != 0;
+                                (condition_.cut_off || driving_.fit_peer(reader.stream) != 0);
   if (drain_over() || condition_.broken || better_elsewhere) {
     MOEHUB_PROBE("readers.sent_elsewhere");
     return refuse(reader, Refusal::kUnavailable, condition_.health.reason);

@@ -19,6 +19,8 @@
   COUNT(min_free_disk_mib, 256, 0, 1'000'000'000)                                                      \
   /* Commits that the token log holds; a start reads them all. */                                      \
   COUNT(token_log_commits, 4096, 4, 1'000'000)                                                         \
+  /* Memory for the requests of unfinished streams; one key may hold half. */ \
+  COUNT(max_unfinished_mib, 2048, 1, 1'000'000) \
   /* HTTP, for each coordinator. */                                                                    \
   COUNT(max_body_kib, 2048, 1, 65'536)                                                                 \
   COUNT(max_connections, 16'384, 1, 1'000'000)                                                         \

@@ -46,7 +46,7 @@ struct RecordProgress {
   uint32_t saved = 0;               // tokens known to be on a majority
   uint64_t driver = 0;
   Stand stand;
-  Finish wanted = Finish::kNone;  // why stand.promised was called
+  Finish wanted = Finish::kNone;  // the ending called for; it stays until one is chosen
   RecordEnding value;             // of stand.accepted
   Finish ending = Finish::kNone;  // chosen, at tokens.size()
   Micros ended_wall = 0;

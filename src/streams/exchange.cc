@@ -18,7 +18,8 @@ constexpr Micros kBallotTime = 100 * kMillisecond;
 constexpr uint32_t kMostDoublings = 4;
 
 bool wants_ending(const Record& record) {
-  return record.sealed() || record.diverged || record.calling != Finish::kNone;
+  return record.sealed() || record.diverged || record.calling != Finish::kNone ||
+         record.progress.wanted != Finish::kNone;
 }
 
 bool needs_answers(const Record& record) {

@@ -243,6 +243,11 @@ void ReplicaGroup::become_current() {
   counter_when_current_ = standing_.write_counters[self_];
   standing_.disk = DiskState::kIntact;
   standing_.boots.clear();
+  // No peer's disk can pass for a new one from now on, even if its counter has not been heard yet.
+  for (Seat member = 0; member < size(); ++member) {
+    if (member != self_)
+      standing_.write_counters[member] = std::max<uint64_t>(standing_.write_counters[member], 1);
+  }
 }
 
 Trust ReplicaGroup::trust_for(const RecordOrigin& origin) const {
@@ -252,7 +257,8 @@ Trust ReplicaGroup::trust_for(const RecordOrigin& origin) const {
   if (!settled_) return Trust::kNone;
   // A repeated key makes a record that looks new, although this disk may have forgotten that it ended.
   if (origin.keyed && standing_.disk == DiskState::kBehind) return Trust::kNone;
-  if (boot == boot_) return Trust::kFull;
+  // Nor can it be told from a new one if the disk is an old copy that no peer within reach knows to be old.
+  if (boot == boot_ && counter_at_start_ == 0) return Trust::kFull;
   const bool kept = standing_.disk == DiskState::kIntact || std::ranges::count(standing_.boots, boot) > 0;
   return kept ? Trust::kSaves : Trust::kNone;
 }

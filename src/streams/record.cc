@@ -56,6 +56,7 @@ Growth Record::extend(const TokenRun& run, std::span<const Token> tokens) {
 
 Rewrite Record::merge(RecordCopy other) {
   const RecordProgress& theirs = other.progress;
+  const Finish own_ending = progress.ending;
   if (ended()) {
     if (theirs.saved <= length()) return Rewrite::kNothing;
     MOEHUB_PROBE("records.ending_overruled");
@@ -69,12 +70,20 @@ Rewrite Record::merge(RecordCopy other) {
   } else if (theirs.tokens.size() < progress.saved) {
     // Saved tokens win. Rewriting lists this copy again, so that the other member finds out.
     MOEHUB_PROBE("records.short_ending_refused");
+    call_again_for(theirs.ending);
     return Rewrite::kProgress;
   }
   replace_tokens(theirs);
   progress = std::move(other.progress);
   origin = std::move(other.origin);
+  call_again_for(own_ending);
   return Rewrite::kAll;
+}
+
+void Record::call_again_for(Finish overruled) {
+  if (ended() || overruled < Finish::kCancelled) return;
+  progress.wanted = overruled;
+  diverged |= overruled == Finish::kDiverged;
 }
 
 bool Record::merge_origin(const RecordOrigin& other) {

@@ -49,6 +49,8 @@ struct Record {
   Growth extend(const TokenRun& run, std::span<const Token> tokens);
   // Takes whatever `other` has that this lacks.
   Rewrite merge(RecordCopy other);
+  // An ending that saved tokens have passed is voted on anew, at a greater length.
+  void call_again_for(Finish overruled);
   void end(RecordEnding ending, Micros wall);
   // Appends the tokens from `first` on.
   void add_run_to(TokenRuns& runs, uint32_t first) const;

@@ -18,16 +18,18 @@ constexpr size_t kExpectedRecords = 8192;
 }  // namespace
 
 RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, Observer& observer,
-                         Micros retention, uint32_t log_slots)
+                         const ReplicaOptions& options)
     : group_(group),
       store_(store),
       clock_(clock),
       observer_(observer),
-      retention_(retention),
-      committer_(records_, group, store, clock, log_slots, [this](Record& record, const DiskReport& report) {
-        observer_.on_record_durable(record, report);
-        if (record.ended() || record.dropped) release(record);
-      }) {
+      retention_(options.retention),
+      committer_(records_, group, store, clock, options.log_slots,
+                 [this](Record& record, const DiskReport& report) {
+                   observer_.on_record_durable(record, report);
+                   if (record.ended() || record.dropped) release(record);
+                 }),
+      budget_(options.most_request_bytes) {
   records_.reserve(kExpectedRecords);
   recover(store, [this](Result<Recovered> recovered) {
     const Result<> started = recovered.and_then([this](const Recovered& found) {
@@ -59,7 +61,7 @@ Micros RecordTable::poll() {
     const Record* record = find(id);
     if (record != nullptr && (record->ended() || record->dropped) && record->watch == WatchState::kNone &&
         Committer::is_clean(*record)) {
-      request_bytes_ -= bytes_of(record->origin.request);
+      budget_.remove(record->origin.request);
       records_.erase(id);
     }
   }
@@ -92,7 +94,7 @@ bool RecordTable::is_expired(const Record& record) const {
 Record& RecordTable::insert(Record record) {
   record.written = record.length();
   record.active_at = clock_.now();
-  request_bytes_ += bytes_of(record.origin.request);
+  budget_.add(record.origin.request);
   const StreamId id = record.id;
   return records_.emplace(id, std::move(record)).first->second;
 }
@@ -130,17 +132,22 @@ void RecordTable::absorb(RecordCopy copy) {
   } else {
     // What cannot be written would pile up in memory.
     if (!error().empty()) return;
+    Finish overruled = Finish::kNone;
     if (ended != nullptr) {
       if (supersedes(copy, ended->entry)) {
         MOEHUB_PROBE("records.id_reused");
       } else if (!ended->entry.tombstone && progress.saved > ended->entry.length) {
         MOEHUB_PROBE("records.ending_overruled");
+        // The index has no reason, but only an ending that cut the answer short can be passed.
+        overruled =
+            ended->entry.ended_wall < ended->entry.deadline_wall ? Finish::kCancelled : Finish::kDeadline;
       } else {
         if (ended->entry.tombstone && progress.ending == Finish::kNone) list_tombstone_again(id);
         return;
       }
     }
     record = &insert(Record(std::move(copy)));
+    record->call_again_for(overruled);
   }
   if (rewrite != Rewrite::kNothing) {
     if (ended != nullptr) unindex(id);

@@ -8,6 +8,8 @@
 #include "streams/committer.h"
 #include "streams/ended_index.h"
 #include "streams/recovery.h"
+#include "streams/replica.h"
+#include "streams/request_budget.h"
 
 namespace moehub {
 
@@ -25,8 +27,8 @@ class RecordTable {
 
   using CopiesDone = std::function<void(Result<std::vector<RecordCopy>>)>;
 
-  RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, Observer& observer, Micros retention,
-              uint32_t log_slots);
+  RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, Observer& observer,
+              const ReplicaOptions& options);
 
   // The disk has been read and the group started.
   bool ready() const { return ready_; }
@@ -41,7 +43,7 @@ class RecordTable {
   // Null if there is none, or it has expired.
   const EndedEntry* find_ended(const StreamId& id);
   // Of the records in memory.
-  uint64_t request_bytes() const { return request_bytes_; }
+  const RequestBudget& budget() const { return budget_; }
   size_t ended_count() const { return ended_.size(); }
   bool is_expired(const Record& record) const;
 
@@ -89,10 +91,10 @@ class RecordTable {
   Records records_;
   EndedIndex ended_;
   Committer committer_;
+  RequestBudget budget_;
   std::vector<StreamId> releasing_;
   std::set<StreamId> loading_;
   uint64_t changes_ = 0;
-  uint64_t request_bytes_ = 0;
   bool ready_ = false;
   std::string start_error_;
   Micros majority_wall_ = 0;

@@ -12,8 +12,6 @@ namespace moehub {
 namespace {
 
 constexpr Micros kOpenRetry = 40 * kMillisecond;
-// Their summaries must fit in one message.
-constexpr size_t kMostUnfinished = 200'000;
 
 }  // namespace
 
@@ -23,14 +21,13 @@ class Replica::Parts final : private RecordTable::Observer {
   Parts(const ReplicaOptions& options, const Clock& clock, Transport& transport, Store& store,
         RecordListener& listener, uint64_t seed)
       : group(options.members, options.max_clock_skew, clock, transport, seed),
-        table(group, store, clock, *this, options.retention, options.log_slots),
+        table(group, store, clock, *this, options),
         repair(group, table, clock),
         exchange(group, table, repair, clock),
         clock_(clock),
         store_(store),
         listener_(listener),
-        open_timeout_(options.open_timeout),
-        most_request_bytes_(options.most_request_bytes) {}
+        open_timeout_(options.open_timeout) {}
 
   void watch(const StreamId& id, std::optional<RecordOrigin> to_create) {
     Record* record = table.find(id);
@@ -58,10 +55,6 @@ class Replica::Parts final : private RecordTable::Observer {
     Record* record = table.find(id);
     if (record == nullptr || record->watch != WatchState::kOpened) return nullptr;
     return record->ended() || record->dropped ? nullptr : record;
-  }
-
-  bool is_memory_full() const {
-    return table.in_memory().size() >= kMostUnfinished || table.request_bytes() >= most_request_bytes_;
   }
 
   RecordView view_of(const Record& record) const {
@@ -194,7 +187,7 @@ class Replica::Parts final : private RecordTable::Observer {
       expired->watch = WatchState::kNone;
       return table.release(*expired);
     }
-    if (!group.has_majority() || is_memory_full()) return;
+    if (!group.has_majority() || !table.budget().has_room_for(opening.to_create->request.owner)) return;
     opening.to_create->boots = group.boots();
     table.absorb({id, *opening.to_create});
     const Record* record = table.find(id);
@@ -224,7 +217,6 @@ class Replica::Parts final : private RecordTable::Observer {
   Store& store_;
   RecordListener& listener_;
   const Micros open_timeout_;
-  const uint64_t most_request_bytes_;
   std::map<StreamId, Opening> openings_;
   Micros advance_at_ = kNever;
   uint32_t questions_ = 0;
@@ -286,6 +278,8 @@ void Replica::for_each_unfinished(const std::function<void(const RecordView&)>& 
   }
 }
 
+bool Replica::has_room_for(OwnerId owner) const { return parts_->table.budget().has_room_for(owner); }
+
 Micros Replica::wall() const { return parts_->group.wall(); }
 
 bool Replica::has_passed(Micros wall_time) const {
@@ -306,7 +300,7 @@ ReplicaHealth Replica::health() const {
                        .current = group.current_on_disk(),
                        .disk_suspect = table.ready() && group.disk() != DiskState::kIntact,
                        .disk_low = group.disk_low(),
-                       .memory_full = parts_->is_memory_full(),
+                       .memory_full = table.budget().is_full(),
                        .clock_far_off = group.clock_far_off(),
                        .store_error = table.error(),
                        .records_in_memory = table.in_memory().size(),

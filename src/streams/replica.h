@@ -127,6 +127,9 @@ class Replica : public Actor {
   // Linear in their number, so call it on a timer. `visit` may call only const methods.
   void for_each_unfinished(const std::function<void(const RecordView&)>& visit) const;
 
+  // Whether the owner's unfinished requests are within its share of memory. Otherwise create() waits.
+  bool has_room_for(OwnerId owner) const;
+
   // The group's median wall clock, for stamping requests.
   Micros wall() const;
   // Whether a majority's clocks have reached this time: the test for a deadline.

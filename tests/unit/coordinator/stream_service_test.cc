@@ -125,6 +125,7 @@ struct StreamServiceTest : testing::Test {
     options.settings.max_queued_streams = 1;
     options.settings.drain_time = 3 * kSecond;
     options.settings.deadline = 200 * kSecond;
+    options.settings.max_unfinished_mib = 1;
     return options;
   }
 
@@ -368,6 +369,28 @@ TEST_F(StreamServiceTest, SendsReadersToAPeerThatCanReachTheWorkers) {
   first.missing_coverage = "no holder";
   network.run_for(4 * kSecond);
   EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kUnavailable));
+}
+
+TEST_F(StreamServiceTest, SendsReadersAwayWhenItCanReachNeitherPeersNorWorkers) {
+  begin_stream();
+  network.isolate(1);
+  first.missing_coverage = "no holder";
+  network.run_for(4 * kSecond);
+  EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kUnavailable));
+}
+
+TEST_F(StreamServiceTest, AKeyThatHoldsItsShareOfMemoryBlocksOnlyItsOwnNewStreams) {
+  Request large{{.prompt = {1}, .max_tokens = kLength}, kOwner};
+  large.presentation.assign(700'000, 'x');
+  first.ask(Submit{1, kStream, large, true});
+  network.run_for(kSecond);
+  second.ask(Submit{1, {3, 4}, large});
+  second.ask(Submit{2, kStream, large, true});
+  second.ask(Submit{3, {5, 6}, {large.generation, kOwner + 1}});
+  network.run_for(100 * kMillisecond);
+  EXPECT_THAT(second.refusals(), ElementsAre(Refusal::kOverloaded));
+  EXPECT_EQ(second.mail.all<Refused>().at(0).reader, 1);
+  EXPECT_EQ(second.mail.count<Opened>(), 2);
 }
 
 TEST_F(StreamServiceTest, WhenFullRefusesNewStreamsButNotARetry) {

@@ -83,23 +83,101 @@ TEST_F(CatchUp, APeerNoticesARolledBackDisk) {
   EXPECT_EQ(open(c_), OpenFailure::kUnavailable);
 }
 
-TEST_F(CatchUp, SavedTokensWinOverACancelThatARollbackHid) {
-  create(a_);
+// A cancels with B while C is away. Then A is away, and B's disk is put back to a copy from before the
+// cancel.
+class HiddenCancel : public CatchUp {
+ protected:
+  void run_past_the_cancel() {
+    create(a_);
+    wait();
+    const auto old_disk = b_.disk.contents;
+    c_.crash();
+    cancel(a_);
+    ASSERT_EQ(ending(a_), Finish::kCancelled);
+    a_->close(kId);
+    network_.isolate(a_.node);
+    restart(b_, old_disk);
+    c_.start();
+    ASSERT_EQ(open(c_), std::nullopt);
+    drive(c_, 10);
+    ASSERT_EQ(saved(c_), 10);
+  }
+  void expect_cancel_after_the_saved_tokens() {
+    network_.heal();
+    wait(4 * kSecond);
+    for (const auto& member : members_) {
+      ASSERT_EQ(open(*member), std::nullopt);
+      EXPECT_EQ(ending(*member), Finish::kCancelled);
+      EXPECT_EQ(saved(*member), 10);
+    }
+  }
+};
+
+TEST_F(HiddenCancel, TakesEffectWhenItsWitnessIsBackInReach) {
+  run_past_the_cancel();
+  expect_cancel_after_the_saved_tokens();
+}
+
+TEST_F(HiddenCancel, TakesEffectThoughItsWitnessRestartsBeforeItCanCallTheVote) {
+  run_past_the_cancel();
+  restart(a_);
+  for (const SimMember* peer : {&b_, &c_}) a_.muted.emplace(peer->node, RecordCopies::kKind);
+  network_.heal();
   wait();
-  const auto old_disk = b_.disk.contents;
+  a_.muted.clear();
+  restart(a_);
+  expect_cancel_after_the_saved_tokens();
+}
+
+TEST_F(CatchUp, ARepeatedKeyDoesNotReviveAStreamThatAWipeHid) {
+  // In a new group, C catches up and stops before B has made any commit for it to remember.
+  for (const auto& member : members_) member->crash();
+  b_.disk.full = true;
+  for (const auto& member : members_) wipe(*member);
+  wait();
+  ASSERT_TRUE(c_->health().current);
   c_.crash();
+  b_.disk.full = false;
+  wait();
+  create(a_, kId, true);
   cancel(a_);
   ASSERT_EQ(ending(a_), Finish::kCancelled);
   a_.crash();
+  wipe(b_);
+  c_.start();
+  wait();
+  c_->create(kId, make_request(c_->wall(), kMaxTokens), true);
+  wait(4 * kSecond);
+  EXPECT_TRUE(c_.failures.contains(kId));
+}
+
+TEST_F(CatchUp, ARepeatedKeyDoesNotCutTokensThatARollbackHid) {
+  const auto old_disk = b_.disk.contents;
+  c_.crash();
+  create(a_, kId, true);
+  drive(a_, 10);
+  a_.crash();
   restart(b_, old_disk);
   c_.start();
-  ASSERT_EQ(open(c_), std::nullopt);
-  drive(c_, 10);
+  wait();
+  create(c_, kId, true);
+  cancel(c_);
+  EXPECT_EQ(ending(c_), Finish::kNone);
   a_.start();
   wait();
-  ASSERT_EQ(open(a_), std::nullopt);
-  EXPECT_EQ(ending(a_), Finish::kNone);
-  EXPECT_EQ(saved(a_), 10);
+  EXPECT_EQ(ending(c_), Finish::kCancelled);
+  EXPECT_EQ(saved(c_), 10);
+}
+
+TEST_F(CatchUp, ANewGroupServesAndCancelsKeyedStreamsBeforeItsLastMemberStarts) {
+  for (const auto& member : members_) member->crash();
+  wipe(a_);
+  wipe(b_);
+  wait();
+  create(a_, kId, true);
+  drive(a_, 10);
+  cancel(a_);
+  EXPECT_EQ(ending(a_), Finish::kCancelled);
 }
 
 TEST_F(CatchUp, AnAnswerOfAnEarlierBootIsNotCounted) {

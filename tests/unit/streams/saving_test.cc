@@ -1,3 +1,4 @@
+#include "streams/request_budget.h"
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -67,20 +68,47 @@ class SavingInLittleMemory : public GroupFixture {
   SavingInLittleMemory() : GroupFixture({.most_request_bytes = 2 * bytes_of(make_request(0, kMaxTokens))}) {}
 };
 
-TEST_F(SavingInLittleMemory, AbandonedRequestsStopNewOnesUntilOneEnds) {
+TEST_F(SavingInLittleMemory, AbandonedRequestsStopTheirOwnerFirstAndEveryoneLast) {
+  const auto is_saved = [&](OwnerId owner, const StreamId& id) {
+    Request request = make_request(b_->wall(), kMaxTokens);
+    request.owner = owner;
+    b_->create(id, request, false);
+    wait(4 * kSecond);
+    const bool saved = b_->view(id).has_value();
+    b_->close(id);
+    return saved;
+  };
   create(a_);
-  create(a_, {2, 1});
-  a_->close({2, 1});
   wait();
+  EXPECT_FALSE(is_saved(0, {2, 1}));
+  EXPECT_FALSE(b_->health().memory_full);
+  EXPECT_TRUE(is_saved(1, {2, 2}));
   EXPECT_TRUE(b_->health().memory_full);
-  b_->create({2, 2}, make_request(b_->wall(), kMaxTokens), false);
-  wait(4 * kSecond);
-  EXPECT_EQ(b_.failures.at({2, 2}), OpenFailure::kUnavailable);
+  EXPECT_FALSE(is_saved(2, {2, 3}));
+  EXPECT_EQ(b_.failures.at({2, 3}), OpenFailure::kUnavailable);
 
   drive(a_, kMaxTokens);
   wait();
   EXPECT_FALSE(b_->health().memory_full);
-  create(b_, {2, 2});
+  EXPECT_TRUE(is_saved(0, {2, 1}));
+}
+
+TEST(RequestBudget, OwnersThatKeepAskingEndUpWithEqualSharesAndLeaveOneFree) {
+  RequestBudget budget(UINT64_MAX);
+  std::map<OwnerId, uint64_t> held;
+  for (; budget.has_room_for(1); ++held[1]) budget.add({.owner = 1});
+  EXPECT_EQ(held[1], RequestBudget::kMostRequests / 2);
+  for (uint64_t turn = 0; turn < RequestBudget::kMostRequests; ++turn) {
+    budget.remove({.owner = 1});
+    --held[1];
+    for (const OwnerId owner : {1, 2, 3}) {
+      if (!budget.has_room_for(owner)) continue;
+      budget.add({.owner = owner});
+      ++held[owner];
+    }
+  }
+  for (const auto& [owner, count] : held) EXPECT_NEAR(count, RequestBudget::kMostRequests / 4.0, 2) << owner;
+  EXPECT_TRUE(budget.has_room_for(4));
 }
 
 TEST_F(Saving, ManyStreamsShareAFewMessages) {
