@@ -46,6 +46,7 @@ CachePtr CacheTable::open(const StreamId& id, PartId span, uint32_t capacity, St
     if (stamp <= stream.released) return nullptr;
     cache = stream.caches.emplace_back(std::make_shared<StreamCache>(
         StreamCache{.id = id, .span = span, .rows = make_rows(span, capacity), .done = stream.released}));
+    room_queue_.leave({stamp.driver, id});
     holdings_.cache_leased_bytes += cache->rows.bytes;
     ++holdings_.parts[span].streams;
     trim_prefixes();
@@ -78,6 +79,7 @@ void CacheTable::release(const Release& release, Micros now) {
   Stream& stream = streams_[release.id];
   stream.released = std::max(stream.released, release.stamp);
   stream.released_at = now;
+  room_queue_.leave({release.stamp.driver, release.id});
   erase_caches_if(stream.caches, [&](const CachePtr& cache) {
     if (cache->done > release.stamp ||
         (!cache->waiting.empty() && cache->waiting.back().step.stamp > release.stamp)) {
@@ -95,11 +97,22 @@ void CacheTable::release(const Release& release, Micros now) {
 
 Located CacheTable::locate(const Locate& question) {
   Located answer{question.id, question.stamp, newest(question.id).driver};
+  const Micros now = context_.clock.now();
+  const RoomQueue::Place place{question.stamp.driver, question.id};
+  const uint64_t kept = room_queue_.kept_from(place, now);
+  if (kept > 0) MOEHUB_PROBE("engine.room_kept");
+  uint64_t wanted = 0;
+  bool refused = false;
   for (PartId span = 0; span < context_.layout.spans.size(); ++span) {
     if (!holdings_.holds(span)) continue;
     SpanOffer& offer = answer.offers.emplace_back(SpanOffer{.span = span});
     const CachePtr cache = find(question.id, span);
-    offer.has_room = cache || has_room(bytes_for(span, question.capacity));
+    const uint64_t bytes = cache ? 0 : bytes_for(span, question.capacity);
+    offer.has_room = cache || has_room(bytes + kept);
+    if (bytes <= holdings_.cache_capacity_bytes) {
+      wanted += bytes;
+      refused |= !offer.has_room;
+    }
     if (cache) {
       offer.earliest = cache->rows.range.earliest();
       offer.length = cache->rows.range.length;
@@ -109,6 +122,7 @@ Located CacheTable::locate(const Locate& question) {
         offer.prefix_lengths.push_back((block + 1) * kPrefixBlock);
     }
   }
+  room_queue_.note_question(place, wanted, refused, now);
   return answer;
 }
 

@@ -6,6 +6,7 @@
 #include "engine/context.h"
 #include "engine/holdings.h"
 #include "engine/prefix_store.h"
+#include "engine/room_queue.h"
 #include "engine/stream_cache.h"
 
 namespace moehub {
@@ -53,6 +54,7 @@ class CacheTable {
   // Flat, because every message looks here with cold caches: chasing nodes took 5% of a worker.
   boost::unordered_flat_map<StreamId, Stream, std::hash<StreamId>> streams_;
   PrefixStore prefixes_;
+  RoomQueue room_queue_{patience_us_};
   Micros next_sweep_ = 0;
   bool short_of_room_ = false;
 };

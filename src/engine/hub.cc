@@ -40,6 +40,7 @@ Hub::Hub(const EngineContext& context, const HeadWeights& head, const Tokenizer*
       tokenizer_(tokenizer),
       control_(Address::of(context.transport.self().node())),
       router_(context),
+      detours_(tuning_.patience_us),
       random_(context.seed) {}
 
 void Hub::on_message(const Envelope& envelope) {
@@ -58,6 +59,7 @@ void Hub::on_message(const Envelope& envelope) {
   });
   envelope.handle<Located>([&](const Located& located) { on_located(envelope.from, located); });
   envelope.handle<StepRefused>([&](const StepRefused& refused) { on_refused(refused); });
+  envelope.handle<Step>([&](Step& step) { pass_on(step); });
   envelope.handle<StepsQueued>([&](const StepsQueued& queued) {
     HubStream* stream = find(queued.id);
     if (stream && stream->phase == HubStream::Phase::kRunning) await_steps(*stream, context_.clock.now());
@@ -131,7 +133,7 @@ void Hub::drop(HubStream& stream) {
   }
   Route holders = stream.route;
   for (const auto& [runner, offer] : stream.offers) {
-    if (offer.length > 0) holders.push_back({runner});
+    if (offer.length > 0 || stream.has_waited) holders.push_back({runner});
   }
   for (const Address runner : runners_of(holders)) context_.transport.send(runner, release);
   router_.forget(stream.route);
@@ -159,6 +161,7 @@ void Hub::send_steps(HubStream& stream, Micros now) {
     step_.hidden.resize(count * size);
     for (uint32_t row = 0; row < count; ++row)
       head_.embed(stream.tokens[stream.sent + row], &step_.hidden[row * size]);
+    detours_.divert(step_, step_.hub, now);
     send_step(context_.transport, step_);
     stream.sent += count;
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/actors.h"
+#include "engine/detours.h"
 #include "engine/prefix_keys.h"
 #include "engine/start_point.h"
 #include "engine/tuning.h"
@@ -42,6 +43,7 @@ struct HubStream {
   bool asked_if_queued = false;
   uint32_t collisions = 0;  // times that it got part of its room and had to give that back
   bool replaying = false;
+  bool has_waited = false;  // so any runner may be keeping room for it
 
   std::vector<Address> unanswered;
   std::vector<RunnerOffer> offers;
@@ -85,6 +87,7 @@ class Hub final : public Actor {
   void ask_unanswered(HubStream& stream, Micros now);
   void on_located(Address from, const Located& located);
   void on_refused(const StepRefused& refused);
+  void pass_on(Step& step);
   bool give_way(HubStream& stream, uint64_t newest_driver);
   void decide(HubStream& stream, Micros now);
   void run_from(HubStream& stream, const StartPoint& start, Micros now);
@@ -101,6 +104,7 @@ class Hub final : public Actor {
   Address control_;
   Sampler sampler_;
   Router router_;
+  Detours detours_;
   std::minstd_rand random_;
   RecentPrefixes recent_prefixes_;
   std::map<StreamId, HubStream> streams_;

@@ -90,6 +90,18 @@ void Hub::on_refused(const StepRefused& refused) {
   locate(*stream, context_.clock.now());
 }
 
+void Hub::pass_on(Step& step) {
+  const HubStream* stream = find(step.id);
+  // In the per-layer layout, steps for the only span are meant for this lane's runner.
+  if (!stream || step.span == 0 || step.span >= step.route.size() ||
+      step.route.size() != stream->route.size() || step.stamp.driver != stream->stamp.driver) {
+    return;
+  }
+  std::copy(stream->route.begin() + step.span, stream->route.end(), step.route.begin() + step.span);
+  detours_.divert(step, context_.transport.self(), context_.clock.now());
+  send_step(context_.transport, step);
+}
+
 bool Hub::give_way(HubStream& stream, uint64_t newest_driver) {
   if (newest_driver <= stream.stamp.driver) return false;
   MOEHUB_PROBE("engine.superseded");
@@ -132,10 +144,16 @@ void Hub::decide(HubStream& stream, Micros now) {
 }
 
 void Hub::run_from(HubStream& stream, const StartPoint& start, Micros now) {
+  const auto has_answered = [&](const Hop& hop) {
+    return std::ranges::count(stream.offers, hop.primary, &RunnerOffer::runner) > 0;
+  };
+  if (stream.timeouts > 0 && std::ranges::all_of(stream.route, has_answered))
+    detours_.suspect(stream.route, now);
+
   std::vector<Address> holders;
   for (const Hop& hop : stream.route) holders.insert(holders.end(), {hop.primary, hop.standby});
   for (const auto& [runner, offer] : stream.offers) {
-    if (offer.length > 0) holders.push_back(runner);
+    if (offer.length > 0 || stream.has_waited) holders.push_back(runner);
   }
   router_.forget(std::exchange(stream.route, {}));
   for (PartId span = 0; span < start.spans.size(); ++span) {
@@ -146,6 +164,7 @@ void Hub::run_from(HubStream& stream, const StartPoint& start, Micros now) {
   stream.offers = {};
   stream.phase = Phase::kRunning;
   stream.may_have_rows = true;
+  stream.has_waited = false;
   stream.route_serial = stream.stamp.serial;
   stream.start = stream.confirmed = stream.sent = start.position;
   send_steps(stream, now);
@@ -160,6 +179,7 @@ void Hub::wait(HubStream& stream, Phase phase, Micros now) {
     return;
   }
   MOEHUB_PROBE("engine.stream_waiting");
+  stream.has_waited = true;
   end_replay(stream);
   if (stream.confirmed == 0 && !stream.route.empty()) {
     // All or nothing: streams that each held part of their room could wait for each other for ever.

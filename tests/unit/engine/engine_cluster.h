@@ -82,7 +82,8 @@ class EngineCluster {
     if (id % 2 == 1) node.side_thread = std::make_unique<SimSideThread>(network, lane);
     const EngineContext context{source_.config(),      layout_, lane, lane, nullptr, random_(),
                                 node.side_thread.get()};
-    node.actors.push_back(make_span_runner(context, *node.holdings));
+    if (!is_hub || layout_.kind == LayoutKind::kPerLayer)
+      node.actors.push_back(make_span_runner(context, *node.holdings));
     node.actors.push_back(is_hub ? make_hub(context, head_, nullptr)
                                  : make_expert_server(context, *node.holdings));
     for (const auto& actor : node.actors) lane.add(*actor);
@@ -117,7 +118,7 @@ class EngineCluster {
   StreamId start(const Generation& generation, OwnerId owner = 0) {
     const StreamId id{random_(), random_()};
     generations_[id] = generation;
-    send_start(kHub, {id, 1, owner, generation, {}, true});
+    send_start(kHub, {id, ++last_driver_, owner, generation, {}, true});
     return id;
   }
 
@@ -129,7 +130,7 @@ class EngineCluster {
   void take_over(uint32_t unsaved) {
     for (auto [id, made] : control().made) {
       made.resize(made.size() - unsaved);
-      StartStream start{id, 2, 0, generations_[id]};
+      StartStream start{id, ++last_driver_, 0, generations_[id]};
       for (const TokenMade& token : made) start.tokens.push_back(token.token);
       control(kOtherHub).made[id] = made;
       send_start(kOtherHub, start);
@@ -187,6 +188,7 @@ class EngineCluster {
   std::map<NodeId, std::vector<PartId>> parts_of_;
   std::map<NodeId, Node> nodes_;
   std::map<StreamId, Generation> generations_;
+  uint64_t last_driver_ = 0;
 };
 
 }  // namespace moehub

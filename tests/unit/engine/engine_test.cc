@@ -163,6 +163,61 @@ TEST(Engine, StreamsWaitForCacheRoomAndAllFinish) {
   cluster.expect_reference_answers();
 }
 
+TEST(Engine, ALongRequestGetsItsTurnAmongEndlessShortOnes) {
+  EngineCluster cluster(EngineCluster::spans_layout(), 6, 3);
+  for (NodeId worker = kWorker; worker < kWorker + 6; ++worker)
+    cluster.holdings(worker).cache_capacity_bytes = SpanCache::bytes_for(cluster.config(), 3, 5, 700);
+  cluster.network.set_delay({3 * kMillisecond, 0});
+  const auto run_short_ones = [&](int count) {
+    for (int i = 0; i < count; ++i) {
+      cluster.start(cluster.random_generation(5, 20));
+      cluster.network.run_for(40 * kMillisecond);
+    }
+  };
+  run_short_ones(10);
+  const StreamId long_one = cluster.start(cluster.random_generation(690, 10));
+  run_short_ones(75);
+  EXPECT_EQ(cluster.control().made[long_one].size(), 10);
+  cluster.expect_reference_answers();
+
+  // No room stays promised, also on the runners that the long one did not use.
+  const StreamId last = cluster.start(cluster.random_generation(5, 1));
+  cluster.network.run_for(30 * kMillisecond);
+  EXPECT_EQ(cluster.control().made[last].size(), 1);
+}
+
+TEST(Engine, StreamsGoOnAcrossAnyCutBetweenWorkersAndThenGoDirectAgain) {
+  constexpr uint32_t kWorkers = 6;
+  for (uint32_t side = 1; side < (1 << kWorkers) - 1; ++side) {
+    SCOPED_TRACE(side);
+    EngineCluster cluster(EngineCluster::spans_layout(), kWorkers, 3, side);
+    cluster.network.set_delay({kMillisecond, 200});
+    cluster.start_many(3, 10, 25);
+    // Long enough for the suspected links to be tried again twice.
+    if (side == 7) cluster.start_many(1, 10, 1800);
+    ASSERT_TRUE(cluster.run_to_token(10));
+    for (uint32_t from = 0; from < kWorkers; ++from) {
+      for (uint32_t to = 0; to < kWorkers; ++to) {
+        if ((side >> from & 1) == 0 || (side >> to & 1) == 1) continue;
+        cluster.network.cut_one_way(kWorker + from, kWorker + to);
+        if (side % 3 != 0) cluster.network.cut_one_way(kWorker + to, kWorker + from);
+      }
+    }
+    ASSERT_TRUE(cluster.run_to_token(20));
+    cluster.start_many(1, 70, 3);
+    cluster.expect_reference_answers();
+    EXPECT_LT(cluster.control().longest_pause, 500 * kMillisecond);
+
+    cluster.network.heal();
+    cluster.network.run_for(61 * kSecond);
+    cluster.network.on_send = [](Address to, const Envelope& envelope) {
+      EXPECT_FALSE(envelope.kind == Step::kKind && to.node() == EngineCluster::kHub);
+    };
+    cluster.start_many(4, 2, 2);
+    ASSERT_TRUE(cluster.run_to_token(2));
+  }
+}
+
 TEST(Engine, StreamsThatEachGetPartOfTheRoomDoNotRetryInStep) {
   for (const int streams : {2, 200}) {
     EngineCluster cluster(EngineCluster::spans_layout(), 2, 2);

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <utility>
+
+#include "base/clock.h"
+#include "base/ids.h"
+
+namespace moehub {
+
+// The streams that a runner has had no cache room for. Once the first has waited a while, room is kept for
+// it, or smaller leases would take each byte as it came free. Driver numbers rise with time and order the
+// streams alike on every runner, so no two can each keep room that the other needs.
+class RoomQueue {
+ public:
+  using Place = std::pair<uint64_t, StreamId>;  // the driver number first
+
+  explicit RoomQueue(Micros patience_us) : patience_us_(patience_us) {}
+
+  // The bytes that this stream must leave free.
+  uint64_t kept_from(const Place& place, Micros now) {
+    while (!waiting_.empty() && now - waiting_.begin()->second.asked_at > kLongestSilence * patience_us_)
+      waiting_.erase(waiting_.begin());
+    if (waiting_.empty() || waiting_.begin()->first >= place) return 0;
+    const Waiting& first = waiting_.begin()->second;
+    return first.asked_at - first.since >= kWaitBeforeKeeping * patience_us_ ? first.bytes : 0;
+  }
+
+  // A stream that was offered the room keeps its place, since it may still lack room for another span.
+  void note_question(const Place& place, uint64_t bytes, bool refused, Micros now) {
+    if (refused) waiting_.try_emplace(place, Waiting{.since = now});
+    if (const auto found = waiting_.find(place); found != waiting_.end())
+      found->second = {found->second.since, now, bytes};
+  }
+
+  void leave(const Place& place) { waiting_.erase(place); }
+
+ private:
+  // In units of Tuning::patience_us. A hub that waits for room asks again within nine.
+  static constexpr Micros kWaitBeforeKeeping = 5;
+  static constexpr Micros kLongestSilence = 10;
+
+  struct Waiting {
+    Micros since = 0;
+    Micros asked_at = 0;
+    uint64_t bytes = 0;
+  };
+
+  Micros patience_us_;
+  std::map<Place, Waiting> waiting_;
+};
+
+}  // namespace moehub
