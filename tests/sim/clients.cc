@@ -1,10 +1,14 @@
 #include "sim/clients.h"
 
 #include "base/probe.h"
+#include "protocol/records.h"
 #include "sim/faults.h"
 
 namespace moehub {
 namespace {
+
+// Two fill a reply to a fetch, and five an owner's share of memory.
+constexpr size_t kLargeRequestBytes = 600'000;
 
 Address api_lane_of(NodeId node) { return Address::of(node, kFirstApiLane); }
 
@@ -19,7 +23,9 @@ Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
   open_front(kRemoteFrontNode);
   cluster.on_coordinator_start = [open_front](SimNode& node) { open_front(node.id); };
   cluster.on_coordinator_crash = [this](SimNode& node) { break_connections(api_lane_of(node.id), node.id); };
+  cluster.miscompute = [this](TokenMade& made) { miscompute(made); };
   cluster.observers.emplace_back([this](Address /*to*/, const Envelope& envelope) {
+    if (envelope.kind == DiskReports::kKind) note_reports(envelope);
     envelope.handle<TokenMade>([this](const TokenMade& made) { check_token_made(made); });
     envelope.handle<RowsComputed>([&](const RowsComputed& rows) { note_rows(envelope.from.node(), rows); });
   });
@@ -27,9 +33,7 @@ Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
 
 Clients::User& Clients::make_user() {
   const StreamId id = StreamId{dice_.bits(), dice_.bits()}.in_group(0);
-  return users_[id] = {.id = id,
-                       .sample = dice_.between(0, Workload::kFirstLongSample - 1),
-                       .owner = dice_.pick({1U, 1U, 1U, 2U})};
+  return users_[id] = {.id = id, .sample = dice_.between(0, Workload::kFirstLongSample - 1), .owner = 2};
 }
 
 void Clients::add_user() {
@@ -40,6 +44,8 @@ void Clients::add_user() {
   // After its record has expired, a retry would rightly begin a second life of the stream.
   user.idempotent = dice_.one_in(2) && !cluster_.scenario.short_retention;
   user.background = dice_.one_in(4);
+  user.owner = dice_.pick({1U, 1U, 1U, 2U});
+  user.large = cluster_.scenario.large_requests && user.owner == 1;
   const uint32_t length = samples[user.sample].answer.tokens.size();
   const auto soon = [&] {
     const Micros span = cluster_.scenario.answer_time();
@@ -64,11 +70,6 @@ void Clients::add_user() {
 void Clients::audit() {
   history_.audited = true;
   while (!connections_.empty()) hang_up(connections_.begin()->first, Outcome::kLeft);
-  const auto insist = [this](User& user, Verb verb, SimNode* coordinator) {
-    ++audits_left_;
-    user.audit_pending = true;
-    later(0, {.user = &user, .verb = verb, .insists = true, .coordinator = coordinator});
-  };
   for (auto& [id, user] : users_) {
     if (user.acknowledged) insist(user, Verb::kAudit, nullptr);
   }
@@ -77,11 +78,28 @@ void Clients::audit() {
   }
 }
 
+void Clients::reuse_an_expired_key() {
+  for (auto& [id, user] : users_) {
+    if (!user.acknowledged || user.large || user.miscomputed) continue;
+    user.idempotent = user.may_end_twice = true;
+    user.acknowledged = false;
+    told_.erase(id);
+    return insist(user, Verb::kSubmit, nullptr);
+  }
+}
+
+void Clients::insist(User& user, Verb verb, SimNode* coordinator) {
+  ++audits_left_;
+  user.audit_pending = true;
+  later(0, {.user = &user, .verb = verb, .insists = true, .coordinator = coordinator});
+}
+
 bool Clients::only_votes_are_awaited() const {
   const Scenario& scenario = cluster_.scenario;
   return std::ranges::all_of(users_, [&](const auto& entry) {
     const User& user = entry.second;
-    return !user.audit_pending || user.cancel_sent || scenario.short_deadline || scenario.short_retention;
+    return !user.audit_pending || user.cancel_sent || user.miscomputed || scenario.short_deadline ||
+           scenario.short_retention;
   });
 }
 
@@ -124,12 +142,18 @@ void Clients::connect(Task task) {
   if (task.verb == Verb::kSubmit) {
     user.submitted = true;
     const Generation& generation = cluster_.workload.samples()[user.sample].generation;
-    lane.send(control, Submit{reader, user.id, {generation, owner, 1, user.background}, user.idempotent});
+    const Request request{generation, owner, 1, user.background,
+                          std::string(user.large ? kLargeRequestBytes : 0, 'x')};
+    lane.send(control, Submit{reader, user.id, request, user.idempotent});
   } else if (task.verb == Verb::kCancel) {
     user.cancel_sent |= !task.stranger;
     lane.send(control, Cancel{reader, user.id, owner});
   } else {
-    lane.send(control, Attach{reader, user.id, owner});
+    const bool up_to_date = dice_.one_in(3);
+    const auto told = told_.find(user.id);
+    connections_[reader].must_open_ended =
+        up_to_date && told != told_.end() && told->second.ending != Finish::kNone;
+    lane.send(control, Attach{reader, user.id, owner, up_to_date});
   }
 }
 
@@ -248,6 +272,10 @@ void Clients::on_opened(Connection& connection, const Opened& opened) {
   if (opened.request.generation != cluster_.workload.samples()[user.sample].generation) {
     cluster_.violation("saved: a stream's request changed");
   }
+  if (connection.must_open_ended && !opened.ended && !user.may_be_forgotten && !may_be_a_ghost(user) &&
+      !is_excused(user, Rule::kOneEnding))
+    cluster_.violation(
+        fmt::format("one-ending: stream {} was said to run after it had ended", user.id.to_string()));
   connection.exchange.acknowledged = cluster_.network.now();
   user.acknowledged = true;
   told_.try_emplace(user.id);
@@ -261,7 +289,7 @@ void Clients::on_delivered(Connection& connection, const Delivered& delivered) {
   const std::vector<Token>& reference = cluster_.workload.samples()[user.sample].answer.tokens;
   for (const Token token : delivered.tokens) {
     // The history leaves out ghosts, whose tokens must be right too.
-    if (index >= reference.size() || token != reference[index])
+    if ((index >= reference.size() || token != reference[index]) && !is_excused(user, Rule::kReference))
       cluster_.violation(fmt::format("reference: stream {}: wrong token {}", user.id.to_string(), index));
     // As the API does, skip what the client has already.
     if (index >= connection.exchange.from) {
@@ -289,7 +317,7 @@ void Clients::on_ended(Connection& connection, const Ended& ended) {
   User& user = *connection.task.user;
   if (connection.task.stranger) return cluster_.violation("ownership: a stranger cancelled a stream");
   const Micros age = cluster_.network.now() - user.began;
-  if ((ended.finish == Finish::kCancelled && !user.cancel_sent) ||
+  if ((ended.finish == Finish::kCancelled && !user.cancel_sent && !is_excused(user, Rule::kUnchanged)) ||
       (ended.finish == Finish::kDeadline &&
        age < cluster_.scenario.config.settings.deadline - 2 * kSmallSkew)) {
     cluster_.violation(fmt::format("one-ending: stream {} was ended without cause", user.id.to_string()));
@@ -298,13 +326,14 @@ void Clients::on_ended(Connection& connection, const Ended& ended) {
   const bool contradicts =
       ended.length < told.tokens ||
       (told.ending != Finish::kNone && (told.ending != ended.finish || told.tokens != ended.length));
-  if (contradicts && !may_be_a_ghost(user)) {
+  if (contradicts && !may_be_a_ghost(user) && !is_excused(user, Rule::kOneEnding)) {
     cluster_.violation(fmt::format("one-ending: stream {} ended at {} tokens, against what was said before",
                                    user.id.to_string(), ended.length));
   }
   if (told.ending == Finish::kNone) last_news_at_ = cluster_.network.now();
   told = {ended.length, ended.finish};
   if (ended.finish == Finish::kCancelled) MOEHUB_PROBE("sim.ended_by_cancel");
+  if (ended.finish == Finish::kDiverged) MOEHUB_PROBE("sim.ended_by_divergence");
   if (ended.finish == Finish::kDeadline) MOEHUB_PROBE("sim.ended_by_deadline");
   if (connection.task.verb == Verb::kCancel) {
     if (ended.finish != Finish::kCancelled) MOEHUB_PROBE("sim.cancel_came_too_late");
@@ -330,21 +359,23 @@ void Clients::check_token_made(const TokenMade& made) {
     last_news_at_ = cluster_.network.now();
   user.tokens_made = std::max(user.tokens_made, made.index + 1);
   const std::vector<uint64_t>& checksums = cluster_.workload.samples()[user.sample].checksums;
+  if (is_excused(user, Rule::kReference)) return;
   if (made.index < checksums.size() && made.hidden_checksum == checksums[made.index]) return;
   cluster_.violation(fmt::format("reference: stream {}: the hidden state for index {} is not the reference's",
                                  made.id.to_string(), made.index));
 }
 
-// Once a stream has expired everywhere, an old disk can bring back an unfinished copy, which may end anew.
-// docs/guarantees.md states this limit.
-bool Clients::may_be_a_ghost(const User& user) const {
-  return cluster_.disk_rolled_back && cluster_.network.now() - user.began >= history_.retention;
-}
-
 void Clients::maybe_drill(uint32_t one_in) {
   if (drills_left_ == 0 || cluster_.scenario.short_retention || !dice_.one_in(one_in)) return;
   --drills_left_;
-  run_recovery_drill(cluster_, told_);
+  std::map<StreamId, Told> owed;
+  for (auto [id, told] : told_) {
+    const User& user = users_.at(id);
+    if (user.may_end_twice) told = {};
+    // The drill wipes disks.
+    if (!user.miscomputed) owed[id] = told;
+  }
+  run_recovery_drill(cluster_, owed);
 }
 
 void Clients::check() {
@@ -352,7 +383,12 @@ void Clients::check() {
   history_.outages = cluster_.outages;
   const auto reference = [this](uint32_t sample) { return &cluster_.workload.samples()[sample].answer; };
   for (const Violation& violation : check_history(history_, reference)) {
-    cluster_.violation(violation.to_string());
+    const auto user = users_.find(violation.stream);
+    if (user != users_.end() && is_excused(user->second, violation.rule)) {
+      MOEHUB_PROBE("sim.violation_excused");
+    } else {
+      cluster_.violation(violation.to_string());
+    }
   }
 }
 

@@ -19,6 +19,8 @@ class Clients {
   // Ends all retrying. Then reads every acknowledged stream to its ending, and asks each live coordinator for
   // a new one.
   void audit();
+  // Sends a request again after its record has expired, as part of the audit.
+  void reuse_an_expired_key();
   bool audits_done() const { return audits_left_ == 0; }
   // When a client last got a token or an ending that none had had before.
   Micros last_news_at() const { return last_news_at_; }
@@ -35,11 +37,15 @@ class Clients {
     OwnerId owner = 0;
     bool idempotent = false;
     bool background = false;
+    bool large = false;
     Micros began = kNever;
     bool submitted = false;
     bool acknowledged = false;
     bool cancel_sent = false;
     bool audit_pending = false;
+    bool miscomputed = false;
+    bool may_be_forgotten = false;
+    bool may_end_twice = false;
     uint32_t tokens_made = 0;
     uint32_t cancel_at_token = UINT32_MAX;
   };
@@ -61,6 +67,7 @@ class Clients {
     SimLane* lane = nullptr;
     Micros heard_at = 0;
     Micros patience = 0;
+    bool must_open_ended = false;
     uint32_t length = 0;
     uint32_t rows_computed = 0;  // since it last heard anything
   };
@@ -91,6 +98,12 @@ class Clients {
   void note_rows(NodeId coordinator, const RowsComputed& rows);
   void check_token_made(const TokenMade& made);
   void maybe_drill(uint32_t one_in);
+  void insist(User& user, Verb verb, SimNode* coordinator);
+
+  // What docs/guarantees.md allows beyond its assumptions, in excuses.cc.
+  void miscompute(TokenMade& made);
+  void note_reports(const Envelope& envelope);
+  bool is_excused(const User& user, Rule rule) const;
   bool may_be_a_ghost(const User& user) const;
   Micros longest_silence() const;
 

@@ -13,6 +13,13 @@ std::optional<Result<LoadedPart>> SimLoader::finish() {
   return workload_.part(layout_, part_);
 }
 
+void TamperedLane::send_bytes(Address to, MessageKind kind, ByteView body) {
+  TokenMade made;
+  if (!Envelope{self(), kind, body}.read(made)) return lane_.send_bytes(to, kind, body);
+  tamper_(made);
+  lane_.send(to, made);
+}
+
 SimCluster::SimCluster(Workload& shared, uint64_t seed, bool verbose)
     : workload(shared),
       dice(seed),
@@ -63,7 +70,10 @@ void SimCluster::start(SimNode& node) {
   for (uint32_t index = 0; index < scenario.config.settings.hub_lanes; ++index) {
     SimLane& hub = network.lane(Address::of(node.id, kFirstHubLane + index));
     const HubWeights& weights = workload.hub_weights(scenario.layout);
-    host(hub, process.hubs.emplace_back(process.spec, hub, hub, weights, nullptr).actors());
+    Transport* way_out = &hub;
+    if (std::ranges::find(coordinators, &node) - coordinators.begin() < scenario.broken_machines)
+      way_out = &process.tampered_lanes.emplace_back(hub, miscompute);
+    host(hub, process.hubs.emplace_back(process.spec, hub, *way_out, weights, nullptr).actors());
   }
   on_coordinator_start(node);
   const auto is_down = [](const SimNode* one) { return !one->process; };
@@ -119,6 +129,7 @@ void SimCluster::refresh_disk_states() {
   for (SimNode* node : coordinators) {
     if (node->process && node->process->control->coordinator().streams().replica().health().current) {
       node->disk_damaged = node->disk_new = false;
+      node->damaged_unseen_at = 0;
     }
   }
 }

@@ -34,11 +34,26 @@ class SimLoader final : public PartLoader {
   Micros ready_at_ = 0;
 };
 
+// A hub lane's way out, on which a token may be changed as a faulty core or memory would change it.
+class TamperedLane final : public Transport {
+ public:
+  TamperedLane(SimLane& lane, const std::function<void(TokenMade&)>& tamper) : lane_(lane), tamper_(tamper) {}
+
+  Address self() const override { return lane_.self(); }
+  size_t queued_bytes(Address to) const override { return lane_.queued_bytes(to); }
+  void send_bytes(Address to, MessageKind kind, ByteView body) override;
+
+ private:
+  SimLane& lane_;
+  const std::function<void(TokenMade&)>& tamper_;
+};
+
 // All that a crash destroys.
 struct SimProcess {
   NodeSpec spec;
   std::unique_ptr<MemoryStore> store;
   std::unique_ptr<ControlActors> control;
+  std::deque<TamperedLane> tampered_lanes;
   std::deque<HubActors> hubs;
   std::unique_ptr<SimLoader> loader;
   std::unique_ptr<SimSideThread> side_thread;
@@ -55,6 +70,8 @@ struct SimNode {
   bool disk_damaged = false;
   // It has never been current, so nobody can tell its disk from a wiped one.
   bool disk_new = true;
+  // When it was last damaged in a way that some majority cannot notice, or 0.
+  Micros damaged_unseen_at = 0;
   std::unique_ptr<SimProcess> process;  // null while it is down
   uint32_t starts = 0;
   bool paused = false;
@@ -95,8 +112,10 @@ class SimCluster {
   std::vector<SimNode*> workers;
   std::function<void(SimNode&)> on_coordinator_start;
   std::function<void(SimNode&)> on_coordinator_crash;
+  std::function<void(TokenMade&)> miscompute;  // sees each token of a broken machine
   std::vector<std::function<void(Address to, const Envelope&)>> observers;  // of every message sent
   bool disk_rolled_back = false;
+  bool disk_was_damaged = false;
   std::vector<Outage> outages;
   std::vector<std::string> violations;
 

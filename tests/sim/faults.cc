@@ -1,8 +1,21 @@
 #include "sim/faults.h"
 
 #include "base/probe.h"
+#include "streams/disk_format.h"
 
 namespace moehub {
+namespace {
+
+// How many of the member's commits this disk knows of.
+uint64_t write_counter_of(NodeId member, const std::map<std::string, Bytes>& disk) {
+  const auto stored = disk.find(key_of(KeyKind::kHeader));
+  StoredHeader header;
+  if (stored == disk.end() || !wire::decode(stored->second, header)) return 0;
+  const std::vector<NodeId>& members = header.standing.members;
+  return header.standing.write_counters.at(std::ranges::find(members, member) - members.begin());
+}
+
+}  // namespace
 
 Faults::Faults(SimCluster& cluster, Clients& clients)
     : cluster_(cluster),
@@ -17,7 +30,8 @@ Faults::Faults(SimCluster& cluster, Clients& clients)
          {&Faults::crash, &Faults::crash, &Faults::lose_power, &Faults::crash_many, &Faults::pause,
           &Faults::cut_off, &Faults::split, &Faults::reset_links, &Faults::slow_link, &Faults::damage_disk,
           &Faults::damage_disk, &Faults::fill_disk, &Faults::slow_disk, &Faults::skew_clock, &Faults::drain,
-          &Faults::terminate, &Faults::add_worker}) {
+          &Faults::terminate, &Faults::hang_disk, &Faults::roll_back_behind_a_peers_back,
+          &Faults::add_worker}) {
       if (dice_.one_in(3)) kinds_.push_back(kind);
     }
   }
@@ -60,7 +74,7 @@ void Faults::heal() {
   size_t may_stay_down = dice_.one_in(3) ? cluster_.minority() - cluster_.damaged_disks() : 0;
   bool worker_may_stay_down = dice_.one_in(3) && !cluster_.scenario.tight_memory;
   for (SimNode& node : cluster_.nodes) {
-    node.disk.full = node.disk.low = false;
+    node.disk.full = node.disk.low = node.disk.hung = false;
     node.disk.max_latency = cluster_.scenario.disk_latency;
     network_.set_wall_skew(node.id, 0);
     cluster_.resume(node);
@@ -197,19 +211,47 @@ void Faults::slow_link() {
 
 void Faults::damage_disk() {
   SimNode& node = any_coordinator();
-  if (cluster_.damaged_disks() + (node.disk_damaged ? 0 : 1) > cluster_.minority()) return crash();
+  const bool wipe = node.backups.empty() || dice_.one_in(2);
+  if (!replace_disk(node, wipe ? std::map<std::string, Bytes>{} : dice_.pick(node.backups))) return crash();
   crash_for_a_while(node);
-  node.disk_damaged = true;
-  if (node.backups.empty() || dice_.one_in(2)) {
-    MOEHUB_PROBE("fault.wiped_disk");
-    cluster_.note("wipe {}", node.name);
-    node.disk.contents.clear();
-  } else {
-    MOEHUB_PROBE("fault.rolled_back_disk");
-    cluster_.note("roll back {}", node.name);
-    cluster_.disk_rolled_back = true;
-    node.disk.contents = dice_.pick(node.backups);
+}
+
+// The order of faults that can hide a cancel, which faults at random almost never come in.
+void Faults::roll_back_behind_a_peers_back() {
+  SimNode& node = any_coordinator();
+  std::vector<SimNode*> unaware;
+  std::vector<SimNode*> witnesses;
+  for (SimNode* peer : cluster_.coordinators) {
+    if (peer != &node) (unaware.size() < cluster_.minority() ? unaware : witnesses).push_back(peer);
   }
+  for (SimNode* peer : unaware) cluster_.crash(*peer);
+  after(dice_.duration(1, 4) * cluster_.scenario.answer_time() / 2,
+        [=, this, &node, old = node.disk.contents] {
+          for (SimNode* peer : witnesses) crash_for_a_while(*peer);
+          replace_disk(node, old);
+          cluster_.start(node);
+          for (SimNode* peer : unaware) cluster_.start(*peer);
+        });
+}
+
+bool Faults::replace_disk(SimNode& node, std::map<std::string, Bytes> contents) {
+  const size_t damaged = cluster_.damaged_disks();
+  if (damaged + (node.disk_damaged ? 0 : 1) > cluster_.minority()) return false;
+  cluster_.crash(node);
+  const bool wiped = contents.empty();
+  if (wiped) MOEHUB_PROBE("fault.wiped_disk");
+  if (!wiped) MOEHUB_PROBE("fault.rolled_back_disk");
+  cluster_.note("{} {}", wiped ? "wipe" : "roll back", node.name);
+  cluster_.disk_rolled_back |= !wiped;
+  cluster_.disk_was_damaged = node.disk_damaged = true;
+  const auto cannot_notice = [&](const SimNode* peer) {
+    if (peer == &node) return false;
+    return wiped ? peer->disk_new
+                 : write_counter_of(node.id, peer->disk.contents) <= write_counter_of(node.id, contents);
+  };
+  if (std::ranges::any_of(cluster_.coordinators, cannot_notice)) node.damaged_unseen_at = network_.now();
+  node.disk.contents = std::move(contents);
+  return true;
 }
 
 void Faults::fill_disk() {
@@ -226,6 +268,14 @@ void Faults::slow_disk() {
   node.disk.max_latency = dice_.duration(cluster_.scenario.disk_latency + 1, kSecond);
   cluster_.note("slow the disk of {} to {} us", node.name, node.disk.max_latency);
   undo_later([this, &node] { node.disk.max_latency = cluster_.scenario.disk_latency; });
+}
+
+void Faults::hang_disk() {
+  MOEHUB_PROBE("fault.hung_disk");
+  SimNode& node = any_coordinator();
+  cluster_.note("hang the disk of {}", node.name);
+  node.disk.hung = true;
+  undo_later([&node] { node.disk.hung = false; });
 }
 
 void Faults::skew_clock() {

@@ -34,8 +34,10 @@ class Faults {
   void reset_links();
   void slow_link();
   void damage_disk();
+  void roll_back_behind_a_peers_back();
   void fill_disk();
   void slow_disk();
+  void hang_disk();
   void skew_clock();
   void drain();
   void terminate();
@@ -45,6 +47,8 @@ class Faults {
   SimNode& any_node();
   SimNode& any_coordinator();
   void crash_for_a_while(SimNode& node);
+  // False if that would leave no majority of intact disks. The node is down afterwards.
+  bool replace_disk(SimNode& node, std::map<std::string, Bytes> contents);
   // Unless the cluster has been healed by then.
   void after(Micros delay, std::function<void()> action);
   void undo_later(std::function<void()> undo);

@@ -38,6 +38,9 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   scenario.tight_memory = dice.one_in(5);
   scenario.short_deadline = dice.one_in(4);
   scenario.short_retention = dice.one_in(10);
+  scenario.large_requests = dice.one_in(60);
+  scenario.broken_machines = dice.one_in(10) ? dice.pick({1, 5}) : 0;
+  scenario.wrong_token_one_in = dice.pick({2, 12});
 
   ClusterConfig& config = scenario.config;
   add_nodes(config, Role::kCoordinator, 'c', dice.pick({1, 3, 3, 3, 3, 3, 3, 3, 5, 5}));
@@ -61,6 +64,7 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   settings.rebalance_interval = dice.pick({kSecond, 30 * kSecond});
   settings.planned_streams = 1;
   settings.token_log_commits = dice.pick({4, 64, 4096});
+  settings.max_unfinished_mib = 5;
   if (scenario.short_deadline) settings.deadline = dice.duration(scenario.answer_time() / 4, 5 * kSecond);
   if (scenario.short_retention) settings.retention = 5 * kSecond;
 
@@ -75,10 +79,12 @@ Micros Scenario::answer_time() const {
 }
 
 std::string Scenario::describe() const {
-  return fmt::format("{} coordinators, {} workers, {} layout, {} spans, links {} us, disks {} us{}{}{}",
+  return fmt::format("{} coordinators, {} workers, {} layout, {} spans, links {} us, disks {} us{}{}{}{}{}",
                      config.coordinators(0).size(), config.workers(0).size(), layout_name(layout.kind),
                      layout.spans.size(), delay.least, disk_latency, tight_memory ? ", tight memory" : "",
-                     short_deadline ? ", short deadline" : "", short_retention ? ", short retention" : "");
+                     short_deadline ? ", short deadline" : "", short_retention ? ", short retention" : "",
+                     large_requests ? ", large requests" : "",
+                     broken_machines > 0 ? ", broken machines" : "");
 }
 
 }  // namespace moehub

@@ -22,6 +22,9 @@ struct Scenario {
   bool tight_memory = false;
   bool short_deadline = false;
   bool short_retention = false;
+  bool large_requests = false;
+  uint32_t broken_machines = 0;  // this many coordinators' hubs now and then make a wrong token
+  uint32_t wrong_token_one_in = 0;
 
   static Scenario draw(Dice& dice, const ModelConfig& model);
   // Roughly the time that a short answer takes. Faults and races are aimed within it.

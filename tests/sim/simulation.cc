@@ -22,7 +22,13 @@ class Simulation {
     for (uint32_t bursts = dice_.between(2, 6); bursts > 0; --bursts) run_burst();
     if (dice_.one_in(3)) network_.run_for(dice_.duration(kSecond, 12 * kSecond));
     faults_.heal();
+    clients_.audit();
     demand_progress();
+    if (cluster_.scenario.short_retention && cluster_.violations.empty()) {
+      network_.run_for(cluster_.scenario.config.settings.retention + kSecond);
+      clients_.reuse_an_expired_key();
+      demand_progress();
+    }
     clients_.check();
     if (cluster_.violations.empty()) demand_rest();
     return {cluster_.violations, network_.trace_hash()};
@@ -45,7 +51,6 @@ class Simulation {
   }
 
   void demand_progress() {
-    clients_.audit();
     if (await_audits(AdminAction::kUndrain)) return;
     const bool all_up =
         std::ranges::all_of(cluster_.coordinators, [](SimNode* node) { return !!node->process; });

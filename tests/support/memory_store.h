@@ -20,6 +20,7 @@ struct MemoryDisk {
   Micros max_latency = 1500;
   bool low = false;
   bool full = false;  // writes fail
+  bool hung = false;  // nothing finishes
 };
 
 // One process's use of a MemoryDisk. Destroying it is a crash: a write in progress may or may not survive,
@@ -73,14 +74,14 @@ class MemoryStore final : public Store {
   bool low_on_space() const override { return disk_.low || disk_.full; }
 
   void poll() override {
-    while (!steps_.empty() && steps_.front().first <= clock_.now()) {
+    while (due_at() <= clock_.now()) {
       const auto step = std::move(steps_.front().second);
       steps_.pop_front();
       step();
     }
   }
 
-  Micros due_at() const override { return steps_.empty() ? kNever : steps_.front().first; }
+  Micros due_at() const override { return steps_.empty() || disk_.hung ? kNever : steps_.front().first; }
 
  private:
   // A write takes two steps, so each gets half of the latency.

@@ -1,0 +1,61 @@
+// Faults beyond what docs/guarantees.md assumes, and the rules that each stream is then excused from. Every
+// other stream, and every other rule, is still checked.
+
+#include "base/probe.h"
+#include "protocol/records.h"
+#include "sim/clients.h"
+
+namespace moehub {
+
+// Long prompts are spared, since they share cached rows with other streams.
+void Clients::miscompute(TokenMade& made) {
+  User& user = users_.at(made.id);
+  if (history_.audited || user.sample >= Workload::kFirstLongSample ||
+      !dice_.one_in(cluster_.scenario.wrong_token_one_in))
+    return;
+  MOEHUB_PROBE("fault.wrong_token");
+  cluster_.note("miscompute token {} of {}", made.index, made.id.to_string());
+  user.miscomputed = true;
+  made.token ^= dice_.between(1, 7);
+}
+
+// A disk whose damage went unnoticed may have forgotten the tokens or the ending of any older stream that it
+// speaks for.
+void Clients::note_reports(const Envelope& envelope) {
+  const SimNode& node = **std::ranges::find(cluster_.coordinators, envelope.from.node(), &SimNode::id);
+  if (node.damaged_unseen_at == 0 ||
+      node.process->control->coordinator().streams().replica().health().current)
+    return;
+  DiskReports sent;
+  MOEHUB_CHECK(wire::decode(envelope.body.subspan(sizeof(uint64_t)), sent));
+  for (const DiskReport& report : sent.reports) {
+    User& user = users_.at(report.id);
+    const bool vouches = report.trust == Trust::kSaves || (report.trust == Trust::kFull && user.idempotent);
+    const bool may_be_cut = user.cancel_sent || cluster_.scenario.short_deadline;
+    if (!vouches || user.began >= node.damaged_unseen_at) continue;
+    user.may_be_forgotten = true;
+    user.may_end_twice |= may_be_cut;
+  }
+}
+
+bool Clients::is_excused(const User& user, Rule rule) const {
+  const bool may_have_two_versions = user.miscomputed && cluster_.disk_was_damaged;
+  switch (rule) {
+    case Rule::kReference:
+      return user.miscomputed;
+    case Rule::kUnchanged:
+      return may_have_two_versions;
+    case Rule::kSaved:
+    case Rule::kOneEnding:
+      return may_have_two_versions || user.may_end_twice;
+    default:
+      return false;
+  }
+}
+
+// Once a stream has expired everywhere, an old disk can bring back an unfinished copy, which may end anew.
+bool Clients::may_be_a_ghost(const User& user) const {
+  return cluster_.disk_rolled_back && cluster_.network.now() - user.began >= history_.retention;
+}
+
+}  // namespace moehub
