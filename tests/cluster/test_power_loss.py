@@ -1,0 +1,169 @@
+"""Coordinators on real file systems that lose every unsynced write, under load.
+
+MOEHUB_FULL_LOAD=1 runs the Fernhollow cluster and load instead of a small one. `pytest -s` shows the times.
+"""
+
+import contextlib
+import fcntl
+import json
+import os
+import struct
+import subprocess
+import time
+
+import pytest
+from harness import PATIENCE, completion, moehub, wait_until
+
+if os.environ.get("MOEHUB_FULL_LOAD"):
+    CLUSTER = {"preset": "fernhollow", "workers": 15, "rtt_ms": 0.3}
+    LOAD = ["--users", 400, "--seconds", 18, "--check", 0]
+else:
+    CLUSTER = {"rtt_ms": 4}
+    LOAD = ["--users", 12, "--prompt-tokens", 20, "--max-tokens", 100, "--requests", 200]
+
+EXT4_IOC_SHUTDOWN = 0x8004587D
+WITHOUT_FLUSHING_THE_JOURNAL = struct.pack("I", 2)
+
+
+class Disk:
+    """An ext4 file system in a file, mounted on a node's data folder."""
+
+    def __init__(self, image, folder):
+        self._image = image
+        self._folder = folder
+
+    def replace(self):
+        self.unmount()
+        self._image.unlink(missing_ok=True)
+        subprocess.run(["/sbin/mkfs.ext4", "-q", self._image, "2G"], check=True, capture_output=True)
+        self.mount()
+
+    def mount(self):
+        subprocess.run(["mount", "-o", "loop", self._image, self._folder], check=True, capture_output=True)
+
+    def unmount(self):
+        if self._folder.is_mount():
+            subprocess.run(["umount", self._folder], check=True)
+
+    def lose_power(self):
+        folder = os.open(self._folder, os.O_RDONLY)
+        fcntl.ioctl(folder, EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING_THE_JOURNAL)
+        os.close(folder)
+
+
+class Site:
+    """A cluster whose coordinators each have a Disk."""
+
+    def __init__(self, cluster, stack):
+        self.cluster = cluster
+        self.disks = {
+            node: Disk(cluster.folder / f"{node}.img", node.data_dir) for node in cluster.coordinators
+        }
+        for node, disk in self.disks.items():
+            stack.callback(disk.unmount)
+            node.kill()
+            disk.replace()
+        stack.callback(cluster.stop)
+        self.start(*cluster.coordinators)
+        cluster.wait_calm()
+
+    def cut_power(self, *nodes):
+        disks = [self.disks[node] for node in nodes if node in self.disks]
+        # Frozen first, so that no node sees its disk fail.
+        for node in nodes:
+            node.freeze()
+        for disk in disks:
+            disk.lose_power()
+        for node in nodes:
+            node.kill()
+        for disk in disks:
+            disk.unmount()
+            disk.mount()
+
+    def start(self, *nodes):
+        for node in nodes:
+            node.restart()
+
+    def restore(self, *nodes):
+        began = time.monotonic()
+        self.start(*nodes)
+        self.cluster.wait_healthy()
+        print(f"serving {time.monotonic() - began:.2f} s after starting {len(nodes)} nodes")
+
+    def make_tokens(self, count):
+        def made():
+            return self.cluster.serving()[0].status()["counters"]["tokens"]
+
+        before = made()
+        wait_until(lambda: made() > before + count, "tokens")
+
+
+@pytest.fixture
+def site(start_cluster, tmp_path):
+    """Under load for the whole test. Afterwards every stream is read again, and the history is checked."""
+    with contextlib.ExitStack() as stack:
+        probe = Disk(tmp_path / "probe.img", tmp_path / "probe")
+        (tmp_path / "probe").mkdir()
+        try:
+            probe.replace()
+        except subprocess.CalledProcessError:
+            pytest.skip("this user cannot mount a loop device")
+        probe.unmount()
+
+        site = Site(start_cluster(**CLUSTER), stack)
+        history, report = tmp_path / "history.jsonl", tmp_path / "report.json"
+        load = site.cluster.spawn_bench(*LOAD, "--history", history, "--json", report)
+        wait_until(lambda: "measuring" in (site.cluster.folder / "bench.log").read_text(), "the load")
+        yield site
+        site.make_tokens(1000)
+        assert load.wait(5 * PATIENCE) == 0, site.cluster.logs()
+        print(moehub("check", history, "--model", site.cluster.model, "--limit", 32).stdout.strip())
+        assert json.loads(history.read_text().partition("\n")[0])["audited"]
+        print("longest pause", json.loads(report.read_text())["longest_pause_ms"], "ms")
+
+
+def test_one_coordinator(site):
+    first = site.cluster.coordinators[0]
+    site.cut_power(first)
+    site.make_tokens(1000)
+    site.restore(first)
+
+
+@pytest.mark.parametrize("returning", [2, 1])
+def test_two_coordinators(site, returning):
+    lost = site.cluster.coordinators[:2]
+    site.cut_power(*lost)
+    site.restore(*lost[:returning])
+
+
+@pytest.mark.parametrize("returning", [3, 2])
+def test_every_node(site, returning):
+    cluster = site.cluster
+    bodies = [completion(seed, max_tokens=30_000) for seed in range(9)]
+    streams = [cluster.coordinators[i % 3].stream(body).read(20) for i, body in enumerate(bodies)]
+    site.cut_power(*cluster.nodes)
+    assert all(stream.read().broken for stream in streams)
+
+    # With no worker, a token can come only from a disk.
+    site.start(*cluster.coordinators[:returning])
+    for stream in streams:
+
+        def resumed(stream=stream):
+            with contextlib.suppress(ConnectionError):
+                response = cluster.coordinators[0].resume(stream.stream_id)
+                return response.status != 503 and response
+
+        with contextlib.closing(wait_until(resumed, "a coordinator to answer")) as again:
+            assert again.read(len(stream.tokens)).tokens == stream.tokens
+    site.restore(*cluster.workers)
+
+
+def test_a_replaced_worker_and_coordinator(site):
+    first, second, _ = site.cluster.coordinators
+    worker = site.cluster.workers[0]
+    site.cut_power(first, worker)
+    site.disks[first].replace()
+    worker.wipe()
+    site.restore(first, worker)
+    site.cluster.wait_calm()
+    site.cut_power(second)
