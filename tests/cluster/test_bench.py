@@ -6,7 +6,6 @@ import subprocess
 import sys
 import threading
 import time
-import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
