@@ -40,6 +40,7 @@ void Batch::clear() { places_.clear(); }
 
 void Batch::add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, const uint8_t* hidden) {
   MOEHUB_CHECK(count <= kRingSlack && uint64_t{first_position} + count <= cache->capacity());
+  cache->place_imported();
   hidden_.reshape(rows() + count, hidden_bytes(config_));
   std::copy_n(hidden, count * hidden_.width(), hidden_[rows()]);
   for (uint32_t position = first_position; position < first_position + count; ++position) {

@@ -27,7 +27,7 @@ void copy_slots(const HeadCache& from, const HeadCache& to, uint32_t length) {
 
 size_t SpanCache::bytes_for(const ModelConfig& config, uint32_t first_layer, uint32_t layer_count,
                             uint32_t capacity) {
-  size_t slots = 0;
+  size_t slots = size_t{kTile} * layer_count;  // for unplaced rows
   for (uint32_t i = 0; i < layer_count; ++i) slots += slots_for(config, first_layer + i, capacity);
   return slots * config.kv_heads * HeadCache::row_bytes(config.head_size);
 }
@@ -47,19 +47,18 @@ SpanCache::SpanCache(const ModelConfig& config, uint32_t first_layer, uint32_t l
     }
     if (config.attends_to_all(layer)) full_heads_ += kv_heads_;
   }
+  unplaced_ = next;
 }
 
 size_t SpanCache::row_bytes(bool with_window_layers) const {
   return (with_window_layers ? heads_.size() : full_heads_) * head_row_bytes_;
 }
 
-void SpanCache::export_rows(uint32_t from, uint32_t to, bool with_window_layers, Bytes& out) const {
+void SpanCache::export_rows(uint32_t from, uint32_t to, bool with_window_layers, Bytes& out) {
   MOEHUB_CHECK(from <= to && to <= capacity_);
+  place_imported();
   const size_t start = out.size();
   out.resize(start + (to - from) * row_bytes(with_window_layers));
-  if (with_window_layers) {
-    for (const Head& head : heads_) head.cache.prefetch(from);
-  }
   uint8_t* row = out.data() + start;
   for (const auto& [cache, is_window] : heads_) {
     if (is_window && !with_window_layers) continue;
@@ -74,20 +73,38 @@ bool SpanCache::import_rows(uint32_t from, uint32_t to, bool with_window_layers,
     const uint8_t exponents = rows[end - 1];
     if (std::max(exponents & 15, exponents >> 4) > kCacheExponentLimit) return false;
   }
-  // A mirror's lines are cold, and stores would wait for them one after another.
-  if (with_window_layers) {
-    for (const Head& head : heads_) head.cache.prefetch(from);
+  const bool can_wait = with_window_layers && to - from == 1;
+  if (!can_wait || from != unplaced_to_) place_imported();
+  if (!can_wait) {
+    place(from, to, with_window_layers, rows.data());
+    return true;
   }
-  const uint8_t* row = rows.data();
-  for (const auto& [cache, is_window] : heads_) {
-    if (is_window && !with_window_layers) continue;
-    for (uint32_t position = from; position < to; ++position, row += head_row_bytes_)
-      cache.write(position, row);
-  }
+  if (unplaced_from_ == unplaced_to_) unplaced_from_ = from;
+  std::memcpy(unplaced_ + (from - unplaced_from_) * rows.size(), rows.data(), rows.size());
+  unplaced_to_ = to;
+  if (to % kTile == 0) place_imported();
   return true;
 }
 
-void SpanCache::copy_from(const SpanCache& other, uint32_t length) {
+void SpanCache::place_imported() {
+  if (unplaced_from_ == unplaced_to_) return;
+  for (const Head& head : heads_) head.cache.prefetch_range(unplaced_from_, unplaced_from_);
+  const uint8_t* row = unplaced_;
+  for (; unplaced_from_ < unplaced_to_; ++unplaced_from_, row += row_bytes(true))
+    place(unplaced_from_, unplaced_from_ + 1, true, row);
+}
+
+void SpanCache::place(uint32_t from, uint32_t to, bool with_window_layers, const uint8_t* rows) {
+  for (const auto& [cache, is_window] : heads_) {
+    if (is_window && !with_window_layers) continue;
+    for (uint32_t position = from; position < to; ++position, rows += head_row_bytes_)
+      cache.write(position, rows);
+  }
+}
+
+void SpanCache::copy_from(SpanCache& other, uint32_t length) {
+  place_imported();
+  other.place_imported();
   MOEHUB_CHECK(first_layer_ == other.first_layer_ && heads_.size() == other.heads_.size());
   MOEHUB_CHECK(length <= capacity_ && length <= other.capacity_);
   // Rings differ in size only where the capacity cut one short, and then `length` has wrapped neither.

@@ -34,13 +34,16 @@ class SpanCache {
 
   // Appends positions [from, to) of the full layers, and of the window layers if asked, to `out`.
   // Needs from <= to <= capacity().
-  void export_rows(uint32_t from, uint32_t to, bool with_window_layers, Bytes& out) const;
+  void export_rows(uint32_t from, uint32_t to, bool with_window_layers, Bytes& out);
   // False, with nothing changed, if the range is past the capacity or `rows` cannot be an export of it.
   [[nodiscard]] bool import_rows(uint32_t from, uint32_t to, bool with_window_layers, ByteView rows);
   // Takes positions [0, length) of the full layers, and what the rings of `other` hold of the
   // window + kRingSlack positions before `length`. Both are of the same layers and can hold `length`.
-  void copy_from(const SpanCache& other, uint32_t length);
+  void copy_from(SpanCache& other, uint32_t length);
 
+  // Imported single rows wait in a line until they fill a tile, since each alone would touch six cold lines
+  // a head. This moves them to their slots, and must come before head() is used.
+  void place_imported();
   HeadCache head(uint32_t layer, uint32_t kv_head) const;
 
  private:
@@ -49,12 +52,17 @@ class SpanCache {
     bool is_window = false;
   };
 
+  void place(uint32_t from, uint32_t to, bool with_window_layers, const uint8_t* rows);
+
   uint32_t first_layer_;
   uint32_t kv_heads_;
   uint32_t capacity_;
   size_t head_row_bytes_;
   size_t full_heads_ = 0;
   Pages memory_;
+  uint8_t* unplaced_ = nullptr;
+  uint32_t unplaced_from_ = 0;
+  uint32_t unplaced_to_ = 0;
   std::vector<Head> heads_;  // by layer, then KV head
 };
 
