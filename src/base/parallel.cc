@@ -1,6 +1,7 @@
 #include "base/parallel.h"
 
 #include <sched.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -9,11 +10,26 @@
 #include <thread>
 #include <vector>
 
+#include <fmt/ranges.h>
+
 namespace moehub {
 
-unsigned available_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+std::vector<unsigned> process_cores() {
+  cpu_set_t set;
+  if (sched_getaffinity(getpid(), sizeof set, &set) != 0) return {0};
+  std::vector<unsigned> cores;
+  for (unsigned core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &set)) cores.push_back(core);
+  }
+  return cores;
+}
+
+Result<> run_on_cores(std::span<const unsigned> cores) {
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  for (const unsigned core : cores) CPU_SET(core, &set);
+  if (sched_setaffinity(0, sizeof set, &set) == 0) return {};
+  return fail(fmt::format("this process may not run on cores {}", fmt::join(cores, ",")));
 }
 
 Result<> run_in_parallel(size_t count, const std::function<Result<>(size_t)>& job, unsigned threads) {

@@ -2,13 +2,18 @@
 
 #include <cstddef>
 #include <functional>
+#include <span>
+#include <vector>
 
 #include "base/result.h"
 
 namespace moehub {
 
-// The cores that this process may run on.
-unsigned available_cores();
+// The cores that this process's main thread may run on.
+std::vector<unsigned> process_cores();
+inline unsigned available_cores() { return process_cores().size(); }
+// Confines this thread, and those that it starts from now on.
+Result<> run_on_cores(std::span<const unsigned> cores);
 
 // Runs job(0) to job(count - 1) on fresh threads, starting them in that order, and waits. After a failure it
 // starts no more, and returns the failure with the lowest index.

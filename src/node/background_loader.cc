@@ -61,6 +61,7 @@ Result<> BackgroundLoader::read(const TensorSpec& tensor, std::span<uint8_t> out
 Result<LoadedPart> BackgroundLoader::load(PartId part) const {
   // Only this thread and those that it starts, so that the lane keeps its pace meanwhile.
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + 5);
+  std::ignore = run_on_cores(process_cores());
   const PartLabel label = label_of(layout_, part);
   spdlog::info("loading {}", label.text);
   const SystemClock clock;

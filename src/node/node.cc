@@ -12,6 +12,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
+#include "base/parallel.h"
 #include "kernels/isa.h"
 #include "model/self_test.h"
 #include "node/link_setup.h"
@@ -42,7 +43,8 @@ Result<std::unique_ptr<Network>> listen_patiently(const NetworkOptions& options)
 
 class Node {
  public:
-  Node(std::string cluster_file, const std::string& name) : cluster_file_(std::move(cluster_file)) {
+  Node(std::string cluster_file, const std::string& name, std::span<const unsigned> cores)
+      : cluster_file_(std::move(cluster_file)), cores_(cores) {
     spec_.name = name;
     spec_.seed = uint64_t{std::random_device()()} << 32 | std::random_device()();
     spec_.link_bytes = [this] { return network_->traffic().bytes_sent; };
@@ -55,13 +57,14 @@ class Node {
           spec_.config = std::move(config);
           if (!spec_.config.find(spec_.name))
             return fail(fmt::format("{} has no node called {}", cluster_file_, spec_.name));
-          return open_model(spec_.config.model);
+          return take_cores().and_then([this] { return open_model(spec_.config.model); });
         })
         .and_then([this](const ModelFolder& model) { return open_with(model); });
   }
 
   void serve(const Signals& signals) {
     network_->set_directory(directory_of(spec_.config));
+    if (has_lane_core()) network_->lane(kControlLane).post([this] { std::ignore = run_on_cores(cores_.first(1)); });
     network_->start();
     role_->open_to_clients();
     malloc_trim(0);  // what parsing a long cluster file left behind
@@ -77,6 +80,15 @@ class Node {
   }
 
  private:
+  bool has_lane_core() const { return spec_.self().role == Role::kWorker && cores_.size() > 1; }
+
+  Result<> take_cores() const {
+    if (cores_.empty()) return {};
+    if (!has_lane_core()) return run_on_cores(cores_);
+    // The first call only finds out whether the lane will get its core.
+    return run_on_cores(cores_.first(1)).and_then([this] { return run_on_cores(cores_.subspan(1)); });
+  }
+
   Result<> open_with(const ModelFolder& model) {
     spec_.model = model.config;
     spec_.model_fingerprint = model.fingerprint;
@@ -146,6 +158,7 @@ class Node {
   }
 
   const std::string cluster_file_;
+  const std::span<const unsigned> cores_;
   std::array<int64_t, 4> file_version_ = version_of(cluster_file_);
   NodeSpec spec_;
   Descriptor lock_;
@@ -156,12 +169,12 @@ class Node {
 
 }  // namespace
 
-Result<> run_node(const std::string& cluster_file, const std::string& name) {
+Result<> run_node(const std::string& cluster_file, const std::string& name, std::span<const unsigned> cores) {
   const Signals signals{SIGINT, SIGTERM, SIGHUP, kLookAtTheFile};
   const BackgroundLog log(name);
   umask(0077);
   raise_descriptor_limit();
-  Node node(cluster_file, name);
+  Node node(cluster_file, name, cores);
   return node.open().map([&] { node.serve(signals); });
 }
 

@@ -1,12 +1,16 @@
 #include "node/local/supervisor.h"
 
+#include <unistd.h>
+
 #include <fstream>
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
+#include "base/parallel.h"
 #include "node/local/children.h"
+#include "node/local/core_shares.h"
 #include "node/local/readiness.h"
 #include "node/process.h"
 
@@ -31,9 +35,13 @@ Result<Json> start_nodes(const LocalCluster& cluster, Children& children) {
                  {"api_key", cluster.api_key ? Json(*cluster.api_key) : Json()},
                  {"config", cluster.cluster_file()}};
   const std::string program = std::filesystem::read_symlink("/proc/self/exe");
+  // Rotated, so that two clusters on one machine do not start from the same core.
+  std::vector<unsigned> cores = process_cores();
+  if (!getenv("NOROT")) std::ranges::rotate(cores, cores.begin() + getpid() % cores.size());
+  auto shares = share_cores(cluster.config.nodes, cores);
   for (const NodeConfig& node : cluster.config.nodes) {
-    const std::vector<std::string> argv{program,  "node",   "--config", cluster.cluster_file(),
-                                        "--name", node.name};
+    std::vector<std::string> argv{program, "node", "--config", cluster.cluster_file(), "--name", node.name};
+    if (!shares.empty()) argv.push_back(fmt::format("--cores={}", fmt::join(shares[node.name], ",")));
     const Result<pid_t> pid = children.start(node.name, argv, cluster.log_of(node.name));
     if (!pid) return tl::unexpected(pid.error());
     described["nodes"].push_back(
