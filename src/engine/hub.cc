@@ -77,6 +77,7 @@ void Hub::on_link_down(Address peer) {
 }
 
 Micros Hub::poll() {
+  if (!to_sample_.empty()) make_tokens();
   const Micros now = context_.clock.now();
   if (now >= next_deadline_) {
     next_deadline_ = kNever;
@@ -214,23 +215,48 @@ void Hub::on_step_done(const StepDone& done) {
   report_changed_ = true;
   stream->timeouts = 0;
   stream->confirmed = done.end;
-  if (done.end == stream->tokens.size()) return make_token(*stream, done.last_hidden, now);
+  if (done.end == stream->tokens.size()) {
+    to_sample_.emplace_back(done.id, done.end);
+    last_hiddens_.insert(last_hiddens_.end(), done.last_hidden.begin(), done.last_hidden.end());
+    return;
+  }
   context_.transport.send(control_, RowsComputed{done.id, done.end});
   send_steps(*stream, now);
 }
 
-void Hub::make_token(HubStream& stream, ByteView hidden, Micros now) {
-  const Token token = sampler_.next_token(head_, hidden, stream.sampling, stream.tokens.size());
+void Hub::make_tokens() {
+  const Micros began = context_.clock.now();
+  const size_t size = hidden_bytes(context_.config);
+  draws_.clear();
+  for (const auto& [id, length] : to_sample_) {
+    const HubStream* stream = find(id);
+    draws_.push_back({ByteView(last_hiddens_).subspan(draws_.size() * size, size),
+                      stream ? stream->sampling : Sampling{}, length});
+  }
+  drawn_.resize(draws_.size());
+  sampler_.next_tokens(head_, draws_, drawn_);
+  const Micros now = context_.clock.now();
+  for (size_t i = 0; i < drawn_.size(); ++i) {
+    // A stream that has since begun to recover computes its last row again.
+    HubStream* stream = find(to_sample_[i].first);
+    if (!stream || stream->phase != HubStream::Phase::kRunning) continue;
+    if (stream->confirmed != draws_[i].position || stream->confirmed != stream->tokens.size()) continue;
+    if (stream->is_decoding()) report_.sample_us += now - began;
+    add_token(*stream, drawn_[i], draws_[i].hidden, now);
+  }
+  to_sample_.clear();
+  last_hiddens_.clear();
+}
+
+void Hub::add_token(HubStream& stream, Token token, ByteView hidden, Micros now) {
   const Finish finish = stream.answer.push_for_finish(token);
   context_.transport.send(control_,
                           TokenMade{stream.id, stream.made(), token, finish, hidden_checksum(hidden)});
-  const Micros sampled = context_.clock.now();
-  if (stream.is_decoding()) report_.sample_us += sampled - now;
   ++report_.tokens;
   stream.tokens.push_back(token);
   end_replay(stream);
   if (finish != Finish::kNone) return drop(stream);
-  reroute(stream, sampled);
+  reroute(stream, now);
 }
 
 void Hub::set_deadline(HubStream& stream, Micros deadline) {

@@ -77,7 +77,8 @@ class Hub final : public Actor {
   void await_steps(HubStream& stream, Micros now);
   void ask_if_queued(HubStream& stream, Micros now);
   void on_step_done(const StepDone& done);
-  void make_token(HubStream& stream, ByteView hidden, Micros now);
+  void make_tokens();
+  void add_token(HubStream& stream, Token token, ByteView hidden, Micros now);
   void set_deadline(HubStream& stream, Micros deadline);
   Micros report(Micros now);
 
@@ -116,6 +117,12 @@ class Hub final : public Actor {
   HubReport report_;
   bool report_changed_ = false;
   Micros next_report_ = 0;
+
+  // Streams whose last row has come back since the last poll, to share one reading of the head.
+  std::vector<std::pair<StreamId, uint32_t>> to_sample_;  // with their lengths
+  Bytes last_hiddens_;
+  std::vector<Sampler::Draw> draws_;
+  std::vector<Token> drawn_;
 
   Step step_;
   StepDone done_;

@@ -36,19 +36,23 @@ bool Mirror::is_current(const StreamCache& cache, Address peer, uint32_t positio
   return peer && (position == 0 || (cache.mirror.peer == peer && cache.mirror.length >= position));
 }
 
-void Mirror::after_step(const CachePtr& cache, const Step& step, Address peer, Micros now) {
+void Mirror::after_step(const CachePtr& cache, const Step& step, ByteView new_rows, Address peer, Micros now) {
   if (!peer) return;
   peers_[peer].last_sent = now;
   MirrorProgress& progress = cache->mirror;
-  const uint32_t end = step.position + step.count;
+  MirrorRows message{cache->id, cache->span, cache->done, cache->rows.capacity};
   if (is_current(*cache, peer, step.position)) {
-    progress = {peer, end};
-    send_rows(*cache, step.position, end, false);
-    return;
+    message.from = step.position;
+    message.to = step.position + step.count;
+    message.with_window_layers = true;
+    message.rows = new_rows;
+    progress = {peer, message.to};
+  } else {
+    if (progress.peer != peer) progress = {peer};
+    catch_up(cache, now);
   }
-  if (progress.peer != peer) progress = {peer};
-  send_rows(*cache, 0, 0, false);
-  catch_up(cache, now);
+  // Should we die before this leaves, the peer still holds the step, and runs it.
+  context_.transport.send_unhurried(peer, message);
 }
 
 void Mirror::on_rows(Address from, const MirrorRows& rows, StreamCache* cache) {
@@ -86,7 +90,7 @@ void Mirror::note_standby(Address peer, Micros now) {
 Micros Mirror::show_life(Micros now) {
   for (auto& [address, peer] : peers_) {
     if (now - peer.last_sent < kQuietUs || now - peer.last_needed > patience_us_) continue;
-    context_.transport.send(address, StillWorking{});
+    context_.transport.send_unhurried(address, StillWorking{});
     peer.last_sent = now;
   }
   return now + kQuietUs;
@@ -127,7 +131,7 @@ void Mirror::catch_up(const CachePtr& cache, Micros now) {
 
 void Mirror::send_chunk(StreamCache& cache) {
   MirrorProgress& progress = cache.mirror;
-  if (!progress.length) return send_rows(cache, 0, 0, true);
+  if (!progress.length) return send_and_ask(cache, 0, 0);
   const RowRange& range = cache.rows.range;
   const uint32_t from = std::min(*progress.length, range.length);
   const bool with_windows = from >= range.window_from;
@@ -135,16 +139,16 @@ void Mirror::send_chunk(StreamCache& cache) {
   const uint32_t count = std::max<size_t>(16, kChunkBytes / row_bytes);
   const uint32_t to = with_windows ? std::min(from + std::min(count, kRingSlack), range.length)
                                    : std::min({from + count, range.window_from, range.length});
-  send_rows(cache, from, to, true);
+  send_and_ask(cache, from, to);
   if (to == range.length) progress = {progress.peer, to};
 }
 
-void Mirror::send_rows(const StreamCache& cache, uint32_t from, uint32_t to, bool wants_answer) {
+void Mirror::send_and_ask(const StreamCache& cache, uint32_t from, uint32_t to) {
   const bool with_windows = from >= cache.rows.range.window_from;
   exported_.clear();
   if (from < to) cache.rows.storage->export_rows(from, to, with_windows, exported_);
   context_.transport.send(cache.mirror.peer, MirrorRows{cache.id, cache.span, cache.done, cache.rows.capacity,
-                                                        from, to, with_windows, wants_answer, exported_});
+                                                        from, to, with_windows, true, exported_});
 }
 
 }  // namespace moehub

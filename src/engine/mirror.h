@@ -18,8 +18,8 @@ class Mirror {
   // True if `peer` has been sent every row before `position`.
   static bool is_current(const StreamCache& cache, Address peer, uint32_t position);
 
-  // Tells `peer` that we have run `step`, with its rows if it is current.
-  void after_step(const CachePtr& cache, const Step& step, Address peer, Micros now);
+  // Tells `peer` that we have run `step`, with its `new_rows` if it is current.
+  void after_step(const CachePtr& cache, const Step& step, ByteView new_rows, Address peer, Micros now);
   // `cache` is null if we cannot keep a copy.
   void on_rows(Address from, const MirrorRows& rows, StreamCache* cache);
   void on_length(Address from, const MirrorLength& answer, const CachePtr& cache, Micros now);
@@ -44,7 +44,7 @@ class Mirror {
 
   void catch_up(const CachePtr& cache, Micros now);
   void send_chunk(StreamCache& cache);
-  void send_rows(const StreamCache& cache, uint32_t from, uint32_t to, bool wants_answer);
+  void send_and_ask(const StreamCache& cache, uint32_t from, uint32_t to);
 
   EngineContext context_;
   Micros patience_us_;

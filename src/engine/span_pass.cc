@@ -4,7 +4,7 @@ namespace moehub {
 namespace {
 
 // Bounds a healthy runner's silence, and how long a piece of a prompt holds up decoding.
-constexpr Micros kTimeSlice = 500;
+const Micros kTimeSlice = getenv("SLICE") ? atoi(getenv("SLICE")) : 500;
 
 }  // namespace
 

@@ -28,6 +28,8 @@ class SpanPass {
 
   Micros began() const { return began_; }
   uint32_t rows() const { return batch_.rows(); }
+  // Once finished: the new cache rows of the step that begins at `row`.
+  ByteView cache_rows(size_t row) const { return batch_.cache_rows(row); }
 
  private:
   enum class Stage : uint8_t { kAttend, kSharedExpert, kCombine };

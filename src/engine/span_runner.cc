@@ -13,7 +13,7 @@ namespace {
 
 // A pass takes this many decoding rows, or half of a longer queue: more would send streams round in a few
 // convoys with idle runners in between, and fewer would read the weights for too little.
-constexpr uint32_t kUsualDecodingRows = 20;
+const uint32_t kUsualDecodingRows = getenv("ROWS") ? atoi(getenv("ROWS")) : 20;
 constexpr uint32_t kMostDecodingRows = 128;
 constexpr uint32_t kMostHeavyRows = 256;
 // With remote experts, several passes hide each other's round trips; more would only make more messages.
@@ -202,7 +202,10 @@ class SpanRunner final : public Actor {
     for (auto& [cache, waiting] : pass.steps) {
       if (!cache->retired) forward(*cache, waiting, pass.began(), now);
     }
-    for (auto& [cache, waiting] : pass.steps) record(cache, waiting.step, now);
+    for (size_t row = 0; auto& [cache, waiting] : pass.steps) {
+      record(cache, waiting.step, pass.cache_rows(row), now);
+      row += waiting.step.count;
+    }
     for (auto& [cache, waiting] : pass.steps) {
       queue_.recycle(std::move(waiting.step));
       queue_.consider(cache, now);
@@ -230,13 +233,13 @@ class SpanRunner final : public Actor {
     context_.transport.send(step.hub, done_);
   }
 
-  void record(const CachePtr& cache, const Step& step, Micros now) {
+  void record(const CachePtr& cache, const Step& step, ByteView new_rows, Micros now) {
     cache->running_from.reset();
     if (cache->retired) return cache->rows.storage.reset();
     RowRange& range = cache->rows.range;
     range.length = std::max(range.length, step.position + step.count);
     cache->last_used = now;
-    mirror_.after_step(cache, step, other_runner(step.route[cache->span]), now);
+    mirror_.after_step(cache, step, new_rows, other_runner(step.route[cache->span]), now);
     if (step.prefix) caches_.take_prefix(*cache, *step.prefix, step.position);
     caches_.keep_prefix(*cache);
   }

@@ -36,17 +36,28 @@ void multiply_rows(const PackedMatrix& matrix, const QuantizedRows& inputs, size
 Batch::Batch(const ModelConfig& config, ThreadPool* pool)
     : config_(config), pool_(pool), rope_(config.head_size) {}
 
-void Batch::clear() { places_.clear(); }
+void Batch::clear() {
+  places_.clear();
+  exports_.clear();
+}
 
 void Batch::add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, const uint8_t* hidden) {
   MOEHUB_CHECK(count <= kRingSlack && uint64_t{first_position} + count <= cache->capacity());
   cache->place_imported();
   hidden_.reshape(rows() + count, hidden_bytes(config_));
   std::copy_n(hidden, count * hidden_.width(), hidden_[rows()]);
-  for (uint32_t position = first_position; position < first_position + count; ++position) {
-    Place& place = places_.emplace_back(Place{cache, position, {}, {}});
-    rope_.at(position, place.query_rotation, place.key_rotation);
+  for (uint32_t i = 0; i < count; ++i) {
+    const size_t export_at = exports_.size() + i * HeadCache::row_bytes(config_.head_size);
+    Place& place = places_.emplace_back(Place{cache, first_position + i, count, export_at, {}, {}});
+    rope_.at(place.position, place.query_rotation, place.key_rotation);
   }
+  exports_.resize(exports_.size() + count * cache->row_bytes(true));
+}
+
+ByteView Batch::cache_rows(size_t row) const {
+  const size_t next = row + places_[row].run_length;
+  const size_t end = next < rows() ? places_[next].export_at : exports_.size();
+  return ByteView(exports_).first(end).subspan(places_[row].export_at);
 }
 
 void Batch::attend_and_route(const LayerWeights& weights) {
@@ -65,7 +76,7 @@ void Batch::attend_and_route(const LayerWeights& weights) {
     kernel.normalize(residuals_[row], weights.attention_gains_, hidden, scratch.normalized[row]);
   }
   multiply_rows(weights.qkv_, scratch.normalized, count, scratch.products, pool_);
-  attend(scratch.products, scratch.attentions, scratch.attended);
+  attend(weights.layer(), scratch.products, scratch.attentions, scratch.attended);
 
   const uint32_t attended = weights.attention_output_.inputs;
   scratch.quantized.reshape(count, attended);
@@ -103,7 +114,7 @@ void Batch::plan_attention(uint32_t layer, std::vector<Attention>& attentions) c
   if (!attentions.empty()) attentions[0].cache.prefetch_range(attentions[0].first, attentions[0].last);
 }
 
-void Batch::attend(const Rows<int32_t>& qkv, std::span<Attention> attentions, Rows<int32_t>& attended) const {
+void Batch::attend(uint32_t layer, const Rows<int32_t>& qkv, std::span<Attention> attentions, Rows<int32_t>& attended) {
   const auto make_cache_row = kernels().make_cache_row;
   const size_t size = config_.head_size;
   attended.reshape(rows(), config_.query_heads * size);
@@ -111,8 +122,10 @@ void Batch::attend(const Rows<int32_t>& qkv, std::span<Attention> attentions, Ro
   for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head) {
     for (size_t row = 0; row < rows(); ++row, ++attention) {
       const int32_t* key = qkv[row] + (config_.query_heads + kv_head) * size;
-      uint8_t cache_row[HeadCache::row_bytes(kHeadSizeLimit)];
-      make_cache_row(key, key + config_.kv_heads * size, places_[row].key_rotation, size, cache_row);
+      const Place& place = places_[row];
+      const size_t earlier_rows = place.cache->head_index(layer, kv_head) * place.run_length;
+      uint8_t* cache_row = &exports_[place.export_at + earlier_rows * HeadCache::row_bytes(size)];
+      make_cache_row(key, key + config_.kv_heads * size, place.key_rotation, size, cache_row);
       attention->cache.write(attention->last, cache_row);
       attention->queries = qkv[row] + kv_head * attention->heads * size;
       attention->out = attended[row] + kv_head * attention->heads * size;

@@ -50,23 +50,29 @@ class Batch {
   void finish_layer();
   // hidden_bytes() long. Consecutive rows are adjacent in memory.
   ByteView hidden(size_t row) const { return {hidden_[row], hidden_.width()}; }
+  // After the cache's last layer: what its export_rows() would give for the add_rows() that began at `row`,
+  // without gathering that from the cache.
+  ByteView cache_rows(size_t row) const;
 
  private:
   struct Place {
     SpanCache* cache = nullptr;
     uint32_t position = 0;
+    uint32_t run_length = 0;  // of its add_rows()
+    size_t export_at = 0;     // where its first head's row is in exports_
     Rotation query_rotation;
     Rotation key_rotation;
   };
 
   // One attention for each KV head and row, so that the rows of a prompt meet the same head in turn.
   void plan_attention(uint32_t layer, std::vector<Attention>& attentions) const;
-  void attend(const Rows<int32_t>& qkv, std::span<Attention> attentions, Rows<int32_t>& attended) const;
+  void attend(uint32_t layer, const Rows<int32_t>& qkv, std::span<Attention> attentions, Rows<int32_t>& attended);
 
   ModelConfig config_;
   ThreadPool* pool_;
   Rope rope_;
   std::vector<Place> places_;
+  Bytes exports_;
   Rows<uint8_t> hidden_;
   Rows<int32_t> residuals_;
   QuantizedRows expert_inputs_;

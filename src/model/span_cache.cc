@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/check.h"
 #include "kernels/fixed_point.h"
 
 namespace moehub {
@@ -109,12 +108,6 @@ void SpanCache::copy_from(SpanCache& other, uint32_t length) {
   MOEHUB_CHECK(length <= capacity_ && length <= other.capacity_);
   // Rings differ in size only where the capacity cut one short, and then `length` has wrapped neither.
   for (size_t i = 0; i < heads_.size(); ++i) copy_slots(other.heads_[i].cache, heads_[i].cache, length);
-}
-
-HeadCache SpanCache::head(uint32_t layer, uint32_t kv_head) const {
-  const size_t index = size_t{layer - first_layer_} * kv_heads_ + kv_head;
-  MOEHUB_CHECK(index < heads_.size());
-  return heads_[index].cache;
 }
 
 }  // namespace moehub

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/check.h"
 #include "base/wire.h"
 #include "kernels/layouts.h"
 #include "kernels/pages.h"
@@ -44,7 +45,13 @@ class SpanCache {
   // Imported single rows wait in a line until they fill a tile, since each alone would touch six cold lines
   // a head. This moves them to their slots, and must come before head() is used.
   void place_imported();
-  HeadCache head(uint32_t layer, uint32_t kv_head) const;
+  HeadCache head(uint32_t layer, uint32_t kv_head) const { return heads_[head_index(layer, kv_head)].cache; }
+  // An export has all its positions of one head, then those of the next.
+  size_t head_index(uint32_t layer, uint32_t kv_head) const {
+    const size_t index = size_t{layer - first_layer_} * kv_heads_ + kv_head;
+    MOEHUB_CHECK(index < heads_.size());
+    return index;
+  }
 
  private:
   struct Head {

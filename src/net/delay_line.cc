@@ -7,8 +7,8 @@ namespace moehub {
 namespace {
 
 constexpr MessageKind kLinkDown = 0;
-constexpr size_t kSpareBodies = 64;
-constexpr size_t kSpareBodyBytes = 32 << 10;
+constexpr size_t kSpareBodies = 256;
+constexpr size_t kSpareBodyBytes = 8 << 10;
 
 }  // namespace
 
