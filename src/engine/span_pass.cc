@@ -1,18 +1,13 @@
 #include "engine/span_pass.h"
 
 namespace moehub {
-namespace {
-
-// Bounds a healthy runner's silence, and how long a piece of a prompt holds up decoding.
-const Micros kTimeSlice = getenv("SLICE") ? atoi(getenv("SLICE")) : 500;
-
-}  // namespace
 
 void SpanPass::begin(std::shared_ptr<const PartWeights> weights, Micros now) {
   weights_ = std::move(weights);
   layer_index_ = 0;
   stage_ = Stage::kAttend;
   began_ = now;
+  busy_us_ = 0;
   batch_.clear();
   for (const auto& [cache, waiting] : steps) {
     const Step& step = waiting.step;
@@ -20,8 +15,14 @@ void SpanPass::begin(std::shared_ptr<const PartWeights> weights, Micros now) {
   }
 }
 
-bool SpanPass::advance(Dispatcher& dispatcher) {
-  const Micros slice_end = context_.clock.now() + kTimeSlice;
+bool SpanPass::advance(Dispatcher& dispatcher, const std::function<bool()>& should_rest) {
+  const Micros started = context_.clock.now();
+  const bool finished = run_layers(dispatcher, should_rest);
+  busy_us_ += context_.clock.now() - started;
+  return finished;
+}
+
+bool SpanPass::run_layers(Dispatcher& dispatcher, const std::function<bool()>& should_rest) {
   const bool experts_are_here = !weights_->experts.empty();
   for (;;) {
     const LayerWeights& layer = weights_->layers[layer_index_];
@@ -48,7 +49,7 @@ bool SpanPass::advance(Dispatcher& dispatcher) {
           collect_hidden();
           return true;
         }
-        if (context_.clock.now() >= slice_end) return false;
+        if (should_rest()) return false;
         break;
     }
   }

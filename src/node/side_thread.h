@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <thread>
@@ -11,7 +12,7 @@
 
 namespace moehub {
 
-// Waits for a running task when destroyed.
+// Waits for its tasks when destroyed.
 class LaneSideThread final : public SideThread {
  public:
   explicit LaneSideThread(LaneHost& lane) : lane_(lane) {}
@@ -19,28 +20,32 @@ class LaneSideThread final : public SideThread {
   void start(std::function<void()> task) override {
     {
       const std::lock_guard lock(mutex_);
-      task_ = std::move(task);
-      busy_ = true;
+      tasks_.push_back(std::move(task));
+      ++unfinished_;
     }
     task_arrived_.notify_one();
   }
-  bool is_busy() const override { return busy_; }
+  size_t unfinished() const override { return unfinished_; }
 
  private:
   void run(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    while (task_arrived_.wait(lock, stop, [this] { return busy_.load(); })) {
-      task_();
-      busy_ = false;
+    while (task_arrived_.wait(lock, stop, [this] { return !tasks_.empty(); })) {
+      const std::function<void()> task = std::move(tasks_.front());
+      tasks_.pop_front();
+      lock.unlock();
+      task();
+      --unfinished_;
       lane_.wake();
+      lock.lock();
     }
   }
 
   LaneHost& lane_;
   std::mutex mutex_;
   std::condition_variable_any task_arrived_;
-  std::function<void()> task_;
-  std::atomic<bool> busy_ = false;
+  std::deque<std::function<void()>> tasks_;
+  std::atomic<size_t> unfinished_ = 0;
   std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
 };
 

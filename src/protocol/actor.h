@@ -20,7 +20,7 @@ constexpr uint32_t kProtocolVersion = 1;
 using MessageKind = uint16_t;
 constexpr size_t kMaxMessageBytes = 16 << 20;
 // How long an unhurried message may wait for others to share its write.
-inline const Micros kUnhurriedUs = getenv("LAZY") ? atoi(getenv("LAZY")) : 1500;
+inline const Micros kUnhurriedUs = getenv("LAZY") ? atoi(getenv("LAZY")) : 0;
 
 // One lane's way out; only that lane's thread may call it.
 //
