@@ -36,7 +36,8 @@ bool Mirror::is_current(const StreamCache& cache, Address peer, uint32_t positio
   return peer && (position == 0 || (cache.mirror.peer == peer && cache.mirror.length >= position));
 }
 
-void Mirror::after_step(const CachePtr& cache, const Step& step, ByteView new_rows, Address peer, Micros now) {
+void Mirror::after_step(const CachePtr& cache, const Step& step, ByteView new_rows, Address peer,
+                        Micros now) {
   if (!peer) return;
   peers_[peer].last_sent = now;
   MirrorProgress& progress = cache->mirror;
@@ -51,8 +52,7 @@ void Mirror::after_step(const CachePtr& cache, const Step& step, ByteView new_ro
     if (progress.peer != peer) progress = {peer};
     catch_up(cache, now);
   }
-  // Should we die before this leaves, the peer still holds the step, and runs it.
-  context_.transport.send_unhurried(peer, message);
+  context_.transport.send(peer, message);
 }
 
 void Mirror::on_rows(Address from, const MirrorRows& rows, StreamCache* cache) {
@@ -90,7 +90,7 @@ void Mirror::note_standby(Address peer, Micros now) {
 Micros Mirror::show_life(Micros now) {
   for (auto& [address, peer] : peers_) {
     if (now - peer.last_sent < kQuietUs || now - peer.last_needed > patience_us_) continue;
-    context_.transport.send_unhurried(address, StillWorking{});
+    context_.transport.send(address, StillWorking{});
     peer.last_sent = now;
   }
   return now + kQuietUs;

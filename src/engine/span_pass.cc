@@ -1,6 +1,12 @@
 #include "engine/span_pass.h"
 
 namespace moehub {
+namespace {
+
+// Bounds a healthy runner's silence, and how long a piece of a prompt holds up decoding.
+constexpr Micros kTimeSlice = 500;
+
+}  // namespace
 
 void SpanPass::begin(std::shared_ptr<const PartWeights> weights, Micros now) {
   weights_ = std::move(weights);
@@ -15,14 +21,14 @@ void SpanPass::begin(std::shared_ptr<const PartWeights> weights, Micros now) {
   }
 }
 
-bool SpanPass::advance(Dispatcher& dispatcher, const std::function<bool()>& should_rest) {
+bool SpanPass::advance(Dispatcher& dispatcher) {
   const Micros started = context_.clock.now();
-  const bool finished = run_layers(dispatcher, should_rest);
+  const bool finished = run_layers(dispatcher, started + kTimeSlice);
   busy_us_ += context_.clock.now() - started;
   return finished;
 }
 
-bool SpanPass::run_layers(Dispatcher& dispatcher, const std::function<bool()>& should_rest) {
+bool SpanPass::run_layers(Dispatcher& dispatcher, Micros slice_end) {
   const bool experts_are_here = !weights_->experts.empty();
   for (;;) {
     const LayerWeights& layer = weights_->layers[layer_index_];
@@ -49,7 +55,7 @@ bool SpanPass::run_layers(Dispatcher& dispatcher, const std::function<bool()>& s
           collect_hidden();
           return true;
         }
-        if (should_rest()) return false;
+        if (context_.clock.now() >= slice_end) return false;
         break;
     }
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <vector>
 
@@ -11,8 +10,8 @@
 
 namespace moehub {
 
-// One batch's pass through the layers of a span. It stops whenever its lane has something to send, and is
-// used again for the next batch. It must not move while under way.
+// One batch's pass through the layers of a span. It stops whenever its lane has something to send or has been
+// busy for long, and is used again for the next batch. It must not move while under way.
 class SpanPass {
  public:
   explicit SpanPass(const EngineContext& context) : context_(context), batch_(context.config, context.pool) {}
@@ -25,13 +24,11 @@ class SpanPass {
   bool can_advance() const { return !is_idle() && (stage_ != Stage::kCombine || calls_open_ == 0); }
   // True once the last layer is done; the steps then carry their new hidden states. A span that has its
   // experts touches only the pass and its caches' rows, so any thread may advance it.
-  // `should_rest` is asked between layers.
-  bool advance(Dispatcher& dispatcher, const std::function<bool()>& should_rest);
-  uint32_t percent_done() const { return 100 * layer_index_ / weights_->layers.size(); }
-  // Spent in advance().
-  Micros busy_us() const { return busy_us_; }
+  bool advance(Dispatcher& dispatcher);
 
   Micros began() const { return began_; }
+  // Spent in advance(), on whichever thread.
+  Micros busy_us() const { return busy_us_; }
   uint32_t rows() const { return batch_.rows(); }
   // Once finished: the new cache rows of the step that begins at `row`.
   ByteView cache_rows(size_t row) const { return batch_.cache_rows(row); }
@@ -39,7 +36,7 @@ class SpanPass {
  private:
   enum class Stage : uint8_t { kAttend, kSharedExpert, kCombine };
 
-  bool run_layers(Dispatcher& dispatcher, const std::function<bool()>& should_rest);
+  bool run_layers(Dispatcher& dispatcher, Micros slice_end);
   void collect_hidden();
 
   EngineContext context_;

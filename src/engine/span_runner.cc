@@ -13,7 +13,7 @@ namespace {
 
 // A pass takes this many decoding rows, or half of a longer queue: more would send streams round in a few
 // convoys with idle runners in between, and fewer would read the weights for too little.
-const uint32_t kUsualDecodingRows = getenv("ROWS") ? atoi(getenv("ROWS")) : 20;
+constexpr uint32_t kUsualDecodingRows = 20;
 constexpr uint32_t kMostDecodingRows = 128;
 constexpr uint32_t kMostHeavyRows = 256;
 // With remote experts, several passes hide each other's round trips; more would only make more messages.
@@ -22,13 +22,6 @@ constexpr size_t kRemotePiecePasses = 6;
 // A finished pass's streams are back from a hub on this lane in two turns. Waiting for them keeps them
 // together, where otherwise one newcomer would take their place.
 constexpr int kTurnsToRegroup = 2;
-
-// Bounds a healthy runner's silence, and how long a piece of a prompt holds up decoding.
-int E(const char* n, int d) { return getenv(n) ? atoi(getenv(n)) : d; }
-const Micros kTimeSlice = E("SLICE", 500);
-const uint32_t kLeastLanePercent = E("LO", 40), kMostLanePercent = E("HI", 60);
-const size_t kMostPassesAside = E("ASIDE", 2);
-const int kMerge = E("MERGE", 0);
 
 class SpanRunner final : public Actor {
  public:
@@ -42,11 +35,11 @@ class SpanRunner final : public Actor {
         mirror_(context),
         standby_(tuning_, [this](const CachePtr& cache) { queue_.consider(cache, context_.clock.now()); }),
         dispatcher_(context),
-        side_thread_(remote_experts_ ? nullptr : context.side_thread) {
-    const size_t own_passes = side_thread_ ? 1 + kMostPassesAside : 1;
-    for (size_t i = 0; i < (remote_experts_ ? kRemoteDecodingPasses : own_passes); ++i)
+        side_thread_(remote_experts_ ? nullptr : context.side_thread),
+        side_pass_(context) {
+    for (size_t i = 0; i < (remote_experts_ ? kRemoteDecodingPasses : 1); ++i)
       decoding_passes_.emplace_back(context);
-    for (size_t i = 0; i < (remote_experts_ ? kRemotePiecePasses : own_passes); ++i)
+    for (size_t i = 0; i < (remote_experts_ ? kRemotePiecePasses : 1); ++i)
       piece_passes_.emplace_back(context);
   }
 
@@ -77,22 +70,18 @@ class SpanRunner final : public Actor {
     const Micros next = std::min({standby_.poll(now), dispatcher_.poll(now), queue_.refuse_stuck(now),
                                   mirror_.poll(now), caches_.sweep(now)});
     regrouping_turns_ = std::max(regrouping_turns_ - 1, 0);
-    if (is_back_from_aside()) {
-      finish(*aside_.front(), now);
-      aside_.pop_front();
-      return 0;
-    }
+    if (side_thread_ && !side_thread_->is_busy() && tend_side_pass(now)) return 0;
     // Decoding and pieces take turns, so neither a long prompt nor a crowd of streams starves the other.
     for (const bool decoding : {!last_was_decoding_, last_was_decoding_}) {
       if (SpanPass* pass = next_pass(decoding, now)) {
         last_was_decoding_ = decoding;
-        advance(*pass, decoding, now);
+        advance(*pass, decoding);
         // A pass that waits for remote experts would show life a hundred times.
         if (!remote_experts_) mirror_.show_life(context_.clock.now());
         return 0;
       }
     }
-    if (!aside_.empty()) return std::min(next, mirror_.show_life(now));
+    if (!side_pass_.is_idle()) return std::min(next, mirror_.show_life(now));
     return regrouping_turns_ > 0 ? 0 : next;
   }
 
@@ -138,17 +127,25 @@ class SpanRunner final : public Actor {
     standby_.heard_from(from, now);
   }
 
-  bool is_back_from_aside() const { return !aside_.empty() && side_thread_->unfinished() < aside_.size(); }
-
-  bool should_put_aside(const SpanPass& pass) const {
-    return side_thread_ &&
-           pass.percent_done() >= (side_thread_->unfinished() == 0 ? kLeastLanePercent : kMostLanePercent);
-  }
-
-  void put_aside(SpanPass& pass) {
-    for (auto& [cache, waiting] : pass.steps) cache->running_aside = true;
-    aside_.push_back(&pass);
-    side_thread_->start([this, &pass] { pass.advance(dispatcher_, [] { return false; }); });
+  // True if a pass has finished, and so there is something to send.
+  bool tend_side_pass(Micros now) {
+    const bool finished = !side_pass_.is_idle();
+    if (finished) {
+      for (auto& [cache, waiting] : side_pass_.steps) cache->running_aside = false;
+      finish(side_pass_, now);
+    }
+    const bool lane_is_behind = queue_.decoding_count() > kUsualDecodingRows;
+    // Pieces go first, but only every other turn when running streams are far behind.
+    const bool decoding_first = side_ran_pieces_ && queue_.decoding_count() > 3 * kUsualDecodingRows;
+    side_ran_pieces_ = !decoding_first && begin(side_pass_, false, now);
+    if (side_ran_pieces_ || (lane_is_behind && begin(side_pass_, true, now))) {
+      for (auto& [cache, waiting] : side_pass_.steps) cache->running_aside = true;
+      side_thread_->start([this] {
+        while (!side_pass_.advance(dispatcher_)) {
+        }
+      });
+    }
+    return finished;
   }
 
   // The pass of this kind that has been under way longest and can go on, or else a new one.
@@ -156,12 +153,11 @@ class SpanRunner final : public Actor {
     SpanPass* oldest = nullptr;
     SpanPass* idle = nullptr;
     for (SpanPass& pass : decoding ? decoding_passes_ : piece_passes_) {
-      if (std::ranges::count(aside_, &pass) > 0) continue;
       if (pass.is_idle()) idle = &pass;
       if (pass.can_advance() && (!oldest || pass.began() < oldest->began())) oldest = &pass;
     }
     if (oldest) return oldest;
-    if (aside_.size() >= kMostPassesAside) return nullptr;
+    if (side_thread_ && !decoding) return nullptr;
     return idle && begin(*idle, decoding, now) ? idle : nullptr;
   }
 
@@ -170,7 +166,7 @@ class SpanRunner final : public Actor {
     const std::optional<PartId> span = queue_.next_span(decoding);
     // The sweep retires the caches of a span that has gone.
     if (!span || !holdings_.holds(*span)) return false;
-    if (tuning_.heavy) {
+    if (tuning_.heavy && !side_thread_) {
       // One pass over the weights serves both kinds.
       if (!decoding && !remote_experts_ && (!decoding_passes_.front().is_idle() || queue_.next_span(true)))
         return false;
@@ -180,28 +176,19 @@ class SpanRunner final : public Actor {
       const uint32_t rows =
           std::clamp<uint32_t>(queue_.decoding_count() / 2, kUsualDecodingRows, kMostDecodingRows);
       queue_.take(*span, true, remote_experts_ ? kMostDecodingRows : rows, pass.steps);
-      if (kMerge) queue_.take(*span, false, kMerge, pass.steps);
     } else {
-      if (kMerge && queue_.next_span(true)) return false;
-      static const int most = E("PR", 128);
-      queue_.take(*span, false, most, pass.steps);
+      queue_.take(*span, false, kPositionsInFlight, pass.steps);
     }
     pass.begin(holdings_.parts[*span].weights, now);
     return true;
   }
 
-  void advance(SpanPass& pass, bool decoding, Micros started) {
+  void advance(SpanPass& pass, bool decoding) {
     Holdings::Part& part = holdings_.parts[pass.steps.front().cache->span];
-    const Micros slice_end = started + kTimeSlice;
-    const bool finished = pass.advance(dispatcher_, [&] {
-      return should_put_aside(pass) || is_back_from_aside() || context_.clock.now() >= slice_end;
-    });
+    const bool finished = pass.advance(dispatcher_);
     const Micros now = context_.clock.now();
     part.worked_at = now;
-    if (!finished) {
-      if (should_put_aside(pass)) put_aside(pass);
-      return;
-    }
+    if (!finished) return;
     finish(pass, now);
     if (decoding && context_.layout.kind == LayoutKind::kPerLayer) regrouping_turns_ = kTurnsToRegroup;
   }
@@ -248,7 +235,6 @@ class SpanRunner final : public Actor {
 
   void record(const CachePtr& cache, const Step& step, ByteView new_rows, Micros now) {
     cache->running_from.reset();
-    cache->running_aside = false;
     if (cache->retired) return cache->rows.storage.reset();
     RowRange& range = cache->rows.range;
     range.length = std::max(range.length, step.position + step.count);
@@ -267,8 +253,9 @@ class SpanRunner final : public Actor {
   Mirror mirror_;
   Standby standby_;
   Dispatcher dispatcher_;
-  SideThread* side_thread_;
-  std::deque<SpanPass*> aside_;  // oldest first
+  SideThread* side_thread_;  // takes the pieces, and decoding when the lane is behind
+  SpanPass side_pass_;
+  bool side_ran_pieces_ = false;
   std::deque<SpanPass> decoding_passes_;
   std::deque<SpanPass> piece_passes_;
   bool last_was_decoding_ = false;

@@ -30,7 +30,7 @@ Micros Standby::poll(Micros now) {
     best_limit = std::min(best_limit, primary.silence.limit());
 
   // A hedge joins our own queue, so it cannot win against a silence shorter than that.
-  const Micros least = kUnhurriedUs +
+  const Micros least =
       std::max(tuning_.least_silence_us, std::min(2 * usual_step_us_, tuning_.patience_us / 20));
 
   Micros next = kNever;

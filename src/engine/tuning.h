@@ -19,7 +19,7 @@ struct Tuning {
     const int64_t expert_bytes = int64_t{3} * config.hidden * config.expert_width;
     const int64_t bytes_per_token = expert_bytes * (config.experts_per_token + 1) * config.layers;
     heavy = is_heavy(config);
-    piece_rows = heavy || getenv("P64") ? 64 : 32;
+    piece_rows = heavy ? 64 : 32;
     constexpr int64_t kSlowestBytesPerMicro = 125;
     // The upper bound lets a lost step be sent again well before its reader is told of a stall.
     patience_us = std::clamp(bytes_per_token / kSlowestBytesPerMicro, 200 * kMillisecond, 5 * kSecond);

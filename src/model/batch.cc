@@ -114,7 +114,8 @@ void Batch::plan_attention(uint32_t layer, std::vector<Attention>& attentions) c
   if (!attentions.empty()) attentions[0].cache.prefetch_range(attentions[0].first, attentions[0].last);
 }
 
-void Batch::attend(uint32_t layer, const Rows<int32_t>& qkv, std::span<Attention> attentions, Rows<int32_t>& attended) {
+void Batch::attend(uint32_t layer, const Rows<int32_t>& qkv, std::span<Attention> attentions,
+                   Rows<int32_t>& attended) {
   const auto make_cache_row = kernels().make_cache_row;
   const size_t size = config_.head_size;
   attended.reshape(rows(), config_.query_heads * size);

@@ -66,7 +66,8 @@ class Batch {
 
   // One attention for each KV head and row, so that the rows of a prompt meet the same head in turn.
   void plan_attention(uint32_t layer, std::vector<Attention>& attentions) const;
-  void attend(uint32_t layer, const Rows<int32_t>& qkv, std::span<Attention> attentions, Rows<int32_t>& attended);
+  void attend(uint32_t layer, const Rows<int32_t>& qkv, std::span<Attention> attentions,
+              Rows<int32_t>& attended);
 
   ModelConfig config_;
   ThreadPool* pool_;

@@ -101,11 +101,6 @@ void LaneLoop::send_bytes(Address to, MessageKind kind, ByteView body) {
   if (siblings_[to.lane()]) wire::encode(Letter{self_.lane(), kind, body}, outboxes_[to.lane()]);
 }
 
-void LaneLoop::send_bytes_unhurried(Address to, MessageKind kind, ByteView body) {
-  if (to.node() == self_.node()) return send_bytes(to, kind, body);
-  peers_.send_unhurried(to, kind, body);
-}
-
 size_t LaneLoop::queued_bytes(Address to) const {
   return to.node() == self_.node() ? outboxes_[to.lane()].size() : peers_.queued_bytes(to);
 }
@@ -161,7 +156,7 @@ void LaneLoop::run() {
 
 // Returns early when there is something to deliver. Whatever the sockets held has then been read.
 void LaneLoop::sleep_until(Micros deadline) {
-  deadline = std::min(deadline, peers_.next_flush());
+  deadline = std::min(deadline, peers_.next_dial());
   do {
     const Micros held_until = peers_.arrived().next_due();
     const Micros until = std::min(deadline, held_until);

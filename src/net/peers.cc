@@ -41,17 +41,6 @@ void Peers::list(Peer& peer) {
 void Peers::send(Address to, MessageKind kind, ByteView body) {
   Peer& peer = peer_at(to);
   list(peer);
-  enqueue(peer, kind, body);
-}
-
-void Peers::send_unhurried(Address to, MessageKind kind, ByteView body) {
-  Peer& peer = peer_at(to);
-  if (!peer.listed && peer.write_by == kNever)
-    unhurried_.push_back({&peer, peer.write_by = clock_.now() + kUnhurriedUs});
-  enqueue(peer, kind, body);
-}
-
-void Peers::enqueue(Peer& peer, MessageKind kind, ByteView body) {
   peer.overflowed |= peer.queue.size() + body.size() > kMaxQueuedBytes;
   if (peer.overflowed) return;
   if (delay_ > 0 && peer.queue.empty()) append_frame(peer.queue, kStampFrame, std::array<uint8_t, 4>{});
@@ -78,15 +67,8 @@ void Peers::flush() {
     for (Peer* peer : std::exchange(to_dial_, {})) list(*peer);
     next_dial_ = kNever;
   }
-  for (; !unhurried_.empty(); unhurried_.pop_front()) {
-    const auto [peer, due] = unhurried_.front();
-    if (peer->write_by != due) continue;
-    if (due > clock_.now()) break;
-    list(*peer);
-  }
   for (Peer* peer : to_write_) {
     peer->listed = false;
-    peer->write_by = kNever;
     if (peer->overflowed) {
       // Breaking the link tells both sides about the gap.
       MOEHUB_PROBE("net.queue_overflow");

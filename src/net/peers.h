@@ -3,7 +3,6 @@
 #include <sys/epoll.h>
 
 #include <atomic>
-#include <deque>
 #include <memory>
 #include <unordered_map>
 #include <vector>
@@ -31,15 +30,12 @@ class Peers {
   Peers(Lane lane, Door& door, int epoll, Micros delay);
 
   void send(Address to, MessageKind kind, ByteView body);
-  void send_unhurried(Address to, MessageKind kind, ByteView body);
   size_t queued_bytes(Address to) const;
   void hang_up(Address address);
   // Writes once to each peer that was sent to, and starts the dials that are due.
   void flush();
   // The time by which to flush again.
-  Micros next_flush() const {
-    return unhurried_.empty() ? next_dial_ : std::min(next_dial_, unhurried_.front().due);
-  }
+  Micros next_dial() const { return next_dial_; }
 
   void adopt(Arrival arrival);
   // Serves a link that epoll reported. `previous_look` is when epoll was asked before that.
@@ -61,17 +57,12 @@ class Peers {
     Micros linked_at = 0;
     Bytes queue;
     bool listed = false;  // in to_write_
-    Micros write_by = kNever;  // for the sake of an unhurried message
     bool overflowed = false;
     bool blocked = false;  // waiting for room in the socket
     bool dialling = false;
     Micros dial_at = 0;
     Micros backoff = 0;
     Micros last_due = 0;
-  };
-  struct Unhurried {
-    Peer* peer = nullptr;
-    Micros due = 0;
   };
   struct Stamped {
     Frame frame;
@@ -80,7 +71,6 @@ class Peers {
 
   Peer& peer_at(Address address);
   void list(Peer& peer);
-  void enqueue(Peer& peer, MessageKind kind, ByteView body);
   void write(Peer& peer);
   void dial_when_due(Peer& peer);
   bool read(Peer& peer, Link& link, Micros previous_look);
@@ -97,7 +87,6 @@ class Peers {
   SystemClock clock_;
   std::unordered_map<Address, Peer> peers_;
   std::vector<Peer*> to_write_;
-  std::deque<Unhurried> unhurried_;
   std::vector<Peer*> to_dial_;
   Micros next_dial_ = kNever;
   DelayLine arrived_;

@@ -64,7 +64,8 @@ class Node {
 
   void serve(const Signals& signals) {
     network_->set_directory(directory_of(spec_.config));
-    if (has_lane_core()) network_->lane(kControlLane).post([this] { std::ignore = run_on_cores(cores_.first(1)); });
+    if (has_lane_core())
+      network_->lane(kControlLane).post([this] { std::ignore = run_on_cores(cores_.first(1)); });
     network_->start();
     role_->open_to_clients();
     malloc_trim(0);  // what parsing a long cluster file left behind

@@ -8,8 +8,8 @@
 namespace moehub {
 
 // Is the whole process: runs one node of the cluster file until SIGINT, or SIGTERM and the drain after it.
-// Call it before any thread has started. With `cores` it runs only there, and a worker keeps the first for its
-// lane.
+// Call it before any thread has started. With `cores` it runs only there, and a worker keeps the first for
+// its lane.
 Result<> run_node(const std::string& cluster_file, const std::string& name, std::span<const unsigned> cores);
 
 }  // namespace moehub

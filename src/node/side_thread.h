@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <deque>
 #include <functional>
 #include <mutex>
 #include <thread>
@@ -12,7 +11,7 @@
 
 namespace moehub {
 
-// Waits for its tasks when destroyed.
+// Waits for a running task when destroyed.
 class LaneSideThread final : public SideThread {
  public:
   explicit LaneSideThread(LaneHost& lane) : lane_(lane) {}
@@ -20,32 +19,28 @@ class LaneSideThread final : public SideThread {
   void start(std::function<void()> task) override {
     {
       const std::lock_guard lock(mutex_);
-      tasks_.push_back(std::move(task));
-      ++unfinished_;
+      task_ = std::move(task);
+      busy_ = true;
     }
     task_arrived_.notify_one();
   }
-  size_t unfinished() const override { return unfinished_; }
+  bool is_busy() const override { return busy_; }
 
  private:
   void run(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    while (task_arrived_.wait(lock, stop, [this] { return !tasks_.empty(); })) {
-      const std::function<void()> task = std::move(tasks_.front());
-      tasks_.pop_front();
-      lock.unlock();
-      task();
-      --unfinished_;
+    while (task_arrived_.wait(lock, stop, [this] { return busy_.load(); })) {
+      task_();
+      busy_ = false;
       lane_.wake();
-      lock.lock();
     }
   }
 
   LaneHost& lane_;
   std::mutex mutex_;
   std::condition_variable_any task_arrived_;
-  std::deque<std::function<void()>> tasks_;
-  std::atomic<size_t> unfinished_ = 0;
+  std::function<void()> task_;
+  std::atomic<bool> busy_ = false;
   std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
 };
 

@@ -41,9 +41,10 @@ MonitorReport report_on(const WorkerActors& worker, const Traffic& traffic) {
   return report;
 }
 
-// A light model's layer is too short to share between threads.
+// Two threads do more with a pass each than by sharing one, and a light model's pass is too short to share.
 bool wants_side_thread(const NodeSpec& spec) {
-  return spec.layout.shards.empty() && spec.self().threads > 1 && !Tuning(spec.model).heavy;
+  const uint32_t threads = spec.self().threads;
+  return spec.layout.shards.empty() && threads > 1 && (threads == 2 || !Tuning(spec.model).heavy);
 }
 
 class WorkerRole final : public NodeRole {

@@ -19,8 +19,6 @@ constexpr uint32_t kProtocolVersion = 1;
 // 0x05xx membership, 0x06xx groups.
 using MessageKind = uint16_t;
 constexpr size_t kMaxMessageBytes = 16 << 20;
-// How long an unhurried message may wait for others to share its write.
-inline const Micros kUnhurriedUs = getenv("LAZY") ? atoi(getenv("LAZY")) : 0;
 
 // One lane's way out; only that lane's thread may call it.
 //
@@ -33,8 +31,6 @@ class Transport {
   virtual ~Transport() = default;
   virtual Address self() const = 0;
   virtual void send_bytes(Address to, MessageKind kind, ByteView body) = 0;
-  // The same, but it goes with the next write to that peer, which may be kUnhurriedUs away.
-  virtual void send_bytes_unhurried(Address to, MessageKind kind, ByteView body) { send_bytes(to, kind, body); }
   // Accepted for `to` and not yet written: bulk senders pace themselves by it.
   virtual size_t queued_bytes(Address to) const = 0;
   // Frees the link to a peer that is no longer needed. What is in flight may be lost, and only the peer is
@@ -43,22 +39,14 @@ class Transport {
 
   template <typename Message>
   void send(Address to, const Message& message) {
-    send_bytes(to, Message::kKind, encoded(message));
-  }
-  template <typename Message>
-  void send_unhurried(Address to, const Message& message) {
-    send_bytes_unhurried(to, Message::kKind, encoded(message));
-  }
-  // Sends the last message to another peer too, unhurried, without encoding it again.
-  void send_copy(Address to, MessageKind kind) { send_bytes_unhurried(to, kind, scratch_); }
-
- private:
-  ByteView encoded(const auto& message) {
     scratch_.clear();
     wire::encode(message, scratch_);
-    return scratch_;
+    send_bytes(to, Message::kKind, scratch_);
   }
+  // Sends the message of the last send() to another peer, without encoding it again.
+  void send_again(Address to, MessageKind kind) { send_bytes(to, kind, scratch_); }
 
+ private:
   Bytes scratch_;
 };
 

@@ -56,7 +56,7 @@ struct Step {
 inline void send_step(Transport& transport, const Step& step) {
   const Hop& hop = step.route[step.span];
   transport.send(hop.primary, step);
-  if (hop.standby) transport.send_copy(hop.standby, Step::kKind);
+  if (hop.standby) transport.send_again(hop.standby, Step::kKind);
 }
 
 // From the last span. Every span has the rows before `end`.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 
 #include "engine/context.h"
@@ -14,22 +13,22 @@ class SimSideThread final : public SideThread {
   SimSideThread(SimNetwork& network, SimLane& lane) : network_(network), lane_(lane) {}
 
   void start(std::function<void()> task) override {
-    tasks_->push_back(std::move(task));
-    network_.after(network_.random()() % 400, [weak = std::weak_ptr(tasks_), &lane = lane_] {
-      const auto tasks = weak.lock();
-      if (!tasks) return;
-      tasks->front()();
-      tasks->pop_front();
-      lane.wake();
-    });
+    *busy_ = true;
+    network_.after(network_.random()() % 400,
+                   [task = std::move(task), weak = std::weak_ptr(busy_), &lane = lane_] {
+                     const auto busy = weak.lock();
+                     if (!busy) return;
+                     task();
+                     *busy = false;
+                     lane.wake();
+                   });
   }
-  size_t unfinished() const override { return tasks_->size(); }
+  bool is_busy() const override { return *busy_; }
 
  private:
   SimNetwork& network_;
   SimLane& lane_;
-  using Tasks = std::deque<std::function<void()>>;
-  std::shared_ptr<Tasks> tasks_ = std::make_shared<Tasks>();
+  std::shared_ptr<bool> busy_ = std::make_shared<bool>(false);
 };
 
 }  // namespace moehub

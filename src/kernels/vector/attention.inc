@@ -60,6 +60,7 @@ class TileFetcher {
     }
     const size_t slot = walk_.next();
     const uint8_t* tile = (Keys ? cache_.keys() : cache_.values()) + slot * Size;
+    // As non-temporal, so that rows which are read once a token do not push out the weights.
     MOEHUB_UNROLL for (size_t line = 0; line < kTile * Size; line += kCacheLine)
         __builtin_prefetch(tile + line, 0, 0);
     if (Keys) __builtin_prefetch(cache_.exponents() + slot);
