@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import json
+import os
 import re
 import shutil
 import socket
@@ -28,6 +29,8 @@ def haproxy(cluster):
             text = text.replace(f"10.0.0.{number}:8000", node.url.removeprefix("http://"))
         assert "10.0.0." not in text
         config = cluster.folder / "haproxy.cfg"
+        if os.geteuid() != 0:
+            text = re.sub("(user|group) haproxy", "", text)
         config.write_text(text.replace("maxconn 8000", "maxconn 100"))
         proxy = copy.copy(cluster.coordinators[0])
         proxy.url = f"http://127.0.0.1:{listener.getsockname()[1]}"
