@@ -39,7 +39,14 @@ class Disk:
         self.mount()
 
     def mount(self):
-        subprocess.run(["mount", "-o", "loop", self._image, self._folder], check=True, capture_output=True)
+        # `mount -o loop` would reuse the dead file system, if another mount namespace has kept it alive.
+        device = subprocess.check_output(
+            ["/sbin/losetup", "--find", "--show", self._image], text=True
+        ).strip()
+        try:
+            subprocess.run(["mount", device, self._folder], check=True)
+        finally:
+            subprocess.run(["/sbin/losetup", "--detach", device], check=True)  # takes effect at the unmount
 
     def unmount(self):
         if self._folder.is_mount():
