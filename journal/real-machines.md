@@ -1,0 +1,60 @@
+# Deploying, and losing power, without a cluster
+
+## The problem
+
+The package and its unit had never been installed, and only the simulator had dropped an unsynced write. The simulator
+runs neither RocksDB nor a kernel, so a missing `sync` flag in the real store would have passed every test. Killing a
+process does not help: its writes stay in the page cache.
+
+The plan was 16 cloud machines under the Fernhollow load. None could be had: requests for 17, 9 and 8 machines were all
+refused. So partitions, power loss and replacement on separate machines remain untested, and the only 16-machine speed
+is the older one in docs/performance.md.
+
+## What was tried instead
+
+| Method | Shows | Does not show | Speed |
+|---|---|---|---|
+| Network namespaces | Silent packet loss | Disks | Native |
+| QEMU guests in software emulation, killed with SIGKILL | The package, systemd, boot order, a lost page cache | Any timing | 28 to 34 tokens/s in all on `tiny`; two minutes to boot |
+| ext4 on a loop device, stopped by `EXT4_IOC_SHUTDOWN` without a journal flush | Lost unsynced writes under the real store | A drive that lies about its cache; torn sectors | Native: 400 users |
+
+The third became `tests/cluster/test_power_loss.py`, because it takes 20 s and needs only root.
+
+- **Reading a stream again proves little.** A lost token is computed again with the same value, so the history checker
+  notices only a lost request. The test therefore reads streams back before any worker runs.
+- **The first control was too blunt.** With every `fsync` removed, the restarted coordinators never came up, which says
+  nothing about tokens. With only the record log's `fdatasync` removed, the checker reported `saved` and the read-back
+  got 404.
+- **An interrupted `moehub bench` does not read streams again**, so the first version checked less than it seemed to. It
+  now asserts that the history was audited.
+- **`mount -o loop` gave back the dead file system** once, because another mount namespace still held it. Each mount now
+  takes a fresh loop device.
+- At commit c4498e4 three of six full-size runs passed: every node (longest pause 13.1 s), one coordinator (148 ms) and
+  the replacement (239 ms). One met the mount fault above. Two timed out in the warm-up, before any fault, on an overloaded
+  machine. docs/guarantees.md has the next set.
+
+## What the deployment found
+
+The seven steps worked as written. The trouble was in what an operator does next.
+
+| Found | Fix |
+|---|---|
+| Keys were added in `/etc/moehub`, but the cluster file was copied from `cluster/`. Repeating that copy, or setting up a new coordinator, would put back the first keys file and lock every user out | `cluster/` is the only copy that is edited, and one `rsync` function installs it |
+| The example configuration ran HAProxy as root, and its port is the coordinators' | `user` and `group`; a comment |
+| Nothing stopped or disabled the nodes when the package was removed | A `prerm` script |
+| `systemd-analyze security` rated the unit 7.8, "exposed" | 1.9, with no capabilities and a system call filter. `ProtectSystem` stays `full`, since `data_dir` may be anywhere |
+| The rolling restart needed a `host_of` that was left to the reader, and waited for ever after a failed `ssh` | It reads the host from the status, and stops |
+
+## The time of a keyed request
+
+With an `Idempotency-Key`, `created` was 0. Two attempts can reach different coordinators, each can be acknowledged by
+its own majority, and every replay must give the same events.
+
+| Option | Why not |
+|---|---|
+| The earliest or latest stamp wins when copies merge | A client may already have seen the other |
+| Round to the hour | The same, at the turn of the hour |
+| Vote on the time | A second round of saving before every keyed request's first token, and new messages, for one field |
+
+None was built. A version 7 UUID carries its own time, which is the same for every attempt, so such a key now gives a real
+`created`. Other keys still give 0.
