@@ -1,6 +1,7 @@
 #include "engine/holdings.h"
 
 #include "base/parallel.h"
+#include "plan/cost_model.h"
 
 namespace moehub {
 
@@ -15,6 +16,8 @@ Result<std::shared_ptr<const PartWeights>> load_part(const TensorSource& source,
   if (is_span) weights->layers.resize(extent.layer_count);
   if (!is_span || layout.shards.empty()) weights->experts.resize(extent.layer_count);
 
+  // Threads share large experts, since a shard has one layer, and take whole layers of small ones.
+  const unsigned expert_threads = has_large_experts(source.config()) ? threads : 1;
   const auto load_layer = [&](size_t index) -> Result<> {
     const uint32_t layer = extent.first_layer + index;
     if (!weights->layers.empty()) {
@@ -23,14 +26,17 @@ Result<std::shared_ptr<const PartWeights>> load_part(const TensorSource& source,
       weights->layers[index] = std::move(*dense);
     }
     if (!weights->experts.empty()) {
-      auto experts = ExpertWeights::load(source, layer, extent.first_expert, extent.expert_count);
+      auto experts =
+          ExpertWeights::load(source, layer, extent.first_expert, extent.expert_count, expert_threads);
       if (!experts) return tl::unexpected(experts.error());
       weights->experts[index] = std::move(*experts);
     }
     if (on_layer_loaded) on_layer_loaded();
     return {};
   };
-  if (auto loaded = run_in_parallel(extent.layer_count, load_layer, threads); !loaded) {
+  if (auto loaded = run_in_parallel(extent.layer_count, load_layer,
+                                    weights->experts.empty() ? threads : threads / expert_threads);
+      !loaded) {
     return tl::unexpected(loaded.error());
   }
   return weights;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/parallel.h"
 #include "kernels/plain.h"
 #include "model/hidden.h"
 #include "model/tensors.h"
@@ -47,6 +48,7 @@ class Packer {
     return first;
   }
 
+  const Result<>& outcome() const { return outcome_; }
   template <typename Weights>
   Result<Weights> finish(const Weights& weights) const {
     return outcome_.map([&] { return weights; });
@@ -90,7 +92,7 @@ size_t ExpertWeights::bytes_for(const ModelConfig& config, uint32_t count) {
 }
 
 Result<ExpertWeights> ExpertWeights::load(const TensorSource& source, uint32_t layer, uint32_t first_expert,
-                                          uint32_t count) {
+                                          uint32_t count, unsigned threads) {
   const ModelConfig& config = source.config();
   MOEHUB_CHECK(layer < config.layers && uint64_t{first_expert} + count <= config.experts);
   ExpertWeights weights;
@@ -99,12 +101,16 @@ Result<ExpertWeights> ExpertWeights::load(const TensorSource& source, uint32_t l
   weights.count_ = count;
   weights.stride_ = bytes_for(config, 1);
   weights.memory_ = allocate_huge_pages(count * weights.stride_);
-  Packer packer(source, weights.memory_.get());
-  for (uint32_t index = 0; index < count; ++index) {
-    const Expert expert = packer.add(expert_spec(config, layer, first_expert + index));
-    if (index == 0) weights.first_ = expert;
-  }
-  return packer.finish(weights);
+  const auto load_run = [&](size_t run) {
+    const uint32_t first = count * run / threads;
+    Packer packer(source, weights.memory_.get() + first * weights.stride_);
+    for (uint32_t index = first; index < count * (run + 1) / threads; ++index) {
+      const Expert expert = packer.add(expert_spec(config, layer, first_expert + index));
+      if (index == 0) weights.first_ = expert;
+    }
+    return packer.outcome();
+  };
+  return run_in_parallel(threads, load_run, threads).map([&] { return weights; });
 }
 
 size_t HeadWeights::bytes_for(const ModelConfig& config) {

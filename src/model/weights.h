@@ -44,7 +44,7 @@ class LayerWeights {
 class ExpertWeights {
  public:
   static Result<ExpertWeights> load(const TensorSource& source, uint32_t layer, uint32_t first_expert,
-                                    uint32_t count);
+                                    uint32_t count, unsigned threads = 1);
   static size_t bytes_for(const ModelConfig& config, uint32_t count);
 
   uint32_t layer() const { return layer_; }

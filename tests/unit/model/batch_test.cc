@@ -136,7 +136,7 @@ TEST_P(BatchTest, RemoteExpertsCombineInAnyOrderWhileOtherBatchesRun) {
   model_.add_tokens(batch, cache, 0, text.tokens);
   for (uint32_t layer = 0; layer < config().layers; ++layer) {
     const auto slice = [&](uint32_t first, uint32_t count) {
-      return *ExpertWeights::load(source_, layer, first, count);
+      return *ExpertWeights::load(source_, layer, first, count, 1 + layer % 3);
     };
     batch.attend_and_route(model_.layers[layer]);
     SpanCache other = make_cache(30);
