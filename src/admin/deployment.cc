@@ -91,16 +91,19 @@ Result<ClusterConfig> design_deployment(const Deployment& deployment, const Mode
   ClusterConfig config{.model = deployment.model, .secret_file = "secret", .keys_file = "keys.toml"};
   config.settings.key_groups = deployment.groups;
   const auto lay_out = [&](uint32_t coordinator_fraction) {
-    config.nodes = nodes_for(deployment, coordinator_fraction);
-    return apply_overrides(config, deployment.overrides);
+    ClusterConfig laid_out = config;
+    laid_out.nodes = nodes_for(deployment, coordinator_fraction);
+    return apply_overrides(laid_out, deployment.overrides)
+        .and_then([&] { return parse_cluster_config(format_cluster_config(laid_out), kClusterFile); })
+        .and_then([&](const ClusterConfig&) { return settle_layout(laid_out, model); })
+        .map([&](const Layout&) { return laid_out; });
   };
-  return check_hosts(deployment)
-      .and_then([&] { return lay_out(14); })
-      // Only in the per-layer layout do coordinators hold caches.
-      .and_then([&] { return config.cut.kind == LayoutKind::kPerLayer ? lay_out(3) : Result<>(); })
-      .and_then([&] { return parse_cluster_config(format_cluster_config(config), kClusterFile); })
-      .and_then([&](const ClusterConfig&) { return settle_layout(config, model); })
-      .map([&](const Layout&) { return config; });
+  return check_hosts(deployment).and_then([&] {
+    // Only in the per-layer layout do coordinators hold caches.
+    const Result<ClusterConfig> roomy = lay_out(3);
+    if (roomy && roomy->cut.kind == LayoutKind::kPerLayer) return roomy;
+    return lay_out(14);
+  });
 }
 
 Result<std::string> write_deployment(const ClusterConfig& config, const fs::path& dir) {

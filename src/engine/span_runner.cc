@@ -37,10 +37,10 @@ class SpanRunner final : public Actor {
         dispatcher_(context),
         side_thread_(remote_experts_ ? nullptr : context.side_thread),
         side_pass_(context) {
-    for (size_t i = 0; i < (remote_experts_ ? kRemoteDecodingPasses : 1); ++i)
-      decoding_passes_.emplace_back(context);
-    for (size_t i = 0; i < (remote_experts_ ? kRemotePiecePasses : 1); ++i)
-      piece_passes_.emplace_back(context);
+    // Each further pass would read the same large experts again, which costs more than the round trips.
+    const bool overlap = remote_experts_ && !tuning_.large_experts;
+    for (size_t i = 0; i < (overlap ? kRemoteDecodingPasses : 1); ++i) decoding_passes_.emplace_back(context);
+    for (size_t i = 0; i < (overlap ? kRemotePiecePasses : 1); ++i) piece_passes_.emplace_back(context);
   }
 
   void on_message(const Envelope& envelope) override {
@@ -76,8 +76,8 @@ class SpanRunner final : public Actor {
       if (SpanPass* pass = next_pass(decoding, now)) {
         last_was_decoding_ = decoding;
         advance(*pass, decoding);
-        // A pass that waits for remote experts would show life a hundred times.
-        if (!remote_experts_) mirror_.show_life(context_.clock.now());
+        // With remote experts that is a hundred messages a pass, which only a long pass needs.
+        if (!remote_experts_ || tuning_.large_experts) mirror_.show_life(context_.clock.now());
         return 0;
       }
     }

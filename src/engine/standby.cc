@@ -40,7 +40,8 @@ Micros Standby::poll(Micros now) {
       auto& steps = primary.decoding.empty() ? primary.pieces : primary.decoding;
       // A step that never reached a lively primary is noticed by its age.
       const Micros lost_at =
-          steps.front().since + (primary.decoding.empty() ? 5 * tuning_.patience_us + limit : 16 * limit);
+          steps.front().since + (primary.decoding.empty() ? 5 * tuning_.patience_us + limit
+                                                          : std::max(16 * limit, 4 * usual_step_us_));
       // A piece costs many rows to repeat, and nobody sees it come a little late.
       const Micros silence = budget_.stretch(limit) * (primary.decoding.empty() ? 4 : 1);
       const Micros due = std::min(primary.silence.reaches(silence), lost_at);

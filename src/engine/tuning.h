@@ -19,6 +19,7 @@ struct Tuning {
     const int64_t expert_bytes = int64_t{3} * config.hidden * config.expert_width;
     const int64_t bytes_per_token = expert_bytes * (config.experts_per_token + 1) * config.layers;
     heavy = is_heavy(config);
+    large_experts = has_large_experts(config);
     piece_rows = heavy ? 64 : 32;
     constexpr int64_t kSlowestBytesPerMicro = 125;
     // The upper bound lets a lost step be sent again well before its reader is told of a stall.
@@ -29,6 +30,7 @@ struct Tuning {
 
   // Rows gain from sharing a batch.
   bool heavy;
+  bool large_experts;
   // A prompt is cut into pieces of this many positions; it divides kPrefixBlock.
   uint32_t piece_rows;
   // No healthy decoding step takes this long. Every last-resort timeout is a multiple of it.

@@ -51,7 +51,13 @@ struct Server {
 };
 
 double expert_multiply_adds(const ModelConfig& model) { return 3.0 * model.hidden * model.expert_width; }
+double multiply_adds_per_us(const ModelConfig& model) {
+  return has_large_experts(model) ? kCosts.large_multiply_adds_per_us : kCosts.multiply_adds_per_us;
+}
 double cache_row_bytes(const ModelConfig& model) { return 2.0 * model.kv_heads * (model.head_size + 2); }
+
+// How many of `things` are hit by `uses` even draws.
+double touched(double things, double uses) { return things * (1 - std::pow(1 - 1 / things, uses)); }
 
 double dense_row_us(const ModelConfig& model, const Span& span) {
   double positions = 0;
@@ -61,9 +67,16 @@ double dense_row_us(const ModelConfig& model, const Span& span) {
   const double matrices = 2.0 * model.hidden * (model.query_heads + model.kv_heads) * model.head_size +
                           1.0 * model.hidden * model.experts + expert_multiply_adds(model);
   const double attention = 2 * positions * model.query_heads * model.head_size;
-  return (span.layer_count * matrices + attention) / kCosts.multiply_adds_per_us +
+  return (span.layer_count * matrices + attention) / multiply_adds_per_us(model) +
          positions * cache_row_bytes(model) / kCosts.memory_bytes_per_us +
          span.layer_count * kCosts.layer_row_us;
+}
+
+double cores_of(const NodeConfig& node) { return node.threads * node.speed / 100.0; }
+
+const char* bottleneck(double wire_us, double hubs_us, double workers_us) {
+  if (wire_us > std::max(hubs_us, workers_us)) return "round trips";
+  return hubs_us > workers_us ? "hubs" : "workers";
 }
 
 // Builds the servers of one group.
@@ -77,7 +90,7 @@ class QueueingNetwork {
         workers_(workers),
         hubs_(hubs) {
     const double shards = std::max<double>(1, layout.shards.size()) / model.layers;
-    if (!layout.shards.empty()) fan_out_ = shards * (1 - std::pow(1 - 1 / shards, model.experts_per_token));
+    if (!layout.shards.empty()) fan_out_ = touched(shards, model.experts_per_token);
   }
 
   // `share` of each part's rows come to this worker.
@@ -110,8 +123,8 @@ class QueueingNetwork {
     Server& server = servers.emplace_back(Server{.copies = hubs_, .is_hub = true});
     const double share = 1 / server.copies;
     const double head = 1.0 * model_.vocabulary * model_.hidden;
-    server.demands.push_back(
-        {1, head / kCosts.memory_bytes_per_us, share, kCosts.sample_us + head / kCosts.multiply_adds_per_us});
+    server.demands.push_back({1, head / kCosts.memory_bytes_per_us, share,
+                              kCosts.sample_us + head / multiply_adds_per_us(model_)});
     if (layout_.kind == LayoutKind::kPerLayer) {
       const double pace =
           gain_from(std::max(1.0, 1.0 * coordinator.threads / lanes)) * coordinator.speed / 100.0;
@@ -147,7 +160,7 @@ class QueueingNetwork {
   void add_experts(Server& server, double count, double picks, double pace) const {
     const double each = expert_multiply_adds(model_) / pace;
     server.demands.push_back(
-        {count, each / kCosts.memory_bytes_per_us, picks, each / kCosts.multiply_adds_per_us});
+        {count, each / kCosts.memory_bytes_per_us, picks, each / multiply_adds_per_us(model_)});
   }
 
   void add_span(Server& server, const Span& span, double share, double pace, double sharers) {
@@ -174,9 +187,51 @@ class QueueingNetwork {
   double fan_out_ = 1;
 };
 
+// In per-layer with large experts a hub takes all its streams through a layer together. The batches stay
+// whole, so they are what queues for the workers, and a layer ends when the busiest worker has answered.
+Prediction predict_in_convoys(const ClusterConfig& config, const ModelConfig& model, const Layout& layout,
+                              const std::vector<WorkerSeat>& seats, uint32_t streams, Prediction prediction) {
+  const auto coordinators = config.coordinators(config.find(seats.front().node)->group);
+  const double lanes = hub_lanes_for(config.settings, layout.kind, model);
+  const uint32_t convoys = std::min<uint32_t>(streams, coordinators.size() * lanes);
+  const double rows = (streams + (streams - 1) * kCosts.prompt_rows) / convoys;
+  const double shards = 1.0 * layout.shards.size() / model.layers;
+  const double busy_lanes = std::max(1.0, 1.0 * convoys / coordinators.size());
+
+  const double link_bytes =
+      rows * touched(shards, model.experts_per_token) * (expert_input_bytes(model) + partial_bytes(model));
+  const double link_us = link_bytes * busy_lanes / (config.settings.network_mbit_s / 8.0);
+  const double dense_us = LayerWeights::bytes_for(model) / kCosts.memory_bytes_per_us +
+                          rows * dense_row_us(model, layout.spans[0]) / model.layers;
+  const double hub_us = dense_us / std::max(1.0, cores_of(*coordinators.front()) / busy_lanes) + link_us;
+
+  double cores = 0;
+  for (const WorkerSeat& seat : seats) cores += cores_of(*config.find(seat.node));
+  const double picks = rows * model.experts_per_token;
+  const double work_us =
+      expert_multiply_adds(model) *
+      (touched(model.experts, picks) / kCosts.memory_bytes_per_us + picks / multiply_adds_per_us(model));
+  const double pooled_us = work_us / cores;
+  const double calls_each = touched(shards, picks) / seats.size();
+  const double uneven_us = pooled_us * (std::ceil(calls_each) / calls_each - 1);
+
+  // Mean value analysis, with the workers as one server. A convoy finds the one in service half done.
+  const double away_us = prediction.wire_us / model.layers + hub_us + uneven_us;
+  double at_workers_us = pooled_us;
+  for (uint32_t others = 1; others < convoys; ++others) {
+    const double waiting = others * (at_workers_us - pooled_us / 2) / (away_us + at_workers_us);
+    at_workers_us = std::max(pooled_us * (1 + waiting), (others + 1) * pooled_us - away_us);
+  }
+  prediction.token_us = model.layers * (away_us + at_workers_us);
+  prediction.bottleneck =
+      bottleneck(prediction.wire_us, model.layers * hub_us, model.layers * (at_workers_us + uneven_us));
+  return prediction;
+}
+
 }  // namespace
 
 bool is_heavy(const ModelConfig& model) { return expert_multiply_adds(model) > 32 * 1024; }
+bool has_large_experts(const ModelConfig& model) { return expert_multiply_adds(model) > 1024 * 1024; }
 
 double round_trips_per_token(const Layout& layout, const ModelConfig& model) {
   const double forwarding = layout.kind == LayoutKind::kPerLayer ? 0 : (layout.spans.size() + 1) / 2.0;
@@ -184,15 +239,25 @@ double round_trips_per_token(const Layout& layout, const ModelConfig& model) {
 }
 
 double part_work_us(const Layout& layout, PartId part, const ModelConfig& model) {
-  const double layer_us = model.experts_per_token * expert_multiply_adds(model) / kCosts.multiply_adds_per_us;
+  const double layer_us = model.experts_per_token * expert_multiply_adds(model) / multiply_adds_per_us(model);
   if (!layout.is_span(part)) return layer_us * layout.shard(part).expert_count / model.experts;
   const Span& span = layout.spans[part];
   return dense_row_us(model, span) + (layout.shards.empty() ? span.layer_count * layer_us : 0);
 }
 
-uint32_t hub_lanes_for(const Settings& settings, LayoutKind kind) {
+uint64_t positions_within(Micros time, const ClusterConfig& config, const ModelConfig& model, GroupId group) {
+  double cores = 0;
+  for (const NodeConfig* worker : config.workers(group)) cores += cores_of(*worker);
+  constexpr double kRowsInABatch = 128;
+  const double read_us =
+      model.layers * ExpertWeights::bytes_for(model, model.experts) / kCosts.memory_bytes_per_us;
+  return time * cores / (read_us / kRowsInABatch + part_work_us({.spans = {{0, model.layers}}}, 0, model));
+}
+
+uint32_t hub_lanes_for(const Settings& settings, LayoutKind kind, const ModelConfig& model) {
   if (settings.hub_lanes != 0) return settings.hub_lanes;
-  return kind == LayoutKind::kPerLayer ? 4 : 2;
+  if (kind != LayoutKind::kPerLayer) return 2;
+  return has_large_experts(model) ? 1 : 4;
 }
 
 Prediction predict(const ClusterConfig& config, const ModelConfig& model, const Layout& layout,
@@ -203,7 +268,7 @@ Prediction predict(const ClusterConfig& config, const ModelConfig& model, const 
   }
   const std::vector<const NodeConfig*> coordinators =
       config.coordinators(config.find(seats.front().node)->group);
-  const uint32_t lanes = hub_lanes_for(config.settings, layout.kind);
+  const uint32_t lanes = hub_lanes_for(config.settings, layout.kind, model);
   QueueingNetwork network(config, model, layout, seats.size(), coordinators.size() * lanes);
   for (const WorkerSeat& seat : seats) {
     std::vector<std::pair<PartId, double>> shares;
@@ -216,6 +281,9 @@ Prediction predict(const ClusterConfig& config, const ModelConfig& model, const 
   const double round_trip_us = config.rtt_ms * 1000 + config.settings.network_round_trip_us;
   Prediction prediction{.wire_us = round_trips_per_token(layout, model) * round_trip_us,
                         .link_bytes_per_token = network.link_bytes};
+  if (layout.kind == LayoutKind::kPerLayer && has_large_experts(model)) {
+    return predict_in_convoys(config, model, layout, seats, streams, prediction);
+  }
   // Slower tokens mean lighter servers, so exactly one gap is the sum of its own parts.
   double low = std::max(1.0, prediction.wire_us);
   double high = kLongestTokenUs;
@@ -227,9 +295,7 @@ Prediction predict(const ClusterConfig& config, const ModelConfig& model, const 
       (server.is_hub ? hubs : workers) += server.token_us((streams - 1) / gap);
     }
     (prediction.wire_us + hubs + workers > gap ? low : high) = gap;
-    prediction.bottleneck = prediction.wire_us > std::max(hubs, workers) ? "round trips"
-                            : hubs > workers                             ? "hubs"
-                                                                         : "workers";
+    prediction.bottleneck = bottleneck(prediction.wire_us, hubs, workers);
   }
   prediction.token_us = high;
   return prediction;

@@ -17,6 +17,7 @@ namespace moehub {
 // Fitted to the runs in docs/planner.md.
 struct MachineCosts {
   double multiply_adds_per_us = 56'000;
+  double large_multiply_adds_per_us = 300'000;  // in a model with large experts
   double memory_bytes_per_us = 10'000;
   double layer_row_us = 0.2;  // norms, softmax and routing for one row in one layer
   double message_us = 4;      // to read, wake for and write one batch on a link
@@ -38,17 +39,22 @@ struct Prediction {
 
 // Reading the weights costs more than the arithmetic, and a pass is long enough to share among threads.
 bool is_heavy(const ModelConfig& model);
+// Reading one expert takes longer than a round trip, so the fewest and largest batches are the fastest.
+bool has_large_experts(const ModelConfig& model);
 
 double round_trips_per_token(const Layout& layout, const ModelConfig& model);
 
 // Microseconds of arithmetic that one token needs from a part.
 double part_work_us(const Layout& layout, PartId part, const ModelConfig& model);
 
+// The most positions for which the group's workers could compute in `time`, as pieces of prompts.
+uint64_t positions_within(Micros time, const ClusterConfig& config, const ModelConfig& model, GroupId group);
+
 // For `streams` at once in the group that `seats` are the workers of. Every part has a holder.
 Prediction predict(const ClusterConfig& config, const ModelConfig& model, const Layout& layout,
                    const std::vector<WorkerSeat>& seats, uint32_t streams);
 
-// settings.hub_lanes, or else the default for this kind of layout.
-uint32_t hub_lanes_for(const Settings& settings, LayoutKind kind);
+// settings.hub_lanes, or else the default for this kind of layout and model.
+uint32_t hub_lanes_for(const Settings& settings, LayoutKind kind, const ModelConfig& model);
 
 }  // namespace moehub

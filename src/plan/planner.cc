@@ -46,7 +46,8 @@ std::vector<Cut> candidate_cuts(const Cut& wanted, LayoutKind kind, const ModelC
   uint32_t spans = wanted.spans != 0 ? wanted.spans : divide_up(model.layers, kLayersInAMixedSpan);
   if (kind == LayoutKind::kPerLayer) spans = 0;
   if (wanted.shards_per_layer != 0) return {{kind, spans, wanted.shards_per_layer}};
-  for (uint32_t shards = 1; shards <= std::min(model.experts, 32U); shards += shards < 4 ? 1 : shards) {
+  const uint32_t fewest = has_large_experts(model) ? std::min(model.experts_per_token, 32U) : 1;
+  for (uint32_t shards = fewest; shards <= std::min(model.experts, 32U); shards += shards < 4 ? 1 : shards) {
     cuts.push_back({kind, spans, shards});
   }
   return cuts;
@@ -144,7 +145,7 @@ Result<Layout> settle_layout(ClusterConfig& config, const ModelConfig& model) {
   }
   return choose_cut(config, model).map([&](const Cut& cut) {
     config.cut = cut;
-    config.settings.hub_lanes = hub_lanes_for(config.settings, *cut.kind);
+    config.settings.hub_lanes = hub_lanes_for(config.settings, *cut.kind, model);
     return make_layout(cut, model);
   });
 }
@@ -181,7 +182,7 @@ std::vector<PartNeed> part_needs(const Layout& layout, const ModelConfig& model,
       };
       // However few streams are planned, the longest request must fit on each runner.
       const uint32_t runners =
-          layout.kind == LayoutKind::kPerLayer ? hub_lanes_for(settings, layout.kind) : 1;
+          layout.kind == LayoutKind::kPerLayer ? hub_lanes_for(settings, layout.kind, model) : 1;
       need.cache_bytes =
           std::max(settings.planned_streams * lease(context), runners * lease(model.context_limit));
       if (layout.kind == LayoutKind::kSpans) {

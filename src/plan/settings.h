@@ -8,7 +8,7 @@
 // in docs/configuration.md too. A DURATION is written in seconds, under its name plus "_s".
 // clang-format off
 #define MOEHUB_SETTINGS(COUNT, DURATION)                                                               \
-  /* Threads of each coordinator. 0 hub lanes means 2, or 4 in the per-layer layout. */                \
+  /* Threads of each coordinator. 0 hub lanes leaves the number to the planner. */                     \
   COUNT(hub_lanes, 0, 0, 8)                                                                            \
   COUNT(api_lanes, 2, 1, 7)                                                                            \
   /* Admission, for each coordinator. */                                                               \

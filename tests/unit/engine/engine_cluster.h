@@ -58,8 +58,9 @@ class EngineCluster {
   static Layout mixed_layout() { return {LayoutKind::kMixed, {{0, 3}, {3, 5}}, shards()}; }
 
   // The copies of each part in turn are dealt round the workers.
-  EngineCluster(Layout layout, uint32_t workers, uint32_t copies, uint64_t seed = 1)
-      : network(seed), layout_(std::move(layout)), random_(seed) {
+  EngineCluster(Layout layout, uint32_t workers, uint32_t copies, uint64_t seed = 1,
+                const ModelConfig& model = *find_preset("tiny"))
+      : network(seed), source_(model), layout_(std::move(layout)), random_(seed) {
     const bool spans_on_hubs = layout_.kind == LayoutKind::kPerLayer;
     for (PartId part = 0; part < layout_.part_count(); ++part) {
       weights_.push_back(*load_part(source_, layout_, part));
@@ -179,7 +180,7 @@ class EngineCluster {
     network.lane(Address::of(hub)).send(Address::of(hub, kFirstHubLane), start);
   }
 
-  SyntheticWeights source_{*find_preset("tiny")};
+  SyntheticWeights source_;
   ReferenceModel reference_{source_};
   HeadWeights head_ = *HeadWeights::load(source_);
   Layout layout_;

@@ -1,5 +1,6 @@
 #include "base/probe.h"
 #include "engine/prefix_store.h"
+#include "plan/cost_model.h"
 #include "protocol/steps.h"
 #include "unit/engine/engine_cluster.h"
 
@@ -72,6 +73,19 @@ TEST_P(EveryLayout, ANewDriverStepsBackInTheOldOnesCaches) {
   cluster.kill(EngineCluster::kHub);
   cluster.expect_reference_answers(EngineCluster::kOtherHub);
   EXPECT_EQ(cluster.control(EngineCluster::kOtherHub).report.replays, 0);
+}
+
+TEST(Engine, ALongPassThroughLargeExpertsIsNotRepeatedByTheStandby) {
+  ModelConfig model = *find_preset("tiny");
+  model.hidden = 256;
+  model.expert_width = 1536;
+  ASSERT_TRUE(has_large_experts(model));
+  EngineCluster cluster(EngineCluster::per_layer_layout(), 3, 2, 1, model);
+  cluster.network.set_delay({2 * kMillisecond, 0});
+  const auto hedged_before = probe_counts()["engine.step_hedged"];
+  cluster.start_many(2, 2, 4);
+  cluster.expect_reference_answers();
+  EXPECT_EQ(probe_counts()["engine.step_hedged"], hedged_before);
 }
 
 TEST(Engine, APromptReportsEachPieceAndDecodingReportsNone) {

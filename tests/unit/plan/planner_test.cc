@@ -80,6 +80,16 @@ TEST(Planner, PerLayerInterleavesWholeLayers) {
   for (const WorkerSeat& seat : plan.seats) EXPECT_GE(layers_of(plan.layout, seat.parts).size(), 7);
 }
 
+TEST(Planner, LargeExpertsGoPerLayerOnOneLaneUnlessLinksAreSlow) {
+  const ClusterConfig machines = with(cluster_of(15), {"workers.memory=28GiB", "workers.threads=8",
+                                                       "coordinators.memory=9GiB", "coordinators.threads=8"});
+  const Planned plan(machines, preset("full"));
+  EXPECT_EQ(plan.layout.kind, LayoutKind::kPerLayer);
+  EXPECT_GT(plan.config.cut.shards_per_layer, 4);
+  EXPECT_EQ(plan.config.settings.hub_lanes, 1);
+  EXPECT_EQ(Planned(with(machines, {"network_mbit_s=100"}), preset("full")).layout.kind, LayoutKind::kSpans);
+}
+
 TEST(Planner, ShardsCoverEveryExpertOnce) {
   const ModelConfig model = preset("tiny");
   std::map<std::pair<uint32_t, uint32_t>, int> covered;
