@@ -23,13 +23,18 @@ struct ReaderKey {
 // that limit, so it never waits for another owner's long answers to finish.
 class Admission {
  public:
-  Admission(uint32_t max_running, uint32_t max_queued) : max_running_(max_running), max_queued_(max_queued) {}
+  Admission(uint32_t max_running, uint32_t max_queued, uint64_t max_prompt_positions)
+      : max_running_(max_running), max_queued_(max_queued), max_prompt_positions_(max_prompt_positions) {}
 
   // Counts a running stream. Resumed streams are counted without asking for room.
   void add_running(OwnerId owner);
   void remove_running(OwnerId owner);
   // Streams that have started but wait for cache room. While there are many, more would only join them.
   void set_backlog(uint32_t streams) { backlog_ = streams; }
+  // The positions that a new stream has on their way at once, until its first token. Prompts take turns, so
+  // with too many of them each would wait so long for its turn that its reader is told of a stall.
+  void add_prompt(uint32_t positions) { prompt_positions_ += positions; }
+  void remove_prompt(uint32_t positions) { prompt_positions_ -= positions; }
   // Streams already running stay, whatever the new limit.
   void set_max_running(uint32_t streams) { max_running_ = streams; }
   bool has_room(OwnerId owner) const;
@@ -62,10 +67,12 @@ class Admission {
 
   uint32_t max_running_;
   const uint32_t max_queued_;
+  const uint64_t max_prompt_positions_;
   std::map<OwnerId, Use> owners_;
   uint32_t running_ = 0;
   uint32_t queued_ = 0;
   uint32_t backlog_ = 0;
+  uint64_t prompt_positions_ = 0;
 };
 
 }  // namespace moehub

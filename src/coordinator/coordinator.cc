@@ -5,29 +5,37 @@
 
 #include <algorithm>
 
+#include "plan/cost_model.h"
+
 namespace moehub {
 namespace {
 
 constexpr Micros kAssessmentInterval = 100 * kMillisecond;
+// At the workers' best speed. Decoding and small batches take several times that.
+constexpr int kPromptTurnsInAStall = 8;
 
-StreamOptions stream_options(const ClusterConfig& config, NodeId self, uint64_t model_fingerprint) {
+StreamOptions stream_options(const ClusterConfig& config, const ModelConfig& model, NodeId self,
+                             uint64_t model_fingerprint) {
   StreamOptions options{.settings = config.settings, .model_fingerprint = model_fingerprint};
-  for (const NodeConfig* member : config.coordinators(config.find(self)->group)) {
-    options.members.push_back(member->id());
-  }
+  const GroupId group = config.find(self)->group;
+  for (const NodeConfig* member : config.coordinators(group)) options.members.push_back(member->id());
+  options.max_prompt_positions =
+      positions_within(config.settings.stall_timeout / kPromptTurnsInAStall, config, model, group) /
+      options.members.size();
   return options;
 }
 
 }  // namespace
 
-Coordinator::Coordinator(const ClusterConfig& config, uint64_t model_fingerprint, const Clock& clock,
-                         Transport& transport, Store& store, Membership& membership, uint64_t seed)
+Coordinator::Coordinator(const ClusterConfig& config, const ModelConfig& model, uint64_t model_fingerprint,
+                         const Clock& clock, Transport& transport, Store& store, Membership& membership,
+                         uint64_t seed)
     : clock_(clock),
       transport_(transport),
       membership_(membership),
       api_lanes_(config.settings.api_lanes),
-      streams_(stream_options(config, transport.self().node(), model_fingerprint), clock, transport, store,
-               seed) {}
+      streams_(stream_options(config, model, transport.self().node(), model_fingerprint), clock, transport,
+               store, seed) {}
 
 void Coordinator::on_message(const Envelope& envelope) {
   streams_.on_message(envelope);

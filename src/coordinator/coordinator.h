@@ -4,6 +4,7 @@
 
 #include "coordinator/stream_service.h"
 #include "membership/membership.h"
+#include "model/config.h"
 #include "plan/cluster_config.h"
 
 namespace moehub {
@@ -15,8 +16,8 @@ class Coordinator final : public Actor {
  public:
   // `config` has been through settle_layout and lists transport.self(). `seed` differs at each start. The
   // other references must outlive this object.
-  Coordinator(const ClusterConfig& config, uint64_t model_fingerprint, const Clock& clock,
-              Transport& transport, Store& store, Membership& membership, uint64_t seed);
+  Coordinator(const ClusterConfig& config, const ModelConfig& model, uint64_t model_fingerprint,
+              const Clock& clock, Transport& transport, Store& store, Membership& membership, uint64_t seed);
 
   void on_message(const Envelope& envelope) override;
   void on_link_down(Address peer) override;

@@ -144,8 +144,10 @@ void Driving::hold_slot(Stream& stream, bool held) {
   if (std::exchange(stream.holds_slot, held) == held) return;
   if (held) {
     admission_.add_running(stream.owner);
+    admission_.add_prompt(stream.prompt_positions);
   } else {
     admission_.remove_running(stream.owner);
+    admission_.remove_prompt(stream.prompt_positions);
   }
 }
 
@@ -163,6 +165,8 @@ void Driving::on_token(Stream& stream, const TokenMade& made) {
 }
 
 void Driving::on_saved(Stream& stream) {
+  if (stream.holds_slot) admission_.remove_prompt(stream.prompt_positions);
+  stream.prompt_positions = 0;
   Drive& drive = stream.drive;
   if (drive.timed_at != kNever && stream.saved > drive.timed_index) {
     ++totals_.timed_saves;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <vector>
 
@@ -13,6 +14,7 @@ struct StreamOptions {
   Settings settings;
   uint64_t model_fingerprint = 0;
   std::vector<NodeId> members;  // the group's coordinators, in the same order on each
+  uint64_t max_prompt_positions = std::numeric_limits<uint64_t>::max();
 };
 
 // Times below are on the AwakeClock.
@@ -64,7 +66,8 @@ struct Stream {
   OwnerId owner = 0;
   bool creating = false;
   bool opened = false;
-  bool holds_slot = false;  // counted by Admission
+  bool holds_slot = false;        // counted by Admission
+  uint32_t prompt_positions = 0;  // counted with the slot, until the first token
   bool overdue = false;
   std::vector<Reader*> readers;
   uint32_t reading = 0;  // of those, in Stage::kReading

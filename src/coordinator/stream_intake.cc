@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/probe.h"
 #include "coordinator/stream_service.h"
+#include "engine/tuning.h"
 
 namespace moehub {
 
@@ -62,6 +63,7 @@ void StreamService::admit_waiting() {
     if (!stream.opened && !stream.creating) {
       stream.creating = true;
       stream.owner = reader.owner;
+      stream.prompt_positions = std::min<size_t>(request->generation.prompt.size(), kPositionsInFlight);
       driving_.hold_slot(stream, true);
       request->created_wall = replica_.wall();
       request->deadline_wall = request->created_wall + options_.settings.deadline;

@@ -32,7 +32,8 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
                 .most_request_bytes = uint64_t{options_.settings.max_unfinished_mib} << 20},
                clock, transport, store, *this, seed),
       pace_limit_(options_.settings, clock_.now()),
-      admission_(pace_limit_.streams(clock_.now()), options_.settings.max_queued_streams),
+      admission_(pace_limit_.streams(clock_.now()), options_.settings.max_queued_streams,
+                 options_.max_prompt_positions),
       driving_(options_, condition_, clock_, transport, replica_, admission_),
       could_drive_at_(clock_.now()) {}
 
@@ -138,6 +139,7 @@ void StreamService::on_changed(const StreamId& id) {
     stream.progress_at = clock_.now();
     stream.rows_computed = 0;
     for (Reader* reader : stream.readers) deliver(*reader, *record);
+    may_admit_ |= stream.prompt_positions > 0;
     driving_.on_saved(stream);
   }
   let_confirmed_read(stream, *record);

@@ -105,7 +105,7 @@ std::vector<Actor*> HubActors::actors() {
 ControlActors::ControlActors(const NodeSpec& spec, Clock& clock, Transport& transport, Store& store)
     : membership_(spec.config, spec.model, spec.layout, clock, transport, seed_for(spec, transport, 1),
                   spec.link_bytes),
-      coordinator_(spec.config, spec.model_fingerprint, clock, transport, store, membership_,
+      coordinator_(spec.config, spec.model, spec.model_fingerprint, clock, transport, store, membership_,
                    seed_for(spec, transport, 2)) {}
 
 }  // namespace moehub

@@ -11,7 +11,7 @@ using testing::IsEmpty;
 // Requests are numbered from 1, and each arrives a microsecond after the last.
 class Gate {
  public:
-  Gate(uint32_t max_running, uint32_t max_queued) : admission(max_running, max_queued) {}
+  Gate(uint32_t max_running, uint32_t max_queued) : admission(max_running, max_queued, 300) {}
 
   void offer(OwnerId owner, uint32_t count = 1) {
     while (count-- > 0) {
@@ -73,6 +73,21 @@ TEST(Admission, ManyOwnersCannotPassTheHeadroom) {
   Gate gate(16, 0);
   for (OwnerId owner = 1; owner <= 100; ++owner) gate.offer(owner);
   EXPECT_EQ(gate.admission.running(), 18);
+}
+
+TEST(Admission, TooManyPromptsHoldBackAllButALightOwner) {
+  Gate gate(100, 10);
+  gate.offer(1, 4);
+  gate.admission.add_prompt(400);
+  gate.offer(1);
+  gate.offer(2);
+  EXPECT_THAT(gate.started, ElementsAre(1, 2, 3, 4, 6));
+  gate.admission.add_prompt(100);
+  gate.offer(3);
+  EXPECT_EQ(gate.admission.queued(), 2);
+  gate.admission.remove_prompt(200);
+  gate.settle();
+  EXPECT_EQ(gate.admission.queued(), 0);
 }
 
 TEST(Admission, ResumedStreamsGoAheadOfNewOnes) {

@@ -230,6 +230,24 @@ TEST_F(StreamServiceTest, ALongPromptIsNoStallUnlessItKeepsStartingOver) {
   EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kStalled));
 }
 
+TEST(StreamService, APromptHoldsBackTheNextUntilItHasATokenOrEnds) {
+  StreamOptions options{.members = {1}, .max_prompt_positions = 0};
+  options.settings.hub_lanes = 1;
+  SimNetwork network;
+  Member member(network, 1, options);
+  network.run_for(2 * kSecond);
+  member.hub.stuck = true;
+  for (const ReaderId reader : {1, 2, 3}) member.submit(reader, {reader, reader});
+  network.run_for(kSecond);
+  EXPECT_EQ(member.hub.starts.size(), 1);
+  member.ask(Cancel{4, {1, 1}, kOwner});
+  network.run_for(kSecond);
+  EXPECT_EQ(member.hub.starts.size(), 2);
+  member.hub.stuck = false;
+  network.run_for(kSecond);
+  EXPECT_EQ(member.hub.running.size(), 2);
+}
+
 TEST_F(StreamServiceTest, TakesOverAtOnceFromADeadDriver) {
   begin_stream();
   network.crash(1);
