@@ -31,7 +31,9 @@ The third became `tests/cluster/test_power_loss.py`, because it takes 20 s and n
   takes a fresh loop device.
 - At commit c4498e4 three of six full-size runs passed: every node (longest pause 13.1 s), one coordinator (148 ms) and
   the replacement (239 ms). One met the mount fault above. Two timed out in the warm-up, before any fault, on an overloaded
-  machine. docs/guarantees.md has the next set.
+  machine. docs/guarantees.md has the next set, in which the replacement's pause was 2.2 s; why it differed is unknown.
+- In two runs of that set the warm-up took about 40 s, before any fault. In the one history examined, requests were
+  acknowledged at once, but first tokens came after as much as 35 s. The cause was not found.
 
 ## What the deployment found
 
