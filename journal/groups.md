@@ -89,3 +89,24 @@ So keys stay on `key_groups` groups until an operator raises it. The cost is tha
 
 I expected the cluster file to dominate at 1,000 nodes and planned to drop other groups' workers after reading it. A
 worker measured 4.8 MiB against 4.6, so the file is kept whole.
+
+## A spare that stayed idle
+
+A rehearsal of the loss of 2% of the machines showed a spare with 7 of its span's 230 caches. Streams move by swapping
+with their standby, and a dead worker's streams get new standbys on the survivors at once, 6 s before the spare comes. So
+the spare got only new streams, and the customer's last 80 s. For its first 20 s a worker now takes over standbys, one
+every 20 ms from each hub (78e873d). I limited that to newcomers because a slow worker also has few caches, and should
+keep few. The price is that a stream has no mirror for that span while the new one catches up.
+
+One group ran 240 long streams with a core for each worker and `MOEHUB_ISA=portable`, so that the workers set the pace.
+One of a span's three workers was killed at 3 s.
+
+| | The spare's caches at 15 s, of 480 | Tokens/s from 4 to 8 s | From 11 to 16 s |
+|---|---|---|---|
+| No kill, 1 run | | 14,900 | 11,900 |
+| Before, 2 runs | 0 (read in one run) | 12,100 and 9,000 | 11,900 and 10,600 |
+| After, 3 runs | 114 and 116 (read in two) | 11,200 to 11,500 | 12,200 to 13,600 |
+
+The spare now works, but the gain in throughput is within the noise of that shared machine. With the vector kernels and
+700 streams, two runs of each showed none (71,000 and 61,000 before; 69,000 and 61,000 after): the two survivors ran
+larger batches, and the loss hardly showed at all.
