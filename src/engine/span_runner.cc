@@ -76,8 +76,8 @@ class SpanRunner final : public Actor {
       if (SpanPass* pass = next_pass(decoding, now)) {
         last_was_decoding_ = decoding;
         advance(*pass, decoding);
-        // With remote experts that is a hundred messages a pass, which only a long pass needs.
-        if (!remote_experts_ || tuning_.large_experts) mirror_.show_life(context_.clock.now());
+        // With remote experts that is a hundred messages a pass, which only a heavy model needs.
+        if (!remote_experts_ || tuning_.heavy) mirror_.show_life(context_.clock.now());
         return 0;
       }
     }
