@@ -1,52 +1,63 @@
 #include "kernels/thread_pool.h"
 
+#include <chrono>
+
 namespace moehub {
+namespace {
+
+constexpr auto kAwakeTime = std::chrono::microseconds(100);
+
+// Spins without yielding: on a busy machine a yield gives the core away for milliseconds.
+template <typename Value>
+void await_change(const std::atomic<Value>& value, Value old) {
+  const auto sleep_at = std::chrono::steady_clock::now() + kAwakeTime;
+  while (value == old && std::chrono::steady_clock::now() < sleep_at) {
+  }
+  value.wait(old);
+}
+
+}  // namespace
 
 ThreadPool::ThreadPool(size_t threads) {
   for (size_t i = 1; i < threads; ++i) helpers_.emplace_back([this] { help(); });
 }
 
 ThreadPool::~ThreadPool() {
-  {
-    const std::lock_guard lock(mutex_);
-    stopping_ = true;
-  }
-  work_arrived_.notify_all();
+  stopping_ = true;
+  ++round_;
+  round_.notify_all();
   for (std::thread& helper : helpers_) helper.join();
 }
 
 void ThreadPool::run(size_t count, const std::function<void(size_t)>& task) {
-  std::unique_lock lock(mutex_);
-  if (task_ != nullptr) {
-    lock.unlock();
+  if (in_use_.exchange(true)) {
     for (size_t index = 0; index < count; ++index) task(index);
     return;
   }
   task_ = &task;
-  count_ = count;
-  started_ = finished_ = 0;
-  work_arrived_.notify_all();
-  work(lock);
-  work_finished_.wait(lock, [this] { return finished_ == count_; });
-  task_ = nullptr;
+  unfinished_ = static_cast<int32_t>(count);
+  unclaimed_ = static_cast<int32_t>(count);
+  ++round_;
+  round_.notify_all();
+  work();
+  for (int32_t left = unfinished_; left > 0; left = unfinished_) await_change(unfinished_, left);
+  in_use_ = false;
 }
 
 void ThreadPool::help() {
-  std::unique_lock lock(mutex_);
-  while (!stopping_) {
-    work(lock);
-    work_arrived_.wait(lock, [this] { return stopping_ || started_ < count_; });
+  for (uint32_t round = round_; !stopping_; round = round_) {
+    work();
+    await_change(round_, round);
   }
 }
 
-void ThreadPool::work(std::unique_lock<std::mutex>& lock) {
-  while (started_ < count_) {
-    const size_t index = started_++;
-    const auto& task = *task_;
-    lock.unlock();
-    task(index);
-    lock.lock();
-    if (++finished_ == count_) work_finished_.notify_one();
+// A claimed task keeps its round open, so `task_` is that round's.
+void ThreadPool::work() {
+  for (int32_t left = unclaimed_; left > 0;) {
+    if (!unclaimed_.compare_exchange_weak(left, left - 1)) continue;
+    (*task_)(left - 1);
+    if (--unfinished_ == 0) unfinished_.notify_one();
+    left = unclaimed_;
   }
 }
 

@@ -1,15 +1,16 @@
 #pragma once
 
-#include <condition_variable>
+#include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <functional>
-#include <mutex>
 #include <thread>
 #include <vector>
 
 namespace moehub {
 
-// Fork-join over `threads` threads, the caller among them. Helpers sleep while there is no work.
+// Fork-join over `threads` threads, the caller among them. Helpers stay awake for a moment after
+// their work, since a layer brings several rounds and waking takes as long as the smaller ones.
 // Any thread may call run(); a caller that finds the pool busy does its own work alone.
 class ThreadPool {
  public:
@@ -22,16 +23,14 @@ class ThreadPool {
 
  private:
   void help();
-  void work(std::unique_lock<std::mutex>& lock);
+  void work();
 
-  std::mutex mutex_;
-  std::condition_variable work_arrived_;
-  std::condition_variable work_finished_;
+  std::atomic<bool> in_use_ = false;
   const std::function<void(size_t)>* task_ = nullptr;
-  size_t count_ = 0;
-  size_t started_ = 0;
-  size_t finished_ = 0;
-  bool stopping_ = false;
+  std::atomic<int32_t> unclaimed_ = 0;
+  std::atomic<int32_t> unfinished_ = 0;
+  std::atomic<uint32_t> round_ = 0;
+  std::atomic<bool> stopping_ = false;
   std::vector<std::thread> helpers_;
 };
 

@@ -8,30 +8,28 @@
 #include "model/experts.h"
 
 namespace moehub {
-namespace {
 
 // Lives for one call and is shared by all of a thread's batches, so that it stays in the processor's cache.
-struct LayerScratch {
+struct Batch::Scratch {
   QuantizedRows normalized;
-  Rows<int32_t> products;
+  Rows<int32_t> qkv;
   std::vector<Attention> attentions;
   Rows<int32_t> attended;
   QuantizedRows quantized;
+  Rows<int32_t> products;
 };
 
-LayerScratch& thread_scratch() {
-  thread_local LayerScratch scratch;
-  return scratch;
-}
+// Rows [first, end), and the pool that may share their products.
+struct Batch::RowRun {
+  size_t first = 0;
+  size_t end = 0;
+  ThreadPool* pool = nullptr;
 
-void multiply_rows(const PackedMatrix& matrix, const QuantizedRows& inputs, size_t rows, Rows<int32_t>& out,
-                   ThreadPool* pool) {
-  out.reshape(rows, matrix.outputs);
-  const Product product{matrix, inputs.data(), rows, out[0], out.width()};
-  multiply_all({&product, 1}, pool);
-}
-
-}  // namespace
+  void multiply(const PackedMatrix& matrix, const QuantizedRows& inputs, Rows<int32_t>& out) const {
+    const Product product{matrix, inputs.data() + first, end - first, out[first], out.width()};
+    multiply_all({&product, 1}, pool);
+  }
+};
 
 Batch::Batch(const ModelConfig& config, ThreadPool* pool)
     : config_(config), pool_(pool), rope_(config.head_size) {}
@@ -60,83 +58,105 @@ ByteView Batch::cache_rows(size_t row) const {
   return ByteView(exports_).first(end).subspan(places_[row].export_at);
 }
 
-void Batch::attend_and_route(const LayerWeights& weights) {
-  const Kernels& kernel = kernels();
-  LayerScratch& scratch = thread_scratch();
+// Threads split the rows if each can afford to read all of a layer's dense weights, since then the steps between
+// the products are shared too. Otherwise they split each product.
+void Batch::share_rows(const auto& work) {
+  constexpr size_t kSmallLayerBytes = 1 << 20;
+  constexpr size_t kLeastRows = 3;
+  const size_t bytes = LayerWeights::bytes_for(config_);
   const size_t count = rows();
-  const uint32_t hidden = config_.hidden;
-  residuals_.reshape(count, hidden);
-  expert_inputs_.reshape(count, hidden);
-  choices_.reshape(count, config_.experts_per_token);
-
-  plan_attention(weights.layer(), scratch.attentions);
-  scratch.normalized.reshape(count, hidden);
-  for (size_t row = 0; row < count; ++row) {
-    kernel.expand(hidden_[row], hidden, residuals_[row]);
-    kernel.normalize(residuals_[row], weights.attention_gains_, hidden, scratch.normalized[row]);
-  }
-  multiply_rows(weights.qkv_, scratch.normalized, count, scratch.products, pool_);
-  attend(weights.layer(), scratch.products, scratch.attentions, scratch.attended);
-
-  const uint32_t attended = weights.attention_output_.inputs;
-  scratch.quantized.reshape(count, attended);
-  for (size_t row = 0; row < count; ++row)
-    kernel.quantize(scratch.attended[row], attended, scratch.quantized[row]);
-  multiply_rows(weights.attention_output_, scratch.quantized, count, scratch.products, pool_);
-  for (size_t row = 0; row < count; ++row) {
-    kernel.add_weighted(scratch.products[row], 1 << kWeightBits, hidden, residuals_[row]);
-    kernel.normalize(residuals_[row], weights.expert_gains_, hidden, expert_inputs_[row]);
-  }
-
-  multiply_rows(weights.router_, expert_inputs_, count, scratch.products, pool_);
-  for (size_t row = 0; row < count; ++row) {
-    kernel.route(scratch.products[row], config_.experts, {choices_[row], config_.experts_per_token});
-  }
+  if (bytes > kSmallLayerBytes || count < 2 * kLeastRows || !pays_to_share(bytes, count, pool_))
+    return work(RowRun{0, count, pool_});
+  const size_t tasks = std::min(pool_->threads(), count / kLeastRows);
+  const auto task = [&](size_t index) { work(RowRun{count * index / tasks, count * (index + 1) / tasks}); };
+  pool_->run(tasks, std::cref(task));
 }
 
-void Batch::plan_attention(uint32_t layer, std::vector<Attention>& attentions) const {
+void Batch::attend_and_route(const LayerWeights& weights) {
+  thread_local Scratch thread_scratch;
+  Scratch& scratch = thread_scratch;
+  const size_t count = rows();
+  residuals_.reshape(count, config_.hidden);
+  expert_inputs_.reshape(count, config_.hidden);
+  choices_.reshape(count, config_.experts_per_token);
+  scratch.normalized.reshape(count, config_.hidden);
+  scratch.qkv.reshape(count, weights.qkv_.outputs);
+  scratch.attended.reshape(count, weights.attention_output_.inputs);
+  scratch.quantized.reshape(count, weights.attention_output_.inputs);
+  scratch.products.reshape(count, std::max(weights.attention_output_.outputs, weights.router_.outputs));
+
+  plan_attention(weights.layer(), scratch);
+  share_rows([&](RowRun run) { project(weights, run, scratch); });
+  attend_all(scratch.attentions, pool_);
+  share_rows([&](RowRun run) { route(weights, run, scratch); });
+}
+
+void Batch::plan_attention(uint32_t layer, Scratch& scratch) const {
   const uint32_t reach = config_.attends_to_all(layer) ? UINT32_MAX : config_.window - 1;
   const uint32_t heads = config_.query_heads / config_.kv_heads;
-  attentions.resize(rows() * config_.kv_heads);
-  auto attention = attentions.begin();
+  scratch.attentions.resize(rows() * config_.kv_heads);
+  auto attention = scratch.attentions.begin();
   for (uint32_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head) {
-    for (const Place& place : places_) {
-      const HeadCache cache = place.cache->head(layer, kv_head);
-      cache.prefetch(place.position);
-      *attention++ = {.cache = cache,
+    const size_t offset = size_t{kv_head} * heads * config_.head_size;
+    for (size_t row = 0; row < rows(); ++row) {
+      const Place& place = places_[row];
+      *attention++ = {.cache = place.cache->head(layer, kv_head),
                       .first = place.position - std::min(place.position, reach),
                       .last = place.position,
                       .heads = heads,
-                      .rotation = &place.query_rotation};
+                      .queries = scratch.qkv[row] + offset,
+                      .rotation = &place.query_rotation,
+                      .out = scratch.attended[row] + offset};
     }
   }
-  // Each attention fetches the next one's rows; the first one's arrive during the projections.
-  if (!attentions.empty()) attentions[0].cache.prefetch_range(attentions[0].first, attentions[0].last);
 }
 
-void Batch::attend(uint32_t layer, const Rows<int32_t>& qkv, std::span<Attention> attentions,
-                   Rows<int32_t>& attended) {
-  const auto make_cache_row = kernels().make_cache_row;
+// As far as the rows' keys and values in their caches.
+void Batch::project(const LayerWeights& weights, RowRun run, Scratch& scratch) {
+  if (run.first == run.end) return;
+  const Kernels& kernel = kernels();
   const size_t size = config_.head_size;
-  attended.reshape(rows(), config_.query_heads * size);
-  auto attention = attentions.begin();
-  for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head) {
-    for (size_t row = 0; row < rows(); ++row, ++attention) {
-      const int32_t* key = qkv[row] + (config_.query_heads + kv_head) * size;
-      const Place& place = places_[row];
-      const size_t earlier_rows = place.cache->head_index(layer, kv_head) * place.run_length;
+  // Each attention fetches the next one's rows; the first one's arrive during the product.
+  const Attention& first = scratch.attentions[run.first];
+  first.cache.prefetch_range(first.first, first.last);
+  for (size_t row = run.first; row < run.end; ++row) {
+    for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head)
+      scratch.attentions[kv_head * rows() + row].cache.prefetch(places_[row].position);
+    kernel.expand(hidden_[row], config_.hidden, residuals_[row]);
+    kernel.normalize(residuals_[row], weights.attention_gains_, config_.hidden, scratch.normalized[row]);
+  }
+  run.multiply(weights.qkv_, scratch.normalized, scratch.qkv);
+  for (size_t row = run.first; row < run.end; ++row) {
+    const Place& place = places_[row];
+    for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head) {
+      const int32_t* key = scratch.qkv[row] + (config_.query_heads + kv_head) * size;
+      const size_t earlier_rows = place.cache->head_index(weights.layer(), kv_head) * place.run_length;
       uint8_t* cache_row = &exports_[place.export_at + earlier_rows * HeadCache::row_bytes(size)];
-      make_cache_row(key, key + config_.kv_heads * size, place.key_rotation, size, cache_row);
-      attention->cache.write(attention->last, cache_row);
-      attention->queries = qkv[row] + kv_head * attention->heads * size;
-      attention->out = attended[row] + kv_head * attention->heads * size;
+      kernel.make_cache_row(key, key + config_.kv_heads * size, place.key_rotation, size, cache_row);
+      scratch.attentions[kv_head * rows() + row].cache.write(place.position, cache_row);
     }
   }
-  attend_all(attentions, pool_);
+}
+
+// From the attention's result to the choice of experts.
+void Batch::route(const LayerWeights& weights, RowRun run, Scratch& scratch) {
+  const Kernels& kernel = kernels();
+  for (size_t row = run.first; row < run.end; ++row)
+    kernel.quantize(scratch.attended[row], weights.attention_output_.inputs, scratch.quantized[row]);
+  run.multiply(weights.attention_output_, scratch.quantized, scratch.products);
+  for (size_t row = run.first; row < run.end; ++row) {
+    kernel.add_weighted(scratch.products[row], 1 << kWeightBits, config_.hidden, residuals_[row]);
+    kernel.normalize(residuals_[row], weights.expert_gains_, config_.hidden, expert_inputs_[row]);
+  }
+  run.multiply(weights.router_, expert_inputs_, scratch.products);
+  for (size_t row = run.first; row < run.end; ++row)
+    kernel.route(scratch.products[row], config_.experts, {choices_[row], config_.experts_per_token});
 }
 
 void Batch::add_shared_expert(const LayerWeights& weights) {
-  run_shared_expert(weights.shared_, {rows(), expert_inputs_, residuals_, pool_});
+  share_rows([&](RowRun run) {
+    run_shared_expert(weights.shared_, run.first, {run.end - run.first, expert_inputs_, residuals_, run.pool});
+  });
 }
 
 void Batch::add_experts(const ExpertWeights& weights) {

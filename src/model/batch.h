@@ -64,10 +64,14 @@ class Batch {
     Rotation key_rotation;
   };
 
+  struct Scratch;
+  struct RowRun;
+
+  void share_rows(const auto& work);
   // One attention for each KV head and row, so that the rows of a prompt meet the same head in turn.
-  void plan_attention(uint32_t layer, std::vector<Attention>& attentions) const;
-  void attend(uint32_t layer, const Rows<int32_t>& qkv, std::span<Attention> attentions,
-              Rows<int32_t>& attended);
+  void plan_attention(uint32_t layer, Scratch& scratch) const;
+  void project(const LayerWeights& weights, RowRun run, Scratch& scratch);
+  void route(const LayerWeights& weights, RowRun run, Scratch& scratch);
 
   ModelConfig config_;
   ThreadPool* pool_;

@@ -1,6 +1,7 @@
 #include "model/experts.h"
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 #include <vector>
 
@@ -31,6 +32,7 @@ struct ExpertScratch {
   std::vector<Product> products;
   Rows<int32_t> outputs;
   QuantizedRows activations;
+  std::vector<Rows<int32_t>> totals;  // of each thread but the first
 };
 
 ExpertScratch& thread_scratch() {
@@ -54,6 +56,7 @@ void run_in_stages(ExpertScratch& scratch, const ExpertRows& rows) {
   const Kernels& kernel = kernels();
   const size_t count = scratch.visits.size();
   const PackedMatrix& down = scratch.groups[0].expert.down;
+  scratch.activations.reshape(count, down.inputs);
   multiply_groups(&Expert::gate_up, scratch.inputs.data(), scratch, rows.pool);
   for (size_t i = 0; i < count; ++i) kernel.swiglu(scratch.outputs[i], down.inputs, scratch.activations[i]);
   multiply_groups(&Expert::down, scratch.activations.data(), scratch, rows.pool);
@@ -63,24 +66,44 @@ void run_in_stages(ExpertScratch& scratch, const ExpertRows& rows) {
   }
 }
 
-// One expert after another, so that all of its arithmetic overlaps with fetching the next.
-void run_in_turn(ExpertScratch& scratch, const ExpertRows& rows) {
+// One expert after another, so that all of its arithmetic overlaps with fetching the next. `claim` gives the
+// indexes of this thread's groups.
+void run_in_turn(const ExpertScratch& plan, const auto& claim, Rows<int32_t>& totals) {
   const Kernels& kernel = kernels();
-  Rows<int32_t>& outputs = scratch.outputs;
-  for (size_t index = 0; index < scratch.groups.size(); ++index) {
-    const auto& [expert, first, count] = scratch.groups[index];
-    const Expert& next = scratch.groups[std::min(index + 1, scratch.groups.size() - 1)].expert;
+  Rows<int32_t>& outputs = thread_scratch().outputs;
+  QuantizedRows& activations = thread_scratch().activations;
+  for (size_t index = claim(), after = 0; index < plan.groups.size(); index = after) {
+    after = claim();
+    const auto& [expert, first, count] = plan.groups[index];
+    const Expert& next = plan.groups[after < plan.groups.size() ? after : index].expert;
     outputs.reshape(count, std::max(expert.gate_up.outputs, expert.down.outputs));
-    kernel.multiply({expert.gate_up, &scratch.inputs[first], count, outputs[0], outputs.width()},
-                    next.gate_up.data);
-    for (size_t i = 0; i < count; ++i) kernel.swiglu(outputs[i], expert.down.inputs, scratch.activations[i]);
-    kernel.multiply({expert.down, scratch.activations.data(), count, outputs[0], outputs.width()},
-                    next.down.data);
+    activations.reshape(count, expert.down.inputs);
+    kernel.multiply({expert.gate_up, &plan.inputs[first], count, outputs[0], outputs.width()}, next.gate_up.data);
+    for (size_t i = 0; i < count; ++i) kernel.swiglu(outputs[i], expert.down.inputs, activations[i]);
+    kernel.multiply({expert.down, activations.data(), count, outputs[0], outputs.width()}, next.down.data);
     for (size_t i = 0; i < count; ++i) {
-      const Visit& visit = scratch.visits[first + i];
-      kernel.add_weighted(outputs[i], visit.weight, expert.down.outputs, rows.totals[visit.row]);
+      const Visit& visit = plan.visits[first + i];
+      kernel.add_weighted(outputs[i], visit.weight, expert.down.outputs, totals[visit.row]);
     }
   }
+}
+
+// Each thread takes whole experts and keeps its own totals, so there is one round and nothing runs alone.
+void run_side_by_side(ExpertScratch& scratch, const ExpertRows& rows) {
+  const size_t width = rows.totals.width();
+  scratch.totals.resize(rows.pool->threads() - 1);
+  std::atomic<size_t> next = 0;
+  rows.pool->run(rows.pool->threads(), [&](size_t task) {
+    const bool adds_directly = task == scratch.totals.size();
+    Rows<int32_t>& totals = adds_directly ? rows.totals : scratch.totals[task];
+    if (!adds_directly) {
+      totals.reshape(rows.count, width);
+      std::fill_n(totals[0], rows.count * width, 0);
+    }
+    run_in_turn(scratch, [&] { return next++; }, totals);
+  });
+  for (const Rows<int32_t>& totals : scratch.totals)
+    kernels().add_weighted(totals[0], 1 << kWeightBits, rows.count * width, rows.totals[0]);
 }
 
 void run_groups(ExpertScratch& scratch, const ExpertRows& rows) {
@@ -89,20 +112,24 @@ void run_groups(ExpertScratch& scratch, const ExpertRows& rows) {
   const PackedMatrix& down = scratch.groups[0].expert.down;
   scratch.inputs.resize(count);
   for (size_t i = 0; i < count; ++i) scratch.inputs[i] = rows.inputs[scratch.visits[i].row];
-  scratch.activations.reshape(count, down.inputs);
-  if (pays_to_share(down.bytes() * scratch.groups.size(), count / scratch.groups.size(), rows.pool)) {
-    run_in_stages(scratch, rows);
+  // Fewer would leave threads waiting for the last expert.
+  constexpr size_t kLeastGroupsPerThread = 6;
+  if (!pays_to_share(3 * down.bytes() * scratch.groups.size(), count / scratch.groups.size(), rows.pool)) {
+    size_t next = 0;
+    run_in_turn(scratch, [&] { return next++; }, rows.totals);
+  } else if (scratch.groups.size() >= kLeastGroupsPerThread * rows.pool->threads()) {
+    run_side_by_side(scratch, rows);
   } else {
-    run_in_turn(scratch, rows);
+    run_in_stages(scratch, rows);
   }
 }
 
 }  // namespace
 
-void run_shared_expert(const Expert& expert, const ExpertRows& rows) {
+void run_shared_expert(const Expert& expert, size_t first, const ExpertRows& rows) {
   ExpertScratch& scratch = thread_scratch();
   scratch.visits.resize(rows.count);
-  for (uint32_t row = 0; row < rows.count; ++row) scratch.visits[row] = {row, 1 << kWeightBits};
+  for (uint32_t row = 0; row < rows.count; ++row) scratch.visits[row] = {static_cast<uint32_t>(first + row), 1 << kWeightBits};
   scratch.groups.assign(1, {expert, 0, static_cast<uint32_t>(rows.count)});
   run_groups(scratch, rows);
 }

@@ -18,7 +18,8 @@ struct ExpertRows {
   ThreadPool* pool;
 };
 
-void run_shared_expert(const Expert& expert, const ExpertRows& rows);
+// For `rows.count` rows from `first`.
+void run_shared_expert(const Expert& expert, size_t first, const ExpertRows& rows);
 // Choices that `weights` does not hold are skipped.
 void run_routed_experts(const ExpertWeights& weights, const Rows<Choice>& choices, const ExpertRows& rows);
 

@@ -41,10 +41,10 @@ MonitorReport report_on(const WorkerActors& worker, const Traffic& traffic) {
   return report;
 }
 
-// Two threads do more with a pass each than by sharing one, and a light model's pass is too short to share.
+// A light model's layer is too short to share, so two threads do more with a pass each.
 bool wants_side_thread(const NodeSpec& spec) {
   const uint32_t threads = spec.self().threads;
-  return spec.layout.shards.empty() && threads > 1 && (threads == 2 || !Tuning(spec.model).heavy);
+  return spec.layout.shards.empty() && threads > 1 && !Tuning(spec.model).heavy;
 }
 
 class WorkerRole final : public NodeRole {
