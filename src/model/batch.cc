@@ -32,7 +32,7 @@ struct Batch::RowRun {
 };
 
 Batch::Batch(const ModelConfig& config, ThreadPool* pool)
-    : config_(config), pool_(pool), rope_(config.head_size) {}
+    : config_(config), pool_(pool), dense_bytes_(LayerWeights::bytes_for(config)), rope_(config.head_size) {}
 
 void Batch::clear() {
   places_.clear();
@@ -63,9 +63,8 @@ ByteView Batch::cache_rows(size_t row) const {
 void Batch::share_rows(const auto& work) {
   constexpr size_t kSmallLayerBytes = 1 << 20;
   constexpr size_t kLeastRows = 3;
-  const size_t bytes = LayerWeights::bytes_for(config_);
   const size_t count = rows();
-  if (bytes > kSmallLayerBytes || count < 2 * kLeastRows || !pays_to_share(bytes, count, pool_))
+  if (dense_bytes_ > kSmallLayerBytes || count < 2 * kLeastRows || !pays_to_share(dense_bytes_, count, pool_))
     return work(RowRun{0, count, pool_});
   const size_t tasks = std::min(pool_->threads(), count / kLeastRows);
   const auto task = [&](size_t index) { work(RowRun{count * index / tasks, count * (index + 1) / tasks}); };

@@ -75,6 +75,7 @@ class Batch {
 
   ModelConfig config_;
   ThreadPool* pool_;
+  size_t dense_bytes_;
   Rope rope_;
   std::vector<Place> places_;
   Bytes exports_;
