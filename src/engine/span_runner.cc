@@ -157,7 +157,8 @@ class SpanRunner final : public Actor {
       if (pass.can_advance() && (!oldest || pass.began() < oldest->began())) oldest = &pass;
     }
     if (oldest) return oldest;
-    if (side_thread_ && !decoding) return nullptr;
+    static const size_t help = getenv("HELP") ? atoi(getenv("HELP")) : 1000000;
+    if (side_thread_ && !decoding && queue_.piece_count() < help) return nullptr;
     return idle && begin(*idle, decoding, now) ? idle : nullptr;
   }
 
@@ -177,7 +178,7 @@ class SpanRunner final : public Actor {
           std::clamp<uint32_t>(queue_.decoding_count() / 2, kUsualDecodingRows, kMostDecodingRows);
       queue_.take(*span, true, remote_experts_ ? kMostDecodingRows : rows, pass.steps);
     } else {
-      queue_.take(*span, false, kPositionsInFlight, pass.steps);
+      queue_.take(*span, false, side_thread_ && &pass != &side_pass_ ? 32 : kPositionsInFlight, pass.steps);
     }
     pass.begin(holdings_.parts[*span].weights, now);
     return true;

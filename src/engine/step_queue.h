@@ -31,6 +31,7 @@ class StepQueue {
   void consider(const CachePtr& cache, Micros now);
 
   size_t decoding_count() const { return decoding_.size(); }
+  size_t piece_count() const { return pieces_.size(); }
   // The span of the step that has waited longest.
   std::optional<PartId> next_span(bool decoding);
   // Moves steps of up to `most_rows` rows to `out`, and marks their caches as running. Returns the rows.
