@@ -128,13 +128,6 @@ Hop Router::choose_hop(PartId span, const std::vector<Candidate>& primaries,
                        const std::vector<Candidate>& standbys, Micros now) {
   Hop hop{best(span, primaries, {}, now)};
   hop.standby = best(span, standbys, hop.primary, now);
-  static const bool chain = getenv("CHAIN");
-  static thread_local size_t at = 0;
-  const auto& all = staying_[span];
-  if (chain && all.size() == 3 && primaries.size() == 3) {
-    if (span == 0) at = std::ranges::find(all, hop.primary, &Candidate::address) - all.begin();
-    hop = {all[at].address, all[(at + 1) % 3].address};
-  }
   count(hop, 1);
   return hop;
 }
@@ -174,8 +167,7 @@ bool Router::should_swap(const Hop& hop, PartId span, Micros now) {
   if (!is_staying(hop.primary, span, now) || hop.standby == context_.transport.self()) return true;
   Runner& primary = by_address_.at(hop.primary);
   Runner& standby = by_address_.at(hop.standby);
-  static const bool stay = getenv("STAY");
-  if (stay || hop.primary == context_.transport.self() || now < primary.next_move_at) return false;
+  if (hop.primary == context_.transport.self() || now < primary.next_move_at) return false;
   const Micros here = cost(primary, now);
   const Micros there = cost(standby, now);
   const bool evens_the_load = uint64_t{primary.primaries - 1} * standby.holder.speed >=

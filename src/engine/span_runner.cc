@@ -22,6 +22,8 @@ constexpr size_t kRemotePiecePasses = 6;
 // A finished pass's streams are back from a hub on this lane in two turns. Waiting for them keeps them
 // together, where otherwise one newcomer would take their place.
 constexpr int kTurnsToRegroup = 2;
+// Past this the lane takes pieces too, so that prompts get on when the side thread is short of its core.
+const Micros kLongestWaitForSideThread = getenv("HW") ? atoi(getenv("HW")) : 6 * kMillisecond;
 
 class SpanRunner final : public Actor {
  public:
@@ -157,8 +159,7 @@ class SpanRunner final : public Actor {
       if (pass.can_advance() && (!oldest || pass.began() < oldest->began())) oldest = &pass;
     }
     if (oldest) return oldest;
-    static const size_t help = getenv("HELP") ? atoi(getenv("HELP")) : 1000000;
-    if (side_thread_ && !decoding && queue_.piece_count() < help) return nullptr;
+    if (side_thread_ && !decoding && queue_.piece_wait(now) < kLongestWaitForSideThread) return nullptr;
     return idle && begin(*idle, decoding, now) ? idle : nullptr;
   }
 
@@ -178,7 +179,7 @@ class SpanRunner final : public Actor {
           std::clamp<uint32_t>(queue_.decoding_count() / 2, kUsualDecodingRows, kMostDecodingRows);
       queue_.take(*span, true, remote_experts_ ? kMostDecodingRows : rows, pass.steps);
     } else {
-      queue_.take(*span, false, side_thread_ && &pass != &side_pass_ ? 32 : kPositionsInFlight, pass.steps);
+      queue_.take(*span, false, kPositionsInFlight, pass.steps);
     }
     pass.begin(holdings_.parts[*span].weights, now);
     return true;

@@ -88,6 +88,10 @@ std::optional<PartId> StepQueue::next_span(bool decoding) {
   return caches.empty() ? std::nullopt : std::optional(caches.front()->span);
 }
 
+Micros StepQueue::piece_wait(Micros now) {
+  return next_span(false) ? now - pieces_.front()->next_step()->arrived : 0;
+}
+
 uint32_t StepQueue::take(PartId span, bool decoding, uint32_t most_rows, std::vector<Taken>& out) {
   auto& caches = queue(decoding);
   uint32_t rows = 0;

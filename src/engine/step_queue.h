@@ -31,9 +31,10 @@ class StepQueue {
   void consider(const CachePtr& cache, Micros now);
 
   size_t decoding_count() const { return decoding_.size(); }
-  size_t piece_count() const { return pieces_.size(); }
   // The span of the step that has waited longest.
   std::optional<PartId> next_span(bool decoding);
+  // How long the piece that is next in turn has been here, or 0.
+  Micros piece_wait(Micros now);
   // Moves steps of up to `most_rows` rows to `out`, and marks their caches as running. Returns the rows.
   uint32_t take(PartId span, bool decoding, uint32_t most_rows, std::vector<Taken>& out);
 

@@ -12,8 +12,8 @@ namespace {
 // Work is counted in multiply-adds, and a byte from memory takes about as long as this many.
 constexpr size_t kWorkPerByte = 8;
 // A few microseconds, which is what handing work to a thread that is awake takes.
-const size_t kTaskWork = size_t{1} << (getenv("TW") ? atoi(getenv("TW")) : 19);
-const size_t kLeastSharedWork = 4 * kTaskWork;
+constexpr size_t kTaskWork = size_t{1} << 19;
+constexpr size_t kLeastSharedWork = 4 * kTaskWork;
 constexpr size_t kTasksPerThread = 4;
 
 size_t work_of(const Product& product) { return product.matrix.bytes() * (kWorkPerByte + product.row_count); }

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <sys/resource.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 #include <atomic>
 #include <condition_variable>
 #include <functional>
@@ -31,8 +28,6 @@ class LaneSideThread final : public SideThread {
 
  private:
   void run(const std::stop_token& stop) {
-    if (getenv("NICE")) setpriority(PRIO_PROCESS, 0, 10);
-    if (getenv("LONG")) { struct { uint32_t size = 48, policy = 0; uint64_t flags = 0; int32_t nice = 0; uint32_t prio = 0; uint64_t runtime = 20000000, d = 0, p = 0; } a; syscall(SYS_sched_setattr, 0, &a, 0); }
     std::unique_lock lock(mutex_);
     while (task_arrived_.wait(lock, stop, [this] { return busy_.load(); })) {
       task_();

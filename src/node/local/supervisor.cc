@@ -37,7 +37,7 @@ Result<Json> start_nodes(const LocalCluster& cluster, Children& children) {
   const std::string program = std::filesystem::read_symlink("/proc/self/exe");
   // Rotated, so that two clusters on one machine do not start from the same core.
   std::vector<unsigned> cores = process_cores();
-  if (!getenv("NOROT")) std::ranges::rotate(cores, cores.begin() + getpid() % cores.size());
+  std::ranges::rotate(cores, cores.begin() + getpid() % cores.size());
   auto shares = share_cores(cluster.config.nodes, cores);
   for (const NodeConfig& node : cluster.config.nodes) {
     std::vector<std::string> argv{program, "node", "--config", cluster.cluster_file(), "--name", node.name};
