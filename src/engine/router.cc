@@ -172,9 +172,9 @@ bool Router::should_swap(const Hop& hop, PartId span, Micros now) {
   const Micros there = cost(standby, now);
   const bool evens_the_load = uint64_t{primary.primaries - 1} * standby.holder.speed >=
                               uint64_t{standby.primaries + 1} * primary.holder.speed;
-  if (here <= there * 5 / 4 + 2 * kNegligibleUs && !(evens_the_load && there <= here + kNegligibleUs))
+  if (here <= there * 8 / 7 + 2 * kNegligibleUs && !(evens_the_load && there <= here + kNegligibleUs))
     return false;
-  primary.next_move_at = now + std::max(kMoveInterval, 8 * primary.cost_us);
+  primary.next_move_at = now + std::max(kMoveInterval, 2 * primary.cost_us);
   return true;
 }
 

@@ -23,7 +23,7 @@ constexpr size_t kRemotePiecePasses = 6;
 // together, where otherwise one newcomer would take their place.
 constexpr int kTurnsToRegroup = 2;
 // Past this the lane takes pieces too, so that prompts get on when the side thread is short of its core.
-const Micros kLongestWaitForSideThread = getenv("HW") ? atoi(getenv("HW")) : 6 * kMillisecond;
+constexpr Micros kLongestWaitForSideThread = 4 * kMillisecond;
 
 class SpanRunner final : public Actor {
  public:

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/resource.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <functional>
@@ -28,6 +30,8 @@ class LaneSideThread final : public SideThread {
 
  private:
   void run(const std::stop_token& stop) {
+    // Where it shares a core with a coordinator, that one's tokens are the more urgent.
+    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + 10);
     std::unique_lock lock(mutex_);
     while (task_arrived_.wait(lock, stop, [this] { return busy_.load(); })) {
       task_();

@@ -13,7 +13,7 @@
   COUNT(api_lanes, 2, 1, 7)                                                                            \
   /* Admission, for each coordinator. */                                                               \
   COUNT(max_running_streams, 2048, 1, 1'000'000)                                                       \
-  COUNT(kept_tokens_per_s, 30, 0, 1'000'000)                                                           \
+  COUNT(kept_tokens_per_s, 43, 0, 1'000'000)                                                           \
   COUNT(max_queued_streams, 512, 0, 1'000'000)                                                         \
   DURATION(queue_timeout, 10, 0.1, 3600)                                                               \
   COUNT(min_free_disk_mib, 256, 0, 1'000'000'000)                                                      \
