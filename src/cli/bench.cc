@@ -116,7 +116,8 @@ BenchOptions with_traffic_kinds(const BenchArguments& arguments) {
   options.traffic.follow_up = has("follow-up");
   options.traffic.flaky = has("flaky");
   if (has("burst")) options.clients.burst_size = arguments.burst_size;
-  if (has("overload")) options.clients.users *= 3;
+  if (has("overload")) options.clients.excess_users = 2 * options.clients.users;
+  options.clients.users += options.clients.excess_users;
   options.progress = !arguments.quiet;
   return options;
 }

@@ -63,7 +63,8 @@ class LoadRun::Thread {
     JobSource source(run_.traffic_, user);
     co_await client.pause(options_.ramp * user / options_.users);
     // Multiples of the golden ratio spread evenly, whatever the number of users and their starting order.
-    double progress = options_.out_of_step ? std::fmod(user * std::numbers::phi, 1) : 0;
+    const bool out_of_step = options_.out_of_step && user < options_.users - options_.excess_users;
+    double progress = out_of_step ? std::fmod(user * std::numbers::phi, 1) : 0;
     while (wants_more()) co_await ask_next(client, source, std::exchange(progress, 0));
   }
 

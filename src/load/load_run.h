@@ -20,6 +20,9 @@ struct ClientOptions {
   uint32_t threads = 1;
   Micros ramp = 0;           // users start evenly over this time
   bool out_of_step = false;  // each user's first answer starts partly written
+  // The last so many users are more than the cluster can serve. Their first requests are ordinary ones, since
+  // those would be all that it got for minutes.
+  uint32_t excess_users = 0;
 
   // Visitors ask once, whatever the state of the cluster.
   double visitors_per_second = 0;

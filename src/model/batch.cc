@@ -58,8 +58,8 @@ ByteView Batch::cache_rows(size_t row) const {
   return ByteView(exports_).first(end).subspan(places_[row].export_at);
 }
 
-// Threads split the rows if each can afford to read all of a layer's dense weights, since then the steps between
-// the products are shared too. Otherwise they split each product.
+// Threads split the rows if each can afford to read all of a layer's dense weights, since then the steps
+// between the products are shared too. Otherwise they split each product.
 void Batch::share_rows(const auto& work) {
   constexpr size_t kSmallLayerBytes = 1 << 20;
   constexpr size_t kLeastRows = 3;
@@ -154,7 +154,8 @@ void Batch::route(const LayerWeights& weights, RowRun run, Scratch& scratch) {
 
 void Batch::add_shared_expert(const LayerWeights& weights) {
   share_rows([&](RowRun run) {
-    run_shared_expert(weights.shared_, run.first, {run.end - run.first, expert_inputs_, residuals_, run.pool});
+    run_shared_expert(weights.shared_, run.first,
+                      {run.end - run.first, expert_inputs_, residuals_, run.pool});
   });
 }
 

@@ -78,7 +78,8 @@ void run_in_turn(const ExpertScratch& plan, const auto& claim, Rows<int32_t>& to
     const Expert& next = plan.groups[after < plan.groups.size() ? after : index].expert;
     outputs.reshape(count, std::max(expert.gate_up.outputs, expert.down.outputs));
     activations.reshape(count, expert.down.inputs);
-    kernel.multiply({expert.gate_up, &plan.inputs[first], count, outputs[0], outputs.width()}, next.gate_up.data);
+    kernel.multiply({expert.gate_up, &plan.inputs[first], count, outputs[0], outputs.width()},
+                    next.gate_up.data);
     for (size_t i = 0; i < count; ++i) kernel.swiglu(outputs[i], expert.down.inputs, activations[i]);
     kernel.multiply({expert.down, activations.data(), count, outputs[0], outputs.width()}, next.down.data);
     for (size_t i = 0; i < count; ++i) {
@@ -129,7 +130,8 @@ void run_groups(ExpertScratch& scratch, const ExpertRows& rows) {
 void run_shared_expert(const Expert& expert, size_t first, const ExpertRows& rows) {
   ExpertScratch& scratch = thread_scratch();
   scratch.visits.resize(rows.count);
-  for (uint32_t row = 0; row < rows.count; ++row) scratch.visits[row] = {static_cast<uint32_t>(first + row), 1 << kWeightBits};
+  for (uint32_t row = 0; row < rows.count; ++row)
+    scratch.visits[row] = {static_cast<uint32_t>(first + row), 1 << kWeightBits};
   scratch.groups.assign(1, {expert, 0, static_cast<uint32_t>(rows.count)});
   run_groups(scratch, rows);
 }

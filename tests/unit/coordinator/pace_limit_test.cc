@@ -15,7 +15,9 @@ uint32_t limit_at(int tokens_per_s, const Settings& settings = {}) {
   return streams;
 }
 
-TEST(PaceLimit, LetsInAsManyAsTheRateKeepsAtPace) { EXPECT_NEAR(limit_at(18'000), 600, 1); }
+TEST(PaceLimit, LetsInAsManyAsTheRateKeepsAtPace) {
+  EXPECT_NEAR(limit_at(18'000, {.kept_tokens_per_s = 30}), 600, 1);
+}
 
 TEST(PaceLimit, StaysBetweenThePlannedAndTheMostStreams) {
   EXPECT_EQ(limit_at(100), 400);
