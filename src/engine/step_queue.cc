@@ -137,7 +137,9 @@ Micros StepQueue::refuse_stuck(Micros now) {
     if (!waiting || cache->running_from || can_run(*cache, waiting->step)) continue;
     if (now < due) return due;
     MOEHUB_PROBE("engine.rows_missing");
-    context_.transport.send(waiting->step.hub, StepRefused{cache->id, stamp, cache->done.driver});
+    // A standby's refusal would make the hub abandon a step that the primary is about to finish, each time.
+    if (waiting->step.route[cache->span].primary == context_.transport.self())
+      context_.transport.send(waiting->step.hub, StepRefused{cache->id, stamp, cache->done.driver});
     const Stamp refused = stamp;
     drop_if(*cache, [refused](const Step& step) { return step.stamp == refused; });
     consider(cache, now);

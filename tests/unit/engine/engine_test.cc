@@ -205,7 +205,9 @@ TEST(Engine, StreamsGoOnAcrossAnyCutBetweenWorkersAndThenGoDirectAgain) {
   for (uint32_t side = 1; side < (1 << kWorkers) - 1; ++side) {
     SCOPED_TRACE(side);
     EngineCluster cluster(EngineCluster::spans_layout(), kWorkers, 3, side);
-    cluster.network.set_delay({kMillisecond, 200});
+    // On the slower links, a standby that has lost its mirror gives up on a step before the primary's is
+    // back.
+    cluster.network.set_delay({side % 2 == 0 ? 15 * kMillisecond : kMillisecond, 200});
     cluster.start_many(3, 10, 25);
     // Long enough for the suspected links to be tried again twice.
     if (side == 7) cluster.start_many(1, 10, 1800);
@@ -229,6 +231,25 @@ TEST(Engine, StreamsGoOnAcrossAnyCutBetweenWorkersAndThenGoDirectAgain) {
     };
     cluster.start_many(4, 2, 2);
     ASSERT_TRUE(cluster.run_to_token(2));
+  }
+}
+
+TEST(Engine, AStandbyCutFromItsPrimaryDoesNotHoldUpTheStream) {
+  for (Micros onward = 10 * kMillisecond; onward < 80 * kMillisecond; onward += 3 * kMillisecond) {
+    EngineCluster cluster(EngineCluster::spans_layout(), 4, 2);
+    cluster.network.set_delay({3 * kMillisecond, 0});
+    cluster.start_many(1, 20, 30);
+    ASSERT_TRUE(cluster.run_to_token(5));
+    // It comes back without the rows, and gives up on each step before the primary's result has arrived.
+    cluster.kill(kWorker + 1);
+    ASSERT_TRUE(cluster.run_to_token(10));
+    cluster.network.cut(kWorker, kWorker + 1);
+    cluster.boot(kWorker + 1);
+    cluster.publish_roster();
+    for (const NodeId next : {kWorker + 2, kWorker + 3})
+      cluster.network.set_delay(kWorker, next, {onward, 0});
+    cluster.expect_reference_answers();
+    EXPECT_LT(cluster.control().longest_pause, onward + 20 * kMillisecond) << onward;
   }
 }
 
