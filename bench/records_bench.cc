@@ -1,5 +1,8 @@
 // The cost of saving: replicas with real links and stores take tokens at a steady rate and time each one
-// until it is on a majority. Afterwards one member can be wiped, to time its catch-up.
+// until it is on a majority. On stores that it has filled, it also times a start, the reading of finished
+// records and a wiped member's catch-up.
+
+#include <malloc.h>
 
 #include <algorithm>
 #include <ctime>
@@ -12,6 +15,7 @@
 #include <CLI/CLI.hpp>
 
 #include "net/network.h"
+#include "streams/recovery.h"
 #include "streams/replica.h"
 #include "streams/rocks_store.h"
 
@@ -32,6 +36,7 @@ struct Options {
   double seconds = 20;
   double rtt_ms = 0.3;
   int retention_s = 3600;
+  uint64_t fill = 0;
   bool wipe = false;
 };
 
@@ -78,6 +83,28 @@ class Driver final : public Actor, private RecordListener {
       begin_stream(1 + random_() % options_.answer);
     next_token_at_ = clock_.now();
   }
+  // From the call until the record can be delivered.
+  Micros time_opening(const StreamId& id) {
+    std::future<Micros> opened = on_lane([&] {
+      opening_since_ = clock_.now();
+      replica_->open(id);
+      return opened_.emplace().get_future();
+    });
+    return opened.get();
+  }
+  // Drawn evenly from the finished records on its disk.
+  std::vector<StreamId> sample_of_finished(size_t count) {
+    std::promise<std::vector<StreamId>> sample;
+    on_lane([&] {
+      recover(*store_, [&](const Result<Recovered>& found) {
+        const auto& ended = found.value().ended;
+        std::vector<StreamId> ids;
+        while (ids.size() < count && !ended.empty()) ids.push_back(ended[random_() % ended.size()].first);
+        sample.set_value(std::move(ids));
+      });
+    });
+    return sample.get_future().get();
+  }
   void forget_waits() { waits_.clear(); }
   std::vector<Micros> stop_load() {
     next_token_at_ = kNever;
@@ -122,7 +149,11 @@ class Driver final : public Actor, private RecordListener {
     if (!last) turns_.push_back(id);
   }
 
-  void on_opened(const StreamId& id) override { turns_.push_back(id); }
+  void on_opened(const StreamId& id) override {
+    if (!opened_) return turns_.push_back(id);
+    replica_->close(id);
+    std::exchange(opened_, std::nullopt)->set_value(clock_.now() - opening_since_);
+  }
   void on_open_failed(const StreamId&, OpenFailure) override {
     fmt::print("a request was not saved in time\n");
   }
@@ -149,6 +180,8 @@ class Driver final : public Actor, private RecordListener {
   std::deque<StreamId> turns_;
   Micros next_token_at_ = kNever;
   std::vector<Micros> waits_;
+  std::optional<std::promise<Micros>> opened_;
+  Micros opening_since_ = 0;
 };
 
 using Drivers = std::vector<std::unique_ptr<Driver>>;
@@ -202,6 +235,23 @@ void time_saving(const Options& options, const Drivers& drivers) {
   fmt::print("idle lane: {} us a second\n", lane_cpu() - idle_from);
 }
 
+void fill(const Options& options, const Drivers& drivers) {
+  for (const auto& driver : drivers) driver->on_lane([&] { driver->start_load(); });
+  while (drivers[0]->health().finished_records < options.fill)
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  for (const auto& driver : drivers) driver->on_lane([&] { driver->stop_load(); });
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+}
+
+void time_reading(Driver& driver, const std::vector<StreamId>& ids) {
+  std::vector<Micros> times;
+  times.reserve(ids.size());
+  for (const StreamId& id : ids) times.push_back(driver.time_opening(id));
+  std::ranges::sort(times);
+  fmt::print("reading a finished record: p50 {} us, p99 {} us\n", times.at(times.size() / 2),
+             times[times.size() * 99 / 100]);
+}
+
 void time_start(const Options& options, Drivers& drivers, bool wiped) {
   const fs::path folder = options.dir / drivers[0]->name();
   drivers[0].reset();
@@ -222,9 +272,13 @@ void measure(const Options& options) {
   introduce(drivers);
   for (const auto& driver : drivers) driver->network().start();
   for (const auto& driver : drivers) wait_until_current(*driver);
-  time_saving(options, drivers);
+  if (options.fill > 0) return fill(options, drivers);
+  if (options.seconds > 0) time_saving(options, drivers);
   if (!options.wipe) return;
+  fmt::print("a member's heap: {} MB\n",
+             (mallinfo2().uordblks + mallinfo2().hblkhd) / options.members / 1'000'000);
   time_start(options, drivers, false);
+  time_reading(*drivers[0], drivers[0]->sample_of_finished(1000));
   time_start(options, drivers, true);
 }
 
@@ -234,18 +288,18 @@ void measure(const Options& options) {
 int main(int argc, char** argv) try {
   moehub::Options options;
   CLI::App app("Times saving tokens on a majority, with all members on this machine.");
-  app.add_option("--dir", options.dir, "A new folder for the stores")
-      ->required()
-      ->check(CLI::NonexistentPath);
+  app.add_option("--dir", options.dir, "A folder for the stores, new or from an earlier run")->required();
   app.add_option("--members", options.members)->check(CLI::IsMember({1, 3, 5}));
   app.add_option("--streams", options.streams)->check(CLI::PositiveNumber);
   app.add_option("--tokens-per-s", options.tokens_per_s)->check(CLI::Range(1, 4'000'000));
   app.add_option("--prompt", options.prompt);
   app.add_option("--answer", options.answer)->check(CLI::PositiveNumber);
-  app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
+  app.add_option("--seconds", options.seconds, "Of timed saving; 0 for none")->check(CLI::NonNegativeNumber);
+  app.add_option("--fill", options.fill, "Only save, until the stores hold this many finished records");
   app.add_option("--rtt-ms", options.rtt_ms);
   app.add_option("--retention-s", options.retention_s)->check(CLI::PositiveNumber);
-  app.add_flag("--wipe", options.wipe, "Then time a restart of one member, and its catch-up from nothing");
+  app.add_flag("--wipe", options.wipe,
+               "Then time one member's restart, its reading and its catch-up from nothing");
   CLI11_PARSE(app, argc, argv);
   moehub::measure(options);
 } catch (const std::exception& error) {

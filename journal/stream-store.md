@@ -61,3 +61,13 @@ cursor would have to survive the peer's rollback, and listing everything again t
 
 The first version retried the same write on the same handle. RocksDB treats most log errors as fatal, so a passing fault
 stopped the member for good. The store now reopens the database before each retry, whatever the error was.
+
+## Ten times the records
+
+The brief's load keeps 18,000 finished records for their hour. At 180,000, of 12 KB each, a restart went from 0.15 to
+1.6 s and reading one record stayed at 0.14 ms, but a wiped member's catch-up went from 1.5 to 20.6 s, and past 50 s while
+the machine was busy. Its one compaction thread spent over half of its time compressing the same records at each level.
+With compression only in the last level, more background jobs and Bloom filters, changed together, it took 14.7 s, and the
+run's CPU time fell from 64 to 48 s. The small case then took 2.3 s. Each is one run on a shared machine, so the gain is
+rough. Blob files were not tried: collecting their garbage would rewrite old records, and without it one parked stream
+would pin a whole file.
