@@ -48,3 +48,17 @@ would otherwise take the stream from each other for ever.
 
 One run on real processes (`tiny`, 4 workers, 0.3 ms, 60 users, `moehub bench --fault 3:kill:c1`) had a longest pause
 of 29 ms across the coordinator's death, with 19 resumes and no replay. The machine's load average was about 90.
+
+## Memory for unfinished requests
+
+One key could fill the 2 GiB with parked streams and stop everyone's admission until their deadlines. Streams cannot be
+evicted, since each is acknowledged. A share of the cap divided by the number of keys does not work, because keys come
+one after another: the first takes a half, the second a third and the third the rest. So a key may add a request only
+while it holds less than is left. The price is that a lone key gets half of the cap.
+
+## A long request among short ones
+
+Waiting streams ask for cache room at random times, so short leases took each byte as it came free; in the test the long
+one had not started after 3 s of short arrivals. A queue at the hub cannot fix that, since several hubs share a runner.
+Each runner now keeps room for its oldest waiting stream, once that has waited a second. The order is the driver number,
+which is the same on every runner; by time of arrival, two streams could each keep the room that the other lacks.

@@ -33,9 +33,23 @@ These were found by reasoning, before the code was written.
 | With a short retention, a lagging or rolled-back member brings an expired stream back as unfinished | Tombstones while any member may lack the ending, and a check at start. Keeping every tombstone until the deadline was rejected, since memory would grow for an hour whatever the retention |
 | Reports that give only a length let two drivers with different tokens each count the other | Reports carry a running hash |
 
-One choice gives up a little safety. A key's id may be older than its record says, so a wiped member with a peer absent
-cannot know that such a stream is new. Refusing would fail every request with an `Idempotency-Key` for as long as the
-peer is away. It saves them, and the price is that a cancelled stream, retried just then, runs on with the same tokens.
+## Lost disks and hidden endings
+
+The first version let two double faults lose an acknowledged cancel. Reading the rules again found a third, which could
+cut delivered tokens. Each now has a script in `catch_up_test.cc` that fails on the first version.
+
+| Fault, with the witness away | What changed |
+|---|---|
+| A wipe that no peer within reach remembers, then a repeated key | It needed a peer that had caught up before the wiped member's first commit, or had never caught up. A member now remembers every peer once it is current, and a disk that has never caught up counts as lost |
+| An unnoticed rollback, a repeated key, then a cancel | The record looked new, so it could be cut below tokens that the witness had delivered. A keyed record now counts as older on a member that is not current. The price is that it cannot be cancelled meanwhile |
+| An unnoticed rollback | Cannot be closed: the two members within reach hold the same bytes as if the witness had died just before the cancel, and then they must go on. The cancel used to be dropped for good when the witness returned; it is now voted on again |
+
+Three ways to close the last were set aside without being built. Acknowledging a cancel only from all members makes one
+dead coordinator stop all cancels. Waiting for every peer after any restart gives up resuming unaided. Having workers
+remember write counters fails in a power cut, which is when disks get restored.
+
+Refusing keyed requests on every empty disk was also set aside: a new group would refuse them until its last member
+started.
 
 ## What the simulation found
 

@@ -57,12 +57,26 @@ limit in `docs/guarantees.md`, and the simulator does not compare such a stream'
 - A restart could trigger a crash of many nodes, whose restarts triggered more. Three seeds in 100,000 never ended. A
   seed now has at most 100 faults.
 
-## Not reached
+## The paths that it did not reach
 
-Of the 76 counted paths in the coordinator, records, membership and engine, 100,000 seeds reach about 70. The
-simulator has no machine that miscomputes and no write that hangs for seconds, so the paths for divergence and stuck
-writes are left to `streams_test`. Computing takes no simulated time, so it says nothing about hot parts or about
-hedging under load.
+Nine counted paths never ran in 10,000 seeds. None was dead code.
+
+| Paths | What reaches them now |
+|---|---|
+| Three for divergence | In one seed in ten, hubs change some tokens on their way to the record. "No version on a majority" needs three versions or a lost member, and runs about once in 20,000 seeds |
+| Two for an overruled ending | A fault that stops a peer, waits, then rolls a disk back and swaps that peer for the witness |
+| A stuck write, a reply too large, an unconfirmed reader, a reused id | Disks that hang, 600 KB requests, readers that ask for the latest state, and a key sent again after expiry |
+
+The simulator had always been able to draw an unnoticed rollback, and its checker would have called that a violation; it
+passed 100,000 seeds because the order is so rare. Making the order common meant saying which streams it excuses
+(`tests/sim/excuses.cc`). Excusing every stream of such a seed, as the record simulation does, would hide bugs. A stream
+is excused only if the damaged member spoke for it before catching up, and only if some peer could not have noticed.
+
+That showed two effects of an unnoticed rollback which the docs had not stated. A complete stream can be reported as
+running while it is computed again (one seed in 12,000). Tokens delivered past a hidden ending are dropped if everyone
+who knew that they were saved restarts before the witness returns (one in 44,000).
+
+Computing takes no simulated time, so the simulator says nothing about hot parts or about hedging under load.
 
 ## A false alarm from the progress rule
 
