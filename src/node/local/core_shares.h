@@ -11,8 +11,8 @@
 namespace moehub {
 
 // Each node's `--cores` when all share one machine: a core for each worker's lane that nothing else uses,
-// as it would have on a machine of its own. Left to the scheduler, lanes are interrupted and moved away from
-// the weights in their caches. Empty if the cores are too few.
+// as it would have on a machine of its own, and the rest for all other threads. Left to the scheduler, lanes
+// are interrupted and moved away from the weights in their caches. Empty if the cores are too few.
 inline std::map<std::string, std::vector<unsigned>> share_cores(std::span<const NodeConfig> nodes,
                                                                 std::span<const unsigned> cores) {
   const size_t workers = std::ranges::count(nodes, Role::kWorker, &NodeConfig::role);
@@ -21,13 +21,8 @@ inline std::map<std::string, std::vector<unsigned>> share_cores(std::span<const 
   size_t worker = 0;
   for (const NodeConfig& node : nodes) {
     std::vector<unsigned>& share = shares[node.name];
-    if (node.role == Role::kCoordinator) {
-      share.assign(cores.begin() + workers, cores.end());
-      continue;
-    }
-    const size_t each = cores.size() / workers;
-    for (size_t i = 0; i < each; ++i) share.push_back(cores[worker + i * workers]);
-    ++worker;
+    if (node.role == Role::kWorker) share.push_back(cores[worker++]);
+    share.insert(share.end(), cores.begin() + workers, cores.end());
   }
   return shares;
 }
