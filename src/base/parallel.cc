@@ -28,7 +28,10 @@ Result<> run_on_cores(std::span<const unsigned> cores) {
   cpu_set_t set;
   CPU_ZERO(&set);
   for (const unsigned core : cores) CPU_SET(core, &set);
-  if (sched_setaffinity(0, sizeof set, &set) == 0) return {};
+  // The kernel leaves out, without a word, those that do not exist or are not ours.
+  const bool confined =
+      sched_setaffinity(0, sizeof set, &set) == 0 && sched_getaffinity(0, sizeof set, &set) == 0;
+  if (confined && std::ranges::all_of(cores, [&](unsigned core) { return CPU_ISSET(core, &set); })) return {};
   return fail(fmt::format("this process may not run on cores {}", fmt::join(cores, ",")));
 }
 

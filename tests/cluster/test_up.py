@@ -50,6 +50,33 @@ def test_nodes_json_describes_the_processes(shared_cluster):
         assert stat.S_IMODE((shared_cluster.dir / name).stat().st_mode) == 0o600
 
 
+@pytest.mark.parametrize("name", ["c0", "w0"])
+@pytest.mark.parametrize("cores", ["1000", "1000,{0}", "{0},{0},1000", "{0},{0},99999", "-1", "0-3", "x"])
+def test_a_bad_list_of_cores_is_refused(shared_cluster, name, cores):
+    cores = cores.format(min(os.sched_getaffinity(0)))
+    file = shared_cluster.dir / "cluster.toml"
+    refused = moehub("node", "--config", file, "--name", name, f"--cores={cores}", check=False)
+    assert refused.returncode != 0 and "cores" in refused.stderr
+
+
+def test_a_worker_keeps_its_first_core_for_its_lane(start_cluster):
+    first, *others = sorted(os.sched_getaffinity(0))[:3]
+    if not others:
+        pytest.skip("needs two cores")
+    cluster = start_cluster()
+    worker = cluster.workers[0]
+    worker.kill()
+    worker.argv[6:] = ["--cores", ",".join(map(str, [first, *others]))]
+    worker.restart()
+    wait_until(lambda: status_of(cluster, worker.name).get("state") == "up", "the worker to return")
+    assert_answers(cluster)
+    lanes = [t for t in Path(f"/proc/{worker.pid}/task").iterdir() if (t / "comm").read_text() == "control\n"]
+    wait_until(
+        lambda: [os.sched_getaffinity(int(lane.name)) for lane in lanes] == [{first}], "the lane to move"
+    )
+    assert os.sched_getaffinity(worker.pid) == set(others)
+
+
 def test_a_running_cluster_or_node_cannot_be_started_twice(shared_cluster):
     for argv in (["up", "--dir", shared_cluster.dir], shared_cluster.coordinators[0].argv[1:]):
         refused = moehub(*argv, check=False)

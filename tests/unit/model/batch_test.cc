@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <random>
 
 #include "model/layers.h"
@@ -168,6 +169,39 @@ TEST_P(BatchTest, ThreadsChangeNothing) {
   expect_reference(text, cache, 0, 300, 150, &pool);
 }
 
+// Threads split such a layer's rows and take whole experts, where they split a wider layer's products.
+TEST_P(BatchTest, ThreadsShareAMediumLayersPromptsAndDecodingRows) {
+  ModelConfig medium = *find_preset("medium");
+  medium.layers = 2;
+  medium.full_attention_period = 2;
+  use(medium);
+  constexpr uint32_t kLength = 100;
+  const std::array texts{Text(source_, kLength, 1), Text(source_, kLength, 2), Text(source_, kLength, 3)};
+  for (const size_t threads : {2, 3, 7}) {
+    ThreadPool pool(threads);
+    std::vector<SpanCache> caches;
+    for (size_t stream = 0; stream < 12; ++stream) caches.push_back(make_cache(kLength));
+    std::vector<uint32_t> reached(caches.size());
+    std::mt19937 random(threads);
+    Batch batch(config(), &pool);
+    while (std::ranges::min(reached) < kLength) {
+      batch.clear();
+      std::vector<uint64_t> expected;
+      for (size_t stream = 0; stream < caches.size(); ++stream) {
+        const Text& text = texts[stream % texts.size()];
+        const uint32_t first = reached[stream];
+        const uint32_t count = std::min<uint32_t>(random() % 8 == 0 ? random() % 40 : 1, kLength - first);
+        model_.add_tokens(batch, caches[stream], first, std::span(text.tokens).subspan(first, count));
+        std::copy_n(text.checksums.begin() + first, count, std::back_inserter(expected));
+        reached[stream] += count;
+      }
+      model_.run_layers(batch);
+      for (size_t row = 0; row < batch.rows(); ++row)
+        ASSERT_EQ(hidden_checksum(batch.hidden(row)), expected[row]) << threads << " threads";
+    }
+  }
+}
+
 TEST_P(BatchTest, SamplerDrawsTheReferenceTokens) {
   use(ragged_config());
   const ReferenceModel reference(source_);
@@ -207,6 +241,66 @@ TEST_P(BatchTest, AMirrorCarriesOn) {
     ASSERT_TRUE(mirror.import_rows(from, to, with_windows, rows));
   }
   expect_reference(text, mirror, 500, 520);
+}
+
+TEST_P(BatchTest, ABatchHasTheRowsThatItsCachesWouldExport) {
+  use(ragged_config());
+  const Text text(source_, 300, 6);
+  std::array caches{make_cache(300), make_cache(300), make_cache(300)};
+  const std::array<uint32_t, 3> counts{1, 30, 7};
+  Batch batch(config(), nullptr);
+  for (uint32_t step = 0; step < 10; ++step) {
+    batch.clear();
+    for (size_t i = 0; i < caches.size(); ++i) {
+      const uint32_t first = step * counts[i];
+      model_.add_tokens(batch, caches[i], first, std::span(text.tokens).subspan(first, counts[i]));
+    }
+    model_.run_layers(batch);
+    for (size_t i = 0, row = 0; i < caches.size(); row += counts[i++]) {
+      Bytes exported;
+      caches[i].export_rows(step * counts[i], (step + 1) * counts[i], true, exported);
+      ASSERT_TRUE(std::ranges::equal(batch.cache_rows(row), exported)) << "step " << step << ", stream " << i;
+    }
+  }
+}
+
+// Single rows wait for a whole tile, so each way of reading a cache is tried at each place in a tile.
+TEST_P(BatchTest, RowsImportedOneByOneCanBeSteppedCopiedAndExportedAtOnce) {
+  use(ragged_config());
+  constexpr uint32_t kLength = 300;
+  const Text text(source_, kLength, 7);
+  SpanCache primary = make_cache(kLength);
+  std::vector<Bytes> rows(kLength);
+  for (uint32_t position = 0; position < kLength; ++position) {
+    expect_reference(text, primary, position, position + 1);
+    primary.export_rows(position, position + 1, true, rows[position]);
+  }
+  const auto mirror_of = [&](uint32_t length) {
+    SpanCache mirror = make_cache(kLength);
+    const auto import = [&](uint32_t from, uint32_t to) {
+      for (; from < to; ++from) EXPECT_TRUE(mirror.import_rows(from, from + 1, true, rows[from]));
+    };
+    import(0, length - 2);
+    import(length - 5, length);  // a step that was sent again
+    return mirror;
+  };
+  for (uint32_t length = 270; length <= 270 + kTile; ++length) {
+    SpanCache stepped = mirror_of(length);
+    expect_reference(text, stepped, length, length + 2);
+
+    SpanCache original = mirror_of(length);
+    SpanCache copy = make_cache(kLength);
+    // What waits in the copy must not land on top of what it takes.
+    ASSERT_TRUE(copy.import_rows(length - 1, length, true, rows[0]));
+    copy.copy_from(original, length);
+    expect_reference(text, copy, length, length + 2);
+
+    Bytes exported;
+    Bytes expected;
+    mirror_of(length).export_rows(length - 20, length, true, exported);
+    primary.export_rows(length - 20, length, true, expected);
+    ASSERT_EQ(exported, expected) << length;
+  }
 }
 
 TEST_P(BatchTest, ACopiedPrefixCarriesOnAtAnyCapacity) {
