@@ -24,12 +24,14 @@ class Simulation {
     faults_.heal();
     clients_.audit();
     demand_progress();
+    // Before a key is reused, since that excuses its stream's first life too.
+    clients_.check();
     if (cluster_.scenario.short_retention && cluster_.violations.empty()) {
       network_.run_for(cluster_.scenario.config.settings.retention + kSecond);
       clients_.reuse_an_expired_key();
       demand_progress();
+      clients_.check();
     }
-    clients_.check();
     if (cluster_.violations.empty()) demand_rest();
     return {cluster_.violations, network_.trace_hash()};
   }
