@@ -60,4 +60,4 @@ slot and the whole group waited for the next. It now waits two turns of the lane
 
 Prompts are a third of all rows. Taking turns with decoding on one thread, they were the main source of jitter. They
 now run on a second thread where a worker has one. Splitting each batch between two threads was not built: a
-`fernhollow` layer takes about 40 us, which is the cost of waking a thread.
+`fernhollow` layer takes about 40 us, which is the cost of waking a thread. [Larger models](medium.md) do split it.

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/spares.h"
 #include "engine/actors.h"
 #include "protocol/steps.h"
 
@@ -17,7 +18,7 @@ class ExpertServer final : public Actor {
 
   void on_message(const Envelope& envelope) override {
     if (envelope.kind != ExpertCall::kKind) return;
-    Waiting waiting{envelope.from, spare_call()};
+    Waiting waiting{envelope.from, spare_.take()};
     if (!envelope.read(waiting.call)) return;
     const bool repeated = std::ranges::any_of(waiting_, [&](const Waiting& it) {
       return it.from == waiting.from && it.call.call == waiting.call.call;
@@ -39,7 +40,7 @@ class ExpertServer final : public Actor {
       const size_t first_row = batch_.rows();
       if (weights && is_servable(waiting->call, *weights)) add_rows(waiting->call);
       answers_.push_back({waiting->from, waiting->call.call, first_row, batch_.rows() - first_row});
-      spare_.push_back(std::move(waiting->call));
+      spare_.keep(std::move(waiting->call));
       waiting = waiting_.erase(waiting);
     }
     if (weights) run(*weights, holdings_.parts[shard]);
@@ -58,13 +59,6 @@ class ExpertServer final : public Actor {
     size_t first_row = 0;
     size_t rows = 0;
   };
-
-  ExpertCall spare_call() {
-    if (spare_.empty()) return {};
-    ExpertCall call = std::move(spare_.back());
-    spare_.pop_back();
-    return call;
-  }
 
   const ExpertWeights* weights_of(PartId shard, uint32_t layer) const {
     if (context_.layout.is_span(shard) || !holdings_.holds(shard)) return nullptr;
@@ -119,7 +113,7 @@ class ExpertServer final : public Actor {
   Holdings& holdings_;
   ExpertBatch batch_;
   std::deque<Waiting> waiting_;
-  std::vector<ExpertCall> spare_;
+  Spares<ExpertCall> spare_;
   std::vector<Answer> answers_;
   std::vector<Choice> row_choices_;
 };

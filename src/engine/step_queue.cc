@@ -6,8 +6,6 @@
 namespace moehub {
 namespace {
 
-constexpr size_t kMostSpareSteps = 512;
-
 // A step from position 0 needs no rows: it starts a replay.
 bool can_run(const StreamCache& cache, const Step& step) {
   return step.position == 0 || cache.rows.range.can_step(step.position);
@@ -22,17 +20,6 @@ WaitingStep* runnable_step(StreamCache& cache) {
 
 StepQueue::StepQueue(const EngineContext& context)
     : context_(context), gap_wait_us_(Tuning(context.config).patience_us / 20) {}
-
-Step StepQueue::spare_step() {
-  if (spare_.empty()) return {};
-  Step step = std::move(spare_.back());
-  spare_.pop_back();
-  return step;
-}
-
-void StepQueue::recycle(Step&& step) {
-  if (spare_.size() < kMostSpareSteps) spare_.push_back(std::move(step));
-}
 
 template <typename Predicate>
 void StepQueue::drop_if(StreamCache& cache, Predicate predicate) {

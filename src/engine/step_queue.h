@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/spares.h"
 #include "engine/context.h"
 #include "engine/stream_cache.h"
 
@@ -20,8 +21,8 @@ class StepQueue {
 
   explicit StepQueue(const EngineContext& context);
 
-  Step spare_step();
-  void recycle(Step&& step);
+  Step spare_step() { return spare_.take(); }
+  void recycle(Step&& step) { spare_.keep(std::move(step)); }
 
   // Returns the step as stored, or null for a repeat.
   const Step* add(const CachePtr& cache, WaitingStep&& waiting);
@@ -58,7 +59,7 @@ class StepQueue {
   std::deque<CachePtr> decoding_;
   std::deque<CachePtr> pieces_;
   std::deque<Stuck> stuck_;
-  std::vector<Step> spare_;
+  Spares<Step> spare_;
 };
 
 }  // namespace moehub

@@ -1,0 +1,37 @@
+# The medium model and a worker's threads
+
+## The problem
+
+`medium` made 1.6 times the peer's tokens, and 4 were wanted. Its experts are 98 KB, and 400 streams on 15 workers leave
+about 18 rows in a batch. Those rarely share an expert, so a token reads about 15 MB. A core that waits for memory reads 7
+to 14 GB/s, and only the 15 lanes were decoding.
+
+Figures are total tokens/s from single runs of 4 to 5 s with 200-token prompts and 400-token answers, on 32 virtual cores
+with AVX-512. The host's load moved one build between 8,900 and 11,600, so only neighbouring runs are compared.
+
+## Options
+
+| Design | Result | Against | Kept |
+|---|---|---|---|
+| Both threads share each batch, taking whole experts, and stay awake between rounds | 11,600 | 9,300 with a batch each | yes |
+| They also split the rows for the dense steps (c95ddd5) | 9,600 | 9,300 | yes: the lane does less alone |
+| Routes that keep to one replica, so that batches stay whole (109c4dc) | 9,100 | 8,900 | no |
+| Only one replica of each span runs, with six threads, for batches of 80 (a temporary switch) | 8,300 | 11,600 | no |
+| Weights fetched 16 or 32 KB ahead, to the second-level cache, or as non-temporal | 3% to 6% in the kernel benchmark | | no |
+
+The old pool could not share such a batch. Its threads slept between rounds, so only work of 100 us was worth
+sharing, and SwiGLU and the sums ran on one thread between two rounds of products. Now one round does all of a layer's
+routed experts.
+
+The first waiting loop yielded. Beside other work it made 2,000 tokens/s, because a lane that yields loses its core for
+milliseconds. It now spins for 100 us and then sleeps.
+
+The six-thread design reads 9 MB a token instead of 15, and was expected to win. Six unpinned threads spent too much of a
+750 us layer waiting for each other. It also works only where workers share a machine's cores, which real ones do not.
+
+## Why it stops short
+
+With no cluster at all, 28 copies of the kernel benchmark (one run, beside some other work) took 1,800 us for a decoding row in batches of 24, and 550 us
+for a prompt row. That is 13,500 tokens/s, at about 230 GB/s, which is all that the machine's memory gives. Four times the peer
+is 11,000 to 14,000, depending on the hour. The cluster keeps 19 of its cores in arithmetic. The way on is fewer bytes a
+token, and a batch cannot be larger than the streams divided by the workers that are busy.
