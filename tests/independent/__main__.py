@@ -7,6 +7,7 @@ import sys
 import tempfile
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 from .record import Record
@@ -15,16 +16,30 @@ from .trial import Trial
 
 # Every stream is checked, and the reference is slow, so the 48-layer model gets a lighter load.
 LIGHT = {"users": 6, "longest_prompt": 384, "longest_answer": 150}
+SMALL = "--layout spans --preset tiny --workers 4 --set spans=2 --rtt-ms 4"
 TRIALS = {
     "spans": Trial("--layout spans --preset tiny --workers 12 --set spans=4 --rtt-ms 2", users=32),
     "per-layer": Trial("--layout per-layer --preset tiny --workers 6 --rtt-ms 0.5"),
     "mixed": Trial("--layout mixed --preset tiny --workers 6 --rtt-ms 0.5"),
-    "five": Trial("--layout spans --preset tiny --workers 4 --set spans=2 --coordinators 5 --rtt-ms 4"),
+    "five": Trial(f"{SMALL} --coordinators 5"),
     "deadlines": Trial("--layout spans --preset tiny --workers 4 --set spans=2 --rtt-ms 8", deadline_s=3),
     "groups": Trial("--layout spans --preset tiny --groups 2 --workers 8 --set spans=2 --rtt-ms 4"),
     "fernhollow-spans": Trial("--layout spans --rtt-ms 4", **LIGHT),
     "fernhollow-per-layer": Trial("--layout per-layer --rtt-ms 0.3", **LIGHT),
+    # Only a model of this size makes a worker's threads share a batch.
+    "medium": Trial(
+        "--layout spans --preset medium --workers 4 --set spans=2 --set workers.threads=3"
+        " --set planned_streams=40",
+        users=3,
+        longest_prompt=256,
+        longest_answer=60,
+        slack_s=10,
+        patience_s=60,
+    ),
+    "rolling": Trial(SMALL, opening=("calm", "rolling_restart")),
+    "cold": Trial(SMALL, opening=("calm", "cold_restart")),
 }
+UPGRADES = ("rolling", "cold")
 
 
 def judge(name: str, record: Record) -> bool:
@@ -49,7 +64,8 @@ def judge(name: str, record: Record) -> bool:
 def run(name: str, arguments: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"moehub-independent-{name}-"))
     seed = arguments.seed * len(TRIALS) + list(TRIALS).index(name)
-    record = TRIALS[name].run(arguments.moehub.resolve(), folder, seed, arguments.seconds)
+    trial = replace(TRIALS[name], earlier=arguments.upgrade_from if name in UPGRADES else None)
+    record = trial.run(arguments.moehub.resolve(), folder, seed, arguments.seconds)
     if judge(name, record):
         shutil.rmtree(folder)
         return True
@@ -61,6 +77,12 @@ def run(name: str, arguments: argparse.Namespace) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m tests.independent", description=__doc__)
     parser.add_argument("--moehub", type=Path, default=Path("build/moehub"))
+    parser.add_argument(
+        "--upgrade-from",
+        type=lambda path: Path(path).resolve(),
+        metavar="MOEHUB",
+        help=f"an earlier release, with which the trials {' and '.join(UPGRADES)} begin",
+    )
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--seconds", type=float, default=90, help="for how long faults strike")
     parser.add_argument("--trials", nargs="+", choices=TRIALS, default=list(TRIALS))

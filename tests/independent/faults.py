@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import json
+import os
 import random
 import time
+from dataclasses import replace
 
 from .nodes import Node, until
 from .reading import COMPLETE
@@ -23,6 +25,7 @@ FAULTS = (
     "storm",
     "drain",
     "long_outage",
+    "wiped_witness",
 )
 
 
@@ -80,11 +83,14 @@ class Faults:
     async def heal(self) -> None:
         for node in self.rng.sample(list(self.cluster.nodes.values()), len(self.cluster.nodes)):
             node.revive()
+        await self.become_whole()
+        await self.expect_service()
+
+    async def become_whole(self) -> None:
         async with asyncio.timeout(self.patience_s):
             for node in self.cluster.entrances:
                 while not await self.is_whole(node):
                     await asyncio.sleep(0.1)
-        await self.expect_service()
 
     async def expect_service(self) -> None:
         """Waits for a new request to complete, and for every stream that has a reader to move."""
@@ -193,6 +199,25 @@ class Faults:
         lonely.lose_disk(roll_back=False)
         await self.recall()
 
+    async def wiped_witness(self) -> None:
+        """A bare majority saves a cancel. One is wiped, the rest leave, and the client repeats its key."""
+        users = self.users
+        unaware = self.some_coordinators(majority=False)
+        await self.strike(unaware, "dead")
+        wiped, *others = self.rng.sample(self.working(), len(self.working()))
+        request = replace(users.prompts.request(endless=True), key=users.prompts.key())
+        request.body["max_tokens" if "max_tokens" in request.body else "max_output_tokens"] = 400
+        async with self.patiently():
+            stream, _ = await users.post(request, 1, wiped)
+            await users.ask("POST", f"/v1/streams/{stream.id}/cancel", wiped)
+        await self.strike([wiped, *others], "dead")
+        wiped.lose_disk(roll_back=False)
+        for node in [wiped, *unaware]:
+            node.revive()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(3):  # long enough for them to go on without the others
+                await users.complete(request)
+
     async def bare_majority(self) -> None:
         """Coordinators die one after another, and only the first returns, with a disk that lags."""
         first, *others = self.some_coordinators(majority=True)
@@ -218,3 +243,34 @@ class Faults:
             [self.rng.choice(self.cluster.coordinators), self.rng.choice(self.cluster.workers)], "draining"
         )
         await self.expect_service()
+
+    async def calm(self) -> None:
+        """Lets finished, cancelled and parked streams gather on the disks."""
+        await asyncio.sleep(5)
+
+    async def cold_restart(self) -> None:
+        await self.strike(list(self.cluster.nodes.values()), "dead")
+        await self.recall()
+
+    async def rolling_restart(self) -> None:
+        """The loop of docs/operations.md. Clients get no error from a worker's turn."""
+        for node in self.rng.sample(list(self.cluster.nodes.values()), len(self.cluster.nodes)):
+            with self.period("tolerated") if node in self.cluster.workers else contextlib.nullcontext():
+                await self.drain_by_command(node)
+                await self.strike([node], "draining")
+                node.revive()
+                await self.become_whole()
+            await self.expect_service()
+
+    async def drain_by_command(self, node: Node) -> None:
+        process = await asyncio.create_subprocess_exec(
+            *(self.cluster.program, "drain", node.name, "--url", self.rng.choice(self.working()).url),
+            env=os.environ | {"MOEHUB_API_KEY": self.cluster.key},
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.STDOUT,
+        )
+        output, _ = await process.communicate()
+        if process.returncode:
+            self.record.periods.append(
+                Period("undrained", time.monotonic(), node=node.name, note=output.decode())
+            )

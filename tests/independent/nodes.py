@@ -25,13 +25,14 @@ async def until(condition: Callable[[], object], patience_s: float) -> bool:
 
 
 class Node:
-    def __init__(self, entry: dict, record: Record):
-        self.name, self.argv, self.url = entry["name"], entry["argv"], entry.get("url")
+    def __init__(self, entry: dict, record: Record, program: Path):
+        self.name, self.argv, self.url = entry["name"], [program, *entry["argv"][1:]], entry.get("url")
         self.data_dir, self.log = Path(entry["data_dir"]), Path(entry["log"])
         self.old_copy = self.data_dir.with_suffix(".old")
         self.record = record
         self.fault: Period | None = None
         self.child: subprocess.Popen | None = None
+        self.first_life = Period("earlier", 0, node=self.name)
         self._watch(entry["pid"])
 
     def _watch(self, pid: int) -> None:
@@ -80,6 +81,7 @@ class Node:
             self._signal(signal.SIGCONT)
         elif self.fault:
             self.end()
+            self.first_life.end = min(self.first_life.end, time.monotonic())
             with self.log.open("ab") as log:
                 self.child = subprocess.Popen(self.argv, stdout=log, stderr=log, cwd="/")
             self._watch(self.child.pid)
@@ -105,9 +107,10 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, listing: dict, record: Record, strangers_key: str):
+    def __init__(self, listing: dict, record: Record, strangers_key: str, program: Path):
+        self.program = program
         self.model, self.key, self.strangers_key = listing["model"], listing["api_key"], strangers_key
-        self.nodes = {entry["name"]: Node(entry, record) for entry in listing["nodes"]}
+        self.nodes = {entry["name"]: Node(entry, record, program) for entry in listing["nodes"]}
         # Clients call every group's coordinators. Faults that pick their victims strike group 0.
         self.entrances = [self.nodes[e["name"]] for e in listing["nodes"] if e["role"] == "coordinator"]
         group = [self.nodes[entry["name"]] for entry in listing["nodes"] if entry["group"] == 0]
@@ -116,8 +119,9 @@ class Cluster:
 
 
 @contextlib.asynccontextmanager
-async def running_cluster(program: Path, folder: Path, options: list[str], record: Record):
-    command = [program, "up", "--dir", folder, "--port", "0", "--keys", *options]
+async def running_cluster(first: Path, program: Path, folder: Path, options: list[str], record: Record):
+    """`first` makes the cluster and starts it. A node that is restarted runs `program`."""
+    command = [first, "up", "--dir", folder, "--port", "0", "--keys", *options]
     for name, value in record.settings.items():
         command += ["--set", f"{name}={value}"]
     listing, log = folder / "nodes.json", folder.with_suffix(".log")
@@ -129,12 +133,14 @@ async def running_cluster(program: Path, folder: Path, options: list[str], recor
         if not listing.exists():
             raise RuntimeError(f"the cluster did not start: {log.read_text()}")
         added = subprocess.check_output(
-            [program, "key", "add", "--file", folder / "keys.toml", "stranger"], text=True, stderr=output
+            [first, "key", "add", "--file", folder / "keys.toml", "stranger"], text=True, stderr=output
         )
         strangers_key = next(word for word in added.split() if word.startswith("mh-"))
-        cluster = Cluster(json.loads(listing.read_text()), record, strangers_key)
+        cluster = Cluster(json.loads(listing.read_text()), record, strangers_key, program)
         for node in cluster.nodes.values():
             cleanup.callback(node.end)
+            if first != program:
+                record.periods.append(node.first_life)
         yield cluster
         for node in cluster.nodes.values():
             node.note_crash()

@@ -1,6 +1,8 @@
 """Seeded requests for the three APIs."""
 
 import random
+import time
+import uuid
 from dataclasses import dataclass
 
 from .reading import PROMPT_PATHS
@@ -57,7 +59,15 @@ class Prompts:
             body["messages"] = [{"role": "user", "content": text}]
         else:
             body["input"] = text
-        return Request(path, body, limit, f"key-{rng.getrandbits(64)}" if rng.random() < 0.5 else None)
+        return Request(path, body, limit, self.key() if rng.random() < 0.5 else None)
+
+    def key(self) -> str:
+        """An Idempotency-Key: any text, or a UUID of version 4 or 7. Some clients' clocks are a day slow."""
+        rng = self.rng
+        random_uuid = str(uuid.UUID(int=rng.getrandbits(128), version=4))
+        ms = f"{int(1000 * (time.time() - rng.choice([0, 86400]))):012x}"
+        timed_uuid = f"{ms[:8]}-{ms[8:]}-7{random_uuid[15:]}"
+        return rng.choice([f"key-{random_uuid}", random_uuid, timed_uuid, timed_uuid.upper()])
 
     def _token_prompt(self) -> list[int]:
         rng = self.rng

@@ -32,6 +32,7 @@ class Reading:
     length: int | None = None  # of the whole stream, if stated
     text: str | None = None  # of the whole stream, if stated
     ids: list[int] | None = None  # likewise
+    created: set[int] = field(default_factory=set)  # the times stated for the stream's start
     error: dict | None = None
     done: bool = False
     flaws: list[str] = field(default_factory=list)
@@ -98,6 +99,8 @@ def _take_event(reading: Reading, time: float, event: str) -> None:
     if "sequence_number" in data and not (reading.error and reading.error["resumable"]):
         reading.numbered.append((data["sequence_number"], event))
     choice = (data.get("choices") or [{}])[0]
+    if "created" in data:
+        reading.created.add(data["created"])
     if "token_index" in data:
         if reading.ending:
             reading.flaws.append(f"a token after the finish reason: {event}")
@@ -127,6 +130,7 @@ def _take_error(reading: Reading, error: dict) -> None:
 
 
 def _take_response(reading: Reading, response: dict) -> None:
+    reading.created.add(response["created_at"])
     status = response["status"]
     if status in ("completed", "incomplete"):
         reading.ending = "stop" if status == "completed" else "length"
@@ -146,6 +150,7 @@ def _take_reply(reading: Reading, reply: dict) -> None:
     elif reading.cancels:
         reading.ending, reading.length = reply["finish_reason"], reply["length"]
     else:
+        reading.created.add(reply["created"])
         choice = reply["choices"][0]
         reading.ending, reading.text, reading.ids = (
             choice["finish_reason"],

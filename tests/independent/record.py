@@ -33,6 +33,8 @@ class Period:
     must-serve               the docs promise service, to new requests and to `streams`
     tolerated                the docs promise that clients of the other coordinators get no error
     recall                   no worker runs, so whatever `streams` deliver comes from disks
+    earlier                  `node` still ran the release that is being upgraded from
+    undrained                `moehub drain` failed for `node`
     crashed                  `node` exited unasked
     """
 

@@ -1,6 +1,7 @@
 """One rule for each promise. A rule yields a sentence for each violation in a record."""
 
 import json
+import re
 from collections import defaultdict
 from itertools import pairwise
 
@@ -155,6 +156,28 @@ def idempotency(history: History):
     yield from (f"{stream} answers several requests" for stream, asked in by_stream.items() if len(asked) > 1)
 
 
+def created(history: History):
+    """A stream has one `created`. With a key it is the time in a version 7 UUID, or else 0."""
+    posts = defaultdict(list)
+    for exchange in history.record.exchanges:
+        posts[exchange.idempotency_key].append(exchange)
+    for stream, readings in history.streams.items():
+        times = {time for r in readings for time in r.created}
+        if len(times) > 1:
+            yield f"{stream} was created at several times: {times}"
+        if key := readings[0].exchange.idempotency_key:
+            timed = re.fullmatch(r"(\w{8})-(\w{4})-7\w{3}-\w{4}-\w{12}", key)
+            allowed = {int(timed[1] + timed[2], 16) // 1000 if timed else 0}
+            if any(
+                p.covers(e.sent)
+                for e in posts[key]
+                for p in history.record.periods_of("earlier", node=e.node)
+            ):
+                allowed.add(0)  # as version 0.1.0 says for every key
+            if times - allowed:
+                yield f"{stream} was created at {times}, despite its key {key}"
+
+
 def _outage(history: History, kind: str):
     slack = history.record.slack_s
     for period in history.record.periods_of(kind):
@@ -264,6 +287,8 @@ def undisturbed(history: History):
                 spared = period.kind == "tolerated" or (r.cancels and period.covers(r.exchange.sent))
                 if spared and r.error["resumable"]:
                     yield f"{r}: {r.error} in {period.note}"
+    for period in history.record.periods_of("undrained"):
+        yield f"{period.node} would not drain from a whole cluster: {period.note}"
 
 
 def refusals(history: History):
@@ -306,6 +331,7 @@ RULES = (
     one_ending,
     fresh,
     idempotency,
+    created,
     experts,
     majority,
     never_silent,

@@ -8,6 +8,7 @@ from .record import Exchange, Period, Record
 from .rules import RULES, History, violations
 
 IDS, TEXTS = [11, 12, 13], ["a", "b", "c"]
+TIMED_KEY = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f"
 CANCELLED = {"code": "cancelled", "resumable": False}
 
 
@@ -15,7 +16,7 @@ def data(value: dict) -> str:
     return f"data: {json.dumps(value)}"
 
 
-def chunk(index: int, created: int = 1, **changes) -> str:
+def chunk(index: int, created: int = 0, **changes) -> str:
     choice = {
         "text": TEXTS[index],
         "token_ids": [IDS[index]],
@@ -139,6 +140,8 @@ DOCTORINGS = [
         "several requests",
         lambda s: s.add("POST", "/v1/completions", 20, body={}, idempotency_key="k"),
     ),
+    ("created", "several times", lambda s: s.reread(chunk(0, created=2))),
+    ("created", "despite its key", lambda s: setattr(s.post, "idempotency_key", TIMED_KEY)),
     ("experts", "a new stream", lambda s: s.during("no-experts", 0, 2)),
     ("experts", "healthy", health_without_experts),
     ("majority", "acknowledged", lambda s: s.during("no-majority", 0, 1.07)),
@@ -154,10 +157,12 @@ DOCTORINGS = [
     ),
     ("never_silent", "keep_alive_s", lambda s: setattr(s.reread(chunk(0)), "closed", 22)),
     ("never_silent", "stall_timeout_s", lambda s: s.reread(*[":"] * 40)),
+    ("never_silent", "stall_timeout_s", lambda s: s.reread(*[": computing"] * 40)),
     ("progress", "no new request", lambda s: s.during("must-serve", 9, 11)),
     ("progress", "did not move", lambda s: s.during("must-serve", 3, 4, streams=["0000s"])),
     ("progress", "become whole", lambda s: s.during("unhealed", 20)),
     ("undisturbed", "stalled", error_in_a_tolerated_fault),
+    ("undisturbed", "would not drain", lambda s: s.during("undrained", 20, node="w0")),
     ("refusals", "Retry-After", lambda s: s.refuse(503)),
     ("refusals", "refused with", lambda s: s.refuse(500)),
     ("refusals", "unreadable", lambda s: s.reread("id: 1\n" + chunk(0))),

@@ -28,6 +28,8 @@ class Trial:
     slack_s: float = 2.5
     patience_s: float = 25  # for service to return
     faults: tuple[str, ...] = FAULTS
+    opening: tuple[str, ...] = ()  # faults that come before the shuffled ones
+    earlier: Path | None = None  # a release that starts the cluster and gives the reference's answers
 
     def run(self, program: Path, folder: Path, seed: int, seconds: float | None = None) -> Record:
         """Inflicts each fault once, or shuffled rounds of them for `seconds`. The seed fixes their order."""
@@ -41,11 +43,12 @@ class Trial:
         }
         record = Record(settings, self.slack_s)
         model, requests = asyncio.run(self._drive(program, folder, record, seed, seconds))
-        record.answers = reference_answers(program, model, requests)
+        record.answers = reference_answers(self.earlier or program, model, requests)
         return record
 
     async def _drive(self, program, folder, record, seed, seconds):
-        async with running_cluster(program, folder / "cluster", self.options.split(), record) as cluster:
+        first, options = self.earlier or program, self.options.split()
+        async with running_cluster(first, program, folder / "cluster", options, record) as cluster:
             urls = {node.name: node.url for node in cluster.entrances}
             rng = random.Random(f"users {seed}")
             prompts = Prompts(rng, self.longest_prompt, self.longest_answer)
@@ -67,16 +70,16 @@ class Trial:
 
     async def _inflict(self, faults: Faults, rng: random.Random, seconds: float | None) -> None:
         end = time.monotonic() + (seconds or float("inf"))
-        for _ in itertools.count() if seconds else [0]:
-            for fault in rng.sample(self.faults, len(self.faults)):
-                await asyncio.sleep(rng.uniform(0.2, 0.8))
-                if time.monotonic() > end:
-                    return
-                try:
-                    await faults.inflict(fault)
-                except TimeoutError:
-                    faults.record.periods.append(Period("unhealed", time.monotonic(), note=fault))
-                    return
+        rounds = (rng.sample(self.faults, len(self.faults)) for _ in (itertools.count() if seconds else [0]))
+        for fault in itertools.chain(self.opening, itertools.chain.from_iterable(rounds)):
+            await asyncio.sleep(rng.uniform(0.2, 0.8))
+            if time.monotonic() > end:
+                return
+            try:
+                await faults.inflict(fault)
+            except TimeoutError:
+                faults.record.periods.append(Period("unhealed", time.monotonic(), note=fault))
+                return
 
     @staticmethod
     async def _read_everything(users: Users, faults: Faults) -> None:

@@ -151,7 +151,7 @@ class Users:
 
     async def retrying(self) -> None:
         """One key on several coordinators at once, perhaps with no seed; then with another body."""
-        request = replace(self.prompts.request(), key=f"race-{self.rng.getrandbits(64)}")
+        request = replace(self.prompts.request(), key=self.prompts.key())
         if self.rng.random() < 0.5:
             request.body["seed"] = None
         await asyncio.gather(*(self.complete(request, node) for node in self.cluster.entrances[-5:]))
