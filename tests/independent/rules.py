@@ -9,6 +9,11 @@ from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, Reading, read
 from .record import Record
 
 
+def seconds_in(key: str) -> int:
+    timed = re.fullmatch(r"(\w{8})-(\w{4})-7\w{3}-\w{4}-\w{12}", key)
+    return int(timed[1] + timed[2], 16) // 1000 if timed else 0
+
+
 class History:
     def __init__(self, record: Record):
         self.record = record
@@ -19,6 +24,15 @@ class History:
         for reading in self.readings:
             if reading.stream:
                 self.streams[reading.stream].append(reading)
+        self.key_times: dict[str, set[int]] = defaultdict(set)
+        for e in record.exchanges:
+            if e.idempotency_key:
+                earlier = any(p.covers(e.sent) for p in record.periods_of("earlier", node=e.node))
+                self.key_times[e.idempotency_key].add(0 if earlier else seconds_in(e.idempotency_key))
+
+    def times_owed(self, stream: str) -> set[int]:
+        """Its `created`, if it has a key. Version 0.1.0 says 0, so a key sent to both versions has two."""
+        return self.key_times.get(self.streams[stream][0].exchange.idempotency_key or "", set())
 
     def acknowledged(self) -> dict[str, list[Reading]]:
         return {id: rs for id, rs in self.streams.items() if any(r.exchange.status == 200 for r in rs)}
@@ -81,10 +95,12 @@ def reference(history: History):
 
 def replay(history: History):
     """An event is the same, byte for byte, for every reader and on every coordinator."""
-    for readings in history.streams.values():
+    for stream, readings in history.streams.items():
         seen = {}
         for r in readings:
             for place, event in r.numbered or [(token.index, token.event) for token in r.tokens]:
+                if len(history.times_owed(stream)) > 1:
+                    event = re.sub(r'"created(_at)?": ?\d+', "", event)
                 if seen.setdefault(place, event) != event:
                     yield f"{r}: {event} was earlier {seen[place]}"
                     break
@@ -158,24 +174,12 @@ def idempotency(history: History):
 
 def created(history: History):
     """A stream has one `created`. With a key it is the time in a version 7 UUID, or else 0."""
-    posts = defaultdict(list)
-    for exchange in history.record.exchanges:
-        posts[exchange.idempotency_key].append(exchange)
     for stream, readings in history.streams.items():
         times = {time for r in readings for time in r.created}
-        if len(times) > 1:
+        if len(times) > 1 and len(history.times_owed(stream)) < 2:
             yield f"{stream} was created at several times: {times}"
-        if key := readings[0].exchange.idempotency_key:
-            timed = re.fullmatch(r"(\w{8})-(\w{4})-7\w{3}-\w{4}-\w{12}", key)
-            allowed = {int(timed[1] + timed[2], 16) // 1000 if timed else 0}
-            if any(
-                p.covers(e.sent)
-                for e in posts[key]
-                for p in history.record.periods_of("earlier", node=e.node)
-            ):
-                allowed.add(0)  # as version 0.1.0 says for every key
-            if times - allowed:
-                yield f"{stream} was created at {times}, despite its key {key}"
+        if history.times_owed(stream) and times - history.times_owed(stream):
+            yield f"{stream} was created at {times}, despite its key {readings[0].exchange.idempotency_key}"
 
 
 def _outage(history: History, kind: str):
