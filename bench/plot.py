@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import statistics
 from collections import defaultdict
 from pathlib import Path
 from typing import Any
@@ -64,6 +65,23 @@ def plot_scaling(figure: Figure, runs: Runs) -> None:
     rate_axes.legend()
 
 
+def plot_machines(figure: Figure, runs: Runs) -> None:
+    """Each label is MACHINES:SERVING_CORES. Dotted lines keep the smallest size's mean for each core."""
+    total_axes, core_axes = figure.subplots(1, 2)
+    points = sorted((*map(int, label.split(":")), run["tokens_per_second"]) for label, run in runs)
+    machines, cores, rates = zip(*points, strict=True)
+    core_rates = [rate / count for _, count, rate in points]
+    base = statistics.mean(core_rates[: machines.count(machines[0])])
+    total_axes.plot(machines, rates, "o", alpha=0.6, label="one run")
+    total_axes.plot(machines, [base * count for count in cores], ":", color="grey", label="in proportion")
+    core_axes.plot(machines, core_rates, "o", alpha=0.6)
+    core_axes.axhline(base, color="grey", linestyle=":")
+    for axes, name in ((total_axes, "Total tokens/s"), (core_axes, "Tokens/s for each serving core")):
+        axes.set(xlabel="Machines", ylabel=name, xticks=sorted(set(machines)), xlim=(0, None))
+        axes.set_ylim(0, 1.1 * axes.get_ylim()[1])
+    total_axes.legend()
+
+
 def tidy(axes: Axes) -> None:
     axes.grid(alpha=0.3)
     for axis, (low, high) in ((axes.xaxis, axes.get_xlim()), (axes.yaxis, axes.get_ylim())):
@@ -72,7 +90,7 @@ def tidy(axes: Axes) -> None:
 
 
 def main() -> None:
-    plots = {"gaps": plot_gaps, "timeline": plot_timeline, "scaling": plot_scaling}
+    plots = {"gaps": plot_gaps, "timeline": plot_timeline, "scaling": plot_scaling, "machines": plot_machines}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kind", choices=plots)
     parser.add_argument("runs", nargs="+", metavar="[LABEL=]FILE")

@@ -1,4 +1,4 @@
-# Deploying, and losing power, without a cluster
+# Deploying, and losing power
 
 ## The problem
 
@@ -6,9 +6,8 @@ The package and its unit had never been installed, and only the simulator had dr
 runs neither RocksDB nor a kernel, so a missing `sync` flag in the real store would have passed every test. Killing a
 process does not help: its writes stay in the page cache.
 
-The plan was 16 cloud machines under the Fernhollow load. None could be had: requests for 17, 9 and 8 machines were all
-refused. So partitions, power loss and replacement on separate machines remain untested, and the only 16-machine speed
-is the older one in docs/performance.md.
+The plan was 16 cloud machines under the Fernhollow load. At first none could be had: requests for 17, 9 and 8
+machines were all refused. The methods below were built in that time, and [machines came later](#on-16-machines).
 
 ## What was tried instead
 
@@ -46,6 +45,19 @@ The seven steps worked as written. The trouble was in what an operator does next
 | Nothing stopped or disabled the nodes when the package was removed | A `prerm` script |
 | `systemd-analyze security` rated the unit 7.8, "exposed" | 1.9, with no capabilities and a system call filter. `ProtectSystem` stays `full`, since `data_dir` may be anywhere |
 | The rolling restart needed a `host_of` that was left to the reader, and waited for ever after a failed `ssh` | It reads the host from the status, and stops |
+
+## On 16 machines
+
+The first run of the faults in docs/guarantees.md failed: 190 of 637 streams broke `never-silent`. Every one fell silent at
+the moment when all nodes lost power, and the cluster was serving its other 10 users 6 s later.
+
+The flaw was in the load generator. It leaves a coordinator whose `/health` is unanswered only if another seems better, and
+none did. Then the coordinators came back, `/health` was 200, and the clients went on waiting on connections that the other
+end had forgotten. No local test could show this, because a killed process has its connections closed by the kernel.
+
+Dropping a connection that is quiet for longer than `keep_alive_s` would also have excused a coordinator that really is
+silent. So the generator sends TCP probes instead (a2d3a95): a rebooted machine answers with a reset, and a live one with
+an acknowledgement that changes nothing. The same faults, load and limits then passed, in the only other run.
 
 ## The time of a keyed request
 

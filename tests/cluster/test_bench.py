@@ -114,8 +114,14 @@ def test_scheduled_faults_are_inflicted_survived_and_plotted(start_cluster, tmp_
     assert sum(step["tokens"] for step in report["timeline"]) == report["tokens"]
 
     (tmp_path / "run.json").write_text(json.dumps(report))
-    for kind in ("gaps", "timeline", "scaling"):
-        plot = [REPOSITORY / "bench/plot.py", kind, tmp_path / "run.json", "--out", tmp_path / f"{kind}.svg"]
+    for kind in ("gaps", "timeline", "scaling", "machines"):
+        plot = [
+            REPOSITORY / "bench/plot.py",
+            kind,
+            f"1:4={tmp_path}/run.json",
+            "--out",
+            tmp_path / f"{kind}.svg",
+        ]
         subprocess.run([sys.executable, *plot], check=True)
         assert "<svg" in (tmp_path / f"{kind}.svg").read_text()
 
