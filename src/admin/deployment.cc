@@ -100,7 +100,7 @@ Result<ClusterConfig> design_deployment(const Deployment& deployment, const Mode
   };
   return check_hosts(deployment).and_then([&] {
     // Only in the per-layer layout do coordinators hold caches.
-    const Result<ClusterConfig> roomy = lay_out(3);
+    Result<ClusterConfig> roomy = lay_out(3);
     if (roomy && roomy->cut.kind == LayoutKind::kPerLayer) return roomy;
     return lay_out(14);
   });

@@ -70,6 +70,7 @@ TEST(Chooser, ManyLanesLevelTheGroupsOverFewLinks) {
   GroupTable news;
   for (GroupId group = 0; group < kGroups; ++group) news.groups.push_back(serving_group(group));
   std::vector<Chooser> lanes;
+  lanes.reserve(size_t{3} * kGroups);
   for (uint32_t lane = 0; lane < 3 * kGroups; ++lane)
     lanes.emplace_back(news, Address::of(coordinator(lane), kFirstApiLane), lane);
   std::deque<std::pair<uint32_t, GroupId>> running;
