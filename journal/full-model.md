@@ -3,9 +3,8 @@
 ## The problem
 
 The engine was tuned on `fernhollow`, whose layer takes microseconds. A layer of `full` takes 2 ms for one row and about
-50 ms for a large batch. The plan was to tune on 16 machines of 32 GiB, but none could be had. The stand-in was `full` cut
-to four layers, on one machine; `docs/full-model.md` has the method. It keeps a layer's time and bytes, and has neither
-real links nor separate memories.
+50 ms for a large batch. Most tuning was done on `full` cut to four layers, on one machine. That keeps a layer's time and
+bytes, and has neither real links, separate memories, nor passes as long as the real ones.
 
 ## Hedges against a healthy primary
 
@@ -31,10 +30,52 @@ reader would have had an error before its lost step was sent again, and a dead d
 It is now at most 5 s. A hub still waits eight times its usual step, and asks the runners whether a late step is queued
 before it resends. This was found by reading, and no run of `full` has tested it.
 
-## Open: `per-layer` splits its batches
+## `per-layer` split its batches
 
-Three coordinators with four hub lanes and three passes each can cut 400 streams into 36 batches of 11 rows. A row of such a
-batch reads 3.4 experts, against 0.95 in a batch of 133. One lane, one pass and several shards a layer should therefore win
-wherever links can carry the larger fan-out: 1.3 MB a token with 8 shards, against 0.4 MB. The cost model gives 163
-tokens/s for one lane against 115 for four, and no gain from shards at 400 streams. It was never compared in runs, and the
-answer depends on real links, so the defaults stay. The planner chooses `spans` for this model anyway.
+Three coordinators with four hub lanes and three passes each cut 400 streams into as many as 36 batches of 11 rows. A row of
+such a batch reads 3.4 experts, against 0.95 in a batch of 133. These runs had four layers, 15 workers and 3 coordinators of
+one thread, a 2 ms round trip and 8-token prompts. Each is one run of 1, 2 and 4 s; a repeat was 10 to 40% faster.
+
+| Tokens/s in all | 1 stream | 32 | 400 | Sent a token |
+|---|---|---|---|---|
+| `spans`, which the planner chose | 30 | 274 | 536 | 51 kB |
+| `per-layer`, 1 shard, 4 lanes, 3 passes (the defaults of a245ac9) | 32 | 284 | 604 | 43 kB |
+| 16 shards, 1 lane, 3 passes | 49 | 292 | 845 | 117 kB |
+| 8 shards, 1 lane, 1 pass | 50 | 303 | 1,216 | 107 kB |
+| 16 shards, 1 lane, 1 pass | 52 | 325 | 1,291 | 122 kB |
+| **32 shards, 1 lane, 1 pass** (37cd68b) | 49 | 402 | 1,523 | 123 kB |
+
+With so few batches, it is the shards that keep all workers busy. Sixteen shards on 15 workers give one worker twice the
+work of the rest, and the layer waits for it; 32 give it three against two. The price is 2.5 times the bytes on the links.
+
+The cost model predicted 325 to 329 for every `per-layer` row at 400 streams. It let rows arrive at a worker one by one, from
+all layers, so they shared no reads. In fact a call brings a whole batch for one layer. For large experts it now queues whole
+batches, and it takes 300 G multiply-adds/s a core for their wide matrices, where the 56 fitted on small ones was five times
+too low. With no further fitting it gave 1,329, 1,326 and 1,484 for the last three rows.
+
+## A long pass looked like silence
+
+A runner with remote experts sent its standby nothing between passes, to save messages. That suits a pass of 10 ms, but a
+pass of `full` takes a second, and the standby repeated it. The count of hedged steps hid this, since it counts only those
+that win. The bytes gave it away.
+
+| `per-layer`, 400 streams | Silent | Showing life |
+|---|---|---|
+| `full`, 4 layers, 5 workers of one thread | 512 tokens/s, 136 kB a token | 615, 107 kB |
+| `medium`, 15 workers, 0.3 ms, two runs each | 5,163 and 4,369, 59 kB | 6,083 and 5,072, 46 kB |
+
+## Prompts that started and then stalled
+
+Prompts take turns, 128 positions each. When 400 users each sent 1,000 tokens or more to the four layers, a turn came less
+often than `stall_timeout_s`, and 123 readers got `stalled` in 50 s. Admission had let all of them in, because the planned
+streams are always let in.
+
+Calling a queued prompt "progress" would have hidden real stalls. Refusing by the measured wait comes too late, since a burst
+is in before the first wait ends. So a coordinator now bounds the positions on their way, from the cost model (61e16cc). The
+same load then had no stall, and the excess got 429. The bound believes `threads` and `speed`: with 60 threads declared on 32
+cores and one memory, 48 layers of 64 experts still had 5 stalls in 50 s.
+
+## Loading
+
+Threads took a layer each, and a shard has one layer, so `per-layer` loaded on one thread. Threads now share the experts.
+Five workers of 9 GB on one machine were ready in 17 s instead of 44.
