@@ -212,11 +212,14 @@ Prediction predict_in_convoys(const ClusterConfig& config, const ModelConfig& mo
       expert_multiply_adds(model) *
       (touched(model.experts, picks) / kCosts.memory_bytes_per_us + picks / multiply_adds_per_us(model));
   const double pooled_us = work_us / cores;
-  const double calls_each = touched(shards, picks) / seats.size();
-  const double uneven_us = pooled_us * (std::ceil(calls_each) / calls_each - 1);
+  const double calls = touched(shards, picks);
+  const double busiest_us = pooled_us * std::ceil(calls / seats.size()) * seats.size() / calls;
+  const double round_trip_us = prediction.wire_us / model.layers;
+  const double lateness = kCosts.fan_out_wait * std::log2(std::min<double>(calls, seats.size()));
+  const double uneven_us = busiest_us - pooled_us + lateness * (round_trip_us + busiest_us);
 
   // Mean value analysis, with the workers as one server. A convoy finds the one in service half done.
-  const double away_us = prediction.wire_us / model.layers + hub_us + uneven_us;
+  const double away_us = round_trip_us + hub_us + uneven_us;
   double at_workers_us = pooled_us;
   for (uint32_t others = 1; others < convoys; ++others) {
     const double waiting = others * (at_workers_us - pooled_us / 2) / (away_us + at_workers_us);
