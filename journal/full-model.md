@@ -53,6 +53,14 @@ all layers, so they shared no reads. In fact a call brings a whole batch for one
 batches, and it takes 300 G multiply-adds/s a core for their wide matrices, where the 56 fitted on small ones was five times
 too low. With no further fitting it gave 1,329, 1,326 and 1,484 for the last three rows.
 
+On 11 real machines the gain over `spans` was 20% at 400 streams, not the 180% seen here, and `spans` won at 1 and 32. One machine's
+shared memory was the only limit in these runs, so they rewarded fewer reads alone. At their measured rate the real links take 8 ms of a layer's 24.
+Eight shards did as well as 32 there.
+
+The model was 20 to 44% too high for `per-layer` at 1 and 32 streams on those machines. It had left out that a layer waits for
+the last of its replies. Adding the constant already fitted for that on small models brought all six cases within 13%. It is
+still 14 to 21% too low for `spans` under load, where we guess that streams bunch into larger batches than it expects.
+
 ## A long pass looked like silence
 
 A runner with remote experts sent its standby nothing between passes, to save messages. That suits a pass of 10 ms, but a
