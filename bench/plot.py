@@ -79,7 +79,7 @@ def plot_machines(figure: Figure, runs: Runs) -> None:
     for axes, name in ((total_axes, "Total tokens/s"), (core_axes, "Tokens/s for each serving core")):
         axes.set(xlabel="Machines", ylabel=name, xticks=sorted(set(machines)), xlim=(0, None))
         axes.set_ylim(0, 1.1 * axes.get_ylim()[1])
-    total_axes.legend()
+    total_axes.legend(loc="upper left")
 
 
 def tidy(axes: Axes) -> None:

@@ -3,7 +3,7 @@
 ## The plan, and what could be had
 
 The plan was 16, 64, 256 and 1,000 machines. Five requests for 8 to 17 were refused before one for 16 succeeded. A request for 48
-more gave 31, and one for 209 was refused. So the sizes are 16 and 47. The figures are in docs/scaling.md.
+more gave 31, and one for 209 was refused; a last one for 81 gave 69. So the sizes are 16, 47 and 113. The figures are in docs/scaling.md.
 
 Workers had one core and coordinators two, so that 1,000 machines would have stayed affordable and every size had the same
 groups. The price is that the network's tunnel shares the worker's only core.
@@ -33,3 +33,13 @@ groups. The price is that the network's tunnel shares the worker's only core.
 
 - In two of those ten runs, with no fault injected, one generator moved a coordinator's 133 streams to the others, and none failed. It
   does that after half a second without an answer; I did not find the cause.
+- **Moving standbys to a spare gained nothing that I could measure** ([the change](groups.md#a-spare-that-stayed-idle)). With the
+  same seeds and one worker lost, one run without it fell to 90% and was back at 95% after 6 s; one with it fell to 81%, before
+  the spare had joined, and was back after 7 s. Half a minute later the spare had 319 and 285 caches: with answers of a minute,
+  new streams fill it soon enough. It stays for longer answers, where the local run left a spare with none.
+
+## What 113 showed
+
+Nothing broke. As separate clusters the seven groups made 8,300 to 15,200 tokens/s, and held 2,302 streams at 25 tokens/s. As one
+service they made about the same total and held 2,646, even with two machines lost, because [shares follow the measured
+rate](groups.md#unequal-groups): the groups had from 341 to 483 streams. That is one run of each.
