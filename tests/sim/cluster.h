@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -72,6 +73,10 @@ struct SimNode {
   bool disk_new = true;
   // When it was last damaged in a way that some majority cannot notice, or 0.
   Micros damaged_unseen_at = 0;
+  // The peers that remember more than its replaced disk holds. Its own commits soon catch up with what they
+  // remember, so this holds only for the start after the damage.
+  std::set<NodeId> witnesses;
+  uint32_t starts_before_damage = 0;
   std::unique_ptr<SimProcess> process;  // null while it is down
   uint32_t starts = 0;
   bool paused = false;

@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "protocol/records.h"
 #include "sim/clients.h"
+#include "sim/faults.h"
 
 namespace moehub {
 
@@ -23,16 +24,21 @@ void Clients::miscompute(TokenMade& made) {
 // speaks for.
 void Clients::note_reports(const Envelope& envelope) {
   const SimNode& node = **std::ranges::find(cluster_.coordinators, envelope.from.node(), &SimNode::id);
-  if (node.damaged_unseen_at == 0 ||
-      node.process->control->coordinator().streams().replica().health().current)
-    return;
+  if (node.damaged_unseen_at == 0) return;
+  const ReplicaHealth health = node.process->control->coordinator().streams().replica().health();
+  const auto is_in_reach = [&](NodeId peer) { return std::ranges::count(health.absent, peer) == 0; };
+  const bool was_warned =
+      node.starts == node.starts_before_damage + 1 && std::ranges::any_of(node.witnesses, is_in_reach);
+  if (health.current || was_warned) return;
   DiskReports sent;
   MOEHUB_CHECK(wire::decode(envelope.body.subspan(sizeof(uint64_t)), sent));
   for (const DiskReport& report : sent.reports) {
     User& user = users_.at(report.id);
     const bool vouches = report.trust == Trust::kSaves || (report.trust == Trust::kFull && user.idempotent);
-    const bool may_be_cut = user.cancel_sent || cluster_.scenario.short_deadline;
     if (!vouches || user.began >= node.damaged_unseen_at) continue;
+    const Micros age = cluster_.network.now() - user.began;
+    const bool may_be_cut =
+        user.cancel_sent || age >= cluster_.scenario.config.settings.deadline - 2 * kSmallSkew;
     user.may_be_forgotten = true;
     user.may_end_twice |= may_be_cut;
   }

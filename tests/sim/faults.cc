@@ -225,13 +225,14 @@ void Faults::roll_back_behind_a_peers_back() {
     if (peer != &node) (unaware.size() < cluster_.minority() ? unaware : witnesses).push_back(peer);
   }
   for (SimNode* peer : unaware) cluster_.crash(*peer);
-  after(dice_.duration(1, 4) * cluster_.scenario.answer_time() / 2,
-        [=, this, &node, old = node.disk.contents] {
-          for (SimNode* peer : witnesses) crash_for_a_while(*peer);
-          replace_disk(node, old);
-          cluster_.start(node);
-          for (SimNode* peer : unaware) cluster_.start(*peer);
-        });
+  // They can notice an earlier copy, and then it must hide nothing.
+  const auto old = !node.backups.empty() && dice_.one_in(3) ? dice_.pick(node.backups) : node.disk.contents;
+  after(dice_.duration(1, 4) * cluster_.scenario.answer_time() / 2, [=, this, &node] {
+    for (SimNode* peer : witnesses) crash_for_a_while(*peer);
+    replace_disk(node, old);
+    cluster_.start(node);
+    for (SimNode* peer : unaware) cluster_.start(*peer);
+  });
 }
 
 bool Faults::replace_disk(SimNode& node, std::map<std::string, Bytes> contents) {
@@ -250,6 +251,12 @@ bool Faults::replace_disk(SimNode& node, std::map<std::string, Bytes> contents) 
                  : write_counter_of(node.id, peer->disk.contents) <= write_counter_of(node.id, contents);
   };
   if (std::ranges::any_of(cluster_.coordinators, cannot_notice)) node.damaged_unseen_at = network_.now();
+  node.witnesses.clear();
+  node.starts_before_damage = node.starts;
+  for (SimNode* peer : cluster_.coordinators) {
+    peer->witnesses.erase(node.id);
+    if (peer != &node && !cannot_notice(peer) && !wiped) node.witnesses.insert(peer->id);
+  }
   node.disk.contents = std::move(contents);
   return true;
 }
