@@ -43,3 +43,6 @@ groups. The price is that the network's tunnel shares the worker's only core.
 Nothing broke. As separate clusters the seven groups made 8,300 to 15,200 tokens/s, and held 2,302 streams at 25 tokens/s. As one
 service they made about the same total and held 2,646, even with two machines lost, because [shares follow the measured
 rate](groups.md#unequal-groups): the groups had from 341 to 483 streams. That is one run of each.
+
+The worst second after the loss came about 6 s later, when the spare joins, as it did in the first run at 47. Copying caches to the
+spare may be the cause; I did not test that.
