@@ -180,12 +180,8 @@ TEST_P(BatchTest, ThreadsShareAMediumLayersPromptsAndDecodingRows) {
   for (const size_t threads : {2, 3, 7}) {
     ThreadPool pool(threads);
     std::vector<SpanCache> caches;
-<<<<<<< Updated upstream
     caches.reserve(12);
     for (size_t stream = 0; stream < 12; ++stream) caches.push_back(make_cache(kLength));
-=======
-    std::generate_n(std::back_inserter(caches), 12, [&] { return make_cache(kLength); });
->>>>>>> Stashed changes
     std::vector<uint32_t> reached(caches.size());
     std::mt19937 random(threads);
     Batch batch(config(), &pool);
