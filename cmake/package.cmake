@@ -32,7 +32,7 @@ set(CPACK_PACKAGE_DESCRIPTION "Coordinators and workers behind an OpenAI-compati
 set(CPACK_STRIP_FILES bin/moehub)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36), passwd")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36), passwd, procps")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "jq, rsync")
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_SOURCE_DIR}/deploy/debian/*)
 include(CPack)

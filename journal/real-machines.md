@@ -46,6 +46,22 @@ The seven steps worked as written. The trouble was in what an operator does next
 | `systemd-analyze security` rated the unit 7.8, "exposed" | 1.9, with no capabilities and a system call filter. `ProtectSystem` stays `full`, since `data_dir` may be anywhere |
 | The rolling restart needed a `host_of` that was left to the reader, and waited for ever after a failed `ssh` | It reads the host from the status, and stops |
 
+### A second pass, with 16 hosts
+
+A request for 17 one-core machines to repeat the deployment was refused. So the steps ran once in 16 network namespaces
+that shared one root file system, with `rsync` copying locally and the unit's command run as its user. That leaves out
+`ssh`, systemd, and files that differ between hosts. All 18 preflights passed. A key was refused, accepted after `push`,
+and refused again once revoked, at the proxy and at each coordinator. The restart of every node took 76 s, and
+docs/guarantees.md has what clients saw. No step failed, but the page left things out:
+
+| Found | Fix |
+|---|---|
+| A coordinator's drain took 9.5 s and a worker's under 1 s, with no word why | The page names `drain_time_s` |
+| Preflight seemed to measure every link, but a worker sounds only the coordinators | The page says so. The check is unchanged |
+| With `init`'s defaults every worker holds all of `fernhollow`, so a trial sends nothing between workers | The page gives the cap that spreads it |
+| Nothing on revoking a key, on where the proxy's file goes, or on the access that `push` needs | Added |
+| From reading the unit: its reload runs `kill`, which a minimal Debian lacks | The package depends on `procps` |
+
 ## On 16 machines
 
 The first run of the faults in docs/guarantees.md failed: 190 of 637 streams broke `never-silent`. Every one fell silent at
