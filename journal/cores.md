@@ -66,5 +66,5 @@ steady visitors got 79,000. The excess users now begin with ordinary requests.
 
 ## What is left
 
-Lanes are 95% busy, 60% of it in kernels that wait for memory. The rest is spread thinly over sockets, encryption and
+Three runs against the peer gave 11.5, 8.6 and 8.8 times, so 10 is not held. Lanes are 95% busy, 60% of it in kernels that wait for memory. The rest is spread thinly over sockets, encryption and
 bookkeeping, with no function above 3%.

@@ -33,5 +33,5 @@ The six-thread design reads 9 MB a token instead of 15, and was expected to win.
 
 With no cluster at all, 28 copies of the kernel benchmark (one run, beside some other work) took 1,800 us for a decoding row in batches of 24, and 550 us
 for a prompt row. That is 13,500 tokens/s, at about 230 GB/s, which is all that the machine's memory gives. Four times the peer
-is 11,000 to 14,000, depending on the hour. The cluster keeps 19 of its cores in arithmetic. The way on is fewer bytes a
+is 11,000 to 17,500, depending on the hour. With the full-length prompts and answers the cluster made 8,060 against the peer's 4,370. It keeps 19 of its cores in arithmetic. The way on is fewer bytes a
 token, and a batch cannot be larger than the streams divided by the workers that are busy.
