@@ -10,8 +10,6 @@
 
 #include <fmt/format.h>
 #include <rocksdb/db.h>
-#include <rocksdb/filter_policy.h>
-#include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
@@ -47,10 +45,6 @@ rocksdb::Options tuned_options() {
   options.compression = rocksdb::kNoCompression;
   options.bottommost_compression = rocksdb::kLZ4Compression;
   options.max_background_jobs = 4;
-  // Ids are random, so without a filter each read takes a block from every level.
-  rocksdb::BlockBasedTableOptions tables;
-  tables.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(tables));
   options.write_buffer_size = 8 << 20;
   options.max_write_buffer_number = 4;
   options.level_compaction_dynamic_level_bytes = true;
