@@ -5,3 +5,6 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   add_executable(kernel_bench bench/kernels.cc bench/kernel_limits.cc)
   target_link_libraries(kernel_bench moehub_model)
 endif()
+
+# They share nothing between threads, and with TSan's checks the reference takes over ten minutes for a long answer.
+set_source_files_properties(src/kernels/plain.cc PROPERTIES COMPILE_OPTIONS -fno-sanitize=thread)

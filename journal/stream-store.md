@@ -69,5 +69,5 @@ The brief's load keeps 18,000 finished records for their hour. At 180,000, of 12
 the machine was busy. Its one compaction thread spent over half of its time compressing the same records at each level.
 With compression only in the last level, more background jobs and Bloom filters, changed together, it took 14.7 s, and the
 run's CPU time fell from 64 to 48 s. The small case then took 2.3 s. Each is one run on a shared machine, so the gain is
-rough. Blob files were not tried: collecting their garbage would rewrite old records, and without it one parked stream
+rough. The filters went again (8afd1ed): TSan reports their first use inside RocksDB, and without them it took 16.3 s. Blob files were not tried: collecting their garbage would rewrite old records, and without it one parked stream
 would pin a whole file.
