@@ -89,12 +89,17 @@ void Gossiper::on_message(const Envelope& envelope) {
 
 void Gossiper::merge(Gossip& gossip) {
   const Micros now = clock_.now();
+  bool any_began_or_ceased_to_serve = false;
   for (GroupNews& news : gossip.groups) {
     if (news.group == home_ || news.age < 0 || !news.fresh()) continue;
     const auto [known, added] = heard_.try_emplace(news.group);
     const Micros seen_at = now - news.age;
-    if (added || seen_at > known->second.seen_at) known->second = {std::move(news), seen_at};
+    if (!added && seen_at <= known->second.seen_at) continue;
+    any_began_or_ceased_to_serve |= news.serving != known->second.news.serving;
+    known->second = {std::move(news), seen_at};
   }
+  // Otherwise new streams would follow the old news for a round after the status has changed.
+  if (any_began_or_ceased_to_serve) tell_api_lanes();
 }
 
 Gossip Gossiper::gossip(bool wants_answer) const {
