@@ -26,6 +26,7 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
       transport_(transport),
       replica_({.members = options_.members,
                 .retention = options_.settings.retention,
+                .longest_deadline = options_.settings.deadline,
                 .open_timeout = kHoldTime,
                 .max_clock_skew = options_.settings.max_clock_skew,
                 .log_slots = options_.settings.token_log_commits,

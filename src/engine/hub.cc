@@ -97,12 +97,8 @@ HubStream* Hub::find(const StreamId& id) {
 }
 
 void Hub::start(StartStream& start) {
-  if (HubStream* earlier = find(start.id)) {
-    // The new start finds these caches again.
-    router_.forget(std::exchange(earlier->route, {}));
-    earlier->offers.clear();
-    drop(*earlier);
-  }
+  // The new start finds the earlier one's caches again.
+  if (HubStream* earlier = find(start.id)) forget(*earlier);
   Generation& generation = start.generation;
   HubStream stream{.id = start.id,
                    .stamp = {start.driver},
@@ -125,6 +121,18 @@ void Hub::start(StartStream& start) {
   locate(streams_.emplace(start.id, std::move(stream)).first->second, context_.clock.now());
 }
 
+// Any runner may be keeping room for a stream that has waited, whether or not it has answered yet.
+std::vector<Address> Hub::room_holders(const HubStream& stream) const {
+  Route holders = stream.route;
+  for (const auto& [runner, offer] : stream.offers) {
+    if (offer.length > 0) holders.push_back({runner});
+  }
+  if (stream.has_waited) {
+    for (const Address runner : router_.runners()) holders.push_back({runner});
+  }
+  return runners_of(holders);
+}
+
 void Hub::drop(HubStream& stream) {
   Release release{stream.id, stream.stamp};
   if (stream.confirmed > stream.prompt_length) {
@@ -132,11 +140,11 @@ void Hub::drop(HubStream& stream) {
     release.keep_length = stream.prefix_keys.size() * kPrefixBlock;
     if (release.keep_length >= stream.prompt_length) release.keep_as = stream.prefix_keys.back();
   }
-  Route holders = stream.route;
-  for (const auto& [runner, offer] : stream.offers) {
-    if (offer.length > 0 || stream.has_waited) holders.push_back({runner});
-  }
-  for (const Address runner : runners_of(holders)) context_.transport.send(runner, release);
+  for (const Address runner : room_holders(stream)) context_.transport.send(runner, release);
+  forget(stream);
+}
+
+void Hub::forget(HubStream& stream) {
   router_.forget(stream.route);
   end_replay(stream);
   report_changed_ = true;

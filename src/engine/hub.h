@@ -71,7 +71,9 @@ class Hub final : public Actor {
  private:
   HubStream* find(const StreamId& id);
   void start(StartStream& start);
+  std::vector<Address> room_holders(const HubStream& stream) const;
   void drop(HubStream& stream);
+  void forget(HubStream& stream);
   void send_steps(HubStream& stream, Micros now);
   Micros step_timeout(const HubStream& stream) const;
   void await_steps(HubStream& stream, Micros now);

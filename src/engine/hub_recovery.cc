@@ -107,9 +107,7 @@ bool Hub::give_way(HubStream& stream, uint64_t newest_driver) {
   MOEHUB_PROBE("engine.superseded");
   context_.transport.send(control_, Superseded{stream.id, newest_driver});
   // The new driver may be about to use any of the copies.
-  router_.forget(std::exchange(stream.route, {}));
-  stream.offers.clear();
-  drop(stream);
+  forget(stream);
   return true;
 }
 
@@ -150,11 +148,7 @@ void Hub::run_from(HubStream& stream, const StartPoint& start, Micros now) {
   if (stream.timeouts > 0 && std::ranges::all_of(stream.route, has_answered))
     detours_.suspect(stream.route, now);
 
-  std::vector<Address> holders;
-  for (const Hop& hop : stream.route) holders.insert(holders.end(), {hop.primary, hop.standby});
-  for (const auto& [runner, offer] : stream.offers) {
-    if (offer.length > 0 || stream.has_waited) holders.push_back(runner);
-  }
+  const std::vector<Address> holders = room_holders(stream);
   router_.forget(std::exchange(stream.route, {}));
   for (PartId span = 0; span < start.spans.size(); ++span) {
     stream.route.push_back(

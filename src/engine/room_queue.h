@@ -21,7 +21,7 @@ class RoomQueue {
   // The bytes that this stream must leave free.
   uint64_t kept_from(const Place& place, Micros now) {
     while (!waiting_.empty() && now - waiting_.begin()->second.asked_at > kLongestSilence * patience_us_)
-      waiting_.erase(waiting_.begin());
+      leave(Place(waiting_.begin()->first));
     if (waiting_.empty() || waiting_.begin()->first >= place) return 0;
     const Waiting& first = waiting_.begin()->second;
     return first.asked_at - first.since >= kWaitBeforeKeeping * patience_us_ ? first.bytes : 0;
@@ -29,12 +29,20 @@ class RoomQueue {
 
   // A stream that was offered the room keeps its place, since it may still lack room for another span.
   void note_question(const Place& place, uint64_t bytes, bool refused, Micros now) {
-    if (refused) waiting_.try_emplace(place, Waiting{.since = now});
+    const auto& [driver, id] = place;
+    leave({driver - 1, id});
+    if (refused && drivers_.try_emplace(id, driver).second) waiting_.emplace(place, Waiting{.since = now});
     if (const auto found = waiting_.find(place); found != waiting_.end())
       found->second = {found->second.since, now, bytes};
   }
 
-  void leave(const Place& place) { waiting_.erase(place); }
+  // Earlier drivers' places go too. Room kept for one that no longer asks is room that nobody gets.
+  void leave(const Place& place) {
+    const auto found = drivers_.find(place.second);
+    if (found == drivers_.end() || found->second > place.first) return;
+    waiting_.erase({found->second, place.second});
+    drivers_.erase(found);
+  }
 
  private:
   // In units of Tuning::patience_us. A hub that waits for room asks again within nine.
@@ -49,6 +57,7 @@ class RoomQueue {
 
   Micros patience_us_;
   std::map<Place, Waiting> waiting_;
+  std::map<StreamId, uint64_t> drivers_;  // of the places in waiting_
 };
 
 }  // namespace moehub

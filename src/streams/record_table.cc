@@ -24,6 +24,8 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
       clock_(clock),
       observer_(observer),
       retention_(options.retention),
+      longest_deadline_(options.longest_deadline),
+      max_clock_skew_(options.max_clock_skew),
       committer_(records_, group, store, clock, options.log_slots,
                  [this](Record& record, const DiskReport& report) {
                    observer_.on_record_durable(record, report);
@@ -161,6 +163,12 @@ void RecordTable::index(const StreamId& id, const EndedEntry& entry) {
   ended_.put(id, entry, expiry_of(entry.tombstone ? entry.deadline_wall : entry.ended_wall));
 }
 
+void RecordTable::store_tombstone(const StreamId& id, EndedEntry entry) {
+  entry.tombstone = true;
+  index(id, entry);
+  committer_.add(entry_of(key_of(KeyKind::kEnded, id), entry));
+}
+
 // A peer that read the tombstone first, and got an unfinished copy from another peer later, must see it
 // again.
 void RecordTable::list_tombstone_again(const StreamId& id) {
@@ -208,10 +216,7 @@ bool RecordTable::expire_ended() {
       unindex(*id);
     } else {
       MOEHUB_PROBE("records.tombstone_kept");
-      EndedEntry entry = item.entry;
-      entry.tombstone = true;
-      index(*id, entry);
-      committer_.add(entry_of(key_of(KeyKind::kEnded, *id), entry));
+      store_tombstone(*id, item.entry);
       committer_.erase_body(*id);
     }
   }
@@ -283,15 +288,27 @@ bool RecordTable::is_unsynced(const StreamId& id) const {
 }
 
 void RecordTable::note_summary(Seat from, const RecordSummary& summary) {
-  if (summary.ended_wall && !summary.unsynced) note_ending_known(from, summary.id);
+  if (Record* record = find(summary.id)) record->unshared = false;
+  if (!summary.ended_wall) return;
+  if (has_expired(*summary.ended_wall)) note_vanished(summary);
+  if (!summary.unsynced) note_ending_known(from, summary.id);
+}
+
+void RecordTable::note_vanished(const RecordSummary& summary) {
+  // The peer's clock may be ahead, but far from its expiry a copy can only be missing from a damaged disk.
+  if (!summary.ended_wall || !has_expired(*summary.ended_wall - max_clock_skew_)) return;
+  if (ended_.find(summary.id) != nullptr) return;
   Record* record = find(summary.id);
-  if (record == nullptr || record->ended() || record->dropped) return;
-  record->unshared = false;
-  if (summary.ended_wall && has_expired(*summary.ended_wall) &&
-      record->origin.request.created_wall < expiry_of(*summary.ended_wall)) {
+  if (record != nullptr && !record->dropped) {
+    if (record->ended() || record->origin.request.created_wall >= expiry_of(*summary.ended_wall)) return;
     MOEHUB_PROBE("records.dropped_by_tombstone");
     drop(*record);
   }
+  // This disk may have been part of the majority that held the ending. Without it, this member and one that
+  // missed the ending could run the stream again.
+  if (group_.current()) return;
+  MOEHUB_PROBE("records.tombstone_inherited");
+  store_tombstone(summary.id, {*summary.ended_wall, *summary.ended_wall + longest_deadline_, summary.length});
 }
 
 void RecordTable::note_ending_known(Seat to, const StreamId& id) {

@@ -64,6 +64,8 @@ class RecordTable {
   // Learns what it can from a peer's summary alone.
   void note_summary(Seat from, const RecordSummary& summary);
   void note_ending_known(Seat to, const StreamId& id);
+  // For a listed record that the peer then had no copy of, or that is no longer worth fetching.
+  void note_vanished(const RecordSummary& summary);
   bool is_behind(const RecordSummary& summary);
   // For when every peer is current and has listed all that it holds.
   void drop_forgotten_records();
@@ -75,6 +77,7 @@ class RecordTable {
   bool supersedes(const RecordCopy& copy, const EndedEntry& entry) const;
   Record& insert(Record record);
   void index(const StreamId& id, const EndedEntry& entry);
+  void store_tombstone(const StreamId& id, EndedEntry entry);
   void list_tombstone_again(const StreamId& id);
   void store_ending(const Record& record);
   void unindex(const StreamId& id);
@@ -87,6 +90,8 @@ class RecordTable {
   const Clock& clock_;
   Observer& observer_;
   const Micros retention_;
+  const Micros longest_deadline_;
+  const Micros max_clock_skew_;
 
   Records records_;
   EndedIndex ended_;

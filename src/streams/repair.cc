@@ -102,7 +102,12 @@ void Repair::on_copies(Seat from, RecordCopies& copies) {
       source.wanted.insert(id);
     } else {
       source.listed.push_front(*listed);
+      source.fetching_listed.erase(listed);
     }
+  }
+  for (const RecordSummary& summary : source.fetching_listed) {
+    const bool came = std::ranges::count(copies.copies, summary.id, &RecordCopy::id) > 0;
+    if (!came || !table_.is_behind(summary)) table_.note_vanished(summary);
   }
   source.fetching.clear();
   source.fetching_listed.clear();
@@ -158,8 +163,9 @@ void Repair::choose_listed(Source& source) {
   for (size_t left = source.listed.size(); left > 0 && source.fetching.size() < kRecordsPerFetch; --left) {
     const RecordSummary summary = source.listed.front();
     source.listed.pop_front();
-    if (!table_.is_behind(summary)) continue;
-    if (is_being_fetched(summary.id)) {
+    if (!table_.is_behind(summary)) {
+      table_.note_vanished(summary);
+    } else if (is_being_fetched(summary.id)) {
       source.listed.push_back(summary);
     } else {
       source.fetching.push_back(summary.id);

@@ -20,6 +20,8 @@ struct ReplicaOptions {
   std::vector<NodeId> members;
   // A record expires this long after it ends, or after its deadline if it never does.
   Micros retention = 3600 * kSecond;
+  // No request's deadline is later than this after it was made.
+  Micros longest_deadline = 3600 * kSecond;
   Micros open_timeout = 3 * kSecond;
   Micros max_clock_skew = 30 * kSecond;
   // Commits that the token log holds. Simulations shrink it so that it wraps.

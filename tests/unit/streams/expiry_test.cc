@@ -59,6 +59,27 @@ TEST_F(Expiry, ALaggingMemberDoesNotBringARecordBack) {
   EXPECT_EQ(records(c_), 0);
 }
 
+// b and c are a majority, and after the wipe only a knows that the stream ended.
+TEST_F(Expiry, AWipedMemberAndALaggingOneDoNotBringARecordBack) {
+  create(a_);
+  wait();
+  mute(a_, c_);
+  mute(b_, c_);
+  cancel(a_);
+  a_->close(kId);
+  b_.crash();
+  b_.muted.clear();
+  wait(kRetention);
+  wipe(b_);
+  wait(100 * kMillisecond);
+  ASSERT_TRUE(b_->health().current);
+  EXPECT_NE(open(b_), std::nullopt);
+  EXPECT_NE(open(c_), std::nullopt);
+  a_.muted.clear();
+  wait();
+  for (const auto& member : members_) EXPECT_EQ(open(*member), OpenFailure::kNoSuchStream);
+}
+
 TEST_F(Expiry, AnOldDiskDoesNotBringARecordBack) {
   create(a_);
   wait();
