@@ -61,6 +61,27 @@ The model was 20 to 44% too high for `per-layer` at 1 and 32 streams on those ma
 the last of its replies. Adding the constant already fitted for that on small models brought all six cases within 13%. It is
 still 14 to 21% too low for `spans` under load, where we guess that streams bunch into larger batches than it expects.
 
+## The planner chose `per-layer` for 32 streams
+
+On the 11 machines `spans` was 40% faster there, and `init` chose `per-layer`. There were two causes.
+
+- **`init` compared unfairly.** It gave coordinators the third of a machine that `per-layer` needs, and kept that layout if it
+  won. With that memory gone five spans no longer fit, so the rival was nine spans on ten workers: 73 predicted tokens/s
+  instead of 83. Each layout is now judged with the memory that it would get.
+- **The model dealt experts evenly.** Eleven rows touch 36 experts, which fall on eight shards by chance. The largest call has
+  six or seven where the mean is 4.5, and the layer waits for it. With 133 rows nearly every expert is read, and chance has no say.
+  The new term is the expected maximum, and has no fitted constant.
+
+| `per-layer`, tokens/s | 8 shards: 1 stream | 32 | 400 | 32 shards: 1 stream | 32 | 400 |
+|---|---|---|---|---|---|---|
+| Measured | 5.5 | 87 | 337 | 5.9 | 96 | 342 |
+| Predicted before | 5.8 | 98 | 331 | 5.8 | 94 | 308 |
+| Predicted now | 5.6 | 89 | 328 | 5.7 | 88 | 305 |
+
+It helps eight shards and costs accuracy for 32, and the form was chosen with these six figures in view. `spans` is still
+predicted at 108 for a measured 126. Uneven routing would explain that at 400 streams, but it speeds up both layouts, so it
+was not added.
+
 ## A long pass looked like silence
 
 A runner with remote experts sent its standby nothing between passes, to save messages. That suits a pass of 10 ms, but a

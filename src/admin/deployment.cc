@@ -99,10 +99,12 @@ Result<ClusterConfig> design_deployment(const Deployment& deployment, const Mode
         .map([&](const Layout&) { return laid_out; });
   };
   return check_hosts(deployment).and_then([&] {
-    // Only in the per-layer layout do coordinators hold caches.
+    // Only in the per-layer layout do coordinators hold caches. In the others workers can use that memory.
     Result<ClusterConfig> roomy = lay_out(3);
-    if (roomy && roomy->cut.kind == LayoutKind::kPerLayer) return roomy;
-    return lay_out(14);
+    Result<ClusterConfig> lean = lay_out(14);
+    if (!roomy || roomy->cut.kind != LayoutKind::kPerLayer) return lean;
+    const bool has_rival = lean && lean->cut.kind != LayoutKind::kPerLayer;
+    return has_rival && planned_token_us(*lean, model) < planned_token_us(*roomy, model) ? lean : roomy;
   });
 }
 

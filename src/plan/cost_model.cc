@@ -187,6 +187,13 @@ class QueueingNetwork {
   double fan_out_ = 1;
 };
 
+// Calls are dealt evenly, but beyond its first expert a call's size is a matter of chance. Returns how many
+// more experts than the mean the unluckiest of `workers` reads: about sqrt(ln n) deviations.
+double experts_by_bad_luck(const ModelConfig& model, double experts, double calls, double workers) {
+  const double by_chance = std::max(0.0, experts / calls - 1) * std::ceil(calls / workers);
+  return std::sqrt(by_chance * (1 - experts / model.experts) * std::log(std::clamp(calls, 1.0, workers)));
+}
+
 // In per-layer with large experts a hub takes all its streams through a layer together. The batches stay
 // whole, so they are what queues for the workers, and a layer ends when the busiest worker has answered.
 Prediction predict_in_convoys(const ClusterConfig& config, const ModelConfig& model, const Layout& layout,
@@ -208,15 +215,17 @@ Prediction predict_in_convoys(const ClusterConfig& config, const ModelConfig& mo
   double cores = 0;
   for (const WorkerSeat& seat : seats) cores += cores_of(*config.find(seat.node));
   const double picks = rows * model.experts_per_token;
-  const double work_us =
-      expert_multiply_adds(model) *
-      (touched(model.experts, picks) / kCosts.memory_bytes_per_us + picks / multiply_adds_per_us(model));
+  const double experts = touched(model.experts, picks);
+  const double work_us = expert_multiply_adds(model) *
+                         (experts / kCosts.memory_bytes_per_us + picks / multiply_adds_per_us(model));
   const double pooled_us = work_us / cores;
   const double calls = touched(shards, picks);
   const double busiest_us = pooled_us * std::ceil(calls / seats.size()) * seats.size() / calls;
   const double round_trip_us = prediction.wire_us / model.layers;
   const double lateness = kCosts.fan_out_wait * std::log2(std::min<double>(calls, seats.size()));
-  const double uneven_us = busiest_us - pooled_us + lateness * (round_trip_us + busiest_us);
+  const double expert_us = pooled_us * seats.size() / experts;
+  const double unlucky_us = expert_us * experts_by_bad_luck(model, experts, calls, seats.size());
+  const double uneven_us = busiest_us - pooled_us + unlucky_us + lateness * (round_trip_us + busiest_us);
 
   // Mean value analysis, with the workers as one server. A convoy finds the one in service half done.
   const double away_us = round_trip_us + hub_us + uneven_us;

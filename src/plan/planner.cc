@@ -94,6 +94,11 @@ Shortfall find_shortfall(const ClusterConfig& config, GroupId group, const Model
                       layout_name(layout.kind))};
 }
 
+double token_us_of(const ClusterConfig& config, const ModelConfig& model, const Layout& layout) {
+  const std::vector<WorkerSeat> seats = *place_group(config, config.groups().front(), model, layout);
+  return predict(config, model, layout, seats, config.settings.planned_streams).token_us;
+}
+
 // The predicted fastest cut that fits every group, or else the smallest shortfall.
 Result<Cut> choose_cut(const ClusterConfig& config, const ModelConfig& model) {
   const std::vector<GroupId> groups = config.groups();
@@ -116,8 +121,7 @@ Result<Cut> choose_cut(const ClusterConfig& config, const ModelConfig& model) {
         continue;
       }
       if (config.cut.kind && cuts.size() == 1) return cut;
-      const std::vector<WorkerSeat> seats = *place_group(config, groups.front(), model, layout);
-      const double token_us = predict(config, model, layout, seats, config.settings.planned_streams).token_us;
+      const double token_us = token_us_of(config, model, layout);
       if (token_us * kWorthwhileGain < best_us) {
         best = cut;
         best_us = token_us;
@@ -211,6 +215,10 @@ Result<std::vector<WorkerSeat>> place_group(const ClusterConfig& config, GroupId
   if (shortfall.bytes > 0) return fail(shortfall.message);
   place_extra_copies(part_needs(layout, model, config.settings), seats);
   return seats;
+}
+
+double planned_token_us(const ClusterConfig& config, const ModelConfig& model) {
+  return token_us_of(config, model, make_layout(config.cut, model));
 }
 
 LayerRanges layers_of(const Layout& layout, const std::vector<PartId>& parts) {

@@ -31,6 +31,9 @@ uint64_t coordinator_bytes(const Layout& layout, const ModelConfig& model, const
 Result<std::vector<WorkerSeat>> place_group(const ClusterConfig& config, GroupId group,
                                             const ModelConfig& model, const Layout& layout);
 
+// The predicted time between a stream's tokens in the first group, at planned_streams. The cut must fit.
+double planned_token_us(const ClusterConfig& config, const ModelConfig& model);
+
 // Inclusive, ascending and merged.
 using LayerRanges = std::vector<std::pair<uint32_t, uint32_t>>;
 LayerRanges layers_of(const Layout& layout, const std::vector<PartId>& parts);

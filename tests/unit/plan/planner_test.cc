@@ -185,6 +185,23 @@ TEST(CostModel, RoundTripsSetAFloor) {
   EXPECT_GT(predict(spans.config, model, spans.layout, spans.seats, 4000).token_us, spans.token_us);
 }
 
+// Eleven machines with a 2 ms round trip made 126 tokens/s in spans and 87 per layer with 32 streams, and 285
+// and 337 with 400.
+TEST(CostModel, RanksTheFullModelsLayoutsAsRealMachinesDid) {
+  const ClusterConfig machines =
+      with(cluster_of(10), {"workers.memory=28GiB", "workers.threads=8", "workers.speed=80",
+                            "coordinators.memory=9GiB", "coordinators.threads=8", "coordinators.speed=80",
+                            "rtt_ms=0", "network_round_trip_us=2000", "network_mbit_s=2600"});
+  const auto token_us = [&](const char* layout, const char* streams) {
+    return planned_token_us(Planned(with(machines, {layout, streams}), preset("full")).config,
+                            preset("full"));
+  };
+  EXPECT_GT(token_us("layout=per-layer", "planned_streams=32"),
+            1.08 * token_us("layout=spans", "planned_streams=32"));
+  EXPECT_LT(token_us("layout=per-layer", "planned_streams=400"),
+            token_us("layout=spans", "planned_streams=400"));
+}
+
 TEST(Placement, ALargeWorkerTakesACopyOfEverythingWhenOnlyThatFits) {
   const std::vector<PartNeed> needs(6, PartNeed{10, 0, 1, 1.0, 2, 100});
   std::vector<WorkerSeat> seats{{1, 1, 20, 6}, {2, 2, 20, 6}, {3, 3, 20, 6}, {4, 4, 60, 6}};
