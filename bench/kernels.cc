@@ -11,6 +11,7 @@
 #include "model/layers.h"
 #include "model/presets.h"
 #include "model/reference.h"
+#include "model/self_test.h"
 #include "model/synthetic.h"
 #include "model/whole_model.h"
 

@@ -76,9 +76,8 @@ std::vector<NodeConfig> nodes_for(const Deployment& deployment, uint32_t coordin
 }  // namespace
 
 std::vector<std::string> parse_host_list(std::string_view text) {
-  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
   std::vector<std::string> hosts;
-  std::istringstream lines{std::string(text)};
+  std::istringstream lines{std::string(without_bom(text))};
   for (std::string line; std::getline(lines, line);) {
     line = line.substr(0, line.find('#'));
     line.erase(line.find_last_not_of(" \t\r") + 1);

@@ -1,7 +1,5 @@
 #include "api/keyring.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 
 #include <spdlog/spdlog.h>
@@ -65,20 +63,14 @@ std::shared_ptr<Caller> Keyring::find(std::string_view key) {
 void Keyring::refresh() {
   if (keyless()) return;
   const std::lock_guard lock(mutex_);
-  if (file_version() == loaded_) return;
+  if (file_version(file_) == loaded_) return;
   const Result<> loaded = load();
   stale_ = !loaded;
   if (!loaded) spdlog::error("keeping the earlier API keys: {}", loaded.error().message);
 }
 
-Keyring::FileVersion Keyring::file_version() const {
-  struct stat status{};
-  if (stat(file_.c_str(), &status) != 0) return {};
-  return {status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
-}
-
 Result<> Keyring::load() {
-  loaded_ = file_version();
+  loaded_ = file_version(file_);
   return read_keys(file_).map([this](const std::vector<KeyEntry>& entries) {
     auto earlier = std::exchange(by_hash_, {});
     for (const auto& [holder, hash] : entries) {

@@ -7,11 +7,11 @@
 #include <mutex>
 #include <string>
 #include <string_view>
-#include <tuple>
 
 #include "api/http/error.h"
 #include "api/keys.h"
 #include "base/clock.h"
+#include "base/files.h"
 
 namespace moehub {
 
@@ -57,15 +57,12 @@ class Keyring {
   bool stale() const { return stale_; }
 
  private:
-  using FileVersion = std::tuple<uint64_t, int64_t, int64_t, int64_t>;
-
-  FileVersion file_version() const;
   Result<> load();
 
   std::filesystem::path file_;
   std::shared_ptr<Caller> everyone_;
   std::mutex mutex_;
-  FileVersion loaded_;
+  FileVersion loaded_{};
   std::atomic<bool> stale_ = false;
   std::map<std::string, std::shared_ptr<Caller>> by_hash_;
 };

@@ -7,21 +7,18 @@
 
 #include <algorithm>
 #include <array>
-#include <cerrno>
 #include <cstring>
 #include <functional>
 #include <sstream>
-#include <system_error>
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <openssl/rand.h>
 #include <openssl/sha.h>
 
-#include "base/check.h"
+#include "base/descriptor.h"
 #include "base/files.h"
+#include "base/secrets.h"
 #include "base/toml.h"
-#include "net/descriptor.h"
 
 namespace moehub {
 namespace {
@@ -31,10 +28,6 @@ namespace fs = std::filesystem;
 constexpr int64_t kKeysFileVersion = 1;
 constexpr size_t kMaxNameBytes = 64;
 constexpr size_t kHashDigits = 2 * SHA256_DIGEST_LENGTH;
-
-tl::unexpected<Error> fail_with_errno(std::string_view verb, const fs::path& path) {
-  return fail(fmt::format("cannot {} {}: {}", verb, path.string(), std::generic_category().message(errno)));
-}
 
 bool is_valid_name(std::string_view name) {
   return !name.empty() && name.size() <= kMaxNameBytes && std::ranges::all_of(name, [](unsigned char c) {
@@ -87,8 +80,7 @@ Result<> replace_file(const fs::path& file, const std::string& text) {
   struct stat old{};
   const bool anothers = stat(file.c_str(), &old) == 0 && old.st_uid != geteuid();
   return write_file_atomically(file, text, 0600).and_then([&]() -> Result<> {
-    if (anothers && chown(file.c_str(), old.st_uid, old.st_gid) != 0)
-      return fail_with_errno("hand back", file);
+    if (anothers && chown(file.c_str(), old.st_uid, old.st_gid) != 0) return fail_to("hand back", file);
     return {};
   });
 }
@@ -97,8 +89,7 @@ Result<> replace_file(const fs::path& file, const std::string& text) {
 Result<> edit_keys(const fs::path& named, const std::function<Result<>(std::vector<KeyEntry>&)>& edit) {
   const fs::path file = fs::weakly_canonical(fs::absolute(named));
   const Descriptor folder(open(file.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (folder.get() < 0 || flock(folder.get(), LOCK_EX) != 0)
-    return fail_with_errno("open", file.parent_path());
+  if (!folder || flock(folder.get(), LOCK_EX) != 0) return fail_to("open", file.parent_path());
   auto entries = fs::exists(file) ? read_keys(file) : std::vector<KeyEntry>{};
   if (!entries) return tl::unexpected(entries.error());
   return edit(*entries).and_then([&] { return replace_file(file, render(*entries)); });
@@ -147,9 +138,7 @@ Result<std::string> add_key(const fs::path& file, const KeyHolder& holder) {
   if (!is_valid_name(holder.name)) {
     return fail(fmt::format("a key's name is 1 to {} letters, digits or any of . _ - @", kMaxNameBytes));
   }
-  std::array<uint8_t, 24> secret{};
-  MOEHUB_CHECK(RAND_bytes(secret.data(), secret.size()) == 1);
-  std::string key = fmt::format("mh-{:02x}", fmt::join(secret, ""));
+  std::string key = "mh-" + secret_hex(24);
   return edit_keys(file,
                    [&](std::vector<KeyEntry>& entries) -> Result<> {
                      for (const KeyEntry& entry : entries) {

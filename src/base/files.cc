@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -15,11 +16,11 @@ namespace {
 
 using File = std::unique_ptr<FILE, decltype([](FILE* file) { std::fclose(file); })>;
 
+}  // namespace
+
 tl::unexpected<Error> fail_to(std::string_view verb, const std::filesystem::path& path) {
   return fail(fmt::format("cannot {} {}: {}", verb, path.string(), std::generic_category().message(errno)));
 }
-
-}  // namespace
 
 Result<std::string> read_file(const std::filesystem::path& path, size_t max_bytes) {
   const File file(std::fopen(path.c_str(), "re"));
@@ -56,6 +57,12 @@ Result<> write_file_atomically(const std::filesystem::path& path, std::string_vi
   const auto failure = fail_to("write", path);
   unlink(draft.c_str());
   return failure;
+}
+
+FileVersion file_version(const std::filesystem::path& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return {};
+  return {static_cast<int64_t>(status.st_ino), status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }
 
 void raise_descriptor_limit() {

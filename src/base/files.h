@@ -2,6 +2,7 @@
 
 // Blocking file access. Every error names the path and the cause.
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <span>
@@ -12,6 +13,9 @@
 
 namespace moehub {
 
+// "cannot VERB PATH: " and what errno says.
+tl::unexpected<Error> fail_to(std::string_view verb, const std::filesystem::path& path);
+
 Result<std::string> read_file(const std::filesystem::path& path, size_t max_bytes = size_t{64} << 20);
 
 // Fills `out` from `offset`, or fails.
@@ -19,6 +23,15 @@ Result<> read_file_range(const std::filesystem::path& path, uint64_t offset, std
 
 // Readers, and a restart after a power loss, see the old contents or the new, never a mixture.
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents, int mode = 0644);
+
+// Without the byte order mark that some editors put first.
+inline std::string_view without_bom(std::string_view text) {
+  return text.starts_with("\xEF\xBB\xBF") ? text.substr(3) : text;
+}
+
+// Differs whenever the file has been edited or replaced. All zeros if there is no file.
+using FileVersion = std::array<int64_t, 4>;
+FileVersion file_version(const std::filesystem::path& path);
 
 // To the hard limit.
 void raise_descriptor_limit();

@@ -1,6 +1,7 @@
 #include "base/parallel.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -33,6 +34,12 @@ Result<> run_on_cores(std::span<const unsigned> cores) {
       sched_setaffinity(0, sizeof set, &set) == 0 && sched_getaffinity(0, sizeof set, &set) == 0;
   if (confined && std::ranges::all_of(cores, [&](unsigned core) { return CPU_ISSET(core, &set); })) return {};
   return fail(fmt::format("this process may not run on cores {}", fmt::join(cores, ",")));
+}
+
+void become_background_thread(int niceness) {
+  // On Linux these concern the calling thread alone.
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + niceness);
+  std::ignore = run_on_cores(process_cores());
 }
 
 Result<> run_in_parallel(size_t count, const std::function<Result<>(size_t)>& job, unsigned threads) {

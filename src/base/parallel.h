@@ -15,6 +15,10 @@ inline unsigned available_cores() { return process_cores().size(); }
 // Confines this thread, and those that it starts from now on.
 Result<> run_on_cores(std::span<const unsigned> cores);
 
+// Makes this thread, and those that it starts, give way to the lanes. It runs on the process's cores even if
+// a lane with a core of its own started it.
+void become_background_thread(int niceness);
+
 // Runs job(0) to job(count - 1) on fresh threads, starting them in that order, and waits. After a failure it
 // starts no more, and returns the failure with the lowest index.
 Result<> run_in_parallel(size_t count, const std::function<Result<>(size_t)>& job,

@@ -6,6 +6,7 @@
 
 #include "admin/plan_report.h"
 #include "cli/command.h"
+#include "cli/override_options.h"
 #include "model/model_folder.h"
 #include "model/presets.h"
 #include "plan/planner.h"
@@ -63,16 +64,7 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--workers", arguments->workers, "In one group [15]")
       ->check(CLI::Range(1, 4096))
       ->excludes(config);
-  for (const auto& [flag, key] : {std::pair("--rtt-ms", "rtt_ms="), std::pair("--layout", "layout="),
-                                  std::pair("--worker-memory", "workers.memory="), std::pair("--set", "")}) {
-    const std::string prefix = key;
-    app.add_option_function<std::vector<std::string>>(
-        flag,
-        [=](const auto& values) {
-          for (const std::string& value : values) arguments->overrides.push_back(prefix + value);
-        },
-        prefix.empty() ? "KEY=VALUE, for any key of the cluster file" : "Short for --set " + prefix + "...");
-  }
+  add_override_options(app, arguments->overrides);
   app.add_flag("--json", arguments->json, "For scripts");
   return [=] { return show_plan(*arguments); };
 }

@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
+#include "cli/override_options.h"
 #include "load/local_nodes.h"
 #include "model/presets.h"
 #include "node/local/supervisor.h"
@@ -23,11 +24,6 @@ void stop_restarted_nodes(const std::filesystem::path& dir) {
 
 CommandAction declare(CLI::App& app) {
   const auto options = std::make_shared<LocalOptions>();
-  const auto shorthand = [&app, options](const std::string& flag, const std::string& key,
-                                         const std::string& help) {
-    return app.add_option_function<std::string>(
-        flag, [=](const std::string& value) { options->overrides.push_back(key + "=" + value); }, help);
-  };
   app.add_option("--dir", options->dir, "The cluster's folder. If it holds a cluster, that one comes back")
       ->required();
   auto* preset = app.add_option("--preset", options->preset, "A synthetic model")
@@ -43,21 +39,10 @@ CommandAction declare(CLI::App& app) {
       ->default_str("1");
   app.add_option("--spares", options->spares, "More workers, for any group that loses one")
       ->check(CLI::Range(0, 1024));
-  shorthand("--rtt-ms", "rtt_ms", "Added to every round trip between nodes")
-      ->type_name("FLOAT")
-      ->default_str("0");
-  shorthand("--layout", "layout", "auto, per-layer, spans or mixed")->default_str("auto");
-  shorthand("--worker-memory", "workers.memory", "For each worker's weights and caches")->default_str("4GiB");
   app.add_option("--port", options->port, "The first coordinator's; the others follow. 0 picks free ports")
       ->default_str("8000");
   app.add_flag("--keys", options->keys, "Require API keys, and put an admin's key in nodes.json");
-  app.add_option_function<std::vector<std::string>>(
-         "--set",
-         [options](const auto& all) {
-           options->overrides.insert(options->overrides.end(), all.begin(), all.end());
-         },
-         "Any key of the cluster file: retention_s=5, workers.threads=2, w0.memory=1GiB")
-      ->type_name("KEY=VALUE");
+  add_override_options(app, options->overrides);
   return [options] {
     return run_local_cluster(*options).map([&] {
       stop_restarted_nodes(options->dir);

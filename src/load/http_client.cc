@@ -1,7 +1,5 @@
 #include "load/http_client.h"
 
-#include <netinet/tcp.h>
-
 #include <fmt/format.h>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/post.hpp>
@@ -10,6 +8,7 @@
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
 
+#include "base/sockets.h"
 #include "load/run_clock.h"
 
 namespace moehub {
@@ -20,24 +19,13 @@ using boost::system::error_code;
 constexpr Micros kSweepPeriod = 20 * kMillisecond;
 constexpr Micros kProbePeriod = 100 * kMillisecond;
 constexpr size_t kReadBytes = 16 << 10;
+// The most that Linux allows may go unanswered, so that a cut is judged by the client's own limits.
+constexpr IdleProbes kIdleProbes{.after_s = 1, .every_s = 1, .most_unanswered = 127};
 
 auto into(error_code& error) { return asio::redirect_error(asio::use_awaitable, error); }
 
 void rethrow(const std::exception_ptr& exception) {
   if (exception) std::rethrow_exception(exception);
-}
-
-// A machine that loses power closes nothing, and a reader sends nothing that its next boot could refuse.
-// These probes draw that reset. A live coordinator's kernel answers them, so its silence is still seen as
-// silence.
-void probe_while_idle(asio::ip::tcp::socket& socket) {
-  constexpr int kSeconds = 1;
-  constexpr int kMostUnanswered = 127;
-  socket.set_option(asio::socket_base::keep_alive(true));
-  for (const auto& [option, value] :
-       {std::pair(TCP_KEEPIDLE, kSeconds), {TCP_KEEPINTVL, kSeconds}, {TCP_KEEPCNT, kMostUnanswered}}) {
-    setsockopt(socket.native_handle(), IPPROTO_TCP, option, &value, sizeof value);
-  }
 }
 
 std::string serialize(const ClientRequest& request, const ApiEndpoint& endpoint) {
@@ -175,7 +163,7 @@ asio::awaitable<void> ClientConnection::connect(const ApiEndpoint& endpoint) {
   input_.clear();
   co_await socket_.async_connect(peer, into(error));
   if (!succeeded(error) || !succeeded(socket_.set_option(asio::ip::tcp::no_delay(true), error))) co_return;
-  probe_while_idle(socket_);
+  probe_while_idle(socket_.native_handle(), kIdleProbes);
   if (endpoint.tls) {
     tls_.emplace(socket_, loop_.tls_context());
     tls_->set_verify_callback(asio::ssl::host_name_verification(endpoint.host));

@@ -4,8 +4,6 @@
 
 #include <fmt/core.h>
 
-#include "plan/planner.h"
-
 namespace moehub {
 namespace {
 

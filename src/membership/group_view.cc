@@ -7,7 +7,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "plan/planner.h"
 
 namespace moehub {
 namespace {

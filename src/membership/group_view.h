@@ -99,8 +99,4 @@ class GroupView {
   std::string missing_coverage_ = "starting";
 };
 
-inline bool holds(const std::vector<PartId>& parts, PartId part) {
-  return std::find(parts.begin(), parts.end(), part) != parts.end();
-}
-
 }  // namespace moehub

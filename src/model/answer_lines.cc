@@ -9,10 +9,10 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "base/files.h"
 #include "base/parallel.h"
 #include "model/answer.h"
 #include "model/request_parsing.h"
-#include "model/utf8.h"
 
 namespace moehub {
 namespace {

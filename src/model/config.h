@@ -25,6 +25,8 @@ struct ModelConfig {
   Token eos_token = 2;
   uint64_t seed = 0;  // of the synthetic weights
 
+  // In one expert: a byte each, and a multiply-add each for a row.
+  uint64_t expert_weights() const { return uint64_t{3} * hidden * expert_width; }
   bool attends_to_all(uint32_t layer) const { return (layer + 1) % full_attention_period == 0; }
 };
 

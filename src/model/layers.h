@@ -6,6 +6,5 @@
 #include "model/batch.h"
 #include "model/hidden.h"
 #include "model/sampler.h"
-#include "model/self_test.h"
 #include "model/span_cache.h"
 #include "model/weights.h"

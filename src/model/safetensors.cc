@@ -19,9 +19,7 @@ constexpr const char* kMetadata = "__metadata__";
 constexpr uint64_t kLengthBytes = sizeof(uint64_t);
 constexpr uint64_t kMaxHeaderBytes = 1 << 20;
 
-const char* type_name(TensorType type) {
-  return type == TensorType::kInt8 ? "I8" : type == TensorType::kInt16 ? "I16" : "I32";
-}
+const char* type_name(TensorType type) { return type == TensorType::kInt8 ? "I8" : "I16"; }
 
 std::string checksum_key(const std::string& tensor) { return "xxh3." + tensor; }
 

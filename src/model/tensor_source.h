@@ -10,7 +10,7 @@
 
 namespace moehub {
 
-enum class TensorType : uint8_t { kInt8, kInt16, kInt32 };
+enum class TensorType : uint8_t { kInt8, kInt16 };
 
 struct TensorSpec {
   std::string name;

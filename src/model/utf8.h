@@ -9,9 +9,4 @@ namespace moehub {
 // bytes may follow, it leaves out an unfinished last character. Returns how many bytes it consumed.
 size_t append_valid_utf8(std::string_view bytes, bool more_may_follow, std::string& out);
 
-// Without the byte order mark that some editors put first.
-inline std::string_view without_bom(std::string_view text) {
-  return text.starts_with("\xEF\xBB\xBF") ? text.substr(3) : text;
-}
-
 }  // namespace moehub

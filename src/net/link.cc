@@ -1,12 +1,12 @@
 #include "net/link.h"
 
 #include <fcntl.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <cerrno>
 #include <cstring>
+
+#include "base/sockets.h"
 
 namespace moehub {
 namespace {
@@ -14,7 +14,6 @@ namespace {
 // Data unacknowledged for this long breaks the link. Left alone, TCP would back off for minutes, and a healed
 // partition would stay unused for as long. A paused process is safe: its kernel still acknowledges.
 constexpr int kUnacknowledgedLimitMs = 3000;
-constexpr int kProbeIdleLinkAfterS = 10;
 
 Micros arrival_of(msghdr& message) {
   const cmsghdr* header = CMSG_FIRSTHDR(&message);
@@ -28,16 +27,11 @@ Micros arrival_of(msghdr& message) {
 
 Link::Link(Descriptor socket, const TlsContext& tls, TlsSession::Role role, bool timed)
     : socket_(std::move(socket)), role_(role), tls_(tls, role, outgoing_) {
-  const auto set = [this](int level, int name, int value) {
-    setsockopt(fd(), level, name, &value, sizeof value);
-  };
   fcntl(fd(), F_SETFL, O_NONBLOCK);
-  set(IPPROTO_TCP, TCP_NODELAY, 1);
-  set(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
-  set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, kProbeIdleLinkAfterS);
-  set(IPPROTO_TCP, TCP_KEEPINTVL, 2);
-  if (timed) set(SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set_socket_option(fd(), IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(fd(), IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
+  probe_while_idle(fd(), {.after_s = 10, .every_s = 2});
+  if (timed) set_socket_option(fd(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
 }
 
 Result<Link::Received> Link::receive(std::span<uint8_t> scratch) {

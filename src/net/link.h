@@ -4,7 +4,7 @@
 #include <span>
 #include <string>
 
-#include "net/descriptor.h"
+#include "base/descriptor.h"
 #include "net/tls.h"
 
 namespace moehub {

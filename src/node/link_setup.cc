@@ -3,24 +3,22 @@
 #include <algorithm>
 
 #include <fmt/format.h>
-#include <openssl/rand.h>
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
+#include "base/secrets.h"
 
 namespace moehub {
 
 Result<> write_new_secret(const std::string& path) {
-  std::array<uint8_t, 32> secret{};
-  if (RAND_bytes(secret.data(), secret.size()) != 1) return fail("the system gives no random bytes");
-  return write_file_atomically(path, fmt::format("{:02x}\n", fmt::join(secret, "")), 0600);
+  return write_file_atomically(path, secret_hex(32) + "\n", 0600);
 }
 
 Result<std::string> read_secret(const std::string& path) {
   constexpr size_t kShortestSecret = 16;
-  return read_file(path, 4096).and_then([&](std::string secret) -> Result<std::string> {
+  return read_file(path, 4096).and_then([&](const std::string& text) -> Result<std::string> {
     // Editors add these, and then only some machines would agree.
-    if (secret.starts_with("\xEF\xBB\xBF")) secret.erase(0, 3);
+    std::string secret(without_bom(text));
     secret.erase(secret.find_last_not_of(" \t\r\n") + 1);
     if (secret.size() < kShortestSecret)
       return fail(fmt::format("{}: the cluster secret needs at least {} bytes", path, kShortestSecret));

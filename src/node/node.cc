@@ -25,13 +25,6 @@ namespace {
 
 constexpr int kLookAtTheFile = SIGUSR1;
 
-// Differs whenever the file has been edited or replaced.
-std::array<int64_t, 4> version_of(const std::string& path) {
-  struct stat status{};
-  stat(path.c_str(), &status);
-  return {static_cast<int64_t>(status.st_ino), status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec};
-}
-
 // A killed predecessor can hold the port for a moment after its lock has gone.
 Result<std::unique_ptr<Network>> listen_patiently(const NetworkOptions& options) {
   for (int tries = 0;; ++tries) {
@@ -71,7 +64,7 @@ class Node {
     malloc_trim(0);  // what parsing a long cluster file left behind
     int signal = 0;
     while ((signal = signals.wait(kSecond)) != SIGINT && signal != SIGTERM) {
-      const auto version = version_of(cluster_file_);
+      const auto version = file_version(cluster_file_);
       if (std::exchange(file_version_, version) != version || signal == SIGHUP) reload();
     }
     if (signal == SIGTERM) drain(signals);
@@ -160,7 +153,7 @@ class Node {
 
   const std::string cluster_file_;
   const std::span<const unsigned> cores_;
-  std::array<int64_t, 4> file_version_ = version_of(cluster_file_);
+  FileVersion file_version_ = file_version(cluster_file_);
   NodeSpec spec_;
   Descriptor lock_;
   std::unique_ptr<Network> network_;

@@ -10,6 +10,7 @@
 #include <spdlog/async.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
+#include "base/files.h"
 
 namespace moehub {
 
@@ -18,8 +19,7 @@ Result<Descriptor> lock_folder(const std::filesystem::path& folder) {
   std::filesystem::create_directories(folder, error);
   if (error) return fail(fmt::format("cannot create {}: {}", folder.string(), error.message()));
   Descriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock || fchmod(lock.get(), 0700) != 0)
-    return fail(fmt::format("cannot use {}: {}", folder.string(), std::strerror(errno)));
+  if (!lock || fchmod(lock.get(), 0700) != 0) return fail_to("use", folder);
   for (int tries = 0; tries < 300; ++tries) {
     if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
     std::this_thread::sleep_for(std::chrono::milliseconds(10));

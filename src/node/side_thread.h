@@ -1,13 +1,12 @@
 #pragma once
 
-#include <sys/resource.h>
-
 #include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <thread>
 
+#include "base/parallel.h"
 #include "engine/context.h"
 #include "net/lane.h"
 
@@ -31,7 +30,7 @@ class LaneSideThread final : public SideThread {
  private:
   void run(const std::stop_token& stop) {
     // Where it shares a core with a coordinator, that one's tokens are the more urgent.
-    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + 10);
+    become_background_thread(/*niceness=*/10);
     std::unique_lock lock(mutex_);
     while (task_arrived_.wait(lock, stop, [this] { return busy_.load(); })) {
       task_();

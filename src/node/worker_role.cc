@@ -1,11 +1,11 @@
 #include <future>
 
 #include "api/monitor.h"
-#include "engine/tuning.h"
 #include "kernels/thread_pool.h"
 #include "node/background_loader.h"
 #include "node/roles.h"
 #include "node/side_thread.h"
+#include "plan/cost_model.h"
 
 namespace moehub {
 namespace {
@@ -44,7 +44,7 @@ MonitorReport report_on(const WorkerActors& worker, const Traffic& traffic) {
 // A light model's layer is too short to share, so two threads do more with a pass each.
 bool wants_side_thread(const NodeSpec& spec) {
   const uint32_t threads = spec.self().threads;
-  return spec.layout.shards.empty() && threads > 1 && !Tuning(spec.model).heavy;
+  return spec.layout.shards.empty() && threads > 1 && !is_heavy(spec.model);
 }
 
 class WorkerRole final : public NodeRole {

@@ -50,7 +50,7 @@ struct Server {
   }
 };
 
-double expert_multiply_adds(const ModelConfig& model) { return 3.0 * model.hidden * model.expert_width; }
+double expert_multiply_adds(const ModelConfig& model) { return model.expert_weights(); }
 double multiply_adds_per_us(const ModelConfig& model) {
   return has_large_experts(model) ? kCosts.large_multiply_adds_per_us : kCosts.multiply_adds_per_us;
 }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <string>
+#include <utility>
 #include <vector>
 
 namespace moehub {
@@ -38,7 +41,21 @@ struct Layout {
   uint32_t part_count() const { return spans.size() + shards.size(); }
   bool is_span(PartId part) const { return part < spans.size(); }
   const Shard& shard(PartId part) const { return shards[part - spans.size()]; }
+  // The layers of a span or a shard.
+  Span extent(PartId part) const {
+    return is_span(part) ? spans[part] : Span{shard(part).first_layer, shard(part).layer_count};
+  }
   bool operator==(const Layout&) const = default;
 };
+
+inline bool holds(const std::vector<PartId>& parts, PartId part) {
+  return std::ranges::find(parts, part) != parts.end();
+}
+
+// Inclusive, ascending and merged.
+using LayerRanges = std::vector<std::pair<uint32_t, uint32_t>>;
+LayerRanges layers_of(const Layout& layout, const std::vector<PartId>& parts);
+// "0-9, 15".
+std::string format_layers(const LayerRanges& ranges);
 
 }  // namespace moehub

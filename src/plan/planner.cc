@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <limits>
-#include <set>
 
 #include <fmt/format.h>
 
@@ -219,31 +218,6 @@ Result<std::vector<WorkerSeat>> place_group(const ClusterConfig& config, GroupId
 
 double planned_token_us(const ClusterConfig& config, const ModelConfig& model) {
   return token_us_of(config, model, make_layout(config.cut, model));
-}
-
-LayerRanges layers_of(const Layout& layout, const std::vector<PartId>& parts) {
-  std::set<uint32_t> layers;
-  for (const PartId part : parts) {
-    const Span span = layout.is_span(part)
-                          ? layout.spans[part]
-                          : Span{layout.shard(part).first_layer, layout.shard(part).layer_count};
-    for (uint32_t offset = 0; offset < span.layer_count; ++offset) layers.insert(span.first_layer + offset);
-  }
-  LayerRanges ranges;
-  for (const uint32_t layer : layers) {
-    if (ranges.empty() || ranges.back().second + 1 != layer) ranges.emplace_back(layer, layer);
-    ranges.back().second = layer;
-  }
-  return ranges;
-}
-
-std::string format_layers(const LayerRanges& ranges) {
-  std::string text;
-  for (const auto& [first, last] : ranges) {
-    text += fmt::format("{}{}", text.empty() ? "" : ", ", first);
-    if (last != first) text += fmt::format("-{}", last);
-  }
-  return text;
 }
 
 Share stand_in_expert_share(const ModelConfig& model, uint32_t workers) {

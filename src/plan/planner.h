@@ -34,12 +34,6 @@ Result<std::vector<WorkerSeat>> place_group(const ClusterConfig& config, GroupId
 // The predicted time between a stream's tokens in the first group, at planned_streams. The cut must fit.
 double planned_token_us(const ClusterConfig& config, const ModelConfig& model);
 
-// Inclusive, ascending and merged.
-using LayerRanges = std::vector<std::pair<uint32_t, uint32_t>>;
-LayerRanges layers_of(const Layout& layout, const std::vector<PartId>& parts);
-// "0-9, 15".
-std::string format_layers(const LayerRanges& ranges);
-
 // A cap for workers that stand in for small machines: 10/48 of the experts in whole layers, or as much more
 // as a group of `workers` needs to hold two copies.
 Share stand_in_expert_share(const ModelConfig& model, uint32_t workers);

@@ -1,6 +1,5 @@
 #include "api/http/listener.h"
 
-#include <netinet/tcp.h>
 #include <pthread.h>
 
 #include <thread>
@@ -14,6 +13,7 @@
 
 #include "api/http/connection.h"
 #include "base/probe.h"
+#include "base/sockets.h"
 
 namespace moehub {
 namespace {
@@ -103,12 +103,10 @@ class TcpListener final : public Listener {
 
   // The kernel times a stalled reader for us, so that no timer is touched for each token.
   void tune(int socket) const {
-    const auto set = [socket](int name, int value) {
-      setsockopt(socket, IPPROTO_TCP, name, &value, sizeof value);
-    };
-    set(TCP_NODELAY, 1);
-    set(TCP_NOTSENT_LOWAT, kUnsentBytes);
-    set(TCP_USER_TIMEOUT, static_cast<int>(site_->limits.write_timeout / kMillisecond));
+    set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+    set_socket_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytes);
+    set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT,
+                      static_cast<int>(site_->limits.write_timeout / kMillisecond));
   }
 
   std::shared_ptr<Site> site_;

@@ -9,7 +9,8 @@
 
 #include <fmt/core.h>
 
-#include "net/descriptor.h"
+#include "base/descriptor.h"
+#include "base/files.h"
 
 namespace moehub {
 
@@ -29,7 +30,7 @@ Children::~Children() {
 Result<pid_t> Children::start(const std::string& name, const std::vector<std::string>& argv,
                               const std::filesystem::path& log) {
   const Descriptor output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-  if (!output) return fail(fmt::format("cannot write {}: {}", log.string(), std::strerror(errno)));
+  if (!output) return fail_to("write", log);
   std::vector<char*> words(argv.size() + 1);
   for (size_t i = 0; i < argv.size(); ++i) words[i] = const_cast<char*>(argv[i].c_str());
 

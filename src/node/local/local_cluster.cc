@@ -24,8 +24,7 @@ constexpr uint64_t kLargestWrittenModel = 256 << 20;
 Result<fs::path> write_preset(const std::string& preset, const fs::path& folder) {
   return find_preset(preset)
       .and_then([&](const ModelConfig& model) {
-        const uint64_t weights =
-            uint64_t{3} * model.layers * model.experts * model.hidden * model.expert_width;
+        const uint64_t weights = model.expert_weights() * model.layers * model.experts;
         return write_model(model, folder, {.with_weights = weights <= kLargestWrittenModel});
       })
       .map([&] { return folder; });

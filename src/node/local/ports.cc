@@ -7,6 +7,8 @@
 
 #include <fmt/core.h>
 
+#include "base/sockets.h"
+
 namespace moehub {
 namespace {
 
@@ -31,10 +33,7 @@ Result<uint16_t> PortKeeper::pick() {
 // claims a port that nobody else has, and then opens it to the node.
 bool PortKeeper::bind(uint16_t port, bool share) {
   Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const auto allow_sharing = [&socket] {
-    const int on = 1;
-    setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  };
+  const auto allow_sharing = [&socket] { set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1); };
   if (share) allow_sharing();
   const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
   if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) return false;

@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/descriptor.h"
 #include "base/result.h"
-#include "net/descriptor.h"
 
 namespace moehub {
 

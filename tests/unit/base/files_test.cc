@@ -23,6 +23,17 @@ TEST(Files, AWriteReplacesTheContentsAndLeavesNoDraft) {
   EXPECT_EQ(std::distance(fs::directory_iterator(dir.path()), {}), 1);
 }
 
+TEST(Files, AReplacementOfTheSameSizeIsAnotherVersion) {
+  const TempDir dir;
+  const fs::path path = dir.path() / "keys";
+  EXPECT_EQ(file_version(path), FileVersion{});
+  ASSERT_TRUE(write_file_atomically(path, "one"));
+  const FileVersion first = file_version(path);
+  EXPECT_EQ(file_version(path), first);
+  ASSERT_TRUE(write_file_atomically(path, "two"));
+  EXPECT_NE(file_version(path), first);
+}
+
 TEST(Files, ErrorsNameThePathAndTheCause) {
   const TempDir dir;
   EXPECT_THAT(read_file(dir.path() / "absent").error().message, HasSubstr("absent: No such file"));
