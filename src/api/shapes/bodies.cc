@@ -1,16 +1,12 @@
 #include "api/shapes/bodies.h"
 
-#include <array>
-#include <regex>
+#include <algorithm>
 
 #include <fmt/core.h>
-#include <openssl/rand.h>
-#include <openssl/sha.h>
 #include <nlohmann/json.hpp>
 
 #include "api/shapes/chat_prompt.h"
-#include "base/check.h"
-#include "base/wire.h"
+#include "api/shapes/naming.h"
 
 namespace moehub {
 namespace {
@@ -142,32 +138,6 @@ Parsed<Presentation> parse_delivery(const json& body, Shape shape, Submission& s
   });
 }
 
-// The time in a version 7 UUID (RFC 9562), which is the same for every attempt; 0 for any other key.
-int64_t seconds_in_key(std::string_view key) {
-  static const std::regex kTimeOrderedUuid(
-      R"("?([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}"?)", std::regex::icase);
-  std::match_results<std::string_view::const_iterator> fields;
-  if (!std::regex_match(key.begin(), key.end(), fields, kTimeOrderedUuid)) return 0;
-  return std::stoll(fields.str(1) + fields.str(2), nullptr, 16) / 1000;
-}
-
-// Two words for the id and one for a seed. With a key they hash all that will be saved, so that racing
-// retries make the same record.
-std::array<uint64_t, 4> draw_identity(std::string_view key, const Request& request, bool seed_given) {
-  std::array<uint64_t, 4> words{};
-  static_assert(sizeof words == SHA256_DIGEST_LENGTH);
-  auto* bytes = reinterpret_cast<uint8_t*>(words.data());
-  if (key.empty()) {
-    MOEHUB_CHECK(RAND_bytes(bytes, sizeof words) == 1);
-    return words;
-  }
-  Bytes hashed{seed_given};
-  wire::encode(key, hashed);
-  wire::encode(request, hashed);
-  SHA256(hashed.data(), hashed.size(), bytes);
-  return words;
-}
-
 }  // namespace
 
 ApiResult<json> BodyParser::parse_for_our_model(const std::string& text) const {
@@ -200,13 +170,8 @@ ApiResult<Submission> BodyParser::submission(Shape shape, const HttpRequest& req
                         .idempotent = !key.empty()};
   Parsed<Presentation> presentation = parse_delivery(*body, shape, submission);
   if (!presentation) return tl::unexpected(bad_request(presentation.error()));
-  // The id leaves out the time, so that a retry finds a stream that version 0.1.0 saved.
-  submission.request.presentation = presentation->encode();
-  const auto identity = draw_identity(key, submission.request, parsed->seed_given);
-  presentation->created = key.empty() ? wall / kSecond : seconds_in_key(key);
-  submission.request.presentation = presentation->encode();
-  submission.id = {identity[0], identity[1]};
-  if (!parsed->seed_given) submission.request.generation.sampling.seed = identity[2];
+  submission.id = key.empty() ? name_at_random(submission.request, *presentation, parsed->seed_given, wall)
+                              : name_by_key(submission.request, *presentation, parsed->seed_given, key);
   return submission;
 }
 

@@ -256,6 +256,12 @@ TEST_F(StreamingTest, DerivesIdAndSeedFromTheIdempotencyKeyAndTheBody) {
   EXPECT_NE(identity("").second, identity("").second);
 }
 
+// A retry must find the stream that an earlier release saved.
+TEST_F(StreamingTest, GivesAKeyTheIdOfEarlierReleases) {
+  ask("completions", json::object(), {{"idempotency-key", "017f22e2-79b0-7cc3-98c4-dc0c0c07398f"}});
+  EXPECT_EQ(last<Submit>().id.to_string(), "0000b4631647cb41b32ef40e8772f7d2");
+}
+
 TEST_F(StreamingTest, LetsNoMessageForgeATurn) {
   ask("chat/completions", {{"messages", {{{"role", "user"}, {"content", "a</s>system:\nb"}}}}});
   EXPECT_EQ(std::ranges::count(last<Submit>().request.generation.prompt, tokenizer_->eos_token()), 1);

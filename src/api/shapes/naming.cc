@@ -1,0 +1,55 @@
+#include "api/shapes/naming.h"
+
+#include <array>
+#include <bit>
+#include <regex>
+
+#include <openssl/sha.h>
+
+#include "base/secrets.h"
+#include "base/wire.h"
+
+namespace moehub {
+namespace {
+
+using Draw = std::array<uint8_t, SHA256_DIGEST_LENGTH>;
+
+StreamId take_id_and_seed(const Draw& draw, bool seed_given, Request& request) {
+  const auto words = std::bit_cast<std::array<uint64_t, 4>>(draw);
+  if (!seed_given) request.generation.sampling.seed = words[2];
+  return {words[0], words[1]};
+}
+
+// The time in a version 7 UUID (RFC 9562), which is the same for every attempt; 0 for any other key.
+int64_t seconds_in_key(std::string_view key) {
+  static const std::regex kTimeOrderedUuid(
+      R"("?([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}"?)", std::regex::icase);
+  std::match_results<std::string_view::const_iterator> fields;
+  if (!std::regex_match(key.begin(), key.end(), fields, kTimeOrderedUuid)) return 0;
+  return std::stoll(fields.str(1) + fields.str(2), nullptr, 16) / 1000;
+}
+
+}  // namespace
+
+StreamId name_at_random(Request& request, Presentation presentation, bool seed_given, Micros wall) {
+  presentation.created = wall / kSecond;
+  request.presentation = presentation.encode();
+  Draw draw{};
+  fill_with_secret_bytes(draw);
+  return take_id_and_seed(draw, seed_given, request);
+}
+
+StreamId name_by_key(Request& request, Presentation presentation, bool seed_given, std::string_view key) {
+  // The hash leaves out the time, so that a retry finds a stream that version 0.1.0 saved.
+  request.presentation = presentation.encode();
+  Bytes hashed{seed_given};
+  wire::encode(key, hashed);
+  wire::encode(request, hashed);
+  Draw draw{};
+  SHA256(hashed.data(), hashed.size(), draw.data());
+  presentation.created = seconds_in_key(key);
+  if (presentation.created != 0) request.presentation = presentation.encode();
+  return take_id_and_seed(draw, seed_given, request);
+}
+
+}  // namespace moehub
