@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/text_table.h"
-#include "plan/planner.h"
+#include "plan/layout.h"
 
 namespace moehub {
 namespace {
@@ -79,13 +79,13 @@ std::string describe_status(const json& status) {
       "Group {}, as {} sees it: {}\n"
       "Model {}, {} layout: {} spans, {} shards, {} round trips a token at {}\n"
       "Coverage: {}, at least {} copies of each part\n"
-      "Streams: {} running, {} waiting\n\n",
+      "Streams: {} running, {} waiting; {} requests queued at this coordinator\n\n",
       status.value("group", 0), status.value("coordinator", ""), health_of(status), status.value("model", ""),
       layout.value("kind", ""), layout.value("spans", 0), layout.value("shards", 0),
       status.value("round_trips_per_token", 0.0), milliseconds(status.at("round_trip_us")),
       status.at("coverage").at("complete") == true ? "complete" : "INCOMPLETE",
       status.at("coverage").value("min_copies", 0), status.value("running_streams", 0),
-      status.value("waiting_streams", 0));
+      status.value("waiting_streams", 0), status.value("queued_requests", 0));
 
   std::vector<TableRow> rows{
       {"NODE", "ROLE", "MACHINE", "STATE", "ROUND TRIP", "STEP", "BUSY", "STREAMS", "CACHE", "LAYERS"}};

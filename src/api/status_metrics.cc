@@ -70,6 +70,8 @@ std::vector<MetricSample> samples_from_status(const std::string& status_json) {
   if (!status.is_object()) return samples;
   const std::string group = std::to_string(status.value("group", 0));
   for (const Source& source : kGroupSources) add(source, status, {{"group", group}}, samples);
+  add({"/queued_requests", "moehub_queued_requests", "Requests that wait for admission at this coordinator."},
+      status, {}, samples);
   double cache_bytes = 0;
   double cache_capacity = 0;
   for (const json& node : status.value("nodes", json::array())) {

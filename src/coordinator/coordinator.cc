@@ -66,6 +66,7 @@ void Coordinator::assess() {
   state.caught_up = !records.catching_up && records.store_error.empty();
   state.current = records.current;
   membership_.set_state(state);
+  membership_.set_queued_requests(streams_.queued_requests());
 
   if (condition.health == announced_) return;
   announced_ = condition.health;

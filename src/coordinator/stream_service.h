@@ -28,6 +28,7 @@ class StreamService final : public Actor, private RecordListener {
   Replica& replica() { return replica_; }
   const Replica& replica() const { return replica_; }
   CoordinatorState state() const;
+  uint32_t queued_requests() const { return admission_.queued(); }
   // No reader, queued request or watched record is left.
   bool idle() const { return readers_.empty() && streams_.empty() && admission_.running() == 0; }
 

@@ -4,10 +4,10 @@
 #include <cmath>
 #include <map>
 
-#include <spdlog/spdlog.h>
-
 #include "base/probe.h"
 #include "groups/gossiper.h"
+#include "membership/drain_commands.h"
+#include "membership/drain_state.h"
 #include "membership/group_news.h"
 #include "membership/group_view.h"
 #include "membership/ledger.h"
@@ -23,7 +23,6 @@ constexpr Micros kListenBeforeProposing = 3 * kRollCallInterval;
 constexpr Micros kStatusLife = 100 * kMillisecond;
 // Of each roll call in the group's token rate, which so covers about a second.
 constexpr double kRateWeight = 0.2;
-constexpr Micros kCommandTimeout = 3 * kSecond;
 
 }  // namespace
 
@@ -40,6 +39,7 @@ class Membership::Impl {
         hub_lanes_(config.settings.hub_lanes),
         ledger_(layout),
         proposer_(view, ledger_, clock, transport),
+        commands_(view, clock, transport),
         started_(clock.now()),
         last_tick_(started_ - kRollCallInterval) {}
 
@@ -56,7 +56,10 @@ class Membership::Impl {
       transport_.hang_up(from);
       proposer_.on_claim_refused();
     });
-    envelope.handle<AdminCommand>([&](const AdminCommand& command) { on_command(from, command); });
+    envelope.handle<AdminCommand>([&](const AdminCommand& command) {
+      publish(false);
+      commands_.on_command(from, command);
+    });
     envelope.handle<StatusQuery>([&](const StatusQuery& query) { queries_.emplace_back(from, query.query); });
   }
 
@@ -73,45 +76,32 @@ class Membership::Impl {
     if (due) tick(now);
     publish(due);
     if (!queries_.empty()) answer_queries(now);
-    if (!commands_.empty()) answer_commands(now);
+    commands_.answer(now);
     return std::min({last_tick_ + kRollCallInterval, call_the_roll(now), gossiper.poll()});
   }
 
   void set_draining(bool draining) {
-    if (stopping || draining == draining_since.has_value()) return;
-    spdlog::info(draining ? "draining" : "back in service");
-    draining_since = draining ? std::optional(clock.now()) : std::nullopt;
-    announce();
+    if (drain.set(draining, clock.now())) announce();
   }
 
-  bool drained() const {
-    return draining_since && clock.now() >= *draining_since + kLeavingNotice && state.streams == 0;
-  }
+  bool drained() const { return drain.notice_is_over(clock.now()) && state.streams == 0; }
 
   GroupView view;
   Clock& clock;
   Gossiper gossiper;
   CoordinatorState state;
   Health health;
-  std::optional<Micros> draining_since;
-  bool stopping = false;
+  DrainState drain;
+  uint32_t queued_requests = 0;
   Micros status_expires = 0;
 
  private:
-  struct Command {
-    Address from;
-    uint64_t query = 0;
-    NodeId node = 0;
-    bool draining = false;
-    Micros deadline = 0;
-  };
-
   NodeReport own_report(Micros answers) const {
     NodeReport report{.boot = boot_,
                       .group = view.group(),
                       .answers = answers,
                       .wall = clock.wall(),
-                      .draining = draining_since.has_value(),
+                      .draining = drain.is_on(),
                       .drained = drained(),
                       .link_bytes = link_bytes_(),
                       .coordinator = state,
@@ -121,7 +111,7 @@ class Membership::Impl {
   }
 
   Gossiper::OwnNews own_news() const {
-    return {news_of(view, std::lround(token_rate_)), can_propose(), draining_since.has_value()};
+    return {news_of(view, std::lround(token_rate_)), can_propose(), drain.is_on()};
   }
 
   bool can_propose() const {
@@ -214,7 +204,7 @@ class Membership::Impl {
     if (now >= status_expires) {
       record_self();
       publish(false);
-      status_.json = status_json(view, ledger_, health, gossiper.table());
+      status_.json = status_json(view, ledger_, health, gossiper.table(), queued_requests);
       status_expires = now + kStatusLife;
     }
     for (const auto& [asker, query] : std::exchange(queries_, {})) {
@@ -223,56 +213,13 @@ class Membership::Impl {
     }
   }
 
-  void on_command(Address from, const AdminCommand& command) {
-    if (command.action != AdminAction::kDrain && command.action != AdminAction::kUndrain) return;
-    const auto refuse = [&](AdminOutcome outcome, std::string message) {
-      transport_.send(from, AdminReply{command.query, outcome, std::move(message)});
-    };
-    const NodeConfig* node = view.config().find(command.node);
-    if (!node) return refuse(AdminOutcome::kUnknownNode, "the cluster file has no node of that name");
-    const Member* member = view.find(node->id());
-    if (!member) {
-      const std::string whose = node->spare ? "a spare" : fmt::format("in group {}", node->group);
-      return refuse(AdminOutcome::kUnknownNode, fmt::format("{} is {}, and this coordinator serves group {}",
-                                                            node->name, whose, view.group()));
-    }
-    if (!member->live) return refuse(AdminOutcome::kRefused, node->name + " is down");
-
-    const bool draining = command.action == AdminAction::kDrain;
-    if (draining && !member->report.draining) {
-      std::vector<NodeId> about_to_drain;
-      for (const Command& earlier : commands_) {
-        if (earlier.draining) about_to_drain.push_back(earlier.node);
-      }
-      publish(false);
-      std::string objection = view.why_needed(*member, about_to_drain);
-      if (!objection.empty()) return refuse(AdminOutcome::kRefused, std::move(objection));
-    }
-    commands_.push_back({from, command.query, member->id, draining, clock.now() + kCommandTimeout});
-    transport_.send(Address::of(member->id), SetDraining{draining});
-  }
-
-  void answer_commands(Micros now) {
-    std::erase_if(commands_, [&](const Command& command) {
-      const Member* member = view.find(command.node);
-      AdminReply reply{command.query, AdminOutcome::kUnavailable, "the node did not confirm; try again"};
-      if (member && member->report.draining == command.draining) {
-        reply.outcome = AdminOutcome::kDone;
-        reply.message = member->config.name + (command.draining ? " is draining" : " is in service");
-      } else if (now < command.deadline) {
-        return false;
-      }
-      transport_.send(command.from, reply);
-      return true;
-    });
-  }
-
   Transport& transport_;
   const uint64_t boot_;
   const std::function<uint64_t()> link_bytes_;
   const Lane hub_lanes_;
   Ledger ledger_;
   Proposer proposer_;
+  DrainCommands commands_;
   const Micros started_;
   Micros last_tick_;
   size_t called_ = 0;  // members, since the last tick
@@ -280,7 +227,6 @@ class Membership::Impl {
   uint64_t tokens_at_tick_ = 0;
   double token_rate_ = 0;
   Roster sent_roster_;
-  std::vector<Command> commands_;
   std::vector<std::pair<Address, uint64_t>> queries_;
   StatusReply status_;
 };
@@ -300,20 +246,20 @@ void Membership::reconfigure(const ClusterConfig& config) {
 }
 
 const std::string& Membership::missing_coverage() const { return impl_->view.missing_coverage(); }
-const Roster& Membership::roster() const { return impl_->view.roster(); }
 bool Membership::is_live(NodeId node) const {
   const Member* member = impl_->view.find(node);
   return member && member->live;
 }
 
-bool Membership::draining() const { return impl_->draining_since.has_value(); }
+bool Membership::draining() const { return impl_->drain.is_on(); }
 bool Membership::drained() const { return impl_->drained(); }
 void Membership::drain() {
   impl_->set_draining(true);
-  impl_->stopping = true;
+  impl_->drain.make_final();
 }
 
 void Membership::set_state(const CoordinatorState& state) { impl_->state = state; }
+void Membership::set_queued_requests(uint32_t requests) { impl_->queued_requests = requests; }
 void Membership::set_health(const Health& health) {
   if (std::exchange(impl_->health, health) != health) impl_->status_expires = 0;
 }

@@ -8,7 +8,6 @@
 
 #include "membership/diagnosis.h"
 #include "plan/cost_model.h"
-#include "plan/planner.h"
 
 namespace moehub {
 namespace {
@@ -142,7 +141,7 @@ Json counters_json(const Ledger::Totals& totals) {
 }  // namespace
 
 std::string status_json(const GroupView& view, const Ledger& ledger, const Health& health,
-                        const GroupTable& groups) {
+                        const GroupTable& groups, uint32_t queued_requests) {
   const std::vector<Straggler> stragglers = find_stragglers(view, ledger);
   Json slow = Json::array();
   for (const Straggler& straggler : stragglers) {
@@ -178,6 +177,7 @@ std::string status_json(const GroupView& view, const Ledger& ledger, const Healt
                     {"round_trip_us", median_round_trip(view)},
                     {"running_streams", running},
                     {"waiting_streams", waiting},
+                    {"queued_requests", queued_requests},
                     {"nodes", nodes},
                     {"parts", parts_json(view)},
                     {"coverage",

@@ -11,6 +11,6 @@ namespace moehub {
 
 // protocol/status.h gives the shape.
 std::string status_json(const GroupView& view, const Ledger& ledger, const Health& health,
-                        const GroupTable& groups);
+                        const GroupTable& groups, uint32_t queued_requests);
 
 }  // namespace moehub

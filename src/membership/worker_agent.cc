@@ -14,8 +14,6 @@ constexpr Micros kUnaskedReportInterval = 2 * kRollCallInterval;
 constexpr Micros kLoadRetryInterval = 5 * kSecond;
 constexpr Micros kLeavingCheckInterval = 20 * kMillisecond;
 
-bool has(const std::vector<PartId>& parts, PartId part) { return std::ranges::count(parts, part) > 0; }
-
 }  // namespace
 
 WorkerAgent::WorkerAgent(const ClusterConfig& config, const Layout& layout, PartHost& host, Clock& clock,
@@ -56,7 +54,7 @@ void WorkerAgent::on_message(const Envelope& envelope) {
 }
 
 void WorkerAgent::on_claim(Address from, const Claim& claim) {
-  if (!group_ && !draining_since_ && coordinators_of_.contains(claim.group)) {
+  if (!group_ && !drain_.is_on() && coordinators_of_.contains(claim.group)) {
     MOEHUB_PROBE("membership.spare_claimed");
     spdlog::info("claimed by group {}", claim.group);
     join(claim.group);
@@ -78,19 +76,17 @@ void WorkerAgent::on_assignment(const Assignment& assignment) {
 
 void WorkerAgent::drain() {
   set_draining(true);
-  stopping_ = true;
+  drain_.make_final();
 }
 
 void WorkerAgent::set_draining(bool draining) {
-  if (stopping_ || draining == draining_since_.has_value()) return;
-  spdlog::info(draining ? "draining" : "back in service");
-  draining_since_ = draining ? std::optional(clock_.now()) : std::nullopt;
+  if (!drain_.set(draining, clock_.now())) return;
   host_.set_draining(draining);
   changed_ = true;
 }
 
 bool WorkerAgent::drained() const {
-  return draining_since_ && clock_.now() >= *draining_since_ + kLeavingNotice &&
+  return drain_.notice_is_over(clock_.now()) &&
          std::ranges::all_of(host_.load().parts, [](const PartUse& use) { return use.streams == 0; });
 }
 
@@ -122,12 +118,12 @@ Micros WorkerAgent::poll() {
 void WorkerAgent::drop_released_parts() {
   const Micros now = clock_.now();
   for (const PartId part : std::set(loaded_)) {
-    if (has(assignment_.parts, part)) {
+    if (holds(assignment_.parts, part)) {
       leaving_since_.erase(part);
       continue;
     }
     const Micros leaving_for = now - leaving_since_.try_emplace(part, now).first->second;
-    if (!has(assignment_.released, part) || leaving_for < kLeavingNotice) continue;
+    if (!holds(assignment_.released, part) || leaving_for < kLeavingNotice) continue;
     const auto in_use = [part](const PartUse& use) { return use.part == part && use.streams > 0; };
     const bool can_wait = !assignment_.urgent && leaving_for < settings_.drain_time;
     if (can_wait && std::ranges::any_of(host_.load().parts, in_use)) continue;
@@ -175,7 +171,7 @@ void WorkerAgent::report(NodeId coordinator, Micros answers) {
                                                        .group = *group_,
                                                        .answers = answers,
                                                        .wall = clock_.wall(),
-                                                       .draining = draining_since_.has_value(),
+                                                       .draining = drain_.is_on(),
                                                        .drained = drained(),
                                                        .link_bytes = host_.link_bytes(),
                                                        .worker = {.plan = assignment_.plan,

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "membership/drain_state.h"
 #include "plan/cluster_config.h"
 #include "protocol/membership.h"
 
@@ -75,8 +76,7 @@ class WorkerAgent final : public Actor {
   Micros load_began_ = 0;
   Micros retry_load_at_ = 0;
   std::string fault_;
-  std::optional<Micros> draining_since_;
-  bool stopping_ = false;
+  DrainState drain_;
   bool changed_ = false;
   Micros next_turn_ = 0;
 };

@@ -29,7 +29,7 @@ struct StatusQuery {
 //  "health": {"serving": true, "reason": ""}, "caught_up": true (it has merged every peer's records),
 //  "layout": {"kind": "spans", "layers": 48, "experts": 128, "spans": 5, "shards": 0},
 //  "round_trips_per_token": 3.0, "round_trip_us": 380 (the median over live workers),
-//  "running_streams": 400, "waiting_streams": 0,
+//  "running_streams": 400, "waiting_streams": 0, "queued_requests": 0 (for admission, here alone),
 //  "nodes": [{"name": "w0", "role": "worker" | "coordinator", "machine": "m1", "url": "..." | null,
 //             "spare": false, "state": "up" | "loading" | "draining" | "drained" | "failed" | "down",
 //             "detail": "the error, or what is being loaded", "parts": [0], "leaving": [], "loading": [],

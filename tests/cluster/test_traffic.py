@@ -144,6 +144,8 @@ def test_a_flooding_key_is_refused_while_another_is_served(start_cluster):
     wait_until(lambda: node.get("/v1/models", key=other).status == 200, "the new keys")
     flood = [node.send_only(completion(seed, max_tokens=30_000), key=flooder) for seed in range(12)]
     wait_until(lambda: readers(node) == (8, 4), "the flood to fill the queue")
+    wait_until(lambda: node.status()["queued_requests"] == 4, "the status to show the queue")
+    assert "\nmoehub_queued_requests 4\n" in node.get("/metrics").text()
     refused = node.stream(completion(50), key=flooder)
     assert refused.status == 429
     assert int(refused.headers["Retry-After"]) >= 1
