@@ -92,7 +92,13 @@ Result<> edit_keys(const fs::path& named, const std::function<Result<>(std::vect
   if (!folder || flock(folder.get(), LOCK_EX) != 0) return fail_to("open", file.parent_path());
   auto entries = fs::exists(file) ? read_keys(file) : std::vector<KeyEntry>{};
   if (!entries) return tl::unexpected(entries.error());
-  return edit(*entries).and_then([&] { return replace_file(file, render(*entries)); });
+  return edit(*entries)
+      .and_then([&] { return replace_file(file, render(*entries)); })
+      .and_then([&]() -> Result<> {
+        // Otherwise a power loss could bring back the old file, and with it a revoked key.
+        if (fsync(folder.get()) != 0) return fail_to("sync", file.parent_path());
+        return {};
+      });
 }
 
 std::array<uint8_t, SHA256_DIGEST_LENGTH> sha256_of(std::string_view text) {

@@ -106,17 +106,23 @@ class Site:
 
 
 @pytest.fixture
-def site(start_cluster, tmp_path):
-    """Under load for the whole test. Afterwards every stream is read again, and the history is checked."""
-    with contextlib.ExitStack() as stack:
-        probe = Disk(tmp_path / "probe.img", tmp_path / "probe")
-        (tmp_path / "probe").mkdir()
-        try:
-            probe.replace()
-        except subprocess.CalledProcessError:
-            pytest.skip("this user cannot mount a loop device")
-        probe.unmount()
+def spare_disk(tmp_path):
+    """Mounted on `spare`. Skips the test where that cannot be done."""
+    disk = Disk(tmp_path / "spare.img", tmp_path / "spare")
+    (tmp_path / "spare").mkdir()
+    try:
+        disk.replace()
+    except subprocess.CalledProcessError:
+        pytest.skip("this user cannot mount a loop device")
+    yield disk
+    disk.unmount()
 
+
+@pytest.fixture
+def site(start_cluster, tmp_path, spare_disk):
+    """Under load for the whole test. Afterwards every stream is read again, and the history is checked."""
+    spare_disk.unmount()
+    with contextlib.ExitStack() as stack:
         site = Site(start_cluster(**CLUSTER), stack)
         history, report = tmp_path / "history.jsonl", tmp_path / "report.json"
         load = site.cluster.spawn_bench(*LOAD, "--history", history, "--json", report)
@@ -174,3 +180,16 @@ def test_a_replaced_worker_and_coordinator(site):
     site.restore(first, worker)
     site.cluster.wait_calm()
     site.cut_power(second)
+
+
+def test_a_revoked_key_stays_revoked(spare_disk, tmp_path):
+    keys = tmp_path / "spare" / "keys.toml"
+    for name in ("ana", "bob"):
+        moehub("key", "add", "--file", keys, name)
+    moehub("key", "revoke", "--file", keys, "bob")
+    spare_disk.lose_power()
+    spare_disk.unmount()
+    spare_disk.mount()
+    listed = moehub("key", "list", "--file", keys).stdout
+    assert "ana" in listed
+    assert "bob" not in listed
