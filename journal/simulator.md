@@ -85,3 +85,17 @@ background stream with no reader was using it, at 7 tokens a second over 11 ms l
 for more than 30 s, getting resumable errors, and the rule counted only tokens that a client saw. It now also counts each
 index, once, of a background stream that no client is waiting for. An answer is finite, so every stream that a client
 awaits must still end, and a loop of replays is still caught.
+
+## Four seeds in 600,000
+
+100,000 clean seeds had been taken for proof. The next 100,000 had two failures, and 400,000 more had two others.
+
+| Seed and commit | Cause | Change |
+|---|---|---|
+| 665624245, 975e961 | A cancel was on two disks, expired, and one of them was wiped. The wiped member read its peer's tombstone, had nothing to apply it to, and then copied the third member's unfinished record. Those two were a majority | A member that is catching up inherits tombstones. The first guess, a key sent again after expiry, was wrong |
+| 665600963, 975e961 | A hub told only the runners that had answered its latest question that a waiting stream had left. The others kept room for it for 2 s. Readers timed out and came back every 2 s, so the head of the queue was always a stream that had gone, and empty workers served nobody | Every runner is told, and a stream has one place in a queue, its latest driver's |
+| 4285954020, aeba09e | A restarted member with a wild clock took the median of its own, a live peer's, and a dead peer's last heartbeats, which a cut had held for 0.9 s. A deadline came that much early | Only the clocks of peers greeted since the start count |
+| 4285911828, aeba09e | A miscomputed stream had two versions, and the operator declared the third member lost | The checker was wrong: that is a lost disk, and the two that are left are the same whichever version had been delivered. It had counted only wipes and rollbacks |
+
+A summary has no deadline, so an inherited tombstone is kept for the longest that one could be. Adding the field would
+have changed the protocol's version, and with it ruled out a rolling upgrade.

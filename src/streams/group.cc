@@ -272,8 +272,10 @@ const Standing& ReplicaGroup::begin_commit() {
 std::vector<Micros> ReplicaGroup::sorted_clocks() const {
   std::vector<Micros> clocks{clock_.wall()};
   const Micros now = clock_.now();
-  for (const Peer& peer : peers_) {
-    if (peer.clock_offset) clocks.push_back(now + *peer.clock_offset);
+  for (Seat member = 0; member < size(); ++member) {
+    // The last words of a member that died before this start may have been held up for any time.
+    const std::optional<Micros>& offset = peers_[member].clock_offset;
+    if (offset && (greeted_ & only(member)) != 0) clocks.push_back(now + *offset);
   }
   std::ranges::sort(clocks);
   return clocks;

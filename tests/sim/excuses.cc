@@ -45,7 +45,7 @@ void Clients::note_reports(const Envelope& envelope) {
 }
 
 bool Clients::is_excused(const User& user, Rule rule) const {
-  const bool may_have_two_versions = user.miscomputed && cluster_.disk_was_damaged;
+  const bool may_have_two_versions = user.miscomputed && cluster_.disk_was_lost;
   switch (rule) {
     case Rule::kReference:
       return user.miscomputed;
