@@ -24,16 +24,6 @@ std::atomic<bool> signal_caught = false;
 ProcessHandle::ProcessHandle(pid_t pid)
     : pid_(pid), descriptor_(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))) {}
 
-ProcessHandle& ProcessHandle::operator=(ProcessHandle&& other) noexcept {
-  std::swap(pid_, other.pid_);
-  std::swap(descriptor_, other.descriptor_);
-  return *this;
-}
-
-ProcessHandle::~ProcessHandle() {
-  if (descriptor_ >= 0) close(descriptor_);
-}
-
 Result<ProcessHandle> ProcessHandle::spawn(const std::vector<std::string>& argv,
                                            const std::filesystem::path& log) {
   std::vector<char*> pointers(argv.size() + 1);
@@ -65,15 +55,15 @@ ProcessHandle ProcessHandle::find(pid_t pid, const std::vector<std::string>& arg
 }
 
 void ProcessHandle::signal(int number) const {
-  syscall(SYS_pidfd_send_signal, descriptor_, number, nullptr, 0);
+  syscall(SYS_pidfd_send_signal, descriptor_.get(), number, nullptr, 0);
 }
 
 bool ProcessHandle::wait(Micros timeout) const {
-  if (descriptor_ < 0) return true;
-  pollfd ended{.fd = descriptor_, .events = POLLIN};
+  if (!descriptor_) return true;
+  pollfd ended{.fd = descriptor_.get(), .events = POLLIN};
   if (poll(&ended, 1, static_cast<int>(timeout / kMillisecond)) <= 0) return false;
   siginfo_t reaped;
-  waitid(P_PIDFD, descriptor_, &reaped, WEXITED | WNOHANG);
+  waitid(P_PIDFD, descriptor_.get(), &reaped, WEXITED | WNOHANG);
   return true;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/descriptor.h"
 #include "base/result.h"
 
 namespace moehub {
@@ -15,9 +16,6 @@ namespace moehub {
 class ProcessHandle {
  public:
   ProcessHandle() = default;
-  ProcessHandle(ProcessHandle&& other) noexcept { *this = std::move(other); }
-  ProcessHandle& operator=(ProcessHandle&& other) noexcept;
-  ~ProcessHandle();
 
   // Starts it in a session of its own, with its output added to `log`.
   static Result<ProcessHandle> spawn(const std::vector<std::string>& argv, const std::filesystem::path& log);
@@ -34,7 +32,7 @@ class ProcessHandle {
   explicit ProcessHandle(pid_t pid);
 
   pid_t pid_ = 0;
-  int descriptor_ = -1;
+  Descriptor descriptor_;
 };
 
 // From the first call on, SIGINT and SIGTERM only make this true, so that frozen nodes can be woken.

@@ -101,10 +101,6 @@ void LaneLoop::send_bytes(Address to, MessageKind kind, ByteView body) {
   if (siblings_[to.lane()]) wire::encode(Letter{self_.lane(), kind, body}, outboxes_[to.lane()]);
 }
 
-size_t LaneLoop::queued_bytes(Address to) const {
-  return to.node() == self_.node() ? outboxes_[to.lane()].size() : peers_.queued_bytes(to);
-}
-
 template <typename Change>
 void LaneLoop::leave_mail(Change change) {
   State was = State::kAwake;

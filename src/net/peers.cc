@@ -48,13 +48,6 @@ void Peers::send(Address to, MessageKind kind, ByteView body) {
   messages_sent_.add(1);
 }
 
-size_t Peers::queued_bytes(Address to) const {
-  const auto found = peers_.find(to);
-  if (found == peers_.end()) return 0;
-  const Peer& peer = found->second;
-  return peer.queue.size() + (peer.link ? peer.link->unsent_bytes() : 0);
-}
-
 void Peers::hang_up(Address address) {
   const auto found = peers_.find(address);
   if (found == peers_.end()) return;

@@ -30,7 +30,6 @@ class Peers {
   Peers(Lane lane, Door& door, int epoll, Micros delay);
 
   void send(Address to, MessageKind kind, ByteView body);
-  size_t queued_bytes(Address to) const;
   void hang_up(Address address);
   // Writes once to each peer that was sent to, and starts the dials that are due.
   void flush();

@@ -31,8 +31,6 @@ class Transport {
   virtual ~Transport() = default;
   virtual Address self() const = 0;
   virtual void send_bytes(Address to, MessageKind kind, ByteView body) = 0;
-  // Accepted for `to` and not yet written: bulk senders pace themselves by it.
-  virtual size_t queued_bytes(Address to) const = 0;
   // Frees the link to a peer that is no longer needed. What is in flight may be lost, and only the peer is
   // told. A later send makes a new link.
   virtual void hang_up(Address /*peer*/) {}

@@ -41,7 +41,6 @@ class TamperedLane final : public Transport {
   TamperedLane(SimLane& lane, const std::function<void(TokenMade&)>& tamper) : lane_(lane), tamper_(tamper) {}
 
   Address self() const override { return lane_.self(); }
-  size_t queued_bytes(Address to) const override { return lane_.queued_bytes(to); }
   void send_bytes(Address to, MessageKind kind, ByteView body) override;
 
  private:

@@ -45,7 +45,6 @@ class SimLane final : public Transport, public Clock {
 
   Address self() const override { return self_; }
   void send_bytes(Address to, MessageKind kind, ByteView body) override;
-  size_t queued_bytes(Address to) const override;
   Micros now() const override;
   Micros wall() const override;
 
@@ -63,7 +62,6 @@ class SimLane final : public Transport, public Clock {
     SimLane* from = nullptr;
     SimLane* to = nullptr;
     std::deque<Packet> packets;
-    size_t bytes = 0;
     bool blocked = false;
     LinkDelay delay;
   };
@@ -298,7 +296,6 @@ class SimNetwork {
     if (!link.packets.empty() && link.packets.back().due >= now_ + link.delay.least) {
       packet.due = link.packets.back().due;
     }
-    link.bytes += packet.body.size();
     link.packets.push_back(std::move(packet));
     if (link.packets.size() == 1) schedule_carry(link);
   }
@@ -316,7 +313,6 @@ class SimNetwork {
     if (link.blocked) return reset(link);
     while (carry_time(link) <= now_) {
       Packet& packet = link.packets.front();
-      link.bytes -= packet.body.size();
       if (link.to->actors_.empty() && !packet.link_down) report_broken(reverse_of(link));
       arrive(*link.to, std::move(packet));
       link.packets.pop_front();
@@ -345,7 +341,7 @@ class SimNetwork {
   }
 
   static void drop_after(Link& link, size_t kept) {
-    for (; link.packets.size() > kept; link.packets.pop_back()) link.bytes -= link.packets.back().body.size();
+    while (link.packets.size() > kept) link.packets.pop_back();
   }
 
   std::mt19937_64 random_;
@@ -370,10 +366,6 @@ inline void SimLane::add(Actor& actor) {
 inline void SimLane::wake() { network_.schedule_turn(*this, network_.now_); }
 inline void SimLane::send_bytes(Address to, MessageKind kind, ByteView body) {
   network_.send(*this, to, kind, body);
-}
-inline size_t SimLane::queued_bytes(Address to) const {
-  const auto link = links_.find(to);
-  return link == links_.end() ? 0 : link->second->bytes;
 }
 inline Micros SimLane::now() const { return network_.now_; }
 inline Micros SimLane::wall() const { return SimNetwork::kWallAtStart + network_.now_ + wall_skew_; }

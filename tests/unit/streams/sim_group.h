@@ -62,7 +62,6 @@ class SimMember final : public RecordListener, private Transport {
 
  private:
   Address self() const override { return lane_.self(); }
-  size_t queued_bytes(Address to) const override { return lane_.queued_bytes(to); }
   void send_bytes(Address to, MessageKind kind, ByteView body) override {
     if (!muted.contains({to.node(), kind})) lane_.send_bytes(to, kind, body);
   }
