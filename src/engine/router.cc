@@ -4,9 +4,6 @@
 #include <tuple>
 
 #include "base/probe.h"
-#include "base/knob.h"
-#include <functional>
-#include <set>
 #include "engine/tuning.h"
 
 namespace moehub {
@@ -65,19 +62,6 @@ void Router::on_roster(const Roster& roster) {
     runner.times.node = holder.node;
     runners_.push_back(address);
   }
-  lead_.assign(staying_.size(), {});
-  if (KNOB(PREF, 0)) {
-    std::map<Address, PartId> taken;
-    std::set<Address> seen;
-    std::function<bool(PartId)> match = [&](PartId span) {
-      for (auto& [address, rank] : staying_[span]) {
-        if (!seen.insert(address).second) continue;
-        if (!taken.contains(address) || match(taken[address])) { taken[address] = span; lead_[span] = address; return true; }
-      }
-      return false;
-    };
-    for (PartId span = 0; span < staying_.size(); ++span) { seen.clear(); match(span); }
-  }
   if (std::ranges::count(covered, false) > 0) runners_.clear();
 }
 
@@ -117,7 +101,7 @@ bool Router::is_staying(Address runner, PartId span, Micros now) const {
 }
 
 bool Router::is_slow(const Runner& runner, PartId span, Micros now) const {
-  return !lead_[span] && std::ranges::any_of(staying_[span], [&](const Candidate& candidate) {
+  return std::ranges::any_of(staying_[span], [&](const Candidate& candidate) {
     const Runner& other = by_address_.at(candidate.address);
     return other.primaries > 0 && cost(runner, now) > 2 * cost(other, now) + 5 * kNegligibleUs;
   });
@@ -132,7 +116,7 @@ Address Router::best(PartId span, const std::vector<Candidate>& candidates, Addr
     const Runner& runner = by_address_.at(address);
     const bool shares_machine = primary && runner.holder.machine == by_address_.at(primary).holder.machine;
     const uint64_t streams = primary ? runner.standbys : runner.primaries;
-    const uint64_t load = !primary && address == lead_[span] ? 0 : 1 + (streams * 1024 + random_() % 1024) * 100 / std::max(runner.holder.speed, 1U);
+    const uint64_t load = (streams * 1024 + random_() % 1024) * 100 / std::max(runner.holder.speed, 1U);
     const std::tuple full_rank(shares_machine, address != context_.transport.self(), rank,
                                !is_staying(address, span, now), is_slow(runner, span, now), load);
     if (!best || full_rank < best_rank) std::tie(best, best_rank) = std::tie(address, full_rank);
@@ -181,7 +165,6 @@ bool Router::should_swap(const Hop& hop, PartId span, Micros now) {
   if (is_gone(hop.primary, span, now)) return true;
   if (!is_staying(hop.standby, span, now)) return false;
   if (!is_staying(hop.primary, span, now) || hop.standby == context_.transport.self()) return true;
-  if (lead_[span]) return hop.standby == lead_[span];
   Runner& primary = by_address_.at(hop.primary);
   Runner& standby = by_address_.at(hop.standby);
   if (hop.primary == context_.transport.self() || now < primary.next_move_at) return false;

@@ -73,7 +73,6 @@ class Router {
   std::map<Address, Runner> by_address_;
   std::vector<std::vector<Candidate>> staying_;  // by span
   std::vector<Address> runners_;
-  std::vector<Address> lead_;
   std::minstd_rand random_;
 };
 

@@ -1,7 +1,6 @@
 #include <deque>
 
 #include "base/probe.h"
-#include "base/knob.h"
 #include "engine/actors.h"
 #include "engine/cache_table.h"
 #include "engine/mirror.h"
@@ -85,7 +84,6 @@ class SpanRunner final : public Actor {
       }
     }
     if (!side_pass_.is_idle()) return std::min(next, mirror_.show_life(now));
-    if (gate_at_ != kNever && gate_at_ > now) return std::min({next, gate_at_, mirror_.show_life(now)});
     return regrouping_turns_ > 0 ? 0 : next;
   }
 
@@ -174,13 +172,8 @@ class SpanRunner final : public Actor {
       // One pass over the weights serves both kinds.
       if (!decoding && !remote_experts_ && (!decoding_passes_.front().is_idle() || queue_.next_span(true)))
         return false;
-      if (decoding && queue_.decoding_count() < KNOB(GATE, 0)) {
-        if (gate_at_ == kNever) gate_at_ = now + KNOB(GATEUS, 1000);
-        if (now < gate_at_) return false;
-      }
-      if (decoding) gate_at_ = kNever;
-      if (decoding) queue_.take(*span, true, KNOB(CAP, 256), pass.steps);
-      queue_.take(*span, false, KNOB(PCAP, 128), pass.steps);
+      if (decoding) queue_.take(*span, true, kMostHeavyRows, pass.steps);
+      queue_.take(*span, false, kPositionsInFlight, pass.steps);
     } else if (decoding) {
       const uint32_t rows =
           std::clamp<uint32_t>(queue_.decoding_count() / 2, kUsualDecodingRows, kMostDecodingRows);
@@ -270,7 +263,6 @@ class SpanRunner final : public Actor {
   bool last_was_decoding_ = false;
   int regrouping_turns_ = 0;
   StepDone done_;
-  Micros gate_at_ = kNever;
 };
 
 }  // namespace
