@@ -11,8 +11,6 @@
 namespace moehub {
 namespace {
 
-constexpr size_t kHugePage = size_t{2} << 20;
-
 Pages map_huge_pages(size_t bytes) {
   const Pages mapping = allocate_lazy_pages(round_up(bytes, kHugePage) + kHugePage);
   const auto address = reinterpret_cast<uintptr_t>(mapping.get());

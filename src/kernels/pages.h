@@ -6,12 +6,14 @@
 
 namespace moehub {
 
-// Zeroed memory aligned to a cache line, returned to the system with its last reference.
+constexpr size_t kHugePage = size_t{2} << 20;
+
+// Memory aligned to a cache line, freed with its last reference.
 using Pages = std::shared_ptr<uint8_t>;
 
-// Costs nothing until it is touched.
+// Zeroed. Costs nothing until it is touched.
 Pages allocate_lazy_pages(size_t bytes);
-// Backed by huge pages where the system allows. Small requests share one.
+// Zeroed, and backed by huge pages where the system allows. Small requests share one.
 Pages allocate_huge_pages(size_t bytes);
 
 }  // namespace moehub

@@ -4,9 +4,17 @@
 #include <cstring>
 
 #include "kernels/fixed_point.h"
+#include "kernels/page_pool.h"
 
 namespace moehub {
 namespace {
+
+PagePool& cache_pool() {
+  constexpr size_t kMostSpareBytes = 64 << 20;
+  // Never destroyed, since caches may be freed while the process exits.
+  static PagePool& pool = *new PagePool(kMostSpareBytes);
+  return pool;
+}
 
 uint32_t slots_for(const ModelConfig& config, uint32_t layer, uint32_t capacity) {
   const uint32_t rows =
@@ -36,13 +44,15 @@ SpanCache::SpanCache(const ModelConfig& config, uint32_t first_layer, uint32_t l
       kv_heads_(config.kv_heads),
       capacity_(capacity),
       head_row_bytes_(HeadCache::row_bytes(config.head_size)),
-      memory_(allocate_lazy_pages(bytes_for(config, first_layer, layer_count, capacity))) {
+      memory_(cache_pool().take(bytes_for(config, first_layer, layer_count, capacity))) {
   heads_.reserve(size_t{layer_count} * kv_heads_);
   uint8_t* next = memory_.get();
   for (uint32_t layer = first_layer; layer < first_layer + layer_count; ++layer) {
     const uint32_t slots = slots_for(config, layer, capacity);
     for (uint32_t head = 0; head < kv_heads_; ++head, next += slots * head_row_bytes_) {
       heads_.push_back({{next, slots, config.head_size}, !config.attends_to_all(layer)});
+      // Attention gives unwritten slots no weight, but still shifts by their exponents.
+      std::memset(heads_.back().cache.exponents(), 0, slots);
     }
     if (config.attends_to_all(layer)) full_heads_ += kv_heads_;
   }

@@ -17,8 +17,8 @@ constexpr uint32_t kRingSlack = 192;
 
 // One stream's keys and values for consecutive layers. Pure storage: the caller knows which rows are valid.
 // A full layer holds positions [0, capacity). A window layer is a ring of at least window + kRingSlack rows,
-// in which writing a position replaces the one a ring away, be that earlier or later. Memory is committed as
-// it is touched. For one thread at a time.
+// in which writing a position replaces the one a ring away, be that earlier or later. For one thread at a
+// time.
 class SpanCache {
  public:
   SpanCache(const ModelConfig& config, uint32_t first_layer, uint32_t layer_count, uint32_t capacity);

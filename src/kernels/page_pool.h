@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <mutex>
+#include <vector>
+
+#include <boost/icl/interval_set.hpp>
+
+#include "kernels/pages.h"
+
+namespace moehub {
+
+// Huge pages for blocks that come and go. In small pages, a decoding row missed the TLB several times in
+// every layer. Freed memory is used again as it is, and what passes `most_spare_bytes` goes back to the
+// system. It must outlive its blocks.
+class PagePool {
+ public:
+  explicit PagePool(size_t most_spare_bytes) : most_spare_bytes_(most_spare_bytes) {}
+
+  // Not zeroed. Any thread may take and free blocks.
+  Pages take(size_t bytes);
+
+ private:
+  using Ranges = boost::icl::interval_set<uintptr_t>;
+
+  uintptr_t warm_up(size_t bytes);
+  void give_back(uintptr_t start, size_t bytes);
+
+  const size_t most_spare_bytes_;
+  std::mutex mutex_;
+  std::vector<Pages> mappings_;
+  Ranges spare_;  // free, and still in memory
+  Ranges cold_;   // free, and only addresses
+};
+
+}  // namespace moehub
