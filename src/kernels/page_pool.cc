@@ -12,16 +12,19 @@ namespace {
 
 constexpr size_t kLeastMapping = 32 * kHugePage;
 
-using Range = boost::icl::interval_set<uintptr_t>::interval_type;
+// Several caches of a small model.
+constexpr size_t kReserveBytes = 2 * kHugePage;
 
-Range range_of(uintptr_t start, size_t bytes) { return Range::right_open(start, start + bytes); }
+auto range_of(uintptr_t start, size_t bytes) {
+  return boost::icl::interval<uintptr_t>::right_open(start, start + bytes);
+}
 
 // NOLINTNEXTLINE(performance-no-int-to-ptr): the sets order addresses as numbers
 uint8_t* pointer_to(uintptr_t address) { return reinterpret_cast<uint8_t*>(address); }
 
 auto first_fit(const auto& ranges, size_t bytes) {
   return std::find_if(ranges.begin(), ranges.end(),
-                      [&](const Range& range) { return boost::icl::length(range) >= bytes; });
+                      [&](const auto& range) { return boost::icl::length(range) >= bytes; });
 }
 
 }  // namespace
@@ -29,14 +32,29 @@ auto first_fit(const auto& ranges, size_t bytes) {
 Pages PagePool::take(size_t bytes) {
   bytes = round_up(std::max<size_t>(bytes, 1), getpagesize());
   const std::lock_guard lock(mutex_);
-  const auto fit = first_fit(spare_, bytes);
-  const uintptr_t start = fit == spare_.end() ? warm_up(bytes) : fit->lower();
+  if (first_fit(spare_, bytes) == spare_.end()) spare_ += take_cold(bytes);
+  const uintptr_t start = first_fit(spare_, bytes)->lower();
   spare_ -= range_of(start, bytes);
+  is_low_ = first_fit(spare_, kReserveBytes) == spare_.end() &&
+            boost::icl::length(spare_) + 2 * kReserveBytes <= most_spare_bytes_;
+  if (is_low_) running_low_.notify_one();
   return {pointer_to(start), [this, start, bytes](uint8_t*) { give_back(start, bytes); }};
 }
 
-// Touching part of a huge page brings in all of it, so the rest counts as spare.
-uintptr_t PagePool::warm_up(size_t bytes) {
+void PagePool::stay_ahead(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (running_low_.wait(lock, stop, [this] { return is_low_; })) {
+    const Range range = take_cold(kReserveBytes);
+    lock.unlock();
+    for (uintptr_t page = range.lower(); page < range.upper(); page += getpagesize()) *pointer_to(page) = 0;
+    lock.lock();
+    spare_ += range;
+    is_low_ = false;
+  }
+}
+
+// Up to the end of a huge page, since touching a part of one brings in all of it.
+PagePool::Range PagePool::take_cold(size_t bytes) {
   if (first_fit(cold_, bytes) == cold_.end()) {
     const size_t size = round_up(std::max(bytes, kLeastMapping), kHugePage);
     cold_ +=
@@ -46,9 +64,7 @@ uintptr_t PagePool::warm_up(size_t bytes) {
   const Range warmed =
       Range::right_open(fit.lower(), std::min(fit.upper(), round_up(fit.lower() + bytes, kHugePage)));
   cold_ -= warmed;
-  spare_ += warmed;
-  // From the end of a spare range that this continues, or each huge page would leave a sliver.
-  return spare_.find(fit.lower())->lower();
+  return warmed;
 }
 
 void PagePool::give_back(uintptr_t start, size_t bytes) {

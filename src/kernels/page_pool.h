@@ -1,8 +1,10 @@
 #pragma once
 
+#include <condition_variable>
 #include <cstddef>
 #include <cstdint>
 #include <mutex>
+#include <stop_token>
 #include <vector>
 
 #include <boost/icl/interval_set.hpp>
@@ -20,15 +22,20 @@ class PagePool {
 
   // Not zeroed. Any thread may take and free blocks.
   Pages take(size_t bytes);
+  // Brings memory in before take() needs it, until stopped. A fresh huge page can take milliseconds.
+  void stay_ahead(const std::stop_token& stop);
 
  private:
   using Ranges = boost::icl::interval_set<uintptr_t>;
+  using Range = Ranges::interval_type;
 
-  uintptr_t warm_up(size_t bytes);
+  Range take_cold(size_t bytes);
   void give_back(uintptr_t start, size_t bytes);
 
   const size_t most_spare_bytes_;
   std::mutex mutex_;
+  std::condition_variable_any running_low_;
+  bool is_low_ = false;
   std::vector<Pages> mappings_;
   Ranges spare_;  // free, and still in memory
   Ranges cold_;   // free, and only addresses

@@ -4,17 +4,9 @@
 #include <cstring>
 
 #include "kernels/fixed_point.h"
-#include "kernels/page_pool.h"
 
 namespace moehub {
 namespace {
-
-PagePool& cache_pool() {
-  constexpr size_t kMostSpareBytes = 64 << 20;
-  // Never destroyed, since caches may be freed while the process exits.
-  static PagePool& pool = *new PagePool(kMostSpareBytes);
-  return pool;
-}
 
 uint32_t slots_for(const ModelConfig& config, uint32_t layer, uint32_t capacity) {
   const uint32_t rows =
@@ -31,6 +23,13 @@ void copy_slots(const HeadCache& from, const HeadCache& to, uint32_t length) {
 }
 
 }  // namespace
+
+PagePool& cache_pool() {
+  constexpr size_t kMostSpareBytes = 64 << 20;
+  // Never destroyed, since caches may be freed while the process exits.
+  static PagePool& pool = *new PagePool(kMostSpareBytes);
+  return pool;
+}
 
 size_t SpanCache::bytes_for(const ModelConfig& config, uint32_t first_layer, uint32_t layer_count,
                             uint32_t capacity) {

@@ -7,13 +7,16 @@
 #include "base/check.h"
 #include "base/wire.h"
 #include "kernels/layouts.h"
-#include "kernels/pages.h"
+#include "kernels/page_pool.h"
 #include "model/config.h"
 
 namespace moehub {
 
 // Rows that a window layer keeps beyond its window, so that a step may go back this far.
 constexpr uint32_t kRingSlack = 192;
+
+// Where all of this process's caches are.
+PagePool& cache_pool();
 
 // One stream's keys and values for consecutive layers. Pure storage: the caller knows which rows are valid.
 // A full layer holds positions [0, capacity). A window layer is a ring of at least window + kRingSlack rows,

@@ -1,4 +1,5 @@
 #include "node/node.h"
+#include "model/span_cache.h"
 
 #include <malloc.h>
 #include <sys/stat.h>
@@ -59,6 +60,7 @@ class Node {
     network_->set_directory(directory_of(spec_.config));
     if (has_lane_core())
       network_->lane(kControlLane).post([this] { std::ignore = run_on_cores(cores_.first(1)); });
+    const std::jthread cache_memory([](const std::stop_token& stop) { cache_pool().stay_ahead(stop); });
     network_->start();
     role_->open_to_clients();
     malloc_trim(0);  // what parsing a long cluster file left behind

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstring>
 #include <random>
+#include <thread>
 #include <utility>
 
 #include <gtest/gtest.h>
@@ -20,7 +21,8 @@ struct Block {
 };
 
 TEST(PagePool, BlocksKeepTheirContentsWhileOthersComeAndGo) {
-  PagePool pool(kHugePage);
+  PagePool pool(6 * kHugePage);
+  const std::jthread ahead([&](const std::stop_token& stop) { pool.stay_ahead(stop); });
   std::mt19937 random(1);
   std::vector<Block> blocks(40);
   for (int turn = 0; turn < 1000; ++turn) {
