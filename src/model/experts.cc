@@ -30,7 +30,6 @@ struct ExpertScratch {
   std::vector<Group> groups;
   std::vector<QuantizedRow> inputs;
   std::vector<Product> products;
-  Rows<int32_t> gates;
   Rows<int32_t> outputs;
   QuantizedRows activations;
   std::vector<Rows<int32_t>> totals;  // of each thread but the first
@@ -67,42 +66,26 @@ void run_in_stages(ExpertScratch& scratch, const ExpertRows& rows) {
   }
 }
 
-// One expert after another, so that all of its arithmetic overlaps with fetching the next. Each step of a
-// small expert is one long chain, so the second half of one is interleaved with the first half of the next.
-// `claim` gives the indexes of this thread's groups.
+// One expert after another, so that all of its arithmetic overlaps with fetching the next. `claim` gives the
+// indexes of this thread's groups.
 void run_in_turn(const ExpertScratch& plan, const auto& claim, Rows<int32_t>& totals) {
   const Kernels& kernel = kernels();
-  ExpertScratch& scratch = thread_scratch();
-  const auto claim_group = [&] {
-    const size_t index = claim();
-    return index < plan.groups.size() ? &plan.groups[index] : nullptr;
-  };
-  const Group* rising = claim_group();
-  const Group* falling = nullptr;
-  while (rising != nullptr || falling != nullptr) {
-    const Group* next = rising != nullptr ? claim_group() : nullptr;
-    if (rising != nullptr) {
-      const auto& [expert, first, count] = *rising;
-      scratch.gates.reshape(count, expert.gate_up.outputs);
-      kernel.multiply({expert.gate_up, &plan.inputs[first], count, scratch.gates[0], scratch.gates.width()},
-                      (next != nullptr ? next->expert : expert).gate_up.data);
+  Rows<int32_t>& outputs = thread_scratch().outputs;
+  QuantizedRows& activations = thread_scratch().activations;
+  for (size_t index = claim(), after = 0; index < plan.groups.size(); index = after) {
+    after = claim();
+    const auto& [expert, first, count] = plan.groups[index];
+    const Expert& next = plan.groups[after < plan.groups.size() ? after : index].expert;
+    outputs.reshape(count, std::max(expert.gate_up.outputs, expert.down.outputs));
+    activations.reshape(count, expert.down.inputs);
+    kernel.multiply({expert.gate_up, &plan.inputs[first], count, outputs[0], outputs.width()},
+                    next.gate_up.data);
+    for (size_t i = 0; i < count; ++i) kernel.swiglu(outputs[i], expert.down.inputs, activations[i]);
+    kernel.multiply({expert.down, activations.data(), count, outputs[0], outputs.width()}, next.down.data);
+    for (size_t i = 0; i < count; ++i) {
+      const Visit& visit = plan.visits[first + i];
+      kernel.add_weighted(outputs[i], visit.weight, expert.down.outputs, totals[visit.row]);
     }
-    if (falling != nullptr) {
-      const auto& [expert, first, count] = *falling;
-      scratch.outputs.reshape(count, expert.down.outputs);
-      kernel.multiply({expert.down, scratch.activations.data(), count, scratch.outputs[0], scratch.outputs.width()},
-                      (rising != nullptr ? rising->expert : expert).down.data);
-    }
-    if (rising != nullptr) {
-      const uint32_t width = rising->expert.down.inputs;
-      scratch.activations.reshape(rising->count, width);
-      for (size_t i = 0; i < rising->count; ++i) kernel.swiglu(scratch.gates[i], width, scratch.activations[i]);
-    }
-    for (size_t i = 0; falling != nullptr && i < falling->count; ++i) {
-      const Visit& visit = plan.visits[falling->first + i];
-      kernel.add_weighted(scratch.outputs[i], visit.weight, scratch.outputs.width(), totals[visit.row]);
-    }
-    falling = std::exchange(rising, next);
   }
 }
 
