@@ -9,6 +9,7 @@ import shutil
 import socket
 import subprocess
 import urllib.request
+from pathlib import Path
 
 import pytest
 from harness import REPOSITORY, completion, wait_until
@@ -40,6 +41,27 @@ def haproxy(cluster):
     finally:
         process.terminate()
         process.wait()
+
+
+def seconds_to_next_probe(port):
+    """Of each open connection to that port on which the kernel has a keep-alive timer."""
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    timers = [row[5] for row in rows if row[2].endswith(f":{port:04X}") and row[3] == "01"]
+    return [int(timer[3:], 16) / os.sysconf("SC_CLK_TCK") for timer in timers if timer.startswith("02:")]
+
+
+def test_the_proxy_probes_a_coordinator_that_has_fallen_silent(start_cluster):
+    """A machine that dies closes no connection, and only a probe finds that out."""
+    cluster = start_cluster(rtt_ms=20)
+    ports = [int(node.url.rpartition(":")[2]) for node in cluster.coordinators]
+    with haproxy(cluster) as proxy:
+        wait_until(proxy.healthy, "the proxy")
+        stream = proxy.stream(completion(1, max_tokens=1000)).read(5)
+        wait_until(
+            lambda: any(wait <= 1 for port in ports for wait in seconds_to_next_probe(port)),
+            "a probe's timer",
+        )
+        assert not stream.broken
 
 
 def test_one_address_outlives_a_coordinator(start_cluster):
