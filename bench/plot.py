@@ -13,7 +13,7 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import FuncFormatter, NullFormatter
 
 Runs = list[tuple[str, dict[str, Any]]]
-PLAIN_NUMBER = FuncFormatter(lambda value, _: f"{value:,g}")
+PLAIN_NUMBER = FuncFormatter(lambda value, _: f"{value:,.10g}")
 
 
 def plot_gaps(figure: Figure, runs: Runs) -> None:
@@ -66,19 +66,27 @@ def plot_scaling(figure: Figure, runs: Runs) -> None:
 
 
 def plot_machines(figure: Figure, runs: Runs) -> None:
-    """Each label is MACHINES:SERVING_CORES. Dotted lines keep the smallest size's mean for each core."""
+    """Each label is KIND:MACHINES:SERVING_CORES. Dotted lines are in proportion to the cores."""
     total_axes, core_axes = figure.subplots(1, 2)
-    points = sorted((*map(int, label.split(":")), run["tokens_per_second"]) for label, run in runs)
-    machines, cores, rates = zip(*points, strict=True)
-    core_rates = [rate / count for _, count, rate in points]
-    base = statistics.mean(core_rates[: machines.count(machines[0])])
-    total_axes.plot(machines, rates, "o", alpha=0.6, label="one run")
-    total_axes.plot(machines, [base * count for count in cores], ":", color="grey", label="in proportion")
-    core_axes.plot(machines, core_rates, "o", alpha=0.6)
-    core_axes.axhline(base, color="grey", linestyle=":")
-    for axes, name in ((total_axes, "Total tokens/s"), (core_axes, "Tokens/s for each serving core")):
-        axes.set(xlabel="Machines", ylabel=name, xticks=sorted(set(machines)), xlim=(0, None))
-        axes.set_ylim(0, 1.1 * axes.get_ylim()[1])
+    kinds = defaultdict(list)
+    for label, run in runs:
+        kind, size, count = label.split(":")
+        kinds[kind].append((int(size), int(count), run["tokens_per_second"]))
+    for kind, points in kinds.items():
+        machines, cores, rates = zip(*sorted(points), strict=True)
+        smallest = machines.count(machines[0])
+        base = sum(rates[:smallest]) / sum(cores[:smallest])
+        (dots,) = total_axes.plot(machines, rates, "o", alpha=0.6, label=kind)
+        color = dots.get_color()
+        ends = (machines[0], machines[-1])
+        total_axes.plot(ends, (statistics.mean(rates[:smallest]), base * cores[-1]), ":", color=color)
+        core_rates = [rate / count for rate, count in zip(rates, cores, strict=True)]
+        core_axes.plot(machines, core_rates, "o", alpha=0.6, color=color)
+        core_axes.plot(ends, (base, base), ":", color=color)
+    sizes = sorted({size for points in kinds.values() for size, _, _ in points})
+    total_axes.set(xscale="log", yscale="log", xlabel="Machines", xticks=sizes, ylabel="Total tokens/s")
+    core_axes.set(xscale="log", xlabel="Machines", xticks=sizes, ylabel="Tokens/s for each serving core")
+    core_axes.set_ylim(bottom=0)
     total_axes.legend(loc="upper left")
 
 

@@ -108,3 +108,22 @@ cores and one memory, 48 layers of 64 experts still had 5 stalls in 50 s.
 
 Threads took a layer each, and a shard has one layer, so `per-layer` loaded on one thread. Threads now share the experts.
 Five workers of 9 GB on one machine were ready in 17 s instead of 44.
+
+## On 16 machines
+
+The first real runs had 11 machines (22bfdd2), because no more could be had. The next had 16 (2bdc861). `spans` used the five extra
+workers, and `per-layer` hardly did.
+
+| Tokens/s in all; means where there were two runs | 1 stream | 32 | 400 | Workers busy at 400 |
+|---|---|---|---|---|
+| 11 machines, `spans` | 10.1 | 126 | 285 | |
+| 11, `per-layer`, 32 shards | 5.9 | 96 | 342 | 39 to 84% |
+| 16, `spans` | 10.6 | 156 | 368 | |
+| 16, `per-layer`, 32 shards | 3.8 | 95 | 390 | |
+| 16, 16 shards | 5.0 | 100 | 389 | 32 to 68% |
+| 16, 8 shards | 5.0 | 91 | 328 | Up to 51%, and several were idle |
+| 16, 16 shards, 5 coordinators | 4.0 | 98 | 372 | 37 to 82% |
+| 16, 16 shards, 2 hub lanes | 5.0 | 100 | 349 | 50 to 83% |
+
+I expected more batches in flight to fill the idle time. They did, but smaller batches share fewer reads, and the rate stayed
+where it was. With 8 shards, which the cost model chooses for this network, the workers beyond the eighth add little.

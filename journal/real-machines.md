@@ -75,6 +75,29 @@ Dropping a connection that is quiet for longer than `keep_alive_s` would also ha
 silent. So the generator sends TCP probes instead (a2d3a95): a rebooted machine answers with a reset, and a live one with
 an acknowledgement that changes nothing. The same faults, load and limits then passed, in the only other run.
 
+## The package on 16 machines
+
+The page's steps worked on 16 machines, with TLS and the proxy. It did not say which names the certificate needs, how the rolling
+restart's commands come to trust it, or what to run without systemd. `push` also lacked a `sync`.
+
+**The example proxy broke `never-silent`.** It had the flaw that the load generator had had: a destroyed machine closes nothing, so
+HAProxy kept its connections, and would have for 65 minutes. The client's own probes were answered by the proxy. The local test
+kills a process, so it passed. One run had three sets of users while two coordinators' machines were destroyed:
+
+| Users called | Streams | Silent for 60 s | Longest pause |
+|---|---|---|---|
+| The coordinators | 1,134 | 0 | 1.6 s |
+| HAProxy as shipped in 0.2.0 | 515 | 77 | |
+| HAProxy with TCP probes each second, two of which may go unanswered | 561 | 0 | 4.3 s |
+
+`on-marked-down shutdown-sessions` was not tried. It would also notice a frozen process, which probes do not. But a coordinator that
+drains or waits for a majority fails `/health` too, and its streams would be cut, including those of clients that cannot resume.
+
+**A coordinator's drain paused its readers for up to 1.7 s**, against 83 ms in the namespaces. Nearly all of it lay between a
+resume's start and its acknowledgement. On four local cores with `tiny` and 400 users, the same drain through HAProxy paused them
+for 84 ms without TLS and 1,195 ms with it. There 300 new connections cost HAProxy 9 ms each, the generator 4 and a coordinator 2 to 4,
+and a P-256 certificate saved little over RSA. Ending a drain's readers a few at a time would spread that; it was not built.
+
 ## The time of a keyed request
 
 With an `Idempotency-Key`, `created` was 0. Two attempts can reach different coordinators, each can be acknowledged by

@@ -1,9 +1,11 @@
 # From one group to many machines
 
-## The plan, and what could be had
+## The first attempt
 
 The plan was 16, 64, 256 and 1,000 machines. Five requests for 8 to 17 were refused before one for 16 succeeded. A request for 48
-more gave 31, and one for 209 was refused; a last one for 81 gave 69. So the sizes are 16, 47 and 113. The figures are in docs/scaling.md.
+more gave 31, and one for 209 was refused; a last one for 81 gave 69. So its sizes were 16, 47 and 113, at commit 60d60ff, with 400 users a group. They made 734, 751 and 705
+tokens/s for each serving core, and 113 machines held 2,646 streams at 25 tokens/s. Losing two of the 113 broke no promise; the worst
+second was at 86%. [The second attempt](#256-and-1000) got every machine that it asked for, and docs/scaling.md has its figures.
 
 Workers had one core and coordinators two, so that 1,000 machines would have stayed affordable and every size had the same
 groups. The price is that the network's tunnel shares the worker's only core.
@@ -46,3 +48,33 @@ rate](groups.md#unequal-groups): the groups had from 341 to 483 streams. That is
 
 The worst second after the loss came about 6 s later, when the spare joins, as it did in the first run at 47. Copying caches to the
 spare may be the cause; I did not test that.
+
+## 256 and 1,000
+
+Nothing in the server was changed for these sizes.
+
+- **The same kind of group made 9,100 tokens/s, not the 13,200 of the first attempt.** It had 440 users instead of 400, and a
+  larger `planned_streams`, so none was refused. One group with nearly all others idle was no faster. I did not run the old commit on these
+  machines, so I cannot say how much is the hosts.
+- **One-core workers could not have held 25,000 streams**: 16 groups held 4,976, which makes about 20,000 for 64. So I tried two
+  cores, on three groups with one seed and 480 users, and gave them to the workers added for 1,000.
+
+  | A worker | Tokens/s of the group | p99 first token | Hedged steps a token |
+  |---|---|---|---|
+  | 1 core | 6,800 | 60 s | 0.40 |
+  | 2 cores, 1 thread; two groups | 13,900 and 18,800 | 58 s | 0.12 and 0.14 |
+  | 2 cores, 2 threads | 22,600 | 1.2 s | 0.27 |
+
+- **That also explains the slow first tokens at 113.** The median stays under 2 s, while the slowest have waited since the ramp. They
+  do so on two cores as well, until prompts get the second thread. So it is the share that a busy lane leaves to prompts, not the size
+  of the cluster.
+- **The generator's machine was a bottleneck once.** In the first run with faults at 256, one machine of 8 cores read 75,000
+  tokens/s for eight groups. Its users had a p99 gap of 130 to 230 ms and pauses of up to 3 s, before the faults too; the other
+  generators' had 58 ms. None of 11,361 streams failed and no promise was broken, and 4,595 were held at 25 tokens/s. The run was
+  repeated with two groups on each generator's machine, and none had more at 1,000.
+- **No generator moved streams off a healthy coordinator again**, in over 100 runs of a group. The cause at 47 stays unknown.
+- **Two workers of one group are the expensive loss.** Three groups lost two. In two of them about a third of the streams were
+  replayed, which is the share that has both caches on a given pair of a span's three holders. Each coordinator replays four at a
+  time, and the last seen to go on had waited 19.9 s. One generator had a stream still waiting when the run ended, after 24.6 s. A
+  long context at the back of the queue would explain that, but its record was not kept. Other groups had idle room, but a stream cannot leave its group.
+- The merged report counts those replays twice, as 725, because two generators read the same group's status.
