@@ -6,5 +6,6 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   target_link_libraries(kernel_bench moehub_model)
 endif()
 
-# They share nothing between threads, and with TSan's checks the reference takes over ten minutes for a long answer.
+# They write nothing that threads share. With TSan's checks the reference takes over ten minutes for a long answer,
+# and TSan cannot run the resolvers of their clones.
 set_source_files_properties(src/kernels/plain.cc PROPERTIES COMPILE_OPTIONS -fno-sanitize=thread)

@@ -16,10 +16,6 @@ constexpr Micros kMoveInterval = 20 * kMillisecond;
 constexpr Micros kNewcomerPatiences = 100;
 constexpr Micros kNegligibleUs = 100;
 
-bool contains(const std::vector<PartId>& parts, PartId part) {
-  return std::ranges::find(parts, part) != parts.end();
-}
-
 }  // namespace
 
 // A runner that gets no steps looks ever cheaper, so in time it is tried again with a stream or two.
@@ -51,8 +47,8 @@ void Router::on_roster(const Roster& roster) {
     const Address address = Address::of(holder.node, lane);
     bool runs_a_span = false;
     for (PartId span = 0; span < staying_.size(); ++span) {
-      if (contains(holder.parts, span)) staying_[span].push_back({address});
-      if (contains(holder.parts, span) || contains(holder.leaving, span)) covered[span] = runs_a_span = true;
+      if (holds(holder.parts, span)) staying_[span].push_back({address});
+      if (holds(holder.parts, span) || holds(holder.leaving, span)) covered[span] = runs_a_span = true;
     }
     if (!runs_a_span) continue;
     Runner& runner = by_address_[address];
@@ -93,11 +89,11 @@ void Router::observe(const Route& route, Micros now) {
 bool Router::is_gone(Address runner, PartId span, Micros now) const {
   const auto found = by_address_.find(runner);
   if (found == by_address_.end() || !found->second.in_roster || now < found->second.down_until) return true;
-  return !contains(found->second.holder.parts, span) && !contains(found->second.holder.leaving, span);
+  return !holds(found->second.holder.parts, span) && !holds(found->second.holder.leaving, span);
 }
 
 bool Router::is_staying(Address runner, PartId span, Micros now) const {
-  return !is_gone(runner, span, now) && contains(by_address_.at(runner).holder.parts, span);
+  return !is_gone(runner, span, now) && holds(by_address_.at(runner).holder.parts, span);
 }
 
 bool Router::is_slow(const Runner& runner, PartId span, Micros now) const {

@@ -37,7 +37,7 @@ class SpanRunner final : public Actor {
         mirror_(context),
         standby_(tuning_, [this](const CachePtr& cache) { queue_.consider(cache, context_.clock.now()); }),
         dispatcher_(context),
-        side_thread_(remote_experts_ ? nullptr : context.side_thread),
+        side_thread_(remote_experts_ || tuning_.heavy ? nullptr : context.side_thread),
         side_pass_(context) {
     // Each further pass would read the same large experts again, which costs more than the round trips.
     const bool overlap = remote_experts_ && !tuning_.large_experts;
@@ -168,7 +168,7 @@ class SpanRunner final : public Actor {
     const std::optional<PartId> span = queue_.next_span(decoding);
     // The sweep retires the caches of a span that has gone.
     if (!span || !holdings_.holds(*span)) return false;
-    if (tuning_.heavy && !side_thread_) {
+    if (tuning_.heavy) {
       // One pass over the weights serves both kinds.
       if (!decoding && !remote_experts_ && (!decoding_passes_.front().is_idle() || queue_.next_span(true)))
         return false;

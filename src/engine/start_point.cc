@@ -8,13 +8,12 @@ namespace moehub {
 namespace {
 
 std::optional<StartPoint> start_at(const std::vector<RunnerOffer>& offers, size_t spans, uint32_t position) {
-  StartPoint start{position, false, std::vector<StartPoint::Choices>(spans)};
+  StartPoint start{position, std::vector<StartPoint::Choices>(spans)};
   for (const auto& [runner, offer] : offers) {
     if (!offer.has_room) continue;
     const bool has_rows = position == 0 || (offer.earliest <= position && position <= offer.length);
     const bool has_prefix =
         offer.length < position && std::ranges::binary_search(offer.prefix_lengths, position);
-    start.from_prefix |= has_prefix;
     if (has_rows || has_prefix) start.spans[offer.span].primaries.push_back({runner});
     // A kept prefix does not rank a standby: copying it there spreads a busy prefix over all the runners.
     start.spans[offer.span].standbys.push_back({runner, offer.length == 0 ? 2 : has_rows ? 0 : 1});

@@ -20,7 +20,6 @@ struct StartPoint {
   };
 
   uint32_t position = 0;
-  bool from_prefix = false;
   std::vector<Choices> spans;
 };
 

@@ -16,7 +16,7 @@ constexpr uint32_t kPositionsInFlight = 128;
 // The engine's sizes and waits that depend on the model.
 struct Tuning {
   explicit Tuning(const ModelConfig& config) {
-    const int64_t expert_bytes = int64_t{3} * config.hidden * config.expert_width;
+    const auto expert_bytes = static_cast<int64_t>(config.expert_weights());
     const int64_t bytes_per_token = expert_bytes * (config.experts_per_token + 1) * config.layers;
     heavy = is_heavy(config);
     large_experts = has_large_experts(config);

@@ -5,9 +5,8 @@
 #include <numeric>
 #include <queue>
 
-// Lets the compiler vectorise the same loops for the processor at hand. ThreadSanitizer cannot run the
-// resolvers that this needs.
-#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__clang__)
+// Lets the compiler vectorise the same loops for the processor at hand.
+#if defined(__x86_64__) && !defined(__clang__)
 #define MOEHUB_CLONED __attribute__((target_clones("default", "arch=x86-64-v3", "arch=x86-64-v4")))
 #else
 #define MOEHUB_CLONED

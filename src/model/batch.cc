@@ -129,8 +129,8 @@ void Batch::project(const LayerWeights& weights, RowRun run, Scratch& scratch) {
     const Place& place = places_[row];
     for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head) {
       const int32_t* key = scratch.qkv[row] + (config_.query_heads + kv_head) * size;
-      const size_t earlier_rows = place.cache->head_index(weights.layer(), kv_head) * place.run_length;
-      uint8_t* cache_row = &exports_[place.export_at + earlier_rows * HeadCache::row_bytes(size)];
+      uint8_t* cache_row =
+          &exports_[place.export_at + place.cache->export_offset(weights.layer(), kv_head, place.run_length)];
       kernel.make_cache_row(key, key + config_.kv_heads * size, place.key_rotation, size, cache_row);
       scratch.attentions[kv_head * rows() + row].cache.write(place.position, cache_row);
     }

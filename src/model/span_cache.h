@@ -49,11 +49,9 @@ class SpanCache {
   // a head. This moves them to their slots, and must come before head() is used.
   void place_imported();
   HeadCache head(uint32_t layer, uint32_t kv_head) const { return heads_[head_index(layer, kv_head)].cache; }
-  // An export has all its positions of one head, then those of the next.
-  size_t head_index(uint32_t layer, uint32_t kv_head) const {
-    const size_t index = size_t{layer - first_layer_} * kv_heads_ + kv_head;
-    MOEHUB_CHECK(index < heads_.size());
-    return index;
+  // Where a head's rows begin in an export of `count` positions of all layers.
+  size_t export_offset(uint32_t layer, uint32_t kv_head, uint32_t count) const {
+    return head_index(layer, kv_head) * count * head_row_bytes_;
   }
 
  private:
@@ -62,6 +60,11 @@ class SpanCache {
     bool is_window = false;
   };
 
+  size_t head_index(uint32_t layer, uint32_t kv_head) const {
+    const size_t index = size_t{layer - first_layer_} * kv_heads_ + kv_head;
+    MOEHUB_CHECK(index < heads_.size());
+    return index;
+  }
   void place(uint32_t from, uint32_t to, bool with_window_layers, const uint8_t* rows);
 
   uint32_t first_layer_;
