@@ -79,6 +79,14 @@ std::vector<ReaderKey> Admission::waiting_since(Micros time) const {
   return requests;
 }
 
+Micros Admission::longest_wait(Micros now) const {
+  Micros oldest = now;
+  for (const auto& [owner, use] : owners_) {
+    if (!use.waiting.empty()) oldest = std::min(oldest, use.waiting.front().since);
+  }
+  return now - oldest;
+}
+
 void Admission::forget_if_idle(OwnerId owner) {
   const auto use = owners_.find(owner);
   if (use->second.running == 0 && use->second.waiting.empty()) owners_.erase(use);

@@ -47,6 +47,8 @@ class Admission {
   // The newest request of the owner that asks for most, if the queue is too long.
   std::optional<ReaderKey> pop_excess();
   std::vector<ReaderKey> waiting_since(Micros time) const;
+  // Of the requests that are waiting now.
+  Micros longest_wait(Micros now) const;
 
   uint32_t running() const { return running_; }
   uint32_t queued() const { return queued_; }

@@ -20,7 +20,8 @@ class PaceLimit {
     if (settings_.kept_tokens_per_s == 0) return settings_.max_running_streams;
     if (now - counting_since_ >= kPeriod) {
       const int64_t rate = tokens_ * kSecond / (now - counting_since_);
-      tokens_per_s_ += (rate - tokens_per_s_) / 4;
+      // Slow to rise: a good moment would let in a crowd whose prompts then hold up everyone.
+      tokens_per_s_ += (rate - tokens_per_s_) / (rate > tokens_per_s_ && is_past_planned() ? 16 : 4);
       tokens_ = 0;
       counting_since_ = now;
     }
@@ -31,6 +32,10 @@ class PaceLimit {
 
  private:
   static constexpr Micros kPeriod = 250 * kMillisecond;
+
+  bool is_past_planned() const {
+    return tokens_per_s_ / settings_.kept_tokens_per_s > settings_.planned_streams;
+  }
 
   Settings settings_;
   Micros counting_since_;

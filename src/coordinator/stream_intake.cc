@@ -1,11 +1,18 @@
 // A reader's way from its arrival to an opened record.
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/probe.h"
 #include "coordinator/stream_service.h"
 #include "engine/tuning.h"
 
 namespace moehub {
+namespace {
+
+constexpr Micros kLongestRetryAfter = 10 * kSecond;
+
+}  // namespace
 
 Reader& StreamService::add_reader(ReaderKey key, const StreamId& id, OwnerId owner) {
   if (const auto earlier = readers_.find(key); earlier != readers_.end()) remove(earlier->second);
@@ -76,7 +83,10 @@ void StreamService::admit_waiting() {
 void StreamService::turn_away(Reader& reader) {
   if (condition_.health.serving) {
     MOEHUB_PROBE("admission.overloaded");
-    refuse(reader, Refusal::kOverloaded, "this coordinator is serving as many streams as it can");
+    // Each retry is read and tokenized again, and one sooner than the queue moves would only be refused.
+    const Micros retry_after = std::clamp(admission_.longest_wait(clock_.now()), kSecond, kLongestRetryAfter);
+    refuse(reader, Refusal::kOverloaded, "this coordinator is serving as many streams as it can",
+           retry_after / kSecond);
   } else {
     MOEHUB_PROBE("admission.not_serving");
     refuse(reader, Refusal::kUnavailable, condition_.health.reason);

@@ -253,8 +253,8 @@ Stream* StreamService::find_opened(const StreamId& id) {
   return found != streams_.end() && found->second.opened ? &found->second : nullptr;
 }
 
-void StreamService::refuse(Reader& reader, Refusal why, std::string message) {
-  transport_.send(reader.key.lane, Refused{reader.key.reader, why, std::move(message)});
+void StreamService::refuse(Reader& reader, Refusal why, std::string message, uint32_t retry_after_s) {
+  transport_.send(reader.key.lane, Refused{reader.key.reader, why, std::move(message), retry_after_s});
   remove(reader);
 }
 

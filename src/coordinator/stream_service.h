@@ -66,7 +66,7 @@ class StreamService final : public Actor, private RecordListener {
   Stream& watch(const StreamId& id);
   Stream* find_opened(const StreamId& id);
 
-  void refuse(Reader& reader, Refusal why, std::string message);
+  void refuse(Reader& reader, Refusal why, std::string message, uint32_t retry_after_s = 1);
   void leave_stream(Reader& reader);
   void remove(Reader& reader);
 

@@ -49,6 +49,14 @@ TEST(Admission, StartsUpToTheLimitQueuesAFewAndRefusesTheRest) {
   EXPECT_THAT(gate.started, ElementsAre(1, 2, 3));
 }
 
+TEST(Admission, KnowsHowLongItsOldestRequestHasWaited) {
+  Admission admission(0, 4, 0);
+  EXPECT_EQ(admission.longest_wait(kSecond), 0);
+  admission.enqueue(2, {.reader = 1}, kSecond);
+  admission.enqueue(1, {.reader = 2}, 3 * kSecond);
+  EXPECT_EQ(admission.longest_wait(5 * kSecond), 4 * kSecond);
+}
+
 TEST(Admission, AFloodingOwnerCannotShutOutAnother) {
   Gate gate(16, 4);
   gate.offer(1, 100);

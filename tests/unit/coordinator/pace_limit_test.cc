@@ -25,6 +25,20 @@ TEST(PaceLimit, StaysBetweenThePlannedAndTheMostStreams) {
   EXPECT_EQ(limit_at(100, {.max_running_streams = 16}), 16);
 }
 
+TEST(PaceLimit, RisesMoreSlowlyThanItFalls) {
+  const auto change_after = [](int last_rate) {
+    PaceLimit limit({.kept_tokens_per_s = 30}, 0);
+    for (int second = 1; second < 100; ++second) {
+      for (int token = 0; token < 18'000; ++token) limit.count_token();
+      limit.streams(second * kSecond);
+    }
+    for (int token = 0; token < last_rate; ++token) limit.count_token();
+    return static_cast<int>(limit.streams(100 * kSecond)) - 600;
+  };
+  EXPECT_NEAR(change_after(18'000 + 4800), 10, 1);
+  EXPECT_NEAR(change_after(18'000 - 4800), -40, 1);
+}
+
 TEST(PaceLimit, CanBeTurnedOff) { EXPECT_EQ(limit_at(100, {.kept_tokens_per_s = 0}), 2048); }
 
 }  // namespace
