@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "kernels/fixed_point.h"
 
@@ -50,8 +51,6 @@ SpanCache::SpanCache(const ModelConfig& config, uint32_t first_layer, uint32_t l
     const uint32_t slots = slots_for(config, layer, capacity);
     for (uint32_t head = 0; head < kv_heads_; ++head, next += slots * head_row_bytes_) {
       heads_.push_back({{next, slots, config.head_size}, !config.attends_to_all(layer)});
-      // Attention gives unwritten slots no weight, but still shifts by their exponents.
-      std::memset(heads_.back().cache.exponents(), 0, slots);
     }
     if (config.attends_to_all(layer)) full_heads_ += kv_heads_;
   }
@@ -95,6 +94,12 @@ bool SpanCache::import_rows(uint32_t from, uint32_t to, bool with_window_layers,
 }
 
 void SpanCache::place_imported() {
+  // Attention gives unwritten slots no weight, but still shifts by their exponents. They are not cleared
+  // sooner because a worker's death makes all its successors' caches at once, and touching those stalls the
+  // lane.
+  if (!std::exchange(exponents_cleared_, true)) {
+    for (const Head& head : heads_) std::memset(head.cache.exponents(), 0, head.cache.slots);
+  }
   if (unplaced_from_ == unplaced_to_) return;
   for (const Head& head : heads_) head.cache.prefetch_range(unplaced_from_, unplaced_from_);
   const uint8_t* row = unplaced_;

@@ -73,6 +73,7 @@ class SpanCache {
   size_t head_row_bytes_;
   size_t full_heads_ = 0;
   Pages memory_;
+  bool exponents_cleared_ = false;
   uint8_t* unplaced_ = nullptr;
   uint32_t unplaced_from_ = 0;
   uint32_t unplaced_to_ = 0;
