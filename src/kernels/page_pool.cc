@@ -32,30 +32,29 @@ auto first_fit(const auto& ranges, size_t bytes) {
 Pages PagePool::take(size_t bytes) {
   bytes = round_up(std::max<size_t>(bytes, 1), getpagesize());
   const std::lock_guard lock(mutex_);
-  if (first_fit(spare_, bytes) == spare_.end()) add_spare(bytes);
+  if (first_fit(spare_, bytes) == spare_.end()) spare_ += take_cold(bytes);
   const uintptr_t start = first_fit(spare_, bytes)->lower();
   spare_ -= range_of(start, bytes);
-  if (first_fit(spare_, kReserveBytes) == spare_.end() &&
-      boost::icl::length(spare_) + 2 * kReserveBytes <= most_spare_bytes_) {
-    add_spare(kReserveBytes);
-  }
+  is_low_ = first_fit(spare_, kReserveBytes) == spare_.end() &&
+            boost::icl::length(spare_) + 2 * kReserveBytes <= most_spare_bytes_;
+  if (is_low_) running_low_.notify_one();
   return {pointer_to(start), [this, start, bytes](uint8_t*) { give_back(start, bytes); }};
 }
 
 void PagePool::stay_ahead(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  while (spare_added_.wait(lock, stop, [this] { return !untouched_.empty(); })) {
-    const uintptr_t start = untouched_.begin()->lower();
-    const size_t bytes = std::min(boost::icl::length(*untouched_.begin()), kHugePage);
-    untouched_ -= range_of(start, bytes);
+  while (running_low_.wait(lock, stop, [this] { return is_low_; })) {
+    const Range range = take_cold(kReserveBytes);
     lock.unlock();
-    madvise(pointer_to(start), bytes, MADV_POPULATE_WRITE);  // changes no contents
+    for (uintptr_t page = range.lower(); page < range.upper(); page += getpagesize()) *pointer_to(page) = 0;
     lock.lock();
+    spare_ += range;
+    is_low_ = false;
   }
 }
 
 // Up to the end of a huge page, since touching a part of one brings in all of it.
-void PagePool::add_spare(size_t bytes) {
+PagePool::Range PagePool::take_cold(size_t bytes) {
   if (first_fit(cold_, bytes) == cold_.end()) {
     const size_t size = round_up(std::max(bytes, kLeastMapping), kHugePage);
     cold_ +=
@@ -65,9 +64,7 @@ void PagePool::add_spare(size_t bytes) {
   const Range warmed =
       Range::right_open(fit.lower(), std::min(fit.upper(), round_up(fit.lower() + bytes, kHugePage)));
   cold_ -= warmed;
-  spare_ += warmed;
-  untouched_ += warmed;
-  spare_added_.notify_one();
+  return warmed;
 }
 
 void PagePool::give_back(uintptr_t start, size_t bytes) {
@@ -80,7 +77,6 @@ void PagePool::give_back(uintptr_t start, size_t bytes) {
     });
     madvise(pointer_to(longest.lower()), boost::icl::length(longest), MADV_DONTNEED);
     spare_ -= longest;
-    untouched_ -= longest;
     cold_ += longest;
   }
 }

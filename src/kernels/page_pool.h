@@ -22,23 +22,23 @@ class PagePool {
 
   // Not zeroed. Any thread may take and free blocks.
   Pages take(size_t bytes);
-  // Brings memory in before its blocks are used, until stopped. A fresh huge page can take milliseconds.
+  // Brings memory in before take() needs it, until stopped. A fresh huge page can take milliseconds.
   void stay_ahead(const std::stop_token& stop);
 
  private:
   using Ranges = boost::icl::interval_set<uintptr_t>;
   using Range = Ranges::interval_type;
 
-  void add_spare(size_t bytes);
+  Range take_cold(size_t bytes);
   void give_back(uintptr_t start, size_t bytes);
 
   const size_t most_spare_bytes_;
   std::mutex mutex_;
-  std::condition_variable_any spare_added_;
+  std::condition_variable_any running_low_;
+  bool is_low_ = false;
   std::vector<Pages> mappings_;
-  Ranges untouched_;  // spare or taken, and perhaps not yet in memory
-  Ranges spare_;      // free, and counted as in memory
-  Ranges cold_;       // free, and only addresses
+  Ranges spare_;  // free, and still in memory
+  Ranges cold_;   // free, and only addresses
 };
 
 }  // namespace moehub
