@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kLeastMapping = 32 * kHugePage;
 
 // Several caches of a small model.
-constexpr size_t kReserveBytes = 2 * kHugePage;
+constexpr size_t kLeastReserve = 2 * kHugePage;
 
 auto range_of(uintptr_t start, size_t bytes) {
   return boost::icl::interval<uintptr_t>::right_open(start, start + bytes);
@@ -32,24 +32,31 @@ auto first_fit(const auto& ranges, size_t bytes) {
 Pages PagePool::take(size_t bytes) {
   bytes = round_up(std::max<size_t>(bytes, 1), getpagesize());
   const std::lock_guard lock(mutex_);
-  if (first_fit(spare_, bytes) == spare_.end()) spare_ += take_cold(bytes);
+  const size_t reserve = std::min(bytes + std::max(bytes, kLeastReserve), most_spare_bytes_ / 2);
+  if (bytes <= reserve && first_fit(spare_, reserve) == spare_.end() &&
+      boost::icl::length(spare_) + reserve + kHugePage <= most_spare_bytes_) {
+    wanted_bytes_ = reserve;
+    running_low_.notify_one();
+  }
+  if (first_fit(spare_, bytes) == spare_.end()) {
+    if (stays_ahead_) return allocate_lazy_pages(bytes);
+    spare_ += take_cold(bytes);
+  }
   const uintptr_t start = first_fit(spare_, bytes)->lower();
   spare_ -= range_of(start, bytes);
-  is_low_ = first_fit(spare_, kReserveBytes) == spare_.end() &&
-            boost::icl::length(spare_) + 2 * kReserveBytes <= most_spare_bytes_;
-  if (is_low_) running_low_.notify_one();
   return {pointer_to(start), [this, start, bytes](uint8_t*) { give_back(start, bytes); }};
 }
 
 void PagePool::stay_ahead(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  while (running_low_.wait(lock, stop, [this] { return is_low_; })) {
-    const Range range = take_cold(kReserveBytes);
+  stays_ahead_ = true;
+  while (running_low_.wait(lock, stop, [this] { return wanted_bytes_ > 0; })) {
+    const Range range = take_cold(wanted_bytes_);
     lock.unlock();
     for (uintptr_t page = range.lower(); page < range.upper(); page += getpagesize()) *pointer_to(page) = 0;
     lock.lock();
     spare_ += range;
-    is_low_ = false;
+    wanted_bytes_ = 0;
   }
 }
 

@@ -22,7 +22,8 @@ class PagePool {
 
   // Not zeroed. Any thread may take and free blocks.
   Pages take(size_t bytes);
-  // Brings memory in before take() needs it, until stopped. A fresh huge page can take milliseconds.
+  // Brings memory in before take() needs it, until stopped. A fresh huge page can take milliseconds,
+  // so a burst that outruns this gets small pages, which cost nothing until they are touched.
   void stay_ahead(const std::stop_token& stop);
 
  private:
@@ -35,7 +36,8 @@ class PagePool {
   const size_t most_spare_bytes_;
   std::mutex mutex_;
   std::condition_variable_any running_low_;
-  bool is_low_ = false;
+  bool stays_ahead_ = false;
+  size_t wanted_bytes_ = 0;  // of stay_ahead()
   std::vector<Pages> mappings_;
   Ranges spare_;  // free, and still in memory
   Ranges cold_;   // free, and only addresses

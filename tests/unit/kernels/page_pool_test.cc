@@ -21,7 +21,7 @@ struct Block {
 };
 
 TEST(PagePool, BlocksKeepTheirContentsWhileOthersComeAndGo) {
-  PagePool pool(6 * kHugePage);
+  PagePool pool(12 * kHugePage);
   const std::jthread ahead([&](const std::stop_token& stop) { pool.stay_ahead(stop); });
   std::mt19937 random(1);
   std::vector<Block> blocks(40);
