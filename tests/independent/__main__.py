@@ -36,6 +36,8 @@ TRIALS = {
         slack_s=10,
         patience_s=60,
     ),
+    # Room for about twenty caches, so that streams queue for it and all memory is used again and again.
+    "tight": Trial(f"{SMALL} --worker-memory 2MiB --set planned_streams=1"),
     "rolling": Trial(SMALL, opening=("calm", "rolling_restart")),
     "cold": Trial(SMALL, opening=("calm", "cold_restart")),
 }

@@ -18,6 +18,7 @@ FAULTS = (
     "one_coordinator",
     "no_majority",
     "no_layer",
+    "lost_caches",
     "lost_disk",
     "everything",
     "lonely_disk",
@@ -166,6 +167,10 @@ class Faults:
             [self.cluster.nodes[name] for name in sorted({h for p in parts for h in p["holders"]})]
         )
         await self.outage("no-experts", self.rng.uniform(1, 3.5), restorable)
+
+    async def lost_caches(self) -> None:
+        """Every worker restarts at once, so every stream must be computed again from its prompt."""
+        await self.strike(self.cluster.workers, "dead")
 
     async def long_outage(self) -> None:
         """Outlasts the stall timeout, so that readers are owed an error."""

@@ -137,9 +137,10 @@ async def running_cluster(first: Path, program: Path, folder: Path, options: lis
         )
         strangers_key = next(word for word in added.split() if word.startswith("mh-"))
         cluster = Cluster(json.loads(listing.read_text()), record, strangers_key, program)
+        first_version = subprocess.check_output([first, "--version"], text=True).split()[-1]
         for node in cluster.nodes.values():
             cleanup.callback(node.end)
-            if first != program:
+            if first_version == "0.1.0":
                 record.periods.append(node.first_life)
         yield cluster
         for node in cluster.nodes.values():

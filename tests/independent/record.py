@@ -33,7 +33,7 @@ class Period:
     must-serve               the docs promise service, to new requests and to `streams`
     tolerated                the docs promise that clients of the other coordinators get no error
     recall                   no worker runs, so whatever `streams` deliver comes from disks
-    earlier                  `node` still ran the release that is being upgraded from
+    earlier                  `node` still ran version 0.1.0, which takes no time from a key
     undrained                `moehub drain` failed for `node`
     crashed                  `node` exited unasked
     """
