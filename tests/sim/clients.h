@@ -26,6 +26,8 @@ class Clients {
   Micros last_news_at() const { return last_news_at_; }
   // Whether all that the audits still wait for may be a vote, which an absent coordinator can hold up.
   bool only_votes_are_awaited() const;
+  // The operator gives up the absent coordinators' disks.
+  void note_declared_loss();
   void send_admin_command(SimNode& coordinator, AdminAction action, const SimNode& subject);
   // Adds the violations in the history to the cluster's.
   void check();
@@ -44,6 +46,7 @@ class Clients {
     bool cancel_sent = false;
     bool audit_pending = false;
     bool miscomputed = false;
+    bool waited_for_a_lost_disk = false;
     bool may_be_forgotten = false;
     bool may_end_twice = false;
     uint32_t tokens_made = 0;

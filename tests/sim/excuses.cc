@@ -44,8 +44,14 @@ void Clients::note_reports(const Envelope& envelope) {
   }
 }
 
+// A stream that has already been read to its end owes nothing to those disks.
+void Clients::note_declared_loss() {
+  for (auto& [id, user] : users_) user.waited_for_a_lost_disk |= user.audit_pending;
+}
+
 bool Clients::is_excused(const User& user, Rule rule) const {
-  const bool may_have_two_versions = user.miscomputed && cluster_.disk_was_lost;
+  const bool may_have_two_versions =
+      user.miscomputed && (cluster_.disk_was_damaged || user.waited_for_a_lost_disk);
   switch (rule) {
     case Rule::kReference:
       return user.miscomputed;

@@ -244,7 +244,7 @@ bool Faults::replace_disk(SimNode& node, std::map<std::string, Bytes> contents) 
   if (!wiped) MOEHUB_PROBE("fault.rolled_back_disk");
   cluster_.note("{} {}", wiped ? "wipe" : "roll back", node.name);
   cluster_.disk_rolled_back |= !wiped;
-  cluster_.disk_was_lost = node.disk_damaged = true;
+  cluster_.disk_was_damaged = node.disk_damaged = true;
   const auto cannot_notice = [&](const SimNode* peer) {
     if (peer == &node) return false;
     return wiped ? peer->disk_new

@@ -63,7 +63,7 @@ class Simulation {
         });
     if (!all_up && (!all_intact || clients_.only_votes_are_awaited())) {
       MOEHUB_PROBE("sim.operator_declared_a_loss");
-      cluster_.disk_was_lost = true;
+      clients_.note_declared_loss();
       if (await_audits(AdminAction::kDeclareLost)) return;
     }
     cluster_.note_holdings();
