@@ -22,6 +22,10 @@ auto range_of(uintptr_t start, size_t bytes) {
 // NOLINTNEXTLINE(performance-no-int-to-ptr): the sets order addresses as numbers
 uint8_t* pointer_to(uintptr_t address) { return reinterpret_cast<uint8_t*>(address); }
 
+void advise(const auto& range, int advice) {
+  madvise(pointer_to(range.lower()), boost::icl::length(range), advice);
+}
+
 auto first_fit(const auto& ranges, size_t bytes) {
   return std::find_if(ranges.begin(), ranges.end(),
                       [&](const auto& range) { return boost::icl::length(range) >= bytes; });
@@ -71,6 +75,7 @@ PagePool::Range PagePool::take_cold(size_t bytes) {
   const Range warmed =
       Range::right_open(fit.lower(), std::min(fit.upper(), round_up(fit.lower() + bytes, kHugePage)));
   cold_ -= warmed;
+  advise(warmed, MADV_HUGEPAGE);
   return warmed;
 }
 
@@ -82,7 +87,9 @@ void PagePool::give_back(uintptr_t start, size_t bytes) {
     const Range longest = *std::max_element(spare_.begin(), spare_.end(), [](const Range& a, const Range& b) {
       return boost::icl::length(a) < boost::icl::length(b);
     });
-    madvise(pointer_to(longest.lower()), boost::icl::length(longest), MADV_DONTNEED);
+    // Or the kernel would in time fill the hole again, to make a huge page of its neighbours.
+    advise(longest, MADV_NOHUGEPAGE);
+    advise(longest, MADV_DONTNEED);
     spare_ -= longest;
     cold_ += longest;
   }

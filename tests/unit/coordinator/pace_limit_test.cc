@@ -8,7 +8,7 @@ namespace {
 uint32_t limit_at(int tokens_per_s, const Settings& settings = {}) {
   PaceLimit limit(settings, 0);
   uint32_t streams = 0;
-  for (Micros now = kSecond; now < 60 * kSecond; now += kSecond) {
+  for (Micros now = kSecond; now < 120 * kSecond; now += kSecond) {
     for (int token = 0; token < tokens_per_s; ++token) limit.count_token();
     streams = limit.streams(now);
   }

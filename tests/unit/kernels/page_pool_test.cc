@@ -50,6 +50,12 @@ TEST(PagePool, AFewScatteredBlocksDoNotHoldOnToTheRest) {
   for (size_t i = 0; i < blocks.size(); ++i) {
     if (i % 8 != 0) freed.push_back(std::exchange(blocks[i], nullptr).get());
   }
+  // MADV_COLLAPSE: at once, what the kernel would do in the background.
+  constexpr int kCollapse = 25;
+  for (const Pages& block : blocks) {
+    if (block)
+      madvise(block.get() - reinterpret_cast<uintptr_t>(block.get()) % kHugePage, kHugePage, kCollapse);
+  }
   std::vector<unsigned char> flags(kBlockBytes / getpagesize());
   for (uint8_t* start : freed) {
     ASSERT_EQ(mincore(start, kBlockBytes, flags.data()), 0);
