@@ -43,7 +43,7 @@ were queued gave the best first tokens (p99 199 ms) and cost 15% of the rate.
 | Mirror rows come from the batch, not gathered again from the cache | 2% of a lane | yes |
 | The hub samples all waiting rows with one reading of the head | Too small to see in the rate | yes |
 | Cache rows fetched as non-temporal | 2.5% in the kernel benchmark on 28 cores; on one core it had shown nothing | yes |
-| Caches in huge pages | 5% to 10% of a decoding row in the kernel benchmark | no: it needs an allocator that gives memory back |
+| Caches in huge pages | 5% to 10% of a decoding row in the kernel benchmark | [later](cache-memory.md) |
 | Mirror rows and standbys' steps wait up to 1.5 ms to share a write (5afa01f) | System time fell by half a core, but 49,300, 52,100 and 46,600 against 54,200, 54,900 and 54,900 | no |
 | A worker's two threads as a pipeline, each with half of its layers (64730af) | 45,400 to 50,100 in seven settings, against 53,800 | no |
 | Routes that keep to one replica in every span (109c4dc) | 74,100 and 74,700 against 77,400 and 78,300; 59,800 if streams may not move | no |
@@ -64,7 +64,12 @@ about 40 ms and no lower, so that 1,600 streams still fit.
 answer, and with three times too many users the cluster saw nothing but first requests for minutes: 54,600 tokens/s, where
 steady visitors got 79,000. The excess users now begin with ordinary requests.
 
+Three more pairs gave 95%, 89% and 87% of the peak, and p99 gaps of 43, 43 and 39 ms. Every refusal said `Retry-After: 1`, so
+a run had 40,000 of them, each read and tokenized, and the limit followed each good quarter of a second up, letting in dozens of
+prompts at once. `Retry-After` is now the time that the queue has waited, which left 5,000 refusals, and the limit rises four times
+more slowly than it falls. The two were not measured apart.
+
 ## What is left
 
-Three runs against the peer gave 11.5, 8.6 and 8.8 times, so 10 is not held. Lanes are 95% busy, 60% of it in kernels that wait for memory. The rest is spread thinly over sockets, encryption and
+At that point three runs against the peer gave 11.5, 8.6 and 8.8 times; [huge pages](cache-memory.md) came next. Lanes are 95% busy, 60% of it in kernels that wait for memory. The rest is spread thinly over sockets, encryption and
 bookkeeping, with no function above 3%.

@@ -29,6 +29,25 @@ milliseconds. It now spins for 100 us and then sleeps.
 The six-thread design reads 9 MB a token instead of 15, and was expected to win. Six unpinned threads spent too much of a
 750 us layer waiting for each other. It also works only where workers share a machine's cores, which real ones do not.
 
+## One primary a span
+
+A worker that runs one short span has fewer weights to keep in its cache, and with a single primary for each span the streams bunch
+into convoys, whose size a cap on the batch sets (e13e6a2). Without a cluster, 15 pairs of threads decoded 21,700 tokens/s with
+4 layers each, against 17,100 with 12, and five groups of six threads with batches of 80 decoded 24,300. In the cluster, with the
+full-length load and one run each:
+
+| Spans, threads, most rows in a batch | Total tokens/s |
+|---|---|
+| 5 on three replicas, 2, 256: the default | 10,800 and 8,000 |
+| 15, 2, 256 or 20 | 6,600 and 6,100 |
+| 12, 2, 57 or 26 | 8,000 and 6,800 |
+| 7, 4, 64 | 9,100 |
+| The default, waiting up to 2 ms for 24 rows | 8,700 |
+
+Convoys did form. But a token waits for its whole batch in every layer, two threads take about 0.5 ms a row, and 17,500 tokens/s allows
+23 ms a token. So large batches need six to nine threads each, which means three to five workers with all the cores, and a round trip between two
+of these cores takes 600 ns. Spreading a layer's experts over workers instead costs 14 of the 23 ms in round trips.
+
 ## Why it stops short
 
 With no cluster at all, 28 copies of the kernel benchmark (one run, beside some other work) took 1,800 us for a decoding row in batches of 24, and 550 us
