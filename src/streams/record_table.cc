@@ -297,7 +297,11 @@ void RecordTable::note_summary(Seat from, const RecordSummary& summary) {
 void RecordTable::note_vanished(const RecordSummary& summary) {
   // The peer's clock may be ahead, but far from its expiry a copy can only be missing from a damaged disk.
   if (!summary.ended_wall || !has_expired(*summary.ended_wall - max_clock_skew_)) return;
-  if (ended_.find(summary.id) != nullptr) return;
+  const EndedIndex::Item* known = ended_.find(summary.id);
+  // A key that was sent again after its first stream expired has a second ending.
+  if (known != nullptr &&
+      !(known->entry.tombstone && expiry_of(known->entry.ended_wall) <= *summary.ended_wall))
+    return;
   Record* record = find(summary.id);
   if (record != nullptr && !record->dropped) {
     if (record->ended() || record->origin.request.created_wall >= expiry_of(*summary.ended_wall)) return;
@@ -308,6 +312,7 @@ void RecordTable::note_vanished(const RecordSummary& summary) {
   // missed the ending could run the stream again.
   if (group_.current()) return;
   MOEHUB_PROBE("records.tombstone_inherited");
+  if (known != nullptr) ended_.erase(summary.id);
   store_tombstone(summary.id, {*summary.ended_wall, *summary.ended_wall + longest_deadline_, summary.length});
 }
 
