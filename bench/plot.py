@@ -66,12 +66,12 @@ def plot_scaling(figure: Figure, runs: Runs) -> None:
 
 
 def plot_machines(figure: Figure, runs: Runs) -> None:
-    """Each label is KIND:MACHINES:SERVING_CORES. Dotted lines are in proportion to the cores."""
+    """Each label is [KIND:]MACHINES:SERVING_CORES. Dotted lines are in proportion to the cores."""
     total_axes, core_axes = figure.subplots(1, 2)
     kinds = defaultdict(list)
     for label, run in runs:
-        kind, size, count = label.split(":")
-        kinds[kind].append((int(size), int(count), run["tokens_per_second"]))
+        *named, size, count = label.split(":")
+        kinds[":".join(named) or "one run"].append((int(size), int(count), run["tokens_per_second"]))
     for kind, points in kinds.items():
         machines, cores, rates = zip(*sorted(points), strict=True)
         smallest = machines.count(machines[0])
