@@ -67,7 +67,8 @@ steady visitors got 79,000. The excess users now begin with ordinary requests.
 Three more pairs gave 95%, 89% and 87% of the peak, and p99 gaps of 43, 43 and 39 ms. Every refusal said `Retry-After: 1`, so
 a run had 40,000 of them, each read and tokenized, and the limit followed each good quarter of a second up, letting in dozens of
 prompts at once. `Retry-After` is now the time that the queue has waited, which left 5,000 refusals, and the limit rises four times
-more slowly than it falls. The two were not measured apart.
+more slowly than it falls. The two were not measured apart. Five pairs then gave 101%, 95%, 126%, 85% and 88%, with p99 gaps of 30 to 38 ms.
+In the last three, streams had 48 to 60 tokens/s where 43 are kept, so the limit had probably not finished rising.
 
 ## What is left
 
