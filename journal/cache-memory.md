@@ -21,6 +21,10 @@ Figures are total tokens/s on 32 virtual AMD EPYC cores with AVX-512, as means o
 
 The gain is about 8% here. On a machine with AVX2 only there was none (0.99 times), since its lanes wait for arithmetic.
 
+The finished pool has a price. In three last pairs of 6 s on fresh clusters it made 1.02 to 1.09 times the tokens, but its p99 gap
+was 9.5 to 10.3 ms against 8.6 to 9.1, and its p99 first token 242 to 283 ms against 200 to 225. The guess is the thread that touches
+fresh memory, which works until kept prefixes have filled their share; that was not tested.
+
 ## What went wrong
 
 Fresh memory is dear in a virtual machine. Without the thread, clearing huge pages took 4% of a lane, in stalls long enough
