@@ -70,7 +70,7 @@ void StreamService::admit_waiting() {
     if (!stream.opened && !stream.creating) {
       stream.creating = true;
       stream.owner = reader.owner;
-      stream.prompt_positions = std::min<size_t>(request->generation.prompt.size(), kPositionsInFlight);
+      stream.prompt_positions = std::min<size_t>(request->generation.prompt.size(), kPromptRowsInAPass);
       driving_.hold_slot(stream, true);
       request->created_wall = replica_.wall();
       request->deadline_wall = request->created_wall + options_.settings.deadline;

@@ -90,7 +90,7 @@ class SpanRunner final : public Actor {
  private:
   bool is_well_formed(const Step& step) const {
     return step.route.size() == context_.layout.spans.size() && step.span < step.route.size() &&
-           step.count > 0 && step.count <= kPositionsInFlight &&
+           step.count > 0 && step.count <= kPromptRowsInAPass &&
            uint64_t{step.position} + step.count <= step.capacity &&
            step.hidden.size() == step.count * hidden_bytes(context_.config);
   }
@@ -173,13 +173,13 @@ class SpanRunner final : public Actor {
       if (!decoding && !remote_experts_ && (!decoding_passes_.front().is_idle() || queue_.next_span(true)))
         return false;
       if (decoding) queue_.take(*span, true, kMostHeavyRows, pass.steps);
-      queue_.take(*span, false, kPositionsInFlight, pass.steps);
+      queue_.take(*span, false, kPromptRowsInAPass, pass.steps);
     } else if (decoding) {
       const uint32_t rows =
           std::clamp<uint32_t>(queue_.decoding_count() / 2, kUsualDecodingRows, kMostDecodingRows);
       queue_.take(*span, true, remote_experts_ ? kMostDecodingRows : rows, pass.steps);
     } else {
-      queue_.take(*span, false, kPositionsInFlight, pass.steps);
+      queue_.take(*span, false, kPromptRowsInAPass, pass.steps);
     }
     pass.begin(holdings_.parts[*span].weights, now);
     return true;

@@ -112,7 +112,7 @@ uint32_t StepQueue::take_from(const CachePtr& cache, uint32_t most_rows, std::ve
     settle(*cache, stamp);
     next = cache->next_step();
   } while (next && next->step.position == end &&
-           end + next->step.count - from <= std::min(most_rows, kPositionsInFlight));
+           end + next->step.count - from <= std::min(most_rows, kPromptRowsInAPass));
   range.make_way_for(end);
   return end - from;
 }

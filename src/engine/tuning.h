@@ -9,9 +9,12 @@
 
 namespace moehub {
 
-// The most positions of one stream that are on their way at once. A resend steps back by this much, and a
-// mirror may lag by a piece more, which together must fit in the rings' slack.
-constexpr uint32_t kPositionsInFlight = 128;
+// The most positions of prompts that one pass takes, and so the longest turn that a prompt gets.
+constexpr uint32_t kPromptRowsInAPass = 128;
+// The most positions of one stream that are on their way at once: two passes, so that two spans can work on
+// it together. A resend steps back by this much, and a mirror may lag by a piece more, which together must
+// fit in the rings' slack.
+constexpr uint32_t kPositionsInFlight = 2 * kPromptRowsInAPass;
 
 // The engine's sizes and waits that depend on the model.
 struct Tuning {
