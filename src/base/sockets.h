@@ -11,6 +11,15 @@ inline void set_socket_option(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof value);
 }
 
+// TCP_RTO_MIN_US, which Linux has since 6.15 and Debian 12's headers lack.
+constexpr int kLeastResendWaitOption = 45;
+
+// Small messages leave at once, and a lost one is sent again after 20 ms instead of TCP's usual 200.
+inline void tune_for_latency(int socket) {
+  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(socket, IPPROTO_TCP, kLeastResendWaitOption, 20'000);
+}
+
 struct IdleProbes {
   int after_s = 0;
   int every_s = 0;

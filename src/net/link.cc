@@ -28,7 +28,7 @@ Micros arrival_of(msghdr& message) {
 Link::Link(Descriptor socket, const TlsContext& tls, TlsSession::Role role, bool timed)
     : socket_(std::move(socket)), role_(role), tls_(tls, role, outgoing_) {
   fcntl(fd(), F_SETFL, O_NONBLOCK);
-  set_socket_option(fd(), IPPROTO_TCP, TCP_NODELAY, 1);
+  tune_for_latency(fd());
   set_socket_option(fd(), IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
   probe_while_idle(fd(), {.after_s = 10, .every_s = 2});
   if (timed) set_socket_option(fd(), SOL_SOCKET, SO_TIMESTAMPNS, 1);

@@ -103,7 +103,7 @@ class TcpListener final : public Listener {
 
   // The kernel times a stalled reader for us, so that no timer is touched for each token.
   void tune(int socket) const {
-    set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+    tune_for_latency(socket);
     set_socket_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytes);
     set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT,
                       static_cast<int>(site_->limits.write_timeout / kMillisecond));

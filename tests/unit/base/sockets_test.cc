@@ -38,19 +38,29 @@ TEST(Sockets, ProbesFindAPeerThatHasForgottenTheConnection) {
   EXPECT_EQ(errno, ECONNRESET);
 }
 
+int option_of(const Descriptor& socket, int level, int name) {
+  int value = 0;
+  socklen_t size = sizeof value;
+  getsockopt(socket.get(), level, name, &value, &size);
+  return value;
+}
+
+TEST(Sockets, TheKernelTakesTheShortWaitBeforeAResend) {
+  const Descriptor unconnected(socket(AF_INET, SOCK_STREAM, 0));
+  tune_for_latency(unconnected.get());
+  EXPECT_EQ(option_of(unconnected, IPPROTO_TCP, TCP_NODELAY), 1);
+  const int wait_us = option_of(unconnected, IPPROTO_TCP, kLeastResendWaitOption);
+  if (wait_us == 0) GTEST_SKIP() << "needs Linux 6.15";
+  EXPECT_EQ(wait_us, 20'000);
+}
+
 TEST(Sockets, TheKernelTakesTheLongestPatienceThatWeAskFor) {
   const Descriptor unconnected(socket(AF_INET, SOCK_STREAM, 0));
   probe_while_idle(unconnected.get(), {.after_s = 3, .every_s = 2, .most_unanswered = 127});
-  const auto option = [&](int level, int name) {
-    int value = 0;
-    socklen_t size = sizeof value;
-    getsockopt(unconnected.get(), level, name, &value, &size);
-    return value;
-  };
-  EXPECT_EQ(option(SOL_SOCKET, SO_KEEPALIVE), 1);
-  EXPECT_EQ(option(IPPROTO_TCP, TCP_KEEPIDLE), 3);
-  EXPECT_EQ(option(IPPROTO_TCP, TCP_KEEPINTVL), 2);
-  EXPECT_EQ(option(IPPROTO_TCP, TCP_KEEPCNT), 127);
+  EXPECT_EQ(option_of(unconnected, SOL_SOCKET, SO_KEEPALIVE), 1);
+  EXPECT_EQ(option_of(unconnected, IPPROTO_TCP, TCP_KEEPIDLE), 3);
+  EXPECT_EQ(option_of(unconnected, IPPROTO_TCP, TCP_KEEPINTVL), 2);
+  EXPECT_EQ(option_of(unconnected, IPPROTO_TCP, TCP_KEEPCNT), 127);
 }
 
 }  // namespace
