@@ -21,21 +21,19 @@ class PaceLimit {
     if (now - counting_since_ >= kPeriod) {
       const int64_t rate = tokens_ * kSecond / (now - counting_since_);
       // Slow to rise: a good moment would let in a crowd whose prompts then hold up everyone.
-      tokens_per_s_ += (rate - tokens_per_s_) / (rate > tokens_per_s_ && is_past_planned() ? 16 : 4);
+      const bool rises_past_planned = rate > tokens_per_s_ && streams_at_pace() > settings_.planned_streams;
+      tokens_per_s_ += (rate - tokens_per_s_) / (rises_past_planned ? 16 : 4);
       tokens_ = 0;
       counting_since_ = now;
     }
-    const int64_t at_pace = tokens_per_s_ / settings_.kept_tokens_per_s;
-    return std::min<int64_t>(std::max<int64_t>(at_pace, settings_.planned_streams),
+    return std::min<int64_t>(std::max<int64_t>(streams_at_pace(), settings_.planned_streams),
                              settings_.max_running_streams);
   }
 
  private:
   static constexpr Micros kPeriod = 250 * kMillisecond;
 
-  bool is_past_planned() const {
-    return tokens_per_s_ / settings_.kept_tokens_per_s > settings_.planned_streams;
-  }
+  int64_t streams_at_pace() const { return tokens_per_s_ / settings_.kept_tokens_per_s; }
 
   Settings settings_;
   Micros counting_since_;
