@@ -110,6 +110,7 @@ void Hub::start(StartStream& start) {
   stream.capacity = stream.prompt_length + generation.max_tokens;
   stream.saved = start.tokens.size();
   stream.may_have_rows = !start.fresh;
+  stream.started_at = context_.clock.now();
   // The last prompt token is always computed, since the first token is drawn from it.
   extend_prefix_keys(stream.owner, std::span(stream.tokens).first(stream.prompt_length - 1),
                      stream.prefix_keys);
@@ -156,7 +157,8 @@ void Hub::send_steps(HubStream& stream, Micros now) {
   while (stream.sent < stream.tokens.size() && stream.made() < stream.saved + kRunAhead) {
     const uint32_t count = std::min<uint32_t>(tuning_.piece_rows - stream.sent % tuning_.piece_rows,
                                               stream.tokens.size() - stream.sent);
-    if (stream.sent + count - stream.confirmed > kPositionsInFlight) break;
+    const uint32_t end = stream.sent + count;
+    if (end - stream.confirmed > tuning_.positions_in_flight(end, now - stream.started_at)) break;
     ++stream.stamp.serial;
     step_.id = stream.id;
     step_.stamp = stream.stamp;
@@ -172,7 +174,7 @@ void Hub::send_steps(HubStream& stream, Micros now) {
       head_.embed(stream.tokens[stream.sent + row], &step_.hidden[row * size]);
     detours_.divert(step_, step_.hub, now);
     send_step(context_.transport, step_);
-    stream.sent += count;
+    stream.sent = end;
   }
   stream.since = now;
   await_steps(stream, now);

@@ -35,6 +35,7 @@ struct HubStream {
   std::vector<PrefixKey> prefix_keys;
   uint32_t shared_prefix = 0;  // the length that other prompts have too
   bool may_have_rows = false;
+  Micros started_at = 0;
 
   Phase phase = Phase::kWaiting;
   Micros since = 0;  // the last progress in this phase

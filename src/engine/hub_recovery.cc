@@ -119,7 +119,7 @@ void Hub::decide(HubStream& stream, Micros now) {
   const uint32_t latest = stream.tokens.size() - 1;
   const std::optional<StartPoint> start =
       find_start_point(stream.offers, context_.layout.spans.size(), afresh ? 0 : latest);
-  const bool is_far_back = !start || latest - start->position > kPositionsInFlight;
+  const bool is_far_back = !start || latest - start->position > kPromptRowsInAPass;
 
   const bool might_do_better = !start || (is_far_back && stream.may_have_rows);
   if (might_do_better && !stream.unanswered.empty() && now - stream.since < 10 * tuning_.patience_us) return;

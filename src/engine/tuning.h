@@ -9,12 +9,9 @@
 
 namespace moehub {
 
-// The most positions of prompts that one pass takes, and so the longest turn that a prompt gets.
+// The most positions of prompts that one pass takes, and so the longest turn that a prompt gets. A resend
+// steps back by this much, and a mirror may lag by a piece more, which together must fit in the rings' slack.
 constexpr uint32_t kPromptRowsInAPass = 128;
-// The most positions of one stream that are on their way at once: two passes, so that two spans can work on
-// it together. A resend steps back by this much, and a mirror may lag by a piece more, which together must
-// fit in the rings' slack.
-constexpr uint32_t kPositionsInFlight = 2 * kPromptRowsInAPass;
 
 // The engine's sizes and waits that depend on the model.
 struct Tuning {
@@ -29,6 +26,14 @@ struct Tuning {
     patience_us = std::clamp(bytes_per_token / kSlowestBytesPerMicro, 200 * kMillisecond, 5 * kSecond);
     constexpr int64_t kOneCoreBytesPerMicro = 10'000;
     least_silence_us = expert_bytes * config.experts / kOneCoreBytesPerMicro;
+  }
+
+  // How many positions before `end` may be on their way. With two passes, two spans work on a prompt at once.
+  // But the rings may not reach back so far, and a failure then starts the prompt again, so that is only done
+  // while little would be lost.
+  uint32_t positions_in_flight(uint32_t end, Micros stream_age) const {
+    const bool cheap_to_repeat = end <= 2048 && stream_age < kSecond && !large_experts;
+    return cheap_to_repeat ? 2 * kPromptRowsInAPass : kPromptRowsInAPass;
   }
 
   // Rows gain from sharing a batch.

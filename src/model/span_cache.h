@@ -13,7 +13,7 @@
 namespace moehub {
 
 // Rows that a window layer keeps beyond its window, so that a step may go back this far.
-constexpr uint32_t kRingSlack = 320;
+constexpr uint32_t kRingSlack = 192;
 
 // Where all of this process's caches are.
 PagePool& cache_pool();

@@ -19,7 +19,7 @@ ModelConfig micro_model() {
           .kv_heads = 1,
           .head_size = 16,
           .vocabulary = 64,
-          .context_limit = 640,
+          .context_limit = 512,
           .window = 16,
           .full_attention_period = 2};
 }
@@ -43,11 +43,11 @@ Workload::Workload() : source_(micro_model()) {
     add({}, dice.between(1, 40), dice.between(longest / 2, longest));
   }
 
-  constexpr uint32_t kLongPrompt = 428;
+  constexpr uint32_t kLongPrompt = 300;
   MOEHUB_CHECK(kLongPrompt > model().window + kRingSlack);
   add({}, kLongPrompt, 90);
   const Sample first = samples_.back();
-  for (const int shared : {128, 130, 256, 270, 384, 398}) {
+  for (const int shared : {128, 130, 256, 270}) {
     add({first.generation.prompt.begin(), first.generation.prompt.begin() + shared}, dice.between(1, 70), 30);
   }
   std::vector<Token> conversation = first.generation.prompt;

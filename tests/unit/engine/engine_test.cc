@@ -110,9 +110,9 @@ TEST(Engine, TheOlderOfTwoDriversGivesWay) {
 
 TEST(Engine, ADriverFarBehindTheCachesReplays) {
   EngineCluster cluster(EngineCluster::spans_layout(), 4, 2);
-  cluster.start(cluster.random_generation(300, 528));
-  ASSERT_TRUE(cluster.run_to_token(478));
-  cluster.take_over(428);
+  cluster.start(cluster.random_generation(300, 400));
+  ASSERT_TRUE(cluster.run_to_token(350));
+  cluster.take_over(300);
   cluster.expect_reference_answers(EngineCluster::kOtherHub);
   EXPECT_EQ(cluster.control(EngineCluster::kOtherHub).report.replays, 1);
 }
