@@ -49,8 +49,9 @@ TEST(Sockets, TheKernelTakesTheShortWaitBeforeAResend) {
   const Descriptor unconnected(socket(AF_INET, SOCK_STREAM, 0));
   tune_for_latency(unconnected.get());
   EXPECT_EQ(option_of(unconnected, IPPROTO_TCP, TCP_NODELAY), 1);
+  errno = 0;
   const int wait_us = option_of(unconnected, IPPROTO_TCP, kLeastResendWaitOption);
-  if (wait_us == 0) GTEST_SKIP() << "needs Linux 6.15";
+  if (errno == ENOPROTOOPT) GTEST_SKIP() << "needs Linux 6.15";
   EXPECT_EQ(wait_us, 20'000);
 }
 
