@@ -22,8 +22,10 @@ Figures are total tokens/s on 32 virtual AMD EPYC cores with AVX-512, as means o
 The gain is about 8% here. On a machine with AVX2 only there was none (0.99 times), since its lanes wait for arithmetic.
 
 The finished pool has a price. In three last pairs of 6 s on fresh clusters it made 1.02 to 1.09 times the tokens, but its p99 gap
-was 9.5 to 10.3 ms against 8.6 to 9.1, and its p99 first token 242 to 283 ms against 200 to 225. The guess is the thread that touches
-fresh memory, which works until kept prefixes have filled their share; that was not tested.
+was 9.5 to 10.3 ms against 8.6 to 9.1, and its p99 first token 242 to 283 ms against 200 to 225. The guess was the thread that touches
+fresh memory. It was wrong: at idle priority, or with kept prefixes capped so that the thread had little to do, the p99 gap was 12.4
+and 12.2 ms against 12.5, and 11.6 to 11.8 without the pool. Seven later pairs gave 122,900 tokens/s against 109,100, for a p99 gap of
+7.3 ms against 6.9. The pool stayed, and [first tokens](first-tokens.md) were won back elsewhere.
 
 ## What went wrong
 

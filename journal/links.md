@@ -65,7 +65,7 @@ address for its peer, which loses packets in silence and in one direction; a mis
 
 After a cut of 8 s, a coordinator saw all 13 lost workers again within 0.2 s, and its readers had tokens after 0.3 s. Cut
 from its peers as well, it served again after 0.9 s. That fits a dial that is always under way and repeats its SYN after a
-second. `docs/guarantees.md` has every cut. No real network has been tried.
+second. `docs/guarantees.md` has every cut.
 
 The links were not the weak point. When workers lose each other but not the coordinators, every roster stays whole, and a
 hub keeps choosing routes that cross the cut. It learns of workers that fail, and has no notion of a pair that does.

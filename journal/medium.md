@@ -54,3 +54,7 @@ With no cluster at all, 28 copies of the kernel benchmark (one run, beside some 
 for a prompt row. That is 13,500 tokens/s, at about 230 GB/s, which is all that the machine's memory gives. Four times the peer
 is 11,000 to 17,500, depending on the hour. With the full-length prompts and answers the cluster made 8,060 against the peer's 4,370. It keeps 19 of its cores in arithmetic. The way on is fewer bytes a
 token, and a batch cannot be larger than the streams divided by the workers that are busy.
+
+On a quiet host the cluster made 12,200 to 15,000 and the peer 5,330. At 14,000, a token read about 17 MB of weights and 3.7 MB of cache,
+which is 290 GB/s. Batches of 57 would read 10 MB of weights, so even with no wait anywhere that bandwidth would give 21,000 tokens/s: four
+times the peer, with nothing to spare.

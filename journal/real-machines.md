@@ -111,3 +111,29 @@ its own majority, and every replay must give the same events.
 
 None was built. A version 7 UUID carries its own time, which is the same for every attempt, so such a key now gives a real
 `created`. Other keys still give 0.
+
+## A pause of 212 ms
+
+On 16 machines of 4 cores, 10 of 65 worker changes had a pause of over 100 ms nearby, the worst 517 ms. So had quiet stretches, about as
+often. In one pause of 212 ms a step had timed out after two workers stalled, and the first guess was a refused step that nobody sent
+again. Five hundred simulated seeds of brief stalls, with and without restarts, produced no timeout.
+
+The number was the clue: TCP waits at least 200 ms before it resends. One machine's loopback, dropping one packet in 1,000, showed the same pause:
+
+| Least wait before a resend | Longest pause in two runs of 8 s |
+|---|---|
+| 200 ms everywhere | 213 and 214 ms |
+| 20 ms on links | 210 and 211 ms |
+| 20 ms on the API's connections | 90 and 44 ms |
+| 20 ms on links and 50 on the API | 63 and 67 ms |
+| 20 ms on both (ecc18a2) | 32 and 33 ms |
+
+Links were the suspects, but hedging covers most of their losses; nothing covers a reader's connection. The fear with 20 ms was a client's
+delayed acknowledgement, which takes 40. Without loss, at most 6 segments in 100,000 were resent.
+
+The next set of machines was a third slower with the new build, and resent far more. Both builds then took turns on one set and made 105 and
+107 tokens/s a stream, so it was the machines. With 0.1% loss there, the longest pause was 216 ms against 56.
+
+Four of 50 worker changes still passed 100 ms, by up to 39. Each came 2 to 6 s after a worker had exited, while its machine's network stood
+still. A plain program that frees 2 GiB does the same to those machines, for about 100 ms every 2.1 s, probably as they report free pages to
+their host. Three of the four were on a machine that also ran a coordinator, whose readers no standby can help.
