@@ -68,7 +68,8 @@ Three more pairs gave 95%, 89% and 87% of the peak, and p99 gaps of 43, 43 and 3
 a run had 40,000 of them, each read and tokenized, and the limit followed each good quarter of a second up, letting in dozens of
 prompts at once. `Retry-After` is now the time that the queue has waited, which left 5,000 refusals, and the limit rises four times
 more slowly than it falls. The two were not measured apart. Five pairs then gave 101%, 95%, 126%, 85% and 88%, with p99 gaps of 30 to 38 ms.
-In the last three, streams had 48 to 60 tokens/s where 43 are kept, so the limit had probably not finished rising.
+In the last three, streams had 48 to 60 tokens/s where 43 are kept, so the limit had probably not finished rising. A run of 45 s bore that out:
+it began at 74,000 tokens/s, passed the peak run's 83,000 after 6 s and then stayed near 88,000.
 
 ## What is left
 
