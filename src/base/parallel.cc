@@ -1,5 +1,6 @@
 #include "base/parallel.h"
 
+#include <pthread.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -34,6 +35,13 @@ Result<> run_on_cores(std::span<const unsigned> cores) {
       sched_setaffinity(0, sizeof set, &set) == 0 && sched_getaffinity(0, sizeof set, &set) == 0;
   if (confined && std::ranges::all_of(cores, [&](unsigned core) { return CPU_ISSET(core, &set); })) return {};
   return fail(fmt::format("this process may not run on cores {}", fmt::join(cores, ",")));
+}
+
+void pin_thread(std::thread::native_handle_type thread, unsigned core) {
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  CPU_SET(core, &set);
+  pthread_setaffinity_np(thread, sizeof set, &set);
 }
 
 void become_background_thread(int niceness) {

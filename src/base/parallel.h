@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <functional>
 #include <span>
+#include <thread>
 #include <vector>
 
 #include "base/result.h"
@@ -14,6 +15,8 @@ std::vector<unsigned> process_cores();
 inline unsigned available_cores() { return process_cores().size(); }
 // Confines this thread, and those that it starts from now on.
 Result<> run_on_cores(std::span<const unsigned> cores);
+// Confines another thread to a core that run_on_cores() accepts.
+void pin_thread(std::thread::native_handle_type thread, unsigned core);
 
 // Makes this thread, and those that it starts, give way to the lanes. It runs on the process's cores even if
 // a lane with a core of its own started it.

@@ -11,13 +11,13 @@ namespace moehub {
 
 class ThreadPool;
 
-// A second thread, which runs one task at a time beside a lane and then has the lane polled.
+// A second thread, which runs tasks in turn beside a lane and has the lane polled after each.
 class SideThread {
  public:
   virtual ~SideThread() = default;
-  // Only while it is not busy.
   virtual void start(std::function<void()> task) = 0;
-  virtual bool is_busy() const = 0;
+  // Tasks that are running or waiting.
+  virtual size_t unfinished() const = 0;
 };
 
 // What the engine's actors on one lane share. All of it outlives them.
@@ -29,6 +29,8 @@ struct EngineContext {
   ThreadPool* pool = nullptr;
   uint64_t seed = 0;  // differs between lanes and between boots
   SideThread* side_thread = nullptr;
+  // The holder of a span with the lowest address runs all its streams, and the next mirrors them.
+  bool one_busy_copy = false;
 };
 
 }  // namespace moehub

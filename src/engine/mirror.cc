@@ -9,7 +9,7 @@ namespace {
 // About 30 us of copying and encrypting: small beside a batch.
 constexpr uint32_t kChunkBytes = 32 * 1024;
 constexpr size_t kChunksInFlight = 4;
-constexpr Micros kQuietUs = 400;
+const Micros kQuietUs = 400;
 
 // False if the rows would leave a gap, or overwrite ring slots that a batch under way has still to read.
 bool import(const MirrorRows& rows, StreamCache& cache) {

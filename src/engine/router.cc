@@ -62,7 +62,10 @@ void Router::on_roster(const Roster& roster) {
 }
 
 void Router::on_link_down(Address runner, Micros now) {
-  if (by_address_.contains(runner)) by_address_[runner].down_until = now + 5 * patience_us_;
+  if (!by_address_.contains(runner)) return;
+  by_address_[runner].down_until = now + 5 * patience_us_;
+  // Its streams leave now, and must come back.
+  if (context_.one_busy_copy) by_address_[runner].joined_at = now;
 }
 
 void Router::heard_from(Address runner) {
@@ -97,6 +100,7 @@ bool Router::is_staying(Address runner, PartId span, Micros now) const {
 }
 
 bool Router::is_slow(const Runner& runner, PartId span, Micros now) const {
+  if (context_.one_busy_copy) return false;
   return std::ranges::any_of(staying_[span], [&](const Candidate& candidate) {
     const Runner& other = by_address_.at(candidate.address);
     return other.primaries > 0 && cost(runner, now) > 2 * cost(other, now) + 5 * kNegligibleUs;
@@ -114,7 +118,8 @@ Address Router::best(PartId span, const std::vector<Candidate>& candidates, Addr
     const uint64_t streams = primary ? runner.standbys : runner.primaries;
     const uint64_t load = (streams * 1024 + random_() % 1024) * 100 / std::max(runner.holder.speed, 1U);
     const std::tuple full_rank(shares_machine, address != context_.transport.self(), rank,
-                               !is_staying(address, span, now), is_slow(runner, span, now), load);
+                               !is_staying(address, span, now), is_slow(runner, span, now),
+ context_.one_busy_copy ? address.node() : load);
     if (!best || full_rank < best_rank) std::tie(best, best_rank) = std::tie(address, full_rank);
   }
   return best;
@@ -161,6 +166,7 @@ bool Router::should_swap(const Hop& hop, PartId span, Micros now) {
   if (is_gone(hop.primary, span, now)) return true;
   if (!is_staying(hop.standby, span, now)) return false;
   if (!is_staying(hop.primary, span, now) || hop.standby == context_.transport.self()) return true;
+  if (context_.one_busy_copy) return hop.standby.node() < hop.primary.node();
   Runner& primary = by_address_.at(hop.primary);
   Runner& standby = by_address_.at(hop.standby);
   if (hop.primary == context_.transport.self() || now < primary.next_move_at) return false;
@@ -186,7 +192,9 @@ Address Router::newcomer_for(const Hop& hop, PartId span, Micros now) {
     Runner& runner = by_address_.at(address);
     if (now > runner.joined_at + kNewcomerPatiences * patience_us_ || now < runner.next_standby_at) continue;
     const Runner& standby = by_address_.at(hop.standby);
-    if ((copies(runner) + 4) * 3 * standby.holder.speed >= copies(standby) * 2 * runner.holder.speed ||
+    const bool is_short = context_.one_busy_copy ? address.node() < std::min(hop.primary.node(), hop.standby.node()) :
+      (copies(runner) + 4) * 3 * standby.holder.speed < copies(standby) * 2 * runner.holder.speed;
+    if (!is_short ||
         runner.holder.machine == by_address_.at(hop.primary).holder.machine || is_gone(address, span, now)) {
       continue;
     }

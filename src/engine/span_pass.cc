@@ -29,36 +29,36 @@ bool SpanPass::advance(Dispatcher& dispatcher) {
 }
 
 bool SpanPass::run_layers(Dispatcher& dispatcher, Micros slice_end) {
-  const bool experts_are_here = !weights_->experts.empty();
-  for (;;) {
+  do {
     const LayerWeights& layer = weights_->layers[layer_index_];
-    switch (stage_) {
-      case Stage::kAttend:
-        batch_.attend_and_route(layer);
-        stage_ = Stage::kSharedExpert;
-        if (experts_are_here) {
-          batch_.add_experts(weights_->experts[layer_index_]);
-          break;
-        }
-        // Returning lets the rows leave, so that the shared expert is computed while they travel.
-        dispatcher.dispatch(batch_, rows(), layer.layer(), calls_open_);
-        return false;
-      case Stage::kSharedExpert:
-        batch_.add_shared_expert(layer);
-        stage_ = Stage::kCombine;
-        break;
-      case Stage::kCombine:
-        if (calls_open_ > 0) return false;
-        batch_.finish_layer();
-        stage_ = Stage::kAttend;
-        if (++layer_index_ == weights_->layers.size()) {
-          collect_hidden();
-          return true;
-        }
-        if (context_.clock.now() >= slice_end) return false;
-        break;
+    if (!weights_->experts.empty()) {
+      batch_.run_layer(layer, weights_->experts[layer_index_]);
+    } else if (!advance_with_remote_experts(layer, dispatcher)) {
+      return false;
     }
+    if (++layer_index_ == weights_->layers.size()) {
+      collect_hidden();
+      return true;
+    }
+  } while (context_.clock.now() < slice_end);
+  return false;
+}
+
+// True once the layer is done.
+bool SpanPass::advance_with_remote_experts(const LayerWeights& layer, Dispatcher& dispatcher) {
+  if (stage_ == Stage::kAttend) {
+    batch_.attend_and_route(layer);
+    stage_ = Stage::kSharedExpert;
+    // Returning lets the rows leave, so that the shared expert is computed while they travel.
+    dispatcher.dispatch(batch_, rows(), layer.layer(), calls_open_);
+    return false;
   }
+  if (stage_ == Stage::kSharedExpert) batch_.add_shared_expert(layer);
+  stage_ = Stage::kCombine;
+  if (calls_open_ > 0) return false;
+  batch_.finish_layer();
+  stage_ = Stage::kAttend;
+  return true;
 }
 
 void SpanPass::collect_hidden() {

@@ -37,6 +37,7 @@ class SpanPass {
   enum class Stage : uint8_t { kAttend, kSharedExpert, kCombine };
 
   bool run_layers(Dispatcher& dispatcher, Micros slice_end);
+  bool advance_with_remote_experts(const LayerWeights& layer, Dispatcher& dispatcher);
   void collect_hidden();
 
   EngineContext context_;

@@ -24,6 +24,8 @@ constexpr size_t kRemotePiecePasses = 6;
 constexpr int kTurnsToRegroup = 2;
 // Past this the lane takes pieces too, so that prompts get on when the side thread is short of its core.
 constexpr Micros kLongestWaitForSideThread = 4 * kMillisecond;
+// One that has finished, one that runs and one that waits.
+constexpr size_t kSidePasses = 3;
 
 class SpanRunner final : public Actor {
  public:
@@ -35,14 +37,14 @@ class SpanRunner final : public Actor {
         caches_(context, holdings),
         queue_(context),
         mirror_(context),
-        standby_(tuning_, [this](const CachePtr& cache) { queue_.consider(cache, context_.clock.now()); }),
+        standby_(context, [this](const CachePtr& cache) { queue_.consider(cache, context_.clock.now()); }),
         dispatcher_(context),
-        side_thread_(remote_experts_ || tuning_.heavy ? nullptr : context.side_thread),
-        side_pass_(context) {
+        side_thread_(remote_experts_ || (tuning_.heavy && !context.one_busy_copy) ? nullptr : context.side_thread) {
     // Each further pass would read the same large experts again, which costs more than the round trips.
     const bool overlap = remote_experts_ && !tuning_.large_experts;
     for (size_t i = 0; i < (overlap ? kRemoteDecodingPasses : 1); ++i) decoding_passes_.emplace_back(context);
     for (size_t i = 0; i < (overlap ? kRemotePiecePasses : 1); ++i) piece_passes_.emplace_back(context);
+    for (size_t i = 0; i < kSidePasses; ++i) side_passes_.emplace_back(context);
   }
 
   void on_message(const Envelope& envelope) override {
@@ -72,7 +74,7 @@ class SpanRunner final : public Actor {
     const Micros next = std::min({standby_.poll(now), dispatcher_.poll(now), queue_.refuse_stuck(now),
                                   mirror_.poll(now), caches_.sweep(now)});
     regrouping_turns_ = std::max(regrouping_turns_ - 1, 0);
-    if (side_thread_ && !side_thread_->is_busy() && tend_side_pass(now)) return 0;
+    if (side_thread_ && (context_.one_busy_copy ? feed_side_thread(now) : share_with_side_thread(now))) return 0;
     // Decoding and pieces take turns, so neither a long prompt nor a crowd of streams starves the other.
     for (const bool decoding : {!last_was_decoding_, last_was_decoding_}) {
       if (SpanPass* pass = next_pass(decoding, now)) {
@@ -83,8 +85,8 @@ class SpanRunner final : public Actor {
         return 0;
       }
     }
-    if (!side_pass_.is_idle()) return std::min(next, mirror_.show_life(now));
-    return regrouping_turns_ > 0 ? 0 : next;
+    if (!aside_.empty()) return std::min(next, mirror_.show_life(now));
+    return regrouping_turns_ > 0 ? 0 : std::min(next, gather_until_);
   }
 
  private:
@@ -129,29 +131,69 @@ class SpanRunner final : public Actor {
     standby_.heard_from(from, now);
   }
 
-  // True if a pass has finished, and so there is something to send.
-  bool tend_side_pass(Micros now) {
-    const bool finished = !side_pass_.is_idle();
-    if (finished) {
-      for (auto& [cache, waiting] : side_pass_.steps) cache->running_aside = false;
-      finish(side_pass_, now);
-    }
+  // The side thread takes the pieces, and decoding when the lane is behind. True if a pass has finished, and so
+  // there is something to send.
+  bool share_with_side_thread(Micros now) {
+    if (side_thread_->unfinished() > 0) return false;
+    const bool finished = finish_aside(aside_.size(), now);
     const bool lane_is_behind = queue_.decoding_count() > kUsualDecodingRows;
     // Pieces go first, but only every other turn when running streams are far behind.
     const bool decoding_first = side_ran_pieces_ && queue_.decoding_count() > 3 * kUsualDecodingRows;
-    side_ran_pieces_ = !decoding_first && begin(side_pass_, false, now);
-    if (side_ran_pieces_ || (lane_is_behind && begin(side_pass_, true, now))) {
-      for (auto& [cache, waiting] : side_pass_.steps) cache->running_aside = true;
-      side_thread_->start([this] {
-        while (!side_pass_.advance(dispatcher_)) {
-        }
-      });
-    }
+    side_ran_pieces_ = !decoding_first && start_aside(false, now);
+    if (!side_ran_pieces_ && lane_is_behind) start_aside(true, now);
     return finished;
+  }
+
+  // The side thread takes everything, so that its pool never waits for messages. A full convoy is given to it
+  // ahead of time. True if a pass has finished.
+  bool feed_side_thread(Micros now) {
+    if (forwarded_) { SpanPass* p = std::exchange(forwarded_, nullptr); 
+      for (auto& [cache, waiting] : p->steps) cache->running_aside = false;
+      record_all(*p, now); return true; }
+    const size_t unfinished = side_thread_->unfinished();
+    const size_t finished = aside_.size() - unfinished;
+    const std::optional<PartId> span = queue_.next_span(true);
+    const bool convoy_is_full = span && queue_.decoding_count() * 100 >= convoy_rows(*span) * 100;
+    const std::optional<PartId> any = span ? span : queue_.next_span(false);
+    gather_until_ = kNever;
+    if (any && unfinished == 0 && !convoy_is_full) {
+      const Micros left = Micros{convoy_rows(*any) - 1} * (span ? 10 : 40) - queue_.wait(span.has_value(), now);
+      if (left > 0 && (!span || queue_.decoding_count() * 100 < convoy_rows(*span) * 80)) gather_until_ = now + left;
+    }
+    if (gather_until_ == kNever && (unfinished == 0 || (unfinished == 1 && convoy_is_full))) start_aside(span.has_value(), now);
+    if (1 && finished) { forwarded_ = aside_.front(); aside_.pop_front(); forward_all(*forwarded_, now); return true; }
+    return finish_aside(finished, now);
+  }
+
+  // Streams go round in one convoy for each span and one on the way. Larger ones would leave spans idle.
+  uint32_t convoy_rows(PartId span) const {
+    const uint32_t share = holdings_.parts[span].streams * 10 / (context_.layout.spans.size() * 10 + 10) + 1;
+    return std::min(share, kMostHeavyRows);
+  }
+
+  bool start_aside(bool decoding, Micros now) {
+    SpanPass& pass = *std::ranges::find_if(side_passes_, &SpanPass::is_idle);
+    if (!begin(pass, decoding, now)) return false;
+    for (auto& [cache, waiting] : pass.steps) cache->running_aside = true;
+    aside_.push_back(&pass);
+    side_thread_->start([this, &pass] {
+      while (!pass.advance(dispatcher_)) {
+      }
+    });
+    return true;
+  }
+
+  bool finish_aside(size_t count, Micros now) {
+    for (size_t i = 0; i < count; ++i, aside_.pop_front()) {
+      for (auto& [cache, waiting] : aside_.front()->steps) cache->running_aside = false;
+      finish(*aside_.front(), now);
+    }
+    return count > 0;
   }
 
   // The pass of this kind that has been under way longest and can go on, or else a new one.
   SpanPass* next_pass(bool decoding, Micros now) {
+    if (side_thread_ && context_.one_busy_copy) return nullptr;
     SpanPass* oldest = nullptr;
     SpanPass* idle = nullptr;
     for (SpanPass& pass : decoding ? decoding_passes_ : piece_passes_) {
@@ -159,7 +201,7 @@ class SpanRunner final : public Actor {
       if (pass.can_advance() && (!oldest || pass.began() < oldest->began())) oldest = &pass;
     }
     if (oldest) return oldest;
-    if (side_thread_ && !decoding && queue_.piece_wait(now) < kLongestWaitForSideThread) return nullptr;
+    if (side_thread_ && !decoding && queue_.wait(false, now) < kLongestWaitForSideThread) return nullptr;
     return idle && begin(*idle, decoding, now) ? idle : nullptr;
   }
 
@@ -168,7 +210,10 @@ class SpanRunner final : public Actor {
     const std::optional<PartId> span = queue_.next_span(decoding);
     // The sweep retires the caches of a span that has gone.
     if (!span || !holdings_.holds(*span)) return false;
-    if (tuning_.heavy) {
+    if (context_.one_busy_copy) {
+      if (decoding) queue_.take(*span, true, convoy_rows(*span), pass.steps);
+      queue_.take(*span, false, kPromptRowsInAPass, pass.steps, 32);
+    } else if (tuning_.heavy) {
       // One pass over the weights serves both kinds.
       if (!decoding && !remote_experts_ && (!decoding_passes_.front().is_idle() || queue_.next_span(true)))
         return false;
@@ -195,7 +240,9 @@ class SpanRunner final : public Actor {
     if (decoding && context_.layout.kind == LayoutKind::kPerLayer) regrouping_turns_ = kTurnsToRegroup;
   }
 
-  void finish(SpanPass& pass, Micros now) {
+  void finish(SpanPass& pass, Micros now) { forward_all(pass, now); record_all(pass, now); }
+  SpanPass* forwarded_ = nullptr;
+  void forward_all(SpanPass& pass, Micros now) {
     Holdings::Part& part = holdings_.parts[pass.steps.front().cache->span];
     part.rows += pass.rows();
     part.busy_us += pass.busy_us();
@@ -204,6 +251,8 @@ class SpanRunner final : public Actor {
     for (auto& [cache, waiting] : pass.steps) {
       if (!cache->retired) forward(*cache, waiting, pass.began(), now);
     }
+  }
+  void record_all(SpanPass& pass, Micros now) {
     for (size_t row = 0; auto& [cache, waiting] : pass.steps) {
       record(cache, waiting.step, pass.cache_rows(row), now);
       row += waiting.step.count;
@@ -224,7 +273,7 @@ class SpanRunner final : public Actor {
     Hop& hop = step.route[cache.span];
     hop.queue_us = began - waiting.arrived;
     hop.compute_us = now - began;
-    if (step.decoding) standby_.note_own_step(now - waiting.arrived);
+    if (step.decoding) standby_.note_step(now - waiting.arrived);
     hop.hedged = hop.primary != context_.transport.self();
     hop.mirrored = Mirror::is_current(cache, other_runner(hop), *cache.running_from);
     if (++step.span < step.route.size()) return send_step(context_.transport, step);
@@ -255,13 +304,15 @@ class SpanRunner final : public Actor {
   Mirror mirror_;
   Standby standby_;
   Dispatcher dispatcher_;
-  SideThread* side_thread_;  // takes the pieces, and decoding when the lane is behind
-  SpanPass side_pass_;
+  SideThread* side_thread_;
+  std::deque<SpanPass> side_passes_;
+  std::deque<SpanPass*> aside_;  // given to the side thread, oldest first
   bool side_ran_pieces_ = false;
   std::deque<SpanPass> decoding_passes_;
   std::deque<SpanPass> piece_passes_;
   bool last_was_decoding_ = false;
   int regrouping_turns_ = 0;
+  Micros gather_until_ = kNever;
   StepDone done_;
 };
 

@@ -20,7 +20,12 @@ void Standby::hold(const CachePtr& cache, const Step& step, Micros now) {
 
 void Standby::heard_from(Address primary, Micros now) {
   const auto found = primaries_.find(primary);
-  if (found != primaries_.end()) found->second.silence.heard(now, found->second.owes());
+  if (found == primaries_.end()) return;
+  // With no steps of our own to go by, a busy primary's queue would look like lost steps.
+  const std::deque<Held>& steps = found->second.decoding;
+  if (one_busy_copy_ && !steps.empty() && !steps.front().cache->waiting_with(steps.front().stamp))
+    note_step(now - steps.front().since);
+  found->second.silence.heard(now, found->second.owes());
 }
 
 Micros Standby::poll(Micros now) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "engine/context.h"
 #include "engine/silence.h"
 #include "engine/stream_cache.h"
 #include "engine/tuning.h"
@@ -14,14 +15,14 @@ namespace moehub {
 // that it is alive; when those stop, the steps become ours, with no word from the hub.
 class Standby {
  public:
-  Standby(const Tuning& tuning, std::function<void(const CachePtr&)> on_taken_over)
-      : tuning_(tuning), on_taken_over_(std::move(on_taken_over)) {}
+  Standby(const EngineContext& context, std::function<void(const CachePtr&)> on_taken_over)
+      : tuning_(context.config), one_busy_copy_(context.one_busy_copy), on_taken_over_(std::move(on_taken_over)) {}
 
   void hold(const CachePtr& cache, const Step& step, Micros now);
   // Call after the steps that the message settles have left their cache.
   void heard_from(Address primary, Micros now);
-  // How long one of our own decoding steps took here, queueing included.
-  void note_own_step(Micros took) { usual_step_us_ += (took - usual_step_us_) / 64; }
+  // How long a decoding step took, queueing included.
+  void note_step(Micros took) { usual_step_us_ += (took - usual_step_us_) / 64; }
   Micros poll(Micros now);
 
  private:
@@ -42,6 +43,7 @@ class Standby {
   void take_over_oldest(std::deque<Held>& steps);
 
   Tuning tuning_;
+  bool one_busy_copy_;
   std::function<void(const CachePtr&)> on_taken_over_;
   std::map<Address, Primary> primaries_;
   HedgeBudget budget_;

@@ -34,10 +34,12 @@ class StepQueue {
   size_t decoding_count() const { return decoding_.size(); }
   // The span of the step that has waited longest.
   std::optional<PartId> next_span(bool decoding);
-  // How long the piece that is next in turn has been here, or 0.
-  Micros piece_wait(Micros now);
+  // How long the step that is next in turn has been here, or 0.
+  Micros wait(bool decoding, Micros now);
   // Moves steps of up to `most_rows` rows to `out`, and marks their caches as running. Returns the rows.
-  uint32_t take(PartId span, bool decoding, uint32_t most_rows, std::vector<Taken>& out);
+  // A stream's first step is taken whatever its size.
+  uint32_t take(PartId span, bool decoding, uint32_t most_rows, std::vector<Taken>& out,
+                uint32_t most_rows_each = UINT32_MAX);
 
   // Refuses steps whose earlier rows have not come. Returns when to be called again.
   Micros refuse_stuck(Micros now);

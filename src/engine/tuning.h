@@ -20,7 +20,7 @@ struct Tuning {
     const int64_t bytes_per_token = expert_bytes * (config.experts_per_token + 1) * config.layers;
     heavy = is_heavy(config);
     large_experts = has_large_experts(config);
-    piece_rows = heavy ? 64 : 32;
+    piece_rows = heavy ? 32 : 32;
     constexpr int64_t kSlowestBytesPerMicro = 125;
     // The upper bound lets a lost step be sent again well before its reader is told of a stall.
     patience_us = std::clamp(bytes_per_token / kSlowestBytesPerMicro, 200 * kMillisecond, 5 * kSecond);

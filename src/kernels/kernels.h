@@ -59,6 +59,8 @@ struct Kernels {
   // `experts` may be any number; `logits` is padded to a multiple of kTile.
   void (*route)(const int32_t* logits, uint32_t experts, std::span<Choice> choices);
   void (*add_weighted)(const int32_t* values, int32_t weight, uint32_t count, int32_t* total);
+  // The partial of these values alone.
+  void (*store_weighted)(const int32_t* values, int32_t weight, uint32_t count, uint8_t* partial);
   void (*store_partial)(const int32_t* total, uint32_t count, uint8_t* partial);
   void (*add_partial)(const uint8_t* partial, uint32_t count, int32_t* total);
 

@@ -2,24 +2,31 @@
 
 #include <chrono>
 
+#include "base/parallel.h"
+
 namespace moehub {
 namespace {
 
-constexpr auto kAwakeTime = std::chrono::microseconds(100);
+#define kAwakeTime std::chrono::microseconds(100)
+
+thread_local size_t this_seat = 0;
+
+}  // namespace
 
 // Spins without yielding: on a busy machine a yield gives the core away for milliseconds.
-template <typename Value>
-void await_change(const std::atomic<Value>& value, Value old) {
+void await_change(const std::atomic<uint32_t>& value, uint32_t old) {
   const auto sleep_at = std::chrono::steady_clock::now() + kAwakeTime;
   while (value == old && std::chrono::steady_clock::now() < sleep_at) {
   }
   value.wait(old);
 }
 
-}  // namespace
+void await_zero(const std::atomic<uint32_t>& count) {
+  for (uint32_t left = count; left > 0; left = count) await_change(count, left);
+}
 
 ThreadPool::ThreadPool(size_t threads) {
-  for (size_t i = 1; i < threads; ++i) helpers_.emplace_back([this] { help(); });
+  for (size_t seat = 1; seat < threads; ++seat) helpers_.emplace_back([this, seat] { help(seat); });
 }
 
 ThreadPool::~ThreadPool() {
@@ -29,22 +36,29 @@ ThreadPool::~ThreadPool() {
   for (std::thread& helper : helpers_) helper.join();
 }
 
+size_t ThreadPool::seat() { return this_seat; }
+
+void ThreadPool::pin_helpers(std::span<const unsigned> cores) {
+  for (size_t i = 0; i < helpers_.size(); ++i) pin_thread(helpers_[i].native_handle(), cores[i]);
+}
+
 void ThreadPool::run(size_t count, const std::function<void(size_t)>& task) {
   if (in_use_.exchange(true)) {
     for (size_t index = 0; index < count; ++index) task(index);
     return;
   }
   task_ = &task;
-  unfinished_ = static_cast<int32_t>(count);
-  unclaimed_ = static_cast<int32_t>(count);
+  unfinished_ = count;
+  claims_ = uint64_t{count} << 32;
   ++round_;
   round_.notify_all();
   work();
-  for (int32_t left = unfinished_; left > 0; left = unfinished_) await_change(unfinished_, left);
+  await_zero(unfinished_);
   in_use_ = false;
 }
 
-void ThreadPool::help() {
+void ThreadPool::help(size_t seat) {
+  this_seat = seat;
   for (uint32_t round = round_; !stopping_; round = round_) {
     work();
     await_change(round_, round);
@@ -53,12 +67,12 @@ void ThreadPool::help() {
 
 // A claimed task keeps its round open, so `task_` is that round's.
 void ThreadPool::work() {
-  for (int32_t left = unclaimed_; left > 0;) {
-    if (!unclaimed_.compare_exchange_weak(left, left - 1)) continue;
-    (*task_)(left - 1);
-    if (--unfinished_ == 0) unfinished_.notify_one();
-    left = unclaimed_;
+  uint32_t done = 0;
+  for (uint64_t claim = claims_++; static_cast<uint32_t>(claim) < claim >> 32; claim = claims_++) {
+    (*task_)(static_cast<uint32_t>(claim));
+    ++done;
   }
+  if (done > 0 && (unfinished_ -= done) == 0) unfinished_.notify_one();
 }
 
 }  // namespace moehub

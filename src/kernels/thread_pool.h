@@ -4,8 +4,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <span>
 #include <thread>
 #include <vector>
+
+#include "kernels/layouts.h"
 
 namespace moehub {
 
@@ -18,20 +21,30 @@ class ThreadPool {
   ~ThreadPool();
 
   size_t threads() const { return helpers_.size() + 1; }
-  // Calls task(0) to task(count - 1) in any order, and returns when all have returned.
+  // Of the calling thread: from 1 for a helper, else 0.
+  static size_t seat();
+  // One core for each.
+  void pin_helpers(std::span<const unsigned> cores);
+  // Calls task(0) to task(count - 1), and returns when all have returned. They start in that order, so a task
+  // may wait for an earlier one.
   void run(size_t count, const std::function<void(size_t)>& task);
 
  private:
-  void help();
+  void help(size_t seat);
   void work();
 
-  std::atomic<bool> in_use_ = false;
-  const std::function<void(size_t)>* task_ = nullptr;
-  std::atomic<int32_t> unclaimed_ = 0;
-  std::atomic<int32_t> unfinished_ = 0;
-  std::atomic<uint32_t> round_ = 0;
-  std::atomic<bool> stopping_ = false;
+  // In separate lines, so that threads which wait do not slow down those that work.
+  alignas(kCacheLine) std::atomic<bool> in_use_ = false;
   std::vector<std::thread> helpers_;
+  alignas(kCacheLine) std::atomic<uint64_t> claims_ = 0;  // the round's tasks, then in the low half the next
+  const std::function<void(size_t)>* task_ = nullptr;
+  alignas(kCacheLine) std::atomic<uint32_t> unfinished_ = 0;
+  alignas(kCacheLine) std::atomic<uint32_t> round_ = 0;
+  std::atomic<bool> stopping_ = false;
 };
+
+// These wait as the pool's threads do. Whoever makes the awaited change must notify.
+void await_change(const std::atomic<uint32_t>& value, uint32_t old);
+void await_zero(const std::atomic<uint32_t>& count);
 
 }  // namespace moehub

@@ -15,7 +15,8 @@
 
 namespace moehub {
 
-// Rows of any streams on their way through layers. After add_rows(), for each layer in turn:
+// Rows of any streams on their way through layers. After add_rows(), for each layer in turn, either
+// run_layer() or:
 //   attend_and_route();
 //   in any order add_shared_expert(), and each row's chosen experts exactly once, by add_experts() or
 //   add_partial();
@@ -33,6 +34,9 @@ class Batch {
   // rows in one batch lie within kRingSlack positions. After this only attend_and_route() touches the cache.
   void add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, const uint8_t* hidden);
   size_t rows() const { return places_.size(); }
+
+  // `experts` are all of the layer's.
+  void run_layer(const LayerWeights& weights, const ExpertWeights& experts);
 
   // Writes each row's key and value to its cache, attends, and chooses its experts.
   void attend_and_route(const LayerWeights& weights);
@@ -60,24 +64,35 @@ class Batch {
     uint32_t position = 0;
     uint32_t run_length = 0;  // of its add_rows()
     size_t export_at = 0;     // where its first head's row is in exports_
+    bool alone = false;       // no other row of the batch has its cache
     Rotation query_rotation;
     Rotation key_rotation;
   };
 
-  struct Scratch;
-  struct RowRun;
+  // Rows [first, end), and the pool that may share their products.
+  struct RowRun {
+    size_t first = 0;
+    size_t end = 0;
+    ThreadPool* pool = nullptr;
 
-  void share_rows(const auto& work);
-  // One attention for each KV head and row, so that the rows of a prompt meet the same head in turn.
-  void plan_attention(uint32_t layer, Scratch& scratch) const;
-  void project(const LayerWeights& weights, RowRun run, Scratch& scratch);
-  void route(const LayerWeights& weights, RowRun run, Scratch& scratch);
+    size_t size() const { return end - first; }
+  };
+
+  void share_rows(const LayerWeights& weights);
+  Attention attention_of(uint32_t layer, size_t row, uint32_t kv_head) const;
+  // `qkv` is that of the run's first row.
+  void project(const LayerWeights& weights, RowRun run, int32_t* qkv);
+  void attend(const LayerWeights& weights, RowRun run, const int32_t* qkv) const;
+  void route(const LayerWeights& weights, RowRun run);
+  void run_dense(const LayerWeights& weights, RowRun run);
+  void compact(size_t first, size_t end);
 
   ModelConfig config_;
   ThreadPool* pool_;
   size_t dense_bytes_;
   Rope rope_;
   std::vector<Place> places_;
+  std::vector<const SpanCache*> caches_;  // by row, and quicker to search than the places
   Bytes exports_;
   Rows<uint8_t> hidden_;
   Rows<int32_t> residuals_;

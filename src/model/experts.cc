@@ -13,6 +13,7 @@ namespace {
 // One row's visit to one expert.
 struct Visit {
   uint32_t row;
+  uint32_t rank;  // among the row's visits
   int32_t weight;
 };
 
@@ -21,6 +22,13 @@ struct Group {
   Expert expert;
   uint32_t first;
   uint32_t count;
+};
+
+// Groups that one thread starts with, and that others help with when theirs are done. A thread so meets much the
+// same experts in every batch, and seldom waits for another's claim.
+struct alignas(kCacheLine) Share {
+  std::atomic<uint32_t> next = 0;
+  uint32_t end = 0;
 };
 
 // Shared by all of a thread's batches, so that it stays in the processor's cache.
@@ -32,7 +40,9 @@ struct ExpertScratch {
   std::vector<Product> products;
   Rows<int32_t> outputs;
   QuantizedRows activations;
-  std::vector<Rows<int32_t>> totals;  // of each thread but the first
+  std::vector<Share> shares;
+  std::vector<uint32_t> visit_counts;  // by row
+  Rows<uint8_t> partials;              // by row, then rank
 };
 
 ExpertScratch& thread_scratch() {
@@ -67,103 +77,136 @@ void run_in_stages(ExpertScratch& scratch, const ExpertRows& rows) {
 }
 
 // One expert after another, so that all of its arithmetic overlaps with fetching the next. `claim` gives the
-// indexes of this thread's groups.
-void run_in_turn(const ExpertScratch& plan, const auto& claim, Rows<int32_t>& totals) {
+// indexes of this thread's groups, and `deliver` takes each visit's output.
+void run_in_turn(const ExpertScratch& plan, auto claim, const auto& deliver) {
   const Kernels& kernel = kernels();
   Rows<int32_t>& outputs = thread_scratch().outputs;
   QuantizedRows& activations = thread_scratch().activations;
-  for (size_t index = claim(), after = 0; index < plan.groups.size(); index = after) {
-    after = claim();
+  for (size_t index = claim(), after = claim(); index < plan.groups.size();) {
     const auto& [expert, first, count] = plan.groups[index];
-    const Expert& next = plan.groups[after < plan.groups.size() ? after : index].expert;
+    const Group& next_group = plan.groups[after < plan.groups.size() ? after : index];
+    const Expert& next = next_group.expert;
+    if (true) for (size_t i = 0; i < std::min(next_group.count, 6U); ++i) {
+      const QuantizedRow& in = plan.inputs[next_group.first + i];
+      __builtin_prefetch(in.blocks);
+      __builtin_prefetch(&plan.visits[next_group.first + i]);
+      for (size_t o = 0; o < expert.gate_up.inputs + 48; o += 64) __builtin_prefetch(in.values + o);
+    }
     outputs.reshape(count, std::max(expert.gate_up.outputs, expert.down.outputs));
     activations.reshape(count, expert.down.inputs);
+    const bool small = expert.down.bytes() < kPrefetchBytes;
     kernel.multiply({expert.gate_up, &plan.inputs[first], count, outputs[0], outputs.width()},
-                    next.gate_up.data);
+                    small ? next.gate_up.data : expert.down.data);
     for (size_t i = 0; i < count; ++i) kernel.swiglu(outputs[i], expert.down.inputs, activations[i]);
-    kernel.multiply({expert.down, activations.data(), count, outputs[0], outputs.width()}, next.down.data);
-    for (size_t i = 0; i < count; ++i) {
-      const Visit& visit = plan.visits[first + i];
-      kernel.add_weighted(outputs[i], visit.weight, expert.down.outputs, totals[visit.row]);
-    }
+    kernel.multiply({expert.down, activations.data(), count, outputs[0], outputs.width()},
+                    small ? next.down.data : next.gate_up.data);
+    index = std::exchange(after, claim());
+    for (size_t i = 0; i < count; ++i) deliver(plan.visits[first + i], outputs[i]);
   }
 }
 
-// Each thread takes whole experts and keeps its own totals, so there is one round and nothing runs alone.
+// Threads take whole experts and leave each output in a place of its own. Then they take rows and add those up.
 void run_side_by_side(ExpertScratch& scratch, const ExpertRows& rows) {
+  const Kernels& kernel = kernels();
   const size_t width = rows.totals.width();
-  scratch.totals.resize(rows.pool->threads() - 1);
-  std::atomic<size_t> next = 0;
-  rows.pool->run(rows.pool->threads(), [&](size_t task) {
-    const bool adds_directly = task == scratch.totals.size();
-    Rows<int32_t>& totals = adds_directly ? rows.totals : scratch.totals[task];
-    if (!adds_directly) {
-      totals.reshape(rows.count, width);
-      std::fill_n(totals[0], rows.count * width, 0);
-    }
-    run_in_turn(scratch, [&] { return next++; }, totals);
-  });
-  for (const Rows<int32_t>& totals : scratch.totals)
-    kernels().add_weighted(totals[0], 1 << kWeightBits, rows.count * width, rows.totals[0]);
-}
-
-void run_groups(ExpertScratch& scratch, const ExpertRows& rows) {
-  const size_t count = scratch.visits.size();
-  if (count == 0) return;
-  const PackedMatrix& down = scratch.groups[0].expert.down;
-  scratch.inputs.resize(count);
-  for (size_t i = 0; i < count; ++i) scratch.inputs[i] = rows.inputs[scratch.visits[i].row];
-  // Fewer would leave threads waiting for the last expert.
-  constexpr size_t kLeastGroupsPerThread = 6;
-  if (!pays_to_share(3 * down.bytes() * scratch.groups.size(), count / scratch.groups.size(), rows.pool)) {
-    size_t next = 0;
-    run_in_turn(scratch, [&] { return next++; }, rows.totals);
-  } else if (scratch.groups.size() >= kLeastGroupsPerThread * rows.pool->threads()) {
-    run_side_by_side(scratch, rows);
-  } else {
-    run_in_stages(scratch, rows);
+  const size_t ranks = rows.choices.width() + 1;
+  scratch.partials.reshape(rows.count * ranks, width * sizeof(int16_t));
+  const size_t threads = rows.pool->threads();
+  if (scratch.shares.size() != threads) scratch.shares = std::vector<Share>(threads);
+  const std::span<Share> shares = scratch.shares;
+  for (size_t seat = 0; seat < threads; ++seat) {
+    shares[seat].next.store(scratch.groups.size() * seat / threads, std::memory_order_relaxed);
+    shares[seat].end = scratch.groups.size() * (seat + 1) / threads;
   }
+  const auto take_experts = [&](size_t) {
+    const auto claim = [&, seat = ThreadPool::seat(), emptied = size_t{0}]() mutable -> size_t {
+      for (; emptied < threads; ++emptied) {
+        Share& share = shares[(seat + emptied) % threads];
+        if (const uint32_t index = share.next++; index < share.end) return index;
+      }
+      return SIZE_MAX;
+    };
+    const auto deliver = [&](const Visit& visit, const int32_t* output) {
+      kernel.store_weighted(output, visit.weight, width, scratch.partials[visit.row * ranks + visit.rank]);
+    };
+    run_in_turn(scratch, claim, deliver);
+  };
+  rows.pool->run(rows.pool->threads(), std::cref(take_experts));
+
+  const size_t tasks = std::min(rows.pool->threads(), rows.count);
+  const auto add_up = [&](size_t task) {
+    const size_t first = rows.count * task / tasks;
+    const size_t end = rows.count * (task + 1) / tasks;
+    for (size_t row = first; row < end; ++row) {
+      for (size_t rank = 0; rank < scratch.visit_counts[row]; ++rank)
+        kernel.add_partial(scratch.partials[row * ranks + rank], width, rows.totals[row]);
+    }
+    if (rows.on_totals) rows.on_totals(first, end);
+  };
+  rows.pool->run(tasks, std::cref(add_up));
 }
 
-}  // namespace
-
-void run_shared_expert(const Expert& expert, size_t first, const ExpertRows& rows) {
-  ExpertScratch& scratch = thread_scratch();
-  scratch.visits.resize(rows.count);
+void plan_shared(const Expert& expert, const ExpertRows& rows, ExpertScratch& scratch) {
+  scratch.groups.push_back({expert, 0, static_cast<uint32_t>(rows.count)});
   for (uint32_t row = 0; row < rows.count; ++row)
-    scratch.visits[row] = {static_cast<uint32_t>(first + row), 1 << kWeightBits};
-  scratch.groups.assign(1, {expert, 0, static_cast<uint32_t>(rows.count)});
-  run_groups(scratch, rows);
+    scratch.visits.push_back({row, scratch.visit_counts[row]++, 1 << kWeightBits});
 }
 
-void run_routed_experts(const ExpertWeights& weights, const Rows<Choice>& choices, const ExpertRows& rows) {
-  ExpertScratch& scratch = thread_scratch();
+// A counting sort by expert.
+void plan_routed(const ExpertWeights& weights, const ExpertRows& rows, ExpertScratch& scratch) {
   const auto for_each_held = [&](const auto& body) {
     for (uint32_t row = 0; row < rows.count; ++row) {
-      for (const Choice& choice : std::span(choices[row], choices.width())) {
+      for (const Choice& choice : std::span(rows.choices[row], rows.choices.width())) {
         if (weights.holds(choice.expert))
           body(row, choice, scratch.starts[choice.expert - weights.first_expert()]);
       }
     }
   };
-
-  // A counting sort by expert, with experts in the order in which they first appear.
   scratch.starts.assign(weights.count(), 0);
-  scratch.groups.clear();
-  for_each_held([&](uint32_t, const Choice& choice, uint32_t& visits) {
-    if (visits++ == 0) scratch.groups.push_back({weights.expert(choice.expert), choice.expert, 0});
-  });
-  uint32_t total = 0;
-  for (Group& group : scratch.groups) {
-    group.count = std::exchange(scratch.starts[group.first - weights.first_expert()], total);
-    group.first = total;
-    total += group.count;
+  for_each_held([](uint32_t, const Choice&, uint32_t& visits) { ++visits; });
+  uint32_t total = scratch.visits.size();
+  for (uint32_t index = 0; index < weights.count(); ++index) {
+    if (scratch.starts[index] == 0) continue;
+    const uint32_t count = std::exchange(scratch.starts[index], total);
+    scratch.groups.push_back({weights.expert(weights.first_expert() + index), total, count});
+    total += count;
   }
   scratch.visits.resize(total);
   for_each_held([&](uint32_t row, const Choice& choice, uint32_t& next) {
-    scratch.visits[next++] = {row, choice.weight};
+    scratch.visits[next++] = {row, scratch.visit_counts[row]++, choice.weight};
   });
-  run_groups(scratch, rows);
+}
+
+}  // namespace
+
+void run_experts(const Expert* shared, const ExpertWeights* routed, const ExpertRows& rows) {
+  ExpertScratch& scratch = thread_scratch();
+  scratch.groups.clear();
+  scratch.visits.clear();
+  scratch.visit_counts.assign(rows.count, 0);
+  if (shared) plan_shared(*shared, rows, scratch);
+  if (routed) plan_routed(*routed, rows, scratch);
+  const size_t count = scratch.visits.size();
+  const size_t groups = scratch.groups.size();
+  scratch.inputs.resize(count);
+  for (size_t i = 0; i < count; ++i) scratch.inputs[i] = rows.inputs[scratch.visits[i].row];
+
+  // Fewer would leave threads waiting for the last expert.
+  const size_t kLeastGroupsPerThread = 6;
+  if (count == 0 ||
+      !pays_to_share(3 * scratch.groups[0].expert.down.bytes() * groups, count / groups, rows.pool)) {
+    const auto add_weighted = kernels().add_weighted;
+    const auto deliver = [&](const Visit& visit, const int32_t* output) {
+      add_weighted(output, visit.weight, rows.totals.width(), rows.totals[visit.row]);
+    };
+    size_t next = 0;
+    run_in_turn(scratch, [&] { return next++; }, deliver);
+  } else if (groups >= kLeastGroupsPerThread * rows.pool->threads()) {
+    return run_side_by_side(scratch, rows);
+  } else {
+    run_in_stages(scratch, rows);
+  }
+  if (rows.on_totals) rows.on_totals(0, rows.count);
 }
 
 }  // namespace moehub

@@ -3,6 +3,7 @@
 // SwiGLU experts over a batch's rows. Each expert's weights are read once, for all the rows that chose it.
 
 #include <cstddef>
+#include <functional>
 
 #include "kernels/rows.h"
 #include "kernels/thread_pool.h"
@@ -13,14 +14,15 @@ namespace moehub {
 struct ExpertRows {
   size_t count;
   const QuantizedRows& inputs;
+  const Rows<Choice>& choices;
   // Each output is rounded on its own and then added here.
   Rows<int32_t>& totals;
   ThreadPool* pool;
+  // If given, is told of rows [first, end) once their totals are whole, on the thread that has them at hand.
+  std::function<void(size_t first, size_t end)> on_totals;
 };
 
-// For `rows.count` rows from `first`.
-void run_shared_expert(const Expert& expert, size_t first, const ExpertRows& rows);
-// Choices that `weights` does not hold are skipped.
-void run_routed_experts(const ExpertWeights& weights, const Rows<Choice>& choices, const ExpertRows& rows);
+// Either may be null. Choices that `routed` does not hold are skipped.
+void run_experts(const Expert* shared, const ExpertWeights* routed, const ExpertRows& rows);
 
 }  // namespace moehub

@@ -30,10 +30,7 @@ void WholeModel::add_tokens(Batch& batch, SpanCache& cache, uint32_t first_posit
 }
 
 void WholeModel::run_layer(Batch& batch, uint32_t layer) const {
-  batch.attend_and_route(layers[layer]);
-  batch.add_shared_expert(layers[layer]);
-  batch.add_experts(experts[layer]);
-  batch.finish_layer();
+  batch.run_layer(layers[layer], experts[layer]);
 }
 
 void WholeModel::run_layers(Batch& batch) const {

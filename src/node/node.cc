@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <cmath>
+#include <future>
 #include <random>
 #include <thread>
 
@@ -37,8 +38,8 @@ Result<std::unique_ptr<Network>> listen_patiently(const NetworkOptions& options)
 
 class Node {
  public:
-  Node(std::string cluster_file, const std::string& name, std::span<const unsigned> cores)
-      : cluster_file_(std::move(cluster_file)), cores_(cores) {
+  Node(std::string cluster_file, const std::string& name, const NodeCores& cores)
+      : cluster_file_(std::move(cluster_file)), cores_(cores.own), span_cores_(cores.spans) {
     spec_.name = name;
     spec_.seed = uint64_t{std::random_device()()} << 32 | std::random_device()();
     spec_.link_bytes = [this] { return network_->traffic().bytes_sent; };
@@ -76,9 +77,13 @@ class Node {
   }
 
  private:
-  bool has_lane_core() const { return spec_.self().role == Role::kWorker && cores_.size() > 1; }
+  bool has_lane_core() const { return spec_.self().role == Role::kWorker && cores_.size() > 1 && span_cores_.empty(); }
 
   Result<> take_cores() const {
+    // On a thread of its own, since it only finds out whether the compute threads will get their cores.
+    if (!span_cores_.empty()) {
+      if (Result<> tried = std::async(std::launch::async, run_on_cores, span_cores_).get(); !tried) return tried;
+    }
     if (cores_.empty()) return {};
     if (!has_lane_core()) return run_on_cores(cores_);
     // The first call only finds out whether the lane will get its core.
@@ -112,7 +117,7 @@ class Node {
         })
         .and_then([&](std::unique_ptr<Network> network) {
           network_ = std::move(network);
-          return (self.role == Role::kCoordinator ? open_coordinator : open_worker)(spec_, model, *network_);
+          return self.role == Role::kCoordinator ? open_coordinator(spec_, model, *network_) : open_worker(spec_, model, *network_, span_cores_);
         })
         .map([this](std::unique_ptr<NodeRole> role) { role_ = std::move(role); });
   }
@@ -127,6 +132,7 @@ class Node {
         return fail("this node's role, group or coordinators changed, which takes a restart");
       config.cut = spec_.config.cut;
       config.settings.hub_lanes = spec_.config.settings.hub_lanes;
+      config.settings.one_busy_copy = spec_.config.settings.one_busy_copy;
       config.settings.api_lanes = spec_.config.settings.api_lanes;
       return config;
     });
@@ -155,6 +161,7 @@ class Node {
 
   const std::string cluster_file_;
   const std::span<const unsigned> cores_;
+  const std::span<const unsigned> span_cores_;
   FileVersion file_version_ = file_version(cluster_file_);
   NodeSpec spec_;
   Descriptor lock_;
@@ -165,7 +172,7 @@ class Node {
 
 }  // namespace
 
-Result<> run_node(const std::string& cluster_file, const std::string& name, std::span<const unsigned> cores) {
+Result<> run_node(const std::string& cluster_file, const std::string& name, const NodeCores& cores) {
   const Signals signals{SIGINT, SIGTERM, SIGHUP, kLookAtTheFile};
   const BackgroundLog log(name);
   umask(0077);

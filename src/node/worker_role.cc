@@ -1,10 +1,14 @@
 #include <future>
+#include <optional>
+
+#include <fmt/format.h>
 
 #include "api/monitor.h"
 #include "kernels/thread_pool.h"
 #include "node/background_loader.h"
 #include "node/roles.h"
 #include "node/side_thread.h"
+#include "node/span_cores.h"
 #include "plan/cost_model.h"
 
 namespace moehub {
@@ -42,24 +46,41 @@ MonitorReport report_on(const WorkerActors& worker, const Traffic& traffic) {
 }
 
 // A light model's layer is too short to share, so two threads do more with a pass each.
-bool wants_side_thread(const NodeSpec& spec) {
-  const uint32_t threads = spec.self().threads;
-  return spec.layout.shards.empty() && threads > 1 && !is_heavy(spec.model);
+bool runs_two_passes(const NodeSpec& spec) {
+  return spec.layout.shards.empty() && spec.self().threads > 1 && !is_heavy(spec.model) &&
+         !has_one_busy_copy(spec.config.settings, spec.layout);
+}
+
+std::unique_ptr<LaneSideThread> side_thread_for(const NodeSpec& spec, LaneHost& lane) {
+  if (runs_two_passes(spec)) return std::make_unique<LaneSideThread>(lane, LaneSideThread::Manner::kBackground);
+  if (!has_one_busy_copy(spec.config.settings, spec.layout)) return nullptr;
+  return std::make_unique<LaneSideThread>(lane, LaneSideThread::Manner::kEager);
+}
+
+Result<> check_span_cores(const NodeSpec& spec, std::span<const unsigned> cores) {
+  if (cores.empty()) return {};
+  if (!has_one_busy_copy(spec.config.settings, spec.layout))
+    return fail("--span-cores needs the spans layout and one_busy_copy = 1");
+  const size_t wanted = spec.layout.spans.size() * spec.self().threads;
+  if (cores.size() == wanted) return {};
+  return fail(fmt::format("--span-cores lists {} cores, but {} spans with threads = {} need {}", cores.size(),
+                          spec.layout.spans.size(), spec.self().threads, wanted));
 }
 
 class WorkerRole final : public NodeRole {
  public:
-  WorkerRole(const NodeSpec& spec, const ModelFolder& model, Network& network)
+  WorkerRole(const NodeSpec& spec, const ModelFolder& model, Network& network, std::span<const unsigned> span_cores)
       : network_(network),
         lane_(network.lane(kControlLane)),
-        pool_(wants_side_thread(spec) ? 1 : spec.self().threads),
+        pool_(runs_two_passes(spec) ? 1 : spec.self().threads),
         loader_(model.weights, spec.layout),
-        side_thread_(wants_side_thread(spec) ? std::make_unique<LaneSideThread>(lane_) : nullptr),
+        side_thread_(side_thread_for(spec, lane_)),
         worker_(spec, clock_, lane_, loader_, pool_.threads() > 1 ? &pool_ : nullptr, side_thread_.get()) {
+    if (!span_cores.empty()) lane_.add(span_cores_.emplace(span_cores, worker_.holdings(), *side_thread_, pool_));
     for (Actor* actor : worker_.actors()) lane_.add(*actor);
   }
 
-  // Its task uses the actors.
+  // Its tasks use the actors.
   ~WorkerRole() override { side_thread_.reset(); }
 
   Result<> open_monitor(const Endpoint& endpoint) {
@@ -89,14 +110,16 @@ class WorkerRole final : public NodeRole {
   BackgroundLoader loader_;
   std::unique_ptr<LaneSideThread> side_thread_;
   WorkerActors worker_;
+  std::optional<SpanCores> span_cores_;
   std::unique_ptr<Monitor> monitor_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<NodeRole>> open_worker(const NodeSpec& spec, const ModelFolder& model,
-                                              Network& network) {
-  auto role = std::make_unique<WorkerRole>(spec, model, network);
+                                              Network& network, std::span<const unsigned> span_cores) {
+  if (const Result<> fits = check_span_cores(spec, span_cores); !fits) return tl::unexpected(fits.error());
+  auto role = std::make_unique<WorkerRole>(spec, model, network, span_cores);
   return role->open_monitor(spec.self().api).map([&] { return std::unique_ptr<NodeRole>(std::move(role)); });
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "model/hidden.h"
 #include "model/weights.h"
@@ -245,6 +246,10 @@ Prediction predict_in_convoys(const ClusterConfig& config, const ModelConfig& mo
 bool is_heavy(const ModelConfig& model) { return expert_multiply_adds(model) > 32 * 1024; }
 bool has_large_experts(const ModelConfig& model) { return expert_multiply_adds(model) > 1024 * 1024; }
 
+bool has_one_busy_copy(const Settings& settings, const Layout& layout) {
+  return settings.one_busy_copy != 0 && layout.kind == LayoutKind::kSpans;
+}
+
 double round_trips_per_token(const Layout& layout, const ModelConfig& model) {
   const double forwarding = layout.kind == LayoutKind::kPerLayer ? 0 : (layout.spans.size() + 1) / 2.0;
   return forwarding + (layout.shards.empty() ? 0 : model.layers);
@@ -260,6 +265,8 @@ double part_work_us(const Layout& layout, PartId part, const ModelConfig& model)
 uint64_t positions_within(Micros time, const ClusterConfig& config, const ModelConfig& model, GroupId group) {
   double cores = 0;
   for (const NodeConfig* worker : config.workers(group)) cores += cores_of(*worker);
+  if (config.settings.one_busy_copy != 0 && config.cut.kind == LayoutKind::kSpans)
+    cores *= std::min(1.0, 1.0 * config.cut.spans / config.workers(group).size());
   constexpr double kRowsInABatch = 128;
   const double read_us =
       model.layers * ExpertWeights::bytes_for(model, model.experts) / kCosts.memory_bytes_per_us;
@@ -275,8 +282,12 @@ uint32_t hub_lanes_for(const Settings& settings, LayoutKind kind, const ModelCon
 Prediction predict(const ClusterConfig& config, const ModelConfig& model, const Layout& layout,
                    const std::vector<WorkerSeat>& seats, uint32_t streams) {
   std::vector<double> holder_speed(layout.part_count());
+  std::vector<NodeId> first_holder(layout.part_count(), std::numeric_limits<NodeId>::max());
   for (const WorkerSeat& seat : seats) {
-    for (const PartId part : seat.parts) holder_speed[part] += seat.speed;
+    for (const PartId part : seat.parts) {
+      holder_speed[part] += seat.speed;
+      first_holder[part] = std::min(first_holder[part], seat.node);
+    }
   }
   const std::vector<const NodeConfig*> coordinators =
       config.coordinators(config.find(seats.front().node)->group);
@@ -285,7 +296,13 @@ Prediction predict(const ClusterConfig& config, const ModelConfig& model, const 
   for (const WorkerSeat& seat : seats) {
     std::vector<std::pair<PartId, double>> shares;
     shares.reserve(seat.parts.size());
-    for (const PartId part : seat.parts) shares.emplace_back(part, seat.speed / holder_speed[part]);
+    for (const PartId part : seat.parts) {
+      if (!has_one_busy_copy(config.settings, layout)) {
+        shares.emplace_back(part, seat.speed / holder_speed[part]);
+      } else if (seat.node == first_holder[part]) {
+        shares.emplace_back(part, 1);
+      }
+    }
     network.add_worker(*config.find(seat.node), shares);
   }
   network.add_hubs(*coordinators.front(), lanes);

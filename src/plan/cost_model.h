@@ -42,6 +42,9 @@ bool is_heavy(const ModelConfig& model);
 // Reading one expert takes longer than a round trip, so the fewest and largest batches are the fastest.
 bool has_large_experts(const ModelConfig& model);
 
+// Whether settings.one_busy_copy is set and applies.
+bool has_one_busy_copy(const Settings& settings, const Layout& layout);
+
 double round_trips_per_token(const Layout& layout, const ModelConfig& model);
 
 // Microseconds of arithmetic that one token needs from a part.

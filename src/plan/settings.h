@@ -40,6 +40,8 @@
   DURATION(rebalance_interval, 30, 1, 86'400)                                                          \
   /* How many of the lowest-numbered groups share the Idempotency-Keys. */                             \
   COUNT(key_groups, 1, 1, 65'536)                                                                      \
+  /* 1: in the spans layout, one holder of a span runs all its streams. For workers that share cores. */ \
+  COUNT(one_busy_copy, 0, 0, 1)                                                                        \
   /* What the planner provides for, in each group. */                                                  \
   COUNT(min_copies, 2, 1, 8)                                                                           \
   COUNT(planned_streams, 400, 1, 1'000'000)                                                            \

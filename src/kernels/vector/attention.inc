@@ -124,27 +124,38 @@ struct Run {
   uint32_t tiles;
 };
 
-// Adds the run's weighted values of kLanes dimensions, from `dimension`.
+// As many as fit in registers: only the first pass over the values overlaps with fetching them.
+template <uint32_t Size>
+constexpr uint32_t kValueVectors = Size / kLanes % kValueVectorsAtOnce == 0 ? kValueVectorsAtOnce : 1;
+
+// Adds the run's weighted values of kValueVectors times kLanes dimensions, from `dimension`.
 template <uint32_t Size, uint32_t Heads>
 MOEHUB_INLINE void weigh_values(const Run<Heads>& run, size_t dimension, int64_t (&sums)[Heads][Size],
                                 TileFetcher<Size, false>& fetcher) {
+  constexpr uint32_t kVectors = kValueVectors<Size>;
   // Two sets of sums hide the latency of the multiply-add.
-  Vec partial[2][Heads] = {};
-  const size_t offset = dimension / kTile * kTile * kTile + dimension % kTile * 2;
+  constexpr uint32_t kSets = kVectors == 1 ? 2 : 1;
+  Vec partial[2][kVectors][Heads] = {};
   for (size_t tile = 0; tile < run.tiles; ++tile) {
     if (dimension == 0) fetcher.step();
     MOEHUB_UNROLL for (size_t pair = 0; pair < kTile / 2; ++pair) {
-      const Vec values = load_pairs(run.values[tile] + offset + pair * 2 * kTile);
-      MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-        partial[pair % 2][h] =
-            dot_pairs(partial[pair % 2][h], values, splat_bytes(&run.weights[tile][h][2 * pair]));
+      MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) {
+        const size_t first = dimension + v * kLanes;
+        const size_t offset = first / kTile * kTile * kTile + first % kTile * 2;
+        const Vec values = load_pairs(run.values[tile] + offset + pair * 2 * kTile);
+        MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
+          Vec& sum = partial[pair % kSets][v][h];
+          sum = dot_pairs(sum, values, splat_bytes(&run.weights[tile][h][2 * pair]));
+        }
       }
     }
   }
-  MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-    int32_t lanes[kLanes];
-    store(partial[0][h] + partial[1][h], lanes);
-    for (size_t lane = 0; lane < kLanes; ++lane) sums[h][dimension + lane] += lanes[lane];
+  MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) {
+    MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
+      int32_t lanes[kLanes];
+      store(partial[0][v][h] + partial[1][v][h], lanes);
+      for (size_t lane = 0; lane < kLanes; ++lane) sums[h][dimension + v * kLanes + lane] += lanes[lane];
+    }
   }
 }
 
@@ -177,7 +188,7 @@ __attribute__((flatten, noinline)) void attend_heads(const Attention& attention,
       }
     }
     MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) totals[h] += wide_sum_across(run_totals[h]);
-    for (size_t dimension = 0; dimension < Size; dimension += kLanes)
+    for (size_t dimension = 0; dimension < Size; dimension += kValueVectors<Size> * kLanes)
       weigh_values(run, dimension, sums, fetcher);
   }
 

@@ -5,6 +5,8 @@
 #pragma GCC diagnostic ignored "-Wuninitialized"
 #ifndef __clang__
 #pragma GCC diagnostic ignored "-Wmaybe-uninitialized"
+// Otherwise it stores some of a product's sums on every turn of the inner loop.
+#pragma GCC optimize("ira-region=all")
 #endif
 #include <immintrin.h>
 
@@ -17,6 +19,7 @@ namespace moehub::avx512 {
 constexpr uint32_t kLanes = 16;
 constexpr int kRowsAtOnce = 6;
 constexpr int kVectorsAtOnce = 4;
+constexpr uint32_t kValueVectorsAtOnce = 4;
 using Vec = int32_t __attribute__((vector_size(64)));
 using Wide = int64_t __attribute__((vector_size(64)));
 using UnsignedQuads = Vec;

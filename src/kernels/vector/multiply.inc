@@ -70,20 +70,33 @@ void multiply_many_blocks(const Strip& strip, const QuantizedRow* rows, int32_t*
   for (uint32_t block = 0; block < blocks; ++block) {
     MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) tops[r] = std::max(tops[r], rows[r].blocks[block].exponent);
   }
-  Vec totals[Rows][Vectors] = {};
+  // Left unset, since clearing so many costs a tenth of the product.
+  Vec totals[Rows][Vectors];
+  const int headroom = ceil_log2(blocks);
   for (uint32_t block = 0; block < blocks; ++block) {
     Vec sums[Rows][Vectors];
     dot_block(strip, rows, block, sums);
     MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) {
       const int below_top = tops[r] - rows[r].blocks[block].exponent;
-      MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) { totals[r][v] += sums[r][v] >> below_top; }
+      MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) sums[r][v] >>= below_top;
     }
-  }
-  const int headroom = ceil_log2(blocks);
-  for (int r = 0; r < Rows; ++r) {
-    const int shift = scale_bits(strip.inputs) - headroom - tops[r];
-    for (int v = 0; v < Vectors; ++v) {
-      store(rescale(totals[r][v] >> headroom, strip.scales, v, shift), out + r * out_stride + v * kLanes);
+    if (block > 0) {
+      MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) {
+        MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) sums[r][v] += totals[r][v];
+      }
+    }
+    if (block + 1 < blocks) {
+      MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) {
+        MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) totals[r][v] = sums[r][v];
+      }
+      continue;
+    }
+    const uint8_t* scales = strip.scales;
+    const int bits = scale_bits(strip.inputs) - headroom;
+    MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) {
+      MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) {
+        store(rescale(sums[r][v] >> headroom, scales, v, bits - tops[r]), out + r * out_stride + v * kLanes);
+      }
     }
   }
 }

@@ -91,6 +91,11 @@ void add_weighted(const int32_t* values, int32_t weight, uint32_t count, int32_t
   }
 }
 
+void store_weighted(const int32_t* values, int32_t weight, uint32_t count, uint8_t* partial) {
+  for (size_t i = 0; i < count; i += kLanes)
+    store_int16(round_shift(load(values + i) * weight, kWeightBits), partial + 2 * i);
+}
+
 void store_partial(const int32_t* total, uint32_t count, uint8_t* partial) {
   for (size_t i = 0; i < count; i += kLanes) store_int16(load(total + i), partial + 2 * i);
 }

@@ -23,6 +23,7 @@ constinit const Kernels kKernels{
     .attend = attend,
     .route = route,
     .add_weighted = add_weighted,
+    .store_weighted = store_weighted,
     .store_partial = store_partial,
     .add_partial = add_partial,
     .sample = sample,

@@ -7,7 +7,9 @@
 #include "base/parallel.h"
 #include "model/presets.h"
 #include "node/link_setup.h"
+#include "node/local/core_shares.h"
 #include "node/process.h"
+#include "plan/cost_model.h"
 #include "plan/planner.h"
 
 namespace moehub {
@@ -28,6 +30,18 @@ Result<fs::path> write_preset(const std::string& preset, const fs::path& folder)
         return write_model(model, folder, {.with_weights = weights <= kLargestWrittenModel});
       })
       .map([&] { return folder; });
+}
+
+// This machine's cores, split among the workers that are not spares.
+uint32_t even_threads(const std::vector<NodeConfig>& nodes) {
+  const auto works = [](const NodeConfig& node) { return node.role == Role::kWorker && !node.spare; };
+  return std::max<uint32_t>(1, available_cores() / std::max<size_t>(1, std::ranges::count_if(nodes, works)));
+}
+
+void set_worker_threads(std::vector<NodeConfig>& nodes, uint32_t threads) {
+  for (NodeConfig& node : nodes) {
+    if (node.role == Role::kWorker) node.threads = threads;
+  }
 }
 
 // The first coordinator of a group has a machine of its own, and the others share those of workers.
@@ -59,9 +73,7 @@ Result<std::vector<NodeConfig>> make_nodes(const LocalOptions& options, const Mo
     node.spare = true;
     node.max_expert_share = stand_in_expert_share(model, workers / groups);
   }
-  for (NodeConfig& node : nodes) {
-    if (node.role == Role::kWorker) node.threads = std::max(1U, available_cores() / workers);
-  }
+  set_worker_threads(nodes, even_threads(nodes));
   std::ranges::stable_sort(nodes, {}, &NodeConfig::role);
   return nodes;
 }
@@ -137,8 +149,32 @@ Result<> apply_options(const LocalOptions& options, ClusterConfig& config) {
     // What was settled for the old layout does not suit a new one.
     config.cut = {};
     config.settings.hub_lanes = 0;
+    if (std::exchange(config.settings.one_busy_copy, 0) != 0)
+      set_worker_threads(config.nodes, even_threads(config.nodes));
     return apply_overrides(config, options.overrides);
   });
+}
+
+// Copies of a span that all run would each read a heavy model's weights, from the one memory that they share.
+// So the cores go to one copy of each, unless the user has said how to use them.
+void gather_cores(const LocalOptions& options, LocalCluster& cluster) {
+  ClusterConfig& config = cluster.config;
+  const auto is_about_cores = [](const std::string& assignment) {
+    const std::string key = assignment.substr(0, assignment.find('='));
+    return key.ends_with("threads") || key.ends_with("one_busy_copy") || key.ends_with("speed");
+  };
+  const uint32_t threads = threads_for_each_span(available_cores(), cluster.layout.spans.size());
+  if (!is_heavy(cluster.model.config) || cluster.layout.kind != LayoutKind::kSpans ||
+      threads <= even_threads(config.nodes) + 1 || config.groups().size() > 1 ||
+      std::ranges::any_of(options.overrides, is_about_cores)) {
+    return;
+  }
+  const auto seats = place_group(config, config.groups().front(), cluster.model.config, cluster.layout);
+  if (!seats || std::ranges::any_of(*seats, [](const WorkerSeat& seat) { return seat.parts.size() > 1; })) return;
+  config.settings.one_busy_copy = 1;
+  config.settings.hub_lanes = KNOB(HUBS,1);
+  config.settings.api_lanes = KNOB(APIS,2);
+  set_worker_threads(config.nodes, threads);
 }
 
 // API ports count up from --port. Any other port stays as it is if it is free, and is otherwise picked.
@@ -198,6 +234,7 @@ Result<LocalCluster> prepare_local_cluster(const LocalOptions& options) {
       .and_then([&] { return settle_layout(cluster.config, cluster.model.config); })
       .and_then([&](Layout layout) {
         cluster.layout = std::move(layout);
+        if (!fs::exists(cluster.cluster_file())) gather_cores(options, cluster);
         return provide_key(options, cluster);
       })
       // Read back before it is saved, so that a mistake cannot stay in the folder.
