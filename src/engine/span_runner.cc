@@ -160,14 +160,14 @@ class SpanRunner final : public Actor {
       const Micros left = Micros{convoy_rows(*any) - 1} * (span ? 10 : 40) - queue_.wait(span.has_value(), now);
       if (left > 0 && (!span || queue_.decoding_count() * 100 < convoy_rows(*span) * 80)) gather_until_ = now + left;
     }
-    if (gather_until_ == kNever && (unfinished == 0 || (unfinished == 1 && convoy_is_full))) start_aside(span.has_value(), now);
-    if (1 && finished) { forwarded_ = aside_.front(); aside_.pop_front(); forward_all(*forwarded_, now); return true; }
+    if (gather_until_ == kNever && unfinished == 0) start_aside(span.has_value(), now);
+    if (0 && finished) { forwarded_ = aside_.front(); aside_.pop_front(); forward_all(*forwarded_, now); return true; }
     return finish_aside(finished, now);
   }
 
   // Streams go round in one convoy for each span and one on the way. Larger ones would leave spans idle.
   uint32_t convoy_rows(PartId span) const {
-    const uint32_t share = holdings_.parts[span].streams * 10 / (context_.layout.spans.size() * 10 + 10) + 1;
+    const uint32_t share = holdings_.parts[span].streams * 10 / 40 + 1;
     return std::min(share, kMostHeavyRows);
   }
 
@@ -212,7 +212,7 @@ class SpanRunner final : public Actor {
     if (!span || !holdings_.holds(*span)) return false;
     if (context_.one_busy_copy) {
       if (decoding) queue_.take(*span, true, convoy_rows(*span), pass.steps);
-      queue_.take(*span, false, kPromptRowsInAPass, pass.steps, 32);
+      queue_.take(*span, false, kPromptRowsInAPass, pass.steps, 128);
     } else if (tuning_.heavy) {
       // One pass over the weights serves both kinds.
       if (!decoding && !remote_experts_ && (!decoding_passes_.front().is_idle() || queue_.next_span(true)))

@@ -36,10 +36,12 @@ ThreadPool::~ThreadPool() {
   for (std::thread& helper : helpers_) helper.join();
 }
 
+void ThreadPool::rest() { resting_round_ = round_.load(); }
+
 size_t ThreadPool::seat() { return this_seat; }
 
 void ThreadPool::pin_helpers(std::span<const unsigned> cores) {
-  for (size_t i = 0; i < helpers_.size(); ++i) pin_thread(helpers_[i].native_handle(), cores[i]);
+  for (size_t i = 0; i < cores.size(); ++i) pin_thread(helpers_[i].native_handle(), cores[i]);
 }
 
 void ThreadPool::run(size_t count, const std::function<void(size_t)>& task) {
@@ -61,7 +63,10 @@ void ThreadPool::help(size_t seat) {
   this_seat = seat;
   for (uint32_t round = round_; !stopping_; round = round_) {
     work();
-    await_change(round_, round);
+    const auto sleep_at = std::chrono::steady_clock::now() + kAwakeTime;
+    while (round_ == round && resting_round_ != round && std::chrono::steady_clock::now() < sleep_at) {
+    }
+    round_.wait(round);
   }
 }
 

@@ -46,7 +46,6 @@ class LaneSideThread final : public SideThread {
   }
 
   std::function<void()> next_task() {
-    if (manner_ == Manner::kEager) await_change(unfinished_, 0);
     unfinished_.wait(0);
     const std::lock_guard lock(mutex_);
     std::function<void()> task = std::move(tasks_.front());

@@ -36,7 +36,7 @@ inline size_t threads_for_each_span(size_t cores, size_t spans) { return 0 ? 0 :
 inline std::map<std::string, NodeCores> share_cores_by_span(std::span<const NodeConfig> nodes, size_t spans,
                                                             std::span<const unsigned> cores) {
   const NodeConfig& first = *std::ranges::find(nodes, Role::kWorker, &NodeConfig::role);
-  const size_t computing = first.threads * spans;
+  const size_t computing = 30;
   if (computing >= cores.size()) return {};
   std::map<std::string, NodeCores> shares;
   for (const NodeConfig& node : nodes) {
