@@ -32,8 +32,7 @@ bool SpanPass::run_layers(Dispatcher& dispatcher, Micros slice_end) {
   do {
     const LayerWeights& layer = weights_->layers[layer_index_];
     if (!weights_->experts.empty()) {
-      const size_t next = (layer_index_ + 1) % weights_->layers.size();
- batch_.run_layer(layer, weights_->experts[layer_index_], weights_->layers[next], weights_->experts[next]);
+      batch_.run_layer(layer, weights_->experts[layer_index_]);
     } else if (!advance_with_remote_experts(layer, dispatcher)) {
       return false;
     }

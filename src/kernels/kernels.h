@@ -21,8 +21,6 @@ struct Product {
   size_t row_count = 0;
   int32_t* out = nullptr;
   size_t out_stride = 0;
-  bool warm = false;
-  bool once = false;
 };
 
 // The query heads of one row that share a KV head, over positions [first, last].

@@ -3,7 +3,6 @@
 #include <chrono>
 
 #include "base/parallel.h"
-#include "kernels/lookahead.h"
 
 namespace moehub {
 namespace {
@@ -18,7 +17,7 @@ thread_local size_t this_seat = 0;
 void await_change(const std::atomic<uint32_t>& value, uint32_t old) {
   const auto sleep_at = std::chrono::steady_clock::now() + kAwakeTime;
   while (value == old && std::chrono::steady_clock::now() < sleep_at) {
- if (true) thread_lookahead.fetch_some();  }
+  }
   value.wait(old);
 }
 
@@ -66,7 +65,7 @@ void ThreadPool::help(size_t seat) {
     work();
     const auto sleep_at = std::chrono::steady_clock::now() + kAwakeTime;
     while (round_ == round && resting_round_ != round && std::chrono::steady_clock::now() < sleep_at) {
- if (true) thread_lookahead.fetch_some();    }
+    }
     round_.wait(round);
   }
 }

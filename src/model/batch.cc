@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "base/check.h"
-#include "kernels/lookahead.h"
 #include "kernels/parallel_kernels.h"
 #include "model/experts.h"
 
@@ -29,10 +28,7 @@ Scratch& thread_scratch() {
   return scratch;
 }
 
-Lookahead::Range share_of(const ExpertWeights& w, size_t threads) {
-  return {(uintptr_t)w.expert(w.first_expert() + w.count() * ThreadPool::seat() / threads).gate_up.data, 1 << 20};
-}
-void multiply(Product product, ThreadPool* pool) { product.warm = true; multiply_all({&product, 1}, pool); }
+void multiply(const Product& product, ThreadPool* pool) { multiply_all({&product, 1}, pool); }
 
 }  // namespace
 
@@ -68,13 +64,11 @@ ByteView Batch::cache_rows(size_t row) const {
   return ByteView(exports_).first(end).subspan(places_[row].export_at);
 }
 
-void Batch::run_layer(const LayerWeights& weights, const ExpertWeights& experts, const LayerWeights& next, const ExpertWeights& next_experts) {
-  routed_ = &experts;
+void Batch::run_layer(const LayerWeights& weights, const ExpertWeights& experts) {
   attend_and_route(weights);
   run_experts(&weights.shared_, &experts,
               {rows(), expert_inputs_, choices_, residuals_, pool_,
-               [this](size_t first, size_t end) { compact(first, end); },
-   [&] { thread_lookahead.expect({(uintptr_t)next.qkv_.data, size_t(next.shared_.gate_up.data - next.qkv_.data)}, share_of(next_experts, pool_->threads())); }});
+               [this](size_t first, size_t end) { compact(first, end); }});
 }
 
 // Threads split the rows if each can afford to read all of a layer's dense weights, since then the steps
@@ -116,7 +110,6 @@ void Batch::share_rows(const LayerWeights& weights) {
 
   alignas(kCacheLine) std::atomic<uint32_t> unwritten = together.size();
   const auto task = [&, together = std::span(together), alone = std::span(alone)](size_t index) {
-    thread_lookahead.expect({}, share_of(*routed_, pool_->threads()));
     if (index < together.size()) {
       project(weights, together[index], qkv[together[index].first]);
       if (--unwritten == 0) unwritten.notify_all();
@@ -164,7 +157,6 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
   for (size_t row = run.first; row < run.end; ++row) {
     for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head)
       places_[row].cache->head(layer, kv_head).prefetch(places_[row].position);
-    if (true) thread_lookahead.fetch_some();
     kernel.expand(hidden_[row], config_.hidden, residuals_[row]);
     kernel.normalize(residuals_[row], weights.attention_gains_, config_.hidden, normalized[row - run.first]);
   }
@@ -174,7 +166,6 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
     for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head) {
       const int32_t* key = qkv + (config_.query_heads + kv_head) * size;
       uint8_t* cache_row = &exports_[place.export_at + place.cache->export_offset(layer, kv_head, place.run_length)];
-    if (true) thread_lookahead.fetch_some();
       kernel.make_cache_row(key, key + config_.kv_heads * size, place.key_rotation, size, cache_row);
       place.cache->head(layer, kv_head).write(place.position, cache_row);
     }
@@ -210,7 +201,6 @@ void Batch::route(const LayerWeights& weights, RowRun run) {
   multiply({weights.attention_output_, scratch.quantized.data(), run.size(), products[0], products.width()},
            run.pool);
   for (size_t row = run.first; row < run.end; ++row) {
-    if (true) thread_lookahead.fetch_some();
     kernel.add_weighted(products[row - run.first], 1 << kWeightBits, config_.hidden, residuals_[row]);
     kernel.normalize(residuals_[row], weights.expert_gains_, config_.hidden, expert_inputs_[row]);
   }

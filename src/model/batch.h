@@ -36,7 +36,7 @@ class Batch {
   size_t rows() const { return places_.size(); }
 
   // `experts` are all of the layer's.
-  void run_layer(const LayerWeights& weights, const ExpertWeights& experts, const LayerWeights& next, const ExpertWeights& next_experts);
+  void run_layer(const LayerWeights& weights, const ExpertWeights& experts);
 
   // Writes each row's key and value to its cache, attends, and chooses its experts.
   void attend_and_route(const LayerWeights& weights);
@@ -89,7 +89,6 @@ class Batch {
 
   ModelConfig config_;
   ThreadPool* pool_;
-  const ExpertWeights* routed_ = nullptr;
   size_t dense_bytes_;
   Rope rope_;
   std::vector<Place> places_;

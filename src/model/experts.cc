@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <cstdio>
 #include <utility>
 #include <vector>
 
@@ -23,7 +22,6 @@ struct Group {
   Expert expert;
   uint32_t first;
   uint32_t count;
-  uint32_t id = 0;
 };
 
 // Groups that one thread starts with, and that others help with when theirs are done. A thread so meets much the
@@ -85,7 +83,7 @@ void run_in_turn(const ExpertScratch& plan, auto claim, const auto& deliver) {
   Rows<int32_t>& outputs = thread_scratch().outputs;
   QuantizedRows& activations = thread_scratch().activations;
   for (size_t index = claim(), after = claim(); index < plan.groups.size();) {
-    const auto& [expert, first, count, id] = plan.groups[index];
+    const auto& [expert, first, count] = plan.groups[index];
     const Group& next_group = plan.groups[after < plan.groups.size() ? after : index];
     const Expert& next = next_group.expert;
     if (true) for (size_t i = 0; i < std::min(next_group.count, 6U); ++i) {
@@ -96,12 +94,11 @@ void run_in_turn(const ExpertScratch& plan, auto claim, const auto& deliver) {
     }
     outputs.reshape(count, std::max(expert.gate_up.outputs, expert.down.outputs));
     activations.reshape(count, expert.down.inputs);
-    const int keep = 0; const bool once = keep && id && int((id - 1) * 5 % 128 / 5) >= keep - 1;
     const bool small = expert.down.bytes() < kPrefetchBytes;
-    kernel.multiply({expert.gate_up, &plan.inputs[first], count, outputs[0], outputs.width(), false, once},
+    kernel.multiply({expert.gate_up, &plan.inputs[first], count, outputs[0], outputs.width()},
                     small ? next.gate_up.data : expert.down.data);
     for (size_t i = 0; i < count; ++i) kernel.swiglu(outputs[i], expert.down.inputs, activations[i]);
-    kernel.multiply({expert.down, activations.data(), count, outputs[0], outputs.width(), false, once},
+    kernel.multiply({expert.down, activations.data(), count, outputs[0], outputs.width()},
                     small ? next.down.data : next.gate_up.data);
     index = std::exchange(after, claim());
     for (size_t i = 0; i < count; ++i) deliver(plan.visits[first + i], outputs[i]);
@@ -118,11 +115,10 @@ void run_side_by_side(ExpertScratch& scratch, const ExpertRows& rows) {
   if (scratch.shares.size() != threads) scratch.shares = std::vector<Share>(threads);
   const std::span<Share> shares = scratch.shares;
   for (size_t seat = 0; seat < threads; ++seat) {
-    shares[seat].next.store(seat ? shares[seat - 1].end : 0, std::memory_order_relaxed);
-    shares[seat].end = std::ranges::partition_point(scratch.groups, [&](const Group& g) { return g.id <= 128 * (seat + 1) / threads; }) - scratch.groups.begin();
+    shares[seat].next.store(scratch.groups.size() * seat / threads, std::memory_order_relaxed);
+    shares[seat].end = scratch.groups.size() * (seat + 1) / threads;
   }
   const auto take_experts = [&](size_t) {
-    if (rows.on_thread) rows.on_thread();
     const auto claim = [&, seat = ThreadPool::seat(), emptied = size_t{0}]() mutable -> size_t {
       for (; emptied < threads; ++emptied) {
         Share& share = shares[(seat + emptied) % threads];
@@ -172,7 +168,7 @@ void plan_routed(const ExpertWeights& weights, const ExpertRows& rows, ExpertScr
   for (uint32_t index = 0; index < weights.count(); ++index) {
     if (scratch.starts[index] == 0) continue;
     const uint32_t count = std::exchange(scratch.starts[index], total);
-    scratch.groups.push_back({weights.expert(weights.first_expert() + index), total, count, index + 1});
+    scratch.groups.push_back({weights.expert(weights.first_expert() + index), total, count});
     total += count;
   }
   scratch.visits.resize(total);

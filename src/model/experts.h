@@ -20,7 +20,6 @@ struct ExpertRows {
   ThreadPool* pool;
   // If given, is told of rows [first, end) once their totals are whole, on the thread that has them at hand.
   std::function<void(size_t first, size_t end)> on_totals;
-  std::function<void()> on_thread;
 };
 
 // Either may be null. Choices that `routed` does not hold are skipped.

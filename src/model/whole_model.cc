@@ -30,7 +30,7 @@ void WholeModel::add_tokens(Batch& batch, SpanCache& cache, uint32_t first_posit
 }
 
 void WholeModel::run_layer(Batch& batch, uint32_t layer) const {
-  batch.run_layer(layers[layer], experts[layer], layers[(layer + 1) % config.layers], experts[(layer + 1) % config.layers]);
+  batch.run_layer(layers[layer], experts[layer]);
 }
 
 void WholeModel::run_layers(Batch& batch) const {

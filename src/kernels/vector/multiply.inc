@@ -10,7 +10,6 @@ struct Strip {
   size_t ahead;
   const uint8_t* turn;
   size_t ahead_after_turn;
-  bool once;
 };
 
 template <int Rows, int Vectors>
@@ -27,11 +26,9 @@ MOEHUB_INLINE void dot_block(const Strip& strip, const QuantizedRow* rows, uint3
   const uint8_t* weights = strip.weights + start / 4 * quad_bytes;
   uintptr_t fetch =
       reinterpret_cast<uintptr_t>(weights) + (weights < strip.turn ? strip.ahead : strip.ahead_after_turn);
-  const bool once = strip.once;
   size_t input = start;
   do {
     // The whole panel's width, so that memory is read in order even when the strip is narrower.
-    if (once) { MOEHUB_UNROLL for (size_t offset = 0; offset < 256; offset += 64) __builtin_prefetch(reinterpret_cast<const void*>(fetch + offset), 0, 0); } else
     MOEHUB_UNROLL for (size_t offset = 0; offset < 4 * PackedMatrix::kPanelOutputs; offset += kCacheLine) {
       // NOLINTNEXTLINE(performance-no-int-to-ptr): the address may lie outside any object
       __builtin_prefetch(reinterpret_cast<const void*>(fetch + offset));
@@ -123,7 +120,6 @@ MOEHUB_INLINE uint32_t multiply_strip(const Strip& strip, uint32_t available, co
     if (available < Vectors * kLanes) return multiply_strip<Vectors / 2>(strip, available, product, out);
   }
   for (size_t row = 0; row < product.row_count; row += kRowsAtOnce) {
-    if (VAR(3) && (row > 0 || product.warm)) thread_lookahead.fetch_some();
     multiply_rows<Vectors>(strip, product.rows + row, product.row_count - row, out + row * product.out_stride,
                            product.out_stride);
   }
@@ -147,7 +143,7 @@ void multiply(const Product& product, const uint8_t* upcoming) {
                         matrix.inputs,
                         ahead,
                         turn,
-                        ahead_after_turn, product.once};
+                        ahead_after_turn};
       done += multiply_strip(strip, width - done, product, product.out + first + done);
     }
     panel += matrix.panel_bytes();

@@ -12,7 +12,6 @@
 #include <type_traits>
 
 #include "kernels/kernels.h"
-#include "kernels/lookahead.h"
 
 #define MOEHUB_INLINE inline __attribute__((always_inline))
 #define MOEHUB_UNROLL _Pragma("GCC unroll 16")
