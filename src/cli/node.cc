@@ -15,7 +15,8 @@ CommandAction declare(CLI::App& app) {
   const auto cores = std::make_shared<NodeCores>();
   app.add_option("--config", *config, "The cluster file")->required();
   app.add_option("--name", *name, "Which of its nodes to run")->required();
-  app.add_option("--cores", cores->own, "Run only on these, such as 2,3. A worker keeps the first for its lane")
+  app.add_option("--cores", cores->own,
+                 "Run only on these, such as 2,3. A worker keeps the first for its lane")
       ->delimiter(',');
   app.add_option("--span-cores", cores->spans,
                  "With one_busy_copy: cores for a worker's threads, the first span's and then the next's")

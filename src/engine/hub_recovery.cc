@@ -124,7 +124,8 @@ void Hub::decide(HubStream& stream, Micros now) {
   const bool might_do_better = !start || (is_far_back && stream.may_have_rows);
   if (might_do_better && !stream.unanswered.empty() && now - stream.since < 10 * tuning_.patience_us) return;
   // A stream that missed the busy copy would make a second one compete for its cores.
-  if (context_.one_busy_copy && !stream.unanswered.empty() && now - stream.since < tuning_.patience_us) return;
+  if (context_.one_busy_copy && !stream.unanswered.empty() && now - stream.since < tuning_.patience_us)
+    return;
   if (!start) return wait(stream, Phase::kWaiting, now);
   if (stream.made() > 0 && is_far_back && !stream.replaying)
     return wait(stream, Phase::kQueuedForReplay, now);

@@ -9,7 +9,6 @@ namespace {
 // About 30 us of copying and encrypting: small beside a batch.
 constexpr uint32_t kChunkBytes = 32 * 1024;
 constexpr size_t kChunksInFlight = 4;
-const Micros kQuietUs = 400;
 
 // False if the rows would leave a gap, or overwrite ring slots that a batch under way has still to read.
 bool import(const MirrorRows& rows, StreamCache& cache) {
@@ -30,7 +29,9 @@ bool import(const MirrorRows& rows, StreamCache& cache) {
 }  // namespace
 
 Mirror::Mirror(const EngineContext& context)
-    : context_(context), patience_us_(Tuning(context.config).patience_us) {}
+    : context_(context),
+      patience_us_(Tuning(context.config).patience_us),
+      quiet_us_(Tuning(context.config, context.one_busy_copy).quiet_us) {}
 
 bool Mirror::is_current(const StreamCache& cache, Address peer, uint32_t position) {
   return peer && (position == 0 || (cache.mirror.peer == peer && cache.mirror.length >= position));
@@ -89,11 +90,11 @@ void Mirror::note_standby(Address peer, Micros now) {
 
 Micros Mirror::show_life(Micros now) {
   for (auto& [address, peer] : peers_) {
-    if (now - peer.last_sent < kQuietUs || now - peer.last_needed > patience_us_) continue;
+    if (now - peer.last_sent < quiet_us_ || now - peer.last_needed > patience_us_) continue;
     context_.transport.send(address, StillWorking{});
     peer.last_sent = now;
   }
-  return now + kQuietUs;
+  return now + quiet_us_;
 }
 
 Micros Mirror::poll(Micros now) {

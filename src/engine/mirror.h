@@ -48,6 +48,7 @@ class Mirror {
 
   EngineContext context_;
   Micros patience_us_;
+  Micros quiet_us_;
   std::map<Address, Peer> peers_;
   Bytes exported_;
 };

@@ -107,11 +107,6 @@ bool Router::is_slow(const Runner& runner, PartId span, Micros now) const {
   });
 }
 
-uint64_t Router::order(PartId span, Address a) const {
-  const NodeId me = context_.transport.self().node(); const size_t hub = me == node_id_of("c0") ? 0 : me == node_id_of("c1") ? 1 : 2;
-  size_t i = 0; for (auto& c : staying_[span]) i += c.address.node() < a.node();
-  return (i + hub * 0) % std::max<size_t>(1, staying_[span].size());
-}
 // For a standby if `primary` is given, else for a primary.
 Address Router::best(PartId span, const std::vector<Candidate>& candidates, Address primary, Micros now) {
   Address best;
@@ -124,7 +119,7 @@ Address Router::best(PartId span, const std::vector<Candidate>& candidates, Addr
     const uint64_t load = (streams * 1024 + random_() % 1024) * 100 / std::max(runner.holder.speed, 1U);
     const std::tuple full_rank(shares_machine, address != context_.transport.self(), rank,
                                !is_staying(address, span, now), is_slow(runner, span, now),
- context_.one_busy_copy ? order(span, address) : load);
+                               context_.one_busy_copy ? address.node() : load);
     if (!best || full_rank < best_rank) std::tie(best, best_rank) = std::tie(address, full_rank);
   }
   return best;
@@ -171,7 +166,7 @@ bool Router::should_swap(const Hop& hop, PartId span, Micros now) {
   if (is_gone(hop.primary, span, now)) return true;
   if (!is_staying(hop.standby, span, now)) return false;
   if (!is_staying(hop.primary, span, now) || hop.standby == context_.transport.self()) return true;
-  if (context_.one_busy_copy) return order(span, hop.standby) < order(span, hop.primary);
+  if (context_.one_busy_copy) return hop.standby.node() < hop.primary.node();
   Runner& primary = by_address_.at(hop.primary);
   Runner& standby = by_address_.at(hop.standby);
   if (hop.primary == context_.transport.self() || now < primary.next_move_at) return false;
@@ -197,10 +192,12 @@ Address Router::newcomer_for(const Hop& hop, PartId span, Micros now) {
     Runner& runner = by_address_.at(address);
     if (now > runner.joined_at + kNewcomerPatiences * patience_us_ || now < runner.next_standby_at) continue;
     const Runner& standby = by_address_.at(hop.standby);
-    const bool is_short = context_.one_busy_copy ? order(span, address) < std::min(order(span, hop.primary), order(span, hop.standby)) :
-      (copies(runner) + 4) * 3 * standby.holder.speed < copies(standby) * 2 * runner.holder.speed;
-    if (!is_short ||
-        runner.holder.machine == by_address_.at(hop.primary).holder.machine || is_gone(address, span, now)) {
+    const bool is_short =
+        context_.one_busy_copy
+            ? address.node() < std::min(hop.primary.node(), hop.standby.node())
+            : (copies(runner) + 4) * 3 * standby.holder.speed < copies(standby) * 2 * runner.holder.speed;
+    if (!is_short || runner.holder.machine == by_address_.at(hop.primary).holder.machine ||
+        is_gone(address, span, now)) {
       continue;
     }
     runner.next_standby_at = now + patience_us_ / 10;

@@ -66,7 +66,6 @@ class Router {
   Address best(PartId span, const std::vector<Candidate>& candidates, Address primary, Micros now);
   bool should_swap(const Hop& hop, PartId span, Micros now);
   Address newcomer_for(const Hop& hop, PartId span, Micros now);
-  uint64_t order(PartId span, Address a) const;
   void count(const Hop& hop, int change);
 
   EngineContext context_;

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "engine/actors.h"
 #include "engine/cache_table.h"
+#include "engine/convoy.h"
 #include "engine/mirror.h"
 #include "engine/span_pass.h"
 #include "engine/standby.h"
@@ -15,7 +16,6 @@ namespace {
 // convoys with idle runners in between, and fewer would read the weights for too little.
 constexpr uint32_t kUsualDecodingRows = 20;
 constexpr uint32_t kMostDecodingRows = 128;
-constexpr uint32_t kMostHeavyRows = 256;
 // With remote experts, several passes hide each other's round trips; more would only make more messages.
 constexpr size_t kRemoteDecodingPasses = 3;
 constexpr size_t kRemotePiecePasses = 6;
@@ -24,27 +24,26 @@ constexpr size_t kRemotePiecePasses = 6;
 constexpr int kTurnsToRegroup = 2;
 // Past this the lane takes pieces too, so that prompts get on when the side thread is short of its core.
 constexpr Micros kLongestWaitForSideThread = 4 * kMillisecond;
-// One that has finished, one that runs and one that waits.
-constexpr size_t kSidePasses = 3;
 
 class SpanRunner final : public Actor {
  public:
   SpanRunner(const EngineContext& context, Holdings& holdings)
       : context_(context),
-        tuning_(context.config),
+        tuning_(context.config, context.one_busy_copy),
         holdings_(holdings),
         remote_experts_(!context.layout.shards.empty()),
         caches_(context, holdings),
         queue_(context),
         mirror_(context),
-        standby_(context, [this](const CachePtr& cache) { queue_.consider(cache, context_.clock.now()); }),
+        standby_(tuning_, [this](const CachePtr& cache) { queue_.consider(cache, context_.clock.now()); }),
         dispatcher_(context),
-        side_thread_(remote_experts_ || (tuning_.heavy && !context.one_busy_copy) ? nullptr : context.side_thread) {
+        side_thread_(remote_experts_ || (tuning_.heavy && !context.one_busy_copy) ? nullptr
+                                                                                  : context.side_thread),
+        side_pass_(context) {
     // Each further pass would read the same large experts again, which costs more than the round trips.
     const bool overlap = remote_experts_ && !tuning_.large_experts;
     for (size_t i = 0; i < (overlap ? kRemoteDecodingPasses : 1); ++i) decoding_passes_.emplace_back(context);
     for (size_t i = 0; i < (overlap ? kRemotePiecePasses : 1); ++i) piece_passes_.emplace_back(context);
-    for (size_t i = 0; i < kSidePasses; ++i) side_passes_.emplace_back(context);
   }
 
   void on_message(const Envelope& envelope) override {
@@ -74,7 +73,8 @@ class SpanRunner final : public Actor {
     const Micros next = std::min({standby_.poll(now), dispatcher_.poll(now), queue_.refuse_stuck(now),
                                   mirror_.poll(now), caches_.sweep(now)});
     regrouping_turns_ = std::max(regrouping_turns_ - 1, 0);
-    if (side_thread_ && (context_.one_busy_copy ? feed_side_thread(now) : share_with_side_thread(now))) return 0;
+    if (side_thread_ && context_.one_busy_copy) return std::min(next, run_convoys(now));
+    if (side_thread_ && !side_thread_->is_busy() && tend_side_pass(now)) return 0;
     // Decoding and pieces take turns, so neither a long prompt nor a crowd of streams starves the other.
     for (const bool decoding : {!last_was_decoding_, last_was_decoding_}) {
       if (SpanPass* pass = next_pass(decoding, now)) {
@@ -85,8 +85,8 @@ class SpanRunner final : public Actor {
         return 0;
       }
     }
-    if (!aside_.empty()) return std::min(next, mirror_.show_life(now));
-    return regrouping_turns_ > 0 ? 0 : std::min(next, gather_until_);
+    if (!side_pass_.is_idle()) return std::min(next, mirror_.show_life(now));
+    return regrouping_turns_ > 0 ? 0 : next;
   }
 
  private:
@@ -131,69 +131,52 @@ class SpanRunner final : public Actor {
     standby_.heard_from(from, now);
   }
 
-  // The side thread takes the pieces, and decoding when the lane is behind. True if a pass has finished, and so
-  // there is something to send.
-  bool share_with_side_thread(Micros now) {
-    if (side_thread_->unfinished() > 0) return false;
-    const bool finished = finish_aside(aside_.size(), now);
+  // True if a pass has finished, and so there is something to send.
+  bool tend_side_pass(Micros now) {
+    const bool finished = finish_side_pass(now);
     const bool lane_is_behind = queue_.decoding_count() > kUsualDecodingRows;
     // Pieces go first, but only every other turn when running streams are far behind.
     const bool decoding_first = side_ran_pieces_ && queue_.decoding_count() > 3 * kUsualDecodingRows;
-    side_ran_pieces_ = !decoding_first && start_aside(false, now);
-    if (!side_ran_pieces_ && lane_is_behind) start_aside(true, now);
+    side_ran_pieces_ = !decoding_first && start_side_pass(false, now);
+    if (!side_ran_pieces_ && lane_is_behind) start_side_pass(true, now);
     return finished;
   }
 
-  // The side thread takes everything, so that its pool never waits for messages. A full convoy is given to it
-  // ahead of time. True if a pass has finished.
-  bool feed_side_thread(Micros now) {
-    if (forwarded_) { SpanPass* p = std::exchange(forwarded_, nullptr); 
-      for (auto& [cache, waiting] : p->steps) cache->running_aside = false;
-      record_all(*p, now); return true; }
-    const size_t unfinished = side_thread_->unfinished();
-    const size_t finished = aside_.size() - unfinished;
-    const std::optional<PartId> span = queue_.next_span(true);
-    const bool convoy_is_full = span && queue_.decoding_count() * 100 >= convoy_rows(*span) * 100;
-    const std::optional<PartId> any = span ? span : queue_.next_span(false);
-    gather_until_ = kNever;
-    if (any && unfinished == 0 && !convoy_is_full) {
-      const Micros left = Micros{convoy_rows(*any) - 1} * (span ? 10 : 40) - queue_.wait(span.has_value(), now);
-      if (left > 0 && (!span || queue_.decoding_count() * 100 < convoy_rows(*span) * 80)) gather_until_ = now + left;
-    }
-    if (gather_until_ == kNever && unfinished == 0) start_aside(span.has_value(), now);
-    if (0 && finished) { forwarded_ = aside_.front(); aside_.pop_front(); forward_all(*forwarded_, now); return true; }
-    return finish_aside(finished, now);
+  // Every pass runs on the side thread, so that its pool never stops for messages. Returns when to be polled.
+  Micros run_convoys(Micros now) {
+    if (side_thread_->is_busy()) return mirror_.show_life(now);
+    const bool finished = finish_side_pass(now);
+    const bool decoding = queue_.next_span(true).has_value();
+    const std::optional<PartId> span = queue_.next_span(decoding);
+    if (!span) return finished ? 0 : kNever;
+    const Micros left = convoy_at(*span).gathering_time(queue_.decoding_count()) - queue_.wait(decoding, now);
+    if (left > 0) return finished ? 0 : std::min(now + left, mirror_.show_life(now));
+    return start_side_pass(decoding, now) || finished ? 0 : kNever;
   }
 
-  // Streams go round in one convoy for each span and one on the way. Larger ones would leave spans idle.
-  uint32_t convoy_rows(PartId span) const {
-    const uint32_t share = holdings_.parts[span].streams * 10 / 40 + 1;
-    return std::min(share, kMostHeavyRows);
+  Convoy convoy_at(PartId span) const {
+    return {holdings_.parts[span].streams, context_.layout.spans.size()};
   }
 
-  bool start_aside(bool decoding, Micros now) {
-    SpanPass& pass = *std::ranges::find_if(side_passes_, &SpanPass::is_idle);
-    if (!begin(pass, decoding, now)) return false;
-    for (auto& [cache, waiting] : pass.steps) cache->running_aside = true;
-    aside_.push_back(&pass);
-    side_thread_->start([this, &pass] {
-      while (!pass.advance(dispatcher_)) {
+  bool start_side_pass(bool decoding, Micros now) {
+    if (!begin(side_pass_, decoding, now)) return false;
+    for (auto& [cache, waiting] : side_pass_.steps) cache->running_aside = true;
+    side_thread_->start([this] {
+      while (!side_pass_.advance(dispatcher_)) {
       }
     });
     return true;
   }
 
-  bool finish_aside(size_t count, Micros now) {
-    for (size_t i = 0; i < count; ++i, aside_.pop_front()) {
-      for (auto& [cache, waiting] : aside_.front()->steps) cache->running_aside = false;
-      finish(*aside_.front(), now);
-    }
-    return count > 0;
+  bool finish_side_pass(Micros now) {
+    if (side_pass_.is_idle()) return false;
+    for (auto& [cache, waiting] : side_pass_.steps) cache->running_aside = false;
+    finish(side_pass_, now);
+    return true;
   }
 
   // The pass of this kind that has been under way longest and can go on, or else a new one.
   SpanPass* next_pass(bool decoding, Micros now) {
-    if (side_thread_ && context_.one_busy_copy) return nullptr;
     SpanPass* oldest = nullptr;
     SpanPass* idle = nullptr;
     for (SpanPass& pass : decoding ? decoding_passes_ : piece_passes_) {
@@ -211,8 +194,8 @@ class SpanRunner final : public Actor {
     // The sweep retires the caches of a span that has gone.
     if (!span || !holdings_.holds(*span)) return false;
     if (context_.one_busy_copy) {
-      if (decoding) queue_.take(*span, true, convoy_rows(*span), pass.steps);
-      queue_.take(*span, false, kPromptRowsInAPass, pass.steps, 128);
+      if (decoding) queue_.take(*span, true, convoy_at(*span).rows(), pass.steps);
+      queue_.take(*span, false, kPromptRowsInAPass, pass.steps);
     } else if (tuning_.heavy) {
       // One pass over the weights serves both kinds.
       if (!decoding && !remote_experts_ && (!decoding_passes_.front().is_idle() || queue_.next_span(true)))
@@ -240,9 +223,7 @@ class SpanRunner final : public Actor {
     if (decoding && context_.layout.kind == LayoutKind::kPerLayer) regrouping_turns_ = kTurnsToRegroup;
   }
 
-  void finish(SpanPass& pass, Micros now) { forward_all(pass, now); record_all(pass, now); }
-  SpanPass* forwarded_ = nullptr;
-  void forward_all(SpanPass& pass, Micros now) {
+  void finish(SpanPass& pass, Micros now) {
     Holdings::Part& part = holdings_.parts[pass.steps.front().cache->span];
     part.rows += pass.rows();
     part.busy_us += pass.busy_us();
@@ -251,8 +232,6 @@ class SpanRunner final : public Actor {
     for (auto& [cache, waiting] : pass.steps) {
       if (!cache->retired) forward(*cache, waiting, pass.began(), now);
     }
-  }
-  void record_all(SpanPass& pass, Micros now) {
     for (size_t row = 0; auto& [cache, waiting] : pass.steps) {
       record(cache, waiting.step, pass.cache_rows(row), now);
       row += waiting.step.count;
@@ -304,15 +283,13 @@ class SpanRunner final : public Actor {
   Mirror mirror_;
   Standby standby_;
   Dispatcher dispatcher_;
-  SideThread* side_thread_;
-  std::deque<SpanPass> side_passes_;
-  std::deque<SpanPass*> aside_;  // given to the side thread, oldest first
+  SideThread* side_thread_;  // takes the pieces, and decoding when the lane is behind; or else the convoys
+  SpanPass side_pass_;
   bool side_ran_pieces_ = false;
   std::deque<SpanPass> decoding_passes_;
   std::deque<SpanPass> piece_passes_;
   bool last_was_decoding_ = false;
   int regrouping_turns_ = 0;
-  Micros gather_until_ = kNever;
   StepDone done_;
 };
 

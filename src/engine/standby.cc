@@ -21,10 +21,15 @@ void Standby::hold(const CachePtr& cache, const Step& step, Micros now) {
 void Standby::heard_from(Address primary, Micros now) {
   const auto found = primaries_.find(primary);
   if (found == primaries_.end()) return;
-  // With no steps of our own to go by, a busy primary's queue would look like lost steps.
-  const std::deque<Held>& steps = found->second.decoding;
-  if (one_busy_copy_ && !steps.empty() && !steps.front().cache->waiting_with(steps.front().stamp))
-    note_step(now - steps.front().since);
+  // With no steps of our own to go by, a busy copy's queue would look like lost steps.
+  const auto learn = [&](const std::deque<Held>& steps, Micros& usual) {
+    if (!steps.empty() && !steps.front().cache->waiting_with(steps.front().stamp))
+      blend(now - steps.front().since, usual);
+  };
+  if (tuning_.one_busy_copy) {
+    learn(found->second.decoding, usual_step_us_);
+    learn(found->second.pieces, usual_piece_us_);
+  }
   found->second.silence.heard(now, found->second.owes());
 }
 
@@ -44,9 +49,9 @@ Micros Standby::poll(Micros now) {
     while (primary.owes()) {
       auto& steps = primary.decoding.empty() ? primary.pieces : primary.decoding;
       // A step that never reached a lively primary is noticed by its age.
-      const Micros lost_at =
-          steps.front().since + (primary.decoding.empty() ? 5 * tuning_.patience_us + limit
-                                                          : std::max(16 * limit, 4 * usual_step_us_));
+      const Micros lost_at = steps.front().since +
+                             (primary.decoding.empty() ? 5 * tuning_.patience_us + limit + 4 * usual_piece_us_
+                                                       : std::max(16 * limit, 4 * usual_step_us_));
       // A piece costs many rows to repeat, and nobody sees it come a little late.
       const Micros silence = budget_.stretch(limit) * (primary.decoding.empty() ? 4 : 1);
       const Micros due = std::min(primary.silence.reaches(silence), lost_at);

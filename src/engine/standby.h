@@ -4,7 +4,6 @@
 #include <functional>
 #include <map>
 
-#include "engine/context.h"
 #include "engine/silence.h"
 #include "engine/stream_cache.h"
 #include "engine/tuning.h"
@@ -15,14 +14,14 @@ namespace moehub {
 // that it is alive; when those stop, the steps become ours, with no word from the hub.
 class Standby {
  public:
-  Standby(const EngineContext& context, std::function<void(const CachePtr&)> on_taken_over)
-      : tuning_(context.config), one_busy_copy_(context.one_busy_copy), on_taken_over_(std::move(on_taken_over)) {}
+  Standby(const Tuning& tuning, std::function<void(const CachePtr&)> on_taken_over)
+      : tuning_(tuning), on_taken_over_(std::move(on_taken_over)) {}
 
   void hold(const CachePtr& cache, const Step& step, Micros now);
   // Call after the steps that the message settles have left their cache.
   void heard_from(Address primary, Micros now);
   // How long a decoding step took, queueing included.
-  void note_step(Micros took) { usual_step_us_ += (took - usual_step_us_) / 64; }
+  void note_step(Micros took) { blend(took, usual_step_us_); }
   Micros poll(Micros now);
 
  private:
@@ -40,14 +39,15 @@ class Standby {
     bool owes();
   };
 
+  static void blend(Micros took, Micros& usual) { usual += (took - usual) / 64; }
   void take_over_oldest(std::deque<Held>& steps);
 
   Tuning tuning_;
-  bool one_busy_copy_;
   std::function<void(const CachePtr&)> on_taken_over_;
   std::map<Address, Primary> primaries_;
   HedgeBudget budget_;
   Micros usual_step_us_ = 0;
+  Micros usual_piece_us_ = 0;  // at a busy copy
 };
 
 }  // namespace moehub

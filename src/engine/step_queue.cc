@@ -79,7 +79,7 @@ Micros StepQueue::wait(bool decoding, Micros now) {
   return next_span(decoding) ? now - queue(decoding).front()->next_step()->arrived : 0;
 }
 
-uint32_t StepQueue::take(PartId span, bool decoding, uint32_t most_rows, std::vector<Taken>& out, uint32_t most_rows_each) {
+uint32_t StepQueue::take(PartId span, bool decoding, uint32_t most_rows, std::vector<Taken>& out) {
   auto& caches = queue(decoding);
   uint32_t rows = 0;
   for (auto cache = caches.begin(); cache != caches.end() && rows < most_rows;) {
@@ -87,7 +87,7 @@ uint32_t StepQueue::take(PartId span, bool decoding, uint32_t most_rows, std::ve
       ++cache;
       continue;
     }
-    rows += take_from(*cache, std::min(most_rows - rows, most_rows_each), out);
+    rows += take_from(*cache, most_rows - rows, out);
     cache = caches.erase(cache);
   }
   return rows;

@@ -37,9 +37,7 @@ class StepQueue {
   // How long the step that is next in turn has been here, or 0.
   Micros wait(bool decoding, Micros now);
   // Moves steps of up to `most_rows` rows to `out`, and marks their caches as running. Returns the rows.
-  // A stream's first step is taken whatever its size.
-  uint32_t take(PartId span, bool decoding, uint32_t most_rows, std::vector<Taken>& out,
-                uint32_t most_rows_each = UINT32_MAX);
+  uint32_t take(PartId span, bool decoding, uint32_t most_rows, std::vector<Taken>& out);
 
   // Refuses steps whose earlier rows have not come. Returns when to be called again.
   Micros refuse_stuck(Micros now);

@@ -7,11 +7,9 @@
 namespace moehub {
 namespace {
 
-#define kAwakeTime std::chrono::microseconds(100)
+constexpr auto kAwakeTime = std::chrono::microseconds(100);
 
 thread_local size_t this_seat = 0;
-
-}  // namespace
 
 // Spins without yielding: on a busy machine a yield gives the core away for milliseconds.
 void await_change(const std::atomic<uint32_t>& value, uint32_t old) {
@@ -20,6 +18,8 @@ void await_change(const std::atomic<uint32_t>& value, uint32_t old) {
   }
   value.wait(old);
 }
+
+}  // namespace
 
 void await_zero(const std::atomic<uint32_t>& count) {
   for (uint32_t left = count; left > 0; left = count) await_change(count, left);
@@ -36,12 +36,10 @@ ThreadPool::~ThreadPool() {
   for (std::thread& helper : helpers_) helper.join();
 }
 
-void ThreadPool::rest() { resting_round_ = round_.load(); }
-
 size_t ThreadPool::seat() { return this_seat; }
 
 void ThreadPool::pin_helpers(std::span<const unsigned> cores) {
-  for (size_t i = 0; i < cores.size(); ++i) pin_thread(helpers_[i].native_handle(), cores[i]);
+  for (size_t i = 0; i < helpers_.size(); ++i) pin_thread(helpers_[i].native_handle(), cores[i]);
 }
 
 void ThreadPool::run(size_t count, const std::function<void(size_t)>& task) {
@@ -63,10 +61,7 @@ void ThreadPool::help(size_t seat) {
   this_seat = seat;
   for (uint32_t round = round_; !stopping_; round = round_) {
     work();
-    const auto sleep_at = std::chrono::steady_clock::now() + kAwakeTime;
-    while (round_ == round && resting_round_ != round && std::chrono::steady_clock::now() < sleep_at) {
-    }
-    round_.wait(round);
+    await_change(round_, round);
   }
 }
 

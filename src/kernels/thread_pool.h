@@ -20,11 +20,9 @@ class ThreadPool {
   explicit ThreadPool(size_t threads);
   ~ThreadPool();
 
-  size_t threads() const { return std::min<size_t>(active_, helpers_.size() + 1); }
+  size_t threads() const { return helpers_.size() + 1; }
   // Of the calling thread: from 1 for a helper, else 0.
   static size_t seat();
-  // Lets the helpers sleep at once.
-  void rest();
   // One core for each.
   void pin_helpers(std::span<const unsigned> cores);
   // Calls task(0) to task(count - 1), and returns when all have returned. They start in that order, so a task
@@ -42,12 +40,10 @@ class ThreadPool {
   const std::function<void(size_t)>* task_ = nullptr;
   alignas(kCacheLine) std::atomic<uint32_t> unfinished_ = 0;
   alignas(kCacheLine) std::atomic<uint32_t> round_ = 0;
-  std::atomic<uint32_t> resting_round_ = 0;
   std::atomic<bool> stopping_ = false;
 };
 
-// These wait as the pool's threads do. Whoever makes the awaited change must notify.
-void await_change(const std::atomic<uint32_t>& value, uint32_t old);
+// Waits as the pool's threads do. Whoever takes the count to zero must notify.
 void await_zero(const std::atomic<uint32_t>& count);
 
 }  // namespace moehub

@@ -1,36 +1,12 @@
 #include "model/batch.h"
 
 #include <algorithm>
-#include <atomic>
 #include <cstring>
 
 #include "base/check.h"
-#include "kernels/parallel_kernels.h"
 #include "model/experts.h"
 
 namespace moehub {
-
-namespace {
-
-// Lives for one run of rows and is shared by all of a thread's batches, so that it stays in the processor's
-// cache.
-struct Scratch {
-  QuantizedRows normalized;
-  Rows<int32_t> qkv;
-  std::vector<Attention> attentions;
-  Rows<int32_t> attended;
-  QuantizedRows quantized;
-  Rows<int32_t> products;
-};
-
-Scratch& thread_scratch() {
-  thread_local Scratch scratch;
-  return scratch;
-}
-
-void multiply(const Product& product, ThreadPool* pool) { multiply_all({&product, 1}, pool); }
-
-}  // namespace
 
 Batch::Batch(const ModelConfig& config, ThreadPool* pool)
     : config_(config), pool_(pool), dense_bytes_(LayerWeights::bytes_for(config)), rope_(config.head_size) {}
@@ -69,144 +45,6 @@ void Batch::run_layer(const LayerWeights& weights, const ExpertWeights& experts)
   run_experts(&weights.shared_, &experts,
               {rows(), expert_inputs_, choices_, residuals_, pool_,
                [this](size_t first, size_t end) { compact(first, end); }});
-}
-
-// Threads split the rows if each can afford to read all of a layer's dense weights, since then the steps
-// between the products are shared too. Otherwise they split each product.
-void Batch::attend_and_route(const LayerWeights& weights) {
-  constexpr size_t kSmallLayerBytes = 1 << 20;
-  constexpr size_t kLeastSharedRows = 6;
-  const size_t count = rows();
-  if (count == 0) return;
-  residuals_.reshape(count, config_.hidden);
-  expert_inputs_.reshape(count, config_.hidden);
-  choices_.reshape(count, config_.experts_per_token);
-  if (dense_bytes_ <= kSmallLayerBytes && count >= kLeastSharedRows && pays_to_share(dense_bytes_, count, pool_))
-    return share_rows(weights);
-  run_dense(weights, {0, count, pool_});
-}
-
-// In one round of short runs, since cores differ in speed and rows in cost. Rows that share a cache attend only
-// when all of them have written to it, so their two halves come first and last.
-void Batch::share_rows(const LayerWeights& weights) {
-  const size_t most_rows = std::min<size_t>(6, (rows() - 1) / pool_->threads() + 1);
-  const size_t kEnoughTiles = 100;
-  thread_local std::vector<RowRun> thread_runs[2];
-  thread_local Rows<int32_t> thread_qkv;
-  auto& [together, alone] = thread_runs;
-  Rows<int32_t>& qkv = thread_qkv;
-  together.clear();
-  alone.clear();
-  qkv.reshape(rows(), weights.qkv_.outputs);
-  for (size_t row = 0; row < rows();) {
-    const size_t first = row;
-    size_t tiles = 0;
-    do {
-      tiles += (config_.attends_to_all(weights.layer()) ? places_[row].position : config_.window) / kTile;
-    } while (++row < rows() && places_[row].alone == places_[first].alone && row - first < most_rows &&
-             tiles < kEnoughTiles * (places_[first].alone ? 1 : 3));
-    (places_[first].alone ? alone : together).push_back({first, row});
-  }
-
-  alignas(kCacheLine) std::atomic<uint32_t> unwritten = together.size();
-  const auto task = [&, together = std::span(together), alone = std::span(alone)](size_t index) {
-    if (index < together.size()) {
-      project(weights, together[index], qkv[together[index].first]);
-      if (--unwritten == 0) unwritten.notify_all();
-    } else if (index - together.size() < alone.size()) {
-      run_dense(weights, alone[index - together.size()]);
-    } else {
-      const RowRun run = together[index - together.size() - alone.size()];
-      await_zero(unwritten);
-      attend(weights, run, qkv[run.first]);
-      route(weights, run);
-    }
-  };
-  pool_->run(2 * together.size() + alone.size(), std::cref(task));
-}
-
-void Batch::run_dense(const LayerWeights& weights, RowRun run) {
-  Rows<int32_t>& qkv = thread_scratch().qkv;
-  qkv.reshape(run.size(), weights.qkv_.outputs);
-  project(weights, run, qkv[0]);
-  attend(weights, run, qkv[0]);
-  route(weights, run);
-}
-
-// Without its queries and its output.
-Attention Batch::attention_of(uint32_t layer, size_t row, uint32_t kv_head) const {
-  const uint32_t reach = config_.attends_to_all(layer) ? UINT32_MAX : config_.window - 1;
-  const Place& place = places_[row];
-  return {.cache = place.cache->head(layer, kv_head),
-          .first = place.position - std::min(place.position, reach),
-          .last = place.position,
-          .heads = config_.query_heads / config_.kv_heads,
-          .rotation = &place.query_rotation};
-}
-
-// As far as the rows' keys and values in their caches.
-void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
-  const Kernels& kernel = kernels();
-  const size_t size = config_.head_size;
-  const uint32_t layer = weights.layer();
-  QuantizedRows& normalized = thread_scratch().normalized;
-  normalized.reshape(run.size(), config_.hidden);
-  // Each attention fetches the next one's rows; the first one's arrive during the product.
-  const Attention first = attention_of(layer, run.first, 0);
-  first.cache.prefetch_range(first.first, first.last);
-  for (size_t row = run.first; row < run.end; ++row) {
-    for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head)
-      places_[row].cache->head(layer, kv_head).prefetch(places_[row].position);
-    kernel.expand(hidden_[row], config_.hidden, residuals_[row]);
-    kernel.normalize(residuals_[row], weights.attention_gains_, config_.hidden, normalized[row - run.first]);
-  }
-  multiply({weights.qkv_, normalized.data(), run.size(), qkv, weights.qkv_.outputs}, run.pool);
-  for (size_t row = run.first; row < run.end; ++row, qkv += weights.qkv_.outputs) {
-    const Place& place = places_[row];
-    for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head) {
-      const int32_t* key = qkv + (config_.query_heads + kv_head) * size;
-      uint8_t* cache_row = &exports_[place.export_at + place.cache->export_offset(layer, kv_head, place.run_length)];
-      kernel.make_cache_row(key, key + config_.kv_heads * size, place.key_rotation, size, cache_row);
-      place.cache->head(layer, kv_head).write(place.position, cache_row);
-    }
-  }
-}
-
-// One attention for each KV head and row, so that the rows of a prompt meet the same head in turn.
-void Batch::attend(const LayerWeights& weights, RowRun run, const int32_t* qkv) const {
-  Scratch& scratch = thread_scratch();
-  scratch.attended.reshape(run.size(), weights.attention_output_.inputs);
-  scratch.attentions.clear();
-  for (uint32_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head) {
-    for (size_t i = 0; i < run.size(); ++i) {
-      Attention& attention =
-          scratch.attentions.emplace_back(attention_of(weights.layer(), run.first + i, kv_head));
-      const size_t offset = size_t{kv_head} * attention.heads * config_.head_size;
-      attention.queries = qkv + i * weights.qkv_.outputs + offset;
-      attention.out = scratch.attended[i] + offset;
-    }
-  }
-  attend_all(scratch.attentions, run.pool);
-}
-
-// From the result of this thread's last attend() to the choice of experts.
-void Batch::route(const LayerWeights& weights, RowRun run) {
-  const Kernels& kernel = kernels();
-  Scratch& scratch = thread_scratch();
-  Rows<int32_t>& products = scratch.products;
-  scratch.quantized.reshape(run.size(), weights.attention_output_.inputs);
-  products.reshape(run.size(), std::max(weights.attention_output_.outputs, weights.router_.outputs));
-  for (size_t i = 0; i < run.size(); ++i)
-    kernel.quantize(scratch.attended[i], weights.attention_output_.inputs, scratch.quantized[i]);
-  multiply({weights.attention_output_, scratch.quantized.data(), run.size(), products[0], products.width()},
-           run.pool);
-  for (size_t row = run.first; row < run.end; ++row) {
-    kernel.add_weighted(products[row - run.first], 1 << kWeightBits, config_.hidden, residuals_[row]);
-    kernel.normalize(residuals_[row], weights.expert_gains_, config_.hidden, expert_inputs_[row]);
-  }
-  multiply({weights.router_, &expert_inputs_[run.first], run.size(), products[0], products.width()}, run.pool);
-  for (size_t row = run.first; row < run.end; ++row)
-    kernel.route(products[row - run.first], config_.experts, {choices_[row], config_.experts_per_token});
 }
 
 void Batch::add_shared_expert(const LayerWeights& weights) {

@@ -24,8 +24,8 @@ struct Group {
   uint32_t count;
 };
 
-// Groups that one thread starts with, and that others help with when theirs are done. A thread so meets much the
-// same experts in every batch, and seldom waits for another's claim.
+// Groups that one thread starts with, and that others help with when theirs are done. A thread so meets much
+// the same experts in every batch, and seldom waits for another's claim.
 struct alignas(kCacheLine) Share {
   std::atomic<uint32_t> next = 0;
   uint32_t end = 0;
@@ -76,6 +76,16 @@ void run_in_stages(ExpertScratch& scratch, const ExpertRows& rows) {
   }
 }
 
+// Another thread has written them.
+void prefetch_inputs(const ExpertScratch& plan, const Group& group) {
+  constexpr uint32_t kMostRows = 6;
+  for (size_t i = group.first; i < group.first + std::min(group.count, kMostRows); ++i) {
+    __builtin_prefetch(plan.inputs[i].blocks);
+    for (size_t offset = 0; offset < group.expert.gate_up.inputs; offset += kCacheLine)
+      __builtin_prefetch(plan.inputs[i].values + offset);
+  }
+}
+
 // One expert after another, so that all of its arithmetic overlaps with fetching the next. `claim` gives the
 // indexes of this thread's groups, and `deliver` takes each visit's output.
 void run_in_turn(const ExpertScratch& plan, auto claim, const auto& deliver) {
@@ -86,26 +96,24 @@ void run_in_turn(const ExpertScratch& plan, auto claim, const auto& deliver) {
     const auto& [expert, first, count] = plan.groups[index];
     const Group& next_group = plan.groups[after < plan.groups.size() ? after : index];
     const Expert& next = next_group.expert;
-    if (true) for (size_t i = 0; i < std::min(next_group.count, 6U); ++i) {
-      const QuantizedRow& in = plan.inputs[next_group.first + i];
-      __builtin_prefetch(in.blocks);
-      __builtin_prefetch(&plan.visits[next_group.first + i]);
-      for (size_t o = 0; o < expert.gate_up.inputs + 48; o += 64) __builtin_prefetch(in.values + o);
-    }
+    // Reads run at most a matrix ahead, so a small one fetches the next expert's.
+    const bool small = expert.down.bytes() < kPrefetchBytes;
+    if (!small) prefetch_inputs(plan, next_group);
     outputs.reshape(count, std::max(expert.gate_up.outputs, expert.down.outputs));
     activations.reshape(count, expert.down.inputs);
-    const bool small = expert.down.bytes() < kPrefetchBytes;
     kernel.multiply({expert.gate_up, &plan.inputs[first], count, outputs[0], outputs.width()},
                     small ? next.gate_up.data : expert.down.data);
     for (size_t i = 0; i < count; ++i) kernel.swiglu(outputs[i], expert.down.inputs, activations[i]);
     kernel.multiply({expert.down, activations.data(), count, outputs[0], outputs.width()},
                     small ? next.down.data : next.gate_up.data);
+    // Before the outputs, since a claim waits for all earlier stores.
     index = std::exchange(after, claim());
     for (size_t i = 0; i < count; ++i) deliver(plan.visits[first + i], outputs[i]);
   }
 }
 
-// Threads take whole experts and leave each output in a place of its own. Then they take rows and add those up.
+// Threads take whole experts and leave each output in a place of its own. Then they take rows and add those
+// up.
 void run_side_by_side(ExpertScratch& scratch, const ExpertRows& rows) {
   const Kernels& kernel = kernels();
   const size_t width = rows.totals.width();
@@ -192,7 +200,7 @@ void run_experts(const Expert* shared, const ExpertWeights* routed, const Expert
   for (size_t i = 0; i < count; ++i) scratch.inputs[i] = rows.inputs[scratch.visits[i].row];
 
   // Fewer would leave threads waiting for the last expert.
-  const size_t kLeastGroupsPerThread = 6;
+  constexpr size_t kLeastGroupsPerThread = 6;
   if (count == 0 ||
       !pays_to_share(3 * scratch.groups[0].expert.down.bytes() * groups, count / groups, rows.pool)) {
     const auto add_weighted = kernels().add_weighted;

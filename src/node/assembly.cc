@@ -13,7 +13,10 @@ uint64_t seed_for(const NodeSpec& spec, const Transport& transport, uint64_t pur
 
 EngineContext engine_context(const NodeSpec& spec, Clock& clock, Transport& transport, ThreadPool* pool,
                              SideThread* side_thread = nullptr) {
-  return {spec.model, spec.layout, clock, transport, pool, seed_for(spec, transport, 0), side_thread, has_one_busy_copy(spec.config.settings, spec.layout)};
+  return {spec.model,  spec.layout,
+          clock,       transport,
+          pool,        seed_for(spec, transport, 0),
+          side_thread, has_one_busy_copy(spec.config.settings, spec.layout)};
 }
 
 uint64_t bytes_of(const ModelConfig& model, const PartWeights& weights) {

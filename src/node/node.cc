@@ -77,12 +77,15 @@ class Node {
   }
 
  private:
-  bool has_lane_core() const { return spec_.self().role == Role::kWorker && cores_.size() > 1 && span_cores_.empty(); }
+  bool has_lane_core() const {
+    return spec_.self().role == Role::kWorker && cores_.size() > 1 && span_cores_.empty();
+  }
 
   Result<> take_cores() const {
     // On a thread of its own, since it only finds out whether the compute threads will get their cores.
     if (!span_cores_.empty()) {
-      if (Result<> tried = std::async(std::launch::async, run_on_cores, span_cores_).get(); !tried) return tried;
+      if (Result<> tried = std::async(std::launch::async, run_on_cores, span_cores_).get(); !tried)
+        return tried;
     }
     if (cores_.empty()) return {};
     if (!has_lane_core()) return run_on_cores(cores_);
@@ -117,7 +120,8 @@ class Node {
         })
         .and_then([&](std::unique_ptr<Network> network) {
           network_ = std::move(network);
-          return self.role == Role::kCoordinator ? open_coordinator(spec_, model, *network_) : open_worker(spec_, model, *network_, span_cores_);
+          return self.role == Role::kCoordinator ? open_coordinator(spec_, model, *network_)
+                                                 : open_worker(spec_, model, *network_, span_cores_);
         })
         .map([this](std::unique_ptr<NodeRole> role) { role_ = std::move(role); });
   }

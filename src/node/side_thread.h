@@ -1,64 +1,53 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
+#include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <thread>
 
 #include "base/parallel.h"
 #include "engine/context.h"
-#include "kernels/thread_pool.h"
 #include "net/lane.h"
 
 namespace moehub {
 
-// Runs its remaining tasks when destroyed.
+// Waits for a running task when destroyed.
 class LaneSideThread final : public SideThread {
  public:
-  // kBackground gives way to a coordinator on the same core, whose tokens are the more urgent. kEager stays
-  // awake between tasks as a pool's helpers do.
-  enum class Manner : uint8_t { kBackground, kEager };
-
-  LaneSideThread(LaneHost& lane, Manner manner) : lane_(lane), manner_(manner) {}
-  ~LaneSideThread() override { start({}); }
+  // A background thread gives way to a coordinator on the same core, whose tokens are the more urgent.
+  LaneSideThread(LaneHost& lane, bool background) : lane_(lane), background_(background) {}
 
   void start(std::function<void()> task) override {
     {
       const std::lock_guard lock(mutex_);
-      tasks_.push_back(std::move(task));
-      ++unfinished_;
+      task_ = std::move(task);
+      busy_ = true;
     }
-    unfinished_.notify_one();
+    task_arrived_.notify_one();
   }
-  size_t unfinished() const override { return unfinished_; }
+  bool is_busy() const override { return busy_; }
 
   void pin(unsigned core) { pin_thread(thread_.native_handle(), core); }
 
  private:
-  void run() {
-    if (manner_ == Manner::kBackground) become_background_thread(/*niceness=*/10);
-    while (const std::function<void()> task = next_task()) {
-      task();
-      --unfinished_;
+  void run(const std::stop_token& stop) {
+    if (background_) become_background_thread(/*niceness=*/10);
+    std::unique_lock lock(mutex_);
+    while (task_arrived_.wait(lock, stop, [this] { return busy_.load(); })) {
+      task_();
+      busy_ = false;
       lane_.wake();
     }
   }
 
-  std::function<void()> next_task() {
-    unfinished_.wait(0);
-    const std::lock_guard lock(mutex_);
-    std::function<void()> task = std::move(tasks_.front());
-    tasks_.pop_front();
-    return task;
-  }
-
   LaneHost& lane_;
-  const Manner manner_;
+  const bool background_;
   std::mutex mutex_;
-  std::deque<std::function<void()>> tasks_;  // an empty one ends the thread
-  std::atomic<uint32_t> unfinished_ = 0;
-  std::jthread thread_{[this] { run(); }};
+  std::condition_variable_any task_arrived_;
+  std::function<void()> task_;
+  std::atomic<bool> busy_ = false;
+  std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
 };
 
 }  // namespace moehub

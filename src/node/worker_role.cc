@@ -52,9 +52,8 @@ bool runs_two_passes(const NodeSpec& spec) {
 }
 
 std::unique_ptr<LaneSideThread> side_thread_for(const NodeSpec& spec, LaneHost& lane) {
-  if (runs_two_passes(spec)) return std::make_unique<LaneSideThread>(lane, LaneSideThread::Manner::kBackground);
-  if (!has_one_busy_copy(spec.config.settings, spec.layout)) return nullptr;
-  return std::make_unique<LaneSideThread>(lane, LaneSideThread::Manner::kEager);
+  if (!runs_two_passes(spec) && !has_one_busy_copy(spec.config.settings, spec.layout)) return nullptr;
+  return std::make_unique<LaneSideThread>(lane, /*background=*/runs_two_passes(spec));
 }
 
 Result<> check_span_cores(const NodeSpec& spec, std::span<const unsigned> cores) {
@@ -62,26 +61,27 @@ Result<> check_span_cores(const NodeSpec& spec, std::span<const unsigned> cores)
   if (!has_one_busy_copy(spec.config.settings, spec.layout))
     return fail("--span-cores needs the spans layout and one_busy_copy = 1");
   const size_t wanted = spec.layout.spans.size() * spec.self().threads;
-  if (true) return {};
+  if (cores.size() == wanted) return {};
   return fail(fmt::format("--span-cores lists {} cores, but {} spans with threads = {} need {}", cores.size(),
                           spec.layout.spans.size(), spec.self().threads, wanted));
 }
 
 class WorkerRole final : public NodeRole {
  public:
-  WorkerRole(const NodeSpec& spec, const ModelFolder& model, Network& network, std::span<const unsigned> span_cores)
+  WorkerRole(const NodeSpec& spec, const ModelFolder& model, Network& network,
+             std::span<const unsigned> span_cores)
       : network_(network),
         lane_(network.lane(kControlLane)),
         pool_(runs_two_passes(spec) ? 1 : spec.self().threads),
         loader_(model.weights, spec.layout),
         side_thread_(side_thread_for(spec, lane_)),
-        span_cores_(span_cores.empty() ? nullptr : std::make_unique<SpanCores>(span_cores, *side_thread_, pool_)),
-        worker_(spec, clock_, lane_, loader_, pool_.threads() > 1 ? &pool_ : nullptr, span_cores_ ? (SideThread*)span_cores_.get() : side_thread_.get()) {
+        worker_(spec, clock_, lane_, loader_, pool_.threads() > 1 ? &pool_ : nullptr, side_thread_.get()) {
+    if (!span_cores.empty())
+      lane_.add(span_cores_.emplace(span_cores, worker_.holdings(), *side_thread_, pool_));
     for (Actor* actor : worker_.actors()) lane_.add(*actor);
-    if (span_cores_) lane_.add(*span_cores_);
   }
 
-  // Its tasks use the actors.
+  // Its task uses the actors.
   ~WorkerRole() override { side_thread_.reset(); }
 
   Result<> open_monitor(const Endpoint& endpoint) {
@@ -110,8 +110,8 @@ class WorkerRole final : public NodeRole {
   ThreadPool pool_;
   BackgroundLoader loader_;
   std::unique_ptr<LaneSideThread> side_thread_;
-  std::unique_ptr<SpanCores> span_cores_;
   WorkerActors worker_;
+  std::optional<SpanCores> span_cores_;
   std::unique_ptr<Monitor> monitor_;
 };
 

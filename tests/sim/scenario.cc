@@ -54,6 +54,7 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   Settings& settings = config.settings;
   settings.hub_lanes = dice.between(1, 2);
   settings.api_lanes = 1;
+  settings.one_busy_copy = scenario.disk_latency % 3 == 0;
   settings.max_running_streams = dice.pick({1, 2, 100, 100});
   settings.max_queued_streams = dice.pick({0, 2, 100});
   settings.queue_timeout = kSecond;

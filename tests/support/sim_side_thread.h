@@ -23,7 +23,7 @@ class SimSideThread final : public SideThread {
                      lane.wake();
                    });
   }
-  size_t unfinished() const override { return *busy_; }
+  bool is_busy() const override { return *busy_; }
 
  private:
   SimNetwork& network_;

@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "node/node.h"
 #include "plan/cluster_config.h"
 
 namespace moehub {
@@ -28,25 +27,18 @@ inline std::map<std::string, std::vector<unsigned>> share_cores(std::span<const 
   return shares;
 }
 
-// With one busy copy of each span, a fifth of the cores are for the lanes, the coordinators and the clients.
-inline size_t threads_for_each_span(size_t cores, size_t spans) { return 0 ? 0 : cores * 4 / 5 / spans; }
+// With one busy copy of each span, a fifth of the cores are left for lanes, coordinators and clients.
+inline size_t threads_for_each_span(size_t cores, size_t spans) { return cores * 4 / 5 / spans; }
 
-// Each span gets a core for each of a worker's threads, and all else runs on the rest. Empty if the cores are
-// too few, or the workers differ in their threads or their group.
-inline std::map<std::string, NodeCores> share_cores_by_span(std::span<const NodeConfig> nodes, size_t spans,
-                                                            std::span<const unsigned> cores) {
+// A worker's `--span-cores`. Other threads may run anywhere: confined to the rest, they wait for each other
+// while a span's cores are idle. Empty if the cores are too few, or the workers differ in threads or group.
+inline std::span<const unsigned> cores_for_spans(std::span<const NodeConfig> nodes, size_t spans,
+                                                 std::span<const unsigned> cores) {
   const NodeConfig& first = *std::ranges::find(nodes, Role::kWorker, &NodeConfig::role);
-  const size_t computing = 30;
-  if (computing >= cores.size()) return {};
-  std::map<std::string, NodeCores> shares;
-  for (const NodeConfig& node : nodes) {
-    NodeCores& share = shares[node.name];
-    share.own.assign(cores.begin() + (1 ? 0 : computing), cores.end());
-    if (node.role != Role::kWorker) continue;
-    if (node.threads != first.threads || node.group != first.group) return {};
-    share.spans.assign(cores.begin(), cores.begin() + computing);
-  }
-  return shares;
+  const bool alike = std::ranges::all_of(nodes, [&](const NodeConfig& node) {
+    return node.role != Role::kWorker || (node.threads == first.threads && node.group == first.group);
+  });
+  return cores.first(alike && first.threads * spans < cores.size() ? first.threads * spans : 0);
 }
 
 }  // namespace moehub

@@ -159,21 +159,23 @@ Result<> apply_options(const LocalOptions& options, ClusterConfig& config) {
 // So the cores go to one copy of each, unless the user has said how to use them.
 void gather_cores(const LocalOptions& options, LocalCluster& cluster) {
   ClusterConfig& config = cluster.config;
-  const auto is_about_cores = [](const std::string& assignment) {
-    const std::string key = assignment.substr(0, assignment.find('='));
-    return key.ends_with("threads") || key.ends_with("one_busy_copy") || key.ends_with("speed");
+  const auto is_set = [&](std::string_view key) {
+    return std::ranges::any_of(options.overrides, [&](std::string_view assignment) {
+      return assignment.substr(0, assignment.find('=')).ends_with(key);
+    });
   };
   const uint32_t threads = threads_for_each_span(available_cores(), cluster.layout.spans.size());
   if (!is_heavy(cluster.model.config) || cluster.layout.kind != LayoutKind::kSpans ||
-      threads <= even_threads(config.nodes) + 1 || config.groups().size() > 1 ||
-      std::ranges::any_of(options.overrides, is_about_cores)) {
+      threads <= even_threads(config.nodes) + 1 || config.groups().size() > 1 || is_set("threads") ||
+      is_set("speed") || is_set("one_busy_copy")) {
     return;
   }
   const auto seats = place_group(config, config.groups().front(), cluster.model.config, cluster.layout);
-  if (!seats || std::ranges::any_of(*seats, [](const WorkerSeat& seat) { return seat.parts.size() > 1; })) return;
+  if (!seats || std::ranges::any_of(*seats, [](const WorkerSeat& seat) { return seat.parts.size() > 1; }))
+    return;
   config.settings.one_busy_copy = 1;
-  config.settings.hub_lanes = KNOB(HUBS,1);
-  config.settings.api_lanes = KNOB(APIS,2);
+  // More would cut each convoy into more pieces, to be sampled and saved one by one.
+  if (!is_set("hub_lanes")) config.settings.hub_lanes = 1;
   set_worker_threads(config.nodes, threads);
 }
 

@@ -29,15 +29,6 @@ std::string last_line_of(const std::filesystem::path& log) {
   return last;
 }
 
-std::map<std::string, NodeCores> cores_by_node(const LocalCluster& cluster, std::span<const unsigned> cores) {
-  const ClusterConfig& config = cluster.config;
-  if (has_one_busy_copy(config.settings, cluster.layout))
-    return share_cores_by_span(config.nodes, cluster.layout.spans.size(), cores);
-  std::map<std::string, NodeCores> shares;
-  for (auto& [name, own] : share_cores(config.nodes, cores)) shares[name].own = std::move(own);
-  return shares;
-}
-
 // Returns what nodes.json will hold.
 Result<Json> start_nodes(const LocalCluster& cluster, Children& children) {
   Json described{{"model", cluster.config.model},
@@ -48,14 +39,15 @@ Result<Json> start_nodes(const LocalCluster& cluster, Children& children) {
   // Rotated, so that two clusters on one machine do not start from the same core.
   std::vector<unsigned> cores = process_cores();
   std::ranges::rotate(cores, cores.begin() + getpid() % cores.size());
-  const auto shares = cores_by_node(cluster, cores);
+  const bool one_busy_copy = has_one_busy_copy(cluster.config.settings, cluster.layout);
+  auto shares = share_cores(cluster.config.nodes, cores);
+  const auto span_cores = cores_for_spans(cluster.config.nodes, cluster.layout.spans.size(), cores);
   for (const NodeConfig& node : cluster.config.nodes) {
     std::vector<std::string> argv{program, "node", "--config", cluster.cluster_file(), "--name", node.name};
-    if (const auto share = shares.find(node.name); share != shares.end()) {
-      const auto& [own, spans] = share->second;
-      argv.push_back(fmt::format("--cores={}", fmt::join(own, ",")));
-      if (!spans.empty()) argv.push_back(fmt::format("--span-cores={}", fmt::join(spans, ",")));
-    }
+    if (!one_busy_copy && !shares.empty())
+      argv.push_back(fmt::format("--cores={}", fmt::join(shares[node.name], ",")));
+    if (one_busy_copy && node.role == Role::kWorker && !span_cores.empty())
+      argv.push_back(fmt::format("--span-cores={}", fmt::join(span_cores, ",")));
     const Result<pid_t> pid = children.start(node.name, argv, cluster.log_of(node.name));
     if (!pid) return tl::unexpected(pid.error());
     described["nodes"].push_back(
