@@ -80,12 +80,12 @@ Micros Scenario::answer_time() const {
 }
 
 std::string Scenario::describe() const {
-  return fmt::format("{} coordinators, {} workers, {} layout, {} spans, links {} us, disks {} us{}{}{}{}{}",
+  return fmt::format("{} coordinators, {} workers, {} layout, {} spans, links {} us, disks {} us{}{}{}{}{}{}",
                      config.coordinators(0).size(), config.workers(0).size(), layout_name(layout.kind),
                      layout.spans.size(), delay.least, disk_latency, tight_memory ? ", tight memory" : "",
                      short_deadline ? ", short deadline" : "", short_retention ? ", short retention" : "",
-                     large_requests ? ", large requests" : "",
-                     broken_machines > 0 ? ", broken machines" : "");
+                     large_requests ? ", large requests" : "", broken_machines > 0 ? ", broken machines" : "",
+                     config.settings.one_busy_copy != 0 ? ", one busy copy" : "");
 }
 
 }  // namespace moehub

@@ -59,8 +59,12 @@ class EngineCluster {
 
   // The copies of each part in turn are dealt round the workers.
   EngineCluster(Layout layout, uint32_t workers, uint32_t copies, uint64_t seed = 1,
-                const ModelConfig& model = *find_preset("tiny"))
-      : network(seed), source_(model), layout_(std::move(layout)), random_(seed) {
+                const ModelConfig& model = *find_preset("tiny"), bool one_busy_copy = false)
+      : network(seed),
+        source_(model),
+        layout_(std::move(layout)),
+        random_(seed),
+        one_busy_copy_(one_busy_copy) {
     const bool spans_on_hubs = layout_.kind == LayoutKind::kPerLayer;
     for (PartId part = 0; part < layout_.part_count(); ++part) {
       weights_.push_back(*load_part(source_, layout_, part));
@@ -80,9 +84,9 @@ class EngineCluster {
     for (const PartId part : parts_of_[id]) node.holdings->parts[part].weights = weights_[part];
     const bool is_hub = id < kFirstWorker;
     SimLane& lane = network.lane(Address::of(id, is_hub ? kFirstHubLane : kControlLane));
-    if (id % 2 == 1) node.side_thread = std::make_unique<SimSideThread>(network, lane);
-    const EngineContext context{source_.config(),      layout_, lane, lane, nullptr, random_(),
-                                node.side_thread.get()};
+    if (id % 2 == 1 || one_busy_copy_) node.side_thread = std::make_unique<SimSideThread>(network, lane);
+    const EngineContext context{source_.config(),       layout_,       lane, lane, nullptr, random_(),
+                                node.side_thread.get(), one_busy_copy_};
     if (!is_hub || layout_.kind == LayoutKind::kPerLayer)
       node.actors.push_back(make_span_runner(context, *node.holdings));
     node.actors.push_back(is_hub ? make_hub(context, head_, nullptr)
@@ -185,6 +189,7 @@ class EngineCluster {
   HeadWeights head_ = *HeadWeights::load(source_);
   Layout layout_;
   std::mt19937_64 random_;
+  bool one_busy_copy_;
   std::vector<std::shared_ptr<const PartWeights>> weights_;
   std::map<NodeId, std::vector<PartId>> parts_of_;
   std::map<NodeId, Node> nodes_;

@@ -19,6 +19,24 @@ TEST(ThreadPoolTest, EveryThreadTakesPart) {
   EXPECT_EQ(std::ranges::count(workers, std::this_thread::get_id()), 1);
 }
 
+TEST(ThreadPoolTest, ATaskMayWaitForAnEarlierOne) {
+  for (const size_t threads : {1, 2, 4}) {
+    ThreadPool pool(threads);
+    std::atomic<uint32_t> unfinished = 10;
+    std::vector<int> seen(10);
+    pool.run(20, [&](size_t index) {
+      if (index >= 10) {
+        await_zero(unfinished);
+        ++seen[index - 10];
+      } else {
+        ++seen[9 - index];
+        if (--unfinished == 0) unfinished.notify_all();
+      }
+    });
+    EXPECT_EQ(seen, std::vector<int>(10, 2));
+  }
+}
+
 TEST(ThreadPoolTest, RacingCallersEachSeeEveryTaskRunOnce) {
   ThreadPool pool(3);
   const auto call_often = [&pool] {

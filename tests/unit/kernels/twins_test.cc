@@ -232,6 +232,21 @@ TEST_P(TwinsTest, PartialSumsOfRoutedExpertsFitTheWire) {
   });
 }
 
+TEST_P(TwinsTest, OneExpertsOutputIsAPartialAtAnyWeight) {
+  check([&](Dice& dice) {
+    const uint32_t count = dice.one_of({16, 80});
+    const Values output = dice.saturated(count);
+    const int32_t weight = dice.one_of({0, 1, 12'345, 1 << kWeightBits});
+    Values expected(count);
+    plain::add_weighted(output, weight, expected);
+    Bytes partial(2 * count);
+    kernel_.store_weighted(output.data(), weight, count, partial.data());
+    Values received(count);
+    kernel_.add_partial(partial.data(), count, received.data());
+    RC_ASSERT(received == expected);
+  });
+}
+
 TEST_P(TwinsTest, Sample) {
   check([&](Dice& dice) {
     const uint32_t vocabulary = dice.between(0, 50) == 0 ? 65536 : dice.one_of({2, 16, 259, 4096});

@@ -204,6 +204,22 @@ TEST_P(BatchTest, ThreadsShareAMediumLayersPromptsAndDecodingRows) {
   }
 }
 
+TEST_P(BatchTest, ThreadsShareSingleRowsOfOneStreamInAnyOrder) {
+  ModelConfig medium = *find_preset("medium");
+  medium.layers = 2;
+  use(medium);
+  constexpr uint32_t kLength = 40;
+  const Text text(source_, kLength, 1);
+  SpanCache cache = make_cache(kLength);
+  ThreadPool pool(3);
+  Batch batch(config(), &pool);
+  for (uint32_t position = kLength; position-- > 0;)
+    model_.add_tokens(batch, cache, position, std::span(text.tokens).subspan(position, 1));
+  model_.run_layers(batch);
+  for (size_t row = 0; row < kLength; ++row)
+    EXPECT_EQ(hidden_checksum(batch.hidden(row)), text.checksums[kLength - 1 - row]);
+}
+
 TEST_P(BatchTest, SamplerDrawsTheReferenceTokens) {
   use(ragged_config());
   const ReferenceModel reference(source_);

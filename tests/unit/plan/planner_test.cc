@@ -187,6 +187,17 @@ TEST(CostModel, RoundTripsSetAFloor) {
 
 // Eleven machines with a 2 ms round trip made 126 tokens/s in spans and 87 per layer with 32 streams, and 285
 // and 337 with 400.
+TEST(CostModel, CountsOnlyTheBusyCopiesCores) {
+  const auto plan = [](const char* setting) {
+    return Planned(with(cluster_of(15, {10, 48}), {"layout=spans", "spans=5", setting}), preset("medium"));
+  };
+  const Planned all = plan("one_busy_copy=0");
+  const Planned one = plan("one_busy_copy=1");
+  EXPECT_GT(one.token_us, all.token_us);
+  EXPECT_NEAR(3 * positions_within(kSecond, one.config, preset("medium"), 0),
+              positions_within(kSecond, all.config, preset("medium"), 0), 3);
+}
+
 TEST(CostModel, RanksTheFullModelsLayoutsAsRealMachinesDid) {
   const ClusterConfig machines =
       with(cluster_of(10), {"workers.memory=28GiB", "workers.threads=8", "workers.speed=80",
