@@ -9,10 +9,6 @@
 
 namespace moehub {
 
-// The most positions of prompts that one pass takes, and so the longest turn that a prompt gets. A resend
-// steps back by this much, and a mirror may lag by a piece more, which together must fit in the rings' slack.
-constexpr uint32_t kPromptRowsInAPass = 128;
-
 // The engine's sizes and waits that depend on the model.
 struct Tuning {
   explicit Tuning(const ModelConfig& config, bool one_busy_copy = false) : one_busy_copy(one_busy_copy) {

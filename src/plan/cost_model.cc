@@ -267,10 +267,10 @@ uint64_t positions_within(Micros time, const ClusterConfig& config, const ModelC
   for (const NodeConfig* worker : config.workers(group)) cores += cores_of(*worker);
   if (config.settings.one_busy_copy != 0 && config.cut.kind == LayoutKind::kSpans)
     cores *= std::min(1.0, 1.0 * config.cut.spans / config.workers(group).size());
-  constexpr double kRowsInABatch = 128;
   const double read_us =
       model.layers * ExpertWeights::bytes_for(model, model.experts) / kCosts.memory_bytes_per_us;
-  return time * cores / (read_us / kRowsInABatch + part_work_us({.spans = {{0, model.layers}}}, 0, model));
+  return time * cores /
+         (read_us / kPromptRowsInAPass + part_work_us({.spans = {{0, model.layers}}}, 0, model));
 }
 
 uint32_t hub_lanes_for(const Settings& settings, LayoutKind kind, const ModelConfig& model) {

@@ -13,6 +13,10 @@
 
 namespace moehub {
 
+// The most positions of prompts that one pass takes, and so the longest turn that a prompt gets. A resend
+// steps back by this much, and a mirror may lag by a piece more, which together must fit in the rings' slack.
+constexpr uint32_t kPromptRowsInAPass = 128;
+
 // One core of an AMD EPYC with AVX-512 VNNI, which is what speed = 100 means. Only ratios choose a layout.
 // Fitted to the runs in docs/planner.md.
 struct MachineCosts {
