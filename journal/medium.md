@@ -48,7 +48,7 @@ Convoys did form. But a token waits for its whole batch in every layer, two thre
 23 ms a token. So large batches need six to nine threads each, which means three to five workers with all the cores, and a round trip between two
 of these cores takes 600 ns. Spreading a layer's experts over workers instead costs 14 of the 23 ms in round trips.
 
-## Why it stops short
+## Why that stopped short
 
 With no cluster at all, 28 copies of the kernel benchmark (one run, beside some other work) took 1,800 us for a decoding row in batches of 24, and 550 us
 for a prompt row. That is 13,500 tokens/s, at about 230 GB/s, which is all that the machine's memory gives. Four times the peer
@@ -58,3 +58,6 @@ token, and a batch cannot be larger than the streams divided by the workers that
 On a quiet host the cluster made 12,200 to 15,000 and the peer 5,330. At 14,000, a token read about 17 MB of weights and 3.7 MB of cache,
 which is 290 GB/s. Batches of 57 would read 10 MB of weights, so even with no wait anywhere that bandwidth would give 21,000 tokens/s: four
 times the peer, with nothing to spare.
+
+The six-thread design had lost for another reason than the one given above. [Sharing a layer](sharing-a-layer.md) has the
+reason, and [One busy copy](one-busy-copy.md) the second attempt.
