@@ -72,7 +72,7 @@ void ThreadPool::work() {
     (*task_)(static_cast<uint32_t>(claim));
     ++done;
   }
-  if (done > 0 && (unfinished_ -= done) == 0) unfinished_.notify_one();
+  if (done > 0 && unfinished_.fetch_sub(done) == done) unfinished_.notify_one();
 }
 
 }  // namespace moehub

@@ -65,7 +65,8 @@ void Batch::share_rows(const LayerWeights& weights) {
     const size_t enough = places_[first].alone ? kEnoughTiles : 3 * kEnoughTiles;
     do {
       tiles += (config_.attends_to_all(weights.layer()) ? places_[row].position : config_.window) / kTile;
-    } while (++row < rows() && places_[row].alone == places_[first].alone && row - first < most_rows &&
+      ++row;
+    } while (row < rows() && places_[row].alone == places_[first].alone && row - first < most_rows &&
              tiles < enough);
     (places_[first].alone ? alone : together).push_back({first, row});
   }
