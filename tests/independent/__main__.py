@@ -10,6 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
+from .faults import AIMED_FAULTS, FAULTS
 from .record import Record
 from .rules import History, violations
 from .trial import Trial
@@ -17,6 +18,8 @@ from .trial import Trial
 # Every stream is checked, and the reference is slow, so the 48-layer model gets a lighter load.
 LIGHT = {"users": 6, "longest_prompt": 384, "longest_answer": 150}
 SMALL = "--layout spans --preset tiny --workers 4 --set spans=2 --rtt-ms 4"
+AIMED = {"opening": AIMED_FAULTS, "faults": FAULTS + AIMED_FAULTS}
+ONE_BUSY = "--layout spans --preset tiny --set one_busy_copy=1 --rtt-ms 4"
 TRIALS = {
     "spans": Trial("--layout spans --preset tiny --workers 12 --set spans=4 --rtt-ms 2", users=32),
     "per-layer": Trial("--layout per-layer --preset tiny --workers 6 --rtt-ms 0.5"),
@@ -40,6 +43,16 @@ TRIALS = {
     "tight": Trial(f"{SMALL} --worker-memory 2MiB --set planned_streams=1"),
     "rolling": Trial(SMALL, opening=("calm", "rolling_restart")),
     "cold": Trial(SMALL, opening=("calm", "cold_restart")),
+    # With 19 cores or more, `up` chooses one_busy_copy and gives each span its cores.
+    "busy-medium": Trial(
+        "--preset medium", users=4, longest_prompt=256, longest_answer=60, slack_s=10, patience_s=60, **AIMED
+    ),
+    "busy-small": Trial(f"{ONE_BUSY} --workers 12 --set spans=4 --set workers.threads=2", **AIMED),
+    "busy-tight": Trial(
+        f"{ONE_BUSY} --workers 4 --set spans=2 --set workers.threads=2"
+        " --worker-memory 2MiB --set planned_streams=1",
+        **AIMED,
+    ),
 }
 UPGRADES = ("rolling", "cold")
 
@@ -52,11 +65,14 @@ def judge(name: str, record: Record) -> bool:
     )
     lines = [
         f"{name}: {'FAILED' if found else 'passed'}, {len(record.exchanges)} exchanges, "
-        f"{sum(len(r.tokens) for r in history.readings)} tokens, {endings.total()} streams",
+        f"{sum(len(r.tokens) for r in history.readings)} tokens, {endings.total()} streams, "
+        f"{len(record.answers)} answers of the reference",
         f"  faults  {dict(Counter(period.note for period in record.periods_of('fault')))}",
         f"  endings {dict(endings)}",
         f"  errors  {dict(Counter(r.error['code'] for r in history.readings if r.error))}",
     ]
+    if aimed := Counter(f"{period.note} {period.node}" for period in record.periods_of("aimed")):
+        lines.append(f"  victims {dict(sorted(aimed.items()))}")
     for rule, sentences in found.items():
         lines += [f"  {rule}: {len(sentences)} violations", *(f"    {s[:600]}" for s in sentences[:4])]
     print("\n".join(lines), flush=True)

@@ -28,6 +28,16 @@ FAULTS = (
     "long_outage",
     "wiped_witness",
 )
+# With one_busy_copy, a worker picked at random is seldom the one that computes.
+AIMED_FAULTS = (
+    "busy_worker",
+    "standby_worker",
+    "busy_and_standby",
+    "all_busy_workers",
+    "stutter",
+    "succession",
+    "busy_drain",
+)
 
 
 class Faults:
@@ -247,6 +257,75 @@ class Faults:
         await self.strike(
             [self.rng.choice(self.cluster.coordinators), self.rng.choice(self.cluster.workers)], "draining"
         )
+        await self.expect_service()
+
+    async def ranked_holders(self) -> list[list[Node]]:
+        """Each span's holders: the one that computes most, then the others by how many caches they keep."""
+        before = {node: node.processor_time() for node in self.cluster.workers}
+        await asyncio.sleep(0.5)
+        used = {node: node.processor_time() - then for node, then in before.items()}
+        async with asyncio.timeout(self.patience_s):
+            while not (status := await self.status(self.cluster.coordinators[0])):
+                await asyncio.sleep(0.1)
+        streams = {node["name"]: node.get("streams", 0) for node in status["nodes"]}
+        spans = []
+        for part in status["parts"]:
+            busy, *others = sorted(map(self.cluster.nodes.get, part["holders"]), key=used.get, reverse=True)
+            spans.append([busy, *sorted(others, key=lambda node: streams[node.name], reverse=True)])
+        return self.rng.sample(spans, len(spans))
+
+    def aim(self, holders: list[Node], rank: int) -> Node:
+        now, node = time.monotonic(), holders[rank]
+        self.record.periods.append(Period("aimed", now, now, node.name, note="standby" if rank else "busy"))
+        return node
+
+    async def lose_one(self, rank: int, kind: str | None = None) -> None:
+        holders, *_ = await self.ranked_holders()
+        with self.period("tolerated"):
+            await self.strike([self.aim(holders, rank)], kind)
+            await asyncio.sleep(self.rng.uniform(0, 1.5))
+            await self.expect_service()
+
+    async def busy_worker(self) -> None:
+        await self.lose_one(0)
+
+    async def standby_worker(self) -> None:
+        await self.lose_one(1)
+
+    async def busy_drain(self) -> None:
+        await self.lose_one(0, "draining")
+
+    async def busy_and_standby(self) -> None:
+        """Both caches of every stream go, so a third holder must compute them again."""
+        holders, *_ = await self.ranked_holders()
+        await self.strike([self.aim(holders, 0), self.aim(holders, 1)])
+        if len(holders) > 2:
+            await self.expect_service()
+
+    async def all_busy_workers(self) -> None:
+        await self.strike([self.aim(holders, 0) for holders in await self.ranked_holders()])
+        await self.expect_service()
+
+    async def stutter(self) -> None:
+        """Short freezes, after which the busy copy and its standby have both begun the same steps."""
+        holders, *_ = await self.ranked_holders()
+        busy = self.aim(holders, 0)
+        with self.period("tolerated"):
+            for _ in range(12):
+                await self.strike([busy], "frozen")
+                await asyncio.sleep(self.rng.choice([0.005, 0.02, 0.06, 0.2]))
+                busy.revive()
+                await asyncio.sleep(self.rng.uniform(0, 0.1))
+
+    async def succession(self) -> None:
+        """The standby takes over, and is lost while it hands the streams back."""
+        holders, *_ = await self.ranked_holders()
+        await self.strike([self.aim(holders, 0)])
+        await asyncio.sleep(self.rng.uniform(0.3, 1))
+        holders[0].revive()
+        await self.become_whole()
+        await asyncio.sleep(self.rng.uniform(0, 0.2))
+        await self.strike([self.aim(holders, 1)])
         await self.expect_service()
 
     async def calm(self) -> None:

@@ -75,6 +75,14 @@ class Node:
         threads = Path(f"/proc/{self.pid}/task").glob("*/stat")
         return all(stat.read_text().rpartition(") ")[2][0] == "T" for stat in threads)
 
+    def processor_time(self) -> int:
+        """In nanoseconds, of all its threads."""
+        total = 0
+        for stat in Path(f"/proc/{self.pid}/task").glob("*/schedstat"):
+            with contextlib.suppress(OSError):  # the thread has ended
+                total += int(stat.read_text().split()[0])
+        return total
+
     def revive(self) -> None:
         self.note_crash()
         if self.is_frozen():

@@ -34,6 +34,7 @@ class Period:
     tolerated                the docs promise that clients of the other coordinators get no error
     recall                   no worker runs, so whatever `streams` deliver comes from disks
     earlier                  `node` still ran version 0.1.0, which takes no time from a key
+    aimed                    `node` was picked as a victim, since it was seen to be what `note` says
     undrained                `moehub drain` failed for `node`
     crashed                  `node` exited unasked
     """
