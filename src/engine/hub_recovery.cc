@@ -13,6 +13,7 @@ constexpr uint32_t kReplaysAtOnce = 4;
 // After this many timeouts in a row the copies are taken to be out of each other's reach.
 constexpr uint32_t kTimeoutsBeforeStartingAfresh = 5;
 constexpr uint32_t kMostBackOffs = 4;
+constexpr Micros kLongestWaitForBusyCopy = 200 * kMillisecond;
 
 bool is_on(const Route& route, Address runner) {
   return std::ranges::any_of(route,
@@ -124,7 +125,7 @@ void Hub::decide(HubStream& stream, Micros now) {
   const bool might_do_better = !start || (is_far_back && stream.may_have_rows);
   if (might_do_better && !stream.unanswered.empty() && now - stream.since < 10 * tuning_.patience_us) return;
   // A stream that missed the busy copy would make a second one compete for its cores.
-  if (context_.one_busy_copy && !stream.unanswered.empty() && now - stream.since < tuning_.patience_us)
+  if (context_.one_busy_copy && !stream.unanswered.empty() && now - stream.since < kLongestWaitForBusyCopy)
     return;
   if (!start) return wait(stream, Phase::kWaiting, now);
   if (stream.made() > 0 && is_far_back && !stream.replaying)

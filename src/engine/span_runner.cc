@@ -144,7 +144,11 @@ class SpanRunner final : public Actor {
 
   // Every pass runs on the side thread, so that its pool never stops for messages. Returns when to be polled.
   Micros run_convoys(Micros now) {
-    if (side_thread_->is_busy()) return mirror_.show_life(now);
+    if (side_thread_->is_busy()) {
+      // However long the pass takes, the steps behind it are only queued.
+      holdings_.parts[side_pass_.steps.front().cache->span].worked_at = now;
+      return mirror_.show_life(now);
+    }
     const bool finished = finish_side_pass(now);
     const bool decoding = queue_.next_span(true).has_value();
     const std::optional<PartId> span = queue_.next_span(decoding);

@@ -5,7 +5,7 @@ import tomllib
 from pathlib import Path
 
 import pytest
-from harness import SANITIZED, completion, moehub, wait_until
+from harness import SANITIZED, Cluster, completion, moehub, wait_until
 
 CORES = sorted(os.sched_getaffinity(0))
 
@@ -56,10 +56,16 @@ def test_span_cores_that_do_not_fit_are_refused(start_cluster, setting, cores, c
 
 @pytest.mark.skipif(len(CORES) < 19 or SANITIZED, reason="needs 19 cores and 2 GB of weights")
 def test_up_gathers_the_cores_for_a_heavy_model_unless_told_otherwise(start_cluster):
-    cluster = start_cluster(preset="medium", workers=15)
-    assert saved_settings(cluster) == (1, {len(CORES) * 4 // 25})
+    gathered, even = (1, {len(CORES) * 4 // 25}), (0, {len(CORES) // 15})
+    cluster = start_cluster(preset="medium", workers=15, layout="auto")
+    assert saved_settings(cluster) == gathered
     body = completion(1)
     assert cluster.finish(cluster.coordinators[0].stream(body)) == cluster.expected(body)
     cluster.stop()
+    cluster.start()
+    assert saved_settings(cluster) == gathered
+    cluster.stop()
+    with Cluster(cluster.folder, "--set", "one_busy_copy=0", preset="medium", workers=15) as again:
+        assert saved_settings(again) == even
     told = start_cluster("--set", "one_busy_copy=0", preset="medium", workers=15)
-    assert saved_settings(told) == (0, {len(CORES) // 15})
+    assert saved_settings(told) == even

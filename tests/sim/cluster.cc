@@ -58,7 +58,8 @@ void SimCluster::start(SimNode& node) {
   SimLane& lane = network.lane(Address::of(node.id));
   if (!node.is_coordinator) {
     process.loader = std::make_unique<SimLoader>(workload, scenario.layout, lane, dice.bits());
-    if (dice.bits() % 2 == 0) process.side_thread = std::make_unique<SimSideThread>(network, lane);
+    if (dice.bits() % 2 == 0 || scenario.config.settings.one_busy_copy != 0)
+      process.side_thread = std::make_unique<SimSideThread>(network, lane);
     process.worker = std::make_unique<WorkerActors>(process.spec, lane, lane, *process.loader, nullptr,
                                                     process.side_thread.get());
     host(lane, process.worker->actors());

@@ -142,15 +142,32 @@ Result<> take_up_existing(const LocalOptions& options, LocalCluster& cluster) {
       });
 }
 
-Result<> apply_options(const LocalOptions& options, ClusterConfig& config) {
+// Whether the cluster is as gather_cores() left it.
+bool has_gathered_cores(const ClusterConfig& config) {
+  const auto has_its_share = [&](const NodeConfig& node) {
+    return node.role != Role::kWorker ||
+           node.threads == threads_for_each_span(available_cores(), config.cut.spans);
+  };
+  return config.settings.one_busy_copy != 0 && config.cut.spans > 0 &&
+         std::ranges::all_of(config.nodes, has_its_share);
+}
+
+// Sets `cores_are_open` if it has undone gather_cores().
+Result<> apply_options(const LocalOptions& options, ClusterConfig& config, bool& cores_are_open) {
   const auto settled_kind = config.cut.kind;
+  const bool was_gathered = has_gathered_cores(config);
   return apply_overrides(config, options.overrides).and_then([&]() -> Result<> {
-    if (!settled_kind || config.cut.kind == settled_kind) return {};
-    // What was settled for the old layout does not suit a new one.
-    config.cut = {};
-    config.settings.hub_lanes = 0;
-    if (std::exchange(config.settings.one_busy_copy, 0) != 0)
+    const bool has_new_layout = settled_kind && config.cut.kind != settled_kind;
+    cores_are_open |= was_gathered && (has_new_layout || config.settings.one_busy_copy == 0);
+    if (was_gathered && cores_are_open) {
+      config.settings.one_busy_copy = config.settings.hub_lanes = 0;
       set_worker_threads(config.nodes, even_threads(config.nodes));
+    }
+    // What was settled for the old layout does not suit a new one.
+    if (has_new_layout) {
+      config.cut = {};
+      config.settings.hub_lanes = 0;
+    }
     return apply_overrides(config, options.overrides);
   });
 }
@@ -222,6 +239,7 @@ Result<> provide_key(const LocalOptions& options, LocalCluster& cluster) {
 Result<LocalCluster> prepare_local_cluster(const LocalOptions& options) {
   LocalCluster cluster{.dir = fs::weakly_canonical(fs::absolute(options.dir))};
   std::optional<uint16_t> port = options.port;
+  bool cores_are_open = false;  // for gather_cores() to share out
   return lock_folder(cluster.dir / "logs")
       .map_error([&](const Error& error) { return Error{"cannot run a cluster here: " + error.message}; })
       .and_then([&](Descriptor lock) {
@@ -229,14 +247,15 @@ Result<LocalCluster> prepare_local_cluster(const LocalOptions& options) {
         fs::remove(cluster.dir / "nodes.json");
         if (fs::exists(cluster.cluster_file())) return take_up_existing(options, cluster);
         port = port.value_or(kDefaultPort);
+        cores_are_open = true;
         return design_new(options, cluster);
       })
-      .and_then([&] { return apply_options(options, cluster.config); })
+      .and_then([&] { return apply_options(options, cluster.config, cores_are_open); })
       .and_then([&] { return assign_ports(port, cluster); })
       .and_then([&] { return settle_layout(cluster.config, cluster.model.config); })
       .and_then([&](Layout layout) {
         cluster.layout = std::move(layout);
-        if (!fs::exists(cluster.cluster_file())) gather_cores(options, cluster);
+        if (cores_are_open) gather_cores(options, cluster);
         return provide_key(options, cluster);
       })
       // Read back before it is saved, so that a mistake cannot stay in the folder.

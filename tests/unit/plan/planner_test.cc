@@ -185,8 +185,6 @@ TEST(CostModel, RoundTripsSetAFloor) {
   EXPECT_GT(predict(spans.config, model, spans.layout, spans.seats, 4000).token_us, spans.token_us);
 }
 
-// Eleven machines with a 2 ms round trip made 126 tokens/s in spans and 87 per layer with 32 streams, and 285
-// and 337 with 400.
 TEST(CostModel, CountsOnlyTheBusyCopiesCores) {
   const auto plan = [](const char* setting) {
     return Planned(with(cluster_of(15, {10, 48}), {"layout=spans", "spans=5", setting}), preset("medium"));
@@ -198,6 +196,8 @@ TEST(CostModel, CountsOnlyTheBusyCopiesCores) {
               positions_within(kSecond, all.config, preset("medium"), 0), 3);
 }
 
+// Eleven machines with a 2 ms round trip made 126 tokens/s in spans and 87 per layer with 32 streams, and 285
+// and 337 with 400.
 TEST(CostModel, RanksTheFullModelsLayoutsAsRealMachinesDid) {
   const ClusterConfig machines =
       with(cluster_of(10), {"workers.memory=28GiB", "workers.threads=8", "workers.speed=80",
