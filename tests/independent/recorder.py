@@ -15,6 +15,7 @@ class Recorder:
         self.urls = urls
         self.keys = {False: key, True: strangers_key}
         self.silence_s = record.settings["stall_timeout_s"] + 2 * record.slack_s
+        self.queueing_s = record.settings["queue_timeout_s"] + record.slack_s
 
     async def send(self, exchange: Exchange, stay: Callable[[str], bool] = lambda event: True) -> Exchange:
         """Carries out the exchange, and hangs up once `stay` returns false for an event."""
@@ -29,7 +30,11 @@ class Recorder:
                 writer.write(self._request(exchange, address.netloc))
                 if exchange.body and not exchange.body.get("stream"):
                     silence.reschedule(None)  # it says nothing until its answer is whole
-                await self._read_head(exchange, reader)
+                    await self._read_head(exchange, reader)
+                elif exchange.body:
+                    await self._read_head_after_queueing(exchange, reader, silence)
+                else:
+                    await self._read_head(exchange, reader)
                 if "content-length" in exchange.headers:
                     exchange.reply = (
                         await reader.readexactly(int(exchange.headers["content-length"]))
@@ -46,6 +51,13 @@ class Recorder:
             if writer:
                 writer.transport.abort()
         return exchange
+
+    async def _read_head_after_queueing(self, exchange, reader, silence: asyncio.Timeout):
+        """A new request may wait for admission, and only until then does it get longer than a reader."""
+        loop = asyncio.get_running_loop()
+        silence.reschedule(loop.time() + max(self.silence_s, self.queueing_s))
+        await self._read_head(exchange, reader)
+        silence.reschedule(loop.time() + self.silence_s)
 
     def _request(self, exchange: Exchange, host: str) -> bytes:
         body = b"" if exchange.body is None else json.dumps(exchange.body).encode()

@@ -35,6 +35,7 @@ class Trial:
         """Inflicts each fault once, or shuffled rounds of them for `seconds`. The seed fixes their order."""
         settings = {
             "stall_timeout_s": 3,
+            "queue_timeout_s": 10,
             "keep_alive_s": 1,
             "reader_grace_s": 0.5,
             "drain_time_s": 2,
