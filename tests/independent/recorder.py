@@ -24,6 +24,11 @@ class Recorder:
         address = urlsplit(self.urls[exchange.node])
         writer = None
         exchange_outcome = "left"
+        # The retry of an acknowledged request is a resume, which never queues.
+        resumes = exchange.idempotency_key and any(
+            (e.idempotency_key, e.status) == (exchange.idempotency_key, 200) and e.body == exchange.body
+            for e in self.record.exchanges
+        )
         try:
             async with asyncio.timeout(self.silence_s) as silence:
                 reader, writer = await asyncio.open_connection(address.hostname, address.port)
@@ -31,7 +36,7 @@ class Recorder:
                 if exchange.body and not exchange.body.get("stream"):
                     silence.reschedule(None)  # it says nothing until its answer is whole
                     await self._read_head(exchange, reader)
-                elif exchange.body:
+                elif exchange.body and not resumes:
                     await self._read_head_after_queueing(exchange, reader, silence)
                 else:
                     await self._read_head(exchange, reader)
