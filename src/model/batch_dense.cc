@@ -12,6 +12,7 @@ namespace {
 // Lives for one run of rows and is shared by all of a thread's batches, so that it stays in the processor's
 // cache.
 struct Scratch {
+  std::vector<HeadCache> heads;
   QuantizedRows normalized;
   Rows<int32_t> qkv;
   std::vector<Attention> attentions;
@@ -114,12 +115,22 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
   const uint32_t layer = weights.layer();
   QuantizedRows& normalized = thread_scratch().normalized;
   normalized.reshape(run.size(), config_.hidden);
+  // In a loop of its own, so that its cache misses overlap.
+  std::vector<HeadCache>& heads = thread_scratch().heads;
+  heads.clear();
+  for (size_t row = run.first; row < run.end; ++row) {
+    for (uint32_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head)
+      heads.push_back(places_[row].cache->head(layer, kv_head));
+  }
+  const auto head = [&](size_t row, size_t kv_head) {
+    return heads[(row - run.first) * config_.kv_heads + kv_head];
+  };
   // Each attention fetches the next one's rows; the first one's arrive during the product.
   const Attention first = attention_of(layer, run.first, 0);
   first.cache.prefetch_range(first.first, first.last);
   for (size_t row = run.first; row < run.end; ++row) {
     for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head)
-      places_[row].cache->head(layer, kv_head).prefetch(places_[row].position);
+      head(row, kv_head).prefetch(places_[row].position);
     kernel.expand(hidden_[row], config_.hidden, residuals_[row]);
     kernel.normalize(residuals_[row], weights.attention_gains_, config_.hidden, normalized[row - run.first]);
   }
@@ -131,7 +142,7 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
       uint8_t* cache_row =
           &exports_[place.export_at + place.cache->export_offset(layer, kv_head, place.run_length)];
       kernel.make_cache_row(key, key + config_.kv_heads * size, place.key_rotation, size, cache_row);
-      place.cache->head(layer, kv_head).write(place.position, cache_row);
+      head(row, kv_head).write(place.position, cache_row);
     }
   }
 }
