@@ -43,8 +43,12 @@ design between 8,000 and 14,800. Rows marked "in turn" switched variant every 50
 
 The simplest design was as fast as any. [Performance](../docs/performance.md#against-llamacpp) has its figures.
 
-The peer is limited by arithmetic and this by memory, so a quiet host helps the peer more. In the quietest minutes seen, a
-prototype of this design made 14,200 with the short load against the peer's 4,190: 3.4 times.
+It is about 1.3 times as fast as version 0.4.0, and **still does not hold four times the peer**. The first runs gave 4.0 to 5.2 times, on a busy host, and it
+looked done. Half an hour later the peer had nearly doubled and this had gained a sixth: 2.7 to 3.0 times. The peer is limited by arithmetic, which a
+quiet host gives back, and this by memory. Four times would need another 45% there, and no design above gave more than 7%.
+
+Nearly all of the gain is the gathering of cores. With every copy busy, the [new sharing of a layer](sharing-a-layer.md) gave 4% and 12% in two pairs of
+full-length runs.
 
 For some minutes the host took away half of every core. Prompts then ran at 0.6 times the speed of version 0.4.0 in this mode, and at 1.2 times
 without it, because a team stops whenever one of its threads does.

@@ -41,6 +41,10 @@ With five threads in a cluster, a layer took 369 us, of which 54 were spent wait
 
 ## Wrong guesses
 
+The small model looked untouched, since it uses no pool, and 400 streams ran as fast as before. With 1,600, four pairs of runs were 4% to 11% slower. The new code
+looked up each row's cache between other steps, so those misses came one at a time. With a loop for that alone, four more pairs gave 1.01 times the old speed. But
+the unfixed build gave 1.01 in those too, so the cause is not proven.
+
 Time looked like arithmetic plus memory, so overlapping them promised 25%. It gave 2%. Timing each expert showed why: one with a single row
 took 11.5 us, one with six 13.3, and merely reading its bytes 10.7. The experts were already within 15% of the memory. The memory gave one
 core 15 to 35 GB/s, each of 15 cores 8 to 12, and each of 30 cores 6 to 9.
