@@ -33,6 +33,7 @@ struct alignas(kCacheLine) Share {
 
 // Shared by all of a thread's batches, so that it stays in the processor's cache.
 struct ExpertScratch {
+  std::vector<uint32_t> chosen;
   std::vector<uint32_t> starts;
   std::vector<Visit> visits;
   std::vector<Group> groups;
@@ -171,10 +172,14 @@ void plan_routed(const ExpertWeights& weights, const ExpertRows& rows, ExpertScr
     }
   };
   scratch.starts.assign(weights.count(), 0);
-  for_each_held([](uint32_t, const Choice&, uint32_t& visits) { ++visits; });
+  scratch.chosen.clear();
+  for_each_held([&](uint32_t, const Choice& choice, uint32_t& visits) {
+    if (visits++ == 0) scratch.chosen.push_back(choice.expert - weights.first_expert());
+  });
+  // Threads keep to their own experts only if the order is fixed.
+  if (rows.pool != nullptr) std::ranges::sort(scratch.chosen);
   uint32_t total = scratch.visits.size();
-  for (uint32_t index = 0; index < weights.count(); ++index) {
-    if (scratch.starts[index] == 0) continue;
+  for (const uint32_t index : scratch.chosen) {
     const uint32_t count = std::exchange(scratch.starts[index], total);
     scratch.groups.push_back({weights.expert(weights.first_expert() + index), total, count});
     total += count;

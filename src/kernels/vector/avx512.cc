@@ -5,8 +5,6 @@
 #pragma GCC diagnostic ignored "-Wuninitialized"
 #ifndef __clang__
 #pragma GCC diagnostic ignored "-Wmaybe-uninitialized"
-// Otherwise it stores some of a product's sums on every turn of the inner loop.
-#pragma GCC optimize("ira-region=all")
 #endif
 #include <immintrin.h>
 
