@@ -16,7 +16,7 @@ EngineContext engine_context(const NodeSpec& spec, Clock& clock, Transport& tran
   return {spec.model,  spec.layout,
           clock,       transport,
           pool,        seed_for(spec, transport, 0),
-          side_thread, has_one_busy_copy(spec.config.settings, spec.layout)};
+          side_thread, has_one_busy_copy(spec.config.settings, spec.layout.kind)};
 }
 
 uint64_t bytes_of(const ModelConfig& model, const PartWeights& weights) {

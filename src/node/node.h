@@ -13,7 +13,6 @@ struct NodeCores {
   std::vector<unsigned> own;
   // For a worker's compute threads: as many as it has for each span in turn.
   std::vector<unsigned> spans;
-  bool operator==(const NodeCores&) const = default;
 };
 
 // Is the whole process: runs one node of the cluster file until SIGINT, or SIGTERM and the drain after it.

@@ -48,17 +48,17 @@ MonitorReport report_on(const WorkerActors& worker, const Traffic& traffic) {
 // A light model's layer is too short to share, so two threads do more with a pass each.
 bool runs_two_passes(const NodeSpec& spec) {
   return spec.layout.shards.empty() && spec.self().threads > 1 && !is_heavy(spec.model) &&
-         !has_one_busy_copy(spec.config.settings, spec.layout);
+         !has_one_busy_copy(spec.config.settings, spec.layout.kind);
 }
 
 std::unique_ptr<LaneSideThread> side_thread_for(const NodeSpec& spec, LaneHost& lane) {
-  if (!runs_two_passes(spec) && !has_one_busy_copy(spec.config.settings, spec.layout)) return nullptr;
+  if (!runs_two_passes(spec) && !has_one_busy_copy(spec.config.settings, spec.layout.kind)) return nullptr;
   return std::make_unique<LaneSideThread>(lane, /*background=*/runs_two_passes(spec));
 }
 
 Result<> check_span_cores(const NodeSpec& spec, std::span<const unsigned> cores) {
   if (cores.empty()) return {};
-  if (!has_one_busy_copy(spec.config.settings, spec.layout))
+  if (!has_one_busy_copy(spec.config.settings, spec.layout.kind))
     return fail("--span-cores needs the spans layout and one_busy_copy = 1");
   const size_t wanted = spec.layout.spans.size() * spec.self().threads;
   if (cores.size() == wanted) return {};

@@ -246,8 +246,8 @@ Prediction predict_in_convoys(const ClusterConfig& config, const ModelConfig& mo
 bool is_heavy(const ModelConfig& model) { return expert_multiply_adds(model) > 32 * 1024; }
 bool has_large_experts(const ModelConfig& model) { return expert_multiply_adds(model) > 1024 * 1024; }
 
-bool has_one_busy_copy(const Settings& settings, const Layout& layout) {
-  return settings.one_busy_copy != 0 && layout.kind == LayoutKind::kSpans;
+bool has_one_busy_copy(const Settings& settings, std::optional<LayoutKind> kind) {
+  return settings.one_busy_copy != 0 && kind == LayoutKind::kSpans;
 }
 
 double round_trips_per_token(const Layout& layout, const ModelConfig& model) {
@@ -265,7 +265,7 @@ double part_work_us(const Layout& layout, PartId part, const ModelConfig& model)
 uint64_t positions_within(Micros time, const ClusterConfig& config, const ModelConfig& model, GroupId group) {
   double cores = 0;
   for (const NodeConfig* worker : config.workers(group)) cores += cores_of(*worker);
-  if (config.settings.one_busy_copy != 0 && config.cut.kind == LayoutKind::kSpans)
+  if (has_one_busy_copy(config.settings, config.cut.kind))
     cores *= std::min(1.0, 1.0 * config.cut.spans / config.workers(group).size());
   const double read_us =
       model.layers * ExpertWeights::bytes_for(model, model.experts) / kCosts.memory_bytes_per_us;
@@ -297,7 +297,7 @@ Prediction predict(const ClusterConfig& config, const ModelConfig& model, const 
     std::vector<std::pair<PartId, double>> shares;
     shares.reserve(seat.parts.size());
     for (const PartId part : seat.parts) {
-      if (!has_one_busy_copy(config.settings, layout)) {
+      if (!has_one_busy_copy(config.settings, layout.kind)) {
         shares.emplace_back(part, seat.speed / holder_speed[part]);
       } else if (seat.node == first_holder[part]) {
         shares.emplace_back(part, 1);

@@ -4,6 +4,7 @@
 // the streams circulate among the servers.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -47,7 +48,7 @@ bool is_heavy(const ModelConfig& model);
 bool has_large_experts(const ModelConfig& model);
 
 // Whether settings.one_busy_copy is set and applies.
-bool has_one_busy_copy(const Settings& settings, const Layout& layout);
+bool has_one_busy_copy(const Settings& settings, std::optional<LayoutKind> kind);
 
 double round_trips_per_token(const Layout& layout, const ModelConfig& model);
 

@@ -39,7 +39,7 @@ Result<Json> start_nodes(const LocalCluster& cluster, Children& children) {
   // Rotated, so that two clusters on one machine do not start from the same core.
   std::vector<unsigned> cores = process_cores();
   std::ranges::rotate(cores, cores.begin() + getpid() % cores.size());
-  const bool one_busy_copy = has_one_busy_copy(cluster.config.settings, cluster.layout);
+  const bool one_busy_copy = has_one_busy_copy(cluster.config.settings, cluster.layout.kind);
   auto shares = share_cores(cluster.config.nodes, cores);
   const auto span_cores = cores_for_spans(cluster.config.nodes, cluster.layout.spans.size(), cores);
   for (const NodeConfig& node : cluster.config.nodes) {
