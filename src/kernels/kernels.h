@@ -41,10 +41,10 @@ struct Attention {
 struct Kernels {
   void (*compact)(const int32_t* residual, uint32_t count, uint8_t* hidden);
   void (*expand)(const uint8_t* hidden, uint32_t count, int32_t* residual);
-  // These three end by quantizing. `out.values` needs room for the exponent bytes too.
-  void (*quantize)(const int32_t* values, uint32_t count, QuantizedRow out);
-  void (*normalize)(const int32_t* residual, const int16_t* gains, uint32_t count, QuantizedRow out);
-  void (*swiglu)(const int32_t* gate_up, uint32_t width, QuantizedRow out);
+  // These three end by quantizing each row. `values` in `out` needs room for the exponent bytes too.
+  void (*quantize)(RowsView values, uint32_t width, const QuantizedRow* out);
+  void (*normalize)(RowsView residuals, const int16_t* gains, uint32_t width, const QuantizedRow* out);
+  void (*swiglu)(RowsView gate_up, uint32_t width, const QuantizedRow* out);
   // Fills in `row.blocks` from values and exponent bytes that came over a wire.
   void (*restore_scales)(uint32_t count, QuantizedRow row);
 
@@ -54,10 +54,11 @@ struct Kernels {
   // Rotates the key, and quantizes both into a row for HeadCache::write().
   void (*make_cache_row)(const int32_t* key, const int32_t* value, const Rotation& rotation,
                          uint32_t head_size, uint8_t* row);
-  void (*attend)(const Attention& attention, const Attention& upcoming, int32_t* scratch);
+  // One or more, of one head size. `scratch` suits the largest.
+  void (*attend)(std::span<const Attention> attentions, int32_t* scratch);
 
-  // `experts` may be any number; `logits` is padded to a multiple of kTile.
-  void (*route)(const int32_t* logits, uint32_t experts, std::span<Choice> choices);
+  // Makes `wanted` choices a row. `experts` may be any number; rows are padded to a multiple of kTile.
+  void (*route)(RowsView logits, uint32_t experts, uint32_t wanted, Choice* choices);
   void (*add_weighted)(const int32_t* values, int32_t weight, uint32_t count, int32_t* total);
   // The partial of these values alone.
   void (*store_weighted)(const int32_t* values, int32_t weight, uint32_t count, uint8_t* partial);

@@ -83,7 +83,7 @@ void HeadCache::prefetch(uint32_t position) const {
 }
 
 void HeadCache::prefetch_range(uint32_t first, uint32_t last) const {
-  const size_t tiles = std::min<size_t>(last / kTile - first / kTile + 1, kPrefetchBytes / tile_bytes());
+  const size_t tiles = std::min<size_t>(last / kTile - first / kTile + 1, kCachePrefetchBytes / tile_bytes());
   for (uint32_t tile = 0; tile < tiles; ++tile) {
     const Slot slot = locate(*this, (first / kTile + tile) * kTile);
     __builtin_prefetch(slot.exponents);

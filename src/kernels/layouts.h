@@ -11,6 +11,8 @@ namespace moehub {
 constexpr size_t kCacheLine = 64;
 // How far reads run ahead: enough lines in flight to cover the latency of memory.
 constexpr size_t kPrefetchBytes = 8192;
+// Keys and values are fetched side by side.
+constexpr size_t kCachePrefetchBytes = kPrefetchBytes / 2;
 // Lengths given to kernels are multiples of this: the int32 lanes of the widest vector.
 constexpr uint32_t kTile = 16;
 // Weights and keys are stored plus this, because the dot-product instruction wants one side unsigned.
@@ -23,6 +25,15 @@ constexpr size_t round_up(size_t value, size_t multiple) {
 struct BlockScale {
   int32_t exponent = 0;
   int32_t correction = 0;  // -kUnsignedOffset times the sum of the block's values
+};
+
+// A view of rows of values.
+struct RowsView {
+  const int32_t* data = nullptr;
+  size_t count = 1;
+  size_t stride = 0;
+
+  const int32_t* operator[](size_t row) const { return data + row * stride; }
 };
 
 // A view of int8 activations.
@@ -77,7 +88,8 @@ struct HeadCache {
   void read(uint32_t position, uint8_t* row) const;
   // Starts fetching the lines that write() or read() will touch.
   void prefetch(uint32_t position) const;
-  // Starts fetching positions [first, last], or the first kPrefetchBytes of their keys and of their values.
+  // Starts fetching positions [first, last], or the first kCachePrefetchBytes of their keys and of their
+  // values.
   void prefetch_range(uint32_t first, uint32_t last) const;
 };
 

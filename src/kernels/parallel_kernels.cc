@@ -52,11 +52,10 @@ void multiply_in_order(std::span<const Product> products) {
 
 void attend_in_order(std::span<const Attention> attentions) {
   thread_local Rows<int32_t> scratch;
-  const auto attend = kernels().attend;
-  for (size_t i = 0; i < attentions.size(); ++i) {
-    scratch.reshape(1, attentions[i].scratch_values());
-    attend(attentions[i], attentions[std::min(i + 1, attentions.size() - 1)], scratch[0]);
-  }
+  size_t most = 0;
+  for (const Attention& attention : attentions) most = std::max(most, attention.scratch_values());
+  scratch.reshape(1, most);
+  kernels().attend(attentions, scratch[0]);
 }
 
 }  // namespace

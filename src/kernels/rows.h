@@ -24,6 +24,7 @@ class Rows {
   size_t width() const { return width_; }
   T* operator[](size_t row) { return data_.data() + row * width_; }
   const T* operator[](size_t row) const { return data_.data() + row * width_; }
+  RowsView view(size_t first, size_t count) const { return {(*this)[first], count, width_}; }
 
  private:
   size_t width_ = 0;

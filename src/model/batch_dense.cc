@@ -132,8 +132,9 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
     for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head)
       head(row, kv_head).prefetch(places_[row].position);
     kernel.expand(hidden_[row], config_.hidden, residuals_[row]);
-    kernel.normalize(residuals_[row], weights.attention_gains_, config_.hidden, normalized[row - run.first]);
   }
+  kernel.normalize(residuals_.view(run.first, run.size()), weights.attention_gains_, config_.hidden,
+                   normalized.data());
   multiply({weights.qkv_, normalized.data(), run.size(), qkv, weights.qkv_.outputs}, run.pool);
   for (size_t row = run.first; row < run.end; ++row, qkv += weights.qkv_.outputs) {
     const Place& place = places_[row];
@@ -171,18 +172,17 @@ void Batch::route(const LayerWeights& weights, RowRun run) {
   Rows<int32_t>& products = scratch.products;
   scratch.quantized.reshape(run.size(), weights.attention_output_.inputs);
   products.reshape(run.size(), std::max(weights.attention_output_.outputs, weights.router_.outputs));
-  for (size_t i = 0; i < run.size(); ++i)
-    kernel.quantize(scratch.attended[i], weights.attention_output_.inputs, scratch.quantized[i]);
+  kernel.quantize(scratch.attended.view(0, run.size()), weights.attention_output_.inputs,
+                  scratch.quantized.data());
   multiply({weights.attention_output_, scratch.quantized.data(), run.size(), products[0], products.width()},
            run.pool);
-  for (size_t row = run.first; row < run.end; ++row) {
+  for (size_t row = run.first; row < run.end; ++row)
     kernel.add_weighted(products[row - run.first], 1 << kWeightBits, config_.hidden, residuals_[row]);
-    kernel.normalize(residuals_[row], weights.expert_gains_, config_.hidden, expert_inputs_[row]);
-  }
+  kernel.normalize(residuals_.view(run.first, run.size()), weights.expert_gains_, config_.hidden,
+                   &expert_inputs_[run.first]);
   multiply({weights.router_, &expert_inputs_[run.first], run.size(), products[0], products.width()},
            run.pool);
-  for (size_t row = run.first; row < run.end; ++row)
-    kernel.route(products[row - run.first], config_.experts, {choices_[row], config_.experts_per_token});
+  kernel.route(products.view(0, run.size()), config_.experts, config_.experts_per_token, choices_[run.first]);
 }
 
 }  // namespace moehub

@@ -69,7 +69,7 @@ void run_in_stages(ExpertScratch& scratch, const ExpertRows& rows) {
   const PackedMatrix& down = scratch.groups[0].expert.down;
   scratch.activations.reshape(count, down.inputs);
   multiply_groups(&Expert::gate_up, scratch.inputs.data(), scratch, rows.pool);
-  for (size_t i = 0; i < count; ++i) kernel.swiglu(scratch.outputs[i], down.inputs, scratch.activations[i]);
+  kernel.swiglu(scratch.outputs.view(0, count), down.inputs, scratch.activations.data());
   multiply_groups(&Expert::down, scratch.activations.data(), scratch, rows.pool);
   for (size_t i = 0; i < count; ++i) {
     const Visit& visit = scratch.visits[i];
@@ -104,7 +104,7 @@ void run_in_turn(const ExpertScratch& plan, auto claim, const auto& deliver) {
     activations.reshape(count, expert.down.inputs);
     kernel.multiply({expert.gate_up, &plan.inputs[first], count, outputs[0], outputs.width()},
                     small ? next.gate_up.data : expert.down.data);
-    for (size_t i = 0; i < count; ++i) kernel.swiglu(outputs[i], expert.down.inputs, activations[i]);
+    kernel.swiglu(outputs.view(0, count), expert.down.inputs, activations.data());
     kernel.multiply({expert.down, activations.data(), count, outputs[0], outputs.width()},
                     small ? next.down.data : next.gate_up.data);
     // Before the outputs, since a claim waits for all earlier stores.
@@ -172,14 +172,16 @@ void plan_routed(const ExpertWeights& weights, const ExpertRows& rows, ExpertScr
     }
   };
   scratch.starts.assign(weights.count(), 0);
-  scratch.chosen.clear();
-  for_each_held([&](uint32_t, const Choice& choice, uint32_t& visits) {
-    if (visits++ == 0) scratch.chosen.push_back(choice.expert - weights.first_expert());
-  });
-  // Threads keep to their own experts only if the order is fixed.
-  if (rows.pool != nullptr) std::ranges::sort(scratch.chosen);
+  for_each_held([](uint32_t, const Choice&, uint32_t& visits) { ++visits; });
+  // In the order of their ids, so that threads keep to their own. A branch here could not be predicted.
+  scratch.chosen.resize(weights.count());
+  size_t chosen = 0;
+  for (uint32_t index = 0; index < weights.count(); ++index) {
+    scratch.chosen[chosen] = index;
+    chosen += scratch.starts[index] > 0;
+  }
   uint32_t total = scratch.visits.size();
-  for (const uint32_t index : scratch.chosen) {
+  for (const uint32_t index : std::span(scratch.chosen).first(chosen)) {
     const uint32_t count = std::exchange(scratch.starts[index], total);
     scratch.groups.push_back({weights.expert(weights.first_expert() + index), total, count});
     total += count;

@@ -21,7 +21,7 @@ void Sampler::next_tokens(const HeadWeights& head, std::span<const Draw> draws, 
   constexpr size_t kDrawsAtOnce = 12;
   const Kernels& kernel = kernels();
   const PackedMatrix& output = head.output_;
-  residual_.reshape(1, output.inputs);
+  residual_.reshape(kDrawsAtOnce, output.inputs);
   inputs_.reshape(kDrawsAtOnce, output.inputs);
   // The extra tile keeps rows of a power-of-two vocabulary out of each other's cache sets.
   logits_.reshape(kDrawsAtOnce, output.outputs + kTile);
@@ -30,9 +30,9 @@ void Sampler::next_tokens(const HeadWeights& head, std::span<const Draw> draws, 
     const auto some = draws.subspan(first, std::min(kDrawsAtOnce, draws.size() - first));
     for (size_t i = 0; i < some.size(); ++i) {
       MOEHUB_CHECK(some[i].hidden.size() == head.hidden_bytes_);
-      kernel.expand(some[i].hidden.data(), output.inputs, residual_[0]);
-      kernel.normalize(residual_[0], head.gains_, output.inputs, inputs_[i]);
+      kernel.expand(some[i].hidden.data(), output.inputs, residual_[i]);
     }
+    kernel.normalize(residual_.view(0, some.size()), head.gains_, output.inputs, inputs_.data());
     kernel.multiply({output, inputs_.data(), some.size(), logits_[0], logits_.width()}, output.data);
     for (size_t i = 0; i < some.size(); ++i) {
       tokens[first + i] =

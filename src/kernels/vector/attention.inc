@@ -5,32 +5,29 @@
 constexpr uint32_t kTilesPerRun = 32;
 constexpr int32_t kMaskedScore = -(1 << 30);
 
-template <uint32_t Size>
-MOEHUB_INLINE BlockScale rotate_and_quantize(const int32_t* head, const Rotation& rotation, void* out) {
-  const auto rotated = [&](size_t i) {
-    const Vec values = load(head + i);
-    const Vec sum =
-        values * load_int16(&rotation.cosines[i]) + exchange<1>(values) * load_int16(&rotation.sines[i]);
-    return saturate(round_shift(sum, kRotationBits));
-  };
-  return quantize_block<Size>(rotated, out);
+MOEHUB_INLINE Vec rotate(const int32_t* head, const Rotation& rotation, size_t i) {
+  const Vec values = load(head + i);
+  const Vec sum =
+      values * load_int16(&rotation.cosines[i]) + exchange<1>(values) * load_int16(&rotation.sines[i]);
+  return saturate(round_shift(sum, kRotationBits));
 }
 
 __attribute__((flatten)) void make_cache_row(const int32_t* key, const int32_t* value,
                                              const Rotation& rotation, uint32_t head_size, uint8_t* row) {
   with_length(head_size, [&](auto size) {
-    const int key_exponent = rotate_and_quantize<size>(key, rotation, row).exponent;
-    const int value_exponent =
-        quantize_block<size>([&](size_t i) { return load(value + i); }, row + size).exponent;
-    row[2 * size] = key_exponent | value_exponent << 4;
+    const auto [key_scale, value_scale] = quantize_blocks<size, 2>(
+        [&](size_t half, size_t i) { return half == 0 ? rotate(key, rotation, i) : load(value + i); },
+        [&](size_t half) { return reinterpret_cast<int8_t*>(row) + half * size; });
+    row[2 * size] = key_scale.exponent | value_scale.exponent << 4;
   });
 }
 
 // Walks an attention's tiles around the ring, as first slots.
 class TileWalk {
  public:
-  MOEHUB_INLINE TileWalk(const Attention& attention, uint32_t skipped)
-      : slots_(attention.cache.slots), slot_((attention.first / kTile + skipped) * kTile % slots_) {}
+  TileWalk() = default;
+  MOEHUB_INLINE explicit TileWalk(const Attention& attention)
+      : slots_(attention.cache.slots), slot_(attention.first / kTile * kTile % slots_) {}
 
   MOEHUB_INLINE size_t next() {
     const uint32_t slot = slot_;
@@ -39,55 +36,75 @@ class TileWalk {
   }
 
  private:
-  uint32_t slots_;
-  uint32_t slot_;
+  uint32_t slots_ = 0;
+  uint32_t slot_ = 0;
 };
 
-// Runs some tiles ahead of a pass, through its keys or values and then through the upcoming attention's.
+// A prompt's rows after the first find their tiles at hand.
+MOEHUB_INLINE bool needs_fetching(std::span<const Attention> attentions, size_t index) {
+  return index == 0 || attentions[index].cache.data != attentions[index - 1].cache.data;
+}
+
+// Stays the same number of tiles ahead of the keys or values that a list of attentions reads.
 template <uint32_t Size, bool Keys>
 class TileFetcher {
  public:
-  MOEHUB_INLINE TileFetcher(const Attention& attention, const Attention& upcoming)
-      : upcoming_(upcoming),
-        left_(attention.tiles() - std::min<uint32_t>(attention.tiles(), kPrefetchBytes / (kTile * Size))),
-        cache_(attention.cache),
-        walk_(attention, attention.tiles() - left_) {}
+  // Fetches nothing.
+  TileFetcher() = default;
+  MOEHUB_INLINE explicit TileFetcher(std::span<const Attention> attentions) : attentions_(attentions) {
+    for (size_t tile = 0; tile < kCachePrefetchBytes / (kTile * Size); ++tile) step();
+  }
 
   MOEHUB_INLINE void step() {
-    if (left_-- == 0) {
-      cache_ = upcoming_.cache;
-      walk_ = TileWalk(upcoming_, 0);
-    }
+    if (left_ == 0 && !turn_to_next()) return;
+    --left_;
     const size_t slot = walk_.next();
-    const uint8_t* tile = (Keys ? cache_.keys() : cache_.values()) + slot * Size;
     // As non-temporal, so that rows which are read once a token do not push out the weights.
     MOEHUB_UNROLL for (size_t line = 0; line < kTile * Size; line += kCacheLine)
-        __builtin_prefetch(tile + line, 0, 0);
-    if (Keys) __builtin_prefetch(cache_.exponents() + slot);
+        __builtin_prefetch(tiles_ + slot * Size + line, 0, 0);
+    if (Keys) __builtin_prefetch(exponents_ + slot);
   }
 
  private:
-  const Attention& upcoming_;
-  uint32_t left_;
-  HeadCache cache_;
+  MOEHUB_INLINE bool turn_to_next() {
+    while (next_ < attentions_.size() && !needs_fetching(attentions_, next_)) ++next_;
+    if (next_ == attentions_.size()) return false;
+    const Attention& attention = attentions_[next_++];
+    left_ = attention.tiles();
+    walk_ = TileWalk(attention);
+    tiles_ = Keys ? attention.cache.keys() : attention.cache.values();
+    exponents_ = attention.cache.exponents();
+    return true;
+  }
+
+  std::span<const Attention> attentions_;
+  size_t next_ = 0;
+  uint32_t left_ = 0;
   TileWalk walk_;
+  const uint8_t* tiles_ = nullptr;
+  const uint8_t* exponents_ = nullptr;
 };
 
-// Writes scores as [tile][head][slot], and each head's best to every lane of `best`.
+template <uint32_t Size>
+struct Fetchers {
+  TileFetcher<Size, true> keys;
+  TileFetcher<Size, false> values;
+};
+
+// Writes scores as [tile][head][slot]. Lane h of the result is head h's best.
 template <uint32_t Size, uint32_t Heads>
-MOEHUB_INLINE void score_keys(const Attention& attention, const Attention& upcoming, const int32_t* queries,
-                              int32_t* scores, Vec (&best)[Heads]) {
+MOEHUB_INLINE Vec score_keys(const Attention& attention, const int32_t* queries, int32_t* scores,
+                             TileFetcher<Size, true>& fetcher) {
   alignas(kCacheLine) int8_t quantized[Heads][Size];
-  BlockScale scales[Heads];
-  MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-    scales[h] = rotate_and_quantize<Size>(queries + h * Size, *attention.rotation, quantized[h]);
-    best[h] = splat(kMaskedScore);
-  }
+  const auto scales = quantize_blocks<Size, Heads>(
+      [&](size_t h, size_t i) { return rotate(queries + h * Size, *attention.rotation, i); },
+      [&](size_t h) { return quantized[h]; });
+  Vec best[Heads];
+  MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) best[h] = splat(kMaskedScore);
   const HeadCache cache = attention.cache;
   const auto first = static_cast<int32_t>(attention.first);
   const auto last = static_cast<int32_t>(attention.last);
-  TileWalk walk(attention, 0);
-  TileFetcher<Size, true> fetcher(attention, upcoming);
+  TileWalk walk(attention);
   for (int32_t start = first / kTile * kTile; start <= last; start += kTile, scores += Heads * kTile) {
     const size_t slot = walk.next();
     fetcher.step();
@@ -113,7 +130,7 @@ MOEHUB_INLINE void score_keys(const Attention& attention, const Attention& upcom
       }
     }
   }
-  MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) best[h] = max_across(best[h]);
+  return across_each<Larger>(best);
 }
 
 // One run of tiles, ready for weighing values.
@@ -124,13 +141,32 @@ struct Run {
   uint32_t tiles;
 };
 
+// 64 bits for each lane. Given an array of numbers, GCC adds them one at a time.
+struct WideSums {
+  Wide even;
+  Wide odd;
+
+  MOEHUB_INLINE WideSums plus(Vec v) const {
+    const auto pairs = reinterpret_cast<Wide>(v);
+    return {even + (pairs << 32 >> 32), odd + (pairs >> 32)};
+  }
+  // Rounded, for a shift of more than 32.
+  MOEHUB_INLINE Vec scaled(int64_t factor, int shift) const {
+    const int64_t half = int64_t{1} << (shift - 1);
+    const auto evens = reinterpret_cast<Vec>(even * factor + half);
+    const auto odds = reinterpret_cast<Vec>(odd * factor + half);
+    return ((lane_numbers() & 1) != 0 ? odds : exchange<1>(evens)) >> (shift - 32);
+  }
+};
+
 // As many as fit in registers: only the first pass over the values overlaps with fetching them.
 template <uint32_t Size>
 constexpr uint32_t kValueVectors = Size / kLanes % kValueVectorsAtOnce == 0 ? kValueVectorsAtOnce : 1;
 
 // Adds the run's weighted values of kValueVectors times kLanes dimensions, from `dimension`.
 template <uint32_t Size, uint32_t Heads>
-MOEHUB_INLINE void weigh_values(const Run<Heads>& run, size_t dimension, int64_t (&sums)[Heads][Size],
+MOEHUB_INLINE void weigh_values(const Run<Heads>& run, size_t dimension,
+                                WideSums (&sums)[Heads][Size / kLanes], bool first_run,
                                 TileFetcher<Size, false>& fetcher) {
   constexpr uint32_t kVectors = kValueVectors<Size>;
   // Two sets of sums hide the latency of the multiply-add.
@@ -152,23 +188,21 @@ MOEHUB_INLINE void weigh_values(const Run<Heads>& run, size_t dimension, int64_t
   }
   MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) {
     MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-      int32_t lanes[kLanes];
-      store(partial[0][v][h] + partial[1][v][h], lanes);
-      for (size_t lane = 0; lane < kLanes; ++lane) sums[h][dimension + v * kLanes + lane] += lanes[lane];
+      WideSums& sum = sums[h][dimension / kLanes + v];
+      sum = (first_run ? WideSums{} : sum).plus(partial[0][v][h] + partial[1][v][h]);
     }
   }
 }
 
 template <uint32_t Size, uint32_t Heads>
-__attribute__((flatten, noinline)) void attend_heads(const Attention& attention, const Attention& upcoming,
-                                                     size_t first_head, int32_t* scores) {
-  Vec best[Heads];
-  score_keys<Size>(attention, upcoming, attention.queries + first_head * Size, scores, best);
+__attribute__((flatten, noinline)) void attend_heads(const Attention& attention, size_t first_head,
+                                                     int32_t* scores, Fetchers<Size>& fetchers) {
+  const Vec best =
+      score_keys<Size, Heads>(attention, attention.queries + first_head * Size, scores, fetchers.keys);
 
   const HeadCache cache = attention.cache;
-  TileWalk walk(attention, 0);
-  TileFetcher<Size, false> fetcher(attention, upcoming);
-  int64_t sums[Heads][Size] = {};
+  TileWalk walk(attention);
+  WideSums sums[Heads][Size / kLanes];
   int64_t totals[Heads] = {};
   Run<Heads> run;
   for (uint32_t left = attention.tiles(); left > 0; left -= run.tiles) {
@@ -187,25 +221,32 @@ __attribute__((flatten, noinline)) void attend_heads(const Attention& attention,
         }
       }
     }
-    MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) totals[h] += wide_sum_across(run_totals[h]);
+    add_wide_sums(run_totals, totals);
     for (size_t dimension = 0; dimension < Size; dimension += kValueVectors<Size> * kLanes)
-      weigh_values(run, dimension, sums, fetcher);
+      weigh_values(run, dimension, sums, left == attention.tiles(), fetchers.values);
   }
 
   for (size_t h = 0; h < Heads; ++h) {
     const int64_t reciprocal = (int64_t{1} << 54) / totals[h];
     int32_t* out = attention.out + (first_head + h) * Size;
-    for (size_t i = 0; i < Size; ++i)
-      out[i] = moehub::round_shift(sums[h][i] * reciprocal, 54 - kCacheExponentLimit);
+    for (size_t v = 0; v < Size / kLanes; ++v)
+      store(sums[h][v].scaled(reciprocal, 54 - kCacheExponentLimit), out + v * kLanes);
   }
 }
 
-void attend(const Attention& attention, const Attention& upcoming, int32_t* scratch) {
+void attend(std::span<const Attention> attentions, int32_t* scratch) {
   constexpr uint32_t kMany = Attention::kHeadsAtOnce;
-  with_length(attention.cache.head_size, [&](auto size) {
-    size_t head = 0;
-    for (; head + kMany <= attention.heads; head += kMany)
-      attend_heads<size, kMany>(attention, upcoming, head, scratch);
-    for (; head < attention.heads; ++head) attend_heads<size, 1>(attention, upcoming, head, scratch);
+  with_length(attentions.front().cache.head_size, [&](auto size) {
+    Fetchers<size> ahead{TileFetcher<size, true>(attentions), TileFetcher<size, false>(attentions)};
+    Fetchers<size> idle;
+    for (size_t index = 0; index < attentions.size(); ++index) {
+      const Attention& attention = attentions[index];
+      Fetchers<size>* fetchers = needs_fetching(attentions, index) ? &ahead : &idle;
+      size_t head = 0;
+      for (; head + kMany <= attention.heads; head += kMany, fetchers = &idle)
+        attend_heads<size, kMany>(attention, head, scratch, *fetchers);
+      for (; head < attention.heads; ++head, fetchers = &idle)
+        attend_heads<size, 1>(attention, head, scratch, *fetchers);
+    }
   });
 }

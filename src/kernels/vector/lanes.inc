@@ -28,24 +28,56 @@ MOEHUB_INLINE Vec abs(Vec v) { return v < 0 ? -v : v; }
 MOEHUB_INLINE Vec saturate(Vec v) { return max(min(v, splat(kValueLimit)), splat(-kValueLimit)); }
 MOEHUB_INLINE Vec round_shift(Vec v, int shift) { return (v + (1 << shift >> 1)) >> shift; }
 
-// Leaves the result in every lane.
-template <int Distance = kLanes / 2>
-MOEHUB_INLINE Vec max_across(Vec v) {
-  v = max(v, exchange<Distance>(v));
-  if constexpr (Distance > 1) return max_across<Distance / 2>(v);
+struct Larger {
+  static MOEHUB_INLINE Vec of(Vec a, Vec b) { return max(a, b); }
+};
+struct Sum {
+  static MOEHUB_INLINE Vec of(Vec a, Vec b) { return a + b; }
+};
+
+// Combines all lanes whose numbers are equal modulo Distance, and leaves the result in each.
+template <typename Combine, uint32_t Distance = 1>
+MOEHUB_INLINE Vec across(Vec v) {
+  if constexpr (Distance < kLanes)
+    return across<Combine, 2 * Distance>(Combine::of(v, exchange<Distance>(v)));
   return v;
 }
 
-template <int Distance = kLanes / 2>
-MOEHUB_INLINE int32_t sum_across(Vec v) {
-  v += exchange<Distance>(v);
-  if constexpr (Distance > 1) return sum_across<Distance / 2>(v);
-  return v[0];
+// Combines neighbours at this distance: those of `a` into the lower lanes, those of `b` into the upper.
+template <typename Combine, int Distance>
+MOEHUB_INLINE Vec fold(Vec a, Vec b) {
+  const Vec upper = (lane_numbers() & Distance) != 0;
+  return Combine::of(upper ? b : a, exchange<Distance>(upper ? a : b));
 }
 
+// Lane i of the result combines the lanes of v[i].
+template <typename Combine, size_t Count>
+MOEHUB_INLINE Vec across_each(const Vec (&v)[Count]) {
+  static_assert(Count == 1 || Count == 2 || Count == 4);
+  if constexpr (Count == 1) {
+    return across<Combine>(v[0]);
+  } else if constexpr (Count == 2) {
+    return across<Combine, 2>(fold<Combine, 1>(v[0], v[1]));
+  } else {
+    return across<Combine, 4>(fold<Combine, 2>(fold<Combine, 1>(v[0], v[1]), fold<Combine, 1>(v[2], v[3])));
+  }
+}
+
+MOEHUB_INLINE Vec max_across(Vec v) { return across<Larger>(v); }
+MOEHUB_INLINE int32_t sum_across(Vec v) { return across<Sum>(v)[0]; }
+
 // For lanes that are not negative and whose sum may pass 31 bits.
-MOEHUB_INLINE int64_t wide_sum_across(Vec v) {
-  return (int64_t{sum_across(v >> 16)} << 16) + sum_across(v & 0xffff);
+template <size_t Count>
+MOEHUB_INLINE void add_wide_sums(const Vec (&v)[Count], int64_t (&sums)[Count]) {
+  Vec high[Count];
+  Vec low[Count];
+  MOEHUB_UNROLL for (size_t i = 0; i < Count; ++i) {
+    high[i] = v[i] >> 16;
+    low[i] = v[i] & 0xffff;
+  }
+  const Vec highs = across_each<Sum>(high);
+  const Vec lows = across_each<Sum>(low);
+  MOEHUB_UNROLL for (size_t i = 0; i < Count; ++i) sums[i] += (int64_t{highs[i]} << 16) + lows[i];
 }
 
 template <uint32_t Value>
@@ -62,4 +94,12 @@ MOEHUB_INLINE void with_length(uint32_t length, const auto& body) {
   } else {
     body(Constant<48>{});
   }
+}
+
+// Calls body(first, how many) for four rows at a time, and then for single ones. A short row is one chain of
+// steps that wait for each other, so four take little longer than one.
+MOEHUB_INLINE void in_fours(size_t rows, const auto& body) {
+  size_t row = 0;
+  for (; row + 4 <= rows; row += 4) body(row, Constant<4>{});
+  for (; row < rows; ++row) body(row, Constant<1>{});
 }

@@ -4,6 +4,7 @@
 // it switches target, so that no inline function of a library is compiled for a processor that may be absent.
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstddef>
 #include <cstdint>

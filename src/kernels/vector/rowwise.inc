@@ -15,63 +15,92 @@ void expand(const uint8_t* hidden, uint32_t count, int32_t* residual) {
   for (size_t i = 0; i < count; i += kLanes) store(load_int16(hidden + 2 * i) << exponent, residual + i);
 }
 
-// `values_at(i)` gives the lanes from index i of the block.
-template <uint32_t Length>
-MOEHUB_INLINE BlockScale quantize_block(const auto& values_at, void* out) {
-  Vec values[Length / kLanes];
-  Vec largest{};
+// One block of each of Count rows. `values_at(row, i)` gives the lanes from index i of the block.
+template <uint32_t Length, uint32_t Count>
+MOEHUB_INLINE std::array<BlockScale, Count> quantize_blocks(const auto& values_at, const auto& out_at) {
+  Vec values[Count][Length / kLanes];
+  Vec largest[Count] = {};
   MOEHUB_UNROLL for (size_t v = 0; v < Length / kLanes; ++v) {
-    values[v] = values_at(v * kLanes);
-    largest = max(largest, abs(values[v]));
+    MOEHUB_UNROLL for (size_t row = 0; row < Count; ++row) {
+      values[row][v] = values_at(row, v * kLanes);
+      largest[row] = max(largest[row], abs(values[row][v]));
+    }
   }
-  const int exponent = excess_bits(max_across(largest)[0], 7);
-  Vec sum{};
-  MOEHUB_UNROLL for (size_t v = 0; v < Length / kLanes; ++v) {
-    const Vec quantized = min(round_shift(values[v], exponent), splat(127));
-    store_int8(quantized, static_cast<int8_t*>(out) + v * kLanes);
-    sum += quantized;
+  const Vec magnitudes = across_each<Larger>(largest);
+  std::array<BlockScale, Count> scales;
+  Vec sums[Count] = {};
+  MOEHUB_UNROLL for (size_t row = 0; row < Count; ++row) {
+    scales[row].exponent = excess_bits(magnitudes[row], 7);
+    int8_t* out = out_at(row);
+    MOEHUB_UNROLL for (size_t v = 0; v < Length / kLanes; ++v) {
+      const Vec quantized = min(round_shift(values[row][v], scales[row].exponent), splat(127));
+      store_int8(quantized, out + v * kLanes);
+      sums[row] += quantized;
+    }
   }
-  return {exponent, -kUnsignedOffset * sum_across(sum)};
+  const Vec corrections = across_each<Sum>(sums) * -kUnsignedOffset;
+  MOEHUB_UNROLL for (size_t row = 0; row < Count; ++row) scales[row].correction = corrections[row];
+  return scales;
 }
 
-MOEHUB_INLINE void quantize_row(uint32_t count, QuantizedRow out, const auto& values_at) {
-  for (size_t block = 0, start = 0; start < count; ++block, start += kBlockSize) {
-    with_length(count - start, [&](auto length) {
-      const BlockScale scale =
-          quantize_block<length>([&](size_t i) { return values_at(start + i); }, out.values + start);
-      out.blocks[block] = scale;
-      out.values[count + block] = scale.exponent;
+template <uint32_t Count>
+MOEHUB_INLINE void quantize_rows(uint32_t width, const QuantizedRow* out, const auto& values_at) {
+  for (size_t block = 0, start = 0; start < width; ++block, start += kBlockSize) {
+    with_length(width - start, [&](auto length) {
+      const auto scales =
+          quantize_blocks<length, Count>([&](size_t row, size_t i) { return values_at(row, start + i); },
+                                         [&](size_t row) { return out[row].values + start; });
+      MOEHUB_UNROLL for (size_t row = 0; row < Count; ++row) {
+        out[row].blocks[block] = scales[row];
+        out[row].values[width + block] = scales[row].exponent;
+      }
     });
   }
 }
 
-__attribute__((flatten)) void quantize(const int32_t* values, uint32_t count, QuantizedRow out) {
-  quantize_row(count, out, [&](size_t i) { return load(values + i); });
-}
-
-__attribute__((flatten)) void normalize(const int32_t* residual, const int16_t* gains, uint32_t count,
-                                        QuantizedRow out) {
-  Wide squares{};
-  for (size_t i = 0; i < count; i += kLanes) {
-    const Vec values = load(residual + i);
-    squares += square_even(values) + square_even(exchange<1>(values));
-  }
-  uint64_t total = 0;
-  for (size_t lane = 0; lane < kLanes / 2; ++lane) total += squares[lane];
-  const InverseRms inverse = inverse_rms(total, count);
-  quantize_row(count, out, [&](size_t i) {
-    const Vec unit = (load(residual + i) >> inverse.before) * inverse.factor >> inverse.after;
-    return round_shift(unit * load_int16(gains + i), kGainBits);
+__attribute__((flatten)) void quantize(RowsView values, uint32_t width, const QuantizedRow* out) {
+  in_fours(values.count, [&](size_t first, auto count) {
+    quantize_rows<count>(width, out + first,
+                         [&](size_t row, size_t i) { return load(values[first + row] + i); });
   });
 }
 
-__attribute__((flatten)) void swiglu(const int32_t* gate_up, uint32_t width, QuantizedRow out) {
-  quantize_row(width, out, [&](size_t i) {
-    const Vec gate = load(gate_up + i);
-    const Vec reach = min(abs(gate), splat(8191));
-    const Vec upper = lookup(kSigmoid, reach >> 9) + (lookup(kSigmoidRise, reach >> 9) * (reach & 511) >> 9);
-    const Vec sigmoid = gate < 0 ? (1 << kWeightBits) - upper : upper;
-    return round_shift(round_shift(gate * sigmoid, kWeightBits) * load(gate_up + width + i), kValueBits);
+MOEHUB_INLINE uint64_t sum_of_squares(const int32_t* values, uint32_t width) {
+  Wide squares{};
+  for (size_t i = 0; i < width; i += kLanes) {
+    const Vec some = load(values + i);
+    squares += square_even(some) + square_even(exchange<1>(some));
+  }
+  uint64_t total = 0;
+  for (size_t lane = 0; lane < kLanes / 2; ++lane) total += squares[lane];
+  return total;
+}
+
+__attribute__((flatten)) void normalize(RowsView residuals, const int16_t* gains, uint32_t width,
+                                        const QuantizedRow* out) {
+  in_fours(residuals.count, [&](size_t first, auto count) {
+    InverseRms inverses[count];
+    MOEHUB_UNROLL for (size_t row = 0; row < count.value; ++row) inverses[row] =
+        inverse_rms(sum_of_squares(residuals[first + row], width), width);
+    quantize_rows<count>(width, out + first, [&](size_t row, size_t i) {
+      const InverseRms& inverse = inverses[row];
+      const Vec unit = (load(residuals[first + row] + i) >> inverse.before) * inverse.factor >> inverse.after;
+      return round_shift(unit * load_int16(gains + i), kGainBits);
+    });
+  });
+}
+
+__attribute__((flatten)) void swiglu(RowsView gate_up, uint32_t width, const QuantizedRow* out) {
+  in_fours(gate_up.count, [&](size_t first, auto count) {
+    quantize_rows<count>(width, out + first, [&](size_t row, size_t i) {
+      const int32_t* gates = gate_up[first + row] + i;
+      const Vec gate = load(gates);
+      const Vec reach = min(abs(gate), splat(8191));
+      const Vec upper =
+          lookup(kSigmoid, reach >> 9) + (lookup(kSigmoidRise, reach >> 9) * (reach & 511) >> 9);
+      const Vec sigmoid = gate < 0 ? (1 << kWeightBits) - upper : upper;
+      return round_shift(round_shift(gate * sigmoid, kWeightBits) * load(gates + width), kValueBits);
+    });
   });
 }
 

@@ -10,19 +10,26 @@ MOEHUB_INLINE Vec rank_keys(const int32_t* logits, int32_t first, int32_t count,
 
 MOEHUB_INLINE uint32_t id_of(int32_t key, int id_bits) { return ~key & ((1 << id_bits) - 1); }
 
-void route(const int32_t* logits, uint32_t experts, std::span<Choice> choices) {
+__attribute__((flatten)) void route(RowsView logits, uint32_t experts, uint32_t wanted, Choice* choices) {
   constexpr int kIdBits = 16;
-  Vec taken = splat(INT32_MAX);
-  for (Choice& choice : choices) {
-    Vec best = splat(kNoKey);
-    for (uint32_t first = 0; first < experts; first += kLanes) {
-      const Vec keys = rank_keys(logits, first, experts, kIdBits);
-      best = keys < taken ? max(best, keys) : best;
+  in_fours(logits.count, [&](size_t first, auto count) {
+    Vec taken = splat(INT32_MAX);
+    for (size_t rank = 0; rank < wanted; ++rank) {
+      Vec best[count];
+      MOEHUB_UNROLL for (size_t row = 0; row < count.value; ++row) best[row] = splat(kNoKey);
+      for (uint32_t id = 0; id < experts; id += kLanes) {
+        MOEHUB_UNROLL for (size_t row = 0; row < count.value; ++row) {
+          const Vec keys = rank_keys(logits[first + row], id, experts, kIdBits);
+          best[row] = keys < taken[row] ? max(best[row], keys) : best[row];
+        }
+      }
+      taken = across_each<Larger>(best);
+      MOEHUB_UNROLL for (size_t row = 0; row < count.value; ++row) choices[(first + row) * wanted + rank]
+          .expert = id_of(taken[row], kIdBits);
     }
-    taken = max_across(best);
-    choice.expert = id_of(taken[0], kIdBits);
-  }
-  weigh_choices(logits, choices);
+  });
+  for (size_t row = 0; row < logits.count; ++row)
+    weigh_choices(logits[row], {choices + row * wanted, wanted});
 }
 
 // A vocabulary's rank keys and softmax weights.
@@ -39,7 +46,7 @@ struct Candidates {
 
   int64_t mass_from(int32_t threshold) const {
     constexpr size_t kRun = 512 * kLanes;  // 512 weights fit in a lane
-    int64_t mass = 0;
+    int64_t mass[1] = {};
     for (size_t start = 0; start < count; start += kRun) {
       const size_t end = std::min(count, start + kRun);
       Vec sum{};
@@ -47,9 +54,9 @@ struct Candidates {
       for (; i + 2 * kLanes <= end; i += 2 * kLanes)
         sum += kept_weights(i, threshold) + kept_weights(i + kLanes, threshold);
       if (i < end) sum += kept_weights(i, threshold);
-      mass += wide_sum_across(sum);
+      add_wide_sums({sum}, mass);
     }
-    return mass;
+    return mass[0];
   }
 
   int64_t count_from(int32_t threshold) const {

@@ -61,17 +61,28 @@ std::vector<int8_t> wire_form(const plain::Quantized& quantized) {
   return bytes;
 }
 
-void expect_quantizes_to(const plain::Quantized& expected, const auto& run_kernel) {
+// Enough rows for groups of four and a remainder, each drawn on its own.
+struct SomeRows {
+  SomeRows(Dice& dice, size_t width, int32_t limit) : count(dice.between(1, 9)) {
+    values.reshape(count, width + kTile);
+    for (size_t row = 0; row < count; ++row)
+      std::ranges::copy(dice.values(width, -limit, limit), values[row]);
+  }
+  RowsView view() const { return values.view(0, count); }
+  plain::ValueView operator[](size_t row) const { return {values[row], values.width() - kTile}; }
+
+  size_t count;
+  Rows<int32_t> values;
+};
+
+void expect_same(QuantizedRow actual, const plain::Quantized& expected) {
   const uint32_t count = expected.values.size();
-  QuantizedRows rows;
-  rows.reshape(1, count);
-  run_kernel(rows[0]);
-  RC_ASSERT(std::vector(rows[0].values, rows[0].values + count + block_count(count)) == wire_form(expected));
+  RC_ASSERT(std::vector(actual.values, actual.values + count + block_count(count)) == wire_form(expected));
   std::vector<int32_t> sums(block_count(count));
   for (size_t i = 0; i < count; ++i) sums[i / kBlockSize] += expected.values[i];
   for (size_t block = 0; block < sums.size(); ++block) {
-    RC_ASSERT(rows[0].blocks[block].exponent == expected.exponents[block]);
-    RC_ASSERT(rows[0].blocks[block].correction == -kUnsignedOffset * sums[block]);
+    RC_ASSERT(actual.blocks[block].exponent == expected.exponents[block]);
+    RC_ASSERT(actual.blocks[block].correction == -kUnsignedOffset * sums[block]);
   }
 }
 
@@ -112,27 +123,37 @@ TEST_P(TwinsTest, ExpandAnyBytes) {
 
 TEST_P(TwinsTest, Quantize) {
   check([&](Dice& dice) {
-    const Values values = dice.values(dice.length(), -(1 << 20), 1 << 20);
-    expect_quantizes_to(plain::quantize(values),
-                        [&](QuantizedRow out) { kernel_.quantize(values.data(), values.size(), out); });
+    const uint32_t width = dice.length();
+    const SomeRows rows(dice, width, 1 << 20);
+    QuantizedRows out;
+    out.reshape(rows.count, width);
+    kernel_.quantize(rows.view(), width, out.data());
+    for (size_t row = 0; row < rows.count; ++row) expect_same(out[row], plain::quantize(rows[row]));
   });
 }
 
 TEST_P(TwinsTest, Normalize) {
   check([&](Dice& dice) {
-    const Values residual = dice.values(dice.length(), -kWidestResidual, kWidestResidual);
-    const auto gains = dice.values<int16_t>(residual.size(), -kGainLimit, kGainLimit);
-    expect_quantizes_to(plain::quantize(plain::normalize(residual, gains)), [&](QuantizedRow out) {
-      kernel_.normalize(residual.data(), gains.data(), gains.size(), out);
-    });
+    const uint32_t width = dice.length();
+    const SomeRows rows(dice, width, kWidestResidual);
+    const auto gains = dice.values<int16_t>(width, -kGainLimit, kGainLimit);
+    QuantizedRows out;
+    out.reshape(rows.count, width);
+    kernel_.normalize(rows.view(), gains.data(), width, out.data());
+    for (size_t row = 0; row < rows.count; ++row)
+      expect_same(out[row], plain::quantize(plain::normalize(rows[row], gains)));
   });
 }
 
 TEST_P(TwinsTest, Swiglu) {
   check([&](Dice& dice) {
-    const Values gate_up = dice.saturated(2 * dice.length());
-    expect_quantizes_to(plain::quantize(plain::swiglu(gate_up)),
-                        [&](QuantizedRow out) { kernel_.swiglu(gate_up.data(), gate_up.size() / 2, out); });
+    const uint32_t width = dice.length();
+    const SomeRows rows(dice, 2 * width, kValueLimit);
+    QuantizedRows out;
+    out.reshape(rows.count, width);
+    kernel_.swiglu(rows.view(), width, out.data());
+    for (size_t row = 0; row < rows.count; ++row)
+      expect_same(out[row], plain::quantize(plain::swiglu(rows[row])));
   });
 }
 
@@ -194,7 +215,7 @@ TEST_P(TwinsTest, AttendAroundARing) {
     Values out(queries.size());
     const Attention attention{cache, first, last, heads, queries.data(), &query_rotation, out.data()};
     Values scratch(attention.scratch_values());
-    kernel_.attend(attention, attention, scratch.data());
+    kernel_.attend({&attention, 1}, scratch.data());
     for (uint32_t start = 0; start < out.size(); start += size) {
       const auto query =
           plain::quantize(plain::rotate(std::span(queries).subspan(start, size), query_rotation));
@@ -207,10 +228,14 @@ TEST_P(TwinsTest, AttendAroundARing) {
 TEST_P(TwinsTest, Route) {
   check([&](Dice& dice) {
     const uint32_t experts = dice.one_of({1, 7, 16, 128, 1000});
-    const Values padded = dice.saturated(round_up(experts, kTile));
-    std::vector<Choice> choices(dice.between(1, std::min(experts, 16U)));
-    kernel_.route(padded.data(), experts, choices);
-    RC_ASSERT(choices == plain::route(std::span(padded).first(experts), choices.size()));
+    const SomeRows rows(dice, round_up(experts, kTile), kValueLimit);
+    const uint32_t wanted = dice.between(1, std::min(experts, 16U));
+    Rows<Choice> choices;
+    choices.reshape(rows.count, wanted);
+    kernel_.route(rows.view(), experts, wanted, choices[0]);
+    for (size_t row = 0; row < rows.count; ++row)
+      RC_ASSERT(std::vector(choices[row], choices[row + 1]) ==
+                plain::route(rows[row].first(experts), wanted));
   });
 }
 
