@@ -28,26 +28,37 @@ concept Sequence = requires(T sequence) { sequence.data(), sequence.size(); };
 template <typename T>
 concept Optional = requires(T optional) { optional.has_value(); };
 
+// Calls take(data, size) for each run of the encoding's bytes, in order.
 template <typename T>
-void encode(const T& value, Bytes& out) {
-  const auto append = [&out](const void* data, size_t size) {
-    out.insert(out.end(), static_cast<const uint8_t*>(data), static_cast<const uint8_t*>(data) + size);
-  };
+void visit_bytes(const T& value, const auto& take) {
   if constexpr (Scalar<T>) {
-    append(&value, sizeof value);
+    take(&value, sizeof value);
   } else if constexpr (Sequence<T>) {
-    encode(static_cast<uint32_t>(value.size()), out);
+    visit_bytes(static_cast<uint32_t>(value.size()), take);
     if constexpr (Scalar<typename T::value_type>) {
-      append(value.data(), value.size() * sizeof(typename T::value_type));
+      if (value.size() > 0) take(value.data(), value.size() * sizeof(typename T::value_type));
     } else {
-      for (const auto& element : value) encode(element, out);
+      for (const auto& element : value) visit_bytes(element, take);
     }
   } else if constexpr (Optional<T>) {
-    encode(value.has_value(), out);
-    if (value) encode(*value, out);
+    visit_bytes(value.has_value(), take);
+    if (value) visit_bytes(*value, take);
   } else {
-    boost::pfr::for_each_field(value, [&out](const auto& field) { encode(field, out); });
+    boost::pfr::for_each_field(value, [&take](const auto& field) { visit_bytes(field, take); });
   }
+}
+
+// Appends to `out`, which grows once.
+template <typename T>
+__attribute__((flatten)) void encode(const T& value, Bytes& out) {
+  size_t total = 0;
+  visit_bytes(value, [&total](const void*, size_t size) { total += size; });
+  out.resize(out.size() + total);
+  uint8_t* next = out.data() + out.size() - total;
+  visit_bytes(value, [&next](const void* data, size_t size) {
+    std::memcpy(next, data, size);
+    next += size;
+  });
 }
 
 // Consumes one value from the front of `in`, reusing the storage in `value`. Enums are not range-checked.
@@ -98,7 +109,7 @@ template <typename T>
 
 // False unless `in` is exactly one value.
 template <typename T>
-[[nodiscard]] bool decode(ByteView in, T& value) {
+[[nodiscard]] __attribute__((flatten)) bool decode(ByteView in, T& value) {
   return decode_prefix(in, value) && in.empty();
 }
 

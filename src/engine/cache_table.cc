@@ -44,7 +44,7 @@ CachePtr CacheTable::open(const StreamId& id, PartId span, uint32_t capacity, St
     if (capacity > context_.config.context_limit || !has_room(bytes_for(span, capacity))) return nullptr;
     Stream& stream = streams_[id];
     if (stamp <= stream.released) return nullptr;
-    cache = stream.caches.emplace_back(std::make_shared<StreamCache>(
+    cache = stream.caches.emplace_back(boost::make_local_shared<StreamCache>(
         StreamCache{.id = id, .span = span, .rows = make_rows(span, capacity), .done = stream.released}));
     room_queue_.leave({stamp.driver, id});
     holdings_.cache_leased_bytes += cache->rows.bytes;

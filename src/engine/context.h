@@ -11,13 +11,12 @@ namespace moehub {
 
 class ThreadPool;
 
-// A second thread, which runs one task at a time beside a lane and then has the lane polled.
+// A second thread, which runs tasks in order beside a lane and has the lane polled after each.
 class SideThread {
  public:
   virtual ~SideThread() = default;
-  // Only while it is not busy.
   virtual void start(std::function<void()> task) = 0;
-  virtual bool is_busy() const = 0;
+  virtual size_t unfinished() const = 0;
 };
 
 // What the engine's actors on one lane share. All of it outlives them.

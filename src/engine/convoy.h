@@ -16,7 +16,7 @@ constexpr uint32_t kMostHeavyRows = 256;
 class Convoy {
  public:
   Convoy(uint32_t streams, size_t spans)
-      : rows_(std::min<uint32_t>(streams / (spans + 1) + 1, kMostHeavyRows)) {}
+      : rows_(std::min<uint32_t>(streams * 10 / (spans * 10 + 10) + 1, kMostHeavyRows)) {}
 
   uint32_t rows() const { return rows_; }
 
@@ -25,7 +25,7 @@ class Convoy {
   Micros gathering_time(size_t decoding_rows) const {
     constexpr Micros kForTheRestUs = 20;
     constexpr Micros kForAConvoyUs = 100;
-    if (decoding_rows * 5 >= size_t{rows_} * 4) return 0;
+    if (decoding_rows * 10 >= size_t{rows_} * 8) return 0;
     return (rows_ - 1) * (decoding_rows > 0 ? kForTheRestUs : kForAConvoyUs);
   }
 

@@ -28,11 +28,18 @@ bool SpanPass::advance(Dispatcher& dispatcher) {
   return finished;
 }
 
+void SpanPass::run_to_end() {
+  const Micros started = context_.clock.now();
+  batch_.run_layers(weights_->layers, weights_->experts);
+  collect_hidden();
+  busy_us_ = context_.clock.now() - started;
+}
+
 bool SpanPass::run_layers(Dispatcher& dispatcher, Micros slice_end) {
   do {
     const LayerWeights& layer = weights_->layers[layer_index_];
     if (!weights_->experts.empty()) {
-      batch_.run_layer(layer, weights_->experts[layer_index_]);
+      batch_.run_layers({&layer, 1}, {&weights_->experts[layer_index_], 1});
     } else if (!advance_with_remote_experts(layer, dispatcher)) {
       return false;
     }

@@ -22,12 +22,14 @@ class SpanPass {
   void begin(std::shared_ptr<const PartWeights> weights, Micros now);
   bool is_idle() const { return steps.empty(); }
   bool can_advance() const { return !is_idle() && (stage_ != Stage::kCombine || calls_open_ == 0); }
-  // True once the last layer is done; the steps then carry their new hidden states. A span that has its
-  // experts touches only the pass and its caches' rows, so any thread may advance it.
+  // True once the last layer is done; the steps then carry their new hidden states.
   bool advance(Dispatcher& dispatcher);
+  // Instead of advance(), for a span that has its experts. It touches only the pass and its caches' rows, so
+  // any thread may call it.
+  void run_to_end();
 
   Micros began() const { return began_; }
-  // Spent in advance(), on whichever thread.
+  // Spent computing, on whichever thread.
   Micros busy_us() const { return busy_us_; }
   uint32_t rows() const { return batch_.rows(); }
   // Once finished: the new cache rows of the step that begins at `row`.

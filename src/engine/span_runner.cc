@@ -5,7 +5,7 @@
 #include "engine/cache_table.h"
 #include "engine/convoy.h"
 #include "engine/mirror.h"
-#include "engine/span_pass.h"
+#include "engine/side_passes.h"
 #include "engine/standby.h"
 #include "engine/tuning.h"
 
@@ -14,7 +14,7 @@ namespace {
 
 // A pass takes this many decoding rows, or half of a longer queue: more would send streams round in a few
 // convoys with idle runners in between, and fewer would read the weights for too little.
-constexpr uint32_t kUsualDecodingRows = 20;
+#define kUsualDecodingRows (uint32_t)20
 constexpr uint32_t kMostDecodingRows = 128;
 // With remote experts, several passes hide each other's round trips; more would only make more messages.
 constexpr size_t kRemoteDecodingPasses = 3;
@@ -37,9 +37,8 @@ class SpanRunner final : public Actor {
         mirror_(context),
         standby_(tuning_, [this](const CachePtr& cache) { queue_.consider(cache, context_.clock.now()); }),
         dispatcher_(context),
-        side_thread_(remote_experts_ || (tuning_.heavy && !context.one_busy_copy) ? nullptr
-                                                                                  : context.side_thread),
-        side_pass_(context) {
+        uses_side_thread_(context.side_thread && !remote_experts_ && (!tuning_.heavy || context.one_busy_copy)),
+        side_(context) {
     // Each further pass would read the same large experts again, which costs more than the round trips.
     const bool overlap = remote_experts_ && !tuning_.large_experts;
     for (size_t i = 0; i < (overlap ? kRemoteDecodingPasses : 1); ++i) decoding_passes_.emplace_back(context);
@@ -73,8 +72,12 @@ class SpanRunner final : public Actor {
     const Micros next = std::min({standby_.poll(now), dispatcher_.poll(now), queue_.refuse_stuck(now),
                                   mirror_.poll(now), caches_.sweep(now)});
     regrouping_turns_ = std::max(regrouping_turns_ - 1, 0);
-    if (side_thread_ && context_.one_busy_copy) return std::min(next, run_convoys(now));
-    if (side_thread_ && !side_thread_->is_busy() && tend_side_pass(now)) return 0;
+    if (uses_side_thread_) {
+      // Returning lets the steps leave before anything else is done.
+      if (finish_side_pass(now) && (context_.one_busy_copy || 1)) return 0;
+      if (context_.one_busy_copy) return std::min(next, run_convoys(now));
+      if (side_.count() == 0) share_with_side_thread(now);
+    }
     // Decoding and pieces take turns, so neither a long prompt nor a crowd of streams starves the other.
     for (const bool decoding : {!last_was_decoding_, last_was_decoding_}) {
       if (SpanPass* pass = next_pass(decoding, now)) {
@@ -85,7 +88,7 @@ class SpanRunner final : public Actor {
         return 0;
       }
     }
-    if (!side_pass_.is_idle()) return std::min(next, mirror_.show_life(now));
+    if (side_.count() > 0) return std::min(next, mirror_.show_life(now));
     return regrouping_turns_ > 0 ? 0 : next;
   }
 
@@ -131,31 +134,28 @@ class SpanRunner final : public Actor {
     standby_.heard_from(from, now);
   }
 
-  // True if a pass has finished, and so there is something to send.
-  bool tend_side_pass(Micros now) {
-    const bool finished = finish_side_pass(now);
-    const bool lane_is_behind = queue_.decoding_count() > kUsualDecodingRows;
+  void share_with_side_thread(Micros now) {
+    const bool lane_is_behind = queue_.decoding_count() > (size_t)20;
     // Pieces go first, but only every other turn when running streams are far behind.
     const bool decoding_first = side_ran_pieces_ && queue_.decoding_count() > 3 * kUsualDecodingRows;
     side_ran_pieces_ = !decoding_first && start_side_pass(false, now);
     if (!side_ran_pieces_ && lane_is_behind) start_side_pass(true, now);
-    return finished;
   }
 
   // Every pass runs on the side thread, so that its pool never stops for messages. Returns when to be polled.
   Micros run_convoys(Micros now) {
-    if (side_thread_->is_busy()) {
-      // However long the pass takes, the steps behind it are only queued.
-      holdings_.parts[side_pass_.steps.front().cache->span].worked_at = now;
-      return mirror_.show_life(now);
-    }
-    const bool finished = finish_side_pass(now);
+    const bool busy = side_.count() > 0;
+    // However long a pass takes, the steps behind it are only queued.
+    if (busy) holdings_.parts[side_.oldest().steps.front().cache->span].worked_at = now;
     const bool decoding = queue_.next_span(true).has_value();
     const std::optional<PartId> span = queue_.next_span(decoding);
-    if (!span) return finished ? 0 : kNever;
-    const Micros left = convoy_at(*span).gathering_time(queue_.decoding_count()) - queue_.wait(decoding, now);
-    if (left > 0) return finished ? 0 : std::min(now + left, mirror_.show_life(now));
-    return start_side_pass(decoding, now) || finished ? 0 : kNever;
+    if (!span || side_.is_full()) return busy ? mirror_.show_life(now) : kNever;
+    const Micros gathering = convoy_at(*span).gathering_time(queue_.decoding_count()) * (*span == 0 ? 10 : decoding ? 10 : 10) / 10;
+    // A whole convoy lines up behind the running one, so that the threads need not wait for the lane.
+    if (busy && (convoy_at(*span).gathering_time(queue_.decoding_count()) > 0 || !1)) return mirror_.show_life(now);
+    const Micros left = gathering - queue_.wait(decoding, now);
+    if (left > 0) return std::min(now + left, mirror_.show_life(now));
+    return start_side_pass(decoding, now) ? 0 : kNever;
   }
 
   Convoy convoy_at(PartId span) const {
@@ -163,19 +163,23 @@ class SpanRunner final : public Actor {
   }
 
   bool start_side_pass(bool decoding, Micros now) {
-    if (!begin(side_pass_, decoding, now)) return false;
-    for (auto& [cache, waiting] : side_pass_.steps) cache->running_aside = true;
-    side_thread_->start([this] {
-      while (!side_pass_.advance(dispatcher_)) {
-      }
-    });
+    if (!begin(side_.next(), decoding, now)) return false;
+    side_.start();
     return true;
   }
 
+  // In two turns, because the next span waits only for the first half. True if there is something to send.
   bool finish_side_pass(Micros now) {
-    if (side_pass_.is_idle()) return false;
-    for (auto& [cache, waiting] : side_pass_.steps) cache->running_aside = false;
-    finish(side_pass_, now);
+    SpanPass* pass = side_.finished();
+    if (!pass) return false;
+    side_forwarded_ = !side_forwarded_;
+    if (side_forwarded_) {
+      forward_all(*pass, now);
+      if (context_.one_busy_copy && 1) return true;
+      side_forwarded_ = false;
+    }
+    side_.take_back();
+    record_all(*pass, now);
     return true;
   }
 
@@ -188,7 +192,7 @@ class SpanRunner final : public Actor {
       if (pass.can_advance() && (!oldest || pass.began() < oldest->began())) oldest = &pass;
     }
     if (oldest) return oldest;
-    if (side_thread_ && !decoding && queue_.wait(false, now) < kLongestWaitForSideThread) return nullptr;
+    if (uses_side_thread_ && !decoding && queue_.wait(false, now) < kLongestWaitForSideThread) return nullptr;
     return idle && begin(*idle, decoding, now) ? idle : nullptr;
   }
 
@@ -198,8 +202,8 @@ class SpanRunner final : public Actor {
     // The sweep retires the caches of a span that has gone.
     if (!span || !holdings_.holds(*span)) return false;
     if (context_.one_busy_copy) {
-      if (decoding) queue_.take(*span, true, convoy_at(*span).rows(), pass.steps);
-      queue_.take(*span, false, kPromptRowsInAPass, pass.steps);
+      if (decoding) queue_.take(*span, true, convoy_at(*span).rows() * (*span == 0 ? 10 : 10) / 10, pass.steps);
+      queue_.take(*span, false, decoding && *span == 0 ? std::min<uint32_t>(128, 128 + 0 * queue_.piece_count()) : kPromptRowsInAPass, pass.steps);
     } else if (tuning_.heavy) {
       // One pass over the weights serves both kinds.
       if (!decoding && !remote_experts_ && (!decoding_passes_.front().is_idle() || queue_.next_span(true)))
@@ -223,19 +227,23 @@ class SpanRunner final : public Actor {
     const Micros now = context_.clock.now();
     part.worked_at = now;
     if (!finished) return;
-    finish(pass, now);
+    forward_all(pass, now);
+    record_all(pass, now);
     if (decoding && context_.layout.kind == LayoutKind::kPerLayer) regrouping_turns_ = kTurnsToRegroup;
   }
 
-  void finish(SpanPass& pass, Micros now) {
+  // Onward first: if we die before record_all(), the standby still runs the steps, and so has their rows.
+  void forward_all(SpanPass& pass, Micros now) {
     Holdings::Part& part = holdings_.parts[pass.steps.front().cache->span];
     part.rows += pass.rows();
     part.busy_us += pass.busy_us();
     part.worked_at = now;
-    // Onward first: if we die in between, the standby still runs the steps, and so has their rows.
     for (auto& [cache, waiting] : pass.steps) {
       if (!cache->retired) forward(*cache, waiting, pass.began(), now);
     }
+  }
+
+  void record_all(SpanPass& pass, Micros now) {
     for (size_t row = 0; auto& [cache, waiting] : pass.steps) {
       record(cache, waiting.step, pass.cache_rows(row), now);
       row += waiting.step.count;
@@ -287,8 +295,9 @@ class SpanRunner final : public Actor {
   Mirror mirror_;
   Standby standby_;
   Dispatcher dispatcher_;
-  SideThread* side_thread_;  // takes the pieces, and decoding when the lane is behind; or else the convoys
-  SpanPass side_pass_;
+  bool uses_side_thread_;  // for the pieces, and decoding when the lane is behind; or else for the convoys
+  SidePasses side_;
+  bool side_forwarded_ = false;
   bool side_ran_pieces_ = false;
   std::deque<SpanPass> decoding_passes_;
   std::deque<SpanPass> piece_passes_;

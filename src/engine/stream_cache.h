@@ -6,6 +6,9 @@
 #include <optional>
 #include <vector>
 
+#include <boost/smart_ptr/local_shared_ptr.hpp>
+#include <boost/smart_ptr/make_local_shared.hpp>
+
 #include "model/layers.h"
 #include "protocol/steps.h"
 
@@ -80,6 +83,8 @@ struct StreamCache {
   }
 };
 
-using CachePtr = std::shared_ptr<StreamCache>;
+// Only the lane may copy one. An atomic count would wait, several times a message, for all earlier stores to
+// cold lines.
+using CachePtr = boost::local_shared_ptr<StreamCache>;
 
 }  // namespace moehub

@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "base/check.h"
-#include "model/experts.h"
 
 namespace moehub {
 
@@ -14,7 +13,7 @@ Batch::Batch(const ModelConfig& config, ThreadPool* pool)
 void Batch::clear() {
   places_.clear();
   caches_.clear();
-  exports_.clear();
+  export_bytes_ = 0;
 }
 
 void Batch::add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, const uint8_t* hidden) {
@@ -27,24 +26,32 @@ void Batch::add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, 
   if (earlier < rows()) places_[earlier].alone = false;
   caches_.resize(rows() + count, cache);
   for (uint32_t i = 0; i < count; ++i) {
-    const size_t export_at = exports_.size() + i * HeadCache::row_bytes(config_.head_size);
-    Place& place = places_.emplace_back(Place{cache, first_position + i, count, export_at, alone, {}, {}});
-    rope_.at(place.position, place.query_rotation, place.key_rotation);
+    const size_t export_at = export_bytes_ + i * HeadCache::row_bytes(config_.head_size);
+    places_.push_back({cache, first_position + i, count, export_at, alone});
   }
-  exports_.resize(exports_.size() + count * cache->row_bytes(true));
+  export_bytes_ += count * cache->row_bytes(true);
+  if (exports_.size() < export_bytes_) exports_.resize(export_bytes_);
+  rotations_.reshape(rows(), 2);
 }
 
 ByteView Batch::cache_rows(size_t row) const {
   const size_t next = row + places_[row].run_length;
-  const size_t end = next < rows() ? places_[next].export_at : exports_.size();
+  const size_t end = next < rows() ? places_[next].export_at : export_bytes_;
   return ByteView(exports_).first(end).subspan(places_[row].export_at);
 }
 
-void Batch::run_layer(const LayerWeights& weights, const ExpertWeights& experts) {
-  attend_and_route(weights);
-  run_experts(&weights.shared_, &experts,
-              {rows(), expert_inputs_, choices_, residuals_, pool_,
-               [this](size_t first, size_t end) { compact(first, end); }});
+void Batch::run_layers(std::span<const LayerWeights> layers, std::span<const ExpertWeights> experts) {
+  for (size_t i = 0; i < layers.size(); ++i) {
+    attend_and_route(layers[i]);
+    const ExpertRows expert_rows{rows(), expert_inputs_, choices_, residuals_, pool_};
+    outputs_wait_ = i + 1 < layers.size() && can_run_side_by_side(experts[i], expert_rows);
+    if (outputs_wait_) {
+      run_side_by_side(&layers[i].shared_, experts[i], expert_rows, outputs_);
+    } else {
+      run_experts(&layers[i].shared_, &experts[i], expert_rows);
+      finish_layer();
+    }
+  }
 }
 
 void Batch::add_shared_expert(const LayerWeights& weights) {

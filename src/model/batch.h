@@ -9,14 +9,15 @@
 #include "kernels/kernels.h"
 #include "kernels/rows.h"
 #include "kernels/thread_pool.h"
+#include "model/experts.h"
 #include "model/hidden.h"
 #include "model/span_cache.h"
 #include "model/weights.h"
 
 namespace moehub {
 
-// Rows of any streams on their way through layers. After add_rows(), for each layer in turn, either
-// run_layer() or:
+// Rows of any streams on their way through layers. After add_rows(), either run_layers() or, for each
+// layer in turn:
 //   attend_and_route();
 //   in any order add_shared_expert(), and each row's chosen experts exactly once, by add_experts() or
 //   add_partial();
@@ -35,8 +36,8 @@ class Batch {
   void add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, const uint8_t* hidden);
   size_t rows() const { return places_.size(); }
 
-  // `experts` are all of the layer's.
-  void run_layer(const LayerWeights& weights, const ExpertWeights& experts);
+  // Consecutive layers, each with all of its experts. A pool gains from having several at once.
+  void run_layers(std::span<const LayerWeights> layers, std::span<const ExpertWeights> experts);
 
   // Writes each row's key and value to its cache, attends, and chooses its experts.
   void attend_and_route(const LayerWeights& weights);
@@ -65,8 +66,7 @@ class Batch {
     uint32_t run_length = 0;  // of its add_rows()
     size_t export_at = 0;     // where its first head's row is in exports_
     bool alone = false;       // no other row of the batch has its cache
-    Rotation query_rotation;
-    Rotation key_rotation;
+    bool has_rotations = false;
   };
 
   // Rows [first, end), and the pool that may share their products.
@@ -93,11 +93,15 @@ class Batch {
   Rope rope_;
   std::vector<Place> places_;
   std::vector<const SpanCache*> caches_;  // by row, and quicker to search than the places
-  Bytes exports_;
+  Rows<Rotation> rotations_;             // the query's and the key's
+  Bytes exports_;                        // never shrinks, since growing clears it
+  size_t export_bytes_ = 0;
   Rows<uint8_t> hidden_;
   Rows<int32_t> residuals_;
   QuantizedRows expert_inputs_;
   Rows<Choice> choices_;
+  ExpertOutputs outputs_;
+  bool outputs_wait_ = false;  // for the next layer's project(), which finishes the last one
 };
 
 // An expert server's rows: inputs and choices in, one partial sum a row out. For one thread at a time.

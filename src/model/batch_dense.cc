@@ -105,7 +105,7 @@ Attention Batch::attention_of(uint32_t layer, size_t row, uint32_t kv_head) cons
           .first = place.position - std::min(place.position, reach),
           .last = place.position,
           .heads = config_.query_heads / config_.kv_heads,
-          .rotation = &place.query_rotation};
+          .rotation = &rotations_[row][0]};
 }
 
 // As far as the rows' keys and values in their caches.
@@ -115,6 +115,11 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
   const uint32_t layer = weights.layer();
   QuantizedRows& normalized = thread_scratch().normalized;
   normalized.reshape(run.size(), config_.hidden);
+  if (outputs_wait_) {
+    // Other threads have written them.
+    outputs_.prefetch(run.first, run.end);
+    residuals_.prefetch(run.first, run.end);
+  }
   // In a loop of its own, so that its cache misses overlap.
   std::vector<HeadCache>& heads = thread_scratch().heads;
   heads.clear();
@@ -131,6 +136,14 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
   for (size_t row = run.first; row < run.end; ++row) {
     for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head)
       head(row, kv_head).prefetch(places_[row].position);
+    if (Place& place = places_[row]; !place.has_rotations) {
+      rope_.at(place.position, rotations_[row][0], rotations_[row][1]);
+      place.has_rotations = true;
+    }
+    if (outputs_wait_) {
+      outputs_.add_to(row, config_.experts_per_token + 1, residuals_[row]);
+      compact(row, row + 1);
+    }
     kernel.expand(hidden_[row], config_.hidden, residuals_[row]);
   }
   kernel.normalize(residuals_.view(run.first, run.size()), weights.attention_gains_, config_.hidden,
@@ -142,7 +155,7 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
       const int32_t* key = qkv + (config_.query_heads + kv_head) * size;
       uint8_t* cache_row =
           &exports_[place.export_at + place.cache->export_offset(layer, kv_head, place.run_length)];
-      kernel.make_cache_row(key, key + config_.kv_heads * size, place.key_rotation, size, cache_row);
+      kernel.make_cache_row(key, key + config_.kv_heads * size, rotations_[row][1], size, cache_row);
       head(row, kv_head).write(place.position, cache_row);
     }
   }

@@ -27,8 +27,7 @@ struct Group {
 // Groups that one thread starts with, and that others help with when theirs are done. A thread so meets much
 // the same experts in every batch, and seldom waits for another's claim.
 struct alignas(kCacheLine) Share {
-  std::atomic<uint32_t> next = 0;
-  uint32_t end = 0;
+  std::atomic<uint32_t> claimed = 0;
 };
 
 // Shared by all of a thread's batches, so that it stays in the processor's cache.
@@ -41,9 +40,7 @@ struct ExpertScratch {
   std::vector<Product> products;
   Rows<int32_t> outputs;
   QuantizedRows activations;
-  std::vector<Share> shares;
   std::vector<uint32_t> visit_counts;  // by row
-  Rows<uint8_t> partials;              // by row, then rank
 };
 
 ExpertScratch& thread_scratch() {
@@ -113,46 +110,8 @@ void run_in_turn(const ExpertScratch& plan, auto claim, const auto& deliver) {
   }
 }
 
-// Threads take whole experts and leave each output in a place of its own. Then they take rows and add those
-// up.
-void run_side_by_side(ExpertScratch& scratch, const ExpertRows& rows) {
-  const Kernels& kernel = kernels();
-  const size_t width = rows.totals.width();
-  const size_t ranks = rows.choices.width() + 1;
-  scratch.partials.reshape(rows.count * ranks, width * sizeof(int16_t));
-  const size_t threads = rows.pool->threads();
-  if (scratch.shares.size() != threads) scratch.shares = std::vector<Share>(threads);
-  const std::span<Share> shares = scratch.shares;
-  for (size_t seat = 0; seat < threads; ++seat) {
-    shares[seat].next.store(scratch.groups.size() * seat / threads, std::memory_order_relaxed);
-    shares[seat].end = scratch.groups.size() * (seat + 1) / threads;
-  }
-  const auto take_experts = [&](size_t) {
-    const auto claim = [&, seat = ThreadPool::seat(), emptied = size_t{0}]() mutable -> size_t {
-      for (; emptied < threads; ++emptied) {
-        Share& share = shares[(seat + emptied) % threads];
-        if (const uint32_t index = share.next++; index < share.end) return index;
-      }
-      return SIZE_MAX;
-    };
-    const auto deliver = [&](const Visit& visit, const int32_t* output) {
-      kernel.store_weighted(output, visit.weight, width, scratch.partials[visit.row * ranks + visit.rank]);
-    };
-    run_in_turn(scratch, claim, deliver);
-  };
-  rows.pool->run(rows.pool->threads(), std::cref(take_experts));
-
-  const size_t tasks = std::min(rows.pool->threads(), rows.count);
-  const auto add_up = [&](size_t task) {
-    const size_t first = rows.count * task / tasks;
-    const size_t end = rows.count * (task + 1) / tasks;
-    for (size_t row = first; row < end; ++row) {
-      for (size_t rank = 0; rank < scratch.visit_counts[row]; ++rank)
-        kernel.add_partial(scratch.partials[row * ranks + rank], width, rows.totals[row]);
-    }
-    if (rows.on_totals) rows.on_totals(first, end);
-  };
-  rows.pool->run(tasks, std::cref(add_up));
+size_t count_held(const ExpertWeights& weights, const Choice* choices, size_t count) {
+  return std::count_if(choices, choices + count, [&](const Choice& choice) { return weights.holds(choice.expert); });
 }
 
 void plan_shared(const Expert& expert, const ExpertRows& rows, ExpertScratch& scratch) {
@@ -192,36 +151,92 @@ void plan_routed(const ExpertWeights& weights, const ExpertRows& rows, ExpertScr
   });
 }
 
-}  // namespace
-
-void run_experts(const Expert* shared, const ExpertWeights* routed, const ExpertRows& rows) {
+ExpertScratch& plan_visits(const Expert* shared, const ExpertWeights* routed, const ExpertRows& rows) {
   ExpertScratch& scratch = thread_scratch();
   scratch.groups.clear();
   scratch.visits.clear();
   scratch.visit_counts.assign(rows.count, 0);
   if (shared) plan_shared(*shared, rows, scratch);
   if (routed) plan_routed(*routed, rows, scratch);
-  const size_t count = scratch.visits.size();
-  const size_t groups = scratch.groups.size();
-  scratch.inputs.resize(count);
-  for (size_t i = 0; i < count; ++i) scratch.inputs[i] = rows.inputs[scratch.visits[i].row];
+  scratch.inputs.resize(scratch.visits.size());
+  std::ranges::transform(scratch.visits, scratch.inputs.begin(),
+                         [&](const Visit& visit) { return rows.inputs[visit.row]; });
+  return scratch;
+}
 
+void add_up(ExpertOutputs& outputs, size_t shared_count, const ExpertWeights& routed, const ExpertRows& rows) {
+  const size_t tasks = std::min(rows.pool->threads(), rows.count);
+  const auto add_some = [&](size_t task) {
+    for (size_t row = rows.count * task / tasks; row < rows.count * (task + 1) / tasks; ++row)
+      outputs.add_to(row, shared_count + count_held(routed, rows.choices[row], rows.choices.width()), rows.totals[row]);
+  };
+  rows.pool->run(tasks, std::cref(add_some));
+}
+
+}  // namespace
+
+void ExpertOutputs::add_to(size_t row, size_t count, int32_t* total) {
+  const auto add_partial = kernels().add_partial;
+  for (size_t rank = 0; rank < count; ++rank) add_partial(at(row, rank), partials_.width() / sizeof(int16_t), total);
+}
+
+bool can_run_side_by_side(const ExpertWeights& routed, const ExpertRows& rows) {
   // Fewer would leave threads waiting for the last expert.
-  constexpr size_t kLeastGroupsPerThread = 6;
-  if (count == 0 ||
-      !pays_to_share(3 * scratch.groups[0].expert.down.bytes() * groups, count / groups, rows.pool)) {
-    const auto add_weighted = kernels().add_weighted;
-    const auto deliver = [&](const Visit& visit, const int32_t* output) {
-      add_weighted(output, visit.weight, rows.totals.width(), rows.totals[visit.row]);
+  constexpr size_t kLeastExpertsPerThread = 6;
+  if (rows.pool == nullptr) return false;
+  const size_t visits = count_held(routed, rows.choices[0], rows.count * rows.choices.width());
+  // About as many as so many visits reach.
+  const size_t experts = visits * routed.count() / (visits * 2 / 3 + routed.count());
+  return std::min<size_t>(experts, routed.count()) >= kLeastExpertsPerThread * rows.pool->threads() &&
+         pays_to_share(3 * routed.expert(routed.first_expert()).down.bytes() * experts, visits / experts, rows.pool);
+}
+
+// Each thread makes the same plan, which is quicker than waiting for one and reading it from another core.
+void run_side_by_side(const Expert* shared, const ExpertWeights& routed, const ExpertRows& rows,
+                      ExpertOutputs& outputs) {
+  const Kernels& kernel = kernels();
+  const size_t width = rows.totals.width();
+  const size_t threads = rows.pool->threads();
+  outputs.reshape(rows.count, rows.choices.width(), width);
+  thread_local std::vector<Share> thread_shares;
+  if (thread_shares.size() != threads) thread_shares = std::vector<Share>(threads);
+  const std::span<Share> shares = thread_shares;
+  for (Share& share : shares) share.claimed.store(0, std::memory_order_relaxed);
+  const auto take_experts = [&](size_t) {
+    const ExpertScratch& plan = plan_visits(shared, &routed, rows);
+    const auto start_of = [&](size_t seat) { return plan.groups.size() * seat / threads; };
+    const auto claim = [&, own = ThreadPool::seat(), emptied = size_t{0}]() mutable -> size_t {
+      for (; emptied < threads; ++emptied) {
+        const size_t seat = (own + emptied) % threads;
+        if (const size_t index = start_of(seat) + shares[seat].claimed++; index < start_of(seat + 1)) return index;
+      }
+      return SIZE_MAX;
     };
-    size_t next = 0;
-    run_in_turn(scratch, [&] { return next++; }, deliver);
-  } else if (groups >= kLeastGroupsPerThread * rows.pool->threads()) {
-    return run_side_by_side(scratch, rows);
-  } else {
-    run_in_stages(scratch, rows);
+    const auto deliver = [&](const Visit& visit, const int32_t* output) {
+      kernel.store_weighted(output, visit.weight, width, outputs.at(visit.row, visit.rank));
+    };
+    run_in_turn(plan, claim, deliver);
+  };
+  rows.pool->run(threads, std::cref(take_experts));
+}
+
+void run_experts(const Expert* shared, const ExpertWeights* routed, const ExpertRows& rows) {
+  if (routed && can_run_side_by_side(*routed, rows)) {
+    thread_local ExpertOutputs outputs;
+    run_side_by_side(shared, *routed, rows, outputs);
+    return add_up(outputs, shared ? 1 : 0, *routed, rows);
   }
-  if (rows.on_totals) rows.on_totals(0, rows.count);
+  ExpertScratch& plan = plan_visits(shared, routed, rows);
+  const size_t groups = plan.groups.size();
+  if (plan.visits.empty()) return;
+  if (pays_to_share(3 * plan.groups[0].expert.down.bytes() * groups, plan.visits.size() / groups, rows.pool))
+    return run_in_stages(plan, rows);
+  const auto add_weighted = kernels().add_weighted;
+  const auto deliver = [&](const Visit& visit, const int32_t* output) {
+    add_weighted(output, visit.weight, rows.totals.width(), rows.totals[visit.row]);
+  };
+  size_t next = 0;
+  run_in_turn(plan, [&] { return next++; }, deliver);
 }
 
 }  // namespace moehub

@@ -3,13 +3,30 @@
 // SwiGLU experts over a batch's rows. Each expert's weights are read once, for all the rows that chose it.
 
 #include <cstddef>
-#include <functional>
 
 #include "kernels/rows.h"
 #include "kernels/thread_pool.h"
 #include "model/weights.h"
 
 namespace moehub {
+
+// Rounded outputs that are still to be added to their rows' totals.
+class ExpertOutputs {
+ public:
+  // Room for a shared expert's output and `choices` others in each row.
+  void reshape(size_t rows, size_t choices, size_t width) {
+    ranks_ = choices + 1;
+    partials_.reshape(rows * ranks_, width * sizeof(int16_t));
+  }
+  uint8_t* at(size_t row, size_t rank) { return partials_[row * ranks_ + rank]; }
+  void prefetch(size_t first, size_t end) const { partials_.prefetch(first * ranks_, end * ranks_); }
+  // Of the first `count` ranks.
+  void add_to(size_t row, size_t count, int32_t* total);
+
+ private:
+  size_t ranks_ = 0;
+  Rows<uint8_t> partials_;
+};
 
 struct ExpertRows {
   size_t count;
@@ -18,11 +35,15 @@ struct ExpertRows {
   // Each output is rounded on its own and then added here.
   Rows<int32_t>& totals;
   ThreadPool* pool;
-  // If given, is told of rows [first, end) once their totals are whole, on the thread that has them at hand.
-  std::function<void(size_t first, size_t end)> on_totals;
 };
 
 // Either may be null. Choices that `routed` does not hold are skipped.
 void run_experts(const Expert* shared, const ExpertWeights* routed, const ExpertRows& rows);
+
+// Whether the pool's threads would each have enough whole experts.
+bool can_run_side_by_side(const ExpertWeights& routed, const ExpertRows& rows);
+// Leaves the adding up to the caller, whose threads can do it on their way into the next layer.
+void run_side_by_side(const Expert* shared, const ExpertWeights& routed, const ExpertRows& rows,
+                      ExpertOutputs& outputs);
 
 }  // namespace moehub

@@ -30,11 +30,11 @@ void WholeModel::add_tokens(Batch& batch, SpanCache& cache, uint32_t first_posit
 }
 
 void WholeModel::run_layer(Batch& batch, uint32_t layer) const {
-  batch.run_layer(layers[layer], experts[layer]);
+  batch.run_layers({&layers[layer], 1}, {&experts[layer], 1});
 }
 
 void WholeModel::run_layers(Batch& batch) const {
-  for (uint32_t layer = 0; layer < config.layers; ++layer) run_layer(batch, layer);
+  batch.run_layers(layers, experts);
 }
 
 std::vector<Token> WholeModel::generate(std::span<const Token> prompt, const Sampling& sampling,

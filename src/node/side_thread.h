@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <thread>
@@ -12,7 +13,7 @@
 
 namespace moehub {
 
-// Waits for a running task when destroyed.
+// When destroyed, waits for a running task and drops the rest.
 class LaneSideThread final : public SideThread {
  public:
   // A background thread gives way to a coordinator on the same core, whose tokens are the more urgent.
@@ -21,12 +22,12 @@ class LaneSideThread final : public SideThread {
   void start(std::function<void()> task) override {
     {
       const std::lock_guard lock(mutex_);
-      task_ = std::move(task);
-      busy_ = true;
+      tasks_.push_back(std::move(task));
+      ++unfinished_;
     }
     task_arrived_.notify_one();
   }
-  bool is_busy() const override { return busy_; }
+  size_t unfinished() const override { return unfinished_; }
 
   void pin(unsigned core) { pin_thread(thread_.native_handle(), core); }
 
@@ -34,10 +35,14 @@ class LaneSideThread final : public SideThread {
   void run(const std::stop_token& stop) {
     if (background_) become_background_thread(/*niceness=*/10);
     std::unique_lock lock(mutex_);
-    while (task_arrived_.wait(lock, stop, [this] { return busy_.load(); })) {
-      task_();
-      busy_ = false;
+    while (task_arrived_.wait(lock, stop, [this] { return !tasks_.empty(); }) && !stop.stop_requested()) {
+      const std::function<void()> task = std::move(tasks_.front());
+      tasks_.pop_front();
+      lock.unlock();
+      task();
+      --unfinished_;
       lane_.wake();
+      lock.lock();
     }
   }
 
@@ -45,8 +50,8 @@ class LaneSideThread final : public SideThread {
   const bool background_;
   std::mutex mutex_;
   std::condition_variable_any task_arrived_;
-  std::function<void()> task_;
-  std::atomic<bool> busy_ = false;
+  std::deque<std::function<void()>> tasks_;
+  std::atomic<size_t> unfinished_ = 0;
   std::jthread thread_{[this](const std::stop_token& stop) { run(stop); }};
 };
 

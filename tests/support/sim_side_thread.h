@@ -13,22 +13,27 @@ class SimSideThread final : public SideThread {
   SimSideThread(SimNetwork& network, SimLane& lane) : network_(network), lane_(lane) {}
 
   void start(std::function<void()> task) override {
-    *busy_ = true;
-    network_.after(network_.random()() % 400,
-                   [task = std::move(task), weak = std::weak_ptr(busy_), &lane = lane_] {
-                     const auto busy = weak.lock();
-                     if (!busy) return;
-                     task();
-                     *busy = false;
-                     lane.wake();
-                   });
+    tasks_->push_back(std::move(task));
+    if (tasks_->size() == 1) schedule_first();
   }
-  bool is_busy() const override { return *busy_; }
+  size_t unfinished() const override { return tasks_->size(); }
 
  private:
+  void schedule_first() {
+    network_.after(network_.random()() % 400, [this, weak = std::weak_ptr(tasks_)] {
+      if (weak.expired()) return;
+      tasks_->front()();
+      tasks_->pop_front();
+      if (!tasks_->empty()) schedule_first();
+      lane_.wake();
+    });
+  }
+
+  using Tasks = std::deque<std::function<void()>>;
+
   SimNetwork& network_;
   SimLane& lane_;
-  std::shared_ptr<bool> busy_ = std::make_shared<bool>(false);
+  std::shared_ptr<Tasks> tasks_ = std::make_shared<Tasks>();
 };
 
 }  // namespace moehub

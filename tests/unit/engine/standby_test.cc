@@ -13,7 +13,7 @@ namespace {
 Micros takeover_time(const char* preset) {
   bool taken = false;
   Standby standby(Tuning(*find_preset(preset, 0)), [&](const CachePtr&) { taken = true; });
-  const auto cache = std::make_shared<StreamCache>();
+  const auto cache = boost::make_local_shared<StreamCache>();
   const Step step{.stamp = {1, 1}, .decoding = true, .route = {{Address::of(1), Address::of(2)}}};
   cache->waiting.push_back({.step = step, .held = true});
   standby.hold(cache, step, 0);
