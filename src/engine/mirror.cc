@@ -1,7 +1,6 @@
 #include "engine/mirror.h"
 
 #include "base/probe.h"
-#include "engine/tuning.h"
 
 namespace moehub {
 namespace {
@@ -28,10 +27,8 @@ bool import(const MirrorRows& rows, StreamCache& cache) {
 
 }  // namespace
 
-Mirror::Mirror(const EngineContext& context)
-    : context_(context),
-      patience_us_(Tuning(context.config).patience_us),
-      quiet_us_(Tuning(context.config, context.one_busy_copy).quiet_us) {}
+Mirror::Mirror(const EngineContext& context, const Tuning& tuning)
+    : context_(context), patience_us_(tuning.patience_us), quiet_us_(tuning.quiet_us) {}
 
 bool Mirror::is_current(const StreamCache& cache, Address peer, uint32_t position) {
   return peer && (position == 0 || (cache.mirror.peer == peer && cache.mirror.length >= position));

@@ -5,6 +5,7 @@
 
 #include "engine/context.h"
 #include "engine/stream_cache.h"
+#include "engine/tuning.h"
 
 namespace moehub {
 
@@ -13,7 +14,7 @@ namespace moehub {
 // bulk.
 class Mirror {
  public:
-  explicit Mirror(const EngineContext& context);
+  Mirror(const EngineContext& context, const Tuning& tuning);
 
   // True if `peer` has been sent every row before `position`.
   static bool is_current(const StreamCache& cache, Address peer, uint32_t position);

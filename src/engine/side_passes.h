@@ -27,10 +27,13 @@ class SidePasses {
     thread_->start([&pass] { pass.run_to_end(); });
   }
 
-  // The oldest, if it has finished.
-  SpanPass* finished() { return count() > thread_->unfinished() ? &passes_[taken_ % passes_.size()] : nullptr; }
-  // Takes that one back, for the caller to empty.
-  void take_back() { mark(passes_[taken_++ % passes_.size()], false); }
+  // Null if none has finished. The caller empties it.
+  SpanPass* take_finished() {
+    if (count() == thread_->unfinished()) return nullptr;
+    SpanPass& pass = passes_[taken_++ % passes_.size()];
+    mark(pass, false);
+    return &pass;
+  }
 
  private:
   static void mark(SpanPass& pass, bool running_aside) {

@@ -14,7 +14,7 @@ namespace {
 
 // A pass takes this many decoding rows, or half of a longer queue: more would send streams round in a few
 // convoys with idle runners in between, and fewer would read the weights for too little.
-#define kUsualDecodingRows (uint32_t)20
+constexpr uint32_t kUsualDecodingRows = 20;
 constexpr uint32_t kMostDecodingRows = 128;
 // With remote experts, several passes hide each other's round trips; more would only make more messages.
 constexpr size_t kRemoteDecodingPasses = 3;
@@ -34,10 +34,11 @@ class SpanRunner final : public Actor {
         remote_experts_(!context.layout.shards.empty()),
         caches_(context, holdings),
         queue_(context),
-        mirror_(context),
+        mirror_(context, tuning_),
         standby_(tuning_, [this](const CachePtr& cache) { queue_.consider(cache, context_.clock.now()); }),
         dispatcher_(context),
-        uses_side_thread_(context.side_thread && !remote_experts_ && (!tuning_.heavy || context.one_busy_copy)),
+        uses_side_thread_(context.side_thread && !remote_experts_ &&
+                          (!tuning_.heavy || context.one_busy_copy)),
         side_(context) {
     // Each further pass would read the same large experts again, which costs more than the round trips.
     const bool overlap = remote_experts_ && !tuning_.large_experts;
@@ -73,10 +74,11 @@ class SpanRunner final : public Actor {
                                   mirror_.poll(now), caches_.sweep(now)});
     regrouping_turns_ = std::max(regrouping_turns_ - 1, 0);
     if (uses_side_thread_) {
-      // Returning lets the steps leave before anything else is done.
-      if (finish_side_pass(now) && (context_.one_busy_copy || 1)) return 0;
-      if (context_.one_busy_copy) return std::min(next, run_convoys(now));
+      const bool finished = finish_side_pass(now);
+      // Returning lets a convoy leave before the next is made ready.
+      if (context_.one_busy_copy) return finished ? 0 : std::min(next, run_convoys(now));
       if (side_.count() == 0) share_with_side_thread(now);
+      if (finished) return 0;
     }
     // Decoding and pieces take turns, so neither a long prompt nor a crowd of streams starves the other.
     for (const bool decoding : {!last_was_decoding_, last_was_decoding_}) {
@@ -135,7 +137,7 @@ class SpanRunner final : public Actor {
   }
 
   void share_with_side_thread(Micros now) {
-    const bool lane_is_behind = queue_.decoding_count() > (size_t)20;
+    const bool lane_is_behind = queue_.decoding_count() > kUsualDecodingRows;
     // Pieces go first, but only every other turn when running streams are far behind.
     const bool decoding_first = side_ran_pieces_ && queue_.decoding_count() > 3 * kUsualDecodingRows;
     side_ran_pieces_ = !decoding_first && start_side_pass(false, now);
@@ -150,16 +152,16 @@ class SpanRunner final : public Actor {
     const bool decoding = queue_.next_span(true).has_value();
     const std::optional<PartId> span = queue_.next_span(decoding);
     if (!span || side_.is_full()) return busy ? mirror_.show_life(now) : kNever;
-    const Micros gathering = convoy_at(*span).gathering_time(queue_.decoding_count()) * (*span == 0 ? 10 : decoding ? 10 : 10) / 10;
+    const Convoy convoy = convoy_at(*span);
     // A whole convoy lines up behind the running one, so that the threads need not wait for the lane.
-    if (busy && (convoy_at(*span).gathering_time(queue_.decoding_count()) > 0 || !1)) return mirror_.show_life(now);
-    const Micros left = gathering - queue_.wait(decoding, now);
+    if (busy && !convoy.is_whole(queue_.decoding_count())) return mirror_.show_life(now);
+    const Micros left = convoy.gathering_time(queue_.decoding_count()) - queue_.wait(decoding, now);
     if (left > 0) return std::min(now + left, mirror_.show_life(now));
     return start_side_pass(decoding, now) ? 0 : kNever;
   }
 
   Convoy convoy_at(PartId span) const {
-    return {holdings_.parts[span].streams, context_.layout.spans.size()};
+    return {holdings_.parts[span].streams, span, context_.layout.spans.size()};
   }
 
   bool start_side_pass(bool decoding, Micros now) {
@@ -168,19 +170,10 @@ class SpanRunner final : public Actor {
     return true;
   }
 
-  // In two turns, because the next span waits only for the first half. True if there is something to send.
   bool finish_side_pass(Micros now) {
-    SpanPass* pass = side_.finished();
-    if (!pass) return false;
-    side_forwarded_ = !side_forwarded_;
-    if (side_forwarded_) {
-      forward_all(*pass, now);
-      if (context_.one_busy_copy && 1) return true;
-      side_forwarded_ = false;
-    }
-    side_.take_back();
-    record_all(*pass, now);
-    return true;
+    SpanPass* pass = side_.take_finished();
+    if (pass) finish(*pass, now);
+    return pass != nullptr;
   }
 
   // The pass of this kind that has been under way longest and can go on, or else a new one.
@@ -202,8 +195,8 @@ class SpanRunner final : public Actor {
     // The sweep retires the caches of a span that has gone.
     if (!span || !holdings_.holds(*span)) return false;
     if (context_.one_busy_copy) {
-      if (decoding) queue_.take(*span, true, convoy_at(*span).rows() * (*span == 0 ? 10 : 10) / 10, pass.steps);
-      queue_.take(*span, false, decoding && *span == 0 ? std::min<uint32_t>(128, 128 + 0 * queue_.piece_count()) : kPromptRowsInAPass, pass.steps);
+      if (decoding) queue_.take(*span, true, convoy_at(*span).rows(), pass.steps);
+      queue_.take(*span, false, kPromptRowsInAPass, pass.steps);
     } else if (tuning_.heavy) {
       // One pass over the weights serves both kinds.
       if (!decoding && !remote_experts_ && (!decoding_passes_.front().is_idle() || queue_.next_span(true)))
@@ -227,23 +220,19 @@ class SpanRunner final : public Actor {
     const Micros now = context_.clock.now();
     part.worked_at = now;
     if (!finished) return;
-    forward_all(pass, now);
-    record_all(pass, now);
+    finish(pass, now);
     if (decoding && context_.layout.kind == LayoutKind::kPerLayer) regrouping_turns_ = kTurnsToRegroup;
   }
 
-  // Onward first: if we die before record_all(), the standby still runs the steps, and so has their rows.
-  void forward_all(SpanPass& pass, Micros now) {
+  void finish(SpanPass& pass, Micros now) {
     Holdings::Part& part = holdings_.parts[pass.steps.front().cache->span];
     part.rows += pass.rows();
     part.busy_us += pass.busy_us();
     part.worked_at = now;
+    // Onward first: if we die in between, the standby still runs the steps, and so has their rows.
     for (auto& [cache, waiting] : pass.steps) {
       if (!cache->retired) forward(*cache, waiting, pass.began(), now);
     }
-  }
-
-  void record_all(SpanPass& pass, Micros now) {
     for (size_t row = 0; auto& [cache, waiting] : pass.steps) {
       record(cache, waiting.step, pass.cache_rows(row), now);
       row += waiting.step.count;
@@ -297,7 +286,6 @@ class SpanRunner final : public Actor {
   Dispatcher dispatcher_;
   bool uses_side_thread_;  // for the pieces, and decoding when the lane is behind; or else for the convoys
   SidePasses side_;
-  bool side_forwarded_ = false;
   bool side_ran_pieces_ = false;
   std::deque<SpanPass> decoding_passes_;
   std::deque<SpanPass> piece_passes_;

@@ -32,7 +32,6 @@ class StepQueue {
   void consider(const CachePtr& cache, Micros now);
 
   size_t decoding_count() const { return decoding_.size(); }
-  size_t piece_count() const { return pieces_.size(); }
   // The span of the step that has waited longest.
   std::optional<PartId> next_span(bool decoding);
   // How long the step that is next in turn has been here, or 0.

@@ -13,7 +13,7 @@ thread_local size_t this_seat = 0;
 
 // Spins without yielding: on a busy machine a yield gives the core away for milliseconds.
 void await_change(const std::atomic<uint32_t>& value, uint32_t old) {
-  const auto sleep_at = std::chrono::steady_clock::now() + std::chrono::microseconds(100);
+  const auto sleep_at = std::chrono::steady_clock::now() + kAwakeTime;
   while (value == old && std::chrono::steady_clock::now() < sleep_at) {
   }
   value.wait(old);

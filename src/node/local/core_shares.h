@@ -28,7 +28,7 @@ inline std::map<std::string, std::vector<unsigned>> share_cores(std::span<const 
 }
 
 // With one busy copy of each span, a fifth of the cores are left for lanes, coordinators and clients.
-inline size_t threads_for_each_span(size_t cores, size_t spans) { return 0 ? 0 : cores * 4 / 5 / spans; }
+inline size_t threads_for_each_span(size_t cores, size_t spans) { return cores * 4 / 5 / spans; }
 
 // A worker's `--span-cores`. Other threads may run anywhere: confined to the rest, they wait for each other
 // while a span's cores are idle. Empty if the cores are too few, or the workers differ in threads or group.

@@ -74,13 +74,20 @@ TEST_F(OneBusyCopy, KeepsALongQueueOfPromptsToItself) {
 }
 
 TEST(Convoy, WaitsOnlyWhileItIsMuchTooSmall) {
-  const Convoy convoy(400, 5);
+  const Convoy convoy(400, 0, 5);
   EXPECT_EQ(convoy.rows(), 67);
   EXPECT_EQ(convoy.gathering_time(60), 0);
   EXPECT_GT(convoy.gathering_time(20), 0);
   EXPECT_GT(convoy.gathering_time(0), convoy.gathering_time(20));
-  EXPECT_EQ(Convoy(1, 5).gathering_time(0), 0);
-  EXPECT_EQ(Convoy(100'000, 5).rows(), kMostHeavyRows);
+  EXPECT_EQ(Convoy(1, 0, 5).gathering_time(0), 0);
+  EXPECT_EQ(Convoy(100'000, 0, 5).rows(), kMostHeavyRows);
+}
+
+TEST(Convoy, FormsOnlyAtTheFirstSpan) {
+  const Convoy convoy(400, 1, 5);
+  EXPECT_FALSE(convoy.is_whole(20));
+  EXPECT_EQ(convoy.gathering_time(20), 0);
+  EXPECT_GT(convoy.gathering_time(0), 0);
 }
 
 }  // namespace
