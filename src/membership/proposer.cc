@@ -19,6 +19,19 @@ constexpr Micros kClaimTimeout = 400 * kMillisecond;
 constexpr Micros kRestAfterAskingEverySpare = 5 * kSecond;
 constexpr uint64_t kCoordinatorSlots = 8;
 
+// Every coordinator makes the same first plan. One that takes over while it is on its way has heard only some
+// workers report it, and must not plan the others afresh.
+void complete_first_plan(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats) {
+  std::vector<WorkerSeat> first = seats;
+  for (WorkerSeat& seat : first) seat.parts.clear();
+  place_required_copies(needs, first, Moves::kAny);
+  place_extra_copies(needs, first);
+  const auto agrees = [](const WorkerSeat& seat, const WorkerSeat& planned) {
+    return seat.parts.empty() || seat.parts == planned.parts;
+  };
+  if (std::ranges::equal(seats, first, agrees)) seats = std::move(first);
+}
+
 }  // namespace
 
 Proposer::Proposer(const GroupView& view, const Ledger& ledger, Clock& clock, Transport& transport)
@@ -136,6 +149,7 @@ void Proposer::improve(std::vector<WorkerSeat>& seats, bool settled) {
   const std::vector<WorkerSeat> before = seats;
   const bool all_empty =
       std::ranges::all_of(seats, [](const WorkerSeat& seat) { return seat.parts.empty(); });
+  if (plan_ == 0 && !all_empty) complete_first_plan(needs, seats);
   place_required_copies(needs, seats, all_empty ? Moves::kAny : settled ? Moves::kOneEach : Moves::kNone);
   place_extra_copies(needs, seats);
   if (!settled || seats != before) {

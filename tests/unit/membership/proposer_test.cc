@@ -34,6 +34,25 @@ TEST(Proposer, NodesStartInAnyOrder) {
   }
 }
 
+// Whichever coordinator hears everyone first proposes, and c0 takes over while that plan is on its way.
+TEST(Proposer, AStartMovesNothingWhoeverProposesFirst) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SimulatedGroup group(fernhollow_cluster(seed % 2 ? LayoutKind::kSpans : LayoutKind::kPerLayer), seed);
+    group.network.set_delay({kMillisecond, 30 * kMillisecond});
+    std::map<NodeId, std::set<std::vector<PartId>>> assigned;
+    group.network.on_send = [&](Address to, const Envelope& sent) {
+      sent.handle<Assignment>([&](const Assignment& one) { assigned[to.node()].insert(one.parts); });
+    };
+    for (const NodeConfig& node : group.config.nodes) {
+      group.network.after(group.network.random()() % (200 * kMillisecond), [&] { group.start(node.name); });
+    }
+    group.network.run_for(3 * kSecond);
+    EXPECT_EQ(group.drops, 0) << "seed " << seed;
+    EXPECT_EQ(std::ranges::count(assigned, 1, [](const auto& entry) { return entry.second.size(); }), 15)
+        << "seed " << seed;
+  }
+}
+
 TEST(Proposer, NothingIsAssignedWithoutAMajority) {
   SimulatedGroup group(fernhollow_cluster());
   group.start("c0");
@@ -123,7 +142,7 @@ TEST(Proposer, AWorkerRefusesAnOlderPlanAndAnUnreleasedDrop) {
   EXPECT_EQ(group.drops, 0);
 }
 
-// Two proposers that start together can hand out different first plans.
+// Two proposers that count different workers can hand out different first plans.
 TEST(Proposer, WorkersThatWaitForEachOthersPartsKeepTheirOwn) {
   SimulatedGroup group(fernhollow_cluster(LayoutKind::kSpans, 10));
   group.start_all();
