@@ -65,7 +65,9 @@ std::vector<Straggler> find_stragglers(const GroupView& view, const Ledger& ledg
       blame(step / usual_step,
             fmt::format("a step takes {:.1f} ms, against {:.1f} ms on most", step / 1000, usual_step / 1000));
     }
-    if (const double trip = member.round_trip(); is_slow(trip, usual_trip)) {
+    // The first few echoes also time the node's start.
+    const double trip = member.echoes.size() == Member::kEchoesKept ? member.round_trip() : 0;
+    if (is_slow(trip, usual_trip)) {
       blame(trip / usual_trip, fmt::format("a round trip takes {:.1f} ms, against {:.1f} ms to most",
                                            trip / 1000, usual_trip / 1000));
     }

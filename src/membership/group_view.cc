@@ -11,8 +11,6 @@
 namespace moehub {
 namespace {
 
-constexpr size_t kEchoesKept = 9;
-
 // The fields that the roster and the plan depend on.
 auto standing(const NodeReport& report) {
   return std::tie(report.boot, report.draining, report.can_propose, report.worker.plan,
@@ -98,7 +96,7 @@ Member* GroupView::record(NodeId from, const NodeReport& report, Micros now, Mic
     }
     member->last_answer = now;
     member->echoes.push_back(Member::Echo::of(now - report.answers, report.wall, wall));
-    if (member->echoes.size() > kEchoesKept) member->echoes.pop_front();
+    if (member->echoes.size() > Member::kEchoesKept) member->echoes.pop_front();
   }
   if (member->available()) member->last_available = now;
   return member;

@@ -15,6 +15,8 @@
 namespace moehub {
 
 struct Member {
+  static constexpr size_t kEchoesKept = 9;
+
   struct Echo {
     Micros round_trip = 0;
     Micros clock_offset = 0;

@@ -186,6 +186,19 @@ TEST_F(Liveness, StatusNamesAWorkerBehindASlowLink) {
   EXPECT_EQ(status()["slow"][0]["node"], "w9");
 }
 
+TEST_F(Liveness, ASlowFirstAnswerDoesNotMakeAWorkerSlow) {
+  crash("w9");
+  network.run_for(kSecond);
+  network.set_delay(node_id_of("w9"), node_id_of("c0"), {20 * kMillisecond, 0});
+  start("w9");
+  ASSERT_TRUE(network.run_until([&] { return live("w9"); }));
+  network.set_delay({});
+  for (int look = 0; look < 30; ++look) {
+    EXPECT_THAT(status()["slow"], IsEmpty());
+    network.run_for(100 * kMillisecond);
+  }
+}
+
 TEST_F(Liveness, CountersKeepRisingWhenAPeerRestarts) {
   send_to("c1", kFirstHubLane, report_of(100, ""));
   network.run_for(kSecond);
