@@ -66,7 +66,12 @@ ServerFigures status_difference(const std::vector<StatusSample>& before,
     const auto first = std::ranges::find(before, last.endpoint, &StatusSample::endpoint);
     if (first == before.end()) continue;
     ServerFigures change = last.figures;
-    for (auto& [name, value] : change.counters) value -= first->figures.counter(name);
+    bool restarted = false;
+    for (auto& [name, value] : change.counters) {
+      value -= first->figures.counter(name);
+      restarted |= value < 0;
+    }
+    if (restarted) change = last.figures;
     // A coordinator that restarted has seen less than its peers.
     ServerFigures& best = by_group[last.group];
     if (change.counter("/tokens") >= best.counter("/tokens")) best = std::move(change);

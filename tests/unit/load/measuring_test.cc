@@ -6,6 +6,7 @@
 
 #include "load/event_scanner.h"
 #include "load/meter.h"
+#include "load/server_figures.h"
 
 namespace moehub {
 namespace {
@@ -93,6 +94,21 @@ TEST_F(MeterTest, SeparatesAFaultsVictimsFromItsBystanders) {
   meter.on_token(victim, 2500);
   EXPECT_EQ(figures.faults[0].longest_pause, 500);
   EXPECT_EQ(figures.faults[0].bystander_gaps.max, 30);
+}
+
+TEST(ServerFiguresTest, ARestartedCoordinatorCountsFromItsStartUnlessAPeerSawMore) {
+  const auto sample = [](size_t endpoint, double tokens, double bytes) {
+    return StatusSample{
+        .endpoint = endpoint,
+        .figures = {.layout = "spans", .counters = {{"/tokens", tokens}, {"/link_bytes", bytes}}}};
+  };
+  const std::vector before{sample(0, 100, 9000), sample(1, 100, 9000)};
+  EXPECT_EQ(status_difference(before, {sample(0, 30, 600), sample(1, 150, 9500)}).counter("/tokens"), 50);
+
+  const ServerFigures all_restarted = status_difference(before, {sample(0, 30, 600), sample(1, 20, 400)});
+  EXPECT_EQ(all_restarted.layout, "spans");
+  EXPECT_EQ(all_restarted.counter("/tokens"), 30);
+  EXPECT_EQ(status_difference(before, {sample(0, 200, 4000)}).ratio("/link_bytes", "/tokens"), 20);
 }
 
 }  // namespace
