@@ -52,6 +52,20 @@ void StreamService::enqueue(Reader& reader) {
   while (const auto excess = admission_.pop_excess()) turn_away(readers_.at(*excess));
 }
 
+// A waiting request becomes a resume once another attempt at it is accepted, here or by a peer.
+void StreamService::join_twins() {
+  if (!condition_.has_majority || condition_.draining) return;
+  for (const ReaderKey& key : admission_.waiting_since(clock_.now())) {
+    Reader& reader = readers_.at(key);
+    // Only once: a copy that cannot be opened sends it back to the queue, with a new time limit.
+    if (!reader.idempotent || reader.left_queue_for_twin || !replica_.holds(reader.stream)) continue;
+    MOEHUB_PROBE("admission.joined_twin");
+    reader.left_queue_for_twin = true;
+    admission_.withdraw(reader.owner, key);
+    join(reader);
+  }
+}
+
 void StreamService::admit_waiting() {
   may_admit_ = false;
   while (condition_.health.serving) {

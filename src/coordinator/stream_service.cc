@@ -282,6 +282,7 @@ void StreamService::tick() {
   driving_.announce_fitness();
   driving_.set_drain_over(drain_over());
 
+  join_twins();
   admit_waiting();
   Micros longest_wait = options_.settings.queue_timeout;
   if (!condition_.health.serving) longest_wait = condition_.in_outage() ? kHoldTime : 0;

@@ -43,6 +43,7 @@ class StreamService final : public Actor, private RecordListener {
   void on_attach(Address from, const Attach& attach, bool cancels);
   Reader& add_reader(ReaderKey key, const StreamId& id, OwnerId owner);
   void enqueue(Reader& reader);
+  void join_twins();
   void admit_waiting();
   void turn_away(Reader& reader);
   void join(Reader& reader);

@@ -237,6 +237,11 @@ void Replica::open(const StreamId& id) { parts_->watch(id, std::nullopt); }
 
 void Replica::close(const StreamId& id) { parts_->close(id); }
 
+bool Replica::holds(const StreamId& id) const {
+  const Record* record = parts_->table.find(id);
+  return record != nullptr ? !parts_->table.is_expired(*record) : parts_->table.find_ended(id) != nullptr;
+}
+
 std::optional<RecordView> Replica::view(const StreamId& id) const {
   const Record* record = parts_->table.find(id);
   if (record == nullptr || record->watch != WatchState::kOpened) return std::nullopt;

@@ -104,6 +104,8 @@ class Replica : public Actor {
   // No more events for `id`. Tokens already appended, and a vote already begun, carry on.
   void close(const StreamId& id);
 
+  // Whether this member has an unexpired copy, watched or not. It may not be on a majority.
+  bool holds(const StreamId& id) const;
   // Empty unless `id` is opened.
   std::optional<RecordView> view(const StreamId& id) const;
 

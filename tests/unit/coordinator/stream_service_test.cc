@@ -425,6 +425,46 @@ TEST_F(StreamServiceTest, WhenFullRefusesNewStreamsButNotARetry) {
   EXPECT_EQ(first.mail.all<Opened>().back().reader, 2);
 }
 
+TEST_F(StreamServiceTest, AQueuedRequestJoinsItsTwinThatAnotherMemberAcknowledged) {
+  begin_stream();
+  first.submit(2, {5, 6}, false, true);
+  network.run_for(kSecond);
+  ASSERT_EQ(first.service.queued_requests(), 1);
+  second.submit(1, {5, 6}, false, true);
+  network.run_for(300 * kMillisecond);
+  EXPECT_EQ(first.service.queued_requests(), 0);
+  EXPECT_EQ(first.mail.all<Opened>().back().reader, 2);
+  EXPECT_EQ(first.hub.starts.size(), 1);
+}
+
+TEST_F(StreamServiceTest, AQueuedRequestJoinsItsTwinThatHasAlreadyEnded) {
+  begin_stream();
+  first.submit(2, {5, 6}, false, true);
+  network.run_for(kSecond);
+  second.submit(1, {5, 6}, false, true);
+  second.ask(Cancel{2, {5, 6}, kOwner});
+  network.run_for(300 * kMillisecond);
+  ASSERT_EQ(first.mail.count<Ended>(), 1);
+  EXPECT_EQ(first.mail.all<Ended>()[0].finish, Finish::kCancelled);
+}
+
+TEST(StreamService, TwinsInOneQueueTakeOnePlace) {
+  StreamOptions options{.members = {1}};
+  options.settings.hub_lanes = 1;
+  options.settings.max_running_streams = 1;
+  SimNetwork network;
+  Member member(network, 1, options);
+  network.run_for(2 * kSecond);
+  member.submit(1);
+  for (const ReaderId reader : {2, 3}) member.submit(reader, {5, 6}, false, true);
+  network.run_for(kSecond);
+  ASSERT_EQ(member.service.queued_requests(), 2);
+  member.ask(Cancel{4, kStream, kOwner});
+  network.run_for(300 * kMillisecond);
+  EXPECT_EQ(member.mail.count<Opened>(), 3);
+  EXPECT_EQ(member.hub.starts.size(), 2);
+}
+
 TEST_F(StreamServiceTest, ALowDiskRefusesNewStreamsAndFinishesOldOnes) {
   begin_stream();
   first.disk.low = true;
