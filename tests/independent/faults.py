@@ -64,9 +64,10 @@ class Faults:
 
     async def inflict(self, fault: str) -> None:
         self.current = fault
-        with self.period("fault"):
+        with self.period("fault") as period:
             await getattr(self, fault)()
             await self.heal()
+            await self.expect_answers(sent_before=period.start)
 
     async def strike(self, nodes: list[Node], kind: str | None = None) -> None:
         for node in nodes:
@@ -117,6 +118,14 @@ class Faults:
 
             await until(lambda: not stuck(), self.patience_s)
             period.streams = [id for id in followed if users.streams[id].heard >= since] + stuck()
+
+    async def expect_answers(self, sent_before: float) -> None:
+        """Waits for unstreamed POSTs, before a kill of their coordinator can excuse one that hangs."""
+        owed = [e for e in self.record.exchanges if e.unstreamed and not e.closed and e.sent < sent_before]
+        with self.period("must-answer") as period:
+            period.start = sent_before
+            limit_s = self.record.settings["queue_timeout_s"] + self.patience_s
+            await until(lambda: all(e.closed for e in owed), limit_s)
 
     async def outage(self, kind: str, seconds: float, certain_until: float = float("inf")) -> None:
         """Tries new requests, cancels and /health while nothing should be served."""

@@ -24,6 +24,11 @@ class Exchange:
     # "whole" HTTP message, "left" by the client, "broken" by the server, "refused" connection, or "silent"
     outcome: str | None = None
 
+    @property
+    def unstreamed(self) -> bool:
+        """A POST that hears nothing until its answer is whole."""
+        return bool(self.body and not self.body.get("stream"))
+
 
 @dataclass
 class Period:
@@ -31,6 +36,7 @@ class Period:
 
     no-majority, no-experts  that much was certainly out of action
     must-serve               the docs promise service, to new requests and to `streams`
+    must-answer              by its end, unstreamed POSTs sent before it have had time for their answers
     tolerated                the docs promise that clients of the other coordinators get no error
     recall                   no worker runs, so whatever `streams` deliver comes from disks
     earlier                  `node` still ran version 0.1.0, which takes no time from a key

@@ -33,8 +33,8 @@ class Recorder:
             async with asyncio.timeout(self.silence_s) as silence:
                 reader, writer = await asyncio.open_connection(address.hostname, address.port)
                 writer.write(self._request(exchange, address.netloc))
-                if exchange.body and not exchange.body.get("stream"):
-                    silence.reschedule(None)  # it says nothing until its answer is whole
+                if exchange.unstreamed:
+                    silence.reschedule(None)  # Faults.expect_answers sets its limit
                     await self._read_head(exchange, reader)
                 elif exchange.body and not resumes:
                     await self._read_head_after_queueing(exchange, reader, silence)

@@ -238,6 +238,10 @@ def never_silent(history: History):
         excused = any(p.start <= e.closed and e.sent <= p.end for p in stops)
         if e.outcome == "broken" and not excused:
             yield f"{r}: a live coordinator broke the connection"
+        if e.unstreamed and any(
+            e.sent < p.start and p.end < e.closed for p in record.periods_of("must-answer")
+        ):
+            yield f"{r}: still unanswered in a whole cluster after {e.closed - e.sent:.1f} s"
         if not r.streamed:
             if e.outcome == "silent" and not any(
                 p.overlap(e.sent, e.closed) for p in record.periods_of("frozen", node=e.node)

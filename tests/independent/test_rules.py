@@ -106,6 +106,13 @@ def health_without_experts(story: Story) -> None:
     story.during("no-experts", 18, 21)
 
 
+def post_that_hangs_until_a_kill(story: Story) -> None:
+    post = story.add("POST", "/v1/completions", 20, status=None, body={"stream": False})
+    post.headers, post.outcome, post.closed = {}, "broken", 61
+    story.during("must-answer", 21, 60)
+    story.during("dead", 61, 62, node="c0")
+
+
 def error_in_a_tolerated_fault(story: Story) -> None:
     story.reread(data({"error": {"code": "stalled", "resumable": True}}))
     story.during("tolerated", 19, 21)
@@ -155,6 +162,7 @@ DOCTORINGS = [
         "no answer",
         lambda s: setattr(s.add("GET", "/health", 20, status=None), "outcome", "silent"),
     ),
+    ("never_silent", "still unanswered", post_that_hangs_until_a_kill),
     ("never_silent", "keep_alive_s", lambda s: setattr(s.reread(chunk(0)), "closed", 22)),
     ("never_silent", "stall_timeout_s", lambda s: s.reread(*[":"] * 40)),
     ("never_silent", "stall_timeout_s", lambda s: s.reread(*[": computing"] * 40)),

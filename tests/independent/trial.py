@@ -58,6 +58,7 @@ class Trial:
             async with asyncio.TaskGroup() as group:
                 load = [group.create_task(users.live()) for _ in range(self.users)]
                 await self._inflict(faults, random.Random(seed), seconds)
+                await faults.expect_answers(sent_before=time.monotonic())
                 for task in load:
                     task.cancel()
             await self._read_everything(users, faults)
