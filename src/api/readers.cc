@@ -49,7 +49,7 @@ ApiError error_of(const Refused& refused, ClientReader& reader) {
 std::pair<ReaderId, Readers::Entry&> Readers::add(Reading&& reading) {
   const ReaderId id = ++last_id_;
   reading.exchange->watch([this, id] { update(id, [](Entry&) {}); });
-  Entry& entry = entries_.try_emplace(id, std::move(reading), front_).first->second;
+  Entry& entry = *entries_.emplace(id, std::make_unique<Entry>(std::move(reading), front_)).first->second;
   make_due(id, entry);
   return {id, entry};
 }
@@ -76,8 +76,8 @@ void Readers::cancel(Reading reading) {
 
 void Readers::fail_all(const std::string& message) {
   for (auto& [id, entry] : entries_) {
-    entry.reader.fail(interruption(entry.reader, message));
-    make_due(id, entry);
+    entry->reader.fail(interruption(entry->reader, message));
+    make_due(id, *entry);
   }
 }
 
@@ -85,8 +85,8 @@ template <typename Change>
 void Readers::update(ReaderId id, Change&& change) {
   const auto found = entries_.find(id);
   if (found == entries_.end()) return;
-  make_due(id, found->second);
-  std::forward<Change>(change)(found->second);
+  make_due(id, *found->second);
+  std::forward<Change>(change)(*found->second);
 }
 
 void Readers::make_due(ReaderId id, Entry& entry) {
@@ -152,7 +152,7 @@ Micros Readers::advance_readers() {
   for (const ReaderId id : advancing_) {
     const auto found = entries_.find(id);
     if (found == entries_.end()) continue;
-    Entry& entry = found->second;
+    Entry& entry = *found->second;
     entry.due = false;
     if (!entry.answered) {
       const ClientReader::Progress progress = entry.reader.advance(now, scratch_);
@@ -181,9 +181,9 @@ void Readers::ring_alarms(Micros now) {
   for (; !alarms_.empty() && alarms_.top().first <= now; alarms_.pop()) {
     const auto [time, id] = alarms_.top();
     const auto found = entries_.find(id);
-    if (found == entries_.end() || found->second.alarm_at != time) continue;
-    found->second.alarm_at = kNever;
-    make_due(id, found->second);
+    if (found == entries_.end() || found->second->alarm_at != time) continue;
+    found->second->alarm_at = kNever;
+    make_due(id, *found->second);
   }
 }
 
@@ -193,14 +193,14 @@ void Readers::sweep(Micros now) {
   next_sweep_ = now + period;
   front_.keyring->refresh();
   for (auto& [id, entry] : entries_) {
-    if (entry.answered) continue;
-    entry.reader.send_comment_if_quiet_since(now - keep_alive + period, now);
-    if (!entry.reader.reading().caller->revoked()) continue;
-    entry.reader.fail({.status = 401,
-                       .code = "invalid_api_key",
-                       .message = "the API key has been revoked",
-                       .resumable = true});
-    make_due(id, entry);
+    if (entry->answered) continue;
+    entry->reader.send_comment_if_quiet_since(now - keep_alive + period, now);
+    if (!entry->reader.reading().caller->revoked()) continue;
+    entry->reader.fail({.status = 401,
+                        .code = "invalid_api_key",
+                        .message = "the API key has been revoked",
+                        .resumable = true});
+    make_due(id, *entry);
   }
 }
 

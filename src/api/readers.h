@@ -1,9 +1,11 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include <functional>
+#include <memory>
 #include <queue>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "api/reader.h"
@@ -66,7 +68,8 @@ class Readers final : public Actor, private RelayListener {
   Front& front_;
   const Clock& clock_;
   Relay relay_;
-  std::unordered_map<ReaderId, Entry> entries_;
+  // Flat, because every token looks here. Entries stay in place, since advancing one may add another.
+  boost::unordered_flat_map<ReaderId, std::unique_ptr<Entry>> entries_;
   // From the time, so that a remote control lane cannot confuse our readers with those of an earlier process.
   ReaderId last_id_ = static_cast<ReaderId>(clock_.wall());
   using Alarm = std::pair<Micros, ReaderId>;

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include <array>
 #include <map>
 #include <set>
 #include <string>
-#include <unordered_map>
 #include <utility>
 
 #include "coordinator/driving.h"
@@ -86,7 +87,8 @@ class StreamService final : public Actor, private RecordListener {
   Driving driving_;
 
   std::map<ReaderKey, Reader> readers_;
-  std::unordered_map<StreamId, Stream> streams_;
+  // Flat, because every token looks here. Watching another stream may move them all.
+  boost::unordered_flat_map<StreamId, Stream, std::hash<StreamId>> streams_;
   std::set<std::pair<Micros, StreamId>> reviews_;
   std::array<uint32_t, kLaneLimit> hub_backlogs_{};
   Delivered delivered_;  // reused, so that its tokens need no allocation

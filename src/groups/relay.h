@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include <optional>
 #include <string>
 #include <unordered_map>
@@ -87,7 +89,8 @@ class Relay final : public Actor {
   Transport& transport_;
   RelayListener& listener_;
   Chooser chooser_;
-  std::unordered_map<ReaderId, Trip> trips_;
+  // Flat, because every token looks here. A call to the listener may begin a trip, and so move them all.
+  boost::unordered_flat_map<ReaderId, Trip> trips_;
   std::unordered_map<NodeId, Remote> remotes_;
   std::vector<ReaderId> stranded_;  // to be refused in the next poll
   Delivered delivered_;

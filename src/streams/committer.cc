@@ -72,9 +72,9 @@ void Committer::fold_old_slots() {
     const uint64_t age = log_.position - position;
     if (age < log_slots_ / 2 || (allowed == 0 && age < log_slots_)) return;
     const auto found = records_.find(id);
-    if (found == records_.end() || found->second.logged_at != position) continue;
+    if (found == records_.end() || found->second->logged_at != position) continue;
     MOEHUB_PROBE("records.log_folded");
-    mark(found->second, Rewrite::kProgress);
+    mark(*found->second, Rewrite::kProgress);
     if (allowed > 0) --allowed;
   }
 }

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include <deque>
 #include <functional>
+#include <memory>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "streams/disk_format.h"
@@ -13,7 +15,8 @@
 
 namespace moehub {
 
-using Records = std::unordered_map<StreamId, Record>;
+// Flat, because each token looks here several times. Records stay in place, since a commit points at them.
+using Records = boost::unordered_flat_map<StreamId, std::unique_ptr<Record>, std::hash<StreamId>>;
 
 // Group commit: one write is in flight, and the next takes everything that changed meanwhile. New tokens of
 // all streams go into one slot of a ring, and a record is rewritten before the ring comes round to its oldest

@@ -13,7 +13,6 @@ constexpr Micros kExpiryPeriod = 250 * kMillisecond;
 // Each of these keeps one turn of the lane well under a millisecond.
 constexpr size_t kExpiriesPerTurn = 64;
 constexpr size_t kEndedPerPage = 512;
-constexpr size_t kExpectedRecords = 8192;
 
 }  // namespace
 
@@ -32,7 +31,6 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
                    if (record.ended() || record.dropped) release(record);
                  }),
       budget_(options.most_request_bytes) {
-  records_.reserve(kExpectedRecords);
   recover(store, [this](Result<Recovered> recovered) {
     const Result<> started = recovered.and_then([this](const Recovered& found) {
       return group_.start(found.header ? std::optional(found.header->standing) : std::nullopt);
@@ -79,7 +77,7 @@ Micros RecordTable::poll() {
 
 Record* RecordTable::find(const StreamId& id) {
   const auto found = records_.find(id);
-  return found == records_.end() ? nullptr : &found->second;
+  return found == records_.end() ? nullptr : found->second.get();
 }
 
 const EndedEntry* RecordTable::find_ended(const StreamId& id) {
@@ -98,7 +96,7 @@ Record& RecordTable::insert(Record record) {
   record.active_at = clock_.now();
   budget_.add(record.origin.request);
   const StreamId id = record.id;
-  return records_.emplace(id, std::move(record)).first->second;
+  return *records_.emplace(id, std::make_unique<Record>(std::move(record))).first->second;
 }
 
 void RecordTable::touch(Record& record, Rewrite rewrite) {
@@ -198,9 +196,9 @@ void RecordTable::drop(Record& record) {
 
 void RecordTable::expire_unfinished() {
   for (auto& [id, record] : records_) {
-    if (record.ended() || record.dropped || !is_expired(record)) continue;
+    if (record->ended() || record->dropped || !is_expired(*record)) continue;
     MOEHUB_PROBE("records.unfinished_expired");
-    drop(record);
+    drop(*record);
   }
 }
 
@@ -271,8 +269,8 @@ void RecordTable::read_copies(const std::vector<StreamId>& ids, CopiesDone done)
 RecordChanges RecordTable::changes_after(ChangeCursor cursor) const {
   RecordChanges changes{.current = group_.current()};
   for (const auto& [id, record] : records_) {
-    if (record.change > cursor.unfinished && !record.ended() && !is_expired(record)) {
-      changes.summaries.push_back(record.summary());
+    if (record->change > cursor.unfinished && !record->ended() && !is_expired(*record)) {
+      changes.summaries.push_back(record->summary());
     }
   }
   changes.through = {changes_, ended_.list(cursor.finished, kEndedPerPage, changes.summaries)};
@@ -284,7 +282,7 @@ RecordChanges RecordTable::changes_after(ChangeCursor cursor) const {
 
 bool RecordTable::is_unsynced(const StreamId& id) const {
   const auto found = records_.find(id);
-  return found != records_.end() && !Committer::is_clean(found->second);
+  return found != records_.end() && !Committer::is_clean(*found->second);
 }
 
 void RecordTable::note_summary(Seat from, const RecordSummary& summary) {
@@ -340,10 +338,10 @@ bool RecordTable::is_behind(const RecordSummary& summary) {
 void RecordTable::drop_forgotten_records() {
   majority_wall_ = group_.majority_wall();
   for (auto& [id, record] : records_) {
-    if (!record.unshared || record.ended() || record.dropped) continue;
-    if (!has_expired(record.origin.request.created_wall)) continue;
+    if (!record->unshared || record->ended() || record->dropped) continue;
+    if (!has_expired(record->origin.request.created_wall)) continue;
     MOEHUB_PROBE("records.forgotten_record_dropped");
-    drop(record);
+    drop(*record);
   }
 }
 

@@ -279,7 +279,7 @@ bool Replica::was_running_at(const StreamId& id, uint64_t question) const {
 void Replica::for_each_unfinished(const std::function<void(const RecordView&)>& visit) const {
   if (!parts_->group.settled()) return;
   for (const auto& [id, record] : parts_->table.in_memory()) {
-    if (!record.ended() && !parts_->table.is_expired(record)) visit(parts_->view_of(record));
+    if (!record->ended() && !parts_->table.is_expired(*record)) visit(parts_->view_of(*record));
   }
 }
 
