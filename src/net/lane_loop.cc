@@ -146,7 +146,7 @@ void LaneLoop::run() {
     sleep_until(deadline);
     deliver();
     deadline = poll();
-    flush(deadline == 0 && !siblings_[kFirstHubLane] && KNOB(aside, 0));
+    flush();
   }
 }
 
@@ -242,8 +242,8 @@ Micros LaneLoop::poll() {
   return deadline;
 }
 
-void LaneLoop::flush(bool busy) {
-  peers_.flush(busy);
+void LaneLoop::flush() {
+  peers_.flush();
   for (Lane lane = 0; lane < kLaneLimit; ++lane) {
     Bytes& outbox = outboxes_[lane];
     if (outbox.empty()) continue;

@@ -52,7 +52,7 @@ class LaneLoop final : public LaneHost, private Actor {
   void sleep_until(Micros deadline);
   void look(Micros timeout);
   void deliver();
-  void flush(bool busy);
+  void flush();
   template <typename Change>
   void leave_mail(Change change);
 

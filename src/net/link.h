@@ -33,7 +33,7 @@ class Link {
   Result<size_t> transmit();
   size_t unsent_bytes() const { return outgoing_.size() - sent_; }
 
- //private:
+ private:
   Descriptor socket_;
   TlsSession::Role role_;
   Bytes outgoing_;

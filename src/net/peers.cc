@@ -55,24 +55,7 @@ void Peers::hang_up(Address address) {
   Bytes().swap(found->second.queue);
 }
 
-void Peers::collect() {
-  if (!sender_ || !sender_->count || aside_) return;
-  sender_->finish();
-  for (auto& job : std::span(sender_->jobs).first(std::exchange(sender_->count, 0))) {
-    Peer& peer = *(Peer*)job.peer;
-    const size_t sent = std::max<ssize_t>(job.sent, 0);
-    writes_.add(1); bytes_sent_.add(sent);
-    if (sent < job.bytes.size()) { peer.link->outgoing_.insert(peer.link->outgoing_.begin(), job.bytes.begin() + sent, job.bytes.end()); list(peer); }
-    job.bytes.clear();
-  }
-}
-
-void Peers::flush(bool busy) {
-  if (to_write_.empty() && next_dial_ == kNever) return;
-  if (busy && sender_ && sender_->left > 0 && KNOB(defer, 0)) return;
-  collect();
-  aside_ = busy && to_write_.size() >= KNOB(least, 2) && to_write_.size() <= 64;
-  if (aside_ && !sender_) sender_ = new Sender;
+void Peers::flush() {
   if (next_dial_ != kNever && next_dial_ <= clock_.now()) {
     for (Peer* peer : std::exchange(to_dial_, {})) list(*peer);
     next_dial_ = kNever;
@@ -90,7 +73,6 @@ void Peers::flush(bool busy) {
     }
   }
   to_write_.clear();
-  if (std::exchange(aside_, false) && sender_->count) sender_->start();
 }
 
 void Peers::dial_when_due(Peer& peer) {
@@ -113,7 +95,6 @@ void Peers::write(Peer& peer) {
     }
     link.encrypt(peer.queue);
     recycle(peer.queue);
-    if (aside_) { auto& job = sender_->jobs[sender_->count++]; job.fd = link.fd(); job.peer = &peer; job.bytes.swap(link.outgoing_); return; }
   }
   if (link.unsent_bytes() > 0) {
     const Result<size_t> written = link.transmit();
@@ -216,7 +197,6 @@ bool Peers::hold_frames(Peer& peer, Link& link, Micros arrived, Micros previous_
 }
 
 void Peers::drop_links(Peer& peer) {
-  collect();
   links_.add(-(peer.link != nullptr) - (peer.crossed != nullptr));
   peer.link.reset();
   peer.crossed.reset();

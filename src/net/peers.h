@@ -9,7 +9,6 @@
 
 #include "net/delay_line.h"
 #include "net/door.h"
-#include "net/sender.h"
 
 namespace moehub {
 
@@ -33,9 +32,7 @@ class Peers {
   void send(Address to, MessageKind kind, ByteView body);
   void hang_up(Address address);
   // Writes once to each peer that was sent to, and starts the dials that are due.
-  void flush(bool busy);
-  void collect();
-  Sender* sender_ = nullptr; bool aside_ = false;
+  void flush();
   // The time by which to flush again.
   Micros next_dial() const { return next_dial_; }
 
