@@ -84,7 +84,7 @@ void Router::observe(const Route& route, Micros now) {
     // A hedged step shows only what the standby took; the primary would have taken longer.
     const Micros took = (Micros{hop.queue_us} + hop.compute_us) * (hop.hedged ? 3 : 1);
     runner.cost_us = cost(runner, now);
-    runner.cost_us += (took - runner.cost_us) / 16;
+    runner.cost_us += (took - runner.cost_us) / kCostSmoothing;
     runner.cost_seen_at = now;
   }
 }
@@ -169,17 +169,14 @@ bool Router::should_swap(const Hop& hop, PartId span, Micros now) {
   if (context_.one_busy_copy) return hop.standby.node() < hop.primary.node();
   Runner& primary = by_address_.at(hop.primary);
   Runner& standby = by_address_.at(hop.standby);
-  if (hop.primary == context_.transport.self()) return false;
+  if (hop.primary == context_.transport.self() || now < primary.next_move_at) return false;
   const Micros here = cost(primary, now);
   const Micros there = cost(standby, now);
-  if (const long g = 30; here > there + 200 && Micros(random_() % 1000) * (here + there) < g * 10 * (here - there)) { return true; }
-  if (now < primary.next_move_at) return false;
   const bool evens_the_load = uint64_t{primary.primaries - 1} * standby.holder.speed >=
                               uint64_t{standby.primaries + 1} * primary.holder.speed;
-  if ((30 || here <= there * 8 / 7 + 2 * kNegligibleUs) && !(evens_the_load && there <= here + kNegligibleUs))
+  if (here <= there * 8 / 7 + 2 * kNegligibleUs && !(evens_the_load && there <= here + kNegligibleUs))
     return false;
   primary.next_move_at = now + std::max(kMoveInterval, 2 * primary.cost_us);
- 
   return true;
 }
 
