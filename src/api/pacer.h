@@ -8,8 +8,8 @@
 
 namespace moehub {
 
-// Evens out the gaps between one reader's tokens. It lets them go a little slower than they come until two or
-// three are in reserve, and spends the reserve when a step or an fsync is late. No token waits longer than
+// Evens out the gaps between one reader's tokens. It lets them go a little slower than they come until three
+// or four are in reserve, and spends the reserve when a step or an fsync is late. No token waits longer than
 // `longest_hold`, and the first few do not wait at all.
 class Pacer {
  public:
@@ -44,7 +44,7 @@ class Pacer {
   static constexpr uint32_t kMostHeld = 8;
   static constexpr Micros kSmoothing = 32;
   // By the number of tokens held.
-  static constexpr std::array<Micros, kMostHeld> kPercentOfUsualGap{0, 112, 106, 100, 92, 80, 65, 50};
+  static constexpr std::array<Micros, kMostHeld> kPercentOfUsualGap{0, 130, 115, 106, 100, 90, 75, 50};
 
   Micros longest_hold_;
   std::array<Micros, kMostHeld> arrivals_{};

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/probe.h"
 #include "engine/span_pass.h"
 
 namespace moehub {
@@ -22,6 +23,7 @@ class SidePasses {
   SpanPass& next() { return passes_[started_ % passes_.size()]; }
   void start() {
     SpanPass& pass = next();
+    if (count() > 0) MOEHUB_PROBE("engine.pass_lined_up");
     ++started_;
     mark(pass, true);
     thread_->start([&pass] { pass.run_to_end(); });

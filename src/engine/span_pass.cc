@@ -29,10 +29,10 @@ bool SpanPass::advance(Dispatcher& dispatcher) {
 }
 
 void SpanPass::run_to_end() {
-  const Micros started = context_.clock.now();
+  began_ = context_.clock.now();  // it may have waited behind another
   batch_.run_layers(weights_->layers, weights_->experts);
   collect_hidden();
-  busy_us_ = context_.clock.now() - started;
+  busy_us_ = context_.clock.now() - began_;
 }
 
 bool SpanPass::run_layers(Dispatcher& dispatcher, Micros slice_end) {
