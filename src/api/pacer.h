@@ -44,7 +44,7 @@ class Pacer {
   static constexpr uint32_t kMostHeld = 8;
   static constexpr Micros kSmoothing = 32;
   // By the number of tokens held.
-  static constexpr std::array<Micros, kMostHeld> kPercentOfUsualGap{0, 130, 115, 106, 100, 90, 75, 50};
+  static constexpr std::array<Micros, kMostHeld> kPercentOfUsualGap{0, 118, 114, 108, 100, 90, 75, 50};
 
   Micros longest_hold_;
   std::array<Micros, kMostHeld> arrivals_{};

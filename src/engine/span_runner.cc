@@ -75,8 +75,9 @@ class SpanRunner final : public Actor {
     regrouping_turns_ = std::max(regrouping_turns_ - 1, 0);
     if (uses_side_thread_) {
       const bool finished = finish_side_pass(now);
-      // Returning lets a convoy leave before the next is made ready.
-      if (context_.one_busy_copy) return finished ? 0 : std::min(next, run_convoys(now));
+      // While the threads have work, a convoy leaves before the next is made ready.
+      if (finished && side_.count() > 0) return 0;
+      if (context_.one_busy_copy) return std::min(finished ? 0 : next, run_convoys(now));
       if (side_.count() == 0) share_with_side_thread(now);
       if (finished) return 0;
     }

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/probe.h"
 #include "engine/convoy.h"
 #include "unit/engine/engine_cluster.h"
 
@@ -71,6 +72,13 @@ TEST_F(OneBusyCopy, KeepsALongQueueOfPromptsToItself) {
   }
   ASSERT_TRUE(cluster_.run_to_token(1));
   EXPECT_EQ(rows_of(kWorker + 1), 0);
+}
+
+TEST_F(OneBusyCopy, LinesAConvoyUpBehindTheRunningOne) {
+  const auto before = probe_counts()["engine.pass_lined_up"];
+  cluster_.start_many(24, 100, 60);
+  cluster_.expect_reference_answers();
+  EXPECT_GT(probe_counts()["engine.pass_lined_up"], before);
 }
 
 TEST(Convoy, WaitsOnlyWhileItIsMuchTooSmall) {
