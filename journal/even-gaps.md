@@ -30,3 +30,17 @@ could, some 25 ms here. The first token and the last are not delayed. `docs/perf
 
 The longest hold was first 50 ms. At 1,600 streams that is under two tokens, and the p99 gap was 50 ms; with 120 ms, and
 fewer hedges, it was 40.
+
+## The size of the reserve
+
+At 1,600 streams, nine in ten of the gaps over 34 ms came when the reserve was empty. Arrivals were recorded for an eighth of the streams and replayed
+through other rules, which leaves out the delays of the API lane and the client: those added 2 ms to the p99 at 400 streams and 5 ms at 1,600.
+
+| Percent of the usual gap, with 1 to 4 tokens held | p99, p99.9 and mean hold at 400 streams, ms | At 1,600 |
+|---|---|---|
+| 112, 106, 100, 92: the first rule | 9.6, 16.4, 12 | 34.2, 53.6, 44 |
+| 130, 115, 106, 100 | 9.0, 12.3, 17 | 30.5, 39.4, 61 |
+| 118, 114, 108, 100: chosen | 8.9, 13.8, 17 | 29.4, 44.4, 61 |
+| 118, 115, 112, 106 | 8.8, 12.2, 21 | 28.9, 40.7, 73 |
+
+The second rule stretches a gap by more than the quarter that the unit test allows. The last holds tokens longer for little.

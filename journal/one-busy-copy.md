@@ -52,3 +52,5 @@ full-length runs.
 
 For some minutes the host took away half of every core. Prompts then ran at 0.6 times the speed of version 0.4.0 in this mode, and at 1.2 times
 without it, because a team stops whenever one of its threads does.
+
+[Keeping the busy copies busy](convoys.md) has the next step.

@@ -89,3 +89,9 @@ The proposer saves nothing, and a new one starts from the workers' reports. Conf
 proposer instead of between workers. That is as safe, since they hold only under one plan number, and workers need no
 links for it. A drain keeps its flag on the drained node and drops no weights, so no agreement is needed, undraining is
 instant, and a restart clears it.
+
+## Two proposers at start-up
+
+Once, on a loaded machine, three workers swapped parts 0.3 s after starting. Whichever coordinator first hears every node proposes, and the first in
+order takes over moments later. It had heard only some workers report that plan, and placed the rest afresh: in the simulator, on 16 of 40 seeds. Every
+coordinator makes the same first plan, so a new proposer now completes it when all reports agree with it.
