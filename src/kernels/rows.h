@@ -25,7 +25,8 @@ class Rows {
   T* operator[](size_t row) { return data_.data() + row * width_; }
   const T* operator[](size_t row) const { return data_.data() + row * width_; }
   void prefetch(size_t first, size_t end) const {
-    for (size_t i = first * width_; i < end * width_; i += kCacheLine / sizeof(T)) __builtin_prefetch(&data_[i]);
+    for (size_t i = first * width_; i < end * width_; i += kCacheLine / sizeof(T))
+      __builtin_prefetch(&data_[i]);
   }
   RowsView view(size_t first, size_t count) const { return {(*this)[first], count, width_}; }
 

@@ -93,8 +93,8 @@ class Batch {
   Rope rope_;
   std::vector<Place> places_;
   std::vector<const SpanCache*> caches_;  // by row, and quicker to search than the places
-  Rows<Rotation> rotations_;             // the query's and the key's
-  Bytes exports_;                        // never shrinks, since growing clears it
+  Rows<Rotation> rotations_;              // the query's and the key's
+  Bytes exports_;                         // never shrinks, since growing clears it
   size_t export_bytes_ = 0;
   Rows<uint8_t> hidden_;
   Rows<int32_t> residuals_;

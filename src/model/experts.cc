@@ -111,7 +111,8 @@ void run_in_turn(const ExpertScratch& plan, auto claim, const auto& deliver) {
 }
 
 size_t count_held(const ExpertWeights& weights, const Choice* choices, size_t count) {
-  return std::count_if(choices, choices + count, [&](const Choice& choice) { return weights.holds(choice.expert); });
+  return std::count_if(choices, choices + count,
+                       [&](const Choice& choice) { return weights.holds(choice.expert); });
 }
 
 void plan_shared(const Expert& expert, const ExpertRows& rows, ExpertScratch& scratch) {
@@ -164,11 +165,13 @@ ExpertScratch& plan_visits(const Expert* shared, const ExpertWeights* routed, co
   return scratch;
 }
 
-void add_up(ExpertOutputs& outputs, size_t shared_count, const ExpertWeights& routed, const ExpertRows& rows) {
+void add_up(ExpertOutputs& outputs, size_t shared_count, const ExpertWeights& routed,
+            const ExpertRows& rows) {
   const size_t tasks = std::min(rows.pool->threads(), rows.count);
   const auto add_some = [&](size_t task) {
     for (size_t row = rows.count * task / tasks; row < rows.count * (task + 1) / tasks; ++row)
-      outputs.add_to(row, shared_count + count_held(routed, rows.choices[row], rows.choices.width()), rows.totals[row]);
+      outputs.add_to(row, shared_count + count_held(routed, rows.choices[row], rows.choices.width()),
+                     rows.totals[row]);
   };
   rows.pool->run(tasks, std::cref(add_some));
 }
@@ -177,7 +180,8 @@ void add_up(ExpertOutputs& outputs, size_t shared_count, const ExpertWeights& ro
 
 void ExpertOutputs::add_to(size_t row, size_t count, int32_t* total) {
   const auto add_partial = kernels().add_partial;
-  for (size_t rank = 0; rank < count; ++rank) add_partial(at(row, rank), partials_.width() / sizeof(int16_t), total);
+  for (size_t rank = 0; rank < count; ++rank)
+    add_partial(at(row, rank), partials_.width() / sizeof(int16_t), total);
 }
 
 bool can_run_side_by_side(const ExpertWeights& routed, const ExpertRows& rows) {
@@ -188,7 +192,8 @@ bool can_run_side_by_side(const ExpertWeights& routed, const ExpertRows& rows) {
   // About as many as so many visits reach.
   const size_t experts = visits * routed.count() / (visits * 2 / 3 + routed.count());
   return std::min<size_t>(experts, routed.count()) >= kLeastExpertsPerThread * rows.pool->threads() &&
-         pays_to_share(3 * routed.expert(routed.first_expert()).down.bytes() * experts, visits / experts, rows.pool);
+         pays_to_share(3 * routed.expert(routed.first_expert()).down.bytes() * experts, visits / experts,
+                       rows.pool);
 }
 
 // Each thread makes the same plan, which is quicker than waiting for one and reading it from another core.
@@ -208,7 +213,8 @@ void run_side_by_side(const Expert* shared, const ExpertWeights& routed, const E
     const auto claim = [&, own = ThreadPool::seat(), emptied = size_t{0}]() mutable -> size_t {
       for (; emptied < threads; ++emptied) {
         const size_t seat = (own + emptied) % threads;
-        if (const size_t index = start_of(seat) + shares[seat].claimed++; index < start_of(seat + 1)) return index;
+        if (const size_t index = start_of(seat) + shares[seat].claimed++; index < start_of(seat + 1))
+          return index;
       }
       return SIZE_MAX;
     };

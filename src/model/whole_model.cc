@@ -33,9 +33,7 @@ void WholeModel::run_layer(Batch& batch, uint32_t layer) const {
   batch.run_layers({&layers[layer], 1}, {&experts[layer], 1});
 }
 
-void WholeModel::run_layers(Batch& batch) const {
-  batch.run_layers(layers, experts);
-}
+void WholeModel::run_layers(Batch& batch) const { batch.run_layers(layers, experts); }
 
 std::vector<Token> WholeModel::generate(std::span<const Token> prompt, const Sampling& sampling,
                                         uint32_t count) const {
