@@ -33,6 +33,7 @@ struct Reader {
   bool up_to_date = false;
   std::optional<uint64_t> question;  // the first that was put to the peers in Stage::kConfirming
   bool joined_late = false;  // after the look-up began, so "no such stream" may be older than this reader
+  Micros first_queued_at = kNever;
   bool left_queue_for_twin = false;
   std::optional<Request> unsaved;  // until admitted
   uint32_t delivered = 0;

@@ -47,7 +47,8 @@ void StreamService::on_attach(Address from, const Attach& attach, bool cancels) 
 void StreamService::enqueue(Reader& reader) {
   if (!condition_.health.serving && !condition_.in_outage()) return turn_away(reader);
   reader.stage = Reader::Stage::kQueued;
-  admission_.enqueue(reader.owner, reader.key, clock_.now());
+  reader.first_queued_at = std::min(reader.first_queued_at, clock_.now());
+  admission_.enqueue(reader.owner, reader.key, reader.first_queued_at);
   admit_waiting();
   while (const auto excess = admission_.pop_excess()) turn_away(readers_.at(*excess));
 }
@@ -57,7 +58,7 @@ void StreamService::join_twins() {
   if (!condition_.has_majority || condition_.draining) return;
   for (const ReaderKey& key : admission_.waiting_since(clock_.now())) {
     Reader& reader = readers_.at(key);
-    // Only once: a copy that cannot be opened sends it back to the queue, with a new time limit.
+    // Only once: a copy that cannot be opened sends it back to the queue.
     if (!reader.idempotent || reader.left_queue_for_twin || !replica_.holds(reader.stream)) continue;
     MOEHUB_PROBE("admission.joined_twin");
     reader.left_queue_for_twin = true;
