@@ -44,7 +44,8 @@ With five threads in a cluster, a layer took 369 us, of which 54 were spent wait
 The small model looked untouched, since it uses no pool, and 400 streams ran as fast as before. With 1,600, four pairs of runs were 4% to 11% slower. The new code
 looked up each row's cache between other steps, so those misses came one at a time. With a loop for that alone, four more pairs gave 1.01 times the old speed. But
 the unfixed build gave 1.01 in those too, and under the default limit on streams two further pairs were 9% slower. So without a pool, experts again go in the order
-of their first use, and the GCC option is gone. Two pairs then gave 0.91 and 1.11, on a quieter host. The cause is not proven.
+of their first use, and the GCC option is gone. Two pairs then gave 0.91 and 1.11, on a quieter host. The cause is not proven. Experts have since gone in the order of their ids, with kernels that
+are [no slower](short-rows.md).
 
 Time looked like arithmetic plus memory, so overlapping them promised 25%. It gave 2%. Timing each expert showed why: one with a single row
 took 11.5 us, one with six 13.3, and merely reading its bytes 10.7. The experts were already within 15% of the memory. The memory gave one
