@@ -80,8 +80,9 @@ __attribute__((flatten)) void normalize(RowsView residuals, const int16_t* gains
                                         const QuantizedRow* out) {
   in_fours(residuals.count, [&](size_t first, auto count) {
     InverseRms inverses[count];
-    MOEHUB_UNROLL for (size_t row = 0; row < count.value; ++row) inverses[row] =
-        inverse_rms(sum_of_squares(residuals[first + row], width), width);
+    MOEHUB_UNROLL for (size_t row = 0; row < count.value; ++row) {
+      inverses[row] = inverse_rms(sum_of_squares(residuals[first + row], width), width);
+    }
     quantize_rows<count>(width, out + first, [&](size_t row, size_t i) {
       const InverseRms& inverse = inverses[row];
       const Vec unit = (load(residuals[first + row] + i) >> inverse.before) * inverse.factor >> inverse.after;

@@ -24,8 +24,9 @@ __attribute__((flatten)) void route(RowsView logits, uint32_t experts, uint32_t 
         }
       }
       taken = across_each<Larger>(best);
-      MOEHUB_UNROLL for (size_t row = 0; row < count.value; ++row) choices[(first + row) * wanted + rank]
-          .expert = id_of(taken[row], kIdBits);
+      MOEHUB_UNROLL for (size_t row = 0; row < count.value; ++row) {
+        choices[(first + row) * wanted + rank].expert = id_of(taken[row], kIdBits);
+      }
     }
   });
   for (size_t row = 0; row < logits.count; ++row)
