@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "engine/context.h"
-#include "engine/dispatcher.h"
+#include "engine/experts/dispatcher.h"
 #include "engine/holdings.h"
 #include "engine/step_queue.h"
 

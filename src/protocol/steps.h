@@ -1,6 +1,6 @@
 #pragma once
 
-// Between hubs, span runners and expert servers.
+// Between hubs and span runners.
 
 #include <array>
 #include <compare>
@@ -150,28 +150,6 @@ struct MirrorLength {
 struct StillWorking {
   static constexpr MessageKind kKind = 0x010b;
   uint8_t unused = 0;
-};
-
-struct ExpertChoice {
-  uint32_t row = 0;
-  Choice choice;
-};
-
-// Rows for the experts of one shard in one layer. A call without rows is a probe.
-struct ExpertCall {
-  static constexpr MessageKind kKind = 0x0109;
-  uint64_t call = 0;  // names these rows and experts; a hedge repeats it
-  PartId shard = 0;
-  uint32_t layer = 0;
-  std::vector<ExpertChoice> choices;  // by ascending row
-  Bytes inputs;
-};
-
-// One partial sum a row, or nothing if the server lacks an expert.
-struct ExpertReply {
-  static constexpr MessageKind kKind = 0x010a;
-  uint64_t call = 0;
-  ByteView partials;
 };
 
 }  // namespace moehub

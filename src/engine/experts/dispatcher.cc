@@ -1,4 +1,4 @@
-#include "engine/dispatcher.h"
+#include "engine/experts/dispatcher.h"
 
 #include <tuple>
 

@@ -3,7 +3,7 @@
 
 #include "base/spares.h"
 #include "engine/actors.h"
-#include "protocol/steps.h"
+#include "protocol/experts.h"
 
 namespace moehub {
 namespace {

@@ -7,8 +7,8 @@
 #include "engine/context.h"
 #include "engine/silence.h"
 #include "model/layers.h"
+#include "protocol/experts.h"
 #include "protocol/roster.h"
-#include "protocol/steps.h"
 
 namespace moehub {
 
