@@ -27,7 +27,12 @@ class LimitChecker final : public json::json_sax_t {
   bool start_array(size_t) override { return descend(); }
   bool end_object() override { return ascend(); }
   bool end_array() override { return ascend(); }
-  bool parse_error(size_t position, const std::string&, const json::exception&) override {
+  bool parse_error(size_t position, const std::string&, const json::exception& error) override {
+    if (std::string_view(error.what()).find("- invalid string: surrogate") != std::string_view::npos) {
+      return refuse(fmt::format(
+          "has an unpaired surrogate escape, as when text is cut in the middle of an emoji (at byte {})",
+          position));
+    }
     return refuse(fmt::format("is not valid JSON in UTF-8 (at byte {})", position));
   }
 

@@ -14,6 +14,7 @@ namespace {
 using nlohmann::json;
 
 constexpr double kMaxTemperature = 2;
+constexpr int64_t kNoSeed = -1;  // as clients of vLLM and llama.cpp write it
 
 // Settings of OpenAI's, vLLM's and llama.cpp's APIs that we lack, each with the values that change nothing.
 const json& unsupported_settings() {
@@ -30,8 +31,15 @@ const json& unsupported_settings() {
   return settings;
 }
 
+// Tools that the model is told not to call.
+bool is_switched_off(const json& body, std::string_view field) {
+  if (field != "tools" && field != "functions") return false;
+  return body.value(field == "tools" ? "tool_choice" : "function_call", json()) == "none";
+}
+
 Parsed<> refuse_unsupported(const json& body) {
   for (const auto& [field, neutral] : unsupported_settings().items()) {
+    if (is_switched_off(body, field)) continue;
     const json* value = find_field(body, field);
     if (value == nullptr || std::find(neutral.begin(), neutral.end(), *value) != neutral.end()) continue;
     return refuse_field(field, "unsupported_parameter",
@@ -85,7 +93,7 @@ Parsed<Sampling> parse_sampling(const json& body, const ModelConfig& config) {
   const auto seed = parse_integer(body, "seed", std::numeric_limits<int64_t>::min(), /*if_absent=*/0);
   if (!seed) return tl::unexpected(seed.error());
   const bool seed_was_capped = *seed == std::numeric_limits<int64_t>::max();
-  return Sampling{.seed = seed_was_capped ? body.at("seed").get<uint64_t>() : *seed,
+  return Sampling{.seed = seed_was_capped ? body.at("seed").get<uint64_t>() : (*seed == kNoSeed ? 0 : *seed),
                   .temperature = *temperature,
                   .top_p = std::max(*top_p, 1U),
                   .top_k = *top_k > 0 && *top_k < config.vocabulary ? static_cast<uint32_t>(*top_k) : 0};
@@ -212,8 +220,9 @@ Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> p
   if (!ignore_eos) return tl::unexpected(ignore_eos.error());
   auto stop = parse_stop(body);
   if (!stop) return tl::unexpected(stop.error());
+  const json* seed = find_field(body, "seed");
   return ParsedGeneration{{std::move(prompt), *sampling, *max_tokens, *ignore_eos, std::move(*stop)},
-                          find_field(body, "seed") != nullptr};
+                          seed != nullptr && whole_number(*seed) != kNoSeed};
 }
 
 Parsed<ParsedGeneration> parse_completion(const json& body, const Tokenizer& tokenizer,

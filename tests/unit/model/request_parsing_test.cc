@@ -52,7 +52,25 @@ TEST(RequestParsing, TakesEveryFormOfOnePrompt) {
 
 TEST(RequestParsing, SeedsKeepAllTheirBits) {
   EXPECT_EQ(parse(R"("seed": 18446744073709551614)")->generation.sampling.seed, UINT64_MAX - 1);
-  EXPECT_EQ(parse(R"("seed": -1)")->generation.sampling.seed, UINT64_MAX);
+  EXPECT_EQ(parse(R"("seed": -2)")->generation.sampling.seed, UINT64_MAX - 1);
+}
+
+TEST(RequestParsing, SeedMinusOneIsNoSeed) {
+  EXPECT_FALSE(parse(R"("seed": -1)")->seed_given);
+  EXPECT_EQ(parse(R"("seed": -1.0)")->generation, parse(R"("seed": null)")->generation);
+  EXPECT_TRUE(parse(R"("seed": 18446744073709551615)")->seed_given);
+}
+
+TEST(RequestParsing, TakesToolsThatMayNotBeCalled) {
+  EXPECT_TRUE(parse(R"("tools": [{"type": "function"}], "tool_choice": "none")"));
+  EXPECT_TRUE(parse(R"("functions": [{"name": "f"}], "function_call": "none")"));
+  EXPECT_EQ(parse(R"("tools": [{"type": "function"}], "tool_choice": "auto")").error().field, "tools");
+}
+
+TEST(RequestParsing, NamesAnUnpairedSurrogate) {
+  for (const char* prompt : {R"("prompt": "Ferry \ud83d")", R"("prompt": "\ude00 Ferry")"}) {
+    EXPECT_THAT(parse(prompt).error().message, HasSubstr("unpaired surrogate"));
+  }
 }
 
 TEST(RequestParsing, RefusalsNameTheField) {
