@@ -36,12 +36,23 @@ class ApiServer final : public Actor, public HttpHandler {
   Micros poll() override { return readers_.poll(); }
 
  private:
-  struct Call;
+  struct Call {
+    HttpRequest request;
+    std::shared_ptr<HttpExchange> exchange;
+    std::shared_ptr<Caller> caller;  // null on a route for anyone
+    std::string name;                // the part of the path that names a stream, model or node
+
+    ApiResult<> respond(const HttpResponse& response) const {
+      exchange->respond(response);
+      return {};
+    }
+  };
   struct Route;
   // Each either answers the call, now or later, or returns the refusal.
   using Action = ApiResult<> (ApiServer::*)(Call&);
 
   static const Route kRoutes[];
+  static constexpr const char* kStopping = "this node is stopping";
 
   ApiResult<const Route*> admit(Call& call);
 
@@ -88,5 +99,20 @@ class ApiServer final : public Actor, public HttpHandler {
   std::unordered_map<uint64_t, std::function<void(const std::string&)>> status_queries_;
   std::unordered_map<uint64_t, std::shared_ptr<HttpExchange>> admin_queries_;
 };
+
+// `work` returns an ApiResult, and runs off the lane unless `bytes` is small. `then` takes its value.
+template <typename Work, typename Then>
+void ApiServer::offload(const std::shared_ptr<HttpExchange>& exchange, size_t bytes, Work work, Then then) {
+  const auto result = std::make_shared<std::invoke_result_t<Work>>();
+  const bool taken = surroundings_.offload(
+      bytes, [result, work = std::move(work)] { *result = work(); },
+      [this, result, exchange, then = std::move(then)] {
+        if (exchange->closed()) return;
+        if (shut_down_) *result = refuse(503, "unavailable", kStopping);
+        *result ? then(std::move(**result)) : front_->send_error(*exchange, result->error());
+      });
+  if (!taken)
+    front_->send_error(*exchange, {429, "overloaded", "too many prompts are waiting to be tokenized"});
+}
 
 }  // namespace moehub

@@ -1,0 +1,86 @@
+// The actions that describe this node and its cluster, or administer them.
+
+#include <spdlog/spdlog.h>
+#include <nlohmann/json.hpp>
+
+#include "api/assets.h"
+#include "api/server.h"
+
+namespace moehub {
+
+nlohmann::json ApiServer::model_object() const {
+  return {{"id", front_->options.model.name},
+          {"object", "model"},
+          {"created", front_->started_wall / kSecond},
+          {"owned_by", "moehub"},
+          {"max_model_len", front_->options.model.context_limit}};
+}
+
+ApiResult<> ApiServer::list_models(Call& call) {
+  return call.respond(
+      {.body = json_text({{"object", "list"}, {"data", nlohmann::json::array({model_object()})}})});
+}
+
+ApiResult<> ApiServer::get_model(Call& call) {
+  if (call.name != front_->options.model.name)
+    return refuse(404, "model_not_found", "there is no such model");
+  return call.respond({.body = json_text(model_object())});
+}
+
+ApiResult<> ApiServer::get_health(Call& call) { return call.respond(health_response(problem_)); }
+
+ApiResult<> ApiServer::get_page(Call& call) {
+  return call.respond(
+      {.body = std::string(kPage),
+       .content_type = "text/html; charset=utf-8",
+       .headers = {{"Content-Security-Policy",
+                    "default-src 'none'; connect-src 'self'; img-src data:; style-src 'unsafe-inline'; "
+                    "script-src 'unsafe-inline'; frame-ancestors 'none'; form-action 'none'"}}});
+}
+
+ApiResult<> ApiServer::get_description(Call& call) { return call.respond({.body = std::string(kOpenApi)}); }
+
+void ApiServer::query_status(std::function<void(const std::string&)> then) {
+  status_queries_[++last_query_] = std::move(then);
+  transport_.send(control_lane(), StatusQuery{last_query_});
+}
+
+ApiResult<> ApiServer::get_status(Call& call) {
+  query_status(
+      [exchange = call.exchange](const std::string& status) { exchange->respond({.body = status}); });
+  return {};
+}
+
+// Rendering takes a millisecond or more, so it is done off the lane.
+ApiResult<> ApiServer::get_metrics(Call& call) {
+  query_status([this, exchange = call.exchange](const std::string& status) {
+    const std::vector<MetricSample> own{
+        serving_sample(problem_),
+        {"moehub_api_connections", "Open HTTP connections.",
+         static_cast<double>(surroundings_.count_connections())},
+        {"moehub_keys_stale", "1 while the keys file cannot be read.", front_->keyring->stale() ? 1.0 : 0.0}};
+    const auto render = [status, own, front = front_]() -> ApiResult<std::string> {
+      std::vector<MetricSample> samples = samples_from_status(status);
+      samples.insert(samples.end(), own.begin(), own.end());
+      return front->metrics.render(std::move(samples));
+    };
+    offload(exchange, status.size(), render,
+            [exchange](std::string text) { exchange->respond(metrics_response(std::move(text))); });
+  });
+  return {};
+}
+
+template <AdminAction action>
+ApiResult<> ApiServer::administer(Call& call) {
+  spdlog::info("admin request {} from key {}", json_text(call.request.path),
+               json_text(call.caller->holder().name));
+  admin_queries_[++last_query_] = call.exchange;
+  transport_.send(control_lane(), AdminCommand{last_query_, action, call.name});
+  return {};
+}
+
+template ApiResult<> ApiServer::administer<AdminAction::kDrain>(Call&);
+template ApiResult<> ApiServer::administer<AdminAction::kUndrain>(Call&);
+template ApiResult<> ApiServer::administer<AdminAction::kDeclareLost>(Call&);
+
+}  // namespace moehub

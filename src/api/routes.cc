@@ -1,0 +1,116 @@
+// Which action a request gets, and who may ask for it.
+
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "api/browser_guard.h"
+#include "api/server.h"
+
+namespace moehub {
+namespace {
+
+using Form = Reading::Form;
+
+enum class Access : uint8_t { kAnyone, kUser, kAdmin };
+
+// The part of `path` that stands for the pattern's star, or nothing if the two differ.
+std::optional<std::string_view> match(std::string_view pattern, std::string_view path) {
+  const size_t star = pattern.find('*');
+  if (star == std::string_view::npos)
+    return pattern == path ? std::optional<std::string_view>("") : std::nullopt;
+  if (path.size() < pattern.size() || !path.starts_with(pattern.substr(0, star)) ||
+      !path.ends_with(pattern.substr(star + 1))) {
+    return std::nullopt;
+  }
+  return path.substr(star, path.size() - pattern.size() + 1);
+}
+
+std::string_view bearer_key(const HttpRequest& request) {
+  constexpr std::string_view kScheme = "Bearer ";
+  const std::string_view value = request.header("authorization");
+  return boost::istarts_with(value, kScheme) ? value.substr(kScheme.size()) : "";
+}
+
+// A stream lives on although this node is too busy, or stopping, to read or cancel it.
+ApiError refusal_of(const HttpRequest& request, ApiError error) {
+  const bool names_stream = match("/v1/streams/*", request.path) || match("/v1/responses/*", request.path);
+  error.resumable |= names_stream && (error.status == 429 || error.status == 503);
+  return error;
+}
+
+}  // namespace
+
+struct ApiServer::Route {
+  std::string_view method;
+  std::string_view pattern;
+  Access access;
+  Action action;
+};
+
+const ApiServer::Route ApiServer::kRoutes[] = {
+    {"POST", "/v1/completions", Access::kUser, &ApiServer::generate<Shape::kCompletion>},
+    {"POST", "/v1/chat/completions", Access::kUser, &ApiServer::generate<Shape::kChat>},
+    {"POST", "/v1/responses", Access::kUser, &ApiServer::generate<Shape::kResponse>},
+    {"POST", "/v1/responses/*/cancel", Access::kUser, &ApiServer::cancel<Form::kWhole>},
+    {"GET", "/v1/responses/*", Access::kUser, &ApiServer::get_response},
+    {"POST", "/v1/streams/*/cancel", Access::kUser, &ApiServer::cancel<Form::kEnding>},
+    {"GET", "/v1/streams/*", Access::kUser, &ApiServer::resume_stream},
+    {"GET", "/v1/models", Access::kUser, &ApiServer::list_models},
+    {"GET", "/v1/models/*", Access::kUser, &ApiServer::get_model},
+    {"POST", "/tokenize", Access::kUser, &ApiServer::convert_text<&BodyParser::tokenize>},
+    {"POST", "/detokenize", Access::kUser, &ApiServer::convert_text<&BodyParser::detokenize>},
+    {"GET", "/status", Access::kUser, &ApiServer::get_status},
+    {"GET", "/metrics", Access::kUser, &ApiServer::get_metrics},
+    {"GET", "/openapi.json", Access::kUser, &ApiServer::get_description},
+    {"GET", "/health", Access::kAnyone, &ApiServer::get_health},
+    {"HEAD", "/health", Access::kAnyone, &ApiServer::get_health},
+    {"GET", "/", Access::kAnyone, &ApiServer::get_page},
+    {"POST", "/admin/nodes/*/drain", Access::kAdmin, &ApiServer::administer<AdminAction::kDrain>},
+    {"POST", "/admin/nodes/*/undrain", Access::kAdmin, &ApiServer::administer<AdminAction::kUndrain>},
+    {"POST", "/admin/nodes/*/lost", Access::kAdmin, &ApiServer::administer<AdminAction::kDeclareLost>},
+};
+
+// Finds the route and the caller. Without a key, nothing is told about which routes exist.
+ApiResult<const ApiServer::Route*> ApiServer::admit(Call& call) {
+  const HttpRequest& request = call.request;
+  if (front_->keyring->keyless()) {
+    if (auto allowed = refuse_foreign_pages(request); !allowed) return tl::unexpected(allowed.error());
+  }
+  if (shut_down_) return refuse(503, "unavailable", kStopping);
+  const Route* route = nullptr;
+  bool known_path = false;
+  for (const Route& candidate : kRoutes) {
+    const auto name = match(candidate.pattern, request.path);
+    known_path = known_path || name;
+    if (!name || candidate.method != request.method) continue;
+    route = &candidate;
+    call.name = *name;
+    break;
+  }
+  if (route != nullptr && route->access == Access::kAnyone) return route;
+  call.caller = front_->keyring->find(bearer_key(request));
+  if (!call.caller)
+    return refuse(401, "invalid_api_key", "send a valid API key as `Authorization: Bearer KEY`");
+  if (!known_path) return refuse(404, "not_found", "there is no such route; /openapi.json lists them");
+  if (route == nullptr) return refuse(405, "method_not_allowed", "this route does not take that method");
+  if (route->access == Access::kAdmin && !call.caller->holder().admin) {
+    return refuse(403, "admin_key_required", "this route needs an admin key");
+  }
+  return route;
+}
+
+std::optional<HttpResponse> ApiServer::screen(const HttpRequest& head) {
+  Call call{.request = head};
+  const auto route = admit(call);
+  if (route) return std::nullopt;
+  front_->metrics.count_error(route.error().code);
+  return refusal_of(head, route.error()).to_response();
+}
+
+void ApiServer::handle(HttpRequest request, std::shared_ptr<HttpExchange> exchange) {
+  Call call{std::move(request), exchange};
+  const ApiResult<> done =
+      admit(call).and_then([&](const Route* route) { return (this->*route->action)(call); });
+  if (!done) front_->send_error(*exchange, refusal_of(call.request, done.error()));
+}
+
+}  // namespace moehub
