@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The Fernhollow run on this machine: demo.py MOEHUB [more options for `moehub bench`]."""
 
-import os
+import json
 import subprocess
 import sys
 from pathlib import Path
@@ -14,15 +14,13 @@ FULL_CORES = 16
 
 
 def main(moehub: str, *bench_options: str) -> int:
-    cores = len(os.sched_getaffinity(0))
-    users = FULL_USERS * min(cores, FULL_CORES) // FULL_CORES
-    checked = min(cores * 2, 32)
-    if users < FULL_USERS:
-        print(
-            f"Under {FULL_CORES} cores here, so the load is scaled down from {FULL_USERS} users to {users}."
-        )
     print("Starting 3 coordinators and 15 workers, with 0.3 ms added to each round trip.", flush=True)
     with local_cluster(Path(moehub), "--preset", "fernhollow") as folder:
+        cores = json.loads((folder / "nodes.json").read_text())["cores"]
+        users = FULL_USERS * min(cores, FULL_CORES) // FULL_CORES
+        checked = min(cores * 2, 32)
+        if users < FULL_USERS:
+            print(f"With {cores} cores here, the load is scaled down from {FULL_USERS} users to {users}.")
         print(f"{users} users ask for 2,000-token answers to prompts of about 1,000 tokens.", flush=True)
         load = ["--dir", str(folder), "--users", str(users), "--check", str(checked)]
         return subprocess.run([moehub, "bench", *load, *bench_options], check=False).returncode

@@ -10,10 +10,13 @@
 #include "admin/soundings.h"
 #include "admin/text_table.h"
 #include "api/keys.h"
+#include "base/cgroup.h"
 #include "base/files.h"
+#include "base/parallel.h"
 #include "load/target.h"
 #include "model/model_folder.h"
 #include "model/self_test.h"
+#include "net/network.h"
 #include "node/link_setup.h"
 #include "plan/planner.h"
 
@@ -33,7 +36,9 @@ class Preflight {
 
   std::vector<Finding> run(Micros wait) {
     note("arithmetic", arithmetic_self_test(), "the self-test passes");
+    note("kernel", check_kernel(), "it has the system calls that links need");
     const bool planned = check_model();
+    check_cores();
     check_memory();
     check_disk();
     const Result<std::string> secret = read_secret(spec_.config.secret_file);
@@ -72,15 +77,21 @@ class Preflight {
     return true;
   }
 
+  void check_cores() {
+    findings_.push_back({self_.threads <= available_cores() ? Level::kOk : Level::kWarning, "cores",
+                         fmt::format("{} can be busy at once here, and this node has threads = {}",
+                                     available_cores(), self_.threads)});
+  }
+
   void check_memory() {
     uint64_t promised = 0;
     for (const NodeConfig& node : spec_.config.nodes) {
       if (node.machine_name() == self_.machine_name()) promised += node.memory;
     }
-    const uint64_t present = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+    const uint64_t present = available_memory();
     findings_.push_back({promised <= present ? Level::kOk : Level::kFailure, "memory",
-                         fmt::format("this machine has {}, and its nodes may use {}", format_bytes(present),
-                                     format_bytes(promised))});
+                         fmt::format("there is {} to use here, and this machine's nodes may use {}",
+                                     format_bytes(present), format_bytes(promised))});
   }
 
   void check_disk() {

@@ -14,6 +14,8 @@
 
 #include <fmt/ranges.h>
 
+#include "base/cgroup.h"
+
 namespace moehub {
 
 std::vector<unsigned> process_cores() {
@@ -24,6 +26,13 @@ std::vector<unsigned> process_cores() {
     if (CPU_ISSET(core, &set)) cores.push_back(core);
   }
   return cores;
+}
+
+unsigned available_cores() {
+  static const std::optional<double> quota = read_cgroup_limits().cores;
+  const double cores = process_cores().size();
+  // Rounded down, because a group that uses up its quota has all its threads stopped until the next period.
+  return std::clamp(quota.value_or(cores), 1.0, cores);
 }
 
 Result<> run_on_cores(std::span<const unsigned> cores) {

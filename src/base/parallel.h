@@ -12,7 +12,9 @@ namespace moehub {
 
 // The cores that this process's main thread may run on.
 std::vector<unsigned> process_cores();
-inline unsigned available_cores() { return process_cores().size(); }
+// How many threads can be busy at once: those cores, or fewer under a control group's quota. Every thread
+// count starts from this.
+unsigned available_cores();
 // Confines this thread, and those that it starts from now on.
 Result<> run_on_cores(std::span<const unsigned> cores);
 // Confines another thread to a core that run_on_cores() accepts.

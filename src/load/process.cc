@@ -1,8 +1,6 @@
 #include "load/process.h"
 
-#include <fcntl.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -10,9 +8,10 @@
 #include <atomic>
 #include <csignal>
 #include <fstream>
-#include <system_error>
 
 #include <fmt/format.h>
+
+#include "base/spawn.h"
 
 namespace moehub {
 namespace {
@@ -26,24 +25,9 @@ ProcessHandle::ProcessHandle(pid_t pid)
 
 Result<ProcessHandle> ProcessHandle::spawn(const std::vector<std::string>& argv,
                                            const std::filesystem::path& log) {
-  std::vector<char*> pointers(argv.size() + 1);
-  for (size_t i = 0; i < argv.size(); ++i) pointers[i] = const_cast<char*>(argv[i].c_str());
-  posix_spawn_file_actions_t files;
-  posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
-  posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-  pid_t pid = 0;
-  const int error = posix_spawn(&pid, pointers[0], &files, &attributes, pointers.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&files);
-  if (error != 0)
-    return fail(fmt::format("starting {}: {}", argv[0], std::generic_category().message(error)));
-  return ProcessHandle(pid);
+  return spawn_process(argv, log, ChildLifetime::kOwnSession).map([](pid_t pid) {
+    return ProcessHandle(pid);
+  });
 }
 
 ProcessHandle ProcessHandle::find(pid_t pid, const std::vector<std::string>& argv) {

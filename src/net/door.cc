@@ -216,7 +216,7 @@ class AsioDoor final : public Door {
                                            hello->identity.name));
     if (!link.transmit()) return give_up(*attempt);
     find(attempt->peer.node());
-    finish(*attempt);
+    finish(*attempt, "");
     handler_(attempt->lane, {attempt->peer, std::move(attempt->link), hello->boot});
   }
 
@@ -229,12 +229,13 @@ class AsioDoor final : public Door {
     attempt.greeted = true;
   }
 
-  void finish(Attempt& attempt) {
+  void finish(Attempt& attempt, const std::string& refusal) {
     attempt.over = true;
     attempt.deadline.cancel();
     attempt.socket.close();
     attempt.watcher.release();
     if (!attempt.dialling) --accepted_handshakes_;
+    if (attempt.dialling && options_.on_dialled) options_.on_dialled(attempt.peer.node(), refusal);
   }
 
   // A peer that is merely absent has no `refusal`, and membership reports it.
@@ -242,7 +243,7 @@ class AsioDoor final : public Door {
     if (attempt.over) return;
     if (!refusal.empty()) log_.warn(fmt::format("refused the link {}: {}", attempt.label, refusal));
     if (attempt.link) std::ignore = attempt.link->transmit();
-    finish(attempt);
+    finish(attempt, refusal);
     attempt.link.reset();
     if (attempt.dialling) handler_(attempt.lane, {.peer = attempt.peer, .refused = !refusal.empty()});
   }

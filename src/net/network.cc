@@ -1,5 +1,9 @@
 #include "net/network.h"
 
+#include <sys/epoll.h>
+
+#include <cerrno>
+
 #include "base/check.h"
 #include "net/lane_loop.h"
 
@@ -66,7 +70,15 @@ class ThreadedNetwork final : public Network {
 
 }  // namespace
 
+Result<> check_kernel() {
+  // A kernel that has the call complains of the descriptor.
+  epoll_event event{};
+  if (epoll_pwait2(-1, &event, 1, nullptr, nullptr) >= 0 || errno == EBADF) return {};
+  return fail("moehub needs Linux 5.11 or later: this kernel, or its container, does not offer epoll_pwait2");
+}
+
 Result<std::unique_ptr<Network>> Network::listen(const NetworkOptions& options) {
+  if (const Result<> supported = check_kernel(); !supported) return tl::unexpected(supported.error());
   auto network = std::make_unique<ThreadedNetwork>(options);
   return network->open_door(options).map([&] { return std::unique_ptr<Network>(std::move(network)); });
 }

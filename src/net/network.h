@@ -27,6 +27,8 @@ struct NetworkOptions {
   Micros delay = 0;   // added to every message that arrives from another node
   // Called, on the network's own thread, when a node is missing from the directory.
   std::function<void()> on_unknown_node;
+  // Likewise after each dial, with why the handshake was refused, or nothing if it was not.
+  std::function<void(NodeId, const std::string&)> on_dialled;
 };
 
 // Totals over the links to other nodes, with framing and encryption.
@@ -39,6 +41,9 @@ struct Traffic {
   uint64_t sleeps = 0;
   uint64_t links = 0;  // open now
 };
+
+// Fails, naming the version that is needed, where lanes could not run.
+Result<> check_kernel();
 
 // One node's lanes and its listening port. Dialling and handshakes run on one more thread.
 class Network {

@@ -86,6 +86,7 @@ struct HubReport {
   uint64_t timed_steps = 0;  // decoding steps; the totals below cover these only
   uint64_t step_us = 0;      // sent until back; what the runners do not account for is the wire
   uint64_t sample_us = 0;
+  uint64_t paced_us = 0;  // streams waited at the hub for their turn
   std::vector<RunnerTimes> runners;
 };
 

@@ -1,16 +1,13 @@
 #include "node/local/children.h"
 
-#include <fcntl.h>
-#include <sys/prctl.h>
 #include <sys/wait.h>
 
-#include <cstring>
+#include <csignal>
 #include <thread>
 
 #include <fmt/core.h>
 
-#include "base/descriptor.h"
-#include "base/files.h"
+#include "base/spawn.h"
 
 namespace moehub {
 
@@ -29,22 +26,8 @@ Children::~Children() {
 
 Result<pid_t> Children::start(const std::string& name, const std::vector<std::string>& argv,
                               const std::filesystem::path& log) {
-  const Descriptor output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-  if (!output) return fail_to("write", log);
-  std::vector<char*> words(argv.size() + 1);
-  for (size_t i = 0; i < argv.size(); ++i) words[i] = const_cast<char*>(argv[i].c_str());
-
-  const pid_t parent = getpid();
-  const pid_t pid = fork();
-  if (pid < 0) return fail(fmt::format("cannot start {}: {}", name, std::strerror(errno)));
-  if (pid == 0) {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    dup2(output.get(), STDOUT_FILENO);
-    dup2(output.get(), STDERR_FILENO);
-    if (getppid() == parent) execv(words[0], words.data());
-    _exit(127);
-  }
-  running_[pid] = name;
+  const Result<pid_t> pid = spawn_process(argv, log, ChildLifetime::kEndsWithCaller);
+  if (pid) running_[*pid] = name;
   return pid;
 }
 

@@ -34,11 +34,13 @@ Result<Json> start_nodes(const LocalCluster& cluster, Children& children) {
   Json described{{"model", cluster.config.model},
                  {"model_id", cluster.model.config.name},
                  {"api_key", cluster.api_key ? Json(*cluster.api_key) : Json()},
+                 {"cores", available_cores()},
                  {"config", cluster.cluster_file()}};
   const std::string program = std::filesystem::read_symlink("/proc/self/exe");
   // Rotated, so that two clusters on one machine do not start from the same core.
   std::vector<unsigned> cores = process_cores();
   std::ranges::rotate(cores, cores.begin() + getpid() % cores.size());
+  cores.resize(available_cores());
   const bool one_busy_copy = has_one_busy_copy(cluster.config.settings, cluster.layout.kind);
   auto shares = share_cores(cluster.config.nodes, cores);
   const auto span_cores = cores_for_spans(cluster.config.nodes, cluster.layout.spans.size(), cores);

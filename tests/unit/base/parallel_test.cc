@@ -36,7 +36,7 @@ TEST(Parallel, ABackgroundThreadLeavesTheCoreOfTheThreadThatStartedIt) {
     std::jthread([&] {
       EXPECT_EQ(own_cores(), 1);
       become_background_thread(1);
-      EXPECT_EQ(own_cores(), available_cores());
+      EXPECT_EQ(own_cores(), process_cores().size());
     }).join();
     EXPECT_EQ(own_cores(), 1);
   });

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace moehub {
+
+enum class ChildLifetime : uint8_t {
+  kEndsWithCaller,  // killed when the calling thread ends, however that happens
+  kOwnSession,      // outlives the caller, and gets none of its terminal's signals
+};
+
+// Runs the program at argv[0] with no input, and its output appended to `log`. The caller must reap it.
+Result<pid_t> spawn_process(const std::vector<std::string>& argv, const std::filesystem::path& log,
+                            ChildLifetime lifetime);
+
+}  // namespace moehub
