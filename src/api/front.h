@@ -7,7 +7,7 @@
 #include "api/metrics.h"
 #include "api/options.h"
 #include "api/shapes/bodies.h"
-#include "model/tokenizer.h"
+#include "text/tokenizer.h"
 
 namespace moehub {
 

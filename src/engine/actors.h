@@ -7,7 +7,7 @@
 #include "engine/context.h"
 #include "engine/holdings.h"
 #include "model/layers.h"
-#include "model/tokenizer.h"
+#include "text/tokenizer.h"
 
 namespace moehub {
 

@@ -10,7 +10,7 @@
 #include "engine/prefix_keys.h"
 #include "engine/start_point.h"
 #include "engine/tuning.h"
-#include "model/answer_text.h"
+#include "text/answer_text.h"
 
 namespace moehub {
 

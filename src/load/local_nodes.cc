@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
-#include "model/json_text.h"
+#include "base/json_text.h"
 
 namespace moehub {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "base/parallel.h"
 #include "model/answer.h"
-#include "model/request_parsing.h"
+#include "text/request_parsing.h"
 
 namespace moehub {
 namespace {

@@ -1,6 +1,6 @@
 #include "model/answer.h"
 
-#include "model/answer_text.h"
+#include "text/answer_text.h"
 
 namespace moehub {
 

@@ -7,7 +7,7 @@
 #include "base/request.h"
 #include "base/result.h"
 #include "model/reference.h"
-#include "model/tokenizer.h"
+#include "text/tokenizer.h"
 
 namespace moehub {
 

@@ -12,7 +12,7 @@
 #include "base/files.h"
 #include "base/parallel.h"
 #include "model/answer.h"
-#include "model/request_parsing.h"
+#include "text/request_parsing.h"
 
 namespace moehub {
 namespace {

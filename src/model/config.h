@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "text/token_limits.h"
 
 namespace moehub {
 
@@ -28,6 +29,7 @@ struct ModelConfig {
   // In one expert: a byte each, and a multiply-add each for a row.
   uint64_t expert_weights() const { return uint64_t{3} * hidden * expert_width; }
   bool attends_to_all(uint32_t layer) const { return (layer + 1) % full_attention_period == 0; }
+  operator TokenLimits() const { return {vocabulary, context_limit, eos_token}; }
 };
 
 }  // namespace moehub

@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/json_text.h"
 #include "model/checksum.h"
 #include "model/config_json.h"
-#include "model/json_text.h"
 #include "model/tensors.h"
 
 namespace moehub {

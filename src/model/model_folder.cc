@@ -10,8 +10,8 @@
 #include "model/manifest.h"
 #include "model/safetensors.h"
 #include "model/synthetic.h"
-#include "model/synthetic_vocabulary.h"
 #include "model/tensors.h"
+#include "text/synthetic_vocabulary.h"
 
 namespace moehub {
 namespace {

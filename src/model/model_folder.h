@@ -8,7 +8,7 @@
 #include "base/result.h"
 #include "model/config.h"
 #include "model/tensor_source.h"
-#include "model/tokenizer.h"
+#include "text/tokenizer.h"
 
 namespace moehub {
 

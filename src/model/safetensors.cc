@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
+#include "base/json_text.h"
 #include "model/checksum.h"
-#include "model/json_text.h"
 #include "model/tensors.h"
 
 namespace moehub {

@@ -3,9 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
-#include "model/answer_text.h"
 #include "model/presets.h"
-#include "model/request_parsing.h"
+#include "text/answer_text.h"
+#include "text/request_parsing.h"
 
 namespace moehub {
 namespace {

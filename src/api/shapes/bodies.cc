@@ -5,8 +5,8 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
-#include "api/shapes/chat_prompt.h"
 #include "api/shapes/naming.h"
+#include "text/chat_prompt.h"
 
 namespace moehub {
 namespace {

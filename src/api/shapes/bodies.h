@@ -9,7 +9,7 @@
 #include "api/options.h"
 #include "api/shapes/presentation.h"
 #include "base/request.h"
-#include "model/tokenizer.h"
+#include "text/tokenizer.h"
 
 namespace moehub {
 

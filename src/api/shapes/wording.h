@@ -9,7 +9,7 @@
 #include "api/http/error.h"
 #include "api/shapes/presentation.h"
 #include "base/request.h"
-#include "model/answer_text.h"
+#include "text/answer_text.h"
 
 namespace moehub {
 

@@ -1,4 +1,4 @@
-#include "api/shapes/chat_prompt.h"
+#include "text/chat_prompt.h"
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
@@ -44,7 +44,7 @@ Parsed<std::string_view> parse_role(const json& message, const std::string& fiel
 }  // namespace
 
 Parsed<std::vector<Token>> encode_chat(const json& messages, std::string_view field,
-                                       const Tokenizer& tokenizer, const ModelConfig& config,
+                                       const Tokenizer& tokenizer, const TokenLimits& limits,
                                        const Preamble& preamble) {
   if (!messages.is_array()) return refuse_field(field, "invalid_type", "must be a list of messages");
   if (messages.empty()) return refuse_field(field, "invalid_value", "must not be empty");
@@ -53,10 +53,10 @@ Parsed<std::vector<Token>> encode_chat(const json& messages, std::string_view fi
     prompt.insert(prompt.end(), more.begin(), more.end());
   };
   const auto append_turn = [&](std::string_view role, const std::string& text) {
-    return encode_prompt(text, field, tokenizer, config).map([&](const std::vector<Token>& tokens) {
+    return encode_prompt(text, field, tokenizer, limits).map([&](const std::vector<Token>& tokens) {
       append(tokenizer.encode(fmt::format("{}:\n", role)));
       append(tokens);
-      prompt.push_back(config.eos_token);
+      prompt.push_back(limits.eos_token);
     });
   };
   Parsed<> turns =

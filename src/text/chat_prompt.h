@@ -3,7 +3,7 @@
 #include <string_view>
 #include <vector>
 
-#include "model/request_parsing.h"
+#include "text/request_parsing.h"
 
 namespace moehub {
 
@@ -18,7 +18,7 @@ struct Preamble {
 //
 // `messages` is a chat's list, or the same list as the `input` of a response.
 Parsed<std::vector<Token>> encode_chat(const nlohmann::json& messages, std::string_view field,
-                                       const Tokenizer& tokenizer, const ModelConfig& config,
+                                       const Tokenizer& tokenizer, const TokenLimits& limits,
                                        const Preamble& preamble = {});
 
 }  // namespace moehub

@@ -1,4 +1,4 @@
-#include "model/request_parsing.h"
+#include "text/request_parsing.h"
 
 #include <gmock/gmock.h>
 #include <nlohmann/json.hpp>

@@ -1,4 +1,4 @@
-#include "model/answer_text.h"
+#include "text/answer_text.h"
 
 #include <algorithm>
 #include <random>
@@ -6,7 +6,7 @@
 #include <gmock/gmock.h>
 
 #include "model/presets.h"
-#include "model/utf8.h"
+#include "text/utf8.h"
 
 namespace moehub {
 namespace {

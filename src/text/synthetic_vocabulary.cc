@@ -1,4 +1,4 @@
-#include "model/synthetic_vocabulary.h"
+#include "text/synthetic_vocabulary.h"
 
 #include <array>
 #include <bit>

@@ -1,10 +1,10 @@
-#include "model/answer_text.h"
+#include "text/answer_text.h"
 
 #include <algorithm>
 #include <utility>
 
 #include "base/check.h"
-#include "model/utf8.h"
+#include "text/utf8.h"
 
 namespace moehub {
 
@@ -22,9 +22,9 @@ bool AnswerText::StopMatcher::advance(char byte) {
   return matched == text.size();
 }
 
-AnswerText::AnswerText(const Tokenizer* tokenizer, const ModelConfig& config, const Generation& generation)
+AnswerText::AnswerText(const Tokenizer* tokenizer, const TokenLimits& limits, const Generation& generation)
     : tokenizer_(tokenizer),
-      eos_token_(config.eos_token),
+      eos_token_(limits.eos_token),
       ignore_eos_(generation.ignore_eos),
       tokens_left_(generation.max_tokens) {
   for (const std::string& stop : generation.stop) {

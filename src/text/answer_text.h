@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "base/request.h"
-#include "model/config.h"
-#include "model/tokenizer.h"
+#include "text/token_limits.h"
+#include "text/tokenizer.h"
 
 namespace moehub {
 
@@ -21,7 +21,7 @@ struct TextPiece {
 class AnswerText {
  public:
   // Keeps only `tokenizer`, which must outlive this. If it is null there is no text and no stop string.
-  AnswerText(const Tokenizer* tokenizer, const ModelConfig& config, const Generation& generation);
+  AnswerText(const Tokenizer* tokenizer, const TokenLimits& limits, const Generation& generation);
 
   // Takes the answer's next token, from index 0, until one finishes it; that piece has all the remaining
   // text.

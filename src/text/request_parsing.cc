@@ -1,4 +1,4 @@
-#include "model/request_parsing.h"
+#include "text/request_parsing.h"
 
 #include <algorithm>
 #include <cmath>
@@ -83,7 +83,7 @@ Parsed<uint32_t> parse_fixed_point(const json& body, std::string_view field, dou
   return std::lround(number * Sampling::kOne);
 }
 
-Parsed<Sampling> parse_sampling(const json& body, const ModelConfig& config) {
+Parsed<Sampling> parse_sampling(const json& body, const TokenLimits& limits) {
   const auto temperature = parse_fixed_point(body, "temperature", kMaxTemperature);
   if (!temperature) return tl::unexpected(temperature.error());
   const auto top_p = parse_fixed_point(body, "top_p", 1);
@@ -96,7 +96,7 @@ Parsed<Sampling> parse_sampling(const json& body, const ModelConfig& config) {
   return Sampling{.seed = seed_was_capped ? body.at("seed").get<uint64_t>() : (*seed == kNoSeed ? 0 : *seed),
                   .temperature = *temperature,
                   .top_p = std::max(*top_p, 1U),
-                  .top_k = *top_k > 0 && *top_k < config.vocabulary ? static_cast<uint32_t>(*top_k) : 0};
+                  .top_k = *top_k > 0 && *top_k < limits.vocabulary ? static_cast<uint32_t>(*top_k) : 0};
 }
 
 Parsed<std::vector<std::string>> parse_stop(const json& body) {
@@ -119,29 +119,29 @@ Parsed<std::vector<std::string>> parse_stop(const json& body) {
   return stops;
 }
 
-tl::unexpected<RequestError> context_exceeded(std::string_view field, const ModelConfig& config,
+tl::unexpected<RequestError> context_exceeded(std::string_view field, const TokenLimits& limits,
                                               std::string_view detail) {
   // Clients such as LiteLLM recognize the error by how it starts.
   return tl::unexpected(RequestError{std::string(field), "context_length_exceeded",
                                      fmt::format("This model's maximum context length is {} tokens, but {}.",
-                                                 config.context_limit, detail)});
+                                                 limits.context_limit, detail)});
 }
 
-Parsed<uint32_t> parse_max_tokens(const json& body, size_t prompt_tokens, const ModelConfig& config,
+Parsed<uint32_t> parse_max_tokens(const json& body, size_t prompt_tokens, const TokenLimits& limits,
                                   const FieldNames& names) {
-  const int64_t room = int64_t{config.context_limit} - static_cast<int64_t>(prompt_tokens);
+  const int64_t room = int64_t{limits.context_limit} - static_cast<int64_t>(prompt_tokens);
   const auto asked =
       parse_integer(body, names.max_tokens, 1, std::clamp<int64_t>(room, 1, kDefaultMaxTokens));
   if (!asked) return tl::unexpected(asked.error());
   if (*asked <= room) return *asked;
   return context_exceeded(
-      room > 0 ? names.max_tokens : names.prompt, config,
+      room > 0 ? names.max_tokens : names.prompt, limits,
       fmt::format("the request needs {}: {} in `{}` and {} for `{}`", prompt_tokens + *asked, prompt_tokens,
                   names.prompt, *asked, names.max_tokens));
 }
 
 Parsed<std::vector<Token>> parse_prompt(const json& body, const Tokenizer& tokenizer,
-                                        const ModelConfig& config) {
+                                        const TokenLimits& limits) {
   const json* prompt = find_field(body, "prompt");
   if (prompt == nullptr) return refuse_field("prompt", "missing_required_parameter", "is required");
   if (prompt->is_array() && !prompt->empty() && (prompt->front().is_string() || prompt->front().is_array())) {
@@ -151,8 +151,8 @@ Parsed<std::vector<Token>> parse_prompt(const json& body, const Tokenizer& token
     prompt = &prompt->front();
   }
   if (prompt->is_string())
-    return encode_prompt(prompt->get_ref<const std::string&>(), "prompt", tokenizer, config);
-  if (prompt->is_array()) return parse_token_ids(*prompt, "prompt", config);
+    return encode_prompt(prompt->get_ref<const std::string&>(), "prompt", tokenizer, limits);
+  if (prompt->is_array()) return parse_token_ids(*prompt, "prompt", limits);
   return refuse_field("prompt", "invalid_type", "must be a string or a list of token ids");
 }
 
@@ -183,16 +183,16 @@ Parsed<bool> parse_flag(const json& object, std::string_view field) {
 }
 
 Parsed<std::vector<Token>> parse_token_ids(const json& list, std::string_view field,
-                                           const ModelConfig& config) {
+                                           const TokenLimits& limits) {
   if (!list.is_array()) return refuse_field(field, "invalid_type", "must be a list of token ids");
   std::vector<Token> tokens;
   tokens.reserve(list.size());
   for (const json& item : list) {
     const std::optional<int64_t> id = whole_number(item);
-    if (!id || *id < 0 || *id >= config.vocabulary) {
+    if (!id || *id < 0 || *id >= limits.vocabulary) {
       return refuse_field(
           field, id ? "invalid_value" : "invalid_type",
-          fmt::format("item {} is not a token id from 0 to {}", tokens.size(), config.vocabulary - 1));
+          fmt::format("item {} is not a token id from 0 to {}", tokens.size(), limits.vocabulary - 1));
     }
     tokens.push_back(*id);
   }
@@ -200,21 +200,21 @@ Parsed<std::vector<Token>> parse_token_ids(const json& list, std::string_view fi
 }
 
 Parsed<std::vector<Token>> encode_prompt(std::string_view text, std::string_view field,
-                                         const Tokenizer& tokenizer, const ModelConfig& config) {
+                                         const Tokenizer& tokenizer, const TokenLimits& limits) {
   const size_t fewest_tokens = text.size() / tokenizer.longest_token_bytes();
-  if (fewest_tokens > config.context_limit) {
-    return context_exceeded(field, config, fmt::format("`{}` has at least {} tokens", field, fewest_tokens));
+  if (fewest_tokens > limits.context_limit) {
+    return context_exceeded(field, limits, fmt::format("`{}` has at least {} tokens", field, fewest_tokens));
   }
   return tokenizer.encode(text);
 }
 
 Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> prompt,
-                                          const ModelConfig& config, const FieldNames& names) {
+                                          const TokenLimits& limits, const FieldNames& names) {
   if (const auto supported = refuse_unsupported(body); !supported) return tl::unexpected(supported.error());
   if (prompt.empty()) return refuse_field(names.prompt, "invalid_value", "must not be empty");
-  const auto sampling = parse_sampling(body, config);
+  const auto sampling = parse_sampling(body, limits);
   if (!sampling) return tl::unexpected(sampling.error());
-  const auto max_tokens = parse_max_tokens(body, prompt.size(), config, names);
+  const auto max_tokens = parse_max_tokens(body, prompt.size(), limits, names);
   if (!max_tokens) return tl::unexpected(max_tokens.error());
   const auto ignore_eos = parse_flag(body, "ignore_eos");
   if (!ignore_eos) return tl::unexpected(ignore_eos.error());
@@ -226,12 +226,12 @@ Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> p
 }
 
 Parsed<ParsedGeneration> parse_completion(const json& body, const Tokenizer& tokenizer,
-                                          const ModelConfig& config) {
-  auto prompt = parse_prompt(body, tokenizer, config);
+                                          const TokenLimits& limits) {
+  auto prompt = parse_prompt(body, tokenizer, limits);
   if (!prompt) return tl::unexpected(prompt.error());
   // Some clients send chat's name for the limit here too.
   const bool chat_name = !find_field(body, "max_tokens") && find_field(body, "max_completion_tokens");
-  return parse_generation(body, std::move(*prompt), config,
+  return parse_generation(body, std::move(*prompt), limits,
                           {.max_tokens = chat_name ? "max_completion_tokens" : "max_tokens"});
 }
 

@@ -12,10 +12,10 @@
 #include <nlohmann/json_fwd.hpp>
 #include <tl/expected.hpp>
 
+#include "base/json_text.h"
 #include "base/request.h"
-#include "model/config.h"
-#include "model/json_text.h"
-#include "model/tokenizer.h"
+#include "text/token_limits.h"
+#include "text/tokenizer.h"
 
 namespace moehub {
 
@@ -51,10 +51,10 @@ const nlohmann::json* find_field(const nlohmann::json& object, std::string_view 
 Parsed<bool> parse_flag(const nlohmann::json& object, std::string_view field);
 // A list, maybe empty, of ids within the vocabulary.
 Parsed<std::vector<Token>> parse_token_ids(const nlohmann::json& list, std::string_view field,
-                                           const ModelConfig& config);
+                                           const TokenLimits& limits);
 // Refuses a text that cannot fit in the context before spending time on it.
 Parsed<std::vector<Token>> encode_prompt(std::string_view text, std::string_view field,
-                                         const Tokenizer& tokenizer, const ModelConfig& config);
+                                         const Tokenizer& tokenizer, const TokenLimits& limits);
 
 struct ParsedGeneration {
   Generation generation;
@@ -70,10 +70,10 @@ struct FieldNames {
 // What every API shares: the answer's length, temperature, top_p, top_k, seed, stop and ignore_eos; the
 // refusal of n, penalties, logit_bias, logprobs, response_format, tools and the like; the context limit.
 Parsed<ParsedGeneration> parse_generation(const nlohmann::json& body, std::vector<Token> prompt,
-                                          const ModelConfig& config, const FieldNames& names = {});
+                                          const TokenLimits& limits, const FieldNames& names = {});
 
 // A /v1/completions body. `model`, `stream` and other fields that leave the answer alone are the caller's.
 Parsed<ParsedGeneration> parse_completion(const nlohmann::json& body, const Tokenizer& tokenizer,
-                                          const ModelConfig& config);
+                                          const TokenLimits& limits);
 
 }  // namespace moehub

@@ -1,4 +1,4 @@
-#include "model/tokenizer.h"
+#include "text/tokenizer.h"
 
 #include <random>
 
@@ -6,7 +6,7 @@
 #include <boost/locale/encoding_utf.hpp>
 
 #include "model/presets.h"
-#include "model/synthetic_vocabulary.h"
+#include "text/synthetic_vocabulary.h"
 
 namespace moehub {
 namespace {

@@ -1,4 +1,4 @@
-#include "model/tokenizer.h"
+#include "text/tokenizer.h"
 
 #include <algorithm>
 
@@ -7,8 +7,8 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/check.h"
-#include "model/synthetic_vocabulary.h"
-#include "model/utf8.h"
+#include "text/synthetic_vocabulary.h"
+#include "text/utf8.h"
 
 namespace moehub {
 namespace {
