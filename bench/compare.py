@@ -148,10 +148,8 @@ def main() -> None:
         for side in "ba" if pair % 2 else "ab":
             figures = run_slice(arguments, side, seed)
             slices[side].append(figures)
-            print(
-                f"{side}{pair + 1}: {figures['tokens/s']:.0f} tokens/s, p99 gap {figures['p99 gap, ms']:.1f} ms",
-                file=sys.stderr,
-            )
+            rate, gap = figures["tokens/s"], figures["p99 gap, ms"]
+            print(f"{side}{pair + 1}: {rate:.0f} tokens/s, p99 gap {gap:.1f} ms", file=sys.stderr)
         if arguments.json:
             arguments.json.write_text(json.dumps(slices))
     print(table(slices))

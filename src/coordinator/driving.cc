@@ -9,10 +9,13 @@ namespace moehub {
 namespace {
 
 constexpr Micros kReviewInterval = 250 * kMillisecond;
-// A follower asks after this long without a token, and takes over after as long again without an answer. It
-// doubles with each drive lost, so that two coordinators that cannot hear each other still get work done.
-constexpr Micros kPatience = 100 * kMillisecond;
+// A follower's waits. They double with each drive lost, so that two coordinators that cannot hear each other
+// still get work done.
+constexpr Micros kQuietBeforeAsking = 100 * kMillisecond;
+constexpr Micros kWaitForAnswer = 100 * kMillisecond;
+constexpr Micros kWaitAfterLosing = 100 * kMillisecond;
 constexpr uint32_t kMostDoublings = 5;
+constexpr Micros kReviewWhileUnfit = 100 * kMillisecond;
 // An outranked hub runs on for this long. Stopping at once could free the caches before the new driver's
 // first step has claimed them.
 constexpr Micros kHandoverTime = kSecond;
@@ -29,7 +32,8 @@ Driving::Driving(const StreamOptions& options, const Condition& condition, const
       transport_(transport),
       replica_(replica),
       admission_(admission),
-      self_(transport.self().node()) {}
+      self_(transport.self().node()),
+      untold_(kLaneLimit) {}
 
 Micros Driving::review(Stream& stream) {
   const std::optional<RecordView> record = replica_.view(stream.id);
@@ -68,18 +72,18 @@ Micros Driving::review_as_follower(Stream& stream, const RecordView& record) {
   if (following.number != record.driver_number) following = {.number = record.driver_number, .since = now};
   if (!condition_.can_drive) {
     following.asked_at = kNever;
-    return now + kPatience;
+    return now + kReviewWhileUnfit;
   }
 
   const uint32_t doublings = std::min(stream.losses, kMostDoublings);
-  const Micros patience = kPatience << doublings;
   const Micros active_at = std::max({stream.progress_at, stream.lost_at, following.since});
   if (following.given_up) {
     MOEHUB_PROBE("driving.handed_over");
     return take_over(stream);
   }
   if (record.driver == 0 || record.driver == self_ || !replica_.is_alive(record.driver)) {
-    if (stream.losses > 0 && now < active_at + patience) return active_at + patience;
+    const Micros claim_at = active_at + (kWaitAfterLosing << doublings);
+    if (stream.losses > 0 && now < claim_at) return claim_at;
     if (record.driver != 0 && record.driver != self_) MOEHUB_PROBE("driving.took_from_absent_driver");
     return take_over(stream);
   }
@@ -88,18 +92,18 @@ Micros Driving::review_as_follower(Stream& stream, const RecordView& record) {
     return take_over(stream);
   }
   if (following.asked_at != kNever) {
-    const Micros give_up_at = std::max(following.asked_at, active_at) + patience;
+    const Micros give_up_at = std::max(following.asked_at, active_at) + (kWaitForAnswer << doublings);
     if (now < give_up_at) return give_up_at;
     MOEHUB_PROBE("driving.took_from_silent_driver");
     return take_over(stream);
   }
   if (following.answered_at) {
-    const Micros ask_at = std::max(*following.answered_at, active_at) + patience;
+    const Micros ask_at = std::max(*following.answered_at, active_at) + (kQuietBeforeAsking << doublings);
     if (now < ask_at) return ask_at;
   }
   transport_.send(Address::of(record.driver), AskDriver{stream.id, stream.reading > 0});
   following.asked_at = now;
-  return now + patience;
+  return now + (kWaitForAnswer << doublings);
 }
 
 Micros Driving::take_over(Stream& stream) {
@@ -174,7 +178,15 @@ void Driving::on_saved(Stream& stream) {
   }
   if (drive.hub_running && stream.saved >= drive.saved_as_told + kTokensPerSavedNotice) {
     drive.saved_as_told = stream.saved;
-    transport_.send(hub_of(stream), TokensSaved{stream.id, stream.saved});
+    untold_[hub_of(stream).lane()].streams.push_back({stream.id, stream.saved});
+  }
+}
+
+void Driving::tell_hubs() {
+  for (Lane lane = 0; lane < untold_.size(); ++lane) {
+    if (untold_[lane].streams.empty()) continue;
+    transport_.send(Address::of(self_, lane), untold_[lane]);
+    untold_[lane].streams.clear();
   }
 }
 

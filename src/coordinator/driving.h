@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "coordinator/awake_clock.h"
 #include "coordinator/condition.h"
@@ -27,6 +28,8 @@ class Driving {
   void on_token(Stream& stream, const TokenMade& made);
   // After stream.saved has grown.
   void on_saved(Stream& stream);
+  // Sends each hub lane one message for all the on_saved() since the last call.
+  void tell_hubs();
   // Follow these with review().
   void on_superseded(Stream& stream, uint64_t number);
   void on_intent(Stream& stream, NodeId from, const DriverIntent& intent);
@@ -58,6 +61,7 @@ class Driving {
   Admission& admission_;
   const NodeId self_;
   std::map<NodeId, Micros> fit_until_;
+  std::vector<TokensSaved> untold_;  // by hub lane
   bool drain_over_ = false;
   CoordinatorState totals_;
 };

@@ -17,6 +17,9 @@ struct StreamOptions {
   uint64_t max_prompt_positions = std::numeric_limits<uint64_t>::max();
 };
 
+// How long a request waits out an outage, and a cancel its vote. The SDKs' own retries last 1.3 s.
+constexpr Micros kHoldTime = 3 * kSecond;
+
 // Times below are on the AwakeClock.
 
 // One HTTP request, from its arrival until its last message.

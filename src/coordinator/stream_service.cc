@@ -1,9 +1,6 @@
 #include "coordinator/stream_service.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <numeric>
 
 #include "base/check.h"
 #include "base/probe.h"
@@ -36,88 +33,87 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
       admission_(pace_limit_.streams(clock_.now()), options_.settings.max_queued_streams,
                  options_.max_prompt_positions),
       driving_(options_, condition_, clock_, transport, replica_, admission_),
-      could_drive_at_(clock_.now()) {}
+      streams_(replica_, clock_),
+      readers_(options_, condition_, clock_, transport, replica_, admission_, driving_, streams_),
+      intake_(options_, condition_, clock_, replica_, admission_, pace_limit_, driving_, streams_, readers_) {
+}
 
 void StreamService::on_message(const Envelope& envelope) {
-  const Address from = envelope.from;
   switch (envelope.kind >> 8) {
-    case TokenMade::kKind >> 8:
+    case TokensMade::kKind >> 8:
       return on_driving_message(envelope);
     case Submit::kKind >> 8:
-      envelope.handle<Submit>([&](Submit& submit) { on_submit(from, submit); });
-      envelope.handle<Attach>([&](const Attach& attach) { on_attach(from, attach, false); });
-      envelope.handle<Cancel>(
-          [&](const Cancel& cancel) { on_attach(from, {cancel.reader, cancel.id, cancel.owner}, true); });
-      envelope.handle<Detach>([&](const Detach& detach) {
-        if (const auto found = readers_.find({from, detach.reader}); found != readers_.end()) {
-          remove(found->second);
-        }
-      });
-      return;
+      return on_reader_message(envelope);
     default:
       return replica_.on_message(envelope);
   }
 }
 
+void StreamService::on_reader_message(const Envelope& envelope) {
+  const Address from = envelope.from;
+  envelope.handle<Submit>([&](Submit& submit) { intake_.on_submit(from, submit); });
+  envelope.handle<Attach>([&](const Attach& attach) { intake_.on_attach(from, attach, false); });
+  envelope.handle<Cancel>(
+      [&](const Cancel& cancel) { intake_.on_attach(from, {cancel.reader, cancel.id, cancel.owner}, true); });
+  envelope.handle<Detach>([&](const Detach& detach) { readers_.detach({from, detach.reader}); });
+}
+
 void StreamService::on_driving_message(const Envelope& envelope) {
   const Address from = envelope.from;
-  envelope.handle<TokenMade>([&](const TokenMade& made) {
-    pace_limit_.count_token();
-    if (Stream* stream = find_opened(made.id)) driving_.on_token(*stream, made);
-  });
+  if (envelope.read(made_)) {
+    for (const TokenMade& made : made_.tokens) {
+      pace_limit_.count_token();
+      if (Stream* stream = streams_.find_opened(made.id)) driving_.on_token(*stream, made);
+    }
+  }
   envelope.handle<RowsComputed>([&](const RowsComputed& rows) {
-    Stream* stream = find_opened(rows.id);
+    Stream* stream = streams_.find_opened(rows.id);
     if (stream == nullptr || rows.end <= stream->rows_computed) return;
     stream->rows_computed = rows.end;
-    for (Reader* reader : stream->readers) note_rows_computed(*reader);
+    readers_.on_rows_computed(*stream);
   });
   envelope.handle<Superseded>([&](const Superseded& superseded) {
-    if (Stream* stream = find_opened(superseded.id)) {
+    if (Stream* stream = streams_.find_opened(superseded.id)) {
       driving_.on_superseded(*stream, superseded.driver);
-      review_soon(*stream);
+      streams_.review_soon(*stream);
     }
   });
-  envelope.handle<AskDriver>([&](const AskDriver& ask) { driving_.on_ask(find_opened(ask.id), from, ask); });
+  envelope.handle<AskDriver>(
+      [&](const AskDriver& ask) { driving_.on_ask(streams_.find_opened(ask.id), from, ask); });
   envelope.handle<DriverIntent>([&](const DriverIntent& intent) {
     // A draining driver offers its background streams; opening one leads to asking for it.
-    Stream& stream = watch(intent.id);
+    Stream& stream = streams_.watch(intent.id);
     if (!stream.opened) return;
     driving_.on_intent(stream, from.node(), intent);
-    review_soon(stream);
+    streams_.review_soon(stream);
   });
   envelope.handle<FitToDrive>([&](const FitToDrive& fitness) { driving_.on_fitness(from.node(), fitness); });
-  envelope.handle<HubReport>([&](const HubReport& report) {
-    hub_backlogs_[from.lane()] = report.waiting_streams;
-    admission_.set_max_running(pace_limit_.streams(clock_.now()));
-    admission_.set_backlog(std::reduce(hub_backlogs_.begin(), hub_backlogs_.end()));
-    may_admit_ = true;
-  });
+  envelope.handle<HubReport>([&](const HubReport& report) { intake_.on_hub_report(from.lane(), report); });
 }
 
 void StreamService::on_link_down(Address peer) {
   replica_.on_link_down(peer);
-  for (auto entry = readers_.lower_bound({peer, 0}); entry != readers_.end() && entry->first.lane == peer;) {
-    remove((entry++)->second);
-  }
+  readers_.detach_lane(peer);
   if (peer.lane() != kControlLane || std::ranges::count(options_.members, peer.node()) == 0) return;
   for (auto& [id, stream] : streams_) {
-    if (stream.opened && stream.drive.number == 0) review_soon(stream);
+    if (stream.opened && stream.drive.number == 0) streams_.review_soon(stream);
   }
 }
 
 Micros StreamService::poll() {
   const Micros now = clock_.now();
   if (now >= next_tick_) tick();
-  while (!reviews_.empty() && reviews_.begin()->first <= now) review(streams_.at(reviews_.begin()->second));
-  if (may_admit_) admit_waiting();
-  // The replica goes last, since every call to it needs a poll afterwards.
+  while (streams_.next_review_at() <= now) review(streams_.next_to_review());
+  if (intake_.may_admit()) intake_.admit_waiting();
+  // The replica goes after those, since every call to it needs a poll afterwards.
   const Micros records_due = replica_.poll();
-  const Micros reviews_due = reviews_.empty() ? kNever : reviews_.begin()->first;
-  return std::min(records_due, clock_.sleep_until(may_admit_ ? now : std::min(next_tick_, reviews_due)));
+  driving_.tell_hubs();
+  const Micros due = intake_.may_admit() ? now : std::min(next_tick_, streams_.next_review_at());
+  return std::min(records_due, clock_.sleep_until(due));
 }
 
 void StreamService::set_condition(const Condition& condition) {
-  if (condition_.can_drive) could_drive_at_ = clock_.now();
+  if (condition_.can_drive) readers_.note_able_to_drive();
   if (condition.draining != condition_.draining) draining_since_ = condition.draining ? clock_.now() : kNever;
   if (condition.health != condition_.health) next_tick_ = 0;
   condition_ = condition;
@@ -131,6 +127,25 @@ CoordinatorState StreamService::state() const {
   return state;
 }
 
+void StreamService::on_opened(const StreamId& id) {
+  Stream& stream = streams_.at(id);
+  const std::optional<RecordView> record = replica_.view(id);
+  MOEHUB_CHECK(record.has_value());
+  driving_.hold_slot(stream, stream.holds_slot && stream.owner == record->request.owner);
+  stream.opened = true;
+  stream.owner = record->request.owner;
+  stream.saved = record->saved.size();
+  readers_.on_opened(stream);
+  review(stream);
+}
+
+void StreamService::on_open_failed(const StreamId& id, OpenFailure why) {
+  Stream& stream = streams_.at(id);
+  const std::vector<ReaderKey> trying_again = readers_.on_open_failed(stream, why);
+  close(stream);
+  for (const ReaderKey& key : trying_again) intake_.try_again(readers_.at(key));
+}
+
 void StreamService::on_changed(const StreamId& id) {
   Stream& stream = streams_.at(id);
   const std::optional<RecordView> record = replica_.view(id);
@@ -139,54 +154,26 @@ void StreamService::on_changed(const StreamId& id) {
     stream.saved = record->saved.size();
     stream.progress_at = clock_.now();
     stream.rows_computed = 0;
-    for (Reader* reader : stream.readers) deliver(*reader, *record);
-    may_admit_ |= stream.prompt_positions > 0;
+    readers_.on_saved(stream, *record);
+    if (stream.prompt_positions > 0) intake_.note_room();
     driving_.on_saved(stream);
   }
-  let_confirmed_read(stream, *record);
+  readers_.let_confirmed_read(stream, *record);
   const uint64_t known_driver = std::max(stream.drive.number, stream.following.number);
   if (record->ending != Finish::kNone || record->driver_number > std::max(known_driver, stream.lost_to)) {
     review(stream);
   }
 }
 
-void StreamService::deliver(Reader& reader, const RecordView& record) {
-  if (reader.stage != Reader::Stage::kReading || reader.delivered >= record.saved.size()) return;
-  delivered_.reader = reader.key.reader;
-  delivered_.first_index = reader.delivered;
-  delivered_.tokens.assign(record.saved.begin() + reader.delivered, record.saved.end());
-  delivered_.finish = is_complete(record.ending) ? record.ending : Finish::kNone;
-  transport_.send(reader.key.lane, delivered_);
-  reader.delivered = record.saved.size();
-  reader.progress_at = clock_.now();
-}
-
-void StreamService::note_rows_computed(Reader& reader) {
-  if (reader.stage != Reader::Stage::kReading) return;
-  const Micros now = clock_.now();
-  reader.untold_progress += now - std::exchange(reader.progress_at, now);
-  if (reader.untold_progress < options_.settings.keep_alive / 2) return;
-  reader.untold_progress = 0;
-  transport_.send(reader.key.lane, Delivered{reader.key.reader, reader.delivered});
-}
-
 void StreamService::review(Stream& stream) {
   const std::optional<RecordView> record = replica_.view(stream.id);
   MOEHUB_CHECK(record.has_value());
   if (record->ending != Finish::kNone) {
-    let_confirmed_read(stream, *record);
-    while (!stream.readers.empty()) {
-      Reader& reader = *stream.readers.back();
-      deliver(reader, *record);
-      transport_.send(reader.key.lane,
-                      Ended{reader.key.reader, record->ending, static_cast<uint32_t>(record->saved.size())});
-      remove(reader);
-    }
+    readers_.on_ended(stream, *record);
     return close(stream);
   }
   if (record->expired) {
-    MOEHUB_PROBE("readers.record_expired");
-    while (!stream.readers.empty()) refuse(*stream.readers.back(), Refusal::kNotFound, kUnknownStream);
+    readers_.on_expired(stream);
     return close(stream);
   }
   if (!stream.overdue && replica_.has_passed(record->request.deadline_wall)) {
@@ -194,86 +181,17 @@ void StreamService::review(Stream& stream) {
     stream.overdue = true;
     replica_.end(stream.id, Finish::kDeadline);
   }
-  // Backwards, because a reader that times out leaves the list.
-  for (size_t index = stream.readers.size(); index-- > 0;) time_out(*stream.readers[index]);
+  readers_.time_out(stream, drain_over());
   Micros next = driving_.review(stream);
   if (stream.overdue || !stream.readers.empty()) next = std::min(next, clock_.now() + kTickInterval);
   if (next == kNever) return close(stream);
-  schedule(stream, std::max(next, clock_.now() + 1));
-}
-
-void StreamService::time_out(Reader& reader) {
-  if (reader.stage == Reader::Stage::kConfirming) return seek_confirmation(reader);
-  const Micros waited = clock_.now() - reader.progress_at;
-  if (reader.cancels) {
-    if (waited < kHoldTime) return;
-    MOEHUB_PROBE("readers.cancel_outcome_unknown");
-    return refuse(reader, Refusal::kOutcomeUnknown,
-                  "no majority of coordinators confirmed the cancel in time; it may or may not be saved");
-  }
-  // While nobody else can do better, a pause serves a client that cannot resume better than an error does.
-  const bool better_elsewhere = !condition_.can_drive && waited >= kHoldTime &&
-                                clock_.now() - could_drive_at_ >= kHoldTime &&
-                                (condition_.cut_off || driving_.fit_peer(reader.stream) != 0);
-  if (drain_over() || condition_.broken || better_elsewhere) {
-    MOEHUB_PROBE("readers.sent_elsewhere");
-    return refuse(reader, Refusal::kUnavailable, condition_.health.reason);
-  }
-  if (waited < options_.settings.stall_timeout) return;
-  MOEHUB_PROBE("readers.stalled");
-  refuse(reader, Refusal::kStalled,
-         fmt::format("the stream has made no progress for {:g} s{}{}",
-                     static_cast<double>(options_.settings.stall_timeout) / kSecond,
-                     condition_.can_drive ? "" : ": ", condition_.can_drive ? "" : condition_.health.reason));
-}
-
-void StreamService::schedule(Stream& stream, Micros time) {
-  auto entry = reviews_.extract({stream.review_at, stream.id});
-  stream.review_at = time;
-  if (time == kNever) return;
-  if (entry) {
-    entry.value().first = time;
-    reviews_.insert(std::move(entry));
-  } else {
-    reviews_.emplace(time, stream.id);
-  }
+  streams_.schedule(stream, std::max(next, clock_.now() + 1));
 }
 
 void StreamService::close(Stream& stream) {
-  const StreamId id = stream.id;
   driving_.stop(stream);
-  schedule(stream, kNever);
-  replica_.close(id);
-  streams_.erase(id);
-  may_admit_ = admission_.queued() > 0;
-}
-
-Stream* StreamService::find_opened(const StreamId& id) {
-  const auto found = streams_.find(id);
-  return found != streams_.end() && found->second.opened ? &found->second : nullptr;
-}
-
-void StreamService::refuse(Reader& reader, Refusal why, std::string message, uint32_t retry_after_s) {
-  transport_.send(reader.key.lane, Refused{reader.key.reader, why, std::move(message), retry_after_s});
-  remove(reader);
-}
-
-void StreamService::leave_stream(Reader& reader) {
-  const auto found = streams_.find(reader.stream);
-  if (found == streams_.end() || std::erase(found->second.readers, &reader) == 0) return;
-  Stream& stream = found->second;
-  if (reader.stage == Reader::Stage::kReading) {
-    --stream.reading;
-    stream.last_read_at = clock_.now();
-  }
-  if (stream.opened) review_soon(stream);
-}
-
-void StreamService::remove(Reader& reader) {
-  const ReaderKey key = reader.key;
-  if (reader.stage == Reader::Stage::kQueued) admission_.withdraw(reader.owner, key);
-  leave_stream(reader);
-  readers_.erase(key);
+  streams_.close(stream);
+  intake_.note_room();
 }
 
 void StreamService::tick() {
@@ -281,12 +199,7 @@ void StreamService::tick() {
   next_tick_ = now + kTickInterval;
   driving_.announce_fitness();
   driving_.set_drain_over(drain_over());
-
-  join_twins();
-  admit_waiting();
-  Micros longest_wait = options_.settings.queue_timeout;
-  if (!condition_.health.serving) longest_wait = condition_.in_outage() ? kHoldTime : 0;
-  for (const ReaderKey& key : admission_.waiting_since(now - longest_wait)) turn_away(readers_.at(key));
+  intake_.tick();
 
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepInterval;
@@ -307,13 +220,13 @@ void StreamService::adopt_and_expire() {
                           request.model_fingerprint == options_.model_fingerprint &&
                           lane_clock_.now() - record.active_at >= kSweepInterval + delay;
     if ((orphaned || wall >= request.deadline_wall + delay) && neglected.size() < kMostOpensPerSweep &&
-        !streams_.contains(record.id)) {
+        streams_.find(record.id) == nullptr) {
       neglected.push_back(record.id);
     }
   });
   for (const StreamId& id : neglected) {
     MOEHUB_PROBE("driving.opened_neglected_stream");
-    watch(id);
+    streams_.watch(id);
   }
 }
 

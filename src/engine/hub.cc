@@ -46,11 +46,13 @@ Hub::Hub(const EngineContext& context, const HeadWeights& head, const Tokenizer*
 void Hub::on_message(const Envelope& envelope) {
   if (envelope.read(done_)) return on_step_done(done_);
   envelope.handle<TokensSaved>([&](const TokensSaved& saved) {
-    HubStream* stream = find(saved.id);
-    if (!stream) return;
-    stream->saved = std::max(stream->saved, saved.count);
-    if (stream->phase == HubStream::Phase::kRunning && stream->sent == stream->confirmed) {
-      reroute(*stream, context_.clock.now());
+    for (const auto& [id, count] : saved.streams) {
+      HubStream* stream = find(id);
+      if (!stream) continue;
+      stream->saved = std::max(stream->saved, count);
+      if (stream->phase == HubStream::Phase::kRunning && stream->sent == stream->confirmed) {
+        reroute(*stream, context_.clock.now());
+      }
     }
   });
   envelope.handle<StartStream>([&](StartStream& message) { start(message); });
@@ -246,27 +248,27 @@ void Hub::make_tokens() {
   drawn_.resize(draws_.size());
   sampler_.next_tokens(head_, draws_, drawn_);
   const Micros now = context_.clock.now();
+  TokensMade made;
   for (size_t i = 0; i < drawn_.size(); ++i) {
     // A stream that has since begun to recover computes its last row again.
     HubStream* stream = find(to_sample_[i].first);
     if (!stream || stream->phase != HubStream::Phase::kRunning) continue;
     if (stream->confirmed != draws_[i].position || stream->confirmed != stream->tokens.size()) continue;
     if (stream->is_decoding()) report_.sample_us += now - began;
-    add_token(*stream, drawn_[i], draws_[i].hidden, now);
+    made.tokens.push_back(add_token(*stream, drawn_[i], now));
   }
+  context_.transport.send(control_, made);
   to_sample_.clear();
   last_hiddens_.clear();
 }
 
-void Hub::add_token(HubStream& stream, Token token, ByteView hidden, Micros now) {
-  const Finish finish = stream.answer.push_for_finish(token);
-  context_.transport.send(control_,
-                          TokenMade{stream.id, stream.made(), token, finish, hidden_checksum(hidden)});
+TokenMade Hub::add_token(HubStream& stream, Token token, Micros now) {
+  const TokenMade made{stream.id, stream.made(), token, stream.answer.push_for_finish(token)};
   ++report_.tokens;
   stream.tokens.push_back(token);
   end_replay(stream);
-  if (finish != Finish::kNone) return drop(stream);
-  reroute(stream, now);
+  made.finish == Finish::kNone ? reroute(stream, now) : drop(stream);
+  return made;
 }
 
 void Hub::set_deadline(HubStream& stream, Micros deadline) {

@@ -81,7 +81,7 @@ class Hub final : public Actor {
   void ask_if_queued(HubStream& stream, Micros now);
   void on_step_done(const StepDone& done);
   void make_tokens();
-  void add_token(HubStream& stream, Token token, ByteView hidden, Micros now);
+  TokenMade add_token(HubStream& stream, Token token, Micros now);
   void set_deadline(HubStream& stream, Micros deadline);
   Micros report(Micros now);
 

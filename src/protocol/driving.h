@@ -27,11 +27,16 @@ struct StartStream {
   bool fresh = false;  // probably never driven, so there are no caches to look for
 };
 
-// Lets decoding run to kRunAhead past `count`. Worth sending about every eighth token.
-struct TokensSaved {
-  static constexpr MessageKind kKind = 0x0202;
+struct SavedCount {
   StreamId id;
   uint32_t count = 0;
+};
+
+// Lets each stream's decoding run to kRunAhead past its count. Worth naming a stream at about every eighth
+// token.
+struct TokensSaved {
+  static constexpr MessageKind kKind = 0x0202;
+  std::vector<SavedCount> streams;
 };
 
 // Stops computing and frees the caches. Not needed after a TokenMade that finishes, or a Superseded.
@@ -40,14 +45,17 @@ struct StopStream {
   StreamId id;
 };
 
-// In index order, without gaps, for each start.
 struct TokenMade {
-  static constexpr MessageKind kKind = 0x0204;
   StreamId id;
   uint32_t index = 0;
   Token token = 0;
   Finish finish = Finish::kNone;
-  uint64_t hidden_checksum = 0;  // of the last layer's hidden state that the token was drawn from
+};
+
+// One batch's tokens. For each start they come in index order, without gaps.
+struct TokensMade {
+  static constexpr MessageKind kKind = 0x0204;
+  std::vector<TokenMade> tokens;
 };
 
 // A prompt or a replay has got as far as `end`. A long one makes no token for longer than a stall takes.

@@ -1,5 +1,8 @@
 #include "sim/clients.h"
 
+#include "model/hidden.h"
+#include "protocol/steps.h"
+
 #include "base/probe.h"
 #include "protocol/records.h"
 #include "sim/faults.h"
@@ -26,7 +29,11 @@ Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
   cluster.miscompute = [this](TokenMade& made) { miscompute(made); };
   cluster.observers.emplace_back([this](Address /*to*/, const Envelope& envelope) {
     if (envelope.kind == DiskReports::kKind) note_reports(envelope);
-    envelope.handle<TokenMade>([this](const TokenMade& made) { check_token_made(made); });
+    envelope.handle<TokensMade>([this](const TokensMade& made) {
+      for (const TokenMade& token : made.tokens) note_token_made(token);
+    });
+    envelope.handle<StepDone>(
+        [this](const StepDone& done) { check_hidden(done.id, done.end, done.last_hidden); });
     envelope.handle<RowsComputed>([&](const RowsComputed& rows) { note_rows(envelope.from.node(), rows); });
   });
 }
@@ -350,19 +357,24 @@ void Clients::on_refused(const Refused& refused) {
   finish(refused.reader, refused.why == Refusal::kNotFound ? Outcome::kNotFound : Outcome::kRefused);
 }
 
-// A wrong hidden state seldom changes the very next token, so look at the state itself.
-void Clients::check_token_made(const TokenMade& made) {
+void Clients::note_token_made(const TokenMade& made) {
   MOEHUB_PROBE("sim.tokens_made");
   User& user = users_.at(made.id);
   // Nobody may be reading a background stream, yet others rightly wait for its room. Each index counts once.
   if (user.background && !user.audit_pending && made.index >= user.tokens_made)
     last_news_at_ = cluster_.network.now();
   user.tokens_made = std::max(user.tokens_made, made.index + 1);
-  const std::vector<uint64_t>& checksums = cluster_.workload.samples()[user.sample].checksums;
-  if (is_excused(user, Rule::kReference)) return;
-  if (made.index < checksums.size() && made.hidden_checksum == checksums[made.index]) return;
+}
+
+// A wrong hidden state seldom changes the very next token, so look at the state itself.
+void Clients::check_hidden(const StreamId& id, uint32_t end, ByteView last_hidden) {
+  const User& user = users_.at(id);
+  const Workload::Sample& sample = cluster_.workload.samples()[user.sample];
+  if (end < sample.generation.prompt.size() || is_excused(user, Rule::kReference)) return;
+  const size_t index = end - sample.generation.prompt.size();
+  if (index < sample.checksums.size() && hidden_checksum(last_hidden) == sample.checksums[index]) return;
   cluster_.violation(fmt::format("reference: stream {}: the hidden state for index {} is not the reference's",
-                                 made.id.to_string(), made.index));
+                                 id.to_string(), index));
 }
 
 void Clients::maybe_drill(uint32_t one_in) {

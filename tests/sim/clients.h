@@ -99,7 +99,8 @@ class Clients {
   void on_ended(Connection& connection, const Ended& ended);
   void on_refused(const Refused& refused);
   void note_rows(NodeId coordinator, const RowsComputed& rows);
-  void check_token_made(const TokenMade& made);
+  void note_token_made(const TokenMade& made);
+  void check_hidden(const StreamId& id, uint32_t end, ByteView last_hidden);
   void maybe_drill(uint32_t one_in);
   void insist(User& user, Verb verb, SimNode* coordinator);
 

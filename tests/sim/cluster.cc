@@ -14,9 +14,9 @@ std::optional<Result<LoadedPart>> SimLoader::finish() {
 }
 
 void TamperedLane::send_bytes(Address to, MessageKind kind, ByteView body) {
-  TokenMade made;
+  TokensMade made;
   if (!Envelope{self(), kind, body}.read(made)) return lane_.send_bytes(to, kind, body);
-  tamper_(made);
+  for (TokenMade& token : made.tokens) tamper_(token);
   lane_.send(to, made);
 }
 

@@ -30,19 +30,22 @@ class CountingHub final : public Actor {
       running[start.id] = {saved, saved};
     });
     envelope.handle<TokensSaved>([&](const TokensSaved& saved) {
-      if (running.contains(saved.id)) running[saved.id].saved = saved.count;
+      for (const auto& [id, count] : saved.streams) {
+        if (running.contains(id)) running[id].saved = count;
+      }
     });
     envelope.handle<StopStream>([&](const StopStream& stop) { running.erase(stop.id); });
   }
 
   Micros poll() override {
     if (lane_.now() < next_token_at_) return next_token_at_;
+    TokensMade made;
     for (auto& [id, progress] : running) {
       if (stuck || progress.made >= progress.saved + kRunAhead) continue;
       const uint32_t index = progress.made++;
-      lane_.send(Address::of(lane_.self().node()),
-                 TokenMade{id, index, index, progress.made == kLength ? Finish::kLength : Finish::kNone});
+      made.tokens.push_back({id, index, index, progress.made == kLength ? Finish::kLength : Finish::kNone});
     }
+    lane_.send(Address::of(lane_.self().node()), made);
     std::erase_if(running, [](const auto& entry) { return entry.second.made == kLength; });
     return next_token_at_ = lane_.now() + kTokenTime;
   }

@@ -15,6 +15,7 @@
 #include "model/synthetic.h"
 #include "protocol/driving.h"
 #include "protocol/roster.h"
+#include "protocol/steps.h"
 #include "support/sim_network.h"
 #include "support/sim_side_thread.h"
 
@@ -26,11 +27,15 @@ class FakeControl final : public Actor {
   explicit FakeControl(SimLane& lane) : lane_(lane) { lane.add(*this); }
 
   void on_message(const Envelope& envelope) override {
-    envelope.handle<TokenMade>([&](const TokenMade& token) {
-      made[token.id].push_back(token);
-      Micros& last = last_token_at_.try_emplace(token.id, lane_.now()).first->second;
-      longest_pause = std::max(longest_pause, lane_.now() - std::exchange(last, lane_.now()));
-      lane_.send(envelope.from, TokensSaved{token.id, token.index + 1});
+    envelope.handle<TokensMade>([&](const TokensMade& batch) {
+      TokensSaved saved;
+      for (const TokenMade& token : batch.tokens) {
+        made[token.id].push_back(token);
+        Micros& last = last_token_at_.try_emplace(token.id, lane_.now()).first->second;
+        longest_pause = std::max(longest_pause, lane_.now() - std::exchange(last, lane_.now()));
+        saved.streams.push_back({token.id, token.index + 1});
+      }
+      lane_.send(envelope.from, saved);
     });
     envelope.handle<Superseded>([&](const Superseded&) { ++superseded; });
     envelope.handle<HubReport>([&](const HubReport& latest) { report = latest; });
@@ -45,6 +50,27 @@ class FakeControl final : public Actor {
  private:
   SimLane& lane_;
   std::map<StreamId, Micros> last_token_at_;
+};
+
+// Beside a hub, it notes each hidden state that comes back, since a wrong one seldom changes the next token.
+class HiddenWatcher final : public Actor {
+ public:
+  using Checksums = std::map<std::pair<StreamId, uint32_t>, uint64_t>;  // by the number of rows before it
+
+  explicit HiddenWatcher(Checksums& checksums) : checksums_(checksums) {}
+
+  void on_message(const Envelope& envelope) override {
+    envelope.handle<StepDone>([&](const StepDone& done) { note(done.id, done.end, done.last_hidden); });
+  }
+  Micros poll() override { return kNever; }
+
+ private:
+  void note(const StreamId& id, uint32_t end, ByteView hidden) {
+    const uint64_t checksum = hidden_checksum(hidden);
+    EXPECT_EQ(checksums_.try_emplace({id, end}, checksum).first->second, checksum);
+  }
+
+  Checksums& checksums_;
 };
 
 class EngineCluster {
@@ -91,6 +117,7 @@ class EngineCluster {
       node.actors.push_back(make_span_runner(context, *node.holdings));
     node.actors.push_back(is_hub ? make_hub(context, head_, nullptr)
                                  : make_expert_server(context, *node.holdings));
+    if (is_hub) node.actors.push_back(std::make_unique<HiddenWatcher>(checksums_));
     for (const auto& actor : node.actors) lane.add(*actor);
     if (is_hub) node.control = std::make_unique<FakeControl>(network.lane(Address::of(id)));
   }
@@ -156,7 +183,7 @@ class EngineCluster {
       Answer made;
       for (const TokenMade& token : control(hub).made[id]) {
         made.tokens.push_back(token.token);
-        made.checksums.push_back(token.hidden_checksum);
+        made.checksums.push_back(checksums_[{id, generation.prompt.size() + token.index}]);
       }
       EXPECT_EQ(made.tokens, expected.tokens);
       EXPECT_EQ(made.checksums, expected.checksums);
@@ -194,6 +221,7 @@ class EngineCluster {
   std::map<NodeId, std::vector<PartId>> parts_of_;
   std::map<NodeId, Node> nodes_;
   std::map<StreamId, Generation> generations_;
+  HiddenWatcher::Checksums checksums_;
   uint64_t last_driver_ = 0;
 };
 

@@ -19,7 +19,8 @@ TEST(Engine, OneSlowReplyInAHundredCostsLittleAndIsBlamedOnItsWorker) {
   int delays = 0;
   bool faulty = false;
   network.on_send = [&](Address, const Envelope& envelope) {
-    tokens += envelope.kind == TokenMade::kKind;
+    envelope.handle<TokensMade>(
+        [&](const TokensMade& made) { tokens += static_cast<int>(made.tokens.size()); });
     if (!faulty || envelope.from.node() != kVictim || envelope.kind != Step::kKind || ++replies % 100 != 0)
       return;
     ++delays;

@@ -1,0 +1,142 @@
+#include "coordinator/intake.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/check.h"
+#include "base/probe.h"
+#include "engine/tuning.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kLongestRetryAfter = 10 * kSecond;
+
+}  // namespace
+
+Intake::Intake(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
+               Replica& replica, Admission& admission, PaceLimit& pace_limit, Driving& driving,
+               WatchedStreams& streams, StreamReaders& readers)
+    : options_(options),
+      condition_(condition),
+      clock_(clock),
+      replica_(replica),
+      admission_(admission),
+      pace_limit_(pace_limit),
+      driving_(driving),
+      streams_(streams),
+      readers_(readers) {}
+
+void Intake::on_submit(Address from, Submit& submit) {
+  Reader& reader = readers_.add({from, submit.reader}, submit.id, submit.request.owner);
+  reader.submits = true;
+  reader.idempotent = submit.idempotent;
+  reader.up_to_date = submit.up_to_date && submit.idempotent;
+  reader.unsaved = std::move(submit.request);
+  const bool starts_now =
+      condition_.health.serving && admission_.has_room(reader.owner) && replica_.has_room_for(reader.owner);
+  // A retry of a request that was accepted is a resume, and is owed a place however full this node is.
+  if (reader.idempotent && !starts_now && condition_.has_majority && !condition_.draining) {
+    MOEHUB_PROBE("admission.looked_for_earlier_attempt");
+    readers_.join(reader);
+  } else {
+    enqueue(reader);
+  }
+}
+
+void Intake::on_attach(Address from, const Attach& attach, bool cancels) {
+  Reader& reader = readers_.add({from, attach.reader}, attach.id, attach.owner);
+  reader.cancels = cancels;
+  reader.up_to_date = attach.up_to_date;
+  if (condition_.broken || (condition_.draining && !cancels)) return turn_away(reader);
+  readers_.join(reader);
+}
+
+void Intake::on_hub_report(Lane hub, const HubReport& report) {
+  hub_backlogs_[hub] = report.waiting_streams;
+  admission_.set_max_running(pace_limit_.streams(clock_.now()));
+  admission_.set_backlog(std::reduce(hub_backlogs_.begin(), hub_backlogs_.end()));
+  note_room();
+}
+
+void Intake::try_again(Reader& reader) {
+  if (reader.unsaved) return enqueue(reader);
+  MOEHUB_PROBE("readers.looked_again");
+  readers_.join(reader);
+  reader.joined_late = false;
+}
+
+void Intake::tick() {
+  join_twins();
+  admit_waiting();
+  Micros longest_wait = options_.settings.queue_timeout;
+  if (!condition_.health.serving) longest_wait = condition_.in_outage() ? kHoldTime : 0;
+  for (const ReaderKey& key : admission_.waiting_since(clock_.now() - longest_wait))
+    turn_away(readers_.at(key));
+}
+
+void Intake::enqueue(Reader& reader) {
+  if (!condition_.health.serving && !condition_.in_outage()) return turn_away(reader);
+  reader.stage = Reader::Stage::kQueued;
+  reader.first_queued_at = std::min(reader.first_queued_at, clock_.now());
+  admission_.enqueue(reader.owner, reader.key, reader.first_queued_at);
+  admit_waiting();
+  while (const auto excess = admission_.pop_excess()) turn_away(readers_.at(*excess));
+}
+
+// A waiting request becomes a resume once another attempt at it is accepted, here or by a peer.
+void Intake::join_twins() {
+  if (!condition_.has_majority || condition_.draining) return;
+  for (const ReaderKey& key : admission_.waiting_since(clock_.now())) {
+    Reader& reader = readers_.at(key);
+    // Only once: a copy that cannot be opened sends it back to the queue.
+    if (!reader.idempotent || reader.left_queue_for_twin || !replica_.holds(reader.stream)) continue;
+    MOEHUB_PROBE("admission.joined_twin");
+    reader.left_queue_for_twin = true;
+    admission_.withdraw(reader.owner, key);
+    readers_.join(reader);
+  }
+}
+
+void Intake::admit_waiting() {
+  may_admit_ = false;
+  while (condition_.health.serving) {
+    const std::optional<ReaderKey> next = admission_.pop_next();
+    if (!next) return;
+    Reader& reader = readers_.at(*next);
+    if (!replica_.has_room_for(reader.owner)) {
+      MOEHUB_PROBE("admission.over_share_of_memory");
+      readers_.refuse(reader, Refusal::kOverloaded,
+                      "this key has too many unfinished streams; read or cancel some of them");
+      continue;
+    }
+    std::optional<Request> request = std::exchange(reader.unsaved, std::nullopt);
+    MOEHUB_CHECK(request.has_value());
+    Stream& stream = streams_.add(reader.stream);
+    if (!stream.opened && !stream.creating) {
+      stream.creating = true;
+      stream.owner = reader.owner;
+      stream.prompt_positions = std::min<size_t>(request->generation.prompt.size(), kPromptRowsInAPass);
+      driving_.hold_slot(stream, true);
+      request->created_wall = replica_.wall();
+      request->deadline_wall = request->created_wall + options_.settings.deadline;
+      replica_.create(stream.id, std::move(*request), reader.idempotent);
+    }
+    readers_.join(reader);
+  }
+}
+
+void Intake::turn_away(Reader& reader) {
+  if (condition_.health.serving) {
+    MOEHUB_PROBE("admission.overloaded");
+    // Each retry is read and tokenized again, and one sooner than the queue moves would only be refused.
+    const Micros retry_after = std::clamp(admission_.longest_wait(clock_.now()), kSecond, kLongestRetryAfter);
+    readers_.refuse(reader, Refusal::kOverloaded, "this coordinator is serving as many streams as it can",
+                    retry_after / kSecond);
+  } else {
+    MOEHUB_PROBE("admission.not_serving");
+    readers_.refuse(reader, Refusal::kUnavailable, condition_.health.reason);
+  }
+}
+
+}  // namespace moehub

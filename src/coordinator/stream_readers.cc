@@ -1,0 +1,225 @@
+#include "coordinator/stream_readers.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "base/probe.h"
+
+namespace moehub {
+namespace {
+
+constexpr const char* kUnknownStream = "this stream is expired or unknown";
+constexpr const char* kTooFewKnow = "too few coordinators that know this stream can be reached";
+
+}  // namespace
+
+StreamReaders::StreamReaders(const StreamOptions& options, const Condition& condition,
+                             const AwakeClock& clock, Transport& transport, Replica& replica,
+                             Admission& admission, const Driving& driving, WatchedStreams& streams)
+    : options_(options),
+      condition_(condition),
+      clock_(clock),
+      transport_(transport),
+      replica_(replica),
+      admission_(admission),
+      driving_(driving),
+      streams_(streams),
+      could_drive_at_(clock.now()) {}
+
+Reader& StreamReaders::add(ReaderKey key, const StreamId& id, OwnerId owner) {
+  detach(key);
+  return readers_[key] = {.key = key, .stream = id, .owner = owner, .progress_at = clock_.now()};
+}
+
+void StreamReaders::join(Reader& reader) {
+  reader.joined_late = streams_.find(reader.stream) != nullptr;
+  Stream& stream = streams_.watch(reader.stream);
+  reader.stage = Reader::Stage::kOpening;
+  stream.readers.push_back(&reader);
+  if (stream.opened) {
+    welcome(stream, reader);
+    streams_.review_soon(stream);
+  }
+}
+
+void StreamReaders::on_opened(Stream& stream) {
+  for (Reader* reader : std::vector(stream.readers)) welcome(stream, *reader);
+}
+
+std::vector<ReaderKey> StreamReaders::on_open_failed(Stream& stream, OpenFailure why) {
+  std::vector<ReaderKey> trying_again;
+  for (Reader* reader : std::vector(stream.readers)) {
+    if (reader->unsaved || (why == OpenFailure::kNoSuchStream && reader->joined_late)) {
+      trying_again.push_back(reader->key);
+      leave_stream(*reader);
+    } else if (why == OpenFailure::kNoSuchStream) {
+      refuse(*reader, Refusal::kNotFound, kUnknownStream);
+    } else if (why == OpenFailure::kOutcomeUnknown && reader->submits) {
+      MOEHUB_PROBE("readers.submit_outcome_unknown");
+      refuse(*reader, Refusal::kOutcomeUnknown,
+             "no majority of coordinators confirmed the request in time; it may or may not be saved");
+    } else {
+      refuse(*reader, Refusal::kUnavailable, kTooFewKnow);
+    }
+  }
+  return trying_again;
+}
+
+void StreamReaders::welcome(Stream& stream, Reader& reader) {
+  const std::optional<RecordView> record = replica_.view(stream.id);
+  MOEHUB_CHECK(record.has_value());
+  if (record->request.owner != reader.owner) return refuse(reader, Refusal::kNotFound, kUnknownStream);
+  reader.unsaved.reset();
+  reader.progress_at = clock_.now();
+  if (reader.cancels) {
+    reader.stage = Reader::Stage::kCancelling;
+    replica_.end(stream.id, Finish::kCancelled);
+    return;
+  }
+  if (record->ending == Finish::kNone && record->request.model_fingerprint != options_.model_fingerprint) {
+    return refuse(reader, Refusal::kWrongModel, "this unfinished stream was begun with another model");
+  }
+  if (reader.up_to_date && record->ending == Finish::kNone) {
+    reader.stage = Reader::Stage::kConfirming;
+  } else {
+    begin_reading(stream, reader, *record);
+  }
+}
+
+// Asks at each review, since a peer that is unsure says nothing.
+void StreamReaders::seek_confirmation(Reader& reader) {
+  if (clock_.now() - reader.progress_at >= kHoldTime) {
+    MOEHUB_PROBE("readers.not_confirmed");
+    return refuse(reader, reader.submits ? Refusal::kOutcomeUnknown : Refusal::kUnavailable, kTooFewKnow);
+  }
+  const uint64_t question = replica_.ask_if_running(reader.stream);
+  reader.question = reader.question.value_or(question);
+}
+
+void StreamReaders::let_confirmed_read(Stream& stream, const RecordView& record) {
+  for (Reader* reader : stream.readers) {
+    if (reader->stage != Reader::Stage::kConfirming) continue;
+    if (record.ending != Finish::kNone ||
+        (reader->question && replica_.was_running_at(stream.id, *reader->question))) {
+      begin_reading(stream, *reader, record);
+    }
+  }
+}
+
+void StreamReaders::begin_reading(Stream& stream, Reader& reader, const RecordView& record) {
+  reader.stage = Reader::Stage::kReading;
+  // A follower asks again, because a driver without readers gives way to one that has them.
+  if (stream.reading++ == 0) stream.following.answered_at.reset();
+  transport_.send(reader.key.lane,
+                  Opened{reader.key.reader, stream.id, record.request,
+                         static_cast<uint32_t>(record.saved.size()), record.ending != Finish::kNone});
+  deliver(reader, record);
+}
+
+void StreamReaders::on_saved(Stream& stream, const RecordView& record) {
+  for (Reader* reader : stream.readers) deliver(*reader, record);
+}
+
+void StreamReaders::deliver(Reader& reader, const RecordView& record) {
+  if (reader.stage != Reader::Stage::kReading || reader.delivered >= record.saved.size()) return;
+  delivered_.reader = reader.key.reader;
+  delivered_.first_index = reader.delivered;
+  delivered_.tokens.assign(record.saved.begin() + reader.delivered, record.saved.end());
+  delivered_.finish = is_complete(record.ending) ? record.ending : Finish::kNone;
+  transport_.send(reader.key.lane, delivered_);
+  reader.delivered = record.saved.size();
+  reader.progress_at = clock_.now();
+}
+
+void StreamReaders::on_rows_computed(Stream& stream) {
+  for (Reader* reader : stream.readers) note_rows_computed(*reader);
+}
+
+void StreamReaders::note_rows_computed(Reader& reader) {
+  if (reader.stage != Reader::Stage::kReading) return;
+  const Micros now = clock_.now();
+  reader.untold_progress += now - std::exchange(reader.progress_at, now);
+  if (reader.untold_progress < options_.settings.keep_alive / 2) return;
+  reader.untold_progress = 0;
+  transport_.send(reader.key.lane, Delivered{reader.key.reader, reader.delivered});
+}
+
+void StreamReaders::on_ended(Stream& stream, const RecordView& record) {
+  let_confirmed_read(stream, record);
+  while (!stream.readers.empty()) {
+    Reader& reader = *stream.readers.back();
+    deliver(reader, record);
+    transport_.send(reader.key.lane,
+                    Ended{reader.key.reader, record.ending, static_cast<uint32_t>(record.saved.size())});
+    remove(reader);
+  }
+}
+
+void StreamReaders::on_expired(Stream& stream) {
+  MOEHUB_PROBE("readers.record_expired");
+  while (!stream.readers.empty()) refuse(*stream.readers.back(), Refusal::kNotFound, kUnknownStream);
+}
+
+void StreamReaders::time_out(Stream& stream, bool drain_over) {
+  // Backwards, because a reader that times out leaves the list.
+  for (size_t index = stream.readers.size(); index-- > 0;) time_out(*stream.readers[index], drain_over);
+}
+
+void StreamReaders::time_out(Reader& reader, bool drain_over) {
+  if (reader.stage == Reader::Stage::kConfirming) return seek_confirmation(reader);
+  const Micros waited = clock_.now() - reader.progress_at;
+  if (reader.cancels) {
+    if (waited < kHoldTime) return;
+    MOEHUB_PROBE("readers.cancel_outcome_unknown");
+    return refuse(reader, Refusal::kOutcomeUnknown,
+                  "no majority of coordinators confirmed the cancel in time; it may or may not be saved");
+  }
+  // While nobody else can do better, a pause serves a client that cannot resume better than an error does.
+  const bool better_elsewhere = !condition_.can_drive && waited >= kHoldTime &&
+                                clock_.now() - could_drive_at_ >= kHoldTime &&
+                                (condition_.cut_off || driving_.fit_peer(reader.stream) != 0);
+  if (drain_over || condition_.broken || better_elsewhere) {
+    MOEHUB_PROBE("readers.sent_elsewhere");
+    return refuse(reader, Refusal::kUnavailable, condition_.health.reason);
+  }
+  if (waited < options_.settings.stall_timeout) return;
+  MOEHUB_PROBE("readers.stalled");
+  refuse(reader, Refusal::kStalled,
+         fmt::format("the stream has made no progress for {:g} s{}{}",
+                     static_cast<double>(options_.settings.stall_timeout) / kSecond,
+                     condition_.can_drive ? "" : ": ", condition_.can_drive ? "" : condition_.health.reason));
+}
+
+void StreamReaders::refuse(Reader& reader, Refusal why, std::string message, uint32_t retry_after_s) {
+  transport_.send(reader.key.lane, Refused{reader.key.reader, why, std::move(message), retry_after_s});
+  remove(reader);
+}
+
+void StreamReaders::detach(ReaderKey key) {
+  if (const auto found = readers_.find(key); found != readers_.end()) remove(found->second);
+}
+
+void StreamReaders::detach_lane(Address lane) {
+  for (auto entry = readers_.lower_bound({lane, 0}); entry != readers_.end() && entry->first.lane == lane;) {
+    remove((entry++)->second);
+  }
+}
+
+void StreamReaders::leave_stream(Reader& reader) {
+  Stream* stream = streams_.find(reader.stream);
+  if (stream == nullptr || std::erase(stream->readers, &reader) == 0) return;
+  if (reader.stage == Reader::Stage::kReading) {
+    --stream->reading;
+    stream->last_read_at = clock_.now();
+  }
+  if (stream->opened) streams_.review_soon(*stream);
+}
+
+void StreamReaders::remove(Reader& reader) {
+  const ReaderKey key = reader.key;
+  if (reader.stage == Reader::Stage::kQueued) admission_.withdraw(reader.owner, key);
+  leave_stream(reader);
+  readers_.erase(key);
+}
+
+}  // namespace moehub

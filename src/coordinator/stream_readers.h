@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "coordinator/driving.h"
+#include "coordinator/watched_streams.h"
+
+namespace moehub {
+
+// Every reader that this coordinator answers (protocol/reading.h): joins it to its stream, gives it the saved
+// tokens, and sends it its one last message.
+class StreamReaders {
+ public:
+  StreamReaders(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
+                Transport& transport, Replica& replica, Admission& admission, const Driving& driving,
+                WatchedStreams& streams);
+
+  // Replaces an earlier reader with that key. A reader stays in place until it is refused, ended or detached.
+  Reader& add(ReaderKey key, const StreamId& id, OwnerId owner);
+  Reader& at(ReaderKey key) { return readers_.at(key); }
+  bool empty() const { return readers_.empty(); }
+  // Watches its stream, and welcomes it once that is opened.
+  void join(Reader& reader);
+  void refuse(Reader& reader, Refusal why, std::string message, uint32_t retry_after_s = 1);
+  void detach(ReaderKey key);
+  void detach_lane(Address lane);
+
+  void on_opened(Stream& stream);
+  // Leaves the stream without readers. Returns those that are owed another try, and refuses the rest.
+  std::vector<ReaderKey> on_open_failed(Stream& stream, OpenFailure why);
+  void on_saved(Stream& stream, const RecordView& record);
+  void on_rows_computed(Stream& stream);
+  void let_confirmed_read(Stream& stream, const RecordView& record);
+  // These two leave the stream without readers.
+  void on_ended(Stream& stream, const RecordView& record);
+  void on_expired(Stream& stream);
+  // Refuses those that have waited too long, or are better served elsewhere.
+  void time_out(Stream& stream, bool drain_over);
+  void note_able_to_drive() { could_drive_at_ = clock_.now(); }
+
+ private:
+  void welcome(Stream& stream, Reader& reader);
+  void seek_confirmation(Reader& reader);
+  void begin_reading(Stream& stream, Reader& reader, const RecordView& record);
+  void deliver(Reader& reader, const RecordView& record);
+  void note_rows_computed(Reader& reader);
+  void time_out(Reader& reader, bool drain_over);
+  void leave_stream(Reader& reader);
+  void remove(Reader& reader);
+
+  const StreamOptions& options_;
+  const Condition& condition_;
+  const AwakeClock& clock_;
+  Transport& transport_;
+  Replica& replica_;
+  Admission& admission_;
+  const Driving& driving_;
+  WatchedStreams& streams_;
+
+  std::map<ReaderKey, Reader> readers_;
+  Delivered delivered_;  // reused, so that its tokens need no allocation
+  Micros could_drive_at_;
+};
+
+}  // namespace moehub
