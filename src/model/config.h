@@ -1,9 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
+#include "kernels/arithmetic.h"
 #include "text/token_limits.h"
 
 namespace moehub {
@@ -26,6 +29,18 @@ struct ModelConfig {
   Token eos_token = 2;
   uint64_t seed = 0;  // of the synthetic weights
 
+  // Only the wide arithmetic may change the fields below.
+  Arithmetic arithmetic = Arithmetic::kNarrow;
+  bool shared_expert = true;
+  bool head_norms = false;  // of each query and key, before RoPE
+  uint32_t rope_base = 65536;
+  uint32_t norm_epsilon = 256;  // in the units of a value's square
+  std::vector<Token> other_end_tokens;
+
+  const Ranges& ranges() const { return ranges_of(arithmetic); }
+  bool ends_answer(Token token) const {
+    return token == eos_token || std::ranges::count(other_end_tokens, token) > 0;
+  }
   // In one expert: a byte each, and a multiply-add each for a row.
   uint64_t expert_weights() const { return uint64_t{3} * hidden * expert_width; }
   bool attends_to_all(uint32_t layer) const { return (layer + 1) % full_attention_period == 0; }

@@ -1,6 +1,8 @@
 #include "model/config_json.h"
 
 #include <algorithm>
+#include <span>
+#include <utility>
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
@@ -39,6 +41,44 @@ constexpr Dimension kDimensions[] = {
     {"eos_token_id", &ModelConfig::eos_token},
 };
 
+constexpr Dimension kWideDimensions[] = {
+    {"rope_theta", &ModelConfig::rope_base},
+    {"rms_norm_eps_units", &ModelConfig::norm_epsilon},
+};
+
+constexpr std::pair<const char*, bool ModelConfig::*> kWideSwitches[] = {
+    {"shared_expert", &ModelConfig::shared_expert},
+    {"qk_norm", &ModelConfig::head_norms},
+};
+
+bool is_count(const json& value) { return value.is_number_unsigned() && value.get<uint64_t>() <= UINT32_MAX; }
+
+Result<> read_dimensions(json& object, std::span<const Dimension> dimensions, ModelConfig& config) {
+  for (const auto& [key, member] : dimensions) {
+    if (!is_count(object[key]))
+      return fail(fmt::format("needs `{}` to be an integer from 0 to {}", key, UINT32_MAX));
+    config.*member = object[key];
+  }
+  return {};
+}
+
+// A narrow model has none of these keys.
+Result<> read_wide_fields(json& object, ModelConfig& config) {
+  if (!object.contains("arithmetic_version")) return {};
+  if (object["arithmetic_version"] != Arithmetic::kWide)
+    return fail("has an `arithmetic_version` that this program does not know");
+  config.arithmetic = Arithmetic::kWide;
+  for (const auto& [key, member] : kWideSwitches) {
+    if (!object[key].is_boolean()) return fail(fmt::format("needs `{}` to be true or false", key));
+    config.*member = object[key];
+  }
+  const json& ends = object["other_eos_token_ids"];
+  if (!ends.is_array() || !std::all_of(ends.begin(), ends.end(), is_count))
+    return fail("needs `other_eos_token_ids` to be a list of token ids");
+  ends.get_to(config.other_end_tokens);
+  return read_dimensions(object, kWideDimensions, config);
+}
+
 // The name goes into URLs, metrics and logs.
 bool is_plain_name(const json& name) {
   if (!name.is_string()) return false;
@@ -53,6 +93,12 @@ bool is_plain_name(const json& name) {
 std::string config_to_json(const ModelConfig& config) {
   json object = {{"model_type", kModelType}, {"name", config.name}, {"seed", config.seed}};
   for (const Dimension& dimension : kDimensions) object[dimension.key] = config.*dimension.member;
+  if (config.arithmetic == Arithmetic::kWide) {
+    object["arithmetic_version"] = config.arithmetic;
+    object["other_eos_token_ids"] = config.other_end_tokens;
+    for (const auto& [key, member] : kWideDimensions) object[key] = config.*member;
+    for (const auto& [key, member] : kWideSwitches) object[key] = config.*member;
+  }
   return object.dump(2) + '\n';
 }
 
@@ -60,6 +106,10 @@ Result<ModelConfig> config_from_json(std::string_view text) {
   Result<json> parsed = parse_json_object(text, kMaxValues);
   if (!parsed) return tl::unexpected(parsed.error());
   json& object = *parsed;
+  if (object.contains("architectures")) {
+    return fail(
+        "belongs to a raw checkpoint; convert its folder first with `moehub import FOLDER --out NEW_FOLDER`");
+  }
   if (object["model_type"] != kModelType)
     return fail(fmt::format("needs `model_type` to be \"{}\"", kModelType));
   if (!is_plain_name(object["name"])) {
@@ -68,13 +118,9 @@ Result<ModelConfig> config_from_json(std::string_view text) {
   if (!object["seed"].is_number_unsigned()) return fail("needs `seed` to be an integer, 0 or more");
 
   ModelConfig config{.name = object["name"], .seed = object["seed"]};
-  for (const auto& [key, member] : kDimensions) {
-    const json& value = object[key];
-    if (!value.is_number_unsigned() || value.get<uint64_t>() > UINT32_MAX) {
-      return fail(fmt::format("needs `{}` to be an integer from 0 to {}", key, UINT32_MAX));
-    }
-    config.*member = value;
-  }
+  const Result<> read =
+      read_dimensions(object, kDimensions, config).and_then([&] { return read_wide_fields(object, config); });
+  if (!read) return tl::unexpected(read.error());
   const Result<> supported = check_supported(config);
   if (!supported) return fail("is not supported: " + supported.error().message);
   return config;

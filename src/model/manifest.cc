@@ -5,7 +5,6 @@
 #include "base/json_text.h"
 #include "model/checksum.h"
 #include "model/config_json.h"
-#include "model/tensors.h"
 
 namespace moehub {
 namespace {
@@ -21,10 +20,10 @@ std::string checksum_of_files(const Manifest& manifest, const ModelConfig& confi
   return checksum_of(text);
 }
 
-Result<> check_version(const json& object, const char* key, uint32_t ours) {
+Result<> check_version(const json& object, const char* key, uint32_t newest) {
   const json& theirs = object.at(key);
-  if (theirs == ours) return {};
-  return fail(fmt::format("has `{}` {:.20}, but this program has {}", key, theirs.dump(), ours));
+  if (theirs.is_number_unsigned() && theirs >= 1 && theirs <= newest) return {};
+  return fail(fmt::format("has `{}` {:.20}, but this program has {}", key, theirs.dump(), newest));
 }
 
 }  // namespace
@@ -38,9 +37,10 @@ bool Manifest::is_synthetic(const ModelConfig& config) const {
 }
 
 uint64_t Manifest::fingerprint(const ModelConfig& config) const {
-  const std::string text =
-      fmt::format("{}{} {} {}", config_to_json(config), kArithmeticVersion, tokenizer_checksum,
+  std::string text =
+      fmt::format("{}{} {} {}", config_to_json(config), static_cast<int>(arithmetic), tokenizer_checksum,
                   is_synthetic(config) ? "synthetic" : checksum_of_files(*this, config));
+  for (const auto& [name, checksum] : text_files) text += fmt::format(" {} {}", name, checksum);
   return XXH3_64bits(text.data(), text.size());
 }
 
@@ -49,12 +49,13 @@ std::string manifest_to_json(const Manifest& manifest) {
   for (const auto& [name, file] : manifest.files) {
     files[name] = {{"bytes", file.bytes}, {"header_xxh3", file.header_checksum}};
   }
-  const json object = {{"format_version", kFormatVersion},
-                       {"arithmetic_version", kArithmeticVersion},
-                       {"tokenizer_xxh3", manifest.tokenizer_checksum},
-                       {"weightless", manifest.weightless},
-                       {"synthetic_seal", manifest.synthetic_seal},
-                       {"files", std::move(files)}};
+  json object = {{"format_version", kFormatVersion},
+                 {"arithmetic_version", manifest.arithmetic},
+                 {"tokenizer_xxh3", manifest.tokenizer_checksum},
+                 {"weightless", manifest.weightless},
+                 {"synthetic_seal", manifest.synthetic_seal},
+                 {"files", std::move(files)}};
+  if (!manifest.text_files.empty()) object["text_files_xxh3"] = manifest.text_files;
   return object.dump(1) + '\n';
 }
 
@@ -62,11 +63,13 @@ Result<Manifest> manifest_from_json(std::string_view text) try {
   const Result<json> object = parse_json_object(text, kMaxValues);
   if (!object) return tl::unexpected(object.error());
   const Result<> versions = check_version(*object, "format_version", kFormatVersion).and_then([&] {
-    return check_version(*object, "arithmetic_version", kArithmeticVersion);
+    return check_version(*object, "arithmetic_version", static_cast<uint32_t>(Arithmetic::kWide));
   });
   if (!versions) return tl::unexpected(versions.error());
 
-  Manifest manifest{.tokenizer_checksum = object->at("tokenizer_xxh3"),
+  Manifest manifest{.arithmetic = object->at("arithmetic_version"),
+                    .tokenizer_checksum = object->at("tokenizer_xxh3"),
+                    .text_files = object->value("text_files_xxh3", json::object()),
                     .weightless = object->at("weightless"),
                     .synthetic_seal = object->value("synthetic_seal", "")};
   for (const auto& [name, file] : object->at("files").items()) {

@@ -12,7 +12,10 @@ namespace moehub {
 
 // The contents of manifest.json: enough to check any one file of a model, and to name the model unread.
 struct Manifest {
-  std::string tokenizer_checksum;
+  Arithmetic arithmetic = Arithmetic::kNarrow;
+  std::string tokenizer_checksum;  // of tokenizer.model, which an imported model lacks
+  // An imported model's tokenizer, chat format and sampling defaults: each file's checksum.
+  std::map<std::string, std::string> text_files;
   bool weightless = false;
   std::map<std::string, FileRecord> files;
   // The checksum of a configuration and of `files`, set when the files came from that configuration's

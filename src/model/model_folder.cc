@@ -69,8 +69,9 @@ class StoredWeights final : public TensorSource {
   mutable std::unordered_map<std::string, SafetensorsFile> opened_;
 };
 
-Result<std::shared_ptr<const Tokenizer>> load_tokenizer(std::string_view serialized,
-                                                        const ModelConfig& config, const Manifest& manifest) {
+Result<std::shared_ptr<const Tokenizer>> load_synthetic_tokenizer(std::string_view serialized,
+                                                                  const ModelConfig& config,
+                                                                  const Manifest& manifest) {
   if (checksum_of(serialized) != manifest.tokenizer_checksum)
     return fail("is damaged: it fails its checksum");
   auto loaded = Tokenizer::load(serialized);
@@ -82,7 +83,34 @@ Result<std::shared_ptr<const Tokenizer>> load_tokenizer(std::string_view seriali
                           config.eos_token));
 }
 
+// A checkpoint's own.
+Result<std::shared_ptr<const Tokenizer>> load_tokenizer(const TextFiles& /*files*/,
+                                                        const ModelConfig& /*config*/) {
+  return fail("a checkpoint's tokenizer.json cannot be read yet");
+}
+
+Result<std::shared_ptr<const Tokenizer>> open_tokenizer(const fs::path& dir, const ModelConfig& config,
+                                                        const Manifest& manifest) {
+  if (manifest.text_files.empty()) {
+    return parse_file(dir / kTokenizerFile, [&](std::string_view serialized) {
+      return load_synthetic_tokenizer(serialized, config, manifest);
+    });
+  }
+  TextFiles files;
+  for (const char* name : kTextFileNames) {
+    const auto listed = manifest.text_files.find(name);
+    if (listed == manifest.text_files.end()) continue;
+    Result<std::string> contents = read_file(dir / name);
+    if (!contents) return tl::unexpected(contents.error());
+    if (checksum_of(*contents) != listed->second)
+      return fail(fmt::format("{} is damaged: it fails its checksum", (dir / name).string()));
+    files[name] = std::move(*contents);
+  }
+  return load_tokenizer(files, config);
+}
+
 // Writing over the same model is allowed: that finishes an interrupted folder, or repairs a damaged one.
+// Two checkpoints may share a configuration, so a finished import is never written over.
 Result<> claim_folder(const fs::path& dir, const ModelConfig& config) {
   std::error_code error;
   fs::create_directories(dir, error);
@@ -109,12 +137,11 @@ std::vector<std::vector<TensorSpec>> tensors_by_file(const ModelConfig& config) 
   return files;
 }
 
-Result<> write_weights(const ModelConfig& config, const fs::path& dir, const WriteOptions& options,
+Result<> write_weights(const TensorSource& source, const fs::path& dir, const WriteOptions& options,
                        Manifest& manifest) {
-  const auto files = tensors_by_file(config);
+  const auto files = tensors_by_file(source.config());
   uint64_t bytes_total = 0;
   for (const auto& tensors : files) bytes_total += total_bytes(tensors);
-  const SyntheticWeights source(config);
   std::mutex mutex;
   uint64_t bytes_done = 0;
   return run_in_parallel(files.size(), [&](size_t index) {
@@ -136,9 +163,11 @@ Result<ModelFolder> open_model(const fs::path& dir) {
   if (!config) return tl::unexpected(config.error());
   Result<Manifest> manifest = parse_file(dir / kManifestFile, manifest_from_json);
   if (!manifest) return tl::unexpected(manifest.error());
-  const auto tokenizer = parse_file(dir / kTokenizerFile, [&](std::string_view serialized) {
-    return load_tokenizer(serialized, *config, *manifest);
-  });
+  if (manifest->arithmetic != config->arithmetic) {
+    return fail(fmt::format("{} has `arithmetic_version` {}, unlike {}", (dir / kManifestFile).string(),
+                            static_cast<int>(manifest->arithmetic), kConfigFile));
+  }
+  const auto tokenizer = open_tokenizer(dir, *config, *manifest);
   if (!tokenizer) return tl::unexpected(tokenizer.error());
 
   ModelFolder model{*config, manifest->fingerprint(*config), *tokenizer, nullptr, manifest->weightless};
@@ -165,15 +194,34 @@ Result<> verify_weights(const ModelFolder& model) {
 
 Result<> write_model(const ModelConfig& config, const fs::path& dir, const WriteOptions& options) {
   const std::string tokenizer = synthetic_tokenizer_model();
-  Manifest manifest{.tokenizer_checksum = checksum_of(tokenizer), .weightless = !options.with_weights};
+  Manifest manifest{.arithmetic = config.arithmetic,
+                    .tokenizer_checksum = checksum_of(tokenizer),
+                    .weightless = !options.with_weights};
   return claim_folder(dir, config)
       .and_then([&] { return write_file_atomically(dir / kTokenizerFile, tokenizer); })
-      .and_then(
-          [&] { return options.with_weights ? write_weights(config, dir, options, manifest) : Result<>(); })
+      .and_then([&] {
+        return options.with_weights ? write_weights(SyntheticWeights(config), dir, options, manifest)
+                                    : Result<>();
+      })
       .and_then([&] {
         manifest.seal_as_synthetic(config);
         return write_file_atomically(dir / kManifestFile, manifest_to_json(manifest));
       });
+}
+
+Result<> write_imported_model(const TensorSource& weights, const TextFiles& text, const fs::path& dir,
+                              const WriteOptions& options) {
+  const ModelConfig& config = weights.config();
+  Manifest manifest{.arithmetic = config.arithmetic};
+  Result<> written =
+      load_tokenizer(text, config).and_then([&](const auto&) { return claim_folder(dir, config); });
+  for (const auto& [name, contents] : text) {
+    manifest.text_files[name] = checksum_of(contents);
+    if (written) written = write_file_atomically(dir / name, contents);
+  }
+  return written.and_then([&] { return write_weights(weights, dir, options, manifest); }).and_then([&] {
+    return write_file_atomically(dir / kManifestFile, manifest_to_json(manifest));
+  });
 }
 
 }  // namespace moehub

@@ -3,7 +3,9 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
+#include <string>
 
 #include "base/result.h"
 #include "model/config.h"
@@ -41,5 +43,14 @@ struct WriteOptions {
 // model, whole or in part. The manifest comes last, so a folder whose writing was cut short does not open.
 Result<> write_model(const ModelConfig& config, const std::filesystem::path& dir,
                      const WriteOptions& options = {});
+
+// The contents of those of kTextFileNames that a checkpoint has.
+using TextFiles = std::map<std::string, std::string>;
+constexpr const char* kTextFileNames[] = {"tokenizer.json", "tokenizer_config.json", "generation_config.json",
+                                          "chat_template.jinja"};
+
+// The same for a trained model. `weights` is asked for each file's tensors in order, by one thread.
+Result<> write_imported_model(const TensorSource& weights, const TextFiles& text,
+                              const std::filesystem::path& dir, const WriteOptions& options = {});
 
 }  // namespace moehub

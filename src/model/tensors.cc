@@ -46,21 +46,30 @@ Result<> check_supported(const ModelConfig& config) {
   };
   constexpr uint32_t kWidest = 8192;
   constexpr uint32_t kLongest = 1U << 17;
-  const Range ranges[] = {
+  constexpr uint32_t kMostHeads = 128;
+  const bool wide = config.arithmetic == Arithmetic::kWide;
+  // The wide arithmetic mixes whole blocks.
+  const uint32_t unit = wide ? kBlockSize : kTile;
+  const uint32_t most_heads = std::min(kMostHeads, kWidest / std::max(config.head_size, 1U));
+  std::vector<Range> ranges = {
       {"num_hidden_layers", config.layers, 1, 256},
       {"num_experts", config.experts, 1, 1024},
       {"num_experts_per_tok", config.experts_per_token, 1, std::min(config.experts, 16U)},
-      {"hidden_size", config.hidden, kTile, kWidest, kTile},
-      {"moe_intermediate_size", config.expert_width, kTile, kWidest, kTile},
-      {"head_dim", config.head_size, kTile, kHeadSizeLimit, kTile},
-      {"num_key_value_heads", config.kv_heads, 1, kWidest / kHeadSizeLimit},
-      {"num_attention_heads", config.query_heads, config.kv_heads, kWidest / kHeadSizeLimit, config.kv_heads},
-      {"vocab_size", config.vocabulary, 2, 1U << 16},
+      {"hidden_size", config.hidden, unit, kWidest, unit},
+      {"moe_intermediate_size", config.expert_width, unit, kWidest, unit},
+      {"head_dim", config.head_size, unit, wide ? 2 * kBlockSize : kBlockSize, unit},
+      {"num_key_value_heads", config.kv_heads, 1, most_heads},
+      {"num_attention_heads", config.query_heads, config.kv_heads, most_heads, config.kv_heads},
+      {"vocab_size", config.vocabulary, 2, wide ? 1U << 18 : 1U << 16},
       {"max_position_embeddings", config.context_limit, 2, kLongest},
       {"sliding_window", config.window, 1, kLongest},
       {"full_attention_interval", config.full_attention_period, 1, UINT32_MAX},
       {"eos_token_id", config.eos_token, 0, config.vocabulary - 1},
+      {"rope_theta", config.rope_base, 2, 1'000'000'000},
+      {"rms_norm_eps_units", config.norm_epsilon, 256, 1U << 20},
   };
+  for (const Token token : config.other_end_tokens)
+    ranges.push_back({"eos_token_id", token, 0, config.vocabulary - 1});
   for (const auto& [field, value, least, most, multiple] : ranges) {
     if (value >= least && value <= most && value % multiple == 0) continue;
     return fail(fmt::format("{} is {}, but must be {}from {} to {}", field, value,

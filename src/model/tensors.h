@@ -13,8 +13,6 @@
 
 namespace moehub {
 
-// Rises whenever the same tensors would give other bits. Part of a model's fingerprint.
-constexpr uint32_t kArithmeticVersion = 1;
 constexpr uint32_t kExpertsPerGroup = 16;
 
 // Refuses shapes for which the arithmetic could overflow, naming the field. Everything else in this folder
