@@ -9,6 +9,7 @@
 
 #include "admin/soundings.h"
 #include "admin/text_table.h"
+#include "api/http/server_tls.h"
 #include "api/keys.h"
 #include "base/cgroup.h"
 #include "base/files.h"
@@ -17,6 +18,7 @@
 #include "model/model_folder.h"
 #include "model/self_test.h"
 #include "net/network.h"
+#include "node/descriptor_budget.h"
 #include "node/link_setup.h"
 #include "plan/planner.h"
 
@@ -43,7 +45,10 @@ class Preflight {
     check_disk();
     const Result<std::string> secret = read_secret(spec_.config.secret_file);
     check_private("secret", spec_.config.secret_file, secret.map([](const std::string&) {}));
-    if (self_.role == Role::kCoordinator) check_api_files();
+    if (self_.role == Role::kCoordinator) {
+      check_descriptors();
+      check_api_files();
+    }
     const bool port_free = check_port("link port", self_.link);
     if (self_.api.port != 0) check_port("api port", self_.api);
     if (planned && secret && wait > 0) check_peers(*secret, port_free, wait);
@@ -109,6 +114,12 @@ class Preflight {
     findings_.push_back({level, "disk", fmt::format("{} free in {}", format_bytes(free), folder.string())});
   }
 
+  void check_descriptors() {
+    const Result<DescriptorBudget> budget = budget_descriptors(spec_.config, self_);
+    if (!budget) return void(note("descriptors", budget, ""));
+    findings_.push_back({budget->cut ? Level::kWarning : Level::kOk, "descriptors", budget->summary});
+  }
+
   void check_private(const char* topic, const std::string& path, Result<> readable) {
     if (readable && (fs::status(path).permissions() & fs::perms::others_read) != fs::perms::none) {
       readable = fail(path + " is readable by every user");
@@ -122,7 +133,7 @@ class Preflight {
     if (!config.keys_file.empty())
       check_private("keys", config.keys_file, readable(read_keys(config.keys_file)));
     if (!config.tls_key.empty()) {
-      note("tls", read_file(config.tls_certificate), config.tls_certificate);
+      note("tls", load_server_tls(config.tls_certificate, config.tls_key), config.tls_certificate);
       check_private("tls", config.tls_key, readable(read_file(config.tls_key)));
     } else if (!self_.api.is_loopback()) {
       findings_.push_back(

@@ -4,6 +4,8 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "api/http/cors.h"
+
 namespace moehub {
 namespace {
 
@@ -27,11 +29,12 @@ bool is_foreign(const HttpRequest& request) {
 
 }  // namespace
 
-ApiResult<> refuse_foreign_pages(const HttpRequest& request) {
+ApiResult<> refuse_foreign_pages(const HttpRequest& request, std::span<const std::string> allowed_origins) {
   if (!names_this_machine(request.header("host"))) {
     return refuse(403, "forbidden_host",
                   "a cluster without keys answers only to localhost or a loopback address");
   }
+  if (is_listed_origin(request.header("origin"), allowed_origins)) return {};
   if (is_foreign(request)) {
     return refuse(403, "forbidden_origin", "a cluster without keys does not answer other sites' pages");
   }

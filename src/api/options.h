@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -15,6 +16,8 @@
 namespace moehub {
 
 struct HttpLimits {
+  static constexpr uint32_t kRefusalsAtOnce = 64;  // sockets beyond `connections`
+
   static HttpLimits from(const Settings& settings) {
     return {.body_bytes = size_t{settings.max_body_kib} << 10,
             .connections = settings.max_connections,
@@ -25,6 +28,7 @@ struct HttpLimits {
 
   size_t body_bytes = size_t{Settings().max_body_kib}
                       << 10;  // a prompt at the context limit is about 0.25 MB
+  size_t all_bodies_bytes = std::max(size_t{128} << 20, 4 * body_bytes);
   uint32_t header_bytes = 16 << 10;
   uint32_t connections = Settings().max_connections;
   Micros request_timeout = Settings().request_timeout;  // to send one whole request, TLS handshake included
@@ -40,6 +44,7 @@ struct ListenOptions {
   std::filesystem::path tls_certificate;  // a PEM chain; empty for plain HTTP
   std::filesystem::path tls_key;
   HttpLimits limits;
+  std::vector<std::string> allowed_origins;  // whose pages may call us
 };
 
 struct ApiOptions {

@@ -1,5 +1,8 @@
 // Which action a request gets, and who may ask for it.
 
+#include <set>
+
+#include <fmt/format.h>
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "api/browser_guard.h"
@@ -34,6 +37,7 @@ std::string_view bearer_key(const HttpRequest& request) {
 ApiError refusal_of(const HttpRequest& request, ApiError error) {
   const bool names_stream = match("/v1/streams/*", request.path) || match("/v1/responses/*", request.path);
   error.resumable |= names_stream && (error.status == 429 || error.status == 503);
+  if (request.path == "/health" && error.status == 503) error.status = unready_status(request);
   return error;
 }
 
@@ -62,7 +66,6 @@ const ApiServer::Route ApiServer::kRoutes[] = {
     {"GET", "/metrics", Access::kUser, &ApiServer::get_metrics},
     {"GET", "/openapi.json", Access::kUser, &ApiServer::get_description},
     {"GET", "/health", Access::kAnyone, &ApiServer::get_health},
-    {"HEAD", "/health", Access::kAnyone, &ApiServer::get_health},
     {"GET", "/", Access::kAnyone, &ApiServer::get_page},
     {"POST", "/admin/nodes/*/drain", Access::kAdmin, &ApiServer::administer<AdminAction::kDrain>},
     {"POST", "/admin/nodes/*/undrain", Access::kAdmin, &ApiServer::administer<AdminAction::kUndrain>},
@@ -73,15 +76,18 @@ const ApiServer::Route ApiServer::kRoutes[] = {
 ApiResult<const ApiServer::Route*> ApiServer::admit(Call& call) {
   const HttpRequest& request = call.request;
   if (front_->keyring->keyless()) {
-    if (auto allowed = refuse_foreign_pages(request); !allowed) return tl::unexpected(allowed.error());
+    if (auto allowed = refuse_foreign_pages(request, front_->options.listen.allowed_origins); !allowed)
+      return tl::unexpected(allowed.error());
   }
   if (shut_down_) return refuse(503, "unavailable", kStopping);
   const Route* route = nullptr;
-  bool known_path = false;
+  std::set<std::string_view> methods;
   for (const Route& candidate : kRoutes) {
     const auto name = match(candidate.pattern, request.path);
-    known_path = known_path || name;
-    if (!name || candidate.method != request.method) continue;
+    if (!name) continue;
+    methods.insert(candidate.method);
+    if (candidate.method == "GET") methods.insert("HEAD");
+    if (candidate.method != (request.method == "HEAD" ? "GET" : request.method)) continue;
     route = &candidate;
     call.name = *name;
     break;
@@ -90,8 +96,12 @@ ApiResult<const ApiServer::Route*> ApiServer::admit(Call& call) {
   call.caller = front_->keyring->find(bearer_key(request));
   if (!call.caller)
     return refuse(401, "invalid_api_key", "send a valid API key as `Authorization: Bearer KEY`");
-  if (!known_path) return refuse(404, "not_found", "there is no such route; /openapi.json lists them");
-  if (route == nullptr) return refuse(405, "method_not_allowed", "this route does not take that method");
+  if (methods.empty()) return refuse(404, "not_found", "there is no such route; /openapi.json lists them");
+  if (route == nullptr) {
+    auto refusal = refuse(405, "method_not_allowed", "this route does not take that method");
+    refusal.value().headers = {{"Allow", fmt::to_string(fmt::join(methods, ", "))}};
+    return refusal;
+  }
   if (route->access == Access::kAdmin && !call.caller->holder().admin) {
     return refuse(403, "admin_key_required", "this route needs an admin key");
   }
@@ -102,8 +112,12 @@ std::optional<HttpResponse> ApiServer::screen(const HttpRequest& head) {
   Call call{.request = head};
   const auto route = admit(call);
   if (route) return std::nullopt;
-  front_->metrics.count_error(route.error().code);
-  return refusal_of(head, route.error()).to_response();
+  return turn_away(head, route.error());
+}
+
+HttpResponse ApiServer::turn_away(const HttpRequest& head, const ApiError& error) {
+  front_->metrics.count_error(error.code);
+  return refusal_of(head, error).to_response();
 }
 
 void ApiServer::handle(HttpRequest request, std::shared_ptr<HttpExchange> exchange) {

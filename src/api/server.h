@@ -10,6 +10,11 @@
 
 namespace moehub {
 
+// HAProxy sends nothing new to a server whose check gets 404, but unlike for 503 lets its streams finish.
+inline int unready_status(const HttpRequest& health_check) {
+  return health_check.parameter("unready") == "404" ? 404 : 503;
+}
+
 // One API lane: the routes, over the protocols in protocol/reading.h and protocol/status.h.
 class ApiServer final : public Actor, public HttpHandler {
  public:
@@ -29,6 +34,7 @@ class ApiServer final : public Actor, public HttpHandler {
   void shut_down();
 
   std::optional<HttpResponse> screen(const HttpRequest& head) override;
+  HttpResponse turn_away(const HttpRequest& head, const ApiError& error) override;
   void handle(HttpRequest request, std::shared_ptr<HttpExchange> exchange) override;
 
   void on_message(const Envelope& envelope) override;

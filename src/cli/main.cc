@@ -1,4 +1,7 @@
+#include <sys/prctl.h>
+
 #include <cstdio>
+#include <cstdlib>
 #include <exception>
 #include <map>
 #include <string_view>
@@ -44,6 +47,8 @@ Command::Command(const char* name, const char* summary, CommandAction (*declare)
 }  // namespace moehub
 
 int main(int argc, char** argv) {
+  // A dump would hold prompts and secrets, and a limit of 0 does not stop one that is piped to a collector.
+  if (std::getenv("MOEHUB_ALLOW_CORE_DUMPS") == nullptr) prctl(PR_SET_DUMPABLE, 0);
   try {
     return moehub::run(argc, argv);
   } catch (const std::exception& error) {

@@ -6,16 +6,19 @@
 #include "base/parallel.h"
 #include "groups/gossiper.h"
 #include "kernels/thread_pool.h"
+#include "node/descriptor_budget.h"
 #include "node/roles.h"
 #include "streams/rocks_store.h"
 
 namespace moehub {
 namespace {
 
-ApiOptions api_options(const NodeSpec& spec) {
+ApiOptions api_options(const NodeSpec& spec, const DescriptorBudget& budget) {
+  HttpLimits limits = HttpLimits::from(spec.config.settings);
+  limits.connections = budget.connections;
   const NodeConfig& self = spec.self();
-  return {.listen = {self.api.host, self.api.port, spec.config.tls_certificate, spec.config.tls_key,
-                     HttpLimits::from(spec.config.settings)},
+  return {.listen = {self.api.host, self.api.port, spec.config.tls_certificate, spec.config.tls_key, limits,
+                     spec.config.allowed_origins},
           .keys_file = spec.config.keys_file,
           .groups = table_of(spec.config, self.group),
           .model = spec.model,
@@ -28,6 +31,9 @@ class CoordinatorRole final : public NodeRole {
       : spec_(spec), tokenizer_(model.tokenizer), pool_(spec.self().threads) {}
 
   Result<> open(const TensorSource& source, Network& network) {
+    const Result<DescriptorBudget> budget = budget_descriptors(spec_.config, spec_.self());
+    if (!budget) return tl::unexpected(budget.error());
+    if (budget->cut) spdlog::warn("{}", budget->summary);
     LaneHost& control = network.lane(kControlLane);
     if (spec_.layout.kind == LayoutKind::kPerLayer)
       spdlog::info("loading attention, routers and shared experts");
@@ -40,7 +46,7 @@ class CoordinatorRole final : public NodeRole {
         })
         .and_then([&](std::unique_ptr<Store> store) {
           store_ = std::move(store);
-          return ApiService::open(api_options(spec_), *tokenizer_);
+          return ApiService::open(api_options(spec_, *budget), *tokenizer_);
         })
         .map([&](std::unique_ptr<ApiService> api) {
           api_ = std::move(api);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <regex>
 #include <sstream>
 
 #include <fmt/format.h>
@@ -85,6 +86,22 @@ std::optional<std::string> parse_name(std::string_view text) {
   return std::string(text);
 }
 
+// A single string is a list of one.
+std::optional<std::vector<std::string>> parse_origins(const toml::node& node) {
+  static const std::regex kOrigin(R"([a-z][a-z0-9+.-]*://[\w.:\[\]-]+)", std::regex::icase);
+  std::vector<std::string> origins;
+  for (const toml::node& item : node.is_array() ? *node.as_array() : toml::array(node)) {
+    origins.push_back(item.value_or(std::string()));
+    if (origins.back().size() > 300 || !std::regex_match(origins.back(), kOrigin)) return {};
+  }
+  return origins;
+}
+
+std::string format_list(std::vector<std::string> items) {
+  for (std::string& item : items) item = moehub::quoted(std::string_view(item));
+  return fmt::format("[{}]", fmt::join(items, ", "));
+}
+
 std::string format_size(uint64_t bytes) {
   if (bytes % (1 << 30) == 0) return fmt::format("{}GiB", bytes >> 30);
   return bytes % (1 << 20) == 0 ? fmt::format("{}MiB", bytes >> 20) : fmt::to_string(bytes);
@@ -105,6 +122,8 @@ const std::vector<ConfigKey<ClusterConfig>>& cluster_keys() {
       text_key("keys_file", &C::keys_file),
       text_key("tls_certificate", &C::tls_certificate),
       text_key("tls_key", &C::tls_key),
+      key<C>("allowed_origins", R"(a list such as ["https://app.example:8443"], with no paths or wildcards)",
+             &C::allowed_origins, &parse_origins, &format_list),
       number_key<C>("rtt_ms", &C::rtt_ms, 0, 10'000, 1),
       worded_key<C>(
           "layout", R"("auto", "spans", "per-layer" or "mixed")", [](auto& c) -> auto& { return c.cut.kind; },

@@ -6,6 +6,7 @@
 #include <iterator>
 #include <tuple>
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/asio/post.hpp>
@@ -15,7 +16,8 @@
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
 
-#include "api/http/error.h"
+#include "api/http/cors.h"
+#include "api/http/request_head.h"
 #include "base/probe.h"
 
 namespace moehub {
@@ -28,44 +30,66 @@ using boost::system::error_code;
 constexpr size_t kReadBytes = 8 << 10;
 // Closing with unread input resets the connection, and the client would lose our last response.
 constexpr Micros kLinger = 2 * kSecond;
+// How long a connection past the limit keeps its descriptor once others are waiting for one.
+constexpr Micros kRefusalTurn = 50 * kMillisecond;
+// After the end of a client's input. Most short answers are out before the first.
+constexpr Micros kFirstKnock = 250 * kMillisecond;
+constexpr Micros kNextKnock = 5 * kSecond;
+
+// Beast's own would allocate whatever size the client announces.
+struct GrowingBody : http::string_body {
+  struct reader : http::string_body::reader {
+    using http::string_body::reader::reader;
+    static void init(const boost::optional<uint64_t>& /*length*/, error_code& error) { error = {}; }
+  };
+};
 
 // A read is always outstanding, also during a response: that is how a client's leaving is noticed.
 class Connection final : public HttpExchange, public std::enable_shared_from_this<Connection> {
  public:
-  Connection(HttpSocket socket, std::shared_ptr<Site> site, HttpHandler& handler)
-      : site_(std::move(site)),
+  Connection(HttpSocket socket, ConnectionTicket ticket, HttpHandler& handler)
+      : ticket_(std::move(ticket)),
+        site_(*ticket_.site()),
         handler_(handler),
         socket_(std::move(socket)),
-        timer_(socket_.get_executor()),
-        over_limit_(++site_->connections > site_->limits.connections) {}
-  ~Connection() override { --site_->connections; }
+        timer_(socket_.get_executor()) {}
 
   void start() {
     error_code ignored;
     std::ignore = socket_.non_blocking(true, ignored);
-    expire_in(over_limit_ ? kLinger : site_->limits.request_timeout);
-    if (!site_->tls) return read();
-    tls_.emplace(socket_, *site_->tls);
+    expire_in(site_.limits.request_timeout);
+    if (ticket_.over_limit()) give_way_within(kLinger);
+    if (!site_.tls) return read();
+    tls_.emplace(socket_, *site_.tls);
     tls_->async_handshake(asio::ssl::stream_base::server, [self = shared_from_this()](error_code error) {
+      self->tls_open_ = !error;
       error ? self->close() : self->read();
     });
   }
 
   void respond(const HttpResponse& response) override {
     append_head(response.status, response.content_type, response.headers);
-    fmt::format_to(std::back_inserter(unsent_), "Content-Length: {}\r\n\r\n", response.body.size());
+    if (response.status != 204)
+      fmt::format_to(std::back_inserter(unsent_), "Content-Length: {}\r\n", response.body.size());
+    unsent_ += "\r\n";
     if (!head_only_) unsent_ += response.body;
     complete();
   }
 
   void begin_events(const HttpHeaders& headers) override {
-    keep_alive_ = keep_alive_ && chunked_;
+    keep_alive_ = keep_alive_ && chunked_ && !head_only_;
+    in_events_ = true;
     append_head(200, "text/event-stream; charset=utf-8", headers);
     unsent_ += chunked_ ? "Transfer-Encoding: chunked\r\n" : "";
     unsent_ += "X-Accel-Buffering: no\r\n\r\n";
   }
 
   void write(std::string_view events, bool last) override {
+    if (head_only_) {
+      // The head is the whole answer, and the writer stops once the connection has closed.
+      if (phase_ == Phase::kAnswering) complete();
+      return;
+    }
     if (!chunked_) {
       unsent_ += events;
     } else if (!events.empty()) {
@@ -88,17 +112,49 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
   void read() {
     // A client that pipelines this much waits until we have caught up.
     const bool answering = phase_ == Phase::kAnswering || phase_ == Phase::kAnswered;
-    if (reading_ || closed() || (answering && input_.size() >= kReadBytes)) return;
+    if (reading_ || input_ended_ || closed() || (answering && input_.size() >= kReadBytes)) return;
     reading_ = true;
-    auto on_read = [self = shared_from_this()](error_code error, size_t size) {
+    auto on_read = [self = shared_from_this(), through_tls = tls_open_](error_code error, size_t size) {
       self->reading_ = false;
+      if (self->phase_ == Phase::kLingering) return error && !through_tls ? self->close() : self->read();
+      if (error == asio::error::eof || error == asio::ssl::error::stream_truncated)
+        return self->on_input_ended();
       if (error) return self->close();
-      if (self->phase_ != Phase::kLingering) self->input_.append(self->received_.data(), size);
+      self->input_.append(self->received_.data(), size);
       self->parse();
       self->read();
     };
-    if (tls_) return tls_->async_read_some(asio::buffer(received_), std::move(on_read));
+    if (tls_open_) return tls_->async_read_some(asio::buffer(received_), std::move(on_read));
     socket_.async_read_some(asio::buffer(received_), std::move(on_read));
+  }
+
+  // A client that has left looks just like one that has closed only its sending half, until we send
+  // something: then it answers with a reset.
+  void on_input_ended() {
+    input_ended_ = true;
+    if (phase_ == Phase::kReceiving) return backed_up() ? close() : linger();
+    socket_.async_wait(HttpSocket::wait_error, [self = shared_from_this()](error_code) { self->close(); });
+    if (phase_ == Phase::kAnswering) knock_in(kFirstKnock);
+  }
+
+  void knock_in(Micros delay) {
+    side_timer_.expires_after(std::chrono::microseconds(delay));
+    side_timer_.async_wait([self = shared_from_this(), delay](error_code error) {
+      if (error || self->closed() || self->phase_ != Phase::kAnswering) return;
+      if (self->in_events_) {
+        self->write(": waiting\n\n", false);
+      } else if (self->chunked_) {
+        self->send_continue();
+      } else if (delay == kNextKnock) {
+        return self->close();  // HTTP/1.0 has nothing to knock with
+      }
+      self->knock_in(kNextKnock);
+    });
+  }
+
+  void send_continue() {
+    unsent_ += "HTTP/1.1 100 Continue\r\n\r\n";
+    send();
   }
 
   void parse() {
@@ -109,13 +165,19 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
       input_.erase(0, parser_->put(asio::buffer(input_), error));
       if (error == http::error::need_more) {
         // The parser bounds the head, but not a chunk's size line or the trailer.
-        if (input_.size() > site_->limits.header_bytes) reject(malformed(http::error::header_limit));
+        if (input_.size() > site_.limits.header_bytes) reject(malformed(http::error::header_limit));
         return;
       }
       if (error) return reject(malformed(error));
       if (!had_head && parser_->is_header_done()) on_head();
+      if (phase_ == Phase::kReceiving && !body_room_->resize(parser_->get().body().capacity())) {
+        MOEHUB_PROBE("api.no_room_for_body");
+        return reject(
+            {429, "overloaded", "this node is receiving as many request bodies as it has memory for"});
+      }
       if (phase_ == Phase::kReceiving && parser_->is_done()) {
         request_.body = std::move(parser_->get().body());
+        request_.body_room = std::move(body_room_);
         begin_answer();
         handler_.handle(std::move(request_), shared_from_this());
       }
@@ -124,10 +186,12 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
 
   void begin_request() {
     parser_.emplace();
-    parser_->header_limit(site_->limits.header_bytes);
-    parser_->body_limit(site_->limits.body_bytes);
-    head_only_ = false;
-    if (!over_limit_) expire_in(site_->limits.request_timeout);
+    parser_->header_limit(site_.limits.header_bytes);
+    parser_->body_limit(site_.limits.body_bytes);
+    body_room_ = std::make_shared<BodyRoom>(ticket_.site());
+    request_ = {};
+    head_only_ = in_events_ = false;
+    expire_in(site_.limits.request_timeout);
   }
 
   void on_head() {
@@ -135,29 +199,25 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
     keep_alive_ = head.keep_alive();
     chunked_ = head.version() >= 11;
     head_only_ = head.method() == http::verb::head;
-    const std::string_view target = head.target();
-    const size_t mark = std::min(target.find('?'), target.size());
-    request_ = {.method = std::string(head.method_string()),
-                .path = std::string(target.substr(0, mark)),
-                .query = std::string(target.substr(std::min(mark + 1, target.size())))};
+    request_.method = head.method_string();
     for (const auto& field : head) {
       request_.headers.emplace_back(boost::to_lower_copy(std::string(field.name_string())), field.value());
     }
-    if (over_limit_) {
-      MOEHUB_PROBE("api.too_many_connections");
-      const auto message =
-          fmt::format("this node has its limit of {} connections", site_->limits.connections);
-      return reject(ApiError{503, "too_many_connections", message}.to_response());
+    set_target(request_, head.target());
+    if (const auto framed = check_framing(request_, chunked_); !framed) {
+      keep_alive_ = false;
+      return reject(framed.error());
     }
-    if (const auto refusal = handler_.screen(request_)) return reject(*refusal);
-    if (!parser_->is_done() && boost::beast::iequals(head[http::field::expect], "100-continue")) {
-      unsent_ += "HTTP/1.1 100 Continue\r\n\r\n";
-      send();
-    }
+    if (const auto answer = answer_preflight(request_, site_.allowed_origins)) return answer_early(*answer);
+    if (ticket_.over_limit()) return reject(too_many_connections());
+    if (const auto refusal = handler_.screen(request_)) return answer_early(*refusal);
+    if (const auto plain = check_content_encoding(request_); !plain) return reject(plain.error());
+    if (chunked_ && !parser_->is_done() && boost::beast::iequals(head[http::field::expect], "100-continue"))
+      send_continue();
   }
 
-  HttpResponse malformed(error_code error) const {
-    const HttpLimits& limits = site_->limits;
+  ApiError malformed(error_code error) const {
+    const HttpLimits& limits = site_.limits;
     ApiError refusal{400, "invalid_http", "the request is not valid HTTP: " + error.message()};
     if (error == http::error::body_limit) {
       refusal = {413, "body_too_large",
@@ -166,30 +226,37 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
       refusal = {431, "headers_too_large",
                  fmt::format("the headers are over the limit of {} bytes", limits.header_bytes)};
     }
-    return refusal.to_response();
+    return refusal;
   }
 
-  // Answers without the handler. If part of the request is unread, the connection cannot be used again.
-  void reject(const HttpResponse& response) {
-    keep_alive_ = keep_alive_ && parser_->is_done() && !over_limit_;
+  void reject(const ApiError& error) { answer_early(handler_.turn_away(request_, error)); }
+
+  // If part of the request is unread, the connection cannot be used again.
+  void answer_early(const HttpResponse& response) {
+    keep_alive_ = keep_alive_ && parser_->is_done() && !ticket_.over_limit();
     begin_answer();
     respond(response);
   }
 
   void begin_answer() {
     phase_ = Phase::kAnswering;
+    cors_ = cors_headers(parser_->get()[http::field::origin], site_.allowed_origins);
     parser_.reset();
+    body_room_.reset();
     timer_.expires_at(Timer::time_point::max());
+    if (input_ended_) knock_in(kFirstKnock);
   }
 
   void append_head(int status, std::string_view content_type, const HttpHeaders& headers) {
     const auto out = std::back_inserter(unsent_);
-    fmt::format_to(out,
-                   "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nCache-Control: no-store\r\n"
-                   "X-Content-Type-Options: nosniff\r\nConnection: {}\r\n",
-                   status, std::string_view(http::obsolete_reason(http::int_to_status(status))), content_type,
-                   keep_alive_ ? "keep-alive" : "close");
+    fmt::format_to(
+        out,
+        "HTTP/1.1 {} {}\r\nDate: {:%a, %d %b %Y %T} GMT\r\nContent-Type: {}\r\nCache-Control: no-store\r\n"
+        "X-Content-Type-Options: nosniff\r\nConnection: {}\r\n",
+        status, std::string_view(http::obsolete_reason(http::int_to_status(status))),
+        fmt::gmtime(std::time(nullptr)), content_type, keep_alive_ ? "keep-alive" : "close");
     for (const auto& [name, value] : headers) fmt::format_to(out, "{}: {}\r\n", name, value);
+    for (const auto& [name, value] : cors_) fmt::format_to(out, "{}: {}\r\n", name, value);
   }
 
   void complete() {
@@ -203,18 +270,29 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
     if (closed()) return;
     unsent_.shrink_to_fit();
     sending_.shrink_to_fit();
-    if (keep_alive_) {
-      phase_ = Phase::kReceiving;
-      expire_in(site_->limits.idle_timeout);
-      parse();
-    } else {
-      phase_ = Phase::kLingering;
-      input_.clear();
-      error_code ignored;
-      std::ignore = socket_.shutdown(HttpSocket::shutdown_send, ignored);
-      expire_in(kLinger);
-    }
+    if (!keep_alive_) return linger();
+    phase_ = Phase::kReceiving;
+    expire_in(site_.limits.idle_timeout);
+    parse();
+    if (input_ended_ && phase_ == Phase::kReceiving) return linger();
     read();
+  }
+
+  // Ends our half in good order, and discards input until the client ends its own.
+  void linger() {
+    phase_ = Phase::kLingering;
+    input_.clear();
+    parser_.reset();
+    body_room_.reset();
+    expire_in(kLinger);
+    const auto end_output = [self = shared_from_this()](error_code error) {
+      std::ignore = self->socket_.shutdown(HttpSocket::shutdown_send, error);
+      self->input_ended_ ? self->close() : self->read();
+    };
+    if (!std::exchange(tls_open_, false)) return end_output({});
+    // Sends close_notify without waiting for the client's.
+    SSL_set_shutdown(tls_->native_handle(), SSL_RECEIVED_SHUTDOWN);
+    tls_->async_shutdown(end_output);
   }
 
   // Nearly always one system call that takes everything. An error is left for the slow path to report.
@@ -246,38 +324,65 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
     timer_.expires_after(std::chrono::microseconds(delay));
     timer_.async_wait([self = shared_from_this()](error_code error) {
       if (error || self->timer_.expiry() > Timer::clock_type::now()) return;
-      if (!self->parser_) return self->close();
+      if (self->phase_ == Phase::kLingering || self->backed_up()) return self->close();
+      if (!self->parser_) return self->linger();
       MOEHUB_PROBE("api.slow_sender");
-      self->reject(ApiError{408, "request_timeout", "the request took too long to arrive"}.to_response());
+      self->reject(ApiError{408, "request_timeout", "the request took too long to arrive"});
     });
+  }
+
+  // For a connection past the limit, whatever its client does.
+  void give_way_within(Micros left) {
+    side_timer_.expires_after(std::chrono::microseconds(kRefusalTurn));
+    side_timer_.async_wait([self = shared_from_this(), left](error_code error) {
+      if (error || self->closed()) return;
+      if (left > 0 && !self->site_.crowded()) return self->give_way_within(left - kRefusalTurn);
+      if (self->phase_ == Phase::kReceiving && !self->tls_)
+        self->respond(self->too_many_connections().to_response());
+      self->close();
+    });
+  }
+
+  ApiError too_many_connections() const {
+    MOEHUB_PROBE("api.too_many_connections");
+    return {503, "too_many_connections",
+            fmt::format("this node has its limit of {} connections", site_.limits.connections)};
   }
 
   void close() {
     error_code ignored;
     std::ignore = socket_.close(ignored);
     timer_.cancel();
+    side_timer_.cancel();
     parser_.reset();
+    body_room_.reset();
     if (const auto on_change = std::exchange(on_change_, nullptr)) on_change();
   }
 
   using Timer = asio::steady_timer;
 
-  std::shared_ptr<Site> site_;
+  const ConnectionTicket ticket_;
+  Site& site_;
   HttpHandler& handler_;
   HttpSocket socket_;
   std::optional<asio::ssl::stream<HttpSocket&>> tls_;
+  bool tls_open_ = false;  // between the handshake and our close_notify
   Timer timer_;
-  const bool over_limit_;
+  Timer side_timer_{socket_.get_executor()};  // for giving way, or else for knocking
 
   Phase phase_ = Phase::kReceiving;
   bool reading_ = false;
+  bool input_ended_ = false;
   std::array<char, kReadBytes> received_;
-  std::string input_;                                              // received and not yet parsed
-  std::optional<http::request_parser<http::string_body>> parser_;  // while a request is arriving
+  std::string input_;                                        // received and not yet parsed
+  std::optional<http::request_parser<GrowingBody>> parser_;  // while a request is arriving
+  std::shared_ptr<BodyRoom> body_room_;                      // likewise
   HttpRequest request_;
+  HttpHeaders cors_;
   bool keep_alive_ = false;
   bool chunked_ = true;
   bool head_only_ = false;
+  bool in_events_ = false;
 
   std::string unsent_;
   std::string sending_;  // in an asynchronous write
@@ -286,8 +391,8 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
 
 }  // namespace
 
-void serve_connection(HttpSocket socket, std::shared_ptr<Site> site, HttpHandler& handler) {
-  std::make_shared<Connection>(std::move(socket), std::move(site), handler)->start();
+void serve_connection(HttpSocket socket, ConnectionTicket ticket, HttpHandler& handler) {
+  std::make_shared<Connection>(std::move(socket), std::move(ticket), handler)->start();
 }
 
 }  // namespace moehub

@@ -31,7 +31,7 @@ nlohmann::json ApiError::to_json() const {
 }
 
 HttpResponse ApiError::to_response() const {
-  HttpResponse response{.status = status, .body = json_text({{"error", to_json()}})};
+  HttpResponse response{.status = status, .body = json_text({{"error", to_json()}}), .headers = headers};
   if (status == 429 || status == 503)
     response.headers.emplace_back("Retry-After", std::to_string(retry_after_s));
   if (status == 401) response.headers.emplace_back("WWW-Authenticate", "Bearer");
@@ -39,6 +39,10 @@ HttpResponse ApiError::to_response() const {
   // OpenAI's SDKs would otherwise answer a saved ending by asking again, and so undo a cancel.
   if (stream && !resumable) response.headers.emplace_back("X-Should-Retry", "false");
   return response;
+}
+
+HttpResponse HttpHandler::turn_away(const HttpRequest& /*head*/, const ApiError& error) {
+  return error.to_response();
 }
 
 std::string json_text(const nlohmann::json& value) {

@@ -21,6 +21,7 @@ struct ApiError {
   bool resumable = false;  // this node cannot go on, but the stream may be alive
   uint32_t retry_after_s = 1;
   std::optional<StreamId> stream;
+  HttpHeaders headers;  // beyond those that follow from the rest
 
   // What goes under "error".
   nlohmann::json to_json() const;

@@ -12,14 +12,17 @@
 
 namespace moehub {
 
+struct ApiError;
+
 using HttpHeaders = std::vector<std::pair<std::string, std::string>>;
 
 struct HttpRequest {
   std::string method;
-  std::string path;
+  std::string path;  // percent-decoded
   std::string query;
   HttpHeaders headers;  // names in lower case
   std::string body;
+  std::shared_ptr<void> body_room;  // counts the body against the listener's bound for as long as it is kept
 
   // Empty if absent.
   std::string_view header(std::string_view name) const;
@@ -58,6 +61,8 @@ class HttpHandler {
   virtual ~HttpHandler() = default;
   // Sees the head alone, so that a stranger cannot make us hold a body. Returns the refusal, if any.
   virtual std::optional<HttpResponse> screen(const HttpRequest& head) = 0;
+  // Words a refusal that the connection has decided on.
+  virtual HttpResponse turn_away(const HttpRequest& head, const ApiError& error);
   virtual void handle(HttpRequest request, std::shared_ptr<HttpExchange> exchange) = 0;
 };
 

@@ -8,10 +8,10 @@
 #include <fmt/format.h>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/ssl/context.hpp>
 #include <boost/asio/steady_timer.hpp>
 
 #include "api/http/connection.h"
+#include "api/http/server_tls.h"
 #include "base/probe.h"
 #include "base/sockets.h"
 
@@ -25,26 +25,12 @@ using boost::system::error_code;
 // Without it the kernel would hold megabytes of rendered text for each reader that stalls.
 constexpr int kUnsentBytes = 64 << 10;
 constexpr auto kPauseWhenOutOfDescriptors = std::chrono::milliseconds(50);
-
-Result<std::shared_ptr<asio::ssl::context>> load_tls(const ListenOptions& options) {
-  if (options.tls_certificate.empty() && options.tls_key.empty()) return nullptr;
-  auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_server);
-  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
-  error_code error;
-  if (context->use_certificate_chain_file(options.tls_certificate, error)) {
-    return fail(fmt::format("cannot use the TLS certificate '{}': {}", options.tls_certificate.string(),
-                            error.message()));
-  }
-  if (context->use_private_key_file(options.tls_key, asio::ssl::context::pem, error)) {
-    return fail(fmt::format("cannot use the TLS key '{}': {}", options.tls_key.string(), error.message()));
-  }
-  return context;
-}
+constexpr auto kPauseWhenCrowded = std::chrono::milliseconds(2);
 
 class TcpListener final : public Listener {
  public:
   TcpListener(const ListenOptions& options, std::shared_ptr<asio::ssl::context> tls)
-      : site_(std::make_shared<Site>(options.limits, std::move(tls))) {
+      : site_(std::make_shared<Site>(options, std::move(tls))) {
     const tcp::endpoint wanted =
         *tcp::resolver(io_).resolve(options.host, std::to_string(options.port)).begin();
     acceptor_ = tcp::acceptor(io_, wanted);
@@ -54,7 +40,7 @@ class TcpListener final : public Listener {
 
   uint16_t port() const override { return endpoint_.port(); }
   bool is_loopback() const override { return endpoint_.address().is_loopback(); }
-  uint32_t connections() const override { return site_->connections; }
+  uint32_t connections() const override { return site_->serving; }
 
   void add_handler(HttpHandler& handler, asio::io_context* io) override {
     seats_.push_back({&handler, io != nullptr ? io : &io_});
@@ -83,19 +69,25 @@ class TcpListener final : public Listener {
     asio::io_context* io;
   };
 
+  void accept_after(std::chrono::milliseconds pause) {
+    pause_.expires_after(pause);
+    pause_.async_wait([this](error_code) {
+      if (acceptor_.is_open()) accept_next();
+    });
+  }
+
   void accept_next() {
+    if (site_->crowded()) return accept_after(kPauseWhenCrowded);
     const Seat seat = seats_[accepted_++ % seats_.size()];
     acceptor_.async_accept(*seat.io, [this, seat](error_code error, HttpSocket socket) {
       if (!acceptor_.is_open()) return;
       if (error) {
         MOEHUB_PROBE("api.accept_failed");
-        pause_.expires_after(kPauseWhenOutOfDescriptors);
-        pause_.async_wait([this](error_code) { accept_next(); });
-        return;
+        return accept_after(kPauseWhenOutOfDescriptors);
       }
       tune(socket.native_handle());
-      asio::post(*seat.io, [socket = std::move(socket), site = site_, seat]() mutable {
-        serve_connection(std::move(socket), std::move(site), *seat.handler);
+      asio::post(*seat.io, [socket = std::move(socket), ticket = ConnectionTicket(site_), seat]() mutable {
+        serve_connection(std::move(socket), std::move(ticket), *seat.handler);
       });
       accept_next();
     });
@@ -122,7 +114,8 @@ class TcpListener final : public Listener {
 }  // namespace
 
 Result<std::unique_ptr<Listener>> Listener::open(const ListenOptions& options) {
-  auto tls = load_tls(options);
+  const bool plain = options.tls_certificate.empty() && options.tls_key.empty();
+  auto tls = plain ? nullptr : load_server_tls(options.tls_certificate, options.tls_key);
   if (!tls) return tl::unexpected(tls.error());
   try {
     return std::make_unique<TcpListener>(options, std::move(*tls));

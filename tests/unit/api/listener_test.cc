@@ -1,5 +1,6 @@
 #include "api/http/listener.h"
 
+#include <deque>
 #include <future>
 
 #include <gmock/gmock.h>
@@ -25,6 +26,10 @@ class Client {
 
   Client& send(const std::string& bytes) {
     asio::write(socket_, asio::buffer(bytes));
+    return *this;
+  }
+  Client& end_sending() {
+    socket_.shutdown(asio::socket_base::shutdown_send);
     return *this;
   }
   std::string read_through(const std::string& mark) {
@@ -73,6 +78,17 @@ class ListenerTest : public testing::Test, public HttpHandler {
 
   void handle(HttpRequest request, std::shared_ptr<HttpExchange> exchange) override {
     if (request.path == "/echo") return exchange->respond({.body = "<" + request.body + ">"});
+    if (request.path.starts_with("/where"))
+      return exchange->respond(
+          {.body = "<" + std::string(request.header("host")) + request.path + " " + request.query + ">"});
+    if (request.path == "/keep") {
+      kept_.push_back(std::move(request));
+      return exchange->respond({.body = "<>"});
+    }
+    if (request.path == "/silent") {
+      held_ = exchange;
+      return exchange->watch([this] { left_.set_value(); });
+    }
     exchange->begin_events({});
     exchange->write("first\n", request.path == "/short");
     if (request.path == "/short") return;
@@ -86,6 +102,7 @@ class ListenerTest : public testing::Test, public HttpHandler {
 
   std::unique_ptr<Listener> listener_;
   std::shared_ptr<HttpExchange> held_;
+  std::vector<HttpRequest> kept_;
   std::promise<void> backed_up_;
   std::promise<void> left_;
 };
@@ -148,6 +165,73 @@ TEST_F(ListenerTest, TellsAClientPastTheConnectionLimitToRetry) {
 TEST_F(ListenerTest, NoticesAClientThatLeavesWhileNothingIsSent) {
   Client(listen()).send(post("/pause", "")).read_through("first\n");
   EXPECT_EQ(left_.get_future().wait_for(std::chrono::seconds(30)), std::future_status::ready);
+}
+
+TEST_F(ListenerTest, NoticesAClientThatLeavesBeforeAnyAnswer) {
+  Client(listen()).send(post("/silent", ""));
+  EXPECT_EQ(left_.get_future().wait_for(std::chrono::seconds(30)), std::future_status::ready);
+}
+
+TEST_F(ListenerTest, GoesOnAnsweringAClientThatClosesItsSendingHalf) {
+  Client client(listen());
+  client.send(post("/echo", "a") + post("/pause", "")).end_sending();
+  EXPECT_THAT(client.read_through(": waiting\n\n"), testing::ContainsRegex("<a>.*first"));
+  EXPECT_EQ(left_.get_future().wait_for(std::chrono::milliseconds(50)), std::future_status::timeout);
+}
+
+TEST_F(ListenerTest, NeverTakesABodyForARequest) {
+  const uint16_t port = listen();
+  const std::string inner = post("/echo", "smuggled");
+  for (const std::string head :
+       {"1.1\r\nTransfer-Encoding: gzip", "1.1\r\nTransfer-Encoding: chunked, gzip",
+        "1.1\r\nTransfer-Encoding:", "1.1\r\nTransfer-Encoding: gzip\r\nContent-Length: 0",
+        "1.1\r\nContent-Length: 0\r\nTransfer-Encoding: chunked",
+        "1.1\r\nTransfer-Encoding: identity\r\nTransfer-Encoding: chunked",
+        "1.1\r\nTransfer-Encoding : chunked", "1.0\r\nConnection: keep-alive\r\nTransfer-Encoding: chunked",
+        "1.1\r\nContent-Length: 0\r\nContent-Length: 5", "1.1\r\nHost: a\r\nHost: b"}) {
+    const std::string text =
+        Client(port).send("POST /echo HTTP/" + head + "\r\n\r\n").send(inner).read_to_end();
+    EXPECT_THAT(text, StartsWith("HTTP/1.1 400")) << head;
+    EXPECT_THAT(text, testing::Not(HasSubstr("smuggled"))) << head;
+  }
+}
+
+TEST_F(ListenerTest, NamesAContentEncodingThatItCannotRead) {
+  EXPECT_THAT(Client(listen()).send(post("/echo", "x", "Content-Encoding: br\r\n")).read_to_end(),
+              testing::AllOf(StartsWith("HTTP/1.1 415"), HasSubstr("Content-Encoding")));
+}
+
+TEST_F(ListenerTest, ReadsATargetAsItWasMeant) {
+  Client client(listen());
+  const auto where = [&](const std::string& target) {
+    return client.send(post(target, "", "Host: h\r\n")).read_through(">");
+  };
+  EXPECT_THAT(where("//where//org%2Ftiny%zz%4/?a=%2F"), EndsWith("<h/where/org/tiny%zz%4 a=%2F>"));
+  EXPECT_THAT(where("HTTP://other:80/where?b"), EndsWith("<other:80/where b>"));
+}
+
+TEST_F(ListenerTest, BodiesShareOneBoundThatKeepsRoomForShortOnes) {
+  const uint16_t port = listen({.all_bodies_bytes = 1 << 20});
+  std::deque<Client> announcers;
+  for (int i = 0; i < 4; ++i)
+    announcers.emplace_back(port).send("POST /echo HTTP/1.1\r\nContent-Length: 500000\r\n\r\n");
+  const auto status = [&](const std::string& path, size_t bytes) {
+    return Client(port).send(post(path, std::string(bytes, 'x'), kClose)).read_to_end().substr(9, 3);
+  };
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(status("/echo", 200'000), "200");
+  int kept = 0;
+  while (kept < 10 && status("/keep", 100'000) == "200") ++kept;
+  EXPECT_THAT(kept, testing::AllOf(testing::Ge(3), testing::Le(7)));
+  EXPECT_EQ(status("/echo", 200'000), "429");
+  EXPECT_EQ(status("/echo", 30'000), "200");
+}
+
+TEST_F(ListenerTest, IdleClientsPastTheLimitHoldUpNobodysRefusal) {
+  const uint16_t port = listen({.connections = 1});
+  std::deque<Client> idle;
+  for (uint32_t i = 0; i < 3 * HttpLimits::kRefusalsAtOnce; ++i) idle.emplace_back(port);
+  EXPECT_THAT(Client(port).send(post("/echo", "b")).read_through("\r\n"), StartsWith("HTTP/1.1 503"));
+  EXPECT_THAT(idle[1].read_to_end(), StartsWith("HTTP/1.1 503"));
 }
 
 TEST_F(ListenerTest, SaysWhenAStalledReaderCanTakeMore) {

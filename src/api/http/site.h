@@ -1,0 +1,75 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <utility>
+
+#include "api/options.h"
+
+namespace boost::asio::ssl {
+class context;
+}
+
+namespace moehub {
+
+// What the connections of one listener share. Thread-safe.
+struct Site {
+  Site(const ListenOptions& options, std::shared_ptr<boost::asio::ssl::context> tls)
+      : limits(options.limits), allowed_origins(options.allowed_origins), tls(std::move(tls)) {}
+
+  // No descriptor is left even to refuse a client with.
+  bool crowded() const { return refusing >= HttpLimits::kRefusalsAtOnce; }
+
+  const HttpLimits limits;
+  const std::vector<std::string> allowed_origins;
+  const std::shared_ptr<boost::asio::ssl::context> tls;  // null for plain HTTP
+  std::atomic<uint32_t> serving = 0;
+  std::atomic<uint32_t> refusing = 0;  // connections past the limit, open only for their 503
+  std::atomic<size_t> body_bytes = 0;
+};
+
+// Counts a socket from the moment that it is accepted. Only the accepting thread makes these.
+class ConnectionTicket {
+ public:
+  explicit ConnectionTicket(std::shared_ptr<Site> site)
+      : site_(std::move(site)), over_limit_(site_->serving >= site_->limits.connections) {
+    ++count();
+  }
+  ConnectionTicket(ConnectionTicket&&) = default;
+  ~ConnectionTicket() {
+    if (site_) --count();
+  }
+
+  const std::shared_ptr<Site>& site() const { return site_; }
+  bool over_limit() const { return over_limit_; }
+
+ private:
+  std::atomic<uint32_t>& count() { return over_limit_ ? site_->refusing : site_->serving; }
+
+  std::shared_ptr<Site> site_;
+  bool over_limit_;
+};
+
+// One body's part of the memory that all bodies share. It grows as bytes arrive, so announcing a size takes
+// nothing.
+class BodyRoom {
+ public:
+  explicit BodyRoom(std::shared_ptr<Site> site) : site_(std::move(site)) {}
+  BodyRoom(const BodyRoom&) = delete;
+  ~BodyRoom() { site_->body_bytes -= held_; }
+
+  // False past the bound. Its last quarter is for short bodies, so that uploads cannot shut out ordinary
+  // prompts.
+  [[nodiscard]] bool resize(size_t bytes) {
+    constexpr size_t kShortBody = 64 << 10;
+    if (bytes <= held_) return true;
+    const size_t total = site_->body_bytes += bytes - std::exchange(held_, bytes);
+    return total <= site_->limits.all_bodies_bytes / 4 * (bytes <= kShortBody ? 4 : 3);
+  }
+
+ private:
+  std::shared_ptr<Site> site_;
+  size_t held_ = 0;
+};
+
+}  // namespace moehub
