@@ -41,6 +41,7 @@ struct Request {
   std::string presentation;  // how the API words the answer; opaque to everything else
   Micros created_wall = 0;
   Micros deadline_wall = 0;
+  Micros retention = kNever;  // it is kept for the shorter of this and the cluster's retention
 };
 
 // kStop (end token or stop string) and kLength follow from the tokens; the others need a majority's vote.

@@ -49,6 +49,7 @@ struct RecordProgress {
   Finish wanted = Finish::kNone;  // the ending called for; it stays until one is chosen
   RecordEnding value;             // of stand.accepted
   Finish ending = Finish::kNone;  // chosen, at tokens.size()
+  // The cluster's retention counts from here, so it is set back for a request that has a shorter one.
   Micros ended_wall = 0;
 };
 

@@ -12,8 +12,8 @@
 
 namespace moehub {
 
-// Raise it with any change to a stored key or value.
-constexpr uint32_t kStoreVersion = 1;
+// Raise it with any change to a released key or value, Request included, and go on reading the older form.
+constexpr uint32_t kStoreVersion = 2;
 
 // The first byte of a key. A start reads all but the last two kinds, in this order.
 enum class KeyKind : char {
@@ -69,5 +69,9 @@ template <typename Value>
 bool decode_entry(const Store::Entry& entry, Value& value) {
   return entry.value && wire::decode(*entry.value, value);
 }
+
+// An origin is never rewritten for an upgrade, so each says which format it has.
+Store::Entry entry_of(std::string key, const RecordOrigin& origin);
+bool decode_entry(const Store::Entry& entry, RecordOrigin& origin);
 
 }  // namespace moehub

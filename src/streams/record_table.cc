@@ -87,8 +87,13 @@ const EndedEntry* RecordTable::find_ended(const StreamId& id) {
 }
 
 bool RecordTable::is_expired(const Record& record) const {
-  return record.dropped ||
-         has_expired(record.ended() ? record.progress.ended_wall : record.origin.request.deadline_wall);
+  return record.dropped || has_expired(record.origin, record.progress);
+}
+
+bool RecordTable::has_expired(const RecordOrigin& origin, const RecordProgress& progress) const {
+  return has_expired(progress.ending != Finish::kNone
+                         ? progress.ended_wall
+                         : set_back(origin.request.deadline_wall, origin.request));
 }
 
 Record& RecordTable::insert(Record record) {
@@ -105,7 +110,7 @@ void RecordTable::touch(Record& record, Rewrite rewrite) {
 }
 
 void RecordTable::end(Record& record, RecordEnding ending) {
-  record.end(ending, group_.wall());
+  record.end(ending, set_back(group_.wall(), record.origin.request));
   store_ending(record);
   touch(record, Rewrite::kProgress);
 }
@@ -118,8 +123,7 @@ bool RecordTable::supersedes(const RecordCopy& copy, const EndedEntry& entry) co
 void RecordTable::absorb(RecordCopy copy) {
   const RecordProgress& progress = copy.progress;
   if (!is_well_formed(progress) || copy.origin.boots.size() != group_.size()) return;
-  if (has_expired(progress.ending != Finish::kNone ? progress.ended_wall : copy.origin.request.deadline_wall))
-    return;
+  if (has_expired(copy.origin, progress)) return;
   const StreamId id = copy.id;
   const EndedIndex::Item* ended = ended_.find(id);
   Record* record = find(id);
@@ -139,8 +143,9 @@ void RecordTable::absorb(RecordCopy copy) {
       } else if (!ended->entry.tombstone && progress.saved > ended->entry.length) {
         MOEHUB_PROBE("records.ending_overruled");
         // The index has no reason, but only an ending that cut the answer short can be passed.
-        overruled =
-            ended->entry.ended_wall < ended->entry.deadline_wall ? Finish::kCancelled : Finish::kDeadline;
+        overruled = ended->entry.ended_wall < set_back(ended->entry.deadline_wall, copy.origin.request)
+                        ? Finish::kCancelled
+                        : Finish::kDeadline;
       } else {
         if (ended->entry.tombstone && progress.ending == Finish::kNone) list_tombstone_again(id);
         return;
@@ -339,7 +344,7 @@ void RecordTable::drop_forgotten_records() {
   majority_wall_ = group_.majority_wall();
   for (auto& [id, record] : records_) {
     if (!record->unshared || record->ended() || record->dropped) continue;
-    if (!has_expired(record->origin.request.created_wall)) continue;
+    if (!has_expired(set_back(record->origin.request.created_wall, record->origin.request))) continue;
     MOEHUB_PROBE("records.forgotten_record_dropped");
     drop(*record);
   }

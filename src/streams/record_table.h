@@ -74,6 +74,11 @@ class RecordTable {
   void on_recovered(Recovered recovered);
   bool has_expired(Micros wall) const { return wall <= majority_wall_ - retention_; }
   Micros expiry_of(Micros wall) const { return std::min(wall, kNever - retention_) + retention_; }
+  // The time from which the cluster's retention runs out when the request's own does, counted from `wall`.
+  Micros set_back(Micros wall, const Request& request) const {
+    return wall - (retention_ - std::min(retention_, request.retention));
+  }
+  bool has_expired(const RecordOrigin& origin, const RecordProgress& progress) const;
   bool supersedes(const RecordCopy& copy, const EndedEntry& entry) const;
   Record& insert(Record record);
   void index(const StreamId& id, const EndedEntry& entry);

@@ -36,8 +36,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   Result<> on_page(const Store::Entries& entries) {
     for (const Store::Entry& entry : entries) {
       if (!take(entry)) return damaged(entry);
-      if (version_ != kStoreVersion) {
-        return fail(fmt::format("the stream store has format version {}, but this program reads version {}",
+      if (version_ == 0 || version_ > kStoreVersion) {
+        return fail(fmt::format("the stream store has format version {}, but this program reads 1 to {}",
                                 version_, kStoreVersion));
       }
     }

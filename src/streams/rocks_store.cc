@@ -52,7 +52,9 @@ rocksdb::Options tuned_options() {
   options.target_file_size_base = 16 << 20;
   // Background files reach the disk in small pieces, so that no commit waits behind a large one.
   options.bytes_per_sync = 256 << 10;
-  options.max_open_files = 256;
+  // The rest is for logs, and for the tables that a compaction or a scan keeps open beyond the cache.
+  options.max_open_files = kStoreDescriptors - 96;
+  options.table_cache_numshardbits = 0;
   options.info_log = std::make_shared<RocksLog>();
   options.max_manifest_file_size = 4 << 20;
   options.stats_dump_period_sec = 0;

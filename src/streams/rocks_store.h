@@ -10,6 +10,8 @@
 namespace moehub {
 
 constexpr uint64_t kDefaultDiskReserveBytes = uint64_t{256} << 20;
+// A store never has more files open than this.
+constexpr int kStoreDescriptors = 160;
 
 // Opens or creates a RocksDB store in `folder` (mode 0700); this call blocks. The store's own threads call
 // `wake` whenever poll() has work, until it is destroyed. It is low on space below `reserve_bytes` free.

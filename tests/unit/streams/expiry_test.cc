@@ -47,6 +47,23 @@ TEST_F(Expiry, AnUnfinishedRecordGoesAfterItsDeadline) {
   for (const auto& member : members_) EXPECT_EQ(stored_lengths(member->disk).size(), 0);
 }
 
+TEST_F(Expiry, ARequestMayAskToBeKeptForLess) {
+  Request request = make_request(a_->wall(), kMaxTokens);
+  request.retention = kSecond;
+  a_->create(kId, request, false);
+  create(a_, {2, 2});
+  wait();
+  finish(kId);
+  finish({2, 2});
+  EXPECT_EQ(open(b_), std::nullopt);
+  b_->close(kId);
+  wait();
+  for (const auto& member : members_) {
+    EXPECT_EQ(open(*member), OpenFailure::kNoSuchStream);
+    EXPECT_EQ(stored_lengths(member->disk).size(), 1);
+  }
+}
+
 TEST_F(Expiry, ALaggingMemberDoesNotBringARecordBack) {
   create(a_);
   wait();
