@@ -139,7 +139,18 @@ void Readers::on_refused(const Refused& refused) {
 Micros Readers::poll() {
   const Micros readers_due = advance_readers();
   const Micros relay_due = relay_.poll();
+  report_open_answers();
   return due_.empty() ? std::min(readers_due, relay_due) : clock_.now();
+}
+
+void Readers::report_open_answers() {
+  std::erase_if(flushing_, [](const std::weak_ptr<HttpExchange>& weak) {
+    const std::shared_ptr<HttpExchange> exchange = weak.lock();
+    return !exchange || exchange->closed() || !exchange->backed_up();
+  });
+  const bool any = !entries_.empty() || !flushing_.empty();
+  if (std::exchange(answers_open_, any) != any)
+    transport_.send(Address::of(transport_.self().node()), AnswersOpen{any});
 }
 
 // Writing here, not as each message comes, puts all that is waiting for one client in one system call.
@@ -162,6 +173,7 @@ Micros Readers::advance_readers() {
     }
     if (!entry.answered || (entry.attached && entry.outlasts_client)) continue;
     if (entry.attached) relay_.detach(id);
+    flushing_.emplace_back(entry.reader.reading().exchange);
     entries_.erase(id);  // a follow-up may have added an entry, and so spoilt `found`
   }
   advancing_.clear();

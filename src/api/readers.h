@@ -22,6 +22,7 @@ class Readers final : public Actor, private RelayListener {
   Readers(Front& front, const Clock& clock, Transport& transport)
       : front_(front),
         clock_(clock),
+        transport_(transport),
         relay_(front.options.groups, clock, transport, *this, clock.wall() ^ transport.self().bits) {}
 
   // The id to submit it under, which names its group.
@@ -64,9 +65,11 @@ class Readers final : public Actor, private RelayListener {
   void set_alarm(ReaderId id, Entry& entry);
   void ring_alarms(Micros now);
   void sweep(Micros now);
+  void report_open_answers();
 
   Front& front_;
   const Clock& clock_;
+  Transport& transport_;
   Relay relay_;
   // Flat, because every token looks here. Entries stay in place, since advancing one may add another.
   boost::unordered_flat_map<ReaderId, std::unique_ptr<Entry>> entries_;
@@ -76,6 +79,8 @@ class Readers final : public Actor, private RelayListener {
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
   std::vector<ReaderId> due_;
   std::vector<ReaderId> advancing_;
+  std::vector<std::weak_ptr<HttpExchange>> flushing_;  // answered, with bytes that the kernel has yet to take
+  bool answers_open_ = false;
   Micros next_sweep_ = 0;
   std::string scratch_;
 };

@@ -77,6 +77,7 @@ class Service final : public ApiService {
   }
 
   void start() override { listener_->start(); }
+  void close_port() override { listener_->stop(); }
 
   void stop() override {
     listener_->stop();

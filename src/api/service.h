@@ -36,6 +36,9 @@ class ApiService {
   // The rest may be called from any thread.
   virtual void start() = 0;
 
+  // Frees the port for another process. Each open connection is served for one more request.
+  virtual void close_port() = 0;
+
   // Closes the port, and ends every open stream with a resumable error. Returns once the lanes, which must
   // still be running, have written those, or after a second.
   virtual void stop() = 0;

@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "cli/operator_options.h"
+#include "plan/settings.h"
 
 namespace moehub {
 namespace {
@@ -13,7 +14,7 @@ Result<> run_command(const ClusterClient& group, const std::string& node, const 
 }
 
 CommandAction declare_drain(CLI::App& app) {
-  const auto wait_s = std::make_shared<uint32_t>(60);
+  const auto wait_s = std::make_shared<uint32_t>(kLongestStopSeconds);
   app.add_option("--wait", *wait_s, "Seconds to wait until it is safe to stop; 0 returns at once")
       ->capture_default_str();
   return add_node_command(app, [=](const ClusterClient& group, const std::string& node) {
@@ -36,7 +37,8 @@ CommandAction declare_lost(CLI::App& app) {
       app, [](const auto& group, const auto& node) { return run_command(group, node, "lost"); });
 }
 
-const Command kDrain("drain", "Move streams off a node, so that it can be stopped", declare_drain);
+const Command kDrain("drain", "Let a node's streams finish or move, so that it can be stopped",
+                     declare_drain);
 const Command kUndrain("undrain", "Put a drained node back in service", declare_undrain);
 const Command kLost("declare-lost", "Stop waiting for a coordinator whose disk is gone", declare_lost);
 

@@ -74,7 +74,11 @@ GroupTable Gossiper::table() const {
 }
 
 void Gossiper::on_message(const Envelope& envelope) {
-  if (envelope.kind == AreYouThere::kKind) return transport_.send(envelope.from, StillHere{});
+  envelope.handle<AreYouThere>([&](const AreYouThere& question) {
+    transport_.send(envelope.from, StillHere{question.asked_at, observe_().health.serving});
+  });
+  if (envelope.kind == AskForNews::kKind)
+    return transport_.send(envelope.from, NewsForGateway{observe_().health, table()});
   envelope.handle<Gossip>([&](Gossip& told) {
     merge(told);
     if (told.wants_answer) return transport_.send(envelope.from, gossip(false));

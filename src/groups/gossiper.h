@@ -21,6 +21,7 @@ class Gossiper final : public Actor {
     GroupNews news;
     bool speaks_for_group = false;  // it sees a majority, so its view is worth passing on
     bool draining = false;
+    Health health;
   };
 
   Gossiper(const ClusterConfig& config, const Clock& clock, Transport& transport, uint64_t seed,

@@ -111,7 +111,7 @@ class Membership::Impl {
   }
 
   Gossiper::OwnNews own_news() const {
-    return {news_of(view, std::lround(token_rate_)), can_propose(), drain.is_on()};
+    return {news_of(view, std::lround(token_rate_)), can_propose(), drain.is_on(), health};
   }
 
   bool can_propose() const {

@@ -125,7 +125,7 @@ void WorkerAgent::drop_released_parts() {
     const Micros leaving_for = now - leaving_since_.try_emplace(part, now).first->second;
     if (!holds(assignment_.released, part) || leaving_for < kLeavingNotice) continue;
     const auto in_use = [part](const PartUse& use) { return use.part == part && use.streams > 0; };
-    const bool can_wait = !assignment_.urgent && leaving_for < settings_.drain_time;
+    const bool can_wait = !assignment_.urgent && leaving_for < settings_.worker_drain_time();
     if (can_wait && std::ranges::any_of(host_.load().parts, in_use)) continue;
     MOEHUB_PROBE("membership.part_dropped");
     spdlog::info("dropped part {}", part);

@@ -43,7 +43,7 @@ class WorkerAgent final : public Actor {
 
   // The cluster file has changed.
   void reconfigure(const ClusterConfig& config);
-  // For SIGTERM: asks hubs to move their streams elsewhere. Exit once drained(), or after drain_time.
+  // For SIGTERM: asks hubs to move their streams elsewhere. Exit once drained(), or after move_time.
   void drain();
   bool drained() const;
   // Empty for a spare that nobody has claimed.

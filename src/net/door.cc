@@ -68,10 +68,11 @@ class AsioDoor final : public Door {
         node_(node_id_of(options.identity.name)),
         boot_(uint64_t{std::random_device()()} << 32 | std::random_device()()),
         handler_(std::move(handler)),
-        tls_(options.secret) {}
+        tls_(options.secret, options.gateway) {}
   ~AsioDoor() override { AsioDoor::stop(); }
 
   Result<> bind() {
+    if (options_.gateway) return {};
     try {
       const auto found =
           resolver_.resolve(options_.host, std::to_string(options_.port), tcp::resolver::passive);
@@ -85,8 +86,9 @@ class AsioDoor final : public Door {
   }
 
   void start() override {
-    accept();
+    if (!options_.gateway) accept();
     thread_ = std::thread([this] {
+      const auto keep_running = asio::make_work_guard(io_);
       pthread_setname_np(pthread_self(), "door");
       io_.run();
     });
@@ -214,8 +216,10 @@ class AsioDoor final : public Door {
     if (hello->from != attempt->peer || hello->to != Address::of(node_, attempt->lane))
       return give_up(*attempt, fmt::format("the cluster files of {:?} and this node give different addresses",
                                            hello->identity.name));
+    if (link.from_gateway() && (directory_.contains(attempt->peer.node()) || attempt->lane != kControlLane))
+      return give_up(*attempt, "it has only the gateways' secret, but acts as a node");
     if (!link.transmit()) return give_up(*attempt);
-    find(attempt->peer.node());
+    if (!link.from_gateway()) find(attempt->peer.node());
     finish(*attempt, "");
     handler_(attempt->lane, {attempt->peer, std::move(attempt->link), hello->boot});
   }

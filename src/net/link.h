@@ -23,6 +23,7 @@ class Link {
   int fd() const { return socket_.get(); }
   bool dialled() const { return role_ == TlsSession::Role::kDialler; }
   bool established() const { return tls_.established(); }
+  bool from_gateway() const { return tls_.from_gateway(); }
 
   // One read through `scratch` into frames(). The error is empty if the connection merely ended.
   Result<Received> receive(std::span<uint8_t> scratch);

@@ -29,6 +29,7 @@ struct NetworkOptions {
   std::function<void()> on_unknown_node;
   // Likewise after each dial, with why the handshake was refused, or nothing if it was not.
   std::function<void(NodeId, const std::string&)> on_dialled;
+  bool gateway = false;  // `secret` is the gateways', and no port is opened
 };
 
 // Totals over the links to other nodes, with framing and encryption.

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "protocol/gateway.h"
 
 namespace moehub {
 namespace {
@@ -182,6 +183,7 @@ bool Peers::hold_frames(Peer& peer, Link& link, Micros arrived, Micros previous_
   std::optional<uint32_t> stamp;
   while (const std::optional<Frame> frame = link.frames().next()) {
     if (frame->kind >= kFirstMessageKind) {
+      if (link.from_gateway() && !gateway_may_send(frame->kind)) return false;
       batch_.push_back({*frame, stamp.value_or(0)});
     } else if (frame->kind != kStampFrame || !wire::decode(frame->body, stamp.emplace())) {
       return false;

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <string>
 
+#include <fmt/format.h>
 #include <openssl/err.h>
 #include <openssl/hmac.h>
 #include <openssl/ssl.h>
@@ -14,10 +15,19 @@ namespace moehub {
 namespace {
 
 constexpr std::string_view kKeyName = "moehub";
+constexpr std::string_view kGatewayKeyName = "moehub gateway";
 constexpr std::string_view kKeyLabel = "moehub link key 1";
+constexpr std::string_view kGatewaySecretLabel = "moehub gateway secret 1";
 
 const unsigned char* bytes_of(std::string_view text) {
   return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+std::array<uint8_t, 32> derive(std::string_view secret, std::string_view label) {
+  std::array<uint8_t, 32> key{};
+  MOEHUB_CHECK(
+      HMAC(EVP_sha256(), secret.data(), secret.size(), bytes_of(label), label.size(), key.data(), {}));
+  return key;
 }
 
 Error last_tls_error() {
@@ -40,25 +50,32 @@ Error last_tls_error() {
 }  // namespace
 
 struct TlsCallbacks {
-  static SSL_SESSION* shared_key(SSL* ssl) {
-    const auto& context = *static_cast<TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
+  static const TlsContext& context_of(SSL* ssl) {
+    return *static_cast<TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
+  }
+
+  static SSL_SESSION* session_with(SSL* ssl, const TlsContext::Key& key) {
     constexpr unsigned char kAes128Gcm[] = {0x13, 0x01};
     SSL_SESSION* session = SSL_SESSION_new();
-    MOEHUB_CHECK(session && SSL_SESSION_set1_master_key(session, context.key_.data(), context.key_.size()) &&
+    MOEHUB_CHECK(session && SSL_SESSION_set1_master_key(session, key.data(), key.size()) &&
                  SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128Gcm)) &&
                  SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION));
     return session;
   }
 
   static int offer_key(SSL* ssl, const EVP_MD*, const unsigned char** name, size_t* size, SSL_SESSION** key) {
-    *name = bytes_of(kKeyName);
-    *size = kKeyName.size();
-    *key = shared_key(ssl);
+    const std::string_view offered = context_of(ssl).gateway_ ? kGatewayKeyName : kKeyName;
+    *name = bytes_of(offered);
+    *size = offered.size();
+    *key = session_with(ssl, context_of(ssl).key_);
     return 1;
   }
 
-  static int find_key(SSL* ssl, const unsigned char*, size_t, SSL_SESSION** key) {
-    *key = shared_key(ssl);
+  static int find_key(SSL* ssl, const unsigned char* name, size_t size, SSL_SESSION** key) {
+    // It stays set, so that offering both names cannot gain a node's rights with the gateways' key.
+    bool& from_gateway = static_cast<TlsSession*>(BIO_get_data(SSL_get_rbio(ssl)))->from_gateway_;
+    from_gateway |= std::string_view(reinterpret_cast<const char*>(name), size) == kGatewayKeyName;
+    *key = session_with(ssl, from_gateway ? context_of(ssl).gateways_key_ : context_of(ssl).key_);
     return 1;
   }
 
@@ -86,11 +103,17 @@ struct TlsCallbacks {
   static long control(BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH; }
 };
 
-TlsContext::TlsContext(std::string_view secret)
-    : context_(SSL_CTX_new(TLS_method())), memory_(BIO_meth_new(BIO_TYPE_SOURCE_SINK, "link")) {
+std::string gateway_secret_of(std::string_view cluster_secret) {
+  return fmt::format("{:02x}", fmt::join(derive(cluster_secret, kGatewaySecretLabel), ""));
+}
+
+TlsContext::TlsContext(std::string_view secret, bool gateway)
+    : gateway_(gateway),
+      key_(derive(secret, kKeyLabel)),
+      gateways_key_(derive(gateway_secret_of(secret), kKeyLabel)),
+      context_(SSL_CTX_new(TLS_method())),
+      memory_(BIO_meth_new(BIO_TYPE_SOURCE_SINK, "link")) {
   MOEHUB_CHECK(context_ && memory_);
-  MOEHUB_CHECK(HMAC(EVP_sha256(), secret.data(), secret.size(), bytes_of(kKeyLabel), kKeyLabel.size(),
-                    key_.data(), {}));
   MOEHUB_CHECK(SSL_CTX_set_min_proto_version(context_, TLS1_3_VERSION));
   MOEHUB_CHECK(SSL_CTX_set_ciphersuites(context_, "TLS_AES_128_GCM_SHA256"));
   SSL_CTX_set_app_data(context_, this);

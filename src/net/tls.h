@@ -4,6 +4,7 @@
 
 #include <array>
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include <openssl/bio.h>
@@ -13,10 +14,14 @@
 
 namespace moehub {
 
+// Admits a gateway to the cluster, and does not reveal `cluster_secret`.
+std::string gateway_secret_of(std::string_view cluster_secret);
+
 // Must outlive its sessions.
 class TlsContext {
  public:
-  explicit TlsContext(std::string_view secret);
+  // A gateway has only its own secret, and only dials.
+  explicit TlsContext(std::string_view secret, bool gateway = false);
   TlsContext(const TlsContext&) = delete;
   TlsContext& operator=(const TlsContext&) = delete;
   ~TlsContext();
@@ -25,7 +30,11 @@ class TlsContext {
   friend class TlsSession;
   friend struct TlsCallbacks;
 
-  std::array<uint8_t, 32> key_{};
+  using Key = std::array<uint8_t, 32>;
+
+  const bool gateway_;
+  const Key key_;
+  const Key gateways_key_;
   SSL_CTX* context_;
   BIO_METHOD* memory_;
 };
@@ -45,6 +54,8 @@ class TlsSession {
   Result<> decrypt(ByteView incoming, FrameReader& frames);
   // True once the peer has proved that it knows the secret.
   bool established() const;
+  // The peer that dialled has offered the gateways' secret, and not the cluster's.
+  bool from_gateway() const { return from_gateway_; }
   // Only when established.
   void encrypt(ByteView plain);
 
@@ -54,6 +65,7 @@ class TlsSession {
   SSL* ssl_;
   ByteView incoming_;
   Bytes& outgoing_;
+  bool from_gateway_ = false;
 };
 
 }  // namespace moehub

@@ -153,7 +153,9 @@ class Node {
   void drain(const Signals& signals) {
     spdlog::info("draining; another signal stops at once");
     const SystemClock clock;
-    const Micros deadline = clock.now() + spec_.config.settings.drain_time;
+    const Settings& settings = spec_.config.settings;
+    const Micros deadline = clock.now() + (spec_.self().role == Role::kWorker ? settings.worker_drain_time()
+                                                                              : settings.drain_time);
     LaneHost& control = network_->lane(kControlLane);
     control.post([this] { role_->drain(); });
     while (!drained_ && clock.now() < deadline) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/clock.h"
@@ -36,7 +37,8 @@
   DURATION(silence_timeout, 1, 0.5, 600)                                                               \
   DURATION(restore_after, 5, 0, 86'400)                                                                \
   DURATION(max_clock_skew, 30, 0.1, 86'400)                                                            \
-  DURATION(drain_time, 10, 0, 3600)                                                                    \
+  DURATION(drain_time, 3600, 0, 3600)                                                                  \
+  DURATION(move_time, 10, 0, 3600)                                                                     \
   DURATION(rebalance_interval, 30, 1, 86'400)                                                          \
   /* How many of the lowest-numbered groups share the Idempotency-Keys. */                             \
   COUNT(key_groups, 1, 1, 65'536)                                                                      \
@@ -52,6 +54,9 @@
 
 namespace moehub {
 
+// The most that drain_time can be, and time to exit. `moehub drain` and the units in deploy/ wait this long.
+constexpr uint32_t kLongestStopSeconds = 3630;
+
 struct Settings {
 #define MOEHUB_COUNT_FIELD(name, value, least, most) uint32_t name = (value);
 #define MOEHUB_DURATION_FIELD(name, value, least, most) Micros name = static_cast<Micros>((value) * kSecond);
@@ -59,6 +64,8 @@ struct Settings {
 #undef MOEHUB_COUNT_FIELD
 #undef MOEHUB_DURATION_FIELD
 
+  // A worker's streams go on elsewhere, so it need not wait for them to end.
+  Micros worker_drain_time() const { return std::min(drain_time, move_time); }
   bool operator==(const Settings&) const = default;
 };
 

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "protocol/actor.h"
+#include "protocol/status.h"
 
 namespace moehub {
 
@@ -53,19 +53,34 @@ struct GroupTable {
   static constexpr MessageKind kKind = 0x0602;
   GroupId home = 0;
   bool draining = false;  // this coordinator is
+  bool gateway = false;   // this node is one, so `home` is only the group of last resort
   Micros silence_timeout = kSecond;
   Micros stall_timeout = kNever;
   std::vector<GroupId> key_holders;  // of the Idempotency-Keys' slots
   std::vector<GroupNews> groups;     // ascending
 };
 
-// From an API lane to another group's control lane that has been quiet.
+// From an API lane to a control lane of another node.
 struct AreYouThere {
   static constexpr MessageKind kKind = 0x0603;
+  Micros asked_at = 0;
 };
 
 struct StillHere {
   static constexpr MessageKind kKind = 0x0604;
+  Micros asked_at = 0;
+  bool serving = true;
+};
+
+// From a gateway, which takes no part in gossip.
+struct AskForNews {
+  static constexpr MessageKind kKind = 0x0605;
+};
+
+struct NewsForGateway {
+  static constexpr MessageKind kKind = 0x0606;
+  Health health;
+  GroupTable table;
 };
 
 }  // namespace moehub

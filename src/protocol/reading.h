@@ -32,6 +32,9 @@ struct Attach {
   OwnerId owner = 0;
   // Opened must tell of any ending that a client anywhere has seen, which can cost a round trip.
   bool up_to_date = false;
+  // The reader has just given up on this coordinator. If it is the driver, it is replaced without being
+  // asked.
+  NodeId failed = 0;
 };
 
 // The reader has gone. Not needed after Ended or Refused.
@@ -93,6 +96,13 @@ struct Refused {
   Refusal why = Refusal::kUnavailable;
   std::string message;
   uint32_t retry_after_s = 1;
+};
+
+// From an API lane to its own control lane, on each change. A drain waits for these answers, which may come
+// from another group, or have ended while a slow client is still taking them.
+struct AnswersOpen {
+  static constexpr MessageKind kKind = 0x0420;
+  bool any = false;
 };
 
 }  // namespace moehub

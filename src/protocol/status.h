@@ -56,7 +56,7 @@ struct StatusQuery {
 struct StatusReply {
   static constexpr MessageKind kKind = 0x0512;
   uint64_t query = 0;
-  std::string json;
+  std::string json;  // empty from a gateway that reaches no coordinator
 };
 
 enum class AdminAction : uint8_t { kDrain, kUndrain, kDeclareLost };
