@@ -27,11 +27,7 @@ ApiResult<> ApiServer::get_model(Call& call) {
   return call.respond({.body = json_text(model_object())});
 }
 
-ApiResult<> ApiServer::get_health(Call& call) {
-  HttpResponse response = health_response(problem_);
-  if (!problem_.empty()) response.status = unready_status(call.request);
-  return call.respond(response);
-}
+ApiResult<> ApiServer::get_health(Call& call) { return call.respond(health_response(problem_)); }
 
 ApiResult<> ApiServer::get_page(Call& call) {
   return call.respond(
@@ -50,8 +46,10 @@ void ApiServer::query_status(std::function<void(const std::string&)> then) {
 }
 
 ApiResult<> ApiServer::get_status(Call& call) {
-  query_status(
-      [exchange = call.exchange](const std::string& status) { exchange->respond({.body = status}); });
+  query_status([this, exchange = call.exchange](const std::string& status) {
+    if (status.empty()) return front_->send_error(*exchange, {503, "unavailable", "no coordinator answers"});
+    exchange->respond({.body = status});
+  });
   return {};
 }
 

@@ -33,7 +33,9 @@ CLI::Option* add_seconds(CLI::App& app, const char* name, Time& time, const char
 
 void declare_cluster(CLI::App& app, BenchOptions& options) {
   CLI::Option* dir = app.add_option("--dir", options.dir, "The folder of a running `moehub up`");
-  app.add_option("--url", options.urls, "A coordinator's address; repeat it for each")
+  app.add_flag("--gateway", options.through_gateway, "Send everything through that cluster's gateway")
+      ->needs(dir);
+  app.add_option("--url", options.urls, "A coordinator's or a gateway's address; repeat it for each")
       ->delimiter(',')
       ->excludes(dir);
   app.add_option("--api-key", options.api_keys, "Repeat it to share the users among keys")

@@ -42,6 +42,7 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--port", options->port, "The first coordinator's; the others follow. 0 picks free ports")
       ->default_str("8000");
   app.add_flag("--keys", options->keys, "Require API keys, and put an admin's key in nodes.json");
+  app.add_flag("--gateway", options->gateway, "Also run a gateway, and put gateway_url in nodes.json");
   add_override_options(app, options->overrides);
   return [options] {
     return run_local_cluster(*options).map([&] {

@@ -69,6 +69,7 @@ Micros Driving::review_as_driver(Stream& stream, bool background) {
 Micros Driving::review_as_follower(Stream& stream, const RecordView& record) {
   const Micros now = clock_.now();
   Following& following = stream.following;
+  const NodeId failed = std::exchange(stream.failed_for_reader, 0);
   if (following.number != record.driver_number) following = {.number = record.driver_number, .since = now};
   if (!condition_.can_drive) {
     following.asked_at = kNever;
@@ -89,6 +90,10 @@ Micros Driving::review_as_follower(Stream& stream, const RecordView& record) {
   }
   if (now - active_at >= (options_.settings.stall_timeout / 2) << doublings) {
     MOEHUB_PROBE("driving.took_from_stalled_driver");
+    return take_over(stream);
+  }
+  if (failed == record.driver) {
+    MOEHUB_PROBE("driving.took_at_a_readers_word");
     return take_over(stream);
   }
   if (following.asked_at != kNever) {

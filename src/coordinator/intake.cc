@@ -48,6 +48,7 @@ void Intake::on_attach(Address from, const Attach& attach, bool cancels) {
   Reader& reader = readers_.add({from, attach.reader}, attach.id, attach.owner);
   reader.cancels = cancels;
   reader.up_to_date = attach.up_to_date;
+  reader.failed = attach.failed;
   if (condition_.broken || (condition_.draining && !cancels)) return turn_away(reader);
   readers_.join(reader);
 }

@@ -34,6 +34,7 @@ struct Reader {
   bool submits = false;
   bool idempotent = false;
   bool up_to_date = false;
+  NodeId failed = 0;                 // as in Attach
   std::optional<uint64_t> question;  // the first that was put to the peers in Stage::kConfirming
   bool joined_late = false;  // after the look-up began, so "no such stream" may be older than this reader
   Micros first_queued_at = kNever;
@@ -84,6 +85,7 @@ struct Stream {
 
   Drive drive;
   Following following;
+  NodeId failed_for_reader = 0;  // until the next review
   // The drives that it has lost to higher numbers.
   uint32_t losses = 0;
   Micros lost_at = 0;

@@ -108,6 +108,7 @@ void StreamReaders::let_confirmed_read(Stream& stream, const RecordView& record)
 
 void StreamReaders::begin_reading(Stream& stream, Reader& reader, const RecordView& record) {
   reader.stage = Reader::Stage::kReading;
+  stream.failed_for_reader = reader.failed;
   // A follower asks again, because a driver without readers gives way to one that has them.
   if (stream.reading++ == 0) stream.following.answered_at.reset();
   transport_.send(reader.key.lane,

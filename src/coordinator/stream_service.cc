@@ -55,6 +55,7 @@ void StreamService::on_reader_message(const Envelope& envelope) {
   envelope.handle<Attach>([&](const Attach& attach) { intake_.on_attach(from, attach, false); });
   envelope.handle<Cancel>(
       [&](const Cancel& cancel) { intake_.on_attach(from, {cancel.reader, cancel.id, cancel.owner}, true); });
+  envelope.handle<AnswersOpen>([&](const AnswersOpen& open) { lanes_with_answers_[from.lane()] = open.any; });
   envelope.handle<Detach>([&](const Detach& detach) { readers_.detach({from, detach.reader}); });
 }
 
@@ -122,8 +123,10 @@ void StreamService::set_condition(const Condition& condition) {
 CoordinatorState StreamService::state() const {
   CoordinatorState state = driving_.totals();
   state.streams = streams_.size();
-  // Nobody needs to wait for streams that only linger in case a reader returns.
-  if (drain_over() && readers_.empty()) state.streams = 0;
+  if (!condition_.draining) return state;
+  // Nobody needs to wait for unread streams that cannot go on here, or have had their time.
+  if ((drain_over() || !condition_.can_drive) && readers_.empty()) state.streams = 0;
+  if (state.streams == 0 && lanes_with_answers_.any() && !drain_over()) state.streams = 1;
   return state;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "coordinator/intake.h"
 
 namespace moehub {
@@ -51,6 +53,7 @@ class StreamService final : public Actor, private RecordListener {
   Intake intake_;
 
   TokensMade made_;  // reused, so that a token needs no allocation
+  std::bitset<kLaneLimit> lanes_with_answers_;
   Micros next_tick_ = 0;
   Micros next_sweep_ = 0;
   Micros draining_since_ = kNever;

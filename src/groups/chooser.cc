@@ -78,6 +78,13 @@ const GroupNews* Chooser::find(GroupId group) const {
   return row != table_.groups.end() && row->group == group ? &*row : nullptr;
 }
 
+const GroupNews* Chooser::group_of(NodeId coordinator) const {
+  const auto row = std::ranges::find_if(table_.groups, [coordinator](const GroupNews& group) {
+    return std::ranges::count(group.coordinators, coordinator, &CoordinatorLoad::node) > 0;
+  });
+  return row != table_.groups.end() ? &*row : nullptr;
+}
+
 GroupId Chooser::group_for_key(const StreamId& id) const {
   const std::vector<GroupId>& holders = table_.key_holders;
   return holders.empty() ? table_.home : holders[slot_of(id.low, holders.size())];
@@ -115,7 +122,8 @@ std::optional<GroupId> Chooser::group_with_room(const std::vector<GroupId>& trie
   for (size_t i = 0; i < open.size(); ++i) {
     const GroupNews& group = *open[i];
     const double share = streams * speeds[i] / total_speed;
-    if (group.group == table_.home && streams_of(group) < share * kHomeAllowance + group.workers) {
+    if (!table_.gateway && group.group == table_.home &&
+        streams_of(group) < share * kHomeAllowance + group.workers) {
       return table_.home;
     }
     appeal.push_back((share - streams_of(group)) / distance_to(group.group));
@@ -132,7 +140,8 @@ NodeId Chooser::coordinator_in(GroupId group, const std::vector<NodeId>& tried,
     const double streams = streams_of(one);
     return std::tuple(
         std::ranges::count(tried, one.node) > 0, doubted(one.node), row->fresh() && !one.serving,
-        &one == &usual ? streams : streams * kUsualCoordinatorAllowance + kUsualCoordinatorSlack);
+        table_.gateway || &one == &usual ? streams
+                                         : streams * kUsualCoordinatorAllowance + kUsualCoordinatorSlack);
   };
   const CoordinatorLoad& best = *std::ranges::min_element(row->coordinators, {}, rank);
   return std::get<0>(rank(best)) ? 0 : best.node;

@@ -21,6 +21,7 @@ class Chooser {
   const GroupTable& table() const { return table_; }
   // Null if nothing is known of it.
   const GroupNews* find(GroupId group) const;
+  const GroupNews* group_of(NodeId coordinator) const;
 
   // Depends on nothing but the id and the cluster file's key_groups.
   GroupId group_for_key(const StreamId& id) const;
@@ -28,11 +29,12 @@ class Chooser {
   // of those: lanes with the same old news must not all pick the emptiest, and each group that a lane uses
   // costs a link. Nothing if no group outside `tried` has room.
   std::optional<GroupId> group_with_room(const std::vector<GroupId>& tried) const;
-  // Keeps to one coordinator of each group, and so to one link, unless it is much busier than another. It
-  // takes one that is `doubted`, or said not to serve, only as a last resort. 0 if all have been tried.
+  // The least busy for a gateway. Any other lane keeps to one coordinator of each group, and so to one link,
+  // unless that is much busier than another. It takes one that is `doubted`, or said not to serve, only as a
+  // last resort. 0 if all have been tried.
   NodeId coordinator_in(GroupId group, const std::vector<NodeId>& tried,
                         const std::function<bool(NodeId)>& doubted) const;
-  // Counts a new stream until the news includes it.
+  // Counts a new or moved stream until the news includes it.
   void count_placed(NodeId coordinator) { ++just_placed_[coordinator]; }
 
  private:

@@ -9,10 +9,13 @@
 namespace moehub {
 namespace {
 
-constexpr Micros kWatchInterval = 200 * kMillisecond;
-// By then gossip says whether it serves.
-constexpr Micros kDoubtTime = 3 * kSecond;
-constexpr Micros kIdleLinkLife = 10 * kSecond;
+using Trouble = CoordinatorWatch::Trouble;
+
+constexpr Micros kRoundInterval = 200 * kMillisecond;
+// How long a gateway holds a request that no coordinator takes. The SDKs' own retries last 1.3 s.
+constexpr Micros kHoldTime = 3 * kSecond;
+// A request that has waited in one coordinator's queue is not made to wait in the next.
+constexpr Micros kPromptRefusal = kSecond;
 constexpr size_t kMostMoves = 2;
 
 }  // namespace
@@ -44,34 +47,33 @@ void Relay::begin(std::variant<Submit, Attach, Cancel> request) {
     made.owner = std::get<Cancel>(request).owner;
     made.cancels = true;
   }
+  made.progress_at = clock_.now();
   Trip& trip = trips_[made.reader] = std::move(made);
   if (!send_on(trip)) stranded_.push_back(trip.reader);
 }
 
-// False if no coordinator of the stream's group is left to try.
-bool Relay::send_on(Trip& trip) {
-  const Micros now = clock_.now();
-  const GroupId group = trip.id.group();
+// 0 if no coordinator of the stream's group is left to try.
+NodeId Relay::next_control(const Trip& trip) const {
+  const GroupTable& table = chooser_.table();
   // An id of no known group is looked up at home, like any other unknown id.
-  const bool at_home = group == chooser_.table().home || !chooser_.find(group);
-  if (at_home) {
-    if (!trip.tried.empty()) return false;
-    trip.control = transport_.self().node();
-  } else {
-    trip.control = chooser_.coordinator_in(group, trip.tried, [&](NodeId node) {
-      const auto remote = remotes_.find(node);
-      return remote != remotes_.end() && now < remote->second.doubted_until;
-    });
-    if (trip.control == 0) return false;
+  const GroupId group = chooser_.find(trip.id.group()) ? trip.id.group() : table.home;
+  if (group == table.home && !table.gateway) return trip.tried.empty() ? transport_.self().node() : 0;
+  return chooser_.coordinator_in(group, trip.tried, [this](NodeId node) { return watch_.doubts(node); });
+}
+
+bool Relay::send_on(Trip& trip, NodeId failed) {
+  trip.control = next_control(trip);
+  if (trip.control == 0) return false;
+  const bool at_home = is_own(trip.control);
+  if (!at_home) {
     MOEHUB_PROBE("groups.passed_on");
-    Remote& remote = remotes_[trip.control];
-    if (remote.trips++ == 0) remote.heard_at = now;
+    watch_.add_reader(trip.control);
   }
   trip.tried.push_back(trip.control);
   ++trip.attempt;
   const Address to = Address::of(trip.control);
+  if (trip.submit || trip.opened) chooser_.count_placed(trip.control);
   if (trip.submit) {
-    chooser_.count_placed(trip.control);
     trip.submit->reader = trip.wire_id();
     trip.submit->id = trip.id;
     // A coordinator that wakes from a freeze may act on this after another has.
@@ -80,16 +82,14 @@ bool Relay::send_on(Trip& trip) {
   } else if (trip.cancels) {
     transport_.send(to, Cancel{trip.wire_id(), trip.id, trip.owner});
   } else {
-    transport_.send(to, Attach{trip.wire_id(), trip.id, trip.owner, trip.up_to_date});
+    transport_.send(to, Attach{trip.wire_id(), trip.id, trip.owner, trip.up_to_date, failed});
   }
   return true;
 }
 
 void Relay::leave_control(Trip& trip) {
-  const auto remote = remotes_.find(std::exchange(trip.control, 0));
-  if (remote == remotes_.end()) return;
-  --remote->second.trips;
-  remote->second.used_at = clock_.now();
+  watch_.remove_reader(std::exchange(trip.control, 0), std::exchange(trip.flowing, false));
+  trip.moved = true;
 }
 
 void Relay::detach(ReaderId reader) {
@@ -101,27 +101,29 @@ void Relay::detach(ReaderId reader) {
   trips_.erase(found);
 }
 
-Relay::Trip* Relay::find_trip(ReaderId wire_id) {
+Relay::Trip* Relay::find_trip(NodeId from, ReaderId wire_id) {
   const auto found = trips_.find(wire_id >> 8);
-  return found != trips_.end() && found->second.wire_id() == wire_id ? &found->second : nullptr;
+  if (found == trips_.end()) return nullptr;
+  return found->second.control == from && found->second.wire_id() == wire_id ? &found->second : nullptr;
 }
 
 void Relay::on_message(const Envelope& envelope) {
-  // This may add a coordinator that has dialled back to answer late, so that its link is closed again.
-  if (envelope.from.node() != transport_.self().node())
-    remotes_[envelope.from.node()].heard_at = clock_.now();
-  if (envelope.read(delivered_)) return on_delivered();
+  const NodeId from = envelope.from.node();
+  const Micros now = clock_.now();
+  if (!is_own(from)) watch_.on_heard(from, now);
+  if (envelope.read(delivered_)) return on_delivered(from, now);
+  envelope.handle<StillHere>([&](const StillHere& answer) { watch_.on_answer(from, answer); });
   envelope.handle<GroupTable>([&](GroupTable& table) { chooser_.update(std::move(table)); });
   envelope.handle<Opened>([&](Opened& opened) {
-    Trip* trip = find_trip(opened.reader);
+    Trip* trip = find_trip(from, opened.reader);
     if (!trip || std::exchange(trip->opened, true)) return;
     trip->submit.reset();
-    trip->progress_at = clock_.now();
+    trip->progress_at = now;
     opened.reader = trip->reader;
     listener_.on_opened(std::move(opened));
   });
   envelope.handle<Ended>([&](Ended& ended) {
-    Trip* trip = find_trip(ended.reader);
+    Trip* trip = find_trip(from, ended.reader);
     if (!trip) return;
     ended.reader = trip->reader;
     leave_control(*trip);
@@ -129,13 +131,13 @@ void Relay::on_message(const Envelope& envelope) {
     listener_.on_ended(ended);
   });
   envelope.handle<Refused>([&](Refused& refused) {
-    if (Trip* trip = find_trip(refused.reader)) on_refused(*trip, std::move(refused));
+    if (Trip* trip = find_trip(from, refused.reader)) on_refused(*trip, std::move(refused));
   });
 }
 
 // Every attempt reads from index 0.
-void Relay::on_delivered() {
-  Trip* trip = find_trip(delivered_.reader);
+void Relay::on_delivered(NodeId from, Micros now) {
+  Trip* trip = find_trip(from, delivered_.reader);
   if (!trip) return;
   std::vector<Token>& tokens = delivered_.tokens;
   if (delivered_.first_index < trip->delivered) {
@@ -146,22 +148,41 @@ void Relay::on_delivered() {
   }
   trip->delivered += tokens.size();
   trip->tried.assign(1, trip->control);
-  trip->progress_at = clock_.now();
+  trip->moved = false;
+  if (!is_own(from) && !tokens.empty()) {
+    const bool flowed = std::exchange(trip->flowing, true);
+    watch_.on_tokens(from, flowed ? std::optional(now - trip->progress_at) : std::nullopt, now);
+  }
+  trip->progress_at = now;
   delivered_.reader = trip->reader;
   listener_.on_delivered(delivered_);
 }
 
 void Relay::on_refused(Trip& trip, Refused refused) {
-  const bool at_home = trip.control == transport_.self().node();
+  const bool at_home = is_own(trip.control);
   leave_control(trip);
   trip.in_doubt |= refused.why == Refusal::kOutcomeUnknown;
   const bool failed = refused.why == Refusal::kUnavailable || refused.why == Refusal::kOutcomeUnknown;
-  if (failed && !at_home && send_on(trip)) {
+  const bool overloaded = refused.why == Refusal::kOverloaded;
+  const bool room_may_be_near = overloaded && chooser_.table().gateway &&
+                                clock_.now() - trip.progress_at < kPromptRefusal &&
+                                !watch_.doubts(next_control(trip));
+  if ((failed || room_may_be_near) && !at_home && send_on(trip)) {
     MOEHUB_PROBE("groups.tried_next_coordinator");
     return;
   }
-  if ((failed || refused.why == Refusal::kOverloaded) && move_to_another_group(trip)) return;
+  if ((failed || overloaded) && move_to_another_group(trip)) return;
+  if (failed && wait_for_another_round(trip)) return;
   give_up(trip, std::move(refused));
+}
+
+// A gateway's client has nowhere else to go. end_stalls() bounds the wait of a reader that is open.
+bool Relay::wait_for_another_round(Trip& trip) {
+  if (!chooser_.table().gateway || (!trip.opened && clock_.now() - trip.progress_at >= kHoldTime))
+    return false;
+  MOEHUB_PROBE("groups.waited_for_a_coordinator");
+  waiting_.push_back(trip.reader);
+  return true;
 }
 
 // No client knows the id yet. If the first group did save the request, nobody reads it there, and so nobody
@@ -192,35 +213,54 @@ void Relay::give_up(Trip& trip, Refused refused) {
 }
 
 void Relay::on_link_down(Address peer) {
-  if (remotes_.contains(peer.node())) lose(peer.node());
+  if (watch_.knows(peer.node())) leave(peer.node(), Trouble::kGone, false);
 }
 
-void Relay::lose(NodeId coordinator) {
-  remotes_.at(coordinator).doubted_until = clock_.now() + kDoubtTime;
+void Relay::leave(NodeId coordinator, Trouble trouble, bool has_link) {
+  watch_.doubt(coordinator);
   for (auto& [reader, trip] : trips_) {
-    if (trip.control != coordinator) continue;
-    MOEHUB_PROBE("groups.coordinator_lost");
+    if (trip.control != coordinator || (trouble != Trouble::kGone && next_control(trip) == 0)) continue;
+    if (trouble == Trouble::kGone) MOEHUB_PROBE("groups.coordinator_lost");
+    if (trouble == Trouble::kSilent) MOEHUB_PROBE("groups.coordinator_silent");
+    if (trouble == Trouble::kStarved) MOEHUB_PROBE("groups.coordinator_starved");
+    if (trouble == Trouble::kNotServing) MOEHUB_PROBE("groups.coordinator_not_serving");
+    if (has_link) transport_.send(Address::of(coordinator), Detach{trip.wire_id()});
     leave_control(trip);
     trip.in_doubt = true;
-    if (!send_on(trip)) stranded_.push_back(reader);
+    if (!send_on(trip, coordinator)) stranded_.push_back(reader);
   }
 }
 
 Micros Relay::poll() {
-  if (remotes_.empty() && stranded_.empty()) return kNever;
+  if (watch_.next_look() == kNever && stranded_.empty() && waiting_.empty()) return kNever;
   const Micros now = clock_.now();
-  if (now >= watched_at_ + kWatchInterval) {
-    watch_remotes(now);
-    end_stalls(now);
+  if (now >= watch_.next_look()) {
+    for (const auto& [node, trouble] : watch_.look()) leave(node, trouble, true);
   }
+  if (now >= next_round_) {
+    next_round_ = now + kRoundInterval;
+    end_stalls(now);
+    for (const ReaderId reader : std::exchange(waiting_, {})) {
+      const auto found = trips_.find(reader);
+      if (found == trips_.end()) continue;
+      found->second.tried.clear();
+      if (!send_on(found->second)) stranded_.push_back(reader);
+    }
+  }
+  settle_stranded();
+  return stranded_.empty() ? std::min(watch_.next_look(), next_round_) : now;
+}
+
+void Relay::settle_stranded() {
   for (const ReaderId reader : std::exchange(stranded_, {})) {
     const auto found = trips_.find(reader);
-    if (found == trips_.end() || move_to_another_group(found->second)) continue;
+    if (found == trips_.end()) continue;
+    Trip& trip = found->second;
+    if (move_to_another_group(trip) || wait_for_another_round(trip)) continue;
     MOEHUB_PROBE("groups.unreachable");
-    give_up(found->second, {.message = fmt::format("no coordinator of group {} can be reached from this one",
-                                                   found->second.id.group())});
+    give_up(trip,
+            {.message = fmt::format("no coordinator of group {} can be reached from here", trip.id.group())});
   }
-  return stranded_.empty() ? watched_at_ + kWatchInterval : now;
 }
 
 // Each coordinator times a stall from when the reader came to it, so after a change only this lane knows.
@@ -228,7 +268,7 @@ void Relay::end_stalls(Micros now) {
   const Micros limit = chooser_.table().stall_timeout;
   std::vector<ReaderId> stalled;
   for (const auto& [reader, trip] : trips_) {
-    if (trip.opened && trip.tried.size() > 1 && now - trip.progress_at >= limit) stalled.push_back(reader);
+    if (trip.opened && trip.moved && now - trip.progress_at >= limit) stalled.push_back(reader);
   }
   for (const ReaderId reader : stalled) {
     MOEHUB_PROBE("groups.stalled");
@@ -236,35 +276,6 @@ void Relay::end_stalls(Micros now) {
     listener_.on_refused(
         {reader, Refusal::kStalled,
          fmt::format("the stream has made no progress for {:g} s", static_cast<double>(limit) / kSecond)});
-  }
-}
-
-void Relay::watch_remotes(Micros now) {
-  // While this lane stood still it asked nobody, so that time is nobody else's silence.
-  const Micros overslept = now - std::exchange(watched_at_, now) - kWatchInterval;
-  std::vector<NodeId> silent;
-  for (auto entry = remotes_.begin(); entry != remotes_.end();) {
-    auto& [node, remote] = *entry;
-    if (remote.trips == 0 && now - remote.used_at > kIdleLinkLife) {
-      transport_.hang_up(Address::of(node));
-      entry = remotes_.erase(entry);
-      continue;
-    }
-    remote.heard_at = std::min(now, remote.heard_at + overslept);
-    const Micros quiet = remote.trips > 0 ? now - remote.heard_at : 0;
-    if (quiet > chooser_.table().silence_timeout + 2 * kWatchInterval) {
-      silent.push_back(node);
-    } else if (quiet >= kWatchInterval) {
-      transport_.send(Address::of(node), AreYouThere{});
-    }
-    ++entry;
-  }
-  for (const NodeId node : silent) {
-    MOEHUB_PROBE("groups.coordinator_silent");
-    for (const auto& [reader, trip] : trips_) {
-      if (trip.control == node) transport_.send(Address::of(node), Detach{trip.wire_id()});
-    }
-    lose(node);
   }
 }
 

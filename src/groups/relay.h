@@ -4,11 +4,10 @@
 
 #include <optional>
 #include <string>
-#include <unordered_map>
 #include <variant>
 #include <vector>
 
-#include "groups/chooser.h"
+#include "groups/watch.h"
 #include "protocol/reading.h"
 
 namespace moehub {
@@ -26,9 +25,10 @@ class RelayListener {
   virtual void on_refused(const Refused& refused) = 0;
 };
 
-// Takes an API lane's readers to a control lane of their stream's group: this node's for its own group. When
-// another group's coordinator dies, falls silent or drains, the readers go on at the next one, and see no
-// token twice. They are refused only when all have been tried. Reader ids are below 2^56.
+// Takes an API lane's readers to a control lane of their stream's group: a coordinator's own, for its own
+// group. When another node dies, falls silent or drains, the readers go on at the next one, and see no token
+// twice. They are refused only when all have been tried, and on a gateway not before it has tried them again
+// for a while. Reader ids are below 2^56.
 class Relay final : public Actor {
  public:
   // `table` serves until the control lane sends one.
@@ -56,8 +56,10 @@ class Relay final : public Actor {
     bool up_to_date = false;
     bool opened = false;
     bool in_doubt = false;  // an earlier attempt may have saved the request or the cancel
+    bool flowing = false;   // `control` has sent a new token
+    bool moved = false;     // since the last new token
     uint32_t delivered = 0;
-    Micros progress_at = 0;  // of the opening or the last new token
+    Micros progress_at = 0;  // of the beginning, the opening or the last new token
     uint8_t attempt = 0;
     NodeId control = 0;
     std::vector<NodeId> tried;  // since the last new token
@@ -66,35 +68,32 @@ class Relay final : public Actor {
     // Each attempt has its own number on the wire, so that late answers to another are ignored.
     ReaderId wire_id() const { return reader << 8 | attempt; }
   };
-  // A coordinator of another group.
-  struct Remote {
-    uint32_t trips = 0;
-    Micros heard_at = 0;
-    Micros used_at = 0;
-    Micros doubted_until = 0;
-  };
 
-  bool send_on(Trip& trip);
+  bool is_own(NodeId node) const { return node == transport_.self().node(); }
+  NodeId next_control(const Trip& trip) const;
+  bool send_on(Trip& trip, NodeId failed = 0);
   void leave_control(Trip& trip);
-  Trip* find_trip(ReaderId wire_id);
-  void on_delivered();
+  Trip* find_trip(NodeId from, ReaderId wire_id);
+  void on_delivered(NodeId from, Micros now);
   void on_refused(Trip& trip, Refused refused);
   bool move_to_another_group(Trip& trip);
   void give_up(Trip& trip, Refused refused);
-  void lose(NodeId coordinator);
-  void watch_remotes(Micros now);
+  bool wait_for_another_round(Trip& trip);
+  void leave(NodeId coordinator, CoordinatorWatch::Trouble trouble, bool has_link);
+  void settle_stranded();
   void end_stalls(Micros now);
 
   const Clock& clock_;
   Transport& transport_;
   RelayListener& listener_;
   Chooser chooser_;
+  CoordinatorWatch watch_{chooser_, clock_, transport_};
   // Flat, because every token looks here. A call to the listener may begin a trip, and so move them all.
   boost::unordered_flat_map<ReaderId, Trip> trips_;
-  std::unordered_map<NodeId, Remote> remotes_;
   std::vector<ReaderId> stranded_;  // to be refused in the next poll
+  std::vector<ReaderId> waiting_;   // to try every coordinator again in the next round
   Delivered delivered_;
-  Micros watched_at_ = 0;
+  Micros next_round_ = 0;
 };
 
 }  // namespace moehub

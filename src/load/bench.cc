@@ -74,6 +74,12 @@ class Bench {
       if (options_.model.empty()) options_.model = local_.model;
     }
     Target& target = local_.target;
+    if (options_.through_gateway) {
+      if (!local_.gateway)
+        return fail("--gateway needs a cluster that was started with `moehub up --gateway`");
+      target.endpoints = {*local_.gateway};
+      for (LocalNode& node : local_.nodes) node.endpoint.reset();
+    }
     for (const std::string& url : options_.urls) {
       const Result<ApiEndpoint> endpoint = resolve_endpoint(url);
       if (!endpoint) return tl::unexpected(endpoint.error());

@@ -13,6 +13,7 @@ namespace moehub {
 // The command line of `moehub bench`; docs/bench.md explains each.
 struct BenchOptions {
   std::filesystem::path dir;
+  bool through_gateway = false;
   std::vector<std::string> urls;
   std::vector<std::string> api_keys;
   std::filesystem::path model;

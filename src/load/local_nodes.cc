@@ -24,7 +24,15 @@ Result<json> read_nodes_json(const std::filesystem::path& path) {
 Result<LocalNodes> parse_nodes(const std::filesystem::path& dir, const json& file) {
   LocalNodes local{.dir = dir, .model = file.at("model").get<std::string>(), .model_id = file.at("model_id")};
   if (file.at("api_key").is_string()) local.target.api_keys.push_back(file["api_key"]);
-  for (const json& entry : file.at("nodes")) {
+  json entries = file.at("nodes");
+  if (file.contains("gateway")) {
+    const Result<ApiEndpoint> endpoint = resolve_endpoint(file.at("gateway_url"));
+    if (!endpoint) return tl::unexpected(endpoint.error());
+    local.gateway = *endpoint;
+    entries.push_back(file["gateway"]);
+    entries.back().update({{"role", "gateway"}, {"group", nullptr}, {"data_dir", ""}});
+  }
+  for (const json& entry : entries) {
     LocalNode node{.name = entry.at("name"),
                    .argv = entry.at("argv").get<std::vector<std::string>>(),
                    .data_dir = entry.at("data_dir").get<std::string>(),
@@ -70,6 +78,7 @@ Result<> LocalNodes::restart(LocalNode& node) const {
     for (json& entry : file["nodes"]) {
       if (entry["name"] == node.name) entry["pid"] = node.process.pid();
     }
+    if (gateway && &node == &nodes.back()) file["gateway"]["pid"] = node.process.pid();
     return write_file_atomically(path, file.dump(2) + "\n", 0600);
   });
 }

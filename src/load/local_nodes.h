@@ -18,7 +18,7 @@ struct LocalNode {
   std::vector<std::string> argv;
   std::filesystem::path data_dir;
   std::filesystem::path log;
-  std::optional<GroupId> group;    // none for a spare
+  std::optional<GroupId> group;    // none for a spare or the gateway
   std::optional<size_t> endpoint;  // a coordinator's place in the target
   ProcessHandle process;
 };
@@ -28,7 +28,8 @@ struct LocalNodes {
   std::filesystem::path model;
   std::string model_id;
   Target target;
-  std::vector<LocalNode> nodes;
+  std::vector<LocalNode> nodes;  // a gateway is the last
+  std::optional<ApiEndpoint> gateway;
 
   static Result<LocalNodes> open(const std::filesystem::path& dir);
   Result<LocalNode*> find(const std::string& name);

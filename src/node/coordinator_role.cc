@@ -4,26 +4,13 @@
 
 #include "api/service.h"
 #include "base/parallel.h"
-#include "groups/gossiper.h"
 #include "kernels/thread_pool.h"
-#include "node/descriptor_budget.h"
+#include "node/api_options.h"
 #include "node/roles.h"
 #include "streams/rocks_store.h"
 
 namespace moehub {
 namespace {
-
-ApiOptions api_options(const NodeSpec& spec, const DescriptorBudget& budget) {
-  HttpLimits limits = HttpLimits::from(spec.config.settings);
-  limits.connections = budget.connections;
-  const NodeConfig& self = spec.self();
-  return {.listen = {self.api.host, self.api.port, spec.config.tls_certificate, spec.config.tls_key, limits,
-                     spec.config.allowed_origins},
-          .keys_file = spec.config.keys_file,
-          .groups = table_of(spec.config, self.group),
-          .model = spec.model,
-          .model_fingerprint = spec.model_fingerprint};
-}
 
 class CoordinatorRole final : public NodeRole {
  public:
@@ -46,7 +33,7 @@ class CoordinatorRole final : public NodeRole {
         })
         .and_then([&](std::unique_ptr<Store> store) {
           store_ = std::move(store);
-          return ApiService::open(api_options(spec_, *budget), *tokenizer_);
+          return ApiService::open(api_options(spec_, spec_.self(), *budget), *tokenizer_);
         })
         .map([&](std::unique_ptr<ApiService> api) {
           api_ = std::move(api);

@@ -196,7 +196,7 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
 
   void on_head() {
     const auto& head = parser_->get();
-    keep_alive_ = head.keep_alive();
+    keep_alive_ = head.keep_alive() && !ticket_.site()->closing;
     chunked_ = head.version() >= 11;
     head_only_ = head.method() == http::verb::head;
     request_.method = head.method_string();

@@ -59,6 +59,7 @@ class TcpListener final : public Listener {
   }
 
   void stop() override {
+    site_->closing = true;
     io_.stop();
     if (thread_.joinable()) thread_.join();
   }

@@ -26,6 +26,7 @@ struct Site {
   std::atomic<uint32_t> serving = 0;
   std::atomic<uint32_t> refusing = 0;  // connections past the limit, open only for their 503
   std::atomic<size_t> body_bytes = 0;
+  std::atomic<bool> closing = false;  // no connection is kept alive any more
 };
 
 // Counts a socket from the moment that it is accepted. Only the accepting thread makes these.

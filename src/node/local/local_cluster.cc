@@ -220,6 +220,22 @@ Result<> assign_ports(std::optional<uint16_t> first_api_port, LocalCluster& clus
   return {};
 }
 
+// The port after the last coordinator's, if that is free, so that it stays the same at each start.
+Result<> place_gateway(LocalCluster& cluster) {
+  uint16_t port = 0;
+  for (const NodeConfig& node : cluster.config.nodes) {
+    if (node.role == Role::kCoordinator) port = node.api.port + 1;
+  }
+  const auto has_it = [port](const NodeConfig& node) {
+    return node.link.port == port || node.api.port == port;
+  };
+  const bool is_free =
+      port != 0 && std::ranges::none_of(cluster.config.nodes, has_it) && cluster.ports.keep(port);
+  return (is_free ? port : cluster.ports.pick()).map([&](uint16_t chosen) {
+    cluster.gateway = {.port = chosen};
+  });
+}
+
 // The keys file holds only hashes, so the key for nodes.json is kept beside it.
 Result<> provide_key(const LocalOptions& options, LocalCluster& cluster) {
   const fs::path key_file = cluster.dir / "api-key";
@@ -252,6 +268,7 @@ Result<LocalCluster> prepare_local_cluster(const LocalOptions& options) {
       })
       .and_then([&] { return apply_options(options, cluster.config, cores_are_open); })
       .and_then([&] { return assign_ports(port, cluster); })
+      .and_then([&] { return options.gateway ? place_gateway(cluster) : Result<>(); })
       .and_then([&] { return settle_layout(cluster.config, cluster.model.config); })
       .and_then([&](Layout layout) {
         cluster.layout = std::move(layout);

@@ -25,6 +25,7 @@ struct LocalOptions {
   uint32_t spares = 0;
   std::optional<uint16_t> port;        // of the first coordinator's API; 0 picks free ones
   bool keys = false;                   // require an API key
+  bool gateway = false;                // run one as well
   std::vector<std::string> overrides;  // for apply_override
 };
 
@@ -34,6 +35,7 @@ struct LocalCluster {
   ModelFolder model;
   Layout layout;
   std::optional<std::string> api_key;
+  std::optional<Endpoint> gateway;
   Descriptor lock;
   PortKeeper ports;
 

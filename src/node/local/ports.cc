@@ -17,6 +17,13 @@ constexpr uint16_t kPortCount = 32'768 - kFirstPort;
 
 }  // namespace
 
+bool is_listened_on(uint16_t port) {
+  const Descriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in address{
+      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  return connect(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
 PortKeeper::PortKeeper() : next_(std::random_device()() % kPortCount) {}
 
 bool PortKeeper::keep(uint16_t port) { return bind(port, true); }

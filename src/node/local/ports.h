@@ -8,6 +8,9 @@
 
 namespace moehub {
 
+// Whether a connection to this machine's loopback address is taken there.
+bool is_listened_on(uint16_t port);
+
 // Keeps ports for nodes on this machine. A node can listen on a kept port, but another PortKeeper cannot pick
 // it, even while that node is down.
 class PortKeeper {

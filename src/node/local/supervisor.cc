@@ -65,8 +65,13 @@ Result<Json> start_nodes(const LocalCluster& cluster, Children& children) {
   return described;
 }
 
-// False if a signal came first.
-Result<bool> wait_until_ready(const LocalCluster& cluster, const Readiness& readiness, Children& children,
+std::string gateway_url(const LocalCluster& cluster, const Endpoint& gateway) {
+  return cluster.config.url_of({.role = Role::kCoordinator, .api = gateway});
+}
+
+// False if a signal came first. `still_awaited` is as Readiness::awaited.
+Result<bool> wait_until_ready(const LocalCluster& cluster,
+                              const std::function<Result<std::string>()>& still_awaited, Children& children,
                               const Signals& signals) {
   const SystemClock clock;
   Micros report_at = clock.now() + 3 * kSecond;
@@ -76,7 +81,7 @@ Result<bool> wait_until_ready(const LocalCluster& cluster, const Readiness& read
       return fail(
           fmt::format("{} {} while starting. {} ends:\n{}", name, how, log.string(), last_line_of(log)));
     }
-    const Result<std::string> awaited = readiness.awaited();
+    const Result<std::string> awaited = still_awaited();
     if (!awaited) return tl::unexpected(awaited.error());
     if (awaited->empty()) return true;
     if (clock.now() < report_at) continue;
@@ -86,12 +91,33 @@ Result<bool> wait_until_ready(const LocalCluster& cluster, const Readiness& read
   return false;
 }
 
+// Once its port is open, a gateway answers no request before it has heard from the cluster.
+Result<bool> start_gateway(const LocalCluster& cluster, const Endpoint& gateway, Children& children,
+                           const Signals& signals, Json& described) {
+  const std::vector<std::string> argv{std::filesystem::read_symlink("/proc/self/exe"),
+                                      "gateway",
+                                      "--config",
+                                      cluster.cluster_file(),
+                                      "--listen",
+                                      gateway.to_string()};
+  const std::filesystem::path log = cluster.log_of("gateway");
+  return children.start("gateway", argv, log).and_then([&](pid_t pid) {
+    described["gateway_url"] = gateway_url(cluster, gateway);
+    described["gateway"] = {{"name", "gateway"}, {"pid", pid}, {"argv", argv}, {"log", log}};
+    const auto awaited = [&] {
+      return std::string(is_listened_on(gateway.port) ? "" : "the gateway is starting");
+    };
+    return wait_until_ready(cluster, awaited, children, signals);
+  });
+}
+
 void announce(const LocalCluster& cluster) {
   const ClusterConfig& config = cluster.config;
   fmt::print("{} is ready: {} nodes, {} layout\n", cluster.model.config.name, config.nodes.size(),
              layout_name(cluster.layout.kind));
   for (const NodeConfig* node : config.coordinators(config.groups().front()))
     fmt::print("  {}  {}\n", node->name, config.url_of(*node));
+  if (cluster.gateway) fmt::print("  gateway  {}\n", gateway_url(cluster, *cluster.gateway));
   fmt::print("Nodes{} are listed in {}/nodes.json. Ctrl-C stops the cluster.\n",
              cluster.api_key ? " and the API key" : "", cluster.dir.string());
   std::fflush(stdout);
@@ -100,10 +126,13 @@ void announce(const LocalCluster& cluster) {
 Result<> supervise(const LocalCluster& cluster) {
   const Signals signals{SIGINT, SIGTERM, SIGCHLD};
   Children children;
-  const Result<Json> described = start_nodes(cluster, children);
+  Result<Json> described = start_nodes(cluster, children);
   if (!described) return tl::unexpected(described.error());
-  const Result<bool> ready = Readiness::watch(cluster).and_then(
-      [&](const auto& readiness) { return wait_until_ready(cluster, *readiness, children, signals); });
+  Result<bool> ready = Readiness::watch(cluster).and_then([&](const auto& readiness) {
+    return wait_until_ready(cluster, [&] { return readiness->awaited(); }, children, signals);
+  });
+  if (ready == true && cluster.gateway)
+    ready = start_gateway(cluster, *cluster.gateway, children, signals, *described);
   if (ready != true) return ready.map([](bool) {});
 
   return write_file_atomically(cluster.dir / "nodes.json", described->dump(2) + "\n", 0600).map([&] {

@@ -1,0 +1,170 @@
+#include "groups/lookout.h"
+
+#include <algorithm>
+
+#include "groups/gossiper.h"
+#include "protocol/reading.h"
+
+namespace moehub {
+namespace {
+
+constexpr size_t kInformants = 3;
+constexpr Micros kInformantSilence = 3 * kGossipInterval;
+constexpr Micros kLookElsewhereAfter = 2 * kSecond;
+// Within the time that `moehub status` and `moehub drain` allow for a reply.
+constexpr Micros kStatusLimit = 1500 * kMillisecond;
+constexpr Micros kCommandLimit = 4 * kSecond;
+constexpr const char* kNobodyAnswers = "no coordinator answers this gateway";
+
+}  // namespace
+
+GroupTable gateway_table_of(const ClusterConfig& config) {
+  GroupTable table = table_of(config, config.groups().front());
+  table.gateway = true;
+  return table;
+}
+
+Lookout::Lookout(const ClusterConfig& config, const Clock& clock, Transport& transport, uint64_t seed)
+    : clock_(clock), transport_(transport), api_lanes_(config.settings.api_lanes), cursor_(seed >> 1) {
+  reconfigure(config);
+}
+
+void Lookout::reconfigure(const ClusterConfig& config) {
+  config_ = config;
+  choose_informants();
+}
+
+void Lookout::choose_informants() {
+  std::vector<NodeId> all;
+  for (const NodeConfig& node : config_.nodes) {
+    if (node.role == Role::kCoordinator) all.push_back(node.id());
+  }
+  std::vector<Informant> earlier = std::exchange(informants_, {});
+  for (size_t i = 0; i < std::min(kInformants, all.size()); ++i) {
+    const NodeId node = all[(cursor_ + i) % all.size()];
+    const auto kept = std::ranges::find(earlier, node, &Informant::node);
+    informants_.push_back(kept == earlier.end() ? Informant{node} : std::exchange(*kept, {}));
+  }
+  for (const Informant& left : earlier) {
+    if (left.node != 0) transport_.hang_up(Address::of(left.node));
+  }
+  served_at_ = clock_.now();
+}
+
+template <typename Message>
+void Lookout::tell_api_lanes(const Message& message) {
+  for (uint32_t lane = 0; lane < api_lanes_; ++lane)
+    transport_.send(Address::of(transport_.self().node(), kFirstApiLane + lane), message);
+}
+
+template <typename Reply>
+void Lookout::pass_back(Reply& reply) {
+  const auto errand = errands_.extract(reply.query);
+  if (!errand) return;
+  reply.query = errand.mapped().query;
+  transport_.send(errand.mapped().asker, reply);
+}
+
+void Lookout::on_message(const Envelope& envelope) {
+  const Address from = envelope.from;
+  envelope.handle<NewsForGateway>([&](NewsForGateway& news) { on_news(from.node(), news); });
+  envelope.handle<AnswersOpen>([&](const AnswersOpen& open) { lanes_with_answers_[from.lane()] = open.any; });
+  envelope.handle<StatusQuery>([&](const StatusQuery& query) {
+    errands_[++last_errand_] = {from, query.query, clock_.now() + kStatusLimit};
+  });
+  envelope.handle<AdminCommand>([&](const AdminCommand& command) {
+    errands_[++last_errand_] = {from, command.query, clock_.now() + kCommandLimit, command};
+  });
+  envelope.handle<StatusReply>([&](StatusReply& reply) { pass_back(reply); });
+  envelope.handle<AdminReply>([&](AdminReply& reply) { pass_back(reply); });
+}
+
+void Lookout::on_news(NodeId from, NewsForGateway& news) {
+  const auto informant = std::ranges::find(informants_, from, &Informant::node);
+  if (informant == informants_.end()) return;
+  *informant = {from, clock_.now(), news.health};
+  if (news.health.serving) served_at_ = clock_.now();
+  if (best_informant() != &*informant) return;
+  table_ = std::move(news.table);
+  table_.gateway = true;
+  table_.draining = false;
+  tell_api_lanes(table_);
+}
+
+void Lookout::on_link_down(Address peer) {
+  const auto informant = std::ranges::find(informants_, peer.node(), &Informant::node);
+  if (informant != informants_.end()) informant->heard_at = kNever;
+}
+
+bool Lookout::is_fresh(const Informant& informant) const {
+  return informant.heard_at != kNever && clock_.now() - informant.heard_at < kInformantSilence;
+}
+
+const Lookout::Informant* Lookout::best_informant() {
+  const Informant& best = std::ranges::max_element(informants_, {}, [this](const Informant& one) {
+    return std::tuple(is_fresh(one), one.health.serving, one.node == followed_);
+  })[0];
+  followed_ = best.node;
+  return is_fresh(best) ? &best : nullptr;
+}
+
+Health Lookout::health_from(const Informant* informant) const {
+  if (draining_) return {false, "this gateway is stopping"};
+  if (informant == nullptr) return {false, kNobodyAnswers};
+  const bool another_group_serves = std::ranges::any_of(table_.groups, [this](const GroupNews& group) {
+    return group.group != table_.home && group.fresh() && group.serving;
+  });
+  return another_group_serves ? Health{true} : informant->health;
+}
+
+// A command goes to its node's group.
+NodeId Lookout::coordinator_for(const Errand& errand, const Informant* informant) const {
+  if (informant == nullptr) return 0;
+  const NodeConfig* subject = errand.command ? config_.find(errand.command->node) : nullptr;
+  if (subject == nullptr || subject->spare || subject->group == table_.home) return informant->node;
+  const auto group = std::ranges::find(table_.groups, subject->group, &GroupNews::group);
+  if (group == table_.groups.end() || group->coordinators.empty()) return informant->node;
+  return std::ranges::max_element(group->coordinators, {}, &CoordinatorLoad::serving)->node;
+}
+
+void Lookout::run_errands(const Informant* informant) {
+  std::erase_if(errands_, [this](const auto& entry) {
+    const Errand& errand = entry.second;
+    if (clock_.now() < errand.deadline) return false;
+    if (errand.command) {
+      transport_.send(errand.asker, AdminReply{errand.query, AdminOutcome::kUnavailable, kNobodyAnswers});
+    } else {
+      transport_.send(errand.asker, StatusReply{errand.query});
+    }
+    return true;
+  });
+  for (auto& [number, errand] : errands_) {
+    const NodeId to = coordinator_for(errand, informant);
+    if (std::exchange(errand.sent_to, to) == to || to == 0) continue;
+    if (errand.command) {
+      errand.command->query = number;
+      transport_.send(Address::of(to), *errand.command);
+    } else {
+      transport_.send(Address::of(to), StatusQuery{number});
+    }
+  }
+}
+
+Micros Lookout::poll() {
+  const Micros now = clock_.now();
+  if (now >= next_round_) {
+    next_round_ = now + kGossipInterval;
+    if (now - served_at_ > kLookElsewhereAfter) {
+      cursor_ += kInformants;
+      choose_informants();
+    }
+    for (const Informant& informant : informants_) transport_.send(Address::of(informant.node), AskForNews{});
+  }
+  const Informant* informant = best_informant();
+  if (const Health health = health_from(informant); std::exchange(announced_, health) != health)
+    tell_api_lanes(health);
+  run_errands(informant);
+  return next_round_;
+}
+
+}  // namespace moehub

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <bitset>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "plan/cluster_config.h"
+#include "protocol/groups.h"
+
+namespace moehub {
+
+// The table that a gateway starts with.
+GroupTable gateway_table_of(const ClusterConfig& config);
+
+// A gateway's control lane. It asks three coordinators for news, however many there are, and gives its API
+// lanes what a coordinator's control lane would: health, the table of groups, and replies to operators.
+class Lookout final : public Actor {
+ public:
+  Lookout(const ClusterConfig& config, const Clock& clock, Transport& transport, uint64_t seed);
+
+  void reconfigure(const ClusterConfig& config);
+  // From now on /health fails.
+  void drain() { draining_ = true; }
+  bool serving() const { return announced_.serving; }
+  bool has_open_answers() const { return lanes_with_answers_.any(); }
+
+  void on_message(const Envelope& envelope) override;
+  void on_link_down(Address peer) override;
+  Micros poll() override;
+
+ private:
+  struct Informant {
+    NodeId node = 0;
+    Micros heard_at = kNever;  // kNever also after its link broke
+    Health health;
+  };
+  // A status query, or with `command` an admin's.
+  struct Errand {
+    Address asker;
+    uint64_t query = 0;
+    Micros deadline = 0;
+    std::optional<AdminCommand> command;
+    NodeId sent_to = 0;
+  };
+
+  void choose_informants();
+  void on_news(NodeId from, NewsForGateway& news);
+  bool is_fresh(const Informant& informant) const;
+  const Informant* best_informant();
+  Health health_from(const Informant* informant) const;
+  NodeId coordinator_for(const Errand& errand, const Informant* informant) const;
+  void run_errands(const Informant* informant);
+  template <typename Reply>
+  void pass_back(Reply& reply);
+  template <typename Message>
+  void tell_api_lanes(const Message& message);
+
+  const Clock& clock_;
+  Transport& transport_;
+  ClusterConfig config_;
+  const uint32_t api_lanes_;
+  uint64_t cursor_;  // into the cluster file's coordinators
+  std::vector<Informant> informants_;
+  NodeId followed_ = 0;  // kept while it serves, since the counters in a status are one coordinator's
+  GroupTable table_;
+  Health announced_;
+  bool draining_ = false;
+  std::bitset<kLaneLimit> lanes_with_answers_;
+  std::map<uint64_t, Errand> errands_;
+  uint64_t last_errand_ = 0;
+  Micros served_at_ = 0;
+  Micros next_round_ = 0;
+};
+
+}  // namespace moehub

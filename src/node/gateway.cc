@@ -1,0 +1,182 @@
+#include "node/gateway.h"
+
+#include <atomic>
+#include <cmath>
+#include <random>
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "api/service.h"
+#include "base/files.h"
+#include "base/secrets.h"
+#include "groups/lookout.h"
+#include "model/model_folder.h"
+#include "net/tls.h"
+#include "node/api_options.h"
+#include "node/link_setup.h"
+#include "node/process.h"
+
+namespace moehub {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Clients that come sooner wait in the backlog, and are not told that nothing serves.
+constexpr Micros kWaitForFirstNews = kSecond;
+// A request that is still arriving or being tokenized is not yet an open answer.
+constexpr Micros kIdleBeforeExit = 500 * kMillisecond;
+
+bool asks_to_stop(int signal) { return signal == SIGINT || signal == SIGTERM; }
+
+Result<std::string> secret_for(const GatewayOptions& options, const ClusterConfig& config) {
+  if (!options.secret_file.empty()) return read_secret(options.secret_file);
+  const fs::path usual = fs::absolute(options.cluster_file).parent_path() / "gateway-secret";
+  if (fs::exists(usual)) return read_secret(usual);
+  return read_secret(config.secret_file).map(gateway_secret_of).map_error([&](const Error& error) {
+    return Error{
+        fmt::format("there is no {}, and {}. Make it with `moehub gateway --print-secret` on a node's host",
+                    usual.string(), error.message)};
+  });
+}
+
+// Gateways are in no file, so any number can run, and each start is a new one.
+std::string draw_name(const ClusterConfig& config) {
+  while (true) {
+    std::string name = "gateway " + secret_hex(4);
+    if (!config.find(node_id_of(name))) return name;
+  }
+}
+
+class Gateway {
+ public:
+  explicit Gateway(const GatewayOptions& options) : options_(options) {}
+
+  Result<> open() {
+    return read_cluster_config(options_.cluster_file)
+        .and_then([this](ClusterConfig config) {
+          config_ = std::move(config);
+          return open_model(options_.model.empty() ? config_.model : options_.model);
+        })
+        .and_then([this](ModelFolder model) {
+          model_ = std::move(model);
+          return secret_for(options_, config_);
+        })
+        .and_then([this](const std::string& secret) {
+          return Network::listen(
+              {.identity = {.name = draw_name(config_), .model_fingerprint = model_.fingerprint},
+               .secret = secret,
+               .delay = std::llround(config_.rtt_ms * kMillisecond / 2),
+               .gateway = true});
+        })
+        .and_then([this](std::unique_ptr<Network> network) {
+          network_ = std::move(network);
+          return open_api();
+        });
+  }
+
+  void serve(const Signals& signals) {
+    network_->set_directory(directory_of(config_));
+    network_->start();
+    const Micros began = clock_.now();
+    int signal = 0;
+    while (!asks_to_stop(signal) && !serving_ && clock_.now() < began + kWaitForFirstNews)
+      signal = observe(signals, kMillisecond);
+    api_->start();
+    spdlog::info("moehub " MOEHUB_VERSION " gateway for {} ({:016x}) at {}", model_.config.name,
+                 model_.fingerprint, options_.listen.to_string());
+    for (; !asks_to_stop(signal); signal = signals.wait(kSecond)) {
+      const FileVersion version = file_version(options_.cluster_file);
+      if (std::exchange(file_version_, version) != version || signal == SIGHUP) reload();
+    }
+    if (signal == SIGTERM) drain(signals);
+    spdlog::info("stopping");
+    api_->stop();
+    network_->stop();
+  }
+
+ private:
+  Result<> open_api() {
+    if (options_.plain_http && !options_.listen.is_loopback())
+      return fail("--plain-http would send keys and prompts in clear, so it needs a loopback address");
+    NodeSpec spec{.config = config_, .model = model_.config, .model_fingerprint = model_.fingerprint};
+    if (options_.plain_http || !options_.tls_certificate.empty()) {
+      spec.config.tls_certificate = options_.tls_certificate;
+      spec.config.tls_key = options_.tls_key;
+    }
+    const NodeConfig self{.api = options_.listen};
+    const Result<DescriptorBudget> budget = budget_descriptors(config_, self);
+    if (!budget) return tl::unexpected(budget.error());
+    if (budget->cut) spdlog::warn("{}", budget->summary);
+    ApiOptions api = api_options(spec, self, *budget);
+    api.groups = gateway_table_of(config_);
+    return ApiService::open(std::move(api), *model_.tokenizer)
+        .map([this](std::unique_ptr<ApiService> opened) {
+          api_ = std::move(opened);
+          control().add(lookout_.emplace(config_, clock_, control(), std::random_device()()));
+          for (uint32_t index = 0; index < config_.settings.api_lanes; ++index) {
+            LaneHost& lane = network_->lane(kFirstApiLane + index);
+            lane.add(*api_actors_.emplace_back(api_->add_lane(lane.io(), clock_, lane)));
+          }
+        });
+  }
+
+  LaneHost& control() { return network_->lane(kControlLane); }
+
+  // Has the control lane's state copied, and meanwhile waits for a signal.
+  int observe(const Signals& signals, Micros timeout) {
+    control().post([this] {
+      serving_ = lookout_->serving();
+      if (lookout_->has_open_answers()) busy_at_ = clock_.now();
+    });
+    return signals.wait(timeout);
+  }
+
+  void reload() {
+    Result<ClusterConfig> config = read_cluster_config(options_.cluster_file);
+    if (!config) return spdlog::error("ignored the changed cluster file: {}", config.error().message);
+    spdlog::info("read the cluster file again: {} nodes", config->nodes.size());
+    network_->set_directory(directory_of(*config));
+    control().post([this, config = std::move(*config)] { lookout_->reconfigure(config); });
+  }
+
+  void drain(const Signals& signals) {
+    api_->close_port();
+    spdlog::info("the port is free, and open answers are finishing; another signal stops at once");
+    control().post([this] { lookout_->drain(); });
+    busy_at_ = clock_.now();
+    const Micros deadline = clock_.now() + config_.settings.drain_time;
+    while (clock_.now() < std::min(deadline, busy_at_ + kIdleBeforeExit)) {
+      if (asks_to_stop(observe(signals, 10 * kMillisecond))) return;
+    }
+  }
+
+  const GatewayOptions& options_;
+  FileVersion file_version_ = file_version(options_.cluster_file);
+  SystemClock clock_;
+  ClusterConfig config_;
+  ModelFolder model_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<ApiService> api_;
+  std::optional<Lookout> lookout_;
+  std::vector<std::unique_ptr<Actor>> api_actors_;
+  std::atomic<bool> serving_ = false;
+  std::atomic<Micros> busy_at_ = 0;
+};
+
+}  // namespace
+
+Result<std::string> derive_gateway_secret(const std::string& cluster_file) {
+  return read_cluster_config(cluster_file)
+      .and_then([](const ClusterConfig& config) { return read_secret(config.secret_file); })
+      .map(gateway_secret_of);
+}
+
+Result<> run_gateway(const GatewayOptions& options) {
+  const Signals signals{SIGINT, SIGTERM, SIGHUP};
+  const BackgroundLog log("gateway");
+  Gateway gateway(options);
+  return gateway.open().map([&] { gateway.serve(signals); });
+}
+
+}  // namespace moehub
