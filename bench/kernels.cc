@@ -120,8 +120,7 @@ class Rig {
       const uint32_t reach = config().attends_to_all(layer) ? config().context_limit : config().window;
       work.multiply_adds +=
           2.0 * count * std::min(first + count / 2, reach) * config().query_heads * config().head_size;
-      work.bytes +=
-          (std::min(first, reach) + count) * config().kv_heads * HeadCache::row_bytes(config().head_size);
+      work.bytes += (std::min(first, reach) + count) * config().kv_heads * head_row_bytes(config());
     }
   }
 

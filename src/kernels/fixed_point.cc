@@ -5,19 +5,31 @@ namespace {
 
 constexpr int64_t kOne = int64_t{1} << 30;
 
-constexpr int64_t compute_exp2_negative(uint32_t power) {
+constexpr int64_t compute_exp2_negative(uint32_t power, int fraction_bits = 16) {
   int64_t result = kOne;
   int64_t root = kOne / 2;
-  for (int bit = 15; bit >= 0; --bit) {
+  for (int bit = fraction_bits - 1; bit >= 0; --bit) {
     root = static_cast<int64_t>(integer_sqrt(root << 30));
     if ((power >> bit & 1) != 0) result = result * root >> 30;
   }
-  return result >> (power >> 16);
+  return result >> (power >> fraction_bits);
+}
+
+// Rounded down. Each squaring gives one more bit.
+uint64_t fixed_log2(uint32_t value, int fraction_bits) {
+  uint64_t log = std::bit_width(value) - 1;
+  uint64_t rest = (uint64_t{value} << 30) >> log;
+  for (int bit = 0; bit < fraction_bits; ++bit) {
+    rest = rest * rest >> 30;
+    log = 2 * log + (rest >> 31);
+    rest >>= rest >> 31;
+  }
+  return log;
 }
 
 constexpr int32_t exp2_entry(uint32_t power) { return round_shift(compute_exp2_negative(power) * 32767, 30); }
-constexpr int32_t sigmoid_entry(uint32_t halves) {
-  return (kOne << kWeightBits) / (kOne + compute_exp2_negative(halves * kLog2E / 2));
+constexpr int32_t sigmoid_entry(uint32_t quarters) {
+  return (kOne << kWeightBits) / (kOne + compute_exp2_negative(quarters * kLog2E / 4));
 }
 
 template <typename Array>
@@ -53,13 +65,27 @@ void set_pair(Rotation& rotation, uint32_t pair, int32_t cosine, int32_t sine) {
 
 constinit const Table kExp2Coarse = tabulate<Table>([](uint32_t i) { return exp2_entry(i << 12); });
 constinit const Table kExp2Fine = tabulate<Table>([](uint32_t i) { return exp2_entry(i << 8); });
-constinit const Table kSigmoid = tabulate<Table>(sigmoid_entry);
+constinit const Table kExp2Eighths = tabulate<Table>(
+    [](uint32_t i) { return round_shift((1 << (16 + kEighthsBits)) / exp2_entry(i % 8 << 13), 1); });
+constinit const Table kSigmoid = tabulate<Table>([](uint32_t i) { return sigmoid_entry(2 * i); });
 constinit const Table kSigmoidRise =
-    tabulate<Table>([](uint32_t i) { return sigmoid_entry(i + 1) - sigmoid_entry(i); });
+    tabulate<Table>([](uint32_t i) { return sigmoid_entry(2 * i + 2) - sigmoid_entry(2 * i); });
+constinit const Table kSigmoidBend = tabulate<Table>([](uint32_t i) {
+  return sigmoid_entry(2 * i + 1) - (sigmoid_entry(2 * i) + sigmoid_entry(2 * i + 2)) / 2;
+});
+constinit const std::array<uint8_t, 256> kEighthsToFit = [] {
+  std::array<uint8_t, 256> table{};
+  for (uint32_t eighths = 0; eighths < 8; ++eighths) {
+    for (size_t i = 128 * 32767 / exp2_entry(eighths << 13); i < table.size(); ++i) ++table[i];
+  }
+  return table;
+}();
 constinit const std::array<int16_t, 768> kInverseRoot =
     tabulate<std::array<int16_t, 768>>([](uint32_t i) { return integer_sqrt((4 * kOne) / (256 + i)); });
 
-int64_t exp2_negative(uint32_t power) { return compute_exp2_negative(power); }
+int64_t exp2_negative(uint32_t power, int fraction_bits) {
+  return compute_exp2_negative(power, fraction_bits);
+}
 
 void weigh_choices(const int32_t* logits, std::span<Choice> choices) {
   const auto weight = [&](const Choice& choice) -> int64_t {
@@ -70,12 +96,13 @@ void weigh_choices(const int32_t* logits, std::span<Choice> choices) {
   for (Choice& choice : choices) choice.weight = (weight(choice) << kWeightBits) / total;
 }
 
-Rope::Rope(uint32_t head_size)
+Rope::Rope(Arithmetic arithmetic, uint32_t head_size, uint32_t base)
     : pairs_(head_size / 2), query_scale_((kLog2E << 15) / integer_sqrt(uint64_t{head_size} << 32)) {
   constexpr int64_t kTurnsPerRadian = 683565276;  // times 2^32
-  constexpr uint32_t kBaseOctaves = 16;
+  const int bits = ranges_of(arithmetic).frequency_bits;
+  const uint64_t octaves = fixed_log2(base, bits);
   for (uint32_t pair = 0; pair < pairs_; ++pair) {
-    turns_[pair] = kTurnsPerRadian * exp2_negative((kBaseOctaves << 16) * pair / pairs_) >> 30;
+    turns_[pair] = kTurnsPerRadian * exp2_negative(octaves * pair / pairs_, bits) >> 30;
   }
 }
 

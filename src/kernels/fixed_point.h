@@ -8,24 +8,18 @@
 #include <cstdint>
 #include <span>
 
+#include "kernels/arithmetic.h"
+
 namespace moehub {
 
-// A value is an integer in units of 2^-10.
-constexpr int kValueBits = 10;
-// What matrices and rotations saturate at: short of 32,767 so that any partial sum of experts fits 16 bits.
-constexpr int32_t kValueLimit = 32000;
-constexpr int32_t kScaleLimit = 1023;
-constexpr int kGainBits = 12;
-constexpr int32_t kGainLimit = 16383;
 constexpr int kEmbeddingShift = 5;
 constexpr int kRotationBits = 14;
 // Of routing weights, attention weights and sigmoids.
 constexpr int kWeightBits = 15;
 constexpr uint32_t kBlockSize = 64;
-constexpr int kBlockExponentLimit = 24;
-constexpr int kHiddenExponentLimit = 8;
-constexpr int kCacheExponentLimit = 8;
-constexpr int32_t kResidualLimit = (1 << (15 + kHiddenExponentLimit)) - 1;
+constexpr int kCacheExponentLimit = 8;  // in the narrow arithmetic
+// What is mixed is first cut to this many bits, since 128 values may add up.
+constexpr int kMixedBits = 23;
 
 // One of the experts that a row is routed to.
 struct Choice {
@@ -47,7 +41,7 @@ constexpr Integer round_shift(Integer value, int shift) {
 // How far to shift so that `magnitude` has at most `bits` bits.
 constexpr int excess_bits(uint32_t magnitude, int bits) { return std::bit_width(magnitude >> bits); }
 
-// A matrix's real weight is its int8 times its row's scale times 2^-scale_bits.
+// A narrow matrix's real weight is its int8 times its row's scale times 2^-scale_bits.
 constexpr int scale_bits(uint32_t inputs) { return 13 + (ceil_log2(inputs) + 1) / 2; }
 
 constexpr uint64_t integer_sqrt(uint64_t value) {
@@ -68,16 +62,41 @@ constexpr uint64_t random_at(uint64_t seed, uint64_t index) {
 
 constexpr int64_t kLog2E = 94548;  // times 2^16
 
-// 2^30 * 2^(-power / 2^16), for powers under 31 * 2^16.
-int64_t exp2_negative(uint32_t power);
+// 2^30 * 2^(-power / 2^fraction_bits), for powers under 31 octaves.
+int64_t exp2_negative(uint32_t power, int fraction_bits = 16);
 
 // Sixteen entries fill one AVX-512 register, so a look-up is one permutation and never a gather.
 using Table = std::array<int32_t, 16>;
-extern const Table kExp2Coarse;  // 32767 * 2^(-i / 16)
-extern const Table kExp2Fine;    // 32767 * 2^(-i / 256)
-extern const Table kSigmoid;     // 2^15 * sigmoid(i / 2)
+extern const Table kExp2Coarse;   // 32767 * 2^(-i / 16)
+extern const Table kExp2Fine;     // 32767 * 2^(-i / 256)
+extern const Table kExp2Eighths;  // 2^kEighthsBits * 2^(i % 8 / 8)
+extern const Table kSigmoid;      // 2^15 * sigmoid(i / 2)
 extern const Table kSigmoidRise;
+extern const Table kSigmoidBend;  // how far the curve is above the straight line, half way to the next
 extern const std::array<int16_t, 768> kInverseRoot;  // 2^16 / sqrt(256 + i)
+
+extern const std::array<uint8_t, 256> kEighthsToFit;  // how far i must shrink to fit an int8
+constexpr int kEighthsBits = 9;
+
+// Of the scale at which a block of this largest magnitude fits int8.
+inline int block_exponent(Arithmetic arithmetic, uint32_t magnitude) {
+  if (arithmetic == Arithmetic::kNarrow) return excess_bits(magnitude, 7);
+  const int octaves = excess_bits(magnitude, 8);
+  return 8 * octaves + kEighthsToFit[magnitude >> octaves];
+}
+
+// A wide product's sum loses this many bits before it meets its row's 8-bit mantissa.
+constexpr int kSumCutBits = 7;
+// What it is then shifted right by, but for the row's exponent.
+constexpr int wide_product_shift(int headroom, int top, bool gives_logits) {
+  return kEighthsBits - kSumCutBits - headroom - top +
+         (gives_logits ? kWideRanges.value_bits - kLogitBits : 0);
+}
+
+struct Norm {
+  const int16_t* gains = nullptr;
+  uint32_t epsilon = 0;
+};
 
 // A value over its row's root mean square is (value >> before) * factor >> after.
 struct InverseRms {
@@ -86,12 +105,11 @@ struct InverseRms {
   int after = 0;
 };
 
-inline InverseRms inverse_rms(uint64_t sum_of_squares, uint32_t count) {
-  constexpr uint64_t kEpsilon = 256;
-  const uint64_t mean = sum_of_squares / count + kEpsilon;
+inline InverseRms inverse_rms(uint64_t mean_square, uint32_t epsilon, int value_bits) {
+  const uint64_t mean = mean_square + epsilon;
   const int octaves = (static_cast<int>(std::bit_width(mean)) - 9) / 2;
   const int before = std::max(octaves - 7, 0);
-  return {before, kInverseRoot[(mean >> 2 * octaves) - 256], 6 + octaves - before};
+  return {before, kInverseRoot[(mean >> 2 * octaves) - 256], 16 - value_bits + octaves - before};
 }
 
 // What softmax_weight() multiplies by at this temperature (16 fraction bits, not 0).
@@ -99,10 +117,37 @@ constexpr int32_t softmax_rate(uint32_t temperature) { return (kLog2E << 14) / t
 // In 256ths of an octave: from here down every weight is 0.
 constexpr int32_t kSoftmaxSteps = 22 * 256;
 
+// Just under 2^22 * 2^(-steps / 256).
+inline int32_t weight_below(int64_t steps) {
+  steps = std::min<int64_t>(steps, kSoftmaxSteps);
+  return kExp2Coarse[steps >> 4 & 15] * kExp2Fine[steps & 15] >> (8 + (steps >> 8));
+}
+
 // Just under 2^22 * exp(-below_best / temperature).
 inline int32_t softmax_weight(int32_t below_best, int32_t rate) {
-  const auto steps = static_cast<int32_t>(std::min<int64_t>(int64_t{below_best} * rate >> 16, kSoftmaxSteps));
-  return kExp2Coarse[steps >> 4 & 15] * kExp2Fine[steps & 15] >> (8 + (steps >> 8));
+  return weight_below(int64_t{below_best} * rate >> 16);
+}
+
+// Turns a wide query's and key's product, times kExp2Eighths, into 256ths of an octave, but for their
+// exponents.
+constexpr int wide_score_shift(uint32_t head_size) {
+  return 2 * kWideRanges.value_bits + ceil_log2(head_size) + kEighthsBits - 8;
+}
+// Keeps scores far from overflow.
+constexpr int kLeastScoreShift = 3;
+
+// An attention's output is its weighted sum times `factor`, shifted right with rounding.
+struct Rescaling {
+  int64_t factor = 0;
+  int shift = 0;
+};
+
+// `gap` is how far the best score with its value's exponent is above the best without, if wide.
+inline Rescaling attention_rescaling(Arithmetic arithmetic, int64_t total, int32_t gap) {
+  if (arithmetic == Arithmetic::kNarrow) return {(int64_t{1} << 54) / total, 54 - kCacheExponentLimit};
+  const int octaves = (gap + 255) >> 8;
+  const int cut = static_cast<int>(std::bit_width(static_cast<uint64_t>(total) >> 23));
+  return {(int64_t{weight_below(256 * octaves - gap)} << 22) / (total >> cut), 37 + cut - octaves};
 }
 
 // Sets the choices' weights to the softmax of their logits. The first choice has the largest.
@@ -118,7 +163,7 @@ constexpr uint64_t nucleus_mass(uint64_t total, uint32_t top_p) {
   return std::clamp<uint64_t>((total * std::min(top_p, 1U << 16) + 0xffff) >> 16, 1, total);
 }
 
-constexpr uint32_t kHeadSizeLimit = 64;
+constexpr uint32_t kHeadSizeLimit = 128;
 
 // RoPE at one position: y[i] = x[i] * cosines[i] + x[i ^ 1] * sines[i], with 14 fraction bits.
 struct Rotation {
@@ -128,7 +173,7 @@ struct Rotation {
 
 class Rope {
  public:
-  explicit Rope(uint32_t head_size);
+  Rope(Arithmetic arithmetic, uint32_t head_size, uint32_t base);
   // The query's rotation also scales by log2(e) / sqrt(head_size).
   void at(uint32_t position, Rotation& query, Rotation& key) const;
 

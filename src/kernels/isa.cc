@@ -11,13 +11,13 @@
 namespace moehub {
 
 namespace portable {
-extern const Kernels kKernels;
+const Kernels& kernels(Arithmetic arithmetic);
 }
 namespace avx2 {
-extern const Kernels kKernels;
+const Kernels& kernels(Arithmetic arithmetic);
 }
 namespace avx512 {
-extern const Kernels kKernels;
+const Kernels& kernels(Arithmetic arithmetic);
 }
 
 namespace {
@@ -65,14 +65,14 @@ void force_isa(Isa isa) {
   active().store(isa, std::memory_order_relaxed);
 }
 
-const Kernels& kernels_for([[maybe_unused]] Isa isa) {
+const Kernels& kernels_for([[maybe_unused]] Isa isa, Arithmetic arithmetic) {
 #ifdef __x86_64__
-  if (isa == Isa::kAvx512) return avx512::kKernels;
-  if (isa == Isa::kAvx2) return avx2::kKernels;
+  if (isa == Isa::kAvx512) return avx512::kernels(arithmetic);
+  if (isa == Isa::kAvx2) return avx2::kernels(arithmetic);
 #endif
-  return portable::kKernels;
+  return portable::kernels(arithmetic);
 }
 
-const Kernels& kernels() { return kernels_for(active_isa()); }
+const Kernels& kernels(Arithmetic arithmetic) { return kernels_for(active_isa(), arithmetic); }
 
 }  // namespace moehub

@@ -21,6 +21,7 @@ struct Product {
   size_t row_count = 0;
   int32_t* out = nullptr;
   size_t out_stride = 0;
+  bool gives_logits = false;
 };
 
 // The query heads of one row that share a KV head, over positions [first, last].
@@ -38,12 +39,14 @@ struct Attention {
   size_t scratch_values() const { return size_t{tiles()} * kTile * kHeadsAtOnce; }
 };
 
+// Of one arithmetic on one instruction set.
 struct Kernels {
   void (*compact)(const int32_t* residual, uint32_t count, uint8_t* hidden);
   void (*expand)(const uint8_t* hidden, uint32_t count, int32_t* residual);
   // These three end by quantizing each row. `values` in `out` needs room for the exponent bytes too.
-  void (*quantize)(RowsView values, uint32_t width, const QuantizedRow* out);
-  void (*normalize)(RowsView residuals, const int16_t* gains, uint32_t width, const QuantizedRow* out);
+  // Attention's outputs are already mixed, so this one does not mix.
+  void (*quantize_attended)(RowsView values, uint32_t width, const QuantizedRow* out);
+  void (*normalize)(RowsView residuals, Norm norm, uint32_t width, const QuantizedRow* out);
   void (*swiglu)(RowsView gate_up, uint32_t width, const QuantizedRow* out);
   // Fills in `row.blocks` from values and exponent bytes that came over a wire.
   void (*restore_scales)(uint32_t count, QuantizedRow row);
@@ -51,6 +54,8 @@ struct Kernels {
   // `upcoming` is the data that the caller will read next, to be fetched meanwhile.
   void (*multiply)(const Product& product, const uint8_t* upcoming);
 
+  // Each of `heads` consecutive heads, in place.
+  void (*normalize_heads)(int32_t* values, uint32_t heads, uint32_t head_size, Norm norm);
   // Rotates the key, and quantizes both into a row for HeadCache::write().
   void (*make_cache_row)(const int32_t* key, const int32_t* value, const Rotation& rotation,
                          uint32_t head_size, uint8_t* row);
@@ -71,8 +76,8 @@ struct Kernels {
 };
 
 // `isa` must be supported.
-const Kernels& kernels_for(Isa isa);
+const Kernels& kernels_for(Isa isa, Arithmetic arithmetic);
 // Those of active_isa().
-const Kernels& kernels();
+const Kernels& kernels(Arithmetic arithmetic);
 
 }  // namespace moehub

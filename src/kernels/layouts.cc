@@ -22,6 +22,7 @@ struct Slot {
   uint8_t* key;
   uint8_t* value;
   uint8_t* exponents;
+  uint8_t* value_exponent;
 };
 
 Slot locate(const HeadCache& cache, uint32_t position) {
@@ -29,7 +30,7 @@ Slot locate(const HeadCache& cache, uint32_t position) {
   const size_t tile = slot / kTile * cache.tile_bytes();
   const size_t lane = slot % kTile;
   return {cache.keys() + tile + lane * kQuad, cache.values() + tile + lane / 2 * 2 * kTile + lane % 2,
-          cache.exponents() + slot};
+          cache.exponents() + slot, cache.value_exponents() + slot};
 }
 
 }  // namespace
@@ -61,6 +62,7 @@ void HeadCache::write(uint32_t position, const uint8_t* row) const {
     for (size_t i = 0; i < kTile; ++i) slot.value[chunk * kTile + 2 * i] = row[size + chunk + i];
   }
   *slot.exponents = row[2 * size];
+  *slot.value_exponent = row[2 * size + exponent_bytes - 1];
 }
 
 void HeadCache::read(uint32_t position, uint8_t* row) const {
@@ -71,6 +73,7 @@ void HeadCache::read(uint32_t position, uint8_t* row) const {
     for (size_t i = 0; i < kTile; ++i) row[size + chunk + i] = slot.value[chunk * kTile + 2 * i];
   }
   row[2 * size] = *slot.exponents;
+  row[2 * size + exponent_bytes - 1] = *slot.value_exponent;
 }
 
 void HeadCache::prefetch(uint32_t position) const {
@@ -80,6 +83,7 @@ void HeadCache::prefetch(uint32_t position) const {
     __builtin_prefetch(slot.value + offset);
   }
   __builtin_prefetch(slot.exponents);
+  __builtin_prefetch(slot.value_exponent);
 }
 
 void HeadCache::prefetch_range(uint32_t first, uint32_t last) const {

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <span>
 
+#include "kernels/arithmetic.h"
+
 namespace moehub {
 
 constexpr size_t kCacheLine = 64;
@@ -70,18 +72,28 @@ struct PackedMatrix {
 
 // A view of one KV head of one layer; position p is in slot p % slots. Keys and values are in tiles of 16
 // slots: keys as [4 dimensions][slot][4], values as [16 dimensions][2 slots][16][2]. A row outside the cache
-// is its int8 key, its int8 value and a byte with their exponents, the key's in the low half.
+// is its int8 key, its int8 value and their exponents: the low and high half of a byte if narrow, else a byte
+// each.
 struct HeadCache {
   uint8_t* data = nullptr;
   uint32_t slots = 0;  // a multiple of kSlotMultiple
-  uint32_t head_size = 0;
+  uint16_t head_size = 0;
+  uint16_t exponent_bytes = 0;
 
   static constexpr uint32_t kSlotMultiple = kCacheLine;
-  static constexpr size_t row_bytes(uint32_t head_size) { return 2 * size_t{head_size} + 1; }
+  static constexpr size_t row_bytes(Arithmetic arithmetic, uint32_t head_size) {
+    return 2 * size_t{head_size} + ranges_of(arithmetic).cache_exponent_bytes;
+  }
+  static HeadCache in(uint8_t* data, Arithmetic arithmetic, uint32_t head_size, uint32_t slots) {
+    return {data, slots, static_cast<uint16_t>(head_size),
+            static_cast<uint16_t>(ranges_of(arithmetic).cache_exponent_bytes)};
+  }
 
   size_t tile_bytes() const { return size_t{kTile} * head_size; }
   uint8_t* exponents() const { return data; }
-  uint8_t* keys() const { return data + slots; }
+  // The same as exponents() if they share a byte.
+  uint8_t* value_exponents() const { return keys() - slots; }
+  uint8_t* keys() const { return data + size_t{slots} * exponent_bytes; }
   uint8_t* values() const { return keys() + size_t{slots} * head_size; }
 
   void write(uint32_t position, const uint8_t* row) const;

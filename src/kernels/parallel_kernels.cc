@@ -42,29 +42,29 @@ void share_out(std::span<const Job> jobs, size_t tasks, ThreadPool& pool, const 
   pool.run(tasks, std::cref(task));
 }
 
-void multiply_in_order(std::span<const Product> products) {
-  const auto multiply = kernels().multiply;
+void multiply_in_order(const Kernels& kernel, std::span<const Product> products) {
+  const auto multiply = kernel.multiply;
   for (size_t i = 0; i + 1 < products.size(); ++i) multiply(products[i], products[i + 1].matrix.data);
   // Matrices are stored in the order of their use.
   const PackedMatrix& last = products.back().matrix;
   multiply(products.back(), last.data + last.bytes());
 }
 
-void attend_in_order(std::span<const Attention> attentions) {
+void attend_in_order(const Kernels& kernel, std::span<const Attention> attentions) {
   thread_local Rows<int32_t> scratch;
   size_t most = 0;
   for (const Attention& attention : attentions) most = std::max(most, attention.scratch_values());
   scratch.reshape(1, most);
-  kernels().attend(attentions, scratch[0]);
+  kernel.attend(attentions, scratch[0]);
 }
 
 }  // namespace
 
-void multiply_all(std::span<const Product> products, ThreadPool* pool) {
+void multiply_all(const Kernels& kernel, std::span<const Product> products, ThreadPool* pool) {
   if (products.empty()) return;
   const size_t tasks = task_count(products, pool);
   if (tasks == 1) {
-    multiply_in_order(products);
+    multiply_in_order(kernel, products);
     return;
   }
   thread_local std::vector<Product> panels;
@@ -76,20 +76,20 @@ void multiply_all(std::span<const Product> products, ThreadPool* pool) {
       panel.out += first;
     }
   }
-  share_out<Product>(panels, tasks, *pool, multiply_in_order);
+  share_out<Product>(panels, tasks, *pool, [&](auto some) { multiply_in_order(kernel, some); });
 }
 
 bool pays_to_share(size_t bytes, size_t rows, const ThreadPool* pool) {
   return pool != nullptr && pool->threads() > 1 && bytes * (kWorkPerByte + rows) >= kLeastSharedWork;
 }
 
-void attend_all(std::span<const Attention> attentions, ThreadPool* pool) {
+void attend_all(const Kernels& kernel, std::span<const Attention> attentions, ThreadPool* pool) {
   const size_t tasks = task_count(attentions, pool);
   if (tasks == 1) {
-    attend_in_order(attentions);
+    attend_in_order(kernel, attentions);
     return;
   }
-  share_out(attentions, tasks, *pool, attend_in_order);
+  share_out(attentions, tasks, *pool, [&](auto some) { attend_in_order(kernel, some); });
 }
 
 }  // namespace moehub

@@ -10,9 +10,9 @@
 
 namespace moehub {
 
-void multiply_all(std::span<const Product> products, ThreadPool* pool);
+void multiply_all(const Kernels& kernel, std::span<const Product> products, ThreadPool* pool);
 // Whether `rows` rows through `bytes` bytes of weights would be shared out.
 bool pays_to_share(size_t bytes, size_t rows, const ThreadPool* pool);
-void attend_all(std::span<const Attention> attentions, ThreadPool* pool);
+void attend_all(const Kernels& kernel, std::span<const Attention> attentions, ThreadPool* pool);
 
 }  // namespace moehub

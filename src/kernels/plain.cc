@@ -15,8 +15,6 @@
 namespace moehub::plain {
 namespace {
 
-int32_t saturate(int32_t value) { return std::clamp(value, -kValueLimit, kValueLimit); }
-
 inline uint32_t largest_magnitude(ValueView values) {
   int32_t largest = 0;
   for (const int32_t value : values) largest = std::max(largest, std::abs(value));
@@ -27,6 +25,60 @@ inline int32_t dot(const int8_t* left, const int16_t* right, size_t count) {
   int32_t sum = 0;
   for (size_t i = 0; i < count; ++i) sum += left[i] * right[i];
   return sum;
+}
+
+// Rounded, and saturating at `limit`, for a shift in either direction.
+inline int32_t shift_within(int64_t value, int shift, int32_t limit) {
+  const int left = std::clamp(1 - shift, 0, 30);
+  const int64_t bound = 2 * int64_t{limit} >> left;
+  return round_shift(std::clamp(value >> std::clamp(shift - 1, 0, 31), -bound, bound) << left, 1);
+}
+
+// Each position's weight, in 15 bits, and what turns the weighted values into their mean.
+struct Weighing {
+  std::vector<int16_t> weights;
+  Rescaling rescaling;
+};
+
+// `scores` holds the products of the query and the keys.
+MOEHUB_CLONED Weighing weigh_narrow(Values scores, int query_exponent, const uint8_t* key_exponents,
+                                    const uint8_t* value_exponents) {
+  // In sixteenths of an octave, with each value's exponent folded in.
+  int32_t best = INT32_MIN;
+  for (size_t p = 0; p < scores.size(); ++p) {
+    scores[p] = (scores[p] >> (16 - query_exponent - key_exponents[p])) + 16 * value_exponents[p];
+    best = std::max(best, scores[p]);
+  }
+  std::vector<int16_t> weights(scores.size());
+  int64_t total = 0;
+  for (size_t p = 0; p < scores.size(); ++p) {
+    const int32_t below = best - scores[p];
+    const int32_t weight = kExp2Coarse[below & 15] >> std::min(below >> 4, kWeightBits);
+    weights[p] = weight;
+    total += weight << (kCacheExponentLimit - value_exponents[p]);
+  }
+  return {std::move(weights), attention_rescaling(Arithmetic::kNarrow, total, 0)};
+}
+
+MOEHUB_CLONED Weighing weigh_wide(Values scores, int query_exponent, const uint8_t* key_exponents,
+                                  const uint8_t* value_exponents, int shift) {
+  // In 256ths of an octave.
+  int32_t best = INT32_MIN;
+  int32_t best_folded = INT32_MIN;
+  for (size_t p = 0; p < scores.size(); ++p) {
+    const int exponent = query_exponent + key_exponents[p];
+    scores[p] =
+        scores[p] * kExp2Eighths[exponent & 7] >> std::clamp(shift - (exponent >> 3), kLeastScoreShift, 31);
+    best = std::max(best, scores[p]);
+    best_folded = std::max(best_folded, scores[p] + 32 * value_exponents[p]);
+  }
+  std::vector<int16_t> weights(scores.size());
+  int64_t total = 0;
+  for (size_t p = 0; p < scores.size(); ++p) {
+    weights[p] = round_shift(weight_below(best_folded - scores[p] - 32 * value_exponents[p]), 7);
+    total += weight_below(best - scores[p]);
+  }
+  return {std::move(weights), attention_rescaling(Arithmetic::kWide, total, best_folded - best)};
 }
 
 // Gives out ids from the largest logit to the smallest, ties to the lower id.
@@ -62,8 +114,9 @@ void History::append(const Quantized& key, const Quantized& value) {
   value_exponents.push_back(value.exponents[0]);
 }
 
-MOEHUB_CLONED Bytes compact(ValueView residual) {
-  const int exponent = excess_bits(std::min<uint32_t>(largest_magnitude(residual), kResidualLimit), 15);
+MOEHUB_CLONED Bytes Steps::compact(ValueView residual) const {
+  const int exponent =
+      excess_bits(std::min<uint32_t>(largest_magnitude(residual), ranges_.residual_limit()), 15);
   Bytes hidden(2 * residual.size() + 2);
   for (size_t i = 0; i < residual.size(); ++i) {
     const int32_t value = std::clamp(round_shift(residual[i], exponent), -32768, 32767);
@@ -74,53 +127,73 @@ MOEHUB_CLONED Bytes compact(ValueView residual) {
   return hidden;
 }
 
-MOEHUB_CLONED Values expand(ByteView hidden) {
+MOEHUB_CLONED Values Steps::expand(ByteView hidden) const {
   Values residual(hidden.size() / 2 - 1);
-  const int exponent = std::min<int>(hidden[2 * residual.size()], kHiddenExponentLimit);
+  const int exponent = std::min<int>(hidden[2 * residual.size()], ranges_.hidden_exponent_limit);
   for (size_t i = 0; i < residual.size(); ++i) {
     residual[i] = static_cast<int16_t>(hidden[2 * i] | hidden[2 * i + 1] << 8) << exponent;
   }
   return residual;
 }
 
-Bytes embed(std::span<const int8_t> row, int32_t scale) {
-  Values residual(row.size());
-  for (size_t i = 0; i < row.size(); ++i) residual[i] = round_shift(row[i] * scale, kEmbeddingShift);
+MOEHUB_CLONED Bytes Steps::embed(std::span<const int8_t> row, int32_t scale) const {
+  Values residual(row.begin(), row.end());
+  for (size_t start = 0; wide_ && start < row.size(); start += kBlockSize)
+    mix(std::span(residual).subspan(start, kBlockSize));
+  for (int32_t& value : residual) {
+    value = wide_ ? shift_within(int64_t{value} * (scale & 255), (scale >> 8) - ranges_.value_bits,
+                                 ranges_.value_limit)
+                  : round_shift(value * scale, kEmbeddingShift);
+  }
   return compact(residual);
 }
 
-MOEHUB_CLONED Values normalize(ValueView residual, std::span<const int16_t> gains) {
-  uint64_t squares = 0;
-  for (const int64_t value : residual) squares += value * value;
-  const InverseRms inverse = inverse_rms(squares, residual.size());
-  Values out(residual.size());
+MOEHUB_CLONED Values Steps::normalize(ValueView values, Norm norm) const {
+  __uint128_t squares = 0;
+  for (const int64_t value : values) squares += static_cast<uint64_t>(value * value);
+  const InverseRms inverse = inverse_rms(squares / values.size(), norm.epsilon, ranges_.value_bits);
+  Values out(values.size());
   for (size_t i = 0; i < out.size(); ++i) {
-    const int32_t unit = (residual[i] >> inverse.before) * inverse.factor >> inverse.after;
-    out[i] = round_shift(unit * gains[i], kGainBits);
+    const int64_t unit = (values[i] >> inverse.before) * inverse.factor >> inverse.after;
+    out[i] = round_shift(unit * norm.gains[i], ranges_.gain_bits);
   }
   return out;
 }
 
-MOEHUB_CLONED Quantized quantize(ValueView values) {
+MOEHUB_CLONED Quantized Steps::quantize(ValueView values, Blocks blocks) const {
   Quantized out{std::vector<int8_t>(values.size()), {}};
-  for (size_t start = 0; start < values.size(); start += kBlockSize) {
-    const ValueView block = values.subspan(start, std::min<size_t>(kBlockSize, values.size() - start));
-    const int exponent = excess_bits(largest_magnitude(block), 7);
-    out.exponents.push_back(exponent);
-    std::ranges::transform(block, &out.values[start],
-                           [exponent](int32_t value) { return std::min(round_shift(value, exponent), 127); });
+  for (size_t start = 0; start < values.size(); start += blocks.length) {
+    std::array<int32_t, kHeadSizeLimit> copy;
+    const std::span block(copy.data(), std::min(blocks.length, values.size() - start));
+    std::copy_n(&values[start], block.size(), block.begin());
+    int cut = 0;
+    if (wide_ && !blocks.already_mixed) {
+      cut = excess_bits(largest_magnitude(block), kMixedBits);
+      for (int32_t& value : block) value >>= cut;
+      mix(block);
+    }
+    const int exponent = block_exponent(arithmetic_, largest_magnitude(block));
+    out.exponents.push_back(exponent + 8 * cut);
+    std::ranges::transform(block, &out.values[start], [&](int32_t value) -> int32_t {
+      if (!wide_) return std::min(round_shift(value, exponent), 127);
+      const int64_t scaled = ((int64_t{value} << 7) >> (exponent >> 3)) * kExp2Coarse[2 * (exponent & 7)];
+      return std::clamp<int64_t>(round_shift(scaled, 22), -127, 127);
+    });
   }
   return out;
 }
 
-MOEHUB_CLONED Values multiply(std::span<const int8_t> weights, std::span<const int16_t> scales,
-                              const Quantized& input) {
+MOEHUB_CLONED Values Steps::multiply(std::span<const int8_t> weights, std::span<const int16_t> scales,
+                                     const Quantized& input, bool gives_logits) const {
   const size_t inputs = input.values.size();
-  const int top = std::ranges::max(input.exponents);
+  const int top = std::ranges::max(input.exponents) >> ranges_.step_bits;
+  const int headroom = ceil_log2(input.exponents.size());
   Values out(scales.size());
   for (size_t block = 0; block < input.exponents.size(); ++block) {
     const size_t start = block * kBlockSize;
-    const int below_top = top - input.exponents[block];
+    const int exponent = input.exponents[block];
+    const int32_t factor = wide_ ? kExp2Eighths[exponent & 7] : 1;
+    const int below_top = wide_ ? std::min(top - (exponent >> 3) + headroom, 31) : top - exponent;
     const size_t length = std::min<size_t>(kBlockSize, inputs - start);
     std::array<int16_t, kBlockSize> values{};
     std::copy_n(&input.values[start], length, values.begin());
@@ -130,56 +203,49 @@ MOEHUB_CLONED Values multiply(std::span<const int8_t> weights, std::span<const i
       const int32_t sum = length == 64   ? dot(row_weights, values.data(), 64)
                           : length == 32 ? dot(row_weights, values.data(), 32)
                                          : dot(row_weights, values.data(), length);
-      out[row] += sum >> below_top;
+      out[row] += sum * factor >> below_top;
     }
   }
-  const int headroom = ceil_log2(input.exponents.size());
-  const int shift = std::max(scale_bits(inputs) - headroom - top, 0);
-  for (size_t row = 0; row < out.size(); ++row) {
-    out[row] = saturate(round_shift((out[row] >> headroom) * scales[row], shift));
+  if (wide_) {
+    const int shift = wide_product_shift(headroom, top, gives_logits);
+    const int32_t limit = gives_logits ? ranges_.logit_limit : ranges_.value_limit;
+    for (size_t row = 0; row < out.size(); ++row)
+      out[row] = shift_within(int64_t{out[row] >> kSumCutBits} * (scales[row] & 255),
+                              shift + (scales[row] >> 8), limit);
+  } else {
+    const int shift = std::max(scale_bits(inputs) - headroom - top, 0);
+    for (size_t row = 0; row < out.size(); ++row)
+      out[row] = saturate(round_shift((out[row] >> headroom) * scales[row], shift));
   }
   return out;
 }
 
-Values rotate(ValueView head, const Rotation& rotation) {
+Values Steps::rotate(ValueView head, const Rotation& rotation) const {
   Values out(head.size());
   for (size_t i = 0; i < out.size(); ++i) {
-    out[i] =
-        saturate(round_shift(head[i] * rotation.cosines[i] + head[i ^ 1] * rotation.sines[i], kRotationBits));
+    const int64_t sum = int64_t{head[i]} * rotation.cosines[i] + int64_t{head[i ^ 1]} * rotation.sines[i];
+    out[i] = saturate(round_shift(sum, kRotationBits));
   }
   return out;
 }
 
-MOEHUB_CLONED Values attend(const Quantized& query, const History& history, uint32_t first) {
+MOEHUB_CLONED Values Steps::attend(const Quantized& query, const History& history, uint32_t first) const {
   const size_t count = history.key_exponents.size() - first;
   const uint8_t* key_exponents = &history.key_exponents[first];
   const uint8_t* value_exponents = &history.value_exponents[first];
+  Values out(query.values.size());
 
-  // In sixteenths of an octave, with each value's exponent folded in.
   Values scores(count);
-  for (size_t i = 0; i < query.values.size(); ++i) {
+  for (size_t i = 0; i < out.size(); ++i) {
     const int8_t* keys = &history.keys[i][first];
     const int8_t factor = query.values[i];
     for (size_t p = 0; p < count; ++p) scores[p] += factor * keys[p];
   }
-  const int shift = 16 - query.exponents[0];
-  int32_t best = INT32_MIN;
-  for (size_t p = 0; p < count; ++p) {
-    scores[p] = (scores[p] >> (shift - key_exponents[p])) + 16 * value_exponents[p];
-    best = std::max(best, scores[p]);
-  }
+  const auto [weights, rescaling] =
+      wide_ ? weigh_wide(std::move(scores), query.exponents[0], key_exponents, value_exponents,
+                         wide_score_shift(out.size()))
+            : weigh_narrow(std::move(scores), query.exponents[0], key_exponents, value_exponents);
 
-  std::vector<int16_t> weights(count);
-  int64_t total = 0;
-  for (size_t p = 0; p < count; ++p) {
-    const int32_t below = best - scores[p];
-    const int32_t weight = kExp2Coarse[below & 15] >> std::min(below >> 4, kWeightBits);
-    weights[p] = weight;
-    total += weight << (kCacheExponentLimit - value_exponents[p]);
-  }
-
-  const int64_t reciprocal = (int64_t{1} << 54) / total;
-  Values out(query.values.size());
   for (size_t i = 0; i < out.size(); ++i) {
     const int8_t* values = &history.values[i][first];
     int64_t sum = 0;
@@ -189,19 +255,28 @@ MOEHUB_CLONED Values attend(const Quantized& query, const History& history, uint
       for (size_t p = start; p < std::min(count, start + kRun); ++p) run += weights[p] * values[p];
       sum += run;
     }
-    out[i] = round_shift(sum * reciprocal, 54 - kCacheExponentLimit);
+    const int64_t mean = round_shift(sum * rescaling.factor, rescaling.shift);
+    out[i] = wide_ ? saturate(mean) : mean;
   }
   return out;
 }
 
-MOEHUB_CLONED Values swiglu(ValueView gate_up) {
+MOEHUB_CLONED Values Steps::swiglu(ValueView gate_up) const {
+  const int bits = ranges_.value_bits - 1;  // of the table's steps
   Values out(gate_up.size() / 2);
   for (size_t i = 0; i < out.size(); ++i) {
     const int32_t gate = gate_up[i];
-    const int32_t reach = std::min(std::abs(gate), 8191);
-    const int32_t upper = kSigmoid[reach >> 9] + (kSigmoidRise[reach >> 9] * (reach & 511) >> 9);
-    const int32_t sigmoid = gate < 0 ? (1 << kWeightBits) - upper : upper;
-    out[i] = round_shift(round_shift(gate * sigmoid, kWeightBits) * gate_up[out.size() + i], kValueBits);
+    const int32_t reach = std::min(std::abs(gate), (16 << bits) - 1);
+    const int32_t step = reach >> bits;
+    const int32_t part = reach - (step << bits);
+    int32_t rise = kSigmoidRise[step];
+    if (wide_) rise += kSigmoidBend[step] * ((1 << bits) - part) >> (bits - 2);
+    int32_t upper = kSigmoid[step] + (rise * part >> bits);
+    if (wide_ && reach < std::abs(gate)) upper = 1 << kWeightBits;
+    const int64_t sigmoid = gate < 0 ? (1 << kWeightBits) - upper : upper;
+    const int64_t product =
+        round_shift(round_shift(gate * sigmoid, kWeightBits) * gate_up[out.size() + i], ranges_.value_bits);
+    out[i] = wide_ ? saturate(product) : product;
   }
   return out;
 }
@@ -220,7 +295,8 @@ MOEHUB_CLONED std::vector<Choice> route(ValueView logits, uint32_t count) {
 }
 
 MOEHUB_CLONED void add_weighted(ValueView values, int32_t weight, Values& total) {
-  for (size_t i = 0; i < values.size(); ++i) total[i] += round_shift(values[i] * weight, kWeightBits);
+  for (size_t i = 0; i < values.size(); ++i)
+    total[i] += round_shift(int64_t{values[i]} * weight, kWeightBits);
 }
 
 Token sample(ValueView logits, const Sampling& sampling, uint32_t position) {

@@ -31,18 +31,57 @@ struct History {
   void append(const Quantized& key, const Quantized& value);
 };
 
-Bytes compact(ValueView residual);
-Values expand(ByteView hidden);
-// The compact hidden state of an embedding row.
-Bytes embed(std::span<const int8_t> row, int32_t scale);
-Values normalize(ValueView residual, std::span<const int16_t> gains);
-Quantized quantize(ValueView values);
-Values multiply(std::span<const int8_t> weights, std::span<const int16_t> scales, const Quantized& input);
-Values rotate(ValueView head, const Rotation& rotation);
-// Over the positions from `first` to the history's end.
-Values attend(const Quantized& query, const History& history, uint32_t first);
-// The first half of `gate_up` gates the second.
-Values swiglu(ValueView gate_up);
+// How a vector is cut before it is quantized.
+struct Blocks {
+  size_t length = kBlockSize;
+  bool already_mixed = false;
+};
+
+// The steps of one arithmetic.
+class Steps {
+ public:
+  explicit Steps(Arithmetic arithmetic)
+      : arithmetic_(arithmetic), wide_(arithmetic == Arithmetic::kWide), ranges_(ranges_of(arithmetic)) {}
+
+  Bytes compact(ValueView residual) const;
+  Values expand(ByteView hidden) const;
+  // The compact hidden state of an embedding row.
+  Bytes embed(std::span<const int8_t> row, int32_t scale) const;
+  Values normalize(ValueView values, Norm norm) const;
+  Quantized quantize(ValueView values, Blocks blocks = {}) const;
+  Quantized quantize_head(ValueView head) const { return quantize(head, {head.size()}); }
+  Values multiply(std::span<const int8_t> weights, std::span<const int16_t> scales, const Quantized& input,
+                  bool gives_logits = false) const;
+  Values rotate(ValueView head, const Rotation& rotation) const;
+  // Over the positions from `first` to the history's end.
+  Values attend(const Quantized& query, const History& history, uint32_t first) const;
+  // The first half of `gate_up` gates the second.
+  Values swiglu(ValueView gate_up) const;
+
+ private:
+  int32_t saturate(int64_t value) const {
+    return std::clamp<int64_t>(value, -ranges_.value_limit, ranges_.value_limit);
+  }
+
+  Arithmetic arithmetic_;
+  bool wide_;
+  Ranges ranges_;
+};
+
+// The Hadamard transform of a block whose length is a power of two. Twice over, it multiplies by that length.
+template <typename Number>
+void mix(std::span<Number> block) {
+  for (size_t distance = 1; distance < block.size(); distance *= 2) {
+    for (size_t start = 0; start < block.size(); start += 2 * distance) {
+      for (size_t i = start; i < start + distance; ++i) {
+        const Number difference = block[i] - block[i + distance];
+        block[i] += block[i + distance];
+        block[i + distance] = difference;
+      }
+    }
+  }
+}
+
 std::vector<Choice> route(ValueView logits, uint32_t count);
 void add_weighted(ValueView values, int32_t weight, Values& total);
 Token sample(ValueView logits, const Sampling& sampling, uint32_t position);

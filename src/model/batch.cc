@@ -8,7 +8,10 @@
 namespace moehub {
 
 Batch::Batch(const ModelConfig& config, ThreadPool* pool)
-    : config_(config), pool_(pool), dense_bytes_(LayerWeights::bytes_for(config)), rope_(config.head_size) {}
+    : config_(config),
+      pool_(pool),
+      dense_bytes_(LayerWeights::bytes_for(config)),
+      rope_(config.arithmetic, config.head_size, config.rope_base) {}
 
 void Batch::clear() {
   places_.clear();
@@ -26,7 +29,7 @@ void Batch::add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, 
   if (earlier < rows()) places_[earlier].alone = false;
   caches_.resize(rows() + count, cache);
   for (uint32_t i = 0; i < count; ++i) {
-    const size_t export_at = export_bytes_ + i * HeadCache::row_bytes(config_.head_size);
+    const size_t export_at = export_bytes_ + i * head_row_bytes(config_);
     places_.push_back({cache, first_position + i, count, export_at, alone});
   }
   export_bytes_ += count * cache->row_bytes(true);
@@ -40,27 +43,28 @@ ByteView Batch::cache_rows(size_t row) const {
   return ByteView(exports_).first(end).subspan(places_[row].export_at);
 }
 
+ExpertRows Batch::expert_rows() {
+  return {config_.arithmetic, rows(), expert_inputs_, choices_, residuals_, pool_};
+}
+
 void Batch::run_layers(std::span<const LayerWeights> layers, std::span<const ExpertWeights> experts) {
   for (size_t i = 0; i < layers.size(); ++i) {
     attend_and_route(layers[i]);
-    const ExpertRows expert_rows{rows(), expert_inputs_, choices_, residuals_, pool_};
-    outputs_wait_ = i + 1 < layers.size() && can_run_side_by_side(experts[i], expert_rows);
+    outputs_wait_ = i + 1 < layers.size() && can_run_side_by_side(experts[i], expert_rows());
     if (outputs_wait_) {
-      run_side_by_side(&layers[i].shared_, experts[i], expert_rows, outputs_);
+      run_side_by_side(layers[i].shared(), experts[i], expert_rows(), outputs_);
     } else {
-      run_experts(&layers[i].shared_, &experts[i], expert_rows);
+      run_experts(layers[i].shared(), &experts[i], expert_rows());
       finish_layer();
     }
   }
 }
 
 void Batch::add_shared_expert(const LayerWeights& weights) {
-  run_experts(&weights.shared_, nullptr, {rows(), expert_inputs_, choices_, residuals_, pool_});
+  run_experts(weights.shared(), nullptr, expert_rows());
 }
 
-void Batch::add_experts(const ExpertWeights& weights) {
-  run_experts(nullptr, &weights, {rows(), expert_inputs_, choices_, residuals_, pool_});
-}
+void Batch::add_experts(const ExpertWeights& weights) { run_experts(nullptr, &weights, expert_rows()); }
 
 ByteView Batch::expert_input(size_t row) const {
   return {reinterpret_cast<const uint8_t*>(expert_inputs_[row].values), expert_input_bytes(config_)};
@@ -68,13 +72,13 @@ ByteView Batch::expert_input(size_t row) const {
 
 void Batch::add_partial(size_t row, ByteView partial) {
   MOEHUB_CHECK(row < rows() && partial.size() == partial_bytes(config_));
-  kernels().add_partial(partial.data(), config_.hidden, residuals_[row]);
+  kernels(config_.arithmetic).add_partial(partial.data(), config_.hidden, residuals_[row]);
 }
 
 void Batch::finish_layer() { compact(0, rows()); }
 
 void Batch::compact(size_t first, size_t end) {
-  const auto compact_row = kernels().compact;
+  const auto compact_row = kernels(config_.arithmetic).compact;
   for (size_t row = first; row < end; ++row) compact_row(residuals_[row], config_.hidden, hidden_[row]);
 }
 
@@ -87,7 +91,7 @@ void ExpertBatch::add_row(ByteView input, std::span<const Choice> choices) {
   const size_t row = rows_++;
   inputs_.reshape(rows_, config_.hidden);
   std::memcpy(inputs_[row].values, input.data(), input.size());
-  kernels().restore_scales(config_.hidden, inputs_[row]);
+  kernels(config_.arithmetic).restore_scales(config_.hidden, inputs_[row]);
 
   constexpr Choice kNobody{UINT16_MAX, 0};
   choices_.reshape(rows_, config_.experts_per_token);
@@ -97,8 +101,8 @@ void ExpertBatch::add_row(ByteView input, std::span<const Choice> choices) {
 }
 
 void ExpertBatch::run(const ExpertWeights& weights) {
-  run_experts(nullptr, &weights, {rows_, inputs_, choices_, totals_, pool_});
-  const auto store_partial = kernels().store_partial;
+  run_experts(nullptr, &weights, {config_.arithmetic, rows_, inputs_, choices_, totals_, pool_});
+  const auto store_partial = kernels(config_.arithmetic).store_partial;
   partials_.reshape(rows_, partial_bytes(config_));
   for (size_t row = 0; row < rows_; ++row) store_partial(totals_[row], config_.hidden, partials_[row]);
 }

@@ -41,6 +41,7 @@ class Batch {
 
   // Writes each row's key and value to its cache, attends, and chooses its experts.
   void attend_and_route(const LayerWeights& weights);
+  // Does nothing if the model has none.
   void add_shared_expert(const LayerWeights& weights);
   // Adds those of each row's chosen experts that `weights` holds.
   void add_experts(const ExpertWeights& weights);
@@ -78,6 +79,7 @@ class Batch {
     size_t size() const { return end - first; }
   };
 
+  ExpertRows expert_rows();
   void share_rows(const LayerWeights& weights);
   Attention attention_of(uint32_t layer, size_t row, uint32_t kv_head) const;
   // `qkv` is that of the run's first row.

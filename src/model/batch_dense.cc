@@ -26,7 +26,9 @@ Scratch& thread_scratch() {
   return scratch;
 }
 
-void multiply(const Product& product, ThreadPool* pool) { multiply_all({&product, 1}, pool); }
+void multiply(const Kernels& kernel, const Product& product, ThreadPool* pool) {
+  multiply_all(kernel, {&product, 1}, pool);
+}
 
 }  // namespace
 
@@ -110,7 +112,7 @@ Attention Batch::attention_of(uint32_t layer, size_t row, uint32_t kv_head) cons
 
 // As far as the rows' keys and values in their caches.
 void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
-  const Kernels& kernel = kernels();
+  const Kernels& kernel = kernels(config_.arithmetic);
   const size_t size = config_.head_size;
   const uint32_t layer = weights.layer();
   QuantizedRows& normalized = thread_scratch().normalized;
@@ -141,16 +143,21 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
       place.has_rotations = true;
     }
     if (outputs_wait_) {
-      outputs_.add_to(row, config_.experts_per_token + 1, residuals_[row]);
+      outputs_.add_to(row, config_.experts_per_token + (config_.shared_expert ? 1 : 0), residuals_[row]);
       compact(row, row + 1);
     }
     kernel.expand(hidden_[row], config_.hidden, residuals_[row]);
   }
-  kernel.normalize(residuals_.view(run.first, run.size()), weights.attention_gains_, config_.hidden,
-                   normalized.data());
-  multiply({weights.qkv_, normalized.data(), run.size(), qkv, weights.qkv_.outputs}, run.pool);
+  kernel.normalize(residuals_.view(run.first, run.size()), {weights.attention_gains_, config_.norm_epsilon},
+                   config_.hidden, normalized.data());
+  multiply(kernel, {weights.qkv_, normalized.data(), run.size(), qkv, weights.qkv_.outputs}, run.pool);
   for (size_t row = run.first; row < run.end; ++row, qkv += weights.qkv_.outputs) {
     const Place& place = places_[row];
+    if (config_.head_norms) {
+      kernel.normalize_heads(qkv, config_.query_heads, size, {weights.head_gains_, config_.norm_epsilon});
+      kernel.normalize_heads(qkv + config_.query_heads * size, config_.kv_heads, size,
+                             {weights.head_gains_ + size, config_.norm_epsilon});
+    }
     for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head) {
       const int32_t* key = qkv + (config_.query_heads + kv_head) * size;
       uint8_t* cache_row =
@@ -175,25 +182,27 @@ void Batch::attend(const LayerWeights& weights, RowRun run, const int32_t* qkv) 
       attention.out = scratch.attended[i] + offset;
     }
   }
-  attend_all(scratch.attentions, run.pool);
+  attend_all(kernels(config_.arithmetic), scratch.attentions, run.pool);
 }
 
 // From the result of this thread's last attend() to the choice of experts.
 void Batch::route(const LayerWeights& weights, RowRun run) {
-  const Kernels& kernel = kernels();
+  const Kernels& kernel = kernels(config_.arithmetic);
   Scratch& scratch = thread_scratch();
   Rows<int32_t>& products = scratch.products;
   scratch.quantized.reshape(run.size(), weights.attention_output_.inputs);
   products.reshape(run.size(), std::max(weights.attention_output_.outputs, weights.router_.outputs));
-  kernel.quantize(scratch.attended.view(0, run.size()), weights.attention_output_.inputs,
-                  scratch.quantized.data());
-  multiply({weights.attention_output_, scratch.quantized.data(), run.size(), products[0], products.width()},
+  kernel.quantize_attended(scratch.attended.view(0, run.size()), weights.attention_output_.inputs,
+                           scratch.quantized.data());
+  multiply(kernel,
+           {weights.attention_output_, scratch.quantized.data(), run.size(), products[0], products.width()},
            run.pool);
   for (size_t row = run.first; row < run.end; ++row)
     kernel.add_weighted(products[row - run.first], 1 << kWeightBits, config_.hidden, residuals_[row]);
-  kernel.normalize(residuals_.view(run.first, run.size()), weights.expert_gains_, config_.hidden,
-                   &expert_inputs_[run.first]);
-  multiply({weights.router_, &expert_inputs_[run.first], run.size(), products[0], products.width()},
+  kernel.normalize(residuals_.view(run.first, run.size()), {weights.expert_gains_, config_.norm_epsilon},
+                   config_.hidden, &expert_inputs_[run.first]);
+  multiply(kernel,
+           {weights.router_, &expert_inputs_[run.first], run.size(), products[0], products.width(), true},
            run.pool);
   kernel.route(products.view(0, run.size()), config_.experts, config_.experts_per_token, choices_[run.first]);
 }

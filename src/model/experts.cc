@@ -49,25 +49,25 @@ ExpertScratch& thread_scratch() {
 }
 
 void multiply_groups(PackedMatrix Expert::* matrix, const QuantizedRow* inputs, ExpertScratch& scratch,
-                     ThreadPool* pool) {
+                     const ExpertRows& rows) {
   scratch.outputs.reshape(scratch.visits.size(), (scratch.groups[0].expert.*matrix).outputs);
   scratch.products.resize(scratch.groups.size());
   std::ranges::transform(scratch.groups, scratch.products.begin(), [&](const Group& group) {
     return Product{group.expert.*matrix, inputs + group.first, group.count, scratch.outputs[group.first],
                    scratch.outputs.width()};
   });
-  multiply_all(scratch.products, pool);
+  multiply_all(kernels(rows.arithmetic), scratch.products, rows.pool);
 }
 
 // Every expert's first matrix, then every expert's second: two rounds of the pool in all.
 void run_in_stages(ExpertScratch& scratch, const ExpertRows& rows) {
-  const Kernels& kernel = kernels();
+  const Kernels& kernel = kernels(rows.arithmetic);
   const size_t count = scratch.visits.size();
   const PackedMatrix& down = scratch.groups[0].expert.down;
   scratch.activations.reshape(count, down.inputs);
-  multiply_groups(&Expert::gate_up, scratch.inputs.data(), scratch, rows.pool);
+  multiply_groups(&Expert::gate_up, scratch.inputs.data(), scratch, rows);
   kernel.swiglu(scratch.outputs.view(0, count), down.inputs, scratch.activations.data());
-  multiply_groups(&Expert::down, scratch.activations.data(), scratch, rows.pool);
+  multiply_groups(&Expert::down, scratch.activations.data(), scratch, rows);
   for (size_t i = 0; i < count; ++i) {
     const Visit& visit = scratch.visits[i];
     kernel.add_weighted(scratch.outputs[i], visit.weight, down.outputs, rows.totals[visit.row]);
@@ -86,8 +86,7 @@ void prefetch_inputs(const ExpertScratch& plan, const Group& group) {
 
 // One expert after another, so that all of its arithmetic overlaps with fetching the next. `claim` gives the
 // indexes of this thread's groups, and `deliver` takes each visit's output.
-void run_in_turn(const ExpertScratch& plan, auto claim, const auto& deliver) {
-  const Kernels& kernel = kernels();
+void run_in_turn(const Kernels& kernel, const ExpertScratch& plan, auto claim, const auto& deliver) {
   Rows<int32_t>& outputs = thread_scratch().outputs;
   QuantizedRows& activations = thread_scratch().activations;
   for (size_t index = claim(), after = claim(); index < plan.groups.size();) {
@@ -179,9 +178,8 @@ void add_up(ExpertOutputs& outputs, size_t shared_count, const ExpertWeights& ro
 }  // namespace
 
 void ExpertOutputs::add_to(size_t row, size_t count, int32_t* total) {
-  const auto add_partial = kernels().add_partial;
-  for (size_t rank = 0; rank < count; ++rank)
-    add_partial(at(row, rank), partials_.width() / sizeof(int16_t), total);
+  const auto add_partial = kernels(arithmetic_).add_partial;
+  for (size_t rank = 0; rank < count; ++rank) add_partial(at(row, rank), width_, total);
 }
 
 bool can_run_side_by_side(const ExpertWeights& routed, const ExpertRows& rows) {
@@ -199,10 +197,10 @@ bool can_run_side_by_side(const ExpertWeights& routed, const ExpertRows& rows) {
 // Each thread makes the same plan, which is quicker than waiting for one and reading it from another core.
 void run_side_by_side(const Expert* shared, const ExpertWeights& routed, const ExpertRows& rows,
                       ExpertOutputs& outputs) {
-  const Kernels& kernel = kernels();
+  const Kernels& kernel = kernels(rows.arithmetic);
   const size_t width = rows.totals.width();
   const size_t threads = rows.pool->threads();
-  outputs.reshape(rows.count, rows.choices.width(), width);
+  outputs.reshape(rows.arithmetic, rows.count, rows.choices.width(), width);
   thread_local std::vector<Share> thread_shares;
   if (thread_shares.size() != threads) thread_shares = std::vector<Share>(threads);
   const std::span<Share> shares = thread_shares;
@@ -221,7 +219,7 @@ void run_side_by_side(const Expert* shared, const ExpertWeights& routed, const E
     const auto deliver = [&](const Visit& visit, const int32_t* output) {
       kernel.store_weighted(output, visit.weight, width, outputs.at(visit.row, visit.rank));
     };
-    run_in_turn(plan, claim, deliver);
+    run_in_turn(kernel, plan, claim, deliver);
   };
   rows.pool->run(threads, std::cref(take_experts));
 }
@@ -237,12 +235,12 @@ void run_experts(const Expert* shared, const ExpertWeights* routed, const Expert
   if (plan.visits.empty()) return;
   if (pays_to_share(3 * plan.groups[0].expert.down.bytes() * groups, plan.visits.size() / groups, rows.pool))
     return run_in_stages(plan, rows);
-  const auto add_weighted = kernels().add_weighted;
+  const Kernels& kernel = kernels(rows.arithmetic);
   const auto deliver = [&](const Visit& visit, const int32_t* output) {
-    add_weighted(output, visit.weight, rows.totals.width(), rows.totals[visit.row]);
+    kernel.add_weighted(output, visit.weight, rows.totals.width(), rows.totals[visit.row]);
   };
   size_t next = 0;
-  run_in_turn(plan, [&] { return next++; }, deliver);
+  run_in_turn(kernel, plan, [&] { return next++; }, deliver);
 }
 
 }  // namespace moehub

@@ -14,9 +14,11 @@ namespace moehub {
 class ExpertOutputs {
  public:
   // Room for a shared expert's output and `choices` others in each row.
-  void reshape(size_t rows, size_t choices, size_t width) {
+  void reshape(Arithmetic arithmetic, size_t rows, size_t choices, size_t width) {
+    arithmetic_ = arithmetic;
     ranks_ = choices + 1;
-    partials_.reshape(rows * ranks_, width * sizeof(int16_t));
+    width_ = width;
+    partials_.reshape(rows * ranks_, width * ranges_of(arithmetic).partial_bytes);
   }
   uint8_t* at(size_t row, size_t rank) { return partials_[row * ranks_ + rank]; }
   void prefetch(size_t first, size_t end) const { partials_.prefetch(first * ranks_, end * ranks_); }
@@ -24,11 +26,14 @@ class ExpertOutputs {
   void add_to(size_t row, size_t count, int32_t* total);
 
  private:
+  Arithmetic arithmetic_ = Arithmetic::kNarrow;
   size_t ranks_ = 0;
+  size_t width_ = 0;
   Rows<uint8_t> partials_;
 };
 
 struct ExpertRows {
+  Arithmetic arithmetic;
   size_t count;
   const QuantizedRows& inputs;
   const Rows<Choice>& choices;

@@ -15,12 +15,16 @@ using plain::ValueView;
 
 constexpr int32_t kWholeWeight = 1 << kWeightBits;
 
-Values multiply(const Matrix& matrix, const Quantized& input) {
-  return plain::multiply(matrix.weights, matrix.scales, input);
+Values multiply(const plain::Steps& steps, const Matrix& matrix, const Quantized& input) {
+  return steps.multiply(matrix.weights, matrix.scales, input);
 }
 
-Values run_expert(const ReferenceWeights::Expert& expert, const Quantized& input) {
-  return multiply(expert.down, plain::quantize(plain::swiglu(multiply(expert.gate_up, input))));
+Values logits_of(const plain::Steps& steps, const Matrix& matrix, const Quantized& input) {
+  return steps.multiply(matrix.weights, matrix.scales, input, true);
+}
+
+Values run_expert(const plain::Steps& steps, const ReferenceWeights::Expert& expert, const Quantized& input) {
+  return multiply(steps, expert.down, steps.quantize(steps.swiglu(multiply(steps, expert.gate_up, input))));
 }
 
 }  // namespace
@@ -32,7 +36,8 @@ ReferenceModel::~ReferenceModel() = default;
 
 ReferenceStream::ReferenceStream(const ReferenceModel& model)
     : model_(&model),
-      rope_(model.config().head_size),
+      steps_(model.config().arithmetic),
+      rope_(model.config().arithmetic, model.config().head_size, model.config().rope_base),
       histories_(model.config().layers, std::vector<plain::History>(model.config().kv_heads)) {}
 
 Result<> ReferenceStream::feed(Token token) {
@@ -44,7 +49,7 @@ Result<> ReferenceStream::feed(Token token) {
   const auto head = model_->weights_->head();
   if (!head) return tl::unexpected(head.error());
   const Matrix& embedding = (*head)->embedding;
-  hidden_ = plain::embed(std::span(embedding.weights).subspan(size_t{token} * config.hidden, config.hidden),
+  hidden_ = steps_.embed(std::span(embedding.weights).subspan(size_t{token} * config.hidden, config.hidden),
                          embedding.scales[token]);
 
   Rotation query_rotation{};
@@ -62,43 +67,56 @@ Result<> ReferenceStream::run_layer(uint32_t layer, const Rotation& query_rotati
   const auto loan = model_->weights_->layer(layer);
   if (!loan) return tl::unexpected(loan.error());
   const ReferenceWeights::Layer& weights = **loan;
-  Values residual = plain::expand(hidden_);
+  Values residual = steps_.expand(hidden_);
+  const auto normalize = [&](ValueView values, const int16_t* gains) {
+    return steps_.normalize(values, {gains, config.norm_epsilon});
+  };
 
   const Values qkv =
-      multiply(weights.qkv, plain::quantize(plain::normalize(residual, weights.attention_gains)));
+      multiply(steps_, weights.qkv, steps_.quantize(normalize(residual, weights.attention_gains.data())));
   const auto head = [&](size_t index) {
     return ValueView(qkv).subspan(index * config.head_size, config.head_size);
   };
+  // A query's or a key's.
+  const auto rotated_head = [&](size_t index) {
+    const bool is_key = index >= config.query_heads;
+    Values values(head(index).begin(), head(index).end());
+    if (weights.head_gains) values = normalize(values, &(*weights.head_gains)[is_key ? config.head_size : 0]);
+    return steps_.quantize_head(steps_.rotate(values, is_key ? key_rotation : query_rotation));
+  };
   for (uint32_t kv = 0; kv < config.kv_heads; ++kv) {
-    histories_[layer][kv].append(plain::quantize(plain::rotate(head(config.query_heads + kv), key_rotation)),
-                                 plain::quantize(head(config.query_heads + config.kv_heads + kv)));
+    histories_[layer][kv].append(rotated_head(config.query_heads + kv),
+                                 steps_.quantize_head(head(config.query_heads + config.kv_heads + kv)));
   }
   const uint32_t first = config.attends_to_all(layer) ? 0 : length_ - std::min(length_, config.window);
   Values attended;
   attended.reserve(size_t{config.query_heads} * config.head_size);
   for (uint32_t query = 0; query < config.query_heads; ++query) {
     const plain::History& history = histories_[layer][query / (config.query_heads / config.kv_heads)];
-    const Values out =
-        plain::attend(plain::quantize(plain::rotate(head(query), query_rotation)), history, first);
+    const Values out = steps_.attend(rotated_head(query), history, first);
     attended.insert(attended.end(), out.begin(), out.end());
   }
-  plain::add_weighted(multiply(weights.attention_output, plain::quantize(attended)), kWholeWeight, residual);
+  plain::add_weighted(
+      multiply(steps_, weights.attention_output, steps_.quantize(attended, {.already_mixed = true})),
+      kWholeWeight, residual);
 
-  const Quantized input = plain::quantize(plain::normalize(residual, weights.expert_gains));
-  plain::add_weighted(run_expert(weights.shared, input), kWholeWeight, residual);
-  for (const Choice& choice : plain::route(multiply(weights.router, input), config.experts_per_token)) {
+  const Quantized input = steps_.quantize(normalize(residual, weights.expert_gains.data()));
+  if (weights.shared) plain::add_weighted(run_expert(steps_, *weights.shared, input), kWholeWeight, residual);
+  for (const Choice& choice :
+       plain::route(logits_of(steps_, weights.router, input), config.experts_per_token)) {
     const auto expert = model_->weights_->expert(layer, choice.expert);
     if (!expert) return tl::unexpected(expert.error());
-    plain::add_weighted(run_expert(**expert, input), choice.weight, residual);
+    plain::add_weighted(run_expert(steps_, **expert, input), choice.weight, residual);
   }
-  hidden_ = plain::compact(residual);
+  hidden_ = steps_.compact(residual);
   return {};
 }
 
 Result<std::vector<int32_t>> ReferenceStream::logits() const {
   MOEHUB_CHECK(length_ > 0);
   return model_->weights_->head().map([this](const auto& head) {
-    return multiply(head->output, plain::quantize(plain::normalize(plain::expand(hidden_), head->gains)));
+    const Norm norm{head->gains.data(), model_->config().norm_epsilon};
+    return logits_of(steps_, head->output, steps_.quantize(steps_.normalize(steps_.expand(hidden_), norm)));
   });
 }
 

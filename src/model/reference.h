@@ -56,6 +56,7 @@ class ReferenceStream {
   Result<> run_layer(uint32_t layer, const Rotation& query_rotation, const Rotation& key_rotation);
 
   const ReferenceModel* model_;
+  plain::Steps steps_;
   Rope rope_;
   uint32_t length_ = 0;
   Bytes hidden_;

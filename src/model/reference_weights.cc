@@ -23,6 +23,10 @@ struct TensorReader {
   ReferenceWeights::Expert operator()(const ExpertSpec& spec) {
     return {(*this)(spec.gate_up), (*this)(spec.down)};
   }
+  template <typename Spec>
+  auto operator()(const std::optional<Spec>& spec) {
+    return spec ? std::optional((*this)(*spec)) : std::nullopt;
+  }
 };
 
 }  // namespace
@@ -58,8 +62,9 @@ ReferenceWeights::Loan<ReferenceWeights::Head> ReferenceWeights::head() {
 ReferenceWeights::Loan<ReferenceWeights::Layer> ReferenceWeights::layer(uint32_t layer) {
   return borrow(layers_[layer], [&](TensorReader& read) {
     const LayerSpec spec = layer_spec(source_.config(), layer);
-    return Layer{read(spec.attention_norm), read(spec.qkv),    read(spec.attention_output),
-                 read(spec.expert_norm),    read(spec.router), read(spec.shared)};
+    return Layer{
+        read(spec.attention_norm), read(spec.qkv),    read(spec.head_norms), read(spec.attention_output),
+        read(spec.expert_norm),    read(spec.router), read(spec.shared)};
   });
 }
 

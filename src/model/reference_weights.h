@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "model/tensors.h"
@@ -21,10 +22,11 @@ class ReferenceWeights {
   struct Layer {
     std::vector<int16_t> attention_gains;
     Matrix qkv;
+    std::optional<std::vector<int16_t>> head_gains;
     Matrix attention_output;
     std::vector<int16_t> expert_gains;
     Matrix router;
-    Expert shared;
+    std::optional<Expert> shared;
   };
   struct Head {
     Matrix embedding;

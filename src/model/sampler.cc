@@ -19,24 +19,15 @@ void Sampler::next_tokens(const HeadWeights& head, std::span<const Draw> draws, 
   MOEHUB_CHECK(draws.size() == tokens.size());
   // Few enough that their logits stay in the second-level cache.
   constexpr size_t kDrawsAtOnce = 12;
-  const Kernels& kernel = kernels();
-  const PackedMatrix& output = head.output_;
-  residual_.reshape(kDrawsAtOnce, output.inputs);
-  inputs_.reshape(kDrawsAtOnce, output.inputs);
-  // The extra tile keeps rows of a power-of-two vocabulary out of each other's cache sets.
-  logits_.reshape(kDrawsAtOnce, output.outputs + kTile);
-  weights_.reshape(1, output.outputs);
+  weights_.reshape(1, round_up(head.vocabulary(), kTile));
   for (size_t first = 0; first < draws.size(); first += kDrawsAtOnce) {
     const auto some = draws.subspan(first, std::min(kDrawsAtOnce, draws.size() - first));
+    hidden_.clear();
+    for (const Draw& draw : some) hidden_.push_back(draw.hidden);
+    head.logits(hidden_, logits_);
     for (size_t i = 0; i < some.size(); ++i) {
-      MOEHUB_CHECK(some[i].hidden.size() == head.hidden_bytes_);
-      kernel.expand(some[i].hidden.data(), output.inputs, residual_[i]);
-    }
-    kernel.normalize(residual_.view(0, some.size()), head.gains_, output.inputs, inputs_.data());
-    kernel.multiply({output, inputs_.data(), some.size(), logits_[0], logits_.width()}, output.data);
-    for (size_t i = 0; i < some.size(); ++i) {
-      tokens[first + i] =
-          kernel.sample(logits_[i], head.vocabulary_, some[i].sampling, some[i].position, weights_[0]);
+      tokens[first + i] = head.kernel().sample(logits_[i], head.vocabulary(), some[i].sampling,
+                                               some[i].position, weights_[0]);
     }
   }
 }

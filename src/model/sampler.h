@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "base/request.h"
 #include "base/wire.h"
@@ -26,8 +27,7 @@ class Sampler {
   void next_tokens(const HeadWeights& head, std::span<const Draw> draws, std::span<Token> tokens);
 
  private:
-  Rows<int32_t> residual_;
-  QuantizedRows inputs_;
+  std::vector<ByteView> hidden_;
   Rows<int32_t> logits_;
   Rows<int32_t> weights_;
 };

@@ -11,8 +11,6 @@
 namespace moehub {
 namespace {
 
-constexpr uint64_t kExpectedChecksum = 0x454943006b9daacd;
-
 // Of every hidden state of a sampled text, so that one wrong bit anywhere shows.
 uint64_t text_checksum(const WholeModel& model) {
   std::vector<Token> text(40);
@@ -26,29 +24,41 @@ uint64_t text_checksum(const WholeModel& model) {
   return hidden_checksum({batch.hidden(0).data(), text.size() * hidden_bytes(model.config)});
 }
 
+Result<> expect_checksum(const ModelConfig& config, uint64_t expected) {
+  return WholeModel::load(SyntheticWeights(config))
+      .map(text_checksum)
+      .and_then([&](uint64_t checksum) -> Result<> {
+        if (checksum == expected) return {};
+        return fail(
+            fmt::format("the arithmetic self-test gave {:016x} instead of {:016x} with the {} kernels; this "
+                        "machine or this build computes wrong answers",
+                        checksum, expected, isa_name(active_isa())));
+      });
+}
+
 }  // namespace
 
 Result<> arithmetic_self_test() {
   if (const auto isa = configured_isa(); !isa) return tl::unexpected(isa.error());
-  // Wide enough for both one block and several, with a window layer and a full one.
-  const SyntheticWeights weights({.name = "self-test",
-                                  .layers = 2,
-                                  .experts = 8,
-                                  .experts_per_token = 2,
-                                  .hidden = 128,
-                                  .expert_width = 32,
-                                  .query_heads = 4,
-                                  .kv_heads = 1,
-                                  .head_size = 16,
-                                  .vocabulary = 256,
-                                  .window = 16,
-                                  .full_attention_period = 2});
-  return WholeModel::load(weights).map(text_checksum).and_then([](uint64_t checksum) -> Result<> {
-    if (checksum == kExpectedChecksum) return {};
-    return fail(
-        fmt::format("the arithmetic self-test gave {:016x} instead of {:016x} with the {} kernels; this "
-                    "machine or this build computes wrong answers",
-                    checksum, kExpectedChecksum, isa_name(active_isa())));
+  // Large enough for both one block and several, with a window layer and a full one.
+  const ModelConfig narrow{.name = "self-test",
+                           .layers = 2,
+                           .experts = 8,
+                           .experts_per_token = 2,
+                           .hidden = 128,
+                           .expert_width = 32,
+                           .query_heads = 4,
+                           .kv_heads = 1,
+                           .head_size = 16,
+                           .vocabulary = 256,
+                           .window = 16,
+                           .full_attention_period = 2};
+  ModelConfig wide = narrow;
+  wide.arithmetic = Arithmetic::kWide;
+  wide.expert_width = wide.head_size = 64;
+  wide.head_norms = true;
+  return expect_checksum(narrow, 0x454943006b9daacd).and_then([&] {
+    return expect_checksum(wide, 0xfd1a9ef18b1c70f9);
   });
 }
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "kernels/fixed_point.h"
+#include "model/hidden.h"
 
 namespace moehub {
 namespace {
@@ -19,6 +20,7 @@ uint32_t slots_for(const ModelConfig& config, uint32_t layer, uint32_t capacity)
 void copy_slots(const HeadCache& from, const HeadCache& to, uint32_t length) {
   const size_t slots = std::min<size_t>(round_up(length, kTile), to.slots);
   std::memcpy(to.exponents(), from.exponents(), slots);
+  if (to.exponent_bytes > 1) std::memcpy(to.value_exponents(), from.value_exponents(), slots);
   std::memcpy(to.keys(), from.keys(), slots * to.head_size);
   std::memcpy(to.values(), from.values(), slots * to.head_size);
 }
@@ -36,21 +38,23 @@ size_t SpanCache::bytes_for(const ModelConfig& config, uint32_t first_layer, uin
                             uint32_t capacity) {
   size_t slots = size_t{kTile} * layer_count;  // for unplaced rows
   for (uint32_t i = 0; i < layer_count; ++i) slots += slots_for(config, first_layer + i, capacity);
-  return slots * config.kv_heads * HeadCache::row_bytes(config.head_size);
+  return slots * config.kv_heads * head_row_bytes(config);
 }
 
 SpanCache::SpanCache(const ModelConfig& config, uint32_t first_layer, uint32_t layer_count, uint32_t capacity)
     : first_layer_(first_layer),
       kv_heads_(config.kv_heads),
       capacity_(capacity),
-      head_row_bytes_(HeadCache::row_bytes(config.head_size)),
+      exponents_bounded_(config.arithmetic == Arithmetic::kNarrow),
+      head_row_bytes_(head_row_bytes(config)),
       memory_(cache_pool().take(bytes_for(config, first_layer, layer_count, capacity))) {
   heads_.reserve(size_t{layer_count} * kv_heads_);
   uint8_t* next = memory_.get();
   for (uint32_t layer = first_layer; layer < first_layer + layer_count; ++layer) {
     const uint32_t slots = slots_for(config, layer, capacity);
     for (uint32_t head = 0; head < kv_heads_; ++head, next += slots * head_row_bytes_) {
-      heads_.push_back({{next, slots, config.head_size}, !config.attends_to_all(layer)});
+      heads_.push_back(
+          {HeadCache::in(next, config.arithmetic, config.head_size, slots), !config.attends_to_all(layer)});
     }
     if (config.attends_to_all(layer)) full_heads_ += kv_heads_;
   }
@@ -76,7 +80,7 @@ void SpanCache::export_rows(uint32_t from, uint32_t to, bool with_window_layers,
 
 bool SpanCache::import_rows(uint32_t from, uint32_t to, bool with_window_layers, ByteView rows) {
   if (from > to || to > capacity_ || rows.size() != (to - from) * row_bytes(with_window_layers)) return false;
-  for (size_t end = head_row_bytes_; end <= rows.size(); end += head_row_bytes_) {
+  for (size_t end = head_row_bytes_; exponents_bounded_ && end <= rows.size(); end += head_row_bytes_) {
     const uint8_t exponents = rows[end - 1];
     if (std::max(exponents & 15, exponents >> 4) > kCacheExponentLimit) return false;
   }
@@ -98,7 +102,8 @@ void SpanCache::place_imported() {
   // sooner because a worker's death makes all its successors' caches at once, and touching those stalls the
   // lane.
   if (!std::exchange(exponents_cleared_, true)) {
-    for (const Head& head : heads_) std::memset(head.cache.exponents(), 0, head.cache.slots);
+    for (const Head& head : heads_)
+      std::memset(head.cache.exponents(), 0, head.cache.keys() - head.cache.exponents());
   }
   if (unplaced_from_ == unplaced_to_) return;
   for (const Head& head : heads_) head.cache.prefetch_range(unplaced_from_, unplaced_from_);

@@ -70,6 +70,7 @@ class SpanCache {
   uint32_t first_layer_;
   uint32_t kv_heads_;
   uint32_t capacity_;
+  bool exponents_bounded_;  // a wide row may have any
   size_t head_row_bytes_;
   size_t full_heads_ = 0;
   Pages memory_;

@@ -45,16 +45,29 @@ uint64_t row_strength(const ModelConfig& config, std::string_view name, uint32_t
   return name == "head.scale" ? 3 * varied : varied;
 }
 
-int16_t row_scale(const ModelConfig& config, std::string_view name, uint32_t row, uint64_t random) {
+uint32_t inputs_of(const ModelConfig& config, std::string_view name) {
+  if (name.ends_with("attention_output.scale")) return config.query_heads * config.head_size;
+  return name.ends_with("down.scale") ? config.expert_width : config.hidden;
+}
+
+int16_t narrow_scale(const ModelConfig& config, std::string_view name, uint32_t row, uint64_t random) {
   const uint64_t strength = row_strength(config, name, row, random);
   if (name == "embedding.scale")
-    return (4 * strength << (kValueBits + kEmbeddingShift)) / (1000 * kWeightSpread);
-  uint32_t inputs = config.hidden;
-  if (name.ends_with("attention_output.scale")) inputs = config.query_heads * config.head_size;
-  if (name.ends_with("down.scale")) inputs = config.expert_width;
+    return (4 * strength << (kNarrowRanges.value_bits + kEmbeddingShift)) / (1000 * kWeightSpread);
+  const uint32_t inputs = inputs_of(config, name);
   const uint64_t root = integer_sqrt(uint64_t{inputs} << 16);
   return std::min<uint64_t>((4 * strength << (scale_bits(inputs) + 8)) / (1000 * kWeightSpread * root),
-                            kScaleLimit);
+                            kNarrowRanges.scale_limit);
+}
+
+// A wide model has the same real weights, less a factor of 8 for the mixing. Only tests use one.
+int16_t row_scale(const ModelConfig& config, std::string_view name, uint32_t row, uint64_t random) {
+  const int16_t narrow = narrow_scale(config, name, row, random);
+  if (config.arithmetic == Arithmetic::kNarrow) return narrow;
+  const int bits = name == "embedding.scale" ? kNarrowRanges.value_bits + kEmbeddingShift
+                                             : scale_bits(inputs_of(config, name));
+  const int cut = excess_bits(narrow, 8);
+  return 256 * (bits + 3 - cut) + (narrow >> cut);
 }
 
 }  // namespace
@@ -69,7 +82,8 @@ Result<> SyntheticWeights::read(const TensorSpec& tensor, std::span<uint8_t> out
   const bool is_gain = tensor.name.ends_with(".gain");
   for (size_t row = 0; row < out.size() / 2; ++row) {
     const uint64_t random = random_at(key, row);
-    const int16_t value = is_gain ? 3584 + random % 1025 : row_scale(config_, tensor.name, row, random);
+    const int16_t gain = (3584 + random % 1025) >> (kNarrowRanges.gain_bits - config_.ranges().gain_bits);
+    const int16_t value = is_gain ? gain : row_scale(config_, tensor.name, row, random);
     std::memcpy(&out[2 * row], &value, 2);
   }
   return {};

@@ -1,7 +1,6 @@
 #include "model/tensors.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 #include <fmt/format.h>
 
@@ -26,11 +25,11 @@ Result<> read_values(const TensorSource& source, const TensorSpec& spec, std::ve
   return source.read(spec, {reinterpret_cast<uint8_t*>(out.data()), out.size() * sizeof(T)});
 }
 
-Result<> read_within(const TensorSource& source, const TensorSpec& spec, int32_t limit,
+Result<> read_within(const TensorSource& source, const TensorSpec& spec, int32_t least, int32_t most,
                      std::vector<int16_t>& out) {
   return read_values(source, spec, out).and_then([&]() -> Result<> {
-    if (std::ranges::all_of(out, [limit](int32_t value) { return std::abs(value) <= limit; })) return {};
-    return fail(fmt::format("tensor {} has a value outside -{}..{}", spec.name, limit, limit));
+    if (std::ranges::all_of(out, [&](int32_t value) { return value >= least && value <= most; })) return {};
+    return fail(fmt::format("tensor {} has a value outside {}..{}", spec.name, least, most));
   });
 }
 
@@ -86,13 +85,17 @@ ExpertSpec expert_spec(const ModelConfig& config, uint32_t layer, uint32_t exper
 LayerSpec layer_spec(const ModelConfig& config, uint32_t layer) {
   const std::string prefix = fmt::format("layers.{}.", layer);
   const std::string group = fmt::format("layer-{:03}", layer);
-  return {
-      gains_named(config, prefix + "attention_norm", group),
-      {prefix + "qkv", group, (config.query_heads + 2 * config.kv_heads) * config.head_size, config.hidden},
-      {prefix + "attention_output", group, config.hidden, config.query_heads * config.head_size},
-      gains_named(config, prefix + "expert_norm", group),
-      {prefix + "router", group, config.experts, config.hidden},
-      expert_named(config, prefix + "shared", group)};
+  LayerSpec spec{.attention_norm = gains_named(config, prefix + "attention_norm", group),
+                 .qkv = {prefix + "qkv", group, (config.query_heads + 2 * config.kv_heads) * config.head_size,
+                         config.hidden},
+                 .attention_output = {prefix + "attention_output", group, config.hidden,
+                                      config.query_heads * config.head_size},
+                 .expert_norm = gains_named(config, prefix + "expert_norm", group),
+                 .router = {prefix + "router", group, config.experts, config.hidden}};
+  if (config.head_norms)
+    spec.head_norms = {prefix + "head_norms.gain", TensorType::kInt16, {2, config.head_size}, group};
+  if (config.shared_expert) spec.shared = expert_named(config, prefix + "shared", group);
+  return spec;
 }
 
 HeadSpec head_spec(const ModelConfig& config) {
@@ -112,7 +115,9 @@ std::vector<TensorSpec> model_tensors(const ModelConfig& config) {
   for (uint32_t layer = 0; layer < config.layers; ++layer) {
     const LayerSpec dense = layer_spec(config, layer);
     tensors.insert(tensors.end(), {dense.attention_norm, dense.expert_norm});
-    add(dense.qkv, dense.attention_output, dense.router, dense.shared.gate_up, dense.shared.down);
+    add(dense.qkv, dense.attention_output, dense.router);
+    if (dense.head_norms) tensors.push_back(*dense.head_norms);
+    if (dense.shared) add(dense.shared->gate_up, dense.shared->down);
     for (uint32_t id = 0; id < config.experts; ++id) {
       const ExpertSpec expert = expert_spec(config, layer, id);
       add(expert.gate_up, expert.down);
@@ -129,12 +134,14 @@ size_t tensor_bytes(const TensorSpec& tensor) {
 
 Result<> read_matrix(const TensorSource& source, const MatrixSpec& spec, Matrix& out) {
   return read_values(source, spec.weight(), out.weights).and_then([&] {
-    return read_within(source, spec.scale(), kScaleLimit, out.scales);
+    const Ranges& ranges = source.config().ranges();
+    return read_within(source, spec.scale(), ranges.least_scale, ranges.scale_limit, out.scales);
   });
 }
 
 Result<> read_gains(const TensorSource& source, const TensorSpec& spec, std::vector<int16_t>& out) {
-  return read_within(source, spec, kGainLimit, out);
+  const int32_t limit = source.config().ranges().gain_limit;
+  return read_within(source, spec, -limit, limit, out);
 }
 
 }  // namespace moehub

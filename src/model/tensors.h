@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -43,10 +44,11 @@ struct ExpertSpec {
 struct LayerSpec {
   TensorSpec attention_norm;
   MatrixSpec qkv;
+  std::optional<TensorSpec> head_norms;  // the queries' gains, and then the keys'
   MatrixSpec attention_output;
   TensorSpec expert_norm;
   MatrixSpec router;
-  ExpertSpec shared;
+  std::optional<ExpertSpec> shared;
 };
 
 struct HeadSpec {

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/parallel.h"
+#include "kernels/parallel_kernels.h"
 #include "kernels/plain.h"
 #include "model/hidden.h"
 #include "model/tensors.h"
@@ -15,6 +16,10 @@ namespace {
 size_t packed_bytes(const MatrixSpec& spec) { return PackedMatrix::bytes_for(spec.outputs, spec.inputs); }
 size_t packed_bytes(const TensorSpec& gains) { return round_up(tensor_bytes(gains), kCacheLine); }
 size_t packed_bytes(const ExpertSpec& spec) { return packed_bytes(spec.gate_up) + packed_bytes(spec.down); }
+template <typename Spec>
+size_t packed_bytes(const std::optional<Spec>& spec) {
+  return spec ? packed_bytes(*spec) : 0;
+}
 
 // Packs tensors one after another, in the order of their use, until one fails to load.
 class Packer {
@@ -40,9 +45,10 @@ class Packer {
     if (outcome_) outcome_ = read_matrix(source_, spec, matrix_);
     if (!outcome_) return nullptr;
     const uint8_t* first = next_;
+    const plain::Steps steps(source_.config().arithmetic);
     for (size_t token = 0; token < spec.outputs; ++token) {
-      const Bytes hidden = plain::embed(std::span(matrix_.weights).subspan(token * spec.inputs, spec.inputs),
-                                        matrix_.scales[token]);
+      const Bytes hidden = steps.embed(std::span(matrix_.weights).subspan(token * spec.inputs, spec.inputs),
+                                       matrix_.scales[token]);
       std::ranges::copy(hidden, take(hidden.size()));
     }
     return first;
@@ -67,8 +73,9 @@ class Packer {
 
 size_t LayerWeights::bytes_for(const ModelConfig& config) {
   const LayerSpec spec = layer_spec(config, 0);
-  return packed_bytes(spec.attention_norm) + packed_bytes(spec.qkv) + packed_bytes(spec.attention_output) +
-         packed_bytes(spec.expert_norm) + packed_bytes(spec.router) + packed_bytes(spec.shared);
+  return packed_bytes(spec.attention_norm) + packed_bytes(spec.qkv) + packed_bytes(spec.head_norms) +
+         packed_bytes(spec.attention_output) + packed_bytes(spec.expert_norm) + packed_bytes(spec.router) +
+         packed_bytes(spec.shared);
 }
 
 Result<LayerWeights> LayerWeights::load(const TensorSource& source, uint32_t layer) {
@@ -80,10 +87,11 @@ Result<LayerWeights> LayerWeights::load(const TensorSource& source, uint32_t lay
   Packer packer(source, weights.memory_.get());
   weights.attention_gains_ = packer.add(spec.attention_norm);
   weights.qkv_ = packer.add(spec.qkv);
+  if (spec.head_norms) weights.head_gains_ = packer.add(*spec.head_norms);
   weights.attention_output_ = packer.add(spec.attention_output);
   weights.expert_gains_ = packer.add(spec.expert_norm);
   weights.router_ = packer.add(spec.router);
-  weights.shared_ = packer.add(spec.shared);
+  if (spec.shared) weights.shared_ = packer.add(*spec.shared);
   return packer.finish(weights);
 }
 
@@ -121,11 +129,12 @@ size_t HeadWeights::bytes_for(const ModelConfig& config) {
 Result<HeadWeights> HeadWeights::load(const TensorSource& source) {
   const HeadSpec spec = head_spec(source.config());
   HeadWeights weights;
+  weights.arithmetic_ = source.config().arithmetic;
   weights.vocabulary_ = source.config().vocabulary;
   weights.hidden_bytes_ = hidden_bytes(source.config());
   weights.memory_ = allocate_huge_pages(bytes_for(source.config()));
   Packer packer(source, weights.memory_.get());
-  weights.gains_ = packer.add(spec.norm);
+  weights.norm_ = {packer.add(spec.norm), source.config().norm_epsilon};
   weights.output_ = packer.add(spec.output);
   weights.embedded_ = packer.add_embedding(spec.embedding);
   return packer.finish(weights);
@@ -134,6 +143,22 @@ Result<HeadWeights> HeadWeights::load(const TensorSource& source) {
 void HeadWeights::embed(Token token, uint8_t* hidden) const {
   MOEHUB_CHECK(token < vocabulary_);
   std::memcpy(hidden, embedded_ + token * hidden_bytes_, hidden_bytes_);
+}
+
+void HeadWeights::logits(std::span<const ByteView> hidden, Rows<int32_t>& out, ThreadPool* pool) const {
+  thread_local Rows<int32_t> residuals;
+  thread_local QuantizedRows inputs;
+  residuals.reshape(hidden.size(), output_.inputs);
+  inputs.reshape(hidden.size(), output_.inputs);
+  // The extra tile keeps rows of a power-of-two vocabulary out of each other's cache sets.
+  out.reshape(hidden.size(), output_.outputs + kTile);
+  for (size_t row = 0; row < hidden.size(); ++row) {
+    MOEHUB_CHECK(hidden[row].size() == hidden_bytes_);
+    kernel().expand(hidden[row].data(), output_.inputs, residuals[row]);
+  }
+  kernel().normalize(residuals.view(0, hidden.size()), norm_, output_.inputs, inputs.data());
+  const Product product{output_, inputs.data(), hidden.size(), out[0], out.width(), true};
+  multiply_all(kernel(), {&product, 1}, pool);
 }
 
 }  // namespace moehub

@@ -5,11 +5,15 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <vector>
+#include <optional>
+#include <span>
 
 #include "base/result.h"
-#include "kernels/layouts.h"
+#include "base/wire.h"
+#include "kernels/kernels.h"
 #include "kernels/pages.h"
+#include "kernels/rows.h"
+#include "kernels/thread_pool.h"
 #include "model/tensor_source.h"
 
 namespace moehub {
@@ -19,7 +23,7 @@ struct Expert {
   PackedMatrix down;
 };
 
-// A layer's dense part: attention, norms, router and shared expert.
+// A layer's dense part: attention, norms, router and any shared expert.
 class LayerWeights {
  public:
   static Result<LayerWeights> load(const TensorSource& source, uint32_t layer);
@@ -30,14 +34,17 @@ class LayerWeights {
  private:
   friend class Batch;
 
+  const Expert* shared() const { return shared_ ? &*shared_ : nullptr; }
+
   uint32_t layer_ = 0;
   Pages memory_;
   const int16_t* attention_gains_ = nullptr;
   PackedMatrix qkv_;
+  const int16_t* head_gains_ = nullptr;
   PackedMatrix attention_output_;
   const int16_t* expert_gains_ = nullptr;
   PackedMatrix router_;
-  Expert shared_;
+  std::optional<Expert> shared_;
 };
 
 // Consecutive routed experts of one layer.
@@ -76,15 +83,20 @@ class HeadWeights {
 
   // Writes hidden_bytes(). `token` must be in the vocabulary.
   void embed(Token token, uint8_t* hidden) const;
+  // Fills row i of `out` from compact hidden state i, reading the output matrix once for all. Rows are padded
+  // to a multiple of kTile. `pool` may be null.
+  void logits(std::span<const ByteView> hidden, Rows<int32_t>& out, ThreadPool* pool = nullptr) const;
+
+  uint32_t vocabulary() const { return vocabulary_; }
+  const Kernels& kernel() const { return kernels(arithmetic_); }
 
  private:
-  friend class Sampler;
-
+  Arithmetic arithmetic_ = Arithmetic::kNarrow;
   uint32_t vocabulary_ = 0;
   size_t hidden_bytes_ = 0;
   Pages memory_;
   const uint8_t* embedded_ = nullptr;
-  const int16_t* gains_ = nullptr;
+  Norm norm_;
   PackedMatrix output_;
 };
 

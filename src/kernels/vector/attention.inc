@@ -6,19 +6,23 @@ constexpr uint32_t kTilesPerRun = 32;
 constexpr int32_t kMaskedScore = -(1 << 30);
 
 MOEHUB_INLINE Vec rotate(const int32_t* head, const Rotation& rotation, size_t i) {
+  const auto turn = [&](Vec v) __attribute__((always_inline)) {
+    return v * load_int16(&rotation.cosines[i]) + exchange<1>(v) * load_int16(&rotation.sines[i]);
+  };
   const Vec values = load(head + i);
-  const Vec sum =
-      values * load_int16(&rotation.cosines[i]) + exchange<1>(values) * load_int16(&rotation.sines[i]);
-  return saturate(round_shift(sum, kRotationBits));
+  if constexpr (!kWide) return saturate(round_shift(turn(values), kRotationBits));
+  return saturate(turn(values >> kRotationBits) +
+                  round_shift(turn(values & ((1 << kRotationBits) - 1)), kRotationBits));
 }
 
 __attribute__((flatten)) void make_cache_row(const int32_t* key, const int32_t* value,
                                              const Rotation& rotation, uint32_t head_size, uint8_t* row) {
-  with_length(head_size, [&](auto size) {
+  with_head_size(head_size, [&](auto size) {
     const auto [key_scale, value_scale] = quantize_blocks<size, 2>(
         [&](size_t half, size_t i) { return half == 0 ? rotate(key, rotation, i) : load(value + i); },
         [&](size_t half) { return reinterpret_cast<int8_t*>(row) + half * size; });
-    row[2 * size] = key_scale.exponent | value_scale.exponent << 4;
+    row[2 * size] = key_scale.exponent | (kWide ? 0 : value_scale.exponent << 4);
+    if (kWide) row[2 * size + 1] = value_scale.exponent;
   });
 }
 
@@ -29,6 +33,7 @@ class TileWalk {
   MOEHUB_INLINE explicit TileWalk(const Attention& attention)
       : slots_(attention.cache.slots), slot_(attention.first / kTile * kTile % slots_) {}
 
+  MOEHUB_INLINE size_t slots() const { return slots_; }
   MOEHUB_INLINE size_t next() {
     const uint32_t slot = slot_;
     slot_ = slot + kTile == slots_ ? 0 : slot + kTile;
@@ -63,6 +68,7 @@ class TileFetcher {
     MOEHUB_UNROLL for (size_t line = 0; line < kTile * Size; line += kCacheLine)
         __builtin_prefetch(tiles_ + slot * Size + line, 0, 0);
     if (Keys) __builtin_prefetch(exponents_ + slot);
+    if (Keys && kWide) __builtin_prefetch(exponents_ + walk_.slots() + slot);
   }
 
  private:
@@ -91,16 +97,37 @@ struct Fetchers {
   TileFetcher<Size, false> values;
 };
 
-// Writes scores as [tile][head][slot]. Lane h of the result is head h's best.
+// The exponents of some slots' values, in the units of a score.
+MOEHUB_INLINE Vec value_exponents(const HeadCache& cache, size_t slot) {
+  if constexpr (!kWide) return load_int8(cache.exponents() + slot) & 0xf0;
+  return (load_int8(cache.value_exponents() + slot) & 255) << 5;
+}
+
+template <uint32_t Size>
+MOEHUB_INLINE Vec score_of(Vec products, int query_exponent, Vec exponent_bytes) {
+  if constexpr (!kWide) return products >> (16 - query_exponent - (exponent_bytes & 15));
+  const Vec exponents = (exponent_bytes & 255) + query_exponent;
+  return products * lookup(kExp2Eighths, exponents) >>
+         clamp(wide_score_shift(Size) - (exponents >> 3), kLeastScoreShift, 31);
+}
+
+// Lane h of each is head h's.
+struct BestScores {
+  Vec folded;  // with the value's exponent
+  Vec plain;   // without, if wide
+};
+
+// Writes scores as [tile][head][slot], each with its value's exponent folded in.
 template <uint32_t Size, uint32_t Heads>
-MOEHUB_INLINE Vec score_keys(const Attention& attention, const int32_t* queries, int32_t* scores,
-                             TileFetcher<Size, true>& fetcher) {
+MOEHUB_INLINE BestScores score_keys(const Attention& attention, const int32_t* queries, int32_t* scores,
+                                    TileFetcher<Size, true>& fetcher) {
   alignas(kCacheLine) int8_t quantized[Heads][Size];
   const auto scales = quantize_blocks<Size, Heads>(
       [&](size_t h, size_t i) { return rotate(queries + h * Size, *attention.rotation, i); },
       [&](size_t h) { return quantized[h]; });
   Vec best[Heads];
-  MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) best[h] = splat(kMaskedScore);
+  Vec best_plain[Heads];
+  MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) best[h] = best_plain[h] = splat(kMaskedScore);
   const HeadCache cache = attention.cache;
   const auto first = static_cast<int32_t>(attention.first);
   const auto last = static_cast<int32_t>(attention.last);
@@ -118,19 +145,21 @@ MOEHUB_INLINE Vec score_keys(const Attention& attention, const int32_t* queries,
         }
       }
       const Vec exponents = load_int8(cache.exponents() + slot + lane);
-      Vec bonus = exponents & 0xf0;  // sixteen times the value's exponent
+      const Vec folded = value_exponents(cache, slot + lane);
+      Vec bonus = folded;
       if (start < first || start + static_cast<int32_t>(kTile) > last + 1) {
         const Vec positions = lane_numbers() + static_cast<int32_t>(start + lane);
         bonus = (positions < first) | (positions > last) ? splat(kMaskedScore) : bonus;
       }
       MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-        const Vec score = (sums[h] >> (16 - scales[h].exponent - (exponents & 15))) + bonus;
+        const Vec score = score_of<Size>(sums[h], scales[h].exponent, exponents) + bonus;
         store(score, scores + h * kTile + lane);
         best[h] = max(best[h], score);
+        if (kWide) best_plain[h] = max(best_plain[h], score - folded);
       }
     }
   }
-  return across_each<Larger>(best);
+  return {across_each<Larger>(best), across_each<Larger>(best_plain)};
 }
 
 // One run of tiles, ready for weighing values.
@@ -150,8 +179,10 @@ struct WideSums {
     const auto pairs = reinterpret_cast<Wide>(v);
     return {even + (pairs << 32 >> 32), odd + (pairs >> 32)};
   }
-  // Rounded, for a shift of more than 32.
-  MOEHUB_INLINE Vec scaled(int64_t factor, int shift) const {
+  MOEHUB_INLINE Vec scaled(Rescaling rescaling) const {
+    const auto [factor, shift] = rescaling;
+    if constexpr (kWide) return join_saturated(even * factor, odd * factor, shift);
+    // The shift is more than 32, and nothing saturates.
     const int64_t half = int64_t{1} << (shift - 1);
     const auto evens = reinterpret_cast<Vec>(even * factor + half);
     const auto odds = reinterpret_cast<Vec>(odd * factor + half);
@@ -197,7 +228,7 @@ MOEHUB_INLINE void weigh_values(const Run<Heads>& run, size_t dimension,
 template <uint32_t Size, uint32_t Heads>
 __attribute__((flatten, noinline)) void attend_heads(const Attention& attention, size_t first_head,
                                                      int32_t* scores, Fetchers<Size>& fetchers) {
-  const Vec best =
+  const BestScores best =
       score_keys<Size, Heads>(attention, attention.queries + first_head * Size, scores, fetchers.keys);
 
   const HeadCache cache = attention.cache;
@@ -212,12 +243,15 @@ __attribute__((flatten, noinline)) void attend_heads(const Attention& attention,
       const size_t slot = walk.next();
       run.values[tile] = cache.values() + slot * Size;
       for (size_t lane = 0; lane < kTile; lane += kLanes) {
-        const Vec unfold = kCacheExponentLimit - (load_int8(cache.exponents() + slot + lane) >> 4 & 15);
+        const Vec folded = value_exponents(cache, slot + lane);
         MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-          const Vec below = best[h] - load(scores + h * kTile + lane);
-          const Vec weights = shift_out(lookup(kExp2Coarse, below), below >> 4);
+          const Vec score = load(scores + h * kTile + lane);
+          const Vec below = best.folded[h] - score;
+          const Vec weights = kWide ? round_shift(weights_below(below), 7)
+                                    : shift_out(lookup(kExp2Coarse, below), below >> 4);
           store_int16(weights, &run.weights[tile][h][lane]);
-          run_totals[h] += weights << unfold;
+          run_totals[h] += kWide ? weights_below(best.plain[h] - score + folded)
+                                 : weights << (kCacheExponentLimit - (folded >> 4));
         }
       }
     }
@@ -227,16 +261,15 @@ __attribute__((flatten, noinline)) void attend_heads(const Attention& attention,
   }
 
   for (size_t h = 0; h < Heads; ++h) {
-    const int64_t reciprocal = (int64_t{1} << 54) / totals[h];
+    const Rescaling rescaling = attention_rescaling(kArithmetic, totals[h], best.folded[h] - best.plain[h]);
     int32_t* out = attention.out + (first_head + h) * Size;
-    for (size_t v = 0; v < Size / kLanes; ++v)
-      store(sums[h][v].scaled(reciprocal, 54 - kCacheExponentLimit), out + v * kLanes);
+    for (size_t v = 0; v < Size / kLanes; ++v) store(sums[h][v].scaled(rescaling), out + v * kLanes);
   }
 }
 
 void attend(std::span<const Attention> attentions, int32_t* scratch) {
   constexpr uint32_t kMany = Attention::kHeadsAtOnce;
-  with_length(attentions.front().cache.head_size, [&](auto size) {
+  with_head_size(attentions.front().cache.head_size, [&](auto size) {
     Fetchers<size> ahead{TileFetcher<size, true>(attentions), TileFetcher<size, false>(attentions)};
     Fetchers<size> idle;
     for (size_t index = 0; index < attentions.size(); ++index) {
@@ -245,8 +278,9 @@ void attend(std::span<const Attention> attentions, int32_t* scratch) {
       size_t head = 0;
       for (; head + kMany <= attention.heads; head += kMany, fetchers = &idle)
         attend_heads<size, kMany>(attention, head, scratch, *fetchers);
-      for (; head < attention.heads; ++head, fetchers = &idle)
-        attend_heads<size, 1>(attention, head, scratch, *fetchers);
+      for (; head + 2 <= attention.heads; head += 2, fetchers = &idle)
+        attend_heads<size, 2>(attention, head, scratch, *fetchers);
+      if (head < attention.heads) attend_heads<size, 1>(attention, head, scratch, *fetchers);
     }
   });
 }

@@ -44,7 +44,9 @@ MOEHUB_INLINE Vec exchange(Vec v) {
   return vec(_mm256_shuffle_epi32(raw(v), Distance == 2 ? 0x4e : 0xb1));
 }
 
-MOEHUB_INLINE Wide square_even(Vec v) { return reinterpret_cast<Wide>(_mm256_mul_epi32(raw(v), raw(v))); }
+MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) {
+  return reinterpret_cast<Wide>(_mm256_mul_epi32(raw(a), raw(b)));
+}
 
 MOEHUB_INLINE Vec load_pairs(const void* from) { return vec(_mm256_cvtepi8_epi16(load_128(from))); }
 MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) { return sum + vec(_mm256_madd_epi16(raw(a), raw(b))); }
@@ -67,7 +69,7 @@ MOEHUB_INLINE Vec dot_quads(Vec sum, const Widened& a, const Widened& b) {
   return dot_pairs(dot_pairs(sum, a.even, b.even), a.odd, b.odd);
 }
 
-#include "kernels/vector/table.inc"
+#include "kernels/vector/both_arithmetics.inc"
 
 }  // namespace moehub::avx2
 #endif

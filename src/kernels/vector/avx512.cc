@@ -45,7 +45,9 @@ MOEHUB_INLINE Vec exchange(Vec v) {
   return vec(_mm512_shuffle_epi32(raw(v), Distance == 2 ? _MM_PERM_BADC : _MM_PERM_CDAB));
 }
 
-MOEHUB_INLINE Wide square_even(Vec v) { return reinterpret_cast<Wide>(_mm512_mul_epi32(raw(v), raw(v))); }
+MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) {
+  return reinterpret_cast<Wide>(_mm512_mul_epi32(raw(a), raw(b)));
+}
 
 MOEHUB_INLINE UnsignedQuads unsigned_quads(Vec bytes) { return bytes; }
 MOEHUB_INLINE SignedQuad signed_quads(Vec bytes) { return bytes; }
@@ -58,7 +60,7 @@ MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
   return vec(_mm512_dpwssd_epi32(raw(sum), raw(a), raw(b)));
 }
 
-#include "kernels/vector/table.inc"
+#include "kernels/vector/both_arithmetics.inc"
 
 }  // namespace moehub::avx512
 #endif

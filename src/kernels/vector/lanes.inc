@@ -25,8 +25,32 @@ MOEHUB_INLINE Vec lane_numbers() {
 MOEHUB_INLINE Vec min(Vec a, Vec b) { return a < b ? a : b; }
 MOEHUB_INLINE Vec max(Vec a, Vec b) { return a > b ? a : b; }
 MOEHUB_INLINE Vec abs(Vec v) { return v < 0 ? -v : v; }
-MOEHUB_INLINE Vec saturate(Vec v) { return max(min(v, splat(kValueLimit)), splat(-kValueLimit)); }
+MOEHUB_INLINE Vec clamp(Vec v, int32_t least, int32_t most) { return max(min(v, splat(most)), splat(least)); }
+MOEHUB_INLINE Vec saturate(Vec v) { return clamp(v, -kRanges.value_limit, kRanges.value_limit); }
 MOEHUB_INLINE Vec round_shift(Vec v, int shift) { return (v + (1 << shift >> 1)) >> shift; }
+
+// Rounded. A wide value is multiplied in two parts, since the whole product would not fit.
+MOEHUB_INLINE Vec times(Vec values, Vec factors, int fraction_bits) {
+  if constexpr (!kWide) return round_shift(values * factors, fraction_bits);
+  return (values >> fraction_bits) * factors +
+         round_shift((values & ((1 << fraction_bits) - 1)) * factors, fraction_bits);
+}
+
+// Rounds, saturates and joins the 64-bit results of the even and of the odd lanes.
+MOEHUB_INLINE Vec join_saturated(Wide even, Wide odd, int shift) {
+  const auto cut = [shift](Wide v) __attribute__((always_inline)) {
+    const Wide limit = Wide{} + kRanges.value_limit;
+    v = (v + (int64_t{1} << shift >> 1)) >> shift;
+    v = v < limit ? v : limit;
+    return reinterpret_cast<Vec>(v > -limit ? v : -limit);
+  };
+  return (lane_numbers() & 1) != 0 ? exchange<1>(cut(odd)) : cut(even);
+}
+
+// weight_below() of each lane.
+MOEHUB_INLINE Vec weights_below(Vec steps) {
+  return shift_out(lookup(kExp2Coarse, steps >> 4) * lookup(kExp2Fine, steps), 8 + (steps >> 8));
+}
 
 struct Larger {
   static MOEHUB_INLINE Vec of(Vec a, Vec b) { return max(a, b); }
@@ -83,9 +107,11 @@ MOEHUB_INLINE void add_wide_sums(const Vec (&v)[Count], int64_t (&sums)[Count]) 
 template <uint32_t Value>
 using Constant = std::integral_constant<uint32_t, Value>;
 
-// Passes a block's or a head's length as a constant, so that loops over it unroll and stay in registers.
+// Passes a block's length as a constant, so that loops over it unroll and stay in registers.
 MOEHUB_INLINE void with_length(uint32_t length, const auto& body) {
-  if (length >= 64) {
+  if constexpr (kWide) {
+    body(Constant<64>{});
+  } else if (length >= 64) {
     body(Constant<64>{});
   } else if (length == 16) {
     body(Constant<16>{});
@@ -94,6 +120,13 @@ MOEHUB_INLINE void with_length(uint32_t length, const auto& body) {
   } else {
     body(Constant<48>{});
   }
+}
+
+MOEHUB_INLINE void with_head_size(uint32_t size, const auto& body) {
+  if constexpr (kWide) {
+    if (size == 128) return body(Constant<128>{});
+  }
+  with_length(size, body);
 }
 
 // Calls body(first, how many) for four rows at a time, and then for single ones. A short row is one chain of

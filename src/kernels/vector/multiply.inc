@@ -6,6 +6,7 @@ struct Strip {
   const uint8_t* scales;
   size_t quad_bytes;  // from one four inputs to the next
   uint32_t inputs;
+  bool gives_logits;
   // Reading a weight fetches the one `ahead` bytes on; from `turn` on, `ahead_after_turn` bytes.
   size_t ahead;
   const uint8_t* turn;
@@ -45,20 +46,36 @@ MOEHUB_INLINE void dot_block(const Strip& strip, const QuantizedRow* rows, uint3
   } while (input < end);
 }
 
-MOEHUB_INLINE Vec rescale(Vec sum, const uint8_t* scales, int vector, int shift) {
-  return saturate(
-      round_shift(sum * load_int16(scales + vector * kLanes * sizeof(int16_t)), std::max(shift, 0)));
+// Brings a block's sum to the scale of its row's largest block, which is `top` octaves.
+MOEHUB_INLINE Vec align(Vec sum, int exponent, int top, int headroom) {
+  if constexpr (!kWide) return sum >> (top - exponent);
+  return sum * kExp2Eighths[exponent & 7] >> std::min(top - (exponent >> 3) + headroom, 31);
+}
+
+// `strip` should be a copy, which stores to the output cannot change.
+MOEHUB_INLINE Vec rescale(Vec sum, const Strip& strip, int vector, int top, int headroom) {
+  const Vec scales = load_int16(strip.scales + vector * kLanes * sizeof(int16_t));
+  if constexpr (!kWide)
+    return saturate(
+        round_shift((sum >> headroom) * scales, std::max(scale_bits(strip.inputs) - headroom - top, 0)));
+  // A large output is shifted left, so it saturates first. The last bit of the shift rounds.
+  const Vec shift = (scales >> 8) + (wide_product_shift(headroom, top, strip.gives_logits) - 1);
+  const Vec left = clamp(-shift, 0, 30);
+  const Vec bound = splat(2 * (strip.gives_logits ? kRanges.logit_limit : kRanges.value_limit)) >> left;
+  const Vec product = (sum >> kSumCutBits) * (scales & 255) >> clamp(shift, 0, 31);
+  return round_shift(max(min(product, bound), -bound) << left, 1);
 }
 
 template <int Rows, int Vectors>
 void multiply_one_block(const Strip& strip, const QuantizedRow* rows, int32_t* out, size_t out_stride) {
   Vec sums[Rows][Vectors];
   dot_block(strip, rows, 0, sums);
-  const int bits = scale_bits(strip.inputs);
+  const Strip same = strip;
   MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) {
-    const int shift = bits - rows[r].blocks[0].exponent;
+    const int exponent = rows[r].blocks[0].exponent;
+    const int top = exponent >> kRanges.step_bits;
     MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) {
-      store(rescale(sums[r][v], strip.scales, v, shift), out + r * out_stride + v * kLanes);
+      store(rescale(align(sums[r][v], exponent, top, 0), same, v, top, 0), out + r * out_stride + v * kLanes);
     }
   }
 }
@@ -68,19 +85,22 @@ void multiply_many_blocks(const Strip& strip, const QuantizedRow* rows, int32_t*
   const uint32_t blocks = block_count(strip.inputs);
   int tops[Rows] = {};
   for (uint32_t block = 0; block < blocks; ++block) {
-    MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) tops[r] = std::max(tops[r], rows[r].blocks[block].exponent);
+    MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) tops[r] =
+        std::max(tops[r], rows[r].blocks[block].exponent >> kRanges.step_bits);
   }
-  // Left unset, since clearing so many costs a tenth of the product.
+  // Left unset if narrow, since clearing so many costs a tenth of a small product.
   Vec totals[Rows][Vectors];
+  if (kWide) std::memset(totals, 0, sizeof totals);
   const int headroom = ceil_log2(blocks);
   for (uint32_t block = 0; block < blocks; ++block) {
     Vec sums[Rows][Vectors];
     dot_block(strip, rows, block, sums);
     MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) {
-      const int below_top = tops[r] - rows[r].blocks[block].exponent;
-      MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) sums[r][v] >>= below_top;
+      const int exponent = rows[r].blocks[block].exponent;
+      MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) sums[r][v] =
+          align(sums[r][v], exponent, tops[r], headroom);
     }
-    if (block > 0) {
+    if (kWide || block > 0) {
       MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) {
         MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) sums[r][v] += totals[r][v];
       }
@@ -91,11 +111,10 @@ void multiply_many_blocks(const Strip& strip, const QuantizedRow* rows, int32_t*
       }
       continue;
     }
-    const uint8_t* scales = strip.scales;
-    const int bits = scale_bits(strip.inputs) - headroom;
+    const Strip same = strip;
     MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) {
       MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) {
-        store(rescale(sums[r][v] >> headroom, scales, v, bits - tops[r]), out + r * out_stride + v * kLanes);
+        store(rescale(sums[r][v], same, v, tops[r], headroom), out + r * out_stride + v * kLanes);
       }
     }
   }
@@ -141,6 +160,7 @@ void multiply(const Product& product, const uint8_t* upcoming) {
                         panel + sizeof(int16_t) * done,
                         size_t{4} * width,
                         matrix.inputs,
+                        product.gives_logits,
                         ahead,
                         turn,
                         ahead_after_turn};

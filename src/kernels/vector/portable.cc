@@ -52,7 +52,7 @@ MOEHUB_INLINE Vec exchange(Vec v) {
   return Vec{v[0 ^ Distance], v[1 ^ Distance], v[2 ^ Distance], v[3 ^ Distance]};
 }
 
-MOEHUB_INLINE Wide square_even(Vec v) { return Wide{int64_t{v[0]} * v[0], int64_t{v[2]} * v[2]}; }
+MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) { return Wide{int64_t{a[0]} * b[0], int64_t{a[2]} * b[2]}; }
 
 // Two int8 a lane, widened to two int16.
 MOEHUB_INLINE Vec load_pairs(const void* from) {
@@ -87,6 +87,6 @@ MOEHUB_INLINE Vec dot_quads(Vec sum, const Widened& a, const Widened& b) {
   return sum + low_half(even) + (even >> 16) + low_half(odd) + (odd >> 16);
 }
 
-#include "kernels/vector/table.inc"
+#include "kernels/vector/both_arithmetics.inc"
 
 }  // namespace moehub::portable

@@ -11,7 +11,7 @@ MOEHUB_INLINE Vec rank_keys(const int32_t* logits, int32_t first, int32_t count,
 MOEHUB_INLINE uint32_t id_of(int32_t key, int id_bits) { return ~key & ((1 << id_bits) - 1); }
 
 __attribute__((flatten)) void route(RowsView logits, uint32_t experts, uint32_t wanted, Choice* choices) {
-  constexpr int kIdBits = 16;
+  constexpr int kIdBits = 10;
   in_fours(logits.count, [&](size_t first, auto count) {
     Vec taken = splat(INT32_MAX);
     for (size_t rank = 0; rank < wanted; ++rank) {
@@ -114,7 +114,7 @@ Token sample(int32_t* logits, uint32_t vocabulary, const Sampling& sampling, uin
 
   const int32_t rate = softmax_rate(sampling.temperature);
   // Logits further down than this weigh nothing; stopping here keeps the product within 32 bits.
-  const int32_t reach = std::min((kSoftmaxSteps << 16) / std::max(rate, 1) + 1, 2 * kValueLimit);
+  const int32_t reach = std::min((kSoftmaxSteps << 16) / std::max(rate, 1) + 1, 2 * kRanges.logit_limit);
   const int32_t best_logit = best_key >> id_bits;
   for (size_t i = 0; i < count; i += kLanes) {
     const Vec steps = (best_logit - max(load(keys + i) >> id_bits, splat(best_logit - reach))) * rate >> 16;
@@ -122,8 +122,8 @@ Token sample(int32_t* logits, uint32_t vocabulary, const Sampling& sampling, uin
           scratch + i);
   }
 
-  Candidates candidates{keys, scratch, count, std::max(best_logit - reach, -kValueLimit) * (1 << id_bits),
-                        best_key};
+  Candidates candidates{keys, scratch, count,
+                        std::max(best_logit - reach, -kRanges.logit_limit) * (1 << id_bits), best_key};
   if (sampling.top_k != 0 && sampling.top_k < vocabulary) {
     candidates.raise_threshold(
         sampling.top_k, vocabulary, [&](int32_t key) { return candidates.count_from(key); },

@@ -1,6 +1,8 @@
-// Builds kKernels in the including namespace from its vector operations.
+// The kernels of kArithmetic.
 
-namespace {
+constexpr bool kWide = kArithmetic == Arithmetic::kWide;
+constexpr Ranges kRanges = ranges_of(kArithmetic);
+
 // clang-format off
 #include "kernels/vector/lanes.inc"
 #include "kernels/vector/rowwise.inc"
@@ -8,17 +10,16 @@ namespace {
 #include "kernels/vector/attention.inc"
 #include "kernels/vector/selection.inc"
 // clang-format on
-}  // namespace
 
-extern const Kernels kKernels;
-constinit const Kernels kKernels{
+constexpr Kernels kKernels{
     .compact = compact,
     .expand = expand,
-    .quantize = quantize,
+    .quantize_attended = quantize_attended,
     .normalize = normalize,
     .swiglu = swiglu,
     .restore_scales = restore_scales,
     .multiply = multiply,
+    .normalize_heads = normalize_heads,
     .make_cache_row = make_cache_row,
     .attend = attend,
     .route = route,

@@ -14,7 +14,8 @@ namespace {
 using plain::Values;
 using Reals = std::vector<double>;
 
-constexpr double kUnit = 1 << kValueBits;
+constexpr double kUnit = 1 << kNarrowRanges.value_bits;
+const plain::Steps kNarrow(Arithmetic::kNarrow);
 
 Values normal_values(size_t count, double deviation, uint32_t seed) {
   std::mt19937 random(seed);
@@ -41,7 +42,8 @@ TEST(AccuracyTest, NormGivesUnitRootMeanSquareAtAnyScale) {
     const Values x = normal_values(256, deviation, 1);
     double squares = 0;
     for (const double value : x) squares += value * value;
-    const Values y = plain::normalize(x, std::vector<int16_t>(256, 1 << kGainBits));
+    const std::vector<int16_t> gains(256, 1 << kNarrowRanges.gain_bits);
+    const Values y = kNarrow.normalize(x, {gains.data(), 256});
     EXPECT_LT(relative_error(y, [&](size_t i) { return kUnit * x[i] / std::sqrt(squares / 256); }), 0.005);
   }
 }
@@ -56,7 +58,7 @@ TEST(AccuracyTest, MultiplyLosesLittleMoreThanQuantizingDoes) {
                         -scale_bits(inputs));
     };
     EXPECT_LT(
-        relative_error(plain::multiply(weights, std::vector<int16_t>(200, 300), plain::quantize(x)), exact),
+        relative_error(kNarrow.multiply(weights, std::vector<int16_t>(200, 300), kNarrow.quantize(x)), exact),
         0.02);
   }
 }
@@ -64,12 +66,12 @@ TEST(AccuracyTest, MultiplyLosesLittleMoreThanQuantizingDoes) {
 TEST(AccuracyTest, Swiglu) {
   const Values x = normal_values(2000, 2, 4);
   const auto exact = [&](size_t i) { return x[i] / (1 + std::exp(-x[i] / kUnit)) * x[1000 + i] / kUnit; };
-  EXPECT_LT(relative_error(plain::swiglu(x), exact), 0.005);
+  EXPECT_LT(relative_error(kNarrow.swiglu(x), exact), 0.005);
 }
 
 TEST(AccuracyTest, AttentionWithRopeOverShortAndLongContexts) {
   constexpr size_t kSize = 64;
-  const Rope rope(kSize);
+  const Rope rope(Arithmetic::kNarrow, kSize, 65536);
   const auto rotated = [](const Values& x, double position) {
     Reals y(kSize);
     for (size_t i = 0; i < kSize; ++i) {
@@ -90,14 +92,14 @@ TEST(AccuracyTest, AttentionWithRopeOverShortAndLongContexts) {
       const Values key = normal_values(kSize, 1, 2 * position + 1);
       const Values value = normal_values(kSize, 1, 2 * position + 2);
       rope.at(position, query_rotation, key_rotation);
-      history.append(plain::quantize(plain::rotate(key, key_rotation)), plain::quantize(value));
+      history.append(kNarrow.quantize(kNarrow.rotate(key, key_rotation)), kNarrow.quantize(value));
       const Reals exact_key = rotated(key, position);
       const double weight =
           std::exp(std::inner_product(exact_key.begin(), exact_key.end(), exact_query.begin(), 0.0) / 8);
       total += weight;
       for (size_t i = 0; i < kSize; ++i) sums[i] += weight * value[i];
     }
-    const Values got = plain::attend(plain::quantize(plain::rotate(query, query_rotation)), history, 0);
+    const Values got = kNarrow.attend(kNarrow.quantize(kNarrow.rotate(query, query_rotation)), history, 0);
     EXPECT_LT(relative_error(got, [&](size_t i) { return sums[i] / total; }), 0.06) << length;
   }
 }

@@ -1,4 +1,5 @@
-// Every vector kernel against its plain twin, on every instruction set that this processor has.
+// Every vector kernel against its plain twin, in both arithmetics and on every instruction set that this
+// processor has.
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
@@ -16,19 +17,19 @@ namespace {
 
 using plain::Values;
 
-// The largest magnitude that a residual reaches within a layer.
-constexpr int32_t kWidestResidual = kResidualLimit + 1 + 3 * kValueLimit;
-
 // Inputs drawn from one seed, which lean heavily towards the ends of their ranges.
 class Dice {
  public:
-  explicit Dice(uint64_t seed) : random_(seed) {}
+  Dice(uint64_t seed, Arithmetic arithmetic) : random_(seed), arithmetic_(arithmetic) {}
 
   int32_t between(int32_t least, int32_t most) { return std::uniform_int_distribution(least, most)(random_); }
   uint32_t one_of(std::initializer_list<uint32_t> options) {
     return options.begin()[random_() % options.size()];
   }
-  uint32_t length() { return one_of({16, 32, 48, 64, 64, 80, 128, 176, 256, 2560, 8192}); }
+  uint32_t length() {
+    if (arithmetic_ == Arithmetic::kWide) return one_of({64, 128, 192, 2560, 8192});
+    return one_of({16, 32, 48, 64, 64, 80, 128, 176, 256, 2560, 8192});
+  }
 
   template <typename T = int32_t>
   std::vector<T> values(size_t count, int32_t least, int32_t most) {
@@ -48,10 +49,13 @@ class Dice {
     if (random_() % 3 == 0) out[random_() % count] = random_() % 2 != 0 ? least : most;
     return out;
   }
-  Values saturated(size_t count) { return values(count, -kValueLimit, kValueLimit); }
+  Values saturated(size_t count) { return within(count, ranges_of(arithmetic_).value_limit); }
+  Values logits(size_t count) { return within(count, ranges_of(arithmetic_).logit_limit); }
+  Values within(size_t count, int32_t limit) { return values(count, -limit, limit); }
 
  private:
   std::mt19937_64 random_;
+  Arithmetic arithmetic_;
 };
 
 // Values, then an exponent byte a block.
@@ -86,29 +90,42 @@ void expect_same(QuantizedRow actual, const plain::Quantized& expected) {
   }
 }
 
-class TwinsTest : public testing::TestWithParam<Isa> {
+class TwinsTest : public testing::TestWithParam<std::tuple<Isa, Arithmetic>> {
  protected:
   // RC_PARAMS, if set, replaces the fixed seed and count.
-  static void check(const std::function<void(Dice&)>& property) {
+  void check(const std::function<void(Dice&)>& property) const {
     setenv("RC_PARAMS", "seed=1 max_success=400", 0);
     EXPECT_TRUE(rc::check([&] {
-      Dice dice(*rc::gen::noShrink(rc::gen::resize(rc::kNominalSize, rc::gen::arbitrary<uint64_t>())));
+      Dice dice(*rc::gen::noShrink(rc::gen::resize(rc::kNominalSize, rc::gen::arbitrary<uint64_t>())),
+                arithmetic_);
       property(dice);
     }));
   }
 
-  const Kernels& kernel_ = kernels_for(GetParam());
+  const Arithmetic arithmetic_ = std::get<Arithmetic>(GetParam());
+  const bool wide_ = arithmetic_ == Arithmetic::kWide;
+  const Ranges& ranges_ = ranges_of(arithmetic_);
+  // The largest magnitude that a residual reaches within a layer.
+  const int32_t widest_residual_ = ranges_.residual_limit() + 1 + 3 * ranges_.value_limit;
+  const Kernels& kernel_ = kernels_for(std::get<Isa>(GetParam()), arithmetic_);
+  const plain::Steps plain_{arithmetic_};
 };
 
-INSTANTIATE_TEST_SUITE_P(EveryIsa, TwinsTest, testing::ValuesIn(supported_isas()),
-                         [](const auto& info) { return std::string(isa_name(info.param)); });
+INSTANTIATE_TEST_SUITE_P(EveryIsa, TwinsTest,
+                         testing::Combine(testing::ValuesIn(supported_isas()),
+                                          testing::Values(Arithmetic::kNarrow, Arithmetic::kWide)),
+                         [](const auto& info) {
+                           return std::string(isa_name(std::get<Isa>(info.param))) +
+                                  (std::get<Arithmetic>(info.param) == Arithmetic::kWide ? "_wide"
+                                                                                         : "_narrow");
+                         });
 
 TEST_P(TwinsTest, Compact) {
   check([&](Dice& dice) {
-    const Values residual = dice.values(dice.length(), -kWidestResidual, kWidestResidual);
+    const Values residual = dice.values(dice.length(), -widest_residual_, widest_residual_);
     Bytes hidden(2 * residual.size() + 2, 0xff);
     kernel_.compact(residual.data(), residual.size(), hidden.data());
-    RC_ASSERT(hidden == plain::compact(residual));
+    RC_ASSERT(hidden == plain_.compact(residual));
   });
 }
 
@@ -117,43 +134,49 @@ TEST_P(TwinsTest, ExpandAnyBytes) {
     Values residual(dice.length());
     const Bytes hidden = dice.values<uint8_t>(2 * residual.size() + 2, 0, 255);
     kernel_.expand(hidden.data(), residual.size(), residual.data());
-    RC_ASSERT(residual == plain::expand(hidden));
+    RC_ASSERT(residual == plain_.expand(hidden));
   });
 }
 
 TEST_P(TwinsTest, Quantize) {
   check([&](Dice& dice) {
     const uint32_t width = dice.length();
-    const SomeRows rows(dice, width, 1 << 20);
+    const SomeRows rows(dice, width, wide_ ? ranges_.value_limit : 1 << 20);
     QuantizedRows out;
     out.reshape(rows.count, width);
-    kernel_.quantize(rows.view(), width, out.data());
-    for (size_t row = 0; row < rows.count; ++row) expect_same(out[row], plain::quantize(rows[row]));
+    kernel_.quantize_attended(rows.view(), width, out.data());
+    for (size_t row = 0; row < rows.count; ++row)
+      expect_same(out[row], plain_.quantize(rows[row], {.already_mixed = true}));
   });
 }
 
 TEST_P(TwinsTest, Normalize) {
   check([&](Dice& dice) {
     const uint32_t width = dice.length();
-    const SomeRows rows(dice, width, kWidestResidual);
-    const auto gains = dice.values<int16_t>(width, -kGainLimit, kGainLimit);
+    const SomeRows rows(dice, width, widest_residual_);
+    const auto gains = dice.values<int16_t>(width, -ranges_.gain_limit, ranges_.gain_limit);
     QuantizedRows out;
     out.reshape(rows.count, width);
-    kernel_.normalize(rows.view(), gains.data(), width, out.data());
+    const Norm norm{gains.data(), dice.one_of({256, 268, 1 << 20})};
+    kernel_.normalize(rows.view(), norm, width, out.data());
     for (size_t row = 0; row < rows.count; ++row)
-      expect_same(out[row], plain::quantize(plain::normalize(rows[row], gains)));
+      expect_same(out[row], plain_.quantize(plain_.normalize(rows[row], norm)));
+
+    Values head(rows[0].begin(), rows[0].end());
+    kernel_.normalize_heads(head.data(), 1, width, norm);
+    RC_ASSERT(head == plain_.normalize(rows[0], norm));
   });
 }
 
 TEST_P(TwinsTest, Swiglu) {
   check([&](Dice& dice) {
     const uint32_t width = dice.length();
-    const SomeRows rows(dice, 2 * width, kValueLimit);
+    const SomeRows rows(dice, 2 * width, ranges_.value_limit);
     QuantizedRows out;
     out.reshape(rows.count, width);
     kernel_.swiglu(rows.view(), width, out.data());
     for (size_t row = 0; row < rows.count; ++row)
-      expect_same(out[row], plain::quantize(plain::swiglu(rows[row])));
+      expect_same(out[row], plain_.quantize(plain_.swiglu(rows[row])));
   });
 }
 
@@ -162,7 +185,7 @@ TEST_P(TwinsTest, Multiply) {
     const uint32_t inputs = dice.length();
     const uint32_t outputs = dice.between(1, inputs > 256 ? 20 : 200);
     const auto weights = dice.values<int8_t>(inputs * outputs, -128, 127);
-    const auto scales = dice.values<int16_t>(outputs, -kScaleLimit, kScaleLimit);
+    const auto scales = dice.values<int16_t>(outputs, ranges_.least_scale, ranges_.scale_limit);
     const Pages storage = allocate_lazy_pages(PackedMatrix::bytes_for(outputs, inputs));
     const PackedMatrix matrix = PackedMatrix::pack(weights, scales, storage.get());
 
@@ -171,29 +194,31 @@ TEST_P(TwinsTest, Multiply) {
     rows.reshape(given.size(), inputs);
     for (size_t row = 0; row < given.size(); ++row) {
       given[row] = {dice.values<int8_t>(inputs, -128, 127),
-                    dice.values(block_count(inputs), 0, kBlockExponentLimit)};
+                    dice.values(block_count(inputs), 0, ranges_.block_exponent_limit)};
       std::ranges::copy(wire_form(given[row]), rows[row].values);
       kernel_.restore_scales(inputs, rows[row]);
     }
     Rows<int32_t> out;
     out.reshape(given.size(), matrix.outputs);
-    kernel_.multiply({matrix, rows.data(), given.size(), out[0], out.width()}, matrix.data);
+    const bool gives_logits = dice.between(0, 1) == 0;
+    kernel_.multiply({matrix, rows.data(), given.size(), out[0], out.width(), gives_logits}, matrix.data);
     for (size_t row = 0; row < given.size(); ++row) {
-      RC_ASSERT(Values(out[row], out[row] + outputs) == plain::multiply(weights, scales, given[row]));
+      RC_ASSERT(Values(out[row], out[row] + outputs) ==
+                plain_.multiply(weights, scales, given[row], gives_logits));
     }
   });
 }
 
 TEST_P(TwinsTest, AttendAroundARing) {
   check([&](Dice& dice) {
-    const uint32_t size = dice.one_of({16, 32, 48, 64});
+    const uint32_t size = wide_ ? dice.one_of({64, 128}) : dice.one_of({16, 32, 48, 64});
     const uint32_t slots = dice.one_of({64, 320, 1216});
-    const Pages storage = allocate_lazy_pages(slots * HeadCache::row_bytes(size));
-    const HeadCache cache{storage.get(), slots, size};
+    const Pages storage = allocate_lazy_pages(slots * HeadCache::row_bytes(arithmetic_, size));
+    const auto cache = HeadCache::in(storage.get(), arithmetic_, size, slots);
     const uint32_t last = dice.between(0, slots + 100);
     const uint32_t first = last - dice.between(0, std::min(last, slots - 1));
 
-    const Rope rope(size);
+    const Rope rope(arithmetic_, size, 65536);
     Rotation query_rotation{};
     Rotation key_rotation{};
     plain::History history;
@@ -204,8 +229,8 @@ TEST_P(TwinsTest, AttendAroundARing) {
       const auto key = std::span(keys).subspan(position * size, size);
       const auto value = std::span(values).subspan(position * size, size);
       rope.at(position * turning, query_rotation, key_rotation);
-      history.append(plain::quantize(plain::rotate(key, key_rotation)), plain::quantize(value));
-      Bytes row(HeadCache::row_bytes(size));
+      history.append(plain_.quantize_head(plain_.rotate(key, key_rotation)), plain_.quantize_head(value));
+      Bytes row(HeadCache::row_bytes(arithmetic_, size));
       kernel_.make_cache_row(key.data(), value.data(), key_rotation, size, row.data());
       cache.write(position, row.data());
     }
@@ -218,9 +243,9 @@ TEST_P(TwinsTest, AttendAroundARing) {
     kernel_.attend({&attention, 1}, scratch.data());
     for (uint32_t start = 0; start < out.size(); start += size) {
       const auto query =
-          plain::quantize(plain::rotate(std::span(queries).subspan(start, size), query_rotation));
+          plain_.quantize_head(plain_.rotate(std::span(queries).subspan(start, size), query_rotation));
       RC_ASSERT(Values(out.begin() + start, out.begin() + start + size) ==
-                plain::attend(query, history, first));
+                plain_.attend(query, history, first));
     }
   });
 }
@@ -228,7 +253,7 @@ TEST_P(TwinsTest, AttendAroundARing) {
 TEST_P(TwinsTest, Route) {
   check([&](Dice& dice) {
     const uint32_t experts = dice.one_of({1, 7, 16, 128, 1000});
-    const SomeRows rows(dice, round_up(experts, kTile), kValueLimit);
+    const SomeRows rows(dice, round_up(experts, kTile), ranges_.logit_limit);
     const uint32_t wanted = dice.between(1, std::min(experts, 16U));
     Rows<Choice> choices;
     choices.reshape(rows.count, wanted);
@@ -245,11 +270,11 @@ TEST_P(TwinsTest, PartialSumsOfRoutedExpertsFitTheWire) {
     const Values same = dice.saturated(count);
     Values expected(count);
     Values total(count);
-    for (const Choice& choice : plain::route(dice.saturated(16), dice.between(1, 16))) {
+    for (const Choice& choice : plain::route(dice.logits(16), dice.between(1, 16))) {
       plain::add_weighted(same, choice.weight, expected);
       kernel_.add_weighted(same.data(), choice.weight, count, total.data());
     }
-    Bytes partial(2 * count);
+    Bytes partial(ranges_.partial_bytes * count);
     kernel_.store_partial(total.data(), count, partial.data());
     Values received(count);
     kernel_.add_partial(partial.data(), count, received.data());
@@ -264,7 +289,7 @@ TEST_P(TwinsTest, OneExpertsOutputIsAPartialAtAnyWeight) {
     const int32_t weight = dice.one_of({0, 1, 12'345, 1 << kWeightBits});
     Values expected(count);
     plain::add_weighted(output, weight, expected);
-    Bytes partial(2 * count);
+    Bytes partial(ranges_.partial_bytes * count);
     kernel_.store_weighted(output.data(), weight, count, partial.data());
     Values received(count);
     kernel_.add_partial(partial.data(), count, received.data());
@@ -275,7 +300,7 @@ TEST_P(TwinsTest, OneExpertsOutputIsAPartialAtAnyWeight) {
 TEST_P(TwinsTest, Sample) {
   check([&](Dice& dice) {
     const uint32_t vocabulary = dice.between(0, 50) == 0 ? 65536 : dice.one_of({2, 16, 259, 4096});
-    Values padded = dice.saturated(round_up(vocabulary, kTile));
+    Values padded = dice.within(round_up(vocabulary, kTile), kNarrowRanges.logit_limit);
     const Sampling sampling{.seed = static_cast<uint64_t>(dice.between(-5, 1000)),
                             .temperature = dice.one_of({0, 1, 700, 52429, 52429, 65536, 131072, UINT32_MAX}),
                             .top_p = dice.one_of({0, 1, 32768, 62259, 65535, 65536, UINT32_MAX}),

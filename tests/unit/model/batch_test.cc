@@ -32,6 +32,20 @@ ModelConfig ragged_config() {
           .seed = 5};
 }
 
+// The nearest shape that the wide arithmetic allows, with its options turned away from the narrow one's.
+ModelConfig widened(ModelConfig config) {
+  config.arithmetic = Arithmetic::kWide;
+  config.layers = std::min(config.layers, 8U);
+  config.hidden = round_up(config.hidden, kBlockSize);
+  config.expert_width = round_up(config.expert_width, kBlockSize);
+  config.head_size = config.head_size == 48 ? 128 : 64;
+  config.shared_expert = config.experts_per_token == 2;
+  config.head_norms = config.head_size == 128;
+  config.rope_base = 1'500'000;
+  config.norm_epsilon = 268;
+  return config;
+}
+
 // A random text, and the reference's checksum after each of its tokens.
 struct Text {
   Text(const TensorSource& source, size_t length, uint64_t seed) {
@@ -48,13 +62,14 @@ struct Text {
   std::vector<uint64_t> checksums;
 };
 
-class BatchTest : public testing::TestWithParam<Isa> {
+class BatchTest : public testing::TestWithParam<std::tuple<Isa, Arithmetic>> {
  protected:
-  void SetUp() override { force_isa(GetParam()); }
+  void SetUp() override { force_isa(std::get<Isa>(GetParam())); }
   void TearDown() override { force_isa(*configured_isa()); }
 
   void use(const ModelConfig& config) {
-    source_ = SyntheticWeights(config);
+    source_ =
+        SyntheticWeights(std::get<Arithmetic>(GetParam()) == Arithmetic::kWide ? widened(config) : config);
     model_ = WholeModel::load(source_).value();
   }
   const ModelConfig& config() const { return source_.config(); }
@@ -79,8 +94,14 @@ class BatchTest : public testing::TestWithParam<Isa> {
   WholeModel model_;
 };
 
-INSTANTIATE_TEST_SUITE_P(EveryIsa, BatchTest, testing::ValuesIn(supported_isas()),
-                         [](const auto& info) { return std::string(isa_name(info.param)); });
+INSTANTIATE_TEST_SUITE_P(EveryIsa, BatchTest,
+                         testing::Combine(testing::ValuesIn(supported_isas()),
+                                          testing::Values(Arithmetic::kNarrow, Arithmetic::kWide)),
+                         [](const auto& info) {
+                           return std::string(isa_name(std::get<Isa>(info.param))) +
+                                  (std::get<Arithmetic>(info.param) == Arithmetic::kWide ? "_wide"
+                                                                                         : "_narrow");
+                         });
 
 TEST_P(BatchTest, SelfTestPasses) {
   const Result<> outcome = arithmetic_self_test();

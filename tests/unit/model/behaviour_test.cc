@@ -87,10 +87,10 @@ TEST(BehaviourTest, ActivationsNeitherSaturateNorDieOut) {
   int32_t largest = 0;
   observe(random_text(500, 3), [&](uint32_t, const Batch& batch) {
     for (size_t row = 0; row < batch.rows(); ++row) {
-      const plain::Values residual = plain::expand(batch.hidden(row));
+      const plain::Values residual = plain::Steps(Arithmetic::kNarrow).expand(batch.hidden(row));
       double squares = 0;
       for (const int32_t value : residual) {
-        squares += std::pow(std::ldexp(value, -kValueBits), 2);
+        squares += std::pow(std::ldexp(value, -kNarrowRanges.value_bits), 2);
         largest = std::max(largest, std::abs(value));
       }
       least = std::min(least, std::sqrt(squares / residual.size()));
@@ -99,7 +99,7 @@ TEST(BehaviourTest, ActivationsNeitherSaturateNorDieOut) {
   });
   EXPECT_GT(least, 0.5);
   EXPECT_LT(most, 8);
-  EXPECT_LT(largest, kValueLimit);
+  EXPECT_LT(largest, kNarrowRanges.value_limit);
 }
 
 TEST(BehaviourTest, ReplacingOneChosenExpertInAnyLayerChangesTheLogits) {
@@ -125,8 +125,10 @@ TEST(BehaviourTest, ReplacingOneChosenExpertInAnyLayerChangesTheLogits) {
       batch.add_shared_expert(model.layers[layer]);
       batch.finish_layer();
     }
-    return plain::multiply(output.weights, output.scales,
-                           plain::quantize(plain::normalize(plain::expand(batch.hidden(0)), gains)));
+    const plain::Steps steps(config.arithmetic);
+    return steps.multiply(
+        output.weights, output.scales,
+        steps.quantize(steps.normalize(steps.expand(batch.hidden(0)), {gains.data(), config.norm_epsilon})));
   };
   const plain::Values honest = logits(config.layers);
   for (uint32_t layer = 0; layer < config.layers; ++layer) EXPECT_NE(logits(layer), honest) << layer;

@@ -1,0 +1,17 @@
+// Builds every kernel in the including namespace from its vector operations, once for each arithmetic.
+
+namespace {
+namespace narrow_arithmetic {
+constexpr Arithmetic kArithmetic = Arithmetic::kNarrow;
+#include "kernels/vector/table.inc"
+}  // namespace narrow_arithmetic
+
+namespace wide_arithmetic {
+constexpr Arithmetic kArithmetic = Arithmetic::kWide;
+#include "kernels/vector/table.inc"
+}  // namespace wide_arithmetic
+}  // namespace
+
+const Kernels& kernels(Arithmetic arithmetic) {
+  return arithmetic == Arithmetic::kWide ? wide_arithmetic::kKernels : narrow_arithmetic::kKernels;
+}
