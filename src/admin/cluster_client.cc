@@ -24,6 +24,13 @@ const json* find_node(const json& status, const std::string& name) {
   return nullptr;
 }
 
+std::vector<json> await_all(std::vector<std::future<json>>& replies) {
+  std::vector<json> answers;
+  answers.reserve(replies.size());
+  for (auto& reply : replies) answers.push_back(reply.get());
+  return answers;
+}
+
 // The server's own words, if the failure quotes an error body.
 std::optional<std::string> server_message(const Error& error) {
   const size_t body = error.message.find('{');
@@ -99,10 +106,22 @@ std::vector<json> ClusterClient::group_statuses(const json& status) const {
       return reply ? *reply : json{{"group", group.at("group")}, {"error", reply.error().message}};
     }));
   }
-  std::vector<json> statuses;
-  statuses.reserve(replies.size());
-  for (auto& reply : replies) statuses.push_back(reply.get());
-  return statuses;
+  return await_all(replies);
+}
+
+Result<std::vector<json>> ClusterClient::ask_every_coordinator(const std::string& path) const {
+  return status().map([&](const json& status) {
+    std::vector<std::future<json>> replies;
+    for (const json& group : status.at("groups")) {
+      for (const json& url : group.at("coordinators")) {
+        replies.push_back(std::async(std::launch::async, [this, &path, url]() -> json {
+          const Result<json> reply = fetch(url, path, ClientMethod::kGet);
+          return reply ? *reply : json{{"error", reply.error().message}};
+        }));
+      }
+    }
+    return await_all(replies);
+  });
 }
 
 Result<ClusterClient> ClusterClient::for_node(const std::string& node) const {

@@ -29,6 +29,8 @@ class ClusterClient {
   Result<nlohmann::json> status() const;
   // For each group that `status` lists: a status, or {"group", "error"}.
   std::vector<nlohmann::json> group_statuses(const nlohmann::json& status) const;
+  // For each coordinator of every group: its answer to GET `path`, or {"error"}.
+  Result<std::vector<nlohmann::json>> ask_every_coordinator(const std::string& path) const;
   // A client for the group that `node` is in.
   Result<ClusterClient> for_node(const std::string& node) const;
   // POST /admin/nodes/NODE/ACTION. Returns the coordinator's message, or its refusal.

@@ -24,6 +24,7 @@ TableRow node_row(const json& node) {
   return {node.at("name"),
           node.at("spare") == true ? "spare" : node.at("role"),
           node.at("machine"),
+          node.value("version", json()).is_string() ? node.at("version") : "-",
           node.at("state").get<std::string>() + (node.at("slow") == true ? ", slow" : ""),
           milliseconds(node.at("round_trip_us")),
           milliseconds(node.at("step_us")),
@@ -34,25 +35,20 @@ TableRow node_row(const json& node) {
           node.at("detail")};
 }
 
-std::string time_budget(const json& counters) {
-  const double steps = counters.at("timed_steps");
-  if (steps == 0) return "";
-  const auto mean = [](const json& total, double count) {
-    return total.get<double>() / std::max(1.0, count);
-  };
-  std::vector<TableRow> rows{{"  wire", milliseconds(mean(counters.at("wire_us"), steps))}};
-  for (const json& span : counters.at("spans")) {
-    const double queue = mean(span.at("queue_us"), steps);
-    const double compute = mean(span.at("compute_us"), steps);
+std::string time_budget(const json& time) {
+  if (time.is_null()) return "";
+  std::vector<TableRow> rows{{"  wire", milliseconds(time.at("wire_us"))}};
+  for (const json& span : time.at("spans")) {
+    const double queue = span.at("queue_us");
+    const double compute = span.at("compute_us");
     rows.push_back({fmt::format("  span {}", rows.size() - 1), milliseconds(queue + compute),
                     "queue " + milliseconds(queue), "compute " + milliseconds(compute)});
   }
-  rows.push_back({"  sampling", milliseconds(mean(counters.at("sample_us"), steps))});
-  rows.push_back({
-      "  then saving",
-      milliseconds(mean(counters.at("save_us"), counters.at("timed_saves"))),
-  });
-  return "\nA token's time, on average since this coordinator started:\n" + format_table(rows);
+  rows.push_back({"  sampling", milliseconds(time.at("sample_us"))});
+  rows.push_back({"  waiting its turn", milliseconds(time.at("paced_us"))});
+  rows.push_back({"  in all", milliseconds(time.at("gap_us")), "the mean gap"});
+  rows.push_back({"  then saving", milliseconds(time.at("save_us")), "during the next"});
+  return fmt::format("\nA token's time, in the last {} s:\n{}", time.value("seconds", 0), format_table(rows));
 }
 
 std::string section(const char* title, const std::vector<std::string>& lines) {
@@ -77,25 +73,27 @@ std::string describe_status(const json& status) {
   const json& layout = status.at("layout");
   std::string text = fmt::format(
       "Group {}, as {} sees it: {}\n"
-      "Model {}, {} layout: {} spans, {} shards, {} round trips a token at {}\n"
+      "Model {} ({}), {} layout: {} spans, {} shards, {} round trips a token at {}\n"
       "Coverage: {}, at least {} copies of each part\n"
       "Streams: {} running, {} waiting; {} requests queued at this coordinator\n\n",
       status.value("group", 0), status.value("coordinator", ""), health_of(status), status.value("model", ""),
-      layout.value("kind", ""), layout.value("spans", 0), layout.value("shards", 0),
-      status.value("round_trips_per_token", 0.0), milliseconds(status.at("round_trip_us")),
+      status.value("model_fingerprint", "?"), layout.value("kind", ""), layout.value("spans", 0),
+      layout.value("shards", 0), status.value("round_trips_per_token", 0.0),
+      milliseconds(status.at("round_trip_us")),
       status.at("coverage").at("complete") == true ? "complete" : "INCOMPLETE",
       status.at("coverage").value("min_copies", 0), status.value("running_streams", 0),
       status.value("waiting_streams", 0), status.value("queued_requests", 0));
 
-  std::vector<TableRow> rows{
-      {"NODE", "ROLE", "MACHINE", "STATE", "ROUND TRIP", "STEP", "BUSY", "STREAMS", "CACHE", "LAYERS"}};
+  std::vector<TableRow> rows{{"NODE", "ROLE", "MACHINE", "VERSION", "STATE", "ROUND TRIP", "STEP", "BUSY",
+                              "STREAMS", "CACHE", "LAYERS"}};
   for (const json& node : status.at("nodes")) rows.push_back(node_row(node));
-  text += format_table(rows) + time_budget(status.at("counters")) + "\n";
+  text += format_table(rows) + time_budget(status.value("token_time", json())) + "\n";
 
   std::vector<std::string> slow;
   for (const json& entry : status.at("slow"))
     slow.push_back(entry.value("node", "") + ": " + entry.value("reason", ""));
   return text + section("Slow", slow) + section("At risk", status.at("at_risk")) +
+         section("Not yet in force everywhere", status.value("pending_changes", json::array())) +
          fmt::format("Safe to stop, one at a time: {}\n", safe_nodes(status));
 }
 

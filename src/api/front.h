@@ -7,6 +7,7 @@
 #include "api/metrics.h"
 #include "api/options.h"
 #include "api/shapes/bodies.h"
+#include "api/usage_book.h"
 #include "text/tokenizer.h"
 
 namespace moehub {
@@ -21,6 +22,7 @@ struct Front {
   const std::unique_ptr<Keyring> keyring;
   const BodyParser parser{options, tokenizer};
   ApiMetrics metrics{options.model.name};
+  UsageBook usage{*keyring, options.usage_file};
   const Micros started_wall = SystemClock().wall();
 
   void send_error(HttpExchange& exchange, const ApiError& error) {

@@ -5,6 +5,34 @@
 #include <spdlog/spdlog.h>
 
 namespace moehub {
+namespace {
+
+constexpr uint32_t kRefusalsLoggedASecond = 10;
+// Enough of an unknown key's hash to tell one client from another, and to find it in a keys file.
+constexpr size_t kLoggedHashDigits = 8;
+
+std::string terms_of(const KeyHolder& holder) {
+  return fmt::format("key={:?} role={} max_streams={} requests_per_minute={}", holder.name, holder.role(),
+                     holder.max_streams, holder.requests_per_minute);
+}
+
+}  // namespace
+
+void log_refused_key(std::string_view who, std::string_view code) {
+  static std::mutex mutex;
+  static int64_t second = 0;
+  static uint32_t logged = 0;
+  static uint64_t left_out = 0;
+  const std::lock_guard lock(mutex);
+  const int64_t now = SystemClock().now() / kSecond;
+  if (std::exchange(second, now) != now) logged = 0;
+  if (++logged > kRefusalsLoggedASecond) {
+    ++left_out;
+    return;
+  }
+  if (left_out > 0) spdlog::warn("{} more refusals of keys were not logged", std::exchange(left_out, 0));
+  spdlog::warn("refused key={:?} reason={}", who, code);
+}
 
 KeyHolder Caller::holder() const {
   const std::lock_guard lock(mutex_);
@@ -19,6 +47,7 @@ ApiResult<> Caller::count_request(Micros now) {
   if (const Micros wait = paid_until - now - kMinute; wait > 0) {
     auto refusal = refuse(429, "rate_limit_exceeded",
                           fmt::format("this key may send {} prompts a minute", holder_.requests_per_minute));
+    log_refused_key(holder_.name, "rate_limit_exceeded");
     refusal.value().retry_after_s = wait / kSecond + 1;
     return refusal;
   }
@@ -30,6 +59,7 @@ ApiResult<Caller::Slot> Caller::take_slot(const StreamId& stream) {
   const std::lock_guard lock(mutex_);
   if (holder_.max_streams == 0) return nullptr;
   if (slots_by_stream_.size() >= holder_.max_streams && !slots_by_stream_.contains(stream)) {
+    log_refused_key(holder_.name, "too_many_streams");
     return refuse(429, "too_many_streams",
                   fmt::format("this key may have {} streams open at once", holder_.max_streams));
   }
@@ -45,6 +75,7 @@ Result<std::unique_ptr<Keyring>> Keyring::open(const std::filesystem::path& file
   keyring->file_ = file;
   if (keyring->keyless()) {
     keyring->everyone_ = std::make_shared<Caller>(KeyHolder{.admin = true}, 0);
+    keyring->names_[0] = "(no key)";
     return keyring;
   }
   return keyring->load().map([&] { return std::move(keyring); });
@@ -57,7 +88,30 @@ std::shared_ptr<Caller> Keyring::find(std::string_view key) {
   const std::string hash = hash_key(key);
   const std::lock_guard lock(mutex_);
   const auto found = by_hash_.find(hash);
-  return found == by_hash_.end() ? nullptr : found->second;
+  if (found != by_hash_.end()) return found->second;
+  if (const auto revoked = revoked_names_.find(hash); revoked != revoked_names_.end()) {
+    log_refused_key(revoked->second, "revoked");
+  } else if (key.empty()) {
+    log_refused_key("", "missing");
+  } else {
+    log_refused_key("sha256:" + hash.substr(0, kLoggedHashDigits), "unknown");
+  }
+  return nullptr;
+}
+
+std::optional<std::string> Keyring::name_of(OwnerId owner) {
+  const std::lock_guard lock(mutex_);
+  const auto found = names_.find(owner);
+  return found == names_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::vector<OwnerId> Keyring::owners() {
+  if (keyless()) return {everyone_->owner()};
+  const std::lock_guard lock(mutex_);
+  std::vector<OwnerId> owners;
+  owners.reserve(by_hash_.size());
+  for (const auto& [hash, caller] : by_hash_) owners.push_back(caller->owner());
+  return owners;
 }
 
 void Keyring::refresh() {
@@ -70,10 +124,12 @@ void Keyring::refresh() {
 }
 
 Result<> Keyring::load() {
-  loaded_ = file_version(file_);
-  return read_keys(file_).map([this](const std::vector<KeyEntry>& entries) {
+  const bool first = std::exchange(loaded_, file_version(file_)) == FileVersion{} && !stale_;
+  return read_keys(file_).map([&](const std::vector<KeyEntry>& entries) {
+    if (!first) log_changes(entries);
     auto earlier = std::exchange(by_hash_, {});
     for (const auto& [holder, hash] : entries) {
+      names_[holder.owner()] = holder.name;
       const auto kept = earlier.find(hash);
       if (kept == earlier.end() || kept->second->owner() != holder.owner()) {
         by_hash_[hash] = std::make_shared<Caller>(holder, holder.owner());
@@ -84,8 +140,27 @@ Result<> Keyring::load() {
       const std::lock_guard lock(caller->mutex_);
       caller->holder_ = holder;
     }
-    for (const auto& [hash, caller] : earlier) caller->revoked_ = true;
+    for (const auto& [hash, caller] : earlier) {
+      caller->revoked_ = true;
+      revoked_names_[hash] = caller->holder().name;
+    }
   });
+}
+
+void Keyring::log_changes(const std::vector<KeyEntry>& entries) const {
+  std::map<std::string, KeyEntry> gone;
+  for (const auto& [hash, caller] : by_hash_) gone[caller->holder().name] = {caller->holder(), hash};
+  for (const auto& [holder, hash] : entries) {
+    const auto before = gone.extract(holder.name);
+    if (!before) {
+      spdlog::info("added {}", terms_of(holder));
+    } else if (before.mapped().sha256 != hash) {
+      spdlog::info("replaced {}", terms_of(holder));
+    } else if (before.mapped().holder != holder) {
+      spdlog::info("changed {}", terms_of(holder));
+    }
+  }
+  for (const auto& [name, entry] : gone) spdlog::info("revoked key={:?}", name);
 }
 
 }  // namespace moehub

@@ -5,8 +5,10 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "api/http/error.h"
 #include "api/keys.h"
@@ -14,6 +16,9 @@
 #include "base/files.h"
 
 namespace moehub {
+
+// Logs that a key was refused, but only so often that other lines survive a flood. `who` holds no secret.
+void log_refused_key(std::string_view who, std::string_view code);
 
 // The holder of one key, and what they are using on this node. Thread-safe.
 class Caller : public std::enable_shared_from_this<Caller> {
@@ -42,7 +47,7 @@ class Caller : public std::enable_shared_from_this<Caller> {
   Micros paid_until_ = 0;  // each request costs a minute over the limit, and a minute's credit is allowed
 };
 
-// The keys file as it is now. Thread-safe.
+// The keys file as it is now. It logs each change, and each key that it refuses. Thread-safe.
 class Keyring {
  public:
   // With an empty path everyone is one admin, owner 0.
@@ -51,6 +56,9 @@ class Keyring {
   bool keyless() const { return file_.empty(); }
   // Null for a key that is not in the file.
   std::shared_ptr<Caller> find(std::string_view key);
+  // Also of a key that has been revoked since the start.
+  std::optional<std::string> name_of(OwnerId owner);
+  std::vector<OwnerId> owners();
   // One stat() unless the file has changed. If it has become unreadable, the last good keys stay.
   void refresh();
   // The keys in use are earlier ones.
@@ -58,6 +66,7 @@ class Keyring {
 
  private:
   Result<> load();
+  void log_changes(const std::vector<KeyEntry>& entries) const;
 
   std::filesystem::path file_;
   std::shared_ptr<Caller> everyone_;
@@ -65,6 +74,8 @@ class Keyring {
   FileVersion loaded_{};
   std::atomic<bool> stale_ = false;
   std::map<std::string, std::shared_ptr<Caller>> by_hash_;
+  std::map<OwnerId, std::string> names_;
+  std::map<std::string, std::string> revoked_names_;  // by hash
 };
 
 }  // namespace moehub

@@ -47,6 +47,8 @@ Result<KeyEntry> read_entry(const fs::path& file, std::string_view name, const t
       entry.sha256 = value.as_string()->get();
     } else if (field == "admin" && value.is_boolean()) {
       entry.holder.admin = value.as_boolean()->get();
+    } else if (field == "monitor" && value.is_boolean()) {
+      entry.holder.monitor = value.as_boolean()->get();
     } else if (field == "max_streams" && count) {
       entry.holder.max_streams = *count;
     } else if (field == "requests_per_minute" && count) {
@@ -69,6 +71,8 @@ std::string render(const std::vector<KeyEntry>& entries) {
                                          {"admin", holder.admin},
                                          {"max_streams", holder.max_streams},
                                          {"requests_per_minute", holder.requests_per_minute}});
+    // Only where set, since 0.6.0 refuses a file with this field.
+    if (holder.monitor) keys[holder.name].as_table()->insert("monitor", true);
   }
   std::ostringstream text;
   text << toml::table{{"version", kKeysFileVersion}, {"keys", keys}} << '\n';
@@ -99,6 +103,10 @@ Result<> edit_keys(const fs::path& named, const std::function<Result<>(std::vect
         if (fsync(folder.get()) != 0) return fail_to("sync", file.parent_path());
         return {};
       });
+}
+
+Result<> no_such_key(const fs::path& file, std::string_view name) {
+  return fail(fmt::format("{} has no key named {}", file.string(), name));
 }
 
 std::array<uint8_t, SHA256_DIGEST_LENGTH> sha256_of(std::string_view text) {
@@ -149,7 +157,9 @@ Result<std::string> add_key(const fs::path& file, const KeyHolder& holder) {
                    [&](std::vector<KeyEntry>& entries) -> Result<> {
                      for (const KeyEntry& entry : entries) {
                        if (entry.holder.name != holder.name) continue;
-                       return fail(fmt::format("{} already has a key; revoke it first", holder.name));
+                       return fail(fmt::format(
+                           "{} already has a key; revoke it first, or change it with `moehub key set`",
+                           holder.name));
                      }
                      entries.push_back({holder, hash_key(key)});
                      return {};
@@ -157,11 +167,22 @@ Result<std::string> add_key(const fs::path& file, const KeyHolder& holder) {
       .map([&] { return key; });
 }
 
+Result<> change_key(const fs::path& file, std::string_view name,
+                    const std::function<void(KeyHolder&)>& change) {
+  return edit_keys(file, [&](std::vector<KeyEntry>& entries) -> Result<> {
+    const auto found =
+        std::ranges::find(entries, name, [](const KeyEntry& entry) { return entry.holder.name; });
+    if (found == entries.end()) return no_such_key(file, name);
+    change(found->holder);
+    return {};
+  });
+}
+
 Result<> revoke_key(const fs::path& file, std::string_view name) {
   return edit_keys(file, [&](std::vector<KeyEntry>& entries) -> Result<> {
     if (std::erase_if(entries, [&](const KeyEntry& entry) { return entry.holder.name == name; }) > 0)
       return {};
-    return fail(fmt::format("{} has no key named {}", file.string(), name));
+    return no_such_key(file, name);
   });
 }
 

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,9 +21,13 @@ struct KeyHolder {
   bool admin = false;
   uint32_t max_streams = 0;  // open at once
   uint32_t requests_per_minute = 0;
+  bool monitor = false;  // may see what every key has used
 
   // Follows from the name, so that a user whose key is replaced keeps their streams. Never 0.
   OwnerId owner() const;
+  bool sees_all_usage() const { return admin || monitor; }
+  const char* role() const { return admin ? "admin" : monitor ? "monitor" : "user"; }
+  bool operator==(const KeyHolder&) const = default;
 };
 
 struct KeyEntry {
@@ -36,6 +41,10 @@ Result<std::vector<KeyEntry>> read_keys(const std::filesystem::path& file);
 
 // Makes a key for a new name, creating the file if need be. The returned key cannot be had again.
 Result<std::string> add_key(const std::filesystem::path& file, const KeyHolder& holder);
+
+// Changes a user's role or limits, and leaves the key as it is.
+Result<> change_key(const std::filesystem::path& file, std::string_view name,
+                    const std::function<void(KeyHolder&)>& change);
 
 Result<> revoke_key(const std::filesystem::path& file, std::string_view name);
 

@@ -119,6 +119,7 @@ std::string ApiMetrics::render(std::vector<MetricSample> samples) const {
 
 std::string render_node_metrics(std::vector<MetricSample> samples) {
   add_process_samples(samples);
+  samples.push_back({"moehub_build_info", "1 for this program's version.", 1, {{"version", MOEHUB_VERSION}}});
   for (const auto& [name, count] : probe_counts()) {
     samples.push_back(
         {"moehub_probe_total", "Times that a rare path ran.", static_cast<double>(count), {{"name", name}}});

@@ -53,17 +53,22 @@ ApiResult<> ApiServer::get_status(Call& call) {
   return {};
 }
 
+ApiResult<> ApiServer::get_usage(Call& call) {
+  return call.respond({.body = front_->usage.json_for(*call.caller)});
+}
+
 // Rendering takes a millisecond or more, so it is done off the lane.
 ApiResult<> ApiServer::get_metrics(Call& call) {
-  query_status([this, exchange = call.exchange](const std::string& status) {
+  query_status([this, exchange = call.exchange, caller = call.caller](const std::string& status) {
     const std::vector<MetricSample> own{
         serving_sample(problem_),
         {"moehub_api_connections", "Open HTTP connections.",
          static_cast<double>(surroundings_.count_connections())},
         {"moehub_keys_stale", "1 while the keys file cannot be read.", front_->keyring->stale() ? 1.0 : 0.0}};
-    const auto render = [status, own, front = front_]() -> ApiResult<std::string> {
+    const auto render = [status, own, caller, front = front_]() -> ApiResult<std::string> {
       std::vector<MetricSample> samples = samples_from_status(status);
       samples.insert(samples.end(), own.begin(), own.end());
+      std::ranges::move(front->usage.samples_for(*caller), std::back_inserter(samples));
       return front->metrics.render(std::move(samples));
     };
     offload(exchange, status.size(), render,

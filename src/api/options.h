@@ -54,6 +54,7 @@ struct ApiOptions {
   GroupTable groups;  // as the cluster file lists them
   ModelConfig model;  // its name is the id in /v1/models
   uint64_t model_fingerprint = 0;
+  std::filesystem::path usage_file;  // empty keeps the counts only in memory
 };
 
 }  // namespace moehub

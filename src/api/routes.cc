@@ -64,6 +64,7 @@ const ApiServer::Route ApiServer::kRoutes[] = {
     {"POST", "/detokenize", Access::kUser, &ApiServer::convert_text<&BodyParser::detokenize>},
     {"GET", "/status", Access::kUser, &ApiServer::get_status},
     {"GET", "/metrics", Access::kUser, &ApiServer::get_metrics},
+    {"GET", "/usage", Access::kUser, &ApiServer::get_usage},
     {"GET", "/openapi.json", Access::kUser, &ApiServer::get_description},
     {"GET", "/health", Access::kAnyone, &ApiServer::get_health},
     {"GET", "/", Access::kAnyone, &ApiServer::get_page},
@@ -103,6 +104,7 @@ ApiResult<const ApiServer::Route*> ApiServer::admit(Call& call) {
     return refusal;
   }
   if (route->access == Access::kAdmin && !call.caller->holder().admin) {
+    log_refused_key(call.caller->holder().name, "admin_key_required");
     return refuse(403, "admin_key_required", "this route needs an admin key");
   }
   return route;

@@ -29,6 +29,7 @@ void ApiServer::shut_down() {
 
 void ApiServer::on_message(const Envelope& envelope) {
   readers_.on_message(envelope);
+  front_->usage.on_message(envelope);
   envelope.handle<Health>([this](const Health& health) {
     problem_ = health.reason.empty() ? "this node cannot serve" : health.reason;
     if (health.serving) problem_.clear();

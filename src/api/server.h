@@ -84,6 +84,7 @@ class ApiServer final : public Actor, public HttpHandler {
   ApiResult<> get_health(Call& call);
   ApiResult<> get_status(Call& call);
   ApiResult<> get_metrics(Call& call);
+  ApiResult<> get_usage(Call& call);
   ApiResult<> get_page(Call& call);
   ApiResult<> get_description(Call& call);
   template <AdminAction action>

@@ -33,6 +33,8 @@ constexpr Source kGroupSources[] = {
     {"/counters/timed_steps", "moehub_group_steps_total", "Decoding steps that were timed."},
     {"/counters/step_us", "moehub_group_step_seconds_total", "Time in those steps.", kMicros},
     {"/counters/wire_us", "moehub_group_wire_seconds_total", "Their time on the wire.", kMicros},
+    {"/counters/paced_us", "moehub_group_paced_seconds_total", "Time that streams waited for their turn.",
+     kMicros},
     {"/counters/timed_saves", "moehub_group_saves_total", "Saves on a majority that were timed."},
     {"/counters/save_us", "moehub_group_save_seconds_total", "Time in those saves.", kMicros},
 };
@@ -62,6 +64,28 @@ void add(const Source& source, const json& object, const Labels& labels, std::ve
   }
 }
 
+// What shows whether a change has taken effect.
+void add_facts(const json& node, const Labels& labels, std::vector<MetricSample>& samples) {
+  const auto add_labelled = [&](const char* name, const char* help, Labels more) {
+    more.insert(labels.begin(), labels.end());
+    samples.push_back({name, help, 1, more});
+  };
+  const auto has = [&](const char* key) { return node.contains(key) && node[key].is_string(); };
+  if (has("version")) {
+    add_labelled("moehub_node_info", "1 for the version and the model that the node runs.",
+                 {{"version", node["version"]}, {"model_fingerprint", node["model_fingerprint"]}});
+  }
+  if (has("refused"))
+    add_labelled("moehub_node_refused", "1 for why links to the node are refused.",
+                 {{"reason", node["refused"]}});
+  if (has("config_error"))
+    add_labelled("moehub_node_config_ignored", "1 while the node ignores its cluster file.", {});
+  for (const json& key : node.value("awaits_restart", json::array())) {
+    add_labelled("moehub_node_awaits_restart", "1 for each edited key that is not in force.",
+                 {{"setting", key}});
+  }
+}
+
 }  // namespace
 
 std::vector<MetricSample> samples_from_status(const std::string& status_json) {
@@ -72,11 +96,16 @@ std::vector<MetricSample> samples_from_status(const std::string& status_json) {
   for (const Source& source : kGroupSources) add(source, status, {{"group", group}}, samples);
   add({"/queued_requests", "moehub_queued_requests", "Requests that wait for admission at this coordinator."},
       status, {}, samples);
+  samples.push_back({"moehub_group_pending_changes",
+                     "Edits and upgrades that have not reached every node.",
+                     static_cast<double>(status.value("pending_changes", json::array()).size()),
+                     {{"group", group}}});
   double cache_bytes = 0;
   double cache_capacity = 0;
   for (const json& node : status.value("nodes", json::array())) {
     Labels labels{{"group", group}, {"node", node.value("name", "")}, {"role", node.value("role", "")}};
     for (const Source& source : kNodeSources) add(source, node, labels, samples);
+    add_facts(node, labels, samples);
     cache_bytes += number_at(node, "/cache_bytes").value_or(0);
     cache_capacity += number_at(node, "/cache_capacity_bytes").value_or(0);
     labels["state"] = node.value("state", "");

@@ -1,4 +1,5 @@
 #include <memory>
+#include <optional>
 
 #include <fmt/format.h>
 #include <CLI/CLI.hpp>
@@ -11,16 +12,28 @@ namespace {
 
 struct KeyArguments {
   std::string file;
-  KeyHolder holder;
+  std::string name;
+  std::optional<bool> admin;
+  std::optional<bool> monitor;
+  std::optional<uint32_t> max_streams;
+  std::optional<uint32_t> requests_per_minute;
+
+  KeyHolder applied_to(KeyHolder holder) const {
+    holder.admin = admin.value_or(holder.admin);
+    holder.monitor = monitor.value_or(holder.monitor);
+    holder.max_streams = max_streams.value_or(holder.max_streams);
+    holder.requests_per_minute = requests_per_minute.value_or(holder.requests_per_minute);
+    return holder;
+  }
 };
 
 Result<> list_keys(const std::string& file) {
   const auto limit = [](uint32_t value) { return value == 0 ? "-" : std::to_string(value); };
   return read_keys(file).map([&](const std::vector<KeyEntry>& entries) {
-    constexpr const char* kRow = "{:<24} {:<6} {:>11} {:>19}\n";
+    constexpr const char* kRow = "{:<24} {:<7} {:>11} {:>19}\n";
     fmt::print(kRow, "name", "role", "max streams", "requests per minute");
     for (const auto& [holder, sha256] : entries) {
-      fmt::print(kRow, holder.name, holder.admin ? "admin" : "user", limit(holder.max_streams),
+      fmt::print(kRow, holder.name, holder.role(), limit(holder.max_streams),
                  limit(holder.requests_per_minute));
     }
   });
@@ -30,27 +43,34 @@ CommandAction declare(CLI::App& app) {
   auto arguments = std::make_shared<KeyArguments>();
   app.require_subcommand(1);
   CLI::App* add = app.add_subcommand("add", "Make a key for a user, and print it once");
+  CLI::App* set = app.add_subcommand("set", "Change a user's limits or role; the key stays the same");
   CLI::App* revoke = app.add_subcommand("revoke", "Remove a user's key; running coordinators notice at once");
   CLI::App* list = app.add_subcommand("list", "Show who has a key");
-  for (CLI::App* verb : {add, revoke, list}) {
+  for (CLI::App* verb : {add, set, revoke, list}) {
     verb->add_option("--file", arguments->file, "The keys file that the cluster file names")->required();
   }
-  for (CLI::App* verb : {add, revoke})
-    verb->add_option("name", arguments->holder.name, "The user")->required();
-  add->add_flag("--admin", arguments->holder.admin, "Allow draining nodes and declaring a coordinator lost");
-  add->add_option("--max-streams", arguments->holder.max_streams, "Streams open at once on each coordinator");
-  add->add_option("--requests-per-minute", arguments->holder.requests_per_minute,
-                  "Prompts a minute on each coordinator");
+  for (CLI::App* verb : {add, set, revoke}) verb->add_option("name", arguments->name, "The user")->required();
+  for (CLI::App* verb : {add, set}) {
+    verb->add_flag("--admin,!--no-admin", arguments->admin, "Allow the operators' commands");
+    verb->add_flag("--monitor,!--no-monitor", arguments->monitor, "Allow seeing every key's usage");
+    verb->add_option("--max-streams", arguments->max_streams,
+                     "Streams open at once on each coordinator; 0 is no limit");
+    verb->add_option("--requests-per-minute", arguments->requests_per_minute,
+                     "Prompts a minute on each coordinator; 0 is no limit");
+  }
   return [=]() -> Result<> {
     if (list->parsed()) return list_keys(arguments->file);
-    if (revoke->parsed()) return revoke_key(arguments->file, arguments->holder.name);
-    return add_key(arguments->file, arguments->holder).map([](const std::string& key) {
-      fmt::print("{}\n", key);
-    });
+    if (revoke->parsed()) return revoke_key(arguments->file, arguments->name);
+    if (set->parsed()) {
+      return change_key(arguments->file, arguments->name,
+                        [&](KeyHolder& holder) { holder = arguments->applied_to(holder); });
+    }
+    return add_key(arguments->file, arguments->applied_to({.name = arguments->name}))
+        .map([](const std::string& key) { fmt::print("{}\n", key); });
   };
 }
 
-const Command kKey("key", "Add, revoke or list API keys", declare);
+const Command kKey("key", "Add, change, revoke or list API keys", declare);
 
 }  // namespace
 }  // namespace moehub

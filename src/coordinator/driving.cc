@@ -62,6 +62,7 @@ Micros Driving::review_as_driver(Stream& stream, bool background) {
   const Micros park_at = stream.last_read_at + options_.settings.reader_grace;
   if (clock_.now() < park_at) return std::min(next, park_at);
   MOEHUB_PROBE("driving.parked");
+  meter_.count_up_to(stream, stream.drive.next_index);  // those on their way to the disks too
   stop(stream);
   return kNever;
 }
@@ -118,7 +119,9 @@ Micros Driving::take_over(Stream& stream) {
   if (number != 0 && record) {
     MOEHUB_CHECK(number >> 56 == 0);
     const auto saved = static_cast<uint32_t>(record->saved.size());
-    stream.drive = {.number = number, .hub_running = true, .next_index = saved, .saved_as_told = saved};
+    stream.drive = {
+        .number = number, .hub_running = true, .next_index = saved, .saved_as_told = saved, .counted = saved};
+    if (never_claimed && saved == 0) meter_.count_request(record->request);
     stream.following = {};
     hold_slot(stream, true);
     transport_.send(hub_of(stream), StartStream{.id = stream.id,
@@ -133,6 +136,7 @@ Micros Driving::take_over(Stream& stream) {
 
 void Driving::lose(Stream& stream, uint64_t number) {
   MOEHUB_PROBE("driving.outranked");
+  meter_.count_up_to(stream, stream.saved);
   stream.drive.number = 0;
   stream.lost_at = clock_.now();
   stream.lost_to = std::max(stream.lost_to, number);
@@ -176,6 +180,7 @@ void Driving::on_token(Stream& stream, const TokenMade& made) {
 void Driving::on_saved(Stream& stream) {
   if (stream.holds_slot) admission_.remove_prompt(stream.prompt_positions);
   stream.prompt_positions = 0;
+  meter_.on_saved(stream);
   Drive& drive = stream.drive;
   if (drive.timed_at != kNever && stream.saved > drive.timed_index) {
     ++totals_.timed_saves;

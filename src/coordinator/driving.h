@@ -6,6 +6,7 @@
 #include "coordinator/awake_clock.h"
 #include "coordinator/condition.h"
 #include "coordinator/stream.h"
+#include "coordinator/usage_meter.h"
 #include "protocol/driving.h"
 #include "protocol/handover.h"
 #include "protocol/membership.h"
@@ -30,6 +31,9 @@ class Driving {
   void on_saved(Stream& stream);
   // Sends each hub lane one message for all the on_saved() since the last call.
   void tell_hubs();
+  void on_ended(Stream& stream, const RecordView& record) {
+    meter_.on_ended(stream, record, replica_.wall());
+  }
   // Follow these with review().
   void on_superseded(Stream& stream, uint64_t number);
   void on_intent(Stream& stream, NodeId from, const DriverIntent& intent);
@@ -64,6 +68,7 @@ class Driving {
   std::vector<TokensSaved> untold_;  // by hub lane
   bool drain_over_ = false;
   CoordinatorState totals_;
+  UsageMeter meter_{transport_};
 };
 
 }  // namespace moehub

@@ -51,6 +51,7 @@ struct Drive {
   bool hub_running = false;
   uint32_t next_index = 0;
   uint32_t saved_as_told = 0;
+  uint32_t counted = 0;  // tokens, by the UsageMeter or by earlier drivers
   NodeId follower = 0;
   // One token at a time is timed from the hub to the majority.
   uint32_t timed_index = 0;
@@ -75,6 +76,7 @@ struct Stream {
   bool holds_slot = false;        // counted by Admission
   uint32_t prompt_positions = 0;  // counted with the slot, until the first token
   bool overdue = false;
+  bool cancelled_here = false;
   std::vector<Reader*> readers;
   uint32_t reading = 0;  // of those, in Stage::kReading
   Micros last_read_at = 0;

@@ -73,6 +73,7 @@ void StreamReaders::welcome(Stream& stream, Reader& reader) {
   reader.progress_at = clock_.now();
   if (reader.cancels) {
     reader.stage = Reader::Stage::kCancelling;
+    stream.cancelled_here |= record->ending == Finish::kNone;
     replica_.end(stream.id, Finish::kCancelled);
     return;
   }

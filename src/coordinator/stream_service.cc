@@ -172,6 +172,7 @@ void StreamService::review(Stream& stream) {
   const std::optional<RecordView> record = replica_.view(stream.id);
   MOEHUB_CHECK(record.has_value());
   if (record->ending != Finish::kNone) {
+    driving_.on_ended(stream, *record);
     readers_.on_ended(stream, *record);
     return close(stream);
   }

@@ -69,6 +69,7 @@ json time_budget_us(const ServerFigures& server) {
           {"queue", queue},
           {"compute", compute},
           {"sample", server.ratio("/sample_us", "/timed_steps")},
+          {"paced", server.ratio("/paced_us", "/timed_steps")},
           {"save", server.ratio("/save_us", "/timed_saves")},
           {"spans", spans}};
 }
@@ -150,8 +151,11 @@ std::string report_table(const BenchReport& report) {
     row("Cluster", "{} layout, {:g} round trips and {:.0f} bytes a token, round trip {:.2f} ms",
         server.layout, server.round_trips_per_token, server.ratio("/link_bytes", "/tokens"),
         server.round_trip_us / kMillisecond);
-    row("A token's time", "wire {:.2f} ms, queue {:.2f}, compute {:.2f}, sample {:.2f}; then saving {:.2f}",
-        ms("wire"), ms("queue"), ms("compute"), ms("sample"), ms("save"));
+    row("A token's time",
+        "{:.2f} ms: wire {:.2f}, queue {:.2f}, compute {:.2f}, sample {:.2f}, waiting its turn {:.2f}; then "
+        "saving {:.2f}",
+        ms("wire") + ms("queue") + ms("compute") + ms("sample") + ms("paced"), ms("wire"), ms("queue"),
+        ms("compute"), ms("sample"), ms("paced"), ms("save"));
     row("Repeated work", "{:.3f} hedged steps a token, {} replays", server.ratio("/hedged_steps", "/tokens"),
         server.counter("/replays"));
   }

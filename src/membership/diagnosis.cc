@@ -1,26 +1,43 @@
 #include "membership/diagnosis.h"
 
 #include <algorithm>
+#include <functional>
+#include <set>
 
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
 namespace moehub {
 namespace {
 
-// A node is slow when it takes this many times as long as its peers, and a millisecond more.
-constexpr double kSlowFactor = 2.5;
+// An outlier has this many times the median of its peers' figures, and twice their upper quartile. Healthy
+// machines differ by several times under uneven load, and the quartile follows that spread.
+constexpr double kTimesTheMedian = 2.5;
+constexpr double kTimesTheQuartile = 2;
 constexpr double kSlowHedgedShare = 0.02;
+constexpr double kSlowAvoidedShare = 0.5;
 constexpr double kStepsToJudgeBy = 20;
 constexpr double kFullCache = 0.9;
 
-double median(std::vector<double> values) {
+double quantile(std::vector<double> values, double share) {
   std::ranges::sort(values);
-  return values.empty() ? 0 : values[(values.size() - 1) / 2];
+  return values.empty() ? 0 : values[static_cast<size_t>((values.size() - 1) * share)];
 }
 
-bool is_slow(double own_us, double usual_us) {
-  return usual_us > 0 && own_us > kSlowFactor * usual_us && own_us > usual_us + kMillisecond;
-}
+// One figure of several nodes.
+struct Spread {
+  explicit Spread(const std::vector<double>& values)
+      : median(quantile(values, 0.5)), upper_quartile(quantile(values, 0.75)) {}
+
+  bool has_outlier(double own) const {
+    return own > kTimesTheMedian * median && own > kTimesTheQuartile * upper_quartile;
+  }
+  bool has_slow_time(double own_us) const {
+    return median > 0 && has_outlier(own_us) && own_us > upper_quartile + kMillisecond;
+  }
+
+  double median;
+  double upper_quartile;
+};
 
 double step_us(const Ledger::Recent& recent) {
   return recent.steps >= kStepsToJudgeBy ? recent.step_us / recent.steps : 0;
@@ -30,6 +47,23 @@ double hedged_share(const Ledger::Recent& recent) {
   return recent.hedged_steps / std::max({recent.steps, recent.hedged_steps, kStepsToJudgeBy});
 }
 
+double avoided_share(const Ledger::Recent& recent) {
+  return recent.steps >= 1 ? recent.avoided / recent.verdicts : 0;
+}
+
+// A bad link delays every echo, and a busy node only some. The first few also time the node's start.
+double link_round_trip(const Member& member) {
+  return member.echoes.size() == Member::kEchoesKept ? member.quickest_round_trip() : 0;
+}
+
+std::string names_of(const GroupView& view, const std::function<bool(const NodeFacts&)>& matches) {
+  std::vector<std::string> names;
+  for (const Member& member : view.members()) {
+    if (member.live && matches(member.report.facts)) names.push_back(member.config.name);
+  }
+  return fmt::to_string(fmt::join(names, " "));
+}
+
 }  // namespace
 
 Micros median_round_trip(const GroupView& view) {
@@ -37,21 +71,28 @@ Micros median_round_trip(const GroupView& view) {
   for (const Member& member : view.members()) {
     if (member.live && member.is_worker()) round_trips.push_back(member.round_trip());
   }
-  return median(round_trips);
+  return quantile(round_trips, 0.5);
 }
 
 std::vector<Straggler> find_stragglers(const GroupView& view, const Ledger& ledger) {
-  std::vector<double> step_times;
-  std::vector<double> hedged_shares;
+  const auto among_runners = [&](double (*figure)(const Ledger::Recent&)) {
+    std::vector<double> values;
+    for (const Member& member : view.members()) {
+      if (const auto recent = ledger.recent(member.id); step_us(recent) > 0) values.push_back(figure(recent));
+    }
+    return Spread(values);
+  };
+  const Spread steps = among_runners(step_us);
+  const Spread hedges = among_runners(hedged_share);
+  std::vector<double> round_trips;
+  std::vector<double> avoided_shares;
   for (const Member& member : view.members()) {
-    const Ledger::Recent recent = ledger.recent(member.id);
-    if (step_us(recent) == 0) continue;
-    step_times.push_back(step_us(recent));
-    hedged_shares.push_back(hedged_share(recent));
+    if (!member.live || !member.is_worker()) continue;
+    round_trips.push_back(member.quickest_round_trip());
+    avoided_shares.push_back(avoided_share(ledger.recent(member.id)));
   }
-  const double usual_step = median(step_times);
-  const double usual_hedged = median(hedged_shares);
-  const double usual_trip = median_round_trip(view);
+  const Spread trips(round_trips);
+  const Spread avoidance(avoided_shares);
 
   std::vector<Straggler> stragglers;
   for (const Member& member : view.members()) {
@@ -61,26 +102,62 @@ std::vector<Straggler> find_stragglers(const GroupView& view, const Ledger& ledg
       straggler.severity += severity;
     };
     const Ledger::Recent recent = ledger.recent(member.id);
-    if (const double step = step_us(recent); is_slow(step, usual_step)) {
-      blame(step / usual_step,
-            fmt::format("a step takes {:.1f} ms, against {:.1f} ms on most", step / 1000, usual_step / 1000));
+    if (const double step = step_us(recent); steps.has_slow_time(step)) {
+      blame(step / steps.median, fmt::format("a step takes {:.1f} ms, against {:.1f} ms on most", step / 1000,
+                                             steps.median / 1000));
     }
-    // The first few echoes also time the node's start.
-    const double trip = member.echoes.size() == Member::kEchoesKept ? member.round_trip() : 0;
-    if (is_slow(trip, usual_trip)) {
-      blame(trip / usual_trip, fmt::format("a round trip takes {:.1f} ms, against {:.1f} ms to most",
-                                           trip / 1000, usual_trip / 1000));
+    if (const double trip = link_round_trip(member); trips.has_slow_time(trip)) {
+      blame(trip / trips.median, fmt::format("a round trip takes {:.1f} ms, against {:.1f} ms to most",
+                                             trip / 1000, trips.median / 1000));
     }
-    const double hedged = hedged_share(recent);
-    if (hedged > std::max(kSlowHedgedShare, kSlowFactor * usual_hedged)) {
+    if (const double hedged = hedged_share(recent); hedged > kSlowHedgedShare && hedges.has_outlier(hedged)) {
       blame(hedged / kSlowHedgedShare, fmt::format("standbys ran {:.0f}% of its steps", hedged * 100));
     }
-    if (recent.steps >= 1 && recent.avoided > recent.verdicts / 2)
-      blame(kSlowFactor, "hubs are keeping streams away from it");
+    if (const double avoided = avoided_share(recent);
+        avoided > kSlowAvoidedShare && avoidance.has_outlier(avoided)) {
+      blame(kTimesTheMedian, "hubs are keeping streams away from it");
+    }
     if (member.live && straggler.severity > 0) stragglers.push_back(straggler);
   }
   std::ranges::stable_sort(stragglers, std::greater(), &Straggler::severity);
   return stragglers;
+}
+
+std::vector<std::string> find_pending_changes(const GroupView& view) {
+  std::set<std::string> keys;
+  std::set<std::string> errors;
+  std::set<std::string> versions;
+  for (const Member& member : view.members()) {
+    if (!member.live) continue;
+    const NodeFacts& facts = member.report.facts;
+    keys.insert(facts.awaits_restart.begin(), facts.awaits_restart.end());
+    if (!facts.config_error.empty()) errors.insert(facts.config_error);
+    versions.insert(facts.version);
+  }
+  std::vector<std::string> changes;
+  for (const std::string& key : keys) {
+    const auto waits = [&](const NodeFacts& facts) {
+      return std::ranges::count(facts.awaits_restart, key) > 0;
+    };
+    changes.push_back(fmt::format("{} awaits a restart of {}", key, names_of(view, waits)));
+  }
+  for (const std::string& error : errors) {
+    const auto ignores = [&](const NodeFacts& facts) { return facts.config_error == error; };
+    changes.push_back(fmt::format("the cluster file is ignored by {}: {}", names_of(view, ignores), error));
+  }
+  const NodeFacts& own = view.self().report.facts;
+  const auto differs = [&](const NodeFacts& facts) { return facts.settings_digest != own.settings_digest; };
+  if (const std::string names = names_of(view, differs); !names.empty()) {
+    changes.push_back(fmt::format("the cluster file of {} has other settings than that of {}", names,
+                                  view.self().config.name));
+  }
+  versions.erase(own.version);
+  for (const std::string& version : versions) {
+    const auto runs_it = [&](const NodeFacts& facts) { return facts.version == version; };
+    changes.push_back(fmt::format("version {} is on {}, and {} on {}", version, names_of(view, runs_it),
+                                  own.version, view.self().config.name));
+  }
+  return changes;
 }
 
 std::vector<std::string> find_risks(const GroupView& view) {
@@ -104,7 +181,7 @@ std::vector<std::string> find_risks(const GroupView& view) {
     const std::string& name = member.config.name;
     const WorkerState& worker = member.report.worker;
     if (!member.live) {
-      risks.push_back(name + " is down");
+      risks.push_back(name + (member.refusal.empty() ? " is down" : " is refused: " + member.refusal));
       continue;
     }
     if (!worker.fault.empty()) risks.push_back(fmt::format("{} cannot load: {}", name, worker.fault));

@@ -19,6 +19,8 @@ struct Straggler {
 // Worst first.
 std::vector<Straggler> find_stragglers(const GroupView& view, const Ledger& ledger);
 std::vector<std::string> find_risks(const GroupView& view);
+// Edits and upgrades that have not reached every live node.
+std::vector<std::string> find_pending_changes(const GroupView& view);
 // Over the live workers.
 Micros median_round_trip(const GroupView& view);
 

@@ -31,7 +31,8 @@ struct Member {
   NodeConfig config;
   NodeId id = 0;
   uint32_t machine = 0;
-  NodeReport report;  // the latest, kept while it is down
+  NodeReport report;    // the latest, kept while it is down
+  std::string refusal;  // why the last handshake with it failed
   bool heard = false;
   bool live = false;
   Micros last_answer = 0;
@@ -41,7 +42,8 @@ struct Member {
   bool is_worker() const { return config.role == Role::kWorker; }
   // It can be counted on to go on serving.
   bool available() const { return live && !report.draining && report.worker.fault.empty(); }
-  Micros round_trip() const;    // the median
+  Micros round_trip() const;  // the median
+  Micros quickest_round_trip() const;
   Micros clock_offset() const;  // ahead of ours
 };
 

@@ -11,13 +11,20 @@ constexpr double kRecentUs = 3 * kSecond;
 constexpr double kPartLoadUs = 15 * kSecond;
 
 constexpr std::array kHubCounters{
-    &HubReport::tokens,   &HubReport::prompt_tokens, &HubReport::reused_prompt_tokens,
-    &HubReport::replays,  &HubReport::timed_steps,   &HubReport::step_us,
-    &HubReport::sample_us};
+    &HubReport::tokens,    &HubReport::prompt_tokens, &HubReport::reused_prompt_tokens,
+    &HubReport::replays,   &HubReport::timed_steps,   &HubReport::step_us,
+    &HubReport::sample_us, &HubReport::paced_us};
 constexpr std::array kRunnerCounters{&RunnerTimes::steps, &RunnerTimes::hedged_steps, &RunnerTimes::queue_us,
                                      &RunnerTimes::compute_us};
 
 uint64_t gain(uint64_t now, uint64_t before) { return now > before ? now - before : 0; }
+
+// Only the hub's clock sees a whole step, so no runner's account can make the parts add up to more.
+uint64_t take(uint64_t claimed, uint64_t& left) {
+  const uint64_t taken = std::min(claimed, left);
+  left -= taken;
+  return taken;
+}
 
 // The entry with this key, or a blank one.
 template <typename Entry, typename Key>
@@ -44,6 +51,7 @@ void add_hub_report(const HubReport& lane, HubReport& sum) {
 
 Ledger::Ledger(const Layout& layout) : part_loads_(layout.part_count()) {
   totals_.spans.resize(layout.spans.size());
+  history_.push_back(totals_);
 }
 
 void Ledger::record(const Member& member, const GroupView& view) {
@@ -70,7 +78,7 @@ void Ledger::record(const Member& member, const GroupView& view) {
 }
 
 void Ledger::record_runners(const HubReport& now, const HubReport& before, const GroupView& view) {
-  uint64_t on_runners_us = 0;
+  uint64_t wire_us = gain(now.step_us, before.step_us);
   for (RunnerTimes runner : now.runners) {
     const RunnerTimes earlier = entry_with(before.runners, &RunnerTimes::node, runner.node);
     for (const auto counter : kRunnerCounters) runner.*counter = gain(runner.*counter, earlier.*counter);
@@ -89,15 +97,16 @@ void Ledger::record_runners(const HubReport& now, const HubReport& before, const
     std::erase_if(spans, [&](PartId part) { return !view.layout().is_span(part); });
     for (const PartId span : spans) {
       totals_.spans[span].steps += runner.steps / spans.size();
-      totals_.spans[span].queue_us += runner.queue_us / spans.size();
-      totals_.spans[span].compute_us += runner.compute_us / spans.size();
+      totals_.spans[span].compute_us += take(runner.compute_us / spans.size(), wire_us);
+      totals_.spans[span].queue_us += take(runner.queue_us / spans.size(), wire_us);
     }
-    if (!spans.empty()) on_runners_us += runner.queue_us + runner.compute_us;
   }
-  totals_.wire_us += gain(gain(now.step_us, before.step_us), on_runners_us);
+  totals_.wire_us += wire_us;
 }
 
 void Ledger::fade(Micros elapsed) {
+  history_.push_back(totals_);
+  if (history_.size() > kTokenTimeWindow / kRollCallInterval) history_.pop_front();
   const double kept = kRecentUs / (kRecentUs + elapsed);
   recent_us_ = (recent_us_ + elapsed) * kept;
   for (auto& [node, recent] : recent_) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -15,6 +16,8 @@ void add_hub_report(const HubReport& lane, HubReport& sum);
 // only rise, and into recent rates.
 class Ledger {
  public:
+  static constexpr Micros kTokenTimeWindow = 5 * kSecond;
+
   struct SpanTimes {
     uint64_t steps = 0;
     uint64_t queue_us = 0;
@@ -43,9 +46,12 @@ class Ledger {
 
   // Call with each new report, once `view` has it.
   void record(const Member& member, const GroupView& view);
+  // Call every kRollCallInterval.
   void fade(Micros elapsed);
 
   const Totals& totals() const { return totals_; }
+  // What they were kTokenTimeWindow ago.
+  const Totals& earlier_totals() const { return history_.front(); }
   Recent recent(NodeId node) const;
   double busy_share(NodeId node) const;
   // For each part: recent computing time, weighted by its holders' speed.
@@ -56,6 +62,7 @@ class Ledger {
 
   std::map<NodeId, NodeReport> previous_;
   Totals totals_;
+  std::deque<Totals> history_;  // one for each fade()
   std::map<NodeId, Recent> recent_;
   double recent_us_ = 0;
   std::vector<double> part_loads_;

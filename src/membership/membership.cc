@@ -51,6 +51,10 @@ class Membership::Impl {
     envelope.handle<HubReport>([&](const HubReport& report) { lane_reports_[from.lane()] = report; });
     envelope.handle<RollCall>([&](const RollCall& call) { on_roll_call(from, call); });
     envelope.handle<NodeReport>([&](const NodeReport& report) { on_report(from.node(), report); });
+    envelope.handle<NodeFacts>([&](const NodeFacts& facts) { facts_ = facts; });
+    envelope.handle<LinkVerdict>([&](const LinkVerdict& verdict) {
+      if (Member* member = view.find(verdict.node)) member->refusal = verdict.refusal;
+    });
     envelope.handle<SetDraining>([&](const SetDraining& order) { set_draining(order.draining); });
     envelope.handle<ClaimRefused>([&](const ClaimRefused&) {
       transport_.hang_up(from);
@@ -104,6 +108,7 @@ class Membership::Impl {
                       .draining = drain.is_on(),
                       .drained = drained(),
                       .link_bytes = link_bytes_(),
+                      .facts = facts_,
                       .coordinator = state,
                       .can_propose = can_propose()};
     for (const auto& [lane, totals] : lane_reports_) add_hub_report(totals, report.hubs);
@@ -217,6 +222,7 @@ class Membership::Impl {
   const uint64_t boot_;
   const std::function<uint64_t()> link_bytes_;
   const Lane hub_lanes_;
+  NodeFacts facts_;
   Ledger ledger_;
   Proposer proposer_;
   DrainCommands commands_;
@@ -246,10 +252,6 @@ void Membership::reconfigure(const ClusterConfig& config) {
 }
 
 const std::string& Membership::missing_coverage() const { return impl_->view.missing_coverage(); }
-bool Membership::is_live(NodeId node) const {
-  const Member* member = impl_->view.find(node);
-  return member && member->live;
-}
 
 bool Membership::draining() const { return impl_->drain.is_on(); }
 bool Membership::drained() const { return impl_->drained(); }

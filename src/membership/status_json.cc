@@ -7,12 +7,17 @@
 #include <nlohmann/json.hpp>
 
 #include "membership/diagnosis.h"
+#include "plan/config_keys.h"
 #include "plan/cost_model.h"
 
 namespace moehub {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
+
+std::string fingerprint_of(const NodeFacts& facts) { return fmt::format("{:016x}", facts.model_fingerprint); }
 
 std::vector<PartId> parts_to_load(const Member& member) {
   std::vector<PartId> parts = member.live ? member.report.worker.assigned : std::vector<PartId>();
@@ -23,6 +28,7 @@ std::vector<PartId> parts_to_load(const Member& member) {
 // The state, then its detail.
 std::pair<const char*, std::string> state_of(const Member& member) {
   const NodeReport& report = member.report;
+  if (!member.live && !member.refusal.empty()) return {"down", "refused: " + member.refusal};
   if (!member.live) return {"down", member.heard ? "" : "not heard from yet"};
   if (!report.worker.fault.empty()) return {"failed", report.worker.fault};
   if (report.draining) return {report.drained ? "drained" : "draining", ""};
@@ -51,6 +57,11 @@ Json node_json(const Member& member, const GroupView& view, const Ledger& ledger
           {"spare", member.config.spare},
           {"state", state},
           {"detail", detail},
+          {"version", text_or_null(report.facts.version)},
+          {"model_fingerprint", member.live ? Json(fingerprint_of(report.facts)) : Json()},
+          {"refused", member.live ? Json() : text_or_null(member.refusal)},
+          {"awaits_restart", report.facts.awaits_restart},
+          {"config_error", text_or_null(report.facts.config_error)},
           {"parts", holder.parts},
           {"leaving", holder.leaving},
           {"loading", parts_to_load(member)},
@@ -133,9 +144,37 @@ Json counters_json(const Ledger::Totals& totals) {
           {"step_us", totals.hubs.step_us},
           {"wire_us", totals.wire_us},
           {"sample_us", totals.hubs.sample_us},
+          {"paced_us", totals.hubs.paced_us},
           {"timed_saves", totals.timed_saves},
           {"save_us", totals.save_us},
           {"spans", spans}};
+}
+
+// Means for one token. Null if none was made.
+Json token_time_json(const Ledger::Totals& now, const Ledger::Totals& earlier) {
+  const uint64_t steps = now.hubs.timed_steps - earlier.hubs.timed_steps;
+  if (steps == 0) return {};
+  const auto mean = [steps](uint64_t total, uint64_t before) { return (total - before) / steps; };
+  Json spans = Json::array();
+  for (size_t i = 0; i < now.spans.size(); ++i) {
+    spans.push_back({{"queue_us", mean(now.spans[i].queue_us, earlier.spans[i].queue_us)},
+                     {"compute_us", mean(now.spans[i].compute_us, earlier.spans[i].compute_us)}});
+  }
+  const auto gaps_us = [](const HubReport& hubs) { return hubs.step_us + hubs.sample_us + hubs.paced_us; };
+  return {{"seconds", Ledger::kTokenTimeWindow / kSecond},
+          {"gap_us", mean(gaps_us(now.hubs), gaps_us(earlier.hubs))},
+          {"wire_us", mean(now.wire_us, earlier.wire_us)},
+          {"spans", spans},
+          {"sample_us", mean(now.hubs.sample_us, earlier.hubs.sample_us)},
+          {"paced_us", mean(now.hubs.paced_us, earlier.hubs.paced_us)},
+          {"save_us",
+           (now.save_us - earlier.save_us) / std::max<uint64_t>(1, now.timed_saves - earlier.timed_saves)}};
+}
+
+Json settings_json(const Settings& settings) {
+  Json values = Json::object();
+  for (const ConfigKey<Settings>& key : setting_keys()) values[key.name] = Json::parse(key.write(settings));
+  return values;
 }
 
 }  // namespace
@@ -165,6 +204,7 @@ std::string status_json(const GroupView& view, const Ledger& ledger, const Healt
                     {"caught_up", view.self().report.coordinator.current},
                     {"group", view.group()},
                     {"model", view.model().name},
+                    {"model_fingerprint", fingerprint_of(view.self().report.facts)},
                     {"proposer", view.proposer() ? Json(view.proposer()->config.name) : Json()},
                     {"health", {{"serving", health.serving}, {"reason", health.reason}}},
                     {"layout",
@@ -186,9 +226,12 @@ std::string status_json(const GroupView& view, const Ledger& ledger, const Healt
                       {"missing", view.missing_parts()}}},
                     {"slow", slow},
                     {"at_risk", find_risks(view)},
+                    {"pending_changes", find_pending_changes(view)},
+                    {"settings", settings_json(view.config().settings)},
                     {"safe_to_stop", safe_to_stop},
                     {"groups", groups_json(view.config(), groups)},
                     {"spares", view.config().spares().size()},
+                    {"token_time", token_time_json(ledger.totals(), ledger.earlier_totals())},
                     {"counters", counters_json(ledger.totals())}};
   // A fault may quote a path that is not UTF-8.
   return status.dump(-1, ' ', false, Json::error_handler_t::replace);

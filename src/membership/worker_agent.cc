@@ -46,6 +46,7 @@ void WorkerAgent::join(GroupId group) {
 
 void WorkerAgent::on_message(const Envelope& envelope) {
   if (envelope.handle<Claim>([&](const Claim& claim) { on_claim(envelope.from, claim); })) return;
+  if (envelope.handle<NodeFacts>([&](const NodeFacts& facts) { facts_ = facts; })) return;
   if (answer_sounding(envelope, clock_, transport_)) return;
   if (envelope.from.lane() != kControlLane || !report_due_.contains(envelope.from.node())) return;
   envelope.handle<RollCall>([&](const RollCall& call) { report(envelope.from.node(), call.sent_at); });
@@ -174,6 +175,7 @@ void WorkerAgent::report(NodeId coordinator, Micros answers) {
                                                        .draining = drain_.is_on(),
                                                        .drained = drained(),
                                                        .link_bytes = host_.link_bytes(),
+                                                       .facts = facts_,
                                                        .worker = {.plan = assignment_.plan,
                                                                   .assigned = assignment_.parts,
                                                                   .loaded = {loaded_.begin(), loaded_.end()},

@@ -64,6 +64,7 @@ class WorkerAgent final : public Actor {
   Transport& transport_;
   const uint64_t boot_;
   Settings settings_;
+  NodeFacts facts_;
   std::map<GroupId, std::vector<NodeId>> coordinators_of_;
   bool spare_ = false;
 

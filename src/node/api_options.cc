@@ -1,5 +1,7 @@
 #include "node/api_options.h"
 
+#include <fmt/format.h>
+
 #include "groups/gossiper.h"
 
 namespace moehub {
@@ -12,7 +14,9 @@ ApiOptions api_options(const NodeSpec& spec, const NodeConfig& self, const Descr
           .keys_file = spec.config.keys_file,
           .groups = table_of(spec.config, self.group),
           .model = spec.model,
-          .model_fingerprint = spec.model_fingerprint};
+          .model_fingerprint = spec.model_fingerprint,
+          // By name, so that a folder copied to another coordinator is not counted twice.
+          .usage_file = self.data_dir.empty() ? "" : fmt::format("{}/{}.usage", self.data_dir, self.name)};
 }
 
 }  // namespace moehub

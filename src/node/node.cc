@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cmath>
 #include <future>
+#include <map>
 #include <random>
 #include <thread>
 
@@ -17,6 +18,7 @@
 #include "base/parallel.h"
 #include "kernels/isa.h"
 #include "model/self_test.h"
+#include "node/config_watch.h"
 #include "node/link_setup.h"
 #include "node/process.h"
 #include "node/roles.h"
@@ -47,7 +49,7 @@ class Node {
 
   Result<> open() {
     return arithmetic_self_test()
-        .and_then([this] { return read_cluster_config(cluster_file_); })
+        .and_then([this] { return config_watch_.read_at_start(); })
         .and_then([this](ClusterConfig config) -> Result<ModelFolder> {
           spec_.config = std::move(config);
           if (!spec_.config.find(spec_.name))
@@ -62,13 +64,13 @@ class Node {
     if (has_lane_core())
       network_->lane(kControlLane).post([this] { std::ignore = run_on_cores(cores_.first(1)); });
     const std::jthread cache_memory([](const std::stop_token& stop) { cache_pool().stay_ahead(stop); });
+    tell_control_lane(config_watch_.facts(spec_));
     network_->start();
     role_->open_to_clients();
     malloc_trim(0);  // what parsing a long cluster file left behind
     int signal = 0;
     while ((signal = signals.wait(kSecond)) != SIGINT && signal != SIGTERM) {
-      const auto version = file_version(cluster_file_);
-      if (std::exchange(file_version_, version) != version || signal == SIGHUP) reload();
+      if (config_watch_.has_changed() || signal == SIGHUP) reload();
     }
     if (signal == SIGTERM) drain(signals);
     spdlog::info("stopping");
@@ -116,7 +118,8 @@ class Node {
                                    .host = self.link.host,
                                    .port = self.link.port,
                                    .delay = std::llround(spec_.config.rtt_ms * kMillisecond / 2),
-                                   .on_unknown_node = [] { kill(getpid(), kLookAtTheFile); }});
+                                   .on_unknown_node = [] { kill(getpid(), kLookAtTheFile); },
+                                   .on_dialled = std::bind_front(&Node::on_dialled, this)});
         })
         .and_then([&](std::unique_ptr<Network> network) {
           network_ = std::move(network);
@@ -126,26 +129,21 @@ class Node {
         .map([this](std::unique_ptr<NodeRole> role) { role_ = std::move(role); });
   }
 
-  Result<ClusterConfig> read_compatible_config() const {
-    return read_cluster_config(cluster_file_).and_then([this](ClusterConfig config) -> Result<ClusterConfig> {
-      const NodeConfig& before = spec_.self();
-      const NodeConfig* self = config.find(spec_.name);
-      if (!self) return fail("it no longer lists this node");
-      if (self->role != before.role || self->spare != before.spare || self->group != before.group ||
-          coordinator_list(config, self->group) != coordinator_list(spec_.config, before.group))
-        return fail("this node's role, group or coordinators changed, which takes a restart");
-      config.cut = spec_.config.cut;
-      config.settings.hub_lanes = spec_.config.settings.hub_lanes;
-      config.settings.one_busy_copy = spec_.config.settings.one_busy_copy;
-      config.settings.api_lanes = spec_.config.settings.api_lanes;
-      return config;
-    });
+  template <typename Message>
+  void tell_control_lane(const Message& message) {
+    LaneHost& control = network_->lane(kControlLane);
+    control.post([&control, message] { control.send(control.self(), message); });
+  }
+
+  // On the door's thread.
+  void on_dialled(NodeId node, const std::string& refusal) {
+    if (std::exchange(refusals_[node], refusal) != refusal) tell_control_lane(LinkVerdict{node, refusal});
   }
 
   void reload() {
-    Result<ClusterConfig> config = read_compatible_config();
-    if (!config) return spdlog::error("ignored the changed cluster file: {}", config.error().message);
-    spdlog::info("read the cluster file again: {} nodes", config->nodes.size());
+    std::optional<ClusterConfig> config = config_watch_.read_again(spec_);
+    tell_control_lane(config_watch_.facts(spec_));
+    if (!config) return;
     network_->set_directory(directory_of(*config));
     network_->lane(kControlLane).post([this, config = std::move(*config)] { role_->reconfigure(config); });
   }
@@ -168,7 +166,8 @@ class Node {
   const std::string cluster_file_;
   const std::span<const unsigned> cores_;
   const std::span<const unsigned> span_cores_;
-  FileVersion file_version_ = file_version(cluster_file_);
+  ConfigWatch config_watch_{cluster_file_};
+  std::map<NodeId, std::string> refusals_;
   NodeSpec spec_;
   Descriptor lock_;
   std::unique_ptr<Network> network_;

@@ -51,6 +51,24 @@ struct CoordinatorState {
   uint64_t save_us = 0;  // from a token being made until a majority has it, over timed_saves
 };
 
+// What an operator needs to verify a change. A process tells its own control lane, at the start and whenever
+// it has read the cluster file again.
+struct NodeFacts {
+  static constexpr MessageKind kKind = 0x0520;
+  std::string version;
+  uint64_t model_fingerprint = 0;
+  uint64_t settings_digest = 0;             // of its copy of the cluster file
+  std::vector<std::string> awaits_restart;  // keys edited there that are not in force
+  std::string config_error;                 // why it ignores that file
+};
+
+// Likewise, whenever the outcome of dialling `node` changes.
+struct LinkVerdict {
+  static constexpr MessageKind kKind = 0x0521;
+  NodeId node = 0;
+  std::string refusal;  // empty if it was accepted, or is simply absent
+};
+
 // Also sent unasked: on any change, and while no roll call comes.
 struct NodeReport {
   static constexpr MessageKind kKind = 0x0503;
@@ -61,6 +79,7 @@ struct NodeReport {
   bool draining = false;
   bool drained = false;
   uint64_t link_bytes = 0;
+  NodeFacts facts;
   WorkerState worker;
   // From coordinators only.
   CoordinatorState coordinator;

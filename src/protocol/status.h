@@ -26,6 +26,7 @@ struct StatusQuery {
 // The body of GET /status. It covers this coordinator's group, and is at most half a second old.
 //
 // {"version": 1, "coordinator": "c0", "group": 0, "model": "fernhollow", "proposer": "c0" | null,
+//  "model_fingerprint": "16 digits", "settings": {"retention_s": 3600} (all, as in force here),
 //  "health": {"serving": true, "reason": ""}, "caught_up": true (it has merged every peer's records),
 //  "layout": {"kind": "spans", "layers": 48, "experts": 128, "spans": 5, "shards": 0},
 //  "round_trips_per_token": 3.0, "round_trip_us": 380 (the median over live workers),
@@ -36,23 +37,26 @@ struct StatusQuery {
 //             "layers": [[0, 9]] (inclusive ranges), "round_trip_us": 380, "clock_offset_us": 12,
 //             "load": 0.42 (busy share of the last seconds), "streams": 160, "cache_bytes": 1,
 //             "cache_capacity_bytes": 2, "step_us": 310 (recent queue plus compute), "slow": false,
-//             "safe_to_stop": true}],
+//             "safe_to_stop": true, "version": "0.7.0" | null, "model_fingerprint": "16 digits" | null,
+//             "refused": "why" | null, "awaits_restart": ["retention_s"], "config_error": "why" | null}],
 //  "parts": [{"id": 0, "kind": "span" | "shard", "layers": [0, 9], "experts": [0, 127] | null,
 //             "holders": ["w0", "w5"], "copies": 2 (machines where it is staying)}],
 //  "coverage": {"complete": true, "min_copies": 3, "missing": [part ids]},
 //  "slow": [{"node": "w3", "reason": "..."}] (worst first), "at_risk": ["a sentence"],
-//  "safe_to_stop": ["w0"] (any one of them),
+//  "safe_to_stop": ["w0"] (any one of them), "pending_changes": ["a sentence"],
+//  "token_time": {"seconds": 5, "gap_us", "wire_us", "spans": [{"queue_us", "compute_us"}], "sample_us",
+//                 "paced_us", "save_us"} | null (means over those last seconds),
 //  "groups": [{"group": 0, "coordinators": ["http://..."], "workers": 15,
 //              "state": "serving" | "full" | "not serving" | "silent", "nodes": 18, "nodes_up": 18,
 //              "min_copies": 3, "streams": 400, "tokens_per_second": 9000}] (others' are about a second old),
 //  "spares": 0,
 //  "counters": {"tokens", "prompt_tokens", "reused_prompt_tokens", "replays", "link_bytes", "hedged_steps",
-//               "timed_steps", "step_us", "wire_us", "sample_us", "timed_saves", "save_us",
+//               "timed_steps", "step_us", "wire_us", "sample_us", "paced_us", "timed_saves", "save_us",
 //               "spans": [{"steps", "queue_us", "compute_us"}]}}
 //
 // Counters are totals for the whole group, and only rise while this coordinator lives: take differences at
-// one coordinator of each group. A token's time budget is wire_us, each span's queue_us and compute_us, and
-// sample_us, all over timed_steps; then save_us over timed_saves.
+// one coordinator of each group. A token's time budget is wire_us, each span's queue_us and compute_us,
+// sample_us and paced_us, all over timed_steps, which add up to the mean gap; then save_us over timed_saves.
 struct StatusReply {
   static constexpr MessageKind kKind = 0x0512;
   uint64_t query = 0;

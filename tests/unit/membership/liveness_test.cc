@@ -14,7 +14,9 @@ class Liveness : public testing::Test, public SimulatedGroup {
  protected:
   Liveness() : SimulatedGroup(fernhollow_cluster()) { start_all(); }
 
-  bool live(const std::string& name) { return membership().is_live(node_id_of(name)); }
+  bool live(const std::string& name, const std::string& at = "c0") {
+    return status_of(name, at)["state"] != "down";
+  }
   static std::vector<std::string> strings(const nlohmann::json& list) { return list; }
 };
 
@@ -56,7 +58,7 @@ TEST_F(Liveness, AWorkerThatCannotHearUsIsGone) {
   network.cut_one_way(node_id_of("c0"), node_id_of("w4"));
   network.run_for(1500 * kMillisecond);
   EXPECT_FALSE(live("w4"));
-  EXPECT_TRUE(membership("c1").is_live(node_id_of("w4")));
+  EXPECT_TRUE(live("w4", "c1"));
 }
 
 TEST_F(Liveness, ACoordinatorThatWasPausedLosesNobody) {
@@ -166,6 +168,60 @@ TEST_F(Liveness, StatusNamesTheStragglerAndSplitsATokensTime) {
   EXPECT_EQ(now["counters"]["spans"][0]["compute_us"], 600 * 200);
   network.run_for(20 * kSecond);
   EXPECT_THAT(status()["slow"], IsEmpty());
+}
+
+TEST_F(Liveness, AWideSpreadHasNoStragglersButAnOutlierFromItIsOne) {
+  HubReport report = report_of(100, "");
+  for (int i = 0; i < 6; ++i) {
+    report.runners[i].queue_us = uint64_t{100} * (2000 + 400 * i);
+    report.runners[i].hedged_steps = 5 + i;
+    report.runners[i].avoided = true;
+  }
+  send_to("c1", kFirstHubLane, report);
+  network.run_for(kSecond);
+  EXPECT_THAT(status()["slow"], IsEmpty());
+  send_to("c1", kFirstHubLane + 1, HubReport{.runners = {{node_id_of("w2"), 100, 0, 3'000'000, 0}}});
+  network.run_for(kSecond);
+  ASSERT_EQ(status()["slow"].size(), 1);
+  EXPECT_EQ(status()["slow"][0]["node"], "w2");
+}
+
+double sum_of_parts(const nlohmann::json& time) {
+  double sum = time.value("wire_us", 0) + time.value("sample_us", 0) + time.value("paced_us", 0);
+  for (const auto& span : time["spans"]) sum += span.value("queue_us", 0) + span.value("compute_us", 0);
+  return sum;
+}
+
+TEST_F(Liveness, ATokensTimeIsThatOfTheLastSecondsAndAddsUp) {
+  send_to("c1", kFirstHubLane, report_of(1'000'000, ""));
+  network.run_for(kSecond);
+  EXPECT_EQ(status()["token_time"]["gap_us"], 5 * 460);
+  network.run_for(6 * kSecond);
+  EXPECT_TRUE(status()["token_time"].is_null());
+
+  HubReport few = report_of(10, "w7");
+  few.sample_us = few.timed_steps * 50;
+  few.paced_us = few.timed_steps * 7000;
+  // Not even a runner whose account is wrong makes the parts exceed the whole.
+  few.runners.back().compute_us = UINT32_MAX;
+  send_to("c1", kFirstHubLane + 1, few);
+  network.run_for(kSecond);
+  const nlohmann::json time = status()["token_time"];
+  EXPECT_EQ(time["gap_us"], 5 * 460 + 4900 / 3 + 50 + 7000);
+  EXPECT_NEAR(sum_of_parts(time), time["gap_us"].get<double>(), 12);
+}
+
+TEST_F(Liveness, StatusSaysWhichNodesAChangeHasNotReached) {
+  const NodeFacts usual{.version = "1.0"};
+  for (const NodeConfig& node : config.nodes) send_to(node.name, kControlLane, usual);
+  network.run_for(kSecond);
+  EXPECT_THAT(status()["pending_changes"], IsEmpty());
+  send_to("w3", kControlLane, NodeFacts{.version = "1.1", .settings_digest = 7});
+  network.run_for(kSecond);
+  EXPECT_EQ(status_of("w3")["version"], "1.1");
+  EXPECT_THAT(strings(status()["pending_changes"]),
+              testing::ElementsAre("the cluster file of w3 has other settings than that of c0",
+                                   "version 1.1 is on w3, and 1.0 on c0"));
 }
 
 TEST_F(Liveness, OnlyAWorkerThatMostHubsKeepAvoidingIsSlow) {

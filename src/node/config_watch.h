@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/files.h"
+#include "node/assembly.h"
+
+namespace moehub {
+
+// Follows a running node's cluster file, and knows which of its edits are in force. For one thread.
+class ConfigWatch {
+ public:
+  explicit ConfigWatch(std::string file) : file_(std::move(file)) {}
+
+  Result<ClusterConfig> read_at_start();
+  bool has_changed() const { return file_version(file_) != version_; }
+  // What the node that started as `spec` goes by from now on. Empty if it has to ignore the file.
+  std::optional<ClusterConfig> read_again(const NodeSpec& spec);
+  NodeFacts facts(const NodeSpec& spec) const;
+
+ private:
+  Result<ClusterConfig> read();
+
+  const std::string file_;
+  FileVersion version_{};
+  ClusterConfig at_start_;
+  ClusterConfig latest_;  // as written, and not ignored
+  std::string error_;
+};
+
+}  // namespace moehub

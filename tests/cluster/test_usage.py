@@ -1,0 +1,128 @@
+"""Who used what: the counts, the log lines, and limits that change in place."""
+
+import json
+import re
+import signal
+from pathlib import Path
+
+import pytest
+from harness import completion, moehub, wait_until
+
+
+@pytest.fixture
+def keyed(start_cluster):
+    return start_cluster("--keys", rtt_ms=2, set="reader_grace_s=0.1")
+
+
+def key_command(cluster, verb, *arguments, **options):
+    return moehub("key", verb, "--file", cluster.dir / "keys.toml", *arguments, **options)
+
+
+def add_key(cluster, *arguments):
+    return key_command(cluster, "add", *arguments).stdout.strip()
+
+
+def usage_of(cluster, name):
+    counts = json.loads(moehub("usage", "--dir", cluster.dir, "--json").stdout)["keys"][name]
+    return counts["requests"], counts["prompt_tokens"], counts["completion_tokens"]
+
+
+def log_lines(cluster, pattern):
+    logs = [path for path in cluster.folder.rglob("*.log") if not path.stem.isdigit()]
+    return [line for path in logs for line in Path(path).read_text().splitlines() if re.search(pattern, line)]
+
+
+def test_each_request_counts_once_however_it_is_read(keyed):
+    ana, bo = add_key(keyed, "ana"), add_key(keyed, "bo")
+    first, second, third = keyed.coordinators
+    retry = {"key": ana, "headers": {"Idempotency-Key": "once"}}
+    answer = first.stream(completion(1, max_tokens=300), **retry).read()
+    assert second.stream(completion(1, max_tokens=300), **retry).read().tokens == answer.tokens
+    assert third.resume(answer.stream_id, key=ana).read().done
+    assert second.post("/v1/completions", completion(2), key=ana).status == 200
+
+    body = {"input": "A confidential question", "background": True, "max_output_tokens": 30, "seed": 1}
+    unread = third.post("/v1/responses", body, key=bo).json()
+    wait_until(lambda: len(log_lines(keyed, "finished stream=")) == 3, "a line for each request")
+    used = first.get(f"/v1/responses/{unread['id']}", key=bo).json()["usage"]
+
+    assert usage_of(keyed, "ana") == (2, 40, 340)
+    assert usage_of(keyed, "bo") == (1, used["input_tokens"], used["output_tokens"])
+    assert re.search(r"ana +2 +40 +340\nbo +1 ", moehub("usage", "--dir", keyed.dir).stdout)
+    metrics = "".join(node.get("/metrics").text() for node in keyed.coordinators)
+    assert sum(map(float, re.findall(r'moehub_key_completion_tokens_total{key="ana"} (\S+)', metrics))) == 340
+    line = f'stream={answer.stream_id} key="ana" reason=length prompt_tokens=20 completion_tokens=300'
+    assert len(log_lines(keyed, line)) == 1
+    assert not log_lines(keyed, f"confidential|{ana}|{bo}")
+
+
+def test_a_stream_cancelled_elsewhere_has_one_line_and_its_tokens_count(keyed):
+    ana = add_key(keyed, "ana")
+    answer = keyed.coordinators[0].stream(completion(1, max_tokens=4000), key=ana).read(5)
+    length = keyed.coordinators[1].cancel(answer.stream_id, key=ana).json()["length"]
+    assert keyed.coordinators[2].cancel(answer.stream_id, key=ana).status == 200
+    answer.read()
+    wait_until(lambda: usage_of(keyed, "ana") == (1, 20, length), "the count")
+    assert len(wait_until(lambda: log_lines(keyed, "finished stream=.* reason=cancelled"))) == 1
+
+
+def test_only_admins_and_monitors_see_other_keys(keyed):
+    ana, watcher = add_key(keyed, "ana"), add_key(keyed, "prometheus", "--monitor")
+    node = keyed.coordinators[0]
+    assert list(node.get("/usage", key=ana).json()["keys"]) == ["ana"]
+    assert "prometheus" not in node.get("/metrics", key=ana).text()
+    assert 'moehub_key_requests_total{key="ana"} 0' in node.get("/metrics", key=watcher).text()
+    assert node.post("/admin/nodes/w0/drain", key=watcher).status == 403
+
+
+def test_counts_outlive_a_restart_and_a_revoked_key_and_a_gap_in_them_is_told(keyed):
+    node = keyed.coordinators[0]
+    assert node.stream(completion(1), key=add_key(keyed, "ana")).read().done
+    key_command(keyed, "revoke", "ana")
+    node.kill(signal.SIGINT)
+    partial = moehub("usage", "--dir", keyed.dir, check=False)
+    assert partial.returncode == 1
+    assert node.url in partial.stderr
+    node.restart()
+    keyed.wait_healthy()
+    assert usage_of(keyed, "ana") == (1, 20, 40)
+
+    node.kill(signal.SIGINT)
+    file = node.data_dir / "c0.usage"
+    file.write_bytes(file.read_bytes().replace(b"ana", b"anb"))
+    node.restart()
+    keyed.wait_healthy()
+    assert "anb" not in moehub("usage", "--dir", keyed.dir).stdout
+    assert log_lines(keyed, "c0.usage is damaged")
+
+
+def test_limits_change_in_place_and_every_change_and_refusal_is_logged(keyed):
+    node = keyed.coordinators[0]
+    ana = add_key(keyed, "ana", "--max-streams", 7)
+
+    def ask(key):
+        return node.post("/v1/completions", completion(1, max_tokens=1), key=key).status
+
+    assert ask(ana) == 200
+    key_command(keyed, "set", "ana", "--requests-per-minute", 1)
+    assert [ask(ana), ask(ana)] == [200, 429]
+    key_command(keyed, "set", "ana", "--requests-per-minute", 0, "--admin")
+    assert ask(ana) == 200
+    key_command(keyed, "set", "ana", "--no-admin")
+    assert node.post("/admin/nodes/w0/drain", key=ana).status == 403
+    assert "no key named bo" in key_command(keyed, "set", "bo", "--admin", check=False).stderr
+    key_command(keyed, "revoke", "ana")
+    assert [ask(ana), ask("mistyped-secret")] == [401, 401]
+
+    for event in [
+        'added key="ana" role=user max_streams=7 requests_per_minute=0',
+        'changed key="ana" role=user max_streams=7 requests_per_minute=1',
+        'refused key="ana" reason=rate_limit_exceeded',
+        'changed key="ana" role=admin max_streams=7 requests_per_minute=0',
+        'refused key="ana" reason=admin_key_required',
+        'revoked key="ana"',
+        'refused key="ana" reason=revoked',
+        'refused key="sha256:[0-9a-f]{8}" reason=unknown',
+    ]:
+        assert len(wait_until(lambda event=event: log_lines(keyed, f" c0 .*{event}"), event)) == 1
+    assert not log_lines(keyed, f"mistyped|{ana}")
