@@ -2,56 +2,70 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 
 #include "base/clock.h"
 
 namespace moehub {
 
-// Evens out the gaps between one reader's tokens. It lets them go a little slower than they come until three
-// or four are in reserve, and spends the reserve when a step or an fsync is late. No token waits longer than
-// `longest_hold`, and the first few do not wait at all.
+// Evens out the gaps between one reader's tokens. It lets them go a little slower than they come until half
+// of `longest_hold` is in reserve, and spends the reserve when a step or an fsync is late. No token waits
+// longer than `longest_hold`, and the first few do not wait at all. journal/even-gaps.md has the rules that
+// lost.
 class Pacer {
  public:
   explicit Pacer(Micros longest_hold) : longest_hold_(longest_hold) {}
 
   void on_arrival(Micros now) {
     if (arrived_ > 0) {
-      Micros gap = now - arrivals_[(arrived_ - 1) % kMostHeld];
       // One long stall says nothing about the pace.
-      if (arrived_ > kUnheld) gap = std::min(gap, 4 * usual_gap_ + kMillisecond);
-      usual_gap_ += (gap - usual_gap_) / std::min<Micros>(arrived_, kSmoothing);
+      const Micros gap = std::min(now - arrivals_[(arrived_ - 1) % kMostHeld],
+                                  arrived_ > kUnheld ? 4 * usual_gap() + longest_hold_ / 8 : kSecond);
+      usual_gap_ns_ += (gap * 1000 - usual_gap_ns_) / std::min(arrived_, kGapsAveraged);
     }
     arrivals_[arrived_++ % kMostHeld] = now;
   }
 
   // Lets go what is due, and returns how many of the latest arrivals are still held.
   uint32_t release(Micros now) {
-    for (; released_ < arrived_ && due_at() <= now; ++released_) released_at_ = now;
+    for (; released_ < arrived_ && due_at() <= now; ++released_) planned_at_ = plan();
     return arrived_ - released_;
   }
 
-  // When the oldest token held is due. Needs one.
+  // When the oldest token held is due. Needs one. On a grid, so that many readers share one wake-up.
   Micros due_at() const {
-    const uint32_t held = arrived_ - released_;
-    if (released_ < kUnheld || held >= kMostHeld) return 0;
-    const Micros paced = released_at_ + usual_gap_ * kPercentOfUsualGap[held] / 100;
-    return std::min(paced, arrivals_[released_ % kMostHeld] + longest_hold_);
+    const auto grid =
+        static_cast<Micros>(std::bit_floor<uint64_t>(std::clamp<Micros>(usual_gap() / 16, 256, 1024)));
+    return plan() / grid * grid;
   }
 
  private:
   static constexpr uint32_t kUnheld = 3;
-  static constexpr uint32_t kMostHeld = 8;
-  static constexpr Micros kSmoothing = 32;
-  // By the number of tokens held.
-  static constexpr std::array<Micros, kMostHeld> kPercentOfUsualGap{0, 118, 114, 108, 100, 90, 75, 50};
+  static constexpr uint32_t kMostHeld = 64;
+  static constexpr uint32_t kGapsAveraged = 64;
+  static constexpr Micros kStretchDivisor = 8;  // with no reserve, a gap is longer by one part in this many
+
+  Micros usual_gap() const { return usual_gap_ns_ / 1000; }
+
+  Micros plan() const {
+    const uint32_t held = arrived_ - released_;
+    if (held >= kMostHeld) return planned_at_;
+    const Micros arrived_at = arrivals_[released_ % kMostHeld];
+    if (released_ < kUnheld) return arrived_at;
+    const Micros usual = usual_gap();
+    const Micros wanted = std::max<Micros>(std::min(longest_hold_, kMostHeld * usual) / 2, 1);
+    const Micros lacking = wanted - (held - 1) * usual;
+    const Micros gap = usual + usual * lacking / (wanted * kStretchDivisor);
+    return std::clamp(planned_at_ + gap, arrived_at, arrived_at + longest_hold_);
+  }
 
   Micros longest_hold_;
-  std::array<Micros, kMostHeld> arrivals_{};
   uint32_t arrived_ = 0;
   uint32_t released_ = 0;
-  Micros released_at_ = 0;
-  Micros usual_gap_ = 0;
+  Micros planned_at_ = 0;  // of the last release; being late for it does not put off the next
+  int64_t usual_gap_ns_ = 0;
+  std::array<Micros, kMostHeld> arrivals_{};
 };
 
 }  // namespace moehub

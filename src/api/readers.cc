@@ -181,9 +181,7 @@ Micros Readers::advance_readers() {
 }
 
 void Readers::set_alarm(ReaderId id, Entry& entry) {
-  // On a grid, so that many readers share one wake-up.
-  constexpr Micros kGrid = 250;
-  const Micros time = (entry.reader.due_at() + kGrid - 1) / kGrid * kGrid;
+  const Micros time = entry.reader.due_at();
   if (time >= entry.alarm_at) return;
   entry.alarm_at = time;
   alarms_.emplace(time, id);

@@ -40,6 +40,25 @@ TEST(Pacer, EvensOutGapsOnceItHasAReserve) {
   for (size_t i = 100; i < 900; ++i) EXPECT_LT(releases[i] - releases[i - 1], 10 * kMillisecond) << i;
 }
 
+TEST(Pacer, HidesAStallOfManyGapsFromAFastStream) {
+  std::vector<Micros> arrivals;
+  for (Micros i = 1; i < 1000; ++i)
+    arrivals.push_back(i * 3 * kMillisecond + (i >= 600 ? 35 * kMillisecond : 0));
+  const auto releases = pace(arrivals, 120 * kMillisecond);
+  for (size_t i = 1; i < arrivals.size(); ++i)
+    EXPECT_LT(releases[i] - releases[i - 1], 4 * kMillisecond) << i;
+}
+
+TEST(Pacer, KeepsASlowStreamNearItsPace) {
+  std::mt19937 random(1);
+  std::vector<Micros> arrivals;
+  for (Micros i = 1; i < 500; ++i)
+    arrivals.push_back(i * 30 * kMillisecond + (i > 40 ? random() % 250 * kTick : 0));
+  const auto releases = pace(arrivals, 120 * kMillisecond);
+  for (size_t i = 1; i < arrivals.size(); ++i)
+    EXPECT_LT(releases[i] - releases[i - 1], 36 * kMillisecond) << i;
+}
+
 TEST(Pacer, HoldsNoTokenPastTheLimitAndTheFirstNotAtAll) {
   const auto arrivals = uneven_arrivals();
   for (const Micros limit : {Micros{0}, 5 * kMillisecond, 50 * kMillisecond}) {
