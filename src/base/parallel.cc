@@ -1,8 +1,10 @@
 #include "base/parallel.h"
 
+#include <linux/sched.h>
 #include <pthread.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -57,6 +59,21 @@ void become_background_thread(int niceness) {
   // On Linux these concern the calling thread alone.
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + niceness);
   std::ignore = run_on_cores(process_cores());
+}
+
+void take_short_turns() {
+  // The kernel's sched_attr, whose header cannot be included beside the C library's.
+  struct {
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0) return;
+  attributes.flags |= SCHED_FLAG_RESET_ON_FORK;
+  attributes.runtime_ns = 300'000;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 Result<> run_in_parallel(size_t count, const std::function<Result<>(size_t)>& job, unsigned threads) {

@@ -24,6 +24,11 @@ void pin_thread(std::thread::native_handle_type thread, unsigned core);
 // a lane with a core of its own started it.
 void become_background_thread(int niceness);
 
+// For a thread that wakes for short pieces of work which others wait for. Since Linux 6.12 it then gets a
+// busy core at once, not after the running thread's turn of milliseconds. Its share of the CPU stays the
+// same.
+void take_short_turns();
+
 // Runs job(0) to job(count - 1) on fresh threads, starting them in that order, and waits. After a failure it
 // starts no more, and returns the failure with the lowest index.
 Result<> run_in_parallel(size_t count, const std::function<Result<>(size_t)>& job,

@@ -12,6 +12,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "base/check.h"
+#include "base/parallel.h"
 
 namespace moehub {
 namespace {
@@ -141,6 +142,7 @@ void LaneLoop::run() {
   pthread_setname_np(pthread_self(), thread_name(self_.lane()).c_str());
   // The default slack of 50 us would be a third of the usual injected delay.
   prctl(PR_SET_TIMERSLACK, 1);
+  take_short_turns();
   Micros deadline = 0;
   while (!stopping_) {
     sleep_until(deadline);
