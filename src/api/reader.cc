@@ -5,6 +5,8 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "plan/smoothing.h"
+
 namespace moehub {
 namespace {
 
@@ -27,7 +29,9 @@ ApiError refusal_of_follow_up(ApiError error) {
 }  // namespace
 
 ClientReader::ClientReader(Reading reading, Front& front)
-    : reading_(std::move(reading)), front_(front), pacer_(front.options.listen.limits.longest_hold) {
+    : reading_(std::move(reading)),
+      front_(front),
+      pacer_(longest_pacing_of(front.options.listen.limits.longest_hold)) {
   front_.metrics.add_waiting(1);
 }
 

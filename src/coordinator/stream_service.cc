@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "plan/smoothing.h"
 
 namespace moehub {
 namespace {
@@ -27,7 +28,8 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
                 .open_timeout = kHoldTime,
                 .max_clock_skew = options_.settings.max_clock_skew,
                 .log_slots = options_.settings.token_log_commits,
-                .most_request_bytes = uint64_t{options_.settings.max_unfinished_mib} << 20},
+                .most_request_bytes = uint64_t{options_.settings.max_unfinished_mib} << 20,
+                .save_period = save_period_of(options_.settings.smoothing)},
                clock, transport, store, *this, seed),
       pace_limit_(options_.settings, clock_.now()),
       admission_(pace_limit_.streams(clock_.now()), options_.settings.max_queued_streams,

@@ -15,12 +15,13 @@ constexpr Micros kStuckWrite = 5 * kSecond;
 }  // namespace
 
 Committer::Committer(Records& records, ReplicaGroup& group, Store& store, const Clock& clock,
-                     uint32_t log_slots, OnDurable on_durable)
+                     uint32_t log_slots, Micros save_period, OnDurable on_durable)
     : records_(records),
       group_(group),
       store_(store),
       clock_(clock),
       log_slots_(log_slots),
+      save_period_(save_period),
       on_durable_(std::move(on_durable)) {}
 
 void Committer::start(uint64_t log_position) {
@@ -32,6 +33,7 @@ void Committer::mark(Record& record, Rewrite rewrite) {
   if (record.rewrite == Rewrite::kNothing) marked_.push_back(&record);
   if (record.rewrite < Rewrite::kProgress && rewrite >= Rewrite::kProgress) ++backlog_;
   record.rewrite = std::max(record.rewrite, rewrite);
+  can_wait_ = can_wait_ && rewrite == Rewrite::kTokens && record.can_wait_from(record.written);
 }
 
 void Committer::erase_body(const StreamId& id) {
@@ -49,9 +51,12 @@ Micros Committer::poll() {
   }
   if (busy_ || (marked_.empty() && batch_.empty() && !group_.standing_changed())) return retry_at_;
 
+  const Micros due_at = began_at_ + save_period_;
+  if (can_wait_ && batch_.empty() && !group_.standing_changed() && clock_.now() < due_at) return due_at;
   fold_old_slots();
   for (Record* record : marked_) add_record(*record);
   marked_.clear();
+  can_wait_ = true;
   backlog_ = 0;
   if (!log_.runs.runs.empty()) {
     add(entry_of(key_of(KeyKind::kLog, static_cast<uint32_t>(log_.position % log_slots_)), log_));

@@ -27,7 +27,7 @@ class Committer {
   using OnDurable = std::function<void(Record&, const DiskReport&)>;
 
   Committer(Records& records, ReplicaGroup& group, Store& store, const Clock& clock, uint32_t log_slots,
-            OnDurable on_durable);
+            Micros save_period, OnDurable on_durable);
 
   void start(uint64_t log_position);
   // The record must then stay in memory until is_clean().
@@ -58,9 +58,11 @@ class Committer {
   Store& store_;
   const Clock& clock_;
   const uint32_t log_slots_;
+  const Micros save_period_;
   const OnDurable on_durable_;
 
   std::vector<Record*> marked_;
+  bool can_wait_ = true;  // all that is marked
   size_t backlog_ = 0;
   Store::Entries batch_;
   LogEntry log_;  // the next slot's

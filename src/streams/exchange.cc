@@ -11,7 +11,10 @@ namespace moehub {
 namespace {
 
 // A fraction of one commit's time. Without it a busy lane would write to each peer for nearly every token.
-constexpr Micros kRunsGap = 200;
+constexpr Micros kLeastRunsGap = 200;
+// So often a report goes also to members that are not waiting for it, since knowing what is saved protects
+// it.
+constexpr uint32_t kTokensPerReportToAll = 32;
 constexpr Micros kRetryTick = 20 * kMillisecond;
 constexpr Micros kFirstRetry = 40 * kMillisecond;
 constexpr Micros kBallotTime = 100 * kMillisecond;
@@ -31,8 +34,14 @@ bool needs_answers(const Record& record) {
 
 }  // namespace
 
-ReportExchange::ReportExchange(ReplicaGroup& group, RecordTable& table, Repair& repair, const Clock& clock)
-    : group_(group), table_(table), repair_(repair), clock_(clock) {}
+// Runs usually share a write with the reports of a commit, so their own turn comes later than that.
+ReportExchange::ReportExchange(ReplicaGroup& group, RecordTable& table, Repair& repair, const Clock& clock,
+                               Micros save_period)
+    : group_(group),
+      table_(table),
+      repair_(repair),
+      clock_(clock),
+      runs_gap_(std::max(kLeastRunsGap, save_period * 3 / 2)) {}
 
 void ReportExchange::append(Record& record, uint32_t index, Token token, Finish finish) {
   // Diverged runs must stand still, so that members with the same version reach the same length.
@@ -48,6 +57,7 @@ uint64_t ReportExchange::claim(Record& record, uint64_t above) {
   const uint64_t count = (std::max(record.progress.driver, above) >> kMemberBits) + 1;
   record.progress.driver = std::max<uint64_t>(count, clock_.wall()) << kMemberBits | group_.self();
   queue_run(record, record.length());
+  runs_at_ = 0;
   note_growth(record, Growth::kGrew, clock_.now());
   return record.progress.driver;
 }
@@ -55,6 +65,13 @@ uint64_t ReportExchange::claim(Record& record, uint64_t above) {
 void ReportExchange::queue_run(Record& record, uint32_t first) {
   if (record.unsent == Record::kAllSent) unsent_.push_back(record.id);
   record.unsent = std::min(record.unsent, first);
+  if (!record.can_wait_from(record.unsent)) runs_at_ = 0;
+}
+
+void ReportExchange::queue_report(MemberSet to, const DiskReport& report) {
+  for (Seat member = 0; member < group_.size(); ++member) {
+    if ((to & group_.peers() & only(member)) != 0) reports_[member].reports.push_back(report);
+  }
 }
 
 void ReportExchange::note_growth(Record& record, Growth growth, Micros now) {
@@ -161,11 +178,15 @@ void ReportExchange::on_durable(Record& record, const DiskReport& report) {
   if (record.dropped) return;
   if (!report.ended) take_answer(record, group_.self(), report);
   if (report.trust == Trust::kNone && !report.ended) return;
-  reports_.reports.push_back(report);
+  DiskReport sent = report;
   // The count that this very commit completed, unless that ended the record, which the next report will say.
   // After a divergence the commit may hold a version that the count is not about.
-  if (!record.ended() && !record.diverged)
-    reports_.reports.back().saved = std::min(record.progress.saved, report.length);
+  if (!record.ended() && !record.diverged) sent.saved = std::min(record.progress.saved, report.length);
+  const bool routine = !record.ended() && !report.stand && !record.diverged &&
+                       record.progress.complete == Finish::kNone && record.reported_to_all > 0 &&
+                       report.length < record.reported_to_all + kTokensPerReportToAll;
+  if (!routine) record.reported_to_all = report.length;
+  queue_report(routine ? record.listeners : group_.peers(), sent);
 }
 
 std::optional<DiskReport> ReportExchange::report_of_clean(Record& record) {
@@ -209,6 +230,7 @@ void ReportExchange::on_run(Seat from, const TokenRun& run, std::span<const Toke
     return;
   }
   if (record->ended() || record->dropped) return;
+  record->listeners |= only(from);
   Growth growth = record->extend(run, tokens);
   if (growth == Growth::kGap) {
     MOEHUB_PROBE("records.gap");
@@ -242,6 +264,7 @@ void ReportExchange::on_report(Seat from, const DiskReport& report) {
 void ReportExchange::on_question(Seat from, const RecordQuestion& question) {
   Record* record = table_.find(question.id);
   if (record != nullptr && !record->ended() && !table_.is_expired(*record)) {
+    record->listeners |= only(from);
     if (is_ahead(record->answers[from], *record)) repair_.want(from, question.id);
     if (const auto report = report_of_clean(*record)) replies_.reports.push_back(*report);
   } else if (const EndedEntry* ended = table_.find_ended(question.id)) {
@@ -279,7 +302,7 @@ void ReportExchange::retry() {
 }
 
 void ReportExchange::retry(Record& record, Micros now) {
-  if (const auto report = report_of_clean(record)) reports_.reports.push_back(*report);
+  if (const auto report = report_of_clean(record)) queue_report(group_.peers(), *report);
   ask(record.id, 0);
   const MemberSet peers = answered(record, group_, Trust::kSaves) & group_.live_peers();
   for (Seat member = 0; member < group_.size(); ++member) {
@@ -292,7 +315,9 @@ void ReportExchange::retry(Record& record, Micros now) {
 
 Micros ReportExchange::flush() {
   // Tokens go before any report that mentions them.
-  if (!unsent_.empty() && (!reports_.reports.empty() || clock_.now() >= runs_at_)) {
+  const bool reporting =
+      std::ranges::any_of(reports_, [](const DiskReports& due) { return !due.reports.empty(); });
+  if (!unsent_.empty() && (reporting || clock_.now() >= runs_at_)) {
     for (const StreamId& id : unsent_) {
       Record* record = table_.find(id);
       if (record == nullptr) continue;
@@ -303,10 +328,12 @@ Micros ReportExchange::flush() {
     unsent_.clear();
     runs_.runs.clear();
     runs_.tokens.clear();
-    runs_at_ = clock_.now() + kRunsGap;
+    runs_at_ = clock_.now() + runs_gap_;
   }
-  if (!reports_.reports.empty()) group_.send(group_.peers(), reports_);
-  reports_.reports.clear();
+  for (Seat member = 0; member < group_.size(); ++member) {
+    if (!reports_[member].reports.empty()) group_.send(only(member), reports_[member]);
+    reports_[member].reports.clear();
+  }
   if (!asks_.questions.empty()) group_.send(group_.peers(), asks_);
   asks_.questions.clear();
   return unsent_.empty() ? kNever : runs_at_;

@@ -8,11 +8,13 @@
 
 namespace moehub {
 
-// Saving and voting. Drivers send tokens to everyone, everyone reports each commit to everyone, and each
-// member works out from the reports what is saved and chosen. Records that stop moving are asked about again.
+// Saving and voting. Drivers send tokens to everyone, everyone reports each commit to those that may be
+// waiting, and each member works out from the reports what is saved and chosen. Records that stop moving are
+// asked about again.
 class ReportExchange {
  public:
-  ReportExchange(ReplicaGroup& group, RecordTable& table, Repair& repair, const Clock& clock);
+  ReportExchange(ReplicaGroup& group, RecordTable& table, Repair& repair, const Clock& clock,
+                 Micros save_period);
 
   void append(Record& record, uint32_t index, Token token, Finish finish);
   uint64_t claim(Record& record, uint64_t above);
@@ -44,9 +46,10 @@ class ReportExchange {
   void on_question(Seat from, const RecordQuestion& question);
   void note_growth(Record& record, Growth growth, Micros now);
   void take_answer(Record& record, Seat from, const DiskReport& report);
-  // Empty while a commit is pending, since that will report to everyone.
+  // Empty while a commit is pending, since that will report to everyone who has asked.
   std::optional<DiskReport> report_of_clean(Record& record);
   void queue_run(Record& record, uint32_t first);
+  void queue_report(MemberSet to, const DiskReport& report);
   void vote(Record& record);
   void retry(Record& record, Micros now);
 
@@ -54,6 +57,7 @@ class ReportExchange {
   RecordTable& table_;
   Repair& repair_;
   const Clock& clock_;
+  const Micros runs_gap_;
 
   std::vector<StreamId> news_;
   std::vector<StreamId> attended_;
@@ -63,7 +67,7 @@ class ReportExchange {
   std::vector<StreamId> unsent_;
   Micros runs_at_ = 0;
   TokenRuns runs_;
-  DiskReports reports_;
+  std::array<DiskReports, kMaxMembers> reports_;  // by receiver
   AskRecords asks_;
   DiskReports replies_;
   RecordsLacked lacked_;

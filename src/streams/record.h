@@ -35,6 +35,7 @@ enum class Growth : uint8_t { kSame, kGrew, kGap, kDiverged };
 
 struct Record {
   static constexpr uint32_t kAllSent = UINT32_MAX;
+  static constexpr uint32_t kMostWaitingTokens = 16;
 
   explicit Record(RecordCopy copy);
 
@@ -43,6 +44,11 @@ struct Record {
   // A sealed member acknowledges no save.
   bool sealed() const {
     return progress.stand.promised != progress.stand.accepted || progress.value.reason != Finish::kNone;
+  }
+  // Whether the tokens from `first` on may wait for others to join them: no client is waiting for a first or
+  // last one, and they are too few to hold up decoding.
+  bool can_wait_from(uint32_t first) const {
+    return first > 0 && progress.complete == Finish::kNone && length() < first + kMostWaitingTokens;
   }
   uint32_t hash_before(uint32_t index) const { return hashes_[index]; }
 
@@ -79,6 +85,8 @@ struct Record {
   bool divergence_logged = false;
   Finish calling = Finish::kNone;  // the ending that this member wants
   uint32_t unsent = kAllSent;
+  uint32_t listeners = 0;        // the MemberSet that has driven it or asked about it
+  uint32_t reported_to_all = 0;  // the length in the last report that went to every peer
   uint32_t retries = 0;
   Micros retry_at = 0;
   uint64_t own_ballot = 0;

@@ -25,7 +25,7 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
       retention_(options.retention),
       longest_deadline_(options.longest_deadline),
       max_clock_skew_(options.max_clock_skew),
-      committer_(records_, group, store, clock, options.log_slots,
+      committer_(records_, group, store, clock, options.log_slots, options.save_period,
                  [this](Record& record, const DiskReport& report) {
                    observer_.on_record_durable(record, report);
                    if (record.ended() || record.dropped) release(record);

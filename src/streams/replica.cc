@@ -23,7 +23,7 @@ class Replica::Parts final : private RecordTable::Observer {
       : group(options.members, options.max_clock_skew, clock, transport, seed),
         table(group, store, clock, *this, options),
         repair(group, table, clock),
-        exchange(group, table, repair, clock),
+        exchange(group, table, repair, clock, options.save_period),
         clock_(clock),
         store_(store),
         listener_(listener),

@@ -28,6 +28,8 @@ struct ReplicaOptions {
   uint32_t log_slots = 4096;
   // Unfinished records are in memory until their deadline, even if nobody reads them.
   uint64_t most_request_bytes = uint64_t{2} << 30;
+  // Commits that hold only tokens in mid-answer are this far apart. Nothing else waits.
+  Micros save_period = 0;
 };
 
 // Valid until the next call to the replica that is not const.

@@ -132,6 +132,51 @@ TEST_F(Saving, ManyStreamsShareAFewMessages) {
   EXPECT_EQ(a_->health().commits, commits);
 }
 
+TEST_F(Saving, AMemberThatIsNotWaitingGetsFewReportsUntilItAsks) {
+  create(a_);
+  size_t reports = 0;
+  network_.on_send = [&](Address to, const Envelope& envelope) {
+    reports += to.node() == c_.node && envelope.kind == DiskReports::kKind;
+  };
+  for (uint32_t length = 1; length <= 40; ++length) drive(a_, length);
+  EXPECT_EQ(saved(a_), 40);
+  EXPECT_EQ(reports, 2 * 2) << "from each peer at the first token and the 33rd";
+
+  ASSERT_EQ(open(c_), std::nullopt);
+  for (uint32_t length = 41; length <= 50; ++length) {
+    drive(a_, length);
+    EXPECT_EQ(saved(c_), length);
+  }
+}
+
+struct PeriodicSaving : GroupFixture {
+  static constexpr Micros kPeriod = 20 * kMillisecond;
+
+  PeriodicSaving() : GroupFixture({.save_period = kPeriod}) { create(a_); }
+
+  void append(uint32_t first, uint32_t end, Finish finish = Finish::kNone) {
+    for (uint32_t index = first; index < end; ++index) a_->append(kId, index, true_token(kId, index), finish);
+    wait(kPeriod / 4);
+  }
+};
+
+TEST_F(PeriodicSaving, TokensInMidAnswerShareCommits) {
+  const uint64_t commits = a_->health().commits;
+  for (uint32_t index = 0; index < 80; ++index) append(index, index + 1);
+  wait(kPeriod * 5 / 2);
+  EXPECT_EQ(saved(a_), 80);
+  EXPECT_LE(a_->health().commits - commits, 80 / 4 + 2);
+}
+
+TEST_F(PeriodicSaving, AFirstTokenALastOneAndALongRunDoNotWait) {
+  append(0, 1);
+  EXPECT_EQ(saved(a_), 1);
+  append(1, 20);
+  EXPECT_EQ(saved(a_), 20);
+  append(20, 21, Finish::kStop);
+  EXPECT_EQ(ending(a_), Finish::kStop);
+}
+
 TEST_F(Saving, APausedMemberDoesNotTakeItsPeersForDead) {
   mute(b_, a_);
   b_.muted.emplace(a_.node, MemberStatus::kKind);

@@ -35,7 +35,10 @@ class Simulation {
  public:
   explicit Simulation(uint64_t seed) : network_(seed) {
     const NodeId size = std::array{1, 3, 3, 3, 3, 3, 3, 5}[pick(8)];
-    members_ = make_members(network_, size, {.open_timeout = kSecond, .log_slots = uint32_t(2 + pick(30))});
+    members_ = make_members(network_, size,
+                            {.open_timeout = kSecond,
+                             .log_slots = uint32_t(2 + pick(30)),
+                             .save_period = size == 5 ? 0 : 3 * kMillisecond});
     states_.resize(size);
     // Each run has its own mix, since a fault that is always there hides what only its absence allows.
     for (int fault = 0; fault < static_cast<int>(Fault::kCount); ++fault) {
