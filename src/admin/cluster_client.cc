@@ -54,6 +54,7 @@ Result<ClusterClient> ClusterClient::connect(const ClusterAddress& address) {
   } else if (client.urls_.empty() && !address.config.empty()) {
     const Result<ClusterConfig> config = read_cluster_config(address.config);
     if (!config) return tl::unexpected(config.error());
+    if (address.ca_file.empty()) client.credentials_.ca_file = config->tls_ca;
     for (const NodeConfig& node : config->nodes) {
       if (node.role == Role::kCoordinator) client.urls_.push_back(config->url_of(node));
     }

@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "admin/certificates.h"
 #include "api/keys.h"
 #include "base/files.h"
 #include "node/link_setup.h"
@@ -16,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kClusterFile = "cluster.toml";
+constexpr const char* kOwnAuthority = "authority.pem";
 
 uint64_t whole_mebibytes(uint64_t bytes) { return bytes >> 20 << 20; }
 
@@ -93,6 +95,12 @@ Result<ClusterConfig> design_deployment(const Deployment& deployment, const Mode
     ClusterConfig laid_out = config;
     laid_out.nodes = nodes_for(deployment, coordinator_fraction);
     return apply_overrides(laid_out, deployment.overrides)
+        .map([&] {
+          if (deployment.plain_http || !laid_out.tls_certificate.empty() || !laid_out.tls_key.empty()) return;
+          laid_out.tls_certificate = "cert.pem";
+          laid_out.tls_key = "key.pem";
+          laid_out.tls_ca = kOwnAuthority;
+        })
         .and_then([&] { return parse_cluster_config(format_cluster_config(laid_out), kClusterFile); })
         .and_then([&](const ClusterConfig&) { return settle_layout(laid_out, model); })
         .map([&](const Layout&) { return laid_out; });
@@ -108,13 +116,39 @@ Result<ClusterConfig> design_deployment(const Deployment& deployment, const Mode
 }
 
 Result<std::string> write_deployment(const ClusterConfig& config, const fs::path& dir) {
-  for (const fs::path& file : {dir / kClusterFile, dir / config.secret_file, dir / config.keys_file}) {
+  ClusterConfig placed = config;
+  std::vector<fs::path> files{dir / kClusterFile, dir / config.secret_file, dir / config.keys_file};
+  const bool certifies = config.tls_ca == kOwnAuthority;
+  if (certifies) {
+    for (std::string* file : {&placed.tls_certificate, &placed.tls_key, &placed.tls_ca})
+      files.emplace_back(*file = dir / *file);
+    files.push_back(authority_key_file(placed));
+  }
+  for (const fs::path& file : files) {
     if (fs::exists(file)) return fail(file.string() + " exists already; choose another --out");
   }
   fs::create_directories(dir);
+  const auto certify = [&] { return issue_certificate(placed, {}, kCertificateDays); };
   return write_new_secret(dir / config.secret_file)
+      .and_then([&] { return certifies ? create_authority(placed).and_then(certify) : Result<>(); })
       .and_then([&] { return write_cluster_config(config, dir / kClusterFile); })
       .and_then([&] { return add_key(dir / config.keys_file, {.name = "admin", .admin = true}); });
+}
+
+Result<std::vector<std::string>> files_for_host(const ClusterConfig& config, const std::string& host,
+                                                bool gateway) {
+  bool known = gateway;
+  bool serves_api = gateway;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.link.host != host && node.machine != host) continue;
+    known = true;
+    serves_api |= node.role == Role::kCoordinator;
+  }
+  if (!known) return fail(fmt::format("no node of the cluster file is on {:?}", host));
+  std::vector<std::string> files{config.secret_file, config.tls_ca};
+  if (serves_api) files.insert(files.end(), {config.keys_file, config.tls_certificate, config.tls_key});
+  std::erase(files, "");
+  return files;
 }
 
 }  // namespace moehub

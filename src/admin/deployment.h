@@ -25,6 +25,7 @@ struct Deployment {
   uint32_t spares = 0;
   uint16_t link_port = 7000;  // a coordinator's; a worker's is the next
   uint16_t api_port = 8000;   // likewise
+  bool plain_http = false;
   std::vector<std::string> overrides;
 };
 
@@ -35,7 +36,12 @@ std::vector<std::string> parse_host_list(std::string_view text);
 // other coordinators. The last hosts are the spares. The cut is settled.
 Result<ClusterConfig> design_deployment(const Deployment& deployment, const ModelConfig& model);
 
-// Writes cluster.toml, secret and keys.toml, unless one of them exists. Returns the admin's key.
+// Writes cluster.toml, secret, keys.toml and, unless a certificate is brought or none wanted, an authority
+// and its certificate. Refuses if one of them exists. Returns the admin's key.
 Result<std::string> write_deployment(const ClusterConfig& config, const std::filesystem::path& dir);
+
+// Besides the cluster file. Only a host that serves the API gets the users' keys and the TLS key.
+Result<std::vector<std::string>> files_for_host(const ClusterConfig& config, const std::string& host,
+                                                bool gateway);
 
 }  // namespace moehub

@@ -24,8 +24,10 @@ void show_deployment(const ClusterConfig& config, const std::string& dir, const 
   for (const NodeConfig& node : config.nodes) {
     rows.push_back({node.name, node.link.host, format_bytes(node.memory), config.url_of(node)});
   }
-  fmt::print("{}\nWrote cluster.toml, secret and keys.toml in {}. Copy them to every host.\n",
+  fmt::print("{}\nWrote the cluster's files in {}. `moehub files HOST` lists those to copy to a host.\n",
              format_table(rows), dir);
+  if (!config.tls_ca.empty())
+    fmt::print("Clients must trust {}.\n", (std::filesystem::path(dir) / config.tls_ca).string());
   fmt::print("The admin's key, which is not stored anywhere:\n{}\n", admin_key);
 }
 
@@ -68,12 +70,15 @@ CommandAction declare(CLI::App& app) {
       ->check(CLI::Range(1, 65534));
   app.add_option("--port", deployment.api_port, "The API's; a worker's metrics are on the next")
       ->check(CLI::Range(1, 65534));
+  app.add_flag("--plain-http", deployment.plain_http,
+               "No TLS: keys and prompts cross the network in the clear");
   app.add_option("--set", deployment.overrides, "Any key of the cluster file: layout=spans, w0.speed=50")
       ->type_name("KEY=VALUE");
   return [=] { return initialise(*arguments); };
 }
 
-const Command kInit("init", "Turn a list of hosts into a cluster file, a secret and an admin's key", declare);
+const Command kInit("init", "Turn a list of hosts into a cluster file, its secrets and an admin's key",
+                    declare);
 
 }  // namespace
 }  // namespace moehub

@@ -75,6 +75,7 @@ struct ClusterConfig {
   std::string keys_file;        // empty: no keys, which only a loopback API allows
   std::string tls_certificate;  // both or neither
   std::string tls_key;
+  std::string tls_ca;                        // what our own commands trust; empty: the system's authorities
   std::vector<std::string> allowed_origins;  // whose pages may call the API from a browser
   double rtt_ms = 0;                         // injected, on top of what the links cost
   Cut cut;

@@ -47,7 +47,7 @@ class ConfigReader {
                "needs both TLS files to be set");
     }
     for (std::string* file_path : {&config_.model, &config_.secret_file, &config_.keys_file,
-                                   &config_.tls_certificate, &config_.tls_key}) {
+                                   &config_.tls_certificate, &config_.tls_key, &config_.tls_ca}) {
       anchor(*file_path);
     }
     if (const auto* settings = file["settings"].as_table()) {

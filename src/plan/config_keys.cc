@@ -122,6 +122,7 @@ const std::vector<ConfigKey<ClusterConfig>>& cluster_keys() {
       text_key("keys_file", &C::keys_file),
       text_key("tls_certificate", &C::tls_certificate),
       text_key("tls_key", &C::tls_key),
+      text_key("tls_ca", &C::tls_ca),
       key<C>("allowed_origins", R"(a list such as ["https://app.example:8443"], with no paths or wildcards)",
              &C::allowed_origins, &parse_origins, &format_list),
       number_key<C>("rtt_ms", &C::rtt_ms, 0, 10'000, 1),

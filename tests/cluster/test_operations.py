@@ -262,7 +262,8 @@ def test_init_writes_a_cluster_that_passes_preflight_and_serves(deployment):
     config = folder / "cluster.toml"
     names = [node["name"] for node in tomllib.loads(config.read_text())["node"]]
     assert names == ["c0", "c1", "c2", "w0", "w1"]
-    assert (folder / "secret").stat().st_mode & 0o077 == 0
+    for secret in ("secret", "key.pem", "authority/key.pem"):
+        assert (folder / secret).stat().st_mode & 0o077 == 0
     with ThreadPoolExecutor(len(names)) as pool:
         reports = list(
             pool.map(lambda name: moehub("preflight", "--config", config, "--name", name).stdout, names)

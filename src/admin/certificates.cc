@@ -1,0 +1,138 @@
+#include "admin/certificates.h"
+
+#include <memory>
+#include <set>
+
+#include <fmt/format.h>
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+#include <boost/asio/ip/address.hpp>
+
+#include "base/files.h"
+#include "base/secrets.h"
+
+namespace moehub {
+namespace {
+
+namespace fs = std::filesystem;
+
+template <typename T, auto destroy>
+using Owned = std::unique_ptr<T, std::integral_constant<decltype(destroy), destroy>>;
+using PrivateKey = Owned<EVP_PKEY, &EVP_PKEY_free>;
+using Certificate = Owned<X509, &X509_free>;
+using Buffer = Owned<BIO, &BIO_free>;
+
+constexpr int kAuthorityDays = 30 * 365;
+
+struct Signed {
+  PrivateKey key;
+  Certificate certificate;
+};
+
+using Extensions = std::vector<std::pair<int, std::string>>;
+
+// A new key and its certificate, which signs itself if there is no `issuer`.
+Result<Signed> sign(const std::string& name, int days, Extensions extensions, const Signed* issuer) {
+  Signed made{PrivateKey(EVP_EC_gen("P-256")), Certificate(X509_new())};
+  if (issuer == nullptr) issuer = &made;
+  X509* certificate = made.certificate.get();
+  uint64_t serial = 0;
+  fill_with_secret_bytes({reinterpret_cast<uint8_t*>(&serial), sizeof serial});
+  const std::string subject = fmt::format("{} {:016x}", name, serial);
+  bool fine = X509_set_version(certificate, X509_VERSION_3) &&
+              ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial) &&
+              X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) &&
+              X509_time_adj_ex(X509_getm_notAfter(certificate), days, 0, nullptr) &&
+              X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
+                                         reinterpret_cast<const uint8_t*>(subject.c_str()), -1, -1, 0) &&
+              X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get())) &&
+              X509_set_pubkey(certificate, made.key.get());
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer->certificate.get(), certificate, nullptr, nullptr, 0);
+  extensions.emplace_back(NID_subject_key_identifier, "hash");
+  extensions.emplace_back(NID_authority_key_identifier, "keyid:always");
+  for (const auto& [id, value] : extensions) {
+    const Owned<X509_EXTENSION, &X509_EXTENSION_free> extension(
+        X509V3_EXT_conf_nid(nullptr, &context, id, value.c_str()));
+    fine = fine && extension && X509_add_ext(certificate, extension.get(), -1);
+  }
+  if (fine && X509_sign(certificate, issuer->key.get(), EVP_sha256()) > 0) return made;
+  return fail(fmt::format("cannot make a certificate: {}", ERR_error_string(ERR_get_error(), nullptr)));
+}
+
+std::string_view text_in(const Buffer& buffer) {
+  char* data = nullptr;
+  const size_t size = BIO_get_mem_data(buffer.get(), &data);
+  return {data, size};
+}
+
+Result<> save(const Signed& made, const fs::path& certificate_file, const fs::path& key_file) {
+  const Buffer certificate(BIO_new(BIO_s_mem()));
+  const Buffer key(BIO_new(BIO_s_mem()));
+  PEM_write_bio_X509(certificate.get(), made.certificate.get());
+  PEM_write_bio_PrivateKey(key.get(), made.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  return write_file_atomically(key_file, text_in(key), 0600).and_then([&] {
+    return write_file_atomically(certificate_file, text_in(certificate));
+  });
+}
+
+Result<Signed> load_authority(const ClusterConfig& config) {
+  const fs::path key_file = authority_key_file(config);
+  const Buffer key(BIO_new_file(key_file.c_str(), "r"));
+  if (!key) return fail_to("read the authority's key", key_file);
+  const Buffer certificate(BIO_new_file(config.tls_ca.c_str(), "r"));
+  if (!certificate) return fail_to("read", config.tls_ca);
+  Signed authority{PrivateKey(PEM_read_bio_PrivateKey(key.get(), nullptr, nullptr, nullptr)),
+                   Certificate(PEM_read_bio_X509(certificate.get(), nullptr, nullptr, nullptr))};
+  if (authority.key && authority.certificate &&
+      X509_check_private_key(authority.certificate.get(), authority.key.get()))
+    return authority;
+  return fail(fmt::format("{} is not the key of {}", key_file.string(), config.tls_ca));
+}
+
+std::string alternative_name(const std::string& host) {
+  boost::system::error_code not_an_address;
+  boost::asio::ip::make_address(host, not_an_address);
+  return (not_an_address ? "DNS:" : "IP:") + host;
+}
+
+}  // namespace
+
+fs::path authority_key_file(const ClusterConfig& config) {
+  return fs::path(config.tls_ca).parent_path() / "authority" / "key.pem";
+}
+
+Result<> create_authority(const ClusterConfig& config) {
+  fs::create_directories(authority_key_file(config).parent_path());
+  return sign(
+             "moehub authority", kAuthorityDays,
+             {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}},
+             nullptr)
+      .and_then([&](const Signed& made) { return save(made, config.tls_ca, authority_key_file(config)); });
+}
+
+Result<> issue_certificate(const ClusterConfig& config, const std::vector<std::string>& more_names,
+                           int days) {
+  if (config.tls_ca.empty() || config.tls_key.empty())
+    return fail("the cluster file must set tls_ca, tls_certificate and tls_key");
+  std::set<std::string> names{alternative_name(kCoordinatorName)};
+  for (const std::string& name : more_names) names.insert(alternative_name(name));
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != Role::kCoordinator) continue;
+    // An API that listens on 0.0.0.0 is reached at the link's host.
+    names.insert({alternative_name(node.api.host), alternative_name(node.link.host)});
+  }
+  return load_authority(config)
+      .and_then([&](const Signed& authority) {
+        return sign("moehub", days,
+                    {{NID_basic_constraints, "critical,CA:FALSE"},
+                     {NID_key_usage, "critical,digitalSignature"},
+                     {NID_ext_key_usage, "serverAuth"},
+                     {NID_subject_alt_name, fmt::to_string(fmt::join(names, ","))}},
+                    &authority);
+      })
+      .and_then([&](const Signed& made) { return save(made, config.tls_certificate, config.tls_key); });
+}
+
+}  // namespace moehub
