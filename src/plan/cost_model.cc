@@ -6,6 +6,7 @@
 
 #include "model/hidden.h"
 #include "model/weights.h"
+#include "plan/stage_costs.h"
 
 namespace moehub {
 namespace {
@@ -52,32 +53,8 @@ struct Server {
 };
 
 double expert_multiply_adds(const ModelConfig& model) { return model.expert_weights(); }
-double multiply_adds_per_us(const ModelConfig& model) {
-  return has_large_experts(model) ? kCosts.large_multiply_adds_per_us : kCosts.multiply_adds_per_us;
-}
-double cache_row_bytes(const ModelConfig& model) { return 2.0 * model.kv_heads * (model.head_size + 2); }
-
-// How many of `things` are hit by `uses` even draws.
-double touched(double things, double uses) { return things * (1 - std::pow(1 - 1 / things, uses)); }
-
-double dense_row_us(const ModelConfig& model, const Span& span) {
-  double positions = 0;
-  for (uint32_t layer = span.first_layer; layer < span.first_layer + span.layer_count; ++layer) {
-    positions += model.attends_to_all(layer) ? kCosts.context : model.window;
-  }
-  const double matrices = 2.0 * model.hidden * (model.query_heads + model.kv_heads) * model.head_size +
-                          1.0 * model.hidden * model.experts + expert_multiply_adds(model);
-  const double attention = 2 * positions * model.query_heads * model.head_size;
-  return (span.layer_count * matrices + attention) / multiply_adds_per_us(model) +
-         positions * cache_row_bytes(model) / kCosts.memory_bytes_per_us +
-         span.layer_count * kCosts.layer_row_us;
-}
-
-double cores_of(const NodeConfig& node) { return node.threads * node.speed / 100.0; }
-
-const char* bottleneck(double wire_us, double hubs_us, double workers_us) {
-  if (wire_us > std::max(hubs_us, workers_us)) return "round trips";
-  return hubs_us > workers_us ? "hubs" : "workers";
+double multiply_adds_per_us(const MachineCosts& costs, const ModelConfig& model) {
+  return has_large_experts(model) ? costs.large_multiply_adds_per_us : costs.multiply_adds_per_us;
 }
 
 // Builds the servers of one group.
@@ -85,7 +62,8 @@ class QueueingNetwork {
  public:
   QueueingNetwork(const ClusterConfig& config, const ModelConfig& model, const Layout& layout, double workers,
                   double hubs)
-      : model_(model),
+      : costs_(costs_of(config.settings)),
+        model_(model),
         layout_(layout),
         link_bytes_per_us_(config.settings.network_mbit_s / 8.0),
         workers_(workers),
@@ -117,15 +95,15 @@ class QueueingNetwork {
     add_experts(server, experts.things, experts.uses, pace);
     const double runners = layout_.kind == LayoutKind::kPerLayer ? hubs_ : workers_;
     add_messages(server, runners, dispatches, partial_bytes(model_), 1);
-    server.waited -= dispatches * (1 - (1 + kCosts.fan_out_wait * std::log2(fan_out_)) / fan_out_);
+    server.waited -= dispatches * (1 - (1 + costs_.fan_out_wait * std::log2(fan_out_)) / fan_out_);
   }
 
   void add_hubs(const NodeConfig& coordinator, uint32_t lanes) {
     Server& server = servers.emplace_back(Server{.copies = hubs_, .is_hub = true});
     const double share = 1 / server.copies;
     const double head = 1.0 * model_.vocabulary * model_.hidden;
-    server.demands.push_back({1, head / kCosts.memory_bytes_per_us, share,
-                              kCosts.sample_us + head / multiply_adds_per_us(model_)});
+    server.demands.push_back({1, head / costs_.memory_bytes_per_us, share,
+                              costs_.sample_us + head / multiply_adds_per_us(costs_, model_)});
     if (layout_.kind == LayoutKind::kPerLayer) {
       const double pace =
           gain_from(std::max(1.0, 1.0 * coordinator.threads / lanes)) * coordinator.speed / 100.0;
@@ -142,12 +120,12 @@ class QueueingNetwork {
   // A light model's pass is too short to share, so one more thread takes whole prompts and the rest idle.
   double gain_from(double threads) const {
     if (is_heavy(model_)) return threads;
-    return threads >= 2 && layout_.shards.empty() ? kCosts.side_thread_gain : 1;
+    return threads >= 2 && layout_.shards.empty() ? costs_.side_thread_gain : 1;
   }
 
   // `sharers` threads share the node's link.
   void add_messages(Server& server, double links, double rows, double row_bytes, double sharers) {
-    server.demands.push_back({links, kCosts.message_us, rows, kCosts.message_row_us});
+    server.demands.push_back({links, costs_.message_us, rows, costs_.message_row_us});
     add_bytes(server, rows, row_bytes, sharers);
     server.visits += rows;
     server.waited += rows;
@@ -161,14 +139,14 @@ class QueueingNetwork {
   void add_experts(Server& server, double count, double picks, double pace) const {
     const double each = expert_multiply_adds(model_) / pace;
     server.demands.push_back(
-        {count, each / kCosts.memory_bytes_per_us, picks, each / multiply_adds_per_us(model_)});
+        {count, each / costs_.memory_bytes_per_us, picks, each / multiply_adds_per_us(costs_, model_)});
   }
 
   void add_span(Server& server, const Span& span, double share, double pace, double sharers) {
     const double layers = span.layer_count;
-    const double read_us = LayerWeights::bytes_for(model_) / kCosts.memory_bytes_per_us;
+    const double read_us = LayerWeights::bytes_for(model_) / costs_.memory_bytes_per_us;
     server.demands.push_back(
-        {layers, read_us / pace, share * layers, dense_row_us(model_, span) / layers / pace});
+        {layers, read_us / pace, share * layers, dense_row_us(costs_, model_, span) / layers / pace});
     add_bytes(server, share, layers * cache_row_bytes(model_), sharers);  // to the mirror
     if (layout_.shards.empty()) {
       return add_experts(server, layers * model_.experts, share * layers * model_.experts_per_token, pace);
@@ -180,6 +158,7 @@ class QueueingNetwork {
     server.waited -= sent - share * layers;
   }
 
+  const MachineCosts costs_;
   const ModelConfig& model_;
   const Layout& layout_;
   const double link_bytes_per_us_;
@@ -188,60 +167,37 @@ class QueueingNetwork {
   double fan_out_ = 1;
 };
 
-// Calls are dealt evenly, but beyond its first expert a call's size is a matter of chance. Returns how many
-// more experts than the mean the unluckiest of `workers` reads: about sqrt(ln n) deviations.
-double experts_by_bad_luck(const ModelConfig& model, double experts, double calls, double workers) {
-  const double by_chance = std::max(0.0, experts / calls - 1) * std::ceil(calls / workers);
-  return std::sqrt(by_chance * (1 - experts / model.experts) * std::log(std::clamp(calls, 1.0, workers)));
-}
-
-// In per-layer with large experts a hub takes all its streams through a layer together. The batches stay
-// whole, so they are what queues for the workers, and a layer ends when the busiest worker has answered.
-Prediction predict_in_convoys(const ClusterConfig& config, const ModelConfig& model, const Layout& layout,
-                              const std::vector<WorkerSeat>& seats, uint32_t streams, Prediction prediction) {
-  const auto coordinators = config.coordinators(config.find(seats.front().node)->group);
-  const double lanes = hub_lanes_for(config.settings, layout.kind, model);
-  const uint32_t convoys = std::min<uint32_t>(streams, coordinators.size() * lanes);
-  const double rows = (streams + (streams - 1) * kCosts.prompt_rows) / convoys;
-  const double shards = 1.0 * layout.shards.size() / model.layers;
-  const double busy_lanes = std::max(1.0, 1.0 * convoys / coordinators.size());
-
-  const double link_bytes =
-      rows * touched(shards, model.experts_per_token) * (expert_input_bytes(model) + partial_bytes(model));
-  const double link_us = link_bytes * busy_lanes / (config.settings.network_mbit_s / 8.0);
-  const double dense_us = LayerWeights::bytes_for(model) / kCosts.memory_bytes_per_us +
-                          rows * dense_row_us(model, layout.spans[0]) / model.layers;
-  const double hub_us = dense_us / std::max(1.0, cores_of(*coordinators.front()) / busy_lanes) + link_us;
-
-  double cores = 0;
-  for (const WorkerSeat& seat : seats) cores += cores_of(*config.find(seat.node));
-  const double picks = rows * model.experts_per_token;
-  const double experts = touched(model.experts, picks);
-  const double work_us = expert_multiply_adds(model) *
-                         (experts / kCosts.memory_bytes_per_us + picks / multiply_adds_per_us(model));
-  const double pooled_us = work_us / cores;
-  const double calls = touched(shards, picks);
-  const double busiest_us = pooled_us * std::ceil(calls / seats.size()) * seats.size() / calls;
-  const double round_trip_us = prediction.wire_us / model.layers;
-  const double lateness = kCosts.fan_out_wait * std::log2(std::min<double>(calls, seats.size()));
-  const double expert_us = pooled_us * seats.size() / experts;
-  const double unlucky_us = expert_us * experts_by_bad_luck(model, experts, calls, seats.size());
-  const double uneven_us = busiest_us - pooled_us + unlucky_us + lateness * (round_trip_us + busiest_us);
-
-  // Mean value analysis, with the workers as one server. A convoy finds the one in service half done.
-  const double away_us = round_trip_us + hub_us + uneven_us;
-  double at_workers_us = pooled_us;
-  for (uint32_t others = 1; others < convoys; ++others) {
-    const double waiting = others * (at_workers_us - pooled_us / 2) / (away_us + at_workers_us);
-    at_workers_us = std::max(pooled_us * (1 + waiting), (others + 1) * pooled_us - away_us);
-  }
-  prediction.token_us = model.layers * (away_us + at_workers_us);
-  prediction.bottleneck =
-      bottleneck(prediction.wire_us, model.layers * hub_us, model.layers * (at_workers_us + uneven_us));
-  return prediction;
-}
-
 }  // namespace
+
+MachineCosts costs_of(const Settings& settings) {
+  MachineCosts costs;
+  costs.multiply_adds_per_us *= settings.core_multiply_adds_per_us / costs.large_multiply_adds_per_us;
+  costs.large_multiply_adds_per_us = settings.core_multiply_adds_per_us;
+  costs.memory_bytes_per_us = settings.core_bytes_per_us;
+  return costs;
+}
+
+double cores_of(const NodeConfig& node) { return node.threads * node.speed / 100.0; }
+double cache_row_bytes(const ModelConfig& model) { return 2.0 * model.kv_heads * (model.head_size + 2); }
+double touched(double things, double uses) { return things * (1 - std::pow(1 - 1 / things, uses)); }
+
+double dense_row_us(const MachineCosts& costs, const ModelConfig& model, const Span& span) {
+  double positions = 0;
+  for (uint32_t layer = span.first_layer; layer < span.first_layer + span.layer_count; ++layer) {
+    positions += model.attends_to_all(layer) ? costs.context : model.window;
+  }
+  const double matrices = 2.0 * model.hidden * (model.query_heads + model.kv_heads) * model.head_size +
+                          1.0 * model.hidden * model.experts + expert_multiply_adds(model);
+  const double attention = 2 * positions * model.query_heads * model.head_size;
+  return (span.layer_count * matrices + attention) / multiply_adds_per_us(costs, model) +
+         positions * cache_row_bytes(model) / costs.memory_bytes_per_us +
+         span.layer_count * costs.layer_row_us;
+}
+
+const char* bottleneck(double wire_us, double hubs_us, double workers_us) {
+  if (wire_us > std::max(hubs_us, workers_us)) return "round trips";
+  return hubs_us > workers_us ? "hubs" : "workers";
+}
 
 bool is_heavy(const ModelConfig& model) { return expert_multiply_adds(model) > 32 * 1024; }
 bool has_large_experts(const ModelConfig& model) { return expert_multiply_adds(model) > 1024 * 1024; }
@@ -255,11 +211,12 @@ double round_trips_per_token(const Layout& layout, const ModelConfig& model) {
   return forwarding + (layout.shards.empty() ? 0 : model.layers);
 }
 
-double part_work_us(const Layout& layout, PartId part, const ModelConfig& model) {
-  const double layer_us = model.experts_per_token * expert_multiply_adds(model) / multiply_adds_per_us(model);
+double part_work_us(const MachineCosts& costs, const Layout& layout, PartId part, const ModelConfig& model) {
+  const double layer_us =
+      model.experts_per_token * expert_multiply_adds(model) / multiply_adds_per_us(costs, model);
   if (!layout.is_span(part)) return layer_us * layout.shard(part).expert_count / model.experts;
   const Span& span = layout.spans[part];
-  return dense_row_us(model, span) + (layout.shards.empty() ? span.layer_count * layer_us : 0);
+  return dense_row_us(costs, model, span) + (layout.shards.empty() ? span.layer_count * layer_us : 0);
 }
 
 uint64_t positions_within(Micros time, const ClusterConfig& config, const ModelConfig& model, GroupId group) {
@@ -267,10 +224,11 @@ uint64_t positions_within(Micros time, const ClusterConfig& config, const ModelC
   for (const NodeConfig* worker : config.workers(group)) cores += cores_of(*worker);
   if (has_one_busy_copy(config.settings, config.cut.kind))
     cores *= std::min(1.0, 1.0 * config.cut.spans / config.workers(group).size());
+  const MachineCosts costs = costs_of(config.settings);
   const double read_us =
-      model.layers * ExpertWeights::bytes_for(model, model.experts) / kCosts.memory_bytes_per_us;
+      model.layers * ExpertWeights::bytes_for(model, model.experts) / costs.memory_bytes_per_us;
   return time * cores /
-         (read_us / kPromptRowsInAPass + part_work_us({.spans = {{0, model.layers}}}, 0, model));
+         (read_us / kPromptRowsInAPass + part_work_us(costs, {.spans = {{0, model.layers}}}, 0, model));
 }
 
 uint32_t hub_lanes_for(const Settings& settings, LayoutKind kind, const ModelConfig& model) {
@@ -281,6 +239,7 @@ uint32_t hub_lanes_for(const Settings& settings, LayoutKind kind, const ModelCon
 
 Prediction predict(const ClusterConfig& config, const ModelConfig& model, const Layout& layout,
                    const std::vector<WorkerSeat>& seats, uint32_t streams) {
+  if (has_large_experts(model)) return predict_in_stages(config, model, layout, seats, streams);
   std::vector<double> holder_speed(layout.part_count());
   std::vector<NodeId> first_holder(layout.part_count(), std::numeric_limits<NodeId>::max());
   for (const WorkerSeat& seat : seats) {
@@ -310,9 +269,6 @@ Prediction predict(const ClusterConfig& config, const ModelConfig& model, const 
   const double round_trip_us = config.rtt_ms * 1000 + config.settings.network_round_trip_us;
   Prediction prediction{.wire_us = round_trips_per_token(layout, model) * round_trip_us,
                         .link_bytes_per_token = network.link_bytes};
-  if (layout.kind == LayoutKind::kPerLayer && has_large_experts(model)) {
-    return predict_in_convoys(config, model, layout, seats, streams, prediction);
-  }
   // Slower tokens mean lighter servers, so exactly one gap is the sum of its own parts.
   double low = std::max(1.0, prediction.wire_us);
   double high = kLongestTokenUs;

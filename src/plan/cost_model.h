@@ -34,6 +34,8 @@ struct MachineCosts {
   uint32_t context = 2000;        // of the average step
 };
 constexpr MachineCosts kMachineCosts;
+// With the rates that `moehub preflight` has measured.
+MachineCosts costs_of(const Settings& settings);
 
 struct Prediction {
   double token_us = 0;  // between two tokens of one stream
@@ -53,7 +55,7 @@ bool has_one_busy_copy(const Settings& settings, std::optional<LayoutKind> kind)
 double round_trips_per_token(const Layout& layout, const ModelConfig& model);
 
 // Microseconds of arithmetic that one token needs from a part.
-double part_work_us(const Layout& layout, PartId part, const ModelConfig& model);
+double part_work_us(const MachineCosts& costs, const Layout& layout, PartId part, const ModelConfig& model);
 
 // The most positions for which the group's workers could compute in `time`, as pieces of prompts.
 uint64_t positions_within(Micros time, const ClusterConfig& config, const ModelConfig& model, GroupId group);
@@ -61,6 +63,14 @@ uint64_t positions_within(Micros time, const ClusterConfig& config, const ModelC
 // For `streams` at once in the group that `seats` are the workers of. Every part has a holder.
 Prediction predict(const ClusterConfig& config, const ModelConfig& model, const Layout& layout,
                    const std::vector<WorkerSeat>& seats, uint32_t streams);
+
+// Terms that plan/stage_costs.h shares.
+double cores_of(const NodeConfig& node);
+double cache_row_bytes(const ModelConfig& model);
+// How many of `things` are hit by `uses` even draws.
+double touched(double things, double uses);
+double dense_row_us(const MachineCosts& costs, const ModelConfig& model, const Span& span);
+const char* bottleneck(double wire_us, double hubs_us, double workers_us);
 
 // settings.hub_lanes, or else the default for this kind of layout and model.
 uint32_t hub_lanes_for(const Settings& settings, LayoutKind kind, const ModelConfig& model);

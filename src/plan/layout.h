@@ -41,6 +41,9 @@ struct Layout {
   uint32_t part_count() const { return spans.size() + shards.size(); }
   bool is_span(PartId part) const { return part < spans.size(); }
   const Shard& shard(PartId part) const { return shards[part - spans.size()]; }
+  PartId span_of(uint32_t layer) const {
+    return std::ranges::upper_bound(spans, layer, {}, &Span::first_layer) - spans.begin() - 1;
+  }
   // The layers of a span or a shard.
   Span extent(PartId part) const {
     return is_span(part) ? spans[part] : Span{shard(part).first_layer, shard(part).layer_count};

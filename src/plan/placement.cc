@@ -5,6 +5,7 @@
 #include <numeric>
 #include <optional>
 #include <set>
+#include <tuple>
 #include <utility>
 
 namespace moehub {
@@ -54,14 +55,37 @@ class Board {
            !std::ranges::binary_search(seats_[seat].parts, part);
   }
 
+  bool leads_a_team(PartId part) const { return needs_[part].team == part; }
+  // Whether an extra copy would be of use there.
+  bool belongs(size_t seat, PartId part) const {
+    const std::optional<PartId> team = needs_[part].team;
+    if (!team || needs_[*team].max_copies == 0) return true;
+    const std::vector<PartId>& parts = seats_[seat].parts;
+    if (!leads_a_team(part)) return std::ranges::binary_search(parts, *team);
+    return parts.empty() || !leads_a_team(parts.front());
+  }
+
+  // Each worker without a team joins the one that has the most load for its speed.
+  void form_teams() {
+    for (size_t seat = 0; seat < seats_.size(); ++seat) {
+      std::optional<PartId> best;
+      for (PartId span = 0; span < needs_.size() && leads_a_team(span); ++span) {
+        if (belongs(seat, span) && fits(seat, span) && (!best || pressure(span) > pressure(*best)))
+          best = span;
+      }
+      if (best) add(seat, *best);
+    }
+  }
+
   // The preferred seat with room, on a machine without a copy if possible.
   template <typename Allowed>
   std::optional<size_t> best_seat(PartId part, Allowed allowed) const {
     std::optional<size_t> best;
-    std::pair<bool, double> best_rank;
+    std::tuple<bool, size_t, double> best_rank;
+    const std::vector<size_t> distances = ring_distances(part);
     for (size_t seat = 0; seat < seats_.size(); ++seat) {
       if (!fits(seat, part) || !allowed(seat)) continue;
-      const std::pair rank(!adds_a_domain(seat, part), drawback(seat, needs_[part]));
+      const std::tuple rank(!adds_a_domain(seat, part), distances[seat], drawback(seat, needs_[part]));
       if (best && rank >= best_rank) continue;
       best = seat;
       best_rank = rank;
@@ -126,6 +150,20 @@ class Board {
 
   uint32_t domain(size_t seat) const { return one_machine_ ? seats_[seat].node : seats_[seat].machine; }
 
+  // From the shard's place to each seat of its team; the other seats come after those.
+  std::vector<size_t> ring_distances(PartId part) const {
+    std::vector<size_t> distances(seats_.size(), seats_.size());
+    const PartNeed& need = needs_[part];
+    if (!need.team || leads_a_team(part) || prefer_ == Prefer::kMostRoom) return distances;
+    std::vector<size_t> team;
+    for (size_t seat = 0; seat < seats_.size(); ++seat) {
+      if (belongs(seat, part)) team.push_back(seat);
+    }
+    const size_t first = static_cast<size_t>(need.ring_place * team.size()) + need.ring_turns;
+    for (size_t step = 0; step < team.size(); ++step) distances[team[(first + step) % team.size()]] = step;
+    return distances;
+  }
+
   double drawback(size_t seat, const PartNeed& need) const {
     if (prefer_ == Prefer::kLeastBusy) return (used_[seat].load + need.load) / seats_[seat].speed;
     const double room = 1.0 * (seats_[seat].memory - used_[seat].bytes) / need.bytes();
@@ -179,6 +217,7 @@ bool make_room(Board& board, PartId part, Moves moves, std::vector<bool>& moved)
 std::vector<uint32_t> try_required_copies(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats,
                                           Moves moves, Prefer prefer) {
   Board board(needs, seats, prefer);
+  if (prefer == Prefer::kLeastBusy) board.form_teams();
   std::vector<PartId> largest_first(needs.size());
   std::iota(largest_first.begin(), largest_first.end(), 0);
   std::ranges::stable_sort(largest_first, std::greater(),
@@ -234,7 +273,8 @@ void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<WorkerSe
   while (!open.empty()) {
     const auto part = std::ranges::max_element(
         open, {}, [&](PartId each) { return std::pair(board.is_thin(each), board.pressure(each)); });
-    const auto seat = board.best_seat(*part, [&](size_t) { return board.wants_more(*part); });
+    const auto seat = board.best_seat(
+        *part, [&](size_t to) { return board.wants_more(*part) && board.belongs(to, *part); });
     if (seat) {
       board.add(*seat, *part);
     } else {
@@ -251,7 +291,7 @@ bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<Worker
   };
   std::optional<PartId> hot;
   for (PartId part = 0; part < needs.size(); ++part) {
-    const bool can_grow = board.wants_more(part) && board.copies(part) > 0;
+    const bool can_grow = board.wants_more(part) && board.copies(part) > 0 && !board.leads_a_team(part);
     if (can_grow && (!hot || need(part) > need(*hot))) hot = part;
   }
   if (!hot) return false;
@@ -259,10 +299,11 @@ bool move_copy_to_hottest(const std::vector<PartNeed>& needs, std::vector<Worker
   const double limit = board.pressure(*hot) / (estimated ? kEstimatedMargin : kMeasuredMargin);
   for (size_t seat = 0; seat < seats.size(); ++seat) {
     const auto give_up = [&](PartId other, std::optional<size_t>&) {
-      return board.is_extra(seat, other) && (!estimated || board.is_plentiful(other)) &&
+      return board.is_extra(seat, other) && !board.leads_a_team(other) &&
+             (!estimated || board.is_plentiful(other)) &&
              (for_survival || board.pressure(other, seats[seat].speed) < limit);
     };
-    if (board.swap_in(seat, *hot, give_up)) return true;
+    if (board.belongs(seat, *hot) && board.swap_in(seat, *hot, give_up)) return true;
   }
   return false;
 }

@@ -4,6 +4,7 @@
 // because moving a part costs a load and its streams' caches.
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "plan/cluster_config.h"
@@ -19,6 +20,11 @@ struct PartNeed {
   double load = 0;           // the whole part's work, in any unit
   uint32_t min_copies = 0;   // on different machines, as far as there are that many
   uint32_t max_copies = 0;   // 0 for a span that the coordinators run
+  // Where runners keep in step, every worker joins the team of one span, and shards stay with their span's.
+  // A shard's copies go to neighbours on a ring of the team, so that load can be passed all the way round.
+  std::optional<PartId> team;
+  double ring_place = 0;    // from 0 to 1
+  uint32_t ring_turns = 0;  // whole seats further on
 
   uint64_t bytes() const { return weight_bytes + cache_bytes; }
 };

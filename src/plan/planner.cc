@@ -1,6 +1,7 @@
 #include "plan/planner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include <fmt/format.h>
@@ -8,7 +9,7 @@
 #include "base/check.h"
 #include "model/span_cache.h"
 #include "model/weights.h"
-#include "plan/cost_model.h"
+#include "plan/stage_costs.h"
 
 namespace moehub {
 namespace {
@@ -17,9 +18,10 @@ namespace {
 constexpr double kWorthwhileGain = 1.05;
 // Past the coarsest cuts that fit, finer ones only add round trips.
 constexpr uint32_t kCutsCompared = 6;
-// In the mixed layout each runner has links to every shard's holders, so runners stay few.
-constexpr uint32_t kMixedSpanCopies = 4;
+// Owners can even out a loss among three holders. More would only take memory and time to load.
+constexpr uint32_t kMostCopiesInStep = 3;
 constexpr uint32_t kLayersInAMixedSpan = 8;
+constexpr uint32_t kMostShardsInALayer = 32;
 
 uint32_t divide_up(uint32_t a, uint32_t b) { return (a + b - 1) / b; }
 
@@ -33,8 +35,28 @@ std::vector<std::pair<uint32_t, uint32_t>> split_evenly(uint32_t items, uint32_t
   return runs;
 }
 
+// A shard for each worker of a team, or two where memory is too tight for those.
+std::vector<Cut> cuts_into_stages(const Cut& wanted, LayoutKind kind, const ModelConfig& model,
+                                  uint32_t workers) {
+  const bool one_stage = kind == LayoutKind::kPerLayer;
+  const uint32_t fewest = one_stage ? 1 : std::max(wanted.spans, 1U);
+  const uint32_t most = one_stage || wanted.spans != 0 ? fewest : std::clamp(workers / 2, 1U, model.layers);
+  std::vector<Cut> cuts;
+  for (const uint32_t each : {1, 2}) {
+    for (uint32_t stages = fewest; stages <= most; ++stages) {
+      const uint32_t shards =
+          std::min({each * divide_up(workers, stages), model.experts, kMostShardsInALayer});
+      const Cut cut{kind, one_stage ? 0 : stages,
+                    wanted.shards_per_layer != 0 ? wanted.shards_per_layer : shards};
+      if (std::ranges::count(cuts, cut) == 0) cuts.push_back(cut);
+    }
+  }
+  return cuts;
+}
+
 // Coarsest first.
-std::vector<Cut> candidate_cuts(const Cut& wanted, LayoutKind kind, const ModelConfig& model) {
+std::vector<Cut> candidate_cuts(const Cut& wanted, LayoutKind kind, const ModelConfig& model,
+                                uint32_t workers) {
   std::vector<Cut> cuts;
   if (kind == LayoutKind::kSpans) {
     for (uint32_t spans = 1; spans <= model.layers; ++spans) {
@@ -42,11 +64,12 @@ std::vector<Cut> candidate_cuts(const Cut& wanted, LayoutKind kind, const ModelC
     }
     return cuts;
   }
+  if (has_large_experts(model)) return cuts_into_stages(wanted, kind, model, workers);
   uint32_t spans = wanted.spans != 0 ? wanted.spans : divide_up(model.layers, kLayersInAMixedSpan);
   if (kind == LayoutKind::kPerLayer) spans = 0;
   if (wanted.shards_per_layer != 0) return {{kind, spans, wanted.shards_per_layer}};
-  const uint32_t fewest = has_large_experts(model) ? std::min(model.experts_per_token, 32U) : 1;
-  for (uint32_t shards = fewest; shards <= std::min(model.experts, 32U); shards += shards < 4 ? 1 : shards) {
+  for (uint32_t shards = 1; shards <= std::min(model.experts, kMostShardsInALayer);
+       shards += shards < 4 ? 1 : shards) {
     cuts.push_back({kind, spans, shards});
   }
   return cuts;
@@ -93,9 +116,15 @@ Shortfall find_shortfall(const ClusterConfig& config, GroupId group, const Model
                       layout_name(layout.kind))};
 }
 
-double token_us_of(const ClusterConfig& config, const ModelConfig& model, const Layout& layout) {
+// Lower is better. Large experts' layouts differ so much between loads that a quiet hour counts too.
+double badness_of(const ClusterConfig& config, const ModelConfig& model, const Layout& layout) {
   const std::vector<WorkerSeat> seats = *place_group(config, config.groups().front(), model, layout);
-  return predict(config, model, layout, seats, config.settings.planned_streams).token_us;
+  const auto token_us = [&](uint32_t streams) {
+    return predict(config, model, layout, seats, streams).token_us;
+  };
+  const double planned_us = token_us(config.settings.planned_streams);
+  if (!has_large_experts(model)) return planned_us;
+  return std::cbrt(planned_us * planned_us * token_us(divide_up(config.settings.planned_streams, 12)));
 }
 
 // The predicted fastest cut that fits every group, or else the smallest shortfall.
@@ -107,7 +136,8 @@ Result<Cut> choose_cut(const ClusterConfig& config, const ModelConfig& model) {
   for (const LayoutKind kind : {LayoutKind::kSpans, LayoutKind::kPerLayer, LayoutKind::kMixed}) {
     if (config.cut.kind.value_or(kind) != kind) continue;
     uint32_t compared = 0;
-    const std::vector<Cut> cuts = candidate_cuts(config.cut, kind, model);
+    const std::vector<Cut> cuts =
+        candidate_cuts(config.cut, kind, model, config.workers(groups.front()).size());
     for (const Cut& cut : cuts) {
       const Layout layout = make_layout(cut, model);
       Shortfall shortfall;
@@ -120,7 +150,7 @@ Result<Cut> choose_cut(const ClusterConfig& config, const ModelConfig& model) {
         continue;
       }
       if (config.cut.kind && cuts.size() == 1) return cut;
-      const double token_us = token_us_of(config, model, layout);
+      const double token_us = badness_of(config, model, layout);
       if (token_us * kWorthwhileGain < best_us) {
         best = cut;
         best_us = token_us;
@@ -170,13 +200,19 @@ std::vector<PartNeed> part_needs(const Layout& layout, const ModelConfig& model,
   const uint32_t context = std::min(settings.planned_context, model.context_limit);
   std::vector<PartNeed> needs;
   for (PartId part = 0; part < layout.part_count(); ++part) {
-    PartNeed need{.load = part_work_us(layout, part, model),
+    PartNeed need{.load = part_work_us(costs_of(settings), layout, part, model),
                   .min_copies = settings.min_copies,
                   .max_copies = std::numeric_limits<uint32_t>::max()};
     if (!layout.is_span(part)) {
       const Shard& shard = layout.shard(part);
       need.weight_bytes = shard.layer_count * ExpertWeights::bytes_for(model, shard.expert_count);
       need.experts = shard.layer_count * shard.expert_count;
+      if (keeps_in_step(layout.kind, model)) {
+        need.team = layout.span_of(shard.first_layer);
+        need.ring_place = (shard.first_expert + shard.expert_count / 2.0) / model.experts;
+        need.ring_turns = shard.first_layer;
+        need.max_copies = std::max(kMostCopiesInStep, settings.min_copies);
+      }
     } else {
       const Span& span = layout.spans[part];
       need.weight_bytes = span.layer_count * LayerWeights::bytes_for(model);
@@ -192,7 +228,7 @@ std::vector<PartNeed> part_needs(const Layout& layout, const ModelConfig& model,
         need.weight_bytes += span.layer_count * ExpertWeights::bytes_for(model, model.experts);
         need.experts = span.layer_count * model.experts;
       } else if (layout.kind == LayoutKind::kMixed) {
-        need.max_copies = std::max(kMixedSpanCopies, settings.min_copies);
+        need.team = part;
       } else {
         need.min_copies = need.max_copies = 0;
       }
@@ -217,7 +253,7 @@ Result<std::vector<WorkerSeat>> place_group(const ClusterConfig& config, GroupId
 }
 
 double planned_token_us(const ClusterConfig& config, const ModelConfig& model) {
-  return token_us_of(config, model, make_layout(config.cut, model));
+  return badness_of(config, model, make_layout(config.cut, model));
 }
 
 Share stand_in_expert_share(const ModelConfig& model, uint32_t workers) {

@@ -31,7 +31,8 @@ uint64_t coordinator_bytes(const Layout& layout, const ModelConfig& model, const
 Result<std::vector<WorkerSeat>> place_group(const ClusterConfig& config, GroupId group,
                                             const ModelConfig& model, const Layout& layout);
 
-// The predicted time between a stream's tokens in the first group, at planned_streams. The cut must fit.
+// The predicted time between a stream's tokens in the first group, by which cuts are compared. The cut must
+// fit.
 double planned_token_us(const ClusterConfig& config, const ModelConfig& model);
 
 // A cap for workers that stand in for small machines: 10/48 of the experts in whole layers, or as much more

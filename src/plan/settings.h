@@ -48,6 +48,10 @@
   COUNT(min_copies, 2, 1, 8)                                                                           \
   COUNT(planned_streams, 400, 1, 1'000'000)                                                            \
   COUNT(planned_context, 3000, 1, 1'000'000)                                                           \
+  /* What `moehub preflight` measures. A core's rates are for speed = 100, with every thread at work. */ \
+  COUNT(core_bytes_per_us, 10'000, 1, 10'000'000)                                                      \
+  COUNT(core_multiply_adds_per_us, 300'000, 1, 100'000'000)                                            \
+  COUNT(network_spread_us, 0, 0, 1'000'000)                                                            \
   COUNT(network_round_trip_us, 80, 0, 1'000'000)                                                       \
   COUNT(network_mbit_s, 25'000, 1, 10'000'000)
 // clang-format on

@@ -1,189 +1,223 @@
 #include "engine/experts/dispatcher.h"
 
-#include <tuple>
-
 #include "base/probe.h"
 #include "engine/tuning.h"
+#include "plan/stage_costs.h"
 
 namespace moehub {
+namespace {
+
+// Far below the most that a message may be, since a link queues several.
+constexpr size_t kMostReplyBytes = kMaxMessageBytes / 16;
+constexpr double kWireSmoothing = 32;
+constexpr double kWireMemoryPasses = 256;
+
+}  // namespace
 
 Dispatcher::Dispatcher(const EngineContext& context)
     : context_(context),
-      patience_us_(Tuning(context.config).patience_us),
-      least_silence_us_(Tuning(context.config).least_silence_us),
-      shards_of_layer_(context.config.layers),
-      holders_(context.layout.part_count()),
-      random_(context.seed),
-      next_call_(std::mt19937_64(context.seed)() >> 1) {
-  for (PartId part = context.layout.spans.size(); part < context.layout.part_count(); ++part) {
-    const Shard& shard = context.layout.shard(part);
-    for (uint32_t i = 0; i < shard.layer_count; ++i) shards_of_layer_[shard.first_layer + i].push_back(part);
-  }
-}
+      in_step_(keeps_in_step(context.layout.kind, context.config)),
+      lost_call_us_(Tuning(context.config).patience_us),
+      time_to_ask_(time_to_ask(context.config)),
+      most_call_rows_(std::max<size_t>(1, kMostReplyBytes / partial_bytes(context.config))),
+      holders_(context, lost_call_us_),
+      promises_(context),
+      team_of_span_(context.layout.spans.size()),
+      next_call_(std::mt19937_64(context.seed)() >> 1) {}
 
 void Dispatcher::dispatch(Batch& batch, uint32_t rows, uint32_t layer, uint32_t& calls_open) {
   const Micros now = context_.clock.now();
-  for (const PartId part : shards_of_layer_[layer]) {
-    const Shard& shard = context_.layout.shard(part);
-    Call& call = spare_call();
-    ExpertCall& message = call.message;
-    for (uint32_t row = 0; row < rows; ++row) {
-      const size_t choices_before = message.choices.size();
-      for (const Choice& choice : batch.choices(row)) {
-        if (choice.expert - shard.first_expert >= shard.expert_count) continue;
-        message.choices.push_back({static_cast<uint32_t>(call.batch_rows.size()), choice});
-      }
-      if (message.choices.size() == choices_before) continue;
-      const ByteView input = batch.expert_input(row);
-      message.inputs.insert(message.inputs.end(), input.begin(), input.end());
-      call.batch_rows.push_back(row);
+  const PartId span = context_.layout.span_of(layer);
+  const bool alone =
+      can_go_alone(span) && (layer == context_.layout.spans[span].first_layer ? is_quicker_alone(span, rows)
+                                                                              : !promises_.has(&batch, span));
+  const bool in_step = in_step_ && !alone;
+  if (alone) promises_.withdraw(&batch, span);
+  const Tick tick = in_step ? promises_.dispatch(&batch, span, layer) : kNoTick;
+  for (const Slice& slice : in_step ? holders_.owned_slices(layer, now) : holders_.whole_shards(layer)) {
+    for (uint32_t row = 0; row < rows;) {
+      Call& call = fill_call(batch, row, rows, slice);
+      if (call.batch_rows.empty()) continue;
+      call.message.call = ++next_call_;
+      call.message.layer = layer;
+      call.message.tick = tick;
+      call.batch = &batch;
+      call.calls_open = &calls_open;
+      ++calls_open;
+      budget_.earn();
+      const Address owner = alone ? context_.transport.self() : slice.owner;
+      send(call, owner ? owner : holders_.choose(slice, in_step, now), now);
     }
-    if (call.batch_rows.empty()) continue;
-    message.call = ++next_call_;
-    message.shard = part;
-    message.layer = layer;
-    call.batch = &batch;
-    call.calls_open = &calls_open;
-    ++calls_open;
-    budget_.earn();
-    send(call, now);
   }
+  if (in_step_) promises_.poll(now);
+}
+
+bool Dispatcher::can_go_alone(PartId span) {
+  return team_of_span_[span] > 0 && !holders_.servers[context_.transport.self()].silent;
+}
+
+// A pass of few rows saves less by sharing reads than the exchange costs.
+bool Dispatcher::is_quicker_alone(PartId span, uint32_t rows) {
+  const uint32_t team = team_of_span_[span];
+  const double expert_us = holders_.servers[context_.transport.self()].expert_ns / 1000.0;
+  if (reads_saved_by_sharing(context_.config, rows, team) * expert_us >= exchange_us(wire_us_, 0, team))
+    return false;
+  MOEHUB_PROBE("engine.experts_read_alone");
+  // It fades, so that a bad moment on the network is not believed for ever.
+  wire_us_ -= wire_us_ / kWireMemoryPasses;
+  return true;
+}
+
+Dispatcher::Call& Dispatcher::fill_call(const Batch& batch, uint32_t& row, uint32_t rows,
+                                        const Slice& slice) {
+  const auto spare = std::ranges::find(calls_, nullptr, &Call::batch);
+  Call& call = spare == calls_.end() ? calls_.emplace_back() : *spare;
+  ExpertCall& message = call.message;
+  message.shard = slice.shard;
+  message.choices.clear();
+  message.inputs.clear();
+  call.slice = slice;
+  call.batch_rows.clear();
+  call.server = {};
+  call.tries = 0;
+  for (; row < rows && call.batch_rows.size() < most_call_rows_; ++row) {
+    const size_t choices_before = message.choices.size();
+    for (const Choice& choice : batch.choices(row)) {
+      if (choice.expert - slice.first_expert >= slice.expert_count) continue;
+      message.choices.push_back({static_cast<uint32_t>(call.batch_rows.size()), choice});
+    }
+    if (message.choices.size() == choices_before) continue;
+    const ByteView input = batch.expert_input(row);
+    message.inputs.insert(message.inputs.end(), input.begin(), input.end());
+    call.batch_rows.push_back(row);
+  }
+  return call;
 }
 
 void Dispatcher::on_roster(const Roster& roster) {
-  for (auto& holders : holders_) holders.clear();
-  for (const auto parts : {&Holder::parts, &Holder::leaving}) {
-    const auto staying = holders_;
-    for (const Holder& holder : roster.holders) {
-      for (const PartId part : holder.*parts) {
-        if (part >= holders_.size() || context_.layout.is_span(part) || !staying[part].empty()) continue;
-        holders_[part].push_back(Address::of(holder.node));
-        servers_[Address::of(holder.node)].speed = std::max(holder.speed, 1U);
-      }
-    }
+  holders_.on_roster(roster);
+  for (PartId span = 0; in_step_ && span < team_of_span_.size(); ++span) {
+    const Span& layers = context_.layout.spans[span];
+    std::vector<Address> team = holders_.of(layers);
+    team_of_span_[span] = holders_.holds_all(context_.transport.self(), layers) ? team.size() : 0;
+    promises_.set_servers(span, std::move(team));
   }
   for (Call& call : calls_) {
-    if (!call.batch) continue;
-    const auto& holders = holders_[call.message.shard];
-    if (std::ranges::find(holders, call.server) == holders.end()) send(call, context_.clock.now());
+    if (call.batch && std::ranges::count(holders_.of(call.slice.shard), call.server) == 0)
+      send_elsewhere(call, context_.clock.now());
   }
 }
 
 void Dispatcher::on_reply(Address from, const ExpertReply& reply) {
-  const auto server = servers_.find(from);
-  if (server == servers_.end()) return;
+  if (reply.asks) promises_.repeat_to(from);
+  const auto found = holders_.servers.find(from);
+  if (found == holders_.servers.end() || reply.asks) return;
   const Micros now = context_.clock.now();
   const auto call =
       std::ranges::find_if(calls_, [&](auto& it) { return it.batch && it.message.call == reply.call; });
-  const size_t size = partial_bytes(context_.config);
-  const bool answered = call != calls_.end() && reply.partials.size() == size * call->batch_rows.size();
-  if (answered) {
-    for (size_t i = 0; i < call->batch_rows.size(); ++i) {
-      call->batch->add_partial(call->batch_rows[i], reply.partials.subspan(i * size, size));
-    }
-    if (call->server) --servers_[call->server].calls;
-    --*call->calls_open;
-    call->batch = nullptr;
-  }
+  const bool answered = call != calls_.end() &&
+                        reply.partials.size() == partial_bytes(context_.config) * call->batch_rows.size();
+  if (answered) combine(*call, reply, now);
 
-  Server& state = server->second;
-  const Micros silence = state.silence.heard(now, state.calls > 0);
+  Server& server = found->second;
+  server.expert_ns = reply.expert_ns;
+  server.asked_at = 0;
+  const Micros silence = server.silence.heard(now, server.calls > 0);
   // The longer it was away, the longer before we lean on it again.
-  if (std::exchange(state.silent, false)) state.shunned_until = now + std::min(2 * silence, patience_us_);
+  if (std::exchange(server.silent, false)) server.shunned_until = now + std::min(2 * silence, lost_call_us_);
   if (call != calls_.end() && !answered) {
     MOEHUB_PROBE("engine.expert_refused");
     shun(from, now);
   }
 }
 
+void Dispatcher::combine(Call& call, const ExpertReply& reply, Micros now) {
+  const size_t size = partial_bytes(context_.config);
+  for (size_t i = 0; i < call.batch_rows.size(); ++i)
+    call.batch->add_partial(call.batch_rows[i], reply.partials.subspan(i * size, size));
+  if (call.server) --holders_.servers[call.server].calls;
+  const Batch* batch = std::exchange(call.batch, nullptr);
+  --*call.calls_open;
+  if (!in_step_) return;
+  promises_.on_front(context_.layout.span_of(call.message.layer), reply.front);
+  if (*call.calls_open == 0) promises_.combined(batch, now);
+  if (call.tries > 1 || call.server == context_.transport.self()) return;
+  // Clipped, so that a stall does not pass for a slow network.
+  const double wire = std::clamp<double>(now - call.sent_at - reply.held_us, 0, 4 * wire_us_ + kMillisecond);
+  wire_us_ += (wire - wire_us_) / kWireSmoothing;
+}
+
 void Dispatcher::on_link_down(Address peer) {
-  if (servers_.contains(peer)) shun(peer, context_.clock.now());
+  if (holders_.servers.contains(peer)) shun(peer, context_.clock.now());
 }
 
 Micros Dispatcher::poll(Micros now) {
-  Micros next = watch_servers(now);
+  Micros next = std::min(watch_servers(now), in_step_ ? promises_.poll(now) : kNever);
   for (Call& call : calls_) {
     if (!call.batch || !call.server) continue;
-    const auto lost_at = [&] { return call.sent_at + (patience_us_ << std::min(call.tries - 1, 3U)); };
+    const auto lost_at = [&] { return call.sent_at + (lost_call_us_ << std::min(call.tries - 1, 3U)); };
     if (now >= lost_at()) {
       MOEHUB_PROBE("engine.expert_call_lost");
-      send(call, now);
+      send_elsewhere(call, now);
     }
     next = std::min(next, lost_at());
   }
   return next;
 }
 
-Dispatcher::Call& Dispatcher::spare_call() {
-  const auto found = std::ranges::find(calls_, nullptr, &Call::batch);
-  Call& call = found == calls_.end() ? calls_.emplace_back() : *found;
-  call.message.choices.clear();
-  call.message.inputs.clear();
-  call.batch_rows.clear();
-  call.server = {};
-  call.tries = 0;
-  return call;
-}
-
-Address Dispatcher::choose_server(PartId shard, Micros now) {
-  Address best;
-  std::tuple<bool, bool, uint64_t> best_rank;
-  for (const Address address : holders_[shard]) {
-    Server& server = servers_[address];
-    if (server.silent && now >= server.shunned_until) {
-      context_.transport.send(address, ExpertCall{});
-      server.shunned_until = now + patience_us_;
-    }
-    // The random share spreads the many runners, which cannot see each other's calls.
-    const uint64_t load = (uint64_t{server.calls} * 1024 + random_() % 1024) * 100 / server.speed;
-    const std::tuple rank(server.silent, now < server.shunned_until, load);
-    if (!best || rank < best_rank) std::tie(best, best_rank) = std::tie(address, rank);
-  }
-  return best;
-}
-
-void Dispatcher::send(Call& call, Micros now) {
-  if (call.server) --servers_[call.server].calls;
-  call.server = choose_server(call.message.shard, now);
-  if (!call.server) return;
-  Server& server = servers_[call.server];
-  ++server.calls;
-  server.silence.expect(now);
+void Dispatcher::send(Call& call, Address server, Micros now) {
+  if (call.server) --holders_.servers[call.server].calls;
+  call.server = server;
+  if (!server) return;
+  Server& state = holders_.servers[server];
+  ++state.calls;
+  state.silence.expect(now);
   call.sent_at = now;
   ++call.tries;
-  context_.transport.send(call.server, call.message);
+  context_.transport.send(server, call.message);
+}
+
+void Dispatcher::send_elsewhere(Call& call, Micros now) {
+  send(call, holders_.choose(call.slice, in_step_, now), now);
 }
 
 // Moves its calls to holders that are not silent too.
 void Dispatcher::shun(Address address, Micros now) {
-  servers_[address].silent = true;
-  servers_[address].shunned_until = now + patience_us_;
+  holders_.shun(address, now);
+  const auto is_silent = [&](Address it) { return holders_.servers[it].silent; };
   for (Call& call : calls_) {
     if (!call.batch || call.server != address) continue;
-    if (std::ranges::all_of(holders_[call.message.shard], [&](Address it) { return servers_[it].silent; }))
-      continue;
+    if (std::ranges::all_of(holders_.of(call.slice.shard), is_silent)) continue;
     MOEHUB_PROBE("engine.expert_call_hedged");
     budget_.spend();
-    send(call, now);
+    send_elsewhere(call, now);
   }
 }
 
+// In step, a healthy server may hold a call for long, so it is asked before it is doubted.
 Micros Dispatcher::watch_servers(Micros now) {
-  if (servers_.empty()) return kNever;
+  if (holders_.servers.empty()) return kNever;
   Micros total_limit = 0;
-  for (const auto& [address, server] : servers_) total_limit += server.silence.limit();
+  for (const auto& [address, server] : holders_.servers) total_limit += server.silence.limit();
   // A server that is always slow must not pass for normal, so it is also judged by the others.
-  const Micros most_limit = 2 * total_limit / static_cast<Micros>(servers_.size());
+  const Micros most_limit = 2 * total_limit / static_cast<Micros>(holders_.servers.size());
   const auto due = [&](const Server& server) {
     if (server.silent || server.calls == 0) return kNever;
-    const Micros limit = std::max(least_silence_us_, std::min(server.silence.limit(), most_limit));
-    return server.silence.reaches(budget_.stretch(limit));
+    if (in_step_ && server.asked_at == 0) return server.silence.reaches(time_to_ask_);
+    const Micros limit = budget_.stretch(std::min(server.silence.limit(), most_limit));
+    return std::max(server.silence.reaches(limit), server.asked_at + time_to_ask_);
   };
-  for (const auto& [address, server] : servers_) {
-    if (now >= due(server)) shun(address, now);
+  for (auto& [address, server] : holders_.servers) {
+    if (now < due(server)) continue;
+    if (in_step_ && server.asked_at == 0) {
+      context_.transport.send(address, ExpertCall{});
+      server.asked_at = now;
+    } else {
+      shun(address, now);
+    }
   }
   Micros next = kNever;
-  for (const auto& [address, server] : servers_) next = std::min(next, due(server));
+  for (const auto& [address, server] : holders_.servers) next = std::min(next, due(server));
   return next;
 }
 

@@ -1,14 +1,12 @@
 #pragma once
 
-#include <map>
-#include <random>
 #include <vector>
 
 #include "engine/context.h"
-#include "engine/silence.h"
+#include "engine/experts/expert_holders.h"
+#include "engine/experts/promises.h"
 #include "model/layers.h"
 #include "protocol/experts.h"
-#include "protocol/roster.h"
 
 namespace moehub {
 
@@ -26,15 +24,11 @@ class Dispatcher {
   Micros poll(Micros now);
 
  private:
-  struct Server {
-    Silence silence;
-    uint32_t calls = 0;
-    uint32_t speed = 100;
-    bool silent = false;
-    Micros shunned_until = 0;  // while silent: when to probe it next
-  };
+  using Server = ExpertHolders::Server;
+  using Slice = ExpertHolders::Slice;
   struct Call {
     ExpertCall message;
+    Slice slice;
     std::vector<uint32_t> batch_rows;
     Batch* batch = nullptr;  // null once answered
     uint32_t* calls_open = nullptr;
@@ -43,21 +37,27 @@ class Dispatcher {
     uint32_t tries = 0;
   };
 
-  Call& spare_call();
-  Address choose_server(PartId shard, Micros now);
-  void send(Call& call, Micros now);
+  bool can_go_alone(PartId span);
+  bool is_quicker_alone(PartId span, uint32_t rows);
+  // Takes rows from `row` on, as many as fit in a reply.
+  Call& fill_call(const Batch& batch, uint32_t& row, uint32_t rows, const Slice& slice);
+  void combine(Call& call, const ExpertReply& reply, Micros now);
+  void send(Call& call, Address server, Micros now);
+  void send_elsewhere(Call& call, Micros now);
   void shun(Address address, Micros now);
   Micros watch_servers(Micros now);
 
   EngineContext context_;
-  Micros patience_us_;
-  Micros least_silence_us_;
-  std::vector<std::vector<PartId>> shards_of_layer_;
-  std::vector<std::vector<Address>> holders_;  // by part
-  std::map<Address, Server> servers_;
+  bool in_step_;
+  Micros lost_call_us_;
+  Micros time_to_ask_;
+  uint32_t most_call_rows_;
+  ExpertHolders holders_;
+  Promises promises_;
+  std::vector<uint32_t> team_of_span_;  // its servers, or 0 if this node lacks some of its experts
+  double wire_us_ = 0;                  // of a usual call and its reply
   std::vector<Call> calls_;
   HedgeBudget budget_;
-  std::minstd_rand random_;
   uint64_t next_call_;
 };
 

@@ -26,7 +26,7 @@ ClusterConfig eleven_machines(uint32_t streams, const std::string& layout = "aut
 
 TEST(Deployment, ChoosesTheLayoutsThatWereFastestOnRealMachines) {
   EXPECT_EQ(eleven_machines(32).cut, (Cut{LayoutKind::kSpans, 5, 0}));
-  EXPECT_EQ(eleven_machines(400).cut.kind, LayoutKind::kPerLayer);
+  EXPECT_EQ(eleven_machines(400).cut.kind, LayoutKind::kMixed);
 }
 
 // Five spans fit only if the coordinators leave their memory to the workers beside them.

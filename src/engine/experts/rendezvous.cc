@@ -1,0 +1,50 @@
+#include "engine/experts/rendezvous.h"
+
+#include "base/probe.h"
+
+namespace moehub {
+
+// A server that has just started learns how far the others are.
+void Rendezvous::on_call(Tick tick) {
+  if (tick > span_.layer_count) front_ = std::max(front_, tick - span_.layer_count);
+}
+
+void Rendezvous::on_promise(Address runner, Tick tick, Micros now) {
+  if (tick == kNoTick) return forget(runner);
+  runners_[runner] = {tick, now};
+}
+
+Micros Rendezvous::hold(Tick tick, Micros now) {
+  if (tick == kNoTick) return now;
+  holding_since_ = std::min(holding_since_, now);
+  Micros next = kNever;
+  for (auto entry = runners_.begin(); entry != runners_.end();) {
+    auto& [address, runner] = *entry;
+    const bool awaited = runner.next <= tick && runner.next > last_tick_left_behind(span_, front_);
+    const Micros due = awaited ? gives_up_at(address, runner, now) : kNever;
+    if (now >= due) {
+      MOEHUB_PROBE("engine.runner_left_behind");
+      entry = runners_.erase(entry);
+    } else {
+      next = std::min(next, due);
+      ++entry;
+    }
+  }
+  if (next != kNever) return next;
+  front_ = std::max(front_, tick);
+  holding_since_ = kNever;
+  return now;
+}
+
+Micros Rendezvous::gives_up_at(Address address, Runner& runner, Micros now) {
+  if (runner.asked_at == kNever) {
+    const Micros ask_at = std::max(runner.heard_at, holding_since_) + time_to_ask_;
+    if (now < ask_at) return ask_at;
+    MOEHUB_PROBE("engine.late_runner_asked");
+    transport_.send(address, ExpertReply{.asks = true});
+    runner.asked_at = now;
+  }
+  return runner.asked_at + time_to_ask_;
+}
+
+}  // namespace moehub

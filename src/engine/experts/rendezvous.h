@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "engine/experts/ticks.h"
+
+namespace moehub {
+
+// An expert server's side of keeping one span's runners in step: whom a tick still waits for.
+class Rendezvous {
+ public:
+  Rendezvous(const Span& span, Micros time_to_ask, Transport& transport)
+      : span_(span), time_to_ask_(time_to_ask), transport_(transport) {}
+
+  Tick front() const { return front_; }
+  void on_call(Tick tick);
+  void on_promise(Address runner, Tick tick, Micros now);
+  void forget(Address runner) { runners_.erase(runner); }
+
+  // When to look again, or `now` if `tick` may run, which then counts as begun. Asks the runners that are
+  // late, and gives up on those that do not answer.
+  Micros hold(Tick tick, Micros now);
+
+ private:
+  struct Runner {
+    Tick next = kNoTick;
+    Micros heard_at = 0;
+    Micros asked_at = kNever;
+  };
+
+  Micros gives_up_at(Address address, Runner& runner, Micros now);
+
+  Span span_;
+  Micros time_to_ask_;
+  Transport& transport_;
+  std::map<Address, Runner> runners_;
+  Tick front_ = kNoTick;
+  Micros holding_since_ = kNever;
+};
+
+}  // namespace moehub
