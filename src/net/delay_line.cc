@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <tuple>
 
+#include "net/frames.h"
+
 namespace moehub {
 namespace {
 
 constexpr MessageKind kLinkDown = 0;
-constexpr size_t kSpareBodies = 256;
-constexpr size_t kSpareBodyBytes = 8 << 10;
 
 }  // namespace
 
@@ -17,12 +17,11 @@ bool DelayLine::later(const Item& a, const Item& b) {
 }
 
 void DelayLine::hold(Micros due, const Envelope& message) {
-  Item& item = heap_.emplace_back(Item{due, next_order_++, message.from, message.kind});
-  if (!spare_bodies_.empty()) {
-    item.body = std::move(spare_bodies_.back());
-    spare_bodies_.pop_back();
-  }
-  item.body.assign(message.body.begin(), message.body.end());
+  Shelf& shelf = shelves_[filling_];
+  heap_.push_back({due, next_order_++, message.from, message.kind, filling_,
+                   static_cast<uint32_t>(message.body.size()), shelf.bodies.size()});
+  shelf.bodies.insert(shelf.bodies.end(), message.body.begin(), message.body.end());
+  ++shelf.items;
   std::push_heap(heap_.begin(), heap_.end(), later);
 }
 
@@ -31,16 +30,17 @@ void DelayLine::hold_link_down(Micros due, Address peer) { hold(due, {peer, kLin
 void DelayLine::release(Micros now, Actor& actor) {
   while (next_due() <= now) {
     std::pop_heap(heap_.begin(), heap_.end(), later);
-    Item item = std::move(heap_.back());
+    const Item item = heap_.back();
     heap_.pop_back();
+    Shelf& shelf = shelves_[item.shelf];
     if (item.kind == kLinkDown) {
       actor.on_link_down(item.from);
     } else {
-      actor.on_message({item.from, item.kind, item.body});
+      actor.on_message({item.from, item.kind, ByteView(shelf.bodies).subspan(item.offset, item.size)});
     }
-    if (spare_bodies_.size() < kSpareBodies && item.body.capacity() <= kSpareBodyBytes)
-      spare_bodies_.push_back(std::move(item.body));
+    if (--shelf.items == 0) recycle(shelf.bodies);
   }
+  if (shelves_[filling_].items > 0 && shelves_[1 - filling_].items == 0) filling_ = 1 - filling_;
 }
 
 }  // namespace moehub

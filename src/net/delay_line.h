@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -7,7 +8,7 @@
 
 namespace moehub {
 
-// Holds what has arrived from other nodes until its injected delay has passed. Reuses its buffers.
+// Holds what has arrived from other nodes until its injected delay has passed.
 class DelayLine {
  public:
   // Items with the same time leave in the order in which they came.
@@ -15,7 +16,7 @@ class DelayLine {
   void hold_link_down(Micros due, Address peer);
 
   Micros next_due() const { return heap_.empty() ? kNever : heap_.front().due; }
-  // Gives `actor` everything that is due.
+  // Gives `actor` everything that is due. The actor must not call hold().
   void release(Micros now, Actor& actor);
 
  private:
@@ -24,12 +25,20 @@ class DelayLine {
     uint64_t order = 0;
     Address from;
     MessageKind kind = 0;
-    Bytes body;
+    uint8_t shelf = 0;
+    uint32_t size = 0;
+    size_t offset = 0;
+  };
+  // Bodies lie end to end. One shelf fills while the other empties, so that a message allocates nothing.
+  struct Shelf {
+    Bytes bodies;
+    size_t items = 0;
   };
   static bool later(const Item& a, const Item& b);
 
   std::vector<Item> heap_;
-  std::vector<Bytes> spare_bodies_;
+  std::array<Shelf, 2> shelves_;
+  uint8_t filling_ = 0;
   uint64_t next_order_ = 0;
 };
 

@@ -17,7 +17,8 @@ void append_frame(Bytes& out, MessageKind kind, ByteView body) {
 }
 
 void recycle(Bytes& buffer) {
-  constexpr size_t kKeptBytes = 128 << 10;
+  // Several of the largest usual messages. Taking memory again costs more than encrypting what goes in it.
+  constexpr size_t kKeptBytes = 1 << 20;
   if (buffer.capacity() > kKeptBytes) Bytes().swap(buffer);
   buffer.clear();
 }

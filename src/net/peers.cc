@@ -13,8 +13,8 @@ namespace moehub {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = 2 * kMaxMessageBytes;
-constexpr size_t kReadBytes = 64 << 10;
-constexpr int kReadsPerTurn = 32;  // so that one flooding peer cannot hold the lane
+constexpr size_t kReadBytes = 256 << 10;
+constexpr int kReadsPerTurn = 8;  // so that one flooding peer cannot hold the lane
 constexpr Micros kFirstBackoff = 2 * kMillisecond;
 constexpr Micros kLongestBackoff = 250 * kMillisecond;
 constexpr Micros kBackoffWhenRefused = kSecond;

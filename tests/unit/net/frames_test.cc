@@ -55,5 +55,24 @@ TEST(DelayLine, ReleasesByTimeAndThenByArrival) {
   EXPECT_EQ(line.next_due(), 21);
 }
 
+TEST(DelayLine, KeepsEachBodyWholeWhileOthersComeAndGo) {
+  struct Checker : Actor {
+    void on_message(const Envelope& envelope) override {
+      EXPECT_TRUE(
+          std::ranges::equal(envelope.body, Bytes(envelope.kind, static_cast<uint8_t>(envelope.kind))));
+      ++count;
+    }
+    Micros poll() override { return kNever; }
+    int count = 0;
+  } checker;
+  DelayLine line;
+  for (MessageKind now = 300; now < 1300; ++now) {
+    line.hold(now + now * 7 % 11, {Address{16}, now, Bytes(now, static_cast<uint8_t>(now))});
+    line.release(now, checker);
+  }
+  line.release(2000, checker);
+  EXPECT_EQ(checker.count, 1000);
+}
+
 }  // namespace
 }  // namespace moehub
