@@ -64,6 +64,7 @@ void StreamService::on_reader_message(const Envelope& envelope) {
 void StreamService::on_driving_message(const Envelope& envelope) {
   const Address from = envelope.from;
   if (envelope.read(made_)) {
+    replica_.expect(made_.tokens);
     for (const TokenMade& made : made_.tokens) {
       pace_limit_.count_token();
       if (Stream* stream = streams_.find_opened(made.id)) driving_.on_token(*stream, made);

@@ -54,7 +54,9 @@ Micros Committer::poll() {
   const Micros due_at = began_at_ + save_period_;
   if (can_wait_ && batch_.empty() && !group_.standing_changed() && clock_.now() < due_at) return due_at;
   fold_old_slots();
+  prefetch(marked_);
   for (Record* record : marked_) add_record(*record);
+  committing_.swap(marked_);
   marked_.clear();
   can_wait_ = true;
   backlog_ = 0;
@@ -103,7 +105,7 @@ void Committer::add_record(Record& record) {
   record.written = record.length();
   record.writing = true;
   // Trust is judged now: what the member merges later, and is trusted for, is not in this commit.
-  writing_.emplace_back(&record, record.report(group_.trust_for(record.origin)));
+  reports_.push_back(record.report(group_.trust_for(record.origin)));
 }
 
 void Committer::write(Store::Entries batch) {
@@ -128,11 +130,12 @@ void Committer::on_written() {
   ++commits_;
   commit_time_ += clock_.now() - began_at_;
   group_.end_commit();
-  for (const auto& [record, report] : writing_) {
-    record->writing = false;
-    on_durable_(*record, report);
+  prefetch(committing_);
+  for (size_t i = 0; i < committing_.size(); ++i) {
+    committing_[i]->writing = false;
+    on_durable_(*committing_[i], reports_[i]);
   }
-  writing_.clear();
+  reports_.clear();
   busy_ = false;
 }
 

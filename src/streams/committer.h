@@ -69,7 +69,8 @@ class Committer {
   std::deque<std::pair<uint64_t, StreamId>> logged_;
 
   bool busy_ = false;
-  std::vector<std::pair<Record*, DiskReport>> writing_;
+  std::vector<Record*> committing_;
+  std::vector<DiskReport> reports_;  // of each of those
   Store::Entries failed_batch_;
   Micros retry_at_ = kNever;
   std::string error_;

@@ -198,11 +198,13 @@ std::optional<DiskReport> ReportExchange::report_of_clean(Record& record) {
 
 void ReportExchange::on_message(Seat from, const Envelope& envelope) {
   envelope.handle<TokenRuns>([&](const TokenRuns& runs) {
+    table_.prefetch_for(runs.runs);
     const Micros now = clock_.now();
     for_each_run(runs,
                  [&](const TokenRun& run, std::span<const Token> tokens) { on_run(from, run, tokens, now); });
   });
   envelope.handle<DiskReports>([&](const DiskReports& reports) {
+    table_.prefetch_for(reports.reports);
     for (const DiskReport& report : reports.reports) on_report(from, report);
   });
   envelope.handle<AskRecords>([&](const AskRecords& asks) {

@@ -161,6 +161,20 @@ DiskReport Record::report(Trust trust) const {
   return {id, length(), hashes_.back(), progress.saved, trust, ended(), unless_initial(progress.stand)};
 }
 
+void prefetch(std::span<Record* const> records) {
+  constexpr size_t kLineBytes = 64;
+  for (const Record* record : records) {
+    const auto* end = reinterpret_cast<const char*>(&record->answers[kMaxMembers - 1]);
+    for (const auto* line = reinterpret_cast<const char*>(record); line < end; line += kLineBytes)
+      __builtin_prefetch(line, 1);
+    __builtin_prefetch(&record->hashes_);
+  }
+  for (const Record* record : records) {
+    __builtin_prefetch(record->progress.tokens.data() + record->length(), 1);
+    __builtin_prefetch(&record->hashes_.back(), 1);
+  }
+}
+
 size_t bytes_of(const Request& request) {
   size_t bytes =
       sizeof request + request.generation.prompt.size() * sizeof(Token) + request.presentation.size();

@@ -96,9 +96,11 @@ struct Record {
   std::array<LastReport, kMaxMembers> answers;
   std::array<uint64_t, kMaxMembers> running_as_of{};  // the latest question answered with StillRunning
 
-  RecordOrigin origin;
+  RecordOrigin origin;  // last, because no token touches it
 
  private:
+  friend void prefetch(std::span<Record* const> records);
+
   void hash_new_tokens();
   bool merge_origin(const RecordOrigin& other);
   bool merge_tokens(const RecordProgress& other);
@@ -107,6 +109,10 @@ struct Record {
 
   std::vector<uint32_t> hashes_{0};  // of each prefix, the empty one first
 };
+
+// Starts loading all that a token touches of these records. Thousands of them do not stay in a core's caches,
+// and waiting for each line in turn was most of a token's cost.
+void prefetch(std::span<Record* const> records);
 
 // Roughly what it takes in memory or in a message.
 size_t bytes_of(const Request& request);

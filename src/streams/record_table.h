@@ -38,6 +38,14 @@ class RecordTable {
   Micros poll();
 
   Record* find(const StreamId& id);
+  // Call before working through a batch of items that each have an `id`.
+  void prefetch_for(const auto& items) {
+    prefetching_.clear();
+    for (const auto& item : items) {
+      if (Record* record = find(item.id)) prefetching_.push_back(record);
+    }
+    prefetch(prefetching_);
+  }
   bool is_unsynced(const StreamId& id) const;
   const Records& in_memory() const { return records_; }
   // Null if there is none, or it has expired.
@@ -103,6 +111,7 @@ class RecordTable {
   Committer committer_;
   RequestBudget budget_;
   std::vector<StreamId> releasing_;
+  std::vector<Record*> prefetching_;
   std::set<StreamId> loading_;
   uint64_t changes_ = 0;
   bool ready_ = false;

@@ -257,6 +257,8 @@ void Replica::append(const StreamId& id, uint32_t index, Token token, Finish fin
   if (Record* record = parts_->find_running(id)) parts_->exchange.append(*record, index, token, finish);
 }
 
+void Replica::expect(std::span<const TokenMade> tokens) { parts_->table.prefetch_for(tokens); }
+
 void Replica::end(const StreamId& id, Finish reason) {
   MOEHUB_CHECK(reason >= Finish::kCancelled);
   Record* record = parts_->find_running(id);

@@ -10,7 +10,7 @@
 
 #include "base/request.h"
 #include "base/result.h"
-#include "protocol/actor.h"
+#include "protocol/driving.h"
 #include "streams/store.h"
 
 namespace moehub {
@@ -119,6 +119,8 @@ class Replica : public Actor {
   // In index order, from any index up to the saved count. `finish` is kStop or kLength on the last token.
   // Tokens that are already held are compared, and a difference ends the stream with kDiverged.
   void append(const StreamId& id, uint32_t index, Token token, Finish finish);
+  // Makes the append() of each of these quicker.
+  void expect(std::span<const TokenMade> tokens);
   // Calls for kCancelled or kDeadline until the record ends, perhaps in another way, or is closed. A record
   // older than a member's start needs a majority of current members; until then its tokens are still saved.
   void end(const StreamId& id, Finish reason);
