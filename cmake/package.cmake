@@ -14,7 +14,10 @@ install(TARGETS moehub DESTINATION bin)
 install(DIRECTORY ${CMAKE_BINARY_DIR}/lib/ DESTINATION lib/moehub)
 install(FILES deploy/moehub@.service DESTINATION lib/systemd/system)
 install(DIRECTORY deploy/ DESTINATION share/moehub PATTERN debian EXCLUDE PATTERN *.service EXCLUDE)
-install(DIRECTORY docs DESTINATION share/doc/moehub)
+install(DIRECTORY examples DESTINATION share/moehub PATTERN __pycache__ EXCLUDE)
+# The manual, with all that it links to. Examples are in share/moehub too, since small images drop share/doc.
+install(DIRECTORY docs journal deploy examples DESTINATION share/doc/moehub
+        PATTERN debian EXCLUDE PATTERN __pycache__ EXCLUDE)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/moehub OPTIONAL)
 
 # The terms of the libraries that are linked in or copied.

@@ -54,6 +54,8 @@ ApiResult<> ApiServer::get_status(Call& call) {
 }
 
 ApiResult<> ApiServer::get_usage(Call& call) {
+  if (front_->options.usage_file.empty())
+    return refuse(404, "not_found", "only coordinators count usage; `moehub usage` adds them up");
   return call.respond({.body = front_->usage.json_for(*call.caller)});
 }
 

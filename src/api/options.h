@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -54,7 +55,8 @@ struct ApiOptions {
   GroupTable groups;  // as the cluster file lists them
   ModelConfig model;  // its name is the id in /v1/models
   uint64_t model_fingerprint = 0;
-  std::filesystem::path usage_file;  // empty keeps the counts only in memory
+  std::set<uint64_t> models_with_this_tokenizer;  // whose saved answers can be worded too
+  std::filesystem::path usage_file;               // empty on a gateway, which computes nothing
 };
 
 }  // namespace moehub

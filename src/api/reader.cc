@@ -47,6 +47,11 @@ void ClientReader::on_opened(Opened opened, Micros now) {
                  .message = "another version saved this stream",
                  .resumable = true});
   }
+  if (const uint64_t model = opened.request.model_fingerprint;
+      model != front_.options.model_fingerprint &&
+      !front_.options.models_with_this_tokenizer.contains(model)) {
+    return fail({409, "wrong_model", "this stream was made with another model, whose tokenizer may differ"});
+  }
   if (reading_.as_response) presentation->shape = Shape::kResponse;
   worded_as_response_ = presentation->shape == Shape::kResponse;
   request_ = std::move(opened.request);

@@ -6,6 +6,7 @@
 #include "base/parallel.h"
 #include "kernels/thread_pool.h"
 #include "node/api_options.h"
+#include "node/earlier_models.h"
 #include "node/roles.h"
 #include "streams/rocks_store.h"
 
@@ -15,7 +16,10 @@ namespace {
 class CoordinatorRole final : public NodeRole {
  public:
   CoordinatorRole(const NodeSpec& spec, const ModelFolder& model)
-      : spec_(spec), tokenizer_(model.tokenizer), pool_(spec.self().threads) {}
+      : spec_(spec),
+        tokenizer_(model.tokenizer),
+        models_with_this_tokenizer_(note_tokenizer(spec.self().data_dir, model)),
+        pool_(spec.self().threads) {}
 
   Result<> open(const TensorSource& source, Network& network) {
     const Result<DescriptorBudget> budget = budget_descriptors(spec_.config, spec_.self());
@@ -33,7 +37,9 @@ class CoordinatorRole final : public NodeRole {
         })
         .and_then([&](std::unique_ptr<Store> store) {
           store_ = std::move(store);
-          return ApiService::open(api_options(spec_, spec_.self(), *budget), *tokenizer_);
+          ApiOptions options = api_options(spec_, spec_.self(), *budget);
+          options.models_with_this_tokenizer = models_with_this_tokenizer_;
+          return ApiService::open(std::move(options), *tokenizer_);
         })
         .map([&](std::unique_ptr<ApiService> api) {
           api_ = std::move(api);
@@ -68,6 +74,7 @@ class CoordinatorRole final : public NodeRole {
 
   const NodeSpec& spec_;
   const std::shared_ptr<const Tokenizer> tokenizer_;
+  const std::set<uint64_t> models_with_this_tokenizer_;
   SystemClock clock_;
   ThreadPool pool_;
   HubWeights weights_;
