@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kInformants = 3;
 constexpr Micros kInformantSilence = 3 * kGossipInterval;
-constexpr Micros kLookElsewhereAfter = 2 * kSecond;
+constexpr Micros kLookElsewhereAfter = kSecond;
 // Within the time that `moehub status` and `moehub drain` allow for a reply.
 constexpr Micros kStatusLimit = 1500 * kMillisecond;
 constexpr Micros kCommandLimit = 4 * kSecond;
@@ -86,6 +86,7 @@ void Lookout::on_news(NodeId from, NewsForGateway& news) {
   if (news.health.serving) served_at_ = clock_.now();
   if (best_informant() != &*informant) return;
   table_ = std::move(news.table);
+  table_at_ = clock_.now();
   table_.gateway = true;
   table_.draining = false;
   tell_api_lanes(table_);
@@ -110,11 +111,15 @@ const Lookout::Informant* Lookout::best_informant() {
 
 Health Lookout::health_from(const Informant* informant) const {
   if (draining_) return {false, "this gateway is stopping"};
-  if (informant == nullptr) return {false, kNobodyAnswers};
-  const bool another_group_serves = std::ranges::any_of(table_.groups, [this](const GroupNews& group) {
-    return group.group != table_.home && group.fresh() && group.serving;
-  });
-  return another_group_serves ? Health{true} : informant->health;
+  if (clock_.now() - table_at_ < kNewsLife && std::ranges::any_of(
+                                                  table_.groups,
+                                                  [this](const GroupNews& group) {
+                                                    return group.group != table_.home && group.fresh() &&
+                                                           group.serving;
+                                                  })) {
+    return {true};
+  }
+  return informant != nullptr ? informant->health : Health{false, kNobodyAnswers};
 }
 
 // A command goes to its node's group.

@@ -64,6 +64,7 @@ class Lookout final : public Actor {
   std::vector<Informant> informants_;
   NodeId followed_ = 0;  // kept while it serves, since the counters in a status are one coordinator's
   GroupTable table_;
+  Micros table_at_ = 0;
   Health announced_;
   bool draining_ = false;
   std::bitset<kLaneLimit> lanes_with_answers_;

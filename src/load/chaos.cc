@@ -67,7 +67,9 @@ LoadRun start_load(const ChaosOptions& options, const LocalNodes& local, const M
                               .patience = options.patience_s * kSecond,
                               .silence_limit = options.patience_s * kSecond / 4,
                               .kept_answers = kEveryAnswer};
-  return {local.target, traffic, clients, run_time()};
+  Target target = local.target;
+  target.endpoints.push_back(local.gateway.value());
+  return {target, traffic, clients, run_time()};
 }
 
 Result<> inflict(const std::vector<ChaosScenario>& faults, ChaosStage& stage, const LoadRun& load) {
@@ -97,7 +99,7 @@ Result<> run_in(const fs::path& dir, const ChaosOptions& options) {
   if (!faults) return tl::unexpected(faults.error());
 
   LoadRun load = start_load(options, cluster->local(), model->config);
-  ChaosStage stage{*cluster, load.state(), model->config.layers, std::mt19937_64(options.seed)};
+  ChaosStage stage{*cluster, load.state(), *model, std::mt19937_64(options.seed)};
   Result<> outcome = inflict(*faults, stage, load);
   const Figures figures = load.finish();
   if (outcome) {

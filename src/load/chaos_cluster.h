@@ -33,6 +33,7 @@ class ChaosCluster {
   const LocalNodes& local() const { return local_; }
   const NodeList& coordinators() const { return coordinators_; }
   const NodeList& workers() const { return workers_; }
+  LocalNode& gateway() { return local_.nodes.back(); }
   NodeList everyone() const;
 
   void kill(const NodeList& nodes, int signal = SIGKILL);

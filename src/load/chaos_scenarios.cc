@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "load/chaos_gateway.h"
 #include "load/run_clock.h"
 
 namespace moehub {
@@ -93,7 +94,7 @@ void lose_majority(ChaosStage& stage) {
 
 void lose_layer(ChaosStage& stage) {
   calm_down(stage);
-  const uint32_t layer = stage.random() % stage.layers;
+  const uint32_t layer = stage.random() % stage.model.config.layers;
   const NodeList victims = stage.cluster.holders_of(layer);
   stage.cluster.kill(victims);
   hold_outage(stage, Outage::Kind::kNoLayer);
@@ -195,6 +196,8 @@ constexpr auto kScenarios = std::to_array<ChaosScenario>({
     {"fill-disk", 2, 1, fill_disk},
     {"drain", 2, 1, drain},
     {"terminate", 2, 1, terminate},
+    {"behind-gateway", 6, 3, strike_behind_gateway},
+    {"kill-gateway", 2, 1, kill_gateway},
 });
 
 }  // namespace

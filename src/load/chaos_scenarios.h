@@ -8,6 +8,7 @@
 #include "load/chaos_cluster.h"
 #include "load/history.h"
 #include "load/meter.h"
+#include "model/model_folder.h"
 
 namespace moehub {
 
@@ -15,7 +16,7 @@ namespace moehub {
 struct ChaosStage {
   ChaosCluster& cluster;
   const RunState& load;
-  uint32_t layers = 0;
+  const ModelFolder& model;
   std::mt19937_64 random;
   std::vector<Outage> outages;
 };

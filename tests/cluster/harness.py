@@ -302,6 +302,10 @@ class Cluster:
         self.nodes = [Node(self, entry) for entry in described["nodes"]]
         self.coordinators = [node for node in self.nodes if node.role == "coordinator"]
         self.workers = [node for node in self.nodes if node.role == "worker"]
+        if "gateway" in described:
+            fields = {"role": "gateway", "url": described["gateway_url"], "data_dir": self.dir}
+            self.gateway = Node(self, described["gateway"] | fields)
+            self.nodes.append(self.gateway)
         self.wait_healthy()
 
     def stop(self):

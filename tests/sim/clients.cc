@@ -125,12 +125,16 @@ void Clients::later(Micros delay, const Task& task) {
 void Clients::connect(Task task) {
   User& user = *task.user;
   SimNode& coordinator = task.coordinator != nullptr ? *task.coordinator : *dice_.pick(cluster_.coordinators);
-  const bool remote = dice_.one_in(6);
+  // A gateway's attempts are like those with a key, and only such users are excused what that can bring.
+  const bool by_gateway =
+      task.coordinator == nullptr && (task.verb != Verb::kSubmit || user.idempotent) && dice_.one_in(3);
+  const bool remote = by_gateway || dice_.one_in(6);
   if (!coordinator.process && !remote) return retry(task);
 
   const ReaderId reader = ++last_reader_;
   const Micros now = cluster_.network.now();
-  SimLane& lane = cluster_.network.lane(api_lane_of(remote ? kRemoteFrontNode : coordinator.id));
+  SimLane& lane = by_gateway ? gateway_.lane()
+                             : cluster_.network.lane(api_lane_of(remote ? kRemoteFrontNode : coordinator.id));
   if (!task.stranger) user.began = std::min(user.began, now);
   const bool impatient = !task.insists && dice_.one_in(3);
   connections_[reader] = {
@@ -140,27 +144,32 @@ void Clients::connect(Task task) {
       .lane = &lane,
       .heard_at = now,
       .patience = impatient ? dice_.duration(5 * kMillisecond, 2 * kSecond) : longest_silence()};
+  // It may wait at each coordinator in turn.
+  if (by_gateway && !impatient)
+    connections_[reader].patience *= static_cast<Micros>(cluster_.coordinators.size() + 1);
   watch(reader);
 
-  const Address control = Address::of(coordinator.id);
+  const auto send = [&](const auto& request) {
+    by_gateway ? gateway_.begin(request) : lane.send(Address::of(coordinator.id), request);
+  };
   const OwnerId owner = task.stranger ? 99 : user.owner;
   cluster_.note("reader {}: verb {} for {} from {} at {}", reader, static_cast<int>(task.verb),
-                user.id.to_string(), task.next_index, coordinator.name);
+                user.id.to_string(), task.next_index, by_gateway ? "the gateway" : coordinator.name);
   if (task.verb == Verb::kSubmit) {
     user.submitted = true;
     const Generation& generation = cluster_.workload.samples()[user.sample].generation;
     const Request request{generation, owner, 1, user.background,
                           std::string(user.large ? kLargeRequestBytes : 0, 'x')};
-    lane.send(control, Submit{reader, user.id, request, user.idempotent});
+    send(Submit{reader, user.id, request, user.idempotent});
   } else if (task.verb == Verb::kCancel) {
     user.cancel_sent |= !task.stranger;
-    lane.send(control, Cancel{reader, user.id, owner});
+    send(Cancel{reader, user.id, owner});
   } else {
     const bool up_to_date = dice_.one_in(3);
     const auto told = told_.find(user.id);
     connections_[reader].must_open_ended =
         up_to_date && told != told_.end() && told->second.ending != Finish::kNone;
-    lane.send(control, Attach{reader, user.id, owner, up_to_date});
+    send(Attach{reader, user.id, owner, up_to_date});
   }
 }
 
@@ -188,6 +197,8 @@ void Clients::watch(ReaderId reader) {
   const Connection& connection = found->second;
   const Micros left = connection.heard_at + connection.patience - cluster_.network.now();
   if (left > 0) return cluster_.network.after(left, [this, reader] { watch(reader); });
+  if (connection.lane == &gateway_.lane())
+    return hang_up(reader, connection.patience > longest_silence() ? Outcome::kSilent : Outcome::kLeft);
   const SimNode& coordinator = *connection.coordinator;
   const bool could_speak = connection.lane->self().node() == coordinator.id && !coordinator.paused &&
                            coordinator.resumed_at < connection.heard_at;
@@ -197,7 +208,11 @@ void Clients::watch(ReaderId reader) {
 
 void Clients::hang_up(ReaderId reader, Outcome outcome) {
   const Connection& connection = connections_.at(reader);
-  connection.lane->send(Address::of(connection.coordinator->id), Detach{reader});
+  if (connection.lane == &gateway_.lane()) {
+    gateway_.detach(reader);
+  } else {
+    connection.lane->send(Address::of(connection.coordinator->id), Detach{reader});
+  }
   finish(reader, outcome);
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "protocol/reading.h"
+#include "sim/gateway.h"
 #include "sim/recovery_drill.h"
 
 namespace moehub {
@@ -113,6 +114,7 @@ class Clients {
 
   SimCluster& cluster_;
   Dice& dice_;
+  SimGateway gateway_{cluster_, [this](const Envelope& envelope) { on_message(envelope); }};
   std::map<Address, Front> fronts_;
   std::map<StreamId, User> users_;
   std::map<ReaderId, Connection> connections_;

@@ -163,6 +163,8 @@ void Faults::cut_off() {
   const SimNode& node = any_node();
   const bool deaf = dice_.one_in(2);
   const uint32_t one_peer_in = dice_.between(1, 3);
+  if (dice_.one_in(2))
+    deaf ? network_.cut_one_way(kGatewayNode, node.id) : network_.cut_one_way(node.id, kGatewayNode);
   for (const SimNode& peer : cluster_.nodes) {
     if (&peer == &node || !dice_.one_in(one_peer_in)) continue;
     const auto [from, to] = deaf ? std::pair(&peer, &node) : std::pair(&node, &peer);
@@ -176,7 +178,7 @@ void Faults::split() {
   MOEHUB_PROBE("fault.two_way_partition");
   // Side 2 reaches both others.
   const uint32_t last_side = dice_.between(1, 2);
-  std::map<NodeId, uint32_t> sides{{kRemoteFrontNode, 0}};
+  std::map<NodeId, uint32_t> sides{{kRemoteFrontNode, 0}, {kGatewayNode, dice_.between(0, last_side)}};
   for (const SimNode& node : cluster_.nodes) {
     sides[node.id] = dice_.between(0, last_side);
     cluster_.note("split: {} is on side {}", node.name, sides[node.id]);
@@ -194,6 +196,7 @@ void Faults::reset_links() {
   const SimNode& node = any_node();
   cluster_.note("reset links of {}", node.name);
   if (dice_.one_in(2)) network_.reset_links(node.id, kRemoteFrontNode);
+  if (dice_.one_in(2)) network_.reset_links(node.id, kGatewayNode);
   for (const SimNode& peer : cluster_.nodes) {
     if (dice_.one_in(2)) network_.reset_links(node.id, peer.id);
   }

@@ -4,6 +4,7 @@
 #include <future>
 #include <mutex>
 #include <numeric>
+#include <thread>
 
 #include <gmock/gmock.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
@@ -12,6 +13,9 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
+
+#include "net/tls.h"
+#include "protocol/groups.h"
 
 namespace moehub {
 namespace {
@@ -302,6 +306,42 @@ TEST_F(NetworkTest, RefusesAnotherSecret) {
   NetworkOptions stranger = options_for("b");
   stranger.secret = "other";
   expect_refused(stranger, "different cluster secret");
+}
+
+NetworkOptions gateway_options(const std::string& name,
+                               const std::string& secret = gateway_secret_of("shared")) {
+  NetworkOptions options = options_for(name);
+  options.secret = secret;
+  options.gateway = true;
+  return options;
+}
+
+TEST_F(NetworkTest, AGatewayMaySendOnlyWhatAnApiLaneDoes) {
+  TestNode node(options_for("a"));
+  TestNode gateway(gateway_options("g"));
+  gateway.learn(node);
+  LaneHost& lane = gateway.network->lane(0);
+  lane.post([&] { lane.send(node.address(), AskForNews{}); });
+  while (node.network->traffic().links == 0) std::this_thread::sleep_for(1ms);
+  node.send(gateway.address());
+  EXPECT_EQ(gateway.recorders[0].after(1).links_down, 0);
+  gateway.send(node.address());
+  EXPECT_TRUE(node.recorders[0].after(0, 1).numbers.empty());
+}
+
+TEST_F(NetworkTest, TheGatewaysSecretMakesNobodyANode) {
+  TestNode node(options_for("a"));
+  NetworkOptions with_its_key = options_for("b");
+  with_its_key.secret = gateway_secret_of("shared");
+  for (const NetworkOptions& options : {with_its_key, gateway_options("b"), gateway_options("g", "other")}) {
+    TestNode stranger(options);
+    node.network->set_directory({{node_id_of("b"), {"b", "127.0.0.1", stranger.network->port()}}});
+    stranger.learn(node);
+    LaneHost& lane = stranger.network->lane(0);
+    lane.post([&] { lane.send(node.address(), AskForNews{}); });
+    stranger.recorders[0].after(0, 1);
+    EXPECT_EQ(node.network->traffic().links, 0);
+  }
 }
 
 TEST_F(NetworkTest, RefusesAnotherVersion) {

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+
+#include "groups/lookout.h"
+#include "groups/relay.h"
+#include "sim/cluster.h"
+
+namespace moehub {
+
+constexpr NodeId kGatewayNode = 2;
+
+// A gateway's real actors. Its readers' messages come out as if from a control lane, and it checks what a
+// client that cannot resume relies on.
+class SimGateway final : private RelayListener {
+ public:
+  SimGateway(SimCluster& cluster, std::function<void(const Envelope&)> deliver);
+
+  SimLane& lane() { return lane_; }
+  void begin(std::variant<Submit, Attach, Cancel> request);
+  void detach(ReaderId reader);
+
+ private:
+  void on_moved(ReaderId reader, const StreamId& id) override;
+  void on_opened(Opened opened) override;
+  void on_delivered(const Delivered& delivered) override;
+  void on_ended(const Ended& ended) override;
+  void on_refused(const Refused& refused) override;
+  template <typename Message>
+  void pass_on(const Message& message);
+
+  SimCluster& cluster_;
+  const std::function<void(const Envelope&)> deliver_;
+  SimLane& lane_;
+  Lookout lookout_;
+  Relay relay_;
+  std::map<ReaderId, uint32_t> lengths_;  // of the readers that are open
+};
+
+}  // namespace moehub

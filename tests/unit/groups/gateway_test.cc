@@ -1,0 +1,255 @@
+#include <gtest/gtest.h>
+
+#include "groups/gossiper.h"
+#include "groups/lookout.h"
+#include "groups/relay.h"
+#include "many_groups.h"
+
+namespace moehub {
+namespace {
+
+constexpr NodeId kGateway = 7;
+constexpr uint32_t kReaders = 30;
+
+// A control lane that gives each reader a token every `gap`.
+class Control final : public Actor {
+ public:
+  Control(const ClusterConfig& config, SimLane& lane, GroupId group)
+      : lane_(lane), gossiper_(config, lane, lane, 1, [this, group] {
+          return Gossiper::OwnNews{serving_group(group), true, false, health};
+        }) {
+    start();
+  }
+
+  void start() {
+    readers.clear();
+    lane_.add(*this);
+  }
+
+  void on_message(const Envelope& envelope) override {
+    gossiper_.on_message(envelope);
+    const auto open = [&](const auto& request) {
+      if (refusal) return lane_.send(envelope.from, Refused{request.reader, *refusal});
+      readers[request.reader] = {envelope.from, 0};
+      lane_.send(envelope.from, Opened{request.reader});
+    };
+    envelope.handle<Submit>(open);
+    envelope.handle<Attach>([&](const Attach& attach) {
+      told_failed = attach.failed;
+      open(attach);
+    });
+    envelope.handle<Detach>([&](const Detach& detach) { readers.erase(detach.reader); });
+    envelope.handle<StatusQuery>(
+        [&](const StatusQuery& query) { lane_.send(envelope.from, StatusReply{query.query, "{}"}); });
+    envelope.handle<AdminCommand>([&](const AdminCommand& command) {
+      ++commands;
+      lane_.send(envelope.from, AdminReply{command.query});
+    });
+  }
+
+  Micros poll() override {
+    const uint32_t length = lane_.now() / gap;
+    for (auto& [reader, place] : readers) {
+      auto& [from, sent] = place;
+      if (starved || sent >= length) continue;
+      lane_.send(from, Delivered{reader, sent, std::vector<Token>(length - sent)});
+      sent = length;
+    }
+    return std::min(gossiper_.poll(), (length + 1) * gap);
+  }
+
+  Health health{true};
+  Micros gap = 10 * kMillisecond;
+  bool starved = false;
+  std::optional<Refusal> refusal;
+  std::map<ReaderId, std::pair<Address, uint32_t>> readers;
+  NodeId told_failed = 0;
+  int commands = 0;
+
+ private:
+  SimLane& lane_;
+  Gossiper gossiper_;
+};
+
+class GatewayTest : public testing::Test, public RelayListener, public Actor {
+ protected:
+  explicit GatewayTest(uint32_t groups = 1) : config_(groups_of_three(groups)) {
+    for (uint32_t i = 0; i < 3 * groups; ++i)
+      controls_.emplace_back(config_, network_.lane(Address::of(coordinator(i))), i / 3);
+    network_.lane(Address::of(kGateway)).add(lookout_);
+    lane_.add(relay_);
+    lane_.add(*this);
+    network_.run_for(kSecond);
+  }
+
+  void on_moved(ReaderId /*reader*/, const StreamId& /*id*/) override {}
+  void on_opened(Opened /*opened*/) override {}
+  void on_delivered(const Delivered& delivered) override {
+    Micros& last = token_at_.try_emplace(delivered.reader, lane_.now()).first->second;
+    longest_pause_ = std::max(longest_pause_, lane_.now() - std::exchange(last, lane_.now()));
+  }
+  void on_ended(const Ended& /*ended*/) override {}
+  void on_refused(const Refused& refused) override { refusals_.push_back(refused.why); }
+
+  void on_message(const Envelope& envelope) override {
+    envelope.read(health_);
+    envelope.handle<StatusReply>([this](const StatusReply& reply) { status_ = reply; });
+    envelope.handle<AdminReply>([this](const AdminReply& reply) { outcome_ = reply.outcome; });
+  }
+  Micros poll() override { return kNever; }
+
+  void begin_answers(Micros run_for = 3 * kSecond) {
+    for (uint64_t reader = 1; reader <= kReaders; ++reader)
+      relay_.begin(Submit{reader, relay_.place({reader, reader}, false)});
+    network_.run_for(run_for);
+  }
+  std::vector<size_t> shares() const {
+    return {controls_[0].readers.size(), controls_[1].readers.size(), controls_[2].readers.size()};
+  }
+  void expect_all_left_the_first(Micros longest_pause) {
+    network_.run_for(kSecond);
+    EXPECT_EQ(controls_[1].readers.size(), kReaders / 2);
+    EXPECT_EQ(controls_[2].readers.size(), kReaders / 2);
+    EXPECT_EQ(controls_[1].told_failed, coordinator(0));
+    EXPECT_LE(longest_pause_, longest_pause);
+    EXPECT_TRUE(refusals_.empty());
+  }
+  void expect_nobody_moved() {
+    EXPECT_EQ(shares(), std::vector<size_t>(3, kReaders / 3));
+    for (const Control& control : controls_) EXPECT_EQ(control.told_failed, 0);
+  }
+
+  const ClusterConfig config_;
+  SimNetwork network_;
+  SimLane& lane_ = network_.lane(Address::of(kGateway, kFirstApiLane));
+  Lookout lookout_{config_, lane_, network_.lane(Address::of(kGateway)), 0};
+  Relay relay_{gateway_table_of(config_), lane_, lane_, *this, 1};
+  std::deque<Control> controls_;
+  std::map<ReaderId, Micros> token_at_;
+  Micros longest_pause_ = 0;
+  std::vector<Refusal> refusals_;
+  Health health_;
+  std::optional<StatusReply> status_;
+  std::optional<AdminOutcome> outcome_;
+};
+
+TEST_F(GatewayTest, LeavesAKilledCoordinatorAtOnce) {
+  begin_answers();
+  network_.crash(coordinator(0));
+  expect_all_left_the_first(20 * kMillisecond);
+}
+
+TEST_F(GatewayTest, LeavesAFrozenOneWithinTensOfMilliseconds) {
+  begin_answers();
+  network_.pause(coordinator(0));
+  expect_all_left_the_first(60 * kMillisecond);
+}
+
+TEST_F(GatewayTest, LeavesOneThatAnswersButMakesNoTokens) {
+  begin_answers();
+  controls_[0].starved = true;
+  expect_all_left_the_first(250 * kMillisecond);
+}
+
+TEST_F(GatewayTest, LeavesADrainingOneBeforeItIsSentAway) {
+  begin_answers();
+  controls_[0].health.serving = false;
+  expect_all_left_the_first(20 * kMillisecond);
+  EXPECT_TRUE(controls_[0].readers.empty());
+}
+
+TEST_F(GatewayTest, TroubleThatAllShareMovesNobody) {
+  begin_answers();
+  for (const bool out : {true, false}) {
+    for (Control& control : controls_) {
+      control.starved = out;
+      control.health.serving = !out;
+      network_.run_for(30 * kMillisecond);
+    }
+    network_.run_for(5 * kSecond);
+    EXPECT_EQ(health_.serving, !out);
+  }
+  expect_nobody_moved();
+}
+
+TEST_F(GatewayTest, ItsOwnPauseMovesNobody) {
+  begin_answers();
+  network_.pause(kGateway);
+  network_.run_for(700 * kMillisecond);
+  network_.resume(kGateway);
+  network_.run_for(kSecond);
+  expect_nobody_moved();
+}
+
+TEST_F(GatewayTest, ASlowModelOverLongLinksMovesNobody) {
+  network_.set_delay({.least = 40 * kMillisecond, .jitter = 10 * kMillisecond});
+  for (Control& control : controls_) control.gap = 900 * kMillisecond;
+  controls_[1].gap = 700 * kMillisecond;
+  begin_answers(30 * kSecond);
+  expect_nobody_moved();
+}
+
+TEST_F(GatewayTest, AnswersOutliveEveryCoordinatorUntilTheyStall) {
+  begin_answers();
+  for (const uint32_t number : {0, 1, 2}) network_.crash(coordinator(number));
+  network_.run_for(20 * kSecond);
+  EXPECT_FALSE(health_.serving);
+  controls_[2].start();
+  network_.run_for(kSecond);
+  EXPECT_EQ(controls_[2].readers.size(), kReaders);
+  EXPECT_TRUE(refusals_.empty());
+  network_.crash(coordinator(2));
+  network_.run_for(config_.settings.stall_timeout + kSecond);
+  EXPECT_EQ(refusals_, std::vector(kReaders, Refusal::kStalled));
+}
+
+TEST_F(GatewayTest, NewRequestsGoWhereThereIsRoom) {
+  controls_[0].refusal = controls_[1].refusal = Refusal::kOverloaded;
+  begin_answers();
+  EXPECT_EQ(controls_[2].readers.size(), kReaders);
+}
+
+TEST_F(GatewayTest, AFullClusterSaysSoAlsoWithACoordinatorDown) {
+  begin_answers();
+  network_.crash(coordinator(0));
+  network_.run_for(kSecond);
+  controls_[1].refusal = controls_[2].refusal = Refusal::kOverloaded;
+  relay_.begin(Submit{99});
+  network_.run_for(100 * kMillisecond);
+  EXPECT_EQ(refusals_, std::vector{Refusal::kOverloaded});
+}
+
+TEST_F(GatewayTest, TheStatusComesFromAnyCoordinatorThatAnswers) {
+  for (const uint32_t number : {0, 1, 2}) {
+    network_.pause(coordinator(number));
+    status_.reset();
+    lane_.send(Address::of(kGateway), StatusQuery{number});
+    network_.run_for(2 * kSecond);
+    EXPECT_EQ(status_.value().query, number);
+    EXPECT_EQ(status_.value().json, number == 2 ? "" : "{}");
+  }
+}
+
+class GatewayToGroupsTest : public GatewayTest {
+ protected:
+  GatewayToGroupsTest() : GatewayTest(3) { network_.run_for(3 * kSecond); }
+};
+
+TEST_F(GatewayToGroupsTest, ACommandGoesToItsNodesGroup) {
+  lane_.send(Address::of(kGateway), AdminCommand{1, AdminAction::kDrain, "c7"});
+  network_.run_for(kSecond);
+  EXPECT_EQ(outcome_, AdminOutcome::kDone);
+  EXPECT_EQ(controls_[6].commands + controls_[7].commands + controls_[8].commands, 1);
+}
+
+TEST_F(GatewayToGroupsTest, ItServesOnWhenTheGroupThatInformsItIsLost) {
+  for (const uint32_t number : {0, 1, 2}) network_.crash(coordinator(number));
+  network_.run_for(100 * kMillisecond);
+  EXPECT_TRUE(health_.serving);
+  begin_answers(10 * kSecond);
+  EXPECT_TRUE(health_.serving);
+  EXPECT_EQ(token_at_.size(), kReaders);
+}
+
+}  // namespace
+}  // namespace moehub
