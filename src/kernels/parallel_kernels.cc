@@ -67,16 +67,32 @@ void multiply_all(const Kernels& kernel, std::span<const Product> products, Thre
     multiply_in_order(kernel, products);
     return;
   }
-  thread_local std::vector<Product> panels;
-  panels.clear();
+  // Each task is a run of panels with an equal share of the work.
+  thread_local std::vector<Product> slices;
+  thread_local std::vector<size_t> starts;
+  slices.clear();
+  starts.clear();
+  size_t total = 0;
+  for (const Product& product : products) total += work_of(product);
+  size_t done = 0;
   for (const Product& product : products) {
-    for (uint32_t first = 0; first < product.matrix.outputs; first += PackedMatrix::kPanelOutputs) {
-      Product& panel = panels.emplace_back(product);
-      panel.matrix = product.matrix.slice(first, PackedMatrix::kPanelOutputs);
-      panel.out += first;
+    const size_t panel_work = product.matrix.panel_bytes() * (kWorkPerByte + product.row_count);
+    for (uint32_t first = 0; first < product.matrix.outputs;) {
+      if (done * tasks >= total * starts.size()) starts.push_back(slices.size());
+      const size_t wanted = std::max(total * starts.size() / tasks, done + 1) - done;
+      Product& slice = slices.emplace_back(product);
+      const size_t outputs = (wanted + panel_work - 1) / panel_work * PackedMatrix::kPanelOutputs;
+      slice.matrix = product.matrix.slice(first, std::min<size_t>(outputs, product.matrix.outputs));
+      slice.out += first;
+      first += slice.matrix.outputs;
+      done += work_of(slice);
     }
   }
-  share_out<Product>(panels, tasks, *pool, [&](auto some) { multiply_in_order(kernel, some); });
+  starts.push_back(slices.size());
+  const auto task = [&kernel, slices = std::span(slices), starts = std::span(starts)](size_t index) {
+    multiply_in_order(kernel, slices.subspan(starts[index], starts[index + 1] - starts[index]));
+  };
+  pool->run(starts.size() - 1, std::cref(task));
 }
 
 bool pays_to_share(size_t bytes, size_t rows, const ThreadPool* pool) {

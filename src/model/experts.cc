@@ -59,19 +59,32 @@ void multiply_groups(PackedMatrix Expert::* matrix, const QuantizedRow* inputs, 
   multiply_all(kernels(rows.arithmetic), scratch.products, rows.pool);
 }
 
-// Every expert's first matrix, then every expert's second: two rounds of the pool in all.
+// Calls `body(first, end)` for runs of [0, count), on the pool if they come to many values.
+void share_runs(size_t count, size_t values, ThreadPool& pool, const auto& body) {
+  constexpr size_t kValuesInATask = 16 << 10;
+  const size_t tasks = std::clamp<size_t>(values / kValuesInATask, 1, std::min(pool.threads(), count));
+  const auto task = [&](size_t index) { body(count * index / tasks, count * (index + 1) / tasks); };
+  tasks == 1 ? task(0) : pool.run(tasks, std::cref(task));
+}
+
+// Every expert's first matrix, then every expert's second, each shared by all the threads.
 void run_in_stages(ExpertScratch& scratch, const ExpertRows& rows) {
   const Kernels& kernel = kernels(rows.arithmetic);
   const size_t count = scratch.visits.size();
   const PackedMatrix& down = scratch.groups[0].expert.down;
   scratch.activations.reshape(count, down.inputs);
   multiply_groups(&Expert::gate_up, scratch.inputs.data(), scratch, rows);
-  kernel.swiglu(scratch.outputs.view(0, count), down.inputs, scratch.activations.data());
+  share_runs(count, count * down.inputs, *rows.pool, [&](size_t first, size_t end) {
+    kernel.swiglu(scratch.outputs.view(first, end - first), down.inputs, &scratch.activations[first]);
+  });
   multiply_groups(&Expert::down, scratch.activations.data(), scratch, rows);
-  for (size_t i = 0; i < count; ++i) {
-    const Visit& visit = scratch.visits[i];
-    kernel.add_weighted(scratch.outputs[i], visit.weight, down.outputs, rows.totals[visit.row]);
-  }
+  share_runs(rows.count, count * down.outputs, *rows.pool, [&](size_t first, size_t end) {
+    for (size_t i = 0; i < count; ++i) {
+      const Visit& visit = scratch.visits[i];
+      if (visit.row >= first && visit.row < end)
+        kernel.add_weighted(scratch.outputs[i], visit.weight, down.outputs, rows.totals[visit.row]);
+    }
+  });
 }
 
 // Another thread has written them.

@@ -11,9 +11,12 @@ struct Strip {
   size_t ahead;
   const uint8_t* turn;
   size_t ahead_after_turn;
+  // Instead, for a panel that is in the cache: `far_step` more bytes from `far` on for each four inputs.
+  const uint8_t* far = nullptr;
+  size_t far_step = 0;
 };
 
-template <int Rows, int Vectors>
+template <bool FetchesFar = false, int Rows, int Vectors>
 MOEHUB_INLINE void dot_block(const Strip& strip, const QuantizedRow* rows, uint32_t block,
                              Vec (&sums)[Rows][Vectors]) {
   const size_t start = size_t{block} * kBlockSize;
@@ -27,13 +30,21 @@ MOEHUB_INLINE void dot_block(const Strip& strip, const QuantizedRow* rows, uint3
   const uint8_t* weights = strip.weights + start / 4 * quad_bytes;
   uintptr_t fetch =
       reinterpret_cast<uintptr_t>(weights) + (weights < strip.turn ? strip.ahead : strip.ahead_after_turn);
+  const size_t fetch_step = FetchesFar ? strip.far_step : quad_bytes;
+  if constexpr (FetchesFar) fetch = reinterpret_cast<uintptr_t>(strip.far) + start / 4 * fetch_step;
   size_t input = start;
   do {
-    // The whole panel's width, so that memory is read in order even when the strip is narrower.
-    MOEHUB_UNROLL for (size_t offset = 0; offset < 4 * PackedMatrix::kPanelOutputs; offset += kCacheLine) {
-      // NOLINTNEXTLINE(performance-no-int-to-ptr): the address may lie outside any object
-      __builtin_prefetch(reinterpret_cast<const void*>(fetch + offset));
+    // NOLINTBEGIN(performance-no-int-to-ptr): the address may lie outside any object
+    if constexpr (FetchesFar) {
+      __builtin_prefetch(reinterpret_cast<const void*>(fetch), 0, /*second level*/ 2);
+      __builtin_prefetch(reinterpret_cast<const void*>(fetch + fetch_step / 2), 0, 2);
+    } else {
+      // The whole panel's width, so that memory is read in order even when the strip is narrower.
+      MOEHUB_UNROLL for (size_t offset = 0; offset < 4 * PackedMatrix::kPanelOutputs; offset += kCacheLine) {
+        __builtin_prefetch(reinterpret_cast<const void*>(fetch + offset));
+      }
     }
+    // NOLINTEND(performance-no-int-to-ptr)
     SignedQuad quads[Rows];
     MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) quads[r] = signed_quads(splat_bytes(values[r] + input));
     MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) {
@@ -41,7 +52,7 @@ MOEHUB_INLINE void dot_block(const Strip& strip, const QuantizedRow* rows, uint3
       MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) sums[r][v] = dot_quads(sums[r][v], some, quads[r]);
     }
     weights += quad_bytes;
-    fetch += quad_bytes;
+    fetch += fetch_step;
     input += 4;
   } while (input < end);
 }
@@ -80,7 +91,7 @@ void multiply_one_block(const Strip& strip, const QuantizedRow* rows, int32_t* o
   }
 }
 
-template <int Rows, int Vectors>
+template <int Rows, int Vectors, bool FetchesFar = false>
 void multiply_many_blocks(const Strip& strip, const QuantizedRow* rows, int32_t* out, size_t out_stride) {
   const uint32_t blocks = block_count(strip.inputs);
   int tops[Rows] = {};
@@ -94,7 +105,7 @@ void multiply_many_blocks(const Strip& strip, const QuantizedRow* rows, int32_t*
   const int headroom = ceil_log2(blocks);
   for (uint32_t block = 0; block < blocks; ++block) {
     Vec sums[Rows][Vectors];
-    dot_block(strip, rows, block, sums);
+    dot_block<FetchesFar>(strip, rows, block, sums);
     MOEHUB_UNROLL for (int r = 0; r < Rows; ++r) {
       const int exponent = rows[r].blocks[block].exponent;
       MOEHUB_UNROLL for (int v = 0; v < Vectors; ++v) sums[r][v] =
@@ -145,6 +156,43 @@ MOEHUB_INLINE uint32_t multiply_strip(const Strip& strip, uint32_t available, co
   return Vectors * kLanes;
 }
 
+// For 1 to Rows rows.
+template <int Rows = kRowsAtOnce>
+MOEHUB_INLINE void multiply_fetching_far(const Strip& strip, const QuantizedRow* rows, size_t count,
+                                         int32_t* out, size_t out_stride) {
+  if constexpr (Rows > 1) {
+    if (count < Rows) return multiply_fetching_far<Rows - 1>(strip, rows, count, out, out_stride);
+  }
+  multiply_many_blocks<Rows, kVectorsAtOnce, true>(strip, rows, out, out_stride);
+}
+
+// Many rows pass over a large panel several times, and only the first pass would wait for memory. So each
+// pass fetches an even share of the next panel instead, and memory is read all the time. `panel` is the first
+// strip.
+void multiply_and_fetch_next(const Strip& panel, bool is_fetched, const Product& product, int32_t* out) {
+  constexpr uint32_t kStripOutputs = kVectorsAtOnce * kLanes;
+  const size_t groups = (product.row_count + kRowsAtOnce - 1) / kRowsAtOnce;
+  const size_t passes = groups * (PackedMatrix::kPanelOutputs / kStripOutputs);
+  const size_t fetching = passes - !is_fetched;
+  Strip strip = panel;
+  strip.far = panel.scales + product.matrix.panel_bytes();
+  strip.far_step = std::min((panel.quad_bytes + fetching - 1) / fetching, 2 * kCacheLine);
+  for (size_t pass = 0; pass < passes; ++pass) {
+    const size_t output = pass / groups * kStripOutputs;
+    const size_t row = product.row_count * (pass % groups) / groups;
+    const size_t count = product.row_count * (pass % groups + 1) / groups - row;
+    strip.weights = panel.weights + 4 * output;
+    strip.scales = panel.scales + sizeof(int16_t) * output;
+    int32_t* const first = out + row * product.out_stride + output;
+    if (pass == 0 && !is_fetched) {
+      multiply_rows<kVectorsAtOnce>(strip, product.rows, count, first, product.out_stride);
+    } else {
+      multiply_fetching_far(strip, product.rows + row, count, first, product.out_stride);
+      strip.far += strip.far_step * (strip.inputs / 4);
+    }
+  }
+}
+
 void multiply(const Product& product, const uint8_t* upcoming) {
   const PackedMatrix& matrix = product.matrix;
   const size_t ahead = std::min(kPrefetchBytes, matrix.bytes());
@@ -153,6 +201,7 @@ void multiply(const Product& product, const uint8_t* upcoming) {
   __builtin_prefetch(upcoming);
   __builtin_prefetch(upcoming + kCacheLine);
   const uint8_t* panel = matrix.data;
+  const bool fetches_far = product.row_count > kRowsAtOnce && matrix.panel_bytes() > 4 * kPrefetchBytes;
   for (uint32_t first = 0; first < matrix.outputs; first += PackedMatrix::kPanelOutputs) {
     const uint32_t width = std::min(PackedMatrix::kPanelOutputs, matrix.outputs - first);
     for (size_t done = 0; done < width;) {
@@ -164,6 +213,10 @@ void multiply(const Product& product, const uint8_t* upcoming) {
                         ahead,
                         turn,
                         ahead_after_turn};
+      if (fetches_far && first + width < matrix.outputs) {
+        multiply_and_fetch_next(strip, first > 0, product, product.out + first);
+        break;
+      }
       done += multiply_strip(strip, width - done, product, product.out + first + done);
     }
     panel += matrix.panel_bytes();

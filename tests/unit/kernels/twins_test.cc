@@ -183,7 +183,7 @@ TEST_P(TwinsTest, Swiglu) {
 TEST_P(TwinsTest, Multiply) {
   check([&](Dice& dice) {
     const uint32_t inputs = dice.length();
-    const uint32_t outputs = dice.between(1, inputs > 256 ? 20 : 200);
+    const uint32_t outputs = dice.between(1, inputs > 256 && dice.between(0, 3) > 0 ? 20 : 200);
     const auto weights = dice.values<int8_t>(inputs * outputs, -128, 127);
     const auto scales = dice.values<int16_t>(outputs, ranges_.least_scale, ranges_.scale_limit);
     const Pages storage = allocate_lazy_pages(PackedMatrix::bytes_for(outputs, inputs));
