@@ -7,7 +7,7 @@
 
 #include <fmt/format.h>
 
-#include "admin/soundings.h"
+#include "admin/measured_plan.h"
 #include "admin/text_table.h"
 #include "api/http/server_tls.h"
 #include "api/keys.h"
@@ -161,8 +161,10 @@ class Preflight {
     const ClusterConfig& config = spec_.config;
     const GroupId group = self_.spare ? config.groups().front() : self_.group;
     std::vector<const NodeConfig*> peers = config.coordinators(group);
-    if (self_.role == Role::kCoordinator) std::ranges::copy(config.workers(group), std::back_inserter(peers));
+    std::vector<const NodeConfig*> workers = config.workers(group);
+    std::ranges::copy(workers, std::back_inserter(peers));
     std::erase(peers, &self_);
+    std::erase_if(workers, [&](const NodeConfig* it) { return it == &self_ || self_.role != Role::kWorker; });
 
     NetworkOptions options{identity_of(spec_), secret, self_.link.host, self_.link.port};
     if (!port_free) {
@@ -171,17 +173,33 @@ class Preflight {
       options.host = Endpoint().host;
       options.port = 0;
     }
-    const Result<Soundings> soundings = take_soundings(options, directory_of(config), peers, wait);
+    const Result<Soundings> soundings = take_soundings(options, directory_of(config), peers, workers, wait);
     if (!soundings) return void(note("link", soundings, ""));
     for (const NodeConfig* peer : peers) findings_.push_back(judge_link(*peer, *soundings));
+    // A node that is running has the cores and the memory, and its layout can no longer change.
+    if (soundings->among_workers && port_free) check_speed(*soundings->among_workers);
+  }
+
+  void check_speed(const LinkRates& links) {
+    const CoreRates cores = measure_cores(self_, spec_.model);
+    findings_.push_back({Level::kOk, "speed",
+                         fmt::format("each thread reads {:.1f} GB/s and does {:.0f} G multiply-adds/s",
+                                     cores.bytes_per_us / 1e3, cores.multiply_adds_per_us / 1e3)});
+    findings_.push_back(
+        {Level::kOk, "network",
+         fmt::format("among workers a round trip takes {:.2f} ms, one in ten {:.2f} ms more, at {} Mbit/s",
+                     links.round_trip_us / 1e3, links.spread_us / 1e3, links.mbit_s)});
+    findings_.push_back(judge_cut(spec_.config, spec_.model, self_, cores, links));
   }
 
   Finding judge_link(const NodeConfig& peer, const Soundings& soundings) const {
     const std::string topic = "link to " + peer.name;
-    const auto found = soundings.find(peer.id());
-    if (found == soundings.end()) {
+    const auto found = soundings.quickest.find(peer.id());
+    if (found == soundings.quickest.end()) {
+      // One worker may be checked while another is down.
+      const bool between_workers = peer.role == Role::kWorker && self_.role == Role::kWorker;
       return {
-          Level::kFailure, topic,
+          between_workers ? Level::kWarning : Level::kFailure, topic,
           fmt::format("no answer from {}; if it refused us, the log above says why", peer.link.to_string())};
     }
     const auto [round_trip, offset] = found->second;

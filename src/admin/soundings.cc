@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <future>
 
+#include "admin/link_survey.h"
+
 namespace moehub {
 namespace {
 
@@ -13,13 +15,16 @@ constexpr Micros kQuietBeforeLeaving = 1500 * kMillisecond;
 
 class Sounder final : public Actor {
  public:
-  Sounder(Transport& transport, const std::vector<const NodeConfig*>& peers) : transport_(transport) {
+  Sounder(Transport& transport, const std::vector<const NodeConfig*>& peers,
+          const std::vector<const NodeConfig*>& workers, Micros wait)
+      : transport_(transport), workers_(workers), gives_up_at_(clock_.now() + wait) {
     for (const NodeConfig* peer : peers) echoes_[peer->id()];
   }
 
   void on_message(const Envelope& envelope) override {
     if (answer_sounding(envelope, clock_, transport_)) last_asked_ = clock_.now();
     envelope.handle<SoundingEcho>([&](const SoundingEcho& echo) {
+      if (survey_) return survey_->on_echo(echo.sent_at, clock_.now());
       echoes_[envelope.from.node()].push_back(
           Member::Echo::of(clock_.now() - echo.sent_at, echo.wall, clock_.wall()));
     });
@@ -27,21 +32,25 @@ class Sounder final : public Actor {
 
   Micros poll() override {
     const Micros now = clock_.now();
-    if (now < next_round_) return next_round_;
-    bool waiting = now < last_asked_ + kQuietBeforeLeaving;
-    for (const auto& [peer, echoes] : echoes_) {
-      if (echoes.size() >= kEchoesWanted) continue;
-      transport_.send(Address::of(peer), Sounding{now});
-      waiting = true;
+    if (is_finished_) return kNever;
+    if (!survey_) {
+      if (now < next_round_) return next_round_;
+      if (now < gives_up_at_ && sound(now)) return next_round_ = now + kInterval;
+      survey_.emplace(transport_, answering_workers(), now);
     }
-    if (!waiting) finished.set_value();
-    return next_round_ = waiting ? now + kInterval : kNever;
+    if (const Micros next = survey_->poll(now); next != kNever) return next;
+    const Micros leaves_at = std::min(last_asked_ + kQuietBeforeLeaving,
+                                      gives_up_at_ + (has_echoes() ? 2 * LinkSurvey::kLength : 0));
+    if (now < leaves_at) return leaves_at;
+    is_finished_ = true;
+    finished.set_value();
+    return kNever;
   }
 
-  Soundings quickest() const {
-    Soundings soundings;
+  Soundings soundings() const {
+    Soundings soundings{.among_workers = survey_->rates()};
     for (const auto& [peer, echoes] : echoes_) {
-      if (!echoes.empty()) soundings[peer] = std::ranges::min(echoes);
+      if (!echoes.empty()) soundings.quickest[peer] = std::ranges::min(echoes);
     }
     return soundings;
   }
@@ -49,26 +58,54 @@ class Sounder final : public Actor {
   std::promise<void> finished;
 
  private:
+  // False once every peer has answered enough.
+  bool sound(Micros now) {
+    bool sent = false;
+    for (const auto& [peer, echoes] : echoes_) {
+      if (echoes.size() >= kEchoesWanted) continue;
+      transport_.send(Address::of(peer), Sounding{now});
+      sent = true;
+    }
+    return sent;
+  }
+
+  bool has_echoes() const {
+    return std::ranges::any_of(echoes_, [](const auto& entry) { return !entry.second.empty(); });
+  }
+
+  std::vector<Address> answering_workers() {
+    std::vector<Address> addresses;
+    for (const NodeConfig* worker : workers_) {
+      if (!echoes_[worker->id()].empty()) addresses.push_back(Address::of(worker->id()));
+    }
+    return addresses;
+  }
+
   Transport& transport_;
   SystemClock clock_;
+  std::vector<const NodeConfig*> workers_;
+  Micros gives_up_at_;
   std::map<NodeId, std::vector<Member::Echo>> echoes_;
+  std::optional<LinkSurvey> survey_;
   Micros last_asked_ = clock_.now();
   Micros next_round_ = 0;
+  bool is_finished_ = false;
 };
 
 }  // namespace
 
 Result<Soundings> take_soundings(const NetworkOptions& options, const Directory& directory,
-                                 const std::vector<const NodeConfig*>& peers, Micros wait) {
+                                 const std::vector<const NodeConfig*>& peers,
+                                 const std::vector<const NodeConfig*>& workers, Micros wait) {
   return Network::listen(options).map([&](const std::unique_ptr<Network>& network) {
-    Sounder sounder(network->lane(kControlLane), peers);
+    Sounder sounder(network->lane(kControlLane), peers, workers, wait);
     const std::future<void> finished = sounder.finished.get_future();
     network->lane(kControlLane).add(sounder);
     network->set_directory(directory);
     network->start();
-    finished.wait_for(std::chrono::microseconds(wait));
+    finished.wait();
     network->stop();
-    return sounder.quickest();
+    return sounder.soundings();
   });
 }
 

@@ -21,6 +21,7 @@ struct PlanArguments {
   uint32_t workers = 15;
   std::vector<std::string> overrides;
   bool json = false;
+  bool write = false;
 };
 
 Result<ModelConfig> model_for(const PlanArguments& arguments, const std::string& listed) {
@@ -41,6 +42,14 @@ std::vector<NodeConfig> stand_in_nodes(const ModelConfig& model, uint32_t worker
   return nodes;
 }
 
+Result<> write_overrides(const PlanArguments& arguments) {
+  return read_cluster_config(arguments.config, Paths::kAsWritten).and_then([&](ClusterConfig config) {
+    return apply_overrides(config, arguments.overrides)
+        .and_then([&] { return parse_cluster_config(format_cluster_config(config), arguments.config); })
+        .and_then([&](const ClusterConfig&) { return write_cluster_config(config, arguments.config); });
+  });
+}
+
 Result<> show_plan(const PlanArguments& arguments) {
   Result<ClusterConfig> config =
       arguments.config.empty() ? ClusterConfig() : read_cluster_config(arguments.config);
@@ -50,8 +59,9 @@ Result<> show_plan(const PlanArguments& arguments) {
   if (arguments.config.empty()) config->nodes = stand_in_nodes(*model, arguments.workers);
   return apply_overrides(*config, arguments.overrides)
       .and_then([&] { return plan_report(*config, *model); })
-      .map([&](const nlohmann::ordered_json& report) {
+      .and_then([&](const nlohmann::ordered_json& report) {
         fmt::print("{}", arguments.json ? report.dump(2) + "\n" : describe_plan(report));
+        return arguments.write ? write_overrides(arguments) : Result<>();
       });
 }
 
@@ -65,6 +75,8 @@ CommandAction declare(CLI::App& app) {
       ->check(CLI::Range(1, 4096))
       ->excludes(config);
   add_override_options(app, arguments->overrides);
+  app.add_flag("--write", arguments->write, "Save the changes in the cluster file, which loses its comments")
+      ->needs(config);
   app.add_flag("--json", arguments->json, "For scripts");
   return [=] { return show_plan(*arguments); };
 }

@@ -95,9 +95,13 @@ struct ClusterConfig {
   bool operator==(const ClusterConfig&) const = default;
 };
 
+// A file that is copied to other hosts must keep its relative paths.
+enum class Paths : uint8_t { kAbsolute, kAsWritten };
+
 // Errors read "FILE:LINE: KEY: what is wrong". `path` names the text in errors and anchors relative paths.
-Result<ClusterConfig> parse_cluster_config(std::string_view text, const std::string& path);
-Result<ClusterConfig> read_cluster_config(const std::string& path);
+Result<ClusterConfig> parse_cluster_config(std::string_view text, const std::string& path,
+                                           Paths paths = Paths::kAbsolute);
+Result<ClusterConfig> read_cluster_config(const std::string& path, Paths paths = Paths::kAbsolute);
 std::string format_cluster_config(const ClusterConfig& config);
 // Replaces the file atomically.
 Result<> write_cluster_config(const ClusterConfig& config, const std::string& path);

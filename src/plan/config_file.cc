@@ -34,7 +34,7 @@ std::string key_names(const std::vector<ConfigKey<Owner>>& keys) {
 // Keeps the first mistake.
 class ConfigReader {
  public:
-  explicit ConfigReader(const std::string& path) : path_(path) {}
+  ConfigReader(const std::string& path, Paths paths) : path_(path), paths_(paths) {}
 
   Result<ClusterConfig> read(const toml::table& file) {
     if (file["version"].value_exact<int64_t>() != kClusterFileVersion) {
@@ -80,7 +80,7 @@ class ConfigReader {
   }
 
   void anchor(std::string& file_path) const {
-    if (file_path.empty()) return;
+    if (file_path.empty() || paths_ == Paths::kAsWritten) return;
     file_path = (fs::absolute(path_).parent_path() / file_path).lexically_normal();
   }
 
@@ -138,6 +138,7 @@ class ConfigReader {
   }
 
   const std::string& path_;
+  Paths paths_;
   ClusterConfig config_;
   std::map<std::string, std::string> users_;  // of each name, address and folder
   std::string mistake_;
@@ -163,7 +164,7 @@ Result<> set_key(const ConfigKey<Owner>& key, Owner& owner, std::string_view tex
 
 }  // namespace
 
-Result<ClusterConfig> parse_cluster_config(std::string_view text, const std::string& path) {
+Result<ClusterConfig> parse_cluster_config(std::string_view text, const std::string& path, Paths paths) {
   for (size_t start = 0, line = 1; start < text.size(); ++line) {
     const size_t end = std::min(text.find('\n', start), text.size());
     if (end - start > kMaxLineBytes) {
@@ -175,15 +176,15 @@ Result<ClusterConfig> parse_cluster_config(std::string_view text, const std::str
     return fail(path + ":1: the file is UTF-16; save it as UTF-8");
   }
   try {
-    return ConfigReader(path).read(toml::parse(text));
+    return ConfigReader(path, paths).read(toml::parse(text));
   } catch (const toml::parse_error& error) {
     return fail(fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));
   }
 }
 
-Result<ClusterConfig> read_cluster_config(const std::string& path) {
+Result<ClusterConfig> read_cluster_config(const std::string& path, Paths paths) {
   return read_file(path, kMaxFileBytes).and_then([&](const std::string& text) {
-    return parse_cluster_config(text, path);
+    return parse_cluster_config(text, path, paths);
   });
 }
 

@@ -187,7 +187,8 @@ double dense_row_us(const MachineCosts& costs, const ModelConfig& model, const S
     positions += model.attends_to_all(layer) ? costs.context : model.window;
   }
   const double matrices = 2.0 * model.hidden * (model.query_heads + model.kv_heads) * model.head_size +
-                          1.0 * model.hidden * model.experts + expert_multiply_adds(model);
+                          1.0 * model.hidden * model.experts +
+                          model.shared_expert * expert_multiply_adds(model);
   const double attention = 2 * positions * model.query_heads * model.head_size;
   return (span.layer_count * matrices + attention) / multiply_adds_per_us(costs, model) +
          positions * cache_row_bytes(model) / costs.memory_bytes_per_us +

@@ -37,6 +37,8 @@ struct Layout {
   LayoutKind kind = LayoutKind::kSpans;
   std::vector<Span> spans;
   std::vector<Shard> shards;
+  // Runners wait for each other at each layer, so that one owner reads each expert for all their rows.
+  bool in_step = false;
 
   uint32_t part_count() const { return spans.size() + shards.size(); }
   bool is_span(PartId part) const { return part < spans.size(); }

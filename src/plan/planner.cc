@@ -9,7 +9,7 @@
 #include "base/check.h"
 #include "model/span_cache.h"
 #include "model/weights.h"
-#include "plan/stage_costs.h"
+#include "plan/cost_model.h"
 
 namespace moehub {
 namespace {
@@ -18,6 +18,9 @@ namespace {
 constexpr double kWorthwhileGain = 1.05;
 // Past the coarsest cuts that fit, finer ones only add round trips.
 constexpr uint32_t kCutsCompared = 6;
+// Unless they keep in step, the runners of a mixed layout stay few, since each has links to every shard's
+// holders.
+constexpr uint32_t kMixedSpanCopies = 4;
 // Owners can even out a loss among three holders. More would only take memory and time to load.
 constexpr uint32_t kMostCopiesInStep = 3;
 constexpr uint32_t kLayersInAMixedSpan = 8;
@@ -185,6 +188,7 @@ Result<Layout> settle_layout(ClusterConfig& config, const ModelConfig& model) {
 
 Layout make_layout(const Cut& cut, const ModelConfig& model) {
   Layout layout{.kind = cut.kind.value()};
+  layout.in_step = layout.kind != LayoutKind::kSpans && has_large_experts(model);
   const uint32_t spans = layout.kind == LayoutKind::kPerLayer ? 1 : cut.spans;
   MOEHUB_CHECK(spans > 0 && (layout.kind == LayoutKind::kSpans || cut.shards_per_layer > 0));
   for (const auto& [first, count] : split_evenly(model.layers, spans)) layout.spans.push_back({first, count});
@@ -207,7 +211,7 @@ std::vector<PartNeed> part_needs(const Layout& layout, const ModelConfig& model,
       const Shard& shard = layout.shard(part);
       need.weight_bytes = shard.layer_count * ExpertWeights::bytes_for(model, shard.expert_count);
       need.experts = shard.layer_count * shard.expert_count;
-      if (keeps_in_step(layout.kind, model)) {
+      if (layout.in_step) {
         need.team = layout.span_of(shard.first_layer);
         need.ring_place = (shard.first_expert + shard.expert_count / 2.0) / model.experts;
         need.ring_turns = shard.first_layer;
@@ -228,7 +232,8 @@ std::vector<PartNeed> part_needs(const Layout& layout, const ModelConfig& model,
         need.weight_bytes += span.layer_count * ExpertWeights::bytes_for(model, model.experts);
         need.experts = span.layer_count * model.experts;
       } else if (layout.kind == LayoutKind::kMixed) {
-        need.team = part;
+        if (layout.in_step) need.team = part;
+        if (!layout.in_step) need.max_copies = std::max(kMixedSpanCopies, settings.min_copies);
       } else {
         need.min_copies = need.max_copies = 0;
       }

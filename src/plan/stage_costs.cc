@@ -103,10 +103,6 @@ bool every_runner_has_its_experts(const Layout& layout, const std::vector<Worker
 
 }  // namespace
 
-bool keeps_in_step(LayoutKind kind, const ModelConfig& model) {
-  return kind == LayoutKind::kMixed || (kind == LayoutKind::kPerLayer && has_large_experts(model));
-}
-
 double reads_saved_by_sharing(const ModelConfig& model, double rows, double team) {
   return experts_reached(model, rows) - experts_reached(model, rows * team) / team;
 }

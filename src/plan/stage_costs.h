@@ -5,16 +5,12 @@
 // once.
 
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 #include "model/config.h"
 #include "plan/cost_model.h"
 
 namespace moehub {
-
-// Whether runners wait for each other at each layer, and each expert has one owner.
-bool keeps_in_step(LayoutKind kind, const ModelConfig& model);
 
 // How many experts fewer a worker reads if `team` workers with `rows` each share them out.
 double reads_saved_by_sharing(const ModelConfig& model, double rows, double team);

@@ -16,7 +16,7 @@ constexpr double kWireMemoryPasses = 256;
 
 Dispatcher::Dispatcher(const EngineContext& context)
     : context_(context),
-      in_step_(keeps_in_step(context.layout.kind, context.config)),
+      in_step_(context.layout.in_step),
       lost_call_us_(Tuning(context.config).patience_us),
       time_to_ask_(time_to_ask(context.config)),
       most_call_rows_(std::max<size_t>(1, kMostReplyBytes / partial_bytes(context.config))),
