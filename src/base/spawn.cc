@@ -22,7 +22,7 @@ Result<pid_t> spawn_process(const std::vector<std::string>& argv, const std::fil
   for (size_t i = 0; i < argv.size(); ++i) words[i] = const_cast<char*>(argv[i].c_str());
 
   // posix_spawn cannot tie a child to its parent, and fork would stall the threads of a running benchmark.
-  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  // NOLINTBEGIN(bugprone-unsafe-functions,clang-analyzer-*fork)
   const pid_t parent = getpid();
   volatile int child_errno = 0;
   const pid_t pid = vfork();
@@ -36,7 +36,7 @@ Result<pid_t> spawn_process(const std::vector<std::string>& argv, const std::fil
     child_errno = errno;
     _exit(127);
   }
-  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  // NOLINTEND(bugprone-unsafe-functions,clang-analyzer-*fork)
   if (pid > 0 && child_errno == 0) return pid;
   if (pid > 0) {
     waitpid(pid, nullptr, 0);

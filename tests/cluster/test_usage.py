@@ -126,3 +126,14 @@ def test_limits_change_in_place_and_every_change_and_refusal_is_logged(keyed):
     ]:
         assert len(wait_until(lambda event=event: log_lines(keyed, f" c0 .*{event}"), event)) == 1
     assert not log_lines(keyed, f"mistyped|{ana}")
+
+
+def test_the_sum_covers_every_group_and_what_came_through_a_gateway(start_cluster):
+    cluster = start_cluster("--gateway", groups=2, workers=4, coordinators=1)
+    cluster.bench("--gateway", "--users", 4, "--requests", 20, "--max-tokens", 10)
+    for seed, node in enumerate(cluster.coordinators):
+        assert node.stream(completion(seed, max_tokens=10)).read().done
+    requests, _, tokens = usage_of(cluster, "(no key)")
+    finished = wait_until(lambda: len(lines := log_lines(cluster, "finished stream=")) == 22 and lines)
+    assert requests == 22
+    assert tokens == sum(int(re.search(r"completion_tokens=(\d+)", line)[1]) for line in finished)
