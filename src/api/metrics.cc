@@ -84,7 +84,9 @@ ApiMetrics::ApiMetrics(const std::string& model_name) : families_(std::make_uniq
        {Finish::kStop, Finish::kLength, Finish::kCancelled, Finish::kDeadline, Finish::kDiverged}) {
     families_->endings.Add({{"finished_reason", std::string(name_of(finish))}});
   }
-  for (const char* code : {"overloaded", "stalled", "diverged"}) families_->errors.Add({{"code", code}});
+  for (const char* code : {"overloaded", "stalled", "diverged", "deadline_exceeded"})
+    families_->errors.Add({{"code", code}});
+  probe_counter("streams.ended_diverged");
 }
 
 ApiMetrics::~ApiMetrics() = default;

@@ -52,6 +52,9 @@ void ClientReader::on_opened(Opened opened, Micros now) {
       !front_.options.models_with_this_tokenizer.contains(model)) {
     return fail({409, "wrong_model", "this stream was made with another model, whose tokenizer may differ"});
   }
+  if (reading_.form == Form::kSnapshot && opened.request.retention != kNever) {
+    return fail({404, "stream_not_found", "it was made with `store` false, so it can only be resumed"});
+  }
   if (reading_.as_response) presentation->shape = Shape::kResponse;
   worded_as_response_ = presentation->shape == Shape::kResponse;
   request_ = std::move(opened.request);
@@ -122,7 +125,7 @@ ClientReader::Progress ClientReader::advance(Micros now, std::string& scratch) {
   if (opened() && reading_.form == Form::kEvents) return advance_events(now, scratch);
   if (error_) return refuse_request(*error_);
   if (reading_.form == Form::kSnapshot && opened() && tokens_.size() >= saved_at_opening_) {
-    return reading_.follow_up ? hand_to_follow_up() : respond(wording_->whole(answer()));
+    return reading_.follow_up ? hand_to_follow_up() : respond_with_whole();
   }
   if (!ended_) return Progress::kWaiting;
   if (reading_.form == Form::kEnding) {
@@ -131,6 +134,11 @@ ClientReader::Progress ClientReader::advance(Micros now, std::string& scratch) {
   }
   // A Response object can say that it failed; a completion cannot.
   if (!is_complete(finish_) && !worded_as_response_) return refuse_request(error_of(finish_, reading_.id));
+  return respond_with_whole();
+}
+
+ClientReader::Progress ClientReader::respond_with_whole() {
+  if (is_failure(finish_)) front_.metrics.count_error(std::string(name_of(finish_)));
   return respond(wording_->whole(answer()));
 }
 
@@ -169,7 +177,7 @@ void ClientReader::append_end(std::string& out) {
   if (ended_) error_ = is_complete(finish_) ? cursor_past(tokens_.size()) : error_of(finish_, reading_.id);
   if (!error_) return wording_->append_closing(answer(), finish_sent_, out);
   front_.metrics.count_error(error_->code);
-  wording_->append_error(*error_, tokens_.size(), out);
+  wording_->append_error(*error_, answer(), out);
 }
 
 void ClientReader::send_comment_if_quiet_since(Micros since, Micros now) {

@@ -67,6 +67,7 @@ class ClientReader {
   void append_end(std::string& out);
   Progress refuse_request(const ApiError& error);
   Progress respond(std::string body);
+  Progress respond_with_whole();
   Progress hand_to_follow_up();
   std::optional<ApiError> cursor_past(size_t length) const;
   AnswerSoFar answer() const;

@@ -7,6 +7,9 @@
 namespace moehub {
 namespace {
 
+// Each attempt is held for a few seconds.
+constexpr uint8_t kMostTimesAskedAgain = 3;
+
 ApiError resumable_error(std::string code, std::string message) {
   return {.status = 503, .code = std::move(code), .message = std::move(message), .resumable = true};
 }
@@ -58,7 +61,9 @@ void Readers::submit(Reading reading, Submission submission) {
   const auto [id, entry] = add(std::move(reading));
   entry.outlasts_client = submission.request.background && entry.reader.reading().slot;
   const bool snapshot = entry.reader.reading().form == Reading::Form::kSnapshot;
-  relay_.begin(Submit{id, submission.id, std::move(submission.request), submission.idempotent, snapshot});
+  Submit submit{id, submission.id, std::move(submission.request), submission.idempotent, snapshot};
+  if (submit.request.background && !submit.idempotent) entry.unconfirmed = std::make_unique<Submit>(submit);
+  relay_.begin(std::move(submit));
 }
 
 void Readers::attach(Reading reading) {
@@ -76,7 +81,7 @@ void Readers::cancel(Reading reading) {
 
 void Readers::fail_all(const std::string& message) {
   for (auto& [id, entry] : entries_) {
-    entry->reader.fail(interruption(entry->reader, message));
+    fail(*entry, interruption(entry->reader, message));
     make_due(id, *entry);
   }
 }
@@ -105,7 +110,10 @@ void Readers::on_moved(ReaderId reader, const StreamId& id) {
 }
 
 void Readers::on_opened(Opened opened) {
-  update(opened.reader, [&](Entry& entry) { entry.reader.on_opened(std::move(opened), clock_.now()); });
+  update(opened.reader, [&](Entry& entry) {
+    entry.unconfirmed.reset();
+    entry.reader.on_opened(std::move(opened), clock_.now());
+  });
 }
 
 void Readers::on_delivered(const Delivered& delivered) {
@@ -130,9 +138,24 @@ void Readers::on_ended(const Ended& ended) {
 
 void Readers::on_refused(const Refused& refused) {
   update(refused.reader, [&](Entry& entry) {
+    if (entry.unconfirmed && refused.why == Refusal::kOutcomeUnknown &&
+        entry.times_asked_again++ < kMostTimesAskedAgain) {
+      MOEHUB_PROBE("api.asked_again");
+      entry.unconfirmed->id = entry.reader.reading().id;
+      entry.unconfirmed->idempotent = true;
+      return relay_.begin(*entry.unconfirmed);
+    }
     entry.attached = false;
-    entry.reader.fail(error_of(refused, entry.reader));
+    fail(entry, error_of(refused, entry.reader));
   });
+}
+
+void Readers::fail(Entry& entry, ApiError error) {
+  if (entry.unconfirmed && entry.times_asked_again > 0 && error.code != "outcome_unknown") {
+    error = interruption(entry.reader, error.message);
+  }
+  if (entry.unconfirmed && error.code == "outcome_unknown") error.headers = {{"X-Should-Retry", "false"}};
+  entry.reader.fail(std::move(error));
 }
 
 // The relay goes last, because advancing may give it a reader to watch over.

@@ -46,6 +46,10 @@ class Readers final : public Actor, private RelayListener {
     bool attached = true;  // the control lane has not sent its last message
     bool cancelling = false;
     bool outlasts_client = false;  // a background stream counts against its key until it ends
+    // A background request with no Idempotency-Key, until it is acknowledged. A client's retry would make a
+    // second stream and leave the first running unread, so if the outcome is unknown we ask again for it.
+    std::unique_ptr<Submit> unconfirmed;
+    uint8_t times_asked_again = 0;
     bool answered = false;
     bool due = false;
     Micros alarm_at = kNever;
@@ -60,6 +64,7 @@ class Readers final : public Actor, private RelayListener {
   void on_delivered(const Delivered& delivered) override;
   void on_ended(const Ended& ended) override;
   void on_refused(const Refused& refused) override;
+  static void fail(Entry& entry, ApiError error);
   Micros advance_readers();
   void make_due(ReaderId id, Entry& entry);
   void set_alarm(ReaderId id, Entry& entry);

@@ -8,12 +8,12 @@
 
 #include "api/options.h"
 #include "base/files.h"
+#include "streams/rocks_store.h"
 
 namespace moehub {
 namespace {
 
-constexpr uint64_t kForStore = 256 + 32;  // its max_open_files, then logs and compactions
-constexpr uint64_t kForProcess = 64;      // event loops, the model, files being reread
+constexpr uint64_t kForProcess = 64;  // event loops, the model, files being reread
 constexpr uint64_t kFewestConnections = 16;
 
 // Twice what is open at rest: a link that is being replaced has two, and nodes can be added later.
@@ -30,7 +30,8 @@ Result<DescriptorBudget> budget_descriptors(const ClusterConfig& config, const N
   raise_descriptor_limit();
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  const uint64_t kept = kForStore + kForProcess + HttpLimits::kRefusalsAtOnce + for_links(config, self);
+  const uint64_t kept =
+      kStoreDescriptors + kForProcess + HttpLimits::kRefusalsAtOnce + for_links(config, self);
   const uint32_t wanted = config.settings.max_connections;
   const uint32_t connections = std::min<uint64_t>(wanted, std::max<uint64_t>(limit.rlim_cur, kept) - kept);
   std::string summary = fmt::format("the limit of {} open files leaves room for {} client connections",

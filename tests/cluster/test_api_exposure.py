@@ -40,7 +40,7 @@ def test_clients_cannot_take_the_stores_descriptors(start_cluster, many_sockets)
     idle = many_sockets(node, 1200)
     refused = node.get("/health")
     assert (refused.status, refused.json()["error"]["code"]) == (503, "too_many_connections")
-    assert len(list(Path(f"/proc/{node.pid}/fd").iterdir())) < 1024 - 256
+    assert len(list(Path(f"/proc/{node.pid}/fd").iterdir())) < 1024 - 128
     assert stream.read().tokens == cluster.expected(body)
     for connection in idle:
         connection.close()
@@ -53,13 +53,13 @@ def test_clients_cannot_take_the_stores_descriptors(start_cluster, many_sockets)
         [MOEHUB, "preflight", "--config", cluster.dir / "cluster.toml", "--name", "c0", "--wait", "0"],
     ):
         done = subprocess.run(
-            ["prlimit", "--nofile=300", *command],
+            ["prlimit", "--nofile=200", *command],
             capture_output=True,
             text=True,
             timeout=PATIENCE,
             check=False,
         )
-        assert done.returncode != 0 and "limit of 300 open files" in done.stdout + done.stderr
+        assert done.returncode != 0 and "limit of 200 open files" in done.stdout + done.stderr
 
 
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer keeps freed memory")

@@ -31,7 +31,11 @@ class CompletionWording final : public Wording {
       out += ']';
     }
     append_choice_end(piece.finish, out);
-    if (subject_.presentation.running_usage) append_usage(index + 1, out);
+    if (subject_.presentation.running_usage) {
+      append_usage(index + 1, out);
+    } else {
+      append_usage_to_come(out);
+    }
     out += "}\n\n";
   }
 
@@ -42,6 +46,7 @@ class CompletionWording final : public Wording {
           .append(chat_ ? R"("delta":{})" : R"("text":"")");
       if (subject_.presentation.token_ids) out += R"(,"token_ids":[])";
       append_choice_end(answer.finish, out);
+      append_usage_to_come(out);
       out += "}\n\n";
     }
     if (subject_.presentation.final_usage) {
@@ -52,7 +57,7 @@ class CompletionWording final : public Wording {
     out += kDoneEvent;
   }
 
-  void append_error(const ApiError& error, uint32_t /*length*/, std::string& out) const override {
+  void append_error(const ApiError& error, const AnswerSoFar& /*answer*/, std::string& out) const override {
     out += fmt::format("data: {}\n\n", json_text({{"error", error.to_json()}}));
   }
 
@@ -91,6 +96,10 @@ class CompletionWording final : public Wording {
       append_json_string(name_of(finish), out);
     }
     out += "}]";
+  }
+
+  void append_usage_to_come(std::string& out) const {
+    if (subject_.presentation.final_usage) out += R"(,"usage":null)";
   }
 
   void append_usage(size_t made, std::string& out) const {

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
@@ -85,11 +87,17 @@ class ResponseWording final : public Wording {
     out += kDoneEvent;
   }
 
-  // A resumable error is no part of the stream, so it takes no number that a client could resume after.
-  void append_error(const ApiError& error, uint32_t length, std::string& out) const override {
-    json event{
-        {"type", "error"}, {"code", error.code}, {"message", error.message}, {"error", error.to_json()}};
-    if (!error.resumable) event["sequence_number"] = length + kOpeningEvents;
+  void append_error(const ApiError& error, const AnswerSoFar& answer, std::string& out) const override {
+    uint32_t number = answer.tokens.size() + kOpeningEvents;
+    // A resumable error is no part of the stream. It repeats the last number, so resuming after it skips
+    // nothing.
+    if (error.resumable) number = std::max(number, subject_.cursor.event) - 1;
+    // SDKs raise at the error, so it comes last.
+    if (is_failure(answer.finish))
+      append_event(number++, "response.failed", {{"response", response(answer)}}, out);
+    const json details = error.to_json();
+    const json event{{"type", "error"},           {"code", error.code},        {"message", error.message},
+                     {"param", details["param"]}, {"sequence_number", number}, {"error", details}};
     out += fmt::format("event: error\ndata: {}\n\n", json_text(event));
   }
 
@@ -124,6 +132,8 @@ class ResponseWording final : public Wording {
                 {"model", subject_.model_name},
                 {"status", status_of(answer.finish)},
                 {"background", request.background},
+                {"store", request.retention == kNever},
+                {"truncation", "disabled"},
                 {"max_output_tokens", request.generation.max_tokens},
                 {"output", answer.tokens.empty() ? json::array() : json::array({message(answer)})},
                 {"error", nullptr},
@@ -139,7 +149,7 @@ class ResponseWording final : public Wording {
     if (answer.finish != Finish::kNone)
       object["usage"] = usage(request.generation.prompt.size(), answer.tokens.size());
     if (answer.finish == Finish::kLength) object["incomplete_details"] = {{"reason", "max_output_tokens"}};
-    if (object["status"] == "failed") {
+    if (is_failure(answer.finish)) {
       // OpenAI's closed list of codes has none of ours, and strict SDKs enforce it.
       const ApiError error = error_of(answer.finish, subject_.id);
       object["error"] = {{"code", "server_error"}, {"reason", error.code}, {"message", error.message}};

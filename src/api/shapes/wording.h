@@ -45,7 +45,7 @@ class Wording {
   virtual void append_token(uint32_t index, Token token, const TextPiece& piece, std::string& out) const = 0;
   // For a complete answer. `finish_sent`: the last token's event went to this client.
   virtual void append_closing(const AnswerSoFar& answer, bool finish_sent, std::string& out) const = 0;
-  virtual void append_error(const ApiError& error, uint32_t length, std::string& out) const = 0;
+  virtual void append_error(const ApiError& error, const AnswerSoFar& answer, std::string& out) const = 0;
   // The body of a response that is not streamed.
   virtual std::string whole(const AnswerSoFar& answer) const = 0;
 };
@@ -63,6 +63,9 @@ void append_json_string(std::string_view text, std::string& out);
 
 // stop, length, cancelled, deadline_exceeded or diverged.
 std::string_view name_of(Finish finish);
+constexpr bool is_failure(Finish finish) {
+  return finish == Finish::kDeadline || finish == Finish::kDiverged;
+}
 // For an ending that is not a complete answer.
 ApiError error_of(Finish finish, const StreamId& id);
 

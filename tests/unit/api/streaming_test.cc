@@ -162,7 +162,9 @@ TEST_F(StreamingTest, TellsASavedEndingFromAnInterruption) {
     const ClientPtr stalled = ask(route);
     reply(Refused{accept().reader, Refusal::kStalled, "no progress"});
     EXPECT_EQ(stalled->events().back()["error"]["resumable"], true);
-    EXPECT_FALSE(stalled->events().back().contains("sequence_number"));
+    // Responses: that of the last opening event, which is where to resume.
+    EXPECT_EQ(stalled->events().back().value("sequence_number", 3), 3);
+    EXPECT_EQ(stalled->events().back().contains("sequence_number"), route == std::string("responses"));
   }
   const ClientPtr open = ask("completions");
   accept();
@@ -182,6 +184,25 @@ TEST_F(StreamingTest, NamesTheStreamOnlyIfItMayExist) {
   reply(Refused{last<Submit>().reader, Refusal::kOutcomeUnknown, "no majority"});
   EXPECT_EQ(unknown->response.status, 503);
   EXPECT_EQ(unknown->header("X-Stream-Id"), last<Submit>().id.to_string());
+}
+
+TEST_F(StreamingTest, AsksAgainForABackgroundStreamSoThatTheClientDoesNotMakeASecond) {
+  const ClientPtr lucky = ask("responses", {{"background", true}});
+  const Submit first = last<Submit>();
+  reply(Refused{first.reader, Refusal::kOutcomeUnknown, "no majority"});
+  const Submit second = accept();
+  EXPECT_EQ(second.id, first.id);
+  EXPECT_TRUE(second.idempotent);
+  EXPECT_EQ(lucky->response.status, 200);
+
+  for (const Refusal later : {Refusal::kOutcomeUnknown, Refusal::kUnavailable, Refusal::kOverloaded}) {
+    const ClientPtr client = ask("responses", {{"background", true}});
+    reply(Refused{last<Submit>().reader, Refusal::kOutcomeUnknown, "no majority"});
+    for (int i = 0; i < 9 && !client->complete; ++i) reply(Refused{last<Submit>().reader, later, "no"});
+    EXPECT_EQ(client->json()["error"]["code"], "outcome_unknown");
+    EXPECT_EQ(client->header("X-Should-Retry"), "false");
+    EXPECT_EQ(client->header("X-Stream-Id"), last<Submit>().id.to_string());
+  }
 }
 
 TEST_F(StreamingTest, ARefusedFollowUpDoesNotNameThePreviousTurn) {
