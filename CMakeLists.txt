@@ -55,7 +55,7 @@ endfunction()
 # Each folder depends only on those above it.
 moehub_folder(base Threads::Threads OpenSSL::Crypto)
 moehub_folder(kernels moehub_base)
-moehub_folder(text moehub_base sentencepiece)
+moehub_folder(text moehub_base sentencepiece onig utf8proc)
 moehub_folder(model moehub_kernels moehub_text)
 target_link_libraries(text_test moehub_model)  # for the presets
 moehub_folder(plan moehub_model)

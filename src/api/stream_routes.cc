@@ -70,7 +70,9 @@ ApiResult<> ApiServer::convert_text(Call& call) {
   return call.caller->count_request(clock_.now()).map([&] {
     offload(
         call.exchange, bytes,
-        [front = front_, body = std::move(call.request.body)] { return (front->parser.*convert)(body); },
+        [front = front_, body = std::move(call.request.body), wall = clock_.wall()] {
+          return (front->parser.*convert)(body, wall);
+        },
         [exchange = call.exchange](std::string body) { exchange->respond({.body = std::move(body)}); });
   });
 }

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "base/wire.h"
 
 namespace moehub {
 
@@ -21,12 +23,34 @@ struct Sampling {
   bool operator==(const Sampling&) const = default;
 };
 
+struct LogitBias {
+  Token token = 0;
+  int32_t amount = 0;
+
+  bool operator==(const LogitBias&) const = default;
+};
+
+// What few requests ask for, in the same fixed point. docs/sampling.md defines each.
+struct Extras {
+  int32_t presence_penalty = 0;
+  int32_t frequency_penalty = 0;
+  uint32_t repetition_penalty = Sampling::kOne;
+  uint32_t min_p = 0;
+  std::vector<LogitBias> biases;         // by rising token
+  std::optional<uint32_t> top_logprobs;  // if set, each token is scored, with this many alternatives
+  bool echo = false;                     // the prompt is shown, and scored too
+  bool prompt_only = false;              // `max_tokens` was 0: one token is made, but not shown
+
+  bool operator==(const Extras&) const = default;
+};
+
 // Everything that decides an answer's tokens, given the model.
 struct Generation {
   std::vector<Token> prompt;
   Sampling sampling;
   uint32_t max_tokens = 0;  // at least 1; prompt plus answer fit in the context
   bool ignore_eos = false;
+  wire::Added<Extras> extras{};
   std::vector<std::string> stop;
 
   bool operator==(const Generation&) const = default;

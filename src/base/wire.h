@@ -21,6 +21,17 @@ using ByteView = std::span<const uint8_t>;
 
 namespace wire {
 
+// A field that was added to a stored struct, just before a string or vector. It takes no bytes when it is
+// empty, so what was stored without it still reads. Otherwise a mark that no count can equal comes first.
+template <typename T>
+struct Added : std::optional<T> {
+  static constexpr uint32_t kMark = UINT32_MAX;
+  using std::optional<T>::operator=;
+  bool operator==(const Added&) const = default;
+};
+
+template <typename T>
+concept AddedField = requires { T::kMark; };
 template <typename T>
 concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T>;
 template <typename T>
@@ -40,6 +51,10 @@ void visit_bytes(const T& value, const auto& take) {
     } else {
       for (const auto& element : value) visit_bytes(element, take);
     }
+  } else if constexpr (AddedField<T>) {
+    if (!value) return;
+    visit_bytes(T::kMark, take);
+    visit_bytes(*value, take);
   } else if constexpr (Optional<T>) {
     visit_bytes(value.has_value(), take);
     if (value) visit_bytes(*value, take);
@@ -96,6 +111,13 @@ template <typename T>
         return true;
       }
     }
+  } else if constexpr (AddedField<T>) {
+    value.reset();
+    uint32_t mark = 0;
+    ByteView rest = in;
+    if (!decode_prefix(rest, mark) || mark != T::kMark) return true;
+    in = rest;
+    return decode_prefix(in, value.emplace());
   } else if constexpr (Optional<T>) {
     bool present = false;
     value.reset();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -38,13 +37,10 @@ struct ModelConfig {
   std::vector<Token> other_end_tokens;
 
   const Ranges& ranges() const { return ranges_of(arithmetic); }
-  bool ends_answer(Token token) const {
-    return token == eos_token || std::ranges::count(other_end_tokens, token) > 0;
-  }
   // In one expert: a byte each, and a multiply-add each for a row.
   uint64_t expert_weights() const { return uint64_t{3} * hidden * expert_width; }
   bool attends_to_all(uint32_t layer) const { return (layer + 1) % full_attention_period == 0; }
-  operator TokenLimits() const { return {vocabulary, context_limit, eos_token}; }
+  operator TokenLimits() const { return {vocabulary, context_limit, eos_token, other_end_tokens}; }
 };
 
 }  // namespace moehub

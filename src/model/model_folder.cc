@@ -83,12 +83,6 @@ Result<std::shared_ptr<const Tokenizer>> load_synthetic_tokenizer(std::string_vi
                           config.eos_token));
 }
 
-// A checkpoint's own.
-Result<std::shared_ptr<const Tokenizer>> load_tokenizer(const TextFiles& /*files*/,
-                                                        const ModelConfig& /*config*/) {
-  return fail("a checkpoint's tokenizer.json cannot be read yet");
-}
-
 Result<std::shared_ptr<const Tokenizer>> open_tokenizer(const fs::path& dir, const ModelConfig& config,
                                                         const Manifest& manifest) {
   if (manifest.text_files.empty()) {
@@ -106,7 +100,7 @@ Result<std::shared_ptr<const Tokenizer>> open_tokenizer(const fs::path& dir, con
       return fail(fmt::format("{} is damaged: it fails its checksum", (dir / name).string()));
     files[name] = std::move(*contents);
   }
-  return load_tokenizer(files, config);
+  return Tokenizer::from_checkpoint(files, config);
 }
 
 // Writing over the same model is allowed: that finishes an interrupted folder, or repairs a damaged one.
@@ -213,8 +207,9 @@ Result<> write_imported_model(const TensorSource& weights, const TextFiles& text
                               const WriteOptions& options) {
   const ModelConfig& config = weights.config();
   Manifest manifest{.arithmetic = config.arithmetic};
-  Result<> written =
-      load_tokenizer(text, config).and_then([&](const auto&) { return claim_folder(dir, config); });
+  Result<> written = Tokenizer::from_checkpoint(text, config).and_then([&](const auto&) {
+    return claim_folder(dir, config);
+  });
   for (const auto& [name, contents] : text) {
     manifest.text_files[name] = checksum_of(contents);
     if (written) written = write_file_atomically(dir / name, contents);

@@ -44,11 +44,6 @@ struct WriteOptions {
 Result<> write_model(const ModelConfig& config, const std::filesystem::path& dir,
                      const WriteOptions& options = {});
 
-// The contents of those of kTextFileNames that a checkpoint has.
-using TextFiles = std::map<std::string, std::string>;
-constexpr const char* kTextFileNames[] = {"tokenizer.json", "tokenizer_config.json", "generation_config.json",
-                                          "chat_template.jinja"};
-
 // The same for a trained model. `weights` is asked for each file's tensors in order, by one thread.
 Result<> write_imported_model(const TensorSource& weights, const TextFiles& text,
                               const std::filesystem::path& dir, const WriteOptions& options = {});

@@ -24,7 +24,7 @@ bool AnswerText::StopMatcher::advance(char byte) {
 
 AnswerText::AnswerText(const Tokenizer* tokenizer, const TokenLimits& limits, const Generation& generation)
     : tokenizer_(tokenizer),
-      eos_token_(limits.eos_token),
+      limits_(limits),
       ignore_eos_(generation.ignore_eos),
       tokens_left_(generation.max_tokens) {
   for (const std::string& stop : generation.stop) {
@@ -37,7 +37,7 @@ TextPiece AnswerText::push(Token token) {
   if (tokenizer_ == nullptr) return {{}, finish};
   MOEHUB_CHECK(token < tokenizer_->size());
 
-  partial_character_ += tokenizer_->bytes_of(token);
+  if (finish != Finish::kStop) partial_character_ += tokenizer_->bytes_of(token);
   std::string characters;
   partial_character_.erase(0, append_valid_utf8(partial_character_, finish == Finish::kNone, characters));
   if (hold_until_stop(characters)) {
@@ -63,7 +63,7 @@ std::string AnswerText::flush() {
 
 Finish AnswerText::count(Token token) {
   if (tokens_left_ > 0) --tokens_left_;
-  if (token == eos_token_ && !ignore_eos_) return Finish::kStop;
+  if (ends_answer(token)) return Finish::kStop;
   return tokens_left_ == 0 ? Finish::kLength : Finish::kNone;
 }
 

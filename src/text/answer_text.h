@@ -17,7 +17,7 @@ struct TextPiece {
 };
 
 // Turns an answer's tokens into text as they come, and says when the answer is over. The pieces depend on the
-// tokens alone, so every replay cuts alike. Neither the end token nor a stop string appears in the text.
+// tokens alone, so every replay cuts alike. Neither an end token nor a stop string appears in the text.
 class AnswerText {
  public:
   // Keeps only `tokenizer`, which must outlive this. If it is null there is no text and no stop string.
@@ -43,11 +43,12 @@ class AnswerText {
     uint32_t matched = 0;
   };
 
+  bool ends_answer(Token token) const { return !ignore_eos_ && limits_.ends_answer(token); }
   Finish count(Token token);
   bool hold_until_stop(std::string_view text);
 
   const Tokenizer* tokenizer_;
-  Token eos_token_;
+  TokenLimits limits_;
   bool ignore_eos_;
   uint32_t tokens_left_;
   std::vector<StopMatcher> stops_;

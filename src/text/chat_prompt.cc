@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "text/chat_template.h"
+
 namespace moehub {
 namespace {
 
@@ -41,42 +43,82 @@ Parsed<std::string_view> parse_role(const json& message, const std::string& fiel
   return refuse_field(field, "invalid_value", "must be system, developer, user or assistant");
 }
 
+using Pieces = std::vector<ChatTemplate::Piece>;
+
+Pieces synthetic_pieces(const std::vector<Turn>& turns, Token end_token) {
+  Pieces pieces;
+  for (const Turn& turn : turns)
+    pieces.insert(pieces.end(), {{turn.role + ":\n"}, {turn.content, end_token}});
+  pieces.push_back({"assistant:\n"});
+  return pieces;
+}
+
+Parsed<Pieces> template_pieces(const Chat& chat, const json& body, const ChatTemplate* chat_template) {
+  if (chat_template == nullptr) {
+    return refuse_field(chat.field, "unsupported_parameter",
+                        "needs a chat template, and this model has none; use /v1/completions");
+  }
+  const json* given = find_field(body, "chat_template_kwargs");
+  json variables = given != nullptr ? *given : json::object();
+  if (!variables.is_object())
+    return refuse_field("chat_template_kwargs", "invalid_type", "must be an object");
+  if (const json* documents = find_field(body, "documents")) variables["documents"] = *documents;
+  json& messages = variables["messages"] = json::array();
+  for (const Turn& turn : chat.turns) messages.push_back({{"role", turn.role}, {"content", turn.content}});
+  Result<Pieces> pieces = chat_template->render(variables, chat.now_s);
+  if (pieces) return std::move(*pieces);
+  return refuse_field(chat.field, "invalid_value",
+                      "does not suit the model's chat template, which " + pieces.error().message);
+}
+
 }  // namespace
 
-Parsed<std::vector<Token>> encode_chat(const json& messages, std::string_view field,
-                                       const Tokenizer& tokenizer, const TokenLimits& limits,
-                                       const Preamble& preamble) {
+Parsed<std::vector<Turn>> parse_turns(const json& messages, std::string_view field) {
   if (!messages.is_array()) return refuse_field(field, "invalid_type", "must be a list of messages");
   if (messages.empty()) return refuse_field(field, "invalid_value", "must not be empty");
-  std::vector<Token> prompt;
-  const auto append = [&prompt](const std::vector<Token>& more) {
-    prompt.insert(prompt.end(), more.begin(), more.end());
-  };
-  const auto append_turn = [&](std::string_view role, const std::string& text) {
-    return encode_prompt(text, field, tokenizer, limits).map([&](const std::vector<Token>& tokens) {
-      append(tokenizer.encode(fmt::format("{}:\n", role)));
-      append(tokens);
-      prompt.push_back(limits.eos_token);
-    });
-  };
-  Parsed<> turns =
-      preamble.instructions != nullptr ? append_turn("system", *preamble.instructions) : Parsed<>();
-  append(preamble.earlier_turns);
-  for (size_t i = 0; turns && i < messages.size(); ++i) {
-    const json& message = messages[i];
-    const std::string place = fmt::format("{}[{}]", field, i);
+  std::vector<Turn> turns;
+  for (const json& message : messages) {
+    const std::string place = fmt::format("{}[{}]", field, turns.size());
     if (!message.is_object()) return refuse_field(place, "invalid_type", "must be an object");
     if (const json* calls = find_field(message, "tool_calls"); calls != nullptr && !calls->empty()) {
       return refuse_field(place + ".tool_calls", "unsupported_parameter", "is not supported");
     }
-    turns = parse_role(message, place + ".role").and_then([&](std::string_view role) {
-      return parse_content(message, place + ".content").and_then([&](const std::string& text) {
-        return append_turn(role, text);
-      });
-    });
+    const Parsed<std::string_view> role = parse_role(message, place + ".role");
+    if (!role) return tl::unexpected(role.error());
+    Parsed<std::string> content = parse_content(message, place + ".content");
+    if (!content) return tl::unexpected(content.error());
+    turns.push_back({std::string(*role), std::move(*content)});
   }
-  if (!turns) return tl::unexpected(turns.error());
-  append(tokenizer.encode("assistant:\n"));
+  return turns;
+}
+
+std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, const Tokenizer& tokenizer) {
+  std::vector<Turn> turns;
+  for (auto start = prompt.begin(); start != prompt.end();) {
+    const auto end = std::find(start, prompt.end(), tokenizer.eos_token());
+    const std::string text = tokenizer.decode({start, end});
+    if (end == prompt.end() && text == "assistant:\n") break;
+    const std::string role = text.substr(0, text.find(":\n"));
+    const bool known = role != text && (role == "system" || role == "user" || role == "assistant");
+    turns.push_back(known ? Turn{role, text.substr(role.size() + 2)} : Turn{"user", text});
+    start = end == prompt.end() ? end : end + 1;
+  }
+  return turns;
+}
+
+Parsed<std::vector<Token>> encode_chat(const Chat& chat, const json& body, const Tokenizer& tokenizer,
+                                       const TokenLimits& limits) {
+  const Parsed<Pieces> pieces = tokenizer.is_from_checkpoint()
+                                    ? template_pieces(chat, body, tokenizer.chat_template())
+                                    : synthetic_pieces(chat.turns, limits.eos_token);
+  if (!pieces) return tl::unexpected(pieces.error());
+  std::vector<Token> prompt;
+  for (const auto& [text, control] : *pieces) {
+    const Parsed<std::vector<Token>> tokens = encode_prompt(text, chat.field, tokenizer, limits);
+    if (!tokens) return tl::unexpected(tokens.error());
+    prompt.insert(prompt.end(), tokens->begin(), tokens->end());
+    if (control) prompt.push_back(*control);
+  }
   return prompt;
 }
 

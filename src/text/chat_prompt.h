@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -7,18 +9,29 @@
 
 namespace moehub {
 
-// What comes before a chat's messages, in this order.
-struct Preamble {
-  const std::string* instructions = nullptr;  // a system turn
-  std::vector<Token> earlier_turns;
+struct Turn {
+  std::string role;  // system, user or assistant
+  std::string content;
 };
 
-// Each turn is "ROLE:\n", its text and the end token; then comes "assistant:\n". No text yields the end
-// token, so a message cannot forge a turn, and a conversation's tokens start with those of its earlier turns.
-//
 // `messages` is a chat's list, or the same list as the `input` of a response.
-Parsed<std::vector<Token>> encode_chat(const nlohmann::json& messages, std::string_view field,
-                                       const Tokenizer& tokenizer, const TokenLimits& limits,
-                                       const Preamble& preamble = {});
+Parsed<std::vector<Turn>> parse_turns(const nlohmann::json& messages, std::string_view field);
+
+// The turns of a prompt in the synthetic models' format. Tokens in no such turn make one of the user's.
+std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, const Tokenizer& tokenizer);
+
+struct Chat {
+  std::vector<Turn> turns;
+  std::string_view field;  // what the request calls them
+  int64_t now_s = 0;       // for a template that tells the date; 0 if that must not be told
+};
+
+// By the checkpoint's template, which also sees `chat_template_kwargs` and `documents` in `body`.
+//
+// For a synthetic model each turn is "ROLE:\n", its text and the end token; then comes "assistant:\n".
+//
+// No text yields a control token, so a message cannot forge a turn.
+Parsed<std::vector<Token>> encode_chat(const Chat& chat, const nlohmann::json& body,
+                                       const Tokenizer& tokenizer, const TokenLimits& limits);
 
 }  // namespace moehub

@@ -10,45 +10,20 @@
 #include <vector>
 
 #include <nlohmann/json_fwd.hpp>
-#include <tl/expected.hpp>
 
-#include "base/json_text.h"
 #include "base/request.h"
+#include "text/request_fields.h"
 #include "text/token_limits.h"
 #include "text/tokenizer.h"
 
 namespace moehub {
 
-// A parsed value takes 16 to 100 bytes, so this bounds what a body can cost.
-constexpr size_t kMaxJsonValues = 1 << 18;
 // The answer's cap when the request names none, or less if the context leaves less.
 constexpr uint32_t kDefaultMaxTokens = 4096;
 constexpr size_t kMaxStopStrings = 16;
 constexpr size_t kMaxStopBytes = 256;
+constexpr uint32_t kMaxTopLogprobs = 20;
 
-// Always the client's mistake: a 400. The message names the field and never quotes the prompt.
-struct RequestError {
-  std::string field;  // empty if the body as a whole is at fault
-  // invalid_json, missing_required_parameter, invalid_type, invalid_value, unsupported_parameter or
-  // context_length_exceeded
-  std::string code;
-  std::string message;
-};
-
-template <typename T = void>
-using Parsed = tl::expected<T, RequestError>;
-
-// The message is "`field` complaint".
-tl::unexpected<RequestError> refuse_field(std::string_view field, std::string_view code,
-                                          std::string_view complaint);
-
-// A JSON object within kMaxJsonDepth and kMaxJsonValues. Its strings are valid UTF-8.
-Parsed<nlohmann::json> parse_request_body(std::string_view text);
-
-// Null if the field is absent or null.
-const nlohmann::json* find_field(const nlohmann::json& object, std::string_view field);
-// False if absent.
-Parsed<bool> parse_flag(const nlohmann::json& object, std::string_view field);
 // A list, maybe empty, of ids within the vocabulary.
 Parsed<std::vector<Token>> parse_token_ids(const nlohmann::json& list, std::string_view field,
                                            const TokenLimits& limits);
@@ -61,16 +36,18 @@ struct ParsedGeneration {
   bool seed_given = false;  // if not, the seed is 0 and the caller may choose one
 };
 
-// What an API calls these two fields.
+// What an API calls these fields.
 struct FieldNames {
   std::string_view prompt = "prompt";
   std::string_view max_tokens = "max_tokens";
+  bool has_echo = false;
 };
 
-// What every API shares: the answer's length, temperature, top_p, top_k, seed, stop and ignore_eos; the
-// refusal of n, penalties, logit_bias, logprobs, response_format, tools and the like; the context limit.
+// What every API shares: the answer's length, the sampling settings, logprobs, stop and ignore_eos; the
+// refusal of n, response_format, tools and the like; the context limit.
 Parsed<ParsedGeneration> parse_generation(const nlohmann::json& body, std::vector<Token> prompt,
-                                          const TokenLimits& limits, const FieldNames& names = {});
+                                          const Tokenizer& tokenizer, const TokenLimits& limits,
+                                          const FieldNames& names = {});
 
 // A /v1/completions body. `model`, `stream` and other fields that leave the answer alone are the caller's.
 Parsed<ParsedGeneration> parse_completion(const nlohmann::json& body, const Tokenizer& tokenizer,

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <vector>
 
 #include "base/ids.h"
 
@@ -11,6 +13,11 @@ struct TokenLimits {
   uint32_t vocabulary = 0;
   uint32_t context_limit = 0;
   Token eos_token = 0;
+  std::vector<Token> other_end_tokens;
+
+  bool ends_answer(Token token) const {
+    return token == eos_token || std::ranges::count(other_end_tokens, token) > 0;
+  }
 };
 
 }  // namespace moehub

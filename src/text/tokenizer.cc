@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 #include <sentencepiece_processor.h>
 #include <boost/algorithm/string/replace.hpp>
+#include <nlohmann/json.hpp>
 
 #include "base/check.h"
 #include "text/synthetic_vocabulary.h"
@@ -25,22 +26,36 @@ std::string piece_bytes(const sentencepiece::SentencePieceProcessor& processor, 
   return boost::replace_all_copy(piece, kSpaceMark, " ");
 }
 
+std::vector<Token> encode_pieces(const sentencepiece::SentencePieceProcessor& processor,
+                                 std::string_view text) {
+  std::vector<Token> tokens;
+  while (true) {
+    const size_t mark = text.find(kSpaceMark);
+    const std::vector<int> ids = processor.EncodeAsIds(text.substr(0, mark));
+    tokens.insert(tokens.end(), ids.begin(), ids.end());
+    if (mark == std::string_view::npos) return tokens;
+    for (const uint8_t byte : kSpaceMark)
+      tokens.push_back(processor.PieceToId(fmt::format("<0x{:02X}>", byte)));
+    text.remove_prefix(mark + kSpaceMark.size());
+  }
+}
+
 }  // namespace
 
 Result<std::shared_ptr<const Tokenizer>> Tokenizer::load(std::string_view serialized) {
-  Tokenizer tokenizer;
-  tokenizer.processor_ = std::make_shared<sentencepiece::SentencePieceProcessor>();
-  auto& processor = *tokenizer.processor_;
-  if (const auto status = processor.LoadFromSerializedProto(serialized); !status.ok()) {
+  const auto processor = std::make_shared<sentencepiece::SentencePieceProcessor>();
+  if (const auto status = processor->LoadFromSerializedProto(serialized); !status.ok()) {
     return fail(fmt::format("is not a SentencePiece model ({})", status.message()));
   }
-  for (int id = 0; id < processor.GetPieceSize(); ++id) {
-    const std::string& bytes = tokenizer.token_bytes_.emplace_back(piece_bytes(processor, id));
-    tokenizer.longest_token_bytes_ = std::max(tokenizer.longest_token_bytes_, bytes.size());
+  Tokenizer tokenizer;
+  std::vector<std::string> token_bytes;
+  for (int id = 0; id < processor->GetPieceSize(); ++id) {
+    token_bytes.push_back(piece_bytes(*processor, id));
+    if (token_bytes.back().empty()) tokenizer.control_tokens_[id] = processor->IdToPiece(id);
   }
-  for (const uint8_t byte : kSpaceMark) {
-    tokenizer.space_mark_tokens_.push_back(processor.PieceToId(fmt::format("<0x{:02X}>", byte)));
-  }
+  tokenizer.set_token_bytes(std::move(token_bytes));
+  tokenizer.eos_token_ = processor->eos_id();
+  tokenizer.encode_ = [processor](std::string_view text) { return encode_pieces(*processor, text); };
   if (tokenizer.decode(tokenizer.encode(kRoundTripSample)) != kRoundTripSample) {
     return fail("alters text: it needs byte fallback, no normalization and no dummy prefix");
   }
@@ -52,15 +67,10 @@ std::shared_ptr<const Tokenizer> Tokenizer::synthetic() {
   return tokenizer;
 }
 
-std::vector<Token> Tokenizer::encode(std::string_view text) const {
-  std::vector<Token> tokens;
-  while (true) {
-    const size_t mark = text.find(kSpaceMark);
-    const std::vector<int> ids = processor_->EncodeAsIds(text.substr(0, mark));
-    tokens.insert(tokens.end(), ids.begin(), ids.end());
-    if (mark == std::string_view::npos) return tokens;
-    tokens.insert(tokens.end(), space_mark_tokens_.begin(), space_mark_tokens_.end());
-    text.remove_prefix(mark + kSpaceMark.size());
+void Tokenizer::set_token_bytes(std::vector<std::string> token_bytes) {
+  token_bytes_ = std::move(token_bytes);
+  for (const std::string& bytes : token_bytes_) {
+    longest_token_bytes_ = std::max(longest_token_bytes_, bytes.size());
   }
 }
 
@@ -70,11 +80,12 @@ std::string Tokenizer::decode(std::span<const Token> tokens) const {
     MOEHUB_CHECK(token < size());
     bytes += bytes_of(token);
   }
-  std::string text;
-  append_valid_utf8(bytes, /*more_may_follow=*/false, text);
-  return text;
+  return valid_utf8(bytes);
 }
 
-Token Tokenizer::eos_token() const { return processor_->eos_id(); }
+const nlohmann::json& Tokenizer::default_settings() const {
+  static const nlohmann::json kNone = nlohmann::json::object();
+  return default_settings_ ? *default_settings_ : kNone;
+}
 
 }  // namespace moehub

@@ -1,48 +1,70 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include <nlohmann/json_fwd.hpp>
+
 #include "base/ids.h"
 #include "base/result.h"
-
-namespace sentencepiece {
-class SentencePieceProcessor;
-}
+#include "text/token_limits.h"
 
 namespace moehub {
 
-// SentencePiece with byte fallback: decode(encode(text)) is the text, for any UTF-8. Immutable, so
+class ChatTemplate;
+
+// The contents of those of kTextFileNames that a checkpoint has.
+using TextFiles = std::map<std::string, std::string>;
+constexpr const char* kTextFileNames[] = {"tokenizer.json", "tokenizer_config.json", "generation_config.json",
+                                          "chat_template.jinja"};
+
+// A model's vocabulary, with the chat format and sampling settings that come with it. Immutable, so
 // thread-safe.
 class Tokenizer {
  public:
-  // From the contents of a tokenizer.model file. Refuses a model that alters the text that it encodes.
+  // From a tokenizer.model file: SentencePiece with byte fallback. Refuses one that alters what it encodes.
   static Result<std::shared_ptr<const Tokenizer>> load(std::string_view serialized);
   // The one that `moehub synth` writes, without a folder.
   static std::shared_ptr<const Tokenizer> synthetic();
+  // Byte-level BPE. Refuses, by file and setting, whatever we would not do as `transformers` does.
+  static Result<std::shared_ptr<const Tokenizer>> from_checkpoint(const TextFiles& files,
+                                                                  const TokenLimits& limits);
 
-  // Adds no start or end token, and no text can yield one.
-  std::vector<Token> encode(std::string_view text) const;
+  // `text` is valid UTF-8. Adds no start or end token, and no text can yield a control token.
+  std::vector<Token> encode(std::string_view text) const { return encode_(text); }
   // Valid UTF-8: bytes that form no character become U+FFFD. Every token must be below size().
   std::string decode(std::span<const Token> tokens) const;
 
-  // What one token adds to a text: maybe part of a character, or nothing for a control token.
+  // What one token adds to a text: maybe part of a character, or nothing for a control token or an unused id.
   std::string_view bytes_of(Token token) const { return token_bytes_[token]; }
+  const std::map<Token, std::string>& control_tokens() const { return control_tokens_; }
   // A text of n bytes has at least n / longest_token_bytes() tokens.
   size_t longest_token_bytes() const { return longest_token_bytes_; }
   uint32_t size() const { return token_bytes_.size(); }
-  Token eos_token() const;
+  Token eos_token() const { return eos_token_; }
+
+  bool is_from_checkpoint() const { return default_settings_ != nullptr; }
+  // Null unless it is from a checkpoint that has one.
+  const ChatTemplate* chat_template() const { return chat_template_.get(); }
+  // An object with the sampling fields that stand in for those that a request leaves out.
+  const nlohmann::json& default_settings() const;
 
  private:
   Tokenizer() = default;
+  void set_token_bytes(std::vector<std::string> token_bytes);
 
-  std::shared_ptr<sentencepiece::SentencePieceProcessor> processor_;
+  std::function<std::vector<Token>(std::string_view)> encode_;
   std::vector<std::string> token_bytes_;
-  std::vector<Token> space_mark_tokens_;
+  std::map<Token, std::string> control_tokens_;
   size_t longest_token_bytes_ = 1;
+  Token eos_token_ = 0;
+  std::shared_ptr<const ChatTemplate> chat_template_;
+  std::shared_ptr<const nlohmann::json> default_settings_;
 };
 
 }  // namespace moehub

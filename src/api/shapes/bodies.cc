@@ -31,76 +31,91 @@ Parsed<> refuse_unless_neutral(const json& body, const char* pointer, const json
   return refuse_field(field, "unsupported_parameter", "is not supported");
 }
 
-Parsed<std::vector<Token>> parse_messages(const json& body, const Tokenizer& tokenizer,
-                                          const ModelConfig& config) {
+// What a body is read against.
+struct Served {
+  const Tokenizer& tokenizer;
+  TokenLimits limits;
+  int64_t now_s = 0;  // as in Chat
+};
+
+Parsed<std::vector<Token>> parse_messages(const json& body, const Served& served) {
   return refuse_unless_neutral(body, "/add_generation_prompt", true)
       .and_then([&] { return refuse_unless_neutral(body, "/continue_final_message", false); })
       .and_then([&] { return refuse_unless_neutral(body, "/chat_template"); })
       .and_then([&] { return require(body, "messages"); })
-      .and_then([&](const json* messages) { return encode_chat(*messages, "messages", tokenizer, config); });
-}
-
-Parsed<ParsedGeneration> parse_chat(const json& body, const Tokenizer& tokenizer, const ModelConfig& config) {
-  const char* limit = find_field(body, "max_completion_tokens") ? "max_completion_tokens" : "max_tokens";
-  return refuse_unless_neutral(body, "/modalities", json::array({"text"}))
-      .and_then([&] { return refuse_unless_neutral(body, "/web_search_options"); })
-      .and_then([&] { return parse_messages(body, tokenizer, config); })
-      .and_then([&](std::vector<Token> prompt) {
-        return parse_generation(body, std::move(prompt), config, {"messages", limit});
+      .and_then([&](const json* messages) { return parse_turns(*messages, "messages"); })
+      .and_then([&](std::vector<Turn> turns) {
+        return encode_chat({std::move(turns), "messages", served.now_s}, body, served.tokenizer,
+                           served.limits);
       });
 }
 
-// The same tokens as if the client had sent the conversation again. As with OpenAI, instructions do not carry
-// over.
-std::vector<Token> turns_of(const EarlierStream& earlier, const Tokenizer& tokenizer,
-                            const ModelConfig& config) {
-  std::vector<Token> turns = earlier.request.generation.prompt;
-  const std::string saved =
-      Presentation::decode(earlier.request.presentation).value_or(Presentation()).echoed;
-  const auto first_end = std::ranges::find(turns, config.eos_token);
-  if (find_field(json::parse(saved, nullptr, false), "instructions") != nullptr && first_end != turns.end()) {
-    turns.erase(turns.begin(), first_end + 1);
+Parsed<ParsedGeneration> parse_chat(const json& body, const Served& served) {
+  const char* limit = find_field(body, "max_completion_tokens") ? "max_completion_tokens" : "max_tokens";
+  return refuse_unless_neutral(body, "/modalities", json::array({"text"}))
+      .and_then([&] { return refuse_unless_neutral(body, "/web_search_options"); })
+      .and_then([&] { return parse_messages(body, served); })
+      .and_then([&](std::vector<Token> prompt) {
+        return parse_generation(body, std::move(prompt), served.tokenizer, served.limits,
+                                {"messages", limit});
+      });
+}
+
+// As if the client had sent the conversation again. As with OpenAI, instructions do not carry over.
+Parsed<std::vector<Turn>> turns_of(const EarlierStream& earlier, const Tokenizer& tokenizer) {
+  const Presentation saved = Presentation::decode(earlier.request.presentation).value_or(Presentation());
+  if (!saved.turns && tokenizer.is_from_checkpoint()) {
+    return refuse_field("previous_response_id", "invalid_value", "must name a response of this model");
   }
-  std::ranges::copy(tokenizer.encode(earlier.answer), std::back_inserter(turns));
-  turns.push_back(config.eos_token);
+  std::vector<Turn> turns =
+      saved.turns ? *saved.turns : synthetic_turns_in(earlier.request.generation.prompt, tokenizer);
+  if (!saved.turns && !turns.empty() &&
+      find_field(json::parse(saved.echoed, nullptr, false), "instructions")) {
+    turns.erase(turns.begin());
+  }
+  turns.push_back({"assistant", earlier.answer});
   return turns;
 }
 
-Parsed<std::vector<Token>> parse_input(const json& body, const Tokenizer& tokenizer,
-                                       const ModelConfig& config,
-                                       const std::optional<EarlierStream>& earlier) {
+Parsed<std::vector<Token>> parse_input(const json& body, const Served& served,
+                                       const std::optional<EarlierStream>& earlier,
+                                       Presentation& presentation) {
   const json* instructions = find_field(body, "instructions");
   if (instructions != nullptr && !instructions->is_string()) {
     return refuse_field("instructions", "invalid_type", "must be a string");
   }
-  Preamble preamble;
-  if (instructions != nullptr) preamble.instructions = instructions->get_ptr<const std::string*>();
-  if (earlier) preamble.earlier_turns = turns_of(*earlier, tokenizer, config);
-  return require(body, "input").and_then([&](const json* input) {
-    const json messages =
-        input->is_string() ? json::array({{{"role", "user"}, {"content", *input}}}) : *input;
-    return encode_chat(messages, "input", tokenizer, config, preamble);
+  Parsed<std::vector<Turn>> turns = earlier ? turns_of(*earlier, served.tokenizer) : std::vector<Turn>();
+  if (!turns) return tl::unexpected(turns.error());
+  const auto added = require(body, "input").and_then([](const json* input) -> Parsed<std::vector<Turn>> {
+    if (input->is_string()) return std::vector<Turn>{{"user", *input}};
+    return parse_turns(*input, "input");
   });
+  if (!added) return tl::unexpected(added.error());
+  turns->insert(turns->end(), added->begin(), added->end());
+  if (served.tokenizer.is_from_checkpoint()) presentation.turns = *turns;
+  if (instructions != nullptr) turns->insert(turns->begin(), {"system", *instructions});
+  return encode_chat({std::move(*turns), "input", served.now_s}, body, served.tokenizer, served.limits);
 }
 
-Parsed<ParsedGeneration> parse_response(const json& body, const Tokenizer& tokenizer,
-                                        const ModelConfig& config,
-                                        const std::optional<EarlierStream>& earlier) {
+Parsed<ParsedGeneration> parse_response(const json& body, const Served& served,
+                                        const std::optional<EarlierStream>& earlier,
+                                        Presentation& presentation) {
   return refuse_unless_neutral(body, "/text/format/type", "text")
       .and_then([&] { return refuse_unless_neutral(body, "/conversation"); })
       .and_then([&] { return refuse_unless_neutral(body, "/prompt"); })
-      .and_then([&] { return parse_input(body, tokenizer, config, earlier); })
+      .and_then([&] { return parse_input(body, served, earlier, presentation); })
       .and_then([&](std::vector<Token> prompt) {
-        return parse_generation(body, std::move(prompt), config, {"input", "max_output_tokens"});
+        return parse_generation(body, std::move(prompt), served.tokenizer, served.limits,
+                                {"input", "max_output_tokens"});
       });
 }
 
-Parsed<std::string> parse_echoed(const json& body) {
+Parsed<std::string> parse_echoed(const json& body, const json& defaults) {
   json echoed{{"instructions", nullptr},
               {"previous_response_id", nullptr},
               {"metadata", json::object()},
-              {"temperature", 1},
-              {"top_p", 1}};
+              {"temperature", defaults.value("temperature", json(1))},
+              {"top_p", defaults.value("top_p", json(1))}};
   for (const auto& item : echoed.items()) {
     if (const json* given = find_field(body, item.key())) item.value() = *given;
   }
@@ -112,9 +127,9 @@ Parsed<std::string> parse_echoed(const json& body) {
   return echoed.dump();
 }
 
-// Fills in how the answer is to be delivered, and returns how it is to be worded.
-Parsed<Presentation> parse_delivery(const json& body, Shape shape, Submission& submission) {
-  Presentation presentation{.shape = shape};
+// Fills in how the answer is to be delivered and worded.
+Parsed<> parse_delivery(const json& body, const Served& served, Submission& submission,
+                        Presentation& presentation) {
   const json* given_options = find_field(body, "stream_options");
   const json options = given_options != nullptr ? *given_options : json::object();
   if (!options.is_object()) return refuse_field("stream_options", "invalid_type", "must be an object");
@@ -132,9 +147,9 @@ Parsed<Presentation> parse_delivery(const json& body, Shape shape, Submission& s
     if (!flag) return tl::unexpected(flag.error());
     value = *flag;
   }
-  return (shape == Shape::kResponse ? parse_echoed(body) : std::string()).map([&](std::string echoed) {
+  if (presentation.shape != Shape::kResponse) return {};
+  return parse_echoed(body, served.tokenizer.default_settings()).map([&](std::string echoed) {
     presentation.echoed = std::move(echoed);
-    return presentation;
   });
 }
 
@@ -160,24 +175,33 @@ ApiResult<Submission> BodyParser::submission(Shape shape, const HttpRequest& req
     return refuse(400, "invalid_value", "`previous_response_id` is not a response's id",
                   "previous_response_id");
   }
-  auto parsed = shape == Shape::kCompletion ? parse_completion(*body, tokenizer_, options_.model)
-                : shape == Shape::kChat     ? parse_chat(*body, tokenizer_, options_.model)
-                                            : parse_response(*body, tokenizer_, options_.model, earlier);
-  if (!parsed) return tl::unexpected(bad_request(parsed.error()));
-
   const std::string_view key = request.header("idempotency-key");
+  // Attempts with one key must make one prompt, on whatever day they arrive.
+  const Served served{tokenizer_, options_.model, key.empty() ? wall / kSecond : seconds_in_key(key)};
+  Presentation presentation{.shape = shape};
+  auto parsed = shape == Shape::kCompletion ? parse_completion(*body, tokenizer_, served.limits)
+                : shape == Shape::kChat     ? parse_chat(*body, served)
+                                            : parse_response(*body, served, earlier, presentation);
+  if (!parsed) return tl::unexpected(bad_request(parsed.error()));
+  if (parsed->generation.extras) {
+    return refuse(400, "unsupported_parameter",
+                  "`logprobs`, `echo`, `min_p`, `logit_bias`, `presence_penalty`, `frequency_penalty` and "
+                  "`repetition_penalty` are only in `moehub reference` so far");
+  }
+
   Submission submission{.request = {std::move(parsed->generation), owner, options_.model_fingerprint},
                         .idempotent = !key.empty()};
-  Parsed<Presentation> presentation = parse_delivery(*body, shape, submission);
-  if (!presentation) return tl::unexpected(bad_request(presentation.error()));
-  submission.id = key.empty() ? name_at_random(submission.request, *presentation, parsed->seed_given, wall)
-                              : name_by_key(submission.request, *presentation, parsed->seed_given, key);
+  const Parsed<> delivery = parse_delivery(*body, served, submission, presentation);
+  if (!delivery) return tl::unexpected(bad_request(delivery.error()));
+  submission.id = key.empty() ? name_at_random(submission.request, presentation, parsed->seed_given, wall)
+                              : name_by_key(submission.request, presentation, parsed->seed_given, key);
   return submission;
 }
 
-ApiResult<std::string> BodyParser::tokenize(const std::string& text) const {
-  const auto encode = [this](const json& body) -> Parsed<std::vector<Token>> {
-    if (find_field(body, "messages") != nullptr) return parse_messages(body, tokenizer_, options_.model);
+ApiResult<std::string> BodyParser::tokenize(const std::string& text, Micros wall) const {
+  const auto encode = [&](const json& body) -> Parsed<std::vector<Token>> {
+    if (find_field(body, "messages") != nullptr)
+      return parse_messages(body, {tokenizer_, options_.model, wall / kSecond});
     return require(body, "prompt").and_then([this](const json* prompt) -> Parsed<std::vector<Token>> {
       if (!prompt->is_string()) return refuse_field("prompt", "invalid_type", "must be a string");
       return tokenizer_.encode(prompt->get_ref<const std::string&>());
@@ -191,7 +215,7 @@ ApiResult<std::string> BodyParser::tokenize(const std::string& text) const {
       });
 }
 
-ApiResult<std::string> BodyParser::detokenize(const std::string& text) const {
+ApiResult<std::string> BodyParser::detokenize(const std::string& text, Micros /*wall*/) const {
   return parse_for_our_model(text)
       .and_then([this](const json& body) {
         return require(body, "tokens")

@@ -44,8 +44,8 @@ class BodyParser {
                                    const std::optional<EarlierStream>& earlier) const;
 
   // These two return the response's body.
-  ApiResult<std::string> tokenize(const std::string& body) const;
-  ApiResult<std::string> detokenize(const std::string& body) const;
+  ApiResult<std::string> tokenize(const std::string& body, Micros wall) const;
+  ApiResult<std::string> detokenize(const std::string& body, Micros wall) const;
 
  private:
   ApiResult<nlohmann::json> parse_for_our_model(const std::string& text) const;

@@ -20,7 +20,8 @@ StreamId take_id_and_seed(const Draw& draw, bool seed_given, Request& request) {
   return {words[0], words[1]};
 }
 
-// The time in a version 7 UUID (RFC 9562), which is the same for every attempt; 0 for any other key.
+}  // namespace
+
 int64_t seconds_in_key(std::string_view key) {
   static const std::regex kTimeOrderedUuid(
       R"("?([0-9a-f]{8})-([0-9a-f]{4})-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}"?)", std::regex::icase);
@@ -28,8 +29,6 @@ int64_t seconds_in_key(std::string_view key) {
   if (!std::regex_match(key.begin(), key.end(), fields, kTimeOrderedUuid)) return 0;
   return std::stoll(fields.str(1) + fields.str(2), nullptr, 16) / 1000;
 }
-
-}  // namespace
 
 StreamId name_at_random(Request& request, Presentation presentation, bool seed_given, Micros wall) {
   presentation.created = wall / kSecond;

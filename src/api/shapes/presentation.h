@@ -3,6 +3,10 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
+
+#include "base/wire.h"
+#include "text/chat_prompt.h"
 
 namespace moehub {
 
@@ -14,6 +18,9 @@ struct Presentation {
   bool token_ids = false;
   bool final_usage = false;
   bool running_usage = false;
+  // A Response's conversation without its instructions, for a follow-up. A template's output cannot be read
+  // back, so a checkpoint's are saved.
+  wire::Added<std::vector<Turn>> turns{};
   std::string echoed;  // a JSON object: the request's fields that a Response object repeats
   // Seconds since 1970. With an Idempotency-Key it is the key's own time, or 0. Request::created_wall will
   // not do: racing attempts stamp it differently, and it changes when their copies merge.

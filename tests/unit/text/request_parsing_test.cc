@@ -29,7 +29,7 @@ TEST(RequestParsing, ResolvesEverySetting) {
   const ParsedGeneration request = parse(R"("max_tokens": 9.0, "temperature": 0.8, "top_p": 0.95, "top_k": 40,
                                             "seed": 0, "stop": ["x", "", "y"], "ignore_eos": true)")
                                        .value();
-  EXPECT_EQ(request.generation, (Generation{{5, 6, 7}, {0, 52429, 62259, 40}, 9, true, {"x", "y"}}));
+  EXPECT_EQ(request.generation, (Generation{{5, 6, 7}, {0, 52429, 62259, 40}, 9, true, {}, {"x", "y"}}));
   EXPECT_TRUE(request.seed_given);
 }
 
@@ -73,6 +73,44 @@ TEST(RequestParsing, NamesAnUnpairedSurrogate) {
   }
 }
 
+TEST(RequestParsing, ReadsExtrasInFixedPoint) {
+  EXPECT_EQ(
+      parse(R"("presence_penalty": -0.5, "frequency_penalty": 2, "repetition_penalty": 1.25, "min_p": 0.25,
+                     "logit_bias": {"10": -100, "9": 1, "8": 0}, "logprobs": 0, "echo": true, "max_tokens": 0)")
+          ->generation.extras.value(),
+      (Extras{-32768, 131072, 81920, 16384, {{9, 65536}, {10, -6553600}}, 0, true, true}));
+  EXPECT_EQ(parse(R"("logprobs": true, "top_logprobs": 3)")->generation.extras.value().top_logprobs, 3);
+  EXPECT_FALSE(parse(R"("logprobs": false, "min_p": 0, "logit_bias": {"8": 0})")->generation.extras);
+}
+
+TEST(RequestParsing, ScoresMustFitInARecord) {
+  EXPECT_TRUE(parse(R"("logprobs": 20, "max_tokens": 6241)"));
+  EXPECT_THAT(parse(R"("logprobs": 20, "max_tokens": 6241, "echo": true)").error().message,
+              HasSubstr("6241 tokens, but the request needs 6243"));
+}
+
+TEST(RequestParsing, UnusedExtrasLeaveTheStoredBytesAsTheyWere) {
+  struct Released {
+    std::vector<Token> prompt;
+    Sampling sampling;
+    uint32_t max_tokens;
+    bool ignore_eos;
+    std::vector<std::string> stop;
+  };
+  Bytes released;
+  wire::encode(Released{{5, 6, 7}, {}, 9, false, {"x"}}, released);
+  for (const bool extras : {false, true}) {
+    const Generation generation =
+        parse(std::string(R"("max_tokens": 9, "stop": "x", "min_p": )") + (extras ? "0.5" : "0"))->generation;
+    Bytes bytes;
+    wire::encode(generation, bytes);
+    EXPECT_EQ(bytes != released, extras);
+    Generation read;
+    ASSERT_TRUE(wire::decode(bytes, read));
+    EXPECT_EQ(read, generation);
+  }
+}
+
 TEST(RequestParsing, RefusalsNameTheField) {
   const std::tuple<std::string, std::string, std::vector<std::string>> cases[] = {
       {"prompt", "missing_required_parameter", {"null"}},
@@ -94,9 +132,16 @@ TEST(RequestParsing, RefusalsNameTheField) {
         json(std::vector<std::string>(kMaxStopStrings + 1, "x")).dump()}},
       {"ignore_eos", "invalid_type", {"1"}},
       {"n", "unsupported_parameter", {"2"}},
-      {"logprobs", "unsupported_parameter", {"0", "true"}},
-      {"logit_bias", "unsupported_parameter", {R"({"5": 1})"}},
-      {"presence_penalty", "unsupported_parameter", {"0.1"}},
+      {"logprobs", "invalid_value", {"-1", "21"}},
+      {"logprobs", "invalid_type", {"\"yes\"", "0.5"}},
+      {"top_logprobs", "invalid_value", {"21"}},
+      {"logit_bias", "invalid_type", {"[]", R"({"5": "1"})"}},
+      {"logit_bias", "invalid_value", {R"({"5": 101})", R"({"4096": 1})", R"({"a": 1})", R"({"05": 1})"}},
+      {"presence_penalty", "invalid_value", {"2.1"}},
+      {"frequency_penalty", "invalid_value", {"-2.1"}},
+      {"repetition_penalty", "invalid_value", {"0", "11"}},
+      {"min_p", "invalid_value", {"1.1"}},
+      {"echo", "invalid_type", {"1"}},
   };
   for (const auto& [field, code, values] : cases) {
     for (const std::string& value : values) {

@@ -1,0 +1,165 @@
+#include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
+
+#include "text/answer_text.h"
+#include "text/chat_prompt.h"
+#include "text/chat_template.h"
+
+namespace moehub {
+namespace {
+
+using nlohmann::json;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Checkpoint : public testing::Test {
+ protected:
+  enum : Token {
+    kA,
+    kB,
+    kSpace,
+    kOpen,
+    kClose,
+    kAa,
+    kSpaceA,
+    kAb,
+    kOpenA,
+    kEnd,
+    kLiteral,
+    kC3,
+    kA9,
+    kUnused
+  };
+
+  Result<std::shared_ptr<const Tokenizer>> load() const {
+    TextFiles files;
+    for (const auto& file : files_.items()) files[file.key()] = file.value().dump();
+    return Tokenizer::from_checkpoint(files, limits_);
+  }
+  std::vector<Token> encode(std::string_view text) const { return load().value()->encode(text); }
+  json& setting(const std::string& path) { return files_[json::json_pointer(path)]; }
+
+  const TokenLimits limits_{kUnused + 1, 100, kEnd, {kLiteral}};
+  json files_ = json::parse(R"({"tokenizer.json": {
+      "added_tokens": [{"id": 9, "content": "<a>", "special": true}, {"id": 10, "content": "<b>"}],
+      "pre_tokenizer": {"type": "ByteLevel", "add_prefix_space": false}, "decoder": {"type": "ByteLevel"},
+      "model": {"type": "BPE", "merges": [["a", "a"], "Ġ a", ["a", "b"], ["<", "a"], ["<a", ">"]],
+                "vocab": {"a": 0, "b": 1, "Ġ": 2, "<": 3, ">": 4, "aa": 5, "Ġa": 6, "ab": 7, "<a": 8, "<a>": 9,
+                          "Ã": 11, "©": 12}}}})");
+};
+
+TEST_F(Checkpoint, MergesByRankAndThenFromTheLeft) {
+  EXPECT_THAT(encode("aaab aab  ab"), ElementsAre(kAa, kAb, kSpace, kAa, kB, kSpace, kSpaceA, kB));
+  EXPECT_EQ(encode(std::string(200'000, 'a')), std::vector<Token>(100'000, kAa));
+}
+
+TEST_F(Checkpoint, NoTextBecomesAControlToken) {
+  EXPECT_THAT(encode("<a><b>"), ElementsAre(kOpen, kA, kClose, kLiteral));
+  setting("/tokenizer.json/pre_tokenizer") = json::parse(R"({"type": "Sequence", "pretokenizers": [
+      {"type": "Split", "pattern": {"Regex": " +"}, "behavior": "Isolated"},
+      {"type": "ByteLevel", "use_regex": false}]})");
+  EXPECT_THAT(encode("<a> a"), ElementsAre(kOpenA, kClose, kSpace, kA));
+  EXPECT_EQ(load().value()->decode(std::vector<Token>{kEnd, kLiteral, kUnused, kC3, kA9}), "<b>\u00e9");
+}
+
+TEST_F(Checkpoint, ComposesAccentsIfAsked) {
+  setting("/tokenizer.json/normalizer/type") = "NFC";
+  EXPECT_THAT(encode("e\u0301"), ElementsAre(kC3, kA9));
+  setting("/tokenizer.json/model/vocab/§") = kUnused;  // the last byte of U+11A7
+  EXPECT_THAT(encode("\uac00\u11a7"), ElementsAre(kUnused));
+}
+
+TEST_F(Checkpoint, AnyEndTokenEndsTheAnswerWithoutText) {
+  const auto tokenizer = load().value();
+  for (const Token token : {kEnd, kLiteral}) {
+    const TextPiece piece = AnswerText(tokenizer.get(), limits_, {.max_tokens = 5}).push(token);
+    EXPECT_EQ(piece.finish, Finish::kStop);
+    EXPECT_EQ(piece.text, "");
+  }
+}
+
+TEST_F(Checkpoint, ItsSamplingSettingsAreTheDefaults) {
+  setting("/generation_config.json") = {{"temperature", 0.5}, {"top_k", 3}, {"top_p", 0.25}};
+  const auto parsed = parse_completion({{"prompt", "a"}, {"top_p", 1}}, *load().value(), limits_);
+  EXPECT_EQ(parsed->generation.sampling, (Sampling{.temperature = 32768, .top_k = 3}));
+}
+
+TEST_F(Checkpoint, OnlyTheTemplateWritesControlTokens) {
+  const Chat chat{{{"user", "a<a>"}}, "messages"};
+  EXPECT_THAT(encode_chat(chat, json::object(), *load().value(), limits_).error().message,
+              HasSubstr("has none"));
+  setting("/tokenizer_config.json") = {
+      {"eos_token", "<a>"}, {"chat_template", "a{{ messages[0].content + '<a>' + extra + eos_token }}"}};
+  EXPECT_THAT(load().error().message, HasSubstr("undefined"));
+  setting("/tokenizer_config.json/chat_template") = "a{{ messages[0].content + '<a>' ~ extra ~ eos_token }}";
+  const json body{{"chat_template_kwargs", {{"extra", "<a>"}}}};
+  EXPECT_THAT(encode_chat(chat, body, *load().value(), limits_).value(),
+              ElementsAre(kAa, kOpen, kA, kClose, kEnd, kOpen, kA, kClose, kEnd));
+}
+
+TEST_F(Checkpoint, RefusesByNameWhatItWouldGetWrong) {
+  const char* chat = "/tokenizer_config.json/chat_template";
+  const std::tuple<std::string, json, std::string> cases[] = {
+      {"/tokenizer.json/model/type", "Unigram", "tokenizer.json: `model.type`"},
+      {"/tokenizer.json/model/ignore_merges", true, "`model.ignore_merges`"},
+      {"/tokenizer.json/model/vocab/c", 14, "`vocab_size` is 14"},
+      {"/tokenizer.json/model/merges/0", "b b", "malformed"},
+      {"/tokenizer.json/normalizer/type", "NFKC", "`normalizer.type`"},
+      {"/tokenizer.json/pre_tokenizer/type", "Metaspace", "`pre_tokenizer`"},
+      {"/tokenizer.json/pre_tokenizer/add_prefix_space", true, "`pre_tokenizer.add_prefix_space`"},
+      {"/tokenizer.json/post_processor/type", "BertProcessing", "`post_processor`"},
+      {"/tokenizer.json/added_tokens/1/lstrip", true, "`added_tokens.lstrip`"},
+      {"/tokenizer_config.json/add_bos_token", true, "tokenizer_config.json: `add_bos_token`"},
+      {"/generation_config.json/num_beams", 4, "generation_config.json: `num_beams`"},
+      {"/generation_config.json/temperature", 5, "`temperature`"},
+      {chat, "{{ messages | tojson }}", "the filter `tojson`"},
+      {chat, "{% include 'a' %}", "`include`"},
+      {chat, "{% for m in messages if m %}{% endfor %}", "`if`"},
+      {chat, "{% if a %}", "`the end`"},
+      {chat, "{{ '<' + 'a>' }}", "from parts"},
+      {chat, "{{ raise_exception('never') }}", "says: never"},
+      {chat, "{{ " + std::string(1000, '(') + " }}", "nesting"},
+  };
+  const json intact = files_;
+  for (const auto& [path, value, complaint] : cases) {
+    files_ = intact;
+    setting(path) = value;
+    const auto loaded = load();
+    ASSERT_FALSE(loaded) << value;
+    EXPECT_THAT(loaded.error().message, HasSubstr(complaint));
+  }
+}
+
+std::string rendered(const std::string& source, int64_t now_s = 0) {
+  const json variables{{"list", {1, 2, 3}}, {"text", "\u3000a,b\n"}};
+  return ChatTemplate::compile(source, {}, {})
+      .and_then([&](const ChatTemplate& chat) { return chat.render(variables, now_s); })
+      .value()
+      .at(0)
+      .text;
+}
+
+// Jinja 3.1 prints the same, with trim_blocks and lstrip_blocks.
+TEST(ChatTemplate, FollowsJinja) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"a\n  {% if true %}\n b {{ 1 }}\n  {# c #}\n {%- endif -%} \n d\n", "a\n b 1\nd"},
+      {"{% for n in (list or [])[::-1] %}{{ n }}{{ ',' if not loop.last }}{% endfor %}", "3,2,1"},
+      {"{% set a = 1 %}{% set s = namespace(b=1) %}{% for n in range(2, 4) %}{% set a = n %}"
+       "{% set s.b = s.b * n %}{% endfor %}{{ a }}{{ s.b }}",
+       "16"},
+      {"{{ (text | trim).split(',')[-1] ~ (list | length - 1) ~ none ~ (-1 % 3) }}", "b2None2"},
+      {"{{ 'a' in nothing }}{{ 4 not in list }}{{ nothing is not defined and tools is none }}",
+       "FalseTrueTrue"},
+      {"{% macro m(a, b=1) %}{{ a | tojson }}{% endmacro %}{% if 0 %}a{% elif '' %}b{% else %}c{% endif %}",
+       "c"},
+  };
+  for (const auto& [source, expected] : cases) EXPECT_EQ(rendered(source), expected) << source;
+}
+
+TEST(ChatTemplate, TellsOnlyTheTimeThatItIsGiven) {
+  EXPECT_EQ(rendered("{{ strftime_now('%B %d, %Y') }}", 1'799'193'599), "January 05, 2027");
+  EXPECT_EQ(rendered("{{ strftime_now('%B %d, %Y') }}"), "unknown");
+}
+
+}  // namespace
+}  // namespace moehub
