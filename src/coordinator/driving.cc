@@ -129,7 +129,8 @@ Micros Driving::take_over(Stream& stream) {
                                                 .owner = record->request.owner,
                                                 .generation = record->request.generation,
                                                 .tokens = {record->saved.begin(), record->saved.end()},
-                                                .fresh = stream.creating && never_claimed && saved == 0});
+                                                .fresh = stream.creating && never_claimed && saved == 0,
+                                                .has_reader = stream.reading > 0 || stream.creating});
   }
   return clock_.now() + kReviewInterval;
 }

@@ -5,7 +5,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
-#include "engine/tuning.h"
+#include "plan/cost_model.h"
 
 namespace moehub {
 namespace {
@@ -55,7 +55,8 @@ void Intake::on_attach(Address from, const Attach& attach, bool cancels) {
 
 void Intake::on_hub_report(Lane hub, const HubReport& report) {
   hub_backlogs_[hub] = report.waiting_streams;
-  admission_.set_max_running(pace_limit_.streams(clock_.now()));
+  pace_limit_.on_report(hub, report);
+  admission_.set_max_running(pace_limit_.streams());
   admission_.set_backlog(std::reduce(hub_backlogs_.begin(), hub_backlogs_.end()));
   note_room();
 }

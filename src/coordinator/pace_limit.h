@@ -1,44 +1,48 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "plan/settings.h"
+#include "protocol/driving.h"
 
 namespace moehub {
 
-// How many streams one coordinator may run. A full cluster makes about as many tokens a second however many
-// streams share them, so that rate says how many can each have `kept_tokens_per_s`. The planned number is
-// always let in, because a large model may never reach that pace.
+// How many streams one coordinator may run: as many as its hubs have room for at `kept_tokens_per_s`. The
+// planned number is always let in, because a large model may never reach that pace.
 class PaceLimit {
  public:
-  PaceLimit(const Settings& settings, Micros now) : settings_(settings), counting_since_(now) {}
+  explicit PaceLimit(const Settings& settings) : settings_(settings) {}
 
-  void count_token() { ++tokens_; }
+  void on_report(Lane hub, const HubReport& report) {
+    Hub& known = hubs_[hub];
+    // Room swings with each crowd of prompts.
+    known.room += (int64_t{report.room_streams} - known.room) / 4;
+    known.decoding = report.decoding_streams;
+  }
 
-  uint32_t streams(Micros now) {
+  uint32_t streams() const {
     if (settings_.kept_tokens_per_s == 0) return settings_.max_running_streams;
-    if (now - counting_since_ >= kPeriod) {
-      const int64_t rate = tokens_ * kSecond / (now - counting_since_);
-      // Slow to rise: a good moment would let in a crowd whose prompts then hold up everyone.
-      const bool rises_past_planned = rate > tokens_per_s_ && streams_at_pace() > settings_.planned_streams;
-      tokens_per_s_ += (rate - tokens_per_s_) / (rises_past_planned ? 16 : 4);
-      tokens_ = 0;
-      counting_since_ = now;
-    }
-    return std::min<int64_t>(std::max<int64_t>(streams_at_pace(), settings_.planned_streams),
+    Hub all;
+    for (const Hub& hub : hubs_) all = {all.room + hub.room, all.decoding + hub.decoding};
+    // What a new stream costs shows only once its prompt is done, so only so many are let in at once.
+    const int64_t limit =
+        std::min(all.room, all.decoding + std::max<int64_t>(kLeastNewcomers, all.decoding / 16));
+    return std::min<int64_t>(std::max<int64_t>(limit, settings_.planned_streams),
                              settings_.max_running_streams);
   }
 
  private:
-  static constexpr Micros kPeriod = 250 * kMillisecond;
+  static constexpr int64_t kLeastNewcomers = 48;
 
-  int64_t streams_at_pace() const { return tokens_per_s_ / settings_.kept_tokens_per_s; }
+  struct Hub {
+    int64_t room = 0;
+    int64_t decoding = 0;
+  };
 
   Settings settings_;
-  Micros counting_since_;
-  int64_t tokens_ = 0;
-  int64_t tokens_per_s_ = 0;
+  std::array<Hub, kLaneLimit> hubs_{};
 };
 
 }  // namespace moehub

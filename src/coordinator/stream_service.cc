@@ -31,9 +31,8 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
                 .most_request_bytes = uint64_t{options_.settings.max_unfinished_mib} << 20,
                 .save_period = save_period_of(options_.settings.smoothing)},
                clock, transport, store, *this, seed),
-      pace_limit_(options_.settings, clock_.now()),
-      admission_(pace_limit_.streams(clock_.now()), options_.settings.max_queued_streams,
-                 options_.max_prompt_positions),
+      pace_limit_(options_.settings),
+      admission_(pace_limit_.streams(), options_.settings.max_queued_streams, options_.max_prompt_positions),
       driving_(options_, condition_, clock_, transport, replica_, admission_),
       streams_(replica_, clock_),
       readers_(options_, condition_, clock_, transport, replica_, admission_, driving_, streams_),
@@ -66,7 +65,6 @@ void StreamService::on_driving_message(const Envelope& envelope) {
   if (envelope.read(made_)) {
     replica_.expect(made_.tokens);
     for (const TokenMade& made : made_.tokens) {
-      pace_limit_.count_token();
       if (Stream* stream = streams_.find_opened(made.id)) driving_.on_token(*stream, made);
     }
   }
@@ -75,6 +73,11 @@ void StreamService::on_driving_message(const Envelope& envelope) {
     if (stream == nullptr || rows.end <= stream->rows_computed) return;
     stream->rows_computed = rows.end;
     readers_.on_rows_computed(*stream);
+  });
+  envelope.handle<StreamsInLine>([&](const StreamsInLine& in_line) {
+    for (const StreamId& id : in_line.ids) {
+      if (Stream* stream = streams_.find_opened(id)) readers_.on_rows_computed(*stream);
+    }
   });
   envelope.handle<Superseded>([&](const Superseded& superseded) {
     if (Stream* stream = streams_.find_opened(superseded.id)) {

@@ -1,35 +1,38 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 
+#include "engine/cache/checkpoint_disk.h"
+#include "engine/executor.h"
 #include "model/config.h"
 #include "plan/layout.h"
+#include "plan/settings.h"
 #include "protocol/actor.h"
 
 namespace moehub {
 
 class ThreadPool;
 
-// A second thread, which runs tasks in order beside a lane and has the lane polled after each.
-class SideThread {
- public:
-  virtual ~SideThread() = default;
-  virtual void start(std::function<void()> task) = 0;
-  virtual size_t unfinished() const = 0;
+// The threads and the disk that a lane's engine may use. Without an executor the lane computes.
+struct EngineMachine {
+  ThreadPool* pool = nullptr;
+  Executor* executor = nullptr;
+  // Both or neither. The executor has one thread.
+  CheckpointDisk* disk = nullptr;
+  Executor* disk_executor = nullptr;
 };
 
 // What the engine's actors on one lane share. All of it outlives them.
 struct EngineContext {
   const ModelConfig& config;
   const Layout& layout;
+  const Settings& settings;
   const Clock& clock;
   Transport& transport;
-  ThreadPool* pool = nullptr;
+  EngineMachine machine;
   uint64_t seed = 0;  // differs between lanes and between boots
-  SideThread* side_thread = nullptr;
-  // The holder of a span with the lowest address runs all its streams, and the next mirrors them.
-  bool one_busy_copy = false;
+  uint64_t model_fingerprint = 0;
+  uint32_t hubs = 1;  // the hub lanes of all the group's coordinators
 };
 
 }  // namespace moehub

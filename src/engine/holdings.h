@@ -5,7 +5,6 @@
 #include <memory>
 #include <vector>
 
-#include "base/clock.h"
 #include "base/result.h"
 #include "model/layers.h"
 #include "model/tensor_source.h"
@@ -32,7 +31,6 @@ struct Holdings {
     uint32_t streams = 0;                        // with a cache for this span, mirrors included
     uint64_t rows = 0;                           // computed so far
     uint64_t busy_us = 0;
-    Micros worked_at = 0;
   };
 
   explicit Holdings(const Layout& layout) : parts(layout.part_count()) {}
@@ -41,6 +39,7 @@ struct Holdings {
   std::vector<Part> parts;
   uint64_t cache_capacity_bytes = 0;  // set by the owner, at any time
   uint64_t cache_leased_bytes = 0;    // to streams; kept prefixes use what is left
+  uint64_t checkpoint_bytes = 0;      // on disk
   bool draining = false;              // set by the owner, which then waits for every cache to go
 };
 

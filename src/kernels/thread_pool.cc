@@ -1,8 +1,8 @@
 #include "kernels/thread_pool.h"
 
+#include <algorithm>
 #include <chrono>
-
-#include "base/parallel.h"
+#include <utility>
 
 namespace moehub {
 namespace {
@@ -25,8 +25,12 @@ void await_zero(const std::atomic<uint32_t>& count) {
   for (uint32_t left = count; left > 0; left = count) await_change(count, left);
 }
 
-ThreadPool::ThreadPool(size_t threads) {
+ThreadPool::ThreadPool(size_t threads) : threads_(std::max<size_t>(threads, 1)) {
   for (size_t seat = 1; seat < threads; ++seat) helpers_.emplace_back([this, seat] { help(seat); });
+}
+
+ThreadPool::ThreadPool(size_t threads, OwnWork& own_work) : threads_(threads), own_work_(&own_work) {
+  for (size_t seat = 0; seat < threads; ++seat) helpers_.emplace_back([this, seat] { help(seat); });
 }
 
 ThreadPool::~ThreadPool() {
@@ -38,8 +42,9 @@ ThreadPool::~ThreadPool() {
 
 size_t ThreadPool::seat() { return this_seat; }
 
-void ThreadPool::pin_helpers(std::span<const unsigned> cores) {
-  for (size_t i = 0; i < helpers_.size(); ++i) pin_thread(helpers_[i].native_handle(), cores[i]);
+void ThreadPool::rouse() {
+  ++round_;
+  round_.notify_one();
 }
 
 void ThreadPool::run(size_t count, const std::function<void(size_t)>& task) {
@@ -50,25 +55,35 @@ void ThreadPool::run(size_t count, const std::function<void(size_t)>& task) {
   task_ = &task;
   unfinished_ = count;
   claims_ = uint64_t{count} << 32;
+  ++runs_;
   ++round_;
   round_.notify_all();
-  work();
+  work(false);
   await_zero(unfinished_);
   in_use_ = false;
 }
 
 void ThreadPool::help(size_t seat) {
   this_seat = seat;
-  for (uint32_t round = round_; !stopping_; round = round_) {
-    work();
-    await_change(round_, round);
+  if (own_work_ != nullptr) own_work_->prepare_thread();
+  for (uint32_t round = round_, runs = 0; !stopping_; round = round_) {
+    if (own_work_ != nullptr && own_work_->run_some()) continue;
+    // Only after a round is it likely that another follows at once.
+    if (const uint32_t seen = std::exchange(runs, runs_); seen == runs) {
+      round_.wait(round);
+    } else {
+      work(own_work_ != nullptr);
+      await_change(round_, round);
+    }
   }
 }
 
 // A claimed task keeps its round open, so `task_` is that round's.
-void ThreadPool::work() {
+void ThreadPool::work(bool may_leave) {
   uint32_t done = 0;
-  for (uint64_t claim = claims_++; static_cast<uint32_t>(claim) < claim >> 32; claim = claims_++) {
+  while (!may_leave || !own_work_->is_pressing()) {
+    const uint64_t claim = claims_++;
+    if (static_cast<uint32_t>(claim) >= claim >> 32) break;
     (*task_)(static_cast<uint32_t>(claim));
     ++done;
   }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "plan/cost_model.h"
-
 namespace moehub {
 namespace {
 
@@ -11,12 +9,19 @@ uint64_t seed_for(const NodeSpec& spec, const Transport& transport, uint64_t pur
   return spec.seed + (transport.self().lane() * 4 + purpose) * 0x9e3779b97f4a7c15;
 }
 
-EngineContext engine_context(const NodeSpec& spec, Clock& clock, Transport& transport, ThreadPool* pool,
-                             SideThread* side_thread = nullptr) {
-  return {spec.model,  spec.layout,
-          clock,       transport,
-          pool,        seed_for(spec, transport, 0),
-          side_thread, has_one_busy_copy(spec.config.settings, spec.layout.kind)};
+EngineContext engine_context(const NodeSpec& spec, Clock& clock, Transport& transport,
+                             const EngineMachine& machine) {
+  const Settings& settings = spec.config.settings;
+  const size_t coordinators = spec.config.coordinators(spec.self().group).size();
+  return {spec.model,
+          spec.layout,
+          settings,
+          clock,
+          transport,
+          machine,
+          seed_for(spec, transport, 0),
+          spec.model_fingerprint,
+          static_cast<uint32_t>(std::max<size_t>(1, coordinators * settings.hub_lanes))};
 }
 
 uint64_t bytes_of(const ModelConfig& model, const PartWeights& weights) {
@@ -33,11 +38,11 @@ uint64_t memory_beyond(const NodeSpec& spec, uint64_t weight_bytes) {
 }  // namespace
 
 WorkerActors::WorkerActors(const NodeSpec& spec, Clock& clock, Transport& transport, PartLoader& loader,
-                           ThreadPool* pool, SideThread* side_thread)
+                           const EngineMachine& machine)
     : spec_(spec),
       loader_(loader),
       holdings_(spec.layout),
-      context_(engine_context(spec, clock, transport, pool, side_thread)),
+      context_(engine_context(spec, clock, transport, machine)),
       experts_(make_expert_server(context_, holdings_)),
       runner_(make_span_runner(context_, holdings_)),
       agent_(spec.config, spec.layout, *this, clock, transport, seed_for(spec, transport, 1)) {
@@ -93,7 +98,7 @@ Result<HubWeights> HubWeights::load(const TensorSource& source, const Layout& la
 HubActors::HubActors(const NodeSpec& spec, Clock& clock, Transport& transport, const HubWeights& weights,
                      const Tokenizer* tokenizer, ThreadPool* pool)
     : holdings_(spec.layout),
-      context_(engine_context(spec, clock, transport, pool)),
+      context_(engine_context(spec, clock, transport, {.pool = pool})),
       hub_(make_hub(context_, weights.head, tokenizer)) {
   if (!weights.span) return;
   const uint64_t weight_bytes = HeadWeights::bytes_for(spec.model) + bytes_of(spec.model, *weights.span);

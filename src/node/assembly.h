@@ -48,7 +48,7 @@ class PartLoader {
 class WorkerActors final : private PartHost {
  public:
   WorkerActors(const NodeSpec& spec, Clock& clock, Transport& transport, PartLoader& loader,
-               ThreadPool* pool = nullptr, SideThread* side_thread = nullptr);
+               const EngineMachine& machine = {});
 
   // In the order in which to poll them.
   std::vector<Actor*> actors() { return {&agent_, experts_.get(), runner_.get()}; }

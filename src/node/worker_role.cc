@@ -1,15 +1,11 @@
 #include <future>
 #include <optional>
 
-#include <fmt/format.h>
-
 #include "api/monitor.h"
-#include "kernels/thread_pool.h"
 #include "node/background_loader.h"
+#include "node/checkpoint_folder.h"
 #include "node/roles.h"
-#include "node/side_thread.h"
-#include "node/span_cores.h"
-#include "plan/cost_model.h"
+#include "node/thread_executor.h"
 
 namespace moehub {
 namespace {
@@ -35,6 +31,7 @@ MonitorReport report_on(const WorkerActors& worker, const Traffic& traffic) {
   add("load_failed", "1 if the last load of a part failed", !worker.fault().empty());
   add("cache_bytes", "Attention cache leased to streams", holdings.cache_leased_bytes);
   add("cache_capacity_bytes", "Memory left for attention caches", holdings.cache_capacity_bytes);
+  add("checkpoint_bytes", "Attention cache kept on disk", holdings.checkpoint_bytes);
   add("links", "Open links to other nodes", traffic.links);
   add("link_sent_bytes_total", "Bytes written to other nodes", traffic.bytes_sent);
   add("link_received_bytes_total", "Bytes read from other nodes", traffic.bytes_received);
@@ -45,44 +42,31 @@ MonitorReport report_on(const WorkerActors& worker, const Traffic& traffic) {
   return report;
 }
 
-// A light model's layer is too short to share, so two threads do more with a pass each.
-bool runs_two_passes(const NodeSpec& spec) {
-  return spec.layout.shards.empty() && spec.self().threads > 1 && !is_heavy(spec.model) &&
-         !has_one_busy_copy(spec.config.settings, spec.layout.kind);
-}
-
-std::unique_ptr<LaneSideThread> side_thread_for(const NodeSpec& spec, LaneHost& lane) {
-  if (!runs_two_passes(spec) && !has_one_busy_copy(spec.config.settings, spec.layout.kind)) return nullptr;
-  return std::make_unique<LaneSideThread>(lane, /*background=*/runs_two_passes(spec));
-}
-
-Result<> check_span_cores(const NodeSpec& spec, std::span<const unsigned> cores) {
-  if (cores.empty()) return {};
-  if (!has_one_busy_copy(spec.config.settings, spec.layout.kind))
-    return fail("--span-cores needs the spans layout and one_busy_copy = 1");
-  const size_t wanted = spec.layout.spans.size() * spec.self().threads;
-  if (cores.size() == wanted) return {};
-  return fail(fmt::format("--span-cores lists {} cores, but {} spans with threads = {} need {}", cores.size(),
-                          spec.layout.spans.size(), spec.self().threads, wanted));
+// A coordinator on the same disk must never be refused room for the sake of checkpoints.
+uint64_t disk_reserve(const Settings& settings) {
+  return (uint64_t{settings.min_free_disk_mib} + 2048) << 20;
 }
 
 class WorkerRole final : public NodeRole {
  public:
-  WorkerRole(const NodeSpec& spec, const ModelFolder& model, Network& network,
-             std::span<const unsigned> span_cores)
+  WorkerRole(const NodeSpec& spec, const ModelFolder& model, Network& network)
       : network_(network),
         lane_(network.lane(kControlLane)),
-        pool_(runs_two_passes(spec) ? 1 : spec.self().threads),
         loader_(model.weights, spec.layout),
-        side_thread_(side_thread_for(spec, lane_)),
-        worker_(spec, clock_, lane_, loader_, pool_.threads() > 1 ? &pool_ : nullptr, side_thread_.get()) {
-    if (!span_cores.empty())
-      lane_.add(span_cores_.emplace(span_cores, worker_.holdings(), *side_thread_, pool_));
+        disk_(std::filesystem::path(spec.self().data_dir) / "checkpoints",
+              disk_reserve(spec.config.settings)),
+        compute_(std::in_place, lane_, "compute", spec.self().threads),
+        disk_thread_(std::in_place, lane_, "checkpoints", 1),
+        worker_(spec, clock_, lane_, loader_,
+                {compute_->threads() > 1 ? &compute_->pool() : nullptr, &*compute_, &disk_, &*disk_thread_}) {
     for (Actor* actor : worker_.actors()) lane_.add(*actor);
   }
 
-  // Its task uses the actors.
-  ~WorkerRole() override { side_thread_.reset(); }
+  // Their jobs belong to the actors.
+  ~WorkerRole() override {
+    compute_.reset();
+    disk_thread_.reset();
+  }
 
   Result<> open_monitor(const Endpoint& endpoint) {
     if (endpoint.port == 0) return {};
@@ -101,26 +85,25 @@ class WorkerRole final : public NodeRole {
     std::future<MonitorReport> answer = report->get_future();
     lane_.post([this, report] { report->set_value(report_on(worker_, network_.traffic())); });
     if (answer.wait_for(std::chrono::seconds(5)) == std::future_status::ready) return answer.get();
-    return {"the compute thread has not answered for 5 s"};
+    return {"the lane has not answered for 5 s"};
   }
 
   Network& network_;
   LaneHost& lane_;
   SystemClock clock_;
-  ThreadPool pool_;
   BackgroundLoader loader_;
-  std::unique_ptr<LaneSideThread> side_thread_;
+  CheckpointFolder disk_;
+  std::optional<ThreadExecutor> compute_;
+  std::optional<ThreadExecutor> disk_thread_;
   WorkerActors worker_;
-  std::optional<SpanCores> span_cores_;
   std::unique_ptr<Monitor> monitor_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<NodeRole>> open_worker(const NodeSpec& spec, const ModelFolder& model,
-                                              Network& network, std::span<const unsigned> span_cores) {
-  if (const Result<> fits = check_span_cores(spec, span_cores); !fits) return tl::unexpected(fits.error());
-  auto role = std::make_unique<WorkerRole>(spec, model, network, span_cores);
+                                              Network& network, std::span<const unsigned> /*span_cores*/) {
+  auto role = std::make_unique<WorkerRole>(spec, model, network);
   return role->open_monitor(spec.self().api).map([&] { return std::unique_ptr<NodeRole>(std::move(role)); });
 }
 

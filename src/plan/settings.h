@@ -14,7 +14,7 @@
   COUNT(api_lanes, 2, 1, 7)                                                                            \
   /* Admission, for each coordinator. */                                                               \
   COUNT(max_running_streams, 2048, 1, 1'000'000)                                                       \
-  COUNT(kept_tokens_per_s, 43, 0, 1'000'000)                                                           \
+  COUNT(kept_tokens_per_s, 32, 0, 1'000'000)                                                           \
   COUNT(max_queued_streams, 512, 0, 1'000'000)                                                         \
   DURATION(queue_timeout, 10, 0.1, 3600)                                                               \
   COUNT(min_free_disk_mib, 256, 0, 1'000'000'000)                                                      \
@@ -44,6 +44,9 @@
   COUNT(key_groups, 1, 1, 65'536)                                                                      \
   /* 1: in the spans layout, one holder of a span runs all its streams. For workers that share cores. */ \
   COUNT(one_busy_copy, 0, 0, 1)                                                                        \
+  /* Copies of each attention cache in workers' memory, and the room for checkpoints on each one's disk. */ \
+  COUNT(cache_copies, 3, 2, 3)                                                                         \
+  COUNT(checkpoint_disk_mib, 8192, 0, 1'000'000'000)                                                   \
   /* What the planner provides for, in each group. */                                                  \
   COUNT(min_copies, 2, 1, 8)                                                                           \
   COUNT(planned_streams, 400, 1, 1'000'000)                                                            \

@@ -24,7 +24,8 @@ struct StartStream {
   OwnerId owner = 0;
   Generation generation;
   std::vector<Token> tokens;
-  bool fresh = false;  // probably never driven, so there are no caches to look for
+  bool fresh = false;      // probably never driven, so there are no caches to look for
+  bool has_reader = true;  // else its prompt or replay gives way to others
 };
 
 struct SavedCount {
@@ -65,6 +66,12 @@ struct RowsComputed {
   uint32_t end = 0;
 };
 
+// These prompts and replays have waited a while for their turn, behind others that are getting done.
+struct StreamsInLine {
+  static constexpr MessageKind kKind = 0x0208;
+  std::vector<StreamId> ids;
+};
+
 // The hub has dropped the stream, because a runner has seen the higher number `driver`.
 struct Superseded {
   static constexpr MessageKind kKind = 0x0205;
@@ -76,17 +83,19 @@ struct Superseded {
 struct RunnerTimes {
   NodeId node = 0;
   uint64_t steps = 0;
-  uint64_t hedged_steps = 0;  // sent to this runner, but run by its standby
+  uint64_t hedged_steps = 0;  // sent to this runner, but sent again to a mirror
   uint64_t queue_us = 0;
   uint64_t compute_us = 0;  // in a layout with shards, this includes waiting for the experts
   bool avoided = false;     // the hub is keeping streams away from it now
 };
 
-// Totals since the hub lane started, sent to the control lane four times a second while anything changes.
+// Totals since the hub lane started, sent to the control lane eight times a second while it has streams.
 struct HubReport {
   static constexpr MessageKind kKind = 0x0206;
   uint32_t running_streams = 0;
-  uint32_t waiting_streams = 0;  // for cache room, a turn to replay or a lost part
+  uint32_t waiting_streams = 0;  // for cache room or a lost part
+  uint32_t decoding_streams = 0;
+  uint32_t room_streams = 0;  // how many could decode at the kept pace
   uint64_t tokens = 0;
   uint64_t prompt_tokens = 0;
   uint64_t reused_prompt_tokens = 0;

@@ -1,6 +1,6 @@
 #pragma once
 
-// Between hubs and span runners.
+// Between hubs and span runners, and between the runners of one span.
 
 #include <array>
 #include <compare>
@@ -25,70 +25,78 @@ struct Stamp {
 using PrefixKey = std::array<uint8_t, 16>;
 constexpr uint32_t kPrefixBlock = 128;
 
-// Who runs one span of a step. Whoever ran it fills in the rest.
+// Who runs one span of a stream, and who keeps copies of its cache.
 struct Hop {
   Address primary;
-  Address standby;  // may be nobody
-  uint32_t queue_us = 0;
-  uint32_t compute_us = 0;
-  bool hedged = false;    // the standby ran it
-  bool mirrored = false;  // the other runner has been sent every row, so it could take over
+  // Either may be nobody. The second copy is a spare: it is kept only while there is room to spare.
+  std::array<Address, 2> mirrors;
+  bool via_hub = false;  // the link from the hop before is suspect, so the hub passes the steps on
+  auto operator<=>(const Hop&) const = default;
 };
 
-// Consecutive positions of one stream, on their way through the spans. Sent to both runners of the next hop.
+// A hop for each span.
+using Route = std::vector<Hop>;
+
+// Consecutive positions of one stream.
 struct Step {
-  static constexpr MessageKind kKind = 0x0101;
   StreamId id;
   Stamp stamp;
-  Address hub;
-  PartId span = 0;
   uint32_t position = 0;
   uint32_t count = 0;
   uint32_t capacity = 0;  // positions to lease
-  bool decoding = false;  // goes before pieces of prompts and replays
   // Names the rows before `position`: a runner that lacks them looks them up, and one that has them keeps
   // them.
   std::optional<PrefixKey> prefix;
-  std::vector<Hop> route;
-  Bytes hidden;
 };
 
-inline void send_step(Transport& transport, const Step& step) {
-  const Hop& hop = step.route[step.span];
-  transport.send(hop.primary, step);
-  if (hop.standby) transport.send_again(hop.standby, Step::kKind);
-}
+struct HopTime {
+  uint32_t queue_us = 0;
+  uint32_t compute_us = 0;
+};
 
-// From the last span. Every span has the rows before `end`.
-struct StepDone {
+// Steps that share a route, on their way through the spans. A runner leaves out those that it cannot run.
+struct StepBatch {
+  static constexpr MessageKind kKind = 0x0101;
+  Address hub;
+  uint64_t serial = 0;
+  PartId span = 0;
+  bool decoding = false;          // goes before the pieces of prompts and replays
+  bool returns_all_rows = false;  // else only the last row of each step
+  uint8_t prompt_share = 0;       // the percentage of a busy runner's time that pieces should get
+  Route route;
+  std::vector<HopTime> times;  // of the spans before `span`
+  std::vector<Step> steps;
+  Bytes hidden;  // a row for each position of each step
+};
+
+// From the last span, or from the one that left out the last step. Every span has the rows of `steps`.
+struct BatchDone {
   static constexpr MessageKind kKind = 0x0102;
-  StreamId id;
-  uint32_t end = 0;
-  std::vector<Hop> route;
-  ByteView last_hidden;
+  uint64_t serial = 0;
+  std::vector<HopTime> times;
+  std::vector<Step> steps;
+  ByteView hidden;
 };
 
-// The runner lacks the span, the earlier rows or the room, or has seen the higher `newest_driver`.
-struct StepRefused {
-  static constexpr MessageKind kKind = 0x0103;
-  StreamId id;
-  Stamp stamp;
-  uint64_t newest_driver = 0;
-};
-
-// From a hub whose steps are late, to the runners of their route. It counts as a use of the stream's caches.
-struct StepsLate {
+// From a hub whose batches are late. A runner answers at once.
+struct RunnerCheck {
   static constexpr MessageKind kKind = 0x010c;
-  StreamId id;
+  uint8_t unused = 0;
 };
 
-// The answer of a runner that is at work and has one of those steps to run. The others say nothing.
-struct StepsQueued {
+struct RunnerState {
   static constexpr MessageKind kKind = 0x010d;
-  StreamId id;
+  std::vector<uint64_t> serials;  // of that hub's batches that are here
+  bool is_stuck = false;          // it has long been waiting for remote experts
 };
 
-// Frees a stream's caches, unless something with a later stamp has used them.
+// Counts as a use of the caches of streams that are waiting for something.
+struct RenewCaches {
+  static constexpr MessageKind kKind = 0x0103;
+  std::vector<StreamId> ids;
+};
+
+// Frees a stream's caches and erases their checkpoints, unless something with a later stamp has used them.
 struct Release {
   static constexpr MessageKind kKind = 0x0104;
   StreamId id;
@@ -109,10 +117,13 @@ struct Locate {
 struct SpanOffer {
   PartId span = 0;
   bool has_room = false;  // for the stream's whole lease
+  bool is_busy = false;   // with steps of the stream, so `length` is about to grow
   // A step may start anywhere from `earliest` to `length`. Both are 0 without a copy.
   uint32_t earliest = 0;
   uint32_t length = 0;
-  std::vector<uint32_t> prefix_lengths;  // ascending
+  // It may also start at any of these. Both ascend.
+  std::vector<uint32_t> prefix_lengths;
+  std::vector<uint32_t> checkpoints;
 };
 
 struct Located {
@@ -123,18 +134,35 @@ struct Located {
   std::vector<SpanOffer> offers;
 };
 
-// Cache rows [from, to) for the other runner of a hop, and word that the steps up to `done` have been run.
-struct MirrorRows {
-  static constexpr MessageKind kKind = 0x0107;
-  StreamId id;
-  PartId span = 0;
-  Stamp done;
-  uint32_t capacity = 0;
+// Positions [from, to) of a cache, as SpanCache exports them.
+struct RowBlock {
   uint32_t from = 0;
   uint32_t to = 0;
   bool with_window_layers = false;
+};
+
+struct KeptPrefix {
+  PrefixKey key{};
+  uint32_t length = 0;
+};
+
+struct MirrorEntry {
+  StreamId id;
+  PartId span = 0;
+  Stamp stamp;  // of a step that named the receiver as a mirror
+  uint32_t capacity = 0;
+  RowBlock block;
+  uint32_t bytes = 0;
+  bool is_spare = false;
   bool wants_answer = false;
-  ByteView rows;
+  std::optional<KeptPrefix> prefix;  // that the stream began from, which is worth keeping here too
+};
+
+// New cache rows of many streams, from their primary.
+struct MirrorRows {
+  static constexpr MessageKind kKind = 0x0107;
+  std::vector<MirrorEntry> entries;
+  ByteView rows;  // each entry's in turn
 };
 
 // Sent when asked for, and when rows would leave a gap.
@@ -142,14 +170,10 @@ struct MirrorLength {
   static constexpr MessageKind kKind = 0x0108;
   StreamId id;
   PartId span = 0;
+  Stamp stamp;  // the entry's, as is `is_spare`
+  bool is_spare = false;
   bool asked = false;
   std::optional<uint32_t> length;  // absent if the receiver cannot keep a copy
-};
-
-// From a busy primary that has had no rows for this standby lately, so that silence means a stall.
-struct StillWorking {
-  static constexpr MessageKind kKind = 0x010b;
-  uint8_t unused = 0;
 };
 
 }  // namespace moehub

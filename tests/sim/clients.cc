@@ -32,8 +32,12 @@ Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
     envelope.handle<TokensMade>([this](const TokensMade& made) {
       for (const TokenMade& token : made.tokens) note_token_made(token);
     });
-    envelope.handle<StepDone>(
-        [this](const StepDone& done) { check_hidden(done.id, done.end, done.last_hidden); });
+    envelope.handle<BatchDone>([this](const BatchDone& done) {
+      for (size_t index = 0; const Step& step : done.steps) {
+        const size_t size = done.hidden.size() / done.steps.size();
+        check_hidden(step.id, step.position + step.count, done.hidden.subspan(index++ * size, size));
+      }
+    });
     envelope.handle<RowsComputed>([&](const RowsComputed& rows) { note_rows(envelope.from.node(), rows); });
   });
 }

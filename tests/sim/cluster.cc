@@ -58,10 +58,12 @@ void SimCluster::start(SimNode& node) {
   SimLane& lane = network.lane(Address::of(node.id));
   if (!node.is_coordinator) {
     process.loader = std::make_unique<SimLoader>(workload, scenario.layout, lane, dice.bits());
-    if (dice.bits() % 2 == 0 || scenario.config.settings.one_busy_copy != 0)
-      process.side_thread = std::make_unique<SimSideThread>(network, lane);
-    process.worker = std::make_unique<WorkerActors>(process.spec, lane, lane, *process.loader, nullptr,
-                                                    process.side_thread.get());
+    if (const size_t threads = dice.between(0, 3); threads > 0)
+      process.executor = std::make_unique<SimExecutor>(network, lane, threads, 400);
+    process.disk_executor = std::make_unique<SimExecutor>(network, lane, 1, scenario.disk_latency);
+    process.worker = std::make_unique<WorkerActors>(
+        process.spec, lane, lane, *process.loader,
+        EngineMachine{nullptr, process.executor.get(), &node.checkpoints, process.disk_executor.get()});
     host(lane, process.worker->actors());
     return track_outage(Outage::Kind::kNoLayer, false);
   }

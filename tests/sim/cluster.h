@@ -12,7 +12,7 @@
 #include "sim/scenario.h"
 #include "sim/workload.h"
 #include "support/memory_store.h"
-#include "support/sim_side_thread.h"
+#include "support/sim_executor.h"
 
 namespace moehub {
 
@@ -56,7 +56,8 @@ struct SimProcess {
   std::deque<TamperedLane> tampered_lanes;
   std::deque<HubActors> hubs;
   std::unique_ptr<SimLoader> loader;
-  std::unique_ptr<SimSideThread> side_thread;
+  std::unique_ptr<SimExecutor> executor;
+  std::unique_ptr<SimExecutor> disk_executor;
   std::unique_ptr<WorkerActors> worker;
 };
 
@@ -65,6 +66,7 @@ struct SimNode {
   NodeId id = 0;
   bool is_coordinator = false;
   MemoryDisk disk;
+  MemoryCheckpointDisk checkpoints;
   std::vector<std::map<std::string, Bytes>> backups;
   // Wiped or rolled back, and not yet current again. The promises allow a minority of such disks.
   bool disk_damaged = false;

@@ -54,7 +54,7 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   Settings& settings = config.settings;
   settings.hub_lanes = dice.between(1, 2);
   settings.api_lanes = 1;
-  settings.one_busy_copy = scenario.disk_latency % 3 == 0;
+  settings.cache_copies = scenario.disk_latency % 3 == 0 ? 2 : 3;
   settings.max_running_streams = dice.pick({1, 2, 100, 100});
   settings.max_queued_streams = dice.pick({0, 2, 100});
   settings.queue_timeout = kSecond;
@@ -85,7 +85,7 @@ std::string Scenario::describe() const {
                      layout.spans.size(), delay.least, disk_latency, tight_memory ? ", tight memory" : "",
                      short_deadline ? ", short deadline" : "", short_retention ? ", short retention" : "",
                      large_requests ? ", large requests" : "", broken_machines > 0 ? ", broken machines" : "",
-                     config.settings.one_busy_copy != 0 ? ", one busy copy" : "");
+                     config.settings.cache_copies == 2 ? ", no spare copies" : "");
 }
 
 }  // namespace moehub

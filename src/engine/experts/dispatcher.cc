@@ -1,7 +1,8 @@
 #include "engine/experts/dispatcher.h"
 
 #include "base/probe.h"
-#include "engine/tuning.h"
+#include "engine/waits.h"
+#include "plan/cost_model.h"
 #include "plan/stage_costs.h"
 
 namespace moehub {
@@ -17,7 +18,7 @@ constexpr double kWireMemoryPasses = 256;
 Dispatcher::Dispatcher(const EngineContext& context)
     : context_(context),
       in_step_(context.layout.in_step),
-      lost_call_us_(Tuning(context.config).patience_us),
+      lost_call_us_(has_large_experts(context.config) ? waits::kLargeCallLost : waits::kLeastUntilLost),
       time_to_ask_(time_to_ask(context.config)),
       most_call_rows_(std::max<size_t>(1, kMostReplyBytes / partial_bytes(context.config))),
       holders_(context, lost_call_us_),

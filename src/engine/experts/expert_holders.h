@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "engine/context.h"
-#include "engine/silence.h"
+#include "engine/experts/silence.h"
 #include "protocol/roster.h"
 
 namespace moehub {

@@ -15,7 +15,7 @@ constexpr size_t kMostBatchRows = 1024;
 class ExpertServer final : public Actor {
  public:
   ExpertServer(const EngineContext& context, Holdings& holdings)
-      : context_(context), holdings_(holdings), batch_(context.config, context.pool) {
+      : context_(context), holdings_(holdings), batch_(context.config, context.machine.pool) {
     for (const Span& span : context.layout.spans)
       stages_.push_back({{span, time_to_ask(context.config), context.transport}});
   }

@@ -7,7 +7,6 @@
 #include "base/parallel.h"
 #include "model/presets.h"
 #include "node/link_setup.h"
-#include "node/local/core_shares.h"
 #include "node/process.h"
 #include "plan/cost_model.h"
 #include "plan/planner.h"
@@ -142,58 +141,15 @@ Result<> take_up_existing(const LocalOptions& options, LocalCluster& cluster) {
       });
 }
 
-// Whether the cluster is as gather_cores() left it.
-bool has_gathered_cores(const ClusterConfig& config) {
-  const auto has_its_share = [&](const NodeConfig& node) {
-    return node.role != Role::kWorker ||
-           node.threads == threads_for_each_span(available_cores(), config.cut.spans);
-  };
-  return config.settings.one_busy_copy != 0 && config.cut.spans > 0 &&
-         std::ranges::all_of(config.nodes, has_its_share);
-}
-
-// Sets `cores_are_open` if it has undone gather_cores().
-Result<> apply_options(const LocalOptions& options, ClusterConfig& config, bool& cores_are_open) {
+Result<> apply_options(const LocalOptions& options, ClusterConfig& config) {
   const auto settled_kind = config.cut.kind;
-  const bool was_gathered = has_gathered_cores(config);
   return apply_overrides(config, options.overrides).and_then([&]() -> Result<> {
-    const bool has_new_layout = settled_kind && config.cut.kind != settled_kind;
-    cores_are_open |= was_gathered && (has_new_layout || config.settings.one_busy_copy == 0);
-    if (was_gathered && cores_are_open) {
-      config.settings.one_busy_copy = config.settings.hub_lanes = 0;
-      set_worker_threads(config.nodes, even_threads(config.nodes));
-    }
+    if (!settled_kind || config.cut.kind == settled_kind) return {};
     // What was settled for the old layout does not suit a new one.
-    if (has_new_layout) {
-      config.cut = {};
-      config.settings.hub_lanes = 0;
-    }
+    config.cut = {};
+    config.settings.hub_lanes = 0;
     return apply_overrides(config, options.overrides);
   });
-}
-
-// Copies of a span that all run would each read a heavy model's weights, from the one memory that they share.
-// So the cores go to one copy of each, unless the user has said how to use them.
-void gather_cores(const LocalOptions& options, LocalCluster& cluster) {
-  ClusterConfig& config = cluster.config;
-  const auto is_set = [&](std::string_view key) {
-    return std::ranges::any_of(options.overrides, [&](std::string_view assignment) {
-      return assignment.substr(0, assignment.find('=')).ends_with(key);
-    });
-  };
-  const uint32_t threads = threads_for_each_span(available_cores(), cluster.layout.spans.size());
-  if (!is_heavy(cluster.model.config) || cluster.layout.kind != LayoutKind::kSpans ||
-      threads <= even_threads(config.nodes) + 1 || config.groups().size() > 1 || is_set("threads") ||
-      is_set("speed") || is_set("one_busy_copy")) {
-    return;
-  }
-  const auto seats = place_group(config, config.groups().front(), cluster.model.config, cluster.layout);
-  if (!seats || std::ranges::any_of(*seats, [](const WorkerSeat& seat) { return seat.parts.size() > 1; }))
-    return;
-  config.settings.one_busy_copy = 1;
-  // More would cut each convoy into more pieces, to be sampled and saved one by one.
-  if (!is_set("hub_lanes")) config.settings.hub_lanes = 1;
-  set_worker_threads(config.nodes, threads);
 }
 
 // API ports count up from --port. Any other port stays as it is if it is free, and is otherwise picked.
@@ -255,7 +211,6 @@ Result<> provide_key(const LocalOptions& options, LocalCluster& cluster) {
 Result<LocalCluster> prepare_local_cluster(const LocalOptions& options) {
   LocalCluster cluster{.dir = fs::weakly_canonical(fs::absolute(options.dir))};
   std::optional<uint16_t> port = options.port;
-  bool cores_are_open = false;  // for gather_cores() to share out
   return lock_folder(cluster.dir / "logs")
       .map_error([&](const Error& error) { return Error{"cannot run a cluster here: " + error.message}; })
       .and_then([&](Descriptor lock) {
@@ -263,16 +218,14 @@ Result<LocalCluster> prepare_local_cluster(const LocalOptions& options) {
         fs::remove(cluster.dir / "nodes.json");
         if (fs::exists(cluster.cluster_file())) return take_up_existing(options, cluster);
         port = port.value_or(kDefaultPort);
-        cores_are_open = true;
         return design_new(options, cluster);
       })
-      .and_then([&] { return apply_options(options, cluster.config, cores_are_open); })
+      .and_then([&] { return apply_options(options, cluster.config); })
       .and_then([&] { return assign_ports(port, cluster); })
       .and_then([&] { return options.gateway ? place_gateway(cluster) : Result<>(); })
       .and_then([&] { return settle_layout(cluster.config, cluster.model.config); })
       .and_then([&](Layout layout) {
         cluster.layout = std::move(layout);
-        if (cores_are_open) gather_cores(options, cluster);
         return provide_key(options, cluster);
       })
       // Read back before it is saved, so that a mistake cannot stay in the folder.

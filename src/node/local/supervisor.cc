@@ -10,7 +10,6 @@
 #include "base/files.h"
 #include "base/parallel.h"
 #include "node/local/children.h"
-#include "node/local/core_shares.h"
 #include "node/local/readiness.h"
 #include "node/process.h"
 #include "plan/cost_model.h"
@@ -37,19 +36,8 @@ Result<Json> start_nodes(const LocalCluster& cluster, Children& children) {
                  {"cores", available_cores()},
                  {"config", cluster.cluster_file()}};
   const std::string program = std::filesystem::read_symlink("/proc/self/exe");
-  // Rotated, so that two clusters on one machine do not start from the same core.
-  std::vector<unsigned> cores = process_cores();
-  std::ranges::rotate(cores, cores.begin() + getpid() % cores.size());
-  cores.resize(available_cores());
-  const bool one_busy_copy = has_one_busy_copy(cluster.config.settings, cluster.layout.kind);
-  auto shares = share_cores(cluster.config.nodes, cores);
-  const auto span_cores = cores_for_spans(cluster.config.nodes, cluster.layout.spans.size(), cores);
   for (const NodeConfig& node : cluster.config.nodes) {
     std::vector<std::string> argv{program, "node", "--config", cluster.cluster_file(), "--name", node.name};
-    if (!one_busy_copy && !shares.empty())
-      argv.push_back(fmt::format("--cores={}", fmt::join(shares[node.name], ",")));
-    if (one_busy_copy && node.role == Role::kWorker && !span_cores.empty())
-      argv.push_back(fmt::format("--span-cores={}", fmt::join(span_cores, ",")));
     const Result<pid_t> pid = children.start(node.name, argv, cluster.log_of(node.name));
     if (!pid) return tl::unexpected(pid.error());
     described["nodes"].push_back(

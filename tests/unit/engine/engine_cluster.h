@@ -16,8 +16,8 @@
 #include "protocol/driving.h"
 #include "protocol/roster.h"
 #include "protocol/steps.h"
+#include "support/sim_executor.h"
 #include "support/sim_network.h"
-#include "support/sim_side_thread.h"
 
 namespace moehub {
 
@@ -60,7 +60,12 @@ class HiddenWatcher final : public Actor {
   explicit HiddenWatcher(Checksums& checksums) : checksums_(checksums) {}
 
   void on_message(const Envelope& envelope) override {
-    envelope.handle<StepDone>([&](const StepDone& done) { note(done.id, done.end, done.last_hidden); });
+    envelope.handle<BatchDone>([&](const BatchDone& done) {
+      for (size_t index = 0; const Step& step : done.steps) {
+        const size_t size = done.hidden.size() / done.steps.size();
+        note(step.id, step.position + step.count, done.hidden.subspan(index++ * size, size));
+      }
+    });
   }
   Micros poll() override { return kNever; }
 
@@ -85,12 +90,8 @@ class EngineCluster {
 
   // The copies of each part in turn are dealt round the workers.
   EngineCluster(Layout layout, uint32_t workers, uint32_t copies, uint64_t seed = 1,
-                const ModelConfig& model = *find_preset("tiny"), bool one_busy_copy = false)
-      : network(seed),
-        source_(model),
-        layout_(std::move(layout)),
-        random_(seed),
-        one_busy_copy_(one_busy_copy) {
+                const ModelConfig& model = *find_preset("tiny"), const Settings& settings = {})
+      : network(seed), source_(model), layout_(std::move(layout)), random_(seed), settings_(settings) {
     const bool spans_on_hubs = layout_.kind == LayoutKind::kPerLayer;
     for (PartId part = 0; part < layout_.part_count(); ++part) {
       weights_.push_back(*load_part(source_, layout_, part));
@@ -110,9 +111,11 @@ class EngineCluster {
     for (const PartId part : parts_of_[id]) node.holdings->parts[part].weights = weights_[part];
     const bool is_hub = id < kFirstWorker;
     SimLane& lane = network.lane(Address::of(id, is_hub ? kFirstHubLane : kControlLane));
-    if (id % 2 == 1 || one_busy_copy_) node.side_thread = std::make_unique<SimSideThread>(network, lane);
-    const EngineContext context{source_.config(),       layout_,       lane, lane, nullptr, random_(),
-                                node.side_thread.get(), one_busy_copy_};
+    if (!is_hub && id % 2 == 1) node.executor = std::make_unique<SimExecutor>(network, lane, 2, 100);
+    if (!is_hub) node.disk_executor = std::make_unique<SimExecutor>(network, lane, 1, kMillisecond);
+    const EngineMachine machine{nullptr, node.executor.get(), is_hub ? nullptr : &disks_[id],
+                                node.disk_executor.get()};
+    const EngineContext context{source_.config(), layout_, settings_, lane, lane, machine, random_()};
     if (!is_hub || layout_.kind == LayoutKind::kPerLayer)
       node.actors.push_back(make_span_runner(context, *node.holdings));
     node.actors.push_back(is_hub ? make_hub(context, head_, nullptr)
@@ -194,6 +197,7 @@ class EngineCluster {
 
   FakeControl& control(NodeId hub = kHub) { return *nodes_.at(hub).control; }
   Holdings& holdings(NodeId node) { return *nodes_.at(node).holdings; }
+  std::map<std::string, Bytes>& checkpoints(NodeId node) { return disks_[node].files; }
   const ModelConfig& config() const { return source_.config(); }
 
   SimNetwork network;
@@ -203,7 +207,8 @@ class EngineCluster {
     std::unique_ptr<Holdings> holdings;
     std::vector<std::unique_ptr<Actor>> actors;
     std::unique_ptr<FakeControl> control;
-    std::unique_ptr<SimSideThread> side_thread;
+    std::unique_ptr<SimExecutor> executor;
+    std::unique_ptr<SimExecutor> disk_executor;
   };
 
   static std::vector<Shard> shards() { return {{0, 5, 0, 16}, {5, 3, 0, 5}, {5, 3, 5, 11}}; }
@@ -216,7 +221,8 @@ class EngineCluster {
   HeadWeights head_ = *HeadWeights::load(source_);
   Layout layout_;
   std::mt19937_64 random_;
-  bool one_busy_copy_;
+  Settings settings_;
+  std::map<NodeId, MemoryCheckpointDisk> disks_;
   std::vector<std::shared_ptr<const PartWeights>> weights_;
   std::map<NodeId, std::vector<PartId>> parts_of_;
   std::map<NodeId, Node> nodes_;

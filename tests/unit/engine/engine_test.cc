@@ -1,5 +1,5 @@
 #include "base/probe.h"
-#include "engine/prefix_store.h"
+#include "engine/cache/prefix_store.h"
 #include "plan/cost_model.h"
 #include "protocol/steps.h"
 #include "unit/engine/engine_cluster.h"
@@ -94,9 +94,9 @@ TEST(Engine, APromptReportsEachPieceAndDecodingReportsNone) {
   cluster.network.on_send = [&](Address, const Envelope& envelope) {
     envelope.handle<RowsComputed>([&](const RowsComputed& rows) { ends.push_back(rows.end); });
   };
-  cluster.start(cluster.random_generation(100, 20));
+  cluster.start(cluster.random_generation(400, 20));
   cluster.expect_reference_answers();
-  EXPECT_EQ(ends, (std::vector<uint32_t>{32, 64, 96}));
+  EXPECT_EQ(ends, (std::vector<uint32_t>{128, 256, 384}));
 }
 
 TEST(Engine, TheOlderOfTwoDriversGivesWay) {
@@ -147,8 +147,8 @@ TEST(Engine, StreamsLeaveASlowWorkerAndReturnWhenItRecovers) {
   const auto steps_sent_during = [&](Micros duration) {
     int steps = 0;
     cluster.network.on_send = [&](Address to, const Envelope& envelope) {
-      envelope.handle<Step>(
-          [&](const Step& step) { steps += to.node() == kWorker && step.route[step.span].primary == to; });
+      envelope.handle<StepBatch>(
+          [&](const StepBatch& batch) { steps += to.node() == kWorker ? batch.steps.size() : 0; });
     };
     cluster.network.run_for(duration);
     cluster.network.on_send = nullptr;
@@ -227,7 +227,7 @@ TEST(Engine, StreamsGoOnAcrossAnyCutBetweenWorkersAndThenGoDirectAgain) {
     cluster.network.heal();
     cluster.network.run_for(61 * kSecond);
     cluster.network.on_send = [](Address to, const Envelope& envelope) {
-      EXPECT_FALSE(envelope.kind == Step::kKind && to.node() == EngineCluster::kHub);
+      EXPECT_FALSE(envelope.kind == StepBatch::kKind && to.node() == EngineCluster::kHub);
     };
     cluster.start_many(4, 2, 2);
     ASSERT_TRUE(cluster.run_to_token(2));
@@ -316,7 +316,7 @@ TEST_P(EveryLayout, AFollowUpReusesItsOwnersRowsOnly) {
 
 TEST(PrefixStore, KeepsABoundedNumberHoweverMuchRoomThereIs) {
   PrefixStore store;
-  for (PartId span = 0; span <= PrefixStore::kMostEntries; ++span) store.add(span, {}, {.bytes = 1});
+  for (PartId span = 0; span <= PrefixStore::kMostEntries; ++span) store.add(span, {}, {}, 0);
   store.shrink_to(UINT64_MAX);
   EXPECT_EQ(store.find(0, {}), nullptr);
   EXPECT_NE(store.find(1, {}), nullptr);

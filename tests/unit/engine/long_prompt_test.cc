@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "protocol/steps.h"
 #include "unit/engine/engine_cluster.h"
 
@@ -8,7 +9,7 @@ namespace {
 TEST(Engine, RunningStreamsKeepTheirPaceBesideALongPrompt) {
   constexpr uint32_t kRunning = 50;
   constexpr uint32_t kLongPrompt = 6000;
-  constexpr uint32_t kMostPositionsForEachToken = 256;
+  constexpr uint32_t kMostPositionsForEachToken = 512;  // as many as are on their way at once
   for (const Layout& layout : {EngineCluster::spans_layout(), EngineCluster::per_layer_layout()}) {
     EngineCluster cluster(layout, 6, 3);
     cluster.start_many(kRunning, 10, 2000);
@@ -30,40 +31,45 @@ TEST(Engine, RunningStreamsKeepTheirPaceBesideALongPrompt) {
   }
 }
 
-// Kills the last span's primary once `position` has been sent and the first span has run as far ahead as it
-// may. Returns the earliest position that is sent afterwards.
-uint32_t position_after_a_death_at(uint32_t position, Micros one_way_delay = 150) {
+// Kills a span's primary once the hub has `position` back and the spans before have run as far ahead as they
+// may. Returns how many of the positions that had come back by then are sent again.
+int64_t positions_repeated_after_a_death(PartId span, uint32_t position, Micros one_way_delay = 150) {
   EngineCluster cluster(EngineCluster::spans_layout(), 6, 3);
   SimNetwork& network = cluster.network;
   network.set_delay({.least = one_way_delay});
-  Step latest;
-  uint32_t earliest = UINT32_MAX;
+  StepBatch latest;
+  int64_t earliest = INT32_MAX;
+  int64_t back = 0;
   network.on_send = [&](Address, const Envelope& envelope) {
     if (envelope.from.node() == EngineCluster::kHub && envelope.read(latest))
-      earliest = std::min(earliest, latest.position);
+      earliest = std::min<int64_t>(earliest, latest.steps.front().position);
+    envelope.handle<RowsComputed>([&](const RowsComputed& rows) { back = rows.end; });
   };
-  cluster.start(cluster.random_generation(position + 400, 4));
-  EXPECT_TRUE(network.run_until([&] { return latest.position >= position; }));
-  const Hop last = latest.route.back();
-  for (const Address runner : {last.primary, last.standby}) network.pause(runner.node());
+  cluster.start(cluster.random_generation(position + 1500, 4));
+  EXPECT_TRUE(network.run_until([&] { return back >= position; }));
+  const NodeId victim = latest.route[span].primary.node();
+  network.pause(victim);
   network.run_for(3 * one_way_delay + 5 * kMillisecond);
-  earliest = UINT32_MAX;
-  cluster.kill(last.primary.node());
-  network.resume(last.standby.node());
+  earliest = INT32_MAX;
+  const int64_t back_at_the_death = back;
+  const auto restarts_before = probe_counts()["engine.cache_restarted"];
+  cluster.kill(victim);
   cluster.expect_reference_answers();
-  return earliest;
+  EXPECT_EQ(probe_counts()["engine.cache_restarted"], restarts_before);
+  EXPECT_LT(earliest, position + 1500);
+  return back_at_the_death - earliest;
 }
 
-TEST(Engine, ADeathEarlyInAPromptStartsItAgain) { EXPECT_EQ(position_after_a_death_at(600), 0); }
-
-TEST(Engine, ADeathLateInAPromptRepeatsLittleOfIt) {
-  constexpr uint32_t kPosition = 2300;
-  EXPECT_NEAR(position_after_a_death_at(kPosition), kPosition, kRingSlack);
+TEST(Engine, ADeathAnywhereInAPromptRepeatsLittleOfIt) {
+  for (const PartId span : {0, 1}) {
+    for (const uint32_t position : {600, 2300})
+      EXPECT_LE(positions_repeated_after_a_death(span, position), kRingSlack);
+  }
 }
 
 TEST(Engine, ADeathRepeatsLittleOfAPromptThatHasBeenSlow) {
-  constexpr uint32_t kPosition = 1800;
-  EXPECT_NEAR(position_after_a_death_at(kPosition, 80 * kMillisecond), kPosition, kRingSlack);
+  for (const PartId span : {0, 1})
+    EXPECT_LE(positions_repeated_after_a_death(span, 1800, 80 * kMillisecond), kRingSlack);
 }
 
 }  // namespace

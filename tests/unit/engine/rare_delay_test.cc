@@ -21,7 +21,8 @@ TEST(Engine, OneSlowReplyInAHundredCostsLittleAndIsBlamedOnItsWorker) {
   network.on_send = [&](Address, const Envelope& envelope) {
     envelope.handle<TokensMade>(
         [&](const TokensMade& made) { tokens += static_cast<int>(made.tokens.size()); });
-    if (!faulty || envelope.from.node() != kVictim || envelope.kind != Step::kKind || ++replies % 100 != 0)
+    if (!faulty || envelope.from.node() != kVictim || envelope.kind != StepBatch::kKind ||
+        ++replies % 100 != 0)
       return;
     ++delays;
     network.after(0, [&] { network.pause(kVictim); });

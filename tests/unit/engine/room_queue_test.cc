@@ -1,4 +1,4 @@
-#include "engine/room_queue.h"
+#include "engine/cache/room_queue.h"
 
 #include <gtest/gtest.h>
 
@@ -16,7 +16,7 @@ class RoomQueueTest : public testing::Test {
     for (const Micros now : {Micros{0}, kNow}) queue_.note_question({10, kFirst}, 1000, true, now);
   }
 
-  RoomQueue queue_{kPatience};
+  RoomQueue queue_;
 };
 
 TEST_F(RoomQueueTest, KeepsRoomOnlyForAStreamThatStillAsks) {

@@ -1,0 +1,212 @@
+#include "engine/cache/cache_table.h"
+
+#include <boost/smart_ptr/make_local_shared.hpp>
+
+#include "base/probe.h"
+#include "engine/waits.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kSweepPeriod = 500 * kMillisecond;
+
+template <typename Leases, typename Predicate>
+void erase_leases_if(Leases& leases, Predicate predicate) {
+  leases.erase(std::remove_if(leases.begin(), leases.end(), predicate), leases.end());
+}
+
+}  // namespace
+
+CacheTable::CacheTable(const EngineContext& context, Holdings& holdings, Checkpoints& checkpoints)
+    : context_(context), holdings_(holdings), checkpoints_(checkpoints) {}
+
+CachePtr CacheTable::find(const StreamId& id, PartId span) const {
+  const auto stream = streams_.find(id);
+  if (stream == streams_.end()) return nullptr;
+  const auto found = std::ranges::find(stream->second.leases, span, &Lease::span);
+  return found == stream->second.leases.end() ? nullptr : found->cache;
+}
+
+CachePtr CacheTable::open(const StreamId& id, PartId span, uint32_t capacity, Stamp stamp, bool is_spare) {
+  if (!context_.layout.is_span(span) || !holdings_.holds(span)) return nullptr;
+  if (const auto stream = streams_.find(id); stream != streams_.end()) {
+    const auto lease = std::ranges::find(stream->second.leases, span, &Lease::span);
+    if (lease != stream->second.leases.end()) {
+      if (stamp >= lease->cache->newest()) set_spare(*lease, is_spare);
+      return lease->cache->rows().capacity() == capacity ? lease->cache : nullptr;
+    }
+    if (stamp <= stream->second.released) return nullptr;
+  }
+  if (capacity > context_.config.context_limit) return nullptr;
+  const uint64_t bytes = bytes_for(span, capacity);
+  if (is_spare ? holdings_.cache_leased_bytes + bytes > holdings_.cache_capacity_bytes / 4 * 3
+               : !has_room(bytes)) {
+    return nullptr;
+  }
+  holdings_.cache_leased_bytes += bytes;
+  ++holdings_.parts[span].streams;
+  evict_spares();
+  trim_prefixes();
+  room_queue_.leave({stamp.driver, id});
+  Stream& stream = streams_[id];
+  Lease& lease = stream.leases.emplace_back(
+      Lease{boost::make_local_shared<StreamCache>(
+                id, span, CacheRows(context_.config, context_.layout.spans[span], capacity), stream.released),
+            span});
+  set_spare(lease, is_spare);
+  return lease.cache;
+}
+
+uint64_t CacheTable::newest_driver(const StreamId& id) const {
+  const auto stream = streams_.find(id);
+  if (stream == streams_.end()) return 0;
+  Stamp newest = stream->second.released;
+  for (const Lease& lease : stream->second.leases) newest = std::max(newest, lease.cache->newest());
+  return newest.driver;
+}
+
+void CacheTable::renew(const StreamId& id, Micros now) {
+  const auto stream = streams_.find(id);
+  if (stream == streams_.end()) return;
+  for (const Lease& lease : stream->second.leases) lease.cache->note_use({}, now);
+}
+
+void CacheTable::release(const Release& release, Micros now) {
+  Stream& stream = streams_[release.id];
+  stream.released = std::max(stream.released, release.stamp);
+  stream.released_at = now;
+  room_queue_.leave({release.stamp.driver, release.id});
+  erase_leases_if(stream.leases, [&](Lease& lease) {
+    if (lease.cache->newest() > release.stamp) {
+      MOEHUB_PROBE("engine.stale_release");
+      return false;
+    }
+    const bool keeps = release.keep_as && !lease.is_spare && !lease.cache->is_lent() &&
+                       lease.cache->rows().can_step(release.keep_length);
+    CacheRows rows = retire(lease);
+    if (keeps && release.keep_length < rows.capacity() / 2) {
+      // An answer that ended early would hold on to room that it never used.
+      CacheRows used(context_.config, context_.layout.spans[lease.span], release.keep_length);
+      used.copy_from(rows, release.keep_length);
+      rows = std::move(used);
+    }
+    if (keeps) prefixes_.add(lease.span, *release.keep_as, std::move(rows), now);
+    return true;
+  });
+  for (PartId span = 0; span < context_.layout.spans.size() && stream.leases.empty(); ++span)
+    checkpoints_.erase(release.id, span);
+  trim_prefixes();
+}
+
+Located CacheTable::locate(const Locate& question, Micros now) {
+  Located answer{question.id, question.stamp, newest_driver(question.id)};
+  const RoomQueue::Place place{question.stamp.driver, question.id};
+  const uint64_t kept = room_queue_.kept_from(place, now);
+  if (kept > 0) MOEHUB_PROBE("engine.room_kept");
+  uint64_t wanted = 0;
+  bool refused = false;
+  for (PartId span = 0; span < context_.layout.spans.size(); ++span) {
+    if (!holdings_.holds(span)) continue;
+    SpanOffer& offer = answer.offers.emplace_back(SpanOffer{.span = span});
+    const CachePtr cache = find(question.id, span);
+    const uint64_t bytes = cache ? 0 : bytes_for(span, question.capacity);
+    offer.has_room = cache || has_room(bytes + kept);
+    if (bytes <= holdings_.cache_capacity_bytes) {
+      wanted += bytes;
+      refused |= !offer.has_room;
+    }
+    if (cache) {
+      offer.is_busy = cache->is_busy();
+      offer.earliest = cache->earliest();
+      offer.length = cache->rows().length();
+    }
+    for (uint32_t block = offer.length / kPrefixBlock; block < question.prefixes.size(); ++block) {
+      if (prefixes_.find(span, question.prefixes[block]))
+        offer.prefix_lengths.push_back((block + 1) * kPrefixBlock);
+    }
+    offer.checkpoints = checkpoints_.positions(question.id, span, now);
+  }
+  room_queue_.note_question(place, wanted, refused, now);
+  return answer;
+}
+
+void CacheTable::take_prefix(StreamCache& cache, const KeptPrefix& prefix) {
+  const CacheRows* kept = prefixes_.find(cache.span(), prefix.key);
+  if (!kept || cache.rows().length() >= prefix.length || !kept->can_step(prefix.length)) return;
+  MOEHUB_PROBE("engine.prefix_reused");
+  cache.start_from_prefix(*kept, prefix);
+}
+
+void CacheTable::keep_prefix(const StreamCache& cache, const KeptPrefix& prefix, Micros now) {
+  if (!cache.rows().can_step(prefix.length) || prefixes_.find(cache.span(), prefix.key)) return;
+  CacheRows copy(context_.config, context_.layout.spans[cache.span()], prefix.length);
+  copy.copy_from(cache.rows(), prefix.length);
+  prefixes_.add(cache.span(), prefix.key, std::move(copy), now);
+  trim_prefixes();
+}
+
+Micros CacheTable::sweep(Micros now) {
+  if (streams_.empty() && prefixes_.empty() && checkpoints_.empty()) return kNever;
+  if (now < next_sweep_) return next_sweep_;
+  const bool pressed = std::exchange(short_of_room_, false) || holdings_.draining;
+  const Micros idle_limit = pressed ? waits::kCacheIdleWhenPressed : waits::kCacheIdle;
+  for (auto entry = streams_.begin(); entry != streams_.end();) {
+    Stream& stream = entry->second;
+    erase_leases_if(stream.leases, [&](Lease& lease) {
+      if (holdings_.holds(lease.span) && now - lease.cache->last_used() < idle_limit) return false;
+      MOEHUB_PROBE("engine.cache_abandoned");
+      retire(lease);
+      return true;
+    });
+    const bool forget = stream.leases.empty() && now - stream.released_at > waits::kReleaseMemory;
+    if (const auto current = entry++; forget) streams_.erase(current);
+  }
+  prefixes_.drop_added_before(now - waits::kLeftoverLife);
+  trim_prefixes();
+  checkpoints_.sweep([this](const StreamId& id, PartId span) { return find(id, span) != nullptr; }, now);
+  holdings_.checkpoint_bytes = checkpoints_.bytes();
+  return next_sweep_ = now + kSweepPeriod;
+}
+
+uint64_t CacheTable::bytes_for(PartId span, uint32_t capacity) const {
+  return CacheRows::bytes_for(context_.config, context_.layout.spans[span], capacity);
+}
+
+bool CacheTable::has_room(uint64_t bytes) {
+  if (holdings_.cache_leased_bytes - spare_bytes_ + bytes <= holdings_.cache_capacity_bytes) return true;
+  MOEHUB_PROBE("engine.no_cache_room");
+  short_of_room_ = true;
+  return false;
+}
+
+void CacheTable::evict_spares() {
+  const auto is_over = [this] { return holdings_.cache_leased_bytes > holdings_.cache_capacity_bytes; };
+  for (auto entry = streams_.begin(); is_over() && entry != streams_.end(); ++entry) {
+    erase_leases_if(entry->second.leases, [&](Lease& lease) {
+      if (!lease.is_spare) return false;
+      MOEHUB_PROBE("engine.spare_evicted");
+      retire(lease);
+      return true;
+    });
+  }
+}
+
+void CacheTable::set_spare(Lease& lease, bool is_spare) {
+  if (std::exchange(lease.is_spare, is_spare) == is_spare) return;
+  const uint64_t bytes = lease.cache->rows().bytes();
+  spare_bytes_ = is_spare ? spare_bytes_ + bytes : spare_bytes_ - bytes;
+}
+
+CacheRows CacheTable::retire(Lease& lease) {
+  set_spare(lease, false);
+  holdings_.cache_leased_bytes -= lease.cache->rows().bytes();
+  --holdings_.parts[lease.span].streams;
+  return lease.cache->retire();
+}
+
+void CacheTable::trim_prefixes() {
+  const uint64_t capacity = holdings_.cache_capacity_bytes;
+  prefixes_.shrink_to(std::min(capacity / 4, capacity - std::min(capacity, holdings_.cache_leased_bytes)));
+}
+
+}  // namespace moehub

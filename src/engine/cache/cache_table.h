@@ -1,0 +1,69 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "engine/cache/checkpoints.h"
+#include "engine/cache/prefix_store.h"
+#include "engine/cache/room_queue.h"
+#include "engine/cache/stream_cache.h"
+#include "engine/context.h"
+#include "engine/holdings.h"
+
+namespace moehub {
+
+// A runner's attention caches and the memory that they lease. Only a spare copy is ever evicted.
+class CacheTable {
+ public:
+  CacheTable(const EngineContext& context, Holdings& holdings, Checkpoints& checkpoints);
+
+  CachePtr find(const StreamId& id, PartId span) const;
+  // Finds the cache or leases it. Null if the span is not held, there is no room, or `stamp` was released.
+  // The caller notes the use.
+  CachePtr open(const StreamId& id, PartId span, uint32_t capacity, Stamp stamp, bool is_spare = false);
+  void renew(const StreamId& id, Micros now);
+  void release(const Release& release, Micros now);
+  Located locate(const Locate& question, Micros now);
+
+  // Starts the cache from the prefix's rows if they are kept and it lacks them. It must not be lent.
+  void take_prefix(StreamCache& cache, const KeptPrefix& prefix);
+  // Keeps a copy of the prefix's rows if the cache has them. It must not be lent.
+  void keep_prefix(const StreamCache& cache, const KeptPrefix& prefix, Micros now);
+
+  // Frees what nobody has used for a long time. Returns when to be called again.
+  Micros sweep(Micros now);
+
+ private:
+  struct Lease {
+    CachePtr cache;
+    PartId span = 0;
+    bool is_spare = false;
+  };
+  // Stays for a while after a release, so that late messages lease nothing.
+  struct Stream {
+    boost::container::small_vector<Lease, 1> leases;
+    Stamp released;
+    Micros released_at = 0;
+  };
+
+  uint64_t bytes_for(PartId span, uint32_t capacity) const;
+  uint64_t newest_driver(const StreamId& id) const;
+  bool has_room(uint64_t bytes);
+  void evict_spares();
+  void set_spare(Lease& lease, bool is_spare);
+  CacheRows retire(Lease& lease);
+  void trim_prefixes();
+
+  EngineContext context_;
+  Holdings& holdings_;
+  Checkpoints& checkpoints_;
+  // Flat, because every step looks here with cold caches: chasing nodes took 5% of a worker.
+  boost::unordered_flat_map<StreamId, Stream, std::hash<StreamId>> streams_;
+  PrefixStore prefixes_;
+  RoomQueue room_queue_;
+  uint64_t spare_bytes_ = 0;
+  Micros next_sweep_ = 0;
+  bool short_of_room_ = false;
+};
+
+}  // namespace moehub

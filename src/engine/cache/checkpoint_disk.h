@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "base/wire.h"
+
+namespace moehub {
+
+// Named files of derived data. Nothing is synced, and any file may come back damaged or not at all. Calls
+// block, and are made by one thread at a time.
+class CheckpointDisk {
+ public:
+  virtual ~CheckpointDisk() = default;
+  // Each name, with its size.
+  virtual std::map<std::string, uint64_t> list() = 0;
+  virtual void write(const std::string& name, ByteView contents) = 0;
+  // Empty if it cannot be read.
+  virtual Bytes read(const std::string& name) = 0;
+  virtual void erase(const std::string& name) = 0;
+};
+
+}  // namespace moehub

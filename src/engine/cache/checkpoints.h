@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "engine/cache/stream_cache.h"
+#include "engine/context.h"
+
+namespace moehub {
+
+// Keeps a runner's caches on its own disk, so that they outlive the process. Each file has the rows from one
+// checkpoint to the next, and of the window layers only those that a step at its end needs. Files are derived
+// data: one that fails its checksum is dropped with all after it, and the hub computes those rows again.
+// Without a disk it keeps nothing.
+class Checkpoints {
+ public:
+  // Blocks while it lists what an earlier process left.
+  explicit Checkpoints(const EngineContext& context);
+
+  // Adds a file for the rows up to the last multiple of the stride, unless there is one or the disk is full.
+  void save(const StreamCache& cache, Micros now);
+  // Where the cache could be restored, ascending. Counts as a use.
+  std::vector<uint32_t> positions(const StreamId& id, PartId span, Micros now);
+  // Replaces the cache's rows with those before `position`, which is one of positions(), unless a file is
+  // damaged. Either way a later poll() calls `then`. The cache must be busy until then.
+  void restore(const CachePtr& cache, uint32_t position, std::function<void()> then);
+  void erase(const StreamId& id, PartId span) { drop_after({id, span}, 0); }
+  // Erases those that have no cache and have not been used for a long time.
+  void sweep(const std::function<bool(const StreamId&, PartId)>& has_cache, Micros now);
+  void poll();
+
+  bool empty() const { return kept_.empty(); }
+  uint64_t bytes() const { return bytes_; }
+
+ private:
+  using Name = std::pair<StreamId, PartId>;
+  struct File {
+    uint32_t from = 0;
+    uint32_t to = 0;
+    uint64_t bytes = 0;
+  };
+  struct Kept {
+    std::vector<File> files;  // without gaps, from position 0
+    Micros last_used = 0;
+  };
+  struct DiskJob final : Job {
+    std::function<void()> work;
+    std::function<void()> then;  // on the lane
+
+    bool run_slice() override {
+      work();
+      return true;
+    }
+  };
+
+  static std::string file_name(const Name& name, const File& file);
+  uint64_t checksum(const Name& name, const File& file, ByteView body) const;
+  bool load(const Name& name, const File& file, CacheRows& rows) const;
+  void adopt_files();
+  void drop_after(const Name& name, uint32_t position);
+  void on_disk_thread(std::function<void()> work, std::function<void()> then = {});
+
+  EngineContext context_;
+  CheckpointDisk* disk_;
+  uint32_t stride_;
+  std::map<Name, Kept> kept_;
+  uint64_t bytes_ = 0;
+  uint64_t unwritten_bytes_ = 0;
+  std::deque<DiskJob> jobs_;
+};
+
+}  // namespace moehub

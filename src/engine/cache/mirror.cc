@@ -1,0 +1,188 @@
+#include "engine/cache/mirror.h"
+
+#include "base/probe.h"
+#include "engine/tuning.h"
+#include "engine/waits.h"
+
+namespace moehub {
+namespace {
+
+// Importing this much keeps a lane from its steps for about 100 us.
+constexpr size_t kFullMessageBytes = 56 << 10;
+// The rows of a whole `fernhollow` stream, so that most catch-ups take one chunk.
+constexpr size_t kChunkBytes = 256 << 10;
+constexpr size_t kMostUnansweredBytes = 256 << 10;
+// Larger rows go in chunks, which no message limit or link queue can refuse.
+constexpr size_t kMostGatheredBytes = kMaxMessageBytes / 2;
+// Rows leave once a stream has passed two multiples of this, so a quick one is never far ahead of its
+// mirrors.
+constexpr uint32_t kMarkPeriod = kMostRepeatedRows / 4;
+
+MirrorEntry entry_for(const StreamCache& cache, Stamp stamp, RowBlock block, bool is_spare) {
+  return {.id = cache.id(),
+          .span = cache.span(),
+          .stamp = stamp,
+          .capacity = cache.rows().capacity(),
+          .block = block,
+          .is_spare = is_spare};
+}
+
+}  // namespace
+
+void Mirror::add(const CachePtr& cache, Stamp stamp, const Hop& hop, RowBlock block, ByteView rows,
+                 Micros now) {
+  for (size_t rank = 0; rank < hop.mirrors.size() && hop.mirrors[rank]; ++rank) {
+    Peer& peer = peers_[hop.mirrors[rank]];
+    if (const auto lag = peer.lags.find(cache.get()); lag != peer.lags.end()) {
+      lag->second.stamp = stamp;
+      lag->second.is_spare = rank > 0;
+      if (lag->second.state != Lag::State::kLastChunkSent) continue;
+    }
+    MirrorEntry& entry = peer.entries.emplace_back(entry_for(*cache, stamp, block, rank > 0));
+    if (peer.rows.size() + rows.size() <= kMostGatheredBytes) {
+      entry.bytes = rows.size();
+      peer.rows.insert(peer.rows.end(), rows.begin(), rows.end());
+    }
+    bool is_due = block.to - block.from > 1 || peer.rows.size() >= kFullMessageBytes;
+    if (block.to % kMarkPeriod == 0) {
+      is_due |= std::ranges::count(peer.marked, cache.get()) > 0;
+      peer.marked.push_back(cache.get());
+    }
+    peer.send_at = std::min(peer.send_at, is_due ? now : now + waits::kMirrorLag);
+  }
+}
+
+void Mirror::on_rows(Address from, const MirrorRows& message, Micros now) {
+  // In a loop of its own, so that its cache misses overlap.
+  for (const MirrorEntry& entry : message.entries) {
+    CachePtr& cache =
+        opened_.emplace_back(caches_.open(entry.id, entry.span, entry.capacity, entry.stamp, entry.is_spare));
+    // An older driver's rows could carry the rings past where the new one is.
+    if (cache && entry.stamp.driver < cache->newest().driver) cache = nullptr;
+    if (cache) cache->note_use(entry.stamp, now);
+  }
+  ByteView rest = message.rows;
+  for (size_t index = 0; index < opened_.size() && message.entries[index].bytes <= rest.size(); ++index) {
+    const MirrorEntry& entry = message.entries[index];
+    StreamCache* cache = opened_[index] && !opened_[index]->is_retired() ? opened_[index].get() : nullptr;
+    const bool kept = cache && cache->import_block(entry.block, rest.first(entry.bytes));
+    rest = rest.subspan(entry.bytes);
+    if (kept && entry.prefix && !cache->is_lent()) caches_.keep_prefix(*cache, *entry.prefix, now);
+    if (kept && !entry.wants_answer) continue;
+    // A cache that has a step here is taken to have no room: one of the two routes is out of date.
+    const bool can_copy = cache && (kept || !cache->is_busy());
+    context_.transport.send(
+        from, MirrorLength{entry.id, entry.span, entry.stamp, entry.is_spare, entry.wants_answer,
+                           can_copy ? std::optional(cache->rows().length()) : std::nullopt});
+  }
+  opened_.clear();
+}
+
+void Mirror::on_length(Address from, const MirrorLength& answer, Micros now) {
+  const CachePtr cache = caches_.find(answer.id, answer.span);
+  if (!cache) return;
+  Peer& peer = peers_[from];
+  const auto [found, is_new] = peer.lags.try_emplace(cache.get(), Lag{cache, answer.stamp, answer.is_spare});
+  Lag& lag = found->second;
+  // Otherwise it answers rows that were sent before the catch-up began.
+  const bool was_asked = lag.state == Lag::State::kChunkSent || lag.state == Lag::State::kLastChunkSent;
+  if (!is_new && !(answer.asked && was_asked)) return;
+  peer.unanswered_bytes -= std::exchange(lag.unanswered_bytes, 0);
+  if (!answer.length) {
+    lag.state = Lag::State::kRefused;
+    lag.until = now + waits::kMirrorRetry;
+    peer.next_expiry = std::min(peer.next_expiry, lag.until);
+  } else if (lag.state == Lag::State::kLastChunkSent) {
+    peer.lags.erase(found);
+  } else {
+    if (is_new) MOEHUB_PROBE("engine.mirror_catch_up");
+    lag.state = Lag::State::kQueued;
+    lag.length = *answer.length;
+    lag.until = kNever;
+    // A copy is of no use until it is whole, so one that has begun goes first.
+    peer.queued.insert(is_new ? peer.queued.end() : peer.queued.begin(), cache);
+  }
+}
+
+Micros Mirror::poll(Micros now) {
+  Micros next = kNever;
+  for (auto& [address, peer] : peers_) {
+    if (now >= peer.next_expiry) expire_lags(peer, now);
+    if (add_next_chunk(peer, now)) next = now;
+    if (now >= peer.send_at) send(address, peer);
+    next = std::min({next, peer.send_at, peer.next_expiry});
+  }
+  return next;
+}
+
+void Mirror::expire_lags(Peer& peer, Micros now) {
+  peer.next_expiry = kNever;
+  for (auto next = peer.lags.begin(); next != peer.lags.end();) {
+    const auto lag = next++;
+    if (now < lag->second.until) {
+      // Not at once, since each look visits every lag.
+      if (lag->second.until != kNever) peer.next_expiry = now + waits::kMirrorRetry / 8;
+      continue;
+    }
+    peer.unanswered_bytes -= lag->second.unanswered_bytes;
+    peer.lags.erase(lag);
+  }
+}
+
+bool Mirror::add_next_chunk(Peer& peer, Micros now) {
+  if (peer.queued.empty() || peer.unanswered_bytes >= kMostUnansweredBytes) return false;
+  const auto found =
+      std::ranges::find_if(peer.queued, [](const CachePtr& cache) { return !cache->is_lent(); });
+  if (found == peer.queued.end()) return false;
+  const CachePtr cache = std::move(*found);
+  peer.queued.erase(found);
+  if (cache->is_retired()) {
+    peer.lags.erase(cache.get());
+  } else {
+    add_chunk(peer, peer.lags.at(cache.get()), now);
+  }
+  return !peer.queued.empty();
+}
+
+void Mirror::add_chunk(Peer& peer, Lag& lag, Micros now) {
+  const CacheRows& rows = lag.cache->rows();
+  const size_t bytes_before = peer.rows.size();
+  uint32_t from = std::min(lag.length, rows.length());
+  // The rings move on, so they go whole if any message can hold them.
+  do {
+    const bool with_windows = from >= rows.window_from();
+    const size_t most_bytes = with_windows && rows.window_from() > 0 ? kMostGatheredBytes / 2 : kChunkBytes;
+    const size_t count = std::max<size_t>(1, most_bytes / std::max<size_t>(1, rows.row_bytes(with_windows)));
+    const RowBlock block{from,
+                         static_cast<uint32_t>(std::min<size_t>(
+                             from + count, with_windows ? rows.length() : rows.window_from())),
+                         with_windows};
+    const size_t start = peer.rows.size();
+    rows.export_block(block, peer.rows);
+    peer.entries.emplace_back(entry_for(*lag.cache, lag.stamp, block, lag.is_spare)).bytes =
+        peer.rows.size() - start;
+    from = block.to;
+  } while (from == rows.window_from() && from < rows.length());
+
+  const bool is_last = from == rows.length();
+  peer.entries.back().wants_answer = true;
+  if (is_last) peer.entries.back().prefix = lag.cache->first_prefix();
+  lag.state = is_last ? Lag::State::kLastChunkSent : Lag::State::kChunkSent;
+  lag.unanswered_bytes = peer.rows.size() - bytes_before;
+  lag.until = now + waits::kMirrorRetry;
+  peer.unanswered_bytes += lag.unanswered_bytes;
+  peer.next_expiry = std::min(peer.next_expiry, lag.until);
+  peer.send_at = now;
+}
+
+void Mirror::send(Address address, Peer& peer) {
+  MirrorRows message{std::move(peer.entries), peer.rows};
+  context_.transport.send(address, message);
+  peer.entries = std::move(message.entries);
+  peer.entries.clear();
+  peer.rows.clear();
+  peer.marked.clear();
+  peer.send_at = kNever;
+}
+
+}  // namespace moehub

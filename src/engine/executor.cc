@@ -1,0 +1,48 @@
+#include "engine/executor.h"
+
+#include <algorithm>
+
+namespace moehub {
+
+void JobQueue::add(Job& job) {
+  job.is_done = false;
+  kind_of(job).waiting.push_back(&job);
+  ++kind_of(job).unfinished;
+}
+
+Job* JobQueue::take() {
+  const auto can_run = [this](const Job* job) { return !job->takes_team || !team_is_taken_; };
+  const bool background_first = background_credit_ > 0;
+  for (Kind* kind :
+       {background_first ? &background_ : &urgent_, background_first ? &urgent_ : &background_}) {
+    const auto found = std::ranges::find_if(kind->waiting, can_run);
+    if (found == kind->waiting.end()) continue;
+    Job* job = *found;
+    kind->waiting.erase(found);
+    team_is_taken_ |= job->takes_team;
+    return job;
+  }
+  return nullptr;
+}
+
+void JobQueue::give_back(Job& job, Micros took, bool is_done) {
+  if (job.takes_team) team_is_taken_ = false;
+  // Neither credit nor debt outlasts a slice or two, so that shares hold over any short time.
+  if (job.is_urgent && background_.unfinished > 0) {
+    const Micros earned = took * share_ / (100 - share_);
+    background_credit_ = std::min(background_credit_ + earned, 2 * earned);
+  } else if (!job.is_urgent && urgent_.unfinished > 0) {
+    background_credit_ = std::max(background_credit_ - took, -took);
+  }
+  if (is_done) {
+    --kind_of(job).unfinished;
+  } else {
+    kind_of(job).waiting.push_front(&job);
+  }
+}
+
+bool JobQueue::has_urgent_job_for_any_thread() const {
+  return std::ranges::any_of(urgent_.waiting, [](const Job* job) { return !job->takes_team; });
+}
+
+}  // namespace moehub

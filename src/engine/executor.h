@@ -1,0 +1,60 @@
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+
+#include "base/clock.h"
+
+namespace moehub {
+
+// Work that a lane hands to other threads. The lane must leave it, and what it uses, alone until it is done.
+class Job {
+ public:
+  virtual ~Job() = default;
+  // True once the job is done. Other jobs may go first between two slices.
+  virtual bool run_slice() = 0;
+
+  bool is_urgent = true;
+  bool takes_team = false;  // it uses the ThreadPool, so only one such job runs at a time
+  std::atomic<bool> is_done = false;
+};
+
+// Runs jobs beside a lane, and has the lane polled after each. One thread keeps to the order of a kind's
+// jobs.
+class Executor {
+ public:
+  virtual ~Executor() = default;
+  virtual size_t threads() const = 0;
+  virtual void start(Job& job) = 0;
+  // The percentage of the threads' time that other jobs get while urgent ones are waiting too.
+  virtual void set_background_share(uint32_t percent) = 0;
+};
+
+// Which job's slice a free thread runs next. For one thread at a time.
+class JobQueue {
+ public:
+  void add(Job& job);
+  // Null if no job can run now.
+  Job* take();
+  void give_back(Job& job, Micros took, bool is_done);
+  bool has_urgent_job_for_any_thread() const;
+  void set_background_share(uint32_t percent) { share_ = percent; }
+
+ private:
+  struct Kind {
+    std::deque<Job*> waiting;
+    uint32_t unfinished = 0;
+  };
+
+  Kind& kind_of(const Job& job) { return job.is_urgent ? urgent_ : background_; }
+
+  Kind urgent_;
+  Kind background_;
+  bool team_is_taken_ = false;
+  uint32_t share_ = 33;
+  Micros background_credit_ = 0;
+};
+
+}  // namespace moehub

@@ -1,0 +1,71 @@
+#include "engine/hub/departures.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+namespace moehub {
+namespace {
+
+long knob(const char* name, long value) {
+  const char* text = std::getenv(name);
+  return text ? std::atol(text) : value;
+}
+
+// A write then costs a few percent of a light model's arithmetic.
+const uint32_t kFullBatch = knob("K_BATCH", 48);
+// With small remote experts, they hide each other's round trips.
+constexpr uint32_t kRemoteBatches = 3;
+
+}  // namespace
+
+Departures::Departures(const EngineContext& context, Send send) : send_(std::move(send)) {
+  const Tuning tuning(context.config, context.layout);
+  // One for each span and one on the wire, from all hubs together.
+  batches_per_route_ = knob("K_BATCHES", (context.layout.spans.size() + context.hubs) / context.hubs);
+  if (tuning.remote_experts && !tuning.large_experts) batches_per_route_ = kRemoteBatches;
+  most_streams_ = tuning.heavy || tuning.remote_experts ? kMostHeavyRows : kFullBatch;
+}
+
+void Departures::add(const HubStream& stream) {
+  if (!last_used_ || last_used_->first != stream.route)
+    last_used_ = &*platforms_.try_emplace(stream.route).first;
+  Platform& platform = last_used_->second;
+  platform.first_sent_at =
+      platform.waiting.empty() ? stream.sent_at : std::min(platform.first_sent_at, stream.sent_at);
+  platform.waiting.push_back(Ticket::of(stream));
+}
+
+std::vector<Ticket> Departures::take_all() {
+  std::vector<Ticket> all;
+  for (auto& [route, platform] : platforms_) {
+    all.insert(all.end(), platform.waiting.begin(), platform.waiting.end());
+    platform.waiting.clear();
+  }
+  return all;
+}
+
+Micros Departures::poll(Micros least_period, Micros now) {
+  Micros next = kNever;
+  for (auto& [route, platform] : platforms_) {
+    const size_t waiting = platform.waiting.size();
+    const size_t usual = std::clamp<size_t>((waiting + platform.away) / batches_per_route_, 1, most_streams_);
+    if (waiting == 0 || 2 * waiting < usual) continue;
+    if (now < platform.first_sent_at + least_period) {
+      next = std::min(next, platform.first_sent_at + least_period);
+      continue;
+    }
+    leaving_.swap(platform.waiting);
+    const size_t batches = std::max<size_t>(1, (waiting + usual / 2) / usual);
+    for (size_t batch = 0; batch < batches; ++batch) {
+      const size_t first = waiting * batch / batches;
+      send_(route, std::span(leaving_).subspan(first, waiting * (batch + 1) / batches - first));
+    }
+    leaving_.clear();
+  }
+  last_used_ = nullptr;
+  std::erase_if(platforms_,
+                [](const auto& entry) { return entry.second.waiting.empty() && entry.second.away == 0; });
+  return next;
+}
+
+}  // namespace moehub

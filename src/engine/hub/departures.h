@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "engine/context.h"
+#include "engine/hub/hub_stream.h"
+#include "engine/tuning.h"
+
+namespace moehub {
+
+// Forms the decoding streams that share a route into batches. Each batch costs a write at every hop, so a few
+// streams wait for the route's next batch rather than travel alone for ever. But there must be enough batches
+// to keep every span busy, and none so large that the spans behind it wait.
+class Departures {
+ public:
+  using Send = std::function<void(const Route&, std::span<const Ticket>)>;
+
+  Departures(const EngineContext& context, Send send);
+
+  void add(const HubStream& stream);
+  // `send` calls the first, and each such batch ends with the second.
+  void note_sent(const Route& route, uint32_t streams) { platforms_[route].away += streams; }
+  void note_back(const Route& route, uint32_t streams) { platforms_.at(route).away -= streams; }
+  // Every waiting stream, to be added again.
+  std::vector<Ticket> take_all();
+  // No stream leaves sooner than `least_period` after it last did.
+  Micros poll(Micros least_period, Micros now);
+
+ private:
+  struct Platform {
+    std::vector<Ticket> waiting;
+    Micros first_sent_at = 0;  // the earliest of theirs
+    uint32_t away = 0;
+  };
+
+  Send send_;
+  uint32_t batches_per_route_;
+  uint32_t most_streams_;
+  std::map<Route, Platform> platforms_;
+  std::pair<const Route, Platform>* last_used_ = nullptr;
+  std::vector<Ticket> leaving_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "protocol/steps.h"
+
+namespace moehub {
+
+// The links between runners that a hub suspects. Steps that would cross one come back to the hub, which
+// passes them on. That needs no map of the cut and moves no cache, and it works when neither side has every
+// span.
+class Detours {
+ public:
+  // For a route that lost a batch although its runners answer the hub.
+  void suspect(const Route& route, Micros now);
+  // Marks the hops that are behind a suspected link.
+  void divert(Route& route, Micros now) const;
+
+ private:
+  struct Suspicion {
+    Micros until = 0;
+    Micros period = 0;
+  };
+
+  std::map<std::pair<Address, Address>, Suspicion> links_;
+  Micros last_until_ = 0;
+};
+
+}  // namespace moehub

@@ -1,0 +1,105 @@
+#include "engine/hub/flights.h"
+
+#include <random>
+
+#include "base/probe.h"
+#include "engine/waits.h"
+
+namespace moehub {
+
+Flights::Flights(const EngineContext& context, RouteTable& routes, RunnerWatch& watch, OnGivenUp on_given_up)
+    : context_(context),
+      routes_(routes),
+      watch_(watch),
+      on_given_up_(std::move(on_given_up)),
+      next_serial_(std::mt19937_64(context.seed)() >> 1) {}
+
+uint64_t Flights::add(Flight flight) {
+  flight.seen_at = flight.sent_at;
+  next_look_ = std::min(next_look_, late_at(flight));
+  flights_.emplace_hint(flights_.end(), ++next_serial_, std::move(flight));
+  return next_serial_;
+}
+
+std::optional<Flight> Flights::land(const BatchDone& done, Micros now) {
+  auto entry = flights_.extract(done.serial);
+  if (!entry) return std::nullopt;
+  Flight& flight = entry.mapped();
+  if (done.times.size() == flight.route.size()) {
+    Micros wire_us = now - flight.sent_at;
+    for (const HopTime& time : done.times) wire_us -= Micros{time.queue_us} + time.compute_us;
+    wire_us = std::max<Micros>(wire_us, 0);
+    wire_time_.add(wire_us);
+    if (flight.decoding) {
+      decoding_time_.add(now - flight.sent_at);
+      routes_.observe(flight.route, done.times, done.steps.size(), wire_us, step_us(), now);
+    }
+  }
+  return std::move(flight);
+}
+
+void Flights::note_seen(const std::vector<uint64_t>& serials, Micros now) {
+  for (const uint64_t serial : serials) {
+    if (const auto found = flights_.find(serial); found != flights_.end()) found->second.seen_at = now;
+  }
+}
+
+// A check crosses two of a route's links. Moving streams costs about a step, so much less is waited out.
+Micros Flights::usual_silence_us() const {
+  const auto links = static_cast<Micros>(context_.layout.spans.size() + 1);
+  return std::max(wire_time_.limit() - wire_us() + 2 * wire_us() / links, step_us() / 2);
+}
+
+// Pieces queue behind each other and behind decoding, and nobody sees one come a little late.
+Micros Flights::late_at(const Flight& flight) const {
+  return flight.sent_at + std::min(decoding_time_.limit(), waits::kLatestCheck) +
+         (flight.decoding ? 0 : waits::kLatestCheck);
+}
+
+bool Flights::must_leave_its_route(const Flight& flight) {
+  for (PartId span = 0; span < flight.route.size(); ++span) {
+    const Hop& hop = flight.route[span];
+    if (routes_.is_gone(hop.primary, span)) {
+      MOEHUB_PROBE("engine.runner_lost");
+      return true;
+    }
+    if (routes_.standing(hop.primary) == RouteTable::Standing::kSilent &&
+        std::ranges::any_of(hop.mirrors, [&](Address mirror) { return routes_.is_fit(mirror, span); })) {
+      MOEHUB_PROBE("engine.step_hedged");
+      routes_.note_hedged(hop.primary, flight.decoding ? flight.streams.size() : 0);
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Flights::is_lost(const Flight& flight, Micros now) const {
+  const Micros wait = waits::until_lost(wire_us(), flight.losses, context_.settings.stall_timeout);
+  return now >= flight.seen_at + wait && std::ranges::all_of(flight.route, [&](const Hop& hop) {
+           return watch_.answered_at(hop.primary) >= flight.seen_at + wait / 2;
+         });
+}
+
+void Flights::poll(Micros now) {
+  const bool routes_changed = std::exchange(routes_version_, routes_.version()) != routes_.version();
+  if (!routes_changed && now < next_look_) return;
+  next_look_ = kNever;
+  for (auto next = flights_.begin(); next != flights_.end();) {
+    const auto entry = next++;
+    const Flight& flight = entry->second;
+    const bool is_late = now >= late_at(flight);
+    const bool lost = is_late && is_lost(flight, now);
+    if (lost || (routes_changed && must_leave_its_route(flight))) {
+      on_given_up_(flights_.extract(entry).mapped(), lost);
+    } else if (is_late) {
+      // Ever less often, but several times before it could count as lost.
+      const Micros period = std::clamp((now - flight.sent_at) / 2, kMillisecond, waits::kLatestCheck);
+      for (const Hop& hop : flight.route) watch_.doubt(hop.primary, period, now);
+      next_look_ = std::min(next_look_, now + period);
+    } else {
+      next_look_ = std::min(next_look_, late_at(flight));
+    }
+  }
+}
+
+}  // namespace moehub

@@ -1,0 +1,385 @@
+// A hub's steady path: steps out, hidden states back, tokens drawn. Whatever goes wrong is left to Recovery.
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "engine/actors.h"
+#include "engine/hub/departures.h"
+#include "engine/hub/detours.h"
+#include "engine/hub/flights.h"
+#include "engine/hub/pace.h"
+#include "engine/hub/piece_queue.h"
+#include "engine/hub/prefix_keys.h"
+#include "engine/hub/recovery.h"
+#include "engine/waits.h"
+
+namespace moehub {
+namespace {
+
+using Phase = HubStream::Phase;
+
+constexpr Micros kReportPeriod = 125 * kMillisecond;
+constexpr size_t kMostBatchBytes = kMaxMessageBytes / 4;
+// A stream that has lost its rows more often than this since its last token is not getting anywhere.
+constexpr uint32_t kMostExcusedSetbacks = 3;
+
+// Rows are kept where prompts diverge, where a follow-up turn would, and where this stream took them from.
+std::optional<PrefixKey> prefix_at(const HubStream& stream, uint32_t position) {
+  if (position == 0 || position % kPrefixBlock != 0 || position >= stream.prompt_length) return {};
+  const bool keep = position == stream.shared_prefix || position == stream.start ||
+                    position + kPrefixBlock >= stream.prompt_length;
+  return keep ? std::optional(stream.prefix_keys[position / kPrefixBlock - 1]) : std::nullopt;
+}
+
+class Hub final : public Actor {
+ public:
+  Hub(const EngineContext& context, const HeadWeights& head, const Tokenizer* tokenizer)
+      : context_(context),
+        tuning_(context.config, context.layout),
+        head_(head),
+        tokenizer_(tokenizer),
+        control_(Address::of(context.transport.self().node())),
+        row_bytes_(hidden_bytes(context.config)),
+        pace_(context),
+        routes_(context),
+        watch_(context, routes_),
+        flights_(context, routes_, watch_, std::bind_front(&Hub::on_given_up, this)),
+        departures_(context, std::bind_front(&Hub::send_decoding, this)),
+        pieces_(context, streams_),
+        recovery_(context, streams_, routes_, watch_, report_,
+                  {std::bind_front(&Hub::on_ready, this), std::bind_front(&Hub::give_way, this)}) {}
+
+  void on_message(const Envelope& envelope) override {
+    const Address from = envelope.from;
+    now_ = context_.clock.now();
+    if (envelope.read(done_)) return on_batch_done();
+    envelope.handle<TokensSaved>([&](const TokensSaved& saved) { on_saved(saved); });
+    envelope.handle<StartStream>([&](StartStream& message) { start(message); });
+    envelope.handle<StopStream>([&](const StopStream& stop) {
+      if (HubStream* stream = streams_.find(stop.id)) drop(*stream);
+    });
+    envelope.handle<Located>([&](const Located& located) { recovery_.on_located(from, located, now_); });
+    envelope.handle<RunnerState>([&](const RunnerState& state) {
+      flights_.note_seen(state.serials, now_);
+      watch_.on_state(from, state.is_stuck, now_);
+    });
+    envelope.handle<Roster>([&](const Roster& roster) { routes_.on_roster(roster); });
+    // In the per-layer layout, batches are meant for this lane's runner.
+    if (context_.layout.kind != LayoutKind::kPerLayer && envelope.read(batch_) &&
+        batch_.span < batch_.route.size())
+      context_.transport.send(batch_.route[batch_.span].primary, batch_);
+  }
+
+  void on_link_down(Address peer) override { watch_.on_link_down(peer, context_.clock.now()); }
+
+  Micros poll() override {
+    if (!to_sample_.empty()) make_tokens();
+    now_ = context_.clock.now();
+    watch_.poll(flights_.usual_silence_us(), now_);
+    flights_.poll(now_);
+    recovery_.poll(now_);
+    const Micros departure = send_steps();
+    // Each of these may have been given something to wait for by a later one.
+    const Micros next = std::min({departure, flights_.next_look(), recovery_.next_due(), watch_.next_look()});
+    return std::min({next, renew_waiting_streams(), report()});
+  }
+
+ private:
+  void start(StartStream& start) {
+    // The new start finds the earlier one's caches again.
+    if (HubStream* earlier = streams_.find(start.id)) forget(*earlier);
+    Generation& generation = start.generation;
+    AnswerText answer(tokenizer_, context_.config, generation);
+    HubStream& stream = streams_.add({.id = start.id,
+                                      .stamp = {start.driver},
+                                      .has_reader = start.has_reader,
+                                      .track = routes_.join(),
+                                      .progress_at = now_,
+                                      .sampling = generation.sampling,
+                                      .tokens = std::move(generation.prompt),
+                                      .answer = std::move(answer),
+                                      .owner = start.owner,
+                                      .search = {.may_have_rows = !start.fresh}});
+    stream.prompt_length = stream.tokens.size();
+    stream.capacity = stream.prompt_length + generation.max_tokens;
+    stream.saved = start.tokens.size();
+    // The last prompt token is always computed, since the first token is drawn from it.
+    extend_prefix_keys(stream.owner, std::span(stream.tokens).first(stream.prompt_length - 1),
+                       stream.prefix_keys);
+    if (start.fresh) stream.shared_prefix = recent_prefixes_.longest_repeated(stream.prefix_keys);
+    for (const Token token : start.tokens) {
+      stream.answer.push_for_finish(token);
+      stream.tokens.push_back(token);
+    }
+    recovery_.locate(stream, now_);
+  }
+
+  void drop(HubStream& stream) {
+    recovery_.release(stream);
+    forget(stream);
+  }
+
+  // The new driver may be about to use any of the copies, so none is released.
+  void give_way(HubStream& stream, uint64_t driver) {
+    MOEHUB_PROBE("engine.superseded");
+    context_.transport.send(control_, Superseded{stream.id, driver});
+    forget(stream);
+  }
+
+  void forget(HubStream& stream) {
+    routes_.leave(stream.track);
+    streams_.erase(stream.id);
+    report_is_owed_ = true;
+  }
+
+  void on_ready(HubStream& stream) {
+    if (stream.decoding) return queue_decoding(stream);
+    pieces_.add(stream, now_);
+  }
+
+  void queue_decoding(HubStream& stream) {
+    stream.awaits_saving = stream.made() >= stream.saved + kRunAhead;
+    if (!stream.awaits_saving && recovery_.keep_to_track(stream, now_)) departures_.add(stream);
+  }
+
+  void on_saved(const TokensSaved& saved) {
+    for (const auto& [id, count] : saved.streams) {
+      HubStream* stream = streams_.find(id);
+      if (!stream) continue;
+      stream->saved = std::max(stream->saved, count);
+      if (stream->awaits_saving && stream->phase == Phase::kRunning) queue_decoding(*stream);
+    }
+  }
+
+  Micros send_steps() {
+    if (std::exchange(routes_version_, routes_.version()) != routes_.version()) {
+      for (const Ticket& ticket : departures_.take_all()) {
+        if (HubStream* stream = streams_.find(ticket)) queue_decoding(*stream);
+      }
+    }
+    // Streams that have recovered keep no more than their pace while others are still paused.
+    const Micros next = departures_.poll(pieces_.has_replay_waiting() ? pace_.kept_period_us() : 0, now_);
+    while (HubStream* stream = pieces_.next()) {
+      if (!recovery_.keep_to_track(*stream, now_)) continue;
+      Flight flight{stream->route};
+      const uint32_t piece = tuning_.piece_rows(stream->sent);
+      add_step(flight, *stream,
+               std::min<uint32_t>(piece - stream->sent % piece, stream->tokens.size() - stream->sent));
+      pieces_.note_sent(flight.rows);
+      send(std::move(flight));
+    }
+    return next;
+  }
+
+  void send_decoding(const Route& route, std::span<const Ticket> tickets) {
+    while (!tickets.empty()) {
+      Flight flight{.route = route, .decoding = true};
+      flight.streams.reserve(tickets.size());
+      for (; !tickets.empty() && flight.rows * row_bytes_ < kMostBatchBytes; tickets = tickets.subspan(1)) {
+        HubStream* stream = streams_.find(tickets.front());
+        if (!stream) continue;
+        report_.paced_us += now_ - stream->progress_at;
+        add_step(flight, *stream, stream->tokens.size() - stream->sent);
+      }
+      departures_.note_sent(route, flight.streams.size());
+      if (flight.rows > 0) send(std::move(flight));
+    }
+  }
+
+  void add_step(Flight& flight, HubStream& stream, uint32_t count) {
+    batch_.steps.resize(flight.streams.size());
+    ++stream.stamp.serial;
+    batch_.steps.push_back(
+        {stream.id, stream.stamp, stream.sent, count, stream.capacity, prefix_at(stream, stream.sent)});
+    batch_.hidden.resize((flight.rows + count) * row_bytes_);
+    for (uint32_t row = 0; row < count; ++row)
+      head_.embed(stream.tokens[stream.sent++], &batch_.hidden[flight.rows++ * row_bytes_]);
+    stream.sent_at = now_;
+    flight.streams.push_back(Ticket::of(stream));
+    flight.losses = std::max(flight.losses, stream.losses);
+  }
+
+  void send(Flight flight) {
+    batch_.hub = context_.transport.self();
+    batch_.span = 0;
+    batch_.decoding = flight.decoding;
+    batch_.prompt_share = pace_.prompt_share(flights_.step_us(), report_.decoding_streams, pieces_.is_full());
+    batch_.route = flight.route;
+    batch_.times.clear();
+    detours_.divert(batch_.route, now_);
+    flight.sent_at = now_;
+    batch_.serial = flights_.add(std::move(flight));
+    context_.transport.send(batch_.route.front().primary, batch_);
+  }
+
+  void note_back(const Flight& flight) {
+    if (flight.decoding) return departures_.note_back(flight.route, flight.streams.size());
+    pieces_.note_back(flight.rows);
+  }
+
+  void on_given_up(const Flight& flight, bool is_lost) {
+    note_back(flight);
+    if (is_lost) {
+      MOEHUB_PROBE("engine.batch_lost");
+      detours_.suspect(flight.route, now_);
+    }
+    for (const Ticket& ticket : flight.streams) {
+      HubStream* stream = streams_.find(ticket);
+      if (!stream) continue;
+      stream->losses += is_lost;
+      recovery_.locate(*stream, now_);
+    }
+  }
+
+  void on_batch_done() {
+    if (done_.hidden.size() != done_.steps.size() * row_bytes_) return;
+    const std::optional<Flight> flight = flights_.land(done_, now_);
+    if (!flight) return;
+    note_back(*flight);
+    if (flight->decoding && done_.times.size() == flight->route.size()) {
+      report_.timed_steps += done_.steps.size();
+      report_.step_us += (now_ - flight->sent_at) * done_.steps.size();
+    }
+    size_t index = 0;
+    for (const Ticket& ticket : flight->streams) {
+      const bool was_run = index < done_.steps.size() && done_.steps[index].id == ticket.id;
+      if (HubStream* stream = streams_.find(ticket); stream && was_run) {
+        on_step_done(*stream, done_.steps[index], done_.hidden.subspan(index * row_bytes_, row_bytes_));
+      } else if (stream) {
+        recovery_.locate(*stream, now_);
+      }
+      index += was_run;
+    }
+  }
+
+  void on_step_done(HubStream& stream, const Step& step, ByteView last_hidden) {
+    const uint32_t end = step.position + step.count;
+    if (end <= stream.confirmed || end > stream.sent) return;
+    if (stream.made() == 0) report_.prompt_tokens += end - stream.confirmed;
+    if (!stream.decoding) piece_done_at_ = now_;
+    stream.losses = 0;
+    stream.confirmed = end;
+    stream.progress_at = now_;
+    if (end < stream.tokens.size()) return context_.transport.send(control_, RowsComputed{stream.id, end});
+    to_sample_.push_back(Ticket::of(stream));
+    last_hiddens_.insert(last_hiddens_.end(), last_hidden.begin(), last_hidden.end());
+  }
+
+  // For all the rows that have come back since the last poll, which share one reading of the head.
+  void make_tokens() {
+    const Micros began = context_.clock.now();
+    draws_.clear();
+    drawing_.clear();
+    for (size_t index = 0; index < to_sample_.size(); ++index) {
+      // A stream that has since begun to recover computes its last row again.
+      HubStream* stream = streams_.find(to_sample_[index]);
+      if (!stream) continue;
+      drawing_.push_back(stream);
+      draws_.push_back({ByteView(last_hiddens_).subspan(index * row_bytes_, row_bytes_), stream->sampling,
+                        stream->confirmed});
+    }
+    drawn_.resize(draws_.size());
+    sampler_.next_tokens(head_, draws_, drawn_);
+    now_ = context_.clock.now();
+    made_.tokens.clear();
+    for (size_t index = 0; index < drawn_.size(); ++index) {
+      if (drawing_[index]->decoding) report_.sample_us += now_ - began;
+      add_token(*drawing_[index], drawn_[index]);
+    }
+    if (!made_.tokens.empty()) context_.transport.send(control_, made_);
+    to_sample_.clear();
+    last_hiddens_.clear();
+  }
+
+  void add_token(HubStream& stream, Token token) {
+    made_.tokens.push_back({stream.id, stream.made(), token, stream.answer.push_for_finish(token)});
+    ++report_.tokens;
+    stream.tokens.push_back(token);
+    if (made_.tokens.back().finish != Finish::kNone) return drop(stream);
+    // It may have stayed on another route for its prompt's sake.
+    if (!std::exchange(stream.decoding, true)) stream.routes_version = 0;
+    stream.setbacks = 0;
+    stream.progress_at = now_;
+    queue_decoding(stream);
+  }
+
+  // Keeps their caches from being freed, and tells their readers that the queue ahead of them is moving.
+  Micros renew_waiting_streams() {
+    if (streams_.size() == 0) return kNever;
+    if (now_ < renew_at_) return renew_at_;
+    std::map<Address, RenewCaches> renewals;
+    StreamsInLine in_line;
+    streams_.for_each([&](const HubStream& stream) {
+      if (now_ - stream.progress_at < waits::kCacheRenewal || stream.phase != Phase::kRunning ||
+          stream.awaits_saving)
+        return;
+      for (const Address runner : runners_of(stream.route)) renewals[runner].ids.push_back(stream.id);
+      if (!stream.decoding && stream.setbacks <= kMostExcusedSetbacks) in_line.ids.push_back(stream.id);
+    });
+    for (const auto& [runner, renewal] : renewals) context_.transport.send(runner, renewal);
+    if (!in_line.ids.empty() && now_ - piece_done_at_ < waits::kCacheRenewal)
+      context_.transport.send(control_, in_line);
+    return renew_at_ = now_ + waits::kCacheRenewal;
+  }
+
+  Micros report() {
+    if (streams_.size() == 0 && !report_is_owed_) return kNever;
+    if (now_ < report_at_) return report_at_;
+    report_.running_streams = report_.decoding_streams = report_.waiting_streams = 0;
+    streams_.for_each([this](const HubStream& stream) {
+      ++(stream.search.has_waited ? report_.waiting_streams : report_.running_streams);
+      report_.decoding_streams += stream.decoding;
+    });
+    pace_.note_wire(flights_.wire_us());
+    report_.room_streams = pace_.room(flights_.step_us(), report_.decoding_streams);
+    report_.runners = routes_.times();
+    context_.transport.send(control_, report_);
+    report_is_owed_ = false;
+    return report_at_ = now_ + kReportPeriod;
+  }
+
+  EngineContext context_;
+  Tuning tuning_;
+  const HeadWeights& head_;
+  const Tokenizer* tokenizer_;
+  Address control_;
+  size_t row_bytes_;
+  Micros now_ = 0;  // of the present message or poll
+
+  HubStreams streams_;
+  HubReport report_;
+  Pace pace_;
+  RouteTable routes_;
+  RunnerWatch watch_;
+  Flights flights_;
+  Departures departures_;
+  PieceQueue pieces_;
+  Recovery recovery_;
+  Detours detours_;
+  RecentPrefixes recent_prefixes_;
+  uint32_t routes_version_ = 0;
+  Micros piece_done_at_ = 0;
+  Micros renew_at_ = 0;
+  Micros report_at_ = 0;
+  bool report_is_owed_ = false;
+
+  Sampler sampler_;
+  std::vector<Ticket> to_sample_;
+  Bytes last_hiddens_;
+  std::vector<HubStream*> drawing_;
+  std::vector<Sampler::Draw> draws_;
+  std::vector<Token> drawn_;
+
+  StepBatch batch_;
+  BatchDone done_;
+  TokensMade made_;
+};
+
+}  // namespace
+
+std::unique_ptr<Actor> make_hub(const EngineContext& context, const HeadWeights& head,
+                                const Tokenizer* tokenizer) {
+  return std::make_unique<Hub>(context, head, tokenizer);
+}
+
+}  // namespace moehub

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "engine/hub/start_point.h"
+#include "text/answer_text.h"
+
+namespace moehub {
+
+// A stream that one hub lane computes.
+struct HubStream {
+  enum class Phase : uint8_t {
+    kLocating,  // asking the runners what they have
+    kWaiting,   // for cache room or a lost span
+    kRunning,
+  };
+
+  // Only Recovery uses these.
+  struct Search {
+    Micros since = 0;
+    Micros due = kNever;
+    std::vector<Address> unanswered;
+    std::vector<RunnerOffer> offers;
+    uint64_t rows_offered_before = 0;
+    uint32_t collisions = 0;  // times that it got part of its room and had to give that back
+    bool has_waited = false;  // so any runner may be keeping room for it
+    bool may_have_rows = false;
+    Micros move_at = kNever;  // while it is not on its track's route
+    Micros move_retry = 0;
+  };
+
+  StreamId id;
+  Stamp stamp;
+  Phase phase = Phase::kWaiting;
+  bool decoding = false;       // else its rows go in pieces
+  bool awaits_saving = false;  // it is kRunAhead tokens ahead
+  bool has_reader = true;
+  uint32_t track = 0;
+  uint32_t routes_version = 0;  // that its route was last compared with
+  uint32_t route_serial = 0;    // earlier steps are of earlier attempts
+  uint32_t prompt_length = 0;
+  uint32_t capacity = 0;
+  uint32_t saved = 0;
+  uint32_t start = 0;      // of this attempt
+  uint32_t confirmed = 0;  // positions that every span has
+  uint32_t sent = 0;
+  uint32_t losses = 0;    // of batches, in a row
+  uint32_t setbacks = 0;  // times since its last token that it had to compute rows again
+  Micros sent_at = 0;
+  Micros progress_at = 0;
+  Route route;
+  Sampling sampling;
+  std::vector<Token> tokens;  // the prompt, then the answer so far
+  AnswerText answer;
+
+  OwnerId owner = 0;
+  std::vector<PrefixKey> prefix_keys;
+  uint32_t shared_prefix = 0;  // the length that other prompts have too
+  Search search;
+
+  uint32_t made() const { return tokens.size() - prompt_length; }
+};
+
+// Names a stream in a queue. The ticket is void once the stream has gone or begun another attempt.
+struct Ticket {
+  StreamId id;
+  Stamp attempt;
+
+  static Ticket of(const HubStream& stream) {
+    return {stream.id, {stream.stamp.driver, stream.route_serial}};
+  }
+  auto operator<=>(const Ticket&) const = default;
+};
+
+class HubStreams {
+ public:
+  HubStream* find(const StreamId& id) const {
+    const auto found = by_id_.find(id);
+    return found == by_id_.end() ? nullptr : found->second.get();
+  }
+  HubStream* find(const Ticket& ticket) const {
+    HubStream* stream = find(ticket.id);
+    return stream && stream->phase == HubStream::Phase::kRunning && Ticket::of(*stream) == ticket ? stream
+                                                                                                  : nullptr;
+  }
+  HubStream& add(HubStream stream) {
+    const StreamId id = stream.id;
+    return *(by_id_[id] = std::make_unique<HubStream>(std::move(stream)));
+  }
+  void erase(StreamId id) { by_id_.erase(id); }
+  size_t size() const { return by_id_.size(); }
+  // `visit` must not add or erase.
+  void for_each(const auto& visit) const {
+    for (const auto& [id, stream] : by_id_) visit(*stream);
+  }
+
+ private:
+  boost::unordered_flat_map<StreamId, std::unique_ptr<HubStream>, std::hash<StreamId>> by_id_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,263 @@
+#include "engine/hub/recovery.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "engine/hub/prefix_keys.h"
+#include "engine/tuning.h"
+#include "engine/waits.h"
+
+namespace moehub {
+namespace {
+
+using Phase = HubStream::Phase;
+using Standing = RouteTable::Standing;
+
+// After this many losses in a row the copies are taken to be out of each other's reach.
+constexpr uint32_t kLossesBeforeStartingAfresh = 5;
+constexpr uint32_t kMostBackOffs = 4;
+// Deadlines are rounded up to this, so that waiting streams share their wake-ups.
+constexpr Micros kTick = 2 * kMillisecond;
+
+bool is_on(const Route& route, Address runner) {
+  return std::ranges::any_of(route, [&](const Hop& hop) {
+    return hop.primary == runner || std::ranges::count(hop.mirrors, runner) > 0;
+  });
+}
+
+bool has_same_primaries(const Route& route, const Route& other) {
+  return std::ranges::equal(route, other, {}, &Hop::primary, &Hop::primary);
+}
+
+// A new stream waits for room on a mirror too, if there is one to be had.
+bool lacks_room_for_mirror(const std::vector<RunnerOffer>& offers, const Route& route) {
+  return std::ranges::any_of(offers, [&](const RunnerOffer& it) {
+    return !it.offer.has_room && it.runner == route[it.offer.span].mirrors[0];
+  });
+}
+
+}  // namespace
+
+Recovery::Recovery(const EngineContext& context, const HubStreams& streams, RouteTable& routes,
+                   RunnerWatch& watch, HubReport& report, Callbacks callbacks)
+    : context_(context),
+      streams_(streams),
+      routes_(routes),
+      watch_(watch),
+      report_(report),
+      callbacks_(std::move(callbacks)),
+      random_(context.seed) {}
+
+// Mirrors can be changed at any step. A new primary lacks the latest rows, so the runners must be asked.
+bool Recovery::revise_route(HubStream& stream, Micros now) {
+  bool must_ask = routes_.runners().empty();
+  if (stream.routes_version != routes_.version()) stream.search.move_retry = 0;
+  Route route = stream.route;
+  for (PartId span = 0; span < route.size() && !must_ask; ++span) {
+    const Hop& wanted = routes_.wanted(stream.track)[span];
+    const Address primary = route[span].primary;
+    // A prompt stays while it can: it has many steps on their way, and is soon over.
+    must_ask = routes_.is_gone(primary, span) ||
+               (primary != wanted.primary && (stream.decoding || !routes_.is_fit(primary, span)));
+    if (stream.routes_version != routes_.version()) route[span] = hop_run_by(primary, wanted);
+  }
+  if (must_ask) {
+    MOEHUB_PROBE("engine.stream_moved");
+    locate(stream, now);
+  } else {
+    set_route(stream, std::move(route), now);
+  }
+  return !must_ask;
+}
+
+void Recovery::set_route(HubStream& stream, Route route, Micros now) {
+  for (const Address runner : room_holders(stream)) {
+    if (!is_on(route, runner)) context_.transport.send(runner, Release{stream.id, stream.stamp});
+  }
+  stream.route = std::move(route);
+  stream.routes_version = routes_.version();
+  HubStream::Search& search = stream.search;
+  const bool is_home = stream.route.empty() || has_same_primaries(stream.route, routes_.wanted(stream.track));
+  search.move_retry =
+      is_home ? 0 : std::clamp(2 * search.move_retry, waits::kFirstMoveRetry, waits::kLongestMoveRetry);
+  search.move_at = is_home ? kNever : now + search.move_retry;
+}
+
+// Any runner may be keeping room for a stream that has waited, whether or not it has answered yet.
+std::set<Address> Recovery::room_holders(const HubStream& stream) const {
+  std::set<Address> holders = runners_of(stream.route);
+  for (const RunnerOffer& it : stream.search.offers) {
+    if (it.offer.length > 0 || !it.offer.checkpoints.empty()) holders.insert(it.runner);
+  }
+  if (stream.search.has_waited) holders.insert(routes_.runners().begin(), routes_.runners().end());
+  return holders;
+}
+
+void Recovery::release(HubStream& stream) {
+  Release release{stream.id, stream.stamp};
+  if (stream.confirmed > stream.prompt_length) {
+    // Mirrors lack the last few rows, and then keep nothing.
+    extend_prefix_keys(stream.owner, std::span(stream.tokens).first(stream.confirmed), stream.prefix_keys);
+    release.keep_length = stream.prefix_keys.size() * kPrefixBlock;
+    if (release.keep_length >= stream.prompt_length) release.keep_as = stream.prefix_keys.back();
+  }
+  for (const Address runner : room_holders(stream)) context_.transport.send(runner, release);
+}
+
+void Recovery::locate(HubStream& stream, Micros now) {
+  // The route stays until there is a new one, so that its runners can be told to let go.
+  stream.phase = Phase::kLocating;
+  stream.search.since = now;
+  stream.search.rows_offered_before = 0;
+  ask_everyone(stream, now);
+}
+
+void Recovery::ask_everyone(HubStream& stream, Micros now) {
+  ++stream.stamp.serial;
+  stream.search.offers.clear();
+  stream.search.unanswered = routes_.runners();
+  if (stream.search.unanswered.empty()) return wait(stream, now);
+  ask_unanswered(stream, now);
+}
+
+void Recovery::ask_unanswered(HubStream& stream, Micros now) {
+  const Locate question{stream.id, stream.stamp, stream.capacity, stream.prefix_keys};
+  for (const Address runner : stream.search.unanswered) context_.transport.send(runner, question);
+  set_due(stream, now + std::max(waits::kLocateRepeat, now - stream.search.since));
+}
+
+void Recovery::on_located(Address from, const Located& located, Micros now) {
+  if (routes_.standing(from) == Standing::kUnlinked) routes_.set_standing(from, Standing::kSound);
+  HubStream* stream = streams_.find(located.id);
+  if (!stream || stream->phase != Phase::kLocating || located.stamp != stream->stamp ||
+      std::erase(stream->search.unanswered, from) == 0) {
+    return;
+  }
+  if (from != context_.transport.self()) watch_.note_round_trip(now - stream->search.since);
+  if (located.newest_driver > stream->stamp.driver)
+    return callbacks_.on_superseded(*stream, located.newest_driver);
+  for (const SpanOffer& offer : located.offers) {
+    if (context_.layout.is_span(offer.span)) stream->search.offers.push_back({from, offer});
+  }
+  if (!awaits_answers(*stream, false, now)) decide(*stream, now);
+}
+
+// At first for every sound runner, then only for those that it wants. If it might do better, for all.
+bool Recovery::awaits_answers(const HubStream& stream, bool might_do_better, Micros now) const {
+  const Micros waited = now - stream.search.since;
+  if (routes_.runners().empty() || waited >= waits::kLocateLimit) return false;
+  return std::ranges::any_of(stream.search.unanswered, [&](Address runner) {
+    if (might_do_better) return routes_.is_in_roster(runner);
+    return routes_.standing(runner) == Standing::kSound &&
+           (waited < waits::kLocateRepeat || is_on(routes_.wanted(stream.track), runner));
+  });
+}
+
+// Leaves the stream locating if it is worth waiting.
+void Recovery::decide(HubStream& stream, Micros now) {
+  if (routes_.runners().empty()) return wait(stream, now);
+  HubStream::Search& search = stream.search;
+  std::erase_if(search.offers,
+                [&](const RunnerOffer& it) { return routes_.is_gone(it.runner, it.offer.span); });
+  uint64_t rows_offered = 1;
+  bool is_busy = false;
+  for (RunnerOffer& it : search.offers) {
+    it.is_last_resort = !routes_.is_fit(it.runner, it.offer.span);
+    rows_offered += it.offer.length;
+    is_busy |= it.offer.is_busy && routes_.standing(it.runner) == Standing::kSound;
+  }
+  const bool afresh = stream.losses >= kLossesBeforeStartingAfresh;
+  const uint32_t latest = stream.tokens.size() - 1;
+  std::optional<StartPoint> start =
+      find_start_point(search.offers, routes_.wanted(stream.track), afresh ? 0 : latest);
+  const bool is_far_back = !start || latest - start->position > kPromptRowsInAPass;
+  if (awaits_answers(stream, !start || (is_far_back && search.may_have_rows), now)) return;
+  if (!start || (!search.may_have_rows && lacks_room_for_mirror(search.offers, start->route)))
+    return wait(stream, now);
+
+  // Pieces that are still on their way will bring the later spans up to the earlier ones.
+  const bool had_pieces = !stream.decoding && stream.sent > stream.confirmed;
+  if (had_pieces && !afresh && start->position + kPromptRowsInAPass < stream.confirmed &&
+      (std::exchange(search.rows_offered_before, rows_offered) != rows_offered || is_busy) &&
+      now - search.since < waits::kLocateLimit) {
+    MOEHUB_PROBE("engine.waited_for_pieces");
+    search.unanswered.clear();
+    return set_due(stream, now + waits::kLocateRepeat);
+  }
+  if (!search.may_have_rows) report_.reused_prompt_tokens += start->position;
+  if (stream.made() > 0 && is_far_back && (stream.decoding || stream.route.empty())) {
+    MOEHUB_PROBE("engine.replay");
+    ++report_.replays;
+  }
+  if (afresh) {
+    MOEHUB_PROBE("engine.started_afresh");
+    stream.losses = 0;
+  }
+  run_from(stream, std::move(*start), now);
+}
+
+void Recovery::run_from(HubStream& stream, StartPoint start, Micros now) {
+  set_route(stream, std::move(start.route), now);
+  set_due(stream, kNever);
+  stream.search.offers = {};
+  stream.search.may_have_rows = true;
+  stream.search.has_waited = false;
+  stream.phase = Phase::kRunning;
+  stream.route_serial = stream.stamp.serial;
+  stream.setbacks += start.position + kPromptRowsInAPass < stream.confirmed;
+  stream.start = stream.confirmed = stream.sent = start.position;
+  stream.decoding = stream.made() > 0 && stream.tokens.size() - start.position <= kMostRepeatedRows;
+  callbacks_.on_ready(stream);
+}
+
+void Recovery::wait(HubStream& stream, Micros now) {
+  MOEHUB_PROBE("engine.stream_waiting");
+  HubStream::Search& search = stream.search;
+  stream.phase = Phase::kWaiting;
+  if (stream.confirmed == 0 && !stream.route.empty()) {
+    // All or nothing: streams that each held part of their room could wait for each other for ever.
+    search.has_waited = false;
+    set_route(stream, {}, now);
+    search.collisions = std::min(search.collisions + 1, kMostBackOffs);
+  }
+  search.has_waited = true;
+  // At random, or the same streams would share out the room again in the same way.
+  set_due(stream, now + waits::kRoomRetry / 2 +
+                      static_cast<Micros>(random_() % (waits::kRoomRetry << search.collisions)));
+}
+
+void Recovery::set_due(HubStream& stream, Micros due) {
+  due_.erase({stream.search.due, stream.id});
+  stream.search.due = due == kNever ? kNever : (due / kTick + 1) * kTick;
+  if (due != kNever) due_.emplace(stream.search.due, stream.id);
+}
+
+void Recovery::poll(Micros now) {
+  if (std::exchange(routes_version_, routes_.version()) != routes_.version()) {
+    // A runner that has fallen silent is no longer waited for.
+    for (const auto& [due, id] : std::vector(due_.begin(), due_.end())) {
+      HubStream* stream = streams_.find(id);
+      if (stream && stream->phase == Phase::kLocating && !stream->search.unanswered.empty() &&
+          !awaits_answers(*stream, false, now)) {
+        decide(*stream, now);
+      }
+    }
+  }
+  while (!due_.empty() && due_.begin()->first <= now) {
+    const auto [due, id] = due_.extract(due_.begin()).value();
+    HubStream* stream = streams_.find(id);
+    if (!stream || stream->search.due != due) continue;
+    if (stream->phase == Phase::kWaiting) {
+      locate(*stream, now);
+    } else if (stream->search.unanswered.empty()) {
+      ask_everyone(*stream, now);
+    } else {
+      if (!awaits_answers(*stream, false, now)) decide(*stream, now);
+      if (stream->search.due != due) continue;
+      for (const Address runner : stream->search.unanswered) watch_.doubt(runner, waits::kLocateRepeat, now);
+      ask_unanswered(*stream, now);
+    }
+  }
+}
+
+}  // namespace moehub

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <random>
+#include <set>
+
+#include "engine/hub/hub_stream.h"
+#include "engine/hub/runner_watch.h"
+
+namespace moehub {
+
+// Finds a stream its route and its starting position. A new stream, a move to a quicker runner, a failover, a
+// lost message and a restart of every worker all take this one way: ask the runners which rows they have, and
+// go on from the latest position that every span can take.
+class Recovery {
+ public:
+  struct Callbacks {
+    // The stream is running again, from `start`, and has nothing on its way.
+    std::function<void(HubStream&)> on_ready;
+    // A runner has seen that higher driver number. The stream may be erased.
+    std::function<void(HubStream&, uint64_t driver)> on_superseded;
+  };
+
+  Recovery(const EngineContext& context, const HubStreams& streams, RouteTable& routes, RunnerWatch& watch,
+           HubReport& report, Callbacks callbacks);
+
+  void locate(HubStream& stream, Micros now);
+  // Call before a running stream sends steps. False if it has begun to locate instead.
+  bool keep_to_track(HubStream& stream, Micros now) {
+    return (stream.routes_version == routes_.version() && now < stream.search.move_at) ||
+           revise_route(stream, now);
+  }
+  // Frees all that runners keep for a stream that is about to be erased.
+  void release(HubStream& stream);
+  void on_located(Address from, const Located& located, Micros now);
+  void poll(Micros now);
+  Micros next_due() const { return due_.empty() ? kNever : due_.begin()->first; }
+
+ private:
+  bool revise_route(HubStream& stream, Micros now);
+  void set_route(HubStream& stream, Route route, Micros now);
+  void ask_everyone(HubStream& stream, Micros now);
+  void ask_unanswered(HubStream& stream, Micros now);
+  bool awaits_answers(const HubStream& stream, bool might_do_better, Micros now) const;
+  void decide(HubStream& stream, Micros now);
+  void run_from(HubStream& stream, StartPoint start, Micros now);
+  void wait(HubStream& stream, Micros now);
+  void set_due(HubStream& stream, Micros due);
+  std::set<Address> room_holders(const HubStream& stream) const;
+
+  EngineContext context_;
+  const HubStreams& streams_;
+  RouteTable& routes_;
+  RunnerWatch& watch_;
+  HubReport& report_;
+  Callbacks callbacks_;
+  std::set<std::pair<Micros, StreamId>> due_;
+  uint32_t routes_version_ = 0;
+  std::minstd_rand random_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,231 @@
+#include "engine/hub/route_table.h"
+
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+
+#include "base/probe.h"
+
+namespace moehub {
+namespace {
+
+// Twelve can be shared evenly by two, three or four holders, and one track is a small part of any one's load.
+constexpr size_t kLeastTracks = 12;
+constexpr size_t kTracksPerHolder = 4;
+constexpr Micros kLeastBalancingPeriod = 100 * kMillisecond;
+constexpr Micros kNegligibleUs = 200;
+
+}  // namespace
+
+std::vector<size_t> deal_tracks(std::vector<uint32_t> quotas) {
+  std::vector<size_t> holders(std::reduce(quotas.begin(), quotas.end()), SIZE_MAX);
+  for (size_t track = 0; track < holders.size(); ++track) {
+    if (const size_t own = track % quotas.size(); quotas[own] > 0) --quotas[holders[track] = own];
+  }
+  for (size_t& holder : holders) {
+    if (holder == SIZE_MAX) --quotas[holder = std::ranges::max_element(quotas) - quotas.begin()];
+  }
+  return holders;
+}
+
+RouteTable::RouteTable(const EngineContext& context)
+    : context_(context), places_(context.layout.spans.size()), tracks_(kLeastTracks), random_(context.seed) {}
+
+void RouteTable::on_roster(const Roster& roster) {
+  // A coordinator runs spans on its hub lanes, each for the streams of the same lane everywhere.
+  const Lane lane =
+      context_.layout.kind == LayoutKind::kPerLayer ? context_.transport.self().lane() : kControlLane;
+  for (auto& [address, runner] : by_address_) {
+    // Coming back into the roster outweighs a link that broke before.
+    if (!std::exchange(runner.in_roster, false)) runner.standing = Standing::kSound;
+  }
+  runners_.clear();
+  const auto is_span = [this](PartId part) { return context_.layout.is_span(part); };
+  for (const Holder& holder : roster.holders) {
+    if (std::ranges::none_of(holder.parts, is_span) && std::ranges::none_of(holder.leaving, is_span))
+      continue;
+    Runner& runner = by_address_[runners_.emplace_back(Address::of(holder.node, lane))];
+    runner.holder = holder;
+    runner.in_roster = true;
+    runner.times.node = holder.node;
+  }
+  bool is_whole = true;
+  for (PartId span = 0; span < places_.size(); ++span) is_whole &= update_places(span);
+  if (!is_whole) runners_.clear();
+  deal_all();
+}
+
+// False if the span has no holder.
+bool RouteTable::update_places(PartId span) {
+  const auto holds_span = [&](Address address) { return is_holder(address, span); };
+  std::vector<Place>& places = places_[span];
+  for (const Address address : runners_) {
+    if (!holds_span(address) || std::ranges::count(places, address, &Place::runner) > 0) continue;
+    const auto vacant = std::ranges::find_if_not(places, holds_span, &Place::runner);
+    (vacant == places.end() ? places.emplace_back() : *vacant) = {address};
+    // Every hub then has the same order, and their batches share writes.
+    std::ranges::sort(places, {}, &Place::runner);
+  }
+  tracks_.resize(std::max(tracks_.size(), kTracksPerHolder * places.size()));
+  return std::ranges::any_of(places, holds_span, &Place::runner);
+}
+
+void RouteTable::set_standing(Address runner, Standing standing) {
+  const auto found = by_address_.find(runner);
+  if (found != by_address_.end() && std::exchange(found->second.standing, standing) != standing) deal_all();
+}
+
+RouteTable::Standing RouteTable::standing(Address runner) const {
+  const auto found = by_address_.find(runner);
+  return found == by_address_.end() || !found->second.in_roster ? Standing::kUnlinked
+                                                                : found->second.standing;
+}
+
+bool RouteTable::is_holder(Address address, PartId span) const {
+  const Runner& runner = by_address_.at(address);
+  return runner.in_roster && (holds(runner.holder.parts, span) || holds(runner.holder.leaving, span));
+}
+
+bool RouteTable::is_gone(Address runner, PartId span) const {
+  return standing(runner) == Standing::kUnlinked || !is_holder(runner, span);
+}
+
+bool RouteTable::is_fit(Address runner, PartId span) const {
+  return standing(runner) == Standing::kSound && holds(by_address_.at(runner).holder.parts, span);
+}
+
+uint32_t RouteTable::join() {
+  // Among equal tracks, one whose holders have the fewest. The random start keeps hubs from choosing alike.
+  const size_t holders = std::max<size_t>(1, places_.front().size());
+  std::vector<uint32_t> by_holder(holders);
+  for (size_t track = 0; track < tracks_.size(); ++track)
+    by_holder[track % holders] += tracks_[track].streams;
+  const auto load = [&](size_t track) {
+    return std::pair(tracks_[track].streams, by_holder[track % holders]);
+  };
+  size_t best = random_() % tracks_.size();
+  for (size_t track = 0; track < tracks_.size(); ++track) {
+    if (load(track) < load(best)) best = track;
+  }
+  ++tracks_[best].streams;
+  return best;
+}
+
+// The fittest kind of holder shares the tracks, by the speeds in the cluster file and then by measured time.
+void RouteTable::set_quotas(PartId span) {
+  std::vector<Place>& places = places_[span];
+  const auto fitness = [&](const Place& place) {
+    const Address runner = place.runner;
+    return std::tuple(is_holder(runner, span), standing(runner) == Standing::kSound, !is_gone(runner, span),
+                      is_fit(runner, span), runner == context_.transport.self());
+  };
+  const auto best = fitness(std::ranges::max(places, {}, fitness));
+  std::vector<Place*> sharing;
+  for (Place& place : places) {
+    place.quota = 0;
+    if (fitness(place) == best) sharing.push_back(&place);
+  }
+  const auto load_with_one_more = [&](const Place* place) {
+    return (static_cast<double>(place->quota) + 0.5 - place->extra_tracks) /
+           std::max(by_address_.at(place->runner).holder.speed, 1U);
+  };
+  for (size_t track = 0; track < tracks_.size(); ++track)
+    ++std::ranges::min(sharing, {}, load_with_one_more)->quota;
+}
+
+// Mirrors follow the track's own holder, whoever runs it, so that moving a track moves no copy.
+Hop RouteTable::hop_for(PartId span, size_t track, Address primary) const {
+  const std::vector<Place>& places = places_[span];
+  const uint32_t machine = by_address_.at(primary).holder.machine;
+  Hop hop{primary};
+  const size_t most_mirrors = context_.settings.cache_copies - 1;
+  size_t mirrors = 0;
+  for (const bool on_its_machine : {false, true}) {
+    for (size_t step = 0; step < places.size() && mirrors < most_mirrors; ++step) {
+      const Address runner = places[(track + step) % places.size()].runner;
+      if (runner == primary || is_gone(runner, span)) continue;
+      const Holder& holder = by_address_.at(runner).holder;
+      if (holds(holder.parts, span) && (holder.machine == machine) == on_its_machine)
+        hop.mirrors[mirrors++] = runner;
+    }
+  }
+  return hop;
+}
+
+void RouteTable::deal(PartId span) {
+  set_quotas(span);
+  std::vector<uint32_t> quotas;
+  for (const Place& place : places_[span]) quotas.push_back(place.quota);
+  const std::vector<size_t> holders = deal_tracks(std::move(quotas));
+  for (size_t track = 0; track < tracks_.size(); ++track) {
+    tracks_[track].route.resize(places_.size());
+    tracks_[track].route[span] = hop_for(span, track, places_[span][holders[track]].runner);
+  }
+}
+
+void RouteTable::deal_all() {
+  ++version_;
+  for (PartId span = 0; span < places_.size() && !runners_.empty(); ++span) deal(span);
+}
+
+void RouteTable::observe(const Route& route, const std::vector<HopTime>& times, uint32_t steps,
+                         Micros wire_us, Micros step_us, Micros now) {
+  for (PartId span = 0; span < route.size(); ++span) {
+    RunnerTimes& totals = by_address_.at(route[span].primary).times;
+    totals.steps += steps;
+    totals.queue_us += uint64_t{times[span].queue_us} * steps;
+    totals.compute_us += uint64_t{times[span].compute_us} * steps;
+    const auto place = std::ranges::find(places_[span], route[span].primary, &Place::runner);
+    if (place == places_[span].end()) continue;
+    // A slow link cannot be told from the others of its route, so all of its runners answer for it.
+    place->total_us += (wire_us + times[span].queue_us + times[span].compute_us) * steps;
+    place->steps += steps;
+  }
+  if (now < balance_at_) return;
+  // At random, so that the hubs, which cannot see each other, do not overshoot together.
+  const Micros period = std::max(kLeastBalancingPeriod, 6 * step_us);
+  balance_at_ = now + period + static_cast<Micros>(random_() % period);
+  bool moved = false;
+  for (std::vector<Place>& places : places_) moved |= balance(places, step_us);
+  if (moved) deal_all();
+}
+
+// Moves one track from the slowest holder to the quickest if that would be felt, or else one back.
+bool RouteTable::balance(std::vector<Place>& places, Micros step_us) {
+  std::vector<Place*> running;
+  for (Place& place : places) {
+    // One that gets no steps looks ever quicker, so in time it is tried again.
+    place.cost_us = place.steps == 0 ? place.cost_us / 2 : place.total_us / place.steps;
+    place.total_us = place.steps = 0;
+    if (place.quota > 0) running.push_back(&place);
+  }
+  if (running.size() < 2) return false;
+  auto [to, from] = std::ranges::minmax(running, {}, &Place::cost_us);
+  const bool is_felt = to->cost_us > 0 && from->cost_us - to->cost_us > step_us / 8 + kNegligibleUs;
+  if (!is_felt || from->quota == 1) {
+    const auto [fewest, most] = std::ranges::minmax(running, {}, &Place::extra_tracks);
+    if (most->extra_tracks - fewest->extra_tracks < 2 || fewest->cost_us > most->cost_us + step_us / 32)
+      return false;
+    std::tie(to, from) = std::pair(fewest, most);
+  }
+  MOEHUB_PROBE("engine.track_moved");
+  --from->extra_tracks;
+  ++to->extra_tracks;
+  return true;
+}
+
+std::vector<RunnerTimes> RouteTable::times() const {
+  std::vector<RunnerTimes> times;
+  for (const auto& [address, runner] : by_address_) {
+    bool avoided = runner.in_roster && runner.standing != Standing::kSound;
+    for (const std::vector<Place>& places : places_) {
+      const auto place = std::ranges::find(places, address, &Place::runner);
+      avoided |=
+          place != places.end() && place->quota > 0 && -place->extra_tracks > static_cast<int>(place->quota);
+    }
+    times.emplace_back(runner.times).avoided = avoided;
+  }
+  return times;
+}
+
+}  // namespace moehub

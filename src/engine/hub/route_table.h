@@ -1,0 +1,95 @@
+#pragma once
+
+#include <map>
+#include <random>
+#include <vector>
+
+#include "engine/context.h"
+#include "protocol/driving.h"
+#include "protocol/roster.h"
+#include "protocol/steps.h"
+
+namespace moehub {
+
+// The holder of each track, given how many tracks each holder gets. Track t prefers holder t modulo their
+// number, in every span, so that routes are few and their batches large.
+std::vector<size_t> deal_tracks(std::vector<uint32_t> quotas);
+
+// The routes that a hub lane wants its streams on. Each stream belongs to one of a few *tracks* of equal
+// size, and each track has a route. A slow, silent or absent runner loses tracks, and their streams follow.
+class RouteTable {
+ public:
+  enum class Standing : uint8_t {
+    kSound,
+    kSilent,    // runs no steps, but stays a mirror, so that they can soon come back
+    kUnlinked,  // nor that
+  };
+
+  explicit RouteTable(const EngineContext& context);
+
+  void on_roster(const Roster& roster);
+  void set_standing(Address runner, Standing standing);
+  Standing standing(Address runner) const;
+  bool is_in_roster(Address runner) const {
+    return by_address_.contains(runner) && by_address_.at(runner).in_roster;
+  }
+  // Everyone in the roster with a span, or nobody if some span has no holder.
+  const std::vector<Address>& runners() const { return runners_; }
+  bool is_gone(Address runner, PartId span) const;
+  // Neither gone, silent nor leaving.
+  bool is_fit(Address runner, PartId span) const;
+
+  // The track with the fewest streams.
+  uint32_t join();
+  void leave(uint32_t track) { --tracks_[track].streams; }
+  // Only while there are runners().
+  const Route& wanted(uint32_t track) const { return tracks_[track].route; }
+  // Changes whenever a route or a runner's fitness does.
+  uint32_t version() const { return version_; }
+
+  // Takes the timings of a batch of `steps` decoding steps, and at times moves a track to a quicker runner.
+  void observe(const Route& route, const std::vector<HopTime>& times, uint32_t steps, Micros wire_us,
+               Micros step_us, Micros now);
+  void note_hedged(Address runner, uint32_t steps) { by_address_.at(runner).times.hedged_steps += steps; }
+  std::vector<RunnerTimes> times() const;
+
+ private:
+  struct Runner {
+    Holder holder;
+    bool in_roster = false;
+    Standing standing = Standing::kSound;
+    RunnerTimes times;
+  };
+  // A holder's place in a span. One that has gone keeps it until a newcomer takes it, so few tracks move.
+  struct Place {
+    Address runner;
+    uint32_t quota = 0;
+    int extra_tracks = 0;  // for its measured speed
+    Micros total_us = 0;   // that its steps have taken since the last balancing
+    uint32_t steps = 0;
+    Micros cost_us = 0;
+  };
+  struct Track {
+    Route route;
+    uint32_t streams = 0;
+  };
+
+  bool is_holder(Address address, PartId span) const;
+  bool update_places(PartId span);
+  void set_quotas(PartId span);
+  void deal(PartId span);
+  Hop hop_for(PartId span, size_t track, Address primary) const;
+  void deal_all();
+  bool balance(std::vector<Place>& places, Micros step_us);
+
+  EngineContext context_;
+  std::map<Address, Runner> by_address_;
+  std::vector<Address> runners_;
+  std::vector<std::vector<Place>> places_;  // by span, then address
+  std::vector<Track> tracks_;
+  uint32_t version_ = 1;
+  Micros balance_at_ = 0;
+  std::minstd_rand random_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,88 @@
+#include "engine/hub/runner_watch.h"
+
+#include "base/probe.h"
+#include "engine/tuning.h"
+#include "engine/waits.h"
+
+namespace moehub {
+namespace {
+
+using Standing = RouteTable::Standing;
+
+// Runners may be given up at the first sign of silence four times, and then once a second. Past that a
+// silence must last four times as long, so a machine that often stalls for a moment does not keep streams
+// moving.
+constexpr Micros kBudgetPrice = kSecond;
+constexpr Micros kBudget = 3 * kBudgetPrice;
+
+}  // namespace
+
+RunnerWatch::RunnerWatch(const EngineContext& context, RouteTable& routes)
+    : context_(context),
+      routes_(routes),
+      least_silence_us_(Tuning(context.config, context.layout).least_silence_us) {}
+
+void RunnerWatch::doubt(Address runner, Micros period, Micros now) {
+  Watched& watched = runners_[runner];
+  if (watched.owes_since == kNever && now >= watched.checked_at + period) check(runner, watched, now);
+}
+
+void RunnerWatch::check(Address runner, Watched& watched, Micros now) {
+  context_.transport.send(runner, RunnerCheck{});
+  watched.checked_at = now;
+  watched.owes_since = std::min(watched.owes_since, now);
+  next_look_ = now;
+}
+
+void RunnerWatch::on_state(Address runner, bool is_stuck, Micros now) {
+  Watched& watched = runners_[runner];
+  if (watched.owes_since != kNever) note_round_trip(now - std::exchange(watched.owes_since, kNever));
+  watched.answered_at = now;
+  if (is_stuck) MOEHUB_PROBE("engine.runner_stuck");
+  routes_.set_standing(runner, is_stuck ? Standing::kSilent : Standing::kSound);
+  next_look_ = now;
+}
+
+void RunnerWatch::note_round_trip(Micros took) {
+  // Clipped, so that a stall does not teach us to expect stalls.
+  round_trip_us_ = round_trip_us_ == 0
+                       ? took
+                       : round_trip_us_ + (std::min(took, 3 * round_trip_us_ + 8) - round_trip_us_) / 8;
+}
+
+void RunnerWatch::on_link_down(Address runner, Micros now) {
+  if (routes_.standing(runner) == Standing::kUnlinked) return;
+  routes_.set_standing(runner, Standing::kUnlinked);
+  // The link may only have been reset.
+  check(runner, runners_[runner], now);
+}
+
+Micros RunnerWatch::answered_at(Address runner) const {
+  const auto found = runners_.find(runner);
+  return found == runners_.end() ? 0 : found->second.answered_at;
+}
+
+void RunnerWatch::poll(Micros usual_silence_us, Micros now) {
+  if (now < next_look_) return;
+  const Micros usual_limit = std::max({usual_silence_us, 2 * round_trip_us_, least_silence_us_});
+  const Micros limit = budget_spent_until_ - now < kBudget ? usual_limit : 4 * usual_limit;
+  Micros next = kNever;
+  for (auto& [runner, watched] : runners_) {
+    if (!routes_.is_in_roster(runner)) {
+      watched = {};
+    } else if (routes_.standing(runner) != Standing::kSound) {
+      if (now >= watched.checked_at + waits::kUnsoundCheck) check(runner, watched, now);
+      next = std::min(next, watched.checked_at + waits::kUnsoundCheck);
+    } else if (watched.owes_since != kNever && now < watched.owes_since + limit) {
+      next = std::min(next, watched.owes_since + limit);
+    } else if (watched.owes_since != kNever) {
+      MOEHUB_PROBE("engine.runner_silent");
+      budget_spent_until_ = std::max(budget_spent_until_, now) + kBudgetPrice;
+      routes_.set_standing(runner, Standing::kSilent);
+      next = now;
+    }
+  }
+  next_look_ = next;
+}
+
+}  // namespace moehub

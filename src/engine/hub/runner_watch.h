@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+
+#include "engine/hub/route_table.h"
+
+namespace moehub {
+
+// Finds out which runner a late batch or answer is waiting for, and sets its standing. A runner's lane does
+// no long arithmetic, so one that is slow to answer a check is frozen or cut off, however long its queue is.
+class RunnerWatch {
+ public:
+  RunnerWatch(const EngineContext& context, RouteTable& routes);
+
+  // Checks the runner, unless that has been done within `period`.
+  void doubt(Address runner, Micros period, Micros now);
+  void on_state(Address runner, bool is_stuck, Micros now);
+  // How long any question to a runner took to be answered.
+  void note_round_trip(Micros took);
+  void on_link_down(Address runner, Micros now);
+  // When it last answered a check, or 0.
+  Micros answered_at(Address runner) const;
+  // A silence longer than `usual_silence_us` is unusual.
+  void poll(Micros usual_silence_us, Micros now);
+  Micros next_look() const { return next_look_; }
+
+ private:
+  struct Watched {
+    Micros checked_at = -kNever;
+    Micros answered_at = 0;
+    Micros owes_since = kNever;
+  };
+
+  void check(Address runner, Watched& watched, Micros now);
+
+  EngineContext context_;
+  RouteTable& routes_;
+  Micros least_silence_us_;
+  std::map<Address, Watched> runners_;
+  Micros round_trip_us_ = 0;
+  Micros budget_spent_until_ = 0;
+  Micros next_look_ = kNever;
+};
+
+}  // namespace moehub

@@ -1,0 +1,101 @@
+#include "engine/hub/start_point.h"
+
+#include <algorithm>
+#include <functional>
+#include <set>
+#include <tuple>
+
+#include "engine/tuning.h"
+
+namespace moehub {
+namespace {
+
+bool has_rows(const SpanOffer& offer, uint32_t position) {
+  return position == 0 || (offer.earliest <= position && position <= offer.length) ||
+         (offer.length < position && std::ranges::binary_search(offer.prefix_lengths, position));
+}
+
+// 0 for the hop's primary, then its mirrors, then all others.
+size_t rank_in(const Hop& hop, Address runner) {
+  return runner == hop.primary ? 0 : 1 + (std::ranges::find(hop.mirrors, runner) - hop.mirrors.begin());
+}
+
+// Nobody if no runner can start the span at `position`.
+Address best_primary(const std::vector<RunnerOffer>& offers, PartId span, const Hop& wanted,
+                     uint32_t position) {
+  Address best;
+  std::tuple<bool, size_t> best_rank;
+  for (const auto& [runner, offer, is_last_resort] : offers) {
+    if (offer.span != span || !offer.has_room ||
+        !(has_rows(offer, position) || std::ranges::binary_search(offer.checkpoints, position))) {
+      continue;
+    }
+    const std::tuple rank(is_last_resort, rank_in(wanted, runner));
+    if (!best || rank < best_rank) std::tie(best, best_rank) = std::tie(runner, rank);
+  }
+  return best;
+}
+
+// A first mirror without room gives way to any other runner that has some.
+void find_room_for_mirror(const std::vector<RunnerOffer>& offers, PartId span, Hop& hop) {
+  const auto is_full = [&](const RunnerOffer& it) {
+    return it.offer.span == span && it.runner == hop.mirrors[0] && !it.offer.has_room;
+  };
+  if (std::ranges::none_of(offers, is_full)) return;
+  const auto other = std::ranges::find_if(offers, [&](const RunnerOffer& it) {
+    return it.offer.span == span && it.offer.has_room && it.runner != hop.primary && !it.is_last_resort;
+  });
+  if (other != offers.end()) hop.mirrors = {other->runner};
+}
+
+std::optional<StartPoint> start_at(const std::vector<RunnerOffer>& offers, const Route& wanted,
+                                   uint32_t position) {
+  StartPoint start{position};
+  for (PartId span = 0; span < wanted.size(); ++span) {
+    const Address primary = best_primary(offers, span, wanted[span], position);
+    if (!primary) return std::nullopt;
+    find_room_for_mirror(offers, span, start.route.emplace_back(hop_run_by(primary, wanted[span])));
+  }
+  return start;
+}
+
+}  // namespace
+
+std::optional<StartPoint> find_start_point(const std::vector<RunnerOffer>& offers, const Route& wanted,
+                                           uint32_t latest) {
+  std::set<uint32_t, std::greater<>> positions{0};
+  for (const RunnerOffer& it : offers) {
+    positions.insert(std::min(it.offer.length, latest));
+    positions.insert(it.offer.prefix_lengths.begin(), it.offer.prefix_lengths.end());
+    positions.insert(it.offer.checkpoints.begin(), it.offer.checkpoints.end());
+  }
+  const auto wanted_primaries = [&](const StartPoint& start) {
+    return std::ranges::count_if(
+        start.route, [&, span = 0](const Hop& hop) mutable { return hop.primary == wanted[span++].primary; });
+  };
+  std::optional<StartPoint> best;
+  uint32_t earliest = 0;
+  for (auto position = positions.lower_bound(latest); position != positions.end() && *position >= earliest;
+       ++position) {
+    std::optional<StartPoint> start = start_at(offers, wanted, *position);
+    if (!start || (best && wanted_primaries(*start) <= wanted_primaries(*best))) continue;
+    if (!best) earliest = *position - std::min(*position, kMostRepeatedRows - 1);
+    best = std::move(start);
+  }
+  return best;
+}
+
+Hop hop_run_by(Address primary, const Hop& wanted) {
+  if (primary == wanted.primary) return wanted;
+  const Address second = wanted.mirrors[wanted.mirrors[0] == primary ? 1 : 0];
+  return {primary, {wanted.primary, wanted.mirrors[1] ? second : Address{}}};
+}
+
+std::set<Address> runners_of(const Route& route) {
+  std::set<Address> runners;
+  for (const Hop& hop : route) runners.insert({hop.primary, hop.mirrors[0], hop.mirrors[1]});
+  runners.erase(Address{});
+  return runners;
+}
+
+}  // namespace moehub

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "protocol/steps.h"
+
+namespace moehub {
+
+struct RunnerOffer {
+  Address runner;
+  SpanOffer offer;
+  bool is_last_resort = false;  // it is silent or leaving
+};
+
+// Where a stream can go on from, and who runs each span from there.
+struct StartPoint {
+  uint32_t position = 0;
+  Route route;
+};
+
+// The latest position, up to `latest`, at which every span has a runner with the earlier rows: in the
+// stream's own cache, a kept prefix or a checkpoint. It is a little earlier if the `wanted` primaries can
+// then be had. Absent if some span has no runner with room.
+std::optional<StartPoint> find_start_point(const std::vector<RunnerOffer>& offers, const Route& wanted,
+                                           uint32_t latest);
+
+// `wanted`, but run by `primary`. The wanted primary is then its first mirror, so that it can soon take over.
+Hop hop_run_by(Address primary, const Hop& wanted);
+
+std::set<Address> runners_of(const Route& route);
+
+}  // namespace moehub

@@ -1,0 +1,184 @@
+#include <list>
+
+#include "engine/actors.h"
+#include "engine/cache/mirror.h"
+#include "engine/runner/pass_choice.h"
+#include "engine/runner/span_pass.h"
+#include "engine/waits.h"
+
+namespace moehub {
+namespace {
+
+// From here on a piece's attention is long enough to share with idle threads.
+constexpr uint32_t kLongContext = 2048;
+
+class SpanRunner final : public Actor {
+ public:
+  SpanRunner(const EngineContext& context, Holdings& holdings)
+      : context_(context),
+        tuning_(context.config, context.layout),
+        holdings_(holdings),
+        executor_(context.machine.executor),
+        checkpoints_(context),
+        caches_(context, holdings, checkpoints_),
+        queue_(context, caches_, checkpoints_),
+        mirror_(context, caches_),
+        dispatcher_(context) {
+    load_.threads = executor_ ? executor_->threads() : 0;
+  }
+
+  void on_message(const Envelope& envelope) override {
+    const Address from = envelope.from;
+    const auto now = [this] { return context_.clock.now(); };
+    if (envelope.kind == StepBatch::kKind) return queue_.receive(envelope, now());
+    if (envelope.read(mirror_rows_)) return mirror_.on_rows(from, mirror_rows_, now());
+    envelope.handle<ExpertReply>([&](const ExpertReply& reply) { dispatcher_.on_reply(from, reply); });
+    envelope.handle<MirrorLength>(
+        [&](const MirrorLength& answer) { mirror_.on_length(from, answer, now()); });
+    envelope.handle<Locate>(
+        [&](const Locate& it) { context_.transport.send(from, caches_.locate(it, now())); });
+    envelope.handle<RunnerCheck>([&](const RunnerCheck&) {
+      context_.transport.send(from, RunnerState{queue_.serials_of(from), is_stuck(now())});
+    });
+    envelope.handle<RenewCaches>([&](const RenewCaches& renewal) {
+      for (const StreamId& id : renewal.ids) caches_.renew(id, now());
+    });
+    envelope.handle<Release>([&](const Release& release) { caches_.release(release, now()); });
+    envelope.handle<Roster>([&](const Roster& roster) { dispatcher_.on_roster(roster); });
+  }
+
+  void on_link_down(Address peer) override {
+    dispatcher_.on_link_down(peer);
+    mirror_.on_link_down(peer);
+  }
+
+  Micros poll() override {
+    const Micros now = context_.clock.now();
+    finish_passes(now);
+    checkpoints_.poll();
+    const Micros next = std::min({caches_.sweep(now), mirror_.poll(now), dispatcher_.poll(now)});
+    start_passes(now);
+    return advance_on_lane() ? 0 : next;
+  }
+
+ private:
+  Backlog& backlog_of(const SpanPass& pass) {
+    return pass.steps.front().open->batch.decoding ? load_.decoding : load_.pieces;
+  }
+
+  void start_passes(Micros now) {
+    for (;;) {
+      load_.decoding.ready_rows = queue_.ready_rows(true);
+      load_.pieces.ready_rows = queue_.ready_rows(false);
+      const std::optional<PassChoice> choice = choose_passes(load_, tuning_);
+      if (!choice) return;
+      const bool decoding = choice->decoding_rows > 0;
+      for (uint32_t started = 0; started < choice->passes && queue_.ready_rows(decoding) > 0; ++started)
+        start_pass(*choice, queue_.next_span(decoding), now);
+    }
+  }
+
+  void start_pass(const PassChoice& choice, PartId span, Micros now) {
+    if (spare_passes_.empty()) spare_passes_.emplace_back(context_);
+    SpanPass& pass = spare_passes_.front();
+    queue_.take(span, true, choice.decoding_rows, pass.steps, now);
+    queue_.take(span, false, choice.piece_rows, pass.steps, now);
+    if (!holdings_.holds(span)) {
+      for (const QueuedStep& step : std::exchange(pass.steps, {})) queue_.refuse(step, now);
+    }
+    if (pass.steps.empty()) return;
+    passes_.splice(passes_.end(), spare_passes_, spare_passes_.begin());
+    ++backlog_of(pass).passes;
+    pass.is_urgent = choice.decoding_rows > 0 || tuning_.large_experts;
+    pass.on_lane = choice.on_lane;
+    pass.takes_team = tuning_.heavy || tuning_.remote_experts ||
+                      (!pass.is_urgent && pass.steps.front().position >= kLongContext);
+    pass.begin(holdings_.parts[span].weights, now);
+    if (pass.on_lane) return;
+    executor_->set_background_share(queue_.prompt_share());
+    executor_->start(pass);
+  }
+
+  // Decoding and pieces take turns, and of each the oldest goes first. False if no pass could go on.
+  bool advance_on_lane() {
+    for (const bool urgent : {!last_was_urgent_, last_was_urgent_}) {
+      for (SpanPass& pass : passes_) {
+        if (!pass.on_lane || pass.is_urgent != urgent || !pass.can_advance()) continue;
+        last_was_urgent_ = urgent;
+        pass.advance(dispatcher_);
+        if (pass.is_done) finish_passes(context_.clock.now());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void finish_passes(Micros now) {
+    for (auto next = passes_.begin(); next != passes_.end();) {
+      const auto pass = next++;
+      if (!pass->is_done) continue;
+      note_work(*pass);
+      for (size_t row = 0; const QueuedStep& step : pass->steps) {
+        step.open->began = std::min(step.open->began, pass->began());
+        keep_result(step, pass->cache_rows(row), now);
+        row += step.rows();
+        queue_.finish(step, now);
+      }
+      pass->steps.clear();
+      spare_passes_.splice(spare_passes_.begin(), passes_, pass);
+    }
+  }
+
+  void note_work(const SpanPass& pass) {
+    Holdings::Part& part = holdings_.parts[pass.steps.front().cache->span()];
+    part.rows += pass.rows();
+    part.busy_us += pass.busy_us();
+    --backlog_of(pass).passes;
+    if (!pass.is_urgent) return;
+    // Slow to rise, since a thread that lost its core says nothing about the rows.
+    const Micros row_us = std::max<Micros>(1, pass.busy_us() / pass.rows());
+    load_.row_us = row_us < load_.row_us ? (load_.row_us + row_us) / 2
+                                         : std::min(row_us, load_.row_us + load_.row_us / 4 + 1);
+  }
+
+  void keep_result(const QueuedStep& step, ByteView new_rows, Micros now) {
+    StreamCache& cache = *step.cache;
+    const StepBatch& batch = step.open->batch;
+    cache.note_result(step.end(), step.hidden, hidden_bytes(context_.config),
+                      batch.decoding ? 0 : tuning_.prompt_window + kPromptRowsInAPass);
+    if (cache.is_retired()) return;
+    cache.note_use({}, now);
+    mirror_.add(step.cache, step.step().stamp, batch.route[batch.span], {step.position, step.end(), true},
+                new_rows, now);
+    if (step.end() % tuning_.checkpoint_stride < step.rows()) checkpoints_.save(cache, now);
+  }
+
+  bool is_stuck(Micros now) const {
+    return std::ranges::any_of(passes_, [&](const SpanPass& pass) {
+      return pass.on_lane && !pass.can_advance() && now - pass.advanced_at() > waits::kUntilStuck;
+    });
+  }
+
+  EngineContext context_;
+  Tuning tuning_;
+  Holdings& holdings_;
+  Executor* executor_;
+  Checkpoints checkpoints_;
+  CacheTable caches_;
+  StepQueue queue_;
+  Mirror mirror_;
+  Dispatcher dispatcher_;
+  RunnerLoad load_;
+  std::list<SpanPass> passes_;  // under way, oldest first
+  std::list<SpanPass> spare_passes_;
+  bool last_was_urgent_ = false;
+  MirrorRows mirror_rows_;
+};
+
+}  // namespace
+
+std::unique_ptr<Actor> make_span_runner(const EngineContext& context, Holdings& holdings) {
+  return std::make_unique<SpanRunner>(context, holdings);
+}
+
+}  // namespace moehub

@@ -1,0 +1,188 @@
+#include "engine/runner/step_queue.h"
+
+#include <cstring>
+
+#include "base/probe.h"
+#include "plan/cost_model.h"
+
+namespace moehub {
+namespace {
+
+constexpr size_t kMostSpareBatches = 32;
+
+// Closes the gaps in the steps and their rows.
+void leave_out(StepBatch& batch, const std::vector<bool>& refused, bool last_rows_only, size_t row_bytes) {
+  size_t kept = 0;
+  size_t read = 0;
+  size_t written = 0;
+  for (size_t index = 0; index < batch.steps.size(); ++index) {
+    read += batch.steps[index].count * row_bytes;
+    if (refused[index]) continue;
+    const size_t bytes = (last_rows_only ? 1 : batch.steps[index].count) * row_bytes;
+    if (written + bytes != read) std::memmove(&batch.hidden[written], &batch.hidden[read - bytes], bytes);
+    written += bytes;
+    batch.steps[kept++] = batch.steps[index];
+  }
+  batch.steps.resize(kept);
+  batch.hidden.resize(written);
+}
+
+}  // namespace
+
+StepQueue::StepQueue(const EngineContext& context, CacheTable& caches, Checkpoints& checkpoints)
+    : context_(context),
+      caches_(caches),
+      checkpoints_(checkpoints),
+      row_bytes_(hidden_bytes(context.config)) {}
+
+bool StepQueue::is_well_formed(const StepBatch& batch) const {
+  uint64_t rows = 0;
+  for (const Step& step : batch.steps) {
+    if (step.count == 0 || step.count > kPromptRowsInAPass ||
+        uint64_t{step.position} + step.count > step.capacity) {
+      return false;
+    }
+    rows += step.count;
+  }
+  return batch.route.size() == context_.layout.spans.size() && batch.span < batch.route.size() &&
+         batch.times.size() == batch.span && batch.prompt_share < 100 &&
+         batch.hidden.size() == rows * row_bytes_;
+}
+
+void StepQueue::receive(const Envelope& envelope, Micros now) {
+  if (spare_.empty()) spare_.emplace_back();
+  const auto open = spare_.begin();
+  StepBatch& batch = open->batch;
+  if (!envelope.read(batch) || !is_well_formed(batch)) return;
+  open_.splice(open_.end(), spare_, open);
+  open->arrived = now;
+  open->began = kNever;
+  open->unfinished = batch.steps.size() + 1;
+  open->refused.assign(batch.steps.size(), false);
+  prompt_share_ = batch.prompt_share;
+
+  // In a loop of its own, so that its cache misses overlap.
+  for (const Step& step : batch.steps)
+    opened_.push_back(caches_.open(step.id, batch.span, step.capacity, step.stamp));
+  std::span<uint8_t> rest = batch.hidden;
+  for (uint32_t index = 0; index < opened_.size(); ++index) {
+    const Step& step = batch.steps[index];
+    QueuedStep queued{open, index, std::move(opened_[index]), step.position,
+                      rest.first(step.count * row_bytes_)};
+    rest = rest.subspan(queued.hidden.size());
+    if (!queued.cache || step.stamp <= queued.cache->newest()) {
+      MOEHUB_PROBE("engine.step_refused");
+      open->refused[index] = true;
+      --open->unfinished;
+      continue;
+    }
+    queued.cache->note_use(step.stamp, now);
+    if (queued.cache->is_busy()) {
+      behind_busy_caches_[queued.cache.get()].push_back(std::move(queued));
+    } else {
+      begin(std::move(queued), now);
+    }
+  }
+  opened_.clear();
+  count_finished(open, now);
+}
+
+void StepQueue::begin(QueuedStep queued, Micros now) {
+  StreamCache& cache = *queued.cache;
+  const Step& step = queued.step();
+  cache.begin_step();
+  if (cache.is_retired()) return refuse(queued, now);
+  if (step.prefix) caches_.take_prefix(cache, {*step.prefix, step.position});
+  if (cache.can_step(step.position) ||
+      !std::ranges::binary_search(checkpoints_.positions(step.id, cache.span(), now), step.position)) {
+    return line_up(std::move(queued), now);
+  }
+  checkpoints_.restore(queued.cache, step.position,
+                       [this, queued] { line_up(queued, context_.clock.now()); });
+}
+
+void StepQueue::line_up(QueuedStep queued, Micros now) {
+  StreamCache& cache = *queued.cache;
+  const Step& step = queued.step();
+  if (cache.is_retired() || (step.position > 0 && !cache.can_step(step.position))) {
+    MOEHUB_PROBE("engine.rows_missing");
+    return refuse(queued, now);
+  }
+  if (step.prefix) caches_.keep_prefix(cache, {*step.prefix, step.position}, now);
+  const uint32_t known = cache.prepare_step(step, queued.hidden);
+  if (known == step.count) return finish(queued, now);
+  queued.position += known;
+  queued.hidden = queued.hidden.subspan(known * row_bytes_);
+  Line& ready = line(queued.open->batch.decoding);
+  ready.rows += queued.rows();
+  ready.steps.push_back(std::move(queued));
+}
+
+void StepQueue::take(PartId span, bool decoding, uint32_t rows, std::vector<QueuedStep>& out, Micros now) {
+  Line& ready = line(decoding);
+  for (size_t next = 0, taken = 0; next < ready.steps.size() && taken < rows;) {
+    if (ready.steps[next].cache->span() != span) {
+      ++next;
+      continue;
+    }
+    QueuedStep step = std::move(ready.steps[next]);
+    ready.steps.erase(ready.steps.begin() + next);
+    ready.rows -= step.rows();
+    if (step.cache->is_retired()) {
+      refuse(step, now);
+    } else {
+      taken += step.rows();
+      out.push_back(std::move(step));
+    }
+  }
+}
+
+void StepQueue::refuse(const QueuedStep& step, Micros now) {
+  step.open->refused[step.index] = true;
+  finish(step, now);
+}
+
+void StepQueue::finish(const QueuedStep& step, Micros now) {
+  step.cache->end_step();
+  count_finished(step.open, now);
+  if (behind_busy_caches_.empty()) return;
+  const auto behind = behind_busy_caches_.find(step.cache.get());
+  if (behind == behind_busy_caches_.end()) return;
+  QueuedStep next = std::move(behind->second.front());
+  behind->second.pop_front();
+  if (behind->second.empty()) behind_busy_caches_.erase(behind);
+  begin(std::move(next), now);
+}
+
+void StepQueue::count_finished(std::list<OpenBatch>::iterator open, Micros now) {
+  if (--open->unfinished > 0) return;
+  send_on(*open, now);
+  spare_.splice(spare_.begin(), open_, open);
+  if (spare_.size() > kMostSpareBatches) spare_.pop_back();
+}
+
+void StepQueue::send_on(OpenBatch& open, Micros now) {
+  StepBatch& batch = open.batch;
+  const Micros began = std::min(open.began, now);
+  batch.times.push_back({static_cast<uint32_t>(began - open.arrived), static_cast<uint32_t>(now - began)});
+  const bool is_last = ++batch.span == batch.route.size();
+  leave_out(batch, open.refused, is_last && !batch.returns_all_rows, row_bytes_);
+  if (!is_last && !batch.steps.empty()) {
+    const Hop& next = batch.route[batch.span];
+    return context_.transport.send(next.via_hub ? batch.hub : next.primary, batch);
+  }
+  BatchDone done{batch.serial, std::move(batch.times), std::move(batch.steps), batch.hidden};
+  context_.transport.send(batch.hub, done);
+  batch.times = std::move(done.times);
+  batch.steps = std::move(done.steps);
+}
+
+std::vector<uint64_t> StepQueue::serials_of(Address hub) const {
+  std::vector<uint64_t> serials;
+  for (const OpenBatch& open : open_) {
+    if (open.batch.hub == hub) serials.push_back(open.batch.serial);
+  }
+  return serials;
+}
+
+}  // namespace moehub

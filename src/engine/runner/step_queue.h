@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "engine/cache/cache_table.h"
+
+namespace moehub {
+
+// A batch from its arrival until its last step has been run or refused.
+struct OpenBatch {
+  StepBatch batch;
+  Micros arrived = 0;
+  Micros began = kNever;
+  uint32_t unfinished = 0;
+  std::vector<bool> refused;  // by step
+};
+
+// The rows of one step that are still to be computed.
+struct QueuedStep {
+  std::list<OpenBatch>::iterator open;
+  uint32_t index = 0;
+  CachePtr cache;
+  uint32_t position = 0;
+  std::span<uint8_t> hidden;  // inside the batch: the inputs, and then the outputs
+
+  const Step& step() const { return open->batch.steps[index]; }
+  uint32_t end() const { return step().position + step().count; }
+  uint32_t rows() const { return end() - position; }
+};
+
+// Takes in batches, has their steps wait until they can run, and sends each batch on when it is whole. A
+// cache has one step ready at a time, and its next then joins the back of the line, so prompts take turns.
+class StepQueue {
+ public:
+  StepQueue(const EngineContext& context, CacheTable& caches, Checkpoints& checkpoints);
+
+  void receive(const Envelope& envelope, Micros now);
+  uint32_t ready_rows(bool decoding) const { return line(decoding).rows; }
+  // Of the first step in the line, which must not be empty.
+  PartId next_span(bool decoding) const { return line(decoding).steps.front().cache->span(); }
+  // Appends ready steps of `span` until they have `rows` rows or more.
+  void take(PartId span, bool decoding, uint32_t rows, std::vector<QueuedStep>& out, Micros now);
+  // For a step that was taken, once its cache has the result.
+  void finish(const QueuedStep& step, Micros now);
+  void refuse(const QueuedStep& step, Micros now);
+  std::vector<uint64_t> serials_of(Address hub) const;
+  // The latest word of any hub.
+  uint32_t prompt_share() const { return prompt_share_; }
+
+ private:
+  struct Line {
+    std::deque<QueuedStep> steps;
+    uint32_t rows = 0;
+  };
+
+  Line& line(bool decoding) { return decoding ? decoding_ : pieces_; }
+  const Line& line(bool decoding) const { return decoding ? decoding_ : pieces_; }
+  bool is_well_formed(const StepBatch& batch) const;
+  void begin(QueuedStep step, Micros now);
+  void line_up(QueuedStep step, Micros now);
+  void count_finished(std::list<OpenBatch>::iterator open, Micros now);
+  void send_on(OpenBatch& open, Micros now);
+
+  EngineContext context_;
+  CacheTable& caches_;
+  Checkpoints& checkpoints_;
+  size_t row_bytes_;
+  std::list<OpenBatch> open_;
+  std::list<OpenBatch> spare_;
+  Line decoding_;
+  Line pieces_;
+  boost::unordered_flat_map<const StreamCache*, std::deque<QueuedStep>> behind_busy_caches_;
+  uint32_t prompt_share_ = 33;
+  std::vector<CachePtr> opened_;
+};
+
+}  // namespace moehub

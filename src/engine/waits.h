@@ -1,0 +1,64 @@
+#pragma once
+
+// Every wait of the engine. None depends on the model's size: a runner says whether it has a batch, so long
+// arithmetic is never taken for a loss, and a hub renews the caches of streams that are waiting.
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace moehub::waits {
+
+// A batch is late when it takes unusually long, or after this long. Its runners are then checked at least
+// this often.
+constexpr Micros kLatestCheck = 40 * kMillisecond;
+// A batch that no runner has is lost after this long. `wire_us` is what a batch usually spends between nodes.
+// It doubles with each loss in a row, but leaves time for another attempt before a reader is told of a stall.
+constexpr Micros kLeastUntilLost = 200 * kMillisecond;
+inline Micros until_lost(Micros wire_us, uint32_t losses, Micros stall_timeout) {
+  const Micros wait = std::max(kLeastUntilLost, 8 * wire_us) << std::min(losses, 3U);
+  return std::max(kLeastUntilLost, std::min(wait, stall_timeout / 3));
+}
+// A call to large experts may wait a whole round of their reading before it is repeated.
+constexpr Micros kLargeCallLost = 5 * kSecond;
+// A runner that has waited this long for remote experts gives up its streams, if another can take them.
+constexpr Micros kUntilStuck = 2 * kSecond;
+
+// Between checks of a runner that is silent, stuck or out of reach.
+constexpr Micros kUnsoundCheck = 100 * kMillisecond;
+
+// Before a question about a stream's caches is first repeated.
+constexpr Micros kLocateRepeat = 10 * kMillisecond;
+// For runners that may have rows which would save a replay.
+constexpr Micros kLocateLimit = 2 * kSecond;
+// Before a stream that is not on its wanted route tries again to move; it doubles up to the second.
+constexpr Micros kFirstMoveRetry = 10 * kMillisecond;
+constexpr Micros kLongestMoveRetry = 10 * kSecond;
+
+// Trying a link that is still cut costs a lost batch, so the detour round it doubles up to the second.
+constexpr Micros kFirstDetour = 2 * kSecond;
+constexpr Micros kLongestDetour = 60 * kSecond;
+
+// The mean time between a stream's requests for cache room. Collisions stretch it up to 9 times.
+constexpr Micros kRoomRetry = 100 * kMillisecond;
+// The oldest of those streams then has room kept for it, for as long as it keeps asking.
+constexpr Micros kUntilRoomIsKept = kSecond;
+constexpr Micros kRoomPlaceLife = 2 * kSecond;
+
+// New rows wait this long to share a message to their mirror. A failover computes them again.
+constexpr Micros kMirrorLag = 20 * kMillisecond;
+// For a mirror's answer, and before one without room is tried again.
+constexpr Micros kMirrorRetry = kSecond;
+
+// A cache whose driver died waits for the next driver, but not at the cost of refusing other streams or
+// holding up a drain.
+constexpr Micros kCacheIdle = 60 * kSecond;
+constexpr Micros kCacheIdleWhenPressed = 5 * kSecond;
+constexpr Micros kCacheRenewal = kSecond;
+// Messages that a release has overtaken lease nothing for this long.
+constexpr Micros kReleaseMemory = 5 * kSecond;
+// Kept prefixes, and checkpoints without a cache, come from users' text, which must go within five minutes.
+constexpr Micros kLeftoverLife = 240 * kSecond;
+
+}  // namespace moehub::waits

@@ -1,0 +1,45 @@
+#include "node/checkpoint_folder.h"
+
+#include <fstream>
+
+#include "base/files.h"
+
+namespace moehub {
+
+namespace fs = std::filesystem;
+
+CheckpointFolder::CheckpointFolder(fs::path folder, uint64_t reserve_bytes)
+    : folder_(std::move(folder)), reserve_bytes_(reserve_bytes) {
+  std::error_code ignored;
+  fs::create_directory(folder_, ignored);
+}
+
+std::map<std::string, uint64_t> CheckpointFolder::list() {
+  std::map<std::string, uint64_t> sizes;
+  std::error_code error;
+  for (const fs::directory_entry& file : fs::directory_iterator(folder_, error)) {
+    if (const uint64_t size = file.file_size(error); !error) sizes[file.path().filename()] = size;
+  }
+  return sizes;
+}
+
+void CheckpointFolder::write(const std::string& name, ByteView contents) {
+  std::error_code error;
+  if (fs::space(folder_, error).available < reserve_bytes_ + contents.size()) return;
+  std::ofstream(folder_ / name, std::ios::binary)
+      .write(reinterpret_cast<const char*>(contents.data()), static_cast<std::streamsize>(contents.size()));
+}
+
+Bytes CheckpointFolder::read(const std::string& name) {
+  std::error_code error;
+  const uint64_t size = fs::file_size(folder_ / name, error);
+  Bytes contents(error ? 0 : size);
+  return read_file_range(folder_ / name, 0, contents) ? contents : Bytes();
+}
+
+void CheckpointFolder::erase(const std::string& name) {
+  std::error_code ignored;
+  fs::remove(folder_ / name, ignored);
+}
+
+}  // namespace moehub

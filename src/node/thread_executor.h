@@ -1,0 +1,38 @@
+#pragma once
+
+#include <mutex>
+
+#include "engine/executor.h"
+#include "kernels/thread_pool.h"
+#include "net/lane.h"
+
+namespace moehub {
+
+// Real threads. One that has no job helps with the rounds of the job that has the pool. When destroyed, it
+// waits for the running slices and drops the rest.
+class ThreadExecutor final : public Executor, private ThreadPool::OwnWork {
+ public:
+  ThreadExecutor(LaneHost& lane, const char* name, size_t threads)
+      : lane_(lane), name_(name), pool_(threads, *this) {}
+
+  size_t threads() const override { return pool_.threads(); }
+  void start(Job& job) override;
+  void set_background_share(uint32_t percent) override { share_ = percent; }
+  ThreadPool& pool() { return pool_; }
+
+ private:
+  void prepare_thread() override;
+  bool run_some() override;
+  bool is_pressing() const override { return is_pressing_; }
+
+  LaneHost& lane_;
+  const char* name_;
+  SystemClock clock_;
+  std::mutex mutex_;
+  JobQueue queue_;
+  std::atomic<uint32_t> share_ = 33;
+  std::atomic<bool> is_pressing_ = false;
+  ThreadPool pool_;  // last, since its threads use the rest
+};
+
+}  // namespace moehub

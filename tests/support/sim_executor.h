@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+
+#include "engine/cache/checkpoint_disk.h"
+#include "engine/executor.h"
+#include "support/sim_network.h"
+
+namespace moehub {
+
+// Runs each slice after a random simulated time, unless it has been destroyed by then.
+class SimExecutor final : public Executor {
+ public:
+  SimExecutor(SimNetwork& network, SimLane& lane, size_t threads, Micros longest_slice)
+      : network_(network), lane_(lane), threads_(threads), longest_slice_(longest_slice) {}
+
+  size_t threads() const override { return threads_; }
+  void start(Job& job) override {
+    queue_->add(job);
+    fill_threads();
+  }
+  void set_background_share(uint32_t percent) override { queue_->set_background_share(percent); }
+
+ private:
+  void fill_threads() {
+    for (Job* job = nullptr; busy_ < threads_ && (job = queue_->take()) != nullptr; ++busy_) {
+      const auto took = static_cast<Micros>(network_.random()() % longest_slice_);
+      network_.after(took, [this, job, took, weak = std::weak_ptr(queue_)] {
+        if (weak.expired()) return;
+        const bool is_done = job->run_slice();
+        queue_->give_back(*job, took, is_done);
+        job->is_done = is_done;
+        if (is_done) lane_.wake();
+        --busy_;
+        fill_threads();
+      });
+    }
+  }
+
+  SimNetwork& network_;
+  SimLane& lane_;
+  size_t threads_;
+  Micros longest_slice_;
+  size_t busy_ = 0;
+  std::shared_ptr<JobQueue> queue_ = std::make_shared<JobQueue>();
+};
+
+// It outlives its worker, and a test may do anything to its files.
+struct MemoryCheckpointDisk final : CheckpointDisk {
+  std::map<std::string, uint64_t> list() override {
+    std::map<std::string, uint64_t> sizes;
+    for (const auto& [name, contents] : files) sizes[name] = contents.size();
+    return sizes;
+  }
+  void write(const std::string& name, ByteView contents) override {
+    files[name].assign(contents.begin(), contents.end());
+  }
+  Bytes read(const std::string& name) override { return files.contains(name) ? files[name] : Bytes(); }
+  void erase(const std::string& name) override { files.erase(name); }
+
+  std::map<std::string, Bytes> files;
+};
+
+}  // namespace moehub
