@@ -44,6 +44,8 @@ StreamId name_by_key(Request& request, Presentation presentation, bool seed_give
   Bytes hashed{seed_given};
   wire::encode(key, hashed);
   wire::encode(request, hashed);
+  // Earlier releases had no such field at the end.
+  if (request.retention == kNever) hashed.resize(hashed.size() - sizeof request.retention);
   Draw draw{};
   SHA256(hashed.data(), hashed.size(), draw.data());
   presentation.created = seconds_in_key(key);
