@@ -157,6 +157,7 @@ class Driver final : public Actor, private RecordListener {
   void on_open_failed(const StreamId&, OpenFailure) override {
     fmt::print("a request was not saved in time\n");
   }
+  void on_restarted() override { fmt::print("the store was damaged\n"); }
   void on_changed(const StreamId& id) override {
     const RecordView view = *replica_->view(id);
     Stream& stream = streams_.at(id);

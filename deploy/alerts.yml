@@ -24,6 +24,17 @@ groups:
         labels: {severity: page}
         annotations: {summary: Readers were sent away because their streams made no progress.}
 
+      - alert: MoehubDiskDamaged
+        expr: max by (node) (moehub_node_disk_damaged) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The stream store of {{ $labels.node }} is damaged and has not been repaired."}
+
+      - alert: MoehubDiskWasDamaged
+        expr: max by (node) (moehub_node_disk_damaged_timestamp_seconds > 0) > time() - 3600
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.node }} returned wrong bytes in the last hour."}
+
       - alert: MoehubNodeUnhealthy
         expr: moehub_serving == 0 or up{job="moehub"} == 0
         for: 2m

@@ -49,6 +49,9 @@ constexpr Source kNodeSources[] = {
     {"/cache_bytes", "moehub_node_cache_bytes", "Attention cache leased."},
     {"/cache_capacity_bytes", "moehub_node_cache_capacity_bytes", "Attention cache in all."},
     {"/slow", "moehub_node_slow", "1 while the node is a straggler."},
+    {"/disk_damaged", "moehub_node_disk_damaged",
+     "1 while a coordinator's store is damaged and not repaired."},
+    {"/disk_damaged_at", "moehub_node_disk_damaged_timestamp_seconds", "When damage was last found, or 0."},
     {"/safe_to_stop", "moehub_node_safe_to_stop", "1 if the group can serve without the node."},
 };
 

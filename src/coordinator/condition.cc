@@ -5,6 +5,7 @@ namespace {
 
 std::string why_it_cannot_drive(const ReplicaHealth& records, const std::string& missing_coverage) {
   if (!records.store_error.empty()) return "this coordinator cannot use its disk: " + records.store_error;
+  if (records.catching_up && !records.damage.empty()) return "this coordinator is repairing its disk";
   if (records.clock_far_off) return "this coordinator's clock is far from those of its peers";
   if (!records.has_majority) return "no majority of coordinators can be reached";
   if (records.catching_up) return "this coordinator is catching up with its peers";

@@ -65,6 +65,10 @@ void Coordinator::assess() {
   CoordinatorState state = streams_.state();
   state.caught_up = !records.catching_up && records.store_error.empty();
   state.current = records.current;
+  state.disk_suspect = records.disk_suspect;
+  state.disk_fault = records.store_error.empty() ? records.damage : records.store_error;
+  state.disk_damaged = !records.damage.empty();
+  state.damaged_wall = records.damaged_wall;
   membership_.set_state(state);
   membership_.set_queued_requests(streams_.queued_requests());
 

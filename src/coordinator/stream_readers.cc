@@ -162,6 +162,14 @@ void StreamReaders::on_expired(Stream& stream) {
   while (!stream.readers.empty()) refuse(*stream.readers.back(), Refusal::kNotFound, kUnknownStream);
 }
 
+void StreamReaders::send_away(Stream& stream) {
+  while (!stream.readers.empty()) {
+    Reader& reader = *stream.readers.back();
+    const bool unanswered = reader.stage != Reader::Stage::kReading && (reader.submits || reader.cancels);
+    refuse(reader, unanswered ? Refusal::kOutcomeUnknown : Refusal::kUnavailable, condition_.health.reason);
+  }
+}
+
 void StreamReaders::time_out(Stream& stream, bool drain_over) {
   // Backwards, because a reader that times out leaves the list.
   for (size_t index = stream.readers.size(); index-- > 0;) time_out(*stream.readers[index], drain_over);

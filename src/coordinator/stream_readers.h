@@ -33,9 +33,10 @@ class StreamReaders {
   void on_saved(Stream& stream, const RecordView& record);
   void on_rows_computed(Stream& stream);
   void let_confirmed_read(Stream& stream, const RecordView& record);
-  // These two leave the stream without readers.
+  // These three leave the stream without readers.
   void on_ended(Stream& stream, const RecordView& record);
   void on_expired(Stream& stream);
+  void send_away(Stream& stream);
   // Refuses those that have waited too long, or are better served elsewhere.
   void time_out(Stream& stream, bool drain_over);
   void note_able_to_drive() { could_drive_at_ = clock_.now(); }

@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <array>
 
+#include <fmt/format.h>
+
 #include "load/chaos_gateway.h"
+#include "load/file_damage.h"
 #include "load/run_clock.h"
 
 namespace moehub {
@@ -155,6 +158,30 @@ void roll_back_coordinator(ChaosStage& stage) {
   stage.cluster.await_calm();
 }
 
+// The coordinator is stopped, or runs on undisturbed, or has a write fail or is killed straight afterwards.
+void damage_store(ChaosStage& stage, FileHarm harm) {
+  calm_down(stage);
+  const NodeList victim = pick(stage, stage.cluster.coordinators());
+  const uint64_t circumstance = stage.random() % 4;
+  if (circumstance == 0) stage.cluster.kill(victim);
+  const DamagedFile file(victim[0]->data_dir, harm, stage.random);
+  fmt::print("{:21}{}: {}\n", "", victim[0]->name, file.description());
+  if (circumstance <= 1) stage.cluster.restart(victim);
+  if (circumstance == 2) {
+    ChaosCluster::refuse_writes(*victim[0], true);
+    linger(stage, 100, 300);
+    ChaosCluster::refuse_writes(*victim[0], false);
+  }
+  stage.cluster.await(victim[0]->name + " to get rid of the damaged file",
+                      [&] { return file.is_harmless(); });
+  // A status can be half a second old.
+  linger(stage, 600, 600);
+  stage.cluster.await_calm();
+}
+
+void flip_bit(ChaosStage& stage) { damage_store(stage, FileHarm::kFlip); }
+void truncate_file(ChaosStage& stage) { damage_store(stage, FileHarm::kTruncation); }
+
 void fill_disk(ChaosStage& stage) {
   stage.cluster.await_calm();
   const LocalNode& victim = *pick(stage, stage.cluster.coordinators())[0];
@@ -193,6 +220,8 @@ constexpr auto kScenarios = std::to_array<ChaosScenario>({
     {"wipe-coordinator", 1, 3, wipe_coordinator},
     {"wipe-beside-laggard", 2, 3, wipe_beside_laggard},
     {"roll-back-coordinator", 1, 3, roll_back_coordinator},
+    {"flip-bit", 2, 3, flip_bit},
+    {"truncate-file", 2, 3, truncate_file},
     {"fill-disk", 2, 1, fill_disk},
     {"drain", 2, 1, drain},
     {"terminate", 2, 1, terminate},

@@ -185,6 +185,11 @@ std::vector<std::string> find_risks(const GroupView& view) {
       continue;
     }
     if (!worker.fault.empty()) risks.push_back(fmt::format("{} cannot load: {}", name, worker.fault));
+    if (const CoordinatorState& state = member.report.coordinator; !state.disk_fault.empty()) {
+      risks.push_back(fmt::format("the disk of {}: {}", name, state.disk_fault));
+    } else if (state.disk_suspect && state.caught_up) {
+      risks.push_back(name + " has an empty or old disk, and needs every other coordinator to fill it");
+    }
     if (worker.load.cache_bytes > kFullCache * worker.load.cache_capacity_bytes) {
       risks.push_back(name + " has little room left for caches");
     }

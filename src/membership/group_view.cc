@@ -196,7 +196,8 @@ std::string GroupView::why_needed(const Member& member, const std::vector<NodeId
   if (!member.live) return {};
   if (!member.is_worker()) {
     const auto others = std::ranges::count_if(members_, [&](const Member& other) {
-      return other.available() && other.report.coordinator.caught_up && remains(other.id);
+      const CoordinatorState& state = other.report.coordinator;
+      return other.available() && state.caught_up && !state.disk_suspect && remains(other.id);
     });
     if (others >= majority()) return {};
     return fmt::format("{} is needed for a majority: {} other coordinators are in service, and {} must be",

@@ -32,6 +32,7 @@ std::pair<const char*, std::string> state_of(const Member& member) {
   if (!member.live) return {"down", member.heard ? "" : "not heard from yet"};
   if (!report.worker.fault.empty()) return {"failed", report.worker.fault};
   if (report.draining) return {report.drained ? "drained" : "draining", ""};
+  if (!report.coordinator.disk_fault.empty()) return {"failed", report.coordinator.disk_fault};
   if (!member.is_worker())
     return report.coordinator.caught_up ? std::pair("up", "") : std::pair("loading", "catching up");
   if (report.worker.plan == 0) return {"loading", "waiting for an assignment"};
@@ -73,6 +74,8 @@ Json node_json(const Member& member, const GroupView& view, const Ledger& ledger
           {"cache_bytes", report.worker.load.cache_bytes},
           {"cache_capacity_bytes", report.worker.load.cache_capacity_bytes},
           {"step_us", recent.steps >= 1 ? std::llround(recent.step_us / recent.steps) : 0},
+          {"disk_damaged", report.coordinator.disk_damaged},
+          {"disk_damaged_at", report.coordinator.damaged_wall / kSecond},
           {"safe_to_stop", view.why_needed(member).empty()}};
 }
 

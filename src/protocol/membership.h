@@ -44,9 +44,13 @@ struct WorkerState {
 
 // What only the Coordinator knows about itself. Counts are totals since it started.
 struct CoordinatorState {
-  bool caught_up = false;  // it takes part in saving
-  bool current = false;    // it has merged from every peer, so its disk stands in for any of theirs
-  uint32_t streams = 0;    // that it drives or has readers for
+  bool caught_up = false;     // it takes part in saving
+  bool current = false;       // it has merged from every peer, so its disk stands in for any of theirs
+  bool disk_suspect = false;  // it may have lost something that it has not got back yet
+  bool disk_damaged = false;  // and not yet repaired
+  Micros damaged_wall = 0;    // when damage was last found, or 0
+  std::string disk_fault;     // the damage, or why it cannot read or write
+  uint32_t streams = 0;       // that it drives or has readers for
   uint64_t timed_saves = 0;
   uint64_t save_us = 0;  // from a token being made until a majority has it, over timed_saves
 };

@@ -59,6 +59,13 @@ struct RecordCopy {
   RecordProgress progress;
 };
 
+// Stands in for an erased record, and outlasts every copy of it.
+struct Erasure {
+  StreamId id;
+  OwnerId owner = 0;
+  Micros until_wall = 0;
+};
+
 // A place in a member's changes, meaningful for one of its boots.
 struct ChangeCursor {
   uint64_t unfinished = 0;

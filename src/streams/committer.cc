@@ -11,6 +11,10 @@ namespace {
 
 constexpr Micros kWriteRetry = 500 * kMillisecond;
 constexpr Micros kStuckWrite = 5 * kSecond;
+// A busy log comes round sooner than this, and so needs no clearing.
+constexpr Micros kClearingPeriod = 10 * kSecond;
+constexpr size_t kSlotsClearedPerCommit = 32;
+constexpr size_t kFoldsForClearingPerCommit = 2;
 
 }  // namespace
 
@@ -24,8 +28,10 @@ Committer::Committer(Records& records, ReplicaGroup& group, Store& store, const 
       save_period_(save_period),
       on_durable_(std::move(on_durable)) {}
 
-void Committer::start(uint64_t log_position) {
-  log_.position = log_position + 1;
+void Committer::start(uint64_t log_position, Store::Entries corrections) {
+  oldest_slot_ = log_.position = log_position + 1;
+  clear_at_ = clock_.now() + kClearingPeriod;
+  batch_ = std::move(corrections);
   add(entry_of(key_of(KeyKind::kVersion), kStoreVersion));
 }
 
@@ -37,6 +43,7 @@ void Committer::mark(Record& record, Rewrite rewrite) {
 }
 
 void Committer::erase_body(const StreamId& id) {
+  erased_ = true;
   for (const KeyKind kind : {KeyKind::kFinished, KeyKind::kOrigin}) add({key_of(kind, id)});
 }
 
@@ -49,7 +56,10 @@ Micros Committer::poll() {
     MOEHUB_PROBE("records.write_stuck");
     set_error(fmt::format("a write has not finished in {} s", kStuckWrite / kSecond));
   }
-  if (busy_ || (marked_.empty() && batch_.empty() && !group_.standing_changed())) return retry_at_;
+  if (busy_) return retry_at_;
+  if ((erased_ || purge_owed_) && clock_.now() >= clear_at_) clear_log();
+  if (marked_.empty() && batch_.empty() && !group_.standing_changed())
+    return erased_ || purge_owed_ ? clear_at_ : kNever;
 
   const Micros due_at = began_at_ + save_period_;
   if (can_wait_ && batch_.empty() && !group_.standing_changed() && clock_.now() < due_at) return due_at;
@@ -61,7 +71,7 @@ Micros Committer::poll() {
   can_wait_ = true;
   backlog_ = 0;
   if (!log_.runs.runs.empty()) {
-    add(entry_of(key_of(KeyKind::kLog, static_cast<uint32_t>(log_.position % log_slots_)), log_));
+    add(entry_of(key_of_slot(log_.position), log_));
     log_.runs.runs.clear();
     log_.runs.tokens.clear();
     ++log_.position;
@@ -74,15 +84,42 @@ Micros Committer::poll() {
 
 // Starts half a turn early and takes a few records a commit, so that no single commit is large.
 void Committer::fold_old_slots() {
-  for (size_t allowed = 1 + 2 * logged_.size() / log_slots_; !logged_.empty(); logged_.pop_front()) {
-    const auto& [position, id] = logged_.front();
-    const uint64_t age = log_.position - position;
+  for (size_t allowed = 1 + 2 * logged_.size() / log_slots_; !logged_.empty();) {
+    const uint64_t age = log_.position - logged_.front().first;
     if (age < log_slots_ / 2 || (allowed == 0 && age < log_slots_)) return;
-    const auto found = records_.find(id);
-    if (found == records_.end() || found->second->logged_at != position) continue;
-    MOEHUB_PROBE("records.log_folded");
-    mark(*found->second, Rewrite::kProgress);
-    if (allowed > 0) --allowed;
+    if (fold_first_logged() && allowed > 0) --allowed;
+  }
+}
+
+// False if that record had been rewritten already.
+bool Committer::fold_first_logged() {
+  const auto [position, id] = logged_.front();
+  logged_.pop_front();
+  const auto found = records_.find(id);
+  if (found == records_.end() || found->second->logged_at != position) return false;
+  MOEHUB_PROBE("records.log_folded");
+  mark(*found->second, Rewrite::kProgress);
+  return true;
+}
+
+// Notes where the log stands, and a period later clears a little in each commit up to there.
+void Committer::clear_log() {
+  oldest_slot_ = std::max(oldest_slot_, log_.position - std::min<uint64_t>(log_.position, log_slots_));
+  if (oldest_slot_ > clear_through_) {
+    if (purge_owed_) store_.purge();
+    purge_owed_ = std::exchange(erased_, false);
+    clear_through_ = log_.position - 1;
+    clear_at_ = clock_.now() + kClearingPeriod;
+    return;
+  }
+  const uint64_t last = std::min(clear_through_, oldest_slot_ + kSlotsClearedPerCommit - 1);
+  for (size_t folds = 0; oldest_slot_ <= last;) {
+    if (logged_.empty() || logged_.front().first > oldest_slot_) {
+      MOEHUB_PROBE("records.log_slot_cleared");
+      add({key_of_slot(oldest_slot_++)});
+    } else if (fold_first_logged() && ++folds == kFoldsForClearingPerCommit) {
+      return;
+    }
   }
 }
 

@@ -29,7 +29,8 @@ class Committer {
   Committer(Records& records, ReplicaGroup& group, Store& store, const Clock& clock, uint32_t log_slots,
             Micros save_period, OnDurable on_durable);
 
-  void start(uint64_t log_position);
+  // `corrections` must empty the log.
+  void start(uint64_t log_position, Store::Entries corrections);
   // The record must then stay in memory until is_clean().
   void mark(Record& record, Rewrite rewrite);
   static bool is_clean(const Record& record) {
@@ -37,6 +38,7 @@ class Committer {
   }
   // Goes before the records in the next commit.
   void add(Store::Entry entry) { batch_.push_back(std::move(entry)); }
+  // Its tokens leave the log too, and all of it leaves the store's files.
   void erase_body(const StreamId& id);
   Micros poll();
 
@@ -48,6 +50,11 @@ class Committer {
 
  private:
   void fold_old_slots();
+  bool fold_first_logged();
+  void clear_log();
+  std::string key_of_slot(uint64_t position) const {
+    return key_of(KeyKind::kLog, static_cast<uint32_t>(position % log_slots_));
+  }
   void add_record(Record& record);
   void write(Store::Entries batch);
   void set_error(std::string error);
@@ -67,6 +74,14 @@ class Committer {
   Store::Entries batch_;
   LogEntry log_;  // the next slot's
   std::deque<std::pair<uint64_t, StreamId>> logged_;
+
+  // Erased records may have tokens in the slots up to `clear_through_`. The store is purged once those are
+  // gone.
+  bool erased_ = true;  // since clearing last began; the last start may have been cut short
+  bool purge_owed_ = false;
+  Micros clear_at_ = 0;
+  uint64_t clear_through_ = 0;
+  uint64_t oldest_slot_ = 0;
 
   bool busy_ = false;
   std::vector<Record*> committing_;

@@ -63,4 +63,12 @@ bool decode_entry(const Store::Entry& entry, RecordOrigin& origin) {
   return true;
 }
 
+bool decode_entry(const Store::Entry& entry, EndedEntry& ended) {
+  if (!entry.value) return false;
+  if (wire::decode(*entry.value, ended)) return true;
+  Bytes with_owner = *entry.value;
+  wire::encode(OwnerId{0}, with_owner);
+  return wire::decode(with_owner, ended);
+}
+
 }  // namespace moehub

@@ -17,14 +17,18 @@ constexpr uint32_t kStoreVersion = 2;
 
 // The first byte of a key. A start reads all but the last two kinds, in this order.
 enum class KeyKind : char {
+  kSalvaged = Store::kSalvagedKey[0],
   kVersion = 'a',
   kHeader = 'b',
+  kErased = 'd',      // + id
   kEnded = 'e',       // + id
   kLog = 'l',         // + slot
   kUnfinished = 'p',  // + id: RecordProgress, less what the log adds
   kFinished = 'x',    // + id: RecordProgress
   kOrigin = 'y',      // + id
 };
+
+constexpr const char* kEndOfKeys = "z";
 
 struct StoredHeader {
   Standing standing;
@@ -42,6 +46,7 @@ struct EndedEntry {
   Micros deadline_wall = 0;
   uint32_t length = 0;
   bool tombstone = false;  // expired, and kept only to stop an unfinished copy from coming back
+  OwnerId owner = 0;
 };
 
 inline std::string key_of(KeyKind kind) { return {static_cast<char>(kind)}; }
@@ -73,5 +78,7 @@ bool decode_entry(const Store::Entry& entry, Value& value) {
 // An origin is never rewritten for an upgrade, so each says which format it has.
 Store::Entry entry_of(std::string key, const RecordOrigin& origin);
 bool decode_entry(const Store::Entry& entry, RecordOrigin& origin);
+// One of format 1 has no owner.
+bool decode_entry(const Store::Entry& entry, EndedEntry& ended);
 
 }  // namespace moehub

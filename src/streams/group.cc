@@ -42,13 +42,17 @@ ReplicaGroup::ReplicaGroup(std::vector<NodeId> members, Micros max_clock_skew, c
   peers_[self_].status.boot = boot_;
 }
 
-Result<> ReplicaGroup::start(std::optional<Standing> stored) {
+Result<> ReplicaGroup::start(std::optional<Standing> stored, bool salvaged) {
   if (stored) {
     if (stored->self != standing_.self) return fail("the data folder belongs to another coordinator");
     if (stored->members != standing_.members) {
       return fail("the data folder was written by a group with other coordinators");
     }
     standing_ = std::move(*stored);
+  }
+  if (salvaged) {
+    standing_.disk = DiskState::kBehind;
+    standing_.boots.clear();
   }
   if (standing_.disk != DiskState::kIntact) {
     if (standing_.boots.size() == kBootsKept) standing_.boots.erase(standing_.boots.begin());

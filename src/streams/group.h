@@ -45,8 +45,9 @@ class ReplicaGroup {
   ReplicaGroup(std::vector<NodeId> members, Micros max_clock_skew, const Clock& clock, Transport& transport,
                uint64_t seed);
 
-  // Starts greeting, given what the disk held. Refuses another member's disk.
-  Result<> start(std::optional<Standing> stored);
+  // Starts greeting, given what the disk held. Refuses another member's disk. A salvaged one counts as an
+  // older copy.
+  Result<> start(std::optional<Standing> stored, bool salvaged);
   // Handles a status itself, and returns any other message that came in the sender's present session.
   std::optional<Incoming> receive(const Envelope& envelope);
   void on_link_down(Address peer);

@@ -10,6 +10,7 @@ namespace moehub {
 namespace {
 
 constexpr Micros kExpiryPeriod = 250 * kMillisecond;
+constexpr Micros kStartRetry = 500 * kMillisecond;
 // Each of these keeps one turn of the lane well under a millisecond.
 constexpr size_t kExpiriesPerTurn = 64;
 constexpr size_t kEndedPerPage = 512;
@@ -31,19 +32,30 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
                    if (record.ended() || record.dropped) release(record);
                  }),
       budget_(options.most_request_bytes) {
-  recover(store, [this](Result<Recovered> recovered) {
+  read_disk();
+}
+
+void RecordTable::read_disk() {
+  read_disk_at_ = kNever;
+  recover(store_, [this](Result<Recovered> recovered) {
+    if (recovered) damage_ = recovered->damage;
+    if (!damage().empty()) return;
+    // A full disk may get room.
+    if (!recovered) read_disk_at_ = clock_.now() + kStartRetry;
     const Result<> started = recovered.and_then([this](const Recovered& found) {
-      return group_.start(found.header ? std::optional(found.header->standing) : std::nullopt);
+      return group_.start(found.header ? std::optional(found.header->standing) : std::nullopt,
+                          found.salvaged);
     });
     if (started) return on_recovered(std::move(*recovered));
+    if (start_error_.empty()) spdlog::error("cannot use the stream store: {}", started.error().message);
     start_error_ = started.error().message;
-    spdlog::error("cannot use the stream store: {}", start_error_);
   });
 }
 
 void RecordTable::on_recovered(Recovered recovered) {
   ready_ = true;
-  committer_.start(recovered.header ? recovered.header->log_position : 0);
+  start_error_.clear();
+  committer_.start(recovered.header ? recovered.header->log_position : 0, std::move(recovered.corrections));
   for (const auto& [id, entry] : recovered.ended) index(id, entry);
   for (auto& [id, stored] : recovered.unfinished) {
     const Rewrite rewrite = std::exchange(stored.rewrite, Rewrite::kNothing);
@@ -56,7 +68,10 @@ void RecordTable::on_recovered(Recovered recovered) {
 }
 
 Micros RecordTable::poll() {
-  if (!ready_) return kNever;
+  if (!ready_) {
+    if (clock_.now() >= read_disk_at_) read_disk();
+    return read_disk_at_;
+  }
   for (const StreamId& id : releasing_) {
     const Record* record = find(id);
     if (record != nullptr && (record->ended() || record->dropped) && record->watch == WatchState::kNone &&
@@ -182,7 +197,8 @@ void RecordTable::list_tombstone_again(const StreamId& id) {
 }
 
 void RecordTable::store_ending(const Record& record) {
-  const EndedEntry entry{record.progress.ended_wall, record.origin.request.deadline_wall, record.length()};
+  const EndedEntry entry{record.progress.ended_wall, record.origin.request.deadline_wall, record.length(),
+                         false, record.origin.request.owner};
   index(record.id, entry);
   committer_.add(entry_of(key_of(KeyKind::kEnded, record.id), entry));
 }
@@ -244,6 +260,7 @@ void RecordTable::load(const StreamId& id) {
 
 void RecordTable::read_copies(const std::vector<StreamId>& ids, CopiesDone done) {
   std::vector<std::string> keys;
+  std::vector<uint64_t> changes;
   std::vector<RecordCopy> copies;
   for (const StreamId& id : ids) {
     if (const Record* record = find(id)) {
@@ -251,20 +268,25 @@ void RecordTable::read_copies(const std::vector<StreamId>& ids, CopiesDone done)
     } else if (find_ended(id) != nullptr) {
       keys.push_back(key_of(KeyKind::kOrigin, id));
       keys.push_back(key_of(KeyKind::kFinished, id));
+      changes.push_back(ended_.find(id)->change);
     }
   }
   if (keys.empty()) return done(std::move(copies));
-  store_.read(std::move(keys), [copies = std::move(copies),
+  store_.read(std::move(keys), [this, changes, copies = std::move(copies),
                                 done = std::move(done)](Result<Store::Entries> found) mutable {
     if (!found) {
       spdlog::error("cannot read the stream store: {}", found.error().message);
       return done(tl::unexpected(found.error()));
     }
-    for (size_t i = 0; i < found->size(); i += 2) {
-      RecordCopy copy{*id_in((*found)[i].key)};
-      // A record that expired meanwhile is simply missing.
-      if (decode_entry((*found)[i], copy.origin) && decode_entry((*found)[i + 1], copy.progress)) {
+    for (size_t i = 0; i < changes.size(); ++i) {
+      RecordCopy copy{*id_in((*found)[2 * i].key)};
+      const EndedIndex::Item* item = ended_.find(copy.id);
+      if (decode_entry((*found)[2 * i], copy.origin) && decode_entry((*found)[2 * i + 1], copy.progress)) {
         copies.push_back(std::move(copy));
+      } else if (item != nullptr && item->change == changes[i]) {
+        // Only a record that expired or changed meanwhile may be missing.
+        damage_ = fmt::format("the stream store has lost stream {}", copy.id.to_string());
+        return done(fail(damage_));
       }
     }
     done(std::move(copies));

@@ -33,7 +33,12 @@ class RecordTable {
   // The disk has been read and the group started.
   bool ready() const { return ready_; }
   // Why it cannot read or write, or empty.
-  const std::string& error() const { return start_error_.empty() ? committer_.error() : start_error_; }
+  const std::string& error() const {
+    if (!damage().empty()) return damage();
+    return start_error_.empty() ? committer_.error() : start_error_;
+  }
+  // Empty, or how the store is damaged. It is then of no more use to this table.
+  const std::string& damage() const { return damage_.empty() ? store_.damage() : damage_; }
   const Committer& committer() const { return committer_; }
   Micros poll();
 
@@ -79,6 +84,7 @@ class RecordTable {
   void drop_forgotten_records();
 
  private:
+  void read_disk();
   void on_recovered(Recovered recovered);
   bool has_expired(Micros wall) const { return wall <= majority_wall_ - retention_; }
   Micros expiry_of(Micros wall) const { return std::min(wall, kNever - retention_) + retention_; }
@@ -116,6 +122,8 @@ class RecordTable {
   uint64_t changes_ = 0;
   bool ready_ = false;
   std::string start_error_;
+  Micros read_disk_at_ = kNever;
+  std::string damage_;
   Micros majority_wall_ = 0;
   Micros expire_at_ = 0;
 };

@@ -11,6 +11,7 @@ namespace moehub {
 namespace {
 
 constexpr size_t kEntriesPerScan = 4096;
+constexpr size_t kBodiesPerScan = 256;
 
 class Recovery : public std::enable_shared_from_this<Recovery> {
  public:
@@ -22,68 +23,153 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
  private:
-  Store::ReadDone then(Result<> (Recovery::*step)(const Store::Entries&)) {
+  // The parts of one record that have been found.
+  struct Found {
+    std::optional<EndedEntry> ended;
+    std::optional<RecordProgress> unfinished;
+    std::optional<RecordOrigin> origin;  // kept only if it is unfinished
+    bool has_answer = false;
+    bool has_origin = false;
+  };
+
+  Store::ReadDone then(void (Recovery::*step)(const Store::Entries&)) {
     return [self = shared_from_this(), step](Result<Store::Entries> entries) {
-      const Result<> outcome = entries.and_then([&](const auto& found) { return (*self.*step)(found); });
-      if (!outcome) self->done_(tl::unexpected(outcome.error()));
+      if (entries) return (*self.*step)(*entries);
+      self->done_(tl::unexpected(entries.error()));
     };
   }
 
-  static Result<> damaged(const Store::Entry& entry) {
-    return fail(fmt::format("the stream store has a damaged entry of kind '{}'", entry.key.substr(0, 1)));
-  }
-
-  Result<> on_page(const Store::Entries& entries) {
+  void on_page(const Store::Entries& entries) {
     for (const Store::Entry& entry : entries) {
-      if (!take(entry)) return damaged(entry);
-      if (version_ == 0 || version_ > kStoreVersion) {
-        return fail(fmt::format("the stream store has format version {}, but this program reads 1 to {}",
-                                version_, kStoreVersion));
+      if (!take(entry)) discard(entry.key);
+      if (version_ > kStoreVersion) {
+        return done_(
+            fail(fmt::format("the stream store has format version {}, but this program reads 1 to {}",
+                             version_, kStoreVersion)));
       }
     }
-    if (entries.size() == kEntriesPerScan) {
-      scan_from(entries.back().key + '\0');
-      return {};
-    }
+    if (entries.size() == kEntriesPerScan) return scan_from(entries.back().key + '\0');
+    if (recovered_.salvaged || version_ == 1) return scan_bodies_from(key_of(KeyKind::kFinished));
     std::vector<std::string> keys;
-    keys.reserve(unfinished_.size());
-    for (const RecordCopy& copy : unfinished_) keys.push_back(key_of(KeyKind::kOrigin, copy.id));
-    store_.read(std::move(keys), then(&Recovery::on_origins));
-    return {};
+    for (const auto& [id, found] : found_) {
+      if (found.unfinished) keys.push_back(key_of(KeyKind::kOrigin, id));
+    }
+    store_.read(std::move(keys), then(&Recovery::on_bodies));
   }
 
-  bool take(const Store::Entry& entry) {
-    const std::optional<StreamId> id = id_in(entry.key);
-    switch (static_cast<KeyKind>(entry.key[0])) {
-      case KeyKind::kVersion:
-        return decode_entry(entry, version_);
-      case KeyKind::kHeader:
-        return decode_entry(entry, recovered_.header.emplace());
-      case KeyKind::kEnded:
-        return id && decode_entry(entry, recovered_.ended.emplace_back(*id, EndedEntry{}).second);
-      case KeyKind::kLog:
-        return decode_entry(entry, log_.emplace_back());
-      case KeyKind::kUnfinished:
-        return id && decode_entry(entry, unfinished_.emplace_back(RecordCopy{*id}).progress) &&
-               is_well_formed(unfinished_.back().progress);
-      default:
-        return false;
-    }
+  void scan_bodies_from(std::string first) {
+    all_bodies_read_ = true;
+    store_.scan(std::move(first), kEndOfKeys, kBodiesPerScan, then(&Recovery::on_bodies));
   }
 
-  Result<> on_origins(const Store::Entries& origins) {
-    for (size_t i = 0; i < origins.size(); ++i) {
-      if (!decode_entry(origins[i], unfinished_[i].origin)) return damaged(origins[i]);
-      const StreamId id = unfinished_[i].id;
-      recovered_.unfinished.emplace(id, std::move(unfinished_[i]));
+  void on_bodies(const Store::Entries& entries) {
+    for (const Store::Entry& entry : entries) {
+      if (!take(entry)) discard(entry.key);
     }
+    if (all_bodies_read_ && entries.size() == kBodiesPerScan)
+      return scan_bodies_from(entries.back().key + '\0');
+    for (auto& [id, found] : found_) assemble(id, found);
     std::ranges::sort(log_, {}, &LogEntry::position);
     for (const LogEntry& entry : log_) {
       for_each_run(entry.runs,
                    [this](const TokenRun& run, std::span<const Token> tokens) { replay(run, tokens); });
     }
     done_(std::move(recovered_));
-    return {};
+  }
+
+  bool take(const Store::Entry& entry) {
+    const auto kind = static_cast<KeyKind>(entry.key[0]);
+    if (const std::optional<StreamId> id = id_in(entry.key)) return take_part(kind, *id, entry);
+    switch (kind) {
+      case KeyKind::kSalvaged:
+        recovered_.corrections.push_back({entry.key});
+        return recovered_.salvaged = true;
+      case KeyKind::kVersion:
+        return decode_entry(entry, version_);
+      case KeyKind::kHeader:
+        return decode_into(entry, recovered_.header);
+      case KeyKind::kLog: {
+        LogEntry logged;
+        if (!decode_entry(entry, logged)) return false;
+        log_.push_back(std::move(logged));
+        recovered_.corrections.push_back({entry.key});
+        return true;
+      }
+      default:
+        return false;
+    }
+  }
+
+  bool take_part(KeyKind kind, const StreamId& id, const Store::Entry& entry) {
+    if (kind == KeyKind::kErased) {
+      Erasure erasure;
+      if (!decode_entry(entry, erasure)) return false;
+      recovered_.erasures.push_back(erasure);
+      return true;
+    }
+    Found& found = found_[id];
+    RecordProgress progress;
+    switch (kind) {
+      case KeyKind::kEnded:
+        return decode_into(entry, found.ended);
+      case KeyKind::kUnfinished:
+        if (!decode_entry(entry, progress) || !is_well_formed(progress)) return false;
+        found.unfinished = std::move(progress);
+        return true;
+      case KeyKind::kFinished:
+        found.has_answer = true;
+        if (!decode_entry(entry, progress) || !found.ended || found.ended->length != progress.saved)
+          lose_ending(id, found);
+        return true;
+      case KeyKind::kOrigin:
+        if (!decode_into(entry, found.origin)) return false;
+        found.has_origin = true;
+        if (found.ended && !found.ended->tombstone) note_owner(id, *found.ended, found.origin->request.owner);
+        if (!found.unfinished) found.origin.reset();
+        return true;
+      default:
+        return false;
+    }
+  }
+
+  template <typename Value>
+  static bool decode_into(const Store::Entry& entry, std::optional<Value>& value) {
+    if (!decode_entry(entry, value.emplace())) value.reset();
+    return value.has_value();
+  }
+
+  // Format 1 has it only in the origin.
+  void note_owner(const StreamId& id, EndedEntry& ended, OwnerId owner) {
+    if (std::exchange(ended.owner, owner) != owner)
+      recovered_.corrections.push_back(entry_of(key_of(KeyKind::kEnded, id), ended));
+  }
+
+  void lose_ending(const StreamId& id, Found& found) {
+    if (std::exchange(found.has_answer, false)) discard(key_of(KeyKind::kFinished, id));
+    if (!found.ended || found.ended->tombstone) return;
+    discard(key_of(KeyKind::kEnded, id));
+    found.ended.reset();
+  }
+
+  // A record is kept whole or not at all, since a member does not fetch what it seems to have.
+  void assemble(const StreamId& id, Found& found) {
+    if (all_bodies_read_ && found.ended && (found.ended->tombstone || !found.has_answer || !found.has_origin))
+      lose_ending(id, found);
+    if (found.ended) recovered_.ended.emplace_back(id, *found.ended);
+    if (found.unfinished && found.origin && !found.ended) {
+      recovered_.unfinished.emplace(id,
+                                    RecordCopy{id, std::move(*found.origin), std::move(*found.unfinished)});
+      return;
+    }
+    if (found.unfinished) discard(key_of(KeyKind::kUnfinished, id));
+    if (found.has_origin && !found.has_answer) discard(key_of(KeyKind::kOrigin, id));
+  }
+
+  void discard(std::string key) {
+    MOEHUB_PROBE("records.remains_discarded");
+    if (!recovered_.salvaged)
+      recovered_.damage = fmt::format("the stream store has a damaged entry of kind '{}'", key[0]);
+    recovered_.corrections.push_back({std::move(key)});
   }
 
   // The log also holds runs of records that have since ended or been rewritten; those change nothing.
@@ -100,15 +186,16 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   Store& store_;
   std::function<void(Result<Recovered>)> done_;
   uint32_t version_ = 0;
+  bool all_bodies_read_ = false;
   Recovered recovered_;
-  std::vector<RecordCopy> unfinished_;
+  std::map<StreamId, Found> found_;
   std::vector<LogEntry> log_;
 };
 
 }  // namespace
 
 void recover(Store& store, std::function<void(Result<Recovered>)> done) {
-  std::make_shared<Recovery>(store, std::move(done))->scan_from(key_of(KeyKind::kVersion));
+  std::make_shared<Recovery>(store, std::move(done))->scan_from(key_of(KeyKind::kSalvaged));
 }
 
 }  // namespace moehub

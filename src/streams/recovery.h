@@ -15,11 +15,19 @@ namespace moehub {
 struct Recovered {
   std::optional<StoredHeader> header;
   std::vector<std::pair<StreamId, EndedEntry>> ended;
+  std::vector<Erasure> erasures;
   // With the log replayed; `rewrite` is set on those that it extended.
   std::map<StreamId, Record> unfinished;
+  // For the first commit: it empties the log, upgrades old entries and erases the remains of lost records.
+  Store::Entries corrections;
+  // The store has been salvaged, so anything may be missing or out of date.
+  bool salvaged = false;
+  // If not empty, the entries contradict each other although the store knows of no damage. Ignore the rest.
+  std::string damage;
 };
 
-// Reads everything but the bodies of finished records. `done` runs inside the store's poll().
+// Reads everything but the bodies of finished records, and after a salvage or an upgrade those too. `done`
+// runs inside the store's poll().
 void recover(Store& store, std::function<void(Result<Recovered>)> done);
 
 }  // namespace moehub

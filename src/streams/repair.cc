@@ -17,6 +17,7 @@ constexpr Micros kInFlightAllowance = 50 * kMillisecond;
 // millisecond.
 constexpr size_t kRecordsPerFetch = 16;
 constexpr Micros kFetchGap = kMillisecond;
+constexpr Micros kTurnForOthers = 5 * kFetchGap;
 // A reply stops at the record that passes this. The largest requests would not all fit in a message.
 constexpr size_t kReplyBytes = 1 << 20;
 
@@ -142,6 +143,8 @@ Micros Repair::fetch_from(Seat member, Micros now) {
     source.listed.insert(source.listed.begin(), source.fetching_listed.begin(), source.fetching_listed.end());
     source.fetching.clear();
     source.fetching_listed.clear();
+    // Another peer gets the first try at those, since this one may be unable to read them.
+    return source.fetch_at = now + kTurnForOthers;
   }
   // The commit that clears the backlog brings another poll.
   if (table_.committer().backlog() >= 2 * kRecordsPerFetch) return kNever;

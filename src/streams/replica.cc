@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include <spdlog/spdlog.h>
+
 #include "base/check.h"
 #include "base/probe.h"
 #include "streams/exchange.h"
@@ -225,7 +227,12 @@ class Replica::Parts final : private RecordTable::Observer {
 
 Replica::Replica(const ReplicaOptions& options, const Clock& clock, Transport& transport, Store& store,
                  RecordListener& listener, uint64_t seed)
-    : parts_(std::make_unique<Parts>(options, clock, transport, store, listener, seed)) {}
+    : options_(options),
+      clock_(clock),
+      transport_(transport),
+      store_(store),
+      listener_(listener),
+      parts_(std::make_unique<Parts>(options, clock, transport, store, listener, seed)) {}
 
 Replica::~Replica() = default;
 
@@ -304,16 +311,18 @@ ReplicaHealth Replica::health() const {
   const RecordTable& table = parts_->table;
   ReplicaHealth health{.has_majority = group.has_majority(),
                        .catching_up = parts_->repair.catching_up(),
-                       .current = group.current_on_disk(),
+                       .current = group.current_on_disk() && table.damage().empty(),
                        .disk_suspect = table.ready() && group.disk() != DiskState::kIntact,
                        .disk_low = group.disk_low(),
                        .memory_full = table.budget().is_full(),
                        .clock_far_off = group.clock_far_off(),
                        .store_error = table.error(),
+                       .damaged_wall = damaged_wall_,
                        .records_in_memory = table.in_memory().size(),
                        .finished_records = table.ended_count(),
                        .commits = table.committer().commits(),
                        .commit_us = static_cast<uint64_t>(table.committer().commit_time())};
+  if (!health.current) health.damage = damage_;
   for (Seat member = 0; member < group.size(); ++member) {
     if ((group.alive() & only(member)) == 0) health.absent.push_back(group.node(member));
     if ((group.lost() & only(member)) != 0) health.lost.push_back(group.node(member));
@@ -321,12 +330,39 @@ ReplicaHealth Replica::health() const {
   return health;
 }
 
-Result<> Replica::declare_lost(NodeId member) { return parts_->group.declare_lost(member); }
+Result<> Replica::declare_lost(NodeId member) {
+  if (!damage_noted_ || member != transport_.self().node()) return parts_->group.declare_lost(member);
+  loss_accepted_ = true;
+  return {};
+}
 
 void Replica::on_message(const Envelope& envelope) { parts_->on_message(envelope); }
 
 void Replica::on_link_down(Address peer) { parts_->group.on_link_down(peer); }
 
-Micros Replica::poll() { return parts_->poll(); }
+Micros Replica::poll() {
+  const Micros next = parts_->poll();
+  if (parts_->table.damage().empty()) return next;
+  const bool alone = parts_->group.size() == 1;
+  if (!std::exchange(damage_noted_, true)) {
+    MOEHUB_PROBE("records.damage_found");
+    damage_ = parts_->table.damage();
+    damaged_wall_ = clock_.wall();
+    spdlog::error("{}; {}", damage_,
+                  alone ? "restore a backup, or give up what is lost with `moehub declare-lost`"
+                        : "repairing it from the other coordinators");
+  }
+  if (alone && !loss_accepted_) return next;
+  restart_on_salvaged_store();
+  return clock_.now();
+}
+
+// To its peers and to itself, this is a member that has started again on an older disk.
+void Replica::restart_on_salvaged_store() {
+  damage_noted_ = loss_accepted_ = false;
+  store_.salvage();
+  parts_ = std::make_unique<Parts>(options_, clock_, transport_, store_, listener_, parts_->group.random());
+  listener_.on_restarted();
+}
 
 }  // namespace moehub

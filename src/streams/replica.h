@@ -66,17 +66,21 @@ class RecordListener {
   virtual void on_open_failed(const StreamId& id, OpenFailure why) = 0;
   // After on_opened: the saved tokens, the ending or the driver changed, whichever member drives.
   virtual void on_changed(const StreamId& id) = 0;
+  // The replica has started again on a salvaged store, and watches nothing.
+  virtual void on_restarted() = 0;
 };
 
 struct ReplicaHealth {
   bool has_majority = false;  // of members that hear each other and can write
   bool catching_up = true;    // reading its disk, or merging from the peers that it can reach
   bool current = false;       // has merged from every peer since it started, and saved all that
-  bool disk_suspect = false;  // started empty or rolled back, and is not yet current
+  bool disk_suspect = false;  // started empty, rolled back or salvaged, and is not yet current
   bool disk_low = false;      // here, or on so many peers that no majority has room: admit nothing
   bool memory_full = false;   // of unfinished records: admit nothing
   bool clock_far_off = false;
   std::string store_error;  // why it cannot read or write; empty if it can
+  std::string damage;       // the latest that was found in its store, until that is made good
+  Micros damaged_wall = 0;  // when any was last found, or 0
   std::vector<NodeId> absent;
   std::vector<NodeId> lost;        // absent and declared lost
   uint64_t records_in_memory = 0;  // the unfinished, and finished ones in use
@@ -146,7 +150,8 @@ class Replica : public Actor {
   bool is_alive(NodeId member) const;
   ReplicaHealth health() const;
   // The operator's word that an absent member's disk is gone, so that nobody waits to merge from it. It is
-  // saved, spreads to the others, and lapses when that member is heard again.
+  // saved, spreads to the others, and lapses when that member is heard again. Said of a lone member whose
+  // store is damaged, it makes that go on with what can be read.
   Result<> declare_lost(NodeId member);
 
   void on_message(const Envelope& envelope) override;
@@ -155,7 +160,18 @@ class Replica : public Actor {
 
  private:
   class Parts;
+  void restart_on_salvaged_store();
+
+  const ReplicaOptions options_;
+  const Clock& clock_;
+  Transport& transport_;
+  Store& store_;
+  RecordListener& listener_;
   std::unique_ptr<Parts> parts_;
+  std::string damage_;
+  Micros damaged_wall_ = 0;
+  bool damage_noted_ = false;  // that of the present parts
+  bool loss_accepted_ = false;
 };
 
 }  // namespace moehub

@@ -15,6 +15,7 @@ constexpr int kStoreDescriptors = 160;
 
 // Opens or creates a RocksDB store in `folder` (mode 0700); this call blocks. The store's own threads call
 // `wake` whenever poll() has work, until it is destroyed. It is low on space below `reserve_bytes` free.
+// A damaged folder or a full disk is no failure here; the store's own calls report those.
 Result<std::unique_ptr<Store>> open_rocks_store(const std::filesystem::path& folder,
                                                 std::function<void()> wake,
                                                 uint64_t reserve_bytes = kDefaultDiskReserveBytes);

@@ -24,6 +24,9 @@ class Store {
   using WriteDone = std::function<void(Result<> outcome, Entries failed_batch)>;
   using ReadDone = std::function<void(Result<Entries>)>;
 
+  // What salvage() leaves in the store, for its user to erase. It sorts before any letter.
+  static constexpr const char* kSalvagedKey = "!";
+
   virtual ~Store() = default;
 
   // Atomic, in order, and on disk before `done`.
@@ -32,6 +35,13 @@ class Store {
   virtual void read(std::vector<std::string> keys, ReadDone done) = 0;
   // Up to `limit` entries with first <= key < end, in order.
   virtual void scan(std::string first, std::string end, size_t limit, ReadDone done) = 0;
+  // Has all that finished writes erased or replaced removed from every file, within four and a half minutes.
+  virtual void purge() = 0;
+  // Empty, or which file is damaged. Then every read and write fails, so nothing is lost unnoticed.
+  virtual const std::string& damage() const = 0;
+  // Goes on with what can still be read, in which any key may be missing or have an earlier value. No
+  // callback of an earlier call runs.
+  virtual void salvage() = 0;
   // There is room left only for the streams already admitted.
   virtual bool low_on_space() const = 0;
   // Runs the callbacks that are due.

@@ -12,6 +12,8 @@ tests:
       - {series: 'moehub_node_state{node="w0", state="up"}', values: 1x20}
       - {series: 'moehub_node_slow{node="w0"}', values: 0x9 1 0x9}
       - {series: 'moehub_node_clock_offset_seconds{node="c1", role="coordinator"}', values: 0.01x20}
+      - {series: 'moehub_node_disk_damaged{node="c1"}', values: 0x20}
+      - {series: 'moehub_node_disk_damaged_timestamp_seconds{node="c1"}', values: 0x20}
       - {series: 'moehub_api_errors_total{code="stalled"}', values: 4x20}
       - {series: 'vllm:inter_token_latency_seconds_bucket{le="0.01"}', values: 0+999x20}
       - {series: 'vllm:inter_token_latency_seconds_bucket{le="+Inf"}', values: 0+1000x20}
@@ -29,6 +31,8 @@ tests:
       - {series: 'moehub_node_state{node="w0", state="down"}', values: 1x20}
       - {series: 'moehub_node_slow{node="w1"}', values: 1x20}
       - {series: 'moehub_node_clock_offset_seconds{node="c1", role="coordinator"}', values: -9x20}
+      - {series: 'moehub_node_disk_damaged{node="c1"}', values: 1x20}
+      - {series: 'moehub_node_disk_damaged_timestamp_seconds{node="c1"}', values: 60x20}
       - {series: 'moehub_api_errors_total{code="stalled"}', values: 0+1x20}
       - {series: 'moehub_api_errors_total{code="diverged"}', values: 0x15 1x4}
       - {series: 'moehub_api_errors_total{code="overloaded"}', values: 0+60x20}
@@ -36,4 +40,4 @@ tests:
       - {series: 'vllm:inter_token_latency_seconds_bucket{le="0.1"}', values: 0+1000x20}
       - {series: 'vllm:inter_token_latency_seconds_bucket{le="+Inf"}', values: 0+1000x20}
     promql_expr_test:
-      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 20m, exp_samples: [{value: 11}]}
+      - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 20m, exp_samples: [{value: 13}]}

@@ -8,7 +8,7 @@ namespace {
 
 struct Survivor final : RecordListener {
   Survivor(SimLane& lane, const ReplicaOptions& options, const MemoryDisk& copied, uint64_t seed)
-      : disk{.contents = copied.contents},
+      : disk{.contents = copied.is_damaged() ? copied.salvaged() : copied.contents},
         store(disk, lane, seed),
         replica(options, lane, lane, store, *this, seed) {
     lane.add(replica);
@@ -17,6 +17,8 @@ struct Survivor final : RecordListener {
   void on_opened(const StreamId& /*id*/) override {}
   void on_open_failed(const StreamId& /*id*/, OpenFailure /*why*/) override {}
   void on_changed(const StreamId& /*id*/) override {}
+
+  void on_restarted() override {}
 
   // Empty if nothing is.
   std::string what_is_missing(const StreamId& id, const Told& told) const {

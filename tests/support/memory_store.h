@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <random>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -21,6 +22,20 @@ struct MemoryDisk {
   bool low = false;
   bool full = false;  // writes fail
   bool hung = false;  // nothing finishes
+  // These cannot be read. A read finds that out, or else the next start or the scan.
+  std::set<std::string> bad_keys;
+  // What is left of a log that has lost its end. Only opening the store again shows that.
+  std::optional<std::map<std::string, Bytes>> left_at_reopening;
+  uint64_t erasures_since_purge = 0;
+
+  // As a start leaves it.
+  std::map<std::string, Bytes> salvaged() const {
+    std::map<std::string, Bytes> left = left_at_reopening.value_or(contents);
+    for (const std::string& key : bad_keys) left.erase(key);
+    left[Store::kSalvagedKey] = {};
+    return left;
+  }
+  bool is_damaged() const { return left_at_reopening || !bad_keys.empty(); }
 };
 
 // One process's use of a MemoryDisk. Destroying it is a crash: a write in progress may or may not survive,
@@ -28,18 +43,22 @@ struct MemoryDisk {
 class MemoryStore final : public Store {
  public:
   MemoryStore(MemoryDisk& disk, const Clock& clock, uint64_t seed)
-      : disk_(disk), clock_(clock), random_(seed) {}
+      : disk_(disk), clock_(clock), random_(seed) {
+    if (disk.is_damaged()) damage_ = "the simulated disk was damaged before the start";
+  }
 
   void write(Entries batch, WriteDone done) override {
     auto failed = std::make_shared<Entries>(std::move(batch));
     // The data reaches the disk some time before the caller hears of it.
     later([this, failed] {
-      if (disk_.full) return;
+      if (std::exchange(write_failed_, disk_.full) && disk_.left_at_reopening)
+        damage_ = "the simulated log has lost its end";
+      if (disk_.full || !damage_.empty()) return;
       for (auto& [key, value] : std::exchange(*failed, {})) {
         if (value) {
           disk_.contents[key] = std::move(*value);
         } else {
-          disk_.contents.erase(key);
+          disk_.erasures_since_purge += disk_.contents.erase(key);
         }
       }
     });
@@ -56,7 +75,7 @@ class MemoryStore final : public Store {
         const auto found = disk_.contents.find(key);
         entries.push_back({key, found == disk_.contents.end() ? std::nullopt : std::optional(found->second)});
       }
-      done(std::move(entries));
+      finish_read(std::move(entries), done);
     });
   }
 
@@ -67,8 +86,24 @@ class MemoryStore final : public Store {
            it != disk_.contents.end() && it->first < end && entries.size() < limit; ++it) {
         entries.push_back({it->first, it->second});
       }
-      done(std::move(entries));
+      finish_read(std::move(entries), done);
     });
+  }
+
+  void purge() override { disk_.erasures_since_purge = 0; }
+  const std::string& damage() const override { return damage_; }
+
+  void salvage() override {
+    steps_.clear();
+    damage_.clear();
+    disk_.contents = disk_.salvaged();
+    disk_.bad_keys.clear();
+    disk_.left_at_reopening.reset();
+  }
+
+  // The background scan comes to the damage.
+  void scan_for_damage() {
+    if (disk_.is_damaged()) damage_ = "the scan found damage on the simulated disk";
   }
 
   bool low_on_space() const override { return disk_.low || disk_.full; }
@@ -84,6 +119,14 @@ class MemoryStore final : public Store {
   Micros due_at() const override { return steps_.empty() || disk_.hung ? kNever : steps_.front().first; }
 
  private:
+  void finish_read(Entries entries, const ReadDone& done) {
+    for (const Entry& entry : entries) {
+      if (disk_.bad_keys.contains(entry.key)) damage_ = "a simulated block is damaged";
+    }
+    if (!damage_.empty()) return done(fail(damage_));
+    done(std::move(entries));
+  }
+
   // A write takes two steps, so each gets half of the latency.
   void later(std::function<void()> step) {
     const Micros spread = disk_.max_latency - disk_.min_latency + 1;
@@ -95,6 +138,8 @@ class MemoryStore final : public Store {
   MemoryDisk& disk_;
   const Clock& clock_;
   std::mt19937_64 random_;
+  std::string damage_;
+  bool write_failed_ = false;
   std::deque<std::pair<Micros, std::function<void()>>> steps_;
 };
 

@@ -36,6 +36,19 @@ TEST_F(Expiry, LeavesNothingBehindButRunningStreams) {
   }
 }
 
+TEST_F(Expiry, EmptiesAnIdleLogWithoutLosingRunningStreams) {
+  create(a_, {2, 2});
+  drive(a_, 5, {2, 2});
+  create(a_);
+  finish(kId);
+  wait(kRetention + 25 * kSecond);
+  for (const auto& member : members_) {
+    EXPECT_THAT(stored_lengths(member->disk), testing::ElementsAre(std::pair(StreamId{2, 2}, 5U)));
+    EXPECT_EQ(member->disk.contents.size(), 2 + 2);
+    EXPECT_EQ(member->disk.erasures_since_purge, 0);
+  }
+}
+
 TEST_F(Expiry, AnUnfinishedRecordGoesAfterItsDeadline) {
   Request request = make_request(a_->wall(), kMaxTokens);
   request.deadline_wall = request.created_wall + kSecond;

@@ -41,6 +41,7 @@ class SimMember final : public RecordListener, private Transport {
     lane_.wake();
     return replica_.get();
   }
+  MemoryStore& store() { return *store_; }
   const Replica& replica() const { return *replica_; }
 
   void on_opened(const StreamId& id) override { on_changed(id); }
@@ -52,7 +53,10 @@ class SimMember final : public RecordListener, private Transport {
     if (on_view) on_view(*replica_->view(id));
   }
 
+  void on_restarted() override { ++restarts; }
+
   const NodeId node;
+  uint32_t restarts = 0;
   MemoryDisk disk;
   // What it sends of these kinds to these members is lost without notice.
   std::set<std::pair<NodeId, MessageKind>> muted;

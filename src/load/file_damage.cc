@@ -1,0 +1,68 @@
+#include "load/file_damage.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <map>
+#include <vector>
+
+#include <fmt/format.h>
+
+#include "load/chaos_cluster.h"
+
+namespace moehub {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A running store removes files all the time.
+constexpr int kMostTries = 100;
+
+std::map<std::string, std::vector<fs::path>> files_by_kind(const fs::path& folder) {
+  std::map<std::string, std::vector<fs::path>> kinds;
+  std::error_code vanished;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
+    if (!entry.is_regular_file(vanished) || entry.file_size(vanished) == 0) continue;
+    std::string kind = entry.path().filename();
+    std::erase_if(kind, [](char letter) { return std::isalpha(letter) == 0; });
+    kinds[kind].push_back(entry.path());
+  }
+  return kinds;
+}
+
+bool flip_bit(const Descriptor& file, off_t offset, uint64_t bit) {
+  uint8_t byte = 0;
+  if (pread(file.get(), &byte, 1, offset) != 1) return false;
+  byte ^= 1U << bit;
+  return pwrite(file.get(), &byte, 1, offset) == 1;
+}
+
+}  // namespace
+
+DamagedFile::DamagedFile(const fs::path& folder, FileHarm harm, std::mt19937_64& random) {
+  for (int tries = 0; tries < kMostTries; ++tries) {
+    const auto kinds = files_by_kind(folder);
+    if (kinds.empty()) break;
+    const auto& [kind, paths] = *std::next(kinds.begin(), static_cast<ptrdiff_t>(random() % kinds.size()));
+    const fs::path& path = paths[random() % paths.size()];
+    file_ = Descriptor(open(path.c_str(), O_RDWR | O_CLOEXEC));
+    struct stat status{};
+    if (!file_ || fstat(file_.get(), &status) != 0 || status.st_size == 0) continue;
+    const auto offset = static_cast<off_t>(random() % status.st_size);
+    const bool flips = harm == FileHarm::kFlip;
+    if (flips ? !flip_bit(file_, offset, random() % 8) : ftruncate(file_.get(), offset) != 0) continue;
+    kind_ = kind;
+    description_ = fmt::format("{} {} at byte {} of {}", flips ? "flipped" : "cut", path.filename().string(),
+                               offset, status.st_size);
+    return;
+  }
+  throw ChaosFailure("cannot damage any file in " + folder.string());
+}
+
+bool DamagedFile::is_harmless() const {
+  struct stat status{};
+  const bool holds_records = kind_ == "sst" || kind_ == "log" || kind_ == "MANIFEST" || kind_ == "CURRENT";
+  return !holds_records || (fstat(file_.get(), &status) == 0 && status.st_nlink == 0);
+}
+
+}  // namespace moehub

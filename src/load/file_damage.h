@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+#include <random>
+#include <string>
+
+#include "base/descriptor.h"
+
+namespace moehub {
+
+enum class FileHarm : uint8_t { kFlip, kTruncation };
+
+// Flips one bit of a file under a data folder, or cuts it short. Each kind of file is as likely as any other.
+// Throws ChaosFailure.
+class DamagedFile {
+ public:
+  DamagedFile(const std::filesystem::path& folder, FileHarm harm, std::mt19937_64& random);
+
+  const std::string& description() const { return description_; }
+  // It has been removed, or no record depends on it.
+  bool is_harmless() const;
+
+ private:
+  Descriptor file_;
+  std::string kind_;
+  std::string description_;
+};
+
+}  // namespace moehub

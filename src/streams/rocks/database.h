@@ -1,0 +1,30 @@
+#pragma once
+
+// Blocking access to the RocksDB folder. docs/records.md says how damage to each kind of file is found.
+
+#include <filesystem>
+#include <memory>
+
+#include <rocksdb/db.h>
+
+namespace moehub::rocks {
+
+using Database = std::unique_ptr<rocksdb::DB>;
+using rocksdb::Status;
+
+// While this file is in the folder, the folder counts as damaged, however whole the rest looks.
+constexpr const char* kSalvageFlag = "SALVAGING";
+
+rocksdb::Options store_options();
+Status make_private_folder(const std::filesystem::path& folder);
+// Changes nothing in the folder.
+Status open_read_only(const rocksdb::Options& options, const std::filesystem::path& folder, Database& db);
+// Whether a file is wrong, unreadable or missing. Lack of space, descriptors or rights is not damage, nor is
+// anything that has been reworded by not_damage().
+bool is_damage(const Status& status);
+inline Status not_damage(const Status& status) {
+  return status.ok() || status.IsAborted() ? status : Status::Aborted(status.ToString());
+}
+bool is_lack_of_space(const Status& status);
+
+}  // namespace moehub::rocks

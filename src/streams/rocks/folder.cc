@@ -1,0 +1,164 @@
+#include "streams/rocks/folder.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "streams/rocks/inspection.h"
+#include "streams/rocks/salvage.h"
+
+namespace moehub::rocks {
+namespace {
+
+constexpr uint64_t kScannedBytesPerSecond = 8 << 20;
+constexpr Micros kRestBetweenScans = 5 * kSecond;
+
+}  // namespace
+
+Status Folder::use(const std::function<Status(rocksdb::DB&)>& work) {
+  std::shared_lock lock(db_mutex_);
+  while (!usable_) {
+    lock.unlock();
+    if (Status opened = open(); !opened.ok()) return opened;
+    lock.lock();
+  }
+  Status status = work(*db_);
+  note(status);
+  return status;
+}
+
+Status Folder::write(uint64_t life, rocksdb::WriteBatch& batch, const std::function<void()>& on_synced) {
+  return use([&](rocksdb::DB& db) {
+    if (life != life_) return Status::OK();
+    rocksdb::WriteOptions options;
+    options.sync = true;
+    Status status = db.Write(options, &batch);
+    if (status.ok()) {
+      on_synced();
+      witness_->note_synced(db.GetLatestSequenceNumber());
+      return status;
+    }
+    // RocksDB refuses all writes after a failed one. Whether anything was lost shows when it is opened again.
+    close_soon();
+    return status.IsCorruption() ? status : not_damage(status);
+  });
+}
+
+Status Folder::compact() {
+  return use([&](rocksdb::DB& db) {
+    rocksdb::CompactRangeOptions options;
+    options.exclusive_manual_compaction = false;
+    options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+    options.canceled = &interrupted_;
+    Status status = db.CompactRange(options, nullptr, nullptr);
+    return status.IsCorruption() ? status : not_damage(status);
+  });
+}
+
+Micros Folder::scan_a_file() {
+  Micros rest = kRestBetweenScans;
+  if (usable_) use([&](rocksdb::DB& db) { return check_next_file(db, rest); }).PermitUncheckedError();
+  return rest;
+}
+
+Status Folder::check_next_file(rocksdb::DB& db, Micros& rest) {
+  // A file that RocksDB removed meanwhile would look like damage.
+  if (!db.DisableFileDeletions().ok()) return Status::OK();
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  db.GetLiveFilesMetaData(&tables);
+  std::ranges::sort(tables, {}, &rocksdb::LiveFileMetaData::file_number);
+  const auto next =
+      std::ranges::upper_bound(tables, scanned_table_, {}, &rocksdb::LiveFileMetaData::file_number);
+  const bool pass_over = next == tables.end() || next->file_number > last_table_of_pass_;
+  Status status = pass_over ? check_catalogue(path_, *witness_) : check_table(*next);
+  db.EnableFileDeletions(false).PermitUncheckedError();
+  if (!pass_over) {
+    scanned_table_ = next->file_number;
+    rest = static_cast<Micros>(next->size * kSecond / kScannedBytesPerSecond);
+    return status;
+  }
+  scanned_table_ = 0;
+  last_table_of_pass_ = tables.empty() ? 0 : tables.back().file_number;
+  // The log is not read, but replaced from memory if it has lasted a whole pass.
+  uint64_t log = 0;
+  db.GetIntProperty(rocksdb::DB::Properties::kMinLogNumberToKeep, &log);
+  if (std::exchange(log_at_last_pass_, log) == log) db.Flush({}).PermitUncheckedError();
+  return status;
+}
+
+Status Folder::open() {
+  const std::unique_lock lock(db_mutex_);
+  if (usable_) return Status::OK();
+  db_.reset();
+  std::unique_lock damage_lock(damage_mutex_);
+  if (salvage_wanted_) {
+    damage_lock.unlock();
+    if (Status salvaged = salvage(path_); !salvaged.ok()) return not_damage(salvaged);
+    spdlog::info("salvaged what could be read of {}", path_.string());
+    witness_.reset();
+    damage_lock.lock();
+    salvage_wanted_ = false;
+    damage_.clear();
+  }
+  if (!damage_.empty()) return Status::Aborted("it is damaged");
+  damage_lock.unlock();
+
+  interrupted_ = false;
+  Status status = open_if_whole();
+  note(status);
+  damage_lock.lock();
+  usable_ = status.ok() && !salvage_wanted_;
+  return status;
+}
+
+Status Folder::open_if_whole() {
+  if (Status made = make_private_folder(path_); !made.ok()) return made;
+  // Another process's writes would look like damage.
+  rocksdb::Env& env = *rocksdb::Env::Default();
+  rocksdb::FileLock* file_lock = nullptr;
+  if (Status locked = env.LockFile(path_ / "LOCK", &file_lock); !locked.ok()) return locked;
+  clean_up_after_salvage(path_);
+  if (!witness_) witness_ = std::make_shared<Witness>(path_);
+  // A full disk leads here twice a second, which is too often to read everything.
+  Status status = inspect(path_, *witness_, !tables_checked_);
+  env.UnlockFile(file_lock).PermitUncheckedError();
+  if (!status.ok()) return status;
+  tables_checked_ = true;
+
+  rocksdb::Options options = store_options();
+  options.listeners = {witness_};
+  rocksdb::DB* opened = nullptr;
+  status = rocksdb::DB::Open(options, path_, &opened);
+  db_.reset(opened);
+  if (status.ok()) witness_->note_opened(*db_);
+  return status.IsCorruption() ? status : not_damage(status);
+}
+
+void Folder::note(const Status& status) {
+  if (!is_damage(status)) return;
+  const std::lock_guard lock(damage_mutex_);
+  if (damage_.empty()) damage_ = fmt::format("{} is damaged: {}", path_.string(), status.ToString());
+  // RocksDB looks for a missing table under LevelDB's name too, and reports that.
+  boost::replace_all(damage_, ".ldb", ".sst");
+  close_soon();
+}
+
+std::string Folder::damage() const {
+  const std::lock_guard lock(damage_mutex_);
+  return salvage_wanted_ ? std::string() : damage_;
+}
+
+void Folder::ask_for_salvage() {
+  const std::lock_guard lock(damage_mutex_);
+  salvage_wanted_ = true;
+  ++life_;
+  close_soon();
+}
+
+void Folder::close_soon() {
+  interrupt();
+  usable_ = false;
+}
+
+}  // namespace moehub::rocks

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <shared_mutex>
+
+#include "base/clock.h"
+#include "streams/rocks/witness.h"
+
+namespace moehub::rocks {
+
+// The database, and its life through failed writes and damage. Any thread may call, and calls block.
+class Folder {
+ public:
+  explicit Folder(std::filesystem::path path) : path_(std::move(path)) {}
+
+  // Runs `work` on the database, which is first inspected and opened if it is not open.
+  Status use(const std::function<Status(rocksdb::DB&)>& work);
+  // Does nothing if that life is over. Calls `on_synced` as early as it can. After a failure the next call
+  // opens the database again.
+  Status write(uint64_t life, rocksdb::WriteBatch& batch, const std::function<void()>& on_synced);
+  // Rewrites every file, which leaves out all that has been erased.
+  Status compact();
+  // Checks the next file, and says how long to rest.
+  Micros scan_a_file();
+
+  // What is damaged, or empty. While it is not, every call fails.
+  std::string damage() const;
+  // The next call salvages the folder first. This one does not block.
+  void ask_for_salvage();
+  // Counts those requests.
+  uint64_t life() const { return life_; }
+  // Ends a compaction that is running.
+  void interrupt() { interrupted_ = true; }
+  const std::filesystem::path& path() const { return path_; }
+
+ private:
+  Status open();
+  Status open_if_whole();
+  Status check_next_file(rocksdb::DB& db, Micros& rest);
+  void note(const Status& status);
+  void close_soon();
+
+  const std::filesystem::path path_;
+  std::shared_mutex db_mutex_;  // exclusive for opening
+  std::shared_ptr<Witness> witness_;
+  Database db_;
+  bool tables_checked_ = false;
+  std::atomic<uint64_t> life_ = 0;
+  std::atomic<bool> usable_ = false;
+  std::atomic<bool> interrupted_ = false;
+
+  mutable std::mutex damage_mutex_;
+  std::string damage_;
+  bool salvage_wanted_ = false;
+
+  // The scan's, which only one thread runs.
+  uint64_t scanned_table_ = 0;
+  uint64_t last_table_of_pass_ = 0;
+  uint64_t log_at_last_pass_ = 0;
+};
+
+}  // namespace moehub::rocks
