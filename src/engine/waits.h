@@ -17,7 +17,7 @@ constexpr Micros kLatestCheck = 40 * kMillisecond;
 // It doubles with each loss in a row, but leaves time for another attempt before a reader is told of a stall.
 constexpr Micros kLeastUntilLost = 200 * kMillisecond;
 inline Micros until_lost(Micros wire_us, uint32_t losses, Micros stall_timeout) {
-  const Micros wait = std::max(kLeastUntilLost, 8 * wire_us) << std::min(losses, 3U);
+  const Micros wait = std::max(kLeastUntilLost, 4 * wire_us) << std::min(losses, 3U);
   return std::max(kLeastUntilLost, std::min(wait, stall_timeout / 3));
 }
 // A call to large experts may wait a whole round of their reading before it is repeated.
@@ -27,6 +27,10 @@ constexpr Micros kUntilStuck = 2 * kSecond;
 
 // Between checks of a runner that is silent, stuck or out of reach.
 constexpr Micros kUnsoundCheck = 100 * kMillisecond;
+
+// One that falls silent again this soon after its return stays away for longer each time, up to the second.
+constexpr Micros kRelapse = 250 * kMillisecond;
+constexpr Micros kLongestProbation = 800 * kMillisecond;
 
 // Before a question about a stream's caches is first repeated.
 constexpr Micros kLocateRepeat = 10 * kMillisecond;

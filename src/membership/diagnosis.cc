@@ -111,7 +111,7 @@ std::vector<Straggler> find_stragglers(const GroupView& view, const Ledger& ledg
                                              trip / 1000, trips.median / 1000));
     }
     if (const double hedged = hedged_share(recent); hedged > kSlowHedgedShare && hedges.has_outlier(hedged)) {
-      blame(hedged / kSlowHedgedShare, fmt::format("standbys ran {:.0f}% of its steps", hedged * 100));
+      blame(hedged / kSlowHedgedShare, fmt::format("mirrors took over {:.0f}% of its steps", hedged * 100));
     }
     if (const double avoided = avoided_share(recent);
         avoided > kSlowAvoidedShare && avoidance.has_outlier(avoided)) {

@@ -39,7 +39,8 @@ void RunnerWatch::on_state(Address runner, bool is_stuck, Micros now) {
   if (watched.owes_since != kNever) note_round_trip(now - std::exchange(watched.owes_since, kNever));
   watched.answered_at = now;
   if (is_stuck) MOEHUB_PROBE("engine.runner_stuck");
-  routes_.set_standing(runner, is_stuck ? Standing::kSilent : Standing::kSound);
+  const bool is_sound = !is_stuck && now >= watched.silent_at + watched.probation;
+  routes_.set_standing(runner, is_sound ? Standing::kSound : Standing::kSilent);
   next_look_ = now;
 }
 
@@ -78,6 +79,9 @@ void RunnerWatch::poll(Micros usual_silence_us, Micros now) {
     } else if (watched.owes_since != kNever) {
       MOEHUB_PROBE("engine.runner_silent");
       budget_spent_until_ = std::max(budget_spent_until_, now) + kBudgetPrice;
+      const bool relapsed = now - watched.silent_at < watched.probation + waits::kRelapse;
+      watched.probation = relapsed ? std::clamp(2 * watched.probation, waits::kUnsoundCheck, waits::kLongestProbation) : 0;
+      watched.silent_at = now;
       routes_.set_standing(runner, Standing::kSilent);
       next = now;
     }

@@ -29,6 +29,8 @@ class RunnerWatch {
     Micros checked_at = -kNever;
     Micros answered_at = 0;
     Micros owes_since = kNever;
+    Micros silent_at = -kNever;
+    Micros probation = 0;  // after `silent_at`, before an answer makes it sound again
   };
 
   void check(Address runner, Watched& watched, Micros now);
