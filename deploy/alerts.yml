@@ -71,6 +71,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The clock of {{ $labels.node }} is over 2 s from another coordinator's."}
 
+      - alert: MoehubChangePending
+        expr: max by (group) (moehub_group_pending_changes) > 0
+        for: 6h
+        labels: {severity: ticket}
+        annotations: {summary: "An edit or an upgrade is not in force on every node of group {{ $labels.group }}."}
+
       - alert: MoehubKeysUnreadable
         expr: moehub_keys_stale == 1
         for: 1m

@@ -41,3 +41,10 @@ tests:
       - {series: 'vllm:inter_token_latency_seconds_bucket{le="+Inf"}', values: 0+1000x20}
     promql_expr_test:
       - {expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))', eval_time: 20m, exp_samples: [{value: 13}]}
+
+  - name: a change left half done
+    interval: 1m
+    input_series:
+      - {series: 'moehub_group_pending_changes{group="0"}', values: 1x400}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="MoehubChangePending", alertstate="firing"})', eval_time: 390m, exp_samples: [{value: 1}]}
