@@ -27,7 +27,11 @@ ApiResult<> ApiServer::get_model(Call& call) {
   return call.respond({.body = json_text(model_object())});
 }
 
-ApiResult<> ApiServer::get_health(Call& call) { return call.respond(health_response(problem_)); }
+ApiResult<> ApiServer::get_health(Call& call) {
+  HttpResponse response = health_response(problem_);
+  if (!problem_.empty()) response.status = unready_status(call.request);
+  return call.respond(response);
+}
 
 ApiResult<> ApiServer::get_page(Call& call) {
   return call.respond(

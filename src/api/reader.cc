@@ -16,16 +16,6 @@ using Form = Reading::Form;
 constexpr size_t kBytesPerTurn = 32 << 10;
 constexpr uint32_t kTokensPerTurn = 1024;
 
-// The stream that could not be read is the previous turn's. The client's own has not begun, and must not be
-// mistaken for it.
-ApiError refusal_of_follow_up(ApiError error) {
-  error.message = "cannot read `previous_response_id`: " + error.message;
-  error.field = "previous_response_id";
-  error.resumable = false;
-  if (error.status == 503) error.code = "unavailable";
-  return error;
-}
-
 }  // namespace
 
 ClientReader::ClientReader(Reading reading, Front& front)
@@ -110,11 +100,7 @@ void ClientReader::on_ended(const Ended& ended, Micros now) {
 
 void ClientReader::fail(ApiError error) {
   if (ended_ || error_) return;
-  if (reading_.follow_up) {
-    error = refusal_of_follow_up(std::move(error));
-  } else if (error.resumable) {
-    error.stream = reading_.id;
-  }
+  if (error.resumable) error.stream = reading_.id;
   error_ = std::move(error);
 }
 
@@ -123,9 +109,10 @@ ClientReader::Progress ClientReader::advance(Micros now, std::string& scratch) {
   // So that the answer about an ended stream does not depend on how its messages were batched.
   if (ended_at_opening_ && !ended_ && !error_) return Progress::kWaiting;
   if (opened() && reading_.form == Form::kEvents) return advance_events(now, scratch);
-  if (error_) return refuse_request(*error_);
+  if (error_) return reading_.take_snapshot ? hand_over(tl::unexpected(*error_)) : refuse_request(*error_);
   if (reading_.form == Form::kSnapshot && opened() && tokens_.size() >= saved_at_opening_) {
-    return reading_.follow_up ? hand_to_follow_up() : respond_with_whole();
+    if (!reading_.take_snapshot) return respond_with_whole();
+    return hand_over(EarlierStream{request_, answer().text, finish_ != Finish::kNone});
   }
   if (!ended_) return Progress::kWaiting;
   if (reading_.form == Form::kEnding) {
@@ -201,13 +188,8 @@ ClientReader::Progress ClientReader::respond(std::string body) {
   return Progress::kDone;
 }
 
-ClientReader::Progress ClientReader::hand_to_follow_up() {
-  if (finish_ == Finish::kNone) {
-    return refuse_request({400, "invalid_value",
-                           "`previous_response_id` names a response that is still in progress",
-                           "previous_response_id"});
-  }
-  reading_.follow_up({request_, answer().text});
+ClientReader::Progress ClientReader::hand_over(ApiResult<EarlierStream> snapshot) {
+  reading_.take_snapshot(std::move(snapshot));
   return Progress::kDone;
 }
 

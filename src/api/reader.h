@@ -29,8 +29,8 @@ struct Reading {
   std::shared_ptr<Caller> caller;
   Caller::Slot slot;
   Micros submitted_at = 0;  // 0 unless this request made the stream
-  // If set, a finished stream's snapshot goes here, not to the client.
-  std::function<void(EarlierStream)> follow_up;
+  // If set, the snapshot or the refusal goes here, not to the client.
+  std::function<void(ApiResult<EarlierStream>)> take_snapshot;
 };
 
 // One client's progress through one stream. It keeps the tokens, and words them only as fast as the client
@@ -68,7 +68,7 @@ class ClientReader {
   Progress refuse_request(const ApiError& error);
   Progress respond(std::string body);
   Progress respond_with_whole();
-  Progress hand_to_follow_up();
+  Progress hand_over(ApiResult<EarlierStream> snapshot);
   std::optional<ApiError> cursor_past(size_t length) const;
   AnswerSoFar answer() const;
 

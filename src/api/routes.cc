@@ -55,6 +55,7 @@ const ApiServer::Route ApiServer::kRoutes[] = {
     {"POST", "/v1/chat/completions", Access::kUser, &ApiServer::generate<Shape::kChat>},
     {"POST", "/v1/responses", Access::kUser, &ApiServer::generate<Shape::kResponse>},
     {"POST", "/v1/responses/*/cancel", Access::kUser, &ApiServer::cancel<Form::kWhole>},
+    {"GET", "/v1/responses/*/input_items", Access::kUser, &ApiServer::get_input_items},
     {"GET", "/v1/responses/*", Access::kUser, &ApiServer::get_response},
     {"POST", "/v1/streams/*/cancel", Access::kUser, &ApiServer::cancel<Form::kEnding>},
     {"GET", "/v1/streams/*", Access::kUser, &ApiServer::resume_stream},

@@ -54,6 +54,7 @@ class ApiServer final : public Actor, public HttpHandler {
     }
   };
   struct Route;
+  struct Ordering;
   // Each either answers the call, now or later, or returns the refusal.
   using Action = ApiResult<> (ApiServer::*)(Call&);
 
@@ -68,12 +69,13 @@ class ApiServer final : public Actor, public HttpHandler {
   ApiResult<> convert_text(Call& call);
   template <typename Work, typename Then>
   void offload(const std::shared_ptr<HttpExchange>& exchange, size_t bytes, Work work, Then then);
-  void parse_and_submit(Shape shape, const std::shared_ptr<const HttpRequest>& request,
-                        const Reading& reading, const std::optional<EarlierStream>& earlier);
-  void submit(Shape shape, Reading reading, Submission submission);
+  void parse_and_submit(const std::shared_ptr<Ordering>& ordering);
+  void recall_next(const std::shared_ptr<Ordering>& ordering);
+  ApiResult<> submit(Shape shape, const Reading& reading, Order order);
 
   ApiResult<> resume_stream(Call& call);
   ApiResult<> get_response(Call& call);
+  ApiResult<> get_input_items(Call& call);
   template <Reading::Form form>
   ApiResult<> cancel(Call& call);
   ApiResult<> read(Call& call, Reading::Form form, Cursor cursor);

@@ -1,4 +1,4 @@
-// The actions that make, read and end streams.
+// The actions that read and end streams, and convert text.
 
 #include <charconv>
 
@@ -24,45 +24,6 @@ ApiResult<int32_t> parse_parameter(const HttpRequest& request, const char* name,
 }
 
 }  // namespace
-
-template <Shape shape>
-ApiResult<> ApiServer::generate(Call& call) {
-  return call.caller->count_request(clock_.now()).map([&] {
-    parse_and_submit(shape, std::make_shared<const HttpRequest>(std::move(call.request)),
-                     {.exchange = call.exchange, .caller = call.caller, .submitted_at = clock_.now()},
-                     std::nullopt);
-  });
-}
-
-void ApiServer::parse_and_submit(Shape shape, const std::shared_ptr<const HttpRequest>& request,
-                                 const Reading& reading, const std::optional<EarlierStream>& earlier) {
-  offload(
-      reading.exchange, request->body.size() + (earlier ? earlier->answer.size() : 0),
-      [=, front = front_, owner = reading.caller->owner(), wall = clock_.wall()] {
-        return front->parser.submission(shape, *request, owner, wall, earlier);
-      },
-      [=, this](Submission submission) {
-        if (!submission.follows) return submit(shape, reading, std::move(submission));
-        readers_.attach({.id = *submission.follows,
-                         .form = Form::kSnapshot,
-                         .exchange = reading.exchange,
-                         .caller = reading.caller,
-                         .follow_up = [=, this](EarlierStream read) {
-                           parse_and_submit(shape, request, reading, std::move(read));
-                         }});
-      });
-}
-
-void ApiServer::submit(Shape shape, Reading reading, Submission submission) {
-  submission.id = readers_.place(submission);
-  auto slot = reading.caller->take_slot(submission.id);
-  if (!slot) return front_->send_error(*reading.exchange, slot.error());
-  reading.slot = std::move(*slot);
-  reading.id = submission.id;
-  const bool at_once = shape == Shape::kResponse && submission.request.background;
-  if (!submission.streamed) reading.form = at_once ? Form::kSnapshot : Form::kWhole;
-  readers_.submit(std::move(reading), std::move(submission));
-}
 
 template <auto convert>
 ApiResult<> ApiServer::convert_text(Call& call) {
@@ -115,14 +76,38 @@ ApiResult<> ApiServer::get_response(Call& call) {
   });
 }
 
+ApiResult<> ApiServer::get_input_items(Call& call) {
+  constexpr int32_t kDefaultLimit = 20;
+  const HttpRequest& request = call.request;
+  const std::string_view order = request.parameter("order").value_or("desc");
+  if (order != "asc" && order != "desc")
+    return refuse(400, "invalid_value", "`order` must be asc or desc", "order");
+  const ApiResult<int32_t> limit =
+      request.parameter("limit") ? parse_parameter(request, "limit", 1) : kDefaultLimit;
+  if (!limit) return tl::unexpected(limit.error());
+  const ItemPage page{order == "asc", static_cast<size_t>(*limit),
+                      std::string(request.parameter("after").value_or(""))};
+  return reading_of(call, Form::kSnapshot).map([&](Reading reading) {
+    reading.take_snapshot = [this, page, id = reading.id,
+                             exchange = call.exchange](ApiResult<EarlierStream> saved) {
+      if (!saved) return front_->send_error(*exchange, saved.error());
+      const size_t bytes = saved->request.generation.prompt.size() * sizeof(Token);
+      offload(
+          exchange, bytes,
+          [page, id, front = front_, request = std::move(saved->request)] {
+            return list_input_items(id, request, page, front->tokenizer);
+          },
+          [exchange](std::string body) { exchange->respond({.body = std::move(body)}); });
+    };
+    readers_.attach(std::move(reading));
+  });
+}
+
 template <Form form>
 ApiResult<> ApiServer::cancel(Call& call) {
   return reading_of(call, form).map([this](Reading reading) { readers_.cancel(std::move(reading)); });
 }
 
-template ApiResult<> ApiServer::generate<Shape::kCompletion>(Call&);
-template ApiResult<> ApiServer::generate<Shape::kChat>(Call&);
-template ApiResult<> ApiServer::generate<Shape::kResponse>(Call&);
 template ApiResult<> ApiServer::convert_text<&BodyParser::tokenize>(Call&);
 template ApiResult<> ApiServer::convert_text<&BodyParser::detokenize>(Call&);
 template ApiResult<> ApiServer::cancel<Form::kWhole>(Call&);

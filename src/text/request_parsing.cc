@@ -73,6 +73,15 @@ tl::unexpected<RequestError> context_exceeded(std::string_view field, const Toke
                                                  limits.context_limit, detail)});
 }
 
+// Clients mix up the APIs' names for the answer's limit. The API's own goes first.
+std::string_view name_of_limit(const json& body, std::string_view own) {
+  for (const std::string_view name :
+       {own, {"max_tokens"}, {"max_completion_tokens"}, {"max_output_tokens"}}) {
+    if (find_field(body, name) != nullptr) return name;
+  }
+  return own;
+}
+
 Parsed<uint32_t> parse_max_tokens(const json& body, size_t prompt_tokens, const TokenLimits& limits,
                                   const FieldNames& names, bool prompt_only) {
   const int64_t room = int64_t{limits.context_limit} - static_cast<int64_t>(prompt_tokens);
@@ -169,7 +178,8 @@ Parsed<std::vector<Token>> encode_prompt(std::string_view text, std::string_view
 
 Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> prompt,
                                           const Tokenizer& tokenizer, const TokenLimits& limits,
-                                          const FieldNames& names) {
+                                          FieldNames names) {
+  names.max_tokens = name_of_limit(body, names.max_tokens);
   if (const auto supported = refuse_unsupported(body); !supported) return tl::unexpected(supported.error());
   if (prompt.empty()) return refuse_field(names.prompt, "invalid_value", "must not be empty");
   auto settings = parse_sampling_settings(body, tokenizer.default_settings(), limits);
@@ -195,11 +205,7 @@ Parsed<ParsedGeneration> parse_completion(const json& body, const Tokenizer& tok
                                           const TokenLimits& limits) {
   auto prompt = parse_prompt(body, tokenizer, limits);
   if (!prompt) return tl::unexpected(prompt.error());
-  // Some clients send chat's name for the limit here too.
-  const bool chat_name = !find_field(body, "max_tokens") && find_field(body, "max_completion_tokens");
-  return parse_generation(
-      body, std::move(*prompt), tokenizer, limits,
-      {.max_tokens = chat_name ? "max_completion_tokens" : "max_tokens", .has_echo = true});
+  return parse_generation(body, std::move(*prompt), tokenizer, limits, {.has_echo = true});
 }
 
 }  // namespace moehub

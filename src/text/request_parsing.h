@@ -47,7 +47,7 @@ struct FieldNames {
 // refusal of n, response_format, tools and the like; the context limit.
 Parsed<ParsedGeneration> parse_generation(const nlohmann::json& body, std::vector<Token> prompt,
                                           const Tokenizer& tokenizer, const TokenLimits& limits,
-                                          const FieldNames& names = {});
+                                          FieldNames names = {});
 
 // A /v1/completions body. `model`, `stream` and other fields that leave the answer alone are the caller's.
 Parsed<ParsedGeneration> parse_completion(const nlohmann::json& body, const Tokenizer& tokenizer,

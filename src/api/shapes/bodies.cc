@@ -5,7 +5,9 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "api/shapes/choices.h"
 #include "api/shapes/naming.h"
+#include "api/shapes/unsupported.h"
 #include "text/chat_prompt.h"
 
 namespace moehub {
@@ -14,6 +16,8 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxMetadataBytes = 16 << 10;
+// With `store` false: long enough for a client to resume after a coordinator's failure.
+constexpr Micros kUnstoredRetention = 60 * kSecond;
 
 ApiError bad_request(const RequestError& error) { return {400, error.code, error.message, error.field}; }
 
@@ -51,63 +55,46 @@ Parsed<std::vector<Token>> parse_messages(const json& body, const Served& served
 }
 
 Parsed<ParsedGeneration> parse_chat(const json& body, const Served& served) {
-  const char* limit = find_field(body, "max_completion_tokens") ? "max_completion_tokens" : "max_tokens";
-  return refuse_unless_neutral(body, "/modalities", json::array({"text"}))
-      .and_then([&] { return refuse_unless_neutral(body, "/web_search_options"); })
-      .and_then([&] { return parse_messages(body, served); })
-      .and_then([&](std::vector<Token> prompt) {
-        return parse_generation(body, std::move(prompt), served.tokenizer, served.limits,
-                                {"messages", limit});
-      });
+  return parse_messages(body, served).and_then([&](std::vector<Token> prompt) {
+    return parse_generation(body, std::move(prompt), served.tokenizer, served.limits,
+                            {"messages", "max_completion_tokens"});
+  });
 }
 
-// As if the client had sent the conversation again. As with OpenAI, instructions do not carry over.
-Parsed<std::vector<Turn>> turns_of(const EarlierStream& earlier, const Tokenizer& tokenizer) {
-  const Presentation saved = Presentation::decode(earlier.request.presentation).value_or(Presentation());
-  if (!saved.turns && tokenizer.is_from_checkpoint()) {
-    return refuse_field("previous_response_id", "invalid_value", "must name a response of this model");
-  }
-  std::vector<Turn> turns =
-      saved.turns ? *saved.turns : synthetic_turns_in(earlier.request.generation.prompt, tokenizer);
-  if (!saved.turns && !turns.empty() &&
-      find_field(json::parse(saved.echoed, nullptr, false), "instructions")) {
-    turns.erase(turns.begin());
-  }
-  turns.push_back({"assistant", earlier.answer});
-  return turns;
+bool truncates(const json& body) { return body.value("truncation", json()) == "auto"; }
+
+bool is_too_long(const Parsed<ParsedGeneration>& parsed) {
+  return !parsed && parsed.error().code == "context_length_exceeded";
 }
 
-Parsed<std::vector<Token>> parse_input(const json& body, const Served& served,
-                                       const std::optional<EarlierStream>& earlier,
-                                       Presentation& presentation) {
+Parsed<ParsedGeneration> parse_response(const json& body, const Served& served, const Recalled& recalled,
+                                        Presentation& presentation) {
   const json* instructions = find_field(body, "instructions");
   if (instructions != nullptr && !instructions->is_string()) {
     return refuse_field("instructions", "invalid_type", "must be a string");
   }
-  Parsed<std::vector<Turn>> turns = earlier ? turns_of(*earlier, served.tokenizer) : std::vector<Turn>();
-  if (!turns) return tl::unexpected(turns.error());
-  const auto added = require(body, "input").and_then([](const json* input) -> Parsed<std::vector<Turn>> {
-    if (input->is_string()) return std::vector<Turn>{{"user", *input}};
-    return parse_turns(*input, "input");
-  });
-  if (!added) return tl::unexpected(added.error());
-  turns->insert(turns->end(), added->begin(), added->end());
-  if (served.tokenizer.is_from_checkpoint()) presentation.turns = *turns;
-  if (instructions != nullptr) turns->insert(turns->begin(), {"system", *instructions});
-  return encode_chat({std::move(*turns), "input", served.now_s}, body, served.tokenizer, served.limits);
-}
-
-Parsed<ParsedGeneration> parse_response(const json& body, const Served& served,
-                                        const std::optional<EarlierStream>& earlier,
-                                        Presentation& presentation) {
-  return refuse_unless_neutral(body, "/text/format/type", "text")
-      .and_then([&] { return refuse_unless_neutral(body, "/conversation"); })
-      .and_then([&] { return refuse_unless_neutral(body, "/prompt"); })
-      .and_then([&] { return parse_input(body, served, earlier, presentation); })
-      .and_then([&](std::vector<Token> prompt) {
-        return parse_generation(body, std::move(prompt), served.tokenizer, served.limits,
-                                {"input", "max_output_tokens"});
-      });
+  const Parsed<std::vector<Turn>> all = conversation_of(body, recalled);
+  if (!all) return tl::unexpected(all.error());
+  const auto parse_from = [&](size_t first) {
+    std::vector<Turn> turns(all->begin() + first, all->end());
+    if (served.tokenizer.is_from_checkpoint()) presentation.turns = turns;
+    if (instructions != nullptr) turns.insert(turns.begin(), {"system", *instructions});
+    return encode_chat({std::move(turns), "input", served.now_s}, body, served.tokenizer, served.limits)
+        .and_then([&](std::vector<Token> prompt) {
+          return parse_generation(body, std::move(prompt), served.tokenizer, served.limits,
+                                  {"input", "max_output_tokens"});
+        });
+  };
+  Parsed<ParsedGeneration> whole = parse_from(0);
+  if (!is_too_long(whole) || !truncates(body)) return whole;
+  // Templates expect a conversation to begin with the user.
+  std::vector<size_t> starts;
+  for (size_t i = 1; i < all->size(); ++i) {
+    if ((*all)[i].role == "user") starts.push_back(i);
+  }
+  const auto fitting =
+      std::ranges::partition_point(starts, [&](size_t first) { return is_too_long(parse_from(first)); });
+  return fitting == starts.end() ? whole : parse_from(*fitting);
 }
 
 Parsed<std::string> parse_echoed(const json& body, const json& defaults) {
@@ -124,6 +111,7 @@ Parsed<std::string> parse_echoed(const json& body, const json& defaults) {
     return refuse_field("metadata", "invalid_value",
                         fmt::format("must be an object of at most {} bytes", kMaxMetadataBytes));
   }
+  if (truncates(body)) echoed["truncation"] = "auto";
   return echoed.dump();
 }
 
@@ -147,7 +135,14 @@ Parsed<> parse_delivery(const json& body, const Served& served, Submission& subm
     if (!flag) return tl::unexpected(flag.error());
     value = *flag;
   }
+  const Parsed<bool> store = find_field(body, "store") != nullptr ? parse_flag(body, "store") : true;
+  if (!store) return tl::unexpected(store.error());
+  if (!*store) submission.request.retention = kUnstoredRetention;
   if (presentation.shape != Shape::kResponse) return {};
+  if (!*store && submission.request.background && !submission.streamed) {
+    return refuse_field("store", "invalid_value",
+                        "must be true for a background response that is not streamed");
+  }
   return parse_echoed(body, served.tokenizer.default_settings()).map([&](std::string echoed) {
     presentation.echoed = std::move(echoed);
   });
@@ -164,38 +159,48 @@ ApiResult<json> BodyParser::parse_for_our_model(const std::string& text) const {
                 fmt::format("`model` must be {}, the one served here", options_.model.name), "model");
 }
 
-ApiResult<Submission> BodyParser::submission(Shape shape, const HttpRequest& request, OwnerId owner,
-                                             Micros wall, const std::optional<EarlierStream>& earlier) const {
-  const ApiResult<json> body = parse_for_our_model(request.body);
+ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, OwnerId owner, Micros wall,
+                                   const Recalled& recalled) const {
+  ApiResult<json> body = parse_for_our_model(request.body);
   if (!body) return tl::unexpected(body.error());
-  const json* previous = find_field(*body, "previous_response_id");
-  if (shape == Shape::kResponse && previous != nullptr && !earlier) {
-    const auto id = previous->is_string() ? parse_public_id(previous->get<std::string>()) : std::nullopt;
-    if (id) return Submission{.follows = id};
-    return refuse(400, "invalid_value", "`previous_response_id` is not a response's id",
-                  "previous_response_id");
+  Parsed<Choices> choices =
+      refuse_unsupported_in(shape, *body).and_then([&] { return take_choices(*body, shape); });
+  if (!choices) return tl::unexpected(bad_request(choices.error()));
+  if (shape == Shape::kResponse && recalled.empty()) {
+    Parsed<std::vector<Mention>> mentions = mentions_in(*body);
+    if (!mentions) return tl::unexpected(bad_request(mentions.error()));
+    if (!mentions->empty()) return Order{.mentions = std::move(*mentions)};
   }
-  const std::string_view key = request.header("idempotency-key");
+  const std::string key(request.header("idempotency-key"));
   // Attempts with one key must make one prompt, on whatever day they arrive.
   const Served served{tokenizer_, options_.model, key.empty() ? wall / kSecond : seconds_in_key(key)};
-  Presentation presentation{.shape = shape};
-  auto parsed = shape == Shape::kCompletion ? parse_completion(*body, tokenizer_, served.limits)
-                : shape == Shape::kChat     ? parse_chat(*body, served)
-                                            : parse_response(*body, served, earlier, presentation);
-  if (!parsed) return tl::unexpected(bad_request(parsed.error()));
-  if (parsed->generation.extras) {
-    return refuse(400, "unsupported_parameter",
-                  "`logprobs`, `echo`, `min_p`, `logit_bias`, `presence_penalty`, `frequency_penalty` and "
-                  "`repetition_penalty` are only in `moehub reference` so far");
+  Order order{.choices_per_prompt = choices->per_prompt};
+  for (size_t i = 0; i < std::max<size_t>(choices->prompts.size(), 1); ++i) {
+    if (!choices->prompts.empty()) (*body)["prompt"] = std::move(choices->prompts[i]);
+    Presentation presentation{.shape = shape};
+    auto parsed = shape == Shape::kCompletion ? parse_completion(*body, tokenizer_, served.limits)
+                  : shape == Shape::kChat     ? parse_chat(*body, served)
+                                              : parse_response(*body, served, recalled, presentation);
+    if (!parsed) return tl::unexpected(bad_request(parsed.error()));
+    if (parsed->generation.extras) {
+      return refuse(400, "unsupported_parameter",
+                    "`logprobs`, `echo`, `min_p`, `logit_bias`, `presence_penalty`, `frequency_penalty` and "
+                    "`repetition_penalty` are only in `moehub reference` so far");
+    }
+    Submission first{.request = {std::move(parsed->generation), owner, options_.model_fingerprint},
+                     .idempotent = !key.empty()};
+    const Parsed<> delivery = parse_delivery(*body, served, first, presentation);
+    if (!delivery) return tl::unexpected(bad_request(delivery.error()));
+    for (size_t sample = 0; sample < choices->per_prompt; ++sample) {
+      Submission& choice = order.choices.emplace_back(first);
+      // With no seed given, this only makes the hashes of an Idempotency-Key differ. Naming draws the real
+      // one.
+      choice.request.generation.sampling.seed += parsed->seed_given ? sample : order.choices.size() - 1;
+      choice.id = key.empty() ? name_at_random(choice.request, presentation, parsed->seed_given, wall)
+                              : name_by_key(choice.request, presentation, parsed->seed_given, key);
+    }
   }
-
-  Submission submission{.request = {std::move(parsed->generation), owner, options_.model_fingerprint},
-                        .idempotent = !key.empty()};
-  const Parsed<> delivery = parse_delivery(*body, served, submission, presentation);
-  if (!delivery) return tl::unexpected(bad_request(delivery.error()));
-  submission.id = key.empty() ? name_at_random(submission.request, presentation, parsed->seed_given, wall)
-                              : name_by_key(submission.request, presentation, parsed->seed_given, key);
-  return submission;
+  return order;
 }
 
 ApiResult<std::string> BodyParser::tokenize(const std::string& text, Micros wall) const {

@@ -2,11 +2,12 @@
 
 // From request bodies to what they ask for. Thread-safe, and slow for a long prompt.
 
-#include <optional>
 #include <string>
+#include <vector>
 
 #include "api/http/error.h"
 #include "api/options.h"
+#include "api/shapes/conversation.h"
 #include "api/shapes/presentation.h"
 #include "base/request.h"
 #include "text/tokenizer.h"
@@ -18,20 +19,15 @@ struct Submission {
   Request request;
   bool idempotent = false;
   bool streamed = false;
-  // If set, nothing else is: read that stream, and parse again with it as `earlier`.
-  std::optional<StreamId> follows;
 };
 
-// The finished stream that a previous_response_id names.
-struct EarlierStream {
-  Request request;
-  std::string answer;
+// What one POST asks for.
+struct Order {
+  std::vector<Submission> choices;
+  size_t choices_per_prompt = 1;
+  // If there are any, nothing else is set: read those streams, and parse again with what they stand for.
+  std::vector<Mention> mentions;
 };
-
-// The id may be bare, or as an object carries it: cmpl-ID, chatcmpl-ID or resp_ID.
-inline std::optional<StreamId> parse_public_id(std::string_view text) {
-  return StreamId::parse(text.substr(text.find_first_of("-_") + 1));
-}
 
 class BodyParser {
  public:
@@ -39,9 +35,9 @@ class BodyParser {
   BodyParser(const ApiOptions& options, const Tokenizer& tokenizer)
       : options_(options), tokenizer_(tokenizer) {}
 
-  // Validates everything, and names the stream: at random, or by a hash if there is an Idempotency-Key.
-  ApiResult<Submission> submission(Shape shape, const HttpRequest& request, OwnerId owner, Micros wall,
-                                   const std::optional<EarlierStream>& earlier) const;
+  // Validates everything, and names each stream: at random, or by a hash if there is an Idempotency-Key.
+  ApiResult<Order> order(Shape shape, const HttpRequest& request, OwnerId owner, Micros wall,
+                         const Recalled& recalled) const;
 
   // These two return the response's body.
   ApiResult<std::string> tokenize(const std::string& body, Micros wall) const;

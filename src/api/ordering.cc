@@ -1,0 +1,121 @@
+// A POST's way from its body to its streams.
+
+#include <fmt/core.h>
+
+#include "api/merged_choices.h"
+#include "api/server.h"
+
+namespace moehub {
+namespace {
+
+using Form = Reading::Form;
+
+// The stream that could not be read is an earlier turn's. The client's own has not begun, and must not be
+// mistaken for it.
+ApiError refusal_of_mention(const Mention& mention, const ApiError& error) {
+  return {.status = error.status,
+          .code = error.status == 503 ? "unavailable" : error.code,
+          .message = fmt::format("cannot read `{}`: {}", mention.field, error.message),
+          .field = mention.field,
+          .retry_after_s = error.retry_after_s};
+}
+
+}  // namespace
+
+// It is used by one thread at a time: the lane's, or the one that it has offloaded to.
+struct ApiServer::Ordering {
+  Shape shape;
+  HttpRequest request;
+  Reading reading;
+  std::vector<Mention> mentions;
+  Recalled recalled;  // for the first of them, so far
+  size_t recalled_bytes = 0;
+};
+
+template <Shape shape>
+ApiResult<> ApiServer::generate(Call& call) {
+  return call.caller->count_request(clock_.now()).map([&] {
+    parse_and_submit(std::make_shared<Ordering>(
+        Ordering{shape,
+                 std::move(call.request),
+                 {.exchange = call.exchange, .caller = call.caller, .submitted_at = clock_.now()}}));
+  });
+}
+
+void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
+  const Reading& reading = ordering->reading;
+  // The work must not own the exchange, which only the lane may destroy. `then` outlives it, and keeps
+  // `ordering`.
+  offload(
+      reading.exchange, ordering->request.body.size() + ordering->recalled_bytes,
+      [&given = *ordering, front = front_, owner = reading.caller->owner(), wall = clock_.wall()] {
+        return front->parser.order(given.shape, given.request, owner, wall, given.recalled);
+      },
+      [this, ordering](Order order) {
+        ordering->mentions = std::move(order.mentions);
+        if (!ordering->mentions.empty()) return recall_next(ordering);
+        const ApiResult<> submitted = submit(ordering->shape, ordering->reading, std::move(order));
+        if (!submitted) front_->send_error(*ordering->reading.exchange, submitted.error());
+      });
+}
+
+// One stream at a time, keeping only the turns that are wanted of it.
+void ApiServer::recall_next(const std::shared_ptr<Ordering>& ordering) {
+  const std::shared_ptr<HttpExchange> exchange = ordering->reading.exchange;
+  if (const size_t most = front_->options.listen.limits.body_bytes; ordering->recalled_bytes > most) {
+    return front_->send_error(
+        *exchange, {413, "body_too_large",
+                    fmt::format("the messages referred to are over the limit of {} bytes", most), "input"});
+  }
+  if (ordering->recalled.size() == ordering->mentions.size()) return parse_and_submit(ordering);
+  const Mention mention = ordering->mentions[ordering->recalled.size()];
+  const auto keep = [this, ordering, field = mention.field](std::vector<Turn> turns) {
+    for (const Turn& turn : turns) ordering->recalled_bytes += turn.content.size();
+    ordering->recalled[field] = std::move(turns);
+    recall_next(ordering);
+  };
+  const auto take_snapshot = [this, exchange, mention, keep](ApiResult<EarlierStream> saved) {
+    if (!saved) return front_->send_error(*exchange, refusal_of_mention(mention, saved.error()));
+    const size_t bytes = saved->request.generation.prompt.size() * sizeof(Token);
+    offload(
+        exchange, bytes,
+        [mention, front = front_, earlier = std::move(*saved)] {
+          return recall(mention, earlier, front->tokenizer);
+        },
+        keep);
+  };
+  readers_.attach({.id = mention.stream,
+                   .form = Form::kSnapshot,
+                   .exchange = exchange,
+                   .caller = ordering->reading.caller,
+                   .take_snapshot = take_snapshot});
+}
+
+// No choice is submitted unless the key's limits allow them all.
+ApiResult<> ApiServer::submit(Shape shape, const Reading& reading, Order order) {
+  std::vector<Reading> readings(order.choices.size(), reading);
+  for (size_t i = 0; i < readings.size(); ++i) {
+    Submission& choice = order.choices[i];
+    readings[i].id = choice.id = readers_.place(choice);
+    auto slot = (i == 0 ? ApiResult<>() : reading.caller->count_request(clock_.now())).and_then([&] {
+      return reading.caller->take_slot(choice.id);
+    });
+    if (!slot) return tl::unexpected(slot.error());
+    readings[i].slot = std::move(*slot);
+    const bool at_once = shape == Shape::kResponse && choice.request.background;
+    if (!choice.streamed) readings[i].form = at_once ? Form::kSnapshot : Form::kWhole;
+  }
+  if (readings.size() > 1) {
+    const auto exchanges = merge_choices(reading.exchange, readings.size(), order.choices_per_prompt);
+    for (size_t i = 0; i < readings.size(); ++i) readings[i].exchange = exchanges[i];
+  }
+  for (size_t i = 0; i < readings.size(); ++i)
+    readers_.submit(std::move(readings[i]), std::move(order.choices[i]));
+  return {};
+}
+
+template ApiResult<> ApiServer::generate<Shape::kCompletion>(Call&);
+template ApiResult<> ApiServer::generate<Shape::kChat>(Call&);
+template ApiResult<> ApiServer::generate<Shape::kResponse>(Call&);
+
+}  // namespace moehub

@@ -1,0 +1,60 @@
+#pragma once
+
+// The turns behind /v1/responses: those that a body gives, and those that it takes from saved streams.
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "api/http/error.h"
+#include "base/request.h"
+#include "text/chat_prompt.h"
+
+namespace moehub {
+
+// The id may be bare, or as an object carries it: cmpl-ID, chatcmpl-ID or resp_ID.
+inline std::optional<StreamId> parse_public_id(std::string_view text) {
+  return StreamId::parse(text.substr(text.find_first_of("-_") + 1));
+}
+
+// A saved stream as it is now.
+struct EarlierStream {
+  Request request;
+  std::string answer;
+  bool finished = false;
+};
+
+// A place where a body names a saved stream. Its answer is the item msg_ID, and its turn N is msg_ID_N.
+struct Mention {
+  enum class Part : uint8_t { kEverything, kAnswer, kTurn };
+
+  std::string field;
+  StreamId stream;
+  Part part = Part::kEverything;
+  size_t turn = 0;
+};
+
+// What each mention stands for, by its field.
+using Recalled = std::map<std::string, std::vector<Turn>>;
+
+// Its previous_response_id and item references.
+Parsed<std::vector<Mention>> mentions_in(const nlohmann::json& body);
+
+ApiResult<std::vector<Turn>> recall(const Mention& mention, const EarlierStream& earlier,
+                                    const Tokenizer& tokenizer);
+
+// As if the client had sent it all. As with OpenAI, no instructions are among them.
+Parsed<std::vector<Turn>> conversation_of(const nlohmann::json& body, const Recalled& recalled);
+
+struct ItemPage {
+  bool ascending = false;
+  size_t limit = 0;
+  std::string after;  // an item's id, or empty
+};
+
+// The body of GET /v1/responses/{id}/input_items.
+ApiResult<std::string> list_input_items(const StreamId& id, const Request& request, const ItemPage& page,
+                                        const Tokenizer& tokenizer);
+
+}  // namespace moehub
