@@ -1,6 +1,8 @@
 #include "base/json_text.h"
 
-#include <fmt/core.h>
+#include <iterator>
+
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 namespace moehub {
@@ -56,6 +58,11 @@ class LimitChecker final : public json::json_sax_t {
   std::string complaint_;
 };
 
+// U+0085, U+2028 and U+2029 are legal in JSON, but clients that split with Python's splitlines() would cut an
+// event in two at them.
+constexpr std::pair<std::string_view, std::string_view> kLineBreakEscapes[] = {
+    {"\u0085", "\\u0085"}, {"\u2028", "\\u2028"}, {"\u2029", "\\u2029"}};
+
 }  // namespace
 
 Result<json> parse_json_object(std::string_view text, size_t max_values) {
@@ -74,6 +81,27 @@ uint64_t json_count(const json& value) {
   if (!value.is_number_unsigned())
     throw json::type_error::create(302, "a count must be a whole number", &value);
   return value;
+}
+
+void append_json_string(std::string_view text, std::string& out) {
+  out += '"';
+  for (const char byte : text) {
+    if (byte == '"' || byte == '\\') {
+      out += '\\';
+      out += byte;
+    } else if (byte == '\n') {
+      out += "\\n";
+    } else if (static_cast<uint8_t>(byte) < ' ') {
+      fmt::format_to(std::back_inserter(out), "\\u{:04x}", static_cast<int>(byte));
+    } else {
+      out += byte;
+      if (static_cast<uint8_t>(byte) < 0x80) continue;
+      for (const auto& [raw, escaped] : kLineBreakEscapes) {
+        if (out.ends_with(raw)) out.replace(out.size() - raw.size(), raw.size(), escaped);
+      }
+    }
+  }
+  out += '"';
 }
 
 }  // namespace moehub

@@ -18,4 +18,7 @@ Result<nlohmann::json> parse_json_object(std::string_view text, size_t max_value
 // Throws a json::exception for anything but an integer from 0 up, where get() would cast a float unchecked.
 uint64_t json_count(const nlohmann::json& value);
 
+// With its quotes. `text` is valid UTF-8.
+void append_json_string(std::string_view text, std::string& out);
+
 }  // namespace moehub

@@ -121,6 +121,7 @@ Micros Driving::take_over(Stream& stream) {
     const auto saved = static_cast<uint32_t>(record->saved.size());
     stream.drive = {
         .number = number, .hub_running = true, .next_index = saved, .saved_as_told = saved, .counted = saved};
+    stream.drive.layout = AnswerLayout(record->request.generation);
     if (never_claimed && saved == 0) meter_.count_request(record->request);
     stream.following = {};
     hold_slot(stream, true);

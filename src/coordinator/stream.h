@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/answer_layout.h"
 #include "coordinator/admission.h"
 #include "plan/settings.h"
 
@@ -52,6 +53,7 @@ struct Drive {
   uint32_t next_index = 0;
   uint32_t saved_as_told = 0;
   uint32_t counted = 0;  // tokens, by the UsageMeter or by earlier drivers
+  AnswerLayout layout{};
   NodeId follower = 0;
   // One token at a time is timed from the hub to the majority.
   uint32_t timed_index = 0;

@@ -22,10 +22,11 @@ class UsageMeter {
   }
 
   // Call before a drive ends.
-  void count_up_to(Stream& stream, uint32_t tokens) {
+  void count_up_to(Stream& stream, uint32_t words) {
     Drive& drive = stream.drive;
-    if (drive.number == 0 || tokens <= drive.counted) return;
-    tell(Used{.owner = stream.owner, .completion_tokens = tokens - std::exchange(drive.counted, tokens)});
+    if (drive.number == 0 || words <= drive.counted) return;
+    const uint32_t before = drive.layout.answer_tokens_in(std::exchange(drive.counted, words));
+    tell(Used{.owner = stream.owner, .completion_tokens = drive.layout.answer_tokens_in(words) - before});
   }
 
   void on_ended(Stream& stream, const RecordView& record, Micros wall) {
@@ -37,8 +38,8 @@ class UsageMeter {
     if (!ended_here) return;
     const Request& request = record.request;
     tell(Finished{stream.id, stream.owner, record.ending,
-                  static_cast<uint32_t>(request.generation.prompt.size()), length,
-                  wall - request.created_wall});
+                  static_cast<uint32_t>(request.generation.prompt.size()),
+                  AnswerLayout(request.generation).answer_tokens_in(length), wall - request.created_wall});
   }
 
  private:

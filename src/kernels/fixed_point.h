@@ -158,6 +158,9 @@ inline uint64_t draw_below(uint64_t total, uint64_t seed, uint32_t position) {
   return static_cast<__uint128_t>(random_at(random_at(seed, 0), position)) * total >> 64;
 }
 
+// The least softmax weight that min_p (16 fraction bits, at most 1) keeps.
+inline int32_t least_weight(uint32_t min_p) { return (int64_t{softmax_weight(0, 0)} * min_p + 0xffff) >> 16; }
+
 // The least mass that top_p (16 fraction bits) keeps of `total`.
 constexpr uint64_t nucleus_mass(uint64_t total, uint32_t top_p) {
   return std::clamp<uint64_t>((total * std::min(top_p, 1U << 16) + 0xffff) >> 16, 1, total);

@@ -299,7 +299,7 @@ MOEHUB_CLONED void add_weighted(ValueView values, int32_t weight, Values& total)
     total[i] += round_shift(int64_t{values[i]} * weight, kWeightBits);
 }
 
-Token sample(ValueView logits, const Sampling& sampling, uint32_t position) {
+Token sample(ValueView logits, const Sampling& sampling, uint32_t position, uint32_t min_p) {
   if (sampling.temperature == 0) return Ranking(logits).next();
   const int32_t best = std::ranges::max(logits);
   const int32_t rate = softmax_rate(sampling.temperature);
@@ -317,12 +317,12 @@ Token sample(ValueView logits, const Sampling& sampling, uint32_t position) {
   uint64_t mass = 0;
   for (Ranking ranking(logits); mass < nucleus_mass(total, sampling.top_p);) {
     const uint32_t id = ranking.next();
-    kept[id] = weight_of(id);
-    mass += kept[id];
+    mass += weight_of(id);
+    if (weight_of(id) >= least_weight(min_p)) kept[id] = weight_of(id);
   }
 
   std::partial_sum(kept.begin(), kept.end(), kept.begin());
-  return std::ranges::upper_bound(kept, draw_below(mass, sampling.seed, position)) - kept.begin();
+  return std::ranges::upper_bound(kept, draw_below(kept.back(), sampling.seed, position)) - kept.begin();
 }
 
 }  // namespace moehub::plain

@@ -84,6 +84,6 @@ void mix(std::span<Number> block) {
 
 std::vector<Choice> route(ValueView logits, uint32_t count);
 void add_weighted(ValueView values, int32_t weight, Values& total);
-Token sample(ValueView logits, const Sampling& sampling, uint32_t position);
+Token sample(ValueView logits, const Sampling& sampling, uint32_t position, uint32_t min_p = 0);
 
 }  // namespace moehub::plain

@@ -1,28 +1,39 @@
 #include "model/answer.h"
 
+#include "base/answer_layout.h"
+#include "model/token_choice.h"
 #include "text/answer_text.h"
 
 namespace moehub {
 
 Result<Answer> reference_answer(const ReferenceModel& model, const Tokenizer* tokenizer,
                                 const Generation& generation) {
+  const Extras extras = generation.extras.value_or(Extras());
+  const AnswerLayout layout(generation);
   ReferenceStream stream(model);
-  for (const Token token : generation.prompt) {
-    if (const Result<> fed = stream.feed(token); !fed) return tl::unexpected(fed.error());
-  }
+  TokenChoice choice;
   AnswerText text(tokenizer, model.config(), generation);
+  std::vector<Token> tokens = generation.prompt;
   Answer answer;
-  while (true) {
-    const Result<Token> token = stream.next_token(generation.sampling);
-    if (!token) return tl::unexpected(token.error());
-    const TextPiece piece = text.push(*token);
-    answer.tokens.push_back(*token);
+  while (answer.finish == Finish::kNone) {
+    if (const Result<> fed = stream.feed(tokens[stream.length()]); !fed) return tl::unexpected(fed.error());
+    const uint32_t position = stream.length();
+    if (position < layout.first_position()) continue;
+    Result<std::vector<int32_t>> logits = stream.logits();
+    if (!logits) return tl::unexpected(logits.error());
+    const auto sample = [&](std::span<int32_t> steered) {
+      return plain::sample(steered, generation.sampling, position, extras.min_p);
+    };
+    choice.append_entry(*logits, {&extras, tokens, layout.prompt_length()}, position, sample, answer.words);
+    if (position < layout.prompt_length()) continue;
+    tokens.push_back(answer.words.back());
+    const TextPiece piece = text.push(tokens.back());
     answer.checksums.push_back(stream.checksum());
     answer.text += piece.text;
     answer.finish = piece.finish;
-    if (piece.finish != Finish::kNone) return answer;
-    if (const Result<> fed = stream.feed(*token); !fed) return tl::unexpected(fed.error());
   }
+  answer.tokens = layout.answer_in(answer.words);
+  return answer;
 }
 
 }  // namespace moehub

@@ -12,7 +12,8 @@
 namespace moehub {
 
 struct Answer {
-  std::vector<Token> tokens;  // with the end token, if that ended it
+  std::vector<Token> tokens;    // with the end token, if that ended it
+  std::vector<uint32_t> words;  // what a record of it holds; see AnswerLayout
   std::string text;
   Finish finish = Finish::kNone;  // kStop or kLength
   // For each token, hidden_checksum() of the state after the last layer from which it was sampled.

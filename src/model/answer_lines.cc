@@ -12,6 +12,7 @@
 #include "base/files.h"
 #include "base/parallel.h"
 #include "model/answer.h"
+#include "text/logprobs.h"
 #include "text/request_parsing.h"
 
 namespace moehub {
@@ -73,10 +74,21 @@ class OrderedWriter {
   size_t written_ = 0;
 };
 
-std::string to_line(const Answer& answer, bool with_checksums) {
-  nlohmann::ordered_json line = {{"token_ids", answer.tokens},
-                                 {"text", answer.text},
-                                 {"finish_reason", answer.finish == Finish::kStop ? "stop" : "length"}};
+std::string to_line(Answer answer, const Generation& generation, const Tokenizer& tokenizer,
+                    bool with_checksums) {
+  const Extras extras = generation.extras.value_or(Extras());
+  if (extras.prompt_only) answer = {.words = std::move(answer.words), .finish = Finish::kLength};
+  nlohmann::ordered_json line = {
+      {"token_ids", answer.tokens},
+      {"text", (extras.echo ? tokenizer.decode(generation.prompt) : "") + answer.text},
+      {"finish_reason", answer.finish == Finish::kStop ? "stop" : "length"}};
+  if (extras.top_logprobs) {
+    Logprobs logprobs(tokenizer, generation);
+    logprobs.add(answer.words);
+    std::string object;
+    logprobs.append_object(0, answer.tokens.size(), object);
+    line["logprobs"] = nlohmann::ordered_json::parse(object);
+  }
   if (with_checksums) {
     for (const uint64_t checksum : answer.checksums)
       line["checksums"].push_back(fmt::format("{:016x}", checksum));
@@ -95,7 +107,8 @@ Result<> answer_lines(const ModelFolder& model, std::istream& in, std::ostream& 
     while (const std::optional<NumberedRequest> job = reader.next()) {
       Result<> done = reference_answer(reference, model.tokenizer.get(), job->generation)
                           .and_then([&](const Answer& answer) {
-                            return writer.write(job->order, to_line(answer, options.checksums));
+                            return writer.write(job->order, to_line(answer, job->generation, *model.tokenizer,
+                                                                    options.checksums));
                           });
       if (!done) return done;
     }

@@ -15,19 +15,36 @@ Token Sampler::next_token(const HeadWeights& head, ByteView hidden, const Sampli
   return token;
 }
 
-void Sampler::next_tokens(const HeadWeights& head, std::span<const Draw> draws, std::span<Token> tokens) {
+void Sampler::next_tokens(const HeadWeights& head, std::span<const Draw> draws, std::span<Token> tokens,
+                          ThreadPool* pool) {
   MOEHUB_CHECK(draws.size() == tokens.size());
-  // Few enough that their logits stay in the second-level cache.
-  constexpr size_t kDrawsAtOnce = 12;
-  weights_.reshape(1, round_up(head.vocabulary(), kTile));
-  for (size_t first = 0; first < draws.size(); first += kDrawsAtOnce) {
-    const auto some = draws.subspan(first, std::min(kDrawsAtOnce, draws.size() - first));
+  // Few enough that a small vocabulary's logits stay in the second-level cache. A large one's never do, and
+  // reading its output matrix is what costs.
+  const bool is_large = head.vocabulary() > 8192;
+  const size_t draws_at_once = is_large ? 96 : 12;
+  scratch_.reshape(2, round_up(head.vocabulary(), kTile));
+  words_.clear();
+  entry_starts_.assign(1, 0);
+  for (size_t first = 0; first < draws.size(); first += draws_at_once) {
+    const auto some = draws.subspan(first, std::min(draws_at_once, draws.size() - first));
     hidden_.clear();
     for (const Draw& draw : some) hidden_.push_back(draw.hidden);
-    head.logits(hidden_, logits_);
+    head.logits(hidden_, logits_, is_large ? pool : nullptr);
     for (size_t i = 0; i < some.size(); ++i) {
-      tokens[first + i] = head.kernel().sample(logits_[i], head.vocabulary(), some[i].sampling,
-                                               some[i].position, weights_[0]);
+      const Draw& draw = some[i];
+      const Extras* extras = draw.steered.extras;
+      const auto sample = [&](std::span<int32_t> logits) {
+        return head.kernel().sample(logits.data(), logits.size(), draw.sampling,
+                                    extras != nullptr ? extras->min_p : 0, draw.position, scratch_[0]);
+      };
+      const std::span logits(logits_[i], head.vocabulary());
+      if (extras != nullptr) {
+        choice_.append_entry(logits, draw.steered, draw.position, std::cref(sample), words_);
+      } else {
+        words_.push_back(sample(logits));
+      }
+      tokens[first + i] = words_.back();
+      entry_starts_.push_back(words_.size());
     }
   }
 }

@@ -7,6 +7,7 @@
 #include "base/request.h"
 #include "base/wire.h"
 #include "kernels/rows.h"
+#include "model/token_choice.h"
 #include "model/weights.h"
 
 namespace moehub {
@@ -20,16 +21,25 @@ class Sampler {
     // Of the token being chosen, counting the prompt: one more than that of the row that gave `hidden`.
     // An answer's first token is at prompt.size().
     uint32_t position = 0;
+    SteeredStream steered{};  // only if the stream has Extras
   };
 
   Token next_token(const HeadWeights& head, ByteView hidden, const Sampling& sampling, uint32_t position);
   // The same for each draw, reading the output matrix once for several.
-  void next_tokens(const HeadWeights& head, std::span<const Draw> draws, std::span<Token> tokens);
+  void next_tokens(const HeadWeights& head, std::span<const Draw> draws, std::span<Token> tokens,
+                   ThreadPool* pool = nullptr);
+  // What to save for one of the last draws, as AnswerLayout describes it. Usually that is just the token.
+  std::span<const uint32_t> entry(size_t draw) const {
+    return std::span(words_).subspan(entry_starts_[draw], entry_starts_[draw + 1] - entry_starts_[draw]);
+  }
 
  private:
   std::vector<ByteView> hidden_;
   Rows<int32_t> logits_;
-  Rows<int32_t> weights_;
+  Rows<int32_t> scratch_;
+  TokenChoice choice_;
+  std::vector<uint32_t> words_;
+  std::vector<size_t> entry_starts_;
 };
 
 }  // namespace moehub

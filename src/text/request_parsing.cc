@@ -97,7 +97,7 @@ Parsed<uint32_t> parse_max_tokens(const json& body, size_t prompt_tokens, const 
 }
 
 // Takes each API's spelling in all of them: `logprobs` as a count or a flag, `top_logprobs`, and `include`.
-Parsed<> parse_scoring(const json& body, const FieldNames& names, Extras& extras) {
+Parsed<> parse_scoring(const json& body, const FieldNames& names, uint32_t vocabulary, Extras& extras) {
   const json* logprobs = find_field(body, "logprobs");
   const bool counts = logprobs != nullptr && !logprobs->is_boolean();
   const char* field = counts ? "logprobs" : "top_logprobs";
@@ -110,7 +110,7 @@ Parsed<> parse_scoring(const json& body, const FieldNames& names, Extras& extras
   if (*top > 0 || (logprobs != nullptr && *logprobs != false) ||
       (include != nullptr &&
        std::count(include->begin(), include->end(), "message.output_text.logprobs") > 0)) {
-    extras.top_logprobs = *top;
+    extras.top_logprobs = std::min<uint32_t>(*top, vocabulary);
   }
   const auto echo = parse_flag(body, "echo");
   if (!echo) return tl::unexpected(echo.error());
@@ -185,7 +185,7 @@ Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> p
   auto settings = parse_sampling_settings(body, tokenizer.default_settings(), limits);
   if (!settings) return tl::unexpected(settings.error());
   Extras& extras = settings->extras;
-  if (const auto scoring = parse_scoring(body, names, extras); !scoring)
+  if (const auto scoring = parse_scoring(body, names, limits.vocabulary, extras); !scoring)
     return tl::unexpected(scoring.error());
   const auto max_tokens = parse_max_tokens(body, prompt.size(), limits, names, extras.prompt_only);
   if (!max_tokens) return tl::unexpected(max_tokens.error());

@@ -12,7 +12,12 @@ class CompletionWording final : public Wording {
   explicit CompletionWording(const Subject& subject)
       : subject_(subject),
         chat_(subject.presentation.shape == Shape::kChat),
-        chunk_start_("data: " + object_start(chat_ ? "chat.completion.chunk" : "text_completion")) {}
+        chunk_start_("data: " + object_start(chat_ ? "chat.completion.chunk" : "text_completion")) {
+    if (const auto& extras = subject.request.generation.extras; extras && extras->echo) {
+      echo_ = subject.tokenizer->decode(subject.request.generation.prompt);
+      prompt_only_ = extras->prompt_only;
+    }
+  }
 
   void append_token(uint32_t index, Token token, const TextPiece& piece, std::string& out) const override {
     out.append(chunk_start_).append(R"("token_index":)");
@@ -23,14 +28,14 @@ class CompletionWording final : public Wording {
     } else {
       out += R"("text":)";
     }
-    append_json_string(piece.text, out);
+    append_text(index, piece.text, out);
     if (chat_) out += '}';
     if (subject_.presentation.token_ids) {
       out += R"(,"token_ids":[)";
-      append_number(token, out);
+      if (!prompt_only_) append_number(token, out);
       out += ']';
     }
-    append_choice_end(piece.finish, out);
+    append_choice_end(index, index + 1, piece.finish, out);
     if (subject_.presentation.running_usage) {
       append_usage(index + 1, out);
     } else {
@@ -45,7 +50,7 @@ class CompletionWording final : public Wording {
           .append(R"("choices":[{"index":0,)")
           .append(chat_ ? R"("delta":{})" : R"("text":"")");
       if (subject_.presentation.token_ids) out += R"(,"token_ids":[])";
-      append_choice_end(answer.finish, out);
+      append_choice_end(0, 0, answer.finish, out);
       append_usage_to_come(out);
       out += "}\n\n";
     }
@@ -65,17 +70,18 @@ class CompletionWording final : public Wording {
     std::string out = object_start(chat_ ? "chat.completion" : "text_completion");
     out += R"("choices":[{"index":0,)";
     out += chat_ ? R"("message":{"role":"assistant","refusal":null,"content":)" : R"("text":)";
-    append_json_string(answer.text, out);
+    append_text(0, answer.text, out);
     if (chat_) out += '}';
     std::string prompt_ids;
     if (subject_.presentation.token_ids) {
-      out += fmt::format(R"(,"token_ids":[{}])", fmt::join(answer.tokens, ","));
+      out += fmt::format(R"(,"token_ids":[{}])",
+                         fmt::join(answer.tokens.first(shown(answer.tokens.size())), ","));
       prompt_ids =
           fmt::format(R"(,"prompt_token_ids":[{}])", fmt::join(subject_.request.generation.prompt, ","));
     }
     // vLLM puts the prompt's ids in the choice of a completion, and at the top of a chat.
     if (!chat_) out += prompt_ids;
-    append_choice_end(answer.finish, out);
+    append_choice_end(0, answer.tokens.size(), answer.finish, out);
     if (chat_) out += prompt_ids;
     append_usage(answer.tokens.size(), out);
     return out + '}';
@@ -88,12 +94,35 @@ class CompletionWording final : public Wording {
                        subject_.presentation.created, json_text(subject_.model_name));
   }
 
-  static void append_choice_end(Finish finish, std::string& out) {
-    out += R"(,"logprobs":null,"finish_reason":)";
+  size_t shown(size_t tokens) const { return prompt_only_ ? 0 : tokens; }
+
+  // An echoed prompt comes with the first token.
+  void append_text(uint32_t first, const std::string& text, std::string& out) const {
+    if (first > 0 || !echo_) return append_json_string(text, out);
+    append_json_string(prompt_only_ ? *echo_ : *echo_ + text, out);
+  }
+
+  void append_logprobs(uint32_t first, uint32_t end, std::string& out) const {
+    if (subject_.logprobs == nullptr || first == end) {
+      out += "null";
+    } else if (chat_) {
+      out += R"({"refusal":null,"content":)";
+      subject_.logprobs->append_list(first, end, out);
+      out += '}';
+    } else {
+      subject_.logprobs->append_object(first, shown(end), out);
+    }
+  }
+
+  // For the tokens [first, end).
+  void append_choice_end(uint32_t first, uint32_t end, Finish finish, std::string& out) const {
+    out += R"(,"logprobs":)";
+    append_logprobs(first, end, out);
+    out += R"(,"finish_reason":)";
     if (finish == Finish::kNone) {
       out += "null";
     } else {
-      append_json_string(name_of(finish), out);
+      append_json_string(name_of(prompt_only_ ? Finish::kLength : finish), out);
     }
     out += "}]";
   }
@@ -106,12 +135,14 @@ class CompletionWording final : public Wording {
     const size_t prompt = subject_.request.generation.prompt.size();
     fmt::format_to(std::back_inserter(out),
                    R"(,"usage":{{"prompt_tokens":{},"completion_tokens":{},"total_tokens":{}}})", prompt,
-                   made, prompt + made);
+                   shown(made), prompt + shown(made));
   }
 
   const Subject subject_;
   const bool chat_;
   const std::string chunk_start_;
+  std::optional<std::string> echo_;
+  bool prompt_only_ = false;
 };
 
 }  // namespace

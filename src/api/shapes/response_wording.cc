@@ -48,7 +48,7 @@ class ResponseWording final : public Wording {
         item_id_("msg_" + subject.id.to_string()),
         delta_start_(fmt::format("event: response.output_text.delta\n"
                                  R"(data: {{"type":"response.output_text.delta","item_id":"{}",)"
-                                 R"("output_index":0,"content_index":0,"logprobs":[],"sequence_number":)",
+                                 R"("output_index":0,"content_index":0,"sequence_number":)",
                                  item_id_)) {}
 
   void append_opening(std::string& out) const override {
@@ -70,6 +70,8 @@ class ResponseWording final : public Wording {
       append_number(token, out);
       out += ']';
     }
+    out += R"(,"logprobs":)";
+    append_logprobs(index, index + 1, out);
     out += R"(,"delta":)";
     append_json_string(piece.text, out);
     out += "}\n\n";
@@ -78,12 +80,13 @@ class ResponseWording final : public Wording {
   void append_closing(const AnswerSoFar& answer, bool /*finish_sent*/, std::string& out) const override {
     const uint32_t next = answer.tokens.size() + kOpeningEvents;
     append_event(next, "response.output_text.done",
-                 in_part({{"text", answer.text}, {"logprobs", json::array()}}), out);
-    append_event(next + 1, "response.content_part.done", in_part({{"part", text_part(answer.text)}}), out);
-    append_event(next + 2, "response.output_item.done", {{"output_index", 0}, {"item", message(answer)}},
-                 out);
+                 in_part({{"text", answer.text}, {"logprobs", json::array()}}), out, answer);
+    append_event(next + 1, "response.content_part.done", in_part({{"part", text_part(answer.text)}}), out,
+                 answer);
+    append_event(next + 2, "response.output_item.done", {{"output_index", 0}, {"item", message(answer)}}, out,
+                 answer);
     append_event(next + 3, fmt::format("response.{}", status_of(answer.finish)),
-                 {{"response", response(answer)}}, out);
+                 {{"response", response(answer)}}, out, answer);
     out += kDoneEvent;
   }
 
@@ -94,20 +97,39 @@ class ResponseWording final : public Wording {
     if (error.resumable) number = std::max(number, subject_.cursor.event) - 1;
     // SDKs raise at the error, so it comes last.
     if (is_failure(answer.finish))
-      append_event(number++, "response.failed", {{"response", response(answer)}}, out);
+      append_event(number++, "response.failed", {{"response", response(answer)}}, out, answer);
     const json details = error.to_json();
     const json event{{"type", "error"},           {"code", error.code},        {"message", error.message},
                      {"param", details["param"]}, {"sequence_number", number}, {"error", details}};
     out += fmt::format("event: error\ndata: {}\n\n", json_text(event));
   }
 
-  std::string whole(const AnswerSoFar& answer) const override { return json_text(response(answer)); }
+  std::string whole(const AnswerSoFar& answer) const override {
+    return with_logprobs(response(answer), answer);
+  }
 
  private:
-  void append_event(uint32_t number, std::string_view type, json event, std::string& out) const {
+  void append_logprobs(uint32_t first, uint32_t end, std::string& out) const {
+    if (subject_.logprobs != nullptr) return subject_.logprobs->append_list(first, end, out);
+    out += "[]";
+  }
+
+  // They go straight into the text, since as JSON values they would take ten times as long. The last empty
+  // list is the answer's: `metadata` sorts before `output`.
+  std::string with_logprobs(const json& object, const AnswerSoFar& answer) const {
+    std::string text = json_text(object);
+    if (subject_.logprobs == nullptr || answer.tokens.empty()) return text;
+    constexpr std::string_view kEmpty = R"("logprobs":[])";
+    std::string list = R"("logprobs":)";
+    append_logprobs(0, answer.tokens.size(), list);
+    return text.replace(text.rfind(kEmpty), kEmpty.size(), list);
+  }
+
+  void append_event(uint32_t number, std::string_view type, json event, std::string& out,
+                    const AnswerSoFar& answer = {}) const {
     if (number < subject_.cursor.event) return;
     event.update({{"type", type}, {"sequence_number", number}});
-    out += fmt::format("event: {}\ndata: {}\n\n", type, json_text(event));
+    out += fmt::format("event: {}\ndata: {}\n\n", type, with_logprobs(event, answer));
   }
 
   json in_part(json event) const {

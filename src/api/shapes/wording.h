@@ -8,8 +8,10 @@
 
 #include "api/http/error.h"
 #include "api/shapes/presentation.h"
+#include "base/json_text.h"
 #include "base/request.h"
 #include "text/answer_text.h"
+#include "text/logprobs.h"
 
 namespace moehub {
 
@@ -26,6 +28,8 @@ struct Subject {
   const std::string& model_name;
   Presentation presentation;
   Cursor cursor;
+  const Tokenizer* tokenizer = nullptr;
+  const Logprobs* logprobs = nullptr;  // null unless they were asked for
 };
 
 // The tokens so far; `finish` is kNone while there may be more.
@@ -41,7 +45,7 @@ class Wording {
  public:
   virtual ~Wording() = default;
   virtual void append_opening(std::string& /*out*/) const {}
-  // Allocates nothing.
+  // Allocates nothing, but for logprobs and an echo.
   virtual void append_token(uint32_t index, Token token, const TextPiece& piece, std::string& out) const = 0;
   // For a complete answer. `finish_sent`: the last token's event went to this client.
   virtual void append_closing(const AnswerSoFar& answer, bool finish_sent, std::string& out) const = 0;
@@ -58,8 +62,6 @@ std::unique_ptr<Wording> word_as_response(const Subject& subject);
 constexpr std::string_view kDoneEvent = "data: [DONE]\n\n";
 
 void append_number(uint64_t number, std::string& out);
-// With its quotes. `text` is valid UTF-8.
-void append_json_string(std::string_view text, std::string& out);
 
 // stop, length, cancelled, deadline_exceeded or diverged.
 std::string_view name_of(Finish finish);

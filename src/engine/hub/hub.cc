@@ -25,7 +25,9 @@ constexpr uint32_t kMostExcusedSetbacks = 3;
 
 // Rows are kept where prompts diverge, where a follow-up turn would, and where this stream took them from.
 std::optional<PrefixKey> prefix_at(const HubStream& stream, uint32_t position) {
-  if (position == 0 || position % kPrefixBlock != 0 || position >= stream.prompt_length) return {};
+  if (position == 0 || position % kPrefixBlock != 0 || position >= stream.prompt_length ||
+      position / kPrefixBlock > stream.prefix_keys.size())
+    return {};
   const bool keep = position == stream.shared_prefix || position == stream.start ||
                     position + kPrefixBlock >= stream.prompt_length;
   return keep ? std::optional(stream.prefix_keys[position / kPrefixBlock - 1]) : std::nullopt;
@@ -90,6 +92,7 @@ class Hub final : public Actor {
     if (HubStream* earlier = streams_.find(start.id)) forget(*earlier);
     Generation& generation = start.generation;
     AnswerText answer(tokenizer_, context_.config, generation);
+    const AnswerLayout layout(generation);
     HubStream& stream = streams_.add({.id = start.id,
                                       .stamp = {start.driver},
                                       .has_reader = start.has_reader,
@@ -98,16 +101,19 @@ class Hub final : public Actor {
                                       .sampling = generation.sampling,
                                       .tokens = std::move(generation.prompt),
                                       .answer = std::move(answer),
+                                      .layout = layout,
                                       .owner = start.owner,
                                       .search = {.may_have_rows = !start.fresh}});
     stream.prompt_length = stream.tokens.size();
     stream.capacity = stream.prompt_length + generation.max_tokens;
-    stream.saved = start.tokens.size();
-    // The last prompt token is always computed, since the first token is drawn from it.
-    extend_prefix_keys(stream.owner, std::span(stream.tokens).first(stream.prompt_length - 1),
-                       stream.prefix_keys);
+    stream.words = start.tokens.size();
+    stream.saved = layout.answer_tokens_in(stream.words);
+    if (generation.extras) stream.extras = std::make_unique<Extras>(std::move(*generation.extras));
+    // Wanted rows are always computed, never taken from a kept prefix.
+    const uint32_t reusable = std::min(stream.wanted_row(), stream.prompt_length - 1);
+    extend_prefix_keys(stream.owner, std::span(stream.tokens).first(reusable), stream.prefix_keys);
     if (start.fresh) stream.shared_prefix = recent_prefixes_.longest_repeated(stream.prefix_keys);
-    for (const Token token : start.tokens) {
+    for (const Token token : layout.answer_in(start.tokens)) {
       stream.answer.push_for_finish(token);
       stream.tokens.push_back(token);
     }
@@ -146,7 +152,7 @@ class Hub final : public Actor {
     for (const auto& [id, count] : saved.streams) {
       HubStream* stream = streams_.find(id);
       if (!stream) continue;
-      stream->saved = std::max(stream->saved, count);
+      stream->saved = std::max(stream->saved, stream->layout.answer_tokens_in(count));
       if (stream->awaits_saving && stream->phase == Phase::kRunning) queue_decoding(*stream);
     }
   }
@@ -194,6 +200,7 @@ class Hub final : public Actor {
     batch_.hidden.resize((flight.rows + count) * row_bytes_);
     for (uint32_t row = 0; row < count; ++row)
       head_.embed(stream.tokens[stream.sent++], &batch_.hidden[flight.rows++ * row_bytes_]);
+    batch_.returns_all_rows = stream.is_scoring();  // then it is the batch's only step
     stream.sent_at = now_;
     flight.streams.push_back(Ticket::of(stream));
     flight.losses = std::max(flight.losses, stream.losses);
@@ -232,7 +239,10 @@ class Hub final : public Actor {
   }
 
   void on_batch_done() {
-    if (done_.hidden.size() != done_.steps.size() * row_bytes_) return;
+    const bool has_all_rows =
+        done_.steps.size() == 1 && done_.hidden.size() == done_.steps[0].count * row_bytes_;
+    const size_t step_bytes = has_all_rows ? done_.hidden.size() : row_bytes_;
+    if (done_.hidden.size() != done_.steps.size() * step_bytes) return;
     const std::optional<Flight> flight = flights_.land(done_, now_);
     if (!flight) return;
     note_back(*flight);
@@ -244,7 +254,7 @@ class Hub final : public Actor {
     for (const Ticket& ticket : flight->streams) {
       const bool was_run = index < done_.steps.size() && done_.steps[index].id == ticket.id;
       if (HubStream* stream = streams_.find(ticket); stream && was_run) {
-        on_step_done(*stream, done_.steps[index], done_.hidden.subspan(index * row_bytes_, row_bytes_));
+        on_step_done(*stream, done_.steps[index], done_.hidden.subspan(index * step_bytes, step_bytes));
       } else if (stream) {
         recovery_.locate(*stream, now_);
       }
@@ -252,9 +262,15 @@ class Hub final : public Actor {
     }
   }
 
-  void on_step_done(HubStream& stream, const Step& step, ByteView last_hidden) {
+  // `rows` are the step's last.
+  void on_step_done(HubStream& stream, const Step& step, ByteView rows) {
     const uint32_t end = step.position + step.count;
     if (end <= stream.confirmed || end > stream.sent) return;
+    if (stream.is_scoring()) {
+      // The piece before it was lost or overtaken.
+      if (end - rows.size() / row_bytes_ > stream.wanted_row()) return recovery_.locate(stream, now_);
+      score_prompt(stream, rows, end);
+    }
     if (stream.made() == 0) report_.prompt_tokens += end - stream.confirmed;
     if (!stream.decoding) piece_done_at_ = now_;
     stream.losses = 0;
@@ -262,7 +278,33 @@ class Hub final : public Actor {
     stream.progress_at = now_;
     if (end < stream.tokens.size()) return context_.transport.send(control_, RowsComputed{stream.id, end});
     to_sample_.push_back(Ticket::of(stream));
-    last_hiddens_.insert(last_hiddens_.end(), last_hidden.begin(), last_hidden.end());
+    last_hiddens_.insert(last_hiddens_.end(), rows.end() - row_bytes_, rows.end());
+  }
+
+  static Sampler::Draw draw_of(const HubStream& stream, ByteView hidden, uint32_t position) {
+    return {hidden, stream.sampling, position, {stream.extras.get(), stream.tokens, stream.prompt_length}};
+  }
+
+  void score_prompt(HubStream& stream, ByteView rows, uint32_t end) {
+    draws_.clear();
+    for (uint32_t row = stream.wanted_row(); row < std::min(end, stream.prompt_length - 1); ++row)
+      draws_.push_back(draw_of(stream, rows.last((end - row) * row_bytes_).first(row_bytes_), row + 1));
+    draw();
+    for (size_t index = 0; index < draws_.size(); ++index) add_entry(stream, sampler_.entry(index));
+    if (!made_.tokens.empty()) context_.transport.send(control_, made_);
+  }
+
+  void draw() {
+    drawn_.resize(draws_.size());
+    sampler_.next_tokens(head_, draws_, drawn_, context_.machine.pool);
+    now_ = context_.clock.now();
+    made_.tokens.clear();
+  }
+
+  // An earlier driver may have saved the start of it.
+  void add_entry(HubStream& stream, std::span<const uint32_t> entry) {
+    for (const uint32_t word : entry.subspan(stream.words % entry.size()))
+      made_.tokens.push_back({stream.id, stream.words++, word});
   }
 
   // For all the rows that have come back since the last poll, which share one reading of the head.
@@ -275,15 +317,13 @@ class Hub final : public Actor {
       HubStream* stream = streams_.find(to_sample_[index]);
       if (!stream) continue;
       drawing_.push_back(stream);
-      draws_.push_back({ByteView(last_hiddens_).subspan(index * row_bytes_, row_bytes_), stream->sampling,
-                        stream->confirmed});
+      draws_.push_back(draw_of(*stream, ByteView(last_hiddens_).subspan(index * row_bytes_, row_bytes_),
+                               stream->confirmed));
     }
-    drawn_.resize(draws_.size());
-    sampler_.next_tokens(head_, draws_, drawn_);
-    now_ = context_.clock.now();
-    made_.tokens.clear();
+    draw();
     for (size_t index = 0; index < drawn_.size(); ++index) {
       if (drawing_[index]->decoding) report_.sample_us += now_ - began;
+      add_entry(*drawing_[index], sampler_.entry(index));
       add_token(*drawing_[index], drawn_[index]);
     }
     if (!made_.tokens.empty()) context_.transport.send(control_, made_);
@@ -292,7 +332,7 @@ class Hub final : public Actor {
   }
 
   void add_token(HubStream& stream, Token token) {
-    made_.tokens.push_back({stream.id, stream.made(), token, stream.answer.push_for_finish(token)});
+    made_.tokens.back().finish = stream.answer.push_for_finish(token);
     ++report_.tokens;
     stream.tokens.push_back(token);
     if (made_.tokens.back().finish != Finish::kNone) return drop(stream);

@@ -5,6 +5,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/answer_layout.h"
 #include "engine/hub/start_point.h"
 #include "text/answer_text.h"
 
@@ -55,6 +56,9 @@ struct HubStream {
   Sampling sampling;
   std::vector<Token> tokens;  // the prompt, then the answer so far
   AnswerText answer;
+  AnswerLayout layout;
+  uint32_t words = 0;  // of its record, saved or sent to be
+  std::unique_ptr<const Extras> extras;
 
   OwnerId owner = 0;
   std::vector<PrefixKey> prefix_keys;
@@ -62,6 +66,9 @@ struct HubStream {
   Search search;
 
   uint32_t made() const { return tokens.size() - prompt_length; }
+  // The first row whose hidden state is still wanted: the last, unless the prompt is being scored.
+  uint32_t wanted_row() const { return layout.position_after(words) - 1; }
+  bool is_scoring() const { return wanted_row() + 1 < prompt_length; }
 };
 
 // Names a stream in a queue. The ticket is void once the stream has gone or begun another attempt.

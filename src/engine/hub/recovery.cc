@@ -167,7 +167,7 @@ void Recovery::decide(HubStream& stream, Micros now) {
     is_busy |= it.offer.is_busy && routes_.standing(it.runner) == Standing::kSound;
   }
   const bool afresh = stream.losses >= kLossesBeforeStartingAfresh;
-  const uint32_t latest = stream.tokens.size() - 1;
+  const uint32_t latest = stream.wanted_row();
   std::optional<StartPoint> start =
       find_start_point(search.offers, routes_.wanted(stream.track), afresh ? 0 : latest);
   const bool is_far_back = !start || latest - start->position > kPromptRowsInAPass;

@@ -45,6 +45,11 @@ MOEHUB_INLINE Vec exchange(Vec v) {
   return vec(_mm512_shuffle_epi32(raw(v), Distance == 2 ? _MM_PERM_BADC : _MM_PERM_CDAB));
 }
 
+MOEHUB_INLINE uint32_t lanes_at_least(Vec a, Vec b) { return _mm512_cmpge_epi32_mask(raw(a), raw(b)); }
+MOEHUB_INLINE Vec pack_lanes(Vec v, uint32_t lanes) {
+  return vec(_mm512_mask_compress_epi32(raw(v), lanes, raw(v)));
+}
+
 MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) {
   return reinterpret_cast<Wide>(_mm512_mul_epi32(raw(a), raw(b)));
 }

@@ -46,6 +46,18 @@ MOEHUB_INLINE Vec lookup(const Table& table, Vec index) {
 // Shifts lanes that are not negative to the right, by any count that is not negative.
 MOEHUB_INLINE Vec shift_out(Vec v, Vec count) { return v >> (count < 31 ? count : 31); }
 
+// Bit i is set if a[i] >= b[i].
+MOEHUB_INLINE uint32_t lanes_at_least(Vec a, Vec b) {
+  const Vec bits = (a >= b) & Vec{1, 2, 4, 8};
+  return bits[0] | bits[1] | bits[2] | bits[3];
+}
+// Moves the lanes whose bits are set to the front, in order. The rest hold anything.
+MOEHUB_INLINE Vec pack_lanes(Vec v, uint32_t lanes) {
+  Vec packed{};
+  for (uint32_t lane = 0, next = 0; lane < kLanes; next += lanes >> lane++ & 1) packed[next] = v[lane];
+  return packed;
+}
+
 // Lane i takes lane i ^ Distance.
 template <int Distance>
 MOEHUB_INLINE Vec exchange(Vec v) {

@@ -9,6 +9,7 @@ constexpr Ranges kRanges = ranges_of(kArithmetic);
 #include "kernels/vector/multiply.inc"
 #include "kernels/vector/attention.inc"
 #include "kernels/vector/selection.inc"
+#include "kernels/vector/sampling.inc"
 // clang-format on
 
 constexpr Kernels kKernels{

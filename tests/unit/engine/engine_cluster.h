@@ -9,6 +9,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/answer_layout.h"
 #include "engine/actors.h"
 #include "model/answer.h"
 #include "model/presets.h"
@@ -57,13 +58,13 @@ class HiddenWatcher final : public Actor {
  public:
   using Checksums = std::map<std::pair<StreamId, uint32_t>, uint64_t>;  // by the number of rows before it
 
-  explicit HiddenWatcher(Checksums& checksums) : checksums_(checksums) {}
+  HiddenWatcher(Checksums& checksums, size_t row_bytes) : checksums_(checksums), row_bytes_(row_bytes) {}
 
   void on_message(const Envelope& envelope) override {
     envelope.handle<BatchDone>([&](const BatchDone& done) {
       for (size_t index = 0; const Step& step : done.steps) {
         const size_t size = done.hidden.size() / done.steps.size();
-        note(step.id, step.position + step.count, done.hidden.subspan(index++ * size, size));
+        note(step.id, step.position + step.count, done.hidden.subspan(index++ * size, size).last(row_bytes_));
       }
     });
   }
@@ -76,6 +77,7 @@ class HiddenWatcher final : public Actor {
   }
 
   Checksums& checksums_;
+  size_t row_bytes_;
 };
 
 class EngineCluster {
@@ -120,7 +122,7 @@ class EngineCluster {
       node.actors.push_back(make_span_runner(context, *node.holdings));
     node.actors.push_back(is_hub ? make_hub(context, head_, nullptr)
                                  : make_expert_server(context, *node.holdings));
-    if (is_hub) node.actors.push_back(std::make_unique<HiddenWatcher>(checksums_));
+    if (is_hub) node.actors.push_back(std::make_unique<HiddenWatcher>(checksums_, hidden_bytes(config())));
     for (const auto& actor : node.actors) lane.add(*actor);
     if (is_hub) node.control = std::make_unique<FakeControl>(network.lane(Address::of(id)));
   }
@@ -174,7 +176,10 @@ class EngineCluster {
 
   [[nodiscard]] bool run_to_token(uint32_t count, NodeId hub = kHub) {
     const auto reached = [&](const auto& stream) {
-      return control(hub).made[stream.first].size() >= std::min(count, stream.second.max_tokens);
+      const Generation& generation = stream.second;
+      const auto all =
+          AnswerLayout(generation).words_before(generation.prompt.size() + generation.max_tokens);
+      return control(hub).made[stream.first].size() >= std::min<uint64_t>(count, all);
     };
     return network.run_until([&] { return std::ranges::all_of(generations_, reached); }, 60 * kSecond);
   }
@@ -185,10 +190,12 @@ class EngineCluster {
       const Answer expected = *reference_answer(reference_, nullptr, generation);
       Answer made;
       for (const TokenMade& token : control(hub).made[id]) {
-        made.tokens.push_back(token.token);
-        made.checksums.push_back(checksums_[{id, generation.prompt.size() + token.index}]);
+        EXPECT_EQ(token.index, made.words.size());
+        made.words.push_back(token.token);
       }
-      EXPECT_EQ(made.tokens, expected.tokens);
+      for (size_t index = 0; index < expected.tokens.size(); ++index)
+        made.checksums.push_back(checksums_[{id, generation.prompt.size() + index}]);
+      EXPECT_EQ(made.words, expected.words);
       EXPECT_EQ(made.checksums, expected.checksums);
       EXPECT_EQ(control(hub).made[id].back().finish, expected.finish);
     }
