@@ -58,6 +58,7 @@ moehub_folder(kernels moehub_base)
 moehub_folder(text moehub_base sentencepiece onig utf8proc)
 moehub_folder(model moehub_kernels moehub_text)
 target_link_libraries(text_test moehub_model)  # for the presets
+moehub_folder(import moehub_model)
 moehub_folder(plan moehub_model)
 moehub_folder(protocol moehub_plan)
 moehub_folder(engine moehub_protocol)

@@ -1,11 +1,9 @@
 #include <memory>
 
-#include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
-#include "base/clock.h"
 #include "cli/command.h"
-#include "model/model_folder.h"
+#include "cli/model_writing.h"
 #include "model/presets.h"
 
 namespace moehub {
@@ -19,23 +17,11 @@ struct SynthOptions {
 };
 
 Result<> synthesize(const SynthOptions& options) {
-  const SystemClock clock;
-  Micros next_report = clock.now() + kSecond;
-  const auto report = [&](uint64_t done, uint64_t total) {
-    if (clock.now() < next_report) return;
-    next_report = clock.now() + kSecond;
-    fmt::print(stderr, "writing weights: {} of {} MB ({}%)\n", done / 1'000'000, total / 1'000'000,
-               100 * done / total);
-  };
   return find_preset(options.preset, options.seed)
       .and_then([&](const ModelConfig& config) {
-        return write_model(config, options.out, {!options.no_weights, report});
+        return write_model(config, options.out, {!options.no_weights, progress_printer()});
       })
-      .and_then([&] { return open_model(options.out); })
-      .map([&](const ModelFolder& model) {
-        fmt::print("wrote {} to {}, fingerprint {:016x}\n", model.config.name, options.out,
-                   model.fingerprint);
-      });
+      .and_then([&] { return print_written(options.out); });
 }
 
 CommandAction declare(CLI::App& app) {

@@ -106,10 +106,6 @@ Result<ModelConfig> config_from_json(std::string_view text) {
   Result<json> parsed = parse_json_object(text, kMaxValues);
   if (!parsed) return tl::unexpected(parsed.error());
   json& object = *parsed;
-  if (object.contains("architectures")) {
-    return fail(
-        "belongs to a raw checkpoint; convert its folder first with `moehub import FOLDER --out NEW_FOLDER`");
-  }
   if (object["model_type"] != kModelType)
     return fail(fmt::format("needs `model_type` to be \"{}\"", kModelType));
   if (!is_plain_name(object["name"])) {

@@ -122,6 +122,12 @@ Result<> claim_folder(const fs::path& dir, const ModelConfig& config) {
   return fail(fmt::format("{} holds another model; remove it or choose another folder", dir.string()));
 }
 
+bool is_raw_checkpoint(const fs::path& dir) {
+  std::error_code ignored;
+  return fs::exists(dir / "model.safetensors", ignored) ||
+         fs::exists(dir / "model.safetensors.index.json", ignored);
+}
+
 std::vector<std::vector<TensorSpec>> tensors_by_file(const ModelConfig& config) {
   std::vector<std::vector<TensorSpec>> files;
   for (TensorSpec& tensor : model_tensors(config)) {
@@ -154,6 +160,10 @@ Result<> write_weights(const TensorSource& source, const fs::path& dir, const Wr
 
 Result<ModelFolder> open_model(const fs::path& dir) {
   const Result<ModelConfig> config = parse_file(dir / kConfigFile, config_from_json);
+  if (!config && is_raw_checkpoint(dir)) {
+    return fail(fmt::format("{0} is a raw checkpoint; convert it first: moehub import {0} --out NEW_FOLDER",
+                            dir.string()));
+  }
   if (!config) return tl::unexpected(config.error());
   Result<Manifest> manifest = parse_file(dir / kManifestFile, manifest_from_json);
   if (!manifest) return tl::unexpected(manifest.error());

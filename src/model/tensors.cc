@@ -44,7 +44,6 @@ Result<> check_supported(const ModelConfig& config) {
     uint64_t multiple = 1;
   };
   constexpr uint32_t kWidest = 8192;
-  constexpr uint32_t kLongest = 1U << 17;
   constexpr uint32_t kMostHeads = 128;
   const bool wide = config.arithmetic == Arithmetic::kWide;
   // The wide arithmetic mixes whole blocks.
@@ -60,8 +59,8 @@ Result<> check_supported(const ModelConfig& config) {
       {"num_key_value_heads", config.kv_heads, 1, most_heads},
       {"num_attention_heads", config.query_heads, config.kv_heads, most_heads, config.kv_heads},
       {"vocab_size", config.vocabulary, 2, wide ? 1U << 18 : 1U << 16},
-      {"max_position_embeddings", config.context_limit, 2, kLongest},
-      {"sliding_window", config.window, 1, kLongest},
+      {"max_position_embeddings", config.context_limit, 2, kLongestContext},
+      {"sliding_window", config.window, 1, kLongestContext},
       {"full_attention_interval", config.full_attention_period, 1, UINT32_MAX},
       {"eos_token_id", config.eos_token, 0, config.vocabulary - 1},
       {"rope_theta", config.rope_base, 2, 1'000'000'000},

@@ -14,6 +14,7 @@
 
 namespace moehub {
 
+constexpr uint32_t kLongestContext = 1U << 17;
 constexpr uint32_t kExpertsPerGroup = 16;
 
 // Refuses shapes for which the arithmetic could overflow, naming the field. Everything else in this folder

@@ -1,0 +1,160 @@
+#include "import/architecture.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "base/files.h"
+#include "base/json_text.h"
+#include "model/tensors.h"
+
+namespace moehub {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxValues = 1 << 16;
+
+// Reads settings, and keeps the first complaint. A null counts as absent; defaults are those of transformers.
+class Settings {
+ public:
+  explicit Settings(json object) : object_(std::move(object)) {}
+
+  json get(const std::string& key, const json& fallback = nullptr) const {
+    const json value = object_.value(key, json());
+    return value.is_null() ? fallback : value;
+  }
+  uint32_t count(const std::string& key, const json& fallback = nullptr) {
+    return whole(key, get(key, fallback));
+  }
+  uint32_t whole(const std::string& key, const json& value) {
+    const double number = value.is_number() ? value.get<double>() : -1;
+    if (number >= 0 && number <= UINT32_MAX && number == std::floor(number))
+      return static_cast<uint32_t>(number);
+    refuse(key, value, "a whole number");
+    return 1;
+  }
+  double positive(const std::string& key, double fallback) {
+    const json value = get(key, fallback);
+    if (value.is_number() && value > 0) return value;
+    refuse(key, value, "a positive number");
+    return 1;
+  }
+  void expect(const std::string& key, const json& wanted) { expect(key, wanted, wanted); }
+  void expect(const std::string& key, const json& wanted, const json& fallback) {
+    if (const json value = get(key, fallback); value != wanted) refuse(key, value, wanted.dump());
+  }
+  void refuse(const std::string& key, const json& value, std::string_view wanted) {
+    if (outcome_)
+      outcome_ =
+          fail(fmt::format("has `{}` {:.80}, but moehub needs {}", key, value.dump(-1, ' ', true), wanted));
+  }
+  const Result<>& outcome() const { return outcome_; }
+
+ private:
+  json object_;
+  Result<> outcome_;
+};
+
+// transformers 5 moved the base from `rope_theta` into `rope_parameters`, and merged `rope_scaling` with it.
+uint32_t read_rope_base(Settings& settings) {
+  json base = settings.get("rope_theta", 10'000);
+  for (const char* key : {"rope_parameters", "rope_scaling"}) {
+    const json rope = settings.get(key, json::object());
+    const auto is_plain = [](const auto& item) {
+      return item.key() == "rope_theta" || (item.key().ends_with("type") && item.value() == "default");
+    };
+    if (!rope.is_object() || !std::all_of(rope.items().begin(), rope.items().end(), is_plain)) {
+      settings.refuse(key, rope, "RoPE without scaling");
+    } else {
+      base = rope.value("rope_theta", base);
+    }
+  }
+  settings.expect("partial_rotary_factor", 1);
+  return settings.whole("rope_theta", base);
+}
+
+void read_end_tokens(Settings& settings, ModelConfig& config) {
+  const json ends = settings.get("eos_token_id");
+  const bool several = ends.is_array() && !ends.empty();
+  config.eos_token = settings.whole("eos_token_id", several ? ends[0] : ends);
+  for (size_t i = 1; several && i < ends.size(); ++i)
+    config.other_end_tokens.push_back(settings.whole("eos_token_id", ends[i]));
+}
+
+ModelConfig read_common(Settings& settings) {
+  settings.expect("quantization_config", nullptr);
+  settings.expect("hidden_act", "silu");
+  settings.expect("attention_bias", false);
+  ModelConfig config{.name = settings.get("model_type"),
+                     .layers = settings.count("num_hidden_layers"),
+                     .experts = settings.count("num_experts", settings.get("num_local_experts")),
+                     .experts_per_token = settings.count("num_experts_per_tok"),
+                     .hidden = settings.count("hidden_size"),
+                     .query_heads = settings.count("num_attention_heads"),
+                     .vocabulary = settings.count("vocab_size"),
+                     .context_limit = std::min(settings.count("max_position_embeddings"), kLongestContext),
+                     .full_attention_period = 1,
+                     .arithmetic = Arithmetic::kWide,
+                     .shared_expert = false,
+                     .rope_base = read_rope_base(settings)};
+  config.window = config.context_limit;
+  config.head_size = settings.count("head_dim", config.hidden / std::max(config.query_heads, 1U));
+  const double epsilon = settings.positive("rms_norm_eps", 1e-6);
+  if (epsilon < 1e-6 || epsilon > 1e-3) settings.refuse("rms_norm_eps", epsilon, "1e-6 to 1e-3");
+  config.norm_epsilon = std::lround(std::ldexp(std::min(epsilon, 1.0), 2 * kWideRanges.value_bits));
+  read_end_tokens(settings, config);
+  return config;
+}
+
+Architecture read_granite(Settings& settings) {
+  ModelConfig config = read_common(settings);
+  config.expert_width = settings.count("intermediate_size");
+  config.kv_heads = settings.count("num_key_value_heads", config.query_heads);
+  return {.family = Family::kGraniteMoe,
+          .config = config,
+          .embedding_multiplier = settings.positive("embedding_multiplier", 1),
+          .query_multiplier = settings.positive("attention_multiplier", 1) * std::sqrt(config.head_size),
+          .residual_multiplier = settings.positive("residual_multiplier", 1),
+          .logit_multiplier = 1 / settings.positive("logits_scaling", 1)};
+}
+
+Architecture read_qwen3(Settings& settings) {
+  ModelConfig config = read_common(settings);
+  config.expert_width = settings.count("moe_intermediate_size");
+  config.kv_heads = settings.count("num_key_value_heads", 4);
+  config.head_norms = true;
+  settings.expect("norm_topk_prob", true, false);
+  settings.expect("use_sliding_window", false);
+  settings.expect("decoder_sparse_step", 1);
+  settings.expect("mlp_only_layers", json::array());
+  return {.family = Family::kQwen3Moe, .config = config};
+}
+
+}  // namespace
+
+Result<Architecture> architecture_from_json(std::string_view text) {
+  Result<json> object = parse_json_object(without_bom(text), kMaxValues);
+  if (!object) return tl::unexpected(object.error());
+  Settings settings(std::move(*object));
+  const json type = settings.get("model_type");
+  Architecture architecture;
+  if (type == "granitemoe") {
+    architecture = read_granite(settings);
+  } else if (type == "qwen3_moe") {
+    architecture = read_qwen3(settings);
+  } else if (type == "moehub") {
+    return fail("is that of a moehub model, which needs no import");
+  } else {
+    settings.refuse("model_type", type, R"("granitemoe" or "qwen3_moe")");
+  }
+  architecture.tied_head = settings.get("tie_word_embeddings") == true;
+  if (!settings.outcome()) return tl::unexpected(settings.outcome().error());
+  const Result<> supported = check_supported(architecture.config);
+  if (!supported) return fail("is not supported: " + supported.error().message);
+  return architecture;
+}
+
+}  // namespace moehub

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace moehub {
+
+// The safetensors files of a Hugging Face checkpoint. Holds only their headers. Thread-safe.
+class Checkpoint {
+ public:
+  enum class Format : uint8_t { kBfloat16, kFloat16, kFloat32 };
+
+  struct Tensor {
+    std::filesystem::path file;
+    Format format = Format::kFloat32;
+    std::vector<uint64_t> shape;
+    uint64_t offset = 0;
+  };
+
+  // Fails if a shard is missing or cut short.
+  static Result<Checkpoint> open(const std::filesystem::path& dir);
+
+  const std::map<std::string, Tensor>& tensors() const { return tensors_; }
+  // Fills `out` from element `first` of a tensor that has so many. Refuses values that are not finite.
+  Result<> read(const std::string& name, uint64_t first, std::span<float> out) const;
+
+ private:
+  Result<> add_shard(const std::filesystem::path& path);
+
+  std::map<std::string, Tensor> tensors_;
+};
+
+}  // namespace moehub
