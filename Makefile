@@ -6,13 +6,14 @@ JOBS ?= $(shell nproc)
 CLUSTERS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
 FUZZ_SECONDS ?= 600
 PREFIX ?= /usr/local
+CHECKPOINT ?= ibm-granite/granite-3.1-1b-a400m-instruct
 PYTEST = $(VENV)/bin/pytest --numprocesses $(CLUSTERS) $(PYTEST_FLAGS)
 CXX_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h')
 
 # $(call build,FOLDER,TARGET,CMAKE OPTIONS)
 build = { test -f $1/build.ninja || cmake -G Ninja -B $1 $3; } && cmake --build $1 --parallel $(JOBS) --target $2
 
-.PHONY: moehub demo test sanitize sanitize-address sanitize-thread fuzz lint format package install clean \
+.PHONY: moehub demo chat test test-real-model sanitize sanitize-address sanitize-thread fuzz lint format package install clean \
 	build-tools test-tools dev-tools
 .NOTPARALLEL:
 
@@ -22,10 +23,16 @@ moehub: build-tools
 demo: moehub
 	bench/demo.py build/moehub
 
+chat: moehub $(VENV)/installed
+	PYTHONPATH=bench:examples $(VENV)/bin/python scripts/chat.py build/moehub $(CHECKPOINT)
+
 test: test-tools
 	$(call build,build,all)
 	ctest --test-dir build --parallel $(JOBS) --output-on-failure
 	$(PYTEST) tests
+
+test-real-model: moehub $(VENV)/installed
+	$(VENV)/bin/pytest -rs tests/trained/real_model.py
 
 sanitize: sanitize-address sanitize-thread
 
