@@ -55,7 +55,7 @@ def chat(model: Any, tokenizer: Any) -> list[int]:
 
 
 def score(model: Any, ids: list[int], options: argparse.Namespace) -> Scores:
-    """For each position: the rise in the next token's surprise, the KL divergence, and 1 if the best tokens agree."""
+    """By position: the rise in surprise, the KL divergence, and 1 if the best tokens agree."""
     argv = [options.logits, options.model]
     output = subprocess.run(argv, input=" ".join(map(str, ids)).encode(), stdout=subprocess.PIPE, check=True)
     logits = np.frombuffer(output.stdout, np.int32).reshape(len(ids), -1).astype(np.float32) / 1024

@@ -28,11 +28,11 @@ Result<TextFiles> read_text_files(const std::filesystem::path& dir) {
 }
 
 Result<> import_checkpoint(const ImportOptions& options) {
-  const auto weights = ConvertedWeights::open(options.checkpoint, options.name);
-  if (!weights) return tl::unexpected(weights.error());
-  return read_text_files(options.checkpoint)
-      .and_then([&](const TextFiles& text) {
-        return write_imported_model(**weights, text, options.out, {.progress = progress_printer()});
+  const Result<TextFiles> text = read_text_files(options.checkpoint);
+  if (!text) return tl::unexpected(text.error());
+  return ConvertedWeights::open(options.checkpoint, *text, options.name)
+      .and_then([&](const auto& weights) {
+        return write_imported_model(*weights, *text, options.out, {.progress = progress_printer()});
       })
       .and_then([&] { return print_written(options.out); });
 }

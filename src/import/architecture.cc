@@ -76,12 +76,20 @@ uint32_t read_rope_base(Settings& settings) {
   return settings.whole("rope_theta", base);
 }
 
-void read_end_tokens(Settings& settings, ModelConfig& config) {
-  const json ends = settings.get("eos_token_id");
-  const bool several = ends.is_array() && !ends.empty();
-  config.eos_token = settings.whole("eos_token_id", several ? ends[0] : ends);
-  for (size_t i = 1; several && i < ends.size(); ++i)
-    config.other_end_tokens.push_back(settings.whole("eos_token_id", ends[i]));
+void add_end_tokens(Settings& settings, ModelConfig& config) {
+  // A lone number reads as a list of one.
+  for (const json& end : settings.get("eos_token_id")) {
+    const Token token = settings.whole("eos_token_id", end);
+    if (token != config.eos_token && std::ranges::count(config.other_end_tokens, token) == 0)
+      config.other_end_tokens.push_back(token);
+  }
+}
+
+Result<> check(const Settings& settings, const ModelConfig& config) {
+  return settings.outcome().and_then([&] {
+    return check_supported(config).map_error(
+        [](const Error& error) { return Error{"is not supported: " + error.message}; });
+  });
 }
 
 ModelConfig read_common(Settings& settings) {
@@ -105,7 +113,9 @@ ModelConfig read_common(Settings& settings) {
   const double epsilon = settings.positive("rms_norm_eps", 1e-6);
   if (epsilon < 1e-6 || epsilon > 1e-3) settings.refuse("rms_norm_eps", epsilon, "1e-6 to 1e-3");
   config.norm_epsilon = std::lround(std::ldexp(std::min(epsilon, 1.0), 2 * kWideRanges.value_bits));
-  read_end_tokens(settings, config);
+  const json ends = settings.get("eos_token_id");
+  config.eos_token = settings.whole("eos_token_id", ends.empty() ? ends : ends.front());
+  add_end_tokens(settings, config);
   return config;
 }
 
@@ -151,10 +161,15 @@ Result<Architecture> architecture_from_json(std::string_view text) {
     settings.refuse("model_type", type, R"("granitemoe" or "qwen3_moe")");
   }
   architecture.tied_head = settings.get("tie_word_embeddings") == true;
-  if (!settings.outcome()) return tl::unexpected(settings.outcome().error());
-  const Result<> supported = check_supported(architecture.config);
-  if (!supported) return fail("is not supported: " + supported.error().message);
-  return architecture;
+  return check(settings, architecture.config).map([&] { return architecture; });
+}
+
+Result<> add_end_tokens(std::string_view text, ModelConfig& config) {
+  return parse_json_object(without_bom(text), kMaxValues).and_then([&](json object) {
+    Settings settings(std::move(object));
+    add_end_tokens(settings, config);
+    return check(settings, config);
+  });
 }
 
 }  // namespace moehub

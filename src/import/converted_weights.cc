@@ -44,12 +44,17 @@ std::optional<int16_t> quantize_row(std::span<const float> row, uint8_t* out) {
 }  // namespace
 
 Result<std::unique_ptr<ConvertedWeights>> ConvertedWeights::open(const std::filesystem::path& dir,
+                                                                 const TextFiles& files,
                                                                  const std::string& name) {
   const std::filesystem::path path = dir / "config.json";
   const Result<std::string> text = read_file(path);
   if (!text) return tl::unexpected(text.error());
   Result<Architecture> architecture = architecture_from_json(*text);
   if (!architecture) return fail(path.string() + " " + architecture.error().message);
+  if (const auto generation = files.find("generation_config.json"); generation != files.end()) {
+    const Result<> added = add_end_tokens(generation->second, architecture->config);
+    if (!added) return fail((dir / generation->first).string() + " " + added.error().message);
+  }
   if (!name.empty()) architecture->config.name = name;
   if (const auto named = config_from_json(config_to_json(architecture->config)); !named)
     return fail("the model " + named.error().message);

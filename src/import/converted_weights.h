@@ -10,6 +10,7 @@
 #include "import/checkpoint.h"
 #include "import/recipes.h"
 #include "model/tensor_source.h"
+#include "text/tokenizer.h"
 
 namespace moehub {
 
@@ -19,7 +20,7 @@ class ConvertedWeights final : public TensorSource {
  public:
   // Reads config.json and the shards' headers. An empty `name` means the checkpoint's model_type.
   static Result<std::unique_ptr<ConvertedWeights>> open(const std::filesystem::path& dir,
-                                                        const std::string& name);
+                                                        const TextFiles& files, const std::string& name);
 
   ConvertedWeights(ModelConfig config, Checkpoint checkpoint, Recipes recipes)
       : config_(std::move(config)), checkpoint_(std::move(checkpoint)), recipes_(std::move(recipes)) {}

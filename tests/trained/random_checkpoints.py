@@ -1,7 +1,7 @@
 """Small random checkpoints of both families, as Hugging Face stores them.
 
-Like trained ones, they have outliers far outside the narrow arithmetic's range. Run this file, with the packages
-of requirements-peers.txt, to record float32 transformers' logits for them again.
+Like trained ones, they have outliers far outside the narrow arithmetic's range. Run this file, with the
+packages of requirements-peers.txt, to record float32 transformers' logits for them again.
 """
 
 import json

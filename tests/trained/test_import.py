@@ -29,8 +29,8 @@ def test_logits_are_close_to_those_of_float32_transformers(model):
     ours = recorded_part(np.frombuffer(output, np.int32).reshape(len(PROMPT), -1)) / 1024
     theirs = np.load(RECORDED)[model.name].astype(float)
     errors = np.linalg.norm(ours - theirs, axis=1) / np.linalg.norm(theirs, axis=1)
-    # In float32, noise of 0.9% on the weights moves the Qwen checkpoint's logits by a median of 0.05, and much more
-    # where a near tie between experts goes the other way.
+    # In float32, noise of 0.9% on the weights moves the Qwen checkpoint's logits by a median of 0.05,
+    # and much more where a near tie between experts goes the other way.
     assert np.median(errors) < {"granitemoe": 0.02, "qwen3_moe": 0.06}[model.name]
     assert np.quantile(errors, 0.9) < 0.2
 
@@ -60,6 +60,14 @@ def test_answers_equal_the_reference_while_nodes_die(model, tmp_path, layout, is
 def test_the_format_and_the_shards_change_nothing(tmp_path, dtype, shards):
     checkpoint = write_checkpoint(tmp_path / "checkpoint", "granitemoe", dtype, shards)
     assert FINGERPRINTS["granitemoe"] in moehub("import", checkpoint, "--out", tmp_path / "model").stdout
+
+
+def test_the_end_tokens_of_both_files_count(tmp_path):
+    checkpoint = write_checkpoint(tmp_path / "checkpoint", "granitemoe")
+    (checkpoint / "generation_config.json").write_text('{"eos_token_id": [257, 256]}')
+    moehub("import", checkpoint, "--out", tmp_path / "model")
+    config = json.loads((tmp_path / "model/config.json").read_text())
+    assert (config["eos_token_id"], config["other_eos_token_ids"]) == (256, [257])
 
 
 def refusal(checkpoint):
