@@ -129,7 +129,12 @@ Result<std::string> write_deployment(const ClusterConfig& config, const fs::path
   }
   fs::create_directories(dir);
   const auto certify = [&] { return issue_certificate(placed, {}, kCertificateDays); };
-  return write_new_secret(dir / config.secret_file)
+  placed.secret_file = dir / config.secret_file;
+  return write_new_secret(placed.secret_file)
+      .and_then([&] { return derive_gateway_secret(placed); })
+      .and_then([&](const std::string& secret) {
+        return write_file_atomically(gateway_secret_file(placed), secret + "\n", 0600);
+      })
       .and_then([&] { return certifies ? create_authority(placed).and_then(certify) : Result<>(); })
       .and_then([&] { return write_cluster_config(config, dir / kClusterFile); })
       .and_then([&] { return add_key(dir / config.keys_file, {.name = "admin", .admin = true}); });
@@ -137,15 +142,16 @@ Result<std::string> write_deployment(const ClusterConfig& config, const fs::path
 
 Result<std::vector<std::string>> files_for_host(const ClusterConfig& config, const std::string& host,
                                                 bool gateway) {
-  bool known = gateway;
+  bool has_node = false;
   bool serves_api = gateway;
   for (const NodeConfig& node : config.nodes) {
     if (node.link.host != host && node.machine != host) continue;
-    known = true;
+    has_node = true;
     serves_api |= node.role == Role::kCoordinator;
   }
-  if (!known) return fail(fmt::format("no node of the cluster file is on {:?}", host));
-  std::vector<std::string> files{config.secret_file, config.tls_ca};
+  if (!has_node && !gateway) return fail(fmt::format("no node of the cluster file is on {:?}", host));
+  std::vector<std::string> files{has_node ? config.secret_file : gateway_secret_file(config).string(),
+                                 config.tls_ca};
   if (serves_api) files.insert(files.end(), {config.keys_file, config.tls_certificate, config.tls_key});
   std::erase(files, "");
   return files;

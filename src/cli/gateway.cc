@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
+#include "node/link_setup.h"
 
 namespace moehub {
 namespace {
@@ -17,7 +18,7 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--config", options->cluster_file, "The cluster file")->envname("MOEHUB_CONFIG")->required();
   app.add_option("--listen", *listen, "HOST:PORT for clients")->capture_default_str();
   app.add_option("--secret-file", options->secret_file,
-                 "The gateways' secret [gateway-secret beside the cluster file, else from the cluster's]");
+                 "The gateways' secret [gateway-secret beside the cluster's, else derived from that]");
   app.add_option("--model", options->model, "The model folder, which needs no weights [the cluster file's]");
   auto* certificate =
       app.add_option("--tls-certificate", options->tls_certificate, "For this host [the cluster file's]");
@@ -29,9 +30,9 @@ CommandAction declare(CLI::App& app) {
   app.footer("SIGTERM frees the port and lets open answers finish, SIGINT stops at once.");
   return [=]() -> Result<> {
     if (*print_secret) {
-      return derive_gateway_secret(options->cluster_file).map([](const std::string& secret) {
-        fmt::print("{}\n", secret);
-      });
+      return read_cluster_config(options->cluster_file)
+          .and_then(derive_gateway_secret)
+          .map([](const std::string& secret) { fmt::print("{}\n", secret); });
     }
     const std::optional<Endpoint> endpoint = Endpoint::parse(*listen);
     if (!endpoint) return fail(fmt::format("--listen: {:?} is not HOST:PORT", *listen));

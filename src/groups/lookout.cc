@@ -111,14 +111,11 @@ const Lookout::Informant* Lookout::best_informant() {
 
 Health Lookout::health_from(const Informant* informant) const {
   if (draining_) return {false, "this gateway is stopping"};
-  if (clock_.now() - table_at_ < kNewsLife && std::ranges::any_of(
-                                                  table_.groups,
-                                                  [this](const GroupNews& group) {
-                                                    return group.group != table_.home && group.fresh() &&
-                                                           group.serving;
-                                                  })) {
+  const auto serves_elsewhere = [this](const GroupNews& group) {
+    return group.group != table_.home && group.fresh() && group.serving;
+  };
+  if (clock_.now() - table_at_ < kNewsLife && std::ranges::any_of(table_.groups, serves_elsewhere))
     return {true};
-  }
   return informant != nullptr ? informant->health : Health{false, kNobodyAnswers};
 }
 

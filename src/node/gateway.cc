@@ -12,7 +12,6 @@
 #include "base/secrets.h"
 #include "groups/lookout.h"
 #include "model/model_folder.h"
-#include "net/tls.h"
 #include "node/api_options.h"
 #include "node/link_setup.h"
 #include "node/process.h"
@@ -31,9 +30,9 @@ bool asks_to_stop(int signal) { return signal == SIGINT || signal == SIGTERM; }
 
 Result<std::string> secret_for(const GatewayOptions& options, const ClusterConfig& config) {
   if (!options.secret_file.empty()) return read_secret(options.secret_file);
-  const fs::path usual = fs::absolute(options.cluster_file).parent_path() / "gateway-secret";
+  const fs::path usual = gateway_secret_file(config);
   if (fs::exists(usual)) return read_secret(usual);
-  return read_secret(config.secret_file).map(gateway_secret_of).map_error([&](const Error& error) {
+  return derive_gateway_secret(config).map_error([&](const Error& error) {
     return Error{
         fmt::format("there is no {}, and {}. Make it with `moehub gateway --print-secret` on a node's host",
                     usual.string(), error.message)};
@@ -165,12 +164,6 @@ class Gateway {
 };
 
 }  // namespace
-
-Result<std::string> derive_gateway_secret(const std::string& cluster_file) {
-  return read_cluster_config(cluster_file)
-      .and_then([](const ClusterConfig& config) { return read_secret(config.secret_file); })
-      .map(gateway_secret_of);
-}
 
 Result<> run_gateway(const GatewayOptions& options) {
   const Signals signals{SIGINT, SIGTERM, SIGHUP};

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -18,9 +17,6 @@ struct GatewayOptions {
   std::string tls_key;
   bool plain_http = false;  // although the coordinators use TLS; only on loopback
 };
-
-// The gateways' secret, from the cluster's.
-Result<std::string> derive_gateway_secret(const std::string& cluster_file);
 
 // Runs API lanes that have no coordinator of their own, until a signal stops them.
 Result<> run_gateway(const GatewayOptions& options);

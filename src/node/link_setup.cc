@@ -7,6 +7,7 @@
 
 #include "base/files.h"
 #include "base/secrets.h"
+#include "net/tls.h"
 
 namespace moehub {
 
@@ -27,6 +28,14 @@ Result<std::string> read_secret(const std::string& path) {
       spdlog::warn("{}: every user of this machine can read the cluster secret; run chmod 600 on it", path);
     return secret;
   });
+}
+
+std::filesystem::path gateway_secret_file(const ClusterConfig& config) {
+  return std::filesystem::path(config.secret_file).replace_filename("gateway-secret");
+}
+
+Result<std::string> derive_gateway_secret(const ClusterConfig& config) {
+  return read_secret(config.secret_file).map(gateway_secret_of);
 }
 
 std::string coordinator_list(const ClusterConfig& config, GroupId group) {

@@ -134,11 +134,10 @@ def test_a_worker_gets_no_secret_of_the_api(initialised):
         }
 
     assert files("127.0.0.2") == {"cluster.toml", "secret", "authority.pem"}
-    assert (
-        files("127.0.0.1")
-        == files("127.0.0.2") | {"keys.toml", "cert.pem", "key.pem"}
-        == files("gate", "--gateway")
-    )
+    assert files("127.0.0.1") == files("127.0.0.2") | {"keys.toml", "cert.pem", "key.pem"}
+    assert files("gate", "--gateway") == files("127.0.0.1") - {"secret"} | {"gateway-secret"}
+    printed = moehub("gateway", "--config", initialised, "--print-secret").stdout
+    assert initialised.with_name("gateway-secret").read_text() == printed
     assert "no node" in moehub("files", "--config", initialised, "stranger", check=False).stderr
 
 

@@ -133,7 +133,9 @@ def test_a_drain_waits_for_answers_from_another_group(start_cluster):
 
 def test_a_drain_waits_for_a_client_that_is_behind(cluster):
     first = cluster.node("c0")
-    body = completion(1, max_tokens=3000, stream_options={"include_usage": True, "continuous_usage_stats": True})
+    body = completion(
+        1, max_tokens=3000, stream_options={"include_usage": True, "continuous_usage_stats": True}
+    )
     response = first.stream(body)
     assert cluster.node("c1").resume(response.stream_id).read().done
     waited = moehub("drain", "--dir", cluster.dir, "c0", "--wait", 2, check=False)
@@ -144,7 +146,9 @@ def test_a_drain_waits_for_a_client_that_is_behind(cluster):
 
 def test_the_command_and_the_units_outwait_any_drain(tmp_path):
     waits = int(re.search(r"--wait \D*(\d+)", moehub("drain", "--help").stdout)[1])
-    refusal = moehub("up", "--dir", tmp_path, "--preset", "tiny", "--set", f"drain_time_s={waits}", check=False)
+    refusal = moehub(
+        "up", "--dir", tmp_path, "--preset", "tiny", "--set", f"drain_time_s={waits}", check=False
+    )
     assert "drain_time_s: must be" in refusal.stderr
     for name in ("moehub@.service", "moehub-gateway.service"):
         unit = configparser.ConfigParser(interpolation=None, strict=False)
