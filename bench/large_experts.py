@@ -5,6 +5,7 @@ import argparse
 import contextlib
 import json
 import os
+import random
 import signal
 import subprocess
 import tempfile
@@ -24,6 +25,14 @@ def write_cut(moehub: Path, folder: Path, layers: int) -> None:
     subprocess.run(synth, check=True, stdout=subprocess.DEVNULL)
     config = json.loads((folder / "config.json").read_text())
     (folder / "config.json").write_text(json.dumps(config | {"num_hidden_layers": layers}))
+
+
+def write_workload(folder: Path) -> Path:
+    """Fresh prompts of eight tokens. The bench's own would be long, to put its users out of step."""
+    asked = {"max_tokens": 2000, "temperature": 0.8, "top_p": 0.95, "ignore_eos": True}
+    bodies = (asked | {"prompt": random.choices(range(10, 4096), k=8), "seed": seed} for seed in range(1000))
+    (folder / "workload.jsonl").write_text("".join(json.dumps(body) + "\n" for body in bodies))
+    return folder / "workload.jsonl"
 
 
 def wait_until_loaded(moehub: Path, folder: Path) -> None:
@@ -58,7 +67,7 @@ def at_half_speed(pid: int) -> Iterator[None]:
 def run_case(arguments: argparse.Namespace, folder: Path, case: str) -> Any:
     nodes = json.loads((folder / "nodes.json").read_text())["nodes"]
     argv = [str(arguments.moehub), "bench", "--dir", str(folder), "--json", "--quiet", "--ramp", "1"]
-    argv += ["--users", str(arguments.users), "--prompt-tokens", "8", "--seconds", str(arguments.seconds)]
+    argv += ["--users", str(arguments.users), "--workload", str(write_workload(folder)), "--seconds", str(arguments.seconds)]
     argv += ["--warmup", "2", "--check", "0"]
     pid = next(node["pid"] for node in nodes if node["name"] == VICTIM)
     if case == "frozen":

@@ -20,11 +20,13 @@ struct Tuning {
   Tuning(const ModelConfig& config, const Layout& layout)
       : heavy(is_heavy(config)),
         large_experts(has_large_experts(config)),
+        gathers(large_experts || layout.in_step),
         remote_experts(!layout.shards.empty()),
         prompt_window(std::clamp<uint32_t>(layout.spans.size() + 2, 3, 8) * kPromptRowsInAPass),
         checkpoint_stride(heavy ? 128 : 512) {
     constexpr int64_t kOneCoreBytesPerMicro = 10'000;
-    if (remote_experts) least_silence_us = config.expert_weights() * config.experts / kOneCoreBytesPerMicro;
+    const bool lanes_compute = remote_experts && (!layout.in_step || layout.kind == LayoutKind::kPerLayer);
+    if (lanes_compute) least_silence_us = config.expert_weights() * config.experts / kOneCoreBytesPerMicro;
   }
 
   // The most positions in the piece of a prompt that starts at `position`. Pieces are aligned to their size,
@@ -35,14 +37,15 @@ struct Tuning {
 
   // Reading the weights takes most of a pass, so threads share each layer rather than the rows.
   bool heavy;
-  // A pass for prompts alone would take as long as one for decoding, so they ride along.
   bool large_experts;
+  // A pass costs nearly the same whatever its size, so streams wait for each other and prompts ride along.
+  bool gathers;
   bool remote_experts;
   // A prompt's positions that may be on their way: enough to keep every span busy.
   uint32_t prompt_window;
   // Checkpoints are at the multiples of this. A light model's rows cost more to store than to compute again.
   uint32_t checkpoint_stride;
-  // With remote experts the lanes compute, and say nothing during a layer.
+  // Where the lanes compute, they say nothing during a layer.
   Micros least_silence_us = 0;
 };
 

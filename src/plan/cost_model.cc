@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 
 #include "model/hidden.h"
 #include "model/weights.h"
@@ -117,11 +116,8 @@ class QueueingNetwork {
   double link_bytes = 0;
 
  private:
-  // A light model's pass is too short to share, so one more thread takes whole prompts and the rest idle.
-  double gain_from(double threads) const {
-    if (is_heavy(model_)) return threads;
-    return threads >= 2 && layout_.shards.empty() ? costs_.side_thread_gain : 1;
-  }
+  // A light model's layers with remote experts are too short to share, and run on the lane.
+  double gain_from(double threads) const { return is_heavy(model_) || layout_.shards.empty() ? threads : 1; }
 
   // `sharers` threads share the node's link.
   void add_messages(Server& server, double links, double rows, double row_bytes, double sharers) {
@@ -203,10 +199,6 @@ const char* bottleneck(double wire_us, double hubs_us, double workers_us) {
 bool is_heavy(const ModelConfig& model) { return expert_multiply_adds(model) > 32 * 1024; }
 bool has_large_experts(const ModelConfig& model) { return expert_multiply_adds(model) > 1024 * 1024; }
 
-bool has_one_busy_copy(const Settings& settings, std::optional<LayoutKind> kind) {
-  return settings.one_busy_copy != 0 && kind == LayoutKind::kSpans;
-}
-
 double round_trips_per_token(const Layout& layout, const ModelConfig& model) {
   const double forwarding = layout.kind == LayoutKind::kPerLayer ? 0 : (layout.spans.size() + 1) / 2.0;
   return forwarding + (layout.shards.empty() ? 0 : model.layers);
@@ -223,8 +215,6 @@ double part_work_us(const MachineCosts& costs, const Layout& layout, PartId part
 uint64_t positions_within(Micros time, const ClusterConfig& config, const ModelConfig& model, GroupId group) {
   double cores = 0;
   for (const NodeConfig* worker : config.workers(group)) cores += cores_of(*worker);
-  if (has_one_busy_copy(config.settings, config.cut.kind))
-    cores *= std::min(1.0, 1.0 * config.cut.spans / config.workers(group).size());
   const MachineCosts costs = costs_of(config.settings);
   const double read_us =
       model.layers * ExpertWeights::bytes_for(model, model.experts) / costs.memory_bytes_per_us;
@@ -242,12 +232,8 @@ Prediction predict(const ClusterConfig& config, const ModelConfig& model, const 
                    const std::vector<WorkerSeat>& seats, uint32_t streams) {
   if (has_large_experts(model)) return predict_in_stages(config, model, layout, seats, streams);
   std::vector<double> holder_speed(layout.part_count());
-  std::vector<NodeId> first_holder(layout.part_count(), std::numeric_limits<NodeId>::max());
   for (const WorkerSeat& seat : seats) {
-    for (const PartId part : seat.parts) {
-      holder_speed[part] += seat.speed;
-      first_holder[part] = std::min(first_holder[part], seat.node);
-    }
+    for (const PartId part : seat.parts) holder_speed[part] += seat.speed;
   }
   const std::vector<const NodeConfig*> coordinators =
       config.coordinators(config.find(seats.front().node)->group);
@@ -256,13 +242,7 @@ Prediction predict(const ClusterConfig& config, const ModelConfig& model, const 
   for (const WorkerSeat& seat : seats) {
     std::vector<std::pair<PartId, double>> shares;
     shares.reserve(seat.parts.size());
-    for (const PartId part : seat.parts) {
-      if (!has_one_busy_copy(config.settings, layout.kind)) {
-        shares.emplace_back(part, seat.speed / holder_speed[part]);
-      } else if (seat.node == first_holder[part]) {
-        shares.emplace_back(part, 1);
-      }
-    }
+    for (const PartId part : seat.parts) shares.emplace_back(part, seat.speed / holder_speed[part]);
     network.add_worker(*config.find(seat.node), shares);
   }
   network.add_hubs(*coordinators.front(), lanes);

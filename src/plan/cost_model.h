@@ -4,7 +4,6 @@
 // the streams circulate among the servers.
 
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,11 +26,10 @@ struct MachineCosts {
   double layer_row_us = 0.2;  // norms, softmax and routing for one row in one layer
   double message_us = 4;      // to read, wake for and write one batch on a link
   double message_row_us = 0.2;
-  double sample_us = 28;          // embedding, sampling and reporting one token, without the head's matrix
-  double prompt_rows = 0.5;       // for each token made
-  double fan_out_wait = 0.15;     // the last of several replies is this much later for each doubling
-  double side_thread_gain = 1.2;  // of a light model's worker, from its second thread
-  uint32_t context = 2000;        // of the average step
+  double sample_us = 28;       // embedding, sampling and reporting one token, without the head's matrix
+  double prompt_rows = 0.5;    // for each token made
+  double fan_out_wait = 0.15;  // the last of several replies is this much later for each doubling
+  uint32_t context = 2000;     // of the average step
 };
 constexpr MachineCosts kMachineCosts;
 // With the rates that `moehub preflight` has measured.
@@ -48,9 +46,6 @@ struct Prediction {
 bool is_heavy(const ModelConfig& model);
 // Reading one expert takes longer than a round trip, so the fewest and largest batches are the fastest.
 bool has_large_experts(const ModelConfig& model);
-
-// Whether settings.one_busy_copy is set and applies.
-bool has_one_busy_copy(const Settings& settings, std::optional<LayoutKind> kind);
 
 double round_trips_per_token(const Layout& layout, const ModelConfig& model);
 

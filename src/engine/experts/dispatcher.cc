@@ -26,7 +26,9 @@ Dispatcher::Dispatcher(const EngineContext& context)
       team_of_span_(context.layout.spans.size()),
       next_call_(std::mt19937_64(context.seed)() >> 1) {}
 
-void Dispatcher::dispatch(Batch& batch, uint32_t rows, uint32_t layer, uint32_t& calls_open) {
+void Dispatcher::dispatch(Combiner& combiner, uint32_t layer) {
+  const Batch& batch = combiner.batch();
+  const uint32_t rows = batch.rows();
   const Micros now = context_.clock.now();
   const PartId span = context_.layout.span_of(layer);
   const bool alone =
@@ -37,20 +39,25 @@ void Dispatcher::dispatch(Batch& batch, uint32_t rows, uint32_t layer, uint32_t&
   const Tick tick = in_step ? promises_.dispatch(&batch, span, layer) : kNoTick;
   for (const Slice& slice : in_step ? holders_.owned_slices(layer, now) : holders_.whole_shards(layer)) {
     for (uint32_t row = 0; row < rows;) {
-      Call& call = fill_call(batch, row, rows, slice);
+      Call& call = fill_call(batch, row, slice);
       if (call.batch_rows.empty()) continue;
       call.message.call = ++next_call_;
       call.message.layer = layer;
       call.message.tick = tick;
-      call.batch = &batch;
-      call.calls_open = &calls_open;
-      ++calls_open;
+      call.combiner = &combiner;
+      ++combiner.calls_open;
       budget_.earn();
       const Address owner = alone ? context_.transport.self() : slice.owner;
       send(call, owner ? owner : holders_.choose(slice, in_step, now), now);
     }
   }
   if (in_step_) promises_.poll(now);
+}
+
+bool Dispatcher::is_stalled() {
+  return std::ranges::any_of(calls_, [&](const Call& call) {
+    return call.combiner && (!call.server || holders_.servers[call.server].silent);
+  });
 }
 
 bool Dispatcher::can_go_alone(PartId span) {
@@ -69,9 +76,8 @@ bool Dispatcher::is_quicker_alone(PartId span, uint32_t rows) {
   return true;
 }
 
-Dispatcher::Call& Dispatcher::fill_call(const Batch& batch, uint32_t& row, uint32_t rows,
-                                        const Slice& slice) {
-  const auto spare = std::ranges::find(calls_, nullptr, &Call::batch);
+Dispatcher::Call& Dispatcher::fill_call(const Batch& batch, uint32_t& row, const Slice& slice) {
+  const auto spare = std::ranges::find(calls_, nullptr, &Call::combiner);
   Call& call = spare == calls_.end() ? calls_.emplace_back() : *spare;
   ExpertCall& message = call.message;
   message.shard = slice.shard;
@@ -81,7 +87,7 @@ Dispatcher::Call& Dispatcher::fill_call(const Batch& batch, uint32_t& row, uint3
   call.batch_rows.clear();
   call.server = {};
   call.tries = 0;
-  for (; row < rows && call.batch_rows.size() < most_call_rows_; ++row) {
+  for (; row < batch.rows() && call.batch_rows.size() < most_call_rows_; ++row) {
     const size_t choices_before = message.choices.size();
     for (const Choice& choice : batch.choices(row)) {
       if (choice.expert - slice.first_expert >= slice.expert_count) continue;
@@ -104,7 +110,7 @@ void Dispatcher::on_roster(const Roster& roster) {
     promises_.set_servers(span, std::move(team));
   }
   for (Call& call : calls_) {
-    if (call.batch && std::ranges::count(holders_.of(call.slice.shard), call.server) == 0)
+    if (call.combiner && std::ranges::count(holders_.of(call.slice.shard), call.server) == 0)
       send_elsewhere(call, context_.clock.now());
   }
 }
@@ -115,7 +121,7 @@ void Dispatcher::on_reply(Address from, const ExpertReply& reply) {
   if (found == holders_.servers.end() || reply.asks) return;
   const Micros now = context_.clock.now();
   const auto call =
-      std::ranges::find_if(calls_, [&](auto& it) { return it.batch && it.message.call == reply.call; });
+      std::ranges::find_if(calls_, [&](auto& it) { return it.combiner && it.message.call == reply.call; });
   const bool answered = call != calls_.end() &&
                         reply.partials.size() == partial_bytes(context_.config) * call->batch_rows.size();
   if (answered) combine(*call, reply, now);
@@ -133,15 +139,13 @@ void Dispatcher::on_reply(Address from, const ExpertReply& reply) {
 }
 
 void Dispatcher::combine(Call& call, const ExpertReply& reply, Micros now) {
-  const size_t size = partial_bytes(context_.config);
-  for (size_t i = 0; i < call.batch_rows.size(); ++i)
-    call.batch->add_partial(call.batch_rows[i], reply.partials.subspan(i * size, size));
+  Combiner& combiner = *std::exchange(call.combiner, nullptr);
+  combiner.add(call.batch_rows, reply.partials);
+  --combiner.calls_open;
   if (call.server) --holders_.servers[call.server].calls;
-  const Batch* batch = std::exchange(call.batch, nullptr);
-  --*call.calls_open;
   if (!in_step_) return;
   promises_.on_front(context_.layout.span_of(call.message.layer), reply.front);
-  if (*call.calls_open == 0) promises_.combined(batch, now);
+  if (combiner.calls_open == 0) promises_.combined(&combiner.batch(), now);
   if (call.tries > 1 || call.server == context_.transport.self()) return;
   // Clipped, so that a stall does not pass for a slow network.
   const double wire = std::clamp<double>(now - call.sent_at - reply.held_us, 0, 4 * wire_us_ + kMillisecond);
@@ -155,7 +159,7 @@ void Dispatcher::on_link_down(Address peer) {
 Micros Dispatcher::poll(Micros now) {
   Micros next = std::min(watch_servers(now), in_step_ ? promises_.poll(now) : kNever);
   for (Call& call : calls_) {
-    if (!call.batch || !call.server) continue;
+    if (!call.combiner || !call.server) continue;
     const auto lost_at = [&] { return call.sent_at + (lost_call_us_ << std::min(call.tries - 1, 3U)); };
     if (now >= lost_at()) {
       MOEHUB_PROBE("engine.expert_call_lost");
@@ -187,7 +191,7 @@ void Dispatcher::shun(Address address, Micros now) {
   holders_.shun(address, now);
   const auto is_silent = [&](Address it) { return holders_.servers[it].silent; };
   for (Call& call : calls_) {
-    if (!call.batch || call.server != address) continue;
+    if (!call.combiner || call.server != address) continue;
     if (std::ranges::all_of(holders_.of(call.slice.shard), is_silent)) continue;
     MOEHUB_PROBE("engine.expert_call_hedged");
     budget_.spend();

@@ -3,9 +3,9 @@
 #include <vector>
 
 #include "engine/context.h"
+#include "engine/experts/combiner.h"
 #include "engine/experts/expert_holders.h"
 #include "engine/experts/promises.h"
-#include "model/layers.h"
 #include "protocol/experts.h"
 
 namespace moehub {
@@ -16,8 +16,10 @@ class Dispatcher {
  public:
   explicit Dispatcher(const EngineContext& context);
 
-  // Sets `calls_open`, which falls to 0 as the replies are combined. It and `batch` must live until then.
-  void dispatch(Batch& batch, uint32_t rows, uint32_t layer, uint32_t& calls_open);
+  // Sets the combiner's `calls_open`, which falls to 0 as the replies come. It must live until then.
+  void dispatch(Combiner& combiner, uint32_t layer);
+  // Some call has no holder that answers.
+  bool is_stalled();
   void on_roster(const Roster& roster);
   void on_reply(Address from, const ExpertReply& reply);
   void on_link_down(Address peer);
@@ -30,9 +32,8 @@ class Dispatcher {
     ExpertCall message;
     Slice slice;
     std::vector<uint32_t> batch_rows;
-    Batch* batch = nullptr;  // null once answered
-    uint32_t* calls_open = nullptr;
-    Address server;  // nobody while the shard has no holder
+    Combiner* combiner = nullptr;  // null once answered
+    Address server;                // nobody while the shard has no holder
     Micros sent_at = 0;
     uint32_t tries = 0;
   };
@@ -40,7 +41,7 @@ class Dispatcher {
   bool can_go_alone(PartId span);
   bool is_quicker_alone(PartId span, uint32_t rows);
   // Takes rows from `row` on, as many as fit in a reply.
-  Call& fill_call(const Batch& batch, uint32_t& row, uint32_t rows, const Slice& slice);
+  Call& fill_call(const Batch& batch, uint32_t& row, const Slice& slice);
   void combine(Call& call, const ExpertReply& reply, Micros now);
   void send(Call& call, Address server, Micros now);
   void send_elsewhere(Call& call, Micros now);

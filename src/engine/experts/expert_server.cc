@@ -1,21 +1,28 @@
 #include <algorithm>
 #include <deque>
+#include <list>
 
 #include "base/spares.h"
 #include "engine/actors.h"
+#include "engine/experts/expert_job.h"
 #include "engine/experts/pace_meter.h"
 #include "engine/experts/rendezvous.h"
 
 namespace moehub {
 namespace {
 
-constexpr size_t kMostBatchRows = 1024;
+constexpr size_t kMostJobRows = 1024;
+// The threads go on to the next while the lane answers one. More would keep later calls from sharing a read.
+constexpr size_t kMostJobs = 2;
 
-// A pure function of each call. Calls for one layer share a batch, and so a pass over the weights.
+// A pure function of each call. Each shard's calls are answered as soon as its experts are done.
 class ExpertServer final : public Actor {
  public:
   ExpertServer(const EngineContext& context, Holdings& holdings)
-      : context_(context), holdings_(holdings), batch_(context.config, context.machine.pool) {
+      : context_(context),
+        holdings_(holdings),
+        // Small experts take less time than handing them over would.
+        executor_(context.layout.in_step ? context.machine.executor : nullptr) {
     for (const Span& span : context.layout.spans)
       stages_.push_back({{span, time_to_ask(context.config), context.transport}});
   }
@@ -33,74 +40,36 @@ class ExpertServer final : public Actor {
   }
 
   Micros poll() override {
+    finish_jobs();
     Micros next = kNever;
-    for (Stage& stage : stages_) {
-      if (!stage.waiting.empty()) next = std::min(next, serve(stage));
+    for (size_t turn = 0, first = next_stage_; turn < stages_.size() && jobs_.size() < kMostJobs; ++turn) {
+      const size_t index = (first + turn) % stages_.size();
+      if (stages_[index].waiting.empty()) continue;
+      next = std::min(next, serve(stages_[index]));
+      next_stage_ = index + 1;
     }
+    finish_jobs();
     return next;
   }
 
  private:
-  struct Waiting {
-    Address from;
-    ExpertCall call;
-    Micros arrived = 0;
-  };
   struct Stage {
     Rendezvous rendezvous;
-    std::deque<Waiting> waiting;
-  };
-  struct Answer {
-    Address to;
-    uint64_t call = 0;
-    Micros arrived = 0;
-    size_t first_row = 0;
-    size_t rows = 0;
+    std::deque<ReceivedCall> waiting;
   };
 
   void on_call(const Envelope& envelope) {
-    Waiting waiting{envelope.from, spare_.take(), context_.clock.now()};
-    if (!envelope.read(waiting.call)) return;
-    if (!is_servable(waiting.call))
-      return answer({waiting.from, waiting.call.call, waiting.arrived}, kNoTick);
-    Stage& stage = stages_[context_.layout.span_of(waiting.call.layer)];
-    const bool repeated = std::ranges::any_of(stage.waiting, [&](const Waiting& it) {
-      return it.from == waiting.from && it.call.call == waiting.call.call;
+    ReceivedCall received{envelope.from, spare_calls_.take(), context_.clock.now()};
+    if (!envelope.read(received.call)) return;
+    if (!is_servable(received.call)) return answer(received, {}, kNoTick);
+    received.rows = received.call.choices.back().row + 1;
+    Stage& stage = stages_[context_.layout.span_of(received.call.layer)];
+    const bool repeated = std::ranges::any_of(stage.waiting, [&](const ReceivedCall& it) {
+      return it.from == received.from && it.call.call == received.call.call;
     });
     if (repeated) return;
-    stage.rendezvous.on_call(waiting.call.tick);
-    stage.waiting.push_back(std::move(waiting));
-  }
-
-  Micros serve(Stage& stage) {
-    const Micros now = context_.clock.now();
-    const ExpertCall& first =
-        std::ranges::min_element(stage.waiting, {}, [](const Waiting& it) { return it.call.tick; })->call;
-    if (const Micros later = stage.rendezvous.hold(first.tick, now); later > now) return later;
-    const PartId shard = first.shard;
-    const ExpertWeights* weights = weights_of(first);
-    take_calls(stage.waiting, shard, first.layer, weights != nullptr);
-    if (weights) run(*weights, holdings_.parts[shard]);
-    for (const Answer& each : answers_) answer(each, stage.rendezvous.front());
-    answers_.clear();
-    return stage.waiting.empty() ? kNever : 0;
-  }
-
-  void take_calls(std::deque<Waiting>& calls, PartId shard, uint32_t layer, bool held) {
-    batch_.clear();
-    visits_.assign(context_.layout.shard(shard).expert_count, 0);
-    for (auto waiting = calls.begin(); waiting != calls.end() && batch_.rows() < kMostBatchRows;) {
-      if (waiting->call.shard != shard || waiting->call.layer != layer) {
-        ++waiting;
-        continue;
-      }
-      const size_t first_row = batch_.rows();
-      if (held) add_rows(waiting->call);
-      answers_.push_back(
-          {waiting->from, waiting->call.call, waiting->arrived, first_row, batch_.rows() - first_row});
-      spare_.keep(std::move(waiting->call));
-      waiting = calls.erase(waiting);
-    }
+    stage.rendezvous.on_call(received.call.tick);
+    stage.waiting.push_back(std::move(received));
   }
 
   const ExpertWeights* weights_of(const ExpertCall& call) const {
@@ -124,49 +93,71 @@ class ExpertServer final : public Actor {
     return choices > 0 && call.inputs.size() == (row + 1) * expert_input_bytes(context_.config);
   }
 
-  void add_rows(const ExpertCall& call) {
-    const size_t size = expert_input_bytes(context_.config);
-    const uint32_t first_expert = context_.layout.shard(call.shard).first_expert;
-    for (auto next = call.choices.begin(); next != call.choices.end();) {
-      const uint32_t row = next->row;
-      row_choices_.clear();
-      for (; next != call.choices.end() && next->row == row; ++next) {
-        row_choices_.push_back(next->choice);
-        ++visits_[next->choice.expert - first_expert];
+  Micros serve(Stage& stage) {
+    const Micros now = context_.clock.now();
+    const auto first = std::ranges::min_element(stage.waiting, {}, [](auto& it) { return it.call.tick; });
+    if (const ExpertWeights* weights = weights_of(first->call)) {
+      if (const Micros later = stage.rendezvous.hold(first->call.tick, now); later > now) return later;
+      start_job(stage.waiting, first->call.shard, *weights);
+    } else {
+      answer(*first, {}, kNoTick);
+      stage.waiting.erase(first);
+    }
+    return stage.waiting.empty() ? kNever : 0;
+  }
+
+  void start_job(std::deque<ReceivedCall>& waiting, PartId shard, const ExpertWeights& weights) {
+    if (spare_jobs_.empty()) spare_jobs_.emplace_back(context_);
+    jobs_.splice(jobs_.end(), spare_jobs_, spare_jobs_.begin());
+    ExpertJob& job = jobs_.back();
+    job.weights = {holdings_.parts[shard].weights, &weights};
+    size_t rows = 0;
+    for (auto next = waiting.begin(); next != waiting.end() && rows < kMostJobRows;) {
+      if (next->call.shard != shard || next->call.layer != weights.layer()) {
+        ++next;
+        continue;
       }
-      batch_.add_row(ByteView(call.inputs).subspan(row * size, size), row_choices_);
+      rows += job.calls.emplace_back(std::move(*next)).rows;
+      next = waiting.erase(next);
+    }
+    if (executor_) return executor_->start(job);
+    job.is_done = job.run_slice();
+  }
+
+  void finish_jobs() {
+    while (!jobs_.empty() && jobs_.front().is_done) {
+      ExpertJob& job = jobs_.front();
+      pace_.add_job(job.visits(), job.busy_us());
+      const Tick front = stages_[context_.layout.span_of(job.weights->layer())].rendezvous.front();
+      Holdings::Part& part = holdings_.parts[job.calls.front().call.shard];
+      part.busy_us += job.busy_us();
+      for (size_t row = 0; ReceivedCall & received : job.calls) {
+        answer(received, job.partials(row, received.rows), front);
+        row += received.rows;
+        part.rows += received.rows;
+        spare_calls_.keep(std::move(received.call));
+      }
+      job.calls.clear();
+      job.weights.reset();
+      spare_jobs_.splice(spare_jobs_.begin(), jobs_, jobs_.begin());
     }
   }
 
-  void run(const ExpertWeights& weights, Holdings::Part& part) {
-    const Micros started = context_.clock.now();
-    batch_.run(weights);
-    const Micros took = context_.clock.now() - started;
-    pace_.add_job(visits_, took);
-    part.busy_us += took;
-    part.rows += batch_.rows();
-  }
-
-  void answer(const Answer& answer, Tick front) {
-    ExpertReply reply{.call = answer.call,
-                      .front = front,
-                      .expert_ns = pace_.expert_ns(),
-                      .held_us = static_cast<uint32_t>(context_.clock.now() - answer.arrived)};
-    if (answer.rows > 0)
-      reply.partials = {batch_.partial(answer.first_row).data(),
-                        answer.rows * partial_bytes(context_.config)};
-    context_.transport.send(answer.to, reply);
+  void answer(const ReceivedCall& received, ByteView partials, Tick front) {
+    const auto held_us = static_cast<uint32_t>(context_.clock.now() - received.arrived);
+    context_.transport.send(received.from,
+                            ExpertReply{received.call.call, partials, front, pace_.expert_ns(), held_us});
   }
 
   EngineContext context_;
   Holdings& holdings_;
+  Executor* executor_;
   std::vector<Stage> stages_;  // by span
-  ExpertBatch batch_;
-  std::vector<uint32_t> visits_;  // of the batch's rows to each of its shard's experts
+  size_t next_stage_ = 0;
+  std::list<ExpertJob> jobs_;  // oldest first
+  std::list<ExpertJob> spare_jobs_;
+  Spares<ExpertCall> spare_calls_;
   PaceMeter pace_;
-  Spares<ExpertCall> spare_;
-  std::vector<Answer> answers_;
-  std::vector<Choice> row_choices_;
 };
 
 }  // namespace

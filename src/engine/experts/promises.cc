@@ -4,7 +4,7 @@ namespace moehub {
 namespace {
 
 // In times to ask. Streams are soon back from their hubs, unless they have ended.
-constexpr Micros kWaitForNextRound = 2;
+constexpr Micros kWaitForNextRound = 3;
 // A pass that has not called by then was given up, or is so slow that the others should go on.
 constexpr Micros kWaitForNextLayer = 32;
 

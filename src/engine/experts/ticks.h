@@ -14,10 +14,12 @@
 
 namespace moehub {
 
+constexpr uint32_t kLayersToCatchUp = 2;
+
 // A pass that is further behind than the others wait for goes on when they next come by. Catching up a layer
 // delays every stream by about half a layer, and waiting delays one runner's by most of a round.
 inline Tick last_tick_left_behind(const Span& span, Tick front) {
-  const Tick waited_for = std::min(span.layer_count - 1, 2 + span.layer_count / 16);
+  const Tick waited_for = std::min(span.layer_count - 1, kLayersToCatchUp + span.layer_count / 16);
   return front - std::min(front, waited_for);
 }
 
@@ -32,7 +34,8 @@ inline Tick tick_of(const Span& span, uint32_t layer, Tick front) {
 // half of what a hedge costs: one core's time to read a sixteenth of a layer's experts.
 inline Micros time_to_ask(const ModelConfig& model) {
   constexpr Micros kOneCoreBytesPerMicro = 10'000;
-  return std::max<Micros>(model.expert_weights() * model.experts / 16 / kOneCoreBytesPerMicro, kMillisecond);
+  return std::max<Micros>(model.expert_weights() * model.experts / 16 / kOneCoreBytesPerMicro,
+                          5 * kMillisecond);
 }
 
 }  // namespace moehub

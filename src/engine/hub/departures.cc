@@ -22,7 +22,9 @@ Departures::Departures(const EngineContext& context, Send send) : send_(std::mov
   const Tuning tuning(context.config, context.layout);
   // One for each span and one on the wire, from all hubs together.
   batches_per_route_ = knob("K_BATCHES", (context.layout.spans.size() + context.hubs) / context.hubs);
-  if (tuning.remote_experts && !tuning.large_experts) batches_per_route_ = kRemoteBatches;
+  if (tuning.remote_experts) batches_per_route_ = kRemoteBatches;
+  // The runners put equal groups together from a batch of each hub.
+  if (tuning.gathers) batches_per_route_ = context.layout.spans.size();
   most_streams_ = tuning.heavy || tuning.remote_experts ? kMostHeavyRows : kFullBatch;
 }
 

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "base/probe.h"
+#include "engine/experts/ticks.h"
 #include "engine/waits.h"
 
 namespace moehub {
@@ -47,7 +48,10 @@ void Flights::note_seen(const std::vector<uint64_t>& serials, Micros now) {
 // A check crosses two of a route's links. Moving streams costs about a step, so much less is waited out.
 Micros Flights::usual_silence_us() const {
   const auto links = static_cast<Micros>(context_.layout.spans.size() + 1);
-  return std::max(wire_time_.limit() - wire_us() + 2 * wire_us() / links, step_us() / 2);
+  // In step, streams that move early enough still join the next round.
+  const Micros waited_out =
+      context_.layout.in_step ? std::max(step_us() / 5, 2 * time_to_ask(context_.config)) : step_us() / 2;
+  return std::max(wire_time_.limit() - wire_us() + 2 * wire_us() / links, waited_out);
 }
 
 // Pieces queue behind each other and behind decoding, and nobody sees one come a little late.

@@ -39,17 +39,16 @@ std::optional<PassChoice> split_rows(const RunnerLoad& load) {
 
 // One reading of the weights serves as many rows as have gathered.
 std::optional<PassChoice> take_all_rows(const RunnerLoad& load, const Tuning& tuning) {
-  const bool overlaps = tuning.remote_experts && !tuning.large_experts;
-  if (load.decoding.ready_rows == 0 || load.decoding.passes >= (overlaps ? kRemoteDecodingPasses : 1))
+  if (load.decoding.ready_rows == 0 ||
+      load.decoding.passes >= (tuning.remote_experts ? kRemoteDecodingPasses : 1))
     return {};
-  const bool prompts_ride = tuning.remote_experts ? tuning.heavy : tuning.large_experts;
+  const bool prompts_ride = tuning.remote_experts && tuning.heavy;
   return PassChoice{.decoding_rows = tuning.heavy ? kMostHeavyRows : kMostRemoteRows,
                     .piece_rows = prompts_ride ? kPromptRowsInAPass : 0};
 }
 
 uint32_t most_piece_passes(const RunnerLoad& load, const Tuning& tuning) {
-  if (tuning.remote_experts) return tuning.large_experts ? 1 : kRemotePiecePasses;
-  if (tuning.large_experts) return load.decoding.passes == 0 ? 1 : 0;
+  if (tuning.remote_experts) return kRemotePiecePasses;
   return tuning.heavy ? 2 : load.threads + 1;
 }
 

@@ -28,7 +28,7 @@ struct PassChoice {
   bool on_lane = false;
 };
 
-// Nothing if the ready rows should wait, and so gather more.
+// Nothing if the ready rows should wait, and so gather more. Large experts are left to Gathering.
 std::optional<PassChoice> choose_passes(const RunnerLoad& load, const Tuning& tuning);
 
 }  // namespace moehub

@@ -11,6 +11,7 @@ void SpanPass::begin(std::shared_ptr<const PartWeights> weights, Micros now) {
   is_done = false;
   batch_ = takes_team ? &shared_ : &alone_;
   batch_->clear();
+  combiner_.begin(*batch_);
   storages_.clear();
   for (const QueuedStep& step : steps) storages_.push_back(step.cache->lend(step.end()));
 }
@@ -57,18 +58,49 @@ void SpanPass::advance(Dispatcher& dispatcher) {
 
 // True once the layer is done.
 bool SpanPass::advance_with_remote_experts(const LayerWeights& layer, Dispatcher& dispatcher) {
-  if (stage_ == Stage::kAttend) {
-    batch_->attend_and_route(layer);
-    stage_ = Stage::kSharedExpert;
-    // Returning lets the rows leave, so that the shared expert is computed while they travel.
-    dispatcher.dispatch(*batch_, rows(), layer.layer(), calls_open_);
-    return false;
+  if (std::exchange(is_lent_, false)) {
+    busy_us_ += layer_job_.busy_us;
+    combiner_.take_back();
   }
-  if (stage_ == Stage::kSharedExpert) batch_->add_shared_expert(layer);
-  stage_ = Stage::kCombine;
-  if (calls_open_ > 0) return false;
+  if (stage_ == Stage::kAttend) {
+    stage_ = Stage::kDispatch;
+    if (!compute(&Batch::attend_and_route, layer)) return false;
+  }
+  if (stage_ == Stage::kDispatch) {
+    stage_ = Stage::kSharedExpert;
+    dispatcher.dispatch(combiner_, layer.layer());
+    // Returning lets the rows leave, so that the shared expert is computed while they travel.
+    if (!hands_over()) return false;
+  }
+  if (std::exchange(stage_, Stage::kCombine) == Stage::kSharedExpert &&
+      !compute(&Batch::add_shared_expert, layer))
+    return false;
+  if (combiner_.calls_open > 0) return false;
   batch_->finish_layer();
   stage_ = Stage::kAttend;
+  return true;
+}
+
+bool SpanPass::compute(void (Batch::*stage)(const LayerWeights&), const LayerWeights& layer) {
+  if (!hands_over()) {
+    (batch_->*stage)(layer);
+    return true;
+  }
+  is_lent_ = true;
+  combiner_.lend();
+  layer_job_.takes_team = takes_team;
+  layer_job_.clock = &context_.clock;
+  layer_job_.batch = batch_;
+  layer_job_.weights = &layer;
+  layer_job_.stage = stage;
+  context_.machine.executor->start(layer_job_);
+  return false;
+}
+
+bool SpanPass::LayerJob::run_slice() {
+  const Micros started = clock->now();
+  (batch->*stage)(*weights);
+  busy_us = clock->now() - started;
   return true;
 }
 

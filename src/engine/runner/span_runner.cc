@@ -2,6 +2,7 @@
 
 #include "engine/actors.h"
 #include "engine/cache/mirror.h"
+#include "engine/runner/gathering.h"
 #include "engine/runner/pass_choice.h"
 #include "engine/runner/span_pass.h"
 #include "engine/waits.h"
@@ -23,7 +24,8 @@ class SpanRunner final : public Actor {
         caches_(context, holdings, checkpoints_),
         queue_(context, caches_, checkpoints_),
         mirror_(context, caches_),
-        dispatcher_(context) {
+        dispatcher_(context),
+        gathering_(context) {
     load_.threads = executor_ ? executor_->threads() : 0;
   }
 
@@ -57,8 +59,9 @@ class SpanRunner final : public Actor {
     finish_passes(now);
     checkpoints_.poll();
     const Micros next = std::min({caches_.sweep(now), mirror_.poll(now), dispatcher_.poll(now)});
-    start_passes(now);
-    return advance_on_lane() ? 0 : next;
+    if (!tuning_.gathers) start_passes(now);
+    const Micros gathered_at = tuning_.gathers ? start_gathered_pass(now) : kNever;
+    return advance_on_lane() ? 0 : std::min(next, gathered_at);
   }
 
  private:
@@ -78,6 +81,25 @@ class SpanRunner final : public Actor {
     }
   }
 
+  // One pass at a time, with prompts riding along. In a single stage a second may join the round: for streams
+  // that come just too late, or whose earlier pass has fallen behind. Returns when to look again.
+  Micros start_gathered_pass(Micros now) {
+    const std::deque<QueuedStep>& line = queue_.ready_steps(true);
+    if (line.empty() && queue_.ready_rows(false) == 0) return kNever;
+    if (!passes_.empty()) {
+      const bool may_join =
+          context_.layout.in_step && context_.layout.spans.size() == 1 && passes_.size() == 1 &&
+          (gathering_.expects_streams() || passes_.front().layers_done() < kLayersToCatchUp);
+      if (line.empty() || !may_join) return kNever;
+    }
+    if (const Micros begin_at = gathering_.begin_at(line); now < begin_at) return begin_at;
+    start_pass({.decoding_rows = gathering_.rows_to_take(line),
+                .piece_rows = passes_.empty() ? kPromptRowsInAPass : 0,
+                .on_lane = !executor_ || tuning_.remote_experts},
+               queue_.next_span(!line.empty()), now);
+    return 0;
+  }
+
   void start_pass(const PassChoice& choice, PartId span, Micros now) {
     if (spare_passes_.empty()) spare_passes_.emplace_back(context_);
     SpanPass& pass = spare_passes_.front();
@@ -89,7 +111,8 @@ class SpanRunner final : public Actor {
     if (pass.steps.empty()) return;
     passes_.splice(passes_.end(), spare_passes_, spare_passes_.begin());
     ++backlog_of(pass).passes;
-    pass.is_urgent = choice.decoding_rows > 0 || tuning_.large_experts;
+    if (tuning_.gathers) gathering_.note_begun(pass.steps);
+    pass.is_urgent = choice.decoding_rows > 0 || tuning_.gathers;
     pass.on_lane = choice.on_lane;
     pass.takes_team = tuning_.heavy || tuning_.remote_experts ||
                       (!pass.is_urgent && pass.steps.front().position >= kLongContext);
@@ -118,6 +141,7 @@ class SpanRunner final : public Actor {
       const auto pass = next++;
       if (!pass->is_done) continue;
       note_work(*pass);
+      if (tuning_.gathers) gathering_.note_finished(pass->steps, now);
       for (size_t row = 0; const QueuedStep& step : pass->steps) {
         step.open->began = std::min(step.open->began, pass->began());
         keep_result(step, pass->cache_rows(row), now);
@@ -153,7 +177,9 @@ class SpanRunner final : public Actor {
     if (step.end() % tuning_.checkpoint_stride < step.rows()) checkpoints_.save(cache, now);
   }
 
-  bool is_stuck(Micros now) const {
+  bool is_stuck(Micros now) {
+    // A pass that is in step may rightly wait for a whole round.
+    if (context_.layout.in_step && !dispatcher_.is_stalled()) return false;
     return std::ranges::any_of(passes_, [&](const SpanPass& pass) {
       return pass.on_lane && !pass.can_advance() && now - pass.advanced_at() > waits::kUntilStuck;
     });
@@ -168,6 +194,7 @@ class SpanRunner final : public Actor {
   StepQueue queue_;
   Mirror mirror_;
   Dispatcher dispatcher_;
+  Gathering gathering_;
   RunnerLoad load_;
   std::list<SpanPass> passes_;  // under way, oldest first
   std::list<SpanPass> spare_passes_;

@@ -41,6 +41,7 @@ class StepQueue {
 
   void receive(const Envelope& envelope, Micros now);
   uint32_t ready_rows(bool decoding) const { return line(decoding).rows; }
+  const std::deque<QueuedStep>& ready_steps(bool decoding) const { return line(decoding).steps; }
   // Of the first step in the line, which must not be empty.
   PartId next_span(bool decoding) const { return line(decoding).steps.front().cache->span(); }
   // Appends ready steps of `span` until they have `rows` rows or more.

@@ -203,17 +203,6 @@ TEST(CostModel, RoundTripsSetAFloor) {
   EXPECT_GT(predict(spans.config, model, spans.layout, spans.seats, 4000).token_us, spans.token_us);
 }
 
-TEST(CostModel, CountsOnlyTheBusyCopiesCores) {
-  const auto plan = [](const char* setting) {
-    return Planned(with(cluster_of(15, {10, 48}), {"layout=spans", "spans=5", setting}), preset("medium"));
-  };
-  const Planned all = plan("one_busy_copy=0");
-  const Planned one = plan("one_busy_copy=1");
-  EXPECT_GT(one.token_us, all.token_us);
-  EXPECT_NEAR(3 * positions_within(kSecond, one.config, preset("medium"), 0),
-              positions_within(kSecond, all.config, preset("medium"), 0), 3);
-}
-
 // Eleven machines with a 2 ms round trip made 126 tokens/s in spans and 87 per layer with 32 streams.
 TEST(CostModel, RanksTheFullModelsLayoutsAsRealMachinesDid) {
   const ClusterConfig machines =

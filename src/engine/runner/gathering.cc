@@ -1,0 +1,65 @@
+#include "engine/runner/gathering.h"
+
+#include "engine/experts/ticks.h"
+#include "engine/tuning.h"
+
+namespace moehub {
+namespace {
+
+// Fewer rows seldom choose the same expert, so they gain nothing by waiting for each other.
+constexpr size_t kLeastGroupWorthAWait = 8;
+
+}  // namespace
+
+// With one span, streams that miss a pass lose a whole token's time, so they are waited for longer.
+Gathering::Gathering(const EngineContext& context)
+    : spans_(context.layout.spans.size()),
+      longest_wait_(time_to_ask(context.config) * (spans_ == 1 ? 2 : 1)) {}
+
+void Gathering::note_begun(std::span<const QueuedStep> steps) {
+  expected_hubs_.clear();
+  if (spans_ == 1 || !steps.front().open->batch.decoding) return;
+  ++passes_;
+  for (const QueuedStep& step : steps) {
+    if (step.open->batch.decoding) last_pass_of_[step.cache.get()] = passes_;
+  }
+  boost::unordered::erase_if(last_pass_of_, [&](const auto& it) { return it.second + 3 * spans_ < passes_; });
+}
+
+void Gathering::note_finished(std::span<const QueuedStep> steps, Micros now) {
+  finished_at_ = now;
+  for (const QueuedStep& step : steps) {
+    const StepBatch& batch = step.open->batch;
+    if (batch.decoding && batch.span == 0) expected_hubs_.insert(batch.hub);
+  }
+}
+
+size_t Gathering::group_size(const std::deque<QueuedStep>& line) const {
+  const auto is_new = [&](const QueuedStep& step) { return !last_pass_of_.contains(step.cache.get()); };
+  return (last_pass_of_.size() + std::ranges::count_if(line, is_new) + spans_ - 1) / spans_;
+}
+
+// A group reaches the later spans in one write, but comes back to the first from each hub in turn.
+Micros Gathering::begin_at(const std::deque<QueuedStep>& line) const {
+  const auto is_back = [&](Address hub) {
+    return std::ranges::any_of(line, [&](const QueuedStep& step) { return step.open->batch.hub == hub; });
+  };
+  if (std::ranges::all_of(expected_hubs_, is_back)) return 0;
+  if (spans_ == 1) return finished_at_ + longest_wait_;
+  const size_t group = group_size(line);
+  if (line.empty() || line.size() >= group || group < kLeastGroupWorthAWait) return 0;
+  return line.front().open->arrived + longest_wait_;
+}
+
+uint32_t Gathering::rows_to_take(const std::deque<QueuedStep>& line) const {
+  const size_t group = spans_ == 1 ? line.size() : group_size(line);
+  uint32_t rows = 0;
+  for (size_t index = 0; index < line.size() && rows < kMostHeavyRows; ++index) {
+    const bool begins_batch = index > 0 && line[index].open != line[index - 1].open;
+    if (begins_batch && index + line[index].open->batch.steps.size() / 2 >= group) break;
+    rows += line[index].rows();
+  }
+  return rows;
+}
+
+}  // namespace moehub

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <set>
+#include <span>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "engine/context.h"
+#include "engine/runner/step_queue.h"
+
+namespace moehub {
+
+// With large experts a pass costs nearly the same whatever its size, so a runner's streams should go round in
+// as many equal groups as there are spans. This says when a group is there, and how much of the line it is.
+class Gathering {
+ public:
+  explicit Gathering(const EngineContext& context);
+
+  // `steps` are a pass's.
+  void note_begun(std::span<const QueuedStep> steps);
+  void note_finished(std::span<const QueuedStep> steps, Micros now);
+  // Streams of an earlier pass are on their way back.
+  bool expects_streams() const { return !expected_hubs_.empty(); }
+
+  // When a pass should begin at the latest, given the `line` of ready decoding steps.
+  Micros begin_at(const std::deque<QueuedStep>& line) const;
+  // Whole batches from the front of the line.
+  uint32_t rows_to_take(const std::deque<QueuedStep>& line) const;
+
+ private:
+  size_t group_size(const std::deque<QueuedStep>& line) const;
+
+  uint32_t spans_;
+  Micros longest_wait_;
+  uint64_t passes_ = 0;
+  boost::unordered_flat_map<const StreamCache*, uint64_t> last_pass_of_;  // the recent decoding streams
+  std::set<Address> expected_hubs_;
+  Micros finished_at_ = 0;
+};
+
+}  // namespace moehub
