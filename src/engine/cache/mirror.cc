@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kFullMessageBytes = 56 << 10;
 // The rows of a whole `fernhollow` stream, so that most catch-ups take one chunk.
 constexpr size_t kChunkBytes = 256 << 10;
+// A stream makes up to a row for each chunk's round trip.
+constexpr size_t kLeastChunkRows = 16;
 constexpr size_t kMostUnansweredBytes = 256 << 10;
 // Larger rows go in chunks, which no message limit or link queue can refuse.
 constexpr size_t kMostGatheredBytes = kMaxMessageBytes / 2;
@@ -151,8 +153,11 @@ void Mirror::add_chunk(Peer& peer, Lag& lag, Micros now) {
   // The rings move on, so they go whole if any message can hold them.
   do {
     const bool with_windows = from >= rows.window_from();
-    const size_t most_bytes = with_windows && rows.window_from() > 0 ? kMostGatheredBytes / 2 : kChunkBytes;
-    const size_t count = std::max<size_t>(1, most_bytes / std::max<size_t>(1, rows.row_bytes(with_windows)));
+    const size_t row_bytes = std::max<size_t>(1, rows.row_bytes(with_windows));
+    const size_t most_rows = std::max<size_t>(1, kMostGatheredBytes / 2 / row_bytes);
+    const size_t count = with_windows && rows.window_from() > 0
+                             ? most_rows
+                             : std::min(most_rows, std::max(kLeastChunkRows, kChunkBytes / row_bytes));
     const RowBlock block{from,
                          static_cast<uint32_t>(std::min<size_t>(
                              from + count, with_windows ? rows.length() : rows.window_from())),

@@ -1,0 +1,156 @@
+#include <functional>
+
+#include "base/probe.h"
+#include "engine/waits.h"
+#include "protocol/steps.h"
+#include "unit/engine/engine_cluster.h"
+
+namespace moehub {
+namespace {
+
+constexpr NodeId kWorker = EngineCluster::kFirstWorker;
+constexpr NodeId kWorkers = 6;
+constexpr uint32_t kStreams = 4;
+constexpr uint32_t kPrompt = 1100;  // past two checkpoints
+
+// Restarts every worker, with `meddle` let at each one's files. Returns the earliest position sent afterwards.
+uint32_t restart_all(EngineCluster& cluster, const std::function<void(std::map<std::string, Bytes>&)>& meddle) {
+  for (uint32_t i = 0; i < kStreams; ++i) cluster.start(cluster.random_generation(kPrompt + i, 60));
+  EXPECT_TRUE(cluster.run_to_token(20));
+  for (NodeId worker = kWorker; worker < kWorker + kWorkers; ++worker) cluster.kill(worker);
+  cluster.network.run_for(100 * kMillisecond);
+  for (NodeId worker = kWorker; worker < kWorker + kWorkers; ++worker) {
+    meddle(cluster.checkpoints(worker));
+    cluster.boot(worker);
+  }
+  uint32_t earliest = UINT32_MAX;
+  cluster.network.on_send = [&](Address, const Envelope& envelope) {
+    envelope.handle<StepBatch>([&](const StepBatch& batch) { earliest = std::min(earliest, batch.steps[0].position); });
+  };
+  cluster.publish_roster();
+  cluster.expect_reference_answers();
+  cluster.network.on_send = nullptr;
+  return earliest;
+}
+
+size_t files_left(EngineCluster& cluster) {
+  size_t files = 0;
+  for (NodeId worker = kWorker; worker < kWorker + kWorkers; ++worker) files += cluster.checkpoints(worker).size();
+  return files;
+}
+
+TEST(LostCaches, TwoHoldersOfASpanDieTogetherAtNoReplay) {
+  for (NodeId survivor = kWorker; survivor < kWorker + 3; ++survivor) {
+    EngineCluster cluster(EngineCluster::spans_layout(), kWorkers, 3);
+    cluster.start_many(9, 500, 150);
+    ASSERT_TRUE(cluster.run_to_token(40));
+    for (NodeId worker = kWorker; worker < kWorker + 3; ++worker) {
+      if (worker != survivor) cluster.kill(worker);
+    }
+    cluster.expect_reference_answers();
+    EXPECT_EQ(cluster.control().report.replays, 0);
+    EXPECT_LT(cluster.control().longest_pause, 25 * kMillisecond);
+  }
+}
+
+TEST(LostCaches, SpareCopiesGiveWayToLeases) {
+  EngineCluster cluster(EngineCluster::spans_layout(), kWorkers, 3);
+  for (NodeId worker = kWorker; worker < kWorker + kWorkers; ++worker)
+    cluster.holdings(worker).cache_capacity_bytes = 8 * SpanCache::bytes_for(cluster.config(), 3, 5, 310);
+  const auto evicted_before = probe_counts()["engine.spare_evicted"];
+  // Two copies each of twelve streams fill the three holders.
+  for (int stream = 0; stream < 12; ++stream) {
+    cluster.start(cluster.random_generation(10, 300));
+    ASSERT_TRUE(cluster.run_to_token(3));
+  }
+  for (const auto& [id, made] : cluster.control().made) EXPECT_LT(made.size(), 300);
+  EXPECT_GT(probe_counts()["engine.spare_evicted"], evicted_before);
+  cluster.expect_reference_answers();
+}
+
+TEST(LostCaches, RestartedWorkersGoOnFromTheirLastCheckpointAndThenEraseIt) {
+  EngineCluster cluster(EngineCluster::spans_layout(), kWorkers, 3);
+  EXPECT_EQ(restart_all(cluster, [](auto&) {}), 1024);
+  EXPECT_EQ(files_left(cluster), 0);
+}
+
+TEST(LostCaches, ADamagedCheckpointIsComputedAgainFromTheOneBefore) {
+  const std::function<void(Bytes&)> damages[] = {[](Bytes& file) { file[file.size() / 2] ^= 1; },
+                                                 [](Bytes& file) { file.pop_back(); },
+                                                 [](Bytes& file) { file.clear(); }};
+  for (const auto& damage : damages) {
+    EngineCluster cluster(EngineCluster::spans_layout(), kWorkers, 3);
+    const auto damage_the_last = [&](std::map<std::string, Bytes>& files) {
+      for (auto& [name, contents] : files) {
+        if (name.ends_with("1024")) damage(contents);
+      }
+    };
+    EXPECT_EQ(restart_all(cluster, damage_the_last), 512);
+  }
+}
+
+TEST(LostCaches, AnotherStreamsCheckpointIsNotTrusted) {
+  EngineCluster cluster(EngineCluster::spans_layout(), kWorkers, 3);
+  const auto swap_streams = [](std::map<std::string, Bytes>& files) {
+    if (files.size() >= 4) std::swap(files.begin()->second, std::next(files.begin(), 2)->second);
+  };
+  EXPECT_EQ(restart_all(cluster, swap_streams), 0);
+}
+
+TEST(LostCaches, CheckpointsKeepToTheirRoom) {
+  EngineCluster cluster(EngineCluster::spans_layout(), 2, 1, 1, *find_preset("tiny"), {.checkpoint_disk_mib = 1});
+  for (int stream = 0; stream < 20; ++stream) cluster.start(cluster.random_generation(kPrompt, 300));
+  ASSERT_TRUE(cluster.run_to_token(2));
+  size_t bytes = 0;
+  for (const auto& [name, contents] : cluster.checkpoints(kWorker + 1)) bytes += contents.size();
+  EXPECT_GT(bytes, 900 << 10);
+  EXPECT_LE(bytes, 1 << 20);
+}
+
+TEST(LostCaches, CheckpointsAndPrefixesThatNobodyClaimsAreGoneInFiveMinutes) {
+  EngineCluster cluster(EngineCluster::spans_layout(), kWorkers, 3);
+  const Generation generation = cluster.random_generation(kPrompt, 900);
+  cluster.start(generation);
+  ASSERT_TRUE(cluster.run_to_token(5));
+  cluster.kill(EngineCluster::kHub);
+  cluster.checkpoints(kWorker)["notes.txt"] = {1};
+  cluster.kill(kWorker);
+  cluster.boot(kWorker);
+  cluster.network.run_for(kSecond);
+  EXPECT_GT(files_left(cluster), 0);
+  cluster.network.run_for(250 * kSecond);
+  EXPECT_EQ(files_left(cluster), 0);
+
+  cluster.boot(EngineCluster::kHub);
+  cluster.publish_roster();
+  const StreamId again = cluster.start(generation);
+  ASSERT_TRUE(cluster.network.run_until([&] { return cluster.control().made.contains(again); }));
+  cluster.network.run_for(200 * kMillisecond);
+  EXPECT_EQ(cluster.control().report.reused_prompt_tokens, 0);
+}
+
+TEST(LostCaches, TheCheapestReplaysGoFirstAndTheOthersAreSaidToBeInLine) {
+  EngineCluster cluster(EngineCluster::spans_layout(), 4, 2, 1, *find_preset("tiny"), {.checkpoint_disk_mib = 0});
+  std::vector<StreamId> long_ones;
+  for (int stream = 0; stream < 80; ++stream) long_ones.push_back(cluster.start(cluster.random_generation(2100, 1000)));
+  const StreamId cheap = cluster.start(cluster.random_generation(200, 1000));
+  ASSERT_TRUE(cluster.run_to_token(2));
+  for (NodeId worker = kWorker; worker < kWorker + 4; ++worker) cluster.kill(worker);
+  cluster.network.run_for(10 * kMillisecond);
+  const auto before = cluster.control().made;
+  const auto goes_on = [&](const StreamId& id) { return cluster.control().made[id].size() > before.at(id).size(); };
+  std::set<StreamId> in_line;
+  cluster.network.on_send = [&](Address, const Envelope& envelope) {
+    envelope.handle<StreamsInLine>([&](const StreamsInLine& it) { in_line.insert(it.ids.begin(), it.ids.end()); });
+  };
+  cluster.network.set_delay({150 * kMillisecond, 0});
+  for (NodeId worker = kWorker; worker < kWorker + 4; ++worker) cluster.boot(worker);
+  cluster.publish_roster();
+  ASSERT_TRUE(cluster.network.run_until([&] { return goes_on(cheap); }));
+  EXPECT_LT(std::ranges::count_if(long_ones, goes_on), 8);
+  ASSERT_TRUE(cluster.network.run_until([&] { return std::ranges::all_of(long_ones, goes_on); }, 30 * kSecond));
+  EXPECT_FALSE(in_line.empty());
+}
+
+}  // namespace
+}  // namespace moehub

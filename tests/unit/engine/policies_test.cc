@@ -1,0 +1,106 @@
+// The engine's pure decisions.
+
+#include <gmock/gmock.h>
+
+#include "engine/executor.h"
+#include "engine/hub/route_table.h"
+#include "engine/hub/start_point.h"
+#include "engine/runner/pass_choice.h"
+#include "engine/waits.h"
+#include "model/presets.h"
+
+namespace moehub {
+namespace {
+
+using testing::ElementsAre;
+
+Tuning tuning_of(const char* preset) { return {*find_preset(preset), {LayoutKind::kSpans, {{0, 48}}, {}}}; }
+
+TEST(PassChoice, ALightBatchIsSplitAmongTheThreads) {
+  const auto choice = choose_passes({.decoding = {70}, .threads = 7, .row_us = 30}, tuning_of("fernhollow"));
+  EXPECT_EQ(choice->passes, 7);
+  EXPECT_EQ(choice->decoding_rows, 10);
+  EXPECT_FALSE(choice->on_lane);
+}
+
+TEST(PassChoice, ALoneRowRunsOnTheLaneOnlyIfThatIsQuickerThanHandingItOver) {
+  EXPECT_TRUE(choose_passes({.decoding = {1}, .threads = 2, .row_us = 30}, tuning_of("fernhollow"))->on_lane);
+  EXPECT_FALSE(choose_passes({.decoding = {1}, .threads = 2, .row_us = 900}, tuning_of("fernhollow"))->on_lane);
+}
+
+TEST(PassChoice, HeavyRowsGatherWhileAPassRuns) {
+  EXPECT_FALSE(choose_passes({.decoding = {40, 1}, .threads = 8}, tuning_of("medium")));
+  const auto choice = choose_passes({.decoding = {40}, .threads = 8}, tuning_of("medium"));
+  EXPECT_EQ(choice->passes, 1);
+  EXPECT_GE(choice->decoding_rows, 40);
+}
+
+TEST(PassChoice, PromptsRideAlongOnlyWithLargeExperts) {
+  const RunnerLoad load{.decoding = {20}, .pieces = {500}, .threads = 8};
+  EXPECT_EQ(choose_passes(load, tuning_of("medium"))->piece_rows, 0);
+  EXPECT_GT(choose_passes(load, tuning_of("full"))->piece_rows, 0);
+}
+
+struct IdleJob final : Job {
+  bool run_slice() override { return false; }
+};
+
+TEST(JobQueue, BackgroundJobsGetTheirShareOfABusyThread) {
+  for (const uint32_t share : {12, 33, 50}) {
+    JobQueue queue;
+    queue.set_background_share(share);
+    IdleJob urgent;
+    IdleJob background;
+    background.is_urgent = false;
+    queue.add(urgent);
+    queue.add(background);
+    Micros spent[2]{};
+    for (int slice = 0; slice < 1000; ++slice) {
+      Job* job = queue.take();
+      const Micros took = job->is_urgent ? 700 : 160;
+      spent[job->is_urgent] += took;
+      queue.give_back(*job, took, false);
+    }
+    EXPECT_NEAR(100.0 * spent[0] / (spent[0] + spent[1]), share, 2);
+  }
+}
+
+TEST(JobQueue, OneJobAtATimeHasTheTeam) {
+  JobQueue queue;
+  IdleJob jobs[3];
+  jobs[0].takes_team = jobs[1].takes_team = true;
+  for (Job& job : jobs) queue.add(job);
+  EXPECT_EQ(queue.take(), &jobs[0]);
+  EXPECT_EQ(queue.take(), &jobs[2]);
+  EXPECT_EQ(queue.take(), nullptr);
+  queue.give_back(jobs[0], 1, true);
+  EXPECT_EQ(queue.take(), &jobs[1]);
+}
+
+TEST(Tracks, OnlyThoseOfALostHolderMove) {
+  EXPECT_THAT(deal_tracks({2, 2, 2}), ElementsAre(0, 1, 2, 0, 1, 2));
+  EXPECT_THAT(deal_tracks({3, 0, 3}), ElementsAre(0, 0, 2, 0, 2, 2));
+}
+
+TEST(StartPoint, AFewRowsAreRepeatedToGetTheWantedPrimaryButNoMore) {
+  const Address old = Address::of(1);
+  const Address wanted = Address::of(2);
+  const auto start_with = [&](uint32_t mirrored) {
+    return *find_start_point({{old, {.has_room = true, .earliest = 800, .length = 1000}},
+                              {wanted, {.has_room = true, .earliest = 700, .length = mirrored}}},
+                             {{wanted, {old}}}, 1000);
+  };
+  EXPECT_EQ(start_with(990).position, 990);
+  EXPECT_EQ(start_with(990).route, (Route{{wanted, {old}}}));
+  EXPECT_EQ(start_with(900).position, 1000);
+  EXPECT_EQ(start_with(900).route, (Route{{old, {wanted}}}));
+}
+
+TEST(Waits, ALostBatchIsSentAgainBeforeItsReaderIsToldOfAStall) {
+  const Micros stall_timeout = Settings().stall_timeout;
+  for (const Micros wire_us : {Micros{100}, kSecond, 100 * kSecond})
+    EXPECT_LT(2 * waits::until_lost(wire_us, 9, stall_timeout), stall_timeout);
+}
+
+}  // namespace
+}  // namespace moehub
