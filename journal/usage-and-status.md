@@ -18,16 +18,20 @@ Prometheus need not hold an admin's key.
 ## Outliers
 
 A design study saw six of 15 workers called slow on healthy, busy machines. Each figure was compared with the lower median alone, so any
-spread of over 2.5 times named up to half of the nodes; "hubs avoid it" was compared with nothing; and the round trip was the median
-echo, which includes waiting for a busy lane. Now a figure must also be twice the upper quartile, and a link is judged by its quickest
-echo. The price is that a fault shared by over a quarter of the workers names nobody. It shows in a token's time instead. The rule was checked
+spread of over 2.5 times named up to half of the nodes, and "hubs avoid it" was compared with nothing. Now a figure must also be twice the upper
+quartile. The price is that a fault shared by over a quarter of the workers names nobody. It shows in a token's time instead. The rule was checked
 against a made-up spread of that shape and on one machine, not on the machines of the study.
+
+Judging a link by its quickest echo, to leave out waits for a busy node, was a wrong guess. A worker frozen nine tenths of the time answered one roll call
+in nine promptly, and hubs had moved its work away, so nothing named it: its median echo was 13 ms against 2.2. The median is back. On an overloaded host it
+still named one healthy worker in two looks of ten, for 2 ms beside gaps of 30, so a delay must now also be a tenth of the gap.
 
 ## A token's time
 
 It was a mean since the start. Sums that fade, as the other recent figures are, were rejected: the mean is weighted by steps, and a
 throttled span makes few, so the old fast steps would outweigh them for many seconds. It is the difference of totals 5 s apart. The
-runners' accounts are capped by the hub's time for the whole step, so the parts cannot exceed the gap.
+runners' accounts are capped by the hub's time for the whole step, so the parts cannot exceed the gap. In two single runs on an overloaded 32-core host, the parts
+made 70.0 and 57.4 ms where clients' mean gaps were 69.9 and 57.1.
 
 ## Saved answers after a change of model
 

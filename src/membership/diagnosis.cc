@@ -13,6 +13,8 @@ namespace {
 // machines differ by several times under uneven load, and the quartile follows that spread.
 constexpr double kTimesTheMedian = 2.5;
 constexpr double kTimesTheQuartile = 2;
+// A time must also exceed that quartile by a millisecond, and by this share of the gap between tokens.
+constexpr double kNoticeableShareOfGap = 0.1;
 constexpr double kSlowHedgedShare = 0.02;
 constexpr double kSlowAvoidedShare = 0.5;
 constexpr double kStepsToJudgeBy = 20;
@@ -31,8 +33,8 @@ struct Spread {
   bool has_outlier(double own) const {
     return own > kTimesTheMedian * median && own > kTimesTheQuartile * upper_quartile;
   }
-  bool has_slow_time(double own_us) const {
-    return median > 0 && has_outlier(own_us) && own_us > upper_quartile + kMillisecond;
+  bool has_slow_time(double own_us, double noticeable_us) const {
+    return median > 0 && has_outlier(own_us) && own_us > upper_quartile + noticeable_us;
   }
 
   double median;
@@ -51,9 +53,9 @@ double avoided_share(const Ledger::Recent& recent) {
   return recent.steps >= 1 ? recent.avoided / recent.verdicts : 0;
 }
 
-// A bad link delays every echo, and a busy node only some. The first few also time the node's start.
-double link_round_trip(const Member& member) {
-  return member.echoes.size() == Member::kEchoesKept ? member.quickest_round_trip() : 0;
+// The first few echoes also time the node's start.
+double settled_round_trip(const Member& member) {
+  return member.echoes.size() == Member::kEchoesKept ? member.round_trip() : 0;
 }
 
 std::string names_of(const GroupView& view, const std::function<bool(const NodeFacts&)>& matches) {
@@ -88,11 +90,12 @@ std::vector<Straggler> find_stragglers(const GroupView& view, const Ledger& ledg
   std::vector<double> avoided_shares;
   for (const Member& member : view.members()) {
     if (!member.live || !member.is_worker()) continue;
-    round_trips.push_back(member.quickest_round_trip());
+    round_trips.push_back(member.round_trip());
     avoided_shares.push_back(avoided_share(ledger.recent(member.id)));
   }
   const Spread trips(round_trips);
   const Spread avoidance(avoided_shares);
+  const double noticeable_us = std::max<double>(kMillisecond, kNoticeableShareOfGap * ledger.mean_gap());
 
   std::vector<Straggler> stragglers;
   for (const Member& member : view.members()) {
@@ -102,11 +105,11 @@ std::vector<Straggler> find_stragglers(const GroupView& view, const Ledger& ledg
       straggler.severity += severity;
     };
     const Ledger::Recent recent = ledger.recent(member.id);
-    if (const double step = step_us(recent); steps.has_slow_time(step)) {
+    if (const double step = step_us(recent); steps.has_slow_time(step, noticeable_us)) {
       blame(step / steps.median, fmt::format("a step takes {:.1f} ms, against {:.1f} ms on most", step / 1000,
                                              steps.median / 1000));
     }
-    if (const double trip = link_round_trip(member); trips.has_slow_time(trip)) {
+    if (const double trip = settled_round_trip(member); trips.has_slow_time(trip, noticeable_us)) {
       blame(trip / trips.median, fmt::format("a round trip takes {:.1f} ms, against {:.1f} ms to most",
                                              trip / 1000, trips.median / 1000));
     }

@@ -25,10 +25,6 @@ Micros Member::round_trip() const {
   return sorted.empty() ? 0 : sorted[(sorted.size() - 1) / 2].round_trip;
 }
 
-Micros Member::quickest_round_trip() const {
-  return echoes.empty() ? 0 : std::ranges::min(echoes).round_trip;
-}
-
 // The quickest echo has the smallest error.
 Micros Member::clock_offset() const { return echoes.empty() ? 0 : std::ranges::min(echoes).clock_offset; }
 

@@ -42,8 +42,7 @@ struct Member {
   bool is_worker() const { return config.role == Role::kWorker; }
   // It can be counted on to go on serving.
   bool available() const { return live && !report.draining && report.worker.fault.empty(); }
-  Micros round_trip() const;  // the median
-  Micros quickest_round_trip() const;
+  Micros round_trip() const;    // the median
   Micros clock_offset() const;  // ahead of ours
 };
 

@@ -118,6 +118,14 @@ void Ledger::fade(Micros elapsed) {
   for (double& load : part_loads_) load *= kPartLoadUs / (kPartLoadUs + elapsed);
 }
 
+Micros Ledger::mean_gap() const {
+  const HubReport& now = totals_.hubs;
+  const HubReport& earlier = earlier_totals().hubs;
+  const auto gaps_us = [](const HubReport& hubs) { return hubs.step_us + hubs.sample_us + hubs.paced_us; };
+  const uint64_t steps = now.timed_steps - earlier.timed_steps;
+  return steps == 0 ? 0 : (gaps_us(now) - gaps_us(earlier)) / steps;
+}
+
 Ledger::Recent Ledger::recent(NodeId node) const {
   const auto found = recent_.find(node);
   return found == recent_.end() ? Recent{} : found->second;

@@ -52,6 +52,8 @@ class Ledger {
   const Totals& totals() const { return totals_; }
   // What they were kTokenTimeWindow ago.
   const Totals& earlier_totals() const { return history_.front(); }
+  // Between a stream's tokens since then; 0 if none was made.
+  Micros mean_gap() const;
   Recent recent(NodeId node) const;
   double busy_share(NodeId node) const;
   // For each part: recent computing time, weighted by its holders' speed.

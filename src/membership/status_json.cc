@@ -154,7 +154,9 @@ Json counters_json(const Ledger::Totals& totals) {
 }
 
 // Means for one token. Null if none was made.
-Json token_time_json(const Ledger::Totals& now, const Ledger::Totals& earlier) {
+Json token_time_json(const Ledger& ledger) {
+  const Ledger::Totals& now = ledger.totals();
+  const Ledger::Totals& earlier = ledger.earlier_totals();
   const uint64_t steps = now.hubs.timed_steps - earlier.hubs.timed_steps;
   if (steps == 0) return {};
   const auto mean = [steps](uint64_t total, uint64_t before) { return (total - before) / steps; };
@@ -163,9 +165,8 @@ Json token_time_json(const Ledger::Totals& now, const Ledger::Totals& earlier) {
     spans.push_back({{"queue_us", mean(now.spans[i].queue_us, earlier.spans[i].queue_us)},
                      {"compute_us", mean(now.spans[i].compute_us, earlier.spans[i].compute_us)}});
   }
-  const auto gaps_us = [](const HubReport& hubs) { return hubs.step_us + hubs.sample_us + hubs.paced_us; };
   return {{"seconds", Ledger::kTokenTimeWindow / kSecond},
-          {"gap_us", mean(gaps_us(now.hubs), gaps_us(earlier.hubs))},
+          {"gap_us", ledger.mean_gap()},
           {"wire_us", mean(now.wire_us, earlier.wire_us)},
           {"spans", spans},
           {"sample_us", mean(now.hubs.sample_us, earlier.hubs.sample_us)},
@@ -234,7 +235,7 @@ std::string status_json(const GroupView& view, const Ledger& ledger, const Healt
                     {"safe_to_stop", safe_to_stop},
                     {"groups", groups_json(view.config(), groups)},
                     {"spares", view.config().spares().size()},
-                    {"token_time", token_time_json(ledger.totals(), ledger.earlier_totals())},
+                    {"token_time", token_time_json(ledger)},
                     {"counters", counters_json(ledger.totals())}};
   // A fault may quote a path that is not UTF-8.
   return status.dump(-1, ' ', false, Json::error_handler_t::replace);

@@ -186,6 +186,14 @@ TEST_F(Liveness, AWideSpreadHasNoStragglersButAnOutlierFromItIsOne) {
   EXPECT_EQ(status()["slow"][0]["node"], "w2");
 }
 
+TEST_F(Liveness, ADelayThatIsSmallBesideTheGapIsNotNamed) {
+  HubReport report = report_of(100, "w7");
+  report.step_us = report.timed_steps * 100 * kMillisecond;
+  send_to("c1", kFirstHubLane, report);
+  network.run_for(kSecond);
+  EXPECT_THAT(status()["slow"], IsEmpty());
+}
+
 double sum_of_parts(const nlohmann::json& time) {
   double sum = time.value("wire_us", 0) + time.value("sample_us", 0) + time.value("paced_us", 0);
   for (const auto& span : time["spans"]) sum += span.value("queue_us", 0) + span.value("compute_us", 0);
