@@ -10,6 +10,22 @@ CHECKPOINT = "ibm-granite/granite-3.1-1b-a400m-instruct"
 # "List the eight planets in order." as a user's turn, from Hugging Face's tokenizer.
 PROMPT = [49152, 496, 49153, 720, 322, 39929, 7548, 5231, 328, 2532, 32, 0, 203, 49152, 17594, 49153]
 
+TEXT = "It's  3.14 in Zürich 😀\r\n\n\tif (x) <|end_of_text|>"
+TURNS = [("system", "Be brief."), ("user", " Hi"), ("assistant", "Hello\n"), ("user", "Why?")]
+# From `transformers`, the first with split_special_tokens=True.
+TEXT_IDS = (
+    "1011 1182 225 225 37 32 35 38 328 2523 7249 1190 18458 227 437 203 202 325 308 106 27 39692 416 81 1028"
+    " 81 878 28318"
+)
+CHAT_IDS = (
+    "49152 2946 49153 1467 25585 32 0 203 49152 496 49153 6778 0 203 49152 17594 49153 8279 203 0 203 49152"
+    " 496 49153 24402 49 0 203 49152 17594 49153"
+)
+
+
+def ids_of(node, body):
+    return " ".join(map(str, node.post("/tokenize", body).json()["tokens"]))
+
 
 @pytest.fixture
 def checkpoint():
@@ -24,6 +40,9 @@ def test_granite_answers_sensibly_and_exactly_while_nodes_die(checkpoint, tmp_pa
     assert "5913b7225924a86c" in moehub("import", checkpoint, "--out", model).stdout
     body = {"prompt": PROMPT, "max_tokens": 60, "temperature": 0.5, "seed": 1, "return_token_ids": True}
     with Cluster(tmp_path, model=model, rtt_ms=5) as cluster:
+        messages = [{"role": role, "content": content} for role, content in TURNS]
+        assert ids_of(cluster.coordinators[0], {"prompt": TEXT}) == TEXT_IDS
+        assert ids_of(cluster.coordinators[0], {"messages": messages}) == CHAT_IDS
         stream = cluster.coordinators[0].stream(body).read(5)
         cluster.workers[0].kill()
         cluster.coordinators[0].kill()
