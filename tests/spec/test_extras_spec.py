@@ -69,6 +69,6 @@ def test_the_documented_extras_give_the_reference_tokens_and_scores(tmp_path):
         scores.append(logprobs(logits)[text[position]])
         best.append(logprobs(logits).max())
     assert line["token_ids"] == text[len(prompt) :]
-    assert len(set(line["token_ids"])) < 35, "the penalties had no repeats to act on"
+    assert line["token_ids"].count(11) > 2, "the penalties had no repeats to act on"
     assert line["logprobs"]["token_logprobs"] == [None, *scores]
     assert [max(top.values()) for top in line["logprobs"]["top_logprobs"][1:]] == best
