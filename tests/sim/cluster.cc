@@ -1,6 +1,22 @@
 #include "sim/cluster.h"
 
+#include "streams/disk_format.h"
+
 namespace moehub {
+namespace {
+
+bool has_every_body(const std::map<std::string, Bytes>& disk) {
+  return std::ranges::all_of(disk, [&](const auto& stored) {
+    EndedEntry ended;
+    if (!stored.first.starts_with(key_of(KeyKind::kEnded)) || !wire::decode(stored.second, ended))
+      return true;
+    const StreamId id = id_in(stored.first).value_or(StreamId{});
+    return ended.tombstone ||
+           (disk.contains(key_of(KeyKind::kFinished, id)) && disk.contains(key_of(KeyKind::kOrigin, id)));
+  });
+}
+
+}  // namespace
 
 void SimLoader::begin(PartId part) {
   part_ = part;
@@ -130,7 +146,14 @@ void SimCluster::add_worker() {
 
 void SimCluster::refresh_disk_states() {
   for (SimNode* node : coordinators) {
-    if (node->process && node->process->control->coordinator().streams().replica().health().current) {
+    if (!node->process) continue;
+    const ReplicaHealth health = node->process->control->coordinator().streams().replica().health();
+    if (health.damaged_wall != 0 && !node->ever_corrupted)
+      violation(fmt::format("repair: {} took a whole disk for damaged: {}", node->name, health.damage));
+    if (health.current && !node->disk.is_damaged()) {
+      if (node->disk_damaged && !has_every_body(node->disk.contents))
+        violation(
+            fmt::format("repair: {} says that it has caught up, but lacks part of a record", node->name));
       node->disk_damaged = node->disk_new = false;
       node->damaged_unseen_at = 0;
     }

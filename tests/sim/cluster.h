@@ -70,6 +70,7 @@ struct SimNode {
   std::vector<std::map<std::string, Bytes>> backups;
   // Wiped or rolled back, and not yet current again. The promises allow a minority of such disks.
   bool disk_damaged = false;
+  bool ever_corrupted = false;
   // It has never been current, so nobody can tell its disk from a wiped one.
   bool disk_new = true;
   // When it was last damaged in a way that some majority cannot notice, or 0.
@@ -96,6 +97,8 @@ class SimCluster {
   void resume(SimNode& node);
   void add_worker();
 
+  // Notes which have been made good, and checks what their coordinators say of them.
+  void refresh_disk_states();
   // Counts the disks that are still damaged.
   size_t damaged_disks();
   size_t minority() const { return coordinators.size() / 2; }
@@ -127,7 +130,6 @@ class SimCluster {
 
  private:
   SimNode& add_node(const NodeConfig& config);
-  void refresh_disk_states();
   void track_outage(Outage::Kind kind, bool out);
 
   const bool verbose_;

@@ -27,11 +27,13 @@ Faults::Faults(SimCluster& cluster, Clients& clients)
   cluster.observers.emplace_back([this](Address to, const Envelope& envelope) { on_send(to, envelope); });
   while (kinds_.empty()) {
     for (const auto kind :
-         {&Faults::crash, &Faults::crash, &Faults::lose_power, &Faults::crash_many, &Faults::pause,
-          &Faults::cut_off, &Faults::split, &Faults::reset_links, &Faults::slow_link, &Faults::damage_disk,
-          &Faults::damage_disk, &Faults::fill_disk, &Faults::slow_disk, &Faults::skew_clock, &Faults::drain,
-          &Faults::terminate, &Faults::hang_disk, &Faults::roll_back_behind_a_peers_back,
-          &Faults::add_worker}) {
+         {&Faults::crash,       &Faults::crash,           &Faults::lose_power,
+          &Faults::crash_many,  &Faults::pause,           &Faults::cut_off,
+          &Faults::split,       &Faults::reset_links,     &Faults::slow_link,
+          &Faults::damage_disk, &Faults::damage_disk,     &Faults::fill_disk,
+          &Faults::slow_disk,   &Faults::skew_clock,      &Faults::drain,
+          &Faults::terminate,   &Faults::hang_disk,       &Faults::roll_back_behind_a_peers_back,
+          &Faults::add_worker,  &Faults::corrupt_entries, &Faults::cut_the_log}) {
       if (dice_.one_in(3)) kinds_.push_back(kind);
     }
   }
@@ -78,6 +80,7 @@ void Faults::heal() {
     node.disk.max_latency = cluster_.scenario.disk_latency;
     network_.set_wall_skew(node.id, 0);
     cluster_.resume(node);
+    let_the_scan_finish(node);
     if (node.is_coordinator && may_stay_down > 0 && (!node.process || dice_.one_in(4))) {
       MOEHUB_PROBE("sim.coordinator_stayed_down");
       --may_stay_down;
@@ -238,18 +241,75 @@ void Faults::roll_back_behind_a_peers_back() {
   });
 }
 
+void Faults::corrupt_entries() {
+  SimNode& node = any_coordinator();
+  if (node.disk.contents.empty() || !may_corrupt(node)) return crash();
+  MOEHUB_PROBE("fault.damaged_entries");
+  cluster_.note("damage entries of {}", node.name);
+  const uint32_t one_in = dice_.pick({1, 3, 10});
+  node.disk.bad_keys.insert(node.disk.contents.rbegin()->first);
+  for (const auto& [key, value] : node.disk.contents) {
+    if (dice_.one_in(one_in)) node.disk.bad_keys.insert(key);
+  }
+}
+
+// What is written from now on is lost when the store is next opened, as it is after a failed write. Peers
+// that are away meanwhile cannot tell.
+void Faults::cut_the_log() {
+  SimNode& node = any_coordinator();
+  if (!may_corrupt(node)) return crash();
+  MOEHUB_PROBE("fault.cut_log");
+  cluster_.note("cut the log of {}", node.name);
+  cluster_.disk_rolled_back = true;
+  node.disk.left_at_reopening = node.disk.contents;
+  std::vector<SimNode*> peers = cluster_.coordinators;
+  std::erase(peers, &node);
+  SimNode& unaware = *dice_.pick(peers);
+  if (dice_.one_in(2)) cluster_.crash(unaware);
+  after(dice_.duration(1, 4) * cluster_.scenario.answer_time() / 2, [=, this, &node, &unaware] {
+    node.disk.full = true;
+    after(dice_.duration(kMillisecond, kSecond), [&node] { node.disk.full = false; });
+    if (dice_.one_in(2)) {
+      for (SimNode* peer : peers) {
+        if (peer != &unaware) crash_for_a_while(*peer);
+      }
+    }
+    cluster_.start(unaware);
+  });
+}
+
+bool Faults::may_damage(SimNode& node) {
+  if (cluster_.damaged_disks() + (node.disk_damaged ? 0 : 1) > cluster_.minority()) return false;
+  for (SimNode* peer : cluster_.coordinators) peer->witnesses.erase(node.id);
+  return cluster_.disk_was_damaged = node.disk_damaged = true;
+}
+
+bool Faults::may_corrupt(SimNode& node) {
+  if (!may_damage(node)) return false;
+  undo_later([this, &node] { let_the_scan_finish(node); });
+  return node.ever_corrupted = true;
+}
+
+void Faults::let_the_scan_finish(SimNode& node) {
+  if (!node.process || !node.disk.is_damaged()) return;
+  node.process->store->scan_for_damage();
+  network_.lane(Address::of(node.id)).wake();
+}
+
 bool Faults::replace_disk(SimNode& node, std::map<std::string, Bytes> contents) {
-  const size_t damaged = cluster_.damaged_disks();
-  if (damaged + (node.disk_damaged ? 0 : 1) > cluster_.minority()) return false;
+  if (!may_damage(node)) return false;
   cluster_.crash(node);
+  node.disk.bad_keys.clear();
+  node.disk.left_at_reopening.reset();
   const bool wiped = contents.empty();
   if (wiped) MOEHUB_PROBE("fault.wiped_disk");
   if (!wiped) MOEHUB_PROBE("fault.rolled_back_disk");
   cluster_.note("{} {}", wiped ? "wipe" : "roll back", node.name);
   cluster_.disk_rolled_back |= !wiped;
-  cluster_.disk_was_damaged = node.disk_damaged = true;
+  node.disk_damaged = true;  // the crash looked again
   const auto cannot_notice = [&](const SimNode* peer) {
     if (peer == &node) return false;
+    if (peer->disk.is_damaged()) return true;
     return wiped ? peer->disk_new
                  : write_counter_of(node.id, peer->disk.contents) <= write_counter_of(node.id, contents);
   };
@@ -257,7 +317,6 @@ bool Faults::replace_disk(SimNode& node, std::map<std::string, Bytes> contents) 
   node.witnesses.clear();
   node.starts_before_damage = node.starts;
   for (SimNode* peer : cluster_.coordinators) {
-    peer->witnesses.erase(node.id);
     if (peer != &node && !cannot_notice(peer) && !wiped) node.witnesses.insert(peer->id);
   }
   node.disk.contents = std::move(contents);

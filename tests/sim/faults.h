@@ -35,6 +35,8 @@ class Faults {
   void slow_link();
   void damage_disk();
   void roll_back_behind_a_peers_back();
+  void corrupt_entries();
+  void cut_the_log();
   void fill_disk();
   void slow_disk();
   void hang_disk();
@@ -47,6 +49,11 @@ class Faults {
   SimNode& any_node();
   SimNode& any_coordinator();
   void crash_for_a_while(SimNode& node);
+  // Counts its disk as damaged, unless that would leave no majority of intact disks.
+  bool may_damage(SimNode& node);
+  // The same for damage that the node can find by itself, which it then does sooner or later.
+  bool may_corrupt(SimNode& node);
+  void let_the_scan_finish(SimNode& node);
   // False if that would leave no majority of intact disks. The node is down afterwards.
   bool replace_disk(SimNode& node, std::map<std::string, Bytes> contents);
   // Unless the cluster has been healed by then.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Shows that the simulator's checks can fail: plants each bug of bugs.toml in a scratch copy, and runs it."""
+"""Shows that the fault checks can fail: plants each bug of bugs.toml in a scratch copy, and runs it."""
 
 import argparse
 import os
@@ -23,14 +23,27 @@ def planted(source: str, bug: dict) -> str:
     return changed
 
 
-def first_failure(copy: Path, rules: list[str], options: argparse.Namespace) -> tuple[int, str] | None:
-    """The earliest seed that breaks one of the rules, and what the simulator said."""
-    jobs = str(options.jobs)
-    build = ["cmake", "--build", copy / "build", "--parallel", jobs, "--target", "moehub_sim"]
-    built = subprocess.run(build, capture_output=True, text=True)
+def build(copy: Path, target: str, jobs: int) -> Path:
+    command = ["cmake", "--build", str(copy / "build"), "--parallel", str(jobs), "--target", target]
+    built = subprocess.run(command, capture_output=True, text=True)
     if built.returncode != 0:
         sys.exit(built.stdout)
-    run = [copy / "build/moehub_sim", "--first", "1", "--seeds", str(options.seeds), "--jobs", jobs]
+    return copy / "build" / target
+
+
+def chaos_failure(copy: Path, bug: dict, options: argparse.Namespace) -> tuple[int, str] | None:
+    """What `moehub chaos` said with seed 1, if that names one of the rules."""
+    run = [str(build(copy, "moehub", options.jobs)), "chaos", "--only", bug["chaos"], "--seed", "1"]
+    run += ["--faults", "40", "--users", "20", "--patience", "40", "--dir", tempfile.mkdtemp(dir=copy)]
+    said = subprocess.run(run, capture_output=True, text=True).stderr
+    found = re.search(rf"(?:{'|'.join(bug['rules'])}).*", said)
+    return (1, found[0]) if found else None
+
+
+def first_failure(copy: Path, bug: dict, options: argparse.Namespace) -> tuple[int, str] | None:
+    """The earliest seed that breaks one of the rules, and what the simulator said."""
+    jobs, rules = str(options.jobs), bug["rules"]
+    run = [str(build(copy, "moehub_sim", options.jobs)), "--first", "1", "--seeds", str(options.seeds), "--jobs", jobs]
     output = subprocess.run([*run, "--max-failures", "3"], capture_output=True, text=True).stdout
     failures = re.findall(rf"--replay (\d+): ((?:{'|'.join(rules)}):.*)", output)
     return min(((int(seed), what) for seed, what in failures), default=None)
@@ -55,7 +68,8 @@ def main() -> int:
             file = copy / bugs[name]["file"]
             sound = file.read_text()
             file.write_text(planted(sound, bugs[name]))
-            failure = first_failure(copy, bugs[name]["rules"], options)
+            check = chaos_failure if "chaos" in bugs[name] else first_failure
+            failure = check(copy, bugs[name], options)
             file.write_text(sound)
             missed += failure is None
             print(
