@@ -138,10 +138,17 @@ Result<ClusterClient> ClusterClient::for_node(const std::string& node) const {
 }
 
 Result<std::string> ClusterClient::command(const std::string& node, const std::string& action) const {
+  return administer(fmt::format("/admin/nodes/{}/{}", node, action));
+}
+
+Result<std::string> ClusterClient::erase_streams_of(const std::string& name) const {
+  return administer(fmt::format("/admin/keys/{}/erase", name));
+}
+
+Result<std::string> ClusterClient::administer(const std::string& path) const {
   std::string failures;
   for (const std::string& url : urls_) {
-    const Result<json> reply =
-        fetch(url, fmt::format("/admin/nodes/{}/{}", node, action), ClientMethod::kPost);
+    const Result<json> reply = fetch(url, path, ClientMethod::kPost);
     if (reply) return reply->value("message", "");
     if (const auto refusal = server_message(reply.error())) return fail(*refusal);
     failures += fmt::format("\n  {}", reply.error().message);

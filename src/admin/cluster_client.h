@@ -35,8 +35,11 @@ class ClusterClient {
   Result<ClusterClient> for_node(const std::string& node) const;
   // POST /admin/nodes/NODE/ACTION. Returns the coordinator's message, or its refusal.
   Result<std::string> command(const std::string& node, const std::string& action) const;
+  // POST /admin/keys/NAME/erase, likewise.
+  Result<std::string> erase_streams_of(const std::string& name) const;
 
  private:
+  Result<std::string> administer(const std::string& path) const;
   ClusterClient for_group(const nlohmann::json& group) const;
   Result<nlohmann::json> fetch(const std::string& url, const std::string& path, ClientMethod method) const;
 

@@ -115,6 +115,10 @@ ClientReader::Progress ClientReader::advance(Micros now, std::string& scratch) {
     return hand_over(EarlierStream{request_, answer().text, finish_ != Finish::kNone});
   }
   if (!ended_) return Progress::kWaiting;
+  if (reading_.on_erased) {
+    reading_.on_erased(ended_length_);
+    return Progress::kDone;
+  }
   if (reading_.form == Form::kEnding) {
     return respond(json_text(
         {{"id", reading_.id.to_string()}, {"finish_reason", name_of(finish_)}, {"length", ended_length_}}));

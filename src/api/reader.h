@@ -31,6 +31,8 @@ struct Reading {
   Micros submitted_at = 0;  // 0 unless this request made the stream
   // If set, the snapshot or the refusal goes here, not to the client.
   std::function<void(ApiResult<EarlierStream>)> take_snapshot;
+  // If set, this answers the client, given how many streams are erased.
+  std::function<void(uint32_t)> on_erased;
 };
 
 // One client's progress through one stream. It keeps the tokens, and words them only as fast as the client

@@ -79,6 +79,17 @@ void Readers::cancel(Reading reading) {
   relay_.begin(Cancel{id, added.id, added.caller->owner()});
 }
 
+void Readers::erase(Reading reading, OwnerId owner, bool all) {
+  const auto [id, entry] = add(std::move(reading));
+  relay_.begin(Erase{id, entry.reader.reading().id, owner, all});
+}
+
+std::vector<GroupId> Readers::groups() const {
+  std::vector<GroupId> groups;
+  for (const GroupNews& news : relay_.table().groups) groups.push_back(news.group);
+  return groups;
+}
+
 void Readers::fail_all(const std::string& message) {
   for (auto& [id, entry] : entries_) {
     fail(*entry, interruption(entry->reader, message));

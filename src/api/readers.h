@@ -31,6 +31,9 @@ class Readers final : public Actor, private RelayListener {
   void attach(Reading reading);
   // Cancels, then reads the stream unless the form is kEnding.
   void cancel(Reading reading);
+  // That stream, or with `all` every stream of the owner in its group.
+  void erase(Reading reading, OwnerId owner, bool all);
+  std::vector<GroupId> groups() const;
   // Tells every client to resume elsewhere.
   void fail_all(const std::string& message);
 

@@ -68,7 +68,8 @@ std::vector<ReaderKey> StreamReaders::on_open_failed(Stream& stream, OpenFailure
 void StreamReaders::welcome(Stream& stream, Reader& reader) {
   const std::optional<RecordView> record = replica_.view(stream.id);
   MOEHUB_CHECK(record.has_value());
-  if (record->request.owner != reader.owner) return refuse(reader, Refusal::kNotFound, kUnknownStream);
+  if (record->request.owner != reader.owner || record->expired)
+    return refuse(reader, Refusal::kNotFound, kUnknownStream);
   reader.unsaved.reset();
   reader.progress_at = clock_.now();
   if (reader.cancels) {
@@ -80,7 +81,9 @@ void StreamReaders::welcome(Stream& stream, Reader& reader) {
   if (record->ending == Finish::kNone && record->request.model_fingerprint != options_.model_fingerprint) {
     return refuse(reader, Refusal::kWrongModel, "this unfinished stream was begun with another model");
   }
-  if (reader.up_to_date && record->ending == Finish::kNone) {
+  // A stream that was open before this reader came may have been erased since.
+  const bool may_be_stale = reader.joined_late && (!reader.submits || !record->saved.empty());
+  if ((reader.up_to_date || may_be_stale) && record->ending == Finish::kNone) {
     reader.stage = Reader::Stage::kConfirming;
   } else {
     begin_reading(stream, reader, *record);

@@ -57,7 +57,26 @@ void StreamService::on_reader_message(const Envelope& envelope) {
   envelope.handle<Cancel>(
       [&](const Cancel& cancel) { intake_.on_attach(from, {cancel.reader, cancel.id, cancel.owner}, true); });
   envelope.handle<AnswersOpen>([&](const AnswersOpen& open) { lanes_with_answers_[from.lane()] = open.any; });
+  envelope.handle<Erase>([&](const Erase& erase) { on_erase(from, erase); });
   envelope.handle<Detach>([&](const Detach& detach) { readers_.detach({from, detach.reader}); });
+}
+
+void StreamService::on_erase(Address from, const Erase& erase) {
+  if (condition_.broken)
+    return transport_.send(from, Refused{erase.reader, Refusal::kUnavailable, condition_.health.reason});
+  replica_.erase(
+      erase.owner, erase.all ? std::nullopt : std::optional(erase.id), [=, this](EraseOutcome outcome) {
+        if (!outcome.saved) {
+          transport_.send(
+              from, Refused{erase.reader, Refusal::kOutcomeUnknown,
+                            "no majority of coordinators confirmed the erasure in time; send it again"});
+        } else if (outcome.streams == 0 && !erase.all) {
+          transport_.send(from, Refused{erase.reader, Refusal::kNotFound});
+        } else {
+          transport_.send(from,
+                          Ended{erase.reader, Finish::kCancelled, static_cast<uint32_t>(outcome.streams)});
+        }
+      });
 }
 
 void StreamService::on_driving_message(const Envelope& envelope) {
@@ -159,6 +178,7 @@ void StreamService::on_changed(const StreamId& id) {
   Stream& stream = streams_.at(id);
   const std::optional<RecordView> record = replica_.view(id);
   MOEHUB_CHECK(record.has_value());
+  if (record->expired) return review(stream);
   if (record->saved.size() > stream.saved) {
     stream.saved = record->saved.size();
     stream.progress_at = clock_.now();
@@ -174,16 +194,27 @@ void StreamService::on_changed(const StreamId& id) {
   }
 }
 
+void StreamService::on_restarted() {
+  // Until the next assessment, so that nothing is admitted meanwhile.
+  condition_ = {.health = {false, "this coordinator is repairing its disk"}, .draining = condition_.draining};
+  std::vector<StreamId> watched;
+  for (const auto& [id, stream] : streams_) watched.push_back(id);
+  for (const StreamId& id : watched) {
+    readers_.send_away(streams_.at(id));
+    close(streams_.at(id));
+  }
+}
+
 void StreamService::review(Stream& stream) {
   const std::optional<RecordView> record = replica_.view(stream.id);
   MOEHUB_CHECK(record.has_value());
+  if (record->expired) {
+    readers_.on_expired(stream);
+    return close(stream);
+  }
   if (record->ending != Finish::kNone) {
     driving_.on_ended(stream, *record);
     readers_.on_ended(stream, *record);
-    return close(stream);
-  }
-  if (record->expired) {
-    readers_.on_expired(stream);
     return close(stream);
   }
   if (!stream.overdue && replica_.has_passed(record->request.deadline_wall)) {

@@ -34,7 +34,7 @@ StreamId Relay::place(const StreamId& drawn, bool keyed) {
   return drawn.in_group(table.draining ? table.home : chooser_.group_with_room({}).value_or(table.home));
 }
 
-void Relay::begin(std::variant<Submit, Attach, Cancel> request) {
+void Relay::begin(std::variant<Submit, Attach, Cancel, Erase> request) {
   Trip made = std::visit([](const auto& one) { return Trip{.reader = one.reader, .id = one.id}; }, request);
   if (Submit* submit = std::get_if<Submit>(&request)) {
     made.owner = submit->request.owner;
@@ -43,6 +43,9 @@ void Relay::begin(std::variant<Submit, Attach, Cancel> request) {
   } else if (const Attach* attach = std::get_if<Attach>(&request)) {
     made.owner = attach->owner;
     made.up_to_date = attach->up_to_date;
+  } else if (const Erase* erase = std::get_if<Erase>(&request)) {
+    made.erase = *erase;
+    made.cancels = true;
   } else {
     made.owner = std::get<Cancel>(request).owner;
     made.cancels = true;
@@ -79,6 +82,9 @@ bool Relay::send_on(Trip& trip, NodeId failed) {
     // A coordinator that wakes from a freeze may act on this after another has.
     trip.submit->idempotent = trip.keyed || !at_home;
     transport_.send(to, *trip.submit);
+  } else if (trip.erase) {
+    trip.erase->reader = trip.wire_id();
+    transport_.send(to, *trip.erase);
   } else if (trip.cancels) {
     transport_.send(to, Cancel{trip.wire_id(), trip.id, trip.owner});
   } else {

@@ -36,8 +36,9 @@ class Relay final : public Actor {
 
   // The id that a new stream is to have.
   StreamId place(const StreamId& drawn, bool keyed);
+  const GroupTable& table() const { return chooser_.table(); }
   // The listener is not called from these.
-  void begin(std::variant<Submit, Attach, Cancel> request);
+  void begin(std::variant<Submit, Attach, Cancel, Erase> request);
   void detach(ReaderId reader);
 
   void on_message(const Envelope& envelope) override;
@@ -53,6 +54,7 @@ class Relay final : public Actor {
     std::optional<Submit> submit;  // until Opened
     bool keyed = false;
     bool cancels = false;
+    std::optional<Erase> erase;  // counts as a cancel too
     bool up_to_date = false;
     bool opened = false;
     bool in_doubt = false;  // an earlier attempt may have saved the request or the cancel

@@ -51,6 +51,16 @@ struct Cancel {
   OwnerId owner = 0;
 };
 
+// Ends and erases a stream, or with `all` every stream of the owner in that id's group. Answered by Ended,
+// whose length is their number, once a majority has saved that; or by Refused.
+struct Erase {
+  static constexpr MessageKind kKind = 0x0409;
+  ReaderId reader = 0;
+  StreamId id;
+  OwnerId owner = 0;
+  bool all = false;
+};
+
 // The acknowledgement: the request is saved on a majority. Every token saved by then follows at once.
 struct Opened {
   static constexpr MessageKind kKind = 0x0405;
@@ -81,7 +91,7 @@ struct Ended {
 };
 
 enum class Refusal : uint8_t {
-  kNotFound,        // expired, unknown or another owner's
+  kNotFound,        // expired, erased, unknown or another owner's
   kOverloaded,      // nothing was saved
   kUnavailable,     // nothing was saved, or for a reader that is open: resume, preferably elsewhere
   kOutcomeUnknown,  // the request or the cancel may or may not have been saved

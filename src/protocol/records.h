@@ -59,17 +59,18 @@ struct RecordCopy {
   RecordProgress progress;
 };
 
-// Stands in for an erased record, and outlasts every copy of it.
+// Stands in for an erased record. It expires a retention after `wall`, which is later than any copy does.
 struct Erasure {
   StreamId id;
   OwnerId owner = 0;
-  Micros until_wall = 0;
+  Micros wall = 0;
 };
 
 // A place in a member's changes, meaningful for one of its boots.
 struct ChangeCursor {
   uint64_t unfinished = 0;
   uint64_t finished = 0;
+  uint64_t erased = 0;
   bool operator==(const ChangeCursor&) const = default;
 };
 
@@ -172,11 +173,13 @@ struct RecordSummary {
   bool unsynced = false;  // as in DiskReport
 };
 
-// Every unfinished record that changed after the cursor, then a page of the finished ones.
+// Every unfinished record that changed after the cursor, then a page of the finished ones, and one of
+// erasures.
 struct RecordChanges {
   static constexpr MessageKind kKind = 0x0309;
   uint64_t number = 0;
   std::vector<RecordSummary> summaries;
+  std::vector<Erasure> erasures;
   ChangeCursor through;
   bool more = false;
   bool current = false;
@@ -193,6 +196,51 @@ struct StillRunning {
   static constexpr MessageKind kKind = 0x030B;
   StreamId id;
   uint64_t question = 0;
+};
+
+// Before a record is opened. Answered by Erasures if it is erased, or by StillKept if the receiver cannot
+// have forgotten that it is.
+struct AskIfKept {
+  static constexpr MessageKind kKind = 0x030C;
+  RecordQuestion question;
+  std::vector<uint64_t> boots;  // these two are the origin's
+  bool keyed = false;
+};
+
+struct StillKept {
+  static constexpr MessageKind kKind = 0x030D;
+  RecordQuestion question;
+};
+
+// For one record of the owner, or else for a page of them all, in order of id.
+struct AskErasable {
+  static constexpr MessageKind kKind = 0x030E;
+  uint64_t job = 0;
+  OwnerId owner = 0;
+  std::optional<StreamId> id;
+  StreamId after;
+};
+
+struct Erasable {
+  static constexpr MessageKind kKind = 0x030F;
+  uint64_t job = 0;
+  StreamId after;
+  std::vector<Erasure> erasures;
+  bool trusted = false;  // to have left none out
+};
+
+// Answered by ErasuresStored once they are on disk, unless `job` is 0.
+struct Erasures {
+  static constexpr MessageKind kKind = 0x0310;
+  uint64_t job = 0;
+  uint64_t end = 0;  // of this page, among the job's erasures
+  std::vector<Erasure> erasures;
+};
+
+struct ErasuresStored {
+  static constexpr MessageKind kKind = 0x0311;
+  uint64_t job = 0;
+  uint64_t end = 0;
 };
 
 }  // namespace moehub

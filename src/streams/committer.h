@@ -46,6 +46,8 @@ class Committer {
   size_t backlog() const { return backlog_; }
   const std::string& error() const { return error_; }
   uint64_t commits() const { return commits_; }
+  // What commits() is once all that has been added or marked is on disk.
+  uint64_t next_commit() const { return commits_ + (busy_ ? 2 : 1); }
   Micros commit_time() const { return commit_time_; }
 
  private:

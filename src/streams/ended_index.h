@@ -27,6 +27,7 @@ class EndedIndex {
   void erase(const StreamId& id);
   void postpone(const StreamId& id, Micros due_wall);
   std::optional<StreamId> first_due(Micros wall) const;
+  const std::map<StreamId, Item>& items() const { return items_; }
   size_t size() const { return items_.size(); }
 
   uint64_t head() const { return forgotten_ + changes_.size(); }

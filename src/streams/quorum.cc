@@ -90,7 +90,7 @@ bool is_read_from_majority(const Record& record, const ReplicaGroup& group) {
 }
 
 bool is_surely_running(const Record& record, const ReplicaGroup& group) {
-  return !record.ended() && record.progress.complete == Finish::kNone &&
+  return !record.ended() && !record.dropped && record.progress.complete == Finish::kNone &&
          record.progress.value.reason == Finish::kNone && group.trust_for(record.origin) != Trust::kNone;
 }
 

@@ -65,6 +65,14 @@ void RecordTable::on_recovered(Recovered recovered) {
     touch(record, rewrite);
     observer_.on_record_changed(record);
   }
+  for (const Erasure& erasure : recovered.erasures) {
+    // A salvage can bring back what had been erased.
+    if (records_.contains(erasure.id) || ended_.find(erasure.id) != nullptr) {
+      erase(erasure);
+    } else {
+      erasures_.put(erasure, 0);
+    }
+  }
 }
 
 Micros RecordTable::poll() {
@@ -83,7 +91,7 @@ Micros RecordTable::poll() {
   releasing_.clear();
   if (const Micros now = clock_.now(); now >= expire_at_ || majority_wall_ == 0) {
     majority_wall_ = group_.majority_wall();
-    const bool more = expire_ended();
+    const bool more = expire_ended() || expire_erasures(kExpiriesPerTurn);
     if (!more && majority_wall_ != 0) expire_unfinished();
     expire_at_ = now + (more ? kMillisecond : kExpiryPeriod);
   }
@@ -138,7 +146,7 @@ bool RecordTable::supersedes(const RecordCopy& copy, const EndedEntry& entry) co
 void RecordTable::absorb(RecordCopy copy) {
   const RecordProgress& progress = copy.progress;
   if (!is_well_formed(progress) || copy.origin.boots.size() != group_.size()) return;
-  if (has_expired(copy.origin, progress)) return;
+  if (has_expired(copy.origin, progress) || is_erased(copy.id)) return;
   const StreamId id = copy.id;
   const EndedIndex::Item* ended = ended_.find(id);
   Record* record = find(id);
@@ -300,8 +308,9 @@ RecordChanges RecordTable::changes_after(ChangeCursor cursor) const {
       changes.summaries.push_back(record->summary());
     }
   }
-  changes.through = {changes_, ended_.list(cursor.finished, kEndedPerPage, changes.summaries)};
-  changes.more = changes.through.finished < ended_.head();
+  changes.through = {changes_, ended_.list(cursor.finished, kEndedPerPage, changes.summaries),
+                     erasures_.list(cursor.erased, kEndedPerPage, changes.erasures)};
+  changes.more = changes.through.finished < ended_.head() || changes.through.erased < erasures_.head();
   for (RecordSummary& summary : changes.summaries)
     summary.unsynced = summary.ended_wall && is_unsynced(summary.id);
   return changes;
@@ -322,6 +331,7 @@ void RecordTable::note_summary(Seat from, const RecordSummary& summary) {
 void RecordTable::note_vanished(const RecordSummary& summary) {
   // The peer's clock may be ahead, but far from its expiry a copy can only be missing from a damaged disk.
   if (!summary.ended_wall || !has_expired(*summary.ended_wall - max_clock_skew_)) return;
+  if (is_erased(summary.id)) return;
   const EndedIndex::Item* known = ended_.find(summary.id);
   // A key that was sent again after its first stream expired has a second ending.
   if (known != nullptr &&
@@ -349,7 +359,7 @@ void RecordTable::note_ending_known(Seat to, const StreamId& id) {
 }
 
 bool RecordTable::is_behind(const RecordSummary& summary) {
-  if (summary.ended_wall && has_expired(*summary.ended_wall)) return false;
+  if ((summary.ended_wall && has_expired(*summary.ended_wall)) || is_erased(summary.id)) return false;
   if (const EndedIndex::Item* item = ended_.find(summary.id)) {
     return find_ended(summary.id) == nullptr || summary.saved > item->entry.length;
   }

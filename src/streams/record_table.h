@@ -7,6 +7,7 @@
 
 #include "streams/committer.h"
 #include "streams/ended_index.h"
+#include "streams/erasure_index.h"
 #include "streams/recovery.h"
 #include "streams/replica.h"
 #include "streams/request_budget.h"
@@ -72,7 +73,7 @@ class RecordTable {
 
   // `done` gets those that are held and unexpired, now or later.
   void read_copies(const std::vector<StreamId>& ids, CopiesDone done);
-  ChangeCursor head() const { return {changes_, ended_.head()}; }
+  ChangeCursor head() const { return {changes_, ended_.head(), erasures_.head()}; }
   RecordChanges changes_after(ChangeCursor cursor) const;
   // Learns what it can from a peer's summary alone.
   void note_summary(Seat from, const RecordSummary& summary);
@@ -82,6 +83,14 @@ class RecordTable {
   bool is_behind(const RecordSummary& summary);
   // For when every peer is current and has listed all that it holds.
   void drop_forgotten_records();
+
+  // Drops the record and keeps any copy of it out. Returns the commit that stores the erasure.
+  uint64_t erase(const Erasure& erasure);
+  bool is_erased(const StreamId& id) const;
+  // What erases or would erase a record; empty if it is unknown here.
+  std::optional<Erasure> erasure_for(const StreamId& id);
+  // The same for the owner's first records after that id.
+  std::vector<Erasure> erasures_for(OwnerId owner, const StreamId& after, size_t limit);
 
  private:
   void read_disk();
@@ -103,6 +112,7 @@ class RecordTable {
   void drop(Record& record);
   void expire_unfinished();
   bool expire_ended();
+  bool expire_erasures(size_t limit);
 
   ReplicaGroup& group_;
   Store& store_;
@@ -114,6 +124,7 @@ class RecordTable {
 
   Records records_;
   EndedIndex ended_;
+  ErasureIndex erasures_;
   Committer committer_;
   RequestBudget budget_;
   std::vector<StreamId> releasing_;

@@ -48,7 +48,7 @@ Repair::Source& Repair::source_of(Seat member) {
 }
 
 void Repair::want(Seat from, const StreamId& id) {
-  if (!is_being_fetched(id)) source_of(from).wanted.insert(id);
+  if (!is_being_fetched(id) && !table_.is_erased(id)) source_of(from).wanted.insert(id);
 }
 
 void Repair::on_message(Seat from, const Envelope& envelope) {
@@ -75,6 +75,7 @@ void Repair::on_changes(Seat from, const RecordChanges& changes) {
   source.current = changes.current;
   source.page_open = true;
   source.listed_due = clock_.now() + (catching_up() || changes.more ? 0 : kInFlightAllowance);
+  for (const Erasure& erasure : changes.erasures) table_.erase(erasure);
   for (const RecordSummary& summary : changes.summaries) {
     table_.note_summary(from, summary);
     if (table_.is_behind(summary)) source.listed.push_back(summary);

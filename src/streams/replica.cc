@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "streams/eraser.h"
 #include "streams/exchange.h"
 #include "streams/quorum.h"
 
@@ -26,6 +27,7 @@ class Replica::Parts final : private RecordTable::Observer {
         table(group, store, clock, *this, options),
         repair(group, table, clock),
         exchange(group, table, repair, clock, options.save_period),
+        eraser(group, table, clock, options.open_timeout),
         clock_(clock),
         store_(store),
         listener_(listener),
@@ -72,6 +74,14 @@ class Replica::Parts final : private RecordTable::Observer {
     if (!incoming) return;
     exchange.on_message(incoming->from, incoming->envelope);
     repair.on_message(incoming->from, incoming->envelope);
+    eraser.on_message(incoming->from, incoming->envelope);
+    incoming->envelope.handle<AskIfKept>([&](AskIfKept& ask) { answer(incoming->from, std::move(ask)); });
+    incoming->envelope.handle<StillKept>([&](const StillKept& kept) {
+      const auto found = openings_.find(kept.question.id);
+      if (found == openings_.end() || found->second.number != kept.question.number) return;
+      found->second.keeping |= only(incoming->from);
+      if (Record* record = table.find(kept.question.id)) exchange.announce(*record);
+    });
     incoming->envelope.handle<RecordsLacked>([&](const RecordsLacked& lacked) {
       for (const RecordQuestion& question : lacked.questions) {
         const auto found = openings_.find(question.id);
@@ -87,6 +97,7 @@ class Replica::Parts final : private RecordTable::Observer {
     const bool can_write = table.ready() && table.error().empty();
     Micros next = group.poll({can_write, store_.low_on_space(), table.head()});
     exchange.retry();
+    next = std::min(next, eraser.poll());
     advance_openings();
     tell_listener();
     next = std::min(next, table.poll());
@@ -100,6 +111,7 @@ class Replica::Parts final : private RecordTable::Observer {
   RecordTable table;
   Repair repair;
   ReportExchange exchange;
+  Eraser eraser;
 
  private:
   struct Opening {
@@ -109,6 +121,7 @@ class Replica::Parts final : private RecordTable::Observer {
     bool creating = false;
     bool sent = false;  // the request has left this call
     MemberSet lacking = 0;
+    MemberSet keeping = 0;  // the peers that have no erasure of it
     std::optional<RecordOrigin> to_create;
   };
 
@@ -116,7 +129,10 @@ class Replica::Parts final : private RecordTable::Observer {
     if (record.watch == WatchState::kNone && openings_.contains(record.id) && !table.is_expired(record)) {
       record.watch = WatchState::kOpening;
       // Peers that hold it already have nothing to commit, and so would not report.
-      if (record.origin.keyed || !openings_.at(record.id).creating) exchange.ask(record.id, 0);
+      if (!is_new(record, openings_.at(record.id))) {
+        exchange.ask(record.id, 0);
+        ask_if_kept(record, openings_.at(record.id));
+      }
     }
     exchange.announce(record);
     exchange.review(record);
@@ -124,6 +140,31 @@ class Replica::Parts final : private RecordTable::Observer {
 
   void on_record_durable(Record& record, const DiskReport& report) override {
     exchange.on_durable(record, report);
+  }
+
+  static bool is_new(const Record& record, const Opening& opening) {
+    return opening.creating && !record.origin.keyed;
+  }
+
+  // This member may have missed an erasure, even of a record that it knows to have ended.
+  void ask_if_kept(const Record& record, const Opening& opening) {
+    group.send(group.peers() & ~opening.keeping,
+               AskIfKept{{record.id, opening.number}, record.origin.boots, record.origin.keyed});
+  }
+
+  void answer(Seat to, AskIfKept ask) {
+    if (table.is_erased(ask.question.id)) {
+      group.send(only(to), Erasures{.erasures = {*table.erasure_for(ask.question.id)}});
+    } else if (ask.boots.size() == group.size() &&
+               group.trust_for({.boots = std::move(ask.boots), .keyed = ask.keyed}) != Trust::kNone) {
+      group.send(only(to), StillKept{ask.question});
+    }
+  }
+
+  bool is_kept_by_majority(const Record& record) const {
+    const Opening& opening = openings_.at(record.id);
+    const MemberSet own = group.trust_for(record.origin) == Trust::kNone ? 0 : only(group.self());
+    return is_new(record, opening) || group.is_majority(opening.keeping | own);
   }
 
   void advance_openings() {
@@ -157,6 +198,7 @@ class Replica::Parts final : private RecordTable::Observer {
   }
 
   bool is_known_absent(const StreamId& id, Opening& opening) {
+    if (table.is_erased(id)) return true;
     if (opening.creating || opening.retry_at == 0 || table.find_ended(id) != nullptr) return false;
     const Record* record = table.find(id);
     const bool held = record != nullptr && !table.is_expired(*record);
@@ -168,10 +210,10 @@ class Replica::Parts final : private RecordTable::Observer {
   void try_opening(const StreamId& id, Opening& opening) {
     if (Record* record = table.find(id); record != nullptr && !table.is_expired(*record)) {
       opening.sent = opening.creating;
-      if (std::exchange(record->watch, WatchState::kOpening) == WatchState::kNone) {
-        if (record->ended()) return exchange.announce(*record);
-        exchange.reread(*record);
-      }
+      if (!is_new(*record, opening)) ask_if_kept(*record, opening);
+      const bool unwatched = std::exchange(record->watch, WatchState::kOpening) == WatchState::kNone;
+      if (record->ended()) return exchange.announce(*record);
+      if (unwatched) exchange.reread(*record);
       if (!opening.creating && group.trust_for(record->origin) == Trust::kNone)
         exchange.ask(id, opening.number);
     } else if (table.find_ended(id) != nullptr) {
@@ -207,7 +249,7 @@ class Replica::Parts final : private RecordTable::Observer {
       if (record->watch == WatchState::kOpened) {
         listener_.on_changed(id);
       } else if (record->watch == WatchState::kOpening && !record->dropped &&
-                 (record->ended() || is_read_from_majority(*record, group))) {
+                 (record->ended() || is_read_from_majority(*record, group)) && is_kept_by_majority(*record)) {
         record->watch = WatchState::kOpened;
         openings_.erase(id);
         listener_.on_opened(id);
@@ -272,6 +314,10 @@ void Replica::end(const StreamId& id, Finish reason) {
   if (record == nullptr || record->calling != Finish::kNone) return;
   record->calling = reason;
   parts_->exchange.review(*record);
+}
+
+void Replica::erase(OwnerId owner, std::optional<StreamId> id, EraseDone done) {
+  parts_->eraser.erase(owner, id, std::move(done));
 }
 
 uint64_t Replica::ask_if_running(const StreamId& id) {
@@ -360,6 +406,7 @@ Micros Replica::poll() {
 // To its peers and to itself, this is a member that has started again on an older disk.
 void Replica::restart_on_salvaged_store() {
   damage_noted_ = loss_accepted_ = false;
+  parts_->eraser.fail_all();
   store_.salvage();
   parts_ = std::make_unique<Parts>(options_, clock_, transport_, store_, listener_, parts_->group.random());
   listener_.on_restarted();

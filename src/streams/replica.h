@@ -46,15 +46,21 @@ struct RecordView {
   NodeId driver = 0;
   // The Clock::now() at which this member last learned of a new token or claim, or first held the record.
   Micros active_at = 0;
-  // It had no ending by its deadline plus the retention, and will get neither tokens nor an ending now.
+  // It has been erased, or had no ending by its deadline plus the retention. Show nobody any more of it.
   bool expired = false;
 };
 
 enum class OpenFailure : uint8_t {
-  kNoSuchStream,    // expired or never acknowledged
+  kNoSuchStream,    // expired, erased or never acknowledged
   kUnavailable,     // this call saved nothing
   kOutcomeUnknown,  // only from create(): the request may or may not be saved
 };
+
+struct EraseOutcome {
+  bool saved = false;    // on a majority; otherwise any of it may or may not last
+  uint64_t streams = 0;  // counting those that were erased before
+};
+using EraseDone = std::function<void(EraseOutcome)>;
 
 // Called only from Replica::poll(), only for watched records, and free to call any method but poll().
 class RecordListener {
@@ -128,6 +134,10 @@ class Replica : public Actor {
   // Calls for kCancelled or kDeadline until the record ends, perhaps in another way, or is closed. A record
   // older than a member's start needs a majority of current members; until then its tokens are still saved.
   void end(const StreamId& id, Finish reason);
+
+  // Erases one record if it is the owner's, or all that are. `done` runs in a later poll(). No record opens
+  // anywhere once its erasure is saved.
+  void erase(OwnerId owner, std::optional<StreamId> id, EraseDone done);
 
   // A view can lag behind what another member has delivered. This asks the peers once about an opened record
   // that has not ended, and returns the question's number. Each answer leads to on_changed.

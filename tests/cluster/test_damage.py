@@ -2,10 +2,10 @@
 
 import os
 import resource
-import struct
 
 import pytest
 from harness import completion, moehub, wait_until
+from stored_text import files_with
 
 
 def finish_streams(node, count, first_seed=0):
@@ -147,19 +147,6 @@ def test_a_start_on_a_full_disk_waits_and_says_why(start_cluster):
     limit_file_size(node, resource.RLIM_INFINITY)
     cluster.wait_healthy()
     assert_serves(node, streams)
-
-
-def files_with(cluster, tokens):
-    """Looks for three tokens in a row. Compression leaves most runs of large, unrelated numbers as they are."""
-    runs = [struct.pack("<3I", *tokens[index : index + 3]) for index in range(len(tokens) - 2)]
-    found = []
-    for path in (path for node in cluster.coordinators for path in node.data_dir.rglob("*/*")):
-        try:
-            stored = path.read_bytes()
-        except FileNotFoundError:
-            return [path]  # its contents have moved
-        found += [path] if any(run in stored for run in runs) else []
-    return found
 
 
 def test_an_expired_stream_leaves_every_file(start_cluster):

@@ -64,6 +64,7 @@ void Clients::add_user() {
                            : dice_.duration(dice_.pick({Micros{10}, span / 10}), span);
   };
 
+  if (dice_.one_in(cluster_.scenario.erase_one_in)) plan_erasure(user, soon());
   Task task{.user = &user, .tries_left = dice_.between(0, 6)};
   if (dice_.one_in(3)) task.leave_at_token = dice_.between(0, length);
   connect(task);
@@ -91,7 +92,7 @@ void Clients::audit() {
 
 void Clients::reuse_an_expired_key() {
   for (auto& [id, user] : users_) {
-    if (!user.acknowledged || user.large || user.miscomputed) continue;
+    if (!user.acknowledged || user.large || user.miscomputed || user.may_be_erased) continue;
     user.idempotent = user.may_end_twice = true;
     user.acknowledged = false;
     told_.erase(id);
@@ -151,6 +152,7 @@ void Clients::connect(Task task) {
   // It may wait at each coordinator in turn.
   if (by_gateway && !impatient)
     connections_[reader].patience *= static_cast<Micros>(cluster_.coordinators.size() + 1);
+  connections_[reader].must_be_refused = must_be_erased(user);
   watch(reader);
 
   const auto send = [&](const auto& request) {
@@ -285,6 +287,7 @@ void Clients::on_message(const Envelope& envelope) {
     if (Connection* connection = heard(delivered.reader)) on_delivered(*connection, delivered);
   });
   envelope.handle<Ended>([&](const Ended& ended) {
+    on_erased(ended.reader);
     if (Connection* connection = heard(ended.reader)) on_ended(*connection, ended);
   });
   envelope.handle<Refused>([&](const Refused& refused) {
@@ -295,6 +298,8 @@ void Clients::on_message(const Envelope& envelope) {
 void Clients::on_opened(Connection& connection, const Opened& opened) {
   User& user = *connection.task.user;
   if (connection.task.stranger) return cluster_.violation("ownership: a stranger read a stream");
+  if (connection.must_be_refused && must_be_erased(user))
+    cluster_.violation(fmt::format("erased: stream {} was read after its erasure", user.id.to_string()));
   if (opened.request.generation != cluster_.workload.samples()[user.sample].generation) {
     cluster_.violation("saved: a stream's request changed");
   }
@@ -404,7 +409,8 @@ void Clients::maybe_drill(uint32_t one_in) {
     const User& user = users_.at(id);
     if (user.may_end_twice) told = {};
     // The drill wipes disks.
-    if (!user.miscomputed) owed[id] = told;
+    told.erased = must_be_erased(user);
+    if (!user.miscomputed && told.erased == user.may_be_erased) owed[id] = told;
   }
   run_recovery_drill(cluster_, owed);
 }

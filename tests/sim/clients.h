@@ -30,6 +30,7 @@ class Clients {
   // The operator gives up the absent coordinators' disks.
   void note_declared_loss();
   void send_admin_command(SimNode& coordinator, AdminAction action, const SimNode& subject);
+  void demand_erased_bytes_gone();
   // Adds the violations in the history to the cluster's.
   void check();
 
@@ -50,6 +51,8 @@ class Clients {
     bool waited_for_a_lost_disk = false;
     bool may_be_forgotten = false;
     bool may_end_twice = false;
+    bool may_be_erased = false;
+    Micros erased_at = kNever;
     uint32_t tokens_made = 0;
     uint32_t cancel_at_token = UINT32_MAX;
   };
@@ -72,6 +75,7 @@ class Clients {
     Micros heard_at = 0;
     Micros patience = 0;
     bool must_open_ended = false;
+    bool must_be_refused = false;
     uint32_t length = 0;
     uint32_t rows_computed = 0;  // since it last heard anything
   };
@@ -105,6 +109,12 @@ class Clients {
   void maybe_drill(uint32_t one_in);
   void insist(User& user, Verb verb, SimNode* coordinator);
 
+  // In erasures.cc.
+  void plan_erasure(User& user, Micros delay);
+  void send_erase(User& user, bool all, uint32_t tries_left);
+  void on_erased(ReaderId reader);
+  bool must_be_erased(const User& user) const;
+
   // What docs/guarantees.md allows beyond its assumptions, in excuses.cc.
   void miscompute(TokenMade& made);
   void note_reports(const Envelope& envelope);
@@ -119,6 +129,7 @@ class Clients {
   std::map<StreamId, User> users_;
   std::map<ReaderId, Connection> connections_;
   std::map<StreamId, Told> told_;
+  std::map<ReaderId, std::vector<User*>> erasing_;  // those that were acknowledged when it was sent
   History history_;
   Micros last_news_at_ = 0;
   ReaderId last_reader_ = 0;

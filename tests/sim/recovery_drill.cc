@@ -15,7 +15,9 @@ struct Survivor final : RecordListener {
   }
 
   void on_opened(const StreamId& /*id*/) override {}
-  void on_open_failed(const StreamId& /*id*/, OpenFailure /*why*/) override {}
+  void on_open_failed(const StreamId& id, OpenFailure why) override {
+    if (why == OpenFailure::kNoSuchStream) denied.insert(id);
+  }
   void on_changed(const StreamId& /*id*/) override {}
 
   void on_restarted() override {}
@@ -23,12 +25,14 @@ struct Survivor final : RecordListener {
   // Empty if nothing is.
   std::string what_is_missing(const StreamId& id, const Told& told) const {
     const std::optional<RecordView> record = replica.view(id);
+    if (told.erased) return denied.contains(id) ? "" : "the erasure";
     if (!record) return "the acknowledged request";
     if (record->saved.size() < told.tokens) return fmt::format("delivered token {}", record->saved.size());
     if (told.ending != Finish::kNone && record->ending != told.ending) return "the ending";
     return {};
   }
 
+  std::set<StreamId> denied;
   MemoryDisk disk;
   MemoryStore store;
   Replica replica;

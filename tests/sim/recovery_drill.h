@@ -10,6 +10,7 @@ namespace moehub {
 struct Told {
   uint32_t tokens = 0;
   Finish ending = Finish::kNone;
+  bool erased = false;
 };
 
 // Checks "a token that a client has received is saved" at this very moment, without knowing the disks'

@@ -34,6 +34,7 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   scenario.disk_latency = dice.duration(100, 20 * kMillisecond);
   scenario.long_prompt_one_in = dice.pick({1, 3, 20, 20});
   scenario.cancel_one_in = dice.pick({2, 5, 50});
+  scenario.erase_one_in = dice.pick({2, 10, 1000, 1000});
   scenario.most_users_in_a_burst = dice.pick({2, 4, 4, 10});
   scenario.tight_memory = dice.one_in(5);
   scenario.short_deadline = dice.one_in(4);

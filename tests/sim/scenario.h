@@ -18,6 +18,7 @@ struct Scenario {
   Micros disk_latency = 0;
   uint32_t long_prompt_one_in = 0;
   uint32_t cancel_one_in = 0;
+  uint32_t erase_one_in = 0;
   uint32_t most_users_in_a_burst = 0;
   bool tight_memory = false;
   bool short_deadline = false;

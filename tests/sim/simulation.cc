@@ -32,6 +32,7 @@ class Simulation {
       demand_progress();
       clients_.check();
     }
+    if (cluster_.violations.empty()) clients_.demand_erased_bytes_gone();
     cluster_.refresh_disk_states();
     if (cluster_.violations.empty()) demand_rest();
     return {cluster_.violations, network_.trace_hash()};

@@ -57,7 +57,7 @@ class RelayTest : public testing::Test, public RelayListener {
   void on_refused(const Refused& refused) override { refusal_ = refused.why; }
 
   void settle() { network_.run_for(20 * kMillisecond); }
-  void begin(std::variant<Submit, Attach, Cancel> request) {
+  void begin(std::variant<Submit, Attach, Cancel, Erase> request) {
     relay_.begin(std::move(request));
     settle();
   }

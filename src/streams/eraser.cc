@@ -1,0 +1,146 @@
+#include "streams/eraser.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kAskAgain = 100 * kMillisecond;
+constexpr size_t kErasuresPerPage = 256;
+
+}  // namespace
+
+Eraser::Eraser(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout)
+    : group_(group), table_(table), clock_(clock), timeout_(timeout) {}
+
+void Eraser::erase(OwnerId owner, std::optional<StreamId> id, EraseDone done) {
+  jobs_[++numbers_] = {.owner = owner, .id = id, .done = std::move(done), .fail_at = clock_.now() + timeout_};
+}
+
+void Eraser::on_message(Seat from, const Envelope& envelope) {
+  envelope.handle<AskErasable>([&](const AskErasable& ask) { group_.send(only(from), list(ask)); });
+  envelope.handle<Erasable>([&](const Erasable& listed) { on_listed(from, listed); });
+  envelope.handle<Erasures>([&](const Erasures& erasures) { on_erasures(from, erasures); });
+  envelope.handle<ErasuresStored>([&](const ErasuresStored& stored) { on_stored(from, stored); });
+}
+
+Erasable Eraser::list(const AskErasable& ask) {
+  Erasable listed{.job = ask.job, .after = ask.after};
+  if (!ask.id) {
+    listed.erasures = table_.erasures_for(ask.owner, ask.after, kErasuresPerPage);
+    listed.trusted = group_.settled() && group_.disk() == DiskState::kIntact;
+    return listed;
+  }
+  const std::optional<Erasure> erasure = table_.erasure_for(*ask.id);
+  if (erasure && erasure->owner == ask.owner) listed.erasures.push_back(*erasure);
+  // As for any "no such stream". Whoever holds another owner's record knows that much.
+  listed.trusted = group_.current() || erasure.has_value();
+  return listed;
+}
+
+void Eraser::on_listed(Seat from, const Erasable& listed) {
+  const auto found = jobs_.find(listed.job);
+  if (found == jobs_.end()) return;
+  Job& job = found->second;
+  Share& share = job.shares[from];
+  if (job.storing || listed.after != share.listed_to) return;
+  for (const Erasure& erasure : listed.erasures) {
+    if (!job.found.insert(erasure.id).second) continue;
+    job.erasures.push_back(erasure);
+    job.own_commit = std::max(job.own_commit, table_.erase(erasure));
+  }
+  // What an untrusted member lists later may come before its last page.
+  if (!listed.trusted) return;
+  share.listed = listed.erasures.size() < kErasuresPerPage;
+  if (share.listed) return;
+  share.listed_to = listed.erasures.back().id;
+  share.ask_at = 0;
+  job.fail_at = clock_.now() + timeout_;
+}
+
+void Eraser::on_erasures(Seat from, const Erasures& erasures) {
+  uint64_t commit = 0;
+  for (const Erasure& erasure : erasures.erasures) commit = std::max(commit, table_.erase(erasure));
+  // A member that cannot write would pile these up.
+  if (erasures.job == 0 || !table_.error().empty()) return;
+  owed_.push_back({from, group_.session(from), commit, {erasures.job, erasures.end}});
+}
+
+void Eraser::on_stored(Seat from, const ErasuresStored& stored) {
+  const auto found = jobs_.find(stored.job);
+  if (found == jobs_.end()) return;
+  Job& job = found->second;
+  Share& share = job.shares[from];
+  if (stored.end <= share.stored || stored.end > job.erasures.size()) return;
+  share.stored = stored.end;
+  share.ask_at = 0;
+  job.fail_at = clock_.now() + timeout_;
+}
+
+void Eraser::ask(uint64_t number, Job& job, Seat member) {
+  const Share& share = job.shares[member];
+  if (!job.storing) {
+    if (share.listed) return;
+    const AskErasable question{number, job.owner, job.id, share.listed_to};
+    return member == group_.self() ? on_listed(member, list(question)) : group_.send(only(member), question);
+  }
+  const size_t end = std::min(job.erasures.size(), share.stored + kErasuresPerPage);
+  if (member == group_.self() || end == share.stored) return;
+  const std::span page = std::span(job.erasures).first(end).subspan(share.stored);
+  group_.send(only(member), Erasures{number, end, {page.begin(), page.end()}});
+}
+
+std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros now) {
+  if (now >= job.fail_at) return EraseOutcome{};
+  for (Seat member = 0; member < group_.size() && table_.ready(); ++member) {
+    if (now < job.shares[member].ask_at) continue;
+    job.shares[member].ask_at = now + kAskAgain;
+    ask(number, job, member);
+  }
+  const bool all_found =
+      (job.id && !job.erasures.empty()) ||
+      group_.is_majority(group_.select([&](Seat member) { return job.shares[member].listed; }));
+  if (!all_found) return std::nullopt;
+  if (!std::exchange(job.storing, true)) {
+    for (Share& share : job.shares) share.ask_at = 0;
+  }
+  // With the erasures in this member's memory since before any peer stored them, a peer that has lost its
+  // disk since then has got them back by merging.
+  const MemberSet stored = group_.select([&](Seat member) {
+    return member == group_.self() ? table_.committer().commits() >= job.own_commit
+                                   : job.shares[member].stored == job.erasures.size();
+  });
+  if (!group_.is_majority(stored)) return std::nullopt;
+  MOEHUB_PROBE("records.erasure_saved");
+  return EraseOutcome{true, job.erasures.size()};
+}
+
+Micros Eraser::poll() {
+  std::erase_if(owed_, [this](const OwedAnswer& owed) {
+    if (table_.committer().commits() < owed.commit) return false;
+    if (group_.session(owed.to) == owed.session) group_.send(only(owed.to), owed.answer);
+    return true;
+  });
+  if (jobs_.empty()) return kNever;
+  const Micros now = clock_.now();
+  Micros next = now + kAskAgain;
+  for (auto entry = jobs_.begin(); entry != jobs_.end();) {
+    auto& [number, job] = *entry;
+    if (const std::optional<EraseOutcome> outcome = advance(number, job, now)) {
+      jobs_.extract(entry++).mapped().done(*outcome);
+      continue;
+    }
+    for (Seat member = 0; member < group_.size() && table_.ready(); ++member)
+      next = std::min(next, std::max(now, job.shares[member].ask_at));
+    ++entry;
+  }
+  return next;
+}
+
+void Eraser::fail_all() {
+  for (const auto& [number, job] : std::exchange(jobs_, {})) job.done({});
+}
+
+}  // namespace moehub
