@@ -174,7 +174,7 @@ TEST_F(RelayTest, ANewStreamLeavesADeadGroup) {
 
 TEST_F(RelayTest, WhatMayHaveBeenSavedInADeadGroupHasAnUnknownOutcome) {
   crash_group_one();
-  const std::vector<std::variant<Submit, Attach, Cancel>> requests{
+  const std::vector<std::variant<Submit, Attach, Cancel, Erase>> requests{
       Submit{kReader, kAway, {}, true}, Submit{kReader, kAway, {.background = true}}, Cancel{kReader, kAway}};
   for (const auto& request : requests) {
     refusal_.reset();
