@@ -269,6 +269,11 @@ def test_init_writes_a_cluster_that_passes_preflight_and_serves(deployment):
             pool.map(lambda name: moehub("preflight", "--config", config, "--name", name).stdout, names)
         )
     assert "link to w1" in reports[0] and "FAILED" not in "".join(reports)
+    assert all(f" {topic} " in reports[-1] for topic in ("link to w0", "speed", "network", "layout"))
+    before = tomllib.loads(config.read_text())
+    moehub("plan", "--config", config, "--write", "--set", "network_spread_us=900")
+    before["settings"]["network_spread_us"] = 900
+    assert tomllib.loads(config.read_text()) == before
 
     nodes = [
         subprocess.Popen([MOEHUB, "node", "--config", config, "--name", name]) for name in reversed(names)

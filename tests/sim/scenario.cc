@@ -72,6 +72,8 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
 
   if (scenario.tight_memory) tighten_memory(config, model);
   scenario.layout = settle_layout(config, model).value();
+  // As for large experts, whose placement takes other room than the planner has checked.
+  scenario.layout.in_step = !scenario.layout.shards.empty() && !scenario.tight_memory && dice.one_in(2);
   return scenario;
 }
 
