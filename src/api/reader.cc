@@ -48,11 +48,15 @@ void ClientReader::on_opened(Opened opened, Micros now) {
   if (reading_.as_response) presentation->shape = Shape::kResponse;
   worded_as_response_ = presentation->shape == Shape::kResponse;
   request_ = std::move(opened.request);
-  const Subject subject{reading_.id, request_, front_.options.model.name, *presentation, reading_.cursor};
+  const AnswerLayout layout(request_.generation);
+  if (layout.has_scores()) logprobs_ = std::make_unique<Logprobs>(front_.tokenizer, request_.generation);
+  const Subject subject{reading_.id,    request_,        front_.options.model.name,
+                        *presentation,  reading_.cursor, front_.tokenizer,
+                        logprobs_.get()};
   wording_ = worded_as_response_ ? word_as_response(subject) : word_as_completion(subject);
   text_.emplace(&front_.tokenizer, front_.options.model, request_.generation);
   tokens_.reserve(request_.generation.max_tokens);
-  saved_at_opening_ = opened.saved_tokens;
+  saved_at_opening_ = layout.answer_tokens_in(opened.saved_tokens);
   ended_at_opening_ = opened.ended;
   last_token_at_ = now;
   if (saved_at_opening_ > 0) reading_.submitted_at = 0;  // a retry that joined
@@ -60,6 +64,15 @@ void ClientReader::on_opened(Opened opened, Micros now) {
 }
 
 bool ClientReader::on_delivered(const Delivered& delivered, Micros now) {
+  if (!logprobs_) return take_tokens(delivered, now);
+  if (delivered.first_index != logprobs_->words()) return false;
+  const auto first = static_cast<uint32_t>(tokens_.size());
+  const Delivered whole{delivered.reader, first, logprobs_->add(delivered.tokens), delivered.finish};
+  // Only scores have come, which is no news to the client.
+  return (whole.tokens.empty() && !delivered.tokens.empty()) || take_tokens(whole, now);
+}
+
+bool ClientReader::take_tokens(const Delivered& delivered, Micros now) {
   const auto known = [this](Token token) { return token < front_.tokenizer.size(); };
   if (!opened() || delivered.first_index != tokens_.size() || !std::ranges::all_of(delivered.tokens, known)) {
     return false;

@@ -64,6 +64,7 @@ class ClientReader {
   bool opened() const { return wording_ != nullptr; }
 
  private:
+  bool take_tokens(const Delivered& delivered, Micros now);
   Progress advance_events(Micros now, std::string& out);
   void send_comment(std::string_view comment, Micros now);
   void append_end(std::string& out);
@@ -77,6 +78,7 @@ class ClientReader {
   Reading reading_;
   Front& front_;
   Request request_;
+  std::unique_ptr<Logprobs> logprobs_;
   std::unique_ptr<Wording> wording_;
   std::optional<AnswerText> text_;
   bool worded_as_response_ = false;

@@ -54,4 +54,10 @@ class AnswerLayout {
   uint32_t entry_words_ = 1;
 };
 
+// The most that its record can hold, or 0 without logprobs.
+inline uint64_t score_words_of(const Generation& generation) {
+  const AnswerLayout layout(generation);
+  return layout.has_scores() ? layout.words_before(layout.prompt_length() + generation.max_tokens) : 0;
+}
+
 }  // namespace moehub

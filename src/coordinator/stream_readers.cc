@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/answer_layout.h"
 #include "base/check.h"
 #include "base/probe.h"
 
@@ -155,7 +156,8 @@ void StreamReaders::on_ended(Stream& stream, const RecordView& record) {
     Reader& reader = *stream.readers.back();
     deliver(reader, record);
     transport_.send(reader.key.lane,
-                    Ended{reader.key.reader, record.ending, static_cast<uint32_t>(record.saved.size())});
+                    Ended{reader.key.reader, record.ending,
+                          AnswerLayout(record.request.generation).answer_tokens_in(record.saved.size())});
     remove(reader);
   }
 }

@@ -122,14 +122,14 @@ Parsed<> parse_scoring(const json& body, const FieldNames& names, uint32_t vocab
 }
 
 Parsed<> check_room_for_scores(const Generation& generation) {
+  const uint64_t words = score_words_of(generation);
+  if (words <= AnswerLayout::kMaxWords) return {};
   const AnswerLayout layout(generation);
-  const uint32_t end = generation.prompt.size() + generation.max_tokens;
-  if (!layout.has_scores() || layout.words_before(end) <= AnswerLayout::kMaxWords) return {};
   return refuse_field(
       "logprobs", "invalid_value",
       fmt::format("with {} alternatives can cover {} tokens, but the request needs {}",
                   layout.entry_words() / 2 - 1, AnswerLayout::kMaxWords / layout.entry_words(),
-                  end - layout.first_position()));
+                  words / layout.entry_words()));
 }
 
 Parsed<std::vector<Token>> parse_prompt(const json& body, const Tokenizer& tokenizer,

@@ -189,7 +189,7 @@ def test_refusals_become_the_sdks_exceptions(shared_cluster, client):
         client.chat.completions.create(**asked, max_tokens=40000, stream=True)
     assert (refusal.value.code, refusal.value.param) == ("context_length_exceeded", "max_tokens")
     with pytest.raises(openai.BadRequestError, match="frequency_penalty"):
-        client.chat.completions.create(**asked, frequency_penalty=1)
+        client.chat.completions.create(**asked, frequency_penalty=3)
     with pytest.raises(openai.NotFoundError, match="expired or unknown"):
         client.responses.retrieve("resp_0000" + "1" * 28)
     assert client.chat.completions.create(

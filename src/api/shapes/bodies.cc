@@ -8,6 +8,7 @@
 #include "api/shapes/choices.h"
 #include "api/shapes/naming.h"
 #include "api/shapes/unsupported.h"
+#include "base/answer_layout.h"
 #include "text/chat_prompt.h"
 
 namespace moehub {
@@ -175,6 +176,7 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
   // Attempts with one key must make one prompt, on whatever day they arrive.
   const Served served{tokenizer_, options_.model, key.empty() ? wall / kSecond : seconds_in_key(key)};
   Order order{.choices_per_prompt = choices->per_prompt};
+  uint64_t score_words = 0;
   for (size_t i = 0; i < std::max<size_t>(choices->prompts.size(), 1); ++i) {
     if (!choices->prompts.empty()) (*body)["prompt"] = std::move(choices->prompts[i]);
     Presentation presentation{.shape = shape};
@@ -182,10 +184,12 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
                   : shape == Shape::kChat     ? parse_chat(*body, served)
                                               : parse_response(*body, served, recalled, presentation);
     if (!parsed) return tl::unexpected(bad_request(parsed.error()));
-    if (parsed->generation.extras) {
-      return refuse(400, "unsupported_parameter",
-                    "`logprobs`, `echo`, `min_p`, `logit_bias`, `presence_penalty`, `frequency_penalty` and "
-                    "`repetition_penalty` are only in `moehub reference` so far");
+    score_words += choices->per_prompt * score_words_of(parsed->generation);
+    if (score_words > AnswerLayout::kMaxWords) {
+      return refuse(
+          400, "invalid_value",
+          "`logprobs` covers too many tokens in all choices together; lower `max_tokens` or send fewer",
+          "logprobs");
     }
     Submission first{.request = {std::move(parsed->generation), owner, options_.model_fingerprint},
                      .idempotent = !key.empty()};

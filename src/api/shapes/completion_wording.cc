@@ -14,7 +14,7 @@ class CompletionWording final : public Wording {
         chat_(subject.presentation.shape == Shape::kChat),
         chunk_start_("data: " + object_start(chat_ ? "chat.completion.chunk" : "text_completion")) {
     if (const auto& extras = subject.request.generation.extras; extras && extras->echo) {
-      echo_ = subject.tokenizer->decode(subject.request.generation.prompt);
+      echo_ = subject.tokenizer.decode(subject.request.generation.prompt);
       prompt_only_ = extras->prompt_only;
     }
   }

@@ -28,7 +28,7 @@ struct Subject {
   const std::string& model_name;
   Presentation presentation;
   Cursor cursor;
-  const Tokenizer* tokenizer = nullptr;
+  const Tokenizer& tokenizer;
   const Logprobs* logprobs = nullptr;  // null unless they were asked for
 };
 
