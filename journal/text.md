@@ -19,7 +19,8 @@ yesterday's id first costs every keyed request a round trip and still races. So 
 ## Oniguruma and utf8proc
 
 A design study had matched Granite's pattern with ICU. Oniguruma is what `tokenizers` itself runs, so any `Split` pattern means the same,
-and ICU would add 30 MB of data to the package. Its cost is Unicode 14 where ICU has 15; neither has 16. Three surprises:
+and ICU would add 30 MB of data to the package. Debian's knows Unicode 14 where theirs knows 16 (ICU has 15), which changed the ids beside 9,392 letters and digits; a table now
+shows those to the pattern as older ones. Three surprises:
 
 - In Oniguruma 6.9.8 a retry limit of 0 is not "none": every match failed, and whole texts became one word. They still decoded correctly, so only the comparison showed it.
 - utf8proc 2.8 drops U+11A7 after a Hangul syllable.
@@ -35,10 +36,10 @@ ChatML template that strips earlier reasoning, all written from memory.
 | Docs, code, licences and translated messages: 3.5 million tokens | 798 | 0 | 0 |
 | Random strings of spaces, accents, jamo and tokens' names | 40,000 | 0 | 0 |
 | Runs of up to 3 million spaces, letters or accents | 4 | 0 | 0 |
-| One code point beside `'s`, a digit and a line break | 217,447 | 9,392 | 9,392 |
+| Each code point beside `'s`, a digit and a line break | 1,112,064 | 0 | 0 |
 | Random chats, some with documents or without thinking | 5,000 | 0 | 0 |
 
-Unicode 14 has none of the 9,392 code points. Encoding makes 2.4 million tokens a second on one core.
+Encoding makes about 2 million tokens a second on one core.
 
 ## Sampling drops tokens as it bisects
 

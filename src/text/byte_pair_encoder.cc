@@ -10,6 +10,7 @@
 #include <boost/locale/encoding_utf.hpp>
 
 #include "base/check.h"
+#include "text/newer_letters.h"
 
 namespace moehub {
 namespace {
@@ -151,11 +152,13 @@ void BytePairEncoder::encode_words(std::string_view text, std::vector<Token>& ou
   if (text.empty()) return;
   std::string normal;
   if (composes_) text = normal = composed(text);
+  const std::string matched = with_older_letters(text);
   WordMerger merger(*this);
   size_t unmatched = 0;  // what lies between matches is a word too
   for (size_t at = 0; at < text.size();) {
-    const int length = onig_match(word_pattern_.get(), bytes_at(text, 0), bytes_at(text, text.size()),
-                                  bytes_at(text, at), nullptr, ONIG_OPTION_NONE);
+    const int length =
+        onig_match(word_pattern_.get(), bytes_at(matched, 0), bytes_at(matched, matched.size()),
+                   bytes_at(matched, at), nullptr, ONIG_OPTION_NONE);
     MOEHUB_CHECK(length >= ONIG_MISMATCH);
     if (length <= 0) {
       at += ONIGENC_MBC_ENC_LEN(ONIG_ENCODING_UTF8, bytes_at(text, at));

@@ -53,6 +53,12 @@ TEST_F(Checkpoint, MergesByRankAndThenFromTheLeft) {
   EXPECT_EQ(encode(std::string(200'000, 'a')), std::vector<Token>(100'000, kAa));
 }
 
+TEST_F(Checkpoint, KnowsTheLettersOfUnicode16) {
+  // They have no tokens here, so the letters beside them merge if all are one word.
+  EXPECT_THAT(encode("a\u1c89\U00031350a"), ElementsAre(kAa));
+  EXPECT_THAT(encode("a\u1c8ba"), ElementsAre(kA, kA));
+}
+
 TEST_F(Checkpoint, NoTextBecomesAControlToken) {
   EXPECT_THAT(encode("<a><b>"), ElementsAre(kOpen, kA, kClose, kLiteral));
   setting("/tokenizer.json/pre_tokenizer") = json::parse(R"({"type": "Sequence", "pretokenizers": [

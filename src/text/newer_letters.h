@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace moehub {
+
+// Debian's Oniguruma knows Unicode 14, and Hugging Face's knows 16. Replaces each letter and digit added in
+// between by an older one of the same length in UTF-8, so that a pattern cuts the result where theirs cuts
+// `text`.
+std::string with_older_letters(std::string_view text);
+
+}  // namespace moehub
