@@ -1,42 +1,18 @@
-"""docs/changing-the-model.md, run as written. A stand-in for ssh passes its orders to the harness."""
+"""docs/changing-the-model.md, run as written."""
 
-import os
-import re
 import shutil
-import signal
-import subprocess
-import sys
-from pathlib import Path
 
-from harness import MOEHUB, PATIENCE, REPOSITORY, completion, moehub
+from harness import completion, moehub
+from procedures import commands_of, follow
 
-STAND_INS = r"""
-push() { cp cluster/cluster.toml "$HOSTS/pushed" && mv "$HOSTS/pushed" "$HOSTS/cluster.toml"; }
-ssh() { echo "ssh $*"; read -r _ <&9; }
-exec 9<&0
-"""
+PUSH = 'push() { cp cluster/cluster.toml "$HOSTS/pushed" && mv "$HOSTS/pushed" "$HOSTS/cluster.toml"; }\n'
 
 
 def follow_the_procedure(cluster, folder, model):
-    page = (REPOSITORY / "docs/changing-the-model.md").read_text()
-    steps = "".join(re.findall(r"```sh\n(.*?) *```", page, flags=re.S))
     (folder / "cluster").mkdir(exist_ok=True)
     shutil.copy(cluster.dir / "cluster.toml", folder / "cluster")
     variables = {"NEW": str(model), "HOSTS": str(cluster.dir), "MOEHUB_CONFIG": "cluster/cluster.toml"}
-    variables["PATH"] = f"{Path(MOEHUB).parent}:{os.environ['PATH']}"
-    argv = ["timeout", str(PATIENCE), "bash", "-ec", STAND_INS + steps]
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-    with subprocess.Popen(argv, cwd=folder, env=os.environ | variables, **pipes) as shell:
-        for line in shell.stdout:
-            sys.stdout.write(line)
-            if line.startswith("ssh "):
-                order, name = re.fullmatch(r"ssh -n \S+ sudo systemctl (.*) moehub@(\w+)\n", line).groups()
-                node = cluster.node(name)
-                {"kill --signal=INT": lambda node=node: node.kill(signal.SIGINT), "restart": node.restart}[
-                    order
-                ]()
-                print(file=shell.stdin, flush=True)
-    assert shell.returncode == 0
+    follow(cluster, PUSH + "".join(commands_of("changing-the-model.md")), folder, **variables)
     cluster.model = model
     cluster.wait_calm()
 

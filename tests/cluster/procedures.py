@@ -1,0 +1,40 @@
+"""Runs the commands of a page under docs/ as written, with every host being this machine."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+from harness import MOEHUB, PATIENCE, REPOSITORY
+
+# What is said to systemd goes to the harness, which answers with an empty line.
+STAND_INS = r"""
+sudo() { if [ "$1" = systemctl ]; then echo "$*" >&8; read -r _ <&9; else "$@"; fi; }
+ssh() { [ "$1" != -n ] || shift; shift; "$@"; }
+exec 8>&1 9<&0
+"""
+SIGNALS = {"kill --signal=INT": signal.SIGINT, "stop": signal.SIGTERM}
+
+
+def commands_of(page):
+    """The text of each shell block."""
+    return re.findall(r"```sh\n(.*?) *```", (REPOSITORY / "docs" / page).read_text(), flags=re.S)
+
+
+def follow(cluster, commands, folder, **variables):
+    variables["PATH"] = f"{Path(MOEHUB).parent}:{os.environ['PATH']}"
+    argv = ["timeout", str(PATIENCE), "bash", "-ec", STAND_INS + commands]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(argv, cwd=folder, env=os.environ | variables, **pipes) as shell:
+        for line in shell.stdout:
+            sys.stdout.write(line)
+            if order := re.fullmatch(r"systemctl (.*) moehub@(\w+)\n", line):
+                node = cluster.node(order[2])
+                if order[1] in ("start", "restart"):
+                    node.restart()
+                else:
+                    node.kill(SIGNALS[order[1]])
+                print(file=shell.stdin, flush=True)
+    assert shell.returncode == 0
