@@ -65,7 +65,7 @@ void Intake::try_again(Reader& reader) {
   if (reader.unsaved) return enqueue(reader);
   MOEHUB_PROBE("readers.looked_again");
   readers_.join(reader);
-  reader.joined_late = false;
+  reader.joined_late = reader.unchecked = false;
 }
 
 void Intake::tick() {

@@ -38,6 +38,7 @@ struct Reader {
   NodeId failed = 0;                 // as in Attach
   std::optional<uint64_t> question;  // the first that was put to the peers in Stage::kConfirming
   bool joined_late = false;  // after the look-up began, so "no such stream" may be older than this reader
+  bool unchecked = false;    // for the same reason, the stream may have been erased before it came
   Micros first_queued_at = kNever;
   bool left_queue_for_twin = false;
   std::optional<Request> unsaved;  // until admitted

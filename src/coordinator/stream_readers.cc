@@ -35,6 +35,8 @@ Reader& StreamReaders::add(ReaderKey key, const StreamId& id, OwnerId owner) {
 void StreamReaders::join(Reader& reader) {
   reader.joined_late = streams_.find(reader.stream) != nullptr;
   Stream& stream = streams_.watch(reader.stream);
+  const bool created_it = reader.submits && stream.creating && !stream.opened && stream.readers.empty();
+  reader.unchecked = reader.joined_late && !created_it;
   reader.stage = Reader::Stage::kOpening;
   stream.readers.push_back(&reader);
   if (stream.opened) {
@@ -82,9 +84,7 @@ void StreamReaders::welcome(Stream& stream, Reader& reader) {
   if (record->ending == Finish::kNone && record->request.model_fingerprint != options_.model_fingerprint) {
     return refuse(reader, Refusal::kWrongModel, "this unfinished stream was begun with another model");
   }
-  // A stream that was open before this reader came may have been erased since.
-  const bool may_be_stale = reader.joined_late && (!reader.submits || !record->saved.empty());
-  if ((reader.up_to_date || may_be_stale) && record->ending == Finish::kNone) {
+  if (reader.unchecked || (reader.up_to_date && record->ending == Finish::kNone)) {
     reader.stage = Reader::Stage::kConfirming;
   } else {
     begin_reading(stream, reader, *record);
@@ -104,7 +104,7 @@ void StreamReaders::seek_confirmation(Reader& reader) {
 void StreamReaders::let_confirmed_read(Stream& stream, const RecordView& record) {
   for (Reader* reader : stream.readers) {
     if (reader->stage != Reader::Stage::kConfirming) continue;
-    if (record.ending != Finish::kNone ||
+    if ((record.ending != Finish::kNone && !reader->unchecked) ||
         (reader->question && replica_.was_running_at(stream.id, *reader->question))) {
       begin_reading(stream, *reader, record);
     }
@@ -150,16 +150,23 @@ void StreamReaders::note_rows_computed(Reader& reader) {
   transport_.send(reader.key.lane, Delivered{reader.key.reader, reader.delivered});
 }
 
-void StreamReaders::on_ended(Stream& stream, const RecordView& record) {
+std::vector<ReaderKey> StreamReaders::on_ended(Stream& stream, const RecordView& record) {
   let_confirmed_read(stream, record);
+  std::vector<ReaderKey> trying_again;
   while (!stream.readers.empty()) {
     Reader& reader = *stream.readers.back();
+    if (reader.stage == Reader::Stage::kConfirming) {
+      trying_again.push_back(reader.key);
+      leave_stream(reader);
+      continue;
+    }
     deliver(reader, record);
     transport_.send(reader.key.lane,
                     Ended{reader.key.reader, record.ending,
                           AnswerLayout(record.request.generation).answer_tokens_in(record.saved.size())});
     remove(reader);
   }
+  return trying_again;
 }
 
 void StreamReaders::on_expired(Stream& stream) {

@@ -33,8 +33,8 @@ class StreamReaders {
   void on_saved(Stream& stream, const RecordView& record);
   void on_rows_computed(Stream& stream);
   void let_confirmed_read(Stream& stream, const RecordView& record);
-  // These three leave the stream without readers.
-  void on_ended(Stream& stream, const RecordView& record);
+  // These three leave the stream without readers. The first returns those that must open it again.
+  std::vector<ReaderKey> on_ended(Stream& stream, const RecordView& record);
   void on_expired(Stream& stream);
   void send_away(Stream& stream);
   // Refuses those that have waited too long, or are better served elsewhere.

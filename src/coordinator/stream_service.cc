@@ -214,8 +214,10 @@ void StreamService::review(Stream& stream) {
   }
   if (record->ending != Finish::kNone) {
     driving_.on_ended(stream, *record);
-    readers_.on_ended(stream, *record);
-    return close(stream);
+    const std::vector<ReaderKey> trying_again = readers_.on_ended(stream, *record);
+    close(stream);
+    for (const ReaderKey& key : trying_again) intake_.try_again(readers_.at(key));
+    return;
   }
   if (!stream.overdue && replica_.has_passed(record->request.deadline_wall)) {
     MOEHUB_PROBE("readers.deadline_passed");

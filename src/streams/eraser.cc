@@ -27,16 +27,16 @@ void Eraser::on_message(Seat from, const Envelope& envelope) {
 }
 
 Erasable Eraser::list(const AskErasable& ask) {
-  Erasable listed{.job = ask.job, .after = ask.after};
+  // A disk that only seems intact may be an old copy, and a record that it left out would never be erased.
+  Erasable listed{.job = ask.job, .after = ask.after, .trusted = group_.current()};
   if (!ask.id) {
     listed.erasures = table_.erasures_for(ask.owner, ask.after, kErasuresPerPage);
-    listed.trusted = group_.settled() && group_.disk() == DiskState::kIntact;
     return listed;
   }
   const std::optional<Erasure> erasure = table_.erasure_for(*ask.id);
   if (erasure && erasure->owner == ask.owner) listed.erasures.push_back(*erasure);
-  // As for any "no such stream". Whoever holds another owner's record knows that much.
-  listed.trusted = group_.current() || erasure.has_value();
+  // Whoever holds another owner's record knows that there is nothing to erase.
+  listed.trusted |= erasure.has_value();
   return listed;
 }
 

@@ -13,13 +13,13 @@ namespace {
 constexpr size_t kEntriesPerScan = 4096;
 constexpr size_t kBodiesPerScan = 256;
 
-class Recovery : public std::enable_shared_from_this<Recovery> {
+class DiskReader : public std::enable_shared_from_this<DiskReader> {
  public:
-  Recovery(Store& store, std::function<void(Result<Recovered>)> done)
+  DiskReader(Store& store, std::function<void(Result<Recovered>)> done)
       : store_(store), done_(std::move(done)) {}
 
   void scan_from(std::string first) {
-    store_.scan(std::move(first), key_of(KeyKind::kFinished), kEntriesPerScan, then(&Recovery::on_page));
+    store_.scan(std::move(first), key_of(KeyKind::kFinished), kEntriesPerScan, then(&DiskReader::on_page));
   }
 
  private:
@@ -32,7 +32,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     bool has_origin = false;
   };
 
-  Store::ReadDone then(void (Recovery::*step)(const Store::Entries&)) {
+  Store::ReadDone then(void (DiskReader::*step)(const Store::Entries&)) {
     return [self = shared_from_this(), step](Result<Store::Entries> entries) {
       if (entries) return (*self.*step)(*entries);
       self->done_(tl::unexpected(entries.error()));
@@ -54,12 +54,12 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     for (const auto& [id, found] : found_) {
       if (found.unfinished) keys.push_back(key_of(KeyKind::kOrigin, id));
     }
-    store_.read(std::move(keys), then(&Recovery::on_bodies));
+    store_.read(std::move(keys), then(&DiskReader::on_bodies));
   }
 
   void scan_bodies_from(std::string first) {
     all_bodies_read_ = true;
-    store_.scan(std::move(first), kEndOfKeys, kBodiesPerScan, then(&Recovery::on_bodies));
+    store_.scan(std::move(first), kEndOfKeys, kBodiesPerScan, then(&DiskReader::on_bodies));
   }
 
   void on_bodies(const Store::Entries& entries) {
@@ -195,7 +195,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 }  // namespace
 
 void recover(Store& store, std::function<void(Result<Recovered>)> done) {
-  std::make_shared<Recovery>(store, std::move(done))->scan_from(key_of(KeyKind::kSalvaged));
+  std::make_shared<DiskReader>(store, std::move(done))->scan_from(key_of(KeyKind::kSalvaged));
 }
 
 }  // namespace moehub

@@ -34,7 +34,7 @@ def build(copy: Path, target: str, jobs: int) -> Path:
 def chaos_failure(copy: Path, bug: dict, options: argparse.Namespace) -> tuple[int, str] | None:
     """What `moehub chaos` said with seed 1, if that names one of the rules."""
     run = [str(build(copy, "moehub", options.jobs)), "chaos", "--only", bug["chaos"], "--seed", "1"]
-    run += ["--faults", "40", "--users", "20", "--patience", "40", "--dir", tempfile.mkdtemp(dir=copy)]
+    run += ["--faults", "60", "--users", "20", "--patience", "40", "--dir", tempfile.mkdtemp(dir=copy)]
     said = subprocess.run(run, capture_output=True, text=True).stderr
     found = re.search(rf"(?:{'|'.join(bug['rules'])}).*", said)
     return (1, found[0]) if found else None
