@@ -145,13 +145,15 @@ bool CoordinatorWatch::another_does_better(NodeId node, const Symptom& symptom, 
   const GroupNews* group = chooser_.group_of(node);
   if (group == nullptr) return false;
   const Micros showed_at = std::max(symptom.since + symptom.limit / 2, now - kNotServingLimit);
+  // After an outage that they shared, the first to get going again is no better than the rest.
+  const Micros calm_for = std::min((now - symptom.since) / 2, kDoubtTime);
   bool found = false;
   for (const CoordinatorLoad& peer : group->coordinators) {
     if (peer.node == node) continue;
     Remote& other = remote_at(peer.node, now);
     other.used_at = now;
     if (other.asked_at < showed_at || now - other.asked_at >= kAskInterval) ask(peer.node, other, now);
-    found |= other.serving_as_of >= showed_at && now - other.suspected_at >= symptom.limit / 2;
+    found |= other.serving_as_of >= showed_at && now - other.suspected_at >= calm_for;
   }
   return found;
 }

@@ -164,7 +164,7 @@ TEST_F(GatewayTest, TroubleThatAllShareMovesNobody) {
     for (Control& control : controls_) {
       control.starved = out;
       control.health.serving = !out;
-      network_.run_for(30 * kMillisecond);
+      network_.run_for((out ? 30 : 400) * kMillisecond);
     }
     network_.run_for(5 * kSecond);
     EXPECT_EQ(health_.serving, !out);
