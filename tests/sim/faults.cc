@@ -265,15 +265,18 @@ void Faults::cut_the_log() {
   std::vector<SimNode*> peers = cluster_.coordinators;
   std::erase(peers, &node);
   SimNode& unaware = *dice_.pick(peers);
-  if (dice_.one_in(2)) cluster_.crash(unaware);
+  const bool unseen = !dice_.one_in(3);
+  if (unseen) cluster_.crash(unaware);
   after(dice_.duration(1, 4) * cluster_.scenario.answer_time() / 2, [=, this, &node, &unaware] {
-    node.disk.full = true;
-    after(dice_.duration(kMillisecond, kSecond), [&node] { node.disk.full = false; });
-    if (dice_.one_in(2)) {
-      for (SimNode* peer : peers) {
-        if (peer != &unaware) crash_for_a_while(*peer);
-      }
+    if (!unseen) {
+      node.disk.full = true;
+      return undo_later([&node] { node.disk.full = false; });
     }
+    for (SimNode* peer : peers) {
+      if (peer != &unaware) crash_for_a_while(*peer);
+    }
+    cluster_.crash(node);
+    cluster_.start(node);
     cluster_.start(unaware);
   });
 }

@@ -43,7 +43,15 @@ def chaos_failure(copy: Path, bug: dict, options: argparse.Namespace) -> tuple[i
 def first_failure(copy: Path, bug: dict, options: argparse.Namespace) -> tuple[int, str] | None:
     """The earliest seed that breaks one of the rules, and what the simulator said."""
     jobs, rules = str(options.jobs), bug["rules"]
-    run = [str(build(copy, "moehub_sim", options.jobs)), "--first", "1", "--seeds", str(options.seeds), "--jobs", jobs]
+    run = [
+        str(build(copy, "moehub_sim", options.jobs)),
+        "--first",
+        "1",
+        "--seeds",
+        str(options.seeds),
+        "--jobs",
+        jobs,
+    ]
     output = subprocess.run([*run, "--max-failures", "3"], capture_output=True, text=True).stdout
     failures = re.findall(rf"--replay (\d+): ((?:{'|'.join(rules)}):.*)", output)
     return min(((int(seed), what) for seed, what in failures), default=None)

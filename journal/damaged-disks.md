@@ -1,0 +1,41 @@
+# Damaged disks
+
+## The problem
+
+In 0.6.0 one flipped bit in a lone coordinator's log lost 40 of 50 streams while `/health` said 200. RocksDB's default recovery stops at
+the first bad record and reports success. In a group, a store that reopened after a failed write came back without its newest writes
+under an index that still listed them, and a bad table block left a replaced peer fetching the same records for ever.
+
+## What a member does
+
+| Option | Why not, or why |
+|---|---|
+| Throw the folder away and refill it | Simplest, but one bit on each disk, or one wrong alarm after a power cut, would lose everything |
+| Keep running, and fetch only the lost records | Keeps its readers, but adds a state, "indexed but unreadable", to every rule about trust |
+| **Salvage, then start again in the same process as an older disk** | The rules for an older disk were already simulated. It costs that coordinator's readers a resume |
+
+Only the last was built. A salvage reads from both ends up to the damage, and then adds what `RepairDB` finds: the first needs a manifest, and
+the second gives up whole tables. A lone member refuses, since nobody can tell it what it has lost.
+
+## Telling a cut log from a torn one
+
+No recovery mode of RocksDB can: a log cut in half, or a flip in a length near its end, looks like a crash in mid-write. The same holds for the manifest.
+So after each commit the store writes RocksDB's sequence number to a small file, without a sync. It can only lag, so it raises no false alarm.
+A synced witness would double each commit's syncs, and was not built. The folder is inspected read-only, because a normal opening replaces the log.
+
+Saving did not become measurably slower. `records_bench --streams 400 --answer 500 --tokens-per-s 50000 --retention-s 5 --seconds 28` ran alternately before and after, with
+the scan and a purge, on 32 shared AMD EPYC virtual cores at a load of about 25:
+
+| Wait until saved, ms | Before | After |
+|---|---|---|
+| p50 | 1.65, 1.46, 1.01 | 1.56, 1.09, 1.14 |
+| p99 | 6.4, 5.9, 2.4 | 5.9, 5.2, 3.7 |
+| Longest | 15, 21, 9 | 20, 21, 35 |
+
+## What the tests showed
+
+Of 5,000 random flips, cuts and removals in a small folder, each opened whole or named the file and could be salvaged. At first two kinds named the wrong file: RocksDB blames
+the manifest for a bad table footer, and calls a missing table `.ldb`.
+
+The planted bug "trust a salvaged store" at first survived 25,000 seeds. A peer that had been away learnt what was lost from the damaged member's memory before its store reopened.
+The fault now also restarts the member before that peer returns.
