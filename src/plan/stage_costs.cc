@@ -68,6 +68,14 @@ class Stages {
     return time;
   }
 
+  // A hub lane draws its share of a batch's tokens on one thread.
+  double sampling_us(double streams, const std::vector<const NodeConfig*>& coordinators) const {
+    const double hubs = 1.0 * coordinators.size() * hub_lanes_for(config_.settings, layout_.kind, model_);
+    const double head = 1.0 * model_.vocabulary * model_.hidden;
+    return head / costs_.memory_bytes_per_us +
+           std::ceil(streams / hubs) * (costs_.sample_us + head / costs_.large_multiply_adds_per_us);
+  }
+
  private:
   double dense_us(double rows, double cores) const {
     return (LayerWeights::bytes_for(model_) / costs_.memory_bytes_per_us +
@@ -137,8 +145,8 @@ Prediction predict_in_stages(const ClusterConfig& config, const ModelConfig& mod
   const double crowding = 1 + 0.25 * std::min(1.0, (streams - 1) / stages.workers()) *
                                   (1 - experts_reached(model, rows / stages.workers()) / model.experts);
   time.experts_us *= crowding;
+  const auto coordinators = config.coordinators(config.find(seats.front().node)->group);
   if (layout.kind == LayoutKind::kPerLayer) {
-    const auto coordinators = config.coordinators(config.find(seats.front().node)->group);
     time = stages.in_step(rows, coordinators.size(), cores_of(*coordinators.front()), team);
   } else if (layout.kind == LayoutKind::kMixed) {
     const LayerTime shared = stages.in_step(batch, team, cores_of(*config.find(seats.front().node)), team);
@@ -147,14 +155,14 @@ Prediction predict_in_stages(const ClusterConfig& config, const ModelConfig& mod
 
   const double forwards = layout.kind == LayoutKind::kPerLayer ? 0 : spans + 1;
   const double wire_us = model.layers * time.wire_us + forwards / 2 * stages.round_trip_us();
-  const double workers_us = model.layers * time.experts_us;
-  const double dense_us = model.layers * time.dense_us;
-  const bool at_hubs = layout.kind == LayoutKind::kPerLayer;
-  return {.token_us = wire_us + workers_us + dense_us,
+  const double dense_at_hubs_us = layout.kind == LayoutKind::kPerLayer ? time.dense_us : 0;
+  const double workers_us = model.layers * (time.experts_us + time.dense_us - dense_at_hubs_us);
+  const double hubs_us = model.layers * dense_at_hubs_us + stages.sampling_us(streams / spans, coordinators);
+  return {.token_us = wire_us + workers_us + hubs_us,
           .wire_us = wire_us,
           .link_bytes_per_token =
               model.layers * (time.link_bytes + cache_row_bytes(model)) + forwards * hidden_bytes(model),
-          .bottleneck = bottleneck(wire_us, at_hubs ? dense_us : 0, workers_us + (at_hubs ? 0 : dense_us))};
+          .bottleneck = bottleneck(wire_us, hubs_us, workers_us)};
 }
 
 }  // namespace moehub
