@@ -145,7 +145,7 @@ void Dispatcher::combine(Call& call, const ExpertReply& reply, Micros now) {
   if (call.server) --holders_.servers[call.server].calls;
   if (!in_step_) return;
   promises_.on_front(context_.layout.span_of(call.message.layer), reply.front);
-  if (combiner.calls_open == 0) promises_.combined(&combiner.batch(), now);
+  if (combiner.calls_open == 0) promises_.combined(&combiner.batch(), now - call.sent_at, now);
   if (call.tries > 1 || call.server == context_.transport.self()) return;
   // Clipped, so that a stall does not pass for a slow network.
   const double wire = std::clamp<double>(now - call.sent_at - reply.held_us, 0, 4 * wire_us_ + kMillisecond);

@@ -3,9 +3,8 @@
 namespace moehub {
 namespace {
 
-// In times to ask. Streams are soon back from their hubs, unless they have ended.
-constexpr Micros kWaitForNextRound = 3;
-// A pass that has not called by then was given up, or is so slow that the others should go on.
+// In times to ask. A pass that has not called by then was given up, or is so slow that the others should go
+// on.
 constexpr Micros kWaitForNextLayer = 32;
 
 }  // namespace
@@ -32,12 +31,12 @@ void Promises::withdraw(const void* pass, PartId span) {
   std::erase_if(spans_[span].promises, [&](const Promise& it) { return it.pass == pass; });
 }
 
-void Promises::combined(const void* pass, Micros now) {
+void Promises::combined(const void* pass, Micros took, Micros now) {
   for (SpanState& state : spans_) {
     for (Promise& promise : state.promises) {
       if (promise.pass != pass || promise.lapses_at != kNever) continue;
-      promise.lapses_at =
-          now + time_to_ask_ * (promise.is_for_next_round ? kWaitForNextRound : kWaitForNextLayer);
+      promise.lapses_at = now + (promise.is_for_next_round ? 2 * time_to_come_round(time_to_ask_, took)
+                                                           : time_to_ask_ * kWaitForNextLayer);
     }
   }
 }

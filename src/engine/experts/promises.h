@@ -20,7 +20,7 @@ class Promises {
   bool has(const void* pass, PartId span) const;
   void withdraw(const void* pass, PartId span);
   // All of its calls have been answered.
-  void combined(const void* pass, Micros now);
+  void combined(const void* pass, Micros took, Micros now);
   void repeat_to(Address server);
   // Sends what has changed.
   Micros poll(Micros now);

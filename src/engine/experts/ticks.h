@@ -38,4 +38,10 @@ inline Micros time_to_ask(const ModelConfig& model) {
                           5 * kMillisecond);
 }
 
+// How long streams may take to their hubs and back before the next round leaves without them. On slower cores
+// the hubs take longer too, and a round that is missed costs more.
+inline Micros time_to_come_round(Micros time_to_ask, Micros layer_us) {
+  return std::clamp(layer_us, 2 * time_to_ask, 8 * time_to_ask);
+}
+
 }  // namespace moehub

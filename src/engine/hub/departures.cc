@@ -25,6 +25,8 @@ Departures::Departures(const EngineContext& context, Send send) : send_(std::mov
   if (tuning.remote_experts) batches_per_route_ = kRemoteBatches;
   // The runners put equal groups together from a batch of each hub.
   if (tuning.gathers) batches_per_route_ = context.layout.spans.size();
+  // In a single stage the runner gathers them, and may still get them into the present round.
+  few_streams_wait_ = !tuning.gathers || batches_per_route_ > 1;
   most_streams_ = tuning.heavy || tuning.remote_experts ? kMostHeavyRows : kFullBatch;
 }
 
@@ -51,7 +53,7 @@ Micros Departures::poll(Micros least_period, Micros now) {
   for (auto& [route, platform] : platforms_) {
     const size_t waiting = platform.waiting.size();
     const size_t usual = std::clamp<size_t>((waiting + platform.away) / batches_per_route_, 1, most_streams_);
-    if (waiting == 0 || 2 * waiting < usual) continue;
+    if (waiting == 0 || (2 * waiting < usual && few_streams_wait_)) continue;
     if (now < platform.first_sent_at + least_period) {
       next = std::min(next, platform.first_sent_at + least_period);
       continue;

@@ -39,6 +39,7 @@ class Departures {
   Send send_;
   uint32_t batches_per_route_;
   uint32_t most_streams_;
+  bool few_streams_wait_;
   std::map<Route, Platform> platforms_;
   std::pair<const Route, Platform>* last_used_ = nullptr;
   std::vector<Ticket> leaving_;

@@ -11,10 +11,8 @@ constexpr size_t kLeastGroupWorthAWait = 8;
 
 }  // namespace
 
-// With one span, streams that miss a pass lose a whole token's time, so they are waited for longer.
 Gathering::Gathering(const EngineContext& context)
-    : spans_(context.layout.spans.size()),
-      longest_wait_(time_to_ask(context.config) * (spans_ == 1 ? 2 : 1)) {}
+    : spans_(context.layout.spans.size()), least_wait_(time_to_ask(context.config)) {}
 
 void Gathering::note_begun(std::span<const QueuedStep> steps) {
   expected_hubs_.clear();
@@ -26,8 +24,8 @@ void Gathering::note_begun(std::span<const QueuedStep> steps) {
   boost::unordered::erase_if(last_pass_of_, [&](const auto& it) { return it.second + 3 * spans_ < passes_; });
 }
 
-void Gathering::note_finished(std::span<const QueuedStep> steps, Micros now) {
-  finished_at_ = now;
+void Gathering::note_finished(std::span<const QueuedStep> steps, Micros layer_us, Micros now) {
+  awaited_until_ = now + time_to_come_round(least_wait_, layer_us);
   for (const QueuedStep& step : steps) {
     const StepBatch& batch = step.open->batch;
     if (batch.decoding && batch.span == 0) expected_hubs_.insert(batch.hub);
@@ -45,10 +43,10 @@ Micros Gathering::begin_at(const std::deque<QueuedStep>& line) const {
     return std::ranges::any_of(line, [&](const QueuedStep& step) { return step.open->batch.hub == hub; });
   };
   if (std::ranges::all_of(expected_hubs_, is_back)) return 0;
-  if (spans_ == 1) return finished_at_ + longest_wait_;
+  if (spans_ == 1) return awaited_until_;
   const size_t group = group_size(line);
   if (line.empty() || line.size() >= group || group < kLeastGroupWorthAWait) return 0;
-  return line.front().open->arrived + longest_wait_;
+  return line.front().open->arrived + least_wait_;
 }
 
 uint32_t Gathering::rows_to_take(const std::deque<QueuedStep>& line) const {

@@ -19,7 +19,7 @@ class Gathering {
 
   // `steps` are a pass's.
   void note_begun(std::span<const QueuedStep> steps);
-  void note_finished(std::span<const QueuedStep> steps, Micros now);
+  void note_finished(std::span<const QueuedStep> steps, Micros layer_us, Micros now);
   // Streams of an earlier pass are on their way back.
   bool expects_streams() const { return !expected_hubs_.empty(); }
 
@@ -32,11 +32,11 @@ class Gathering {
   size_t group_size(const std::deque<QueuedStep>& line) const;
 
   uint32_t spans_;
-  Micros longest_wait_;
+  Micros least_wait_;
   uint64_t passes_ = 0;
   boost::unordered_flat_map<const StreamCache*, uint64_t> last_pass_of_;  // the recent decoding streams
   std::set<Address> expected_hubs_;
-  Micros finished_at_ = 0;
+  Micros awaited_until_ = 0;
 };
 
 }  // namespace moehub

@@ -141,7 +141,8 @@ class SpanRunner final : public Actor {
       const auto pass = next++;
       if (!pass->is_done) continue;
       note_work(*pass);
-      if (tuning_.gathers) gathering_.note_finished(pass->steps, now);
+      if (tuning_.gathers)
+        gathering_.note_finished(pass->steps, (now - pass->began()) / pass->layers_done(), now);
       for (size_t row = 0; const QueuedStep& step : pass->steps) {
         step.open->began = std::min(step.open->began, pass->began());
         keep_result(step, pass->cache_rows(row), now);
