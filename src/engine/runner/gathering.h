@@ -24,7 +24,7 @@ class Gathering {
   bool expects_streams() const { return !expected_hubs_.empty(); }
 
   // When a pass should begin at the latest, given the `line` of ready decoding steps.
-  Micros begin_at(const std::deque<QueuedStep>& line) const;
+  Micros begin_at(const std::deque<QueuedStep>& line, bool joins_a_round) const;
   // Whole batches from the front of the line.
   uint32_t rows_to_take(const std::deque<QueuedStep>& line) const;
 

@@ -13,6 +13,9 @@ namespace {
 // From here on a piece's attention is long enough to share with idle threads.
 constexpr uint32_t kLongContext = 2048;
 
+// Each reads the dense weights again.
+constexpr size_t kMostPassesInARound = 4;
+
 class SpanRunner final : public Actor {
  public:
   SpanRunner(const EngineContext& context, Holdings& holdings)
@@ -81,18 +84,24 @@ class SpanRunner final : public Actor {
     }
   }
 
-  // One pass at a time, with prompts riding along. In a single stage a second may join the round: for streams
-  // that come just too late, or whose earlier pass has fallen behind. Returns when to look again.
+  // In a single stage, streams that come just too late can catch up with the round, and those that are back
+  // need not wait for a pass that has fallen behind. But they do wait for one that is about to end.
+  bool may_join_round() const {
+    if (!context_.layout.in_step || context_.layout.spans.size() > 1 || passes_.size() >= kMostPassesInARound)
+      return false;
+    const auto is_ending = [&](const SpanPass& pass) {
+      return pass.layers_done() + 1 == context_.config.layers;
+    };
+    return std::ranges::none_of(passes_, is_ending) &&
+           (gathering_.expects_streams() || passes_.front().layers_done() < kLayersToCatchUp);
+  }
+
+  // Usually one pass at a time, with prompts riding along. Returns when to look again.
   Micros start_gathered_pass(Micros now) {
     const std::deque<QueuedStep>& line = queue_.ready_steps(true);
     if (line.empty() && queue_.ready_rows(false) == 0) return kNever;
-    if (!passes_.empty()) {
-      const bool may_join =
-          context_.layout.in_step && context_.layout.spans.size() == 1 && passes_.size() == 1 &&
-          (gathering_.expects_streams() || passes_.front().layers_done() < kLayersToCatchUp);
-      if (line.empty() || !may_join) return kNever;
-    }
-    if (const Micros begin_at = gathering_.begin_at(line); now < begin_at) return begin_at;
+    if (!passes_.empty() && (line.empty() || !may_join_round())) return kNever;
+    if (const Micros begin_at = gathering_.begin_at(line, !passes_.empty()); now < begin_at) return begin_at;
     start_pass({.decoding_rows = gathering_.rows_to_take(line),
                 .piece_rows = passes_.empty() ? kPromptRowsInAPass : 0,
                 .on_lane = !executor_ || tuning_.remote_experts},
