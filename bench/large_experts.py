@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs 400 streams on `full` cut to a few layers: healthy, with a slow worker, a frozen one and a dead one."""
+"""Runs 400 streams on `full` cut to a few layers: healthy, then with a slow, frozen or dead worker."""
 
 import argparse
 import contextlib
@@ -37,7 +37,9 @@ def write_workload(folder: Path) -> Path:
 
 def wait_until_loaded(moehub: Path, folder: Path) -> None:
     """The cluster answers with one copy of each part, while the others still load."""
-    plan = json.loads(subprocess.check_output([moehub, "plan", "--config", folder / "cluster.toml", "--json"]))
+    plan = json.loads(
+        subprocess.check_output([moehub, "plan", "--config", folder / "cluster.toml", "--json"])
+    )
     wanted = sum(len(worker["parts"]) for worker in plan["workers"])
     while sum(log.read_text().count("loaded part") for log in folder.glob("logs/*")) < wanted:
         time.sleep(0.2)
@@ -67,7 +69,14 @@ def at_half_speed(pid: int) -> Iterator[None]:
 def run_case(arguments: argparse.Namespace, folder: Path, case: str) -> Any:
     nodes = json.loads((folder / "nodes.json").read_text())["nodes"]
     argv = [str(arguments.moehub), "bench", "--dir", str(folder), "--json", "--quiet", "--ramp", "1"]
-    argv += ["--users", str(arguments.users), "--workload", str(write_workload(folder)), "--seconds", str(arguments.seconds)]
+    argv += [
+        "--users",
+        str(arguments.users),
+        "--workload",
+        str(write_workload(folder)),
+        "--seconds",
+        str(arguments.seconds),
+    ]
     argv += ["--warmup", "2", "--check", "0"]
     pid = next(node["pid"] for node in nodes if node["name"] == VICTIM)
     if case == "frozen":

@@ -1,5 +1,7 @@
 # The full model: the engine's waits assumed a small one
 
+This is the work up to 0.6.0. [Experts in step](experts-in-step.md) replaced its layouts.
+
 ## The problem
 
 The engine was tuned on `fernhollow`, whose layer takes microseconds. A layer of `full` takes 2 ms for one row and about

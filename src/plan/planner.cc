@@ -16,6 +16,7 @@ namespace {
 
 // A finer cut must promise this much more speed: the cost model is not sharper than that.
 constexpr double kWorthwhileGain = 1.05;
+constexpr double kQuietHoursWeight = 0.2;
 // Past the coarsest cuts that fit, finer ones only add round trips.
 constexpr uint32_t kCutsCompared = 6;
 // Unless they keep in step, the runners of a mixed layout stay few, since each has links to every shard's
@@ -127,7 +128,8 @@ double badness_of(const ClusterConfig& config, const ModelConfig& model, const L
   };
   const double planned_us = token_us(config.settings.planned_streams);
   if (!has_large_experts(model)) return planned_us;
-  return std::cbrt(planned_us * planned_us * token_us(divide_up(config.settings.planned_streams, 12)));
+  const double quiet_us = token_us(divide_up(config.settings.planned_streams, 12));
+  return planned_us * std::pow(quiet_us / planned_us, kQuietHoursWeight);
 }
 
 // The predicted fastest cut that fits every group, or else the smallest shortfall.

@@ -1,0 +1,73 @@
+# Large experts: one read for all streams
+
+## The problem
+
+Each batch in flight reads nearly all of a layer's experts. `spans` had 15 batches and `per-layer` three. A design study's
+stand-in, with one batch and one owner for each expert, made 1.9 times the better of the two on six layers of `full`.
+
+## How runners meet
+
+| Option | Outcome |
+|---|---|
+| A barrier for the cluster | Not built: it needs a leader and a list of members, and a stall stops everyone until the list changes |
+| A queue for each layer at the holders, oldest first | Not built: on paper nothing merges two batches that are out of phase, so each reads the experts again for ever |
+| Each holder sweeps the layers, and calls wait for the sweep | Not built: two holders at different layers can wait for each other |
+| **Ticks and promises** (2f12375) | Chosen |
+
+A call carries a tick, which counts layers round after round. With its calls a runner promises its next tick, and a server holds
+a tick until all who promised it have called. The lowest tick can always go on. A runner that promises nothing is not waited for,
+so the same code gives plain queues (small experts), one stage, or several. Only the chosen form was measured.
+
+A pass up to two layers late catches up; a later one waits for the next round. Catching up delays every stream by about half a
+layer, and waiting delays a fifteenth of them by a round.
+
+## Owners
+
+- The least busy copy is the wrong choice: two copies that each get half the rows both read nearly every expert. Owners are a pure
+  function of the roster and of speeds that the servers publish, so runners agree without talking. Disagreement costs only reads.
+- The usual placement pairs workers off, so a death would double one worker's reads. On a ring the load passes all the way round:
+  ten experts at most instead of nine.
+- A published speed changes only when it is an eighth wrong, and a time near the median counts as the median. Otherwise owners would
+  change in every layer.
+
+## Freezes
+
+A server may rightly hold a call for a round, so silence says nothing. Either side asks after 16 ms and gives up 16 ms later. That needs
+a lane that does not compute. With the earlier runner on real machines, one worker hedged 1,198 calls in four minutes with nobody frozen.
+
+| Longest pause over the usual gap, six layers, AVX2 | Runs |
+|---|---|
+| One extra pass may join a round (8c3700b), quiet machine | 2.8, 4.0, 4.0 |
+| Hubs send moved streams at once, and waits follow a layer's time; busy machine | 3.7, 2.9, 1.8 |
+| Late streams gather for 16 ms, and three extra passes may join (1f20127); busy machine | 2.8, 2.6, 2.0, 1.6 |
+
+I blamed the hubs' detection. A log of passes showed otherwise: the frozen worker's streams are located one by one, the first took the
+only extra pass, and the other 26 lost a second round. The busy machine's ratios are to a healthy gap of 440 ms.
+
+## Few rows
+
+With two rows a runner nothing is shared, and 48 exchanges of 2 ms are all cost. In five stages of three each worker holds all of its
+stage's experts, so a small pass uses its own. One cut then behaves as `spans` when quiet and shares reads when busy. This is tested
+in the simulator, and its speed is only predicted.
+
+## Kernels
+
+With over six rows, only the first pass over a panel waited for memory, and the rest fetched nothing. Each now fetches a share of the
+next panel. On one AVX2 thread, 256 rows of one layer went from 2,418 to 2,531 us a row to 2,183 to 2,238, and 128 prompt rows from
+about 2,700 to 2,400. Eight threads were within the noise. The other changes to the kernels between those two commits are included.
+
+## What the planner is told
+
+On 16 virtual machines preflight measured 5.9 to 14 GB/s and 105 to 240 G multiply-adds/s a thread, round trips of 1.7 to 3.7 ms with
+a spread of about 1 ms, and 1.5 to 1.8 Gbit/s. Twelve of 15 workers advised five stages in place of one. Weighting the quiet hour by a
+third chose five stages even for fast machines at 0.3 ms, at a large cost under the planned load, so it is a fifth.
+
+## A wrong measurement
+
+The first runs gave 33 to 122 tokens/s. `moehub bench` lengthens its users' first prompts to put them out of step, whatever
+`--prompt-tokens` says, so those runs measured prompts. Short prompts need `--workload`.
+
+## Left
+
+A prompt has one piece of 128 positions in a stage at a time, since a window layer's ring keeps only 192 spare rows. In one stage a lone
+prompt of 1,000 tokens therefore reads the experts eight times.
