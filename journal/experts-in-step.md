@@ -40,6 +40,7 @@ a lane that does not compute. With the earlier runner on real machines, one work
 | One extra pass may join a round (8c3700b), quiet machine | 2.8, 4.0, 4.0 |
 | Hubs send moved streams at once, and waits follow a layer's time; busy machine | 3.7, 2.9, 1.8 |
 | Late streams gather for 16 ms, and three extra passes may join (1f20127); busy machine | 2.8, 2.6, 2.0, 1.6 |
+| The same (ecf6ae8), quiet machine | 2.7, 2.7, 2.5 |
 
 I blamed the hubs' detection. A log of passes showed otherwise: the frozen worker's streams are located one by one, the first took the
 only extra pass, and the other 26 lost a second round. The busy machine's ratios are to a healthy gap of 440 ms.
