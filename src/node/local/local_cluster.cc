@@ -6,6 +6,7 @@
 #include "base/files.h"
 #include "base/parallel.h"
 #include "model/presets.h"
+#include "model/span_cache.h"
 #include "node/link_setup.h"
 #include "node/process.h"
 #include "plan/cost_model.h"
@@ -77,6 +78,17 @@ Result<std::vector<NodeConfig>> make_nodes(const LocalOptions& options, const Mo
   return nodes;
 }
 
+// A trained model's caches are 15 times a preset's, so plan for as many streams as fill half the workers'
+// memory.
+void plan_streams_that_fit(const ModelConfig& model, ClusterConfig& config) {
+  Settings& settings = config.settings;
+  uint64_t memory = 0;
+  for (const NodeConfig* worker : config.workers(config.groups().front())) memory += worker->memory / 2;
+  const uint64_t stream_bytes =
+      settings.min_copies * SpanCache::bytes_for(model, 0, model.layers, settings.planned_context);
+  settings.planned_streams = std::clamp<uint64_t>(memory / stream_bytes, 1, settings.planned_streams);
+}
+
 Result<> design_new(const LocalOptions& options, LocalCluster& cluster) {
   ClusterConfig& config = cluster.config;
   config.secret_file = cluster.dir / "secret";
@@ -95,6 +107,8 @@ Result<> design_new(const LocalOptions& options, LocalCluster& cluster) {
       .and_then([&](std::vector<NodeConfig> nodes) -> Result<> {
         config.nodes = std::move(nodes);
         config.settings.key_groups = config.groups().size();
+        if (cluster.model.config.arithmetic == Arithmetic::kWide)
+          plan_streams_that_fit(cluster.model.config, config);
         if (fs::exists(config.secret_file)) return {};
         return write_new_secret(config.secret_file);
       });
