@@ -49,28 +49,33 @@ def install_peer(prefix: Path) -> Path:
     return program
 
 
-def measure_peer(program: Path, model: Path, settings: str, load: Load, options: argparse.Namespace) -> float:
-    """Runs whole copies side by side, which beats one process with many threads, and adds up their rates."""
-    threads = str(options.peer_threads)
-    copies = max(1, len(os.sched_getaffinity(0)) // options.peer_threads)
-    streams = math.ceil(load.streams / copies)
-    argv = [str(program), "--model", str(model), "--threads", threads, "--output-format", "jsonl"]
-    argv += ["-npl", str(streams), "-npp", str(load.mean_context), "-ntg", str(options.peer_steps)]
-    argv += ["--ctx-size", str(streams * (load.mean_context + options.peer_steps))]
-    # One prompt is copied to every stream. Small micro-batches keep the window layers' caches small.
-    argv += ["-pps", "--ubatch-size", "128", *settings.split()]
-    environment = os.environ | {"MKL_NUM_THREADS": threads}
+def run_copies(argv: list[str], copies: int, threads: int) -> list[Any]:
+    """Each copy's report."""
+    argv = [*argv, "--threads", str(threads), "--output-format", "jsonl"]
+    environment = os.environ | {"MKL_NUM_THREADS": str(threads)}
     running = [
         subprocess.Popen(argv, env=environment, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         for _ in range(copies)
     ]
-    rate = 0.0
+    reports = []
     for output in [copy.communicate()[0] for copy in running]:
-        reports = [line for line in output.splitlines() if line.startswith("{")]
-        if not reports:
+        lines = [line for line in output.splitlines() if line.startswith("{")]
+        if not lines:
             sys.exit(f"llama.cpp failed:\n{output}")
-        rate += json.loads(reports[0])["speed_tg"]
-    return rate
+        reports.append(json.loads(lines[0]))
+    return reports
+
+
+def measure_peer(program: Path, model: Path, settings: str, load: Load, options: argparse.Namespace) -> float:
+    """Runs whole copies side by side, which beats one process with many threads, and adds up their rates."""
+    copies = max(1, len(os.sched_getaffinity(0)) // options.peer_threads)
+    streams = math.ceil(load.streams / copies)
+    argv = [str(program), "--model", str(model)]
+    argv += ["-npl", str(streams), "-npp", str(load.mean_context), "-ntg", str(options.peer_steps)]
+    argv += ["--ctx-size", str(streams * (load.mean_context + options.peer_steps))]
+    # One prompt is copied to every stream. Small micro-batches keep the window layers' caches small.
+    argv += ["-pps", "--ubatch-size", "128", *settings.split()]
+    return sum(float(report["speed_tg"]) for report in run_copies(argv, copies, options.peer_threads))
 
 
 def measure_moehub(model: Path, load: Load, options: argparse.Namespace) -> Any:

@@ -1,0 +1,127 @@
+#!/usr/bin/env python3
+"""Compares moehub with conda-forge's llama.cpp (Q8_0) on Granite, with each at the best of several settings.
+
+moehub does its whole job: replicas, prompts, sampling, saving and HTTP. llama.cpp is timed on its arithmetic alone.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+from compare_llama_cpp import REPOSITORY, install_peer, run_copies
+from granite_gguf import write_granite_gguf
+from huggingface_hub import snapshot_download
+from local_cluster import local_cluster
+
+CHECKPOINT = "ibm-granite/granite-3.1-1b-a400m-instruct"
+STREAMS, PROMPT_TOKENS, ANSWER_TOKENS, LONG_PROMPT_TOKENS = 64, 128, 256, 1000
+# Threads in each copy, and then flags. journal/trained-models.md has the trials.
+PEER_MANY = ["1 --flash-attn off --cache-type-k f32 --cache-type-v f32"]
+PEER_ONE = ["32 --flash-attn off --cache-type-k f32 --cache-type-v f32"]
+OURS = ["--workers 4"]
+
+
+def prepare(options: argparse.Namespace) -> None:
+    if not (options.work / "granite/manifest.json").exists():
+        options.work.mkdir(exist_ok=True)
+        checkpoint = Path(snapshot_download(CHECKPOINT, allow_patterns=["*.json", "*.safetensors"]))
+        write_granite_gguf(checkpoint, options.work / "granite.gguf")
+        argv = [options.moehub, "import", checkpoint, "--out", options.work / "granite"]
+        subprocess.run(argv, check=True, stdout=sys.stderr)
+
+
+def run_peer(setting: str, streams: int, context: int, options: argparse.Namespace) -> list[Any]:
+    threads, *flags = setting.split()
+    copies = min(streams, max(1, len(os.sched_getaffinity(0)) // int(threads)))
+    each, steps = streams // copies, 16 if streams > 1 else 64
+    argv = [str(install_peer(options.peer)), "--model", str(options.work / "granite.gguf"), "-pps", *flags]
+    argv += [
+        "-npl",
+        str(each),
+        "-npp",
+        str(context),
+        "-ntg",
+        str(steps),
+        "--ctx-size",
+        str(each * (context + steps)),
+    ]
+    return run_copies(argv, copies, int(threads))
+
+
+def run_ours(setting: str, options: argparse.Namespace) -> str:
+    flags = [
+        "--model",
+        str(options.work / "granite"),
+        "--worker-memory",
+        "8GiB",
+        "--set",
+        f"planned_streams={STREAMS}",
+    ]
+    flags += ["--set", f"planned_context={PROMPT_TOKENS + ANSWER_TOKENS}", *setting.split()]
+    with local_cluster(options.moehub, *flags, rtt_ms="0") as folder:
+
+        def bench(users: int, prompt: int, answer: int, seconds: float, checked: int) -> Any:
+            argv = [
+                options.moehub,
+                "bench",
+                "--dir",
+                folder,
+                "--json",
+                "--seconds",
+                seconds,
+                "--users",
+                users,
+            ]
+            argv += [
+                "--prompt-tokens",
+                prompt,
+                "--max-tokens",
+                answer,
+                "--check",
+                checked,
+                "--ramp",
+                4 if users > 1 else 0,
+            ]
+            return json.loads(subprocess.check_output([str(argument) for argument in argv]))
+
+        many = bench(STREAMS, PROMPT_TOKENS, ANSWER_TOKENS, options.seconds, options.check)
+        one = bench(1, LONG_PROMPT_TOKENS, ANSWER_TOKENS, options.seconds / 2, 0)
+    return (
+        f"{many['tokens_per_second']:.0f} tokens/s for {STREAMS} streams, {one['stream_rate']['mean']:.0f} for one; "
+        f"first token in {one['first_token_ms']['p50']:.0f} ms"
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--moehub", type=Path, default=REPOSITORY / "build/moehub")
+    add("--peer", type=Path, default=REPOSITORY / "build-peer", help="llama.cpp's prefix")
+    add("--work", type=Path, default=REPOSITORY / "build-granite", help="keeps both converted models")
+    add("--peer-many", nargs="*", default=PEER_MANY, help="settings to try for many streams")
+    add("--peer-one", nargs="*", default=PEER_ONE, help="and for one stream with a long prompt")
+    add("--ours", nargs="*", default=OURS, help="options of `moehub up` to try")
+    add("--seconds", type=float, default=10)
+    add("--check", type=int, default=1, help="moehub's answers to compare with its reference")
+    options = parser.parse_args()
+    prepare(options)
+    for setting in options.peer_many:
+        reports = run_peer(setting, STREAMS, PROMPT_TOKENS + ANSWER_TOKENS // 2, options)
+        rate = sum(report["speed_tg"] for report in reports)
+        print(f"llama.cpp {setting}: {rate:.0f} tokens/s for {STREAMS} streams", flush=True)
+    for setting in options.peer_one:
+        [one] = run_peer(setting, 1, LONG_PROMPT_TOKENS, options)
+        print(
+            f"llama.cpp {setting}: {one['speed_tg']:.0f} for one; first token in {1000 * one['t_pp']:.0f} ms",
+            flush=True,
+        )
+    for setting in options.ours:
+        print(f"moehub {setting}: {run_ours(setting, options)}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
