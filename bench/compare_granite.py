@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Compares moehub with conda-forge's llama.cpp (Q8_0) on Granite, with each at the best of several settings.
 
-moehub does its whole job: replicas, prompts, sampling, saving and HTTP. llama.cpp is timed on its arithmetic alone.
+moehub does its whole job: replicas, prompts, sampling, saving and HTTP. llama.cpp only computes.
 """
 
 import argparse
@@ -19,10 +19,11 @@ from local_cluster import local_cluster
 
 CHECKPOINT = "ibm-granite/granite-3.1-1b-a400m-instruct"
 STREAMS, PROMPT_TOKENS, ANSWER_TOKENS, LONG_PROMPT_TOKENS = 64, 128, 256, 1000
-# Threads in each copy, and then flags. journal/trained-models.md has the trials.
-PEER_MANY = ["1 --flash-attn off --cache-type-k f32 --cache-type-v f32"]
-PEER_ONE = ["32 --flash-attn off --cache-type-k f32 --cache-type-v f32"]
-OURS = ["--workers 4"]
+# Threads in each copy, and then flags, which are the best of journal/peer.md.
+ATTENTION = ["--flash-attn off -ctk f32 -ctv f32", "--flash-attn on -ctk q8_0 -ctv q8_0"]
+PEER_MANY = [f"{threads} {flags}" for threads in (1, 4) for flags in ATTENTION]
+PEER_ONE = [f"{threads} {flags}" for threads in (16, 32) for flags in ATTENTION]
+OURS = [f"--workers {workers} --layout spans" for workers in (2, 4)]
 
 
 def prepare(options: argparse.Namespace) -> None:
@@ -91,7 +92,8 @@ def run_ours(setting: str, options: argparse.Namespace) -> str:
         many = bench(STREAMS, PROMPT_TOKENS, ANSWER_TOKENS, options.seconds, options.check)
         one = bench(1, LONG_PROMPT_TOKENS, ANSWER_TOKENS, options.seconds / 2, 0)
     return (
-        f"{many['tokens_per_second']:.0f} tokens/s for {STREAMS} streams, {one['stream_rate']['mean']:.0f} for one; "
+        f"{many['tokens_per_second']:.0f} tokens/s for {STREAMS} streams, "
+        f"{one['stream_rate']['mean']:.0f} for one; "
         f"first token in {one['first_token_ms']['p50']:.0f} ms"
     )
 
@@ -115,10 +117,8 @@ def main() -> None:
         print(f"llama.cpp {setting}: {rate:.0f} tokens/s for {STREAMS} streams", flush=True)
     for setting in options.peer_one:
         [one] = run_peer(setting, 1, LONG_PROMPT_TOKENS, options)
-        print(
-            f"llama.cpp {setting}: {one['speed_tg']:.0f} for one; first token in {1000 * one['t_pp']:.0f} ms",
-            flush=True,
-        )
+        rate, wait_ms = one["speed_tg"], 1000 * one["t_pp"]
+        print(f"llama.cpp {setting}: {rate:.0f} for one; first token in {wait_ms:.0f} ms", flush=True)
     for setting in options.ours:
         print(f"moehub {setting}: {run_ours(setting, options)}", flush=True)
 

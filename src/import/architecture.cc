@@ -18,9 +18,9 @@ using nlohmann::json;
 constexpr size_t kMaxValues = 1 << 16;
 
 // Reads settings, and keeps the first complaint. A null counts as absent; defaults are those of transformers.
-class Settings {
+class CheckpointSettings {
  public:
-  explicit Settings(json object) : object_(std::move(object)) {}
+  explicit CheckpointSettings(json object) : object_(std::move(object)) {}
 
   json get(const std::string& key, const json& fallback = nullptr) const {
     const json value = object_.value(key, json());
@@ -59,7 +59,7 @@ class Settings {
 };
 
 // transformers 5 moved the base from `rope_theta` into `rope_parameters`, and merged `rope_scaling` with it.
-uint32_t read_rope_base(Settings& settings) {
+uint32_t read_rope_base(CheckpointSettings& settings) {
   json base = settings.get("rope_theta", 10'000);
   for (const char* key : {"rope_parameters", "rope_scaling"}) {
     const json rope = settings.get(key, json::object());
@@ -76,7 +76,7 @@ uint32_t read_rope_base(Settings& settings) {
   return settings.whole("rope_theta", base);
 }
 
-void add_end_tokens(Settings& settings, ModelConfig& config) {
+void add_end_tokens(CheckpointSettings& settings, ModelConfig& config) {
   // A lone number reads as a list of one.
   for (const json& end : settings.get("eos_token_id")) {
     const Token token = settings.whole("eos_token_id", end);
@@ -85,14 +85,14 @@ void add_end_tokens(Settings& settings, ModelConfig& config) {
   }
 }
 
-Result<> check(const Settings& settings, const ModelConfig& config) {
+Result<> check(const CheckpointSettings& settings, const ModelConfig& config) {
   return settings.outcome().and_then([&] {
     return check_supported(config).map_error(
         [](const Error& error) { return Error{"is not supported: " + error.message}; });
   });
 }
 
-ModelConfig read_common(Settings& settings) {
+ModelConfig read_common(CheckpointSettings& settings) {
   settings.expect("quantization_config", nullptr);
   settings.expect("hidden_act", "silu");
   settings.expect("attention_bias", false);
@@ -119,7 +119,7 @@ ModelConfig read_common(Settings& settings) {
   return config;
 }
 
-Architecture read_granite(Settings& settings) {
+Architecture read_granite(CheckpointSettings& settings) {
   ModelConfig config = read_common(settings);
   config.expert_width = settings.count("intermediate_size");
   config.kv_heads = settings.count("num_key_value_heads", config.query_heads);
@@ -131,7 +131,7 @@ Architecture read_granite(Settings& settings) {
           .logit_multiplier = 1 / settings.positive("logits_scaling", 1)};
 }
 
-Architecture read_qwen3(Settings& settings) {
+Architecture read_qwen3(CheckpointSettings& settings) {
   ModelConfig config = read_common(settings);
   config.expert_width = settings.count("moe_intermediate_size");
   config.kv_heads = settings.count("num_key_value_heads", 4);
@@ -148,7 +148,7 @@ Architecture read_qwen3(Settings& settings) {
 Result<Architecture> architecture_from_json(std::string_view text) {
   Result<json> object = parse_json_object(without_bom(text), kMaxValues);
   if (!object) return tl::unexpected(object.error());
-  Settings settings(std::move(*object));
+  CheckpointSettings settings(std::move(*object));
   const json type = settings.get("model_type");
   Architecture architecture;
   if (type == "granitemoe") {
@@ -166,7 +166,7 @@ Result<Architecture> architecture_from_json(std::string_view text) {
 
 Result<> add_end_tokens(std::string_view text, ModelConfig& config) {
   return parse_json_object(without_bom(text), kMaxValues).and_then([&](json object) {
-    Settings settings(std::move(object));
+    CheckpointSettings settings(std::move(object));
     add_end_tokens(settings, config);
     return check(settings, config);
   });

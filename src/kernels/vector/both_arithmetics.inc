@@ -8,7 +8,7 @@ constexpr Arithmetic kArithmetic = Arithmetic::kNarrow;
 
 namespace wide_arithmetic {
 constexpr Arithmetic kArithmetic = Arithmetic::kWide;
-#include "kernels/vector/table.inc"
+#include "kernels/vector/table.inc"  // NOLINT(readability-duplicate-include)
 }  // namespace wide_arithmetic
 }  // namespace
 

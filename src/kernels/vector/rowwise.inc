@@ -15,9 +15,9 @@ void expand(const uint8_t* hidden, uint32_t count, int32_t* residual) {
   for (size_t i = 0; i < count; i += kLanes) store(load_int16(hidden + 2 * i) << exponent, residual + i);
 }
 
-template <uint32_t Distance = 1>
+template <int Distance = 1>
 MOEHUB_INLINE Vec mix_lanes(Vec v) {
-  if constexpr (Distance < kLanes)
+  if constexpr (Distance < int{kLanes})
     return mix_lanes<2 * Distance>(exchange<Distance>(v) + ((lane_numbers() & Distance) != 0 ? -v : v));
   return v;
 }
