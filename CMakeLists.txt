@@ -29,7 +29,9 @@ include_directories(src)
 
 find_package(Threads REQUIRED)
 find_package(GTest REQUIRED)
-set(OPENSSL_USE_STATIC_LIBS ON)
+# An older build folder remembers the static libraries, which the system's security updates never reach.
+unset(OPENSSL_SSL_LIBRARY CACHE)
+unset(OPENSSL_CRYPTO_LIBRARY CACHE)
 find_package(OpenSSL REQUIRED)
 enable_testing()
 

@@ -1,4 +1,4 @@
-# Installing and packaging. The program needs only libc from its host: every other shared library that it uses
+# Installing and packaging. The program needs only libc and OpenSSL from its host: every other shared library that it uses
 # is copied to lib/ beside it when it is built, and to ../lib/moehub/ when it is installed.
 
 set_target_properties(moehub PROPERTIES
@@ -35,7 +35,7 @@ set(CPACK_PACKAGE_DESCRIPTION "Coordinators and workers behind an OpenAI-compati
 set(CPACK_STRIP_FILES bin/moehub)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36), passwd, procps")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36), libssl3, passwd, procps")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "jq, rsync")
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_SOURCE_DIR}/deploy/debian/*)
 include(CPack)

@@ -9,7 +9,7 @@ groups:
         annotations: {summary: No coordinator can serve.}
 
       - alert: MoehubTokensDiverged
-        expr: sum(increase(moehub_api_errors_total{code="diverged"}[15m])) > 0
+        expr: sum(increase(moehub_api_errors_total{code="diverged"}[15m])) > 0 or sum(increase(moehub_probe_total{name="streams.ended_diverged"}[15m])) > 0
         labels: {severity: page}
         annotations: {summary: Two machines computed different tokens for one stream.}
 

@@ -213,6 +213,8 @@ void StreamService::review(Stream& stream) {
     return close(stream);
   }
   if (record->ending != Finish::kNone) {
+    // For the alert, since a background stream may have no reader to be sent the error.
+    if (record->ending == Finish::kDiverged) MOEHUB_PROBE("streams.ended_diverged");
     driving_.on_ended(stream, *record);
     const std::vector<ReaderKey> trying_again = readers_.on_ended(stream, *record);
     close(stream);

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import os
 import resource
+import selectors
 import signal
 import socket
 import ssl
@@ -70,7 +71,12 @@ def test_unfinished_bodies_share_one_bound(start_cluster, many_sockets):
     senders = many_sockets(node, 300)
     for sender in senders:
         sender.sendall(most_of_a_request)
-    assert senders[-1].recv(12) == b"HTTP/1.1 429"
+    # Which of them are refused depends on how the lanes interleave.
+    with selectors.DefaultSelector() as answered:
+        for sender in senders:
+            answered.register(sender, selectors.EVENT_READ)
+        wait_until(lambda: len(answered.select(0)) >= 230, "all that do not fit to be refused")
+        assert sum(key.fileobj.recv(12) == b"HTTP/1.1 429" for key, _ in answered.select(0)) >= 230
     assert node.private_bytes() - before < 200 << 20
     assert node.stream(completion(1)).read().done
 

@@ -21,12 +21,12 @@ def installed(tmp_path_factory):
     return (folder / "first").rename(folder / "moved") / "bin/moehub"
 
 
-def test_it_needs_only_libc_from_the_host(installed):
+def test_it_needs_only_libc_and_openssl_from_the_host(installed):
     libraries = re.findall(r"(\S+) => (\S+)", run("ldd", installed))
     from_host = {
         name for name, path in libraries if not Path(path).resolve().is_relative_to(installed.parents[1])
     }
-    assert from_host == {"libc.so.6", "libm.so.6"}
+    assert from_host == {"libc.so.6", "libm.so.6", "libssl.so.3", "libcrypto.so.3"}
 
 
 def test_the_demo_scales_down_and_checks_its_answers(installed):

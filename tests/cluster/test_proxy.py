@@ -165,6 +165,7 @@ def test_a_coordinator_that_only_waits_keeps_its_clients(start_cluster):
         for other in others:
             other.freeze()
         wait_until(lambda: "no coordinator" in proxy.get("/health").text(), "the proxy to send nothing new")
+        assert node.get("/health?unready=404").status == 404
         for other in others:
             other.wake()
         assert stream.read().tokens == cluster.expected(body)
