@@ -38,7 +38,7 @@ Parsed<Mention> parse_reference(const json& item, const std::string& field) {
 // Empty if the stream was asked for in a form that keeps no turns.
 std::optional<std::vector<Turn>> turns_of(const Request& request, const Tokenizer& tokenizer) {
   Presentation saved = Presentation::decode(request.presentation).value_or(Presentation());
-  if (saved.turns) return std::move(*saved.turns);
+  if (saved.turns) return std::move(saved.turns);
   if (tokenizer.is_from_checkpoint()) return std::nullopt;
   std::vector<Turn> turns = synthetic_turns_in(request.generation.prompt, tokenizer);
   if (!turns.empty() && find_field(json::parse(saved.echoed, nullptr, false), "instructions") != nullptr)
