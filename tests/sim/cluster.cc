@@ -49,7 +49,7 @@ SimCluster::SimCluster(Workload& shared, uint64_t seed, bool verbose)
     for (const auto& observe : observers) observe(to, envelope);
   };
   for (const NodeConfig& config : scenario.config.nodes) add_node(config);
-  note("{}", scenario.describe());
+  note("{} model, {}", shared.model().name, scenario.describe());
 }
 
 SimNode& SimCluster::add_node(const NodeConfig& config) {

@@ -67,7 +67,7 @@ struct SimNode {
   bool is_coordinator = false;
   MemoryDisk disk;
   MemoryCheckpointDisk checkpoints;
-  std::vector<std::map<std::string, Bytes>> backups;
+  std::vector<std::map<std::string, Bytes>> backups;  // of `disk`, or of a worker's `checkpoints`
   // Wiped or rolled back, and not yet current again. The promises allow a minority of such disks.
   bool disk_damaged = false;
   bool ever_corrupted = false;

@@ -26,14 +26,31 @@ Faults::Faults(SimCluster& cluster, Clients& clients)
       coordinator_percent_(dice_.pick({10, 50, 90})) {
   cluster.observers.emplace_back([this](Address to, const Envelope& envelope) { on_send(to, envelope); });
   while (kinds_.empty()) {
-    for (const auto kind :
-         {&Faults::crash,       &Faults::crash,           &Faults::lose_power,
-          &Faults::crash_many,  &Faults::pause,           &Faults::cut_off,
-          &Faults::split,       &Faults::reset_links,     &Faults::slow_link,
-          &Faults::damage_disk, &Faults::damage_disk,     &Faults::fill_disk,
-          &Faults::slow_disk,   &Faults::skew_clock,      &Faults::drain,
-          &Faults::terminate,   &Faults::hang_disk,       &Faults::roll_back_behind_a_peers_back,
-          &Faults::add_worker,  &Faults::corrupt_entries, &Faults::cut_the_log}) {
+    for (const auto kind : {&Faults::crash,
+                            &Faults::crash,
+                            &Faults::lose_power,
+                            &Faults::crash_many,
+                            &Faults::pause,
+                            &Faults::cut_off,
+                            &Faults::split,
+                            &Faults::reset_links,
+                            &Faults::slow_link,
+                            &Faults::damage_disk,
+                            &Faults::damage_disk,
+                            &Faults::fill_disk,
+                            &Faults::slow_disk,
+                            &Faults::skew_clock,
+                            &Faults::drain,
+                            &Faults::terminate,
+                            &Faults::hang_disk,
+                            &Faults::roll_back_behind_a_peers_back,
+                            &Faults::add_worker,
+                            &Faults::corrupt_entries,
+                            &Faults::cut_the_log,
+                            &Faults::crash_two_holders,
+                            &Faults::restart_all_workers,
+                            &Faults::harm_checkpoints,
+                            &Faults::harm_checkpoints}) {
       if (dice_.one_in(3)) kinds_.push_back(kind);
     }
   }
@@ -44,6 +61,8 @@ void Faults::inflict_one() {
   --faults_left_;
   SimNode& backed_up = *dice_.pick(cluster_.coordinators);
   backed_up.backups.push_back(backed_up.disk.contents);
+  if (SimNode& worker = *dice_.pick(cluster_.workers); !worker.checkpoints.files.empty())
+    worker.backups.push_back(worker.checkpoints.files);
   (this->*dice_.pick(kinds_))();
   victim_ = nullptr;
 }

@@ -44,11 +44,17 @@ class Faults {
   void drain();
   void terminate();
   void add_worker();
+  void crash_two_holders();
+  void restart_all_workers();
+  void harm_checkpoints();
 
   void on_send(Address to, const Envelope& envelope);
   SimNode& any_node();
   SimNode& any_coordinator();
   void crash_for_a_while(SimNode& node);
+  void restart_together(const std::vector<SimNode*>& workers);
+  void roll_back_checkpoints(SimNode& worker);
+  void harm_checkpoint(SimNode& worker, const std::string& name);
   // Counts its disk as damaged, unless that would leave no majority of intact disks.
   bool may_damage(SimNode& node);
   // The same for damage that the node can find by itself, which it then does sooner or later.

@@ -60,17 +60,17 @@ void report_failure(Progress& progress, uint64_t seed, const std::string& what) 
   MOEHUB_CHECK(std::fflush(stdout) == 0);
 }
 
-[[noreturn]] void run_child(const Options& options, Workload& workload, Progress& progress,
+[[noreturn]] void run_child(const Options& options, Workloads& workloads, Progress& progress,
                             ChildReport& report) {
   for (uint64_t index = 0;
        progress.failures < options.max_failures && (index = progress.taken++) < options.seeds;) {
     report.seed = options.first + index;
     alarm(kHangSeconds);
-    const Verdict verdict = simulate(workload, report.seed, false);
+    const Verdict verdict = simulate(workloads, report.seed, false);
     if (!verdict.violations.empty()) {
       report_failure(progress, report.seed, verdict.violations.front());
     } else if (index % kReplayedOneIn == 0 &&
-               simulate(workload, report.seed, false).trace_hash != verdict.trace_hash) {
+               simulate(workloads, report.seed, false).trace_hash != verdict.trace_hash) {
       report_failure(progress, report.seed, "determinism: a second run differed");
     }
     ++progress.finished;
@@ -85,14 +85,14 @@ void report_failure(Progress& progress, uint64_t seed, const std::string& what) 
   _exit(0);
 }
 
-int run_seeds(const Options& options, Workload& workload) {
+int run_seeds(const Options& options, Workloads& workloads) {
   const auto began = std::chrono::steady_clock::now();
   auto& progress = shared_zeroed<Progress>();
   std::map<pid_t, ChildReport*> children;
   const auto start_child = [&](ChildReport& report) {
     const pid_t child = fork();
     MOEHUB_CHECK(child >= 0);
-    if (child == 0) run_child(options, workload, progress, report);
+    if (child == 0) run_child(options, workloads, progress, report);
     children[child] = &report;
   };
   for (unsigned job = 0; job < options.jobs; ++job) start_child(shared_zeroed<ChildReport>());
@@ -117,8 +117,8 @@ int run_seeds(const Options& options, Workload& workload) {
   return progress.failures == 0 ? 0 : 1;
 }
 
-int replay(uint64_t seed, Workload& workload) {
-  const Verdict verdict = simulate(workload, seed, true);
+int replay(uint64_t seed, Workloads& workloads) {
+  const Verdict verdict = simulate(workloads, seed, true);
   for (const auto& [name, count] : probe_counts()) fmt::print("{:>12} {}\n", count, name);
   fmt::print("trace {:016x}: {} violations\n", verdict.trace_hash, verdict.violations.size());
   return verdict.violations.empty() ? 0 : 1;
@@ -139,8 +139,8 @@ int run(int argc, char** argv) {
 
   spdlog::set_pattern("            %v");
   spdlog::set_level(replayed ? spdlog::level::info : spdlog::level::off);
-  Workload workload;
-  return replayed ? replay(*replayed, workload) : run_seeds(options, workload);
+  Workloads workloads;
+  return replayed ? replay(*replayed, workloads) : run_seeds(options, workloads);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "model/span_cache.h"
+#include "plan/cost_model.h"
 #include "plan/planner.h"
 
 namespace moehub {
@@ -32,7 +33,7 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   scenario.delay.jitter = scenario.delay.least * dice.pick({0, 1, 1, 4});
   scenario.link_timeout = dice.duration(300 * kMillisecond, 5 * kSecond);
   scenario.disk_latency = dice.duration(100, 20 * kMillisecond);
-  scenario.long_prompt_one_in = dice.pick({1, 3, 20, 20});
+  scenario.long_prompt_one_in = is_heavy(model) ? dice.pick({1, 1, 3}) : dice.pick({1, 3, 20, 20});
   scenario.cancel_one_in = dice.pick({2, 5, 50});
   scenario.erase_one_in = dice.pick({2, 10, 1000, 1000});
   scenario.most_users_in_a_burst = dice.pick({2, 4, 4, 10});
@@ -55,7 +56,8 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   Settings& settings = config.settings;
   settings.hub_lanes = dice.between(1, 2);
   settings.api_lanes = 1;
-  settings.cache_copies = scenario.disk_latency % 3 == 0 ? 2 : 3;
+  settings.cache_copies = dice.pick({2, 3, 3});
+  if (dice.one_in(8)) settings.checkpoint_disk_mib = 0;
   settings.max_running_streams = dice.pick({1, 2, 100, 100});
   settings.max_queued_streams = dice.pick({0, 2, 100});
   settings.queue_timeout = kSecond;

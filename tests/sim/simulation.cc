@@ -10,6 +10,8 @@ namespace {
 constexpr Micros kRecoveryLimit = 30 * kSecond;
 // A cache whose release was lost is freed after a minute.
 constexpr Micros kCacheIdleLimit = 70 * kSecond;
+// Whatever comes from users' text must leave the disks within this time.
+constexpr Micros kLeftoverLimit = 300 * kSecond;
 
 class Simulation {
  public:
@@ -95,6 +97,16 @@ class Simulation {
     }
     const std::string busy = first_busy_node();
     if (!busy.empty()) cluster_.violation(fmt::format("leak: {} still holds a stream", busy));
+    demand_checkpoints_gone();
+  }
+
+  void demand_checkpoints_gone() {
+    const auto has_files = [](const SimNode* worker) { return !worker->checkpoints.files.empty(); };
+    const auto are_gone = [&] { return std::ranges::none_of(cluster_.workers, has_files); };
+    if (are_gone() || !dice_.one_in(4)) return;
+    MOEHUB_PROBE("sim.waited_for_leftover_checkpoints");
+    if (!network_.run_until(are_gone, kLeftoverLimit))
+      cluster_.violation("leak: a worker still keeps a checkpoint");
   }
 
   std::string first_busy_node() const {
@@ -118,8 +130,8 @@ class Simulation {
 
 }  // namespace
 
-Verdict simulate(Workload& workload, uint64_t seed, bool verbose) {
-  return Simulation(workload, seed, verbose).run();
+Verdict simulate(Workloads& workloads, uint64_t seed, bool verbose) {
+  return Simulation(workloads.for_seed(seed), seed, verbose).run();
 }
 
 }  // namespace moehub

@@ -14,6 +14,6 @@ struct Verdict {
 };
 
 // Starts a cluster, loads it while inflicting faults, heals it, demands progress and checks every promise.
-Verdict simulate(Workload& workload, uint64_t seed, bool verbose);
+Verdict simulate(Workloads& workloads, uint64_t seed, bool verbose);
 
 }  // namespace moehub

@@ -3,18 +3,19 @@
 #include "base/check.h"
 #include "model/answer.h"
 #include "model/span_cache.h"
+#include "plan/cost_model.h"
 #include "sim/dice.h"
 
 namespace moehub {
 namespace {
 
-ModelConfig micro_model() {
-  return {.name = "micro",
+ModelConfig micro_model(bool heavy) {
+  return {.name = heavy ? "heavy" : "light",
           .layers = 3,
           .experts = 4,
           .experts_per_token = 2,
           .hidden = 16,
-          .expert_width = 16,
+          .expert_width = heavy ? 704U : 16U,
           .query_heads = 1,
           .kv_heads = 1,
           .head_size = 16,
@@ -26,7 +27,8 @@ ModelConfig micro_model() {
 
 }  // namespace
 
-Workload::Workload() : source_(micro_model()) {
+Workload::Workload(bool heavy) : source_(micro_model(heavy)) {
+  MOEHUB_CHECK(is_heavy(model()) == heavy);
   const ReferenceModel reference(source_);
   Dice dice(1);
   const auto add = [&](std::vector<Token> prompt, uint32_t new_tokens, uint32_t max_tokens) {

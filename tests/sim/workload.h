@@ -10,7 +10,7 @@
 
 namespace moehub {
 
-// What every seed shares: a micro model, and requests with the reference's answers to them.
+// What many seeds share: a micro model, and requests with the reference's answers to them.
 class Workload {
  public:
   struct Sample {
@@ -21,7 +21,9 @@ class Workload {
   // The samples before this one are short. The rest wrap the cache rings and share prefixes.
   static constexpr uint32_t kFirstLongSample = 40;
 
-  Workload();
+  // The engine schedules a heavy model differently, and only its checkpoints are close enough for this
+  // context.
+  explicit Workload(bool heavy);
 
   const ModelConfig& model() const { return source_.config(); }
   const std::vector<Sample>& samples() const { return samples_; }
@@ -33,6 +35,13 @@ class Workload {
   std::vector<Sample> samples_;
   std::map<LayoutKind, HubWeights> hub_weights_;
   std::map<std::tuple<LayoutKind, size_t, size_t, PartId>, LoadedPart> parts_;
+};
+
+struct Workloads {
+  Workload light{false};
+  Workload heavy{true};
+
+  Workload& for_seed(uint64_t seed) { return seed % 3 == 0 ? heavy : light; }
 };
 
 }  // namespace moehub
