@@ -50,3 +50,16 @@ and a token with its head cost 7.1 us (6e4660e). Stopping once no further token 
   matched them at the first run.
 - The design's weight scales gave the demanded behaviour with no tuning: the median layer's hottest expert gets 4.4
   times the mean load.
+
+## How the synthetic weights behave
+
+`tests/unit/model/behaviour_test.cc` measured these on `fernhollow` with seed 0.
+
+| Behaviour | Measured |
+|---|---|
+| The hottest expert's load over the mean, on 3,000 random tokens | 4.4 in the median layer; 3.0 to 5.8 |
+| Layers whose hottest expert differs between two texts of 1,000 tokens | 17 of 48 |
+| Root mean square of the hidden state, over all layers and 500 tokens | 0.76 to 3.6; the largest value is 11.3 of a possible 31.25 |
+| Distinct runs of four tokens in a sampled answer of 2,000 | all 1,997 |
+| Replacing a token's weakest chosen expert, in any one layer | changes its logits |
+| Changing the fourth of 1,000 prompt tokens | changes the answer |

@@ -1,5 +1,7 @@
 # Keeping the busy copies busy
 
+*Superseded in 0.7.0, which removed convoys together with `one_busy_copy`.*
+
 ## The problem
 
 With [one busy copy](one-busy-copy.md), `medium` made 11,700 to 12,400 tokens/s where the same five teams made 18,300 with no cluster
@@ -44,4 +46,4 @@ run and 5% in another.
 ## What is left
 
 Teams compute about three quarters of the time. Fewer convoys read fewer bytes and leave more cores idle, and the two cancel.
-[Performance](../docs/performance.md#against-llamacpp) has the result.
+[Earlier trials](earlier-trials.md#against-llamacpp) has the result.

@@ -1,5 +1,7 @@
 # More tokens from the same 32 cores
 
+*Superseded in 0.7.0: `moehub up` pins no cores, and an [executor](../docs/architecture.md#computing) has replaced the side thread.*
+
 ## The problem
 
 The Fernhollow run made 6.2 times the peer's tokens, and 10 were wanted. A token cost 505 us of CPU: 283 on the workers'

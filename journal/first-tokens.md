@@ -1,5 +1,7 @@
 # First tokens
 
+*Superseded in 0.7.0: a prompt now has a piece for every span on its way, and an [executor](../docs/architecture.md#computing) has replaced the side thread.*
+
 ## The problem
 
 A 1,000-token prompt is about 40 ms of arithmetic, yet under the Fernhollow load its first token took 100 to 200 ms while the side

@@ -1,5 +1,7 @@
 # Layouts, routes and batches
 
+*Partly superseded in 0.7.0: the layouts and forwarding stay, but the hub now forms the batches, and the second thread has become an [executor](../docs/architecture.md#computing).*
+
 ## The problem
 
 Layer N+1 needs layer N's result, so a token's round trips can only be saved by moving attention and its cache to where

@@ -7,8 +7,8 @@ about eight peers. The earlier design study measured 80 us for a bare TCP round 
 wakes a reader. So the aim was encrypted links that add little to that, and an injected delay that neither hides the real
 link's cost nor inflates it.
 
-All figures here are from `link_bench` (300-byte messages, 32 virtual cores, load average 6 to 9). The current ones are in
-`docs/wire.md`. An encrypted round trip takes 91 us. Of 37 us of CPU a message, 6 us is ours and OpenSSL's, and the rest is
+All figures here are from `link_bench` (300-byte messages, 32 virtual cores, load average 6 to 9). More are in
+[earlier trials](earlier-trials.md#a-message-between-two-nodes). An encrypted round trip takes 91 us. Of 37 us of CPU a message, 6 us is ours and OpenSSL's, and the rest is
 the kernel's, with one send, one read and one sleep.
 
 ## The loop: epoll or Asio
@@ -65,7 +65,7 @@ address for its peer, which loses packets in silence and in one direction; a mis
 
 After a cut of 8 s, a coordinator saw all 13 lost workers again within 0.2 s, and its readers had tokens after 0.3 s. Cut
 from its peers as well, it served again after 0.9 s. That fits a dial that is always under way and repeats its SYN after a
-second. `docs/guarantees.md` has every cut.
+second. [Earlier trials](earlier-trials.md) has every cut.
 
 The links were not the weak point. When workers lose each other but not the coordinators, every roster stays whole, and a
 hub keeps choosing routes that cross the cut. It learns of workers that fail, and has no notion of a pair that does.

@@ -33,7 +33,7 @@ from single short runs on 32 virtual cores with AVX-512, which differ by 15% wit
 | Prompts on a second thread | 107, 18.6 ms | The second thread was 48% busy: standbys were repeating prompt pieces |
 | Signs of life during side passes, passes of 20 rows, overflow to the second thread | 125, 16.8 ms | 26 of the 32 cores in use |
 | Even gaps ([journal](even-gaps.md)) | 112 to 135, 10.7 to 13.1 ms | Lanes were interrupted, and moved away from their caches |
-| A core for each lane ([journal](cores.md)) | See [Performance](../docs/performance.md) | |
+| A core for each lane ([journal](cores.md)) | See [earlier trials](earlier-trials.md#against-the-baseline) | |
 
 The wrong guess was that round trips would stay the limit. In `spans` they are 0.9 ms of an 8 ms token. A token reads
 about 2 MB of weights and cache rows, 15 cores together read 147 GB/s, and each of them gets under half of what one

@@ -1,5 +1,7 @@
 # The medium model and a worker's threads
 
+*Partly superseded in 0.7.0: the limit of memory stands, but an [executor](../docs/architecture.md#computing) now schedules the threads.*
+
 ## The problem
 
 `medium` made 1.6 times the peer's tokens, and 4 were wanted. Its experts are 98 KB, and 400 streams on 15 workers leave

@@ -1,5 +1,7 @@
 # One busy copy of each span
 
+*Superseded in 0.7.0, which removed `one_busy_copy`: every holder of a span computes.*
+
 ## The problem
 
 On one machine, [`medium` is limited by memory](medium.md). A trace of the 15 workers showed a mean batch of 13 decoding rows, which
@@ -41,7 +43,7 @@ design between 8,000 and 14,800. Rows marked "in turn" switched variant every 50
 
 ## The choice, and its limits
 
-The simplest design was as fast as any. [Performance](../docs/performance.md#against-llamacpp) has its figures.
+The simplest design was as fast as any. [Earlier trials](earlier-trials.md#against-llamacpp) has its figures.
 
 It is about 1.3 times as fast as version 0.4.0, and **still does not hold four times the peer**. The first runs gave 4.0 to 5.2 times, on a busy host, and it
 looked done. Half an hour later the peer had nearly doubled and this had gained a sixth: 2.7 to 3.0 times. The peer is limited by arithmetic, which a

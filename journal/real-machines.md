@@ -30,7 +30,7 @@ The third became `tests/cluster/test_power_loss.py`, because it takes 20 s and n
   takes a fresh loop device.
 - At commit c4498e4 three of six full-size runs passed: every node (longest pause 13.1 s), one coordinator (148 ms) and
   the replacement (239 ms). One met the mount fault above. Two timed out in the warm-up, before any fault, on an overloaded
-  machine. docs/guarantees.md has the next set, in which the replacement's pause was 2.2 s; why it differed is unknown.
+  machine. [Earlier trials](earlier-trials.md) has the next set, in which the replacement's pause was 2.2 s; why it differed is unknown.
 - In two runs of that set the warm-up took about 40 s, before any fault. In the one history examined, requests were
   acknowledged at once, but first tokens came after as much as 35 s. The cause was not found.
 
@@ -52,7 +52,7 @@ A request for 17 one-core machines to repeat the deployment was refused. So the 
 that shared one root file system, with `rsync` copying locally and the unit's command run as its user. That leaves out
 `ssh`, systemd, and files that differ between hosts. All 18 preflights passed. A key was refused, accepted after `push`,
 and refused again once revoked, at the proxy and at each coordinator. The restart of every node took 76 s, and
-docs/guarantees.md has what clients saw. No step failed, but the page left things out:
+[earlier trials](earlier-trials.md) has what clients saw. No step failed, but the page left things out:
 
 | Found | Fix |
 |---|---|
@@ -64,7 +64,7 @@ docs/guarantees.md has what clients saw. No step failed, but the page left thing
 
 ## On 16 machines
 
-The first run of the faults in docs/guarantees.md failed: 190 of 637 streams broke `never-silent`. Every one fell silent at
+The first run of the faults in [earlier trials](earlier-trials.md#real-machines) failed: 190 of 637 streams broke `never-silent`. Every one fell silent at
 the moment when all nodes lost power, and the cluster was serving its other 10 users 6 s later.
 
 The flaw was in the load generator. It leaves a coordinator whose `/health` is unanswered only if another seems better, and

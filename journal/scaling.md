@@ -5,7 +5,7 @@
 The plan was 16, 64, 256 and 1,000 machines. Five requests for 8 to 17 were refused before one for 16 succeeded. A request for 48
 more gave 31, and one for 209 was refused; a last one for 81 gave 69. So its sizes were 16, 47 and 113, at commit 60d60ff, with 400 users a group. They made 734, 751 and 705
 tokens/s for each serving core, and 113 machines held 2,646 streams at 25 tokens/s. Losing two of the 113 broke no promise; the worst
-second was at 86%. [The second attempt](#256-and-1000) got every machine that it asked for, and docs/scaling.md has its figures.
+second was at 86%. [The second attempt](#256-and-1000) got every machine that it asked for, and [earlier trials](earlier-trials.md#many-machines) has its figures.
 
 Workers had one core and coordinators two, so that 1,000 machines would have stayed affordable and every size had the same
 groups. The price is that the network's tunnel shares the worker's only core.

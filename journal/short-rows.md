@@ -1,5 +1,7 @@
 # The small model's lanes
 
+*Partly superseded in 0.7.0: the kernels stay, but the side thread is gone.*
+
 ## The problem
 
 At 400 streams a worker's lane is 96% busy, with about 8 rows a pass. Of 227 us a token, about half were kernels, 55 the operating system and the

@@ -1,5 +1,7 @@
 # Mirrors, and who hedges
 
+*Superseded in 0.7.0: mirrors no longer hold steps or run them, and the hub [recovers](../docs/architecture.md#recovery) a silent runner's streams.*
+
 ## The problem
 
 A worker's death or stall must cost a round trip, not a replay. With steps forwarded from worker to worker, the hub

@@ -1,0 +1,68 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their numbers, and what failed. Its figures are those of its time. The [manual](../README.md#documentation) describes today's product.
+
+## Speed
+
+| Entry | Decision |
+|---|---|
+| [The main job](main-job.md) | Judge the design by the p99 gap of the Fernhollow run, against one round trip a layer |
+| [Layouts](layouts.md) | Keep attention with the experts, and forward steps from worker to worker. Its batching is superseded |
+| [Placement](placement.md) | Fix the cut of the model, and let only the holders of its parts change |
+| [Experts in step](experts-in-step.md) | Keep workers in step, so that each large expert is read once for all streams |
+| [Links](links.md) | Write one encrypted message for each wake-up, and hold injected delay at the receiver |
+| [Even gaps](even-gaps.md) | Keep a small reserve of saved tokens for each reader |
+| [Kernels](kernels.md) | Write the kernels once for three instruction sets |
+| [Sharing a layer](sharing-a-layer.md) | Split a layer among threads so that they seldom touch each other's cache lines |
+| [Short rows](short-rows.md) | Tune the kernels for a small model's short rows. Its scheduling is superseded |
+| [Cache memory](cache-memory.md) | Take attention caches from a pool of huge pages |
+| [The peer](peer.md) | Compare with llama.cpp at its best settings, one copy on each core |
+
+## Safety
+
+| Entry | Decision |
+|---|---|
+| [Replication without a leader](replication-without-a-leader.md) | Merge records by length, and vote only on endings |
+| [The stream store](stream-store.md) | Write one RocksDB key for each commit of all streams |
+| [Damaged disks](damaged-disks.md) | Keep what can be read, and refill the rest from the peers |
+| [Erasing](erasing.md) | Erase by a mark that only spreads, with no vote |
+| [Cuts between workers](cuts-between-workers.md) | Send steps round a suspect link through the hub |
+| [Checking the promises](checking-promises.md) | Judge every tool's history with one checker |
+| [The simulator](simulator.md) | Run the real actors and real arithmetic from one seed |
+| [Real machines](real-machines.md) | Test power loss under the real store, and probe connections that may be dead |
+
+## Models
+
+| Entry | Decision |
+|---|---|
+| [The arithmetic](arithmetic.md) | Use integers throughout, in steps that fit a vector of 32-bit lanes |
+| [Trained weights](trained-models.md) | Widen the values and mix each block, so that a trained model survives int8 |
+| [Text](text.md) | Interpret chat templates, and save scores as tokens |
+| [The model folder](model-folder.md) | Name and check a model without reading its weights |
+
+## Serving
+
+| Entry | Decision |
+|---|---|
+| [Admission](admission.md) | Queue requests unsaved, and start the key with the fewest streams first |
+| [The HTTP front](http-front.md) | Render events by hand, and only when the socket can take them |
+| [HTTP limits](http-limits.md) | Bound bodies and descriptors across all connections |
+| [The gateway](gateway.md) | Resume for plain clients, by the relay that groups already use |
+| [Groups](groups.md) | Relay readers between groups, and spread their loads by gossip |
+| [Scaling](scaling.md) | Compare each size with separate groups on the same machines |
+| [Usage and status](usage-and-status.md) | Count usage at the driver, and call only outliers slow |
+
+## Superseded
+
+These describe the engine that 0.7.0 replaced.
+
+| Entry | Decision |
+|---|---|
+| [The standby](standby.md) | A mirror held a copy of each step, and ran it when the primary fell silent |
+| [Cores](cores.md) | Each worker's lane had a core of its own, and a side thread ran prompts |
+| [First tokens](first-tokens.md) | A prompt had two passes on their way |
+| [The medium model](medium.md) | A worker's lane and its threads shared each batch |
+| [One busy copy](one-busy-copy.md) | On one machine, one holder of each span did all its work |
+| [Convoys](convoys.md) | Streams went round the busy copies in a few large groups |
+| [The full model](full-model.md) | The engine's waits were scaled to a large model's layers |
+| [Earlier trials](earlier-trials.md) | The measurements and fault trials of that engine |
