@@ -35,7 +35,7 @@ asio::awaitable<void> StreamClient::pause(Micros duration) {
 }
 
 asio::awaitable<void> StreamClient::ask(Transcript& transcript) {
-  const Job& job = transcript.job;
+  const ClientJob& job = transcript.job;
   timing_ = {.paced = job.mishap == Mishap::kNone || job.mishap == Mishap::kAbandon,
              .endpoint = loop_.choose_endpoint(user_, random_()),
              .asked_at = run_time()};
@@ -108,7 +108,7 @@ asio::awaitable<void> StreamClient::move_on() {
 }
 
 asio::awaitable<void> StreamClient::exchange(Transcript& transcript, Verb verb) {
-  const Job& job = transcript.job;
+  const ClientJob& job = transcript.job;
   Exchange record{.verb = verb, .started = run_time()};
   ClientRequest request{
       .endpoint = timing_.endpoint,

@@ -14,7 +14,7 @@ namespace moehub {
 
 // One job and everything that happened to it.
 struct Transcript {
-  Job job;
+  ClientJob job;
   std::vector<Exchange> exchanges;
   std::vector<Token> answer;
   bool complete = false;

@@ -47,10 +47,10 @@ Result<std::vector<std::string>> read_workload(const std::filesystem::path& path
 JobSource::JobSource(const TrafficMix& traffic, uint64_t user)
     : traffic_(traffic), user_(user), random_(random_for(traffic.seed, Purpose::kUser, user)) {}
 
-Job JobSource::next(uint64_t number, Micros elapsed, double progress) {
+ClientJob JobSource::next(uint64_t number, Micros elapsed, double progress) {
   const uint64_t hot_set = elapsed / traffic_.hot_period;
   const std::vector<std::string>& workload = traffic_.workload;
-  Job job;
+  ClientJob job;
   job.body = workload.empty() ? make_body(number, hot_set, progress) : workload[number % workload.size()];
   job.key = traffic_.hot && fraction(random_) < 0.5 ? hot_set : user_;
   if (fraction(random_) < traffic_.idempotent_share) {

@@ -38,17 +38,17 @@ struct TrafficMix {
 // One /v1/completions body a line, made ready for streaming. Those without a seed get one.
 Result<std::vector<std::string>> read_workload(const std::filesystem::path& path, const TrafficMix& traffic);
 
-// What a client does to its stream once it has `Job::mishap_index` tokens.
+// What a client does to its stream once it has `ClientJob::mishap_index` tokens.
 enum class Mishap : uint8_t {
   kNone,
   kAbandon,  // hangs up for good
-  kReturn,   // hangs up, and resumes after Job::absence
+  kReturn,   // hangs up, and resumes after ClientJob::absence
   kCancel,   // cancels through another coordinator, and reads on to the ending
-  kStall,    // stays connected, but reads nothing for Job::absence
+  kStall,    // stays connected, but reads nothing for ClientJob::absence
 };
 
 // One request, and the behaviour of the client that makes it.
-struct Job {
+struct ClientJob {
   std::string body;
   size_t key = 0;  // for Target::key
   std::string idempotency_key;
@@ -64,7 +64,7 @@ class JobSource {
 
   // `number` is unique in the run. A `progress` above 0 gives the job as if that share of its answer had been
   // written already: the answer is shorter and the prompt longer by as much.
-  Job next(uint64_t number, Micros elapsed, double progress = 0);
+  ClientJob next(uint64_t number, Micros elapsed, double progress = 0);
   // The last job's complete answer, on which a follow-up builds.
   void answered(const std::vector<Token>& answer);
 

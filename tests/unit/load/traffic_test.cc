@@ -8,12 +8,12 @@
 namespace moehub {
 namespace {
 
-std::vector<Token> prompt_of(const Job& job) { return nlohmann::json::parse(job.body)["prompt"]; }
+std::vector<Token> prompt_of(const ClientJob& job) { return nlohmann::json::parse(job.body)["prompt"]; }
 
 TEST(TrafficTest, APartlyWrittenAnswerKeepsItsContextLength) {
   const TrafficMix traffic;
   JobSource source(traffic, 0);
-  const Job job = source.next(5, 0, 0.25);
+  const ClientJob job = source.next(5, 0, 0.25);
   EXPECT_EQ(nlohmann::json::parse(job.body)["max_tokens"], 1500);
   EXPECT_EQ(prompt_of(job).size(), prompt_of(source.next(5, 0)).size() + 500);
 }
