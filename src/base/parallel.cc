@@ -1,7 +1,6 @@
 #include "base/parallel.h"
 
 #include <linux/sched.h>
-#include <pthread.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -20,19 +19,10 @@
 
 namespace moehub {
 
-std::vector<unsigned> process_cores() {
-  cpu_set_t set;
-  if (sched_getaffinity(getpid(), sizeof set, &set) != 0) return {0};
-  std::vector<unsigned> cores;
-  for (unsigned core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &set)) cores.push_back(core);
-  }
-  return cores;
-}
-
 unsigned available_cores() {
   static const std::optional<double> quota = read_cgroup_limits().cores;
-  const double cores = process_cores().size();
+  cpu_set_t set;
+  const double cores = sched_getaffinity(getpid(), sizeof set, &set) == 0 ? CPU_COUNT(&set) : 1;
   // Rounded down, because a group that uses up its quota has all its threads stopped until the next period.
   return std::clamp(quota.value_or(cores), 1.0, cores);
 }
@@ -48,17 +38,9 @@ Result<> run_on_cores(std::span<const unsigned> cores) {
   return fail(fmt::format("this process may not run on cores {}", fmt::join(cores, ",")));
 }
 
-void pin_thread(std::thread::native_handle_type thread, unsigned core) {
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  CPU_SET(core, &set);
-  pthread_setaffinity_np(thread, sizeof set, &set);
-}
-
 void become_background_thread(int niceness) {
-  // On Linux these concern the calling thread alone.
+  // On Linux this concerns the calling thread alone.
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + niceness);
-  std::ignore = run_on_cores(process_cores());
 }
 
 void take_short_turns() {

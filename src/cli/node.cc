@@ -1,9 +1,11 @@
 #include "node/node.h"
 
 #include <memory>
+#include <vector>
 
 #include <CLI/CLI.hpp>
 
+#include "base/parallel.h"
 #include "cli/command.h"
 
 namespace moehub {
@@ -12,17 +14,19 @@ namespace {
 CommandAction declare(CLI::App& app) {
   const auto config = std::make_shared<std::string>();
   const auto name = std::make_shared<std::string>();
-  const auto cores = std::make_shared<NodeCores>();
+  const auto cores = std::make_shared<std::vector<unsigned>>();
+  const auto span_cores = std::make_shared<std::vector<unsigned>>();
   app.add_option("--config", *config, "The cluster file")->required();
   app.add_option("--name", *name, "Which of its nodes to run")->required();
-  app.add_option("--cores", cores->own,
-                 "Run only on these, such as 2,3. A worker keeps the first for its lane")
-      ->delimiter(',');
-  app.add_option("--span-cores", cores->spans,
-                 "With one_busy_copy: cores for a worker's threads, the first span's and then the next's")
-      ->delimiter(',');
+  app.add_option("--cores", *cores, "Run only on these, such as 2,3")->delimiter(',');
+  // Older command lines list a worker's compute cores apart from its lane's. The empty group hides it.
+  app.add_option("--span-cores", *span_cores)->delimiter(',')->group("");
   app.footer("SIGTERM drains the node and then stops it, SIGINT stops it at once, SIGHUP rereads the file.");
-  return [=] { return run_node(*config, *name, *cores); };
+  return [=] {
+    if (cores->empty()) return run_node(*config, *name);
+    cores->insert(cores->end(), span_cores->begin(), span_cores->end());
+    return run_on_cores(*cores).and_then([&] { return run_node(*config, *name); });
+  };
 }
 
 const Command kNode("node", "Run one coordinator or worker", declare);

@@ -1,12 +1,10 @@
 #include "node/node.h"
-#include "model/span_cache.h"
 
 #include <malloc.h>
 #include <sys/stat.h>
 
 #include <atomic>
 #include <cmath>
-#include <future>
 #include <map>
 #include <random>
 #include <thread>
@@ -15,9 +13,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
-#include "base/parallel.h"
 #include "kernels/isa.h"
 #include "model/self_test.h"
+#include "model/span_cache.h"
 #include "node/config_watch.h"
 #include "node/link_setup.h"
 #include "node/process.h"
@@ -40,8 +38,7 @@ Result<std::unique_ptr<Network>> listen_patiently(const NetworkOptions& options)
 
 class Node {
  public:
-  Node(std::string cluster_file, const std::string& name, const NodeCores& cores)
-      : cluster_file_(std::move(cluster_file)), cores_(cores.own), span_cores_(cores.spans) {
+  Node(std::string cluster_file, const std::string& name) : cluster_file_(std::move(cluster_file)) {
     spec_.name = name;
     spec_.seed = uint64_t{std::random_device()()} << 32 | std::random_device()();
     spec_.link_bytes = [this] { return network_->traffic().bytes_sent; };
@@ -54,15 +51,14 @@ class Node {
           spec_.config = std::move(config);
           if (!spec_.config.find(spec_.name))
             return fail(fmt::format("{} has no node called {}", cluster_file_, spec_.name));
-          return take_cores().and_then([this] { return open_model(spec_.config.model); });
+          if (spec_.config.had_one_busy_copy) spdlog::warn("one_busy_copy has no effect any more: remove it");
+          return open_model(spec_.config.model);
         })
         .and_then([this](const ModelFolder& model) { return open_with(model); });
   }
 
   void serve(const Signals& signals) {
     network_->set_directory(directory_of(spec_.config));
-    if (has_lane_core())
-      network_->lane(kControlLane).post([this] { std::ignore = run_on_cores(cores_.first(1)); });
     const std::jthread cache_memory([](const std::stop_token& stop) { cache_pool().stay_ahead(stop); });
     tell_control_lane(config_watch_.facts(spec_));
     network_->start();
@@ -79,22 +75,6 @@ class Node {
   }
 
  private:
-  bool has_lane_core() const {
-    return spec_.self().role == Role::kWorker && cores_.size() > 1 && span_cores_.empty();
-  }
-
-  Result<> take_cores() const {
-    // On a thread of its own, since it only finds out whether the compute threads will get their cores.
-    if (!span_cores_.empty()) {
-      if (Result<> tried = std::async(std::launch::async, run_on_cores, span_cores_).get(); !tried)
-        return tried;
-    }
-    if (cores_.empty()) return {};
-    if (!has_lane_core()) return run_on_cores(cores_);
-    // The first call only finds out whether the lane will get its core.
-    return run_on_cores(cores_.first(1)).and_then([this] { return run_on_cores(cores_.subspan(1)); });
-  }
-
   Result<> open_with(const ModelFolder& model) {
     spec_.model = model.config;
     spec_.model_fingerprint = model.fingerprint;
@@ -124,7 +104,7 @@ class Node {
         .and_then([&](std::unique_ptr<Network> network) {
           network_ = std::move(network);
           return self.role == Role::kCoordinator ? open_coordinator(spec_, model, *network_)
-                                                 : open_worker(spec_, model, *network_, span_cores_);
+                                                 : open_worker(spec_, model, *network_);
         })
         .map([this](std::unique_ptr<NodeRole> role) { role_ = std::move(role); });
   }
@@ -164,8 +144,6 @@ class Node {
   }
 
   const std::string cluster_file_;
-  const std::span<const unsigned> cores_;
-  const std::span<const unsigned> span_cores_;
   ConfigWatch config_watch_{cluster_file_};
   std::map<NodeId, std::string> refusals_;
   NodeSpec spec_;
@@ -177,12 +155,12 @@ class Node {
 
 }  // namespace
 
-Result<> run_node(const std::string& cluster_file, const std::string& name, const NodeCores& cores) {
+Result<> run_node(const std::string& cluster_file, const std::string& name) {
   const Signals signals{SIGINT, SIGTERM, SIGHUP, kLookAtTheFile};
   const BackgroundLog log(name);
   umask(0077);
   raise_descriptor_limit();
-  Node node(cluster_file, name, cores);
+  Node node(cluster_file, name);
   return node.open().map([&] { node.serve(signals); });
 }
 

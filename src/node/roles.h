@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <span>
 
 #include "model/model_folder.h"
 #include "net/network.h"
@@ -29,6 +28,6 @@ class NodeRole {
 Result<std::unique_ptr<NodeRole>> open_coordinator(const NodeSpec& spec, const ModelFolder& model,
                                                    Network& network);
 Result<std::unique_ptr<NodeRole>> open_worker(const NodeSpec& spec, const ModelFolder& model,
-                                              Network& network, std::span<const unsigned> span_cores);
+                                              Network& network);
 
 }  // namespace moehub

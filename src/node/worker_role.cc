@@ -102,7 +102,7 @@ class WorkerRole final : public NodeRole {
 }  // namespace
 
 Result<std::unique_ptr<NodeRole>> open_worker(const NodeSpec& spec, const ModelFolder& model,
-                                              Network& network, std::span<const unsigned> /*span_cores*/) {
+                                              Network& network) {
   auto role = std::make_unique<WorkerRole>(spec, model, network);
   return role->open_monitor(spec.self().api).map([&] { return std::unique_ptr<NodeRole>(std::move(role)); });
 }

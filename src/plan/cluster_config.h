@@ -81,6 +81,9 @@ struct ClusterConfig {
   Cut cut;
   Settings settings;
   std::vector<NodeConfig> nodes;
+  // The file has one_busy_copy = 1, a setting of versions 0.5 and 0.6 that has no effect. It is never
+  // written.
+  bool had_one_busy_copy = false;
 
   // Null if there is none. Pointers last until `nodes` changes.
   const NodeConfig* find(std::string_view name) const;

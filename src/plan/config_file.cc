@@ -17,6 +17,8 @@ namespace fs = std::filesystem;
 constexpr size_t kMaxFileBytes = 4 << 20;
 // The parser recurses once for each level of a dotted key.
 constexpr size_t kMaxLineBytes = 4096;
+// Older files and scripts have this setting, so it is accepted.
+constexpr std::string_view kRetiredSetting = "one_busy_copy";
 
 template <typename Owner>
 const ConfigKey<Owner>* find_key(const std::vector<ConfigKey<Owner>>& keys, std::string_view name) {
@@ -51,7 +53,8 @@ class ConfigReader {
       anchor(*file_path);
     }
     if (const auto* settings = file["settings"].as_table()) {
-      read_table(*settings, setting_keys(), config_.settings);
+      read_table(*settings, setting_keys(), config_.settings, {kRetiredSetting});
+      config_.had_one_busy_copy = (*settings)[kRetiredSetting] == 1;
     } else if (file.contains("settings")) {
       complain(file, "settings", "must be a [settings] table");
     }
@@ -211,6 +214,7 @@ Result<> apply_override(ClusterConfig& config, std::string_view assignment) {
   std::string_view name = assignment.substr(0, equals);
   if (name.starts_with("settings.")) name.remove_prefix(name.find('.') + 1);
 
+  if (name == kRetiredSetting) return {};
   if (const auto* key = find_key(cluster_keys(), name)) return set_key(*key, config, value);
   if (const auto* key = find_key(setting_keys(), name)) return set_key(*key, config.settings, value);
   const size_t dot = name.find('.');

@@ -42,8 +42,6 @@
   DURATION(rebalance_interval, 30, 1, 86'400)                                                          \
   /* How many of the lowest-numbered groups share the Idempotency-Keys. */                             \
   COUNT(key_groups, 1, 1, 65'536)                                                                      \
-  /* 1: in the spans layout, one holder of a span runs all its streams. For workers that share cores. */ \
-  COUNT(one_busy_copy, 0, 0, 1)                                                                        \
   /* Copies of each attention cache in workers' memory, and the room for checkpoints on each one's disk. */ \
   COUNT(cache_copies, 3, 2, 3)                                                                         \
   COUNT(checkpoint_disk_mib, 8192, 0, 1'000'000'000)                                                   \

@@ -1,11 +1,13 @@
 """Data folders that released versions wrote open whole."""
 
 import json
+import os
 import tarfile
+import tomllib
 from pathlib import Path
 
 import pytest
-from harness import completion
+from harness import Cluster, completion, moehub
 
 FIXTURES = Path(__file__).parent / "old_stores"
 
@@ -45,3 +47,23 @@ def test_every_stream_is_there(start_cluster, release):
 
     repeated = node.stream(completion(10, max_tokens=8, top_k=7), headers={"Idempotency-Key": "k"})
     assert repeated.stream_id == streams[0]["id"]
+
+
+def test_a_medium_folder_with_one_busy_copy_gets_even_threads_and_keeps_its_streams(tmp_path):
+    with tarfile.open(FIXTURES / "86386fb-medium.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    file = tmp_path / "up/cluster.toml"
+    assert tomllib.loads(file.read_text())["settings"]["one_busy_copy"] == 1
+    moehub("plan", "--config", file)
+    streams = json.loads((tmp_path / "up/streams.json").read_text())
+
+    with Cluster(tmp_path, preset=None, workers=None, layout=None) as cluster:
+        config = tomllib.loads(file.read_text())
+        assert "one_busy_copy" not in config["settings"]
+        threads = [node.get("threads", 1) for node in config["node"] if node["role"] == "worker"]
+        assert sum(threads) <= max(len(threads), len(os.sched_getaffinity(0)))
+        node = cluster.coordinators[1]
+        assert node.resume(streams["finished"]).read().tokens == cluster.expected(completion(1, max_tokens=8))
+        parked = node.resume(streams["parked"]).read(60)
+        parked.close()
+        assert parked.tokens == cluster.expected(completion(2, max_tokens=60))

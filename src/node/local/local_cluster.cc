@@ -143,6 +143,14 @@ Result<> check_same_cluster(const LocalOptions& options, const LocalCluster& clu
   return {};
 }
 
+// With one_busy_copy, an older `up` sized threads and lanes for a third of the workers computing. All do now.
+void share_cores_evenly(ClusterConfig& config) {
+  const uint32_t threads = even_threads(config.nodes);
+  fmt::print(stderr, "one_busy_copy has no effect any more: setting each worker's threads to {}\n", threads);
+  set_worker_threads(config.nodes, threads);
+  config.settings.hub_lanes = 0;
+}
+
 Result<> take_up_existing(const LocalOptions& options, LocalCluster& cluster) {
   return read_cluster_config(cluster.cluster_file())
       .and_then([&](ClusterConfig config) {
@@ -152,6 +160,9 @@ Result<> take_up_existing(const LocalOptions& options, LocalCluster& cluster) {
       .and_then([&](const ModelFolder& model) {
         cluster.model = model;
         return check_same_cluster(options, cluster);
+      })
+      .map([&] {
+        if (cluster.config.had_one_busy_copy) share_cores_evenly(cluster.config);
       });
 }
 

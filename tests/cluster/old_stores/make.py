@@ -29,11 +29,14 @@ def fill(cluster: Cluster, seed: int) -> list[dict]:
     return [*streams, {"id": parked.stream_id, "seed": seed + 2}]
 
 
-def main() -> None:
+def far_future() -> dict[str, str]:
     library = subprocess.check_output(["faketime", "now", "printenv", "LD_PRELOAD"], text=True).strip()
-    future = {"LD_PRELOAD": library, "FAKETIME": "+60y", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    return {"LD_PRELOAD": library, "FAKETIME": "+60y", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+
+
+def main() -> None:
     with tempfile.TemporaryDirectory() as scratch:
-        with Cluster(scratch, env=future, rtt_ms=20, set="reader_grace_s=0.1") as cluster:
+        with Cluster(scratch, env=far_future(), rtt_ms=20, set="reader_grace_s=0.1") as cluster:
             # The restart puts the first half into a table, and the kill leaves the second in the log.
             streams = fill(cluster, 10)
             for node in cluster.coordinators:

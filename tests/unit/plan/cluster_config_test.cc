@@ -63,6 +63,15 @@ TEST(ClusterFile, WhatIsWrittenReadsBackTheSame) {
   EXPECT_EQ(parse_cluster_config(format_cluster_config(config), "/c.toml").value(), config);
 }
 
+TEST(ClusterFile, TheRetiredSettingIsAcceptedAndDropped) {
+  const std::string text = std::string(kSmallest) + "[settings]\none_busy_copy = 1\n";
+  ClusterConfig config = parse_cluster_config(text, "/c.toml").value();
+  EXPECT_TRUE(config.had_one_busy_copy);
+  EXPECT_TRUE(apply_override(config, "one_busy_copy=0"));
+  EXPECT_EQ(parse_cluster_config(format_cluster_config(config), "/c.toml").value(),
+            parse_cluster_config(kSmallest, "/c.toml").value());
+}
+
 TEST(ClusterFile, AMistakeIsReportedWithItsLineAndKey) {
   const std::string all(kSmallest);
   const std::vector<std::pair<std::string, std::string>> cases{
