@@ -16,6 +16,7 @@ struct ChaosArguments {
   std::map<std::string, std::string> up_flags = {{"--preset", "tiny"},    {"--workers", "6"},
                                                  {"--coordinators", "3"}, {"--groups", "1"},
                                                  {"--layout", "auto"},    {"--rtt-ms", "2"}};
+  std::string model;
   std::vector<std::string> settings;
 };
 
@@ -40,9 +41,14 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--patience", options.patience_s, "Seconds that a recovery may take")
       ->check(CLI::Range(40, 86'400));
   for (auto& [flag, value] : arguments->up_flags) app.add_option(flag, value, "As for `moehub up`");
+  app.add_option("--model", arguments->model, "As for `moehub up`")->excludes("--preset");
   app.add_option("--set", arguments->settings, "As for `moehub up`")->default_str("");
   return [arguments] {
     std::vector<std::string>& up = arguments->options.up_arguments;
+    if (!arguments->model.empty()) {
+      arguments->up_flags.erase("--preset");
+      arguments->up_flags["--model"] = arguments->model;
+    }
     for (const auto& [flag, value] : arguments->up_flags) up.insert(up.end(), {flag, value});
     for (const std::string& setting : arguments->settings) up.insert(up.end(), {"--set", setting});
     return run_chaos(arguments->options);

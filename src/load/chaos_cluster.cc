@@ -112,9 +112,12 @@ bool ChaosCluster::administer(const LocalNode& node, std::string_view action) co
   });
 }
 
-NodeList ChaosCluster::holders_of(uint32_t layer) const {
+NodeList ChaosCluster::holders_of(uint32_t layer) const { return holders_of(layer, true); }
+NodeList ChaosCluster::cache_holders_of(uint32_t layer) const { return holders_of(layer, false); }
+
+NodeList ChaosCluster::holders_of(uint32_t layer, bool of_experts) const {
   const json status = or_throw(fetch_json(local_.target, 0, "/status"));
-  const bool sharded = status.at("layout").at("shards") > 0;
+  const bool sharded = of_experts && status.at("layout").at("shards") > 0;
   std::set<json> parts;
   for (const json& part : status.at("parts")) {
     const json& layers = part.at("layers");

@@ -46,6 +46,8 @@ class ChaosCluster {
   bool administer(const LocalNode& node, std::string_view action) const;
   // The workers with the layer's experts, by /status; those that are loading them too.
   NodeList holders_of(uint32_t layer) const;
+  // The same for its attention caches. None if the coordinators keep those.
+  NodeList cache_holders_of(uint32_t layer) const;
 
   void await(std::string_view what, const std::function<bool()>& condition) const;
   // Until every coordinator serves, has caught up and sees every node up.
@@ -55,6 +57,7 @@ class ChaosCluster {
 
  private:
   void stop();
+  NodeList holders_of(uint32_t layer, bool of_experts) const;
 
   Micros patience_;
   ProcessHandle up_;

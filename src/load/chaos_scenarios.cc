@@ -110,6 +110,48 @@ void lose_layer(ChaosStage& stage) {
   await_tokens(stage, "tokens after a layer came back");
 }
 
+void kill_two_holders(ChaosStage& stage) {
+  stage.cluster.await_calm();
+  const NodeList holders = stage.cluster.cache_holders_of(stage.random() % stage.model.config.layers);
+  kill_and_restart(stage, pick(stage, holders.empty() ? stage.cluster.workers() : holders, 2));
+}
+
+void kill_all_workers(ChaosStage& stage) {
+  kill_and_restart(stage, stage.cluster.workers());
+  await_tokens(stage, "tokens after every worker restarted");
+}
+
+fs::path checkpoints_of(const LocalNode& worker) { return worker.data_dir / "checkpoints"; }
+fs::path older_copy_of(const fs::path& folder) { return folder.string() + ".older"; }
+
+void put_back_older_copy(const fs::path& folder) {
+  fs::remove_all(folder);
+  fs::rename(older_copy_of(folder), folder);
+}
+
+// Every worker is killed, since checkpoints are read only when no copy in memory is left.
+void meddle_with_checkpoints(ChaosStage& stage, const std::function<void(const fs::path&)>& meddle) {
+  stage.cluster.kill(stage.cluster.workers());
+  for (const LocalNode* worker : stage.cluster.workers()) meddle(checkpoints_of(*worker));
+  stage.cluster.restart(stage.cluster.workers());
+  await_tokens(stage, "tokens from workers whose checkpoints were harmed");
+}
+
+void damage_checkpoints(ChaosStage& stage) {
+  calm_down(stage);
+  size_t harmed = 0;
+  meddle_with_checkpoints(stage,
+                          [&](const fs::path& folder) { harmed += harm_some_files(folder, stage.random); });
+  fmt::print("{:21}{} checkpoints harmed\n", "", harmed);
+}
+
+void roll_back_checkpoints(ChaosStage& stage) {
+  calm_down(stage);
+  meddle_with_checkpoints(stage, [](const fs::path& folder) { fs::copy(folder, older_copy_of(folder)); });
+  calm_down(stage);
+  meddle_with_checkpoints(stage, put_back_older_copy);
+}
+
 void empty_disk(const LocalNode& node) {
   for (const fs::directory_entry& entry : fs::directory_iterator(node.data_dir)) fs::remove_all(entry);
 }
@@ -146,14 +188,12 @@ void roll_back_coordinator(ChaosStage& stage) {
   calm_down(stage);
   const NodeList victim = pick(stage, stage.cluster.coordinators());
   const fs::path& disk = victim[0]->data_dir;
-  const fs::path older = disk.string() + ".older";
   stage.cluster.kill(victim);
-  fs::copy(disk, older, fs::copy_options::recursive);
+  fs::copy(disk, older_copy_of(disk), fs::copy_options::recursive);
   stage.cluster.restart(victim);
   calm_down(stage);
   stage.cluster.kill(victim);
-  fs::remove_all(disk);
-  fs::rename(older, disk);
+  put_back_older_copy(disk);
   stage.cluster.restart(victim);
   stage.cluster.await_calm();
 }
@@ -217,6 +257,10 @@ constexpr auto kScenarios = std::to_array<ChaosScenario>({
     {"kill-all-twice", 2, 1, kill_all_twice},
     {"lose-majority", 2, 1, lose_majority},
     {"lose-layer", 2, 1, lose_layer},
+    {"kill-two-holders", 4, 1, kill_two_holders},
+    {"kill-all-workers", 2, 1, kill_all_workers},
+    {"damage-checkpoints", 2, 1, damage_checkpoints},
+    {"roll-back-checkpoints", 1, 1, roll_back_checkpoints},
     {"wipe-coordinator", 1, 3, wipe_coordinator},
     {"wipe-beside-laggard", 2, 3, wipe_beside_laggard},
     {"roll-back-coordinator", 1, 3, roll_back_coordinator},

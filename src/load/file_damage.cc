@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -57,6 +58,34 @@ DamagedFile::DamagedFile(const fs::path& folder, FileHarm harm, std::mt19937_64&
     return;
   }
   throw ChaosFailure("cannot damage any file in " + folder.string());
+}
+
+size_t harm_some_files(const fs::path& folder, std::mt19937_64& random) {
+  std::map<off_t, std::vector<fs::path>> by_size;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder))
+    by_size[static_cast<off_t>(entry.file_size())].push_back(entry.path());
+  by_size.erase(0);
+  size_t harmed = 0;
+  for (auto& [size, paths] : by_size) {
+    std::ranges::shuffle(paths, random);
+    for (size_t index = 0; index < paths.size(); ++index) {
+      if (random() % 2 == 0) continue;
+      const fs::path& path = paths[index];
+      const auto offset = static_cast<off_t>(random() % size);
+      const uint64_t harm = random() % 4;
+      if (harm == 0 && index + 1 < paths.size()) {
+        fs::copy_file(paths[index + 1], path, fs::copy_options::overwrite_existing);
+      } else if (harm == 1) {
+        fs::resize_file(path, offset);
+      } else if (harm == 2) {
+        fs::remove(path);
+      } else if (!flip_bit(Descriptor(open(path.c_str(), O_RDWR | O_CLOEXEC)), offset, random() % 8)) {
+        throw ChaosFailure("cannot damage " + path.string());
+      }
+      ++harmed;
+    }
+  }
+  return harmed;
 }
 
 bool DamagedFile::is_harmless() const {

@@ -26,4 +26,8 @@ class DamagedFile {
   std::string description_;
 };
 
+// Flips, cuts or removes about half of a folder's files, or gives them the contents of another of their size.
+// Nobody may be writing there. Returns how many it harmed.
+size_t harm_some_files(const std::filesystem::path& folder, std::mt19937_64& random);
+
 }  // namespace moehub

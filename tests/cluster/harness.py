@@ -142,6 +142,7 @@ class Node:
         self.argv = entry["argv"]
         self.data_dir = Path(entry["data_dir"])
         self.url = entry.get("url")
+        self.metrics_url = entry.get("metrics_url")
         self.expected_alive = True
         self.frozen = False
         self._process = None  # once restarted, it is our child

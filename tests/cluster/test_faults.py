@@ -215,7 +215,7 @@ def test_work_leaves_a_slow_worker_and_comes_back(start_cluster):
 def test_a_short_chaos_run(tmp_path, layout):
     """Each kind of fault once. A failure prints its seed."""
     folder = tmp_path / "chaos"
-    size = ["--faults", 16, "--users", 24, "--workers", 4, "--prompt-tokens", 30, "--max-tokens", 200]
+    size = ["--faults", 24, "--users", 24, "--workers", 4, "--prompt-tokens", 30, "--max-tokens", 200]
     done = moehub(
         "chaos", "--dir", folder, "--layout", layout, "--distinct", 100, *size, timeout=10 * PATIENCE
     )

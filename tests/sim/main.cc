@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -20,7 +21,8 @@
 namespace moehub {
 namespace {
 
-constexpr unsigned kHangSeconds = 120;
+// Of processor time, so that a busy or suspended machine is not taken for a hang.
+constexpr itimerval kHangLimit{.it_value = {.tv_sec = 120}};
 constexpr uint64_t kSeedsPerCore = 125;
 constexpr uint64_t kReplayedOneIn = 64;
 
@@ -65,7 +67,7 @@ void report_failure(Progress& progress, uint64_t seed, const std::string& what) 
   for (uint64_t index = 0;
        progress.failures < options.max_failures && (index = progress.taken++) < options.seeds;) {
     report.seed = options.first + index;
-    alarm(kHangSeconds);
+    MOEHUB_CHECK(setitimer(ITIMER_PROF, &kHangLimit, nullptr) == 0);
     const Verdict verdict = simulate(workloads, report.seed, false);
     if (!verdict.violations.empty()) {
       report_failure(progress, report.seed, verdict.violations.front());
@@ -106,7 +108,7 @@ int run_seeds(const Options& options, Workloads& workloads) {
       for (const auto& [name, count] : probes) totals[name] += count;
       continue;
     }
-    report_failure(progress, report.seed, WTERMSIG(status) == SIGALRM ? "hang" : "crash");
+    report_failure(progress, report.seed, WTERMSIG(status) == SIGPROF ? "hang" : "crash");
     start_child(report);
   }
 

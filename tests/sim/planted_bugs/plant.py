@@ -13,6 +13,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 REPOSITORY = HERE.parents[2]
+BUGS = tomllib.loads((HERE / "bugs.toml").read_text())
 
 
 def planted(source: str, bug: dict) -> str:
@@ -34,7 +35,8 @@ def build(copy: Path, target: str, jobs: int) -> Path:
 def chaos_failure(copy: Path, bug: dict, options: argparse.Namespace) -> tuple[int, str] | None:
     """What `moehub chaos` said with seed 1, if that names one of the rules."""
     run = [str(build(copy, "moehub", options.jobs)), "chaos", "--only", bug["chaos"], "--seed", "1"]
-    run += ["--faults", "60", "--users", "20", "--patience", "40", "--dir", tempfile.mkdtemp(dir=copy)]
+    run += ["--users", "20", "--patience", "40", "--dir", tempfile.mkdtemp(dir=copy)]
+    run += bug.get("options", ["--faults", "60"])
     said = subprocess.run(run, capture_output=True, text=True).stderr
     found = re.search(rf"(?:{'|'.join(bug['rules'])}).*", said)
     return (1, found[0]) if found else None
@@ -58,9 +60,8 @@ def first_failure(copy: Path, bug: dict, options: argparse.Namespace) -> tuple[i
 
 
 def main() -> int:
-    bugs = tomllib.loads((HERE / "bugs.toml").read_text())
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--only", action="append", choices=bugs, help="plant this bug alone; repeatable")
+    parser.add_argument("--only", action="append", choices=BUGS, help="plant this bug alone; repeatable")
     parser.add_argument("--seeds", type=int, default=100_000, help="give up on a bug after this many")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     options = parser.parse_args()
@@ -72,12 +73,12 @@ def main() -> int:
         subprocess.run(
             ["cmake", "-G", "Ninja", "-S", copy, "-B", copy / "build"], check=True, stdout=subprocess.DEVNULL
         )
-        for name in options.only or bugs:
-            file = copy / bugs[name]["file"]
+        for name in options.only or BUGS:
+            file = copy / BUGS[name]["file"]
             sound = file.read_text()
-            file.write_text(planted(sound, bugs[name]))
-            check = chaos_failure if "chaos" in bugs[name] else first_failure
-            failure = check(copy, bugs[name], options)
+            file.write_text(planted(sound, BUGS[name]))
+            check = chaos_failure if "chaos" in BUGS[name] else first_failure
+            failure = check(copy, BUGS[name], options)
             file.write_text(sound)
             missed += failure is None
             print(
