@@ -25,6 +25,8 @@ class Sounder final : public Actor {
     if (answer_sounding(envelope, clock_, transport_)) last_asked_ = clock_.now();
     envelope.handle<SoundingEcho>([&](const SoundingEcho& echo) {
       if (survey_) return survey_->on_echo(echo.sent_at, clock_.now());
+      // Soundings that queued for the link come back together, and time the wait for the peer to start.
+      if (echo.sent_at < linked_at_.try_emplace(envelope.from.node(), clock_.now()).first->second) return;
       echoes_[envelope.from.node()].push_back(
           Member::Echo::of(clock_.now() - echo.sent_at, echo.wall, clock_.wall()));
     });
@@ -86,6 +88,7 @@ class Sounder final : public Actor {
   std::vector<const NodeConfig*> workers_;
   Micros gives_up_at_;
   std::map<NodeId, std::vector<Member::Echo>> echoes_;
+  std::map<NodeId, Micros> linked_at_;
   std::optional<LinkSurvey> survey_;
   Micros last_asked_ = clock_.now();
   Micros next_round_ = 0;
