@@ -50,7 +50,7 @@ function(moehub_folder name)
     add_executable(${name}_test ${tests})
     target_include_directories(${name}_test PRIVATE tests)
     # The C library first, or GoogleTest would get the regcomp of Oniguruma, which takes other flags.
-    target_link_libraries(${name}_test c moehub_${name} GTest::gmock GTest::gtest_main rapidcheck)
+    target_link_libraries(${name}_test -l:libc.so.6 moehub_${name} GTest::gmock GTest::gtest_main rapidcheck)
     add_test(NAME ${name} COMMAND ${name}_test)
   endif()
 endfunction()

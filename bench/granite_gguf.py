@@ -18,7 +18,7 @@ def read_bfloat16(checkpoint: Path) -> dict[str, Tensor]:
         .view(np.float32)
         .reshape(entry["shape"])
         for shard in checkpoint.glob("*.safetensors")
-        for name, entry in safetensors.deserialize(shard.read_bytes())
+        for name, entry in safetensors.deserialize(shard.read_bytes())  # type: ignore[no-untyped-call]
     }
 
 

@@ -80,7 +80,8 @@ void RunnerWatch::poll(Micros usual_silence_us, Micros now) {
       MOEHUB_PROBE("engine.runner_silent");
       budget_spent_until_ = std::max(budget_spent_until_, now) + kBudgetPrice;
       const bool relapsed = now - watched.silent_at < watched.probation + waits::kRelapse;
-      watched.probation = relapsed ? std::clamp(2 * watched.probation, waits::kUnsoundCheck, waits::kLongestProbation) : 0;
+      watched.probation =
+          relapsed ? std::clamp(2 * watched.probation, waits::kUnsoundCheck, waits::kLongestProbation) : 0;
       watched.silent_at = now;
       routes_.set_standing(runner, Standing::kSilent);
       next = now;

@@ -42,7 +42,8 @@ TEST(AnyModel, ADeadDriversCachesGoAfterAMinuteOrSoonerIfRoomIsShort) {
       cluster.boot(EngineCluster::kHub);
       cluster.publish_roster();
       const StreamId next = cluster.start(generation);
-      EXPECT_TRUE(cluster.network.run_until([&] { return cluster.control().made.contains(next); }, 7 * kSecond));
+      EXPECT_TRUE(
+          cluster.network.run_until([&] { return cluster.control().made.contains(next); }, 7 * kSecond));
     } else {
       cluster.network.run_for(61 * kSecond);
       EXPECT_EQ(holdings.cache_leased_bytes, 0);
@@ -70,7 +71,8 @@ TEST(AnyModel, RowsTooLargeForOneMessageAreMirroredInSeveral) {
 TEST(AnyModel, AnAnswerThatEndsEarlyKeepsOnlyTheRowsThatItUsed) {
   EngineCluster cluster(EngineCluster::spans_layout(), 2, 1);
   for (const NodeId worker : {kWorker, kWorker + 1})
-    cluster.holdings(worker).cache_capacity_bytes = SpanCache::bytes_for(cluster.config(), 3, 5, 32'000) * 3 / 2;
+    cluster.holdings(worker).cache_capacity_bytes =
+        SpanCache::bytes_for(cluster.config(), 3, 5, 32'000) * 3 / 2;
   Generation earlier = cluster.random_generation(300, 1);
   cluster.start(earlier);
   ASSERT_TRUE(cluster.run_to_token(1));

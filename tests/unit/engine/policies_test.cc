@@ -25,7 +25,8 @@ TEST(PassChoice, ALightBatchIsSplitAmongTheThreads) {
 
 TEST(PassChoice, ALoneRowRunsOnTheLaneOnlyIfThatIsQuickerThanHandingItOver) {
   EXPECT_TRUE(choose_passes({.decoding = {1}, .threads = 2, .row_us = 30}, tuning_of("fernhollow"))->on_lane);
-  EXPECT_FALSE(choose_passes({.decoding = {1}, .threads = 2, .row_us = 900}, tuning_of("fernhollow"))->on_lane);
+  EXPECT_FALSE(
+      choose_passes({.decoding = {1}, .threads = 2, .row_us = 900}, tuning_of("fernhollow"))->on_lane);
 }
 
 TEST(PassChoice, HeavyRowsGatherWhileAPassRuns) {
@@ -35,10 +36,12 @@ TEST(PassChoice, HeavyRowsGatherWhileAPassRuns) {
   EXPECT_GE(choice->decoding_rows, 40);
 }
 
-TEST(PassChoice, PromptsRideAlongOnlyWithLargeExperts) {
+TEST(PassChoice, PromptsRideAlongOnlyWithRemoteHeavyExperts) {
   const RunnerLoad load{.decoding = {20}, .pieces = {500}, .threads = 8};
   EXPECT_EQ(choose_passes(load, tuning_of("medium"))->piece_rows, 0);
-  EXPECT_GT(choose_passes(load, tuning_of("full"))->piece_rows, 0);
+  Tuning with_shards = tuning_of("medium");
+  with_shards.remote_experts = true;
+  EXPECT_GT(choose_passes(load, with_shards)->piece_rows, 0);
 }
 
 struct IdleJob final : Job {
