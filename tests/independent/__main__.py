@@ -10,7 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
-from .faults import AIMED_FAULTS, FAULTS
+from .faults import FAULTS, PLAIN_FAULTS
 from .record import Record
 from .rules import History, violations
 from .trial import Trial
@@ -18,8 +18,14 @@ from .trial import Trial
 # Every stream is checked, and the reference is slow, so the 48-layer model gets a lighter load.
 LIGHT = {"users": 6, "longest_prompt": 384, "longest_answer": 150}
 SMALL = "--layout spans --preset tiny --workers 4 --set spans=2 --rtt-ms 4"
-AIMED = {"opening": AIMED_FAULTS, "faults": FAULTS + AIMED_FAULTS}
-ONE_BUSY = "--layout spans --preset tiny --set one_busy_copy=1 --rtt-ms 4"
+PLAIN = {"users": 8, "sdk_users": 18, "faults": PLAIN_FAULTS}
+# Experts of over 1 MiB, whose runners keep in step.
+LARGE = {
+    "shape": {"num_hidden_layers": 4, "hidden_size": 256, "moe_intermediate_size": 1536},
+    "users": 6,
+    "longest_prompt": 384,
+    "longest_answer": 60,
+}
 TRIALS = {
     "spans": Trial("--layout spans --preset tiny --workers 12 --set spans=4 --rtt-ms 2", users=32),
     "per-layer": Trial("--layout per-layer --preset tiny --workers 6 --rtt-ms 0.5"),
@@ -41,20 +47,20 @@ TRIALS = {
     ),
     # Room for about twenty caches, so that streams queue for it and all memory is used again and again.
     "tight": Trial(f"{SMALL} --worker-memory 2MiB --set planned_streams=1"),
-    "rolling": Trial(SMALL, opening=("calm", "rolling_restart")),
-    "cold": Trial(SMALL, opening=("calm", "cold_restart")),
-    # With 19 cores or more, `up` chooses one_busy_copy and gives each span its cores.
-    "busy-medium": Trial(
-        "--preset medium", users=4, longest_prompt=256, longest_answer=60, slack_s=10, patience_s=60, **AIMED
+    "large": Trial(
+        "--layout mixed --workers 6 --set spans=2 --set workers.max_expert_share=1/1"
+        " --set workers.threads=2 --rtt-ms 2",
+        **LARGE,
     ),
-    "busy-small": Trial(f"{ONE_BUSY} --workers 12 --set spans=4 --set workers.threads=2", **AIMED),
-    "busy-tight": Trial(
-        f"{ONE_BUSY} --workers 4 --set spans=2 --set workers.threads=2"
-        " --worker-memory 2MiB --set planned_streams=1",
-        **AIMED,
+    "rolling": Trial(SMALL, opening=("calm", "rolling_restart"), **PLAIN),
+    "cold": Trial(SMALL, opening=("calm", "cold_restart")),
+    "plain-spans": Trial("--layout spans --preset tiny --workers 9 --set spans=3 --rtt-ms 2", **PLAIN),
+    "plain-per-layer": Trial("--layout per-layer --preset tiny --workers 6 --rtt-ms 0.5", **PLAIN),
+    "plain-mixed": Trial("--layout mixed --preset tiny --workers 6 --rtt-ms 0.5", **PLAIN),
+    "plain-groups": Trial(
+        "--layout spans --preset tiny --groups 2 --workers 8 --set spans=2 --rtt-ms 4", **PLAIN
     ),
 }
-UPGRADES = ("rolling", "cold")
 
 
 def judge(name: str, record: Record) -> bool:
@@ -71,8 +77,18 @@ def judge(name: str, record: Record) -> bool:
         f"  endings {dict(endings)}",
         f"  errors  {dict(Counter(r.error['code'] for r in history.readings if r.error))}",
     ]
-    if aimed := Counter(f"{period.note} {period.node}" for period in record.periods_of("aimed")):
-        lines.append(f"  victims {dict(sorted(aimed.items()))}")
+    if plain := Counter(
+        (
+            "gateway" if e.node == "gateway" else "direct",
+            "whole" if e.returned is not None else e.status or e.outcome,
+        )
+        for e in record.exchanges
+        if e.plain
+    ):
+        lines.append(f"  SDK     {dict(plain)}")
+    lines.append(
+        f"  {len(history.erasures)} streams erased, {len(record.periods_of('damaged'))} files damaged"
+    )
     for rule, sentences in found.items():
         lines += [f"  {rule}: {len(sentences)} violations", *(f"    {s[:600]}" for s in sentences[:4])]
     print("\n".join(lines), flush=True)
@@ -82,7 +98,9 @@ def judge(name: str, record: Record) -> bool:
 def run(name: str, arguments: argparse.Namespace) -> bool:
     folder = Path(tempfile.mkdtemp(prefix=f"moehub-independent-{name}-"))
     seed = arguments.seed * len(TRIALS) + list(TRIALS).index(name)
-    trial = replace(TRIALS[name], earlier=arguments.upgrade_from if name in UPGRADES else None)
+    trial = replace(TRIALS[name], earlier=arguments.upgrade_from if name == "cold" else None)
+    if arguments.faults:
+        trial = replace(trial, faults=tuple(arguments.faults))
     record = trial.run(arguments.moehub.resolve(), folder, seed, arguments.seconds)
     if judge(name, record):
         shutil.rmtree(folder)
@@ -99,11 +117,12 @@ def main() -> int:
         "--upgrade-from",
         type=lambda path: Path(path).resolve(),
         metavar="MOEHUB",
-        help=f"an earlier release, with which the trials {' and '.join(UPGRADES)} begin",
+        help="an earlier release, with which the trial `cold` begins",
     )
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--seconds", type=float, default=90, help="for how long faults strike")
     parser.add_argument("--trials", nargs="+", choices=TRIALS, default=list(TRIALS))
+    parser.add_argument("--faults", nargs="+", choices=sorted({*FAULTS, *PLAIN_FAULTS}), help="only these")
     parser.add_argument("--judge", type=Path, metavar="RECORD", help="only apply the rules to a kept record")
     arguments = parser.parse_args()
     if arguments.judge:

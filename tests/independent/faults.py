@@ -7,7 +7,9 @@ import os
 import random
 import time
 from dataclasses import replace
+from pathlib import Path
 
+from .damage import HARMS, damage, files_in
 from .nodes import Node, until
 from .reading import COMPLETE
 from .record import Period
@@ -27,16 +29,30 @@ FAULTS = (
     "drain",
     "long_outage",
     "wiped_witness",
-)
-# With one_busy_copy, a worker picked at random is seldom the one that computes.
-AIMED_FAULTS = (
-    "busy_worker",
-    "standby_worker",
-    "busy_and_standby",
-    "all_busy_workers",
+    "two_holders",
     "stutter",
     "succession",
-    "busy_drain",
+    "damaged_checkpoints",
+    "damaged_store",
+    "forgotten_erasure",
+)
+# For a cluster with a gateway. None outlasts the default stall_timeout_s, so the SDK must lose nothing.
+PLAIN_FAULTS = (
+    "one_worker",
+    "one_coordinator",
+    "cut_coordinator",
+    "cut_coordinator",
+    "coordinators_in_turn",
+    "all_coordinators",
+    "no_majority",
+    "no_layer",
+    "lost_caches",
+    "two_holders",
+    "damaged_store",
+    "storm",
+    "drain",
+    "upgrade_coordinators",
+    "replace_gateway",
 )
 
 
@@ -93,7 +109,7 @@ class Faults:
         return all(n["state"] == "up" and not n["loading"] and not n["leaving"] for n in status["nodes"])
 
     async def heal(self) -> None:
-        for node in self.rng.sample(list(self.cluster.nodes.values()), len(self.cluster.nodes)):
+        for node in self.rng.sample(self.cluster.processes, len(self.cluster.processes)):
             node.revive()
         await self.become_whole()
         await self.expect_service()
@@ -102,6 +118,9 @@ class Faults:
         async with asyncio.timeout(self.patience_s):
             for node in self.cluster.entrances:
                 while not await self.is_whole(node):
+                    await asyncio.sleep(0.1)
+            for node in self.cluster.gateways:
+                while (await self.users.ask("GET", "/health", node)).exchange.status != 200:
                     await asyncio.sleep(0.1)
 
     async def expect_service(self) -> None:
@@ -120,8 +139,8 @@ class Faults:
             period.streams = [id for id in followed if users.streams[id].heard >= since] + stuck()
 
     async def expect_answers(self, sent_before: float) -> None:
-        """Waits for unstreamed POSTs, before a kill of their coordinator can excuse one that hangs."""
-        owed = [e for e in self.record.exchanges if e.unstreamed and not e.closed and e.sent < sent_before]
+        """Waits for unstreamed and plain POSTs, before a later kill can excuse one that hangs."""
+        owed = [e for e in self.record.exchanges if e.awaited and not e.closed and e.sent < sent_before]
         with self.period("must-answer") as period:
             period.start = sent_before
             limit_s = self.record.settings["queue_timeout_s"] + self.patience_s
@@ -146,7 +165,9 @@ class Faults:
         users, crash = self.users, time.monotonic()
         await until(lambda: all(e.closed or e.sent > crash for e in self.record.exchanges), self.patience_s)
         await asyncio.sleep(0.05)
-        latest = sorted((s for s in users.streams.values() if s.reach), key=lambda s: s.heard)[-80:]
+        latest = sorted(
+            (s for s in users.streams.values() if s.reach and not s.erased), key=lambda s: s.heard
+        )[-80:]
         with self.period("recall") as period:
             period.streams = [stream.id for stream in latest]
             for node in self.cluster.entrances:
@@ -175,7 +196,7 @@ class Faults:
         await self.outage("no-majority", self.rng.uniform(1, 3.5))
 
     async def no_layer(self) -> None:
-        status = await self.status(self.cluster.coordinators[0])
+        status = await self.current_status()
         layer = self.rng.randrange(status["layout"]["layers"])
         kind = "span" if status["layout"]["kind"] == "spans" else "shard"
         parts = [
@@ -268,74 +289,118 @@ class Faults:
         )
         await self.expect_service()
 
-    async def ranked_holders(self) -> list[list[Node]]:
-        """Each span's holders: the one that computes most, then the others by how many caches they keep."""
-        before = {node: node.processor_time() for node in self.cluster.workers}
-        await asyncio.sleep(0.5)
-        used = {node: node.processor_time() - then for node, then in before.items()}
+    async def current_status(self) -> dict:
         async with asyncio.timeout(self.patience_s):
             while not (status := await self.status(self.cluster.coordinators[0])):
                 await asyncio.sleep(0.1)
-        streams = {node["name"]: node.get("streams", 0) for node in status["nodes"]}
-        spans = []
-        for part in status["parts"]:
-            busy, *others = sorted(map(self.cluster.nodes.get, part["holders"]), key=used.get, reverse=True)
-            spans.append([busy, *sorted(others, key=lambda node: streams[node.name], reverse=True)])
-        return self.rng.sample(spans, len(spans))
+        return status
 
-    def aim(self, holders: list[Node], rank: int) -> Node:
-        now, node = time.monotonic(), holders[rank]
-        self.record.periods.append(Period("aimed", now, now, node.name, note="standby" if rank else "busy"))
-        return node
+    async def holders(self) -> list[Node]:
+        """Those of one span, or of one shard where coordinators run the spans, shuffled."""
+        status = await self.current_status()
+        kind = "shard" if status["layout"]["kind"] == "per-layer" else "span"
+        names = self.rng.choice([part["holders"] for part in status["parts"] if part["kind"] == kind])
+        return [self.cluster.nodes[name] for name in self.rng.sample(names, len(names))]
 
-    async def lose_one(self, rank: int, kind: str | None = None) -> None:
-        holders, *_ = await self.ranked_holders()
-        with self.period("tolerated"):
-            await self.strike([self.aim(holders, rank)], kind)
-            await asyncio.sleep(self.rng.uniform(0, 1.5))
-            await self.expect_service()
-
-    async def busy_worker(self) -> None:
-        await self.lose_one(0)
-
-    async def standby_worker(self) -> None:
-        await self.lose_one(1)
-
-    async def busy_drain(self) -> None:
-        await self.lose_one(0, "draining")
-
-    async def busy_and_standby(self) -> None:
-        """Both caches of every stream go, so a third holder must compute them again."""
-        holders, *_ = await self.ranked_holders()
-        await self.strike([self.aim(holders, 0), self.aim(holders, 1)])
-        if len(holders) > 2:
-            await self.expect_service()
-
-    async def all_busy_workers(self) -> None:
-        await self.strike([self.aim(holders, 0) for holders in await self.ranked_holders()])
-        await self.expect_service()
+    async def two_holders(self) -> None:
+        """With a third holder of everything that they held, clients get no error."""
+        victims = (await self.holders())[:2]
+        parts = [set(part["holders"]) for part in (await self.current_status())["parts"] if part["holders"]]
+        if all(part - {node.name for node in victims} for part in parts):
+            with self.period("tolerated"):
+                await self.strike(victims, "dead")
+                await self.expect_service()
+        else:
+            await self.strike(victims, "dead")
 
     async def stutter(self) -> None:
-        """Short freezes, after which the busy copy and its standby have both begun the same steps."""
-        holders, *_ = await self.ranked_holders()
-        busy = self.aim(holders, 0)
+        """Short freezes, after which a runner and its standby have both begun the same steps."""
+        victim, *_ = await self.holders()
         with self.period("tolerated"):
             for _ in range(12):
-                await self.strike([busy], "frozen")
+                await self.strike([victim], "frozen")
                 await asyncio.sleep(self.rng.choice([0.005, 0.02, 0.06, 0.2]))
-                busy.revive()
+                victim.revive()
                 await asyncio.sleep(self.rng.uniform(0, 0.1))
 
     async def succession(self) -> None:
-        """The standby takes over, and is lost while it hands the streams back."""
-        holders, *_ = await self.ranked_holders()
-        await self.strike([self.aim(holders, 0)])
+        """A holder takes over, and is lost while it hands the streams back."""
+        first, second, *_ = await self.holders()
+        await self.strike([first])
         await asyncio.sleep(self.rng.uniform(0.3, 1))
-        holders[0].revive()
+        first.revive()
         await self.become_whole()
         await asyncio.sleep(self.rng.uniform(0, 0.2))
-        await self.strike([self.aim(holders, 1)])
+        await self.strike([second])
         await self.expect_service()
+
+    def harm(self, node: Node, path: Path, others: list[Path]) -> None:
+        harm, now = self.rng.choice(HARMS), time.monotonic()
+        damage(path, harm, others, self.rng)
+        self.record.periods.append(Period("damaged", now, now, node.name, note=f"{harm} {path.name}"))
+
+    async def damaged_checkpoints(self) -> None:
+        """Every worker restarts, and finds most of its caches on disk wrong."""
+        await self.strike(self.cluster.workers, "dead")
+        for node in self.cluster.workers:
+            files = files_in(node.data_dir / "checkpoints")
+            for path in files:
+                if self.rng.random() < 0.7:
+                    self.harm(node, path, files)
+
+    async def damaged_store(self) -> None:
+        """One of a coordinator's files goes bad, while it runs or while it is stopped."""
+        victim = self.rng.choice(self.cluster.coordinators)
+        running = self.rng.random() < 0.5
+        if not running:
+            await self.strike([victim], "dead")
+        files = files_in(victim.data_dir)
+        records = [path for path in files if path.suffix in (".log", ".sst")]
+        self.harm(victim, self.rng.choice(self.rng.choice([files, records]) or files), files)
+        if running:
+            await asyncio.sleep(self.rng.uniform(0, 6))
+            # A start finds what the scan has not yet, so the next fault meets no damaged disk.
+            await self.strike([victim], "dead")
+
+    async def forgotten_erasure(self) -> None:
+        """A bare majority saves an erasure. One is wiped, the rest leave, and the others have the stream."""
+        users = self.users
+        stream, _ = await users.post(replace(users.prompts.request(), key=users.prompts.key()))
+        unaware = self.some_coordinators(majority=False)
+        await self.strike(unaware, "dead")
+        wiped, *others = self.rng.sample(self.working(), len(self.working()))
+        async with self.patiently():
+            await users.erase(stream, wiped)
+        await self.strike([wiped, *others], "dead")
+        wiped.lose_disk(roll_back=False)
+        for node in [wiped, *unaware]:
+            node.revive()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(5):
+                while True:
+                    await users.seek_erased(stream)
+                    await asyncio.sleep(0.1)
+
+    async def cut_coordinator(self) -> None:
+        sides = self.rng.choice([["nodes"], ["gateway"], ["nodes", "gateway"]])
+        with self.period("tolerated"):
+            self.rng.choice(self.cluster.coordinators).cut_off(sides)
+            await asyncio.sleep(self.rng.uniform(0.5, 5))
+
+    async def coordinators_in_turn(self) -> None:
+        """Answers move to a coordinator that is then struck itself."""
+        for node in self.rng.sample(self.cluster.coordinators, len(self.cluster.coordinators)):
+            await self.strike([node])
+            await asyncio.sleep(self.rng.uniform(0, 0.4))
+            node.revive()
+            await asyncio.sleep(self.rng.uniform(0, 0.2))
+
+    async def all_coordinators(self) -> None:
+        await self.strike(self.cluster.coordinators)
+        await self.outage("no-majority", self.rng.uniform(0, 3))
+
+    async def replace_gateway(self) -> None:
+        await self.strike(self.cluster.gateways, self.rng.choice(["dead", "draining", "draining"]))
 
     async def calm(self) -> None:
         """Lets finished, cancelled and parked streams gather on the disks."""
@@ -346,11 +411,19 @@ class Faults:
         await self.recall()
 
     async def rolling_restart(self) -> None:
-        """The loop of docs/operations.md. Clients get no error from a worker's turn."""
-        for node in self.rng.sample(list(self.cluster.nodes.values()), len(self.cluster.nodes)):
-            with self.period("tolerated") if node in self.cluster.workers else contextlib.nullcontext():
-                await self.drain_by_command(node)
-                await self.strike([node], "draining")
+        await self.restart_in_turn(list(self.cluster.nodes.values()))
+
+    async def upgrade_coordinators(self) -> None:
+        await self.restart_in_turn(self.cluster.coordinators)
+
+    async def restart_in_turn(self, nodes: list[Node]) -> None:
+        """The loop of docs/operations.md. Only a draining coordinator's own clients may get an error."""
+        for node in self.rng.sample(nodes, len(nodes)):
+            with self.period("tolerated"):
+                with self.period("draining") as period:
+                    period.node = node.name
+                    await self.drain_by_command(node)
+                    await self.strike([node], "draining")
                 node.revive()
                 await self.become_whole()
             await self.expect_service()

@@ -28,11 +28,11 @@ class Node:
     def __init__(self, entry: dict, record: Record, program: Path):
         self.name, self.argv, self.url = entry["name"], [program, *entry["argv"][1:]], entry.get("url")
         self.data_dir, self.log = Path(entry["data_dir"]), Path(entry["log"])
+        self.carriers: dict[str, list[subprocess.Popen]] = {"nodes": [], "gateway": []}  # see links.py
         self.old_copy = self.data_dir.with_suffix(".old")
         self.record = record
         self.fault: Period | None = None
         self.child: subprocess.Popen | None = None
-        self.first_life = Period("earlier", 0, node=self.name)
         self._watch(entry["pid"])
 
     def _watch(self, pid: int) -> None:
@@ -46,7 +46,7 @@ class Node:
         return self.fault is not None and self.fault.kind == "frozen"
 
     def note_crash(self) -> None:
-        if self.exited() and (self.fault is None or self.is_frozen()):
+        if self.exited() and (self.fault is None or self.fault.kind in ("frozen", "cut")):
             self.record.periods.append(Period("crashed", time.monotonic(), node=self.name))
             self._enter("dead")
 
@@ -68,6 +68,16 @@ class Node:
             self._enter(kind)
             self._signal({"dead": signal.SIGKILL, "frozen": signal.SIGSTOP, "draining": signal.SIGTERM}[kind])
 
+    def cut_off(self, sides: list[str]) -> None:
+        self._enter("cut")
+        self.fault.note = " and ".join(sides)
+        self._signal_carriers(sides, signal.SIGSTOP)
+
+    def _signal_carriers(self, sides: list[str], number: int) -> None:
+        for side in sides:
+            for carrier in self.carriers[side]:
+                carrier.send_signal(number)
+
     def is_still(self) -> bool:
         """Whether the signal has taken effect on every thread."""
         if self.exited() or not self.is_frozen():
@@ -75,21 +85,13 @@ class Node:
         threads = Path(f"/proc/{self.pid}/task").glob("*/stat")
         return all(stat.read_text().rpartition(") ")[2][0] == "T" for stat in threads)
 
-    def processor_time(self) -> int:
-        """In nanoseconds, of all its threads."""
-        total = 0
-        for stat in Path(f"/proc/{self.pid}/task").glob("*/schedstat"):
-            with contextlib.suppress(OSError):  # the thread has ended
-                total += int(stat.read_text().split()[0])
-        return total
-
     def revive(self) -> None:
         self.note_crash()
-        if self.is_frozen():
+        self._signal_carriers(list(self.carriers), signal.SIGCONT)
+        if self.fault and self.fault.kind in ("frozen", "cut"):
             self._signal(signal.SIGCONT)
         elif self.fault:
             self.end()
-            self.first_life.end = min(self.first_life.end, time.monotonic())
             with self.log.open("ab") as log:
                 self.child = subprocess.Popen(self.argv, stdout=log, stderr=log, cwd="/")
             self._watch(self.child.pid)
@@ -124,6 +126,15 @@ class Cluster:
         group = [self.nodes[entry["name"]] for entry in listing["nodes"] if entry["group"] == 0]
         self.coordinators = [node for node in group if node in self.entrances]
         self.workers = [node for node in group if node not in self.entrances]
+        self.gateways = []
+        if "gateway" in listing:
+            entry = listing["gateway"] | {
+                "name": "gateway",
+                "url": listing["gateway_url"],
+                "data_dir": "none",
+            }
+            self.gateways.append(Node(entry, record, program))
+        self.processes = [*self.nodes.values(), *self.gateways]
 
 
 @contextlib.asynccontextmanager
@@ -145,11 +156,8 @@ async def running_cluster(first: Path, program: Path, folder: Path, options: lis
         )
         strangers_key = next(word for word in added.split() if word.startswith("mh-"))
         cluster = Cluster(json.loads(listing.read_text()), record, strangers_key, program)
-        first_version = subprocess.check_output([first, "--version"], text=True).split()[-1]
-        for node in cluster.nodes.values():
+        for node in cluster.processes:
             cleanup.callback(node.end)
-            if first_version == "0.1.0":
-                record.periods.append(node.first_life)
         yield cluster
-        for node in cluster.nodes.values():
+        for node in cluster.processes:
             node.note_crash()

@@ -4,11 +4,11 @@ import json
 import subprocess
 from pathlib import Path
 
-from .prompts import CHAT, COMPLETIONS
+from .prompts import ADJUSTMENTS, CHAT, COMPLETIONS
 from .reading import COMPLETE, read
 from .record import Record
 
-SETTINGS = ("seed", "temperature", "top_p", "top_k", "stop", "ignore_eos", "max_tokens")
+SETTINGS = ("seed", "temperature", "top_p", "top_k", "stop", "ignore_eos", "max_tokens", *ADJUSTMENTS)
 
 
 async def reference_requests(record: Record, tokenize) -> dict[str, dict]:

@@ -10,6 +10,13 @@ from .reading import PROMPT_PATHS
 COMPLETIONS, CHAT, RESPONSES = PROMPT_PATHS
 WORDS = ["revenue", "fell", "in", "the", "third", "quarter", "naïve", "東京", "🙂", "\n", '"', "data:", "12%"]
 STOPS = ["t s", "ea", "n th", "ou", " the ", "t  ", "\ufffd"]  # some straddle tokens, some only nearly match
+ADJUSTMENTS = {
+    "presence_penalty": 1.5,
+    "frequency_penalty": 0.5,
+    "repetition_penalty": 1.3,
+    "min_p": 0.05,
+    "logit_bias": {"100": 4, "2000": -100},
+}
 
 
 @dataclass
@@ -21,8 +28,9 @@ class Request:
 
 
 class Prompts:
-    def __init__(self, rng: random.Random, longest_prompt: int, longest_answer: int):
+    def __init__(self, rng: random.Random, longest_prompt: int, longest_answer: int, adjusts: bool):
         self.rng, self.longest_prompt, self.longest_answer = rng, longest_prompt, longest_answer
+        self.adjusts = adjusts
         self.shared_ids = self.ids(longest_prompt)
         self.shared_text = self.text(150)
 
@@ -50,6 +58,10 @@ class Prompts:
             "stream": True,
             "return_token_ids": True,
         }
+        if self.adjusts and rng.random() < 0.3:
+            body |= rng.sample(list(ADJUSTMENTS.items()), 2)
+            if path == COMPLETIONS:
+                body["logprobs"] = 2
         if path != RESPONSES and rng.random() < 0.3:
             body["stream_options"] = {"include_usage": True}
         text = rng.choice(["", self.shared_text]) + self.text(rng.randint(1, 12))

@@ -11,6 +11,10 @@ EVENTS_BEFORE_FIRST_TOKEN = 4  # in the Responses API
 COMPLETE = ("stop", "length")
 
 
+def is_progress(event: str) -> bool:
+    return event == ": computing" or not event.startswith(":")
+
+
 @dataclass
 class Token:
     time: float
@@ -44,6 +48,14 @@ class Reading:
     @property
     def cancels(self) -> bool:
         return self.exchange.path.endswith("/cancel")
+
+    @property
+    def erases(self) -> bool:
+        return self.exchange.method == "DELETE"
+
+    @property
+    def not_found(self) -> bool:
+        return bool(self.error) and self.error["code"] == "stream_not_found"
 
     @property
     def streamed(self) -> bool:
@@ -147,6 +159,9 @@ def _take_reply(reading: Reading, reply: dict) -> None:
         _take_error(reading, reply["error"])
     elif reply.get("object") == "response":
         _take_response(reading, reply)
+    elif reading.erases:
+        if reply["deleted"] is not True:
+            raise ValueError(reply)
     elif reading.cancels:
         reading.ending, reading.length = reply["finish_reason"], reply["length"]
     else:

@@ -23,24 +23,30 @@ class Exchange:
     closed: float | None = None
     # "whole" HTTP message, "left" by the client, "broken" by the server, "refused" connection, or "silent"
     outcome: str | None = None
+    plain: bool = False  # sent by the OpenAI SDK, which neither resumes nor retries
+    returned: str | None = None  # the text that the SDK gave its caller, unless it raised
 
     @property
     def unstreamed(self) -> bool:
         """A POST that hears nothing until its answer is whole."""
         return bool(self.body and not self.body.get("stream"))
 
+    @property
+    def awaited(self) -> bool:
+        """Its client waits for as long as it takes."""
+        return self.unstreamed or self.plain
+
 
 @dataclass
 class Period:
-    """A time for which a node was "dead", "frozen" or "draining", or for which something held of the cluster:
+    """A time for which a node was "dead", "frozen", "draining" or "cut", or the cluster was in one of these:
 
     no-majority, no-experts  that much was certainly out of action
     must-serve               the docs promise service, to new requests and to `streams`
-    must-answer              by its end, unstreamed POSTs sent before it have had time for their answers
+    must-answer              by its end, awaited POSTs sent before it have had time for their answers
     tolerated                the docs promise that clients of the other coordinators get no error
     recall                   no worker runs, so whatever `streams` deliver comes from disks
-    earlier                  `node` still ran version 0.1.0, which takes no time from a key
-    aimed                    `node` was picked as a victim, since it was seen to be what `note` says
+    damaged                  a file of `node` was harmed as `note` says
     undrained                `moehub drain` failed for `node`
     crashed                  `node` exited unasked
     """
@@ -63,6 +69,7 @@ class Period:
 class Record:
     settings: dict  # the cluster's [settings]
     slack_s: float  # what a time limit allows for scheduling
+    patience_s: float = 25  # for service to return
     exchanges: list[Exchange] = field(default_factory=list)
     periods: list[Period] = field(default_factory=list)
     answers: dict = field(default_factory=dict)  # stream id -> the output of `moehub reference`

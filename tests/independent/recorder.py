@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 from urllib.parse import urlsplit
 
+from .reading import is_progress
 from .record import Exchange, Record
 
 
@@ -94,7 +95,7 @@ class Recorder:
             for event in events:
                 text = event.decode(errors="surrogateescape")
                 exchange.events.append([now, text])
-                if not text.startswith(":"):  # keep-alives for ever are silence too
+                if is_progress(text):  # keep-alives for ever are silence too
                     silence.reschedule(now + self.silence_s)
                 if not stay(text):
                     return False

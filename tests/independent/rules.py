@@ -5,8 +5,10 @@ import re
 from collections import defaultdict
 from itertools import pairwise
 
-from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, Reading, read
-from .record import Record
+from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, Reading, is_progress, read
+from .record import Exchange, Record
+
+ARRIVAL_S = 0.5  # for a request that has been sent to reach the server's code
 
 
 def seconds_in(key: str) -> int:
@@ -19,20 +21,38 @@ class History:
         self.record = record
         everything = [read(exchange) for exchange in record.exchanges]
         self.strangers = [r for r in everything if r.exchange.stranger]
-        self.readings = [r for r in everything if not r.exchange.stranger]
+        owners = [r for r in everything if not r.exchange.stranger]
+        self.erasures: dict[str, list[Reading]] = defaultdict(list)
+        for reading in owners:
+            if reading.erases:
+                self.erasures[reading.stream].append(reading)
+        self.readings = [r for r in owners if not r.erases]
         self.streams: dict[str, list[Reading]] = defaultdict(list)
         for reading in self.readings:
             if reading.stream:
                 self.streams[reading.stream].append(reading)
-        self.key_times: dict[str, set[int]] = defaultdict(set)
-        for e in record.exchanges:
-            if e.idempotency_key:
-                earlier = any(p.covers(e.sent) for p in record.periods_of("earlier", node=e.node))
-                self.key_times[e.idempotency_key].add(0 if earlier else seconds_in(e.idempotency_key))
+        for reading in self.readings:
+            if self.rightly_gone(reading):
+                reading.ending = reading.length = None
 
-    def times_owed(self, stream: str) -> set[int]:
-        """Its `created`, if it has a key. Version 0.1.0 says 0, so a key sent to both versions has two."""
-        return self.key_times.get(self.streams[stream][0].exchange.idempotency_key or "", set())
+    def may_be_erased(self, stream: str, time: float) -> bool:
+        return any(r.exchange.sent < time for r in self.erasures.get(stream, []))
+
+    def named_stream(self, reading: Reading) -> str | None:
+        """A refused POST may name its stream only by its key and body."""
+        e = reading.exchange
+        if reading.stream or not e.idempotency_key:
+            return reading.stream
+        same = (r for r in self.readings if r.stream and r.exchange.idempotency_key == e.idempotency_key)
+        return next((r.stream for r in same if r.exchange.body == e.body), None)
+
+    def rightly_gone(self, reading: Reading) -> bool:
+        return reading.not_found and self.may_be_erased(self.named_stream(reading), reading.exchange.closed)
+
+    def struck(self, exchange: Exchange, *kinds: str) -> bool:
+        """Whether the node that it called was in one of these states meanwhile."""
+        periods = self.record.periods_of(*kinds, node=exchange.node)
+        return any(p.start <= exchange.closed and exchange.sent <= p.end for p in periods)
 
     def acknowledged(self) -> dict[str, list[Reading]]:
         return {id: rs for id, rs in self.streams.items() if any(r.exchange.status == 200 for r in rs)}
@@ -80,6 +100,8 @@ def reference(history: History):
         ids, readings = answer["token_ids"], history.streams[stream]
         whole = {"ending": answer["finish_reason"], "length": len(ids), "text": answer["text"], "ids": ids}
         for r in readings:
+            if r.exchange.returned not in (None, answer["text"]):
+                yield f"{r}: the SDK returned {r.exchange.returned!r}, not {answer['text']!r}"
             wrong = next((t for t in r.tokens if t.ids != ids[t.index : t.index + 1]), None)
             if wrong:
                 yield f"{r}: token {wrong.index} is {wrong.ids}, not {ids[wrong.index : wrong.index + 1]}"
@@ -95,12 +117,10 @@ def reference(history: History):
 
 def replay(history: History):
     """An event is the same, byte for byte, for every reader and on every coordinator."""
-    for stream, readings in history.streams.items():
+    for readings in history.streams.values():
         seen = {}
         for r in readings:
             for place, event in r.numbered or [(token.index, token.event) for token in r.tokens]:
-                if len(history.times_owed(stream)) > 1:
-                    event = re.sub(r'"created(_at)?": ?\d+', "", event)
                 if seen.setdefault(place, event) != event:
                     yield f"{r}: {event} was earlier {seen[place]}"
                     break
@@ -111,7 +131,7 @@ def saved(history: History):
     for readings in history.acknowledged().values():
         acknowledged = min(r.exchange.answered for r in readings if r.exchange.status == 200)
         for r in readings:
-            if r.exchange.status == 404 and r.exchange.sent > acknowledged:
+            if r.exchange.status == 404 and r.exchange.sent > acknowledged and not history.rightly_gone(r):
                 yield f"{r}: an acknowledged stream is unknown"
             if r.length is not None and r.length < reach(readings):
                 yield f"{r}: ended at {r.length}, but {reach(readings)} tokens were delivered"
@@ -126,7 +146,7 @@ def saved(history: History):
                 for t in r.tokens
                 if period.covers(t.time)
             ]
-            if max(again, default=0) < before:
+            if max(again, default=0) < before and not history.may_be_erased(stream, period.end):
                 yield f"{stream}: token {before - 1} was delivered, but not recalled after {period.note}"
 
 
@@ -139,6 +159,7 @@ def one_ending(history: History):
         for r in ended:
             if r.ending == "cancelled":
                 justified = any(c.cancels and c.exchange.sent < r.exchange.closed for c in readings)
+                justified |= history.may_be_erased(stream, r.exchange.closed)
             elif r.ending == "deadline_exceeded":
                 justified = (
                     r.exchange.closed
@@ -176,10 +197,56 @@ def created(history: History):
     """A stream has one `created`. With a key it is the time in a version 7 UUID, or else 0."""
     for stream, readings in history.streams.items():
         times = {time for r in readings for time in r.created}
-        if len(times) > 1 and len(history.times_owed(stream)) < 2:
+        key = readings[0].exchange.idempotency_key
+        if len(times) > 1:
             yield f"{stream} was created at several times: {times}"
-        if history.times_owed(stream) and times - history.times_owed(stream):
-            yield f"{stream} was created at {times}, despite its key {readings[0].exchange.idempotency_key}"
+        if key and times - {seconds_in(key)}:
+            yield f"{stream} was created at {times}, despite its key {key}"
+
+
+def erased(history: History):
+    """Once an erasure is acknowledged nobody gets at the stream. It needs a majority, and can be repeated."""
+    for stream, erasures in history.erasures.items():
+        done = min((r.exchange.answered for r in erasures if r.exchange.status == 200), default=float("inf"))
+        for r in history.streams[stream]:
+            told = r.tokens or r.numbered or r.ending or (r.exchange.status == 200 and not r.streamed)
+            if told and r.exchange.sent > done:
+                yield f"{r}: answered {r.exchange.sent - done:.3f} s after its erasure"
+        for r in erasures:
+            if r.flaws or r.exchange.status not in (None, 200, 503):
+                yield f"{r}: the owner's erasure got {r.exchange.reply}"
+        for period in history.record.periods_of("no-majority"):
+            if (
+                in_struck_group(erasures[0])
+                and period.covers(erasures[0].exchange.sent)
+                and period.covers(done)
+            ):
+                yield f"{stream} was erased without a majority"
+
+
+def plain_clients(history: History):
+    """The SDK gets every answer that has begun, unless the very process that it called is killed or cut off.
+
+    A gateway refuses it only during a fault that stops the whole cluster.
+    """
+    record = history.record
+    for r in history.readings:
+        e = r.exchange
+        if not e.plain or e.outcome == "left" or history.struck(e, "dead", "cut"):
+            continue
+        if e.returned is not None and r.ending in COMPLETE:
+            continue
+        refused = e.status == 503 and (not r.error["resumable"] or r.error["code"] == "outcome_unknown")
+        if e.status is None or refused:
+            draining = any(
+                p.start - ARRIVAL_S < e.sent < p.end for p in record.periods_of("draining", node=e.node)
+            )
+            faulty, tolerated = (
+                any(p.covers(e.closed) for p in record.periods_of(kind)) for kind in ("fault", "tolerated")
+            )
+            if draining or (refused and faulty and not (tolerated and e.node == "gateway")):
+                continue
+        yield f"{r}: the SDK lost its answer after {len(r.tokens)} tokens, at {e.closed:.3f}: {r.error}"
 
 
 def _outage(history: History, kind: str):
@@ -230,17 +297,13 @@ def never_silent(history: History):
     """Every acknowledged stream ends. A live coordinator never cuts a reader off or leaves it unanswered."""
     record = history.record
     for stream, readings in history.acknowledged().items():
-        if not any(r.ending and not r.cancels for r in readings):
+        if not any((r.ending and not r.cancels) or history.rightly_gone(r) for r in readings):
             yield f"{stream} never ended; the last try was {readings[-1]}"
     for r in history.readings:
         e = r.exchange
-        stops = record.periods_of("dead", "draining", node=e.node)
-        excused = any(p.start <= e.closed and e.sent <= p.end for p in stops)
-        if e.outcome == "broken" and not excused:
+        if e.outcome == "broken" and not history.struck(e, "dead", "draining"):
             yield f"{r}: a live coordinator broke the connection"
-        if e.unstreamed and any(
-            e.sent < p.start and p.end < e.closed for p in record.periods_of("must-answer")
-        ):
+        if e.awaited and any(e.sent < p.start and p.end < e.closed for p in record.periods_of("must-answer")):
             yield f"{r}: still unanswered in a whole cluster after {e.closed - e.sent:.1f} s"
         if not r.streamed:
             if e.outcome == "silent" and not any(
@@ -257,11 +320,14 @@ def never_silent(history: History):
             if r.first <= reach([o for o in history.streams[r.stream] if o.exchange.closed <= e.sent])
             else []
         )
+        further = [time for time, event in e.events if is_progress(event)]
+        limits = record.settings | {"patience_s": record.settings["stall_timeout_s"] + record.patience_s}
         for setting, times in (
-            ("stall_timeout_s", [*waiting_since, *data, e.closed]),
+            ("patience_s", [*waiting_since, *data, e.closed]),
+            ("stall_timeout_s", [*waiting_since, *further, e.closed]),
             ("keep_alive_s", [e.answered, *(time for time, _ in e.events), e.closed]),
         ):
-            limit = record.settings[setting] + record.slack_s
+            limit = limits[setting] + record.slack_s
             for start, end in pairwise(times):
                 if end - start > limit:
                     frozen = sum(p.overlap(start, end) for p in record.periods_of("frozen", node=e.node))
@@ -279,7 +345,7 @@ def progress(history: History):
         for stream in period.streams:
             readings = [r for r in history.streams[stream] if not r.cancels]
             times = [t.time for r in readings for t in r.tokens] + [
-                r.exchange.closed for r in readings if r.ending
+                r.exchange.closed for r in readings if r.ending or history.rightly_gone(r)
             ]
             if not any(map(period.covers, times)):
                 yield f"{stream} did not move {where}"
@@ -293,7 +359,7 @@ def undisturbed(history: History):
         for r in history.readings:
             if r.error and not r.ending and period.covers(r.exchange.closed):
                 spared = period.kind == "tolerated" or (r.cancels and period.covers(r.exchange.sent))
-                if spared and r.error["resumable"]:
+                if spared and r.error["resumable"] and not history.struck(r.exchange, "cut", "draining"):
                     yield f"{r}: {r.error} in {period.note}"
     for period in history.record.periods_of("undrained"):
         yield f"{period.node} would not drain from a whole cluster: {period.note}"
@@ -312,7 +378,7 @@ def refusals(history: History):
         elif e.status == 200:
             if r.creates and not r.stream:
                 yield f"{r}: acknowledged with no X-Stream-Id"
-        elif e.status and not r.ending:
+        elif e.status and not r.ending and not history.rightly_gone(r):
             lengths = [o.length for o in history.streams.get(r.stream, []) if o.length is not None]
             if not (e.status == 400 and lengths and r.first > max(lengths)):
                 yield f"{r}: refused with {e.reply}"
@@ -340,6 +406,8 @@ RULES = (
     fresh,
     idempotency,
     created,
+    erased,
+    plain_clients,
     experts,
     majority,
     never_silent,

@@ -56,6 +56,7 @@ class Story:
         self.record = Record(
             {"stall_timeout_s": 3, "keep_alive_s": 1, "deadline_s": 60},
             slack_s=0.5,
+            patience_s=2,
             exchanges=[self.post, self.resume],
             periods=[
                 Period("must-serve", 0, 2, streams=["0000s"]),
@@ -77,9 +78,12 @@ class Story:
     def reread(self, *events: str) -> Exchange:
         return self.add("GET", "/v1/streams/0000s?from=0", 20, events)
 
-    def refuse(self, status: int, **fields) -> None:
-        reply = {"error": {"code": "some_code", "resumable": False}}
-        self.add("GET", "/v1/streams/0000s?from=0", 20, reply=reply, status=status, **fields)
+    def erase(self, sent: float) -> Exchange:
+        return self.add("DELETE", "/v1/streams/0000s", sent, reply={"deleted": True})
+
+    def refuse(self, status: int, code: str = "some_code", **fields) -> Exchange:
+        reply = {"error": {"code": code, "resumable": False}}
+        return self.add("GET", "/v1/streams/0000s?from=0", 20, reply=reply, status=status, **fields)
 
     def only(self, *events: str) -> Exchange:
         self.record.exchanges.clear()
@@ -115,6 +119,17 @@ def post_that_hangs_until_a_kill(story: Story) -> None:
 
 def error_in_a_tolerated_fault(story: Story) -> None:
     story.reread(data({"error": {"code": "stalled", "resumable": True}}))
+    story.during("tolerated", 19, 21)
+
+
+def answer_cut_by_a_drain(story: Story) -> None:
+    story.only(chunk(0), data({"error": {"code": "unavailable", "resumable": True}})).plain = True
+    story.during("draining", 1.1, 2, node="c0")
+
+
+def refusal_by_a_gateway(story: Story) -> None:
+    story.refuse(503, plain=True).node = "gateway"
+    story.during("fault", 19, 21)
     story.during("tolerated", 19, 21)
 
 
@@ -165,7 +180,14 @@ DOCTORINGS = [
     ("never_silent", "still unanswered", post_that_hangs_until_a_kill),
     ("never_silent", "keep_alive_s", lambda s: setattr(s.reread(chunk(0)), "closed", 22)),
     ("never_silent", "stall_timeout_s", lambda s: s.reread(*[":"] * 40)),
-    ("never_silent", "stall_timeout_s", lambda s: s.reread(*[": computing"] * 40)),
+    ("never_silent", "patience_s", lambda s: s.reread(*[": computing"] * 60)),
+    ("erased", "after its erasure", lambda s: s.erase(5)),
+    ("erased", "the owner's erasure", lambda s: setattr(s.erase(20), "status", 500)),
+    ("erased", "without a majority", lambda s: (s.erase(20), s.during("no-majority", 19, 21))),
+    ("saved", "is unknown", lambda s: (s.refuse(404, "stream_not_found"), s.erase(30))),
+    ("reference", "the SDK returned", lambda s: setattr(s.post, "returned", "abbc")),
+    ("plain_clients", "after 1 tokens", answer_cut_by_a_drain),
+    ("plain_clients", "after 0 tokens", refusal_by_a_gateway),
     ("progress", "no new request", lambda s: s.during("must-serve", 9, 11)),
     ("progress", "did not move", lambda s: s.during("must-serve", 3, 4, streams=["0000s"])),
     ("progress", "become whole", lambda s: s.during("unhealed", 20)),

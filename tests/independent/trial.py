@@ -1,14 +1,17 @@
 """One cluster's run: load, faults, healing, and a last reading of every stream."""
 
 import asyncio
+import contextlib
 import itertools
 import json
 import random
+import subprocess
 import time
 from dataclasses import dataclass
 from pathlib import Path
 
 from .faults import FAULTS, Faults
+from .links import Links
 from .nodes import running_cluster
 from .oracle import reference_answers, reference_requests
 from .prompts import Prompts, Request
@@ -29,6 +32,8 @@ class Trial:
     patience_s: float = 25  # for service to return
     faults: tuple[str, ...] = FAULTS
     opening: tuple[str, ...] = ()  # faults that come before the shuffled ones
+    sdk_users: int = 0  # with them come a gateway, links that can be cut, and the default time limits
+    shape: dict | None = None  # changes to the config.json of `tiny`, which is then the model
     earlier: Path | None = None  # a release that starts the cluster and gives the reference's answers
 
     def run(self, program: Path, folder: Path, seed: int, seconds: float | None = None) -> Record:
@@ -42,21 +47,33 @@ class Trial:
             "restore_after_s": 5,
             "deadline_s": self.deadline_s,
         }
-        record = Record(settings, self.slack_s)
+        if self.sdk_users:
+            settings |= {"stall_timeout_s": 30, "drain_time_s": 3600}
+        record = Record(settings, self.slack_s, self.patience_s)
         model, requests = asyncio.run(self._drive(program, folder, record, seed, seconds))
         record.answers = reference_answers(self.earlier or program, model, requests)
         return record
 
     async def _drive(self, program, folder, record, seed, seconds):
-        first, options = self.earlier or program, self.options.split()
-        async with running_cluster(first, program, folder / "cluster", options, record) as cluster:
-            urls = {node.name: node.url for node in cluster.entrances}
+        first, options = self.earlier or program, self.options.split() + ["--gateway"] * bool(self.sdk_users)
+        if self.shape:
+            options += ["--model", self._make_model(first, folder / "model")]
+        async with (
+            contextlib.AsyncExitStack() as cleanup,
+            running_cluster(first, program, folder / "cluster", options, record) as cluster,
+        ):
+            urls = {node.name: node.url for node in cluster.entrances + cluster.gateways}
             rng = random.Random(f"users {seed}")
-            prompts = Prompts(rng, self.longest_prompt, self.longest_answer)
+            prompts = Prompts(rng, self.longest_prompt, self.longest_answer, adjusts=not self.earlier)
             users = Users(cluster, Recorder(record, urls, cluster.key, cluster.strangers_key), prompts, rng)
             faults = Faults(users, random.Random(f"faults {seed}"), self.patience_s)
+            if cluster.gateways:
+                await faults.strike(cluster.processes, "dead")
+                Links(cluster, folder / "cluster/cluster.toml", cleanup).reroute()
+                await faults.heal()
             async with asyncio.TaskGroup() as group:
-                load = [group.create_task(users.live()) for _ in range(self.users)]
+                load = [group.create_task(users.live(erases=not self.earlier)) for _ in range(self.users)]
+                load += [group.create_task(users.use_sdk()) for _ in range(self.sdk_users)]
                 await self._inflict(faults, random.Random(seed), seconds)
                 await faults.expect_answers(sent_before=time.monotonic())
                 for task in load:
@@ -69,6 +86,13 @@ class Trial:
                 )["tokens"]
 
             return cluster.model, await reference_requests(record, tokenize)
+
+    def _make_model(self, program: Path, folder: Path) -> Path:
+        command = [program, "synth", "--preset", "tiny", "--no-weights", "--out", folder]
+        subprocess.run(command, check=True, capture_output=True)
+        config = folder / "config.json"
+        config.write_text(json.dumps(json.loads(config.read_text()) | self.shape))
+        return folder
 
     async def _inflict(self, faults: Faults, rng: random.Random, seconds: float | None) -> None:
         end = time.monotonic() + (seconds or float("inf"))

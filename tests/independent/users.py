@@ -1,4 +1,4 @@
-"""The clients: each habit is one way to use a stream, and every one resumes as docs/api.md says."""
+"""The clients: each habit is one way to use a stream. All but the SDK's resume as docs/api.md says."""
 
 import asyncio
 import random
@@ -6,9 +6,10 @@ import time
 from collections import Counter
 from dataclasses import dataclass, replace
 
-from .nodes import Cluster
+from . import sdk
+from .nodes import Cluster, Node
 from .prompts import CHAT, COMPLETIONS, RESPONSES, Prompts, Request
-from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, Reading, read
+from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, PROMPT_PATHS, Reading, read
 from .record import Exchange
 from .recorder import Recorder
 
@@ -22,6 +23,7 @@ class Stream:
     reach: int = 0  # one past the highest index received
     heard: float = 0.0  # when a token or the ending last came
     ended: bool = False
+    erased: bool = False  # or about to be
 
 
 class Users:
@@ -31,9 +33,15 @@ class Users:
         self.followers: Counter[str] = Counter()
         self.unattended: list[Stream] = []
 
+    def entrance(self) -> Node:
+        """A gateway half of the time, if there is one."""
+        return self.rng.choice(
+            self.rng.choice([self.cluster.entrances, self.cluster.gateways]) or self.cluster.entrances
+        )
+
     async def ask(self, method: str, path: str, node=None, tokens: int = FOREVER, **fields) -> Reading:
         """One exchange, left after `tokens` tokens, or soon after its coordinator is frozen."""
-        node = node or self.rng.choice(self.cluster.entrances)
+        node = node or self.entrance()
         exchange = Exchange(node.name, method, path, **fields)
 
         def stay(event: str) -> bool:
@@ -65,7 +73,7 @@ class Users:
         stream = self.streams.get(reading.stream)
         if stream and reading.tokens:
             stream.reach = max(stream.reach, reading.tokens[-1].index + 1)
-        if stream and reading.ending and not reading.cancels:
+        if stream and (reading.not_found or (reading.ending and not reading.cancels)):
             stream.ended, stream.heard = True, time.monotonic()
 
     async def post(self, request: Request, tokens: int = FOREVER, node=None) -> tuple[Stream, Reading]:
@@ -115,7 +123,42 @@ class Users:
         )
         await self.ask("POST", f"/v1/{api}{stream.id}/cancel")
 
-    async def plain(self) -> None:
+    async def erase(self, stream: Stream, node=None) -> None:
+        stream.erased = True
+        api = "responses/resp_" if stream.request.path == RESPONSES else "streams/"
+        while (await self.ask("DELETE", f"/v1/{api}{stream.id}", node)).exchange.status not in (200, 404):
+            await asyncio.sleep(0.1)
+
+    async def seek_erased(self, stream: Stream) -> None:
+        """Tries each way to get at it, on every coordinator."""
+        request = stream.request
+        for node in self.cluster.entrances + self.cluster.gateways:
+            await self.ask("GET", f"/v1/streams/{stream.id}?from=0", node)
+            if request.path == RESPONSES:
+                await self.ask("GET", f"/v1/responses/resp_{stream.id}", node)
+            if request.key:
+                await self.ask("POST", request.path, node, body=request.body, idempotency_key=request.key)
+
+    async def erasing(self) -> None:
+        """Erases a stream under a reader or after its end, and looks for it and for an earlier one."""
+        request = self.prompts.request()
+        stream, _ = await self.post(request, self.rng.choice([1, 1, FOREVER]))
+        await asyncio.gather(self.erase(stream), self.follow(stream, stream.reach))
+        await self.seek_erased(stream)
+        await self.seek_erased(self.rng.choice([s for s in self.streams.values() if s.erased]))
+
+    async def use_sdk(self) -> None:
+        """Asks in any of the three APIs, streamed or not, and never resumes."""
+        while True:
+            request, node = self.prompts.request(self.rng.choice(PROMPT_PATHS), endless=True), self.entrance()
+            if self.rng.random() < 0.5:
+                request.body |= {"stream": False, "stream_options": None}
+            exchange = Exchange(node.name, "POST", request.path, request.body)
+            await sdk.send(self.recorder.record, exchange, node.url, self.cluster.key)
+            if exchange.returned is None:
+                await asyncio.sleep(0.2)
+
+    async def reading_through(self) -> None:
         request = self.prompts.request()
         readings = await self.complete(request)
         if request.path == RESPONSES:
@@ -211,8 +254,9 @@ class Users:
         }
         return await self.ask("POST", COMPLETIONS, node, body=body)
 
-    async def live(self) -> None:
-        habits = [self.plain, self.unstreamed, self.hopping, self.crowded, self.retrying, self.conversing]
-        habits += [self.cancelling, self.cancelling, self.leaving, self.backgrounding]
+    async def live(self, erases: bool) -> None:
+        habits = [self.reading_through, self.unstreamed, self.hopping, self.crowded, self.retrying]
+        habits += [self.conversing, self.cancelling, self.cancelling, self.leaving, self.backgrounding]
+        habits += [self.erasing] * erases
         while True:
             await self.rng.choice(habits)()
