@@ -54,7 +54,8 @@ TRIALS = {
     ),
     "rolling": Trial(SMALL, opening=("calm", "rolling_restart"), **PLAIN),
     "cold": Trial(SMALL, opening=("calm", "cold_restart")),
-    "plain-spans": Trial("--layout spans --preset tiny --workers 9 --set spans=3 --rtt-ms 2", **PLAIN),
+    "gateway": Trial(f"{SMALL} --gateway"),
+    "plain-spans": Trial("--layout spans --preset tiny --workers 12 --set spans=4 --rtt-ms 2", **PLAIN),
     "plain-per-layer": Trial("--layout per-layer --preset tiny --workers 6 --rtt-ms 0.5", **PLAIN),
     "plain-mixed": Trial("--layout mixed --preset tiny --workers 6 --rtt-ms 0.5", **PLAIN),
     "plain-groups": Trial(
@@ -77,15 +78,10 @@ def judge(name: str, record: Record) -> bool:
         f"  endings {dict(endings)}",
         f"  errors  {dict(Counter(r.error['code'] for r in history.readings if r.error))}",
     ]
-    if plain := Counter(
-        (
-            "gateway" if e.node == "gateway" else "direct",
-            "whole" if e.returned is not None else e.status or e.outcome,
-        )
-        for e in record.exchanges
-        if e.plain
-    ):
-        lines.append(f"  SDK     {dict(plain)}")
+    for route, through_gateway in (("gateway", True), ("direct", False)):
+        calls = [e for e in record.exchanges if e.plain and (e.node == "gateway") == through_gateway]
+        fates = Counter("answered" if e.returned is not None else f"{e.outcome} {e.status}" for e in calls)
+        lines += [f"  SDK, {route} {dict(fates)}"] * bool(calls)
     lines.append(
         f"  {len(history.erasures)} streams erased, {len(record.periods_of('damaged'))} files damaged"
     )

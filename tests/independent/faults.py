@@ -408,6 +408,8 @@ class Faults:
 
     async def cold_restart(self) -> None:
         await self.strike(list(self.cluster.nodes.values()), "dead")
+        if self.cluster.upgrades:
+            self.record.periods.append(Period("earlier", 0, time.monotonic()))
         await self.recall()
 
     async def rolling_restart(self) -> None:

@@ -117,8 +117,8 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, listing: dict, record: Record, strangers_key: str, program: Path):
-        self.program = program
+    def __init__(self, listing: dict, record: Record, strangers_key: str, program: Path, upgrades: bool):
+        self.program, self.upgrades = program, upgrades
         self.model, self.key, self.strangers_key = listing["model"], listing["api_key"], strangers_key
         self.nodes = {entry["name"]: Node(entry, record, program) for entry in listing["nodes"]}
         # Clients call every group's coordinators. Faults that pick their victims strike group 0.
@@ -155,7 +155,7 @@ async def running_cluster(first: Path, program: Path, folder: Path, options: lis
             [first, "key", "add", "--file", folder / "keys.toml", "stranger"], text=True, stderr=output
         )
         strangers_key = next(word for word in added.split() if word.startswith("mh-"))
-        cluster = Cluster(json.loads(listing.read_text()), record, strangers_key, program)
+        cluster = Cluster(json.loads(listing.read_text()), record, strangers_key, program, first != program)
         for node in cluster.processes:
             cleanup.callback(node.end)
         yield cluster

@@ -157,11 +157,11 @@ def _take_response(reading: Reading, response: dict) -> None:
 def _take_reply(reading: Reading, reply: dict) -> None:
     if reading.exchange.status != 200:
         _take_error(reading, reply["error"])
-    elif reply.get("object") == "response":
-        _take_response(reading, reply)
     elif reading.erases:
         if reply["deleted"] is not True:
             raise ValueError(reply)
+    elif reply.get("object") == "response":
+        _take_response(reading, reply)
     elif reading.cancels:
         reading.ending, reading.length = reply["finish_reason"], reply["length"]
     else:

@@ -46,6 +46,7 @@ class Period:
     must-answer              by its end, awaited POSTs sent before it have had time for their answers
     tolerated                the docs promise that clients of the other coordinators get no error
     recall                   no worker runs, so whatever `streams` deliver comes from disks
+    earlier                  the nodes still ran an earlier release
     damaged                  a file of `node` was harmed as `note` says
     undrained                `moehub drain` failed for `node`
     crashed                  `node` exited unasked

@@ -115,15 +115,26 @@ def reference(history: History):
             yield f"{stream}: the text is {text!r}, not {answer['text']!r}"
 
 
+def _extends(later, earlier) -> bool:
+    if isinstance(later, dict) and isinstance(earlier, dict):
+        return all(name in later and _extends(later[name], value) for name, value in earlier.items())
+    return later == earlier
+
+
 def replay(history: History):
-    """An event is the same, byte for byte, for every reader and on every coordinator."""
+    """An event is the same bytes for every reader and on every coordinator. An upgrade may add fields."""
+    upgrade = max((p.end for p in history.record.periods_of("earlier")), default=0)
     for readings in history.streams.values():
-        seen = {}
+        before, after = {}, {}
         for r in readings:
+            seen = before if r.exchange.sent < upgrade else after
             for place, event in r.numbered or [(token.index, token.event) for token in r.tokens]:
                 if seen.setdefault(place, event) != event:
                     yield f"{r}: {event} was earlier {seen[place]}"
                     break
+        for place in before.keys() & after.keys():
+            if not _extends(*(json.loads(seen[place].partition("data: ")[2]) for seen in (after, before))):
+                yield f"{after[place]} was earlier {before[place]}"
 
 
 def saved(history: History):
@@ -224,29 +235,32 @@ def erased(history: History):
                 yield f"{stream} was erased without a majority"
 
 
+def _may_refuse(history: History, reading: Reading) -> bool:
+    """Whether it is a new request that its node could turn away."""
+    e, record = reading.exchange, history.record
+    stops = record.periods_of("dead", "draining", node=e.node)
+    faults = [p for p in record.periods_of("fault") if p.covers(e.closed)]
+    if e.outcome == "refused":  # it may be starting again
+        return any(fault.covers(stop.start) and stop.start < e.closed for fault in faults for stop in stops)
+    if e.status is None:
+        return any(stop.start - ARRIVAL_S < e.sent < stop.end for stop in stops)
+    if e.status != 503 or (reading.error["resumable"] and reading.error["code"] != "outcome_unknown"):
+        return False
+    hidden = e.node == "gateway" and any(p.covers(e.closed) for p in record.periods_of("tolerated"))
+    return bool(faults) and not hidden
+
+
 def plain_clients(history: History):
     """The SDK gets every answer that has begun, unless the very process that it called is killed or cut off.
 
-    A gateway refuses it only during a fault that stops the whole cluster.
+    It is refused only during a fault, and by a gateway only during one that stops the whole cluster.
     """
-    record = history.record
     for r in history.readings:
         e = r.exchange
-        if not e.plain or e.outcome == "left" or history.struck(e, "dead", "cut"):
+        if not e.plain or e.outcome == "left" or (e.returned is not None and r.ending in COMPLETE):
             continue
-        if e.returned is not None and r.ending in COMPLETE:
-            continue
-        refused = e.status == 503 and (not r.error["resumable"] or r.error["code"] == "outcome_unknown")
-        if e.status is None or refused:
-            draining = any(
-                p.start - ARRIVAL_S < e.sent < p.end for p in record.periods_of("draining", node=e.node)
-            )
-            faulty, tolerated = (
-                any(p.covers(e.closed) for p in record.periods_of(kind)) for kind in ("fault", "tolerated")
-            )
-            if draining or (refused and faulty and not (tolerated and e.node == "gateway")):
-                continue
-        yield f"{r}: the SDK lost its answer after {len(r.tokens)} tokens, at {e.closed:.3f}: {r.error}"
+        if not history.struck(e, "dead", "cut") and not _may_refuse(history, r):
+            yield f"{r}: the SDK lost its answer after {len(r.tokens)} tokens, at {e.closed:.3f}: {r.error}"
 
 
 def _outage(history: History, kind: str):

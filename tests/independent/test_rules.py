@@ -143,6 +143,7 @@ DOCTORINGS = [
     ("reference", "ending is", lambda s: s.record.answers["0000s"].update(finish_reason="stop")),
     ("reference", "length is", lambda s: s.record.answers["0000s"]["token_ids"].append(14)),
     ("replay", "was earlier", lambda s: s.reread(chunk(0, created=2))),
+    ("replay", "was earlier", lambda s: (s.during("earlier", 0, 5), s.reread(chunk(0, created=2)))),
     ("saved", "is unknown", lambda s: s.refuse(404)),
     ("saved", "ended at 2", lambda s: s.cancel(20, "cancelled", 2)),
     ("saved", "not recalled", lambda s: s.resume.events.clear()),

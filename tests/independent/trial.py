@@ -32,7 +32,7 @@ class Trial:
     patience_s: float = 25  # for service to return
     faults: tuple[str, ...] = FAULTS
     opening: tuple[str, ...] = ()  # faults that come before the shuffled ones
-    sdk_users: int = 0  # with them come a gateway, links that can be cut, and the default time limits
+    sdk_users: int = 0  # with them come a gateway and the default time limits
     shape: dict | None = None  # changes to the config.json of `tiny`, which is then the model
     earlier: Path | None = None  # a release that starts the cluster and gives the reference's answers
 
