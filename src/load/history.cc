@@ -103,7 +103,7 @@ class StreamCheck {
     const uint32_t delivered_count = delivered_.empty() ? 0 : delivered_.rbegin()->first + 1;
     for (const Exchange* exchange : exchanges_) {
       if (exchange->outcome == Outcome::kNotFound && exchange->started > acknowledged_ &&
-          !may_have_expired(*exchange)) {
+          !may_have_expired(*exchange) && !may_be_erased(*exchange)) {
         report(Rule::kSaved, "acknowledged at {}, but unknown at {}", acknowledged_, exchange->ended);
       }
       if (shows_ending(*exchange) && end_index(*exchange) < delivered_count) {
@@ -164,6 +164,11 @@ class StreamCheck {
 
   bool may_have_expired(const Exchange& exchange) const {
     return exchange.ended - first_started_ >= history_.retention;
+  }
+
+  bool may_be_erased(const Exchange& exchange) const {
+    const auto erasure = history_.erasures.find(id_);
+    return erasure != history_.erasures.end() && erasure->second <= exchange.ended;
   }
 
   const History& history_;

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -73,8 +74,9 @@ struct History {
   std::vector<std::string> requests;  // /v1/completions bodies by number; the checker does not read them
   std::vector<Exchange> exchanges;    // in any order
   std::vector<Outage> outages;
-  Micros retention = kNever;  // a stream may be unknown this long after it was first submitted
-  bool audited = false;       // every acknowledged stream must have a kAudit exchange
+  Micros retention = kNever;            // a stream may be unknown this long after it was first submitted
+  std::map<StreamId, Micros> erasures;  // or from when its erasure was first asked for
+  bool audited = false;                 // every acknowledged stream must have a kAudit exchange
   bool operator==(const History&) const = default;
 };
 

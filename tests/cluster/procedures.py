@@ -9,10 +9,13 @@ from pathlib import Path
 
 from harness import MOEHUB, PATIENCE, REPOSITORY
 
-# What is said to systemd goes to the harness, which answers with an empty line.
+# What is said to systemd goes to the harness, which answers with an empty line. Like the real one, ssh
+# without -n uses up a file that a loop is reading.
 STAND_INS = r"""
 sudo() { if [ "$1" = systemctl ]; then echo "$*" >&8; read -r _ <&9; else "$@"; fi; }
-ssh() { [ "$1" != -n ] || shift; shift; "$@"; }
+ssh() {
+  if [ "$1" = -n ]; then "${@:3}" </dev/null; else "${@:2}" && { [ ! -f /dev/stdin ] || cat >/dev/null; }; fi
+}
 exec 8>&1 9<&0
 """
 SIGNALS = {"kill --signal=INT": signal.SIGINT, "stop": signal.SIGTERM}

@@ -41,7 +41,8 @@ def test_clients_cannot_take_the_stores_descriptors(start_cluster, many_sockets)
     idle = many_sockets(node, 1200)
     refused = node.get("/health")
     assert (refused.status, refused.json()["error"]["code"]) == (503, "too_many_connections")
-    assert len(list(Path(f"/proc/{node.pid}/fd").iterdir())) < 1024 - 128
+    opened = [os.path.realpath(link) for link in Path(f"/proc/{node.pid}/fd").iterdir()]
+    assert sum(not path.startswith(str(node.data_dir)) for path in opened) <= 1024 - 160, "the store's share"
     assert stream.read().tokens == cluster.expected(body)
     for connection in idle:
         connection.close()

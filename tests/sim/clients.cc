@@ -410,7 +410,7 @@ void Clients::maybe_drill(uint32_t one_in) {
     if (user.may_end_twice) told = {};
     // The drill wipes disks.
     told.erased = must_be_erased(user);
-    if (!user.miscomputed && told.erased == user.may_be_erased) owed[id] = told;
+    if (!user.miscomputed && told.erased == history_.erasures.contains(id)) owed[id] = told;
   }
   run_recovery_drill(cluster_, owed);
 }

@@ -130,6 +130,7 @@ class Clients {
   std::map<ReaderId, Connection> connections_;
   std::map<StreamId, Told> told_;
   std::map<ReaderId, std::vector<User*>> erasing_;  // those that were acknowledged when it was sent
+  bool all_are_being_erased_ = false;
   History history_;
   Micros last_news_at_ = 0;
   ReaderId last_reader_ = 0;

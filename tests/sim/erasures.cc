@@ -17,6 +17,8 @@ void Clients::plan_erasure(User& user, Micros delay) {
   const bool all = dice_.one_in(3) && !user.large;
   if (all) user.owner = kLeavingOwner;
   user.may_be_erased = true;
+  // An order that is still on its way also covers streams that begin meanwhile.
+  if (all && all_are_being_erased_) history_.erasures.emplace(user.id, cluster_.network.now());
   cluster_.network.after(delay, [this, &user, all] { send_erase(user, all, 4); });
   for (uint32_t reads = dice_.between(0, 4); reads > 0; --reads) {
     later(delay + dice_.duration(kMillisecond, 10 * kSecond),
@@ -31,8 +33,11 @@ void Clients::send_erase(User& user, bool all, uint32_t tries_left) {
   const SimNode& coordinator = *dice_.pick(cluster_.coordinators);
   std::vector<User*>& owed = erasing_[++last_reader_];
   for (auto& [id, other] : users_) {
-    if (other.acknowledged && (all ? other.owner == user.owner : id == user.id)) owed.push_back(&other);
+    if (all ? other.owner != user.owner : id != user.id) continue;
+    history_.erasures.emplace(id, cluster_.network.now());
+    if (other.acknowledged) owed.push_back(&other);
   }
+  all_are_being_erased_ |= all;
   cluster_.note("reader {}: erase {} at {}", last_reader_, all ? "all" : user.id.to_string(),
                 coordinator.name);
   cluster_.network.lane(fronts_.begin()->first)

@@ -58,7 +58,6 @@ bool Clients::is_excused(const User& user, Rule rule) const {
     case Rule::kUnchanged:
       return may_have_two_versions;
     case Rule::kSaved:
-      return may_have_two_versions || user.may_end_twice || user.may_be_erased;
     case Rule::kOneEnding:
       return may_have_two_versions || user.may_end_twice;
     default:

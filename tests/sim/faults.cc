@@ -287,15 +287,18 @@ void Faults::cut_the_log() {
   const bool unseen = !dice_.one_in(3);
   if (unseen) cluster_.crash(unaware);
   after(dice_.duration(1, 4) * cluster_.scenario.answer_time() / 2, [=, this, &node, &unaware] {
-    if (!unseen) {
+    if (dice_.one_in(3)) {
       node.disk.full = true;
-      return undo_later([&node] { node.disk.full = false; });
+      after(dice_.duration(kMillisecond, kSecond), [&node] { node.disk.full = false; });
+    } else {
+      cluster_.crash(node);
+      cluster_.start(node);
     }
-    for (SimNode* peer : peers) {
-      if (peer != &unaware) crash_for_a_while(*peer);
+    if (unseen || dice_.one_in(2)) {
+      for (SimNode* peer : peers) {
+        if (peer != &unaware) crash_for_a_while(*peer);
+      }
     }
-    cluster_.crash(node);
-    cluster_.start(node);
     cluster_.start(unaware);
   });
 }

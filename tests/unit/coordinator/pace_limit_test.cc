@@ -29,6 +29,16 @@ TEST(PaceLimit, StaysBetweenThePlannedAndTheMostStreams) {
   EXPECT_EQ(limit_with(10, 2, {.max_running_streams = 16}), 16);
 }
 
+TEST(PaceLimit, OneOddReportMovesItOnlyPartOfTheWay) {
+  for (const uint32_t odd_room : {600, 1400}) {
+    PaceLimit limit({});
+    for (int report = 0; report < 100; ++report)
+      limit.on_report(kFirstHubLane, {.decoding_streams = 1400, .room_streams = 1000});
+    limit.on_report(kFirstHubLane, {.decoding_streams = 1400, .room_streams = odd_room});
+    EXPECT_NEAR(limit.streams(), 1000, 110);
+  }
+}
+
 TEST(PaceLimit, CanBeTurnedOff) { EXPECT_EQ(limit_with(10, 2, {.kept_tokens_per_s = 0}), 2048); }
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace {
 TEST(Engine, RunningStreamsKeepTheirPaceBesideALongPrompt) {
   constexpr uint32_t kRunning = 50;
   constexpr uint32_t kLongPrompt = 6000;
-  constexpr uint32_t kMostPositionsForEachToken = 512;  // as many as are on their way at once
+  constexpr uint32_t kMostPositionsForEachToken = 256;
   for (const Layout& layout : {EngineCluster::spans_layout(), EngineCluster::per_layer_layout()}) {
     EngineCluster cluster(layout, 6, 3);
     cluster.start_many(kRunning, 10, 2000);

@@ -95,6 +95,14 @@ TEST_F(HistoryTest, CatchesALostRequestUnlessItMayHaveExpired) {
   EXPECT_THAT(broken_rules(), IsEmpty());
 }
 
+TEST_F(HistoryTest, CatchesARequestThatIsLostBeforeItsErasure) {
+  audit = reading(Verb::kAudit, 300, 0, 0, Outcome::kNotFound);
+  history.erasures[kStream] = 400;
+  EXPECT_THAT(broken_rules(), ElementsAre(Rule::kSaved));
+  history.erasures[kStream] = 350;
+  EXPECT_THAT(broken_rules(), IsEmpty());
+}
+
 TEST_F(HistoryTest, CatchesACancelThatDropsDeliveredTokens) {
   resume = reading(Verb::kResume, 200, 2, 2, Outcome::kEnded, Finish::kCancelled);
   audit = reading(Verb::kAudit, 300, 0, 2, Outcome::kEnded, Finish::kCancelled);
