@@ -45,7 +45,12 @@ MOEHUB_INLINE Vec exchange(Vec v) {
   return vec(_mm512_shuffle_epi32(raw(v), Distance == 2 ? _MM_PERM_BADC : _MM_PERM_CDAB));
 }
 
-MOEHUB_INLINE uint32_t lanes_at_least(Vec a, Vec b) { return _mm512_cmpge_epi32_mask(raw(a), raw(b)); }
+// Widened by hand: where GCC 12 spills the result, it writes 16 bits and reads 32.
+MOEHUB_INLINE uint32_t lanes_at_least(Vec a, Vec b) {
+  uint32_t lanes = 0;
+  asm("kmovw %1, %0" : "=r"(lanes) : "k"(_mm512_cmpge_epi32_mask(raw(a), raw(b))));
+  return lanes;
+}
 MOEHUB_INLINE Vec pack_lanes(Vec v, uint32_t lanes) {
   return vec(_mm512_mask_compress_epi32(raw(v), lanes, raw(v)));
 }
