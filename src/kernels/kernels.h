@@ -39,6 +39,29 @@ struct Attention {
   size_t scratch_values() const { return size_t{tiles()} * kTile * kHeadsAtOnce; }
 };
 
+// One row's visit to one expert.
+struct Visit {
+  uint32_t row = 0;
+  uint32_t expert = 0;  // among those that are visited
+  int32_t weight = 0;
+  uint32_t rank = 0;  // among the row's visits
+};
+
+// Adds each visit's weighted output to its row's total.
+struct SmallExperts {
+  uint32_t hidden = 0;
+  std::span<const uint8_t* const> experts;  // each one's packed gate_up, which its down follows
+  std::span<const Visit> visits;            // one or more to each expert, in their order
+  const QuantizedRow* inputs = nullptr;
+  int32_t* totals = nullptr;
+
+  // Gate and up fill one panel.
+  static constexpr uint32_t kWidth = PackedMatrix::kPanelOutputs / 2;
+  static constexpr bool suits(uint32_t hidden, uint32_t width) {
+    return width == kWidth && (hidden == 32 || hidden == 64);
+  }
+};
+
 // Of one arithmetic on one instruction set.
 struct Kernels {
   void (*compact)(const int32_t* residual, uint32_t count, uint8_t* hidden);
@@ -53,6 +76,8 @@ struct Kernels {
 
   // `upcoming` is the data that the caller will read next, to be fetched meanwhile.
   void (*multiply)(const Product& product, const uint8_t* upcoming);
+  // Only the narrow arithmetic has such widths.
+  void (*run_small_experts)(const SmallExperts& job);
 
   // Each of `heads` consecutive heads, in place.
   void (*normalize_heads)(int32_t* values, uint32_t heads, uint32_t head_size, Norm norm);

@@ -10,13 +10,6 @@
 namespace moehub {
 namespace {
 
-// One row's visit to one expert.
-struct Visit {
-  uint32_t row;
-  uint32_t rank;  // among the row's visits
-  int32_t weight;
-};
-
 // Consecutive visits to the same expert.
 struct Group {
   Expert expert;
@@ -33,14 +26,15 @@ struct alignas(kCacheLine) Share {
 // Shared by all of a thread's batches, so that it stays in the processor's cache.
 struct ExpertScratch {
   std::vector<uint32_t> chosen;
-  std::vector<uint32_t> starts;
+  std::vector<uint32_t> starts;  // by held expert
+  std::vector<uint32_t> ordinals;
+  std::vector<const uint8_t*> experts;
   std::vector<Visit> visits;
   std::vector<Group> groups;
   std::vector<QuantizedRow> inputs;
   std::vector<Product> products;
   Rows<int32_t> outputs;
   QuantizedRows activations;
-  std::vector<uint32_t> visit_counts;  // by row
 };
 
 ExpertScratch& thread_scratch() {
@@ -128,53 +122,67 @@ size_t count_held(const ExpertWeights& weights, const Choice* choices, size_t co
 }
 
 void plan_shared(const Expert& expert, const ExpertRows& rows, ExpertScratch& scratch) {
-  scratch.groups.push_back({expert, 0, static_cast<uint32_t>(rows.count)});
-  for (uint32_t row = 0; row < rows.count; ++row)
-    scratch.visits.push_back({row, scratch.visit_counts[row]++, 1 << kWeightBits});
+  scratch.experts[0] = expert.gate_up.data;
+  for (uint32_t row = 0; row < rows.count; ++row) scratch.visits[row] = {row, 0, 1 << kWeightBits, 0};
 }
 
-// A counting sort by expert.
-void plan_routed(const ExpertWeights& weights, const ExpertRows& rows, ExpertScratch& scratch) {
-  const auto for_each_held = [&](const auto& body) {
-    for (uint32_t row = 0; row < rows.count; ++row) {
-      for (const Choice& choice : std::span(rows.choices[row], rows.choices.width())) {
-        if (weights.holds(choice.expert))
-          body(row, choice, scratch.starts[choice.expert - weights.first_expert()]);
-      }
-    }
-  };
-  scratch.starts.assign(weights.count(), 0);
-  for_each_held([](uint32_t, const Choice&, uint32_t& visits) { ++visits; });
+// A counting sort by expert. It follows the shared expert's visits, if `shared` is 1.
+void plan_routed(const ExpertWeights& weights, uint32_t shared, const ExpertRows& rows, ExpertScratch& scratch) {
+  const uint32_t first = weights.first_expert();
+  const uint32_t held = weights.count();
+  scratch.starts.assign(held, 0);
+  scratch.ordinals.resize(held);
+  scratch.chosen.resize(held);
+  for (const Choice& choice : std::span(rows.choices[0], rows.count * rows.choices.width())) {
+    if (choice.expert - first < held) ++scratch.starts[choice.expert - first];
+  }
   // In the order of their ids, so that threads keep to their own. A branch here could not be predicted.
-  scratch.chosen.resize(weights.count());
   size_t chosen = 0;
-  for (uint32_t index = 0; index < weights.count(); ++index) {
+  for (uint32_t index = 0; index < held; ++index) {
     scratch.chosen[chosen] = index;
     chosen += scratch.starts[index] > 0;
   }
-  uint32_t total = scratch.visits.size();
-  for (const uint32_t index : std::span(scratch.chosen).first(chosen)) {
-    const uint32_t count = std::exchange(scratch.starts[index], total);
-    scratch.groups.push_back({weights.expert(weights.first_expert() + index), total, count});
-    total += count;
+  scratch.experts.resize(shared + chosen);
+  uint32_t total = shared * rows.count;
+  for (uint32_t i = 0; i < chosen; ++i) {
+    const uint32_t index = scratch.chosen[i];
+    total += std::exchange(scratch.starts[index], total);
+    scratch.ordinals[index] = shared + i;
+    scratch.experts[shared + i] = weights.expert(first + index).gate_up.data;
   }
   scratch.visits.resize(total);
-  for_each_held([&](uint32_t row, const Choice& choice, uint32_t& next) {
-    scratch.visits[next++] = {row, scratch.visit_counts[row]++, choice.weight};
-  });
+  for (uint32_t row = 0; row < rows.count; ++row) {
+    uint32_t rank = shared;
+    for (const Choice& choice : std::span(rows.choices[row], rows.choices.width())) {
+      if (const uint32_t index = choice.expert - first; index < held)
+        scratch.visits[scratch.starts[index]++] = {row, scratch.ordinals[index], choice.weight, rank++};
+    }
+  }
 }
 
 ExpertScratch& plan_visits(const Expert* shared, const ExpertWeights* routed, const ExpertRows& rows) {
   ExpertScratch& scratch = thread_scratch();
-  scratch.groups.clear();
-  scratch.visits.clear();
-  scratch.visit_counts.assign(rows.count, 0);
+  if (routed) {
+    plan_routed(*routed, shared ? 1 : 0, rows, scratch);
+  } else {
+    scratch.experts.resize(shared ? 1 : 0);
+    scratch.visits.resize(scratch.experts.size() * rows.count);
+  }
   if (shared) plan_shared(*shared, rows, scratch);
-  if (routed) plan_routed(*routed, rows, scratch);
-  scratch.inputs.resize(scratch.visits.size());
-  std::ranges::transform(scratch.visits, scratch.inputs.begin(),
-                         [&](const Visit& visit) { return rows.inputs[visit.row]; });
   return scratch;
+}
+
+// All experts are shaped `like` this one.
+ExpertScratch& group_visits(ExpertScratch& plan, const Expert& like, const ExpertRows& rows) {
+  plan.groups.clear();
+  plan.inputs.resize(plan.visits.size());
+  for (uint32_t i = 0; i < plan.visits.size(); ++i) {
+    const Visit& visit = plan.visits[i];
+    if (visit.expert == plan.groups.size()) plan.groups.push_back({like.at(plan.experts[visit.expert]), i, 0});
+    ++plan.groups.back().count;
+    plan.inputs[i] = rows.inputs[visit.row];
+  }
+  return plan;
 }
 
 void add_up(ExpertOutputs& outputs, size_t shared_count, const ExpertWeights& routed,
@@ -219,7 +227,7 @@ void run_side_by_side(const Expert* shared, const ExpertWeights& routed, const E
   const std::span<Share> shares = thread_shares;
   for (Share& share : shares) share.claimed.store(0, std::memory_order_relaxed);
   const auto take_experts = [&](size_t) {
-    const ExpertScratch& plan = plan_visits(shared, &routed, rows);
+    const ExpertScratch& plan = group_visits(plan_visits(shared, &routed, rows), routed.expert(routed.first_expert()), rows);
     const auto start_of = [&](size_t seat) { return plan.groups.size() * seat / threads; };
     const auto claim = [&, own = ThreadPool::seat(), emptied = size_t{0}]() mutable -> size_t {
       for (; emptied < threads; ++emptied) {
@@ -244,11 +252,16 @@ void run_experts(const Expert* shared, const ExpertWeights* routed, const Expert
     return add_up(outputs, shared ? 1 : 0, *routed, rows);
   }
   ExpertScratch& plan = plan_visits(shared, routed, rows);
-  const size_t groups = plan.groups.size();
   if (plan.visits.empty()) return;
-  if (pays_to_share(3 * plan.groups[0].expert.down.bytes() * groups, plan.visits.size() / groups, rows.pool))
-    return run_in_stages(plan, rows);
   const Kernels& kernel = kernels(rows.arithmetic);
+  const Expert like = shared ? *shared : routed->expert(routed->first_expert());
+  if (SmallExperts::suits(like.gate_up.inputs, like.down.inputs)) {
+    return kernel.run_small_experts(
+        {like.gate_up.inputs, plan.experts, plan.visits, rows.inputs.data(), rows.totals[0]});
+  }
+  const size_t groups = group_visits(plan, like, rows).groups.size();
+  if (pays_to_share(3 * like.down.bytes() * groups, plan.visits.size() / groups, rows.pool))
+    return run_in_stages(plan, rows);
   const auto deliver = [&](const Visit& visit, const int32_t* output) {
     kernel.add_weighted(output, visit.weight, rows.totals.width(), rows.totals[visit.row]);
   };

@@ -20,7 +20,12 @@ namespace moehub {
 
 struct Expert {
   PackedMatrix gate_up;
-  PackedMatrix down;
+  PackedMatrix down;  // directly after it in memory
+
+  // Another of the same shape.
+  Expert at(const uint8_t* data) const {
+    return {{data, gate_up.outputs, gate_up.inputs}, {data + gate_up.bytes(), down.outputs, down.inputs}};
+  }
 };
 
 // A layer's dense part: attention, norms, router and any shared expert.
@@ -59,12 +64,7 @@ class ExpertWeights {
   uint32_t count() const { return count_; }
   bool holds(uint32_t expert) const { return expert - first_expert_ < count_; }
   // `id` must be held.
-  Expert expert(uint32_t id) const {
-    Expert expert = first_;
-    expert.gate_up.data += (id - first_expert_) * stride_;
-    expert.down.data += (id - first_expert_) * stride_;
-    return expert;
-  }
+  Expert expert(uint32_t id) const { return first_.at(first_.gate_up.data + (id - first_expert_) * stride_); }
 
  private:
   uint32_t layer_ = 0;

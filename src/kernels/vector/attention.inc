@@ -165,9 +165,16 @@ MOEHUB_INLINE BestScores score_keys(const Attention& attention, const int32_t* q
 // One run of tiles, ready for weighing values.
 template <uint32_t Heads>
 struct Run {
-  alignas(kCacheLine) int16_t weights[kTilesPerRun][Heads][kTile];
+  static constexpr uint32_t kHeadPairs = (Heads + 1) / 2;
+
+  // As pack_halves() leaves them: [four slots][head of the pair][two slots], in 16 bits each.
+  alignas(kCacheLine) int32_t weights[kTilesPerRun][kHeadPairs][kTile];
   const uint8_t* values[kTilesPerRun];
   uint32_t tiles;
+
+  MOEHUB_INLINE Vec two_weights(size_t tile, size_t head, size_t slot) const {
+    return splat(weights[tile][head / 2][slot / 4 * 4 + head % 2 * 2 + slot / 2 % 2]);
+  }
 };
 
 // 64 bits for each lane. Given an array of numbers, GCC adds them one at a time.
@@ -212,7 +219,7 @@ MOEHUB_INLINE void weigh_values(const Run<Heads>& run, size_t dimension,
         const Vec values = load_pairs(run.values[tile] + offset + pair * 2 * kTile);
         MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
           Vec& sum = partial[pair % kSets][v][h];
-          sum = dot_pairs(sum, values, splat_bytes(&run.weights[tile][h][2 * pair]));
+          sum = dot_pairs(sum, values, run.two_weights(tile, h, 2 * pair));
         }
       }
     }
@@ -223,6 +230,45 @@ MOEHUB_INLINE void weigh_values(const Run<Heads>& run, size_t dimension,
       sum = (first_run ? WideSums{} : sum).plus(partial[0][v][h] + partial[1][v][h]);
     }
   }
+}
+
+// Fills the run with the weights of its tiles' scores, and adds those to `totals`.
+template <uint32_t Size, uint32_t Heads>
+MOEHUB_INLINE void weigh_scores(const HeadCache& cache, TileWalk& walk, const int32_t* scores,
+                                const BestScores& best, Run<Heads>& run, int64_t (&totals)[Heads]) {
+  const HalfWeights half_weights;
+  Vec sums[Heads] = {};
+  for (size_t tile = 0; tile < run.tiles; ++tile, scores += Heads * kTile) {
+    const size_t slot = walk.next();
+    run.values[tile] = cache.values() + slot * Size;
+    for (size_t lane = 0; lane < kTile; lane += kLanes) {
+      const Vec folded = value_exponents(cache, slot + lane);
+      const Vec factors = (1 << kCacheExponentLimit) >> (folded >> 4);
+      Vec own[Heads];  // weights if wide, else what to look them up by
+      MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
+        const Vec score = load(scores + h * kTile + lane);
+        own[h] = lane_of_each_four(best.folded, h) - score;
+        if constexpr (kWide) {
+          own[h] = round_shift(weights_below(own[h]), 7);
+          sums[h] += weights_below(lane_of_each_four(best.plain, h) - score + folded);
+        }
+      }
+      MOEHUB_UNROLL for (size_t h = 0; h < Heads; h += 2) {
+        Vec weights = pack_halves(own[h], own[(h + 1) % Heads]);
+        if constexpr (!kWide) {
+          weights = half_weights.below(weights);
+          sums[h] = dot_pairs(sums[h], weights, pack_halves(factors, factors));
+        }
+        store(weights, &run.weights[tile][h / 2][lane]);
+      }
+    }
+  }
+  MOEHUB_UNROLL for (size_t h = 0; !kWide && h < Heads; h += 2) {
+    const Vec is_second = (lane_numbers() & 2) != 0;
+    if (h + 1 < Heads) sums[h + 1] = sums[h] & is_second;
+    sums[h] &= ~is_second;
+  }
+  add_wide_sums(sums, totals);
 }
 
 template <uint32_t Size, uint32_t Heads>
@@ -236,26 +282,9 @@ __attribute__((flatten, noinline)) void attend_heads(const Attention& attention,
   WideSums sums[Heads][Size / kLanes];
   int64_t totals[Heads] = {};
   Run<Heads> run;
-  for (uint32_t left = attention.tiles(); left > 0; left -= run.tiles) {
+  for (uint32_t left = attention.tiles(); left > 0; left -= run.tiles, scores += run.tiles * Heads * kTile) {
     run.tiles = std::min(left, kTilesPerRun);
-    Vec run_totals[Heads] = {};
-    for (size_t tile = 0; tile < run.tiles; ++tile, scores += Heads * kTile) {
-      const size_t slot = walk.next();
-      run.values[tile] = cache.values() + slot * Size;
-      for (size_t lane = 0; lane < kTile; lane += kLanes) {
-        const Vec folded = value_exponents(cache, slot + lane);
-        MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-          const Vec score = load(scores + h * kTile + lane);
-          const Vec below = best.folded[h] - score;
-          const Vec weights = kWide ? round_shift(weights_below(below), 7)
-                                    : shift_out(lookup(kExp2Coarse, below), below >> 4);
-          store_int16(weights, &run.weights[tile][h][lane]);
-          run_totals[h] += kWide ? weights_below(best.plain[h] - score + folded)
-                                 : weights << (kCacheExponentLimit - (folded >> 4));
-        }
-      }
-    }
-    add_wide_sums(run_totals, totals);
+    weigh_scores<Size>(cache, walk, scores, best, run, totals);
     for (size_t dimension = 0; dimension < Size; dimension += kValueVectors<Size> * kLanes)
       weigh_values(run, dimension, sums, left == attention.tiles(), fetchers.values);
   }

@@ -28,7 +28,48 @@ MOEHUB_INLINE __m128i narrow(Vec v) {
 MOEHUB_INLINE Vec load_int16(const void* from) { return vec(_mm256_cvtepi16_epi32(load_128(from))); }
 MOEHUB_INLINE Vec load_int8(const void* from) { return vec(_mm256_cvtepi8_epi32(_mm_loadu_si64(from))); }
 MOEHUB_INLINE void store_int16(Vec v, void* to) { _mm_storeu_si128(static_cast<__m128i*>(to), narrow(v)); }
-MOEHUB_INLINE void store_int8(Vec v, void* to) { _mm_storeu_si64(to, _mm_packs_epi16(narrow(v), narrow(v))); }
+MOEHUB_INLINE Vec permute(Vec v, Vec index) { return vec(_mm256_permutevar8x32_epi32(raw(v), raw(index))); }
+MOEHUB_INLINE Vec pack_halves(Vec a, Vec b) { return vec(_mm256_packs_epi32(raw(a), raw(b))); }
+MOEHUB_INLINE Vec pack_bytes(const Vec (&v)[4]) {
+  return permute(vec(_mm256_packs_epi16(raw(pack_halves(v[0], v[1])), raw(pack_halves(v[2], v[3])))),
+                 Vec{0, 4, 1, 5, 2, 6, 3, 7});
+}
+// Such numbers are exact as floats, whose exponents are then their widths plus 126.
+MOEHUB_INLINE Vec bit_widths(Vec v) {
+  const __m256i exponents = _mm256_srli_epi32(_mm256_castps_si256(_mm256_cvtepi32_ps(raw(v))), 23);
+  return vec(_mm256_subs_epu16(exponents, _mm256_set1_epi32(126)));
+}
+
+// Halves can be neither looked up nor shifted by lane. So tables hold their two bytes apart, and a
+// multiplication by a power of two does the shifting.
+class HalfWeights {
+ public:
+  MOEHUB_INLINE HalfWeights() {
+    const auto* halves = reinterpret_cast<const __m256i*>(kExp2Coarse.data());
+    const Vec first = 2 * vec(_mm256_loadu_si256(halves));
+    const Vec second = 2 * vec(_mm256_loadu_si256(halves + 1));
+    const Vec bytes = pack_bytes({first << 24 >> 24, second << 24 >> 24, first << 16 >> 24, second << 16 >> 24});
+    low_ = _mm256_permute2x128_si256(raw(bytes), raw(bytes), 0x00);
+    high_ = _mm256_permute2x128_si256(raw(bytes), raw(bytes), 0x11);
+  }
+  MOEHUB_INLINE Vec below(Vec steps) const {
+    const __m256i bytes = _mm256_packus_epi16(raw(steps), raw(steps));
+    const __m256i fine = raw(vec(bytes) & 0x0f0f0f0f);
+    const __m256i octaves = raw(vec(bytes) >> 4 & 0x0f0f0f0f);
+    constexpr int64_t kPowers = 0x0102040810204080;
+    return vec(_mm256_mulhi_epu16(look_up(low_, high_, fine),
+                                  look_up(_mm256_setr_epi64x(0, kPowers, 0, kPowers),
+                                          _mm256_setr_epi64x(kPowers, 0, kPowers, 0), octaves)));
+  }
+
+ private:
+  static MOEHUB_INLINE __m256i look_up(__m256i low, __m256i high, __m256i index) {
+    return _mm256_unpacklo_epi8(_mm256_shuffle_epi8(low, index), _mm256_shuffle_epi8(high, index));
+  }
+
+  __m256i low_;
+  __m256i high_;
+};
 
 MOEHUB_INLINE Vec lookup(const Table& table, Vec index) {
   const auto* halves = reinterpret_cast<const __m256i*>(table.data());

@@ -10,7 +10,7 @@
 
 #include "kernels/vector/prelude.h"
 
-#pragma GCC target("avx512f,avx512bw,avx512dq,avx512vl,avx512vnni,bmi,bmi2,lzcnt")
+#pragma GCC target("avx512f,avx512bw,avx512cd,avx512dq,avx512vl,avx512vnni,bmi,bmi2,lzcnt")
 
 namespace moehub::avx512 {
 
@@ -31,7 +31,25 @@ MOEHUB_INLINE Vec load_int16(const void* from) {
 }
 MOEHUB_INLINE Vec load_int8(const void* from) { return vec(_mm512_cvtepi8_epi32(_mm_loadu_epi8(from))); }
 MOEHUB_INLINE void store_int16(Vec v, void* to) { _mm256_storeu_epi16(to, _mm512_cvtsepi32_epi16(raw(v))); }
-MOEHUB_INLINE void store_int8(Vec v, void* to) { _mm_storeu_epi8(to, _mm512_cvtepi32_epi8(raw(v))); }
+MOEHUB_INLINE Vec permute(Vec v, Vec index) { return vec(_mm512_permutexvar_epi32(raw(index), raw(v))); }
+MOEHUB_INLINE Vec pack_halves(Vec a, Vec b) { return vec(_mm512_packs_epi32(raw(a), raw(b))); }
+MOEHUB_INLINE Vec pack_bytes(const Vec (&v)[4]) {
+  return permute(vec(_mm512_packs_epi16(raw(pack_halves(v[0], v[1])), raw(pack_halves(v[2], v[3])))),
+                 Vec{0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15});
+}
+MOEHUB_INLINE Vec bit_widths(Vec v) { return 32 - vec(_mm512_lzcnt_epi32(raw(v))); }
+
+class HalfWeights {
+ public:
+  MOEHUB_INLINE HalfWeights()
+      : table_(_mm512_broadcast_i64x4(_mm512_cvtepi32_epi16(_mm512_loadu_si512(kExp2Coarse.data())))) {}
+  MOEHUB_INLINE Vec below(Vec steps) const {
+    return vec(_mm512_srlv_epi16(_mm512_permutexvar_epi16(raw(steps), table_), _mm512_srli_epi16(raw(steps), 4)));
+  }
+
+ private:
+  __m512i table_;
+};
 
 MOEHUB_INLINE Vec lookup(const Table& table, Vec index) {
   return vec(_mm512_permutexvar_epi32(raw(index), _mm512_loadu_si512(table.data())));

@@ -22,6 +22,9 @@ MOEHUB_INLINE Vec lane_numbers() {
   return load(kNumbers.data());
 }
 
+// Lanes 4 i to 4 i + 3 all take lane 4 i + `lane`.
+MOEHUB_INLINE Vec lane_of_each_four(Vec v, int lane) { return permute(v, (lane_numbers() & ~3) + lane); }
+
 MOEHUB_INLINE Vec min(Vec a, Vec b) { return a < b ? a : b; }
 MOEHUB_INLINE Vec max(Vec a, Vec b) { return a > b ? a : b; }
 MOEHUB_INLINE Vec abs(Vec v) { return v < 0 ? -v : v; }

@@ -25,19 +25,51 @@ MOEHUB_INLINE Out widen(const void* from) {
   return out;
 }
 
-template <typename Narrow>
-MOEHUB_INLINE void narrow(Vec v, void* to) {
-  Narrow values[kLanes];
-  for (size_t i = 0; i < kLanes; ++i) values[i] = std::clamp<int32_t>(v[i], INT16_MIN, INT16_MAX);
+// Saturates.
+template <typename Narrow, size_t Count>
+MOEHUB_INLINE void narrow(const Vec (&v)[Count], void* to) {
+  using Limits = std::numeric_limits<Narrow>;
+  Narrow values[Count * kLanes];
+  for (size_t i = 0; i < Count * kLanes; ++i)
+    values[i] = std::clamp<int32_t>(v[i / kLanes][i % kLanes], Limits::min(), Limits::max());
   std::memcpy(to, values, sizeof values);
 }
 
 MOEHUB_INLINE Vec load_int16(const void* from) { return widen<int16_t, Vec, kLanes>(from); }
 MOEHUB_INLINE Vec load_int8(const void* from) { return widen<int8_t, Vec, kLanes>(from); }
-// Saturates.
-MOEHUB_INLINE void store_int16(Vec v, void* to) { narrow<int16_t>(v, to); }
-// The lanes must fit.
-MOEHUB_INLINE void store_int8(Vec v, void* to) { narrow<int8_t>(v, to); }
+// These three saturate.
+MOEHUB_INLINE void store_int16(Vec v, void* to) { narrow<int16_t>({v}, to); }
+// As int16: four lanes of `a`, then the same four of `b`, and so on.
+MOEHUB_INLINE Vec pack_halves(Vec a, Vec b) {
+  Vec packed;
+  narrow<int16_t>({a, b}, &packed);
+  return packed;
+}
+// As int8, in order.
+MOEHUB_INLINE Vec pack_bytes(const Vec (&v)[4]) {
+  Vec packed;
+  narrow<int8_t>(v, &packed);
+  return packed;
+}
+
+MOEHUB_INLINE Vec permute(Vec v, Vec index) { return Vec{v[index[0]], v[index[1]], v[index[2]], v[index[3]]}; }
+// Of lanes from 0 to 2^24.
+MOEHUB_INLINE Vec bit_widths(Vec v) {
+  for (size_t i = 0; i < kLanes; ++i) v[i] = excess_bits(v[i], 0);
+  return v;
+}
+
+struct HalfWeights {
+  // For each int16, which is not negative: 32767 * 2^(-steps / 16).
+  MOEHUB_INLINE Vec below(Vec steps) const {
+    auto halves = reinterpret_cast<Halves>(steps);
+    for (size_t i = 0; i < 2 * kLanes; ++i)
+      halves[i] = table[halves[i] & 15] >> std::min(halves[i] >> 4, kWeightBits);
+    return reinterpret_cast<Vec>(halves);
+  }
+
+  const Table& table = kExp2Coarse;
+};
 
 // By the low four bits of each lane.
 MOEHUB_INLINE Vec lookup(const Table& table, Vec index) {

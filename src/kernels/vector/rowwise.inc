@@ -47,8 +47,8 @@ MOEHUB_INLINE Vec largest_magnitudes(const Vec (&blocks)[Count][Vectors]) {
   return across_each<Larger>(largest);
 }
 
+// The wide arithmetic's.
 MOEHUB_INLINE Vec shrink(Vec v, int exponent) {
-  if constexpr (!kWide) return min(round_shift(v, exponent), splat(127));
   const int octaves = exponent >> 3;
   const Vec scaled = (v << std::max(7 - octaves, 0)) >> std::max(octaves - 7, 0);
   return clamp(round_shift(scaled * kExp2Coarse[2 * (exponent & 7)], 22), -127, 127);
@@ -72,15 +72,23 @@ MOEHUB_INLINE std::array<BlockScale, Count> quantize_blocks(const auto& values_a
     magnitudes = largest_magnitudes(values);
   }
   std::array<BlockScale, Count> scales;
+  const Vec octaves = bit_widths(magnitudes >> 7);
   Vec sums[Count] = {};
   MOEHUB_UNROLL for (size_t row = 0; row < Count; ++row) {
-    const int exponent = block_exponent(kArithmetic, magnitudes[row]);
+    const int exponent = kWide ? block_exponent(kArithmetic, magnitudes[row]) : octaves[row];
     scales[row].exponent = exponent + 8 * cuts[row];
+    const Vec shift = lane_of_each_four(octaves, row);
     int8_t* out = out_at(row);
-    MOEHUB_UNROLL for (size_t v = 0; v < Length / kLanes; ++v) {
-      const Vec quantized = shrink(values[row][v], exponent);
-      store_int8(quantized, out + v * kLanes);
-      sums[row] += quantized;
+    MOEHUB_UNROLL for (size_t first = 0; first < Length / kLanes; first += 4) {
+      const size_t count = std::min<size_t>(4, Length / kLanes - first);
+      Vec some[4] = {};
+      MOEHUB_UNROLL for (size_t v = 0; v < count; ++v) {
+        const Vec value = values[row][first + v];
+        some[v] = kWide ? shrink(value, exponent) : (value + (1 << shift >> 1)) >> shift;
+      }
+      const Vec bytes = pack_bytes(some);
+      std::memcpy(out + first * kLanes, &bytes, count * kLanes);
+      sums[row] = dot_quads(sums[row], unsigned_quads(splat(0x01010101)), signed_quads(bytes));
     }
   }
   const Vec corrections = across_each<Sum>(sums) * -kUnsignedOffset;
@@ -165,16 +173,19 @@ MOEHUB_INLINE Vec sigmoid(Vec gate) {
   return gate < 0 ? (1 << kWeightBits) - upper : upper;
 }
 
+// SwiGLU of some gates, whose ups are `width` further on.
+MOEHUB_INLINE Vec gated(const int32_t* gates, uint32_t width) {
+  const Vec gate = times(load(gates), sigmoid(load(gates)), kWeightBits);
+  const Vec up = load(gates + width);
+  if constexpr (!kWide) return round_shift(gate * up, kRanges.value_bits);
+  return join_saturated(multiply_even(gate, up), multiply_even(exchange<1>(gate), exchange<1>(up)),
+                        kRanges.value_bits);
+}
+
 __attribute__((flatten)) void swiglu(RowsView gate_up, uint32_t width, const QuantizedRow* out) {
   in_fours(gate_up.count, [&](size_t first, auto count) {
-    quantize_rows<count>(width, out + first, [&](size_t row, size_t i) {
-      const int32_t* gates = gate_up[first + row] + i;
-      const Vec gate = times(load(gates), sigmoid(load(gates)), kWeightBits);
-      const Vec up = load(gates + width);
-      if constexpr (!kWide) return round_shift(gate * up, kRanges.value_bits);
-      return join_saturated(multiply_even(gate, up), multiply_even(exchange<1>(gate), exchange<1>(up)),
-                            kRanges.value_bits);
-    });
+    quantize_rows<count>(width, out + first,
+                         [&](size_t row, size_t i) { return gated(gate_up[first + row] + i, width); });
   });
 }
 

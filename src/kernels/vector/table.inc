@@ -7,6 +7,7 @@ constexpr Ranges kRanges = ranges_of(kArithmetic);
 #include "kernels/vector/lanes.inc"
 #include "kernels/vector/rowwise.inc"
 #include "kernels/vector/multiply.inc"
+#include "kernels/vector/small_experts.inc"
 #include "kernels/vector/attention.inc"
 #include "kernels/vector/selection.inc"
 #include "kernels/vector/sampling.inc"
@@ -20,6 +21,7 @@ constexpr Kernels kKernels{
     .swiglu = swiglu,
     .restore_scales = restore_scales,
     .multiply = multiply,
+    .run_small_experts = run_small_experts,
     .normalize_heads = normalize_heads,
     .make_cache_row = make_cache_row,
     .attend = attend,
