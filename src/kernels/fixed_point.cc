@@ -87,15 +87,6 @@ int64_t exp2_negative(uint32_t power, int fraction_bits) {
   return compute_exp2_negative(power, fraction_bits);
 }
 
-void weigh_choices(const int32_t* logits, std::span<Choice> choices) {
-  const auto weight = [&](const Choice& choice) -> int64_t {
-    return softmax_weight(logits[choices[0].expert] - logits[choice.expert], softmax_rate(1U << 16));
-  };
-  int64_t total = 0;
-  for (const Choice& choice : choices) total += weight(choice);
-  for (Choice& choice : choices) choice.weight = (weight(choice) << kWeightBits) / total;
-}
-
 Rope::Rope(Arithmetic arithmetic, uint32_t head_size, uint32_t base)
     : pairs_(head_size / 2), query_scale_((kLog2E << 15) / integer_sqrt(uint64_t{head_size} << 32)) {
   constexpr int64_t kTurnsPerRadian = 683565276;  // times 2^32

@@ -150,9 +150,6 @@ inline Rescaling attention_rescaling(Arithmetic arithmetic, int64_t total, int32
   return {(int64_t{weight_below(256 * octaves - gap)} << 22) / (total >> cut), 37 + cut - octaves};
 }
 
-// Sets the choices' weights to the softmax of their logits. The first choice has the largest.
-void weigh_choices(const int32_t* logits, std::span<Choice> choices);
-
 // The point in [0, total) that picks the token at `position`.
 inline uint64_t draw_below(uint64_t total, uint64_t seed, uint32_t position) {
   return static_cast<__uint128_t>(random_at(random_at(seed, 0), position)) * total >> 64;

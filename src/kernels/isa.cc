@@ -40,7 +40,8 @@ std::vector<Isa> supported_isas() {
   if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("bmi2")) return isas;
   isas.push_back(Isa::kAvx2);
   if (__builtin_cpu_supports("avx512vnni") && __builtin_cpu_supports("avx512bw") &&
-      __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl")) {
+      __builtin_cpu_supports("avx512cd") && __builtin_cpu_supports("avx512dq") &&
+      __builtin_cpu_supports("avx512vl")) {
     isas.push_back(Isa::kAvx512);
   }
 #endif

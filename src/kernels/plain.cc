@@ -290,7 +290,12 @@ MOEHUB_CLONED std::vector<Choice> route(ValueView logits, uint32_t count) {
     choice.expert = std::ranges::find(left, best) - left.begin();
     left[choice.expert] = INT32_MIN;
   }
-  weigh_choices(logits.data(), choices);
+  const auto weight = [&](const Choice& choice) -> int64_t {
+    return softmax_weight(logits[choices[0].expert] - logits[choice.expert], softmax_rate(1U << 16));
+  };
+  int64_t total = 0;
+  for (const Choice& choice : choices) total += weight(choice);
+  for (Choice& choice : choices) choice.weight = (weight(choice) << kWeightBits) / total;
   return choices;
 }
 

@@ -127,7 +127,8 @@ void plan_shared(const Expert& expert, const ExpertRows& rows, ExpertScratch& sc
 }
 
 // A counting sort by expert. It follows the shared expert's visits, if `shared` is 1.
-void plan_routed(const ExpertWeights& weights, uint32_t shared, const ExpertRows& rows, ExpertScratch& scratch) {
+void plan_routed(const ExpertWeights& weights, uint32_t shared, const ExpertRows& rows,
+                 ExpertScratch& scratch) {
   const uint32_t first = weights.first_expert();
   const uint32_t held = weights.count();
   scratch.starts.assign(held, 0);
@@ -178,7 +179,8 @@ ExpertScratch& group_visits(ExpertScratch& plan, const Expert& like, const Exper
   plan.inputs.resize(plan.visits.size());
   for (uint32_t i = 0; i < plan.visits.size(); ++i) {
     const Visit& visit = plan.visits[i];
-    if (visit.expert == plan.groups.size()) plan.groups.push_back({like.at(plan.experts[visit.expert]), i, 0});
+    if (visit.expert == plan.groups.size())
+      plan.groups.push_back({like.at(plan.experts[visit.expert]), i, 0});
     ++plan.groups.back().count;
     plan.inputs[i] = rows.inputs[visit.row];
   }
@@ -227,7 +229,8 @@ void run_side_by_side(const Expert* shared, const ExpertWeights& routed, const E
   const std::span<Share> shares = thread_shares;
   for (Share& share : shares) share.claimed.store(0, std::memory_order_relaxed);
   const auto take_experts = [&](size_t) {
-    const ExpertScratch& plan = group_visits(plan_visits(shared, &routed, rows), routed.expert(routed.first_expert()), rows);
+    const ExpertScratch& plan =
+        group_visits(plan_visits(shared, &routed, rows), routed.expert(routed.first_expert()), rows);
     const auto start_of = [&](size_t seat) { return plan.groups.size() * seat / threads; };
     const auto claim = [&, own = ThreadPool::seat(), emptied = size_t{0}]() mutable -> size_t {
       for (; emptied < threads; ++emptied) {

@@ -18,11 +18,11 @@ MOEHUB_INLINE Vec rotate(const int32_t* head, const Rotation& rotation, size_t i
 __attribute__((flatten)) void make_cache_row(const int32_t* key, const int32_t* value,
                                              const Rotation& rotation, uint32_t head_size, uint8_t* row) {
   with_head_size(head_size, [&](auto size) {
-    const auto [key_scale, value_scale] = quantize_blocks<size, 2>(
+    const BlockScales scales = quantize_together<size, 2>(
         [&](size_t half, size_t i) { return half == 0 ? rotate(key, rotation, i) : load(value + i); },
-        [&](size_t half) { return reinterpret_cast<int8_t*>(row) + half * size; });
-    row[2 * size] = key_scale.exponent | (kWide ? 0 : value_scale.exponent << 4);
-    if (kWide) row[2 * size + 1] = value_scale.exponent;
+        reinterpret_cast<int8_t*>(row));
+    row[2 * size] = scales.exponents[0] | (kWide ? 0 : scales.exponents[1] << 4);
+    if (kWide) row[2 * size + 1] = scales.exponents[1];
   });
 }
 
@@ -34,6 +34,7 @@ class TileWalk {
       : slots_(attention.cache.slots), slot_(attention.first / kTile * kTile % slots_) {}
 
   MOEHUB_INLINE size_t slots() const { return slots_; }
+  MOEHUB_INLINE size_t slot() const { return slot_; }
   MOEHUB_INLINE size_t next() {
     const uint32_t slot = slot_;
     slot_ = slot + kTile == slots_ ? 0 : slot + kTile;
@@ -54,14 +55,14 @@ MOEHUB_INLINE bool needs_fetching(std::span<const Attention> attentions, size_t 
 template <uint32_t Size, bool Keys>
 class TileFetcher {
  public:
-  // Fetches nothing.
-  TileFetcher() = default;
   MOEHUB_INLINE explicit TileFetcher(std::span<const Attention> attentions) : attentions_(attentions) {
     for (size_t tile = 0; tile < kCachePrefetchBytes / (kTile * Size); ++tile) step();
   }
 
   MOEHUB_INLINE void step() {
-    if (left_ == 0 && !turn_to_next()) return;
+    if (left_ == 0) [[unlikely]] {
+      if (!turn_to_next()) return;
+    }
     --left_;
     const size_t slot = walk_.next();
     // As non-temporal, so that rows which are read once a token do not push out the weights.
@@ -95,6 +96,7 @@ template <uint32_t Size>
 struct Fetchers {
   TileFetcher<Size, true> keys;
   TileFetcher<Size, false> values;
+  bool are_due = false;  // only while the first heads read tiles that are not at hand
 };
 
 // The exponents of some slots' values, in the units of a score.
@@ -104,7 +106,7 @@ MOEHUB_INLINE Vec value_exponents(const HeadCache& cache, size_t slot) {
 }
 
 template <uint32_t Size>
-MOEHUB_INLINE Vec score_of(Vec products, int query_exponent, Vec exponent_bytes) {
+MOEHUB_INLINE Vec score_of(Vec products, Vec query_exponent, Vec exponent_bytes) {
   if constexpr (!kWide) return products >> (16 - query_exponent - (exponent_bytes & 15));
   const Vec exponents = (exponent_bytes & 255) + query_exponent;
   return products * lookup(kExp2Eighths, exponents) >>
@@ -120,24 +122,29 @@ struct BestScores {
 // Writes scores as [tile][head][slot], each with its value's exponent folded in.
 template <uint32_t Size, uint32_t Heads>
 MOEHUB_INLINE BestScores score_keys(const Attention& attention, const int32_t* queries, int32_t* scores,
-                                    TileFetcher<Size, true>& fetcher) {
+                                    Fetchers<Size>& fetchers) {
   alignas(kCacheLine) int8_t quantized[Heads][Size];
-  const auto scales = quantize_blocks<Size, Heads>(
-      [&](size_t h, size_t i) { return rotate(queries + h * Size, *attention.rotation, i); },
-      [&](size_t h) { return quantized[h]; });
+  const BlockScales scales = quantize_together<Size, Heads>(
+      [&](size_t h, size_t i) { return rotate(queries + h * Size, *attention.rotation, i); }, quantized[0]);
+  // Loads spread a value over the lanes for free, but GCC would rather take the registers apart.
+  asm("" : "+m"(quantized));
   Vec best[Heads];
   Vec best_plain[Heads];
   MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) best[h] = best_plain[h] = splat(kMaskedScore);
   const HeadCache cache = attention.cache;
-  const auto first = static_cast<int32_t>(attention.first);
-  const auto last = static_cast<int32_t>(attention.last);
+  const auto first = static_cast<int32_t>(attention.first % kTile);
+  const auto last = static_cast<int32_t>(first + attention.last - attention.first);
+  const uint32_t tiles = attention.tiles();
+  const uint32_t inner_tiles = std::max(tiles, 2U) - 2;
+  const bool fetches = fetchers.are_due;
+  TileFetcher fetcher = fetchers.keys;
   TileWalk walk(attention);
-  for (int32_t start = first / kTile * kTile; start <= last; start += kTile, scores += Heads * kTile) {
+  for (uint32_t tile = 0; tile < tiles; ++tile, scores += Heads * kTile) {
     const size_t slot = walk.next();
-    fetcher.step();
-    for (uint32_t lane = 0; lane < kTile; lane += kLanes) {
+    if (fetches) fetcher.step();
+    MOEHUB_UNROLL for (uint32_t lane = 0; lane < kTile; lane += kLanes) {
       Vec sums[Heads];
-      MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) sums[h] = splat(scales[h].correction);
+      MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) sums[h] = lane_of_each_four(scales.corrections, h);
       MOEHUB_UNROLL for (size_t i = 0; i < Size; i += 4) {
         const UnsignedQuads keys = unsigned_quads(load(cache.keys() + slot * Size + i * kTile + 4 * lane));
         MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
@@ -147,34 +154,81 @@ MOEHUB_INLINE BestScores score_keys(const Attention& attention, const int32_t* q
       const Vec exponents = load_int8(cache.exponents() + slot + lane);
       const Vec folded = value_exponents(cache, slot + lane);
       Vec bonus = folded;
-      if (start < first || start + static_cast<int32_t>(kTile) > last + 1) {
-        const Vec positions = lane_numbers() + static_cast<int32_t>(start + lane);
+      if (tile - 1 >= inner_tiles) {
+        const Vec positions = lane_numbers() + static_cast<int32_t>(tile * kTile + lane);
         bonus = (positions < first) | (positions > last) ? splat(kMaskedScore) : bonus;
       }
       MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-        const Vec score = score_of<Size>(sums[h], scales[h].exponent, exponents) + bonus;
+        const Vec score = score_of<Size>(sums[h], lane_of_each_four(scales.exponents, h), exponents) + bonus;
         store(score, scores + h * kTile + lane);
         best[h] = max(best[h], score);
         if (kWide) best_plain[h] = max(best_plain[h], score - folded);
       }
     }
   }
+  fetchers.keys = fetcher;
   return {across_each<Larger>(best), across_each<Larger>(best_plain)};
 }
 
-// One run of tiles, ready for weighing values.
+// A tile's weights, two heads together as pack_halves() leaves them.
 template <uint32_t Heads>
-struct Run {
-  static constexpr uint32_t kHeadPairs = (Heads + 1) / 2;
+struct TileWeights {
+  alignas(kCacheLine) int32_t halves[(Heads + 1) / 2][kTile];
 
-  // As pack_halves() leaves them: [four slots][head of the pair][two slots], in 16 bits each.
-  alignas(kCacheLine) int32_t weights[kTilesPerRun][kHeadPairs][kTile];
-  const uint8_t* values[kTilesPerRun];
-  uint32_t tiles;
-
-  MOEHUB_INLINE Vec two_weights(size_t tile, size_t head, size_t slot) const {
-    return splat(weights[tile][head / 2][slot / 4 * 4 + head % 2 * 2 + slot / 2 % 2]);
+  MOEHUB_INLINE const int32_t& of_two_slots(size_t head, size_t slot) const {
+    return halves[head / 2][slot / 4 * 4 + head % 2 * 2 + slot / 2 % 2];
   }
+};
+
+// Turns scores into weights, and adds those up.
+template <uint32_t Heads>
+class Weigher {
+ public:
+  MOEHUB_INLINE explicit Weigher(const BestScores& best) : best_(best) {}
+
+  MOEHUB_INLINE void weigh(const int32_t* scores, const HeadCache& cache, size_t slot,
+                           TileWeights<Heads>& out) {
+    MOEHUB_UNROLL for (size_t lane = 0; lane < kTile; lane += kLanes) {
+      const Vec folded = value_exponents(cache, slot + lane);
+      const Vec factors = (1 << kCacheExponentLimit) >> (folded >> 4);
+      Vec own[Heads];  // weights if wide, else what to look them up by
+      MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
+        const Vec score = load(scores + h * kTile + lane);
+        own[h] = lane_of_each_four(best_.folded, h) - score;
+        if constexpr (kWide) {
+          own[h] = round_shift(weights_below(own[h]), 7);
+          sums_[h] += weights_below(lane_of_each_four(best_.plain, h) - score + folded);
+        }
+      }
+      MOEHUB_UNROLL for (size_t h = 0; h < Heads; h += 2) {
+        Vec weights = pack_halves(own[h], own[(h + 1) % Heads]);
+        if constexpr (!kWide) {
+          weights = half_weights_.below(weights);
+          sums_[h / 2] = dot_pairs(sums_[h / 2], weights, pack_halves(factors, factors));
+        }
+        store(weights, &out.halves[h / 2][lane]);
+      }
+    }
+  }
+
+  MOEHUB_INLINE void end_run() {
+    MOEHUB_UNROLL for (size_t i = 0; i < kSums; ++i) {
+      totals_[i] += sum_neighbours(sums_[i]);
+      sums_[i] = Vec{};
+    }
+  }
+  MOEHUB_INLINE int64_t total(size_t head) const {
+    if constexpr (kWide) return sum_across_wide(totals_[head])[0];
+    return sum_across_wide<2>(totals_[head / 2])[head % 2];
+  }
+
+ private:
+  static constexpr size_t kSums = kWide ? Heads : (Heads + 1) / 2;
+
+  BestScores best_;
+  HalfWeights half_weights_;
+  Vec sums_[kSums] = {};
+  Wide totals_[kSums] = {};
 };
 
 // 64 bits for each lane. Given an array of numbers, GCC adds them one at a time.
@@ -201,25 +255,26 @@ struct WideSums {
 template <uint32_t Size>
 constexpr uint32_t kValueVectors = Size / kLanes % kValueVectorsAtOnce == 0 ? kValueVectorsAtOnce : 1;
 
-// Adds the run's weighted values of kValueVectors times kLanes dimensions, from `dimension`.
+// Adds a run's weighted values of kValueVectors times kLanes dimensions, from `dimension`.
+// `next_values(tile)` gives the tiles in turn.
 template <uint32_t Size, uint32_t Heads>
-MOEHUB_INLINE void weigh_values(const Run<Heads>& run, size_t dimension,
-                                WideSums (&sums)[Heads][Size / kLanes], bool first_run,
-                                TileFetcher<Size, false>& fetcher) {
+MOEHUB_INLINE void weigh_values(std::span<const TileWeights<Heads>> run, size_t dimension, bool first_run,
+                                WideSums (&sums)[Heads][Size / kLanes], const auto& next_values) {
   constexpr uint32_t kVectors = kValueVectors<Size>;
   // Two sets of sums hide the latency of the multiply-add.
   constexpr uint32_t kSets = kVectors == 1 ? 2 : 1;
   Vec partial[2][kVectors][Heads] = {};
-  for (size_t tile = 0; tile < run.tiles; ++tile) {
-    if (dimension == 0) fetcher.step();
+  for (size_t tile = 0; tile < run.size(); ++tile) {
+    const uint8_t* tile_values = next_values(tile);
     MOEHUB_UNROLL for (size_t pair = 0; pair < kTile / 2; ++pair) {
       MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) {
         const size_t first = dimension + v * kLanes;
         const size_t offset = first / kTile * kTile * kTile + first % kTile * 2;
-        const Vec values = load_pairs(run.values[tile] + offset + pair * 2 * kTile);
+        const Vec values = load_pairs(tile_values + offset + pair * 2 * kTile);
         MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
           Vec& sum = partial[pair % kSets][v][h];
-          sum = dot_pairs(sum, values, run.two_weights(tile, h, 2 * pair));
+          const int32_t& weights = run[tile].of_two_slots(h, 2 * pair);
+          sum = kVectors == 1 ? dot_same_pair(sum, values, weights) : dot_pairs(sum, values, splat(weights));
         }
       }
     }
@@ -232,65 +287,45 @@ MOEHUB_INLINE void weigh_values(const Run<Heads>& run, size_t dimension,
   }
 }
 
-// Fills the run with the weights of its tiles' scores, and adds those to `totals`.
-template <uint32_t Size, uint32_t Heads>
-MOEHUB_INLINE void weigh_scores(const HeadCache& cache, TileWalk& walk, const int32_t* scores,
-                                const BestScores& best, Run<Heads>& run, int64_t (&totals)[Heads]) {
-  const HalfWeights half_weights;
-  Vec sums[Heads] = {};
-  for (size_t tile = 0; tile < run.tiles; ++tile, scores += Heads * kTile) {
-    const size_t slot = walk.next();
-    run.values[tile] = cache.values() + slot * Size;
-    for (size_t lane = 0; lane < kTile; lane += kLanes) {
-      const Vec folded = value_exponents(cache, slot + lane);
-      const Vec factors = (1 << kCacheExponentLimit) >> (folded >> 4);
-      Vec own[Heads];  // weights if wide, else what to look them up by
-      MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-        const Vec score = load(scores + h * kTile + lane);
-        own[h] = lane_of_each_four(best.folded, h) - score;
-        if constexpr (kWide) {
-          own[h] = round_shift(weights_below(own[h]), 7);
-          sums[h] += weights_below(lane_of_each_four(best.plain, h) - score + folded);
-        }
-      }
-      MOEHUB_UNROLL for (size_t h = 0; h < Heads; h += 2) {
-        Vec weights = pack_halves(own[h], own[(h + 1) % Heads]);
-        if constexpr (!kWide) {
-          weights = half_weights.below(weights);
-          sums[h] = dot_pairs(sums[h], weights, pack_halves(factors, factors));
-        }
-        store(weights, &run.weights[tile][h / 2][lane]);
-      }
-    }
-  }
-  MOEHUB_UNROLL for (size_t h = 0; !kWide && h < Heads; h += 2) {
-    const Vec is_second = (lane_numbers() & 2) != 0;
-    if (h + 1 < Heads) sums[h + 1] = sums[h] & is_second;
-    sums[h] &= ~is_second;
-  }
-  add_wide_sums(sums, totals);
-}
-
 template <uint32_t Size, uint32_t Heads>
 __attribute__((flatten, noinline)) void attend_heads(const Attention& attention, size_t first_head,
                                                      int32_t* scores, Fetchers<Size>& fetchers) {
   const BestScores best =
-      score_keys<Size, Heads>(attention, attention.queries + first_head * Size, scores, fetchers.keys);
+      score_keys<Size, Heads>(attention, attention.queries + first_head * Size, scores, fetchers);
 
+  constexpr size_t kAtOnce = kValueVectors<Size> * kLanes;
   const HeadCache cache = attention.cache;
+  const uint32_t tiles = attention.tiles();
+  const bool fetches = fetchers.are_due;
+  TileFetcher fetcher = fetchers.values;
   TileWalk walk(attention);
+  Weigher<Heads> weigher(best);
   WideSums sums[Heads][Size / kLanes];
-  int64_t totals[Heads] = {};
-  Run<Heads> run;
-  for (uint32_t left = attention.tiles(); left > 0; left -= run.tiles, scores += run.tiles * Heads * kTile) {
-    run.tiles = std::min(left, kTilesPerRun);
-    weigh_scores<Size>(cache, walk, scores, best, run, totals);
-    for (size_t dimension = 0; dimension < Size; dimension += kValueVectors<Size> * kLanes)
-      weigh_values(run, dimension, sums, left == attention.tiles(), fetchers.values);
+  TileWeights<Heads> weights[kTilesPerRun];
+  for (uint32_t done = 0; done < tiles; done += kTilesPerRun, scores += kTilesPerRun * Heads * kTile) {
+    const std::span<const TileWeights<Heads>> run(weights, std::min(tiles - done, kTilesPerRun));
+    const TileWalk start = walk;
+    // Weights are made a tile ahead of the first pass, whose multiplications leave other units free.
+    weigher.weigh(scores, cache, walk.slot(), weights[0]);
+    weigh_values<Size>(run, 0, done == 0, sums, [&](size_t tile) {
+      if (fetches) fetcher.step();
+      const size_t slot = walk.next();
+      if (++tile < run.size())
+        weigher.weigh(scores + tile * Heads * kTile, cache, walk.slot(), weights[tile]);
+      return cache.values() + slot * Size;
+    });
+    weigher.end_run();
+    for (size_t dimension = kAtOnce; dimension < Size; dimension += kAtOnce) {
+      TileWalk again = start;
+      weigh_values<Size>(run, dimension, done == 0, sums,
+                         [&](size_t) { return cache.values() + again.next() * Size; });
+    }
   }
+  fetchers.values = fetcher;
 
-  for (size_t h = 0; h < Heads; ++h) {
-    const Rescaling rescaling = attention_rescaling(kArithmetic, totals[h], best.folded[h] - best.plain[h]);
+  MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
+    const Rescaling rescaling =
+        attention_rescaling(kArithmetic, weigher.total(h), best.folded[h] - best.plain[h]);
     int32_t* out = attention.out + (first_head + h) * Size;
     for (size_t v = 0; v < Size / kLanes; ++v) store(sums[h][v].scaled(rescaling), out + v * kLanes);
   }
@@ -299,17 +334,16 @@ __attribute__((flatten, noinline)) void attend_heads(const Attention& attention,
 void attend(std::span<const Attention> attentions, int32_t* scratch) {
   constexpr uint32_t kMany = Attention::kHeadsAtOnce;
   with_head_size(attentions.front().cache.head_size, [&](auto size) {
-    Fetchers<size> ahead{TileFetcher<size, true>(attentions), TileFetcher<size, false>(attentions)};
-    Fetchers<size> idle;
+    Fetchers<size> fetchers{TileFetcher<size, true>(attentions), TileFetcher<size, false>(attentions)};
     for (size_t index = 0; index < attentions.size(); ++index) {
       const Attention& attention = attentions[index];
-      Fetchers<size>* fetchers = needs_fetching(attentions, index) ? &ahead : &idle;
+      fetchers.are_due = needs_fetching(attentions, index);
       size_t head = 0;
-      for (; head + kMany <= attention.heads; head += kMany, fetchers = &idle)
-        attend_heads<size, kMany>(attention, head, scratch, *fetchers);
-      for (; head + 2 <= attention.heads; head += 2, fetchers = &idle)
-        attend_heads<size, 2>(attention, head, scratch, *fetchers);
-      if (head < attention.heads) attend_heads<size, 1>(attention, head, scratch, *fetchers);
+      for (; head + kMany <= attention.heads; head += kMany, fetchers.are_due = false)
+        attend_heads<size, kMany>(attention, head, scratch, fetchers);
+      for (; head + 2 <= attention.heads; head += 2, fetchers.are_due = false)
+        attend_heads<size, 2>(attention, head, scratch, fetchers);
+      if (head < attention.heads) attend_heads<size, 1>(attention, head, scratch, fetchers);
     }
   });
 }

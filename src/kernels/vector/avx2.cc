@@ -12,7 +12,7 @@ namespace moehub::avx2 {
 constexpr uint32_t kLanes = 8;
 constexpr int kRowsAtOnce = 2;
 constexpr int kVectorsAtOnce = 4;
-constexpr uint32_t kValueVectorsAtOnce = 1;
+constexpr uint32_t kValueVectorsAtOnce = 2;
 using Vec = int32_t __attribute__((vector_size(32)));
 using Wide = int64_t __attribute__((vector_size(32)));
 
@@ -48,7 +48,8 @@ class HalfWeights {
     const auto* halves = reinterpret_cast<const __m256i*>(kExp2Coarse.data());
     const Vec first = 2 * vec(_mm256_loadu_si256(halves));
     const Vec second = 2 * vec(_mm256_loadu_si256(halves + 1));
-    const Vec bytes = pack_bytes({first << 24 >> 24, second << 24 >> 24, first << 16 >> 24, second << 16 >> 24});
+    const Vec bytes =
+        pack_bytes({first << 24 >> 24, second << 24 >> 24, first << 16 >> 24, second << 16 >> 24});
     low_ = _mm256_permute2x128_si256(raw(bytes), raw(bytes), 0x00);
     high_ = _mm256_permute2x128_si256(raw(bytes), raw(bytes), 0x11);
   }
@@ -106,6 +107,9 @@ MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) {
 
 MOEHUB_INLINE Vec load_pairs(const void* from) { return vec(_mm256_cvtepi8_epi16(load_128(from))); }
 MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) { return sum + vec(_mm256_madd_epi16(raw(a), raw(b))); }
+MOEHUB_INLINE Vec dot_same_pair(Vec sum, Vec a, const int32_t& pair) {
+  return dot_pairs(sum, a, Vec{} + pair);
+}
 
 // Bytes are widened to 16 bits first, because the 8-bit multiply-add saturates.
 struct Widened {

@@ -44,7 +44,8 @@ class HalfWeights {
   MOEHUB_INLINE HalfWeights()
       : table_(_mm512_broadcast_i64x4(_mm512_cvtepi32_epi16(_mm512_loadu_si512(kExp2Coarse.data())))) {}
   MOEHUB_INLINE Vec below(Vec steps) const {
-    return vec(_mm512_srlv_epi16(_mm512_permutexvar_epi16(raw(steps), table_), _mm512_srli_epi16(raw(steps), 4)));
+    return vec(
+        _mm512_srlv_epi16(_mm512_permutexvar_epi16(raw(steps), table_), _mm512_srli_epi16(raw(steps), 4)));
   }
 
  private:
@@ -86,6 +87,11 @@ MOEHUB_INLINE Vec dot_quads(Vec sum, UnsignedQuads a, SignedQuad b) {
 MOEHUB_INLINE Vec load_pairs(const void* from) { return vec(_mm512_cvtepi8_epi16(_mm256_loadu_epi8(from))); }
 MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
   return vec(_mm512_dpwssd_epi32(raw(sum), raw(a), raw(b)));
+}
+// GCC 12 would load the pair in an instruction of its own.
+MOEHUB_INLINE Vec dot_same_pair(Vec sum, Vec a, const int32_t& pair) {
+  asm("vpdpwssd %2%{1to16%}, %1, %0" : "+v"(sum) : "v"(a), "m"(pair));
+  return sum;
 }
 
 #include "kernels/vector/both_arithmetics.inc"

@@ -22,8 +22,25 @@ MOEHUB_INLINE Vec lane_numbers() {
   return load(kNumbers.data());
 }
 
-// Lanes 4 i to 4 i + 3 all take lane 4 i + `lane`.
-MOEHUB_INLINE Vec lane_of_each_four(Vec v, int lane) { return permute(v, (lane_numbers() & ~3) + lane); }
+// Lane i takes lane Source(i) of `a` and `b` in a row.
+template <auto Source, size_t... Lane>
+MOEHUB_INLINE Vec shuffle(Vec a, Vec b, std::index_sequence<Lane...> /*lanes*/) {
+  return __builtin_shufflevector(a, b, Source(Lane)...);
+}
+constexpr std::make_index_sequence<kLanes> kEachLane;
+
+template <size_t Lane>
+constexpr size_t same_of_four(size_t lane) {
+  return lane / 4 * 4 + Lane;
+}
+// Each four lanes all take this one among them.
+template <size_t Lane = 3>
+MOEHUB_INLINE Vec lane_of_each_four(Vec v, size_t lane) {
+  if constexpr (Lane > 0) {
+    if (lane < Lane) return lane_of_each_four<Lane - 1>(v, lane);
+  }
+  return shuffle<same_of_four<Lane>>(v, v, kEachLane);
+}
 
 MOEHUB_INLINE Vec min(Vec a, Vec b) { return a < b ? a : b; }
 MOEHUB_INLINE Vec max(Vec a, Vec b) { return a > b ? a : b; }
@@ -70,14 +87,19 @@ MOEHUB_INLINE Vec across(Vec v) {
   return v;
 }
 
-// Combines neighbours at this distance: those of `a` into the lower lanes, those of `b` into the upper.
-template <typename Combine, int Distance>
-MOEHUB_INLINE Vec fold(Vec a, Vec b) {
-  const Vec upper = (lane_numbers() & Distance) != 0;
-  return Combine::of(upper ? b : a, exchange<Distance>(upper ? a : b));
+// Within each four lanes, takes Width lanes from two vectors in turn, starting at lane First of each.
+template <size_t Width, size_t First>
+constexpr size_t interleaved(size_t lane) {
+  return lane / Width % 2 * kLanes + lane / 4 * 4 + First + (Width == 1 ? lane / 2 % 2 : lane % 2);
 }
 
-// Lane i of the result combines the lanes of v[i].
+template <typename Combine, size_t Width>
+MOEHUB_INLINE Vec fold(Vec a, Vec b) {
+  return Combine::of(shuffle<interleaved<Width, 0>>(a, b, kEachLane),
+                     shuffle<interleaved<Width, 2>>(a, b, kEachLane));
+}
+
+// Lane i of the result combines the lanes of v[i % Count].
 template <typename Combine, size_t Count>
 MOEHUB_INLINE Vec across_each(const Vec (&v)[Count]) {
   static_assert(Count == 1 || Count == 2 || Count == 4);
@@ -90,21 +112,21 @@ MOEHUB_INLINE Vec across_each(const Vec (&v)[Count]) {
   }
 }
 
+// Adds up all 64-bit lanes whose numbers are equal modulo Distance.
+template <uint32_t Distance = 1>
+MOEHUB_INLINE Wide sum_across_wide(Wide v) {
+  if constexpr (2 * Distance < kLanes)
+    return sum_across_wide<2 * Distance>(
+        v + reinterpret_cast<Wide>(exchange<2 * Distance>(reinterpret_cast<Vec>(v))));
+  return v;
+}
+
 MOEHUB_INLINE Vec max_across(Vec v) { return across<Larger>(v); }
 MOEHUB_INLINE int32_t sum_across(Vec v) { return across<Sum>(v)[0]; }
 
-// For lanes that are not negative and whose sum may pass 31 bits.
-template <size_t Count>
-MOEHUB_INLINE void add_wide_sums(const Vec (&v)[Count], int64_t (&sums)[Count]) {
-  Vec high[Count];
-  Vec low[Count];
-  MOEHUB_UNROLL for (size_t i = 0; i < Count; ++i) {
-    high[i] = v[i] >> 16;
-    low[i] = v[i] & 0xffff;
-  }
-  const Vec highs = across_each<Sum>(high);
-  const Vec lows = across_each<Sum>(low);
-  MOEHUB_UNROLL for (size_t i = 0; i < Count; ++i) sums[i] += (int64_t{highs[i]} << 16) + lows[i];
+// Each two lanes, added in 64 bits.
+MOEHUB_INLINE Wide sum_neighbours(Vec v) {
+  return multiply_even(v, splat(1)) + multiply_even(exchange<1>(v), splat(1));
 }
 
 template <uint32_t Value>
@@ -123,6 +145,14 @@ MOEHUB_INLINE void with_length(uint32_t length, const auto& body) {
   } else {
     body(Constant<48>{});
   }
+}
+
+// Passes the width of a row of one block as a constant, since its loops would cost as much as their bodies.
+MOEHUB_INLINE void with_width(uint32_t width, const auto& body) {
+  if constexpr (!kWide) {
+    if (width == kBlockSize) return body(Constant<kBlockSize>{});
+  }
+  body(width);
 }
 
 MOEHUB_INLINE void with_head_size(uint32_t size, const auto& body) {

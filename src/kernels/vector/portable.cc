@@ -52,7 +52,6 @@ MOEHUB_INLINE Vec pack_bytes(const Vec (&v)[4]) {
   return packed;
 }
 
-MOEHUB_INLINE Vec permute(Vec v, Vec index) { return Vec{v[index[0]], v[index[1]], v[index[2]], v[index[3]]}; }
 // Of lanes from 0 to 2^24.
 MOEHUB_INLINE Vec bit_widths(Vec v) {
   for (size_t i = 0; i < kLanes; ++i) v[i] = excess_bits(v[i], 0);
@@ -106,6 +105,9 @@ MOEHUB_INLINE Vec low_half(Vec v) { return v << 16 >> 16; }
 // Adds to each lane the dot product of its two int16 in `a` and in `b`.
 MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
   return sum + low_half(a) * low_half(b) + (a >> 16) * (b >> 16);
+}
+MOEHUB_INLINE Vec dot_same_pair(Vec sum, Vec a, const int32_t& pair) {
+  return dot_pairs(sum, a, Vec{} + pair);
 }
 
 // Four bytes a lane, made ready for dot_quads().

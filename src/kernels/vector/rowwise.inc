@@ -39,73 +39,99 @@ MOEHUB_INLINE void mix(Vec (&block)[Vectors]) {
 // Lane i of the result is that of blocks[i].
 template <size_t Count, size_t Vectors>
 MOEHUB_INLINE Vec largest_magnitudes(const Vec (&blocks)[Count][Vectors]) {
-  Vec largest[Count] = {};
-  MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
-    MOEHUB_UNROLL for (size_t row = 0; row < Count; ++row) largest[row] =
-        max(largest[row], abs(blocks[row][v]));
+  Vec largest[Count];
+  MOEHUB_UNROLL for (size_t row = 0; row < Count; ++row) {
+    largest[row] = abs(blocks[row][0]);
+    MOEHUB_UNROLL for (size_t v = 1; v < Vectors; ++v) largest[row] = max(largest[row], abs(blocks[row][v]));
   }
   return across_each<Larger>(largest);
 }
 
-// The wide arithmetic's.
-MOEHUB_INLINE Vec shrink(Vec v, int exponent) {
-  const int octaves = exponent >> 3;
-  const Vec scaled = (v << std::max(7 - octaves, 0)) >> std::max(octaves - 7, 0);
-  return clamp(round_shift(scaled * kExp2Coarse[2 * (exponent & 7)], 22), -127, 127);
+// Scales each block down to 8 bits, but for a narrow 128 that packing makes 127. Returns their exponents.
+template <size_t Count, size_t Vectors>
+MOEHUB_INLINE Vec shrink_to_fit(Vec (&blocks)[Count][Vectors]) {
+  const Vec magnitudes = largest_magnitudes(blocks);
+  Vec exponents = kWide ? Vec{} : bit_widths(magnitudes >> 7);
+  MOEHUB_UNROLL for (size_t row = 0; row < Count; ++row) {
+    if constexpr (kWide) {
+      const int exponent = block_exponent(kArithmetic, magnitudes[row]);
+      const int octaves = exponent >> 3;
+      exponents = (lane_numbers() & int{Count - 1}) == static_cast<int>(row) ? splat(exponent) : exponents;
+      MOEHUB_UNROLL for (Vec& v : blocks[row]) {
+        const Vec scaled = (v << std::max(7 - octaves, 0)) >> std::max(octaves - 7, 0);
+        v = clamp(round_shift(scaled * kExp2Coarse[2 * (exponent & 7)], 22), -127, 127);
+      }
+    } else {
+      const Vec half = lane_of_each_four(1 << exponents >> 1, row);
+      MOEHUB_UNROLL for (Vec& v : blocks[row]) v = (v + half) >> lane_of_each_four(exponents, row);
+    }
+  }
+  return exponents;
 }
 
-// One block of each of Count rows. `values_at(row, i)` gives the lanes from index i of the block.
-template <uint32_t Length, uint32_t Count, bool Mix = kWide>
-MOEHUB_INLINE std::array<BlockScale, Count> quantize_blocks(const auto& values_at, const auto& out_at) {
-  Vec values[Count][Length / kLanes];
-  MOEHUB_UNROLL for (size_t v = 0; v < Length / kLanes; ++v) {
+// Lane i of each is that of block i modulo their number.
+struct BlockScales {
+  Vec exponents;
+  Vec corrections;
+};
+
+// One block of each of Count rows. `values_at(row, i)` gives the lanes from index i of the block. If
+// Adjacent, so are the rows that `out_at(row)` points to.
+template <uint32_t Length, uint32_t Count, bool Mix, bool Adjacent>
+MOEHUB_INLINE BlockScales quantize_blocks(const auto& values_at, const auto& out_at) {
+  constexpr size_t kVectors = Length / kLanes;
+  Vec values[Count][kVectors];
+  MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) {
     MOEHUB_UNROLL for (size_t row = 0; row < Count; ++row) values[row][v] = values_at(row, v * kLanes);
   }
-  Vec magnitudes = largest_magnitudes(values);
-  int cuts[Count] = {};
+  Vec cuts{};
   if constexpr (Mix) {
+    cuts = bit_widths(largest_magnitudes(values) >> kMixedBits);
     MOEHUB_UNROLL for (size_t row = 0; row < Count; ++row) {
-      cuts[row] = excess_bits(magnitudes[row], kMixedBits);
-      MOEHUB_UNROLL for (Vec& v : values[row]) v >>= cuts[row];
+      MOEHUB_UNROLL for (Vec& v : values[row]) v >>= lane_of_each_four(cuts, row);
       mix(values[row]);
     }
-    magnitudes = largest_magnitudes(values);
   }
-  std::array<BlockScale, Count> scales;
-  const Vec octaves = bit_widths(magnitudes >> 7);
+  const Vec exponents = shrink_to_fit(values) + 8 * cuts;
+  // Four vectors make one of bytes, and short blocks may share it.
+  constexpr size_t kRows = Adjacent && 4 % kVectors == 0 ? std::min<size_t>(4 / kVectors, Count) : 1;
   Vec sums[Count] = {};
-  MOEHUB_UNROLL for (size_t row = 0; row < Count; ++row) {
-    const int exponent = kWide ? block_exponent(kArithmetic, magnitudes[row]) : octaves[row];
-    scales[row].exponent = exponent + 8 * cuts[row];
-    const Vec shift = lane_of_each_four(octaves, row);
-    int8_t* out = out_at(row);
-    MOEHUB_UNROLL for (size_t first = 0; first < Length / kLanes; first += 4) {
-      const size_t count = std::min<size_t>(4, Length / kLanes - first);
+  MOEHUB_UNROLL for (size_t row = 0; row < Count; row += kRows) {
+    MOEHUB_UNROLL for (size_t first = 0; first < kVectors; first += 4) {
+      const size_t count = std::min<size_t>(4, kRows * kVectors - first);
       Vec some[4] = {};
-      MOEHUB_UNROLL for (size_t v = 0; v < count; ++v) {
-        const Vec value = values[row][first + v];
-        some[v] = kWide ? shrink(value, exponent) : (value + (1 << shift >> 1)) >> shift;
-      }
+      MOEHUB_UNROLL for (size_t v = 0; v < count; ++v) some[v] =
+          values[row + v / kVectors][first + v % kVectors];
       const Vec bytes = pack_bytes(some);
-      std::memcpy(out + first * kLanes, &bytes, count * kLanes);
-      sums[row] = dot_quads(sums[row], unsigned_quads(splat(0x01010101)), signed_quads(bytes));
+      std::memcpy(out_at(row) + first * kLanes, &bytes, count * kLanes);
+      MOEHUB_UNROLL for (size_t r = 0; r < kRows; ++r) {
+        const Vec own = kRows == 1 ? splat(-1) : lane_numbers() / int{Length / 4} == static_cast<int>(r);
+        sums[row + r] = dot_quads(sums[row + r], unsigned_quads(own & 0x01010101), signed_quads(bytes));
+      }
     }
   }
-  const Vec corrections = across_each<Sum>(sums) * -kUnsignedOffset;
-  MOEHUB_UNROLL for (size_t row = 0; row < Count; ++row) scales[row].correction = corrections[row];
-  return scales;
+  return {exponents, across_each<Sum>(sums) * -kUnsignedOffset};
+}
+
+// Into `out`, one block after another.
+template <uint32_t Length, uint32_t Count>
+MOEHUB_INLINE BlockScales quantize_together(const auto& values_at, int8_t* out) {
+  return quantize_blocks<Length, Count, kWide, true>(values_at,
+                                                     [&](size_t row) { return out + row * Length; });
 }
 
 template <uint32_t Count, bool Mix = kWide>
 MOEHUB_INLINE void quantize_rows(uint32_t width, const QuantizedRow* out, const auto& values_at) {
   for (size_t block = 0, start = 0; start < width; ++block, start += kBlockSize) {
     with_length(width - start, [&](auto length) {
-      const auto scales =
-          quantize_blocks<length, Count, Mix>([&](size_t row, size_t i) { return values_at(row, start + i); },
-                                              [&](size_t row) { return out[row].values + start; });
+      QuantizedRow rows[Count];
+      std::copy_n(out, Count, rows);
+      const BlockScales scales = quantize_blocks<length, Count, Mix, false>(
+          [&](size_t row, size_t i) { return values_at(row, start + i); },
+          [&](size_t row) { return rows[row].values + start; });
       MOEHUB_UNROLL for (size_t row = 0; row < Count; ++row) {
-        out[row].blocks[block] = scales[row];
-        out[row].values[width + block] = scales[row].exponent;
+        rows[row].blocks[block] = {scales.exponents[row], scales.corrections[row]};
+        rows[row].values[width + block] = scales.exponents[row];
       }
     });
   }
@@ -118,7 +144,7 @@ __attribute__((flatten)) void quantize_attended(RowsView values, uint32_t width,
   });
 }
 
-MOEHUB_INLINE InverseRms inverse_rms_of(const int32_t* values, uint32_t width, uint32_t epsilon) {
+MOEHUB_INLINE InverseRms inverse_rms_of(const int32_t* values, auto width, uint32_t epsilon) {
   // A wide row's sum passes 64 bits, so its upper part is kept apart.
   Wide lower{};
   Wide upper{};
@@ -129,9 +155,8 @@ MOEHUB_INLINE InverseRms inverse_rms_of(const int32_t* values, uint32_t width, u
     lower += kWide ? squares & UINT32_MAX : squares;
     if (kWide) upper += squares >> 32;
   }
-  std::conditional_t<kWide, __uint128_t, uint64_t> total = 0;
-  for (size_t lane = 0; lane < kLanes / 2; ++lane)
-    total += (static_cast<decltype(total)>(upper[lane]) << 32) + lower[lane];
+  std::conditional_t<kWide, __uint128_t, uint64_t> total = sum_across_wide(lower)[0];
+  if constexpr (kWide) total += static_cast<__uint128_t>(sum_across_wide(upper)[0]) << 32;
   return inverse_rms(total / width, epsilon, kRanges.value_bits);
 }
 
@@ -142,13 +167,15 @@ MOEHUB_INLINE Vec normalized(const int32_t* values, const InverseRms& inverse, c
 
 __attribute__((flatten)) void normalize(RowsView residuals, Norm norm, uint32_t width,
                                         const QuantizedRow* out) {
-  in_fours(residuals.count, [&](size_t first, auto count) {
-    InverseRms inverses[count];
-    MOEHUB_UNROLL for (size_t row = 0; row < count.value; ++row) {
-      inverses[row] = inverse_rms_of(residuals[first + row], width, norm.epsilon);
-    }
-    quantize_rows<count>(width, out + first, [&](size_t row, size_t i) {
-      return normalized(residuals[first + row] + i, inverses[row], norm.gains + i);
+  with_width(width, [&](auto length) {
+    in_fours(residuals.count, [&](size_t first, auto count) {
+      InverseRms inverses[count];
+      MOEHUB_UNROLL for (size_t row = 0; row < count.value; ++row) {
+        inverses[row] = inverse_rms_of(residuals[first + row], length, norm.epsilon);
+      }
+      quantize_rows<count>(length, out + first, [&](size_t row, size_t i) {
+        return normalized(residuals[first + row] + i, inverses[row], norm.gains + i);
+      });
     });
   });
 }

@@ -82,13 +82,13 @@ class Candidates {
 
   MOEHUB_INLINE int64_t sum_of(const auto& term) const {
     constexpr size_t kRun = 512 * kLanes;  // 512 weights fit in a lane
-    int64_t total[1] = {};
+    Wide total{};
     for (size_t start = 0; start < count_; start += kRun) {
       Vec sum{};
       for (size_t i = start, end = std::min(count_, start + kRun); i < end; i += kLanes) sum += term(i);
-      add_wide_sums({sum}, total);
+      total += sum_neighbours(sum);
     }
-    return total[0];
+    return sum_across_wide(total)[0];
   }
   int64_t mass_from(int32_t logit) const {
     return sum_of([&](size_t i) { return load(logits_ + i) >= logit ? load(weights_ + i) : Vec{}; });
@@ -151,8 +151,8 @@ class Candidates {
   int32_t rate_ = 0;
 };
 
-__attribute__((flatten)) Token sample(int32_t* logits, uint32_t vocabulary, const Sampling& sampling, uint32_t min_p, uint32_t position,
-             int32_t* scratch) {
+__attribute__((flatten)) Token sample(int32_t* logits, uint32_t vocabulary, const Sampling& sampling,
+                                      uint32_t min_p, uint32_t position, int32_t* scratch) {
   // A trained model gives most of a larger vocabulary no weight.
   constexpr uint32_t kSmallVocabulary = 8192;
   Candidates candidates(logits, vocabulary, scratch);

@@ -28,7 +28,7 @@ MOEHUB_INLINE void multiply_each(const auto& panel_of, const auto& row_of, Exper
   constexpr uint32_t kVectors = Outputs / kLanes;
   constexpr uint32_t kRows = std::clamp(8 / kVectors, 1U, kVisitsAtOnce);
   fetcher.step<PackedMatrix::kScaleBytes>();
-  for (size_t first = 0; first < kVisitsAtOnce; first += kRows) {
+  MOEHUB_UNROLL for (size_t first = 0; first < kVisitsAtOnce; first += kRows) {
     const uint8_t* panels[kRows];
     QuantizedRow rows[kRows];
     Vec sums[kRows][kVectors];
@@ -58,16 +58,18 @@ MOEHUB_INLINE void multiply_each(const auto& panel_of, const auto& row_of, Exper
 }
 
 template <uint32_t Hidden>
-MOEHUB_INLINE void visit_experts(const SmallExperts& job, const Visit* visits, ExpertFetcher fetcher) {
+MOEHUB_INLINE void visit_experts(const SmallExperts& job, const Visit* __restrict visits,
+                                 ExpertFetcher fetcher) {
   constexpr uint32_t kWidth = SmallExperts::kWidth;
   alignas(kCacheLine) int32_t gate_up[kVisitsAtOnce][2 * kWidth];
   multiply_each<2 * kWidth, Hidden>([&](size_t i) { return job.experts[visits[i].expert]; },
                                     [&](size_t i) { return job.inputs[visits[i].row]; }, fetcher,
                                     [&](size_t i, size_t output, Vec v) { store(v, gate_up[i] + output); });
   alignas(kCacheLine) int8_t activations[kVisitsAtOnce][kWidth];
-  auto scales = quantize_blocks<kWidth, kVisitsAtOnce>(
-      [&](size_t i, size_t output) { return gated(gate_up[i] + output, kWidth); },
-      [&](size_t i) { return activations[i]; });
+  const BlockScales all = quantize_together<kWidth, kVisitsAtOnce>(
+      [&](size_t i, size_t output) { return gated(gate_up[i] + output, kWidth); }, activations[0]);
+  BlockScale scales[kVisitsAtOnce];
+  MOEHUB_UNROLL for (size_t i = 0; i < kVisitsAtOnce; ++i) scales[i] = {all.exponents[i], all.corrections[i]};
   multiply_each<Hidden, kWidth>(
       [&](size_t i) { return job.experts[visits[i].expert] + PackedMatrix::bytes_for(2 * kWidth, Hidden); },
       [&](size_t i) { return QuantizedRow{activations[i], &scales[i]}; }, fetcher,
@@ -86,7 +88,8 @@ __attribute__((flatten)) void visit_all_experts(const SmallExperts job) {
   for (size_t first = 0; first < count; first += kVisitsAtOnce) {
     // What the next visits need, and no less than an even share, so that memory is read all the time.
     const size_t next_end = std::min(first + 2 * kVisitsAtOnce, count);
-    const size_t due = std::max<size_t>(job.visits[next_end - 1].expert + 1, next_end * experts_per_visit >> 16);
+    const size_t due =
+        std::max<size_t>(job.visits[next_end - 1].expert + 1, next_end * experts_per_visit >> 16);
     const ExpertFetcher fetcher{job.experts.data() + fetched, std::min<size_t>(due - fetched, kVisitsAtOnce)};
     fetched += fetcher.count;
     const Visit* visits = &job.visits[first];

@@ -79,6 +79,17 @@ struct SomeRows {
   Rows<int32_t> values;
 };
 
+struct SomeMatrix {
+  SomeMatrix(Dice& dice, const Ranges& ranges, uint32_t outputs, uint32_t inputs, uint8_t* storage)
+      : weights(dice.values<int8_t>(inputs * outputs, -128, 127)),
+        scales(dice.values<int16_t>(outputs, ranges.least_scale, ranges.scale_limit)),
+        packed(PackedMatrix::pack(weights, scales, storage)) {}
+
+  std::vector<int8_t> weights;
+  std::vector<int16_t> scales;
+  PackedMatrix packed;
+};
+
 void expect_same(QuantizedRow actual, const plain::Quantized& expected) {
   const uint32_t count = expected.values.size();
   RC_ASSERT(std::vector(actual.values, actual.values + count + block_count(count)) == wire_form(expected));
@@ -100,6 +111,15 @@ class TwinsTest : public testing::TestWithParam<std::tuple<Isa, Arithmetic>> {
                 arithmetic_);
       property(dice);
     }));
+  }
+
+  // Anything that may come over a wire. It is put in `row` too.
+  plain::Quantized draw_input(Dice& dice, uint32_t count, QuantizedRow row) const {
+    plain::Quantized input{dice.values<int8_t>(count, -128, 127),
+                           dice.values(block_count(count), 0, ranges_.block_exponent_limit)};
+    std::ranges::copy(wire_form(input), row.values);
+    kernel_.restore_scales(count, row);
+    return input;
   }
 
   const Arithmetic arithmetic_ = std::get<Arithmetic>(GetParam());
@@ -184,20 +204,13 @@ TEST_P(TwinsTest, Multiply) {
   check([&](Dice& dice) {
     const uint32_t inputs = dice.length();
     const uint32_t outputs = dice.between(1, inputs > 256 && dice.between(0, 3) > 0 ? 20 : 200);
-    const auto weights = dice.values<int8_t>(inputs * outputs, -128, 127);
-    const auto scales = dice.values<int16_t>(outputs, ranges_.least_scale, ranges_.scale_limit);
     const Pages storage = allocate_lazy_pages(PackedMatrix::bytes_for(outputs, inputs));
-    const PackedMatrix matrix = PackedMatrix::pack(weights, scales, storage.get());
+    const auto [weights, scales, matrix] = SomeMatrix(dice, ranges_, outputs, inputs, storage.get());
 
     std::vector<plain::Quantized> given(dice.between(1, 14));
     QuantizedRows rows;
     rows.reshape(given.size(), inputs);
-    for (size_t row = 0; row < given.size(); ++row) {
-      given[row] = {dice.values<int8_t>(inputs, -128, 127),
-                    dice.values(block_count(inputs), 0, ranges_.block_exponent_limit)};
-      std::ranges::copy(wire_form(given[row]), rows[row].values);
-      kernel_.restore_scales(inputs, rows[row]);
-    }
+    for (size_t row = 0; row < given.size(); ++row) given[row] = draw_input(dice, inputs, rows[row]);
     Rows<int32_t> out;
     out.reshape(given.size(), matrix.outputs);
     const bool gives_logits = dice.between(0, 1) == 0;
@@ -206,6 +219,43 @@ TEST_P(TwinsTest, Multiply) {
       RC_ASSERT(Values(out[row], out[row] + outputs) ==
                 plain_.multiply(weights, scales, given[row], gives_logits));
     }
+  });
+}
+
+TEST_P(TwinsTest, SmallExperts) {
+  if (wide_) GTEST_SKIP() << "no wide expert is so small";
+  check([&](Dice& dice) {
+    constexpr uint32_t kWidth = SmallExperts::kWidth;
+    const uint32_t hidden = dice.one_of({32, 64});
+    std::vector<plain::Quantized> given(dice.between(1, 7));
+    QuantizedRows inputs;
+    inputs.reshape(given.size(), hidden);
+    for (size_t row = 0; row < given.size(); ++row) given[row] = draw_input(dice, hidden, inputs[row]);
+
+    std::vector<Pages> storage;
+    std::vector<const uint8_t*> experts;
+    std::vector<Visit> visits;
+    std::vector<Values> expected(given.size(), Values(hidden));
+    for (uint32_t expert = 0, count = dice.between(1, 11); expert < count; ++expert) {
+      const size_t gate_up_bytes = PackedMatrix::bytes_for(2 * kWidth, hidden);
+      storage.push_back(allocate_lazy_pages(gate_up_bytes + PackedMatrix::bytes_for(hidden, kWidth)));
+      experts.push_back(storage.back().get());
+      const SomeMatrix gate_up(dice, ranges_, 2 * kWidth, hidden, storage.back().get());
+      const SomeMatrix down(dice, ranges_, hidden, kWidth, storage.back().get() + gate_up_bytes);
+      for (uint32_t left = dice.one_of({1, 1, 2, 9}); left > 0; --left) {
+        const uint32_t row = dice.between(0, given.size() - 1);
+        const int32_t weight = dice.one_of({0, 1, 12'345, 1 << kWeightBits});
+        visits.push_back({row, expert, weight});
+        const Values gated =
+            plain_.swiglu(plain_.multiply(gate_up.weights, gate_up.scales, given[row], false));
+        plain::add_weighted(plain_.multiply(down.weights, down.scales, plain_.quantize(gated), false), weight,
+                            expected[row]);
+      }
+    }
+    Values totals(given.size() * hidden);
+    kernel_.run_small_experts({hidden, experts, visits, inputs.data(), totals.data()});
+    for (size_t row = 0; row < given.size(); ++row)
+      RC_ASSERT(Values(totals.begin() + row * hidden, totals.begin() + (row + 1) * hidden) == expected[row]);
   });
 }
 
