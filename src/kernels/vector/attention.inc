@@ -258,7 +258,7 @@ constexpr uint32_t kValueVectors = Size / kLanes % kValueVectorsAtOnce == 0 ? kV
 // Adds a run's weighted values of kValueVectors times kLanes dimensions, from `dimension`.
 // `next_values(tile)` gives the tiles in turn.
 template <uint32_t Size, uint32_t Heads>
-MOEHUB_INLINE void weigh_values(std::span<const TileWeights<Heads>> run, size_t dimension, bool first_run,
+MOEHUB_INLINE void weigh_values(std::span<const TileWeights<Heads>> run, size_t dimension,
                                 WideSums (&sums)[Heads][Size / kLanes], const auto& next_values) {
   constexpr uint32_t kVectors = kValueVectors<Size>;
   // Two sets of sums hide the latency of the multiply-add.
@@ -282,7 +282,7 @@ MOEHUB_INLINE void weigh_values(std::span<const TileWeights<Heads>> run, size_t 
   MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) {
     MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
       WideSums& sum = sums[h][dimension / kLanes + v];
-      sum = (first_run ? WideSums{} : sum).plus(partial[0][v][h] + partial[1][v][h]);
+      sum = sum.plus(partial[0][v][h] + partial[1][v][h]);
     }
   }
 }
@@ -300,14 +300,14 @@ __attribute__((flatten, noinline)) void attend_heads(const Attention& attention,
   TileFetcher fetcher = fetchers.values;
   TileWalk walk(attention);
   Weigher<Heads> weigher(best);
-  WideSums sums[Heads][Size / kLanes];
+  WideSums sums[Heads][Size / kLanes] = {};
   TileWeights<Heads> weights[kTilesPerRun];
   for (uint32_t done = 0; done < tiles; done += kTilesPerRun, scores += kTilesPerRun * Heads * kTile) {
     const std::span<const TileWeights<Heads>> run(weights, std::min(tiles - done, kTilesPerRun));
     const TileWalk start = walk;
     // Weights are made a tile ahead of the first pass, whose multiplications leave other units free.
     weigher.weigh(scores, cache, walk.slot(), weights[0]);
-    weigh_values<Size>(run, 0, done == 0, sums, [&](size_t tile) {
+    weigh_values<Size>(run, 0, sums, [&](size_t tile) {
       if (fetches) fetcher.step();
       const size_t slot = walk.next();
       if (++tile < run.size())
@@ -317,8 +317,7 @@ __attribute__((flatten, noinline)) void attend_heads(const Attention& attention,
     weigher.end_run();
     for (size_t dimension = kAtOnce; dimension < Size; dimension += kAtOnce) {
       TileWalk again = start;
-      weigh_values<Size>(run, dimension, done == 0, sums,
-                         [&](size_t) { return cache.values() + again.next() * Size; });
+      weigh_values<Size>(run, dimension, sums, [&](size_t) { return cache.values() + again.next() * Size; });
     }
   }
   fetchers.values = fetcher;
