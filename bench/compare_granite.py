@@ -40,61 +40,29 @@ def run_peer(setting: str, streams: int, context: int, options: argparse.Namespa
     copies = min(streams, max(1, len(os.sched_getaffinity(0)) // int(threads)))
     each, steps = streams // copies, 16 if streams > 1 else 64
     argv = [str(install_peer(options.peer)), "--model", str(options.work / "granite.gguf"), "-pps", *flags]
-    argv += [
-        "-npl",
-        str(each),
-        "-npp",
-        str(context),
-        "-ntg",
-        str(steps),
-        "--ctx-size",
-        str(each * (context + steps)),
-    ]
+    argv += f"-npl {each} -npp {context} -ntg {steps} --ctx-size {each * (context + steps)}".split()
     return run_copies(argv, copies, int(threads))
 
 
 def run_ours(setting: str, options: argparse.Namespace) -> str:
-    flags = [
-        "--model",
-        str(options.work / "granite"),
-        "--worker-memory",
-        "8GiB",
-        "--set",
-        f"planned_streams={STREAMS}",
-    ]
-    flags += ["--set", f"planned_context={PROMPT_TOKENS + ANSWER_TOKENS}", *setting.split()]
-    with local_cluster(options.moehub, *flags, rtt_ms="0") as folder:
+    flags = f"--worker-memory 8GiB --set planned_streams={STREAMS} {setting}".split()
+    flags += ["--set", f"planned_context={PROMPT_TOKENS + ANSWER_TOKENS}"]
+    with local_cluster(
+        options.moehub, "--model", str(options.work / "granite"), *flags, rtt_ms="0"
+    ) as folder:
 
-        def bench(users: int, prompt: int, answer: int, seconds: float, checked: int) -> Any:
-            argv = [
-                options.moehub,
-                "bench",
-                "--dir",
-                folder,
-                "--json",
-                "--seconds",
-                seconds,
-                "--users",
-                users,
-            ]
-            argv += [
-                "--prompt-tokens",
-                prompt,
-                "--max-tokens",
-                answer,
-                "--check",
-                checked,
-                "--ramp",
-                4 if users > 1 else 0,
-            ]
-            return json.loads(subprocess.check_output([str(argument) for argument in argv]))
+        def bench(load: str) -> Any:
+            argv = [options.moehub, "bench", "--dir", folder, "--json", "--quiet", *load.split()]
+            return json.loads(subprocess.check_output([*argv, "--max-tokens", str(ANSWER_TOKENS)]))
 
-        many = bench(STREAMS, PROMPT_TOKENS, ANSWER_TOKENS, options.seconds, options.check)
-        one = bench(1, LONG_PROMPT_TOKENS, ANSWER_TOKENS, options.seconds / 2, 0)
+        many = bench(
+            f"--users {STREAMS} --prompt-tokens {PROMPT_TOKENS} --seconds {options.seconds} --ramp 2"
+            f" --check {options.check}"
+        )
+        one = bench(f"--users 1 --prompt-tokens {LONG_PROMPT_TOKENS} --requests 2 --check 0")
     return (
         f"{many['tokens_per_second']:.0f} tokens/s for {STREAMS} streams, "
-        f"{one['stream_rate']['mean']:.0f} for one; "
-        f"first token in {one['first_token_ms']['p50']:.0f} ms"
+        f"{1000 / one['gap_ms']['mean']:.0f} for one; first token in {one['first_token_ms']['max']:.0f} ms"
     )
 
 

@@ -69,15 +69,8 @@ def at_half_speed(pid: int) -> Iterator[None]:
 def run_case(arguments: argparse.Namespace, folder: Path, case: str) -> Any:
     nodes = json.loads((folder / "nodes.json").read_text())["nodes"]
     argv = [str(arguments.moehub), "bench", "--dir", str(folder), "--json", "--quiet", "--ramp", "1"]
-    argv += [
-        "--users",
-        str(arguments.users),
-        "--workload",
-        str(write_workload(folder)),
-        "--seconds",
-        str(arguments.seconds),
-    ]
-    argv += ["--warmup", "2", "--check", "0"]
+    argv += ["--users", str(arguments.users), "--workload", str(write_workload(folder))]
+    argv += ["--seconds", str(arguments.seconds), "--warmup", "2", "--check", str(arguments.check)]
     pid = next(node["pid"] for node in nodes if node["name"] == VICTIM)
     if case == "frozen":
         argv += ["--fault", f"1:freeze:{VICTIM}", "--fault", f"3:wake:{VICTIM}"]
@@ -95,6 +88,9 @@ def main() -> None:
     parser.add_argument("--layers", type=int, default=6)
     parser.add_argument("--users", type=int, default=400)
     parser.add_argument("--seconds", type=float, default=5)
+    parser.add_argument(
+        "--check", type=int, default=1, help="answers to compare with the reference in each case"
+    )
     arguments = parser.parse_args()
     settings = ["workers.max_expert_share=1/1", "reader_grace_s=0", *arguments.set]
     with tempfile.TemporaryDirectory(dir=SCRATCH) as model:

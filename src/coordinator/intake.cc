@@ -118,7 +118,8 @@ void Intake::admit_waiting() {
     if (!stream.opened && !stream.creating) {
       stream.creating = true;
       stream.owner = reader.owner;
-      stream.prompt_positions = std::min<size_t>(request->generation.prompt.size(), kPromptRowsInAPass);
+      stream.prompt_positions =
+          std::min<size_t>(request->generation.prompt.size(), options_.prompt_turn_rows);
       driving_.hold_slot(stream, true);
       request->created_wall = replica_.wall();
       request->deadline_wall = request->created_wall + options_.settings.deadline;

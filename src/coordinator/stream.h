@@ -16,6 +16,7 @@ struct StreamOptions {
   uint64_t model_fingerprint = 0;
   std::vector<NodeId> members;  // the group's coordinators, in the same order on each
   uint64_t max_prompt_positions = std::numeric_limits<uint64_t>::max();
+  uint32_t prompt_turn_rows = UINT32_MAX;  // the most that one prompt counts towards that
 };
 
 // How long a request waits out an outage, and a cancel its vote. The SDKs' own retries last 1.3 s.

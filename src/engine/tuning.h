@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "base/clock.h"
-#include "model/config.h"
+#include "model/span_cache.h"
 #include "plan/cost_model.h"
 
 namespace moehub {
@@ -22,17 +22,18 @@ struct Tuning {
         large_experts(has_large_experts(config)),
         gathers(large_experts || layout.in_step),
         remote_experts(!layout.shards.empty()),
-        prompt_window(std::clamp<uint32_t>(layout.spans.size() + 2, 3, 8) * kPromptRowsInAPass),
+        pass_prompt_rows(prompt_rows_in_a_pass(config)),
+        prompt_window(std::clamp<uint32_t>(layout.spans.size() + 2, 3, 8) * pass_prompt_rows),
         checkpoint_stride(heavy ? 128 : 512) {
     constexpr int64_t kOneCoreBytesPerMicro = 10'000;
     const bool lanes_compute = remote_experts && (!layout.in_step || layout.kind == LayoutKind::kPerLayer);
     if (lanes_compute) least_silence_us = config.expert_weights() * config.experts / kOneCoreBytesPerMicro;
   }
 
-  // The most positions in the piece of a prompt that starts at `position`. Pieces are aligned to their size,
-  // which divides kPrefixBlock. Late ones are short, since decoding waits for a piece's layer to end.
+  // The most positions in the piece of a prompt that starts at `position`. Pieces are aligned to their size.
+  // Late ones are short, since decoding waits for a piece's layer to end.
   uint32_t piece_rows(uint32_t position) const {
-    return large_experts || position < 8192 ? kPromptRowsInAPass : kPromptRowsInAPass / 2;
+    return large_experts || position < 8192 ? pass_prompt_rows : pass_prompt_rows / 2;
   }
 
   // Reading the weights takes most of a pass, so threads share each layer rather than the rows.
@@ -41,6 +42,7 @@ struct Tuning {
   // A pass costs nearly the same whatever its size, so streams wait for each other and prompts ride along.
   bool gathers;
   bool remote_experts;
+  uint32_t pass_prompt_rows;
   // A prompt's positions that may be on their way: enough to keep every span busy.
   uint32_t prompt_window;
   // Checkpoints are at the multiples of this. A light model's rows cost more to store than to compute again.

@@ -20,7 +20,7 @@ void Batch::clear() {
 }
 
 void Batch::add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, const uint8_t* hidden) {
-  MOEHUB_CHECK(count <= kRingSlack && uint64_t{first_position} + count <= cache->capacity());
+  MOEHUB_CHECK(count <= cache->slack() && uint64_t{first_position} + count <= cache->capacity());
   cache->place_imported();
   hidden_.reshape(rows() + count, hidden_bytes(config_));
   std::copy_n(hidden, count * hidden_.width(), hidden_[rows()]);

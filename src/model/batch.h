@@ -32,7 +32,7 @@ class Batch {
   void clear();
   // Adds positions [first_position, first_position + count) of a stream, given `count` compact hidden states,
   // which are copied. The cache holds the earlier positions, or gets them from other rows of this batch; its
-  // rows in one batch lie within kRingSlack positions. After this only attend_and_route() touches the cache.
+  // rows in one batch lie within its slack(). After this only attend_and_route() touches the cache.
   void add_rows(SpanCache* cache, uint32_t first_position, uint32_t count, const uint8_t* hidden);
   size_t rows() const { return places_.size(); }
 

@@ -43,4 +43,7 @@ struct ModelConfig {
   operator TokenLimits() const { return {vocabulary, context_limit, eos_token, other_end_tokens}; }
 };
 
+// Reading them sets the pace.
+inline bool has_large_experts(const ModelConfig& model) { return model.expert_weights() > 1024 * 1024; }
+
 }  // namespace moehub

@@ -12,7 +12,7 @@ namespace {
 
 uint32_t slots_for(const ModelConfig& config, uint32_t layer, uint32_t capacity) {
   const uint32_t rows =
-      config.attends_to_all(layer) ? capacity : std::min(capacity, config.window + kRingSlack);
+      config.attends_to_all(layer) ? capacity : std::min(capacity, config.window + ring_slack(config));
   return round_up(std::max(rows, 1U), HeadCache::kSlotMultiple);
 }
 
@@ -26,6 +26,16 @@ void copy_slots(const HeadCache& from, const HeadCache& to, uint32_t length) {
 }
 
 }  // namespace
+
+// Twice the usual where that gives each of many large experts too few rows to pay for reading it.
+uint32_t prompt_rows_in_a_pass(const ModelConfig& config) {
+  constexpr uint32_t kUsualRows = 128;
+  constexpr uint32_t kRowsWorthARead = 8;
+  const bool are_few = kUsualRows * config.experts_per_token < kRowsWorthARead * config.experts;
+  return has_large_experts(config) && are_few ? 2 * kUsualRows : kUsualRows;
+}
+
+uint32_t ring_slack(const ModelConfig& config) { return prompt_rows_in_a_pass(config) + 64; }
 
 PagePool& cache_pool() {
   constexpr size_t kMostSpareBytes = 64 << 20;
@@ -45,6 +55,7 @@ SpanCache::SpanCache(const ModelConfig& config, uint32_t first_layer, uint32_t l
     : first_layer_(first_layer),
       kv_heads_(config.kv_heads),
       capacity_(capacity),
+      slack_(ring_slack(config)),
       exponents_bounded_(config.arithmetic == Arithmetic::kNarrow),
       head_row_bytes_(head_row_bytes(config)),
       memory_(cache_pool().take(bytes_for(config, first_layer, layer_count, capacity))) {

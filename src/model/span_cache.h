@@ -12,16 +12,18 @@
 
 namespace moehub {
 
-// Rows that a window layer keeps beyond its window, so that a step may go back this far.
-constexpr uint32_t kRingSlack = 192;
+// The most positions of prompts that one pass takes, and so the longest turn that a prompt gets.
+uint32_t prompt_rows_in_a_pass(const ModelConfig& config);
+// Rows that a window layer keeps beyond its window, so that a step may go back by a piece and a little more.
+uint32_t ring_slack(const ModelConfig& config);
 
 // Where all of this process's caches are.
 PagePool& cache_pool();
 
 // One stream's keys and values for consecutive layers. Pure storage: the caller knows which rows are valid.
-// A full layer holds positions [0, capacity). A window layer is a ring of at least window + kRingSlack rows,
-// in which writing a position replaces the one a ring away, be that earlier or later. For one thread at a
-// time.
+// A full layer holds positions [0, capacity). A window layer is a ring of at least window + ring_slack()
+// rows, in which writing a position replaces the one a ring away, be that earlier or later. For one thread at
+// a time.
 class SpanCache {
  public:
   SpanCache(const ModelConfig& config, uint32_t first_layer, uint32_t layer_count, uint32_t capacity);
@@ -33,6 +35,7 @@ class SpanCache {
                           uint32_t capacity);
 
   uint32_t capacity() const { return capacity_; }
+  uint32_t slack() const { return slack_; }
   // What one position adds to export_rows().
   size_t row_bytes(bool with_window_layers) const;
 
@@ -42,7 +45,7 @@ class SpanCache {
   // False, with nothing changed, if the range is past the capacity or `rows` cannot be an export of it.
   [[nodiscard]] bool import_rows(uint32_t from, uint32_t to, bool with_window_layers, ByteView rows);
   // Takes positions [0, length) of the full layers, and what the rings of `other` hold of the
-  // window + kRingSlack positions before `length`. Both are of the same layers and can hold `length`.
+  // window + ring_slack() positions before `length`. Both are of the same layers and can hold `length`.
   void copy_from(SpanCache& other, uint32_t length);
 
   // Imported single rows wait in a line until they fill a tile, since each alone would touch six cold lines
@@ -70,6 +73,7 @@ class SpanCache {
   uint32_t first_layer_;
   uint32_t kv_heads_;
   uint32_t capacity_;
+  uint32_t slack_;
   bool exponents_bounded_;  // a wide row may have any
   size_t head_row_bytes_;
   size_t full_heads_ = 0;

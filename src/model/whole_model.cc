@@ -44,7 +44,7 @@ std::vector<Token> WholeModel::generate(std::span<const Token> prompt, const Sam
   for (size_t fed = 0; text.size() < cache.capacity();) {
     batch.clear();
     add_tokens(batch, cache, fed,
-               std::span(text).subspan(fed, std::min<size_t>(text.size() - fed, kRingSlack)));
+               std::span(text).subspan(fed, std::min<size_t>(text.size() - fed, cache.slack())));
     run_layers(batch);
     fed += batch.rows();
     if (fed == text.size())

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "model/hidden.h"
+#include "model/span_cache.h"
 #include "model/weights.h"
 #include "plan/stage_costs.h"
 
@@ -197,7 +198,6 @@ const char* bottleneck(double wire_us, double hubs_us, double workers_us) {
 }
 
 bool is_heavy(const ModelConfig& model) { return expert_multiply_adds(model) > 32 * 1024; }
-bool has_large_experts(const ModelConfig& model) { return expert_multiply_adds(model) > 1024 * 1024; }
 
 double round_trips_per_token(const Layout& layout, const ModelConfig& model) {
   const double forwarding = layout.kind == LayoutKind::kPerLayer ? 0 : (layout.spans.size() + 1) / 2.0;
@@ -219,7 +219,8 @@ uint64_t positions_within(Micros time, const ClusterConfig& config, const ModelC
   const double read_us =
       model.layers * ExpertWeights::bytes_for(model, model.experts) / costs.memory_bytes_per_us;
   return time * cores /
-         (read_us / kPromptRowsInAPass + part_work_us(costs, {.spans = {{0, model.layers}}}, 0, model));
+         (read_us / prompt_rows_in_a_pass(model) +
+          part_work_us(costs, {.spans = {{0, model.layers}}}, 0, model));
 }
 
 uint32_t hub_lanes_for(const Settings& settings, LayoutKind kind, const ModelConfig& model) {

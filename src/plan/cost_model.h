@@ -13,10 +13,6 @@
 
 namespace moehub {
 
-// The most positions of prompts that one pass takes, and so the longest turn that a prompt gets. A resend
-// steps back by this much, and a mirror may lag by a piece more, which together must fit in the rings' slack.
-constexpr uint32_t kPromptRowsInAPass = 128;
-
 // One core of an AMD EPYC with AVX-512 VNNI, which is what speed = 100 means. Only ratios choose a layout.
 // Fitted to the runs in docs/planner.md.
 struct MachineCosts {
@@ -44,8 +40,6 @@ struct Prediction {
 
 // Reading the weights costs more than the arithmetic, and a pass is long enough to share among threads.
 bool is_heavy(const ModelConfig& model);
-// Reading one expert takes longer than a round trip, so the fewest and largest batches are the fastest.
-bool has_large_experts(const ModelConfig& model);
 
 double round_trips_per_token(const Layout& layout, const ModelConfig& model);
 

@@ -41,7 +41,15 @@ class Board {
   uint32_t required(PartId part) const { return std::min<uint32_t>(needs_[part].min_copies, domain_count_); }
   bool is_thin(PartId part) const { return holders_[part].count < kComfortableCopies; }
   bool is_plentiful(PartId part) const { return holders_[part].count > kComfortableCopies; }
-  bool wants_more(PartId part) const { return holders_[part].count < needs_[part].max_copies; }
+  // Copies outside a shard's team do not count, or a worker that joins late would be given nothing.
+  bool wants_more(PartId part) const {
+    if (holders_[part].count < needs_[part].max_copies) return true;
+    if (!needs_[part].team || leads_a_team(part)) return false;
+    uint32_t in_team = 0;
+    for (size_t seat = 0; seat < seats_.size(); ++seat)
+      in_team += belongs(seat, part) && std::ranges::binary_search(seats_[seat].parts, part);
+    return in_team < needs_[part].max_copies;
+  }
   double pressure(PartId part, double lost_speed = 0) const {
     return needs_[part].load / std::max(holders_[part].speed - lost_speed, 1e-9);
   }
@@ -273,8 +281,8 @@ void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<WorkerSe
   while (!open.empty()) {
     const auto part = std::ranges::max_element(
         open, {}, [&](PartId each) { return std::pair(board.is_thin(each), board.pressure(each)); });
-    const auto seat = board.best_seat(
-        *part, [&](size_t to) { return board.wants_more(*part) && board.belongs(to, *part); });
+    const bool wanted = board.wants_more(*part);
+    const auto seat = board.best_seat(*part, [&](size_t to) { return wanted && board.belongs(to, *part); });
     if (seat) {
       board.add(*seat, *part);
     } else {

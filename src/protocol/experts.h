@@ -48,6 +48,7 @@ struct NextCalls {
   static constexpr MessageKind kKind = 0x0182;
   PartId span = 0;
   Tick tick = kNoTick;
+  bool needs_team = false;  // it has too many rows to read their experts alone
 };
 
 }  // namespace moehub

@@ -46,7 +46,7 @@ Workload::Workload(bool heavy) : source_(micro_model(heavy)) {
   }
 
   constexpr uint32_t kLongPrompt = 300;
-  MOEHUB_CHECK(kLongPrompt > model().window + kRingSlack);
+  MOEHUB_CHECK(kLongPrompt > model().window + ring_slack(model()));
   add({}, kLongPrompt, 90);
   const Sample first = samples_.back();
   for (const int shared : {128, 130, 256, 270}) {

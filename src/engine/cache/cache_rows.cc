@@ -10,7 +10,7 @@ CacheRows::CacheRows(const ModelConfig& config, Span layers, uint32_t capacity)
       window_(row_bytes(true) == row_bytes(false) ? capacity : config.window) {}
 
 SpanCache* CacheRows::prepare_to_write(uint32_t end) {
-  const uint32_t ring = window_ + kRingSlack;
+  const uint32_t ring = window_ + storage_->slack();
   if (end > ring) window_from_ = std::max(window_from_, end - ring);
   return storage_.get();
 }

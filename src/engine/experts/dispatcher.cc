@@ -10,6 +10,8 @@ namespace {
 
 // Far below the most that a message may be, since a link queues several.
 constexpr size_t kMostReplyBytes = kMaxMessageBytes / 16;
+// In times to ask: longer than the rest between two rounds.
+constexpr Micros kTeamMemory = 16;
 constexpr double kWireSmoothing = 32;
 constexpr double kWireMemoryPasses = 256;
 
@@ -24,6 +26,7 @@ Dispatcher::Dispatcher(const EngineContext& context)
       holders_(context, lost_call_us_),
       promises_(context),
       team_of_span_(context.layout.spans.size()),
+      needed_until_(context.layout.spans.size()),
       next_call_(std::mt19937_64(context.seed)() >> 1) {}
 
 void Dispatcher::dispatch(Combiner& combiner, uint32_t layer) {
@@ -32,7 +35,7 @@ void Dispatcher::dispatch(Combiner& combiner, uint32_t layer) {
   const Micros now = context_.clock.now();
   const PartId span = context_.layout.span_of(layer);
   const bool alone =
-      can_go_alone(span) && (layer == context_.layout.spans[span].first_layer ? is_quicker_alone(span, rows)
+      can_go_alone(span) && (layer == context_.layout.spans[span].first_layer ? begins_alone(span, rows, now)
                                                                               : !promises_.has(&batch, span));
   const bool in_step = in_step_ && !alone;
   if (alone) promises_.withdraw(&batch, span);
@@ -62,6 +65,18 @@ bool Dispatcher::is_stalled() {
 
 bool Dispatcher::can_go_alone(PartId span) {
   return team_of_span_[span] > 0 && !holders_.servers[context_.transport.self()].silent;
+}
+
+// A runner that reads alone keeps its own server from the others' calls, so a team shares all or nothing.
+bool Dispatcher::begins_alone(PartId span, uint32_t rows, Micros now) {
+  const bool needs_team = !is_quicker_alone(span, rows);
+  promises_.set_needs_team(span, needs_team);
+  return !needs_team && now >= needed_until_[span];
+}
+
+void Dispatcher::on_promise(Address from, const NextCalls& next) {
+  if (next.needs_team && next.span < needed_until_.size() && from != context_.transport.self())
+    needed_until_[next.span] = context_.clock.now() + kTeamMemory * time_to_ask_;
 }
 
 // A pass of few rows saves less by sharing reads than the exchange costs.

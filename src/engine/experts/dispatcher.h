@@ -22,6 +22,7 @@ class Dispatcher {
   bool is_stalled();
   void on_roster(const Roster& roster);
   void on_reply(Address from, const ExpertReply& reply);
+  void on_promise(Address from, const NextCalls& next);
   void on_link_down(Address peer);
   Micros poll(Micros now);
 
@@ -39,6 +40,7 @@ class Dispatcher {
   };
 
   bool can_go_alone(PartId span);
+  bool begins_alone(PartId span, uint32_t rows, Micros now);
   bool is_quicker_alone(PartId span, uint32_t rows);
   // Takes rows from `row` on, as many as fit in a reply.
   Call& fill_call(const Batch& batch, uint32_t& row, const Slice& slice);
@@ -56,6 +58,7 @@ class Dispatcher {
   ExpertHolders holders_;
   Promises promises_;
   std::vector<uint32_t> team_of_span_;  // its servers, or 0 if this node lacks some of its experts
+  std::vector<Micros> needed_until_;    // by span
   double wire_us_ = 0;                  // of a usual call and its reply
   std::vector<Call> calls_;
   HedgeBudget budget_;

@@ -59,7 +59,8 @@ Micros Promises::poll(Micros now) {
       next = std::min(next, promise.lapses_at);
     }
     if (std::exchange(state.told, earliest) == earliest) continue;
-    for (const Address server : state.servers) context_.transport.send(server, NextCalls{span, earliest});
+    for (const Address server : state.servers)
+      context_.transport.send(server, NextCalls{span, earliest, state.needs_team});
   }
   return next;
 }

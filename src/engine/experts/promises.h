@@ -15,6 +15,7 @@ class Promises {
   // Those that hold any of the span's experts.
   void set_servers(PartId span, std::vector<Address> servers) { spans_[span].servers = std::move(servers); }
   void on_front(PartId span, Tick front) { spans_[span].front = std::max(spans_[span].front, front); }
+  void set_needs_team(PartId span, bool needs) { spans_[span].needs_team = needs; }
   // The tick for the calls of `pass` in `layer`. Follow those calls with poll().
   Tick dispatch(const void* pass, PartId span, uint32_t layer);
   bool has(const void* pass, PartId span) const;
@@ -37,6 +38,7 @@ class Promises {
     std::vector<Promise> promises;
     Tick front = kNoTick;
     Tick told = kNoTick;
+    bool needs_team = false;
   };
 
   EngineContext context_;

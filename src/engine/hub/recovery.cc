@@ -170,14 +170,15 @@ void Recovery::decide(HubStream& stream, Micros now) {
   const uint32_t latest = stream.wanted_row();
   std::optional<StartPoint> start =
       find_start_point(search.offers, routes_.wanted(stream.track), afresh ? 0 : latest);
-  const bool is_far_back = !start || latest - start->position > kPromptRowsInAPass;
+  const uint32_t piece = prompt_rows_in_a_pass(context_.config);
+  const bool is_far_back = !start || latest - start->position > piece;
   if (awaits_answers(stream, !start || (is_far_back && search.may_have_rows), now)) return;
   if (!start || (!search.may_have_rows && lacks_room_for_mirror(search.offers, start->route)))
     return wait(stream, now);
 
   // Pieces that are still on their way will bring the later spans up to the earlier ones.
   const bool had_pieces = !stream.decoding && stream.sent > stream.confirmed;
-  if (had_pieces && !afresh && start->position + kPromptRowsInAPass < stream.confirmed &&
+  if (had_pieces && !afresh && start->position + piece < stream.confirmed &&
       (std::exchange(search.rows_offered_before, rows_offered) != rows_offered || is_busy) &&
       now - search.since < waits::kLocateLimit) {
     MOEHUB_PROBE("engine.waited_for_pieces");
@@ -204,7 +205,7 @@ void Recovery::run_from(HubStream& stream, StartPoint start, Micros now) {
   stream.search.has_waited = false;
   stream.phase = Phase::kRunning;
   stream.route_serial = stream.stamp.serial;
-  stream.setbacks += start.position + kPromptRowsInAPass < stream.confirmed;
+  stream.setbacks += start.position + prompt_rows_in_a_pass(context_.config) < stream.confirmed;
   stream.start = stream.confirmed = stream.sent = start.position;
   stream.decoding = stream.made() > 0 && stream.tokens.size() - start.position <= kMostRepeatedRows;
   callbacks_.on_ready(stream);

@@ -1,5 +1,7 @@
 #include "engine/runner/gathering.h"
 
+#include <numeric>
+
 #include "engine/experts/ticks.h"
 #include "engine/tuning.h"
 
@@ -14,7 +16,8 @@ constexpr size_t kLeastGroupWorthAWait = 8;
 Gathering::Gathering(const EngineContext& context)
     : spans_(context.layout.spans.size()), least_wait_(time_to_ask(context.config)) {}
 
-void Gathering::note_begun(std::span<const QueuedStep> steps) {
+void Gathering::note_begun(std::span<const QueuedStep> steps, Micros now) {
+  begun_at_ = now;
   expected_hubs_.clear();
   if (spans_ == 1 || !steps.front().open->batch.decoding) return;
   ++passes_;
@@ -25,6 +28,7 @@ void Gathering::note_begun(std::span<const QueuedStep> steps) {
 }
 
 void Gathering::note_finished(std::span<const QueuedStep> steps, Micros layer_us, Micros now) {
+  overdue_if_before_ = std::midpoint(begun_at_, now);
   awaited_until_ = now + time_to_come_round(least_wait_, layer_us);
   for (const QueuedStep& step : steps) {
     const StepBatch& batch = step.open->batch;
@@ -56,7 +60,8 @@ uint32_t Gathering::rows_to_take(const std::deque<QueuedStep>& line) const {
   uint32_t rows = 0;
   for (size_t index = 0; index < line.size() && rows < kMostHeavyRows; ++index) {
     const bool begins_batch = index > 0 && line[index].open != line[index - 1].open;
-    if (begins_batch && index + line[index].open->batch.steps.size() / 2 >= group) break;
+    const bool is_overdue = line[index].open->arrived < overdue_if_before_;
+    if (begins_batch && !is_overdue && index + line[index].open->batch.steps.size() / 2 >= group) break;
     rows += line[index].rows();
   }
   return rows;

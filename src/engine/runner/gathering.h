@@ -18,14 +18,14 @@ class Gathering {
   explicit Gathering(const EngineContext& context);
 
   // `steps` are a pass's.
-  void note_begun(std::span<const QueuedStep> steps);
+  void note_begun(std::span<const QueuedStep> steps, Micros now);
   void note_finished(std::span<const QueuedStep> steps, Micros layer_us, Micros now);
   // Streams of an earlier pass are on their way back.
   bool expects_streams() const { return !expected_hubs_.empty(); }
 
   // When a pass should begin at the latest, given the `line` of ready decoding steps.
   Micros begin_at(const std::deque<QueuedStep>& line, bool joins_a_round) const;
-  // Whole batches from the front of the line.
+  // Whole batches from the front of the line: a group, and all who have already waited through a pass.
   uint32_t rows_to_take(const std::deque<QueuedStep>& line) const;
 
  private:
@@ -37,6 +37,8 @@ class Gathering {
   boost::unordered_flat_map<const StreamCache*, uint64_t> last_pass_of_;  // the recent decoding streams
   std::set<Address> expected_hubs_;
   Micros awaited_until_ = 0;
+  Micros overdue_if_before_ = 0;  // the middle of the last pass
+  Micros begun_at_ = 0;
 };
 
 }  // namespace moehub

@@ -44,7 +44,7 @@ std::optional<PassChoice> take_all_rows(const RunnerLoad& load, const Tuning& tu
     return {};
   const bool prompts_ride = tuning.remote_experts && tuning.heavy;
   return PassChoice{.decoding_rows = tuning.heavy ? kMostHeavyRows : kMostRemoteRows,
-                    .piece_rows = prompts_ride ? kPromptRowsInAPass : 0};
+                    .piece_rows = prompts_ride ? tuning.pass_prompt_rows : 0};
 }
 
 uint32_t most_piece_passes(const RunnerLoad& load, const Tuning& tuning) {
@@ -59,7 +59,7 @@ std::optional<PassChoice> choose_passes(const RunnerLoad& load, const Tuning& tu
   std::optional<PassChoice> choice =
       tuning.heavy || lane_computes ? take_all_rows(load, tuning) : split_rows(load);
   if (!choice && load.pieces.ready_rows > 0 && load.pieces.passes < most_piece_passes(load, tuning))
-    choice = PassChoice{.piece_rows = kPromptRowsInAPass};
+    choice = PassChoice{.piece_rows = tuning.pass_prompt_rows};
   if (choice) choice->on_lane |= lane_computes;
   return choice;
 }

@@ -38,6 +38,7 @@ class SpanRunner final : public Actor {
     if (envelope.kind == StepBatch::kKind) return queue_.receive(envelope, now());
     if (envelope.read(mirror_rows_)) return mirror_.on_rows(from, mirror_rows_, now());
     envelope.handle<ExpertReply>([&](const ExpertReply& reply) { dispatcher_.on_reply(from, reply); });
+    envelope.handle<NextCalls>([&](const NextCalls& next) { dispatcher_.on_promise(from, next); });
     envelope.handle<MirrorLength>(
         [&](const MirrorLength& answer) { mirror_.on_length(from, answer, now()); });
     envelope.handle<Locate>(
@@ -103,7 +104,7 @@ class SpanRunner final : public Actor {
     if (!passes_.empty() && (line.empty() || !may_join_round())) return kNever;
     if (const Micros begin_at = gathering_.begin_at(line, !passes_.empty()); now < begin_at) return begin_at;
     start_pass({.decoding_rows = gathering_.rows_to_take(line),
-                .piece_rows = passes_.empty() ? kPromptRowsInAPass : 0,
+                .piece_rows = passes_.empty() ? tuning_.pass_prompt_rows : 0,
                 .on_lane = !executor_ || tuning_.remote_experts},
                queue_.next_span(!line.empty()), now);
     return 0;
@@ -120,7 +121,7 @@ class SpanRunner final : public Actor {
     if (pass.steps.empty()) return;
     passes_.splice(passes_.end(), spare_passes_, spare_passes_.begin());
     ++backlog_of(pass).passes;
-    if (tuning_.gathers) gathering_.note_begun(pass.steps);
+    if (tuning_.gathers) gathering_.note_begun(pass.steps, now);
     pass.is_urgent = choice.decoding_rows > 0 || tuning_.gathers;
     pass.on_lane = choice.on_lane;
     pass.takes_team = tuning_.heavy || tuning_.remote_experts ||
@@ -179,7 +180,7 @@ class SpanRunner final : public Actor {
     StreamCache& cache = *step.cache;
     const StepBatch& batch = step.open->batch;
     cache.note_result(step.end(), step.hidden, hidden_bytes(context_.config),
-                      batch.decoding ? 0 : tuning_.prompt_window + kPromptRowsInAPass);
+                      batch.decoding ? 0 : tuning_.prompt_window + tuning_.pass_prompt_rows);
     if (cache.is_retired()) return;
     cache.note_use({}, now);
     mirror_.add(step.cache, step.step().stamp, batch.route[batch.span], {step.position, step.end(), true},

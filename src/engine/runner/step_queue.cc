@@ -3,7 +3,6 @@
 #include <cstring>
 
 #include "base/probe.h"
-#include "plan/cost_model.h"
 
 namespace moehub {
 namespace {
@@ -38,7 +37,7 @@ StepQueue::StepQueue(const EngineContext& context, CacheTable& caches, Checkpoin
 bool StepQueue::is_well_formed(const StepBatch& batch) const {
   uint64_t rows = 0;
   for (const Step& step : batch.steps) {
-    if (step.count == 0 || step.count > kPromptRowsInAPass ||
+    if (step.count == 0 || step.count > prompt_rows_in_a_pass(context_.config) ||
         uint64_t{step.position} + step.count > step.capacity) {
       return false;
     }

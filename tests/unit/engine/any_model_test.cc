@@ -29,6 +29,31 @@ TEST(AnyModel, ACutBetweenWorkersInMidPromptCostsUnderASecond) {
   EXPECT_LT(cluster.network.now() - cut_at, kSecond);
 }
 
+TEST(AnyModel, LargerPiecesSurviveADeathAndLeavePrefixes) {
+  ModelConfig model = with_large_experts();
+  model.layers = 2;
+  model.experts = 17;
+  model.experts_per_token = 1;
+  ASSERT_EQ(prompt_rows_in_a_pass(model), 256);
+  EngineCluster cluster({LayoutKind::kSpans, {{0, 1}, {1, 1}}, {}}, 4, 2, 1, model);
+  StepBatch latest;
+  cluster.network.on_send = [&](Address, const Envelope& envelope) {
+    if (envelope.from.node() == EngineCluster::kHub) std::ignore = envelope.read(latest);
+  };
+  const Generation generation = cluster.random_generation(700, 2);
+  cluster.start(generation);
+  ASSERT_TRUE(cluster.network.run_until([&] { return !latest.route.empty(); }));
+  const NodeId victim = latest.route[1].primary.node();
+  ASSERT_TRUE(cluster.network.run_until([&] { return cluster.holdings(victim).parts[1].rows > 0; }));
+  EXPECT_EQ(cluster.holdings(victim).parts[1].rows % 256, 0);
+  cluster.kill(victim);
+  cluster.expect_reference_answers();
+  cluster.start(generation);
+  cluster.expect_reference_answers();
+  cluster.network.run_for(kSecond);
+  EXPECT_EQ(cluster.control().report.reused_prompt_tokens, 512);
+}
+
 TEST(AnyModel, ADeadDriversCachesGoAfterAMinuteOrSoonerIfRoomIsShort) {
   for (const bool is_short : {false, true}) {
     EngineCluster cluster(EngineCluster::spans_layout(), 2, 1, 1, with_large_experts());

@@ -63,13 +63,13 @@ int64_t positions_repeated_after_a_death(PartId span, uint32_t position, Micros 
 TEST(Engine, ADeathAnywhereInAPromptRepeatsLittleOfIt) {
   for (const PartId span : {0, 1}) {
     for (const uint32_t position : {600, 2300})
-      EXPECT_LE(positions_repeated_after_a_death(span, position), kRingSlack);
+      EXPECT_LE(positions_repeated_after_a_death(span, position), ring_slack(ModelConfig()));
   }
 }
 
 TEST(Engine, ADeathRepeatsLittleOfAPromptThatHasBeenSlow) {
   for (const PartId span : {0, 1})
-    EXPECT_LE(positions_repeated_after_a_death(span, 1800, 80 * kMillisecond), kRingSlack);
+    EXPECT_LE(positions_repeated_after_a_death(span, 1800, 80 * kMillisecond), ring_slack(ModelConfig()));
 }
 
 }  // namespace

@@ -138,7 +138,7 @@ TEST_P(BatchTest, StreamsShareBatchesAndStepBack) {
     batch.clear();
     std::vector<uint64_t> expected;
     for (auto& [text, cache, reached] : streams) {
-      const uint32_t first = reached - (random() % 4 == 0 ? std::min(reached, kRingSlack) : 0);
+      const uint32_t first = reached - (random() % 4 == 0 ? std::min(reached, ring_slack(ModelConfig())) : 0);
       const uint32_t count = std::min<uint32_t>(random() % 40, kLength - first);
       model_.add_tokens(batch, cache, first, std::span(text.tokens).subspan(first, count));
       expected.insert(expected.end(), text.checksums.begin() + first, text.checksums.begin() + first + count);

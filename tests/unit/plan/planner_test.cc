@@ -108,6 +108,19 @@ TEST(Planner, EachWorkerOfAStageRunsItsSpanAndHoldsAFairShareOfEachLayer) {
   }
 }
 
+TEST(Planner, AWorkerThatStartsLateGetsItsTeamsExperts) {
+  const Planned plan(with(sixteen_machines(), {"layout=mixed", "spans=5"}), preset("full"));
+  const std::vector<PartNeed> needs = part_needs(plan.layout, preset("full"), plan.config.settings);
+  std::vector<WorkerSeat> seats = plan.seats;
+  // A worker of another team has taken its copies.
+  seats[0].memory *= 2;
+  const std::vector<PartId> late_parts = std::exchange(seats[1].parts, {});
+  seats[0].parts.insert(seats[0].parts.end(), late_parts.begin() + 1, late_parts.end());
+  place_required_copies(needs, seats, Moves::kNone);
+  place_extra_copies(needs, seats);
+  EXPECT_EQ(seats[1].parts, late_parts);
+}
+
 TEST(Planner, ShardsCoverEveryExpertOnce) {
   const ModelConfig model = preset("tiny");
   std::map<std::pair<uint32_t, uint32_t>, int> covered;
