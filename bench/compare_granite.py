@@ -62,7 +62,7 @@ def run_ours(setting: str, options: argparse.Namespace) -> str:
         one = bench(f"--users 1 --prompt-tokens {LONG_PROMPT_TOKENS} --requests 2 --check 0")
     return (
         f"{many['tokens_per_second']:.0f} tokens/s for {STREAMS} streams, "
-        f"{1000 / one['gap_ms']['mean']:.0f} for one; first token in {one['first_token_ms']['max']:.0f} ms"
+        f"{one['stream_rate']['mean']:.0f} for one; first token in {one['first_token_ms']['max']:.0f} ms"
     )
 
 
