@@ -49,7 +49,7 @@ class Rig {
         pool_(options.threads),
         batch_(config, &pool_) {
     // Every stream gets a copy of one real history, in memory of its own.
-    const uint32_t capacity = options.context + kRingSlack;
+    const uint32_t capacity = options.context + ring_slack(config);
     caches_.emplace_back(config, 0, config.layers, capacity);
     for (uint32_t first = 0; first + kPiece <= capacity; first += kPiece) {
       batch_.clear();

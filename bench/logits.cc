@@ -17,8 +17,9 @@ void write_logits(const WholeModel& model) {
   Rows<int32_t> logits;
   for (size_t first = 0; first < tokens.size(); first += batch.rows()) {
     batch.clear();
-    model.add_tokens(batch, cache, first,
-                     std::span(tokens).subspan(first, std::min<size_t>(kRingSlack, tokens.size() - first)));
+    model.add_tokens(
+        batch, cache, first,
+        std::span(tokens).subspan(first, std::min<size_t>(cache.slack(), tokens.size() - first)));
     model.run_layers(batch);
     std::vector<ByteView> hidden(batch.rows());
     for (size_t row = 0; row < hidden.size(); ++row) hidden[row] = batch.hidden(row);
