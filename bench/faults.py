@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import random
 import subprocess
 from pathlib import Path
 
@@ -20,7 +21,7 @@ RESTART_ALL = f"{faults(2, 'kill', WORKERS)} {faults(2.5, 'restart', WORKERS)}"
 CASES = {
     "two-holders": f"--users 1000 {faults(2, 'kill', ['w2', 'w7'])}",
     "all-workers": f"--users 1000 {RESTART_ALL}",
-    "long-contexts": f"--users 150 --prompt-tokens 16000 {RESTART_ALL}",
+    "long-contexts": f"--users 150 --workload LONG {RESTART_ALL}",
     "one-worker": faults(2, "kill", ["w3"]),
     "one-coordinator": faults(2, "kill", ["c1"]),
     "slow-worker": "--slow-worker w7",
@@ -30,25 +31,34 @@ CASES = {
 }
 
 
+def write_long_requests(path: Path) -> Path:
+    """Their answers outlast the reading of all the prompts, so that every stream is running at the fault."""
+    body = {"max_tokens": 16000, "ignore_eos": True, "temperature": 0.8, "top_p": 0.95}
+    prompts = (random.choices(range(3, 4096), k=16000) for _ in range(150))
+    path.write_text("".join(json.dumps({"prompt": prompt, **body}) + "\n" for prompt in prompts))
+    return path
+
+
 def measure(arguments: argparse.Namespace, case: str) -> str:
     options = CASES[case].split()
     if "--requests" not in options:
         options += ["--seconds", arguments.seconds]
     if arguments.seed:
         options += ["--seed", arguments.seed]
-    with local_cluster(arguments.moehub, *(f"--set={setting}" for setting in arguments.set)) as folder:
-        argv = [arguments.client or arguments.moehub, "bench", "--dir", folder, "--quiet", "--json"]
-        done = subprocess.run(
-            [*argv, "--check", arguments.check, *options], stdout=subprocess.PIPE, check=False
-        )
+    # Otherwise a refusal would end the warm-up before the last long prompt has been read.
+    settings = [*arguments.set, *(["queue_timeout_s=600"] if "LONG" in options else [])]
+    with local_cluster(arguments.moehub, *(f"--set={setting}" for setting in settings)) as folder:
+        options = [write_long_requests(folder / "long.jsonl") if it == "LONG" else it for it in options]
+        argv = [arguments.client or arguments.moehub, "bench", "--dir", folder, "--check", arguments.check]
+        done = subprocess.run([*argv, "--quiet", "--json", *options], stdout=subprocess.PIPE, check=False)
     if arguments.reports:
         (arguments.reports / f"{case}.json").write_bytes(done.stdout)
     report = json.loads(done.stdout)
     return (
         f"pause {report['longest_pause_ms']:.0f} ms, p99 gap {report['gap_ms']['p99']:.1f} ms,"
-        f" p99 first token {report['first_token_ms']['p99']:.0f} ms, {report['tokens_per_second']:.0f} tokens/s,"
-        f" {report['streams']:.0f} streams, {report['resumes']} resumed, {report['failed']} failed,"
-        f" {report['violations']} wrong"
+        f" p99 first token {report['first_token_ms']['p99']:.0f} ms,"
+        f" {report['tokens_per_second']:.0f} tokens/s, {report['streams']:.0f} streams,"
+        f" {report['resumes']} resumed, {report['failed']} failed, {report['violations']} wrong"
     )
 
 

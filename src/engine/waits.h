@@ -36,6 +36,9 @@ constexpr Micros kLongestProbation = 800 * kMillisecond;
 constexpr Micros kLocateRepeat = 10 * kMillisecond;
 // For runners that may have rows which would save a replay.
 constexpr Micros kLocateLimit = 2 * kSecond;
+// Workers that went down together come back together, so after one a long replay waits this long for the
+// next.
+constexpr Micros kNextReturn = 200 * kMillisecond;
 // Before a stream that is not on its wanted route tries again to move; it doubles up to the second.
 constexpr Micros kFirstMoveRetry = 10 * kMillisecond;
 constexpr Micros kLongestMoveRetry = 10 * kSecond;

@@ -16,6 +16,8 @@ using Standing = RouteTable::Standing;
 // After this many losses in a row the copies are taken to be out of each other's reach.
 constexpr uint32_t kLossesBeforeStartingAfresh = 5;
 constexpr uint32_t kMostBackOffs = 4;
+// It is worth looking twice for a checkpoint that would save this many rows.
+constexpr uint32_t kLongReplay = 512;
 // Deadlines are rounded up to this, so that waiting streams share their wake-ups.
 constexpr Micros kTick = 2 * kMillisecond;
 
@@ -72,7 +74,12 @@ bool Recovery::revise_route(HubStream& stream, Micros now) {
 
 void Recovery::set_route(HubStream& stream, Route route, Micros now) {
   for (const Address runner : room_holders(stream)) {
-    if (!is_on(route, runner)) context_.transport.send(runner, Release{stream.id, stream.stamp});
+    if (is_on(route, runner)) continue;
+    if (stream.confirmed > 0 && routes_.standing(runner) == Standing::kUnlinked) {
+      stream.search.absent.insert(runner);
+    } else {
+      context_.transport.send(runner, Release{stream.id, stream.stamp});
+    }
   }
   stream.route = std::move(route);
   stream.routes_version = routes_.version();
@@ -101,7 +108,8 @@ void Recovery::release(HubStream& stream) {
     release.keep_length = stream.prefix_keys.size() * kPrefixBlock;
     if (release.keep_length >= stream.prompt_length) release.keep_as = stream.prefix_keys.back();
   }
-  for (const Address runner : room_holders(stream)) context_.transport.send(runner, release);
+  stream.search.absent.merge(room_holders(stream));
+  for (const Address runner : stream.search.absent) context_.transport.send(runner, release);
 }
 
 void Recovery::locate(HubStream& stream, Micros now) {
@@ -176,6 +184,11 @@ void Recovery::decide(HubStream& stream, Micros now) {
   if (!start || (!search.may_have_rows && lacks_room_for_mirror(search.offers, start->route)))
     return wait(stream, now);
 
+  if (search.may_have_rows && latest - start->position > kLongReplay &&
+      now < returned_at_ + waits::kNextReturn) {
+    search.unanswered.clear();
+    return set_due(stream, returned_at_ + waits::kNextReturn);
+  }
   // Pieces that are still on their way will bring the later spans up to the earlier ones.
   const bool had_pieces = !stream.decoding && stream.sent > stream.confirmed;
   if (had_pieces && !afresh && start->position + piece < stream.confirmed &&
@@ -233,7 +246,19 @@ void Recovery::set_due(HubStream& stream, Micros due) {
   if (due != kNever) due_.emplace(stream.search.due, stream.id);
 }
 
+// The newcomer may have what a stream is waiting for, or is computing again.
+void Recovery::note_return(Micros now) {
+  returned_at_ = now;
+  streams_.for_each([&](HubStream& stream) {
+    const bool is_replaying =
+        (stream.made() > 0 || stream.setbacks > 0) && stream.tokens.size() - stream.sent > kLongReplay;
+    if (stream.phase == Phase::kRunning ? is_replaying : stream.search.may_have_rows) locate(stream, now);
+  });
+}
+
 void Recovery::poll(Micros now) {
+  if (const size_t count = routes_.runners().size(); std::exchange(runner_count_, count) < count)
+    note_return(now);
   if (std::exchange(routes_version_, routes_.version()) != routes_.version()) {
     // A runner that has fallen silent is no longer waited for.
     for (const auto& [due, id] : std::vector(due_.begin(), due_.end())) {

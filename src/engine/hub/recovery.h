@@ -39,6 +39,7 @@ class Recovery {
  private:
   bool revise_route(HubStream& stream, Micros now);
   void set_route(HubStream& stream, Route route, Micros now);
+  void note_return(Micros now);
   void ask_everyone(HubStream& stream, Micros now);
   void ask_unanswered(HubStream& stream, Micros now);
   bool awaits_answers(const HubStream& stream, bool might_do_better, Micros now) const;
@@ -56,6 +57,8 @@ class Recovery {
   Callbacks callbacks_;
   std::set<std::pair<Micros, StreamId>> due_;
   uint32_t routes_version_ = 0;
+  size_t runner_count_ = 0;
+  Micros returned_at_ = -kNever;  // when that last grew
   std::minstd_rand random_;
 };
 
