@@ -1,5 +1,6 @@
 """One short test on Granite. It downloads 2.7 GB, so only `make test-real-model` runs it."""
 
+import re
 import shutil
 
 import pytest
@@ -38,7 +39,7 @@ def checkpoint():
 def test_granite_answers_sensibly_and_exactly_while_nodes_die(checkpoint, tmp_path):
     model = tmp_path / "granite"
     assert "5913b7225924a86c" in moehub("import", checkpoint, "--out", model).stdout
-    body = {"prompt": PROMPT, "max_tokens": 60, "temperature": 0.5, "seed": 1, "return_token_ids": True}
+    body = {"prompt": PROMPT, "max_tokens": 200, "temperature": 0.5, "seed": 1, "return_token_ids": True}
     with Cluster(tmp_path, model=model, rtt_ms=5) as cluster:
         messages = [{"role": role, "content": content} for role, content in TURNS]
         assert ids_of(cluster.coordinators[0], {"prompt": TEXT}) == TEXT_IDS
@@ -50,6 +51,4 @@ def test_granite_answers_sensibly_and_exactly_while_nodes_die(checkpoint, tmp_pa
         [expected] = cluster.reference([body])
     shutil.rmtree(model)
     assert tokens == expected["token_ids"]
-    assert all(planet in expected["text"] for planet in ("Mercury", "Venus", "Earth", "Mars")), expected[
-        "text"
-    ]
+    assert re.search("Mercury.*Venus.*Earth.*Mars", expected["text"], re.DOTALL), expected["text"]
