@@ -157,6 +157,8 @@ class Faults:
             await asyncio.sleep(seconds)
             for node in self.working():
                 await users.ask("GET", "/health", node)
+        if not all(node.is_still() for node in self.cluster.processes if node.fault):
+            raise RuntimeError(f"{self.current}: something else woke a frozen node")
         for task in tasks:
             task.cancel()
 

@@ -47,6 +47,7 @@ class Period:
     tolerated                the docs promise that clients of the other coordinators get no error
     recall                   no worker runs, so whatever `streams` deliver comes from disks
     earlier                  the nodes still ran an earlier release
+    blind                    the check itself did not run, so it cannot say when an event came
     damaged                  a file of `node` was harmed as `note` says
     undrained                `moehub drain` failed for `node`
     crashed                  `node` exited unasked

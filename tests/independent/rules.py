@@ -344,8 +344,8 @@ def never_silent(history: History):
             limit = limits[setting] + record.slack_s
             for start, end in pairwise(times):
                 if end - start > limit:
-                    frozen = sum(p.overlap(start, end) for p in record.periods_of("frozen", node=e.node))
-                    if end - start - frozen > limit:
+                    unseen = record.periods_of("frozen", node=e.node) + record.periods_of("blind")
+                    if end - start - sum(p.overlap(start, end) for p in unseen) > limit:
                         yield f"{r}: nothing for {end - start:.1f} s from {start:.3f}, despite {setting}"
 
 

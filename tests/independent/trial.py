@@ -67,6 +67,7 @@ class Trial:
             prompts = Prompts(rng, self.longest_prompt, self.longest_answer, adjusts=not self.earlier)
             users = Users(cluster, Recorder(record, urls, cluster.key, cluster.strangers_key), prompts, rng)
             faults = Faults(users, random.Random(f"faults {seed}"), self.patience_s)
+            cleanup.callback(asyncio.create_task(self._note_own_stalls(record)).cancel)
             if cluster.gateways:
                 await faults.strike(cluster.processes, "dead")
                 Links(cluster, folder / "cluster/cluster.toml", cleanup).reroute()
@@ -86,6 +87,14 @@ class Trial:
                 )["tokens"]
 
             return cluster.model, await reference_requests(record, tokenize)
+
+    @staticmethod
+    async def _note_own_stalls(record: Record) -> None:
+        while True:
+            due = time.monotonic() + 0.1
+            await asyncio.sleep(0.1)
+            if time.monotonic() > due + 0.5:
+                record.periods.append(Period("blind", due, time.monotonic()))
 
     def _make_model(self, program: Path, folder: Path) -> Path:
         command = [program, "synth", "--preset", "tiny", "--no-weights", "--out", folder]
