@@ -65,3 +65,26 @@ looked the same as a dead one: both got only keep-alives.
 It says so with an empty batch of tokens, at most every 5 s, and the client sees `: computing`. Only that comment
 restarts the 60 s. It does not restart the client's patience, so a server that says it for ever still fails the stream,
 and breaks `never-silent` when the stream is read again.
+
+## Plain clients, checked from outside
+
+`tests/independent` has a second client and its own rules, so that a mistake shared by the product and its checker can still show.
+A client that resumes hides just what a gateway or a drain must not let happen, so it also runs the stock `openai` SDK with retries off.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| What to record of the SDK | The bytes that it reads, and the text that it returns. Every older rule then applies, and a moved answer is compared byte for byte with a later reading | Its text alone, which would pass a repeated empty chunk or a wrong event number |
+| When it may lose an answer | Only if the process that it called was killed or cut off. Those trials keep the default stall and drain times, and no fault outlasts them | A list of faults that must be hidden, which passes whatever nobody listed |
+| How to cut a coordinator off | Its links go through an HAProxy, which is stopped | Network namespaces, which need root |
+| When an erased stream may be unknown | From the moment that its erasure is sent | Its whole life. The simulator did that at first, and so excused a lost request that was to be erased later |
+
+With the checksum of checkpoints taken out, 30 s of `--faults damaged_checkpoints` gave 57 violations of `reference`.
+
+Four alarms were the check's own:
+
+| Alarm | Cause | Now |
+|---|---|---|
+| No token for 6.8 s, with a stall timeout of 3 s | A replay said `: computing`, which rightly holds off the error | That restarts the stall timeout, but not a longer limit on the time without a token |
+| Three coordinators silent together for 3 s | The check itself did not run | It records its own stalls, and leaves them out |
+| Tokens without a majority | The shell that had started the check exited, and the kernel woke the frozen nodes of the orphaned process group | An outage ends by checking that its victims are still stopped |
+| Events changed across an upgrade | The new release adds fields and orders them differently | Equal bytes within a release; across one, every old field keeps its value |
