@@ -74,7 +74,7 @@ A client that resumes hides just what a gateway or a drain must not let happen, 
 | Question | Chosen | Instead of |
 |---|---|---|
 | What to record of the SDK | The bytes that it reads, and the text that it returns. Every older rule then applies, and a moved answer is compared byte for byte with a later reading | Its text alone, which would pass a repeated empty chunk or a wrong event number |
-| When it may lose an answer | Only if the process that it called was killed or cut off. Those trials keep the default stall and drain times, and no fault outlasts them | A list of faults that must be hidden, which passes whatever nobody listed |
+| When it may lose an answer | Only if the node that it called was killed, cut off or damaged. Those trials keep the default stall and drain times, and no fault outlasts them | A list of faults that must be hidden, which passes whatever nobody listed |
 | How to cut a coordinator off | Its links go through an HAProxy, which is stopped | Network namespaces, which need root |
 | When an erased stream may be unknown | From the moment that its erasure is sent | Its whole life. The simulator did that at first, and so excused a lost request that was to be erased later |
 

@@ -30,7 +30,7 @@ TRIALS = {
     "spans": Trial("--layout spans --preset tiny --workers 12 --set spans=4 --rtt-ms 2", users=32),
     # Enough streams for batches of many rows.
     "crowd": Trial(
-        "--layout spans --preset tiny --workers 6 --set spans=2 --set workers.threads=3 --rtt-ms 20",
+        "--layout spans --preset tiny --workers 4 --set spans=2 --set workers.threads=3 --rtt-ms 20",
         users=200,
         longest_answer=100,
     ),

@@ -336,10 +336,11 @@ class Faults:
         await self.strike([second])
         await self.expect_service()
 
-    def harm(self, node: Node, path: Path, others: list[Path]) -> None:
+    def harm(self, node: Node, path: Path, others: list[Path]) -> Period:
         harm, now = self.rng.choice(HARMS), time.monotonic()
         damage(path, harm, others, self.rng)
         self.record.periods.append(Period("damaged", now, now, node.name, note=f"{harm} {path.name}"))
+        return self.record.periods[-1]
 
     async def damaged_checkpoints(self) -> None:
         """Every worker restarts, and finds most of its caches on disk wrong."""
@@ -358,11 +359,12 @@ class Faults:
             await self.strike([victim], "dead")
         files = files_in(victim.data_dir)
         records = [path for path in files if path.suffix in (".log", ".sst")]
-        self.harm(victim, self.rng.choice(self.rng.choice([files, records]) or files), files)
+        damaged = self.harm(victim, self.rng.choice(self.rng.choice([files, records]) or files), files)
         if running:
             await asyncio.sleep(self.rng.uniform(0, 6))
             # A start finds what the scan has not yet, so the next fault meets no damaged disk.
             await self.strike([victim], "dead")
+            damaged.end = time.monotonic()
 
     async def forgotten_erasure(self) -> None:
         """A bare majority saves an erasure. One is wiped, the rest leave, and the others have the stream."""

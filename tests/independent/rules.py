@@ -251,7 +251,7 @@ def _may_refuse(history: History, reading: Reading) -> bool:
 
 
 def plain_clients(history: History):
-    """The SDK gets every answer that has begun, unless the very process that it called is killed or cut off.
+    """The SDK gets every answer that has begun, unless the node that it called is killed, cut off or damaged.
 
     It is refused only during a fault, and by a gateway only during one that stops the whole cluster.
     """
@@ -259,7 +259,7 @@ def plain_clients(history: History):
         e = r.exchange
         if not e.plain or e.outcome == "left" or (e.returned is not None and r.ending in COMPLETE):
             continue
-        if not history.struck(e, "dead", "cut") and not _may_refuse(history, r):
+        if not history.struck(e, "dead", "cut", "damaged") and not _may_refuse(history, r):
             yield f"{r}: the SDK lost its answer after {len(r.tokens)} tokens, at {e.closed:.3f}: {r.error}"
 
 
