@@ -62,7 +62,9 @@ void Intake::on_hub_report(Lane hub, const HubReport& report) {
 }
 
 void Intake::try_again(Reader& reader) {
-  if (reader.unsaved) return enqueue(reader);
+  // The time spent looking for a twin counts as time in the queue.
+  if (reader.unsaved)
+    return reader.first_queued_at < clock_.now() - longest_wait() ? turn_away(reader) : enqueue(reader);
   MOEHUB_PROBE("readers.looked_again");
   readers_.join(reader);
   reader.joined_late = reader.unchecked = false;
@@ -71,10 +73,13 @@ void Intake::try_again(Reader& reader) {
 void Intake::tick() {
   join_twins();
   admit_waiting();
-  Micros longest_wait = options_.settings.queue_timeout;
-  if (!condition_.health.serving) longest_wait = condition_.in_outage() ? kHoldTime : 0;
-  for (const ReaderKey& key : admission_.waiting_since(clock_.now() - longest_wait))
+  for (const ReaderKey& key : admission_.waiting_since(clock_.now() - longest_wait()))
     turn_away(readers_.at(key));
+}
+
+Micros Intake::longest_wait() const {
+  if (condition_.health.serving) return options_.settings.queue_timeout;
+  return condition_.in_outage() ? kHoldTime : 0;
 }
 
 void Intake::enqueue(Reader& reader) {

@@ -30,6 +30,7 @@ class Intake {
 
  private:
   void enqueue(Reader& reader);
+  Micros longest_wait() const;
   void join_twins();
   void turn_away(Reader& reader);
 
