@@ -47,8 +47,8 @@ void Mirror::add(const CachePtr& cache, Stamp stamp, const Hop& hop, RowBlock bl
     }
     bool is_due = block.to - block.from > 1 || peer.rows.size() >= kFullMessageBytes;
     if (block.to % kMarkPeriod == 0) {
-      is_due |= std::ranges::count(peer.marked, cache.get()) > 0;
-      peer.marked.push_back(cache.get());
+      is_due |= std::ranges::count(peer.marked, cache) > 0;
+      peer.marked.push_back(cache);
     }
     peer.send_at = std::min(peer.send_at, is_due ? now : now + waits::kMirrorLag);
   }

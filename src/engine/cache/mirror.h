@@ -38,7 +38,7 @@ class Mirror {
   struct Peer {
     std::vector<MirrorEntry> entries;
     Bytes rows;
-    std::vector<const StreamCache*> marked;
+    std::vector<CachePtr> marked;
     Micros send_at = kNever;
     std::map<const StreamCache*, Lag> lags;
     std::deque<CachePtr> queued;

@@ -22,7 +22,7 @@ void Gathering::note_begun(std::span<const QueuedStep> steps, Micros now) {
   if (spans_ == 1 || !steps.front().open->batch.decoding) return;
   ++passes_;
   for (const QueuedStep& step : steps) {
-    if (step.open->batch.decoding) last_pass_of_[step.cache.get()] = passes_;
+    if (step.open->batch.decoding) last_pass_of_[step.cache] = passes_;
   }
   boost::unordered::erase_if(last_pass_of_, [&](const auto& it) { return it.second + 3 * spans_ < passes_; });
 }
@@ -37,7 +37,7 @@ void Gathering::note_finished(std::span<const QueuedStep> steps, Micros layer_us
 }
 
 size_t Gathering::group_size(const std::deque<QueuedStep>& line) const {
-  const auto is_new = [&](const QueuedStep& step) { return !last_pass_of_.contains(step.cache.get()); };
+  const auto is_new = [&](const QueuedStep& step) { return !last_pass_of_.contains(step.cache); };
   return (last_pass_of_.size() + std::ranges::count_if(line, is_new) + spans_ - 1) / spans_;
 }
 

@@ -34,7 +34,8 @@ class Gathering {
   uint32_t spans_;
   Micros least_wait_;
   uint64_t passes_ = 0;
-  boost::unordered_flat_map<const StreamCache*, uint64_t> last_pass_of_;  // the recent decoding streams
+  // The recent decoding streams. Shared, since a new cache could get the address of a freed one.
+  boost::unordered_flat_map<CachePtr, uint64_t> last_pass_of_;
   std::set<Address> expected_hubs_;
   Micros awaited_until_ = 0;
   Micros overdue_if_before_ = 0;  // the middle of the last pass
