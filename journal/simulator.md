@@ -99,3 +99,26 @@ awaits must still end, and a loop of replays is still caught.
 
 A summary has no deadline, so an inherited tombstone is kept for the longest that one could be. Adding the field would
 have changed the protocol's version, and with it ruled out a rolling upgrade.
+
+## Checkpoints had never been simulated
+
+The micro model's context was 512 positions, and so was the distance between its checkpoints. No seed ever wrote one, and the counters did not say so, because
+a path that never runs prints no line.
+
+| Option | Why not, or why |
+|---|---|
+| A setting for the distance | A knob that only tests would use |
+| A context of 2,048 | Tight memory is sized by the longest stream, and would no longer be tight for the others |
+| **A second model with wider experts, for every third seed** | It counts as heavy, so it has a checkpoint every 128 positions, and its way of choosing passes had not been simulated either. A seed takes 50 ms on average, up from 28 |
+
+Only the last was built. A swapped checkpoint gets the contents of another file of its size, since the size alone would give away any other. A stream's id is drawn
+at random or is a hash of its whole request, so an earlier life of an id has the same rows. The stale files that could do harm are another stream's, span's or position's.
+
+Seeds 1 to 100,000 at eaa6fbf restored 11,714 checkpoints and refused 3,502, with no wrong state. Two of them failed for other reasons:
+
+| Seed | Cause | Change |
+|---|---|---|
+| 12609 | A keyed request looked for an earlier attempt, queued, looked for a twin that could not be opened, and only then began to be saved: 11 s without a word | The look for a twin counts as time in the queue |
+| 89153 | A second run differed. Runners remembered caches by address after they were freed, so a new one could pass for an old one. It changed only when messages left | They share the cache while they remember it |
+
+Starting a stream afresh after five lost batches in a row has still never run. Breaking a link at every batch did not reach it, since the hub hears of a broken link.
