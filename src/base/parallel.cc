@@ -19,10 +19,19 @@
 
 namespace moehub {
 
+std::vector<unsigned> process_cores() {
+  cpu_set_t set;
+  if (sched_getaffinity(getpid(), sizeof set, &set) != 0) return {0};
+  std::vector<unsigned> cores;
+  for (unsigned core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &set)) cores.push_back(core);
+  }
+  return cores;
+}
+
 unsigned available_cores() {
   static const std::optional<double> quota = read_cgroup_limits().cores;
-  cpu_set_t set;
-  const double cores = sched_getaffinity(getpid(), sizeof set, &set) == 0 ? CPU_COUNT(&set) : 1;
+  const double cores = process_cores().size();
   // Rounded down, because a group that uses up its quota has all its threads stopped until the next period.
   return std::clamp(quota.value_or(cores), 1.0, cores);
 }
@@ -39,8 +48,9 @@ Result<> run_on_cores(std::span<const unsigned> cores) {
 }
 
 void become_background_thread(int niceness) {
-  // On Linux this concerns the calling thread alone.
+  // On Linux these concern the calling thread alone.
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + niceness);
+  std::ignore = run_on_cores(process_cores());
 }
 
 void take_short_turns() {

@@ -10,13 +10,16 @@
 
 namespace moehub {
 
-// How many threads can be busy at once: the process's cores, or fewer under a control group's quota. Every
-// thread count starts from this.
+// The cores that this process's main thread may run on.
+std::vector<unsigned> process_cores();
+// How many threads can be busy at once: those cores, or fewer under a control group's quota. Every thread
+// count starts from this.
 unsigned available_cores();
 // Confines this thread, and those that it starts from now on.
 Result<> run_on_cores(std::span<const unsigned> cores);
 
-// Makes this thread, and those that it starts, give way to the lanes.
+// Makes this thread, and those that it starts, give way to the lanes. It runs on the process's cores even if
+// a lane with a core of its own started it.
 void become_background_thread(int niceness);
 
 // For a thread that wakes for short pieces of work which others wait for. Since Linux 6.12 it then gets a

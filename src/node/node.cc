@@ -13,6 +13,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
+#include "base/parallel.h"
 #include "kernels/isa.h"
 #include "model/self_test.h"
 #include "model/span_cache.h"
@@ -38,7 +39,7 @@ Result<std::unique_ptr<Network>> listen_patiently(const NetworkOptions& options)
 
 class Node {
  public:
-  Node(std::string cluster_file, const std::string& name) : cluster_file_(std::move(cluster_file)) {
+  Node(std::string cluster_file, const std::string& name, std::span<const unsigned> cores) : cluster_file_(std::move(cluster_file)), cores_(cores) {
     spec_.name = name;
     spec_.seed = uint64_t{std::random_device()()} << 32 | std::random_device()();
     spec_.link_bytes = [this] { return network_->traffic().bytes_sent; };
@@ -52,13 +53,15 @@ class Node {
           if (!spec_.config.find(spec_.name))
             return fail(fmt::format("{} has no node called {}", cluster_file_, spec_.name));
           if (spec_.config.had_one_busy_copy) spdlog::warn("one_busy_copy has no effect any more: remove it");
-          return open_model(spec_.config.model);
+          return take_cores().and_then([this] { return open_model(spec_.config.model); });
         })
         .and_then([this](const ModelFolder& model) { return open_with(model); });
   }
 
   void serve(const Signals& signals) {
     network_->set_directory(directory_of(spec_.config));
+    if (has_lane_core())
+      network_->lane(kControlLane).post([this] { std::ignore = run_on_cores(cores_.first(1)); });
     const std::jthread cache_memory([](const std::stop_token& stop) { cache_pool().stay_ahead(stop); });
     tell_control_lane(config_watch_.facts(spec_));
     network_->start();
@@ -75,6 +78,15 @@ class Node {
   }
 
  private:
+  bool has_lane_core() const { return spec_.self().role == Role::kWorker && cores_.size() > 1; }
+
+  Result<> take_cores() const {
+    if (cores_.empty()) return {};
+    if (!has_lane_core()) return run_on_cores(cores_);
+    // The first call only finds out whether the lane will get its core.
+    return run_on_cores(cores_.first(1)).and_then([this] { return run_on_cores(cores_.subspan(1)); });
+  }
+
   Result<> open_with(const ModelFolder& model) {
     spec_.model = model.config;
     spec_.model_fingerprint = model.fingerprint;
@@ -144,6 +156,7 @@ class Node {
   }
 
   const std::string cluster_file_;
+  const std::span<const unsigned> cores_;
   ConfigWatch config_watch_{cluster_file_};
   std::map<NodeId, std::string> refusals_;
   NodeSpec spec_;
@@ -155,12 +168,12 @@ class Node {
 
 }  // namespace
 
-Result<> run_node(const std::string& cluster_file, const std::string& name) {
+Result<> run_node(const std::string& cluster_file, const std::string& name, std::span<const unsigned> cores) {
   const Signals signals{SIGINT, SIGTERM, SIGHUP, kLookAtTheFile};
   const BackgroundLog log(name);
   umask(0077);
   raise_descriptor_limit();
-  Node node(cluster_file, name);
+  Node node(cluster_file, name, cores);
   return node.open().map([&] { node.serve(signals); });
 }
 

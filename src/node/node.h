@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "base/result.h"
@@ -7,7 +8,8 @@
 namespace moehub {
 
 // Is the whole process: runs one node of the cluster file until SIGINT, or SIGTERM and the drain after it.
-// Call it before any thread has started.
-Result<> run_node(const std::string& cluster_file, const std::string& name);
+// Call it before any thread has started. It runs only on `cores`, if any are given, and a worker keeps the
+// first of them for its lane.
+Result<> run_node(const std::string& cluster_file, const std::string& name, std::span<const unsigned> cores);
 
 }  // namespace moehub

@@ -13,6 +13,8 @@ long knob(const char* name, long value) {
 
 // A write then costs a few percent of a light model's arithmetic.
 const uint32_t kFullBatch = knob("K_BATCH", 48);
+// From all hubs together. Each takes one thread at a time, and splitting one makes it wait for its last part.
+const uint32_t kLightBatches = knob("K_BATCHES", 36);
 // With small remote experts, they hide each other's round trips.
 constexpr uint32_t kRemoteBatches = 3;
 
@@ -21,12 +23,13 @@ constexpr uint32_t kRemoteBatches = 3;
 Departures::Departures(const EngineContext& context, Send send) : send_(std::move(send)) {
   const Tuning tuning(context.config, context.layout);
   // One for each span and one on the wire, from all hubs together.
-  batches_per_route_ = knob("K_BATCHES", (context.layout.spans.size() + context.hubs) / context.hubs);
+  batches_per_route_ = (context.layout.spans.size() + context.hubs) / context.hubs;
   if (tuning.remote_experts) batches_per_route_ = kRemoteBatches;
   // The runners put equal groups together from a batch of each hub.
   if (tuning.gathers) batches_per_route_ = context.layout.spans.size();
   // In a single stage the runner gathers them, and may still get them into the present round.
   few_streams_wait_ = !tuning.gathers || batches_per_route_ > 1;
+  if (!tuning.heavy && !tuning.remote_experts) light_batches_ = std::max(1U, kLightBatches / context.hubs);
   most_streams_ = tuning.heavy || tuning.remote_experts ? kMostHeavyRows : kFullBatch;
 }
 
@@ -50,10 +53,15 @@ std::vector<Ticket> Departures::take_all() {
 
 Micros Departures::poll(Micros least_period, Micros now) {
   Micros next = kNever;
+  size_t all_streams = 0;
+  for (const auto& [route, platform] : platforms_) all_streams += platform.streams();
   for (auto& [route, platform] : platforms_) {
     const size_t waiting = platform.waiting.size();
-    const size_t usual = std::clamp<size_t>((waiting + platform.away) / batches_per_route_, 1, most_streams_);
-    if (waiting == 0 || (2 * waiting < usual && few_streams_wait_)) continue;
+    if (waiting == 0) continue;
+    const size_t share = (2 * light_batches_ * platform.streams() + all_streams) / (2 * all_streams);
+    const size_t usual =
+        std::clamp<size_t>(platform.streams() / std::max<size_t>(batches_per_route_, share), 1, most_streams_);
+    if (2 * waiting < usual && few_streams_wait_) continue;
     if (now < platform.first_sent_at + least_period) {
       next = std::min(next, platform.first_sent_at + least_period);
       continue;

@@ -34,10 +34,13 @@ class Departures {
     std::vector<Ticket> waiting;
     Micros first_sent_at = 0;  // the earliest of theirs
     uint32_t away = 0;
+
+    size_t streams() const { return waiting.size() + away; }
   };
 
   Send send_;
   uint32_t batches_per_route_;
+  uint32_t light_batches_ = 0;  // shared among the routes
   uint32_t most_streams_;
   bool few_streams_wait_;
   std::map<Route, Platform> platforms_;

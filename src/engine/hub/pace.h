@@ -24,6 +24,11 @@ class Pace {
 
   Micros kept_period_us() const { return kept_period_us_; }
 
+  Micros period_us(Micros step_us) const {
+    static const long percent = std::getenv("K_PACE") ? std::atol(std::getenv("K_PACE")) : 0;
+    return std::min(kept_period_us_, step_us * percent / 100 - kept_period_us_ / 2);
+  }
+
   // The percentage of a busy runner's time that pieces should get.
   uint32_t prompt_share(Micros step_us, uint32_t decoding_streams, bool prompts_are_queued) const {
     const int64_t most = prompts_are_queued ? 50 : 33;
@@ -40,7 +45,7 @@ class Pace {
 
  private:
   // A gap that is mostly wire says nothing about how full the workers are.
-  Micros target_us() const { return std::max(kept_period_us_, least_wire_us_ * 3 / 2); }
+  Micros target_us() const { static const long percent = std::getenv("K_FILL") ? std::atol(std::getenv("K_FILL")) : 100; return std::max(kept_period_us_ * percent / 100, least_wire_us_ * 3 / 2); }
 
   Micros kept_period_us_;
   uint32_t planned_streams_;

@@ -11,12 +11,11 @@ long knob(const char* name, long value) {
   return text ? std::atol(text) : value;
 }
 
-// Waking a thread and being woken by it take about this long.
-const Micros kHandOverUs = knob("K_HAND", 100);
-// With every thread busy, fewer rows than this are not worth reading the weights for.
-const uint32_t kLeastQueuedRows = knob("K_LEAST", 10);
-// More would gain little, and hold up the batches behind.
-const uint32_t kMostLightRows = knob("K_MOST", 64);
+// A shorter pass is not worth waking a thread for, and reading the weights into its cache.
+const Micros kLeastPassUs = knob("K_PASS", 400);
+// With more, the lane has enough to do in keeping them busy.
+constexpr uint32_t kMostThreadsForLaneToCompute = 2;
+const uint32_t kExtra = knob("K_EXTRA", 0);
 constexpr uint32_t kMostRemoteRows = 128;
 // With remote experts, several passes hide each other's round trips; more would only make more messages.
 constexpr uint32_t kRemoteDecodingPasses = 3;
@@ -25,16 +24,18 @@ constexpr uint32_t kRemotePiecePasses = 6;
 constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + parts - 1) / parts; }
 
 // Rows of different streams are independent, so each thread takes some through all layers and never waits.
+// The lane goes first, since it is awake and has the rows in its cache.
 std::optional<PassChoice> split_rows(const RunnerLoad& load) {
   const auto& [rows, passes] = load.decoding;
-  // Those beyond `threads` keep the threads from waiting for the lane.
-  if (rows == 0 || passes >= 2 * load.threads) return {};
-  const uint32_t worth_a_thread = kHandOverUs / load.row_us + 1;
-  if (passes + load.pieces.passes == 0 && rows < worth_a_thread)
-    return PassChoice{.decoding_rows = rows, .on_lane = true};
-  const uint32_t least = passes < load.threads ? worth_a_thread : std::max(worth_a_thread, kLeastQueuedRows);
-  const uint32_t parts = std::clamp(rows / least, 1U, load.threads);
-  return PassChoice{.passes = parts, .decoding_rows = std::min(divide_up(rows, parts), kMostLightRows)};
+  const uint32_t worth_a_thread = kLeastPassUs / load.row_us + 1;
+  const bool lane_computes = load.threads <= kMostThreadsForLaneToCompute ||
+                             (passes == 0 && rows <= worth_a_thread / 4) || load.lane_has_pass;
+  const bool on_lane = lane_computes && !load.lane_has_pass;
+  const bool lane_will_do = load.lane_has_pass && rows < worth_a_thread;
+  if (rows == 0 || lane_will_do || (!on_lane && passes >= load.threads + kExtra + (lane_computes ? 0 : 2))) return {};
+  const uint32_t free_threads = std::max(load.threads, passes + 1) - passes;
+  const uint32_t parts = std::clamp(load.leading_rows / worth_a_thread, 1U, free_threads);
+  return PassChoice{.decoding_rows = divide_up(load.leading_rows, parts), .on_lane = on_lane};
 }
 
 // One reading of the weights serves as many rows as have gathered.
@@ -54,7 +55,7 @@ uint32_t most_piece_passes(const RunnerLoad& load, const Tuning& tuning) {
 
 }  // namespace
 
-std::optional<PassChoice> choose_passes(const RunnerLoad& load, const Tuning& tuning) {
+std::optional<PassChoice> choose_pass(const RunnerLoad& load, const Tuning& tuning) {
   const bool lane_computes = load.threads == 0 || tuning.remote_experts;
   std::optional<PassChoice> choice =
       tuning.heavy || lane_computes ? take_all_rows(load, tuning) : split_rows(load);

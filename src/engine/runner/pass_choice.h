@@ -18,17 +18,18 @@ struct RunnerLoad {
   Backlog pieces;
   uint32_t threads = 0;  // beside the lane
   Micros row_us = 1;     // what a decoding row has lately taken on one thread
+  bool lane_has_pass = false;
+  uint32_t leading_rows = 0;  // the decoding rows at the head of the line that will leave together
 };
 
-// The passes to start now, all alike.
+// The next pass to start.
 struct PassChoice {
-  uint32_t passes = 1;
   uint32_t decoding_rows = 0;
   uint32_t piece_rows = 0;
   bool on_lane = false;
 };
 
 // Nothing if the ready rows should wait, and so gather more. Large experts are left to Gathering.
-std::optional<PassChoice> choose_passes(const RunnerLoad& load, const Tuning& tuning);
+std::optional<PassChoice> choose_pass(const RunnerLoad& load, const Tuning& tuning);
 
 }  // namespace moehub

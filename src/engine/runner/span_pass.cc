@@ -34,10 +34,10 @@ bool SpanPass::run_layers(const auto& step) {
   return finished;
 }
 
-// A piece gives way to decoding after each layer.
+// After each layer a piece gives way to decoding, and the lane to its messages.
 bool SpanPass::run_slice() {
   return run_layers([this] {
-    const size_t count = is_urgent ? weights_->layers.size() - layer_index_ : 1;
+    const size_t count = is_urgent && !on_lane ? weights_->layers.size() - layer_index_ : 1;
     batch_->run_layers(std::span(weights_->layers).subspan(layer_index_, count),
                        std::span(weights_->experts).subspan(layer_index_, count));
     return count;
@@ -46,7 +46,7 @@ bool SpanPass::run_slice() {
 
 void SpanPass::advance(Dispatcher& dispatcher) {
   // Bounds how long the lane's messages wait.
-  constexpr Micros kSliceUs = 500;
+  static const Micros kSliceUs = std::getenv("K_SLICE") ? std::atol(std::getenv("K_SLICE")) : 200;
   const Micros slice_end = context_.clock.now() + kSliceUs;
   const auto one_layer = [&] {
     return advance_with_remote_experts(weights_->layers[layer_index_], dispatcher);

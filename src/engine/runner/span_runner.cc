@@ -77,11 +77,11 @@ class SpanRunner final : public Actor {
     for (;;) {
       load_.decoding.ready_rows = queue_.ready_rows(true);
       load_.pieces.ready_rows = queue_.ready_rows(false);
-      const std::optional<PassChoice> choice = choose_passes(load_, tuning_);
+      load_.leading_rows = queue_.leading_rows();
+      load_.lane_has_pass = std::ranges::any_of(passes_, &SpanPass::on_lane);
+      const std::optional<PassChoice> choice = choose_pass(load_, tuning_);
       if (!choice) return;
-      const bool decoding = choice->decoding_rows > 0;
-      for (uint32_t started = 0; started < choice->passes && queue_.ready_rows(decoding) > 0; ++started)
-        start_pass(*choice, queue_.next_span(decoding), now);
+      start_pass(*choice, queue_.next_span(choice->decoding_rows > 0), now);
     }
   }
 

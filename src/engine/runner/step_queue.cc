@@ -117,6 +117,19 @@ void StepQueue::line_up(QueuedStep queued, Micros now) {
   ready.steps.push_back(std::move(queued));
 }
 
+uint32_t StepQueue::leading_rows() const {
+  constexpr uint32_t kTinyBatch = 6;
+  constexpr uint32_t kMostRows = 64;
+  uint32_t rows = 0;
+  const OpenBatch* batch = nullptr;
+  for (const QueuedStep& step : decoding_.steps) {
+    if (&*step.open != batch && rows > kTinyBatch) break;
+    batch = &*step.open;
+    if ((rows += step.rows()) >= kMostRows) break;
+  }
+  return rows;
+}
+
 void StepQueue::take(PartId span, bool decoding, uint32_t rows, std::vector<QueuedStep>& out, Micros now) {
   Line& ready = line(decoding);
   for (size_t next = 0, taken = 0; next < ready.steps.size() && taken < rows;) {

@@ -42,6 +42,9 @@ class StepQueue {
   void receive(const Envelope& envelope, Micros now);
   uint32_t ready_rows(bool decoding) const { return line(decoding).rows; }
   const std::deque<QueuedStep>& ready_steps(bool decoding) const { return line(decoding).steps; }
+  // Those of the first batch in the decoding line. Batches that shared a pass would stay together at every
+  // later span and leave the others idle, so only the tiny ones are added.
+  uint32_t leading_rows() const;
   // Of the first step in the line, which must not be empty.
   PartId next_span(bool decoding) const { return line(decoding).steps.front().cache->span(); }
   // Appends ready steps of `span` until they have `rows` rows or more.

@@ -10,6 +10,7 @@
 #include "base/files.h"
 #include "base/parallel.h"
 #include "node/local/children.h"
+#include "node/local/core_shares.h"
 #include "node/local/readiness.h"
 #include "node/process.h"
 #include "plan/cost_model.h"
@@ -36,8 +37,15 @@ Result<Json> start_nodes(const LocalCluster& cluster, Children& children) {
                  {"cores", available_cores()},
                  {"config", cluster.cluster_file()}};
   const std::string program = std::filesystem::read_symlink("/proc/self/exe");
+  std::vector<unsigned> cores = process_cores();
+  // So that several clusters on one machine do not all choose the same cores.
+  std::ranges::rotate(cores, cores.begin() + getpid() % cores.size());
+  auto shares = share_cores(cluster.config.nodes, cores);
+  // A heavy model's lanes compute nothing, and would leave their cores idle.
+  if (is_heavy(cluster.model.config) || std::getenv("PIN")) shares.clear();
   for (const NodeConfig& node : cluster.config.nodes) {
     std::vector<std::string> argv{program, "node", "--config", cluster.cluster_file(), "--name", node.name};
+    if (!shares.empty()) argv.push_back(fmt::format("--cores={}", fmt::join(shares[node.name], ",")));
     const Result<pid_t> pid = children.start(node.name, argv, cluster.log_of(node.name));
     if (!pid) return tl::unexpected(pid.error());
     described["nodes"].push_back(
