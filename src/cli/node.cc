@@ -17,7 +17,8 @@ CommandAction declare(CLI::App& app) {
   const auto span_cores = std::make_shared<std::vector<unsigned>>();
   app.add_option("--config", *config, "The cluster file")->required();
   app.add_option("--name", *name, "Which of its nodes to run")->required();
-  app.add_option("--cores", *cores, "Run only on these, such as 2,3. A worker keeps the first for its lane")->delimiter(',');
+  app.add_option("--cores", *cores, "Run only on these, such as 2,3. A worker keeps the first for its lane")
+      ->delimiter(',');
   // Older command lines list a worker's compute cores apart from its lane's. The empty group hides it.
   app.add_option("--span-cores", *span_cores)->delimiter(',')->group("");
   app.footer("SIGTERM drains the node and then stops it, SIGINT stops it at once, SIGHUP rereads the file.");

@@ -40,7 +40,6 @@ class JobQueue {
   Job* take();
   void give_back(Job& job, Micros took, bool is_done);
   bool has_urgent_job_for_any_thread() const;
-  size_t waiting_jobs() const { return urgent_.waiting.size() + background_.waiting.size(); }
   void set_background_share(uint32_t percent) { share_ = percent; }
 
  private:

@@ -39,7 +39,8 @@ Result<std::unique_ptr<Network>> listen_patiently(const NetworkOptions& options)
 
 class Node {
  public:
-  Node(std::string cluster_file, const std::string& name, std::span<const unsigned> cores) : cluster_file_(std::move(cluster_file)), cores_(cores) {
+  Node(std::string cluster_file, const std::string& name, std::span<const unsigned> cores)
+      : cluster_file_(std::move(cluster_file)), cores_(cores) {
     spec_.name = name;
     spec_.seed = uint64_t{std::random_device()()} << 32 | std::random_device()();
     spec_.link_bytes = [this] { return network_->traffic().bytes_sent; };

@@ -24,14 +24,12 @@ class ThreadExecutor final : public Executor, private ThreadPool::OwnWork {
   void prepare_thread() override;
   bool run_some() override;
   bool is_pressing() const override { return is_pressing_; }
-  Job* await_job(std::unique_lock<std::mutex>& lock, Micros until);
 
   LaneHost& lane_;
   const char* name_;
   SystemClock clock_;
   std::mutex mutex_;
   JobQueue queue_;
-  size_t awake_threads_ = 0;  // that have no job
   std::atomic<uint32_t> share_ = 33;
   std::atomic<bool> is_pressing_ = false;
   ThreadPool pool_;  // last, since its threads use the rest

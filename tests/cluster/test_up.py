@@ -59,19 +59,28 @@ def test_a_bad_list_of_cores_is_refused(shared_cluster, name, cores):
     assert refused.returncode != 0 and "cores" in refused.stderr
 
 
-def test_a_node_keeps_all_its_threads_on_the_given_cores(cluster):
-    first, *_, last = sorted(os.sched_getaffinity(0)) * 2
-    confined, older = cluster.workers[:2]
-    confined.argv += ["--cores", str(first)]
-    older.argv += ["--cores", str(first), "--span-cores", str(last)]  # as version 0.6 wrote it
-    for worker, cores in ((confined, {first}), (older, {first, last})):
-        worker.restart()
-        log = cluster.folder / f"{worker.name}-restarted.log"
-        wait_until(lambda log=log: "loaded part" in log.read_text(), "the worker to return")
-        cluster.wait_calm()
-        assert_answers(cluster)
-        for thread in Path(f"/proc/{worker.pid}/task").iterdir():
-            assert os.sched_getaffinity(int(thread.name)) == cores
+@pytest.mark.parametrize("as_version_0_6_did", [False, True])
+def test_a_worker_keeps_its_first_core_for_its_lane(start_cluster, as_version_0_6_did):
+    first, *others = sorted(os.sched_getaffinity(0))[:3]
+    if not others:
+        pytest.skip("needs two cores")
+    cluster = start_cluster()
+    worker = cluster.workers[0]
+    worker.kill()
+    rest = ",".join(map(str, others))
+    worker.argv[6:] = (
+        ["--cores", str(first), "--span-cores", rest]
+        if as_version_0_6_did
+        else ["--cores", f"{first},{rest}"]
+    )
+    worker.restart()
+    wait_until(lambda: status_of(cluster, worker.name).get("state") == "up", "the worker to return")
+    assert_answers(cluster)
+    lanes = [t for t in Path(f"/proc/{worker.pid}/task").iterdir() if (t / "comm").read_text() == "control\n"]
+    wait_until(
+        lambda: [os.sched_getaffinity(int(lane.name)) for lane in lanes] == [{first}], "the lane to move"
+    )
+    assert os.sched_getaffinity(worker.pid) == set(others)
 
 
 def test_a_running_cluster_or_node_cannot_be_started_twice(shared_cluster):

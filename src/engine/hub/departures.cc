@@ -1,20 +1,14 @@
 #include "engine/hub/departures.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 namespace moehub {
 namespace {
 
-long knob(const char* name, long value) {
-  const char* text = std::getenv(name);
-  return text ? std::atol(text) : value;
-}
-
 // A write then costs a few percent of a light model's arithmetic.
-const uint32_t kFullBatch = knob("K_BATCH", 48);
+constexpr uint32_t kFullBatch = 48;
 // From all hubs together. Each takes one thread at a time, and splitting one makes it wait for its last part.
-const uint32_t kLightBatches = knob("K_BATCHES", 36);
+constexpr uint32_t kLightBatches = 48;
 // With small remote experts, they hide each other's round trips.
 constexpr uint32_t kRemoteBatches = 3;
 
@@ -59,8 +53,8 @@ Micros Departures::poll(Micros least_period, Micros now) {
     const size_t waiting = platform.waiting.size();
     if (waiting == 0) continue;
     const size_t share = (2 * light_batches_ * platform.streams() + all_streams) / (2 * all_streams);
-    const size_t usual =
-        std::clamp<size_t>(platform.streams() / std::max<size_t>(batches_per_route_, share), 1, most_streams_);
+    const size_t usual = std::clamp<size_t>(platform.streams() / std::max<size_t>(batches_per_route_, share),
+                                            1, most_streams_);
     if (2 * waiting < usual && few_streams_wait_) continue;
     if (now < platform.first_sent_at + least_period) {
       next = std::min(next, platform.first_sent_at + least_period);

@@ -164,7 +164,10 @@ class Hub final : public Actor {
       }
     }
     // Streams that have recovered keep no more than their pace while others are still paused.
-    const Micros next = departures_.poll(pieces_.has_replay_waiting() ? pace_.kept_period_us() : pace_.period_us(flights_.step_us()), now_);
+    const Micros next = departures_.poll(pieces_.has_replay_waiting()
+                                             ? pace_.kept_period_us()
+                                             : pace_.period_us(flights_.step_us(), report_.decoding_streams),
+                                         now_);
     while (HubStream* stream = pieces_.next()) {
       if (!recovery_.keep_to_track(*stream, now_)) continue;
       Flight flight{stream->route};

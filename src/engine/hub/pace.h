@@ -24,9 +24,12 @@ class Pace {
 
   Micros kept_period_us() const { return kept_period_us_; }
 
-  Micros period_us(Micros step_us) const {
-    static const long percent = std::getenv("K_PACE") ? std::atol(std::getenv("K_PACE")) : 0;
-    return std::min(kept_period_us_, step_us * percent / 100 - kept_period_us_ / 2);
+  // The least time between a stream's steps. Streams that run as fast as they can fill the narrowest place,
+  // and then every gap varies with its queue. So a crowd that has slowed down anyway runs to a clock.
+  Micros period_us(Micros step_us, uint32_t decoding_streams) const {
+    if (decoding_streams < planned_streams_) return 0;
+    const Micros unhurried_us = std::max(kept_period_us_ / 3, least_wire_us_ * 3 / 2);
+    return std::min(kept_period_us_, step_us + 3 * (step_us - unhurried_us));
   }
 
   // The percentage of a busy runner's time that pieces should get.
@@ -45,7 +48,8 @@ class Pace {
 
  private:
   // A gap that is mostly wire says nothing about how full the workers are.
-  Micros target_us() const { static const long percent = std::getenv("K_FILL") ? std::atol(std::getenv("K_FILL")) : 100; return std::max(kept_period_us_ * percent / 100, least_wire_us_ * 3 / 2); }
+  // Steps must end well before the clock's next beat, or its slower ones would miss it.
+  Micros target_us() const { return std::max(kept_period_us_ * 3 / 4, least_wire_us_ * 3 / 2); }
 
   Micros kept_period_us_;
   uint32_t planned_streams_;

@@ -1,21 +1,16 @@
 #include "engine/runner/pass_choice.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 namespace moehub {
 namespace {
 
-long knob(const char* name, long value) {
-  const char* text = std::getenv(name);
-  return text ? std::atol(text) : value;
-}
-
 // A shorter pass is not worth waking a thread for, and reading the weights into its cache.
-const Micros kLeastPassUs = knob("K_PASS", 400);
+constexpr Micros kLeastPassUs = 400;
 // With more, the lane has enough to do in keeping them busy.
 constexpr uint32_t kMostThreadsForLaneToCompute = 2;
-const uint32_t kExtra = knob("K_EXTRA", 0);
+// These wait at the executor, so that its threads need not wait for the lane.
+constexpr uint32_t kQueuedPasses = 2;
 constexpr uint32_t kMostRemoteRows = 128;
 // With remote experts, several passes hide each other's round trips; more would only make more messages.
 constexpr uint32_t kRemoteDecodingPasses = 3;
@@ -27,12 +22,12 @@ constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + p
 // The lane goes first, since it is awake and has the rows in its cache.
 std::optional<PassChoice> split_rows(const RunnerLoad& load) {
   const auto& [rows, passes] = load.decoding;
+  if (rows == 0) return {};
   const uint32_t worth_a_thread = kLeastPassUs / load.row_us + 1;
-  const bool lane_computes = load.threads <= kMostThreadsForLaneToCompute ||
-                             (passes == 0 && rows <= worth_a_thread / 4) || load.lane_has_pass;
-  const bool on_lane = lane_computes && !load.lane_has_pass;
+  const bool few_threads = load.threads <= kMostThreadsForLaneToCompute;
+  const bool on_lane = !load.lane_has_pass && (few_threads || (passes == 0 && rows <= worth_a_thread / 4));
   const bool lane_will_do = load.lane_has_pass && rows < worth_a_thread;
-  if (rows == 0 || lane_will_do || (!on_lane && passes >= load.threads + kExtra + (lane_computes ? 0 : 2))) return {};
+  if (!on_lane && (lane_will_do || passes >= load.threads + (few_threads ? 0 : kQueuedPasses))) return {};
   const uint32_t free_threads = std::max(load.threads, passes + 1) - passes;
   const uint32_t parts = std::clamp(load.leading_rows / worth_a_thread, 1U, free_threads);
   return PassChoice{.decoding_rows = divide_up(load.leading_rows, parts), .on_lane = on_lane};
@@ -50,7 +45,7 @@ std::optional<PassChoice> take_all_rows(const RunnerLoad& load, const Tuning& tu
 
 uint32_t most_piece_passes(const RunnerLoad& load, const Tuning& tuning) {
   if (tuning.remote_experts) return kRemotePiecePasses;
-  return tuning.heavy ? 2 : load.threads + 1;
+  return (tuning.heavy ? std::max(1U, load.threads / 2) : load.threads) + 1;
 }
 
 }  // namespace
@@ -61,7 +56,11 @@ std::optional<PassChoice> choose_pass(const RunnerLoad& load, const Tuning& tuni
       tuning.heavy || lane_computes ? take_all_rows(load, tuning) : split_rows(load);
   if (!choice && load.pieces.ready_rows > 0 && load.pieces.passes < most_piece_passes(load, tuning))
     choice = PassChoice{.piece_rows = tuning.pass_prompt_rows};
-  if (choice) choice->on_lane |= lane_computes;
+  if (!choice) return {};
+  choice->on_lane |= lane_computes;
+  // Threads that each take a piece never wait for each other, so a backlog of prompts goes faster that way.
+  const bool is_extra_piece = choice->decoding_rows == 0 && load.pieces.passes > 0;
+  choice->takes_team = tuning.remote_experts || (tuning.heavy && !is_extra_piece);
   return choice;
 }
 

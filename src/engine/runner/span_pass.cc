@@ -46,7 +46,7 @@ bool SpanPass::run_slice() {
 
 void SpanPass::advance(Dispatcher& dispatcher) {
   // Bounds how long the lane's messages wait.
-  static const Micros kSliceUs = std::getenv("K_SLICE") ? std::atol(std::getenv("K_SLICE")) : 200;
+  constexpr Micros kSliceUs = 200;
   const Micros slice_end = context_.clock.now() + kSliceUs;
   const auto one_layer = [&] {
     return advance_with_remote_experts(weights_->layers[layer_index_], dispatcher);

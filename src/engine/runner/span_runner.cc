@@ -105,7 +105,8 @@ class SpanRunner final : public Actor {
     if (const Micros begin_at = gathering_.begin_at(line, !passes_.empty()); now < begin_at) return begin_at;
     start_pass({.decoding_rows = gathering_.rows_to_take(line),
                 .piece_rows = passes_.empty() ? tuning_.pass_prompt_rows : 0,
-                .on_lane = !executor_ || tuning_.remote_experts},
+                .on_lane = !executor_ || tuning_.remote_experts,
+                .takes_team = tuning_.heavy || tuning_.remote_experts},
                queue_.next_span(!line.empty()), now);
     return 0;
   }
@@ -124,8 +125,7 @@ class SpanRunner final : public Actor {
     if (tuning_.gathers) gathering_.note_begun(pass.steps, now);
     pass.is_urgent = choice.decoding_rows > 0 || tuning_.gathers;
     pass.on_lane = choice.on_lane;
-    pass.takes_team = tuning_.heavy || tuning_.remote_experts ||
-                      (!pass.is_urgent && pass.steps.front().position >= kLongContext);
+    pass.takes_team = choice.takes_team || (!pass.is_urgent && pass.steps.front().position >= kLongContext);
     pass.begin(holdings_.parts[span].weights, now);
     if (pass.on_lane) return;
     executor_->set_background_share(queue_.prompt_share());

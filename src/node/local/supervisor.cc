@@ -42,7 +42,7 @@ Result<Json> start_nodes(const LocalCluster& cluster, Children& children) {
   std::ranges::rotate(cores, cores.begin() + getpid() % cores.size());
   auto shares = share_cores(cluster.config.nodes, cores);
   // A heavy model's lanes compute nothing, and would leave their cores idle.
-  if (is_heavy(cluster.model.config) || std::getenv("PIN")) shares.clear();
+  if (is_heavy(cluster.model.config)) shares.clear();
   for (const NodeConfig& node : cluster.config.nodes) {
     std::vector<std::string> argv{program, "node", "--config", cluster.cluster_file(), "--name", node.name};
     if (!shares.empty()) argv.push_back(fmt::format("--cores={}", fmt::join(shares[node.name], ",")));

@@ -16,32 +16,54 @@ using testing::ElementsAre;
 
 Tuning tuning_of(const char* preset) { return {*find_preset(preset), {LayoutKind::kSpans, {{0, 48}}, {}}}; }
 
-TEST(PassChoice, ALightBatchIsSplitAmongTheThreads) {
-  const auto choice = choose_passes({.decoding = {70}, .threads = 7, .row_us = 30}, tuning_of("fernhollow"));
-  EXPECT_EQ(choice->passes, 7);
-  EXPECT_EQ(choice->decoding_rows, 10);
-  EXPECT_FALSE(choice->on_lane);
+std::optional<PassChoice> light_pass(const RunnerLoad& load) {
+  return choose_pass(load, tuning_of("fernhollow"));
 }
 
-TEST(PassChoice, ALoneRowRunsOnTheLaneOnlyIfThatIsQuickerThanHandingItOver) {
-  EXPECT_TRUE(choose_passes({.decoding = {1}, .threads = 2, .row_us = 30}, tuning_of("fernhollow"))->on_lane);
-  EXPECT_FALSE(
-      choose_passes({.decoding = {1}, .threads = 2, .row_us = 900}, tuning_of("fernhollow"))->on_lane);
+TEST(PassChoice, OnlyALongBatchIsSplitAmongTheThreads) {
+  const auto choice = light_pass({.decoding = {70}, .threads = 7, .row_us = 50, .leading_rows = 63});
+  EXPECT_EQ(choice->decoding_rows, 9);
+  EXPECT_FALSE(choice->on_lane);
+  EXPECT_EQ(light_pass({.decoding = {70}, .threads = 7, .row_us = 50, .leading_rows = 12})->decoding_rows,
+            12);
+}
+
+TEST(PassChoice, AmongManyThreadsTheLaneTakesOnlyTheShortestPass) {
+  EXPECT_TRUE(light_pass({.decoding = {1}, .threads = 7, .row_us = 30, .leading_rows = 1})->on_lane);
+  EXPECT_FALSE(light_pass({.decoding = {1}, .threads = 7, .row_us = 900, .leading_rows = 1})->on_lane);
+}
+
+TEST(PassChoice, AmongFewThreadsTheLaneGoesFirstAndHandsOverABacklog) {
+  RunnerLoad load{.decoding = {10}, .threads = 2, .row_us = 20, .leading_rows = 10};
+  EXPECT_TRUE(light_pass(load)->on_lane);
+  load.lane_has_pass = true;
+  load.decoding = {10, 1};
+  EXPECT_FALSE(light_pass(load));
+  load.decoding = {30, 1};
+  EXPECT_FALSE(light_pass(load)->on_lane);
+  load.decoding = {30, 2};
+  EXPECT_FALSE(light_pass(load));
+}
+
+TEST(PassChoice, HeavyPiecesBeyondTheFirstTakeOneThreadEach) {
+  EXPECT_TRUE(choose_pass({.pieces = {512, 0}, .threads = 8}, tuning_of("medium"))->takes_team);
+  EXPECT_FALSE(choose_pass({.pieces = {512, 1}, .threads = 8}, tuning_of("medium"))->takes_team);
+  EXPECT_FALSE(choose_pass({.pieces = {512, 5}, .threads = 8}, tuning_of("medium")));
 }
 
 TEST(PassChoice, HeavyRowsGatherWhileAPassRuns) {
-  EXPECT_FALSE(choose_passes({.decoding = {40, 1}, .threads = 8}, tuning_of("medium")));
-  const auto choice = choose_passes({.decoding = {40}, .threads = 8}, tuning_of("medium"));
-  EXPECT_EQ(choice->passes, 1);
+  EXPECT_FALSE(choose_pass({.decoding = {40, 1}, .threads = 8}, tuning_of("medium")));
+  const auto choice = choose_pass({.decoding = {40}, .threads = 8}, tuning_of("medium"));
+  EXPECT_TRUE(choice->takes_team);
   EXPECT_GE(choice->decoding_rows, 40);
 }
 
 TEST(PassChoice, PromptsRideAlongOnlyWithRemoteHeavyExperts) {
   const RunnerLoad load{.decoding = {20}, .pieces = {500}, .threads = 8};
-  EXPECT_EQ(choose_passes(load, tuning_of("medium"))->piece_rows, 0);
+  EXPECT_EQ(choose_pass(load, tuning_of("medium"))->piece_rows, 0);
   Tuning with_shards = tuning_of("medium");
   with_shards.remote_experts = true;
-  EXPECT_GT(choose_passes(load, with_shards)->piece_rows, 0);
+  EXPECT_GT(choose_pass(load, with_shards)->piece_rows, 0);
 }
 
 struct IdleJob final : Job {

@@ -25,15 +25,5 @@ TEST(CoreShares, TooFewCoresAreLeftToTheScheduler) {
   EXPECT_THAT(share_cores(kNodes, cores), IsEmpty());
 }
 
-TEST(CoreShares, SpansGetTheFirstCoresIfSomeAreLeftAndTheWorkersAreAlike) {
-  std::vector<NodeConfig> nodes = kNodes;
-  nodes[0].threads = nodes[2].threads = 2;
-  const std::vector<unsigned> cores{8, 9, 2, 3, 5, 6};
-  EXPECT_THAT(cores_for_spans(nodes, 2, cores), ElementsAre(8, 9, 2, 3));
-  EXPECT_THAT(cores_for_spans(nodes, 3, cores), IsEmpty());
-  nodes[2].threads = 1;
-  EXPECT_THAT(cores_for_spans(nodes, 2, cores), IsEmpty());
-}
-
 }  // namespace
 }  // namespace moehub
