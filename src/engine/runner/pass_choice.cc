@@ -21,12 +21,12 @@ constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + p
 // Rows of different streams are independent, so each thread takes some through all layers and never waits.
 // The lane goes first, since it is awake and has the rows in its cache.
 std::optional<PassChoice> split_rows(const RunnerLoad& load) {
-  const auto& [rows, passes] = load.decoding;
+  const auto& [rows, passes, lane_has_pass] = load.decoding;
   if (rows == 0) return {};
   const uint32_t worth_a_thread = kLeastPassUs / load.row_us + 1;
   const bool few_threads = load.threads <= kMostThreadsForLaneToCompute;
-  const bool on_lane = !load.lane_has_pass && (few_threads || (passes == 0 && rows <= worth_a_thread / 4));
-  const bool lane_will_do = load.lane_has_pass && rows < worth_a_thread;
+  const bool on_lane = !lane_has_pass && (few_threads || (passes == 0 && rows <= worth_a_thread / 4));
+  const bool lane_will_do = lane_has_pass && rows < worth_a_thread;
   if (!on_lane && (lane_will_do || passes >= load.threads + (few_threads ? 0 : kQueuedPasses))) return {};
   const uint32_t free_threads = std::max(load.threads, passes + 1) - passes;
   const uint32_t parts = std::clamp(load.leading_rows / worth_a_thread, 1U, free_threads);
@@ -43,6 +43,11 @@ std::optional<PassChoice> take_all_rows(const RunnerLoad& load, const Tuning& tu
                     .piece_rows = prompts_ride ? tuning.pass_prompt_rows : 0};
 }
 
+bool lane_has_time_for_piece(const RunnerLoad& load) {
+  return load.threads <= kMostThreadsForLaneToCompute && load.pieces.ready_rows > 0 &&
+         !load.decoding.on_lane && !load.pieces.on_lane;
+}
+
 uint32_t most_piece_passes(const RunnerLoad& load, const Tuning& tuning) {
   if (tuning.remote_experts) return kRemotePiecePasses;
   return (tuning.heavy ? std::max(1U, load.threads / 2) : load.threads) + 1;
@@ -56,6 +61,8 @@ std::optional<PassChoice> choose_pass(const RunnerLoad& load, const Tuning& tuni
       tuning.heavy || lane_computes ? take_all_rows(load, tuning) : split_rows(load);
   if (!choice && load.pieces.ready_rows > 0 && load.pieces.passes < most_piece_passes(load, tuning))
     choice = PassChoice{.piece_rows = tuning.pass_prompt_rows};
+  if (!choice && !tuning.heavy && !lane_computes && lane_has_time_for_piece(load))
+    choice = PassChoice{.piece_rows = tuning.pass_prompt_rows, .on_lane = true};
   if (!choice) return {};
   choice->on_lane |= lane_computes;
   // Threads that each take a piece never wait for each other, so a backlog of prompts goes faster that way.

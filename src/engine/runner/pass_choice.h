@@ -10,15 +10,15 @@ namespace moehub {
 // One kind of step at a runner: decoding, or pieces of prompts.
 struct Backlog {
   uint32_t ready_rows = 0;
-  uint32_t passes = 0;  // under way
+  uint32_t passes = 0;   // under way
+  bool on_lane = false;  // one of them is
 };
 
 struct RunnerLoad {
   Backlog decoding;
   Backlog pieces;
-  uint32_t threads = 0;  // beside the lane
-  Micros row_us = 1;     // what a decoding row has lately taken on one thread
-  bool lane_has_pass = false;
+  uint32_t threads = 0;       // beside the lane
+  Micros row_us = 1;          // what a decoding row has lately taken on one thread
   uint32_t leading_rows = 0;  // the decoding rows at the head of the line that will leave together
 };
 

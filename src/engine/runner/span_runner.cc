@@ -78,7 +78,6 @@ class SpanRunner final : public Actor {
       load_.decoding.ready_rows = queue_.ready_rows(true);
       load_.pieces.ready_rows = queue_.ready_rows(false);
       load_.leading_rows = queue_.leading_rows();
-      load_.lane_has_pass = std::ranges::any_of(passes_, &SpanPass::on_lane);
       const std::optional<PassChoice> choice = choose_pass(load_, tuning_);
       if (!choice) return;
       start_pass(*choice, queue_.next_span(choice->decoding_rows > 0), now);
@@ -122,10 +121,12 @@ class SpanRunner final : public Actor {
     if (pass.steps.empty()) return;
     passes_.splice(passes_.end(), spare_passes_, spare_passes_.begin());
     ++backlog_of(pass).passes;
+    backlog_of(pass).on_lane |= choice.on_lane;
     if (tuning_.gathers) gathering_.note_begun(pass.steps, now);
     pass.is_urgent = choice.decoding_rows > 0 || tuning_.gathers;
     pass.on_lane = choice.on_lane;
-    pass.takes_team = choice.takes_team || (!pass.is_urgent && pass.steps.front().position >= kLongContext);
+    pass.takes_team = choice.takes_team ||
+                      (!pass.is_urgent && !pass.on_lane && pass.steps.front().position >= kLongContext);
     pass.begin(holdings_.parts[span].weights, now);
     if (pass.on_lane) return;
     executor_->set_background_share(queue_.prompt_share());
@@ -169,6 +170,7 @@ class SpanRunner final : public Actor {
     part.rows += pass.rows();
     part.busy_us += pass.busy_us();
     --backlog_of(pass).passes;
+    backlog_of(pass).on_lane &= !pass.on_lane;
     if (!pass.is_urgent) return;
     // Slow to rise, since a thread that lost its core says nothing about the rows.
     const Micros row_us = std::max<Micros>(1, pass.busy_us() / pass.rows());

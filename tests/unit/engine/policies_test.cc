@@ -36,13 +36,18 @@ TEST(PassChoice, AmongManyThreadsTheLaneTakesOnlyTheShortestPass) {
 TEST(PassChoice, AmongFewThreadsTheLaneGoesFirstAndHandsOverABacklog) {
   RunnerLoad load{.decoding = {10}, .threads = 2, .row_us = 20, .leading_rows = 10};
   EXPECT_TRUE(light_pass(load)->on_lane);
-  load.lane_has_pass = true;
-  load.decoding = {10, 1};
+  load.decoding = {10, 1, true};
   EXPECT_FALSE(light_pass(load));
-  load.decoding = {30, 1};
+  load.decoding = {30, 1, true};
   EXPECT_FALSE(light_pass(load)->on_lane);
-  load.decoding = {30, 2};
+  load.decoding = {30, 2, true};
   EXPECT_FALSE(light_pass(load));
+}
+
+TEST(PassChoice, AnIdleLaneHelpsFewThreadsWithABacklogOfPrompts) {
+  EXPECT_FALSE(light_pass({.pieces = {512, 2}, .threads = 2})->on_lane);
+  EXPECT_TRUE(light_pass({.pieces = {512, 3}, .threads = 2})->on_lane);
+  EXPECT_FALSE(light_pass({.decoding = {0, 1, true}, .pieces = {512, 3}, .threads = 2}));
 }
 
 TEST(PassChoice, HeavyPiecesBeyondTheFirstTakeOneThreadEach) {
