@@ -100,11 +100,16 @@ TEST(LostCaches, AnotherStreamsCheckpointIsNotTrusted) {
 TEST(LostCaches, CheckpointsKeepToTheirRoom) {
   EngineCluster cluster(EngineCluster::spans_layout(), 2, 1, 1, *find_preset("tiny"), {.checkpoint_disk_mib = 1});
   for (int stream = 0; stream < 20; ++stream) cluster.start(cluster.random_generation(kPrompt, 300));
+  size_t most_bytes = 0;
+  cluster.network.on_send = [&](Address, const Envelope&) {
+    size_t bytes = 0;
+    for (const auto& [name, contents] : cluster.checkpoints(kWorker + 1)) bytes += contents.size();
+    most_bytes = std::max(most_bytes, bytes);
+  };
   ASSERT_TRUE(cluster.run_to_token(2));
-  size_t bytes = 0;
-  for (const auto& [name, contents] : cluster.checkpoints(kWorker + 1)) bytes += contents.size();
-  EXPECT_GT(bytes, 900 << 10);
-  EXPECT_LE(bytes, 1 << 20);
+  cluster.network.on_send = nullptr;
+  EXPECT_GT(most_bytes, 900 << 10);
+  EXPECT_LE(most_bytes, 1 << 20);
 }
 
 TEST(LostCaches, CheckpointsAndPrefixesThatNobodyClaimsAreGoneInFiveMinutes) {
