@@ -48,7 +48,7 @@ def measure(arguments: argparse.Namespace, case: str) -> str:
     # Otherwise a refusal would end the warm-up before the last long prompt has been read.
     settings = [*arguments.set, *(["queue_timeout_s=600"] if "LONG" in options else [])]
     with local_cluster(arguments.moehub, *(f"--set={setting}" for setting in settings)) as folder:
-        options = [write_long_requests(folder / "long.jsonl") if it == "LONG" else it for it in options]
+        options = [str(write_long_requests(folder / "long.jsonl")) if it == "LONG" else it for it in options]
         argv = [arguments.client or arguments.moehub, "bench", "--dir", folder, "--check", arguments.check]
         done = subprocess.run([*argv, "--quiet", "--json", *options], stdout=subprocess.PIPE, check=False)
     if arguments.reports:
