@@ -113,7 +113,9 @@ class EngineCluster {
     for (const PartId part : parts_of_[id]) node.holdings->parts[part].weights = weights_[part];
     const bool is_hub = id < kFirstWorker;
     SimLane& lane = network.lane(Address::of(id, is_hub ? kFirstHubLane : kControlLane));
-    if (!is_hub && id % 2 == 1) node.executor = std::make_unique<SimExecutor>(network, lane, 2, 100);
+    // With two threads the lane computes too, and with three it does not.
+    if (!is_hub && id % 2 == 1)
+      node.executor = std::make_unique<SimExecutor>(network, lane, 2 + id / 2 % 2, 100);
     if (!is_hub) node.disk_executor = std::make_unique<SimExecutor>(network, lane, 1, kMillisecond);
     const EngineMachine machine{nullptr, node.executor.get(), is_hub ? nullptr : &disks_[id],
                                 node.disk_executor.get()};

@@ -106,7 +106,7 @@ TEST(LostCaches, CheckpointsKeepToTheirRoom) {
     for (const auto& [name, contents] : cluster.checkpoints(kWorker + 1)) bytes += contents.size();
     most_bytes = std::max(most_bytes, bytes);
   };
-  ASSERT_TRUE(cluster.run_to_token(2));
+  ASSERT_TRUE(cluster.run_to_token(200));
   cluster.network.on_send = nullptr;
   EXPECT_GT(most_bytes, 900 << 10);
   EXPECT_LE(most_bytes, 1 << 20);
