@@ -15,6 +15,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Kernels](kernels.md) | Write the kernels once for three instruction sets |
 | [Sharing a layer](sharing-a-layer.md) | Split a layer among threads so that they seldom touch each other's cache lines |
 | [Short rows](short-rows.md) | Tune the kernels for a small model's short rows. Its scheduling is superseded |
+| [Cores](cores.md) | Give each worker's lane a core of its own. Its side thread is superseded |
 | [Cache memory](cache-memory.md) | Take attention caches from a pool of huge pages |
 | [The peer](peer.md) | Compare with llama.cpp at its best settings, one copy on each core |
 
@@ -59,7 +60,6 @@ These describe the engine that 0.7.0 replaced.
 | Entry | Decision |
 |---|---|
 | [The standby](standby.md) | A mirror held a copy of each step, and ran it when the primary fell silent |
-| [Cores](cores.md) | Each worker's lane had a core of its own, and a side thread ran prompts |
 | [First tokens](first-tokens.md) | A prompt had two passes on their way |
 | [The medium model](medium.md) | A worker's lane and its threads shared each batch |
 | [One busy copy](one-busy-copy.md) | On one machine, one holder of each span did all its work |
