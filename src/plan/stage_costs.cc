@@ -13,6 +13,8 @@ namespace {
 constexpr double kReachedShare = 0.9;
 // The slowest of a team takes this much longer than the mean, for each doubling of the team.
 constexpr double kStraggling = 0.08;
+// Groups of streams reach a team out of time and uneven, and wait for its round. Fitted on 16 machines.
+constexpr double kWaitBetweenStages = 0.3;
 
 double experts_reached(const ModelConfig& model, double rows) {
   return touched(std::max<double>(model.experts * kReachedShare, model.experts_per_token),
@@ -158,7 +160,9 @@ Prediction predict_in_stages(const ClusterConfig& config, const ModelConfig& mod
   const double dense_at_hubs_us = layout.kind == LayoutKind::kPerLayer ? time.dense_us : 0;
   const double workers_us = model.layers * (time.experts_us + time.dense_us - dense_at_hubs_us);
   const double hubs_us = model.layers * dense_at_hubs_us + stages.sampling_us(streams / spans, coordinators);
-  return {.token_us = wire_us + workers_us + hubs_us,
+  const bool has_several_teams = layout.kind == LayoutKind::kMixed && spans > 1;
+  const double waiting = has_several_teams && streams > 1 ? 1 + kWaitBetweenStages : 1;
+  return {.token_us = waiting * (wire_us + workers_us) + hubs_us,
           .wire_us = wire_us,
           .link_bytes_per_token =
               model.layers * (time.link_bytes + cache_row_bytes(model)) + forwards * hidden_bytes(model),

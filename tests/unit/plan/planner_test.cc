@@ -89,6 +89,10 @@ TEST(Planner, LargeExpertsGoInOneStageUnlessLinksAreSlow) {
   EXPECT_EQ(Planned(sixteen_machines(), preset("full")).config.cut, (Cut{LayoutKind::kMixed, 1, 15}));
   EXPECT_EQ(Planned(with(sixteen_machines(), {"network_mbit_s=100"}), preset("full")).layout.kind,
             LayoutKind::kSpans);
+  const ClusterConfig cloud =
+      with(sixteen_machines(), {"core_multiply_adds_per_us=180000", "network_round_trip_us=2200",
+                                "network_spread_us=1100", "network_mbit_s=1450"});
+  EXPECT_EQ(Planned(cloud, preset("full")).config.cut, (Cut{LayoutKind::kSpans, 5, 0}));
 }
 
 TEST(Planner, EachWorkerOfAStageRunsItsSpanAndHoldsAFairShareOfEachLayer) {
