@@ -16,7 +16,7 @@ namespace {
 
 // A finer cut must promise this much more speed: the cost model is not sharper than that.
 constexpr double kWorthwhileGain = 1.05;
-constexpr double kQuietHoursWeight = 0.4;
+constexpr double kQuietHoursWeight = 0.25;
 // Past the coarsest cuts that fit, finer ones only add round trips.
 constexpr uint32_t kCutsCompared = 6;
 // Unless they keep in step, the runners of a mixed layout stay few, since each has links to every shard's
