@@ -106,7 +106,12 @@ MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) {
 }
 
 MOEHUB_INLINE Vec load_pairs(const void* from) { return vec(_mm256_cvtepi8_epi16(load_128(from))); }
-MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) { return sum + vec(_mm256_madd_epi16(raw(a), raw(b))); }
+// As assembly, or GCC 12 makes all the products of an unrolled loop first, and spills them.
+MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
+  Vec products;
+  asm("vpmaddwd %3, %2, %1; vpaddd %1, %0, %0" : "+x"(sum), "=&x"(products) : "x"(a), "xm"(b));
+  return sum;
+}
 MOEHUB_INLINE Vec dot_same_pair(Vec sum, Vec a, const int32_t& pair) {
   return dot_pairs(sum, a, Vec{} + pair);
 }
@@ -127,6 +132,43 @@ MOEHUB_INLINE Widened signed_quads(Vec bytes) {
 }
 MOEHUB_INLINE Vec dot_quads(Vec sum, const Widened& a, const Widened& b) {
   return dot_pairs(dot_pairs(sum, a.even, b.even), a.odd, b.odd);
+}
+
+// Adds to each int16 the dot product of its two bytes in `a`, which are unsigned, and in `b`.
+MOEHUB_INLINE Vec dot_bytes(Vec sum, Vec a, Vec b) {
+  Vec products;
+  asm("vpmaddubsw %3, %2, %1; vpaddw %1, %0, %0" : "+x"(sum), "=&x"(products) : "x"(a), "x"(b));
+  return sum;
+}
+
+// A lone row cannot share the cost of widening weights. Its inputs are split into their upper and lower four
+// bits instead, whose 16 products with any weights add up within 16 bits.
+template <size_t Vectors>
+MOEHUB_INLINE void dot_row(Vec (&sums)[Vectors], const uint8_t* weights, const int8_t* inputs) {
+  constexpr size_t kAtOnce = 4;
+  const Vec bytes = vec(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(inputs)));
+  const Vec upper = vec(_mm256_sub_epi8(raw((bytes >> 4 & 0x0f0f0f0f) ^ 0x08080808), _mm256_set1_epi8(8)));
+  Vec halves[2] = {upper, bytes & 0x0f0f0f0f};
+  MOEHUB_IN_MEMORY(halves);
+  MOEHUB_UNROLL for (size_t first = 0; first < Vectors; first += kAtOnce) {
+    Vec uppers[kAtOnce] = {};
+    // These are never negative, so they start from the least int16.
+    Vec lowers[kAtOnce];
+    MOEHUB_UNROLL for (Vec& lower : lowers) lower = vec(_mm256_set1_epi16(INT16_MIN));
+    MOEHUB_UNROLL for (size_t quad = 0; quad < kLanes; ++quad) {
+      const auto* parts = reinterpret_cast<const int32_t*>(halves) + quad;
+      MOEHUB_UNROLL for (size_t v = 0; v < kAtOnce; ++v) {
+        const Vec some = vec(_mm256_load_si256(reinterpret_cast<const __m256i*>(weights) + quad * Vectors + first + v));
+        uppers[v] = dot_bytes(uppers[v], some, Vec{} + parts[0]);
+        lowers[v] = dot_bytes(lowers[v], some, Vec{} + parts[kLanes]);
+      }
+    }
+    MOEHUB_UNROLL for (size_t v = 0; v < kAtOnce; ++v) {
+      Vec& sum = sums[first + v];
+      sum = dot_pairs(dot_pairs(sum - 2 * INT16_MIN, uppers[v], Vec{} + 0x100010), lowers[v], Vec{} + 0x10001);
+    }
+    MOEHUB_IN_MEMORY(halves);
+  }
 }
 
 #include "kernels/vector/both_arithmetics.inc"

@@ -94,6 +94,8 @@ MOEHUB_INLINE Vec dot_same_pair(Vec sum, Vec a, const int32_t& pair) {
   return sum;
 }
 
+#include "kernels/vector/dot_row.inc"
+
 #include "kernels/vector/both_arithmetics.inc"
 
 }  // namespace moehub::avx512

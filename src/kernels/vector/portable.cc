@@ -133,6 +133,8 @@ MOEHUB_INLINE Vec dot_quads(Vec sum, const Widened& a, const Widened& b) {
   return sum + low_half(even) + (even >> 16) + low_half(odd) + (odd >> 16);
 }
 
+#include "kernels/vector/dot_row.inc"
+
 #include "kernels/vector/both_arithmetics.inc"
 
 }  // namespace moehub::portable
