@@ -147,6 +147,10 @@ MOEHUB_INLINE void prepare_queries(const Attention& attention, size_t first_head
 template <uint32_t Size, uint32_t Heads>
 MOEHUB_INLINE BestScores score_keys(const Attention& attention, const Queries<Size, Heads>& queries,
                                     int32_t* __restrict scores, Fetchers<Size>& fetchers) {
+  SignedQuad quads[Heads][Size / 4];
+  MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
+    MOEHUB_UNROLL for (size_t i = 0; i < Size; i += 4) quads[h][i / 4] = signed_quads(splat_bytes(&queries.values[h][i]));
+  }
   Vec best[Heads];
   Vec best_plain[Heads];
   MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) best[h] = best_plain[h] = splat(kMaskedScore);
@@ -167,7 +171,7 @@ MOEHUB_INLINE BestScores score_keys(const Attention& attention, const Queries<Si
       MOEHUB_UNROLL for (size_t i = 0; i < Size; i += 4) {
         const UnsignedQuads keys = unsigned_quads(load(cache.keys() + slot * Size + i * kTile + 4 * lane));
         MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-          sums[h] = dot_quads(sums[h], keys, signed_quads(splat_bytes(&queries.values[h][i])));
+          sums[h] = dot_quads(sums[h], keys, quads[h][i / 4]);
         }
       }
       const Vec exponents = load_int8(cache.exponents() + slot + lane);
@@ -194,8 +198,11 @@ template <uint32_t Heads>
 struct TileWeights {
   alignas(kCacheLine) int32_t halves[(Heads + 1) / 2][kTile];
 
-  MOEHUB_INLINE const int32_t& of_two_slots(size_t head, size_t slot) const {
-    return halves[head / 2][slot / 4 * 4 + head % 2 * 2 + slot / 2 % 2];
+  // In every two lanes.
+  MOEHUB_INLINE Vec of_four_slots(size_t head, size_t slot) const {
+    int64_t four = 0;
+    std::memcpy(&four, &halves[head / 2][slot + head % 2 * 2], sizeof four);
+    return reinterpret_cast<Vec>(Wide{} + four);
   }
 };
 
@@ -219,13 +226,11 @@ class Weigher {
           sums_[h] += weights_below(lane_of_each_four(best_.plain, h) - score + folded);
         }
       }
-      MOEHUB_UNROLL for (size_t h = 0; h < Heads; h += 2) {
-        Vec weights = pack_halves(own[h], own[(h + 1) % Heads]);
-        if constexpr (!kWide) {
-          weights = half_weights_.below(weights);
-          sums_[h / 2] = dot_pairs(sums_[h / 2], weights, pack_halves(factors, factors));
-        }
-        store(weights, &out.halves[h / 2][lane]);
+      Vec weights[2] = {pack_halves(own[0], own[1 % Heads]), pack_halves(own[2 % Heads], own[3 % Heads])};
+      if constexpr (!kWide) half_weights_.replace(weights);
+      MOEHUB_UNROLL for (size_t i = 0; 2 * i < Heads; ++i) {
+        if constexpr (!kWide) sums_[i] = dot_pairs(sums_[i], weights[i], pack_halves(factors, factors));
+        store(weights[i], &out.halves[i][lane]);
       }
     }
   }
@@ -270,38 +275,37 @@ struct WideSums {
   }
 };
 
-// As many as fit in registers: only the first pass over the values overlaps with fetching them.
-template <uint32_t Size>
-constexpr uint32_t kValueVectors = Size / kLanes % kValueVectorsAtOnce == 0 ? kValueVectorsAtOnce : 1;
+// As many as fit in registers: only the first pass over the values overlaps with fetching them. Two lanes
+// add up each dimension, so that a load of weights serves twice as many products.
+template <uint32_t Size, uint32_t Heads>
+constexpr uint32_t kDimensionsAtOnce = std::gcd(Size, kValueSumsAtOnce / Heads * kLanes / 2);
 
-// Adds a run's weighted values of kValueVectors times kLanes dimensions, from `dimension`.
-// `next_values(tile)` gives the tiles in turn.
+template <size_t First>
+constexpr size_t every_other(size_t lane) {
+  return 2 * lane + First;
+}
+
+// Adds a run's weighted values of kDimensionsAtOnce, from `dimension`. `next_values(tile)` gives the tiles in turn.
 template <uint32_t Size, uint32_t Heads>
 MOEHUB_INLINE void weigh_values(std::span<const TileWeights<Heads>> run, size_t dimension,
                                 WideSums (&sums)[Heads][Size / kLanes], const auto& next_values) {
-  constexpr uint32_t kVectors = kValueVectors<Size>;
-  // Two sets of sums hide the latency of the multiply-add.
-  constexpr uint32_t kSets = kVectors == 1 ? 2 : 1;
-  Vec partial[2][kVectors][Heads] = {};
+  constexpr uint32_t kVectors = 2 * kDimensionsAtOnce<Size, Heads> / kLanes;
+  Vec partial[Heads][kVectors] = {};
   for (size_t tile = 0; tile < run.size(); ++tile) {
-    const uint8_t* tile_values = next_values(tile);
-    MOEHUB_UNROLL for (size_t pair = 0; pair < kTile / 2; ++pair) {
+    const uint8_t* tile_values = next_values(tile) + 4 * dimension;
+    MOEHUB_UNROLL for (size_t slot = 0; slot < kTile; slot += 4) {
       MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) {
-        const size_t first = dimension + v * kLanes;
-        const size_t offset = first / kTile * kTile * kTile + first % kTile * 2;
-        const Vec values = load_pairs(tile_values + offset + pair * 2 * kTile);
-        MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-          Vec& sum = partial[pair % kSets][v][h];
-          const int32_t& weights = run[tile].of_two_slots(h, 2 * pair);
-          sum = kVectors == 1 ? dot_same_pair(sum, values, weights) : dot_pairs(sum, values, splat(weights));
-        }
+        const Vec values = load_pairs(tile_values + slot * Size + v * 2 * kLanes);
+        MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) partial[h][v] = dot_pairs(partial[h][v], values, run[tile].of_four_slots(h, slot));
       }
     }
   }
-  MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) {
-    MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-      WideSums& sum = sums[h][dimension / kLanes + v];
-      sum = sum.plus(partial[0][v][h] + partial[1][v][h]);
+  MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
+    MOEHUB_UNROLL for (size_t v = 0; v < kVectors; v += 2) {
+      const Vec a = partial[h][v];
+      const Vec b = partial[h][v + 1];
+      WideSums& sum = sums[h][dimension / kLanes + v / 2];
+      sum = sum.plus(shuffle<every_other<0>>(a, b, kEachLane) + shuffle<every_other<1>>(a, b, kEachLane));
     }
   }
 }
@@ -312,7 +316,7 @@ __attribute__((flatten, noinline)) void attend_heads(const Attention& attention,
   const BestScores best =
       score_keys<Size, Heads>(attention, Queries<Size, Heads>::of(attention, first_head), scores, fetchers);
 
-  constexpr size_t kAtOnce = kValueVectors<Size> * kLanes;
+  constexpr size_t kAtOnce = kDimensionsAtOnce<Size, Heads>;
   const HeadCache cache = attention.cache;
   const uint32_t tiles = attention.tiles();
   const bool fetches = fetchers.are_due;

@@ -12,7 +12,7 @@ namespace moehub::avx2 {
 constexpr uint32_t kLanes = 8;
 constexpr int kRowsAtOnce = 2;
 constexpr int kVectorsAtOnce = 4;
-constexpr uint32_t kValueVectorsAtOnce = 2;
+constexpr uint32_t kValueSumsAtOnce = 8;
 using Vec = int32_t __attribute__((vector_size(32)));
 using Wide = int64_t __attribute__((vector_size(32)));
 
@@ -53,21 +53,20 @@ class HalfWeights {
     low_ = _mm256_permute2x128_si256(raw(bytes), raw(bytes), 0x00);
     high_ = _mm256_permute2x128_si256(raw(bytes), raw(bytes), 0x11);
   }
-  MOEHUB_INLINE Vec below(Vec steps) const {
-    const __m256i bytes = _mm256_packus_epi16(raw(steps), raw(steps));
-    const __m256i fine = raw(vec(bytes) & 0x0f0f0f0f);
-    const __m256i octaves = raw(vec(bytes) >> 4 & 0x0f0f0f0f);
+  MOEHUB_INLINE void replace(Vec (&steps)[2]) const {
+    const Vec bytes = vec(_mm256_packus_epi16(raw(steps[0]), raw(steps[1])));
+    const __m256i fine = raw(bytes & 0x0f0f0f0f);
+    const __m256i octaves = raw(bytes >> 4 & 0x0f0f0f0f);
     constexpr int64_t kPowers = 0x0102040810204080;
-    return vec(_mm256_mulhi_epu16(look_up(low_, high_, fine),
-                                  look_up(_mm256_setr_epi64x(0, kPowers, 0, kPowers),
-                                          _mm256_setr_epi64x(kPowers, 0, kPowers, 0), octaves)));
+    const __m256i low = _mm256_shuffle_epi8(low_, fine);
+    const __m256i high = _mm256_shuffle_epi8(high_, fine);
+    const __m256i low_power = _mm256_shuffle_epi8(_mm256_setr_epi64x(0, kPowers, 0, kPowers), octaves);
+    const __m256i high_power = _mm256_shuffle_epi8(_mm256_setr_epi64x(kPowers, 0, kPowers, 0), octaves);
+    steps[0] = vec(_mm256_mulhi_epu16(_mm256_unpacklo_epi8(low, high), _mm256_unpacklo_epi8(low_power, high_power)));
+    steps[1] = vec(_mm256_mulhi_epu16(_mm256_unpackhi_epi8(low, high), _mm256_unpackhi_epi8(low_power, high_power)));
   }
 
  private:
-  static MOEHUB_INLINE __m256i look_up(__m256i low, __m256i high, __m256i index) {
-    return _mm256_unpacklo_epi8(_mm256_shuffle_epi8(low, index), _mm256_shuffle_epi8(high, index));
-  }
-
   __m256i low_;
   __m256i high_;
 };
@@ -112,9 +111,6 @@ MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
   asm("vpmaddwd %3, %2, %1; vpaddd %1, %0, %0" : "+x"(sum), "=&x"(products) : "x"(a), "xm"(b));
   return sum;
 }
-MOEHUB_INLINE Vec dot_same_pair(Vec sum, Vec a, const int32_t& pair) {
-  return dot_pairs(sum, a, Vec{} + pair);
-}
 
 // Bytes are widened to 16 bits first, because the 8-bit multiply-add saturates.
 struct Widened {
@@ -148,27 +144,35 @@ MOEHUB_INLINE void dot_row(Vec (&sums)[Vectors], const uint8_t* weights, const i
   constexpr size_t kAtOnce = 4;
   const Vec bytes = vec(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(inputs)));
   const Vec upper = vec(_mm256_sub_epi8(raw((bytes >> 4 & 0x0f0f0f0f) ^ 0x08080808), _mm256_set1_epi8(8)));
-  Vec halves[2] = {upper, bytes & 0x0f0f0f0f};
-  MOEHUB_IN_MEMORY(halves);
+  const Vec lower = bytes & 0x0f0f0f0f;
+  int32_t halves[2][kLanes];
+  std::memcpy(halves[0], &upper, sizeof upper);
+  std::memcpy(halves[1], &lower, sizeof lower);
   MOEHUB_UNROLL for (size_t first = 0; first < Vectors; first += kAtOnce) {
+    // A load spreads a value over the lanes for free, but GCC would rather take a register apart.
+    asm("" : "+m"(halves));
     Vec uppers[kAtOnce] = {};
     // These are never negative, so they start from the least int16.
     Vec lowers[kAtOnce];
-    MOEHUB_UNROLL for (Vec& lower : lowers) lower = vec(_mm256_set1_epi16(INT16_MIN));
+    MOEHUB_UNROLL for (Vec& sum : lowers) sum = vec(_mm256_set1_epi16(INT16_MIN));
     MOEHUB_UNROLL for (size_t quad = 0; quad < kLanes; ++quad) {
-      const auto* parts = reinterpret_cast<const int32_t*>(halves) + quad;
       MOEHUB_UNROLL for (size_t v = 0; v < kAtOnce; ++v) {
         const Vec some = vec(_mm256_load_si256(reinterpret_cast<const __m256i*>(weights) + quad * Vectors + first + v));
-        uppers[v] = dot_bytes(uppers[v], some, Vec{} + parts[0]);
-        lowers[v] = dot_bytes(lowers[v], some, Vec{} + parts[kLanes]);
+        uppers[v] = dot_bytes(uppers[v], some, Vec{} + halves[0][quad]);
+        lowers[v] = dot_bytes(lowers[v], some, Vec{} + halves[1][quad]);
       }
     }
     MOEHUB_UNROLL for (size_t v = 0; v < kAtOnce; ++v) {
       Vec& sum = sums[first + v];
       sum = dot_pairs(dot_pairs(sum - 2 * INT16_MIN, uppers[v], Vec{} + 0x100010), lowers[v], Vec{} + 0x10001);
     }
-    MOEHUB_IN_MEMORY(halves);
   }
+}
+
+template <size_t Vectors>
+MOEHUB_INLINE void dot_two_rows(Vec (&sums)[2][Vectors], const uint8_t* const (&weights)[2],
+                                const int8_t* const (&inputs)[2]) {
+  MOEHUB_UNROLL for (size_t row = 0; row < 2; ++row) dot_row(sums[row], weights[row], inputs[row]);
 }
 
 #include "kernels/vector/both_arithmetics.inc"

@@ -17,7 +17,7 @@ namespace moehub::avx512 {
 constexpr uint32_t kLanes = 16;
 constexpr int kRowsAtOnce = 6;
 constexpr int kVectorsAtOnce = 4;
-constexpr uint32_t kValueVectorsAtOnce = 4;
+constexpr uint32_t kValueSumsAtOnce = 16;
 using Vec = int32_t __attribute__((vector_size(64)));
 using Wide = int64_t __attribute__((vector_size(64)));
 using UnsignedQuads = Vec;
@@ -43,9 +43,8 @@ class HalfWeights {
  public:
   MOEHUB_INLINE HalfWeights()
       : table_(_mm512_broadcast_i64x4(_mm512_cvtepi32_epi16(_mm512_loadu_si512(kExp2Coarse.data())))) {}
-  MOEHUB_INLINE Vec below(Vec steps) const {
-    return vec(
-        _mm512_srlv_epi16(_mm512_permutexvar_epi16(raw(steps), table_), _mm512_srli_epi16(raw(steps), 4)));
+  MOEHUB_INLINE void replace(Vec (&steps)[2]) const {
+    MOEHUB_UNROLL for (Vec& v : steps) v = vec(_mm512_srlv_epi16(_mm512_permutexvar_epi16(raw(v), table_), _mm512_srli_epi16(raw(v), 4)));
   }
 
  private:
@@ -88,13 +87,8 @@ MOEHUB_INLINE Vec load_pairs(const void* from) { return vec(_mm512_cvtepi8_epi16
 MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
   return vec(_mm512_dpwssd_epi32(raw(sum), raw(a), raw(b)));
 }
-// GCC 12 would load the pair in an instruction of its own.
-MOEHUB_INLINE Vec dot_same_pair(Vec sum, Vec a, const int32_t& pair) {
-  asm("vpdpwssd %2%{1to16%}, %1, %0" : "+v"(sum) : "v"(a), "m"(pair));
-  return sum;
-}
 
-#include "kernels/vector/dot_row.inc"
+#include "kernels/vector/dot_two_rows.inc"
 
 #include "kernels/vector/both_arithmetics.inc"
 

@@ -11,7 +11,7 @@ constexpr uint32_t kLanes = 4;
 // The block of sums that a matrix product keeps in registers.
 constexpr int kRowsAtOnce = 2;
 constexpr int kVectorsAtOnce = 4;
-constexpr uint32_t kValueVectorsAtOnce = 1;
+constexpr uint32_t kValueSumsAtOnce = 8;
 using Vec = int32_t __attribute__((vector_size(16)));
 using Wide = int64_t __attribute__((vector_size(16)));
 using Halves = int16_t __attribute__((vector_size(16)));
@@ -59,12 +59,14 @@ MOEHUB_INLINE Vec bit_widths(Vec v) {
 }
 
 struct HalfWeights {
-  // For each int16, which is not negative: 32767 * 2^(-steps / 16).
-  MOEHUB_INLINE Vec below(Vec steps) const {
-    auto halves = reinterpret_cast<Halves>(steps);
-    for (size_t i = 0; i < 2 * kLanes; ++i)
-      halves[i] = table[halves[i] & 15] >> std::min(halves[i] >> 4, kWeightBits);
-    return reinterpret_cast<Vec>(halves);
+  // Each int16, which is not negative, with 32767 * 2^(-steps / 16).
+  MOEHUB_INLINE void replace(Vec (&steps)[2]) const {
+    for (Vec& v : steps) {
+      auto halves = reinterpret_cast<Halves>(v);
+      for (size_t i = 0; i < 2 * kLanes; ++i)
+        halves[i] = table[halves[i] & 15] >> std::min(halves[i] >> 4, kWeightBits);
+      v = reinterpret_cast<Vec>(halves);
+    }
   }
 
   const Table& table = kExp2Coarse;
@@ -106,9 +108,6 @@ MOEHUB_INLINE Vec low_half(Vec v) { return v << 16 >> 16; }
 MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
   return sum + low_half(a) * low_half(b) + (a >> 16) * (b >> 16);
 }
-MOEHUB_INLINE Vec dot_same_pair(Vec sum, Vec a, const int32_t& pair) {
-  return dot_pairs(sum, a, Vec{} + pair);
-}
 
 // Four bytes a lane, made ready for dot_quads().
 struct Widened {
@@ -133,7 +132,7 @@ MOEHUB_INLINE Vec dot_quads(Vec sum, const Widened& a, const Widened& b) {
   return sum + low_half(even) + (even >> 16) + low_half(odd) + (odd >> 16);
 }
 
-#include "kernels/vector/dot_row.inc"
+#include "kernels/vector/dot_two_rows.inc"
 
 #include "kernels/vector/both_arithmetics.inc"
 

@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <cstring>
 #include <limits>
+#include <numeric>
 #include <span>
 #include <type_traits>
 #include <utility>
@@ -17,7 +18,4 @@
 #include "kernels/kernels.h"
 
 #define MOEHUB_INLINE inline __attribute__((always_inline))
-// A load spreads a value over the lanes for free, but GCC would rather take a register apart.
-#define MOEHUB_IN_MEMORY(array) asm("" : "+m"(array))
-#define MOEHUB_ONE_BY_ONE _Pragma("GCC unroll 1")
 #define MOEHUB_UNROLL _Pragma("GCC unroll 16")

@@ -21,86 +21,83 @@ struct ExpertFetcher {
   }
 };
 
-// A row times a panel, while the fetcher advances by a kVisitsAtOnce-th of the panel's weights.
-template <uint32_t Outputs, uint32_t Inputs>
-MOEHUB_INLINE void multiply_row(const uint8_t* panel, const int8_t* inputs, BlockScale scale,
-                                ExpertFetcher& fetcher, const auto& deliver) {
-  constexpr uint32_t kInputsAtOnce = 32;
-  Vec sums[Outputs / kLanes];
-  MOEHUB_UNROLL for (Vec& sum : sums) sum = splat(scale.correction);
-  MOEHUB_UNROLL for (size_t first = 0; first < Inputs; first += kInputsAtOnce) {
-    fetcher.step<kInputsAtOnce * Outputs / kVisitsAtOnce>();
-    dot_row(sums, panel + PackedMatrix::kScaleBytes + first * Outputs, inputs + first);
-  }
-  const Strip strip{.scales = panel, .inputs = Inputs};
-  MOEHUB_UNROLL for (size_t v = 0; v < Outputs / kLanes; ++v)
-      deliver(v * kLanes, rescale(sums[v], strip, v, scale.exponent, 0));
-}
-
-struct Activations {
-  alignas(kCacheLine) int8_t values[kVisitsAtOnce][SmallExperts::kWidth];
-  alignas(kCacheLine) int32_t exponents[kLanes];
-  alignas(kCacheLine) int32_t corrections[kLanes];
+struct RowAndPanel {
+  const int8_t* inputs;
+  BlockScale scale;
+  const uint8_t* panel;
 };
 
+// The first `count` of `factors_of(i)`, while the fetcher advances by a panel. `deliver(i, values)` takes the results.
+template <uint32_t Outputs, uint32_t Inputs>
+MOEHUB_INLINE void multiply_each(size_t count, const auto& factors_of, ExpertFetcher& fetcher, const auto& deliver) {
+  constexpr uint32_t kInputsAtOnce = 32;
+  fetcher.step<PackedMatrix::kScaleBytes>();
+  for (size_t first = 0; first < count; first += 2) {
+    const RowAndPanel two[2] = {factors_of(first), factors_of(std::min(first + 1, count - 1))};
+    Vec sums[2][Outputs / kLanes];
+    MOEHUB_UNROLL for (size_t i = 0; i < 2; ++i) {
+      MOEHUB_UNROLL for (Vec& sum : sums[i]) sum = splat(two[i].scale.correction);
+    }
+    MOEHUB_UNROLL for (size_t input = 0; input < Inputs; input += kInputsAtOnce) {
+      fetcher.step<2 * kInputsAtOnce * Outputs / kVisitsAtOnce>();
+      const size_t offset = PackedMatrix::kScaleBytes + input * Outputs;
+      dot_two_rows(sums, {two[0].panel + offset, two[1].panel + offset}, {two[0].inputs + input, two[1].inputs + input});
+    }
+    MOEHUB_UNROLL for (size_t i = 0; i < 2; ++i) {
+      if (first + i == count) break;
+      const Strip strip{.scales = two[i].panel, .inputs = Inputs};
+      MOEHUB_UNROLL for (size_t v = 0; v < Outputs / kLanes; ++v)
+          sums[i][v] = rescale(sums[i][v], strip, v, two[i].scale.exponent, 0);
+      deliver(first + i, sums[i]);
+    }
+  }
+}
+
+using GatesAndUps = int32_t[kVisitsAtOnce][2 * SmallExperts::kWidth];
+
 template <uint32_t Hidden>
-MOEHUB_INLINE void activate(const SmallExperts& job, std::span<const Visit> visits, ExpertFetcher fetcher,
-                            Activations& out) {
+MOEHUB_INLINE void visit_some(const SmallExperts& job, std::span<const Visit> visits, ExpertFetcher fetcher, GatesAndUps& gate_up) {
   constexpr uint32_t kWidth = SmallExperts::kWidth;
-  alignas(kCacheLine) int32_t gate_up[kVisitsAtOnce][2 * kWidth];
-  fetcher.step<PackedMatrix::kScaleBytes>();
-  MOEHUB_ONE_BY_ONE for (size_t i = 0; i < kVisitsAtOnce; ++i) {
-    const Visit& visit = visits[std::min(i, visits.size() - 1)];
-    const QuantizedRow input = job.inputs[visit.row];
-    multiply_row<2 * kWidth, Hidden>(job.experts[visit.expert], input.values, *input.blocks, fetcher,
-                                     [&](size_t output, Vec v) { store(v, gate_up[i] + output); });
-  }
+  multiply_each<2 * kWidth, Hidden>(visits.size(),
+      [&](size_t i) {
+        const QuantizedRow& input = job.inputs[visits[i].row];
+        return RowAndPanel{input.values, *input.blocks, job.experts[visits[i].expert]};
+      },
+      fetcher, [&](size_t i, const auto& values) {
+ MOEHUB_UNROLL for (size_t v = 0; v < std::size(values); ++v) store(values[v], gate_up[i] + v * kLanes); });
+  alignas(kCacheLine) int8_t activations[kVisitsAtOnce][kWidth];
   const BlockScales scales = quantize_together<kWidth, kVisitsAtOnce>(
-      [&](size_t i, size_t output) { return gated(gate_up[i] + output, kWidth); }, out.values[0]);
-  store(scales.exponents, out.exponents);
-  store(scales.corrections, out.corrections);
+      [&](size_t i, size_t output) { return gated(gate_up[i] + output, kWidth); }, activations[0]);
+  multiply_each<Hidden, kWidth>(visits.size(),
+      [&](size_t i) {
+        return RowAndPanel{activations[i], {scales.exponents[i], scales.corrections[i]},
+                           job.experts[visits[i].expert] + PackedMatrix::bytes_for(2 * kWidth, Hidden)};
+      },
+      fetcher,
+      [&](size_t i, const auto& values) {
+        int32_t* total = job.totals + size_t{visits[i].row} * Hidden;
+        const Vec weight = splat(visits[i].weight);
+        MOEHUB_UNROLL for (const Vec v : values) {
+          store(load(total) + times(v, weight, kWeightBits), total);
+          total += kLanes;
+        }
+      });
 }
 
-template <uint32_t Hidden>
-MOEHUB_INLINE void add_outputs(const SmallExperts& job, std::span<const Visit> visits, ExpertFetcher fetcher,
-                               const Activations& activations) {
-  constexpr size_t kDown = PackedMatrix::bytes_for(2 * SmallExperts::kWidth, Hidden);
-  fetcher.offset = kDown;
-  fetcher.step<PackedMatrix::kScaleBytes>();
-  MOEHUB_ONE_BY_ONE for (size_t i = 0; i < visits.size(); ++i) {
-    const Vec weight = splat(visits[i].weight);
-    int32_t* total = job.totals + size_t{visits[i].row} * Hidden;
-    multiply_row<Hidden, SmallExperts::kWidth>(
-        job.experts[visits[i].expert] + kDown, activations.values[i],
-        {activations.exponents[i], activations.corrections[i]}, fetcher,
-        [&](size_t output, Vec v) { store(load(total + output) + times(v, weight, kWeightBits), total + output); });
-  }
-}
-
-// Quantizing is one long chain, so the last four visits' second products run beside it.
 template <uint32_t Hidden>
 __attribute__((flatten)) void visit_experts(const SmallExperts job) {
   const size_t count = job.visits.size();
   // With 16 fraction bits.
   const size_t experts_per_visit = (job.experts.size() << 16) / count;
-  Activations activations[2];
-  std::span<const Visit> last;
-  ExpertFetcher fetcher{job.experts.data(), 1};
-  for (size_t first = 0, turn = 0; first < count + kVisitsAtOnce; first += kVisitsAtOnce, turn ^= 1) {
-    const ExpertFetcher last_fetcher = fetcher;
-    std::span<const Visit> visits;
-    if (first < count) {
-      // What the next visits need, and no less than an even share, so that memory is read all the time.
-      const size_t next_end = std::min(first + 2 * kVisitsAtOnce, count);
-      const size_t due =
-          std::max<size_t>(job.visits[next_end - 1].expert + 1, next_end * experts_per_visit >> 16);
-      fetcher.experts += fetcher.count;
-      fetcher.count = std::min<size_t>(job.experts.data() + due - fetcher.experts, kVisitsAtOnce);
-      visits = job.visits.subspan(first, std::min<size_t>(count - first, kVisitsAtOnce));
-      activate<Hidden>(job, visits, fetcher, activations[turn]);
-    }
-    add_outputs<Hidden>(job, last, last_fetcher, activations[turn ^ 1]);
-    last = visits;
+  alignas(kCacheLine) GatesAndUps gate_up = {};
+  size_t fetched = 1;
+  for (size_t first = 0; first < count; first += kVisitsAtOnce) {
+    // What the next visits need, and no less than an even share, so that memory is read all the time.
+    const size_t next_end = std::min(first + 2 * kVisitsAtOnce, count);
+    const size_t due = std::max<size_t>(job.visits[next_end - 1].expert + 1, next_end * experts_per_visit >> 16);
+    const ExpertFetcher fetcher{job.experts.data() + fetched, std::min<size_t>(due - fetched, kVisitsAtOnce)};
+    fetched += fetcher.count;
+    visit_some<Hidden>(job, job.visits.subspan(first, std::min<size_t>(count - first, kVisitsAtOnce)), fetcher, gate_up);
   }
 }
 
