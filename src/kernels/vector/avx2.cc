@@ -145,7 +145,7 @@ MOEHUB_INLINE void dot_row(Vec (&sums)[Vectors], const uint8_t* weights, const i
   const Vec bytes = vec(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(inputs)));
   const Vec upper = vec(_mm256_sub_epi8(raw((bytes >> 4 & 0x0f0f0f0f) ^ 0x08080808), _mm256_set1_epi8(8)));
   const Vec lower = bytes & 0x0f0f0f0f;
-  int32_t halves[2][kLanes];
+  alignas(kCacheLine) int32_t halves[2][kLanes];
   std::memcpy(halves[0], &upper, sizeof upper);
   std::memcpy(halves[1], &lower, sizeof lower);
   MOEHUB_UNROLL for (size_t first = 0; first < Vectors; first += kAtOnce) {

@@ -44,7 +44,7 @@ MOEHUB_INLINE void multiply_each(size_t count, const auto& factors_of, ExpertFet
       dot_two_rows(sums, {two[0].panel + offset, two[1].panel + offset}, {two[0].inputs + input, two[1].inputs + input});
     }
     MOEHUB_UNROLL for (size_t i = 0; i < 2; ++i) {
-      if (first + i == count) break;
+      if (first + i == count) continue;
       const Strip strip{.scales = two[i].panel, .inputs = Inputs};
       MOEHUB_UNROLL for (size_t v = 0; v < Outputs / kLanes; ++v)
           sums[i][v] = rescale(sums[i][v], strip, v, two[i].scale.exponent, 0);
@@ -64,7 +64,7 @@ MOEHUB_INLINE void visit_some(const SmallExperts& job, std::span<const Visit> vi
         return RowAndPanel{input.values, *input.blocks, job.experts[visits[i].expert]};
       },
       fetcher, [&](size_t i, const auto& values) {
- MOEHUB_UNROLL for (size_t v = 0; v < std::size(values); ++v) store(values[v], gate_up[i] + v * kLanes); });
+ MOEHUB_UNROLL for (size_t v = 0; v < 2 * kWidth / kLanes; ++v) store(values[v], gate_up[i] + v * kLanes); });
   alignas(kCacheLine) int8_t activations[kVisitsAtOnce][kWidth];
   const BlockScales scales = quantize_together<kWidth, kVisitsAtOnce>(
       [&](size_t i, size_t output) { return gated(gate_up[i] + output, kWidth); }, activations[0]);
