@@ -28,7 +28,8 @@ Slot locate(const HeadCache& cache, uint32_t position) {
   const uint32_t slot = position % cache.slots;
   const size_t tile = slot / kTile * cache.tile_bytes();
   const size_t lane = slot % kTile;
-  return {cache.keys() + tile + lane * kQuad, cache.values() + tile + lane / kQuad * kQuad * cache.head_size + lane % kQuad,
+  return {cache.keys() + tile + lane * kQuad,
+          cache.values() + tile + lane / kQuad * kQuad * cache.head_size + lane % kQuad,
           cache.exponents() + slot, cache.value_exponents() + slot};
 }
 
@@ -78,7 +79,8 @@ void HeadCache::read(uint32_t position, uint8_t* row) const {
 void HeadCache::prefetch(uint32_t position) const {
   const Slot slot = locate(*this, position);
   for (size_t offset = 0; offset < tile_bytes(); offset += kCacheLine) __builtin_prefetch(slot.key + offset);
-  for (size_t offset = 0; offset < kQuad * head_size; offset += kCacheLine) __builtin_prefetch(slot.value + offset);
+  for (size_t offset = 0; offset < kQuad * head_size; offset += kCacheLine)
+    __builtin_prefetch(slot.value + offset);
   __builtin_prefetch(slot.exponents);
   __builtin_prefetch(slot.value_exponent);
 }

@@ -137,7 +137,9 @@ template <uint32_t Size, uint32_t Heads>
 MOEHUB_INLINE void prepare_queries(const Attention& attention, size_t first_head) {
   auto& queries = Queries<Size, Heads>::of(attention, first_head);
   const BlockScales scales = quantize_together<Size, Heads>(
-      [&](size_t h, size_t i) { return rotate(attention.queries + (first_head + h) * Size, *attention.rotation, i); },
+      [&](size_t h, size_t i) {
+        return rotate(attention.queries + (first_head + h) * Size, *attention.rotation, i);
+      },
       queries.values[0]);
   std::memcpy(queries.exponents, &scales.exponents, sizeof queries.exponents);
   std::memcpy(queries.corrections, &scales.corrections, sizeof queries.corrections);
@@ -149,7 +151,8 @@ MOEHUB_INLINE BestScores score_keys(const Attention& attention, const Queries<Si
                                     int32_t* __restrict scores, Fetchers<Size>& fetchers) {
   SignedQuad quads[Heads][Size / 4];
   MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-    MOEHUB_UNROLL for (size_t i = 0; i < Size; i += 4) quads[h][i / 4] = signed_quads(splat_bytes(&queries.values[h][i]));
+    MOEHUB_UNROLL for (size_t i = 0; i < Size; i += 4) quads[h][i / 4] =
+        signed_quads(splat_bytes(&queries.values[h][i]));
   }
   Vec best[Heads];
   Vec best_plain[Heads];
@@ -285,7 +288,8 @@ constexpr size_t every_other(size_t lane) {
   return 2 * lane + First;
 }
 
-// Adds a run's weighted values of kDimensionsAtOnce, from `dimension`. `next_values(tile)` gives the tiles in turn.
+// Adds a run's weighted values of kDimensionsAtOnce, from `dimension`. `next_values(tile)` gives the tiles in
+// turn.
 template <uint32_t Size, uint32_t Heads>
 MOEHUB_INLINE void weigh_values(std::span<const TileWeights<Heads>> run, size_t dimension,
                                 WideSums (&sums)[Heads][Size / kLanes], const auto& next_values) {
@@ -296,7 +300,8 @@ MOEHUB_INLINE void weigh_values(std::span<const TileWeights<Heads>> run, size_t 
     MOEHUB_UNROLL for (size_t slot = 0; slot < kTile; slot += 4) {
       MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) {
         const Vec values = load_pairs(tile_values + slot * Size + v * 2 * kLanes);
-        MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) partial[h][v] = dot_pairs(partial[h][v], values, run[tile].of_four_slots(h, slot));
+        MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) partial[h][v] =
+            dot_pairs(partial[h][v], values, run[tile].of_four_slots(h, slot));
       }
     }
   }
@@ -366,7 +371,8 @@ __attribute__((flatten)) void attend(std::span<const Attention> attentions, int3
   with_head_size(attentions.front().cache.head_size, [&](auto size) {
     Fetchers<size> fetchers{TileFetcher<size, true>(attentions), TileFetcher<size, false>(attentions)};
     for (const Attention& attention : attentions)
-      in_head_groups(attention, [&](size_t head, auto heads) { prepare_queries<size, heads>(attention, head); });
+      in_head_groups(attention,
+                     [&](size_t head, auto heads) { prepare_queries<size, heads>(attention, head); });
     for (size_t index = 0; index < attentions.size(); ++index) {
       in_head_groups(attentions[index], [&](size_t head, auto heads) {
         fetchers.are_due = head == 0 && needs_fetching(attentions, index);

@@ -62,8 +62,10 @@ class HalfWeights {
     const __m256i high = _mm256_shuffle_epi8(high_, fine);
     const __m256i low_power = _mm256_shuffle_epi8(_mm256_setr_epi64x(0, kPowers, 0, kPowers), octaves);
     const __m256i high_power = _mm256_shuffle_epi8(_mm256_setr_epi64x(kPowers, 0, kPowers, 0), octaves);
-    steps[0] = vec(_mm256_mulhi_epu16(_mm256_unpacklo_epi8(low, high), _mm256_unpacklo_epi8(low_power, high_power)));
-    steps[1] = vec(_mm256_mulhi_epu16(_mm256_unpackhi_epi8(low, high), _mm256_unpackhi_epi8(low_power, high_power)));
+    steps[0] =
+        vec(_mm256_mulhi_epu16(_mm256_unpacklo_epi8(low, high), _mm256_unpacklo_epi8(low_power, high_power)));
+    steps[1] =
+        vec(_mm256_mulhi_epu16(_mm256_unpackhi_epi8(low, high), _mm256_unpackhi_epi8(low_power, high_power)));
   }
 
  private:
@@ -137,12 +139,15 @@ MOEHUB_INLINE Vec dot_bytes(Vec sum, Vec a, Vec b) {
   return sum;
 }
 
+constexpr size_t kOwnRowsAtOnce = 1;
+
 // A lone row cannot share the cost of widening weights. Its inputs are split into their upper and lower four
 // bits instead, whose 16 products with any weights add up within 16 bits.
 template <size_t Vectors>
-MOEHUB_INLINE void dot_row(Vec (&sums)[Vectors], const uint8_t* weights, const int8_t* inputs) {
+MOEHUB_INLINE void dot_rows(Vec (&sums)[1][Vectors], const uint8_t* const (&weights)[1],
+                            const int8_t* const (&inputs)[1]) {
   constexpr size_t kAtOnce = 4;
-  const Vec bytes = vec(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(inputs)));
+  const Vec bytes = vec(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(inputs[0])));
   const Vec upper = vec(_mm256_sub_epi8(raw((bytes >> 4 & 0x0f0f0f0f) ^ 0x08080808), _mm256_set1_epi8(8)));
   const Vec lower = bytes & 0x0f0f0f0f;
   alignas(kCacheLine) int32_t halves[2][kLanes];
@@ -157,22 +162,18 @@ MOEHUB_INLINE void dot_row(Vec (&sums)[Vectors], const uint8_t* weights, const i
     MOEHUB_UNROLL for (Vec& sum : lowers) sum = vec(_mm256_set1_epi16(INT16_MIN));
     MOEHUB_UNROLL for (size_t quad = 0; quad < kLanes; ++quad) {
       MOEHUB_UNROLL for (size_t v = 0; v < kAtOnce; ++v) {
-        const Vec some = vec(_mm256_load_si256(reinterpret_cast<const __m256i*>(weights) + quad * Vectors + first + v));
+        const Vec some =
+            vec(_mm256_load_si256(reinterpret_cast<const __m256i*>(weights[0]) + quad * Vectors + first + v));
         uppers[v] = dot_bytes(uppers[v], some, Vec{} + halves[0][quad]);
         lowers[v] = dot_bytes(lowers[v], some, Vec{} + halves[1][quad]);
       }
     }
     MOEHUB_UNROLL for (size_t v = 0; v < kAtOnce; ++v) {
-      Vec& sum = sums[first + v];
-      sum = dot_pairs(dot_pairs(sum - 2 * INT16_MIN, uppers[v], Vec{} + 0x100010), lowers[v], Vec{} + 0x10001);
+      Vec& sum = sums[0][first + v];
+      sum =
+          dot_pairs(dot_pairs(sum - 2 * INT16_MIN, uppers[v], Vec{} + 0x100010), lowers[v], Vec{} + 0x10001);
     }
   }
-}
-
-template <size_t Vectors>
-MOEHUB_INLINE void dot_two_rows(Vec (&sums)[2][Vectors], const uint8_t* const (&weights)[2],
-                                const int8_t* const (&inputs)[2]) {
-  MOEHUB_UNROLL for (size_t row = 0; row < 2; ++row) dot_row(sums[row], weights[row], inputs[row]);
 }
 
 #include "kernels/vector/both_arithmetics.inc"

@@ -44,7 +44,8 @@ class HalfWeights {
   MOEHUB_INLINE HalfWeights()
       : table_(_mm512_broadcast_i64x4(_mm512_cvtepi32_epi16(_mm512_loadu_si512(kExp2Coarse.data())))) {}
   MOEHUB_INLINE void replace(Vec (&steps)[2]) const {
-    MOEHUB_UNROLL for (Vec& v : steps) v = vec(_mm512_srlv_epi16(_mm512_permutexvar_epi16(raw(v), table_), _mm512_srli_epi16(raw(v), 4)));
+    MOEHUB_UNROLL for (Vec& v : steps) v =
+        vec(_mm512_srlv_epi16(_mm512_permutexvar_epi16(raw(v), table_), _mm512_srli_epi16(raw(v), 4)));
   }
 
  private:
@@ -88,7 +89,7 @@ MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
   return vec(_mm512_dpwssd_epi32(raw(sum), raw(a), raw(b)));
 }
 
-#include "kernels/vector/dot_two_rows.inc"
+#include "kernels/vector/dot_rows.inc"
 
 #include "kernels/vector/both_arithmetics.inc"
 

@@ -132,7 +132,7 @@ MOEHUB_INLINE Vec dot_quads(Vec sum, const Widened& a, const Widened& b) {
   return sum + low_half(even) + (even >> 16) + low_half(odd) + (odd >> 16);
 }
 
-#include "kernels/vector/dot_two_rows.inc"
+#include "kernels/vector/dot_rows.inc"
 
 #include "kernels/vector/both_arithmetics.inc"
 

@@ -27,28 +27,35 @@ struct RowAndPanel {
   const uint8_t* panel;
 };
 
-// The first `count` of `factors_of(i)`, while the fetcher advances by a panel. `deliver(i, values)` takes the results.
+// The first `count` of `factors_of(i)`, while the fetcher advances by a panel. `deliver(i, values)` takes the
+// results.
 template <uint32_t Outputs, uint32_t Inputs>
-MOEHUB_INLINE void multiply_each(size_t count, const auto& factors_of, ExpertFetcher& fetcher, const auto& deliver) {
+MOEHUB_INLINE void multiply_each(size_t count, const auto& factors_of, ExpertFetcher& fetcher,
+                                 const auto& deliver) {
   constexpr uint32_t kInputsAtOnce = 32;
   fetcher.step<PackedMatrix::kScaleBytes>();
-  for (size_t first = 0; first < count; first += 2) {
-    const RowAndPanel two[2] = {factors_of(first), factors_of(std::min(first + 1, count - 1))};
-    Vec sums[2][Outputs / kLanes];
-    MOEHUB_UNROLL for (size_t i = 0; i < 2; ++i) {
-      MOEHUB_UNROLL for (Vec& sum : sums[i]) sum = splat(two[i].scale.correction);
+  for (size_t first = 0; first < count; first += kOwnRowsAtOnce) {
+    RowAndPanel factors[kOwnRowsAtOnce];
+    Vec sums[kOwnRowsAtOnce][Outputs / kLanes];
+    MOEHUB_UNROLL for (size_t i = 0; i < kOwnRowsAtOnce; ++i) {
+      factors[i] = factors_of(std::min(first + i, count - 1));
+      MOEHUB_UNROLL for (Vec& sum : sums[i]) sum = splat(factors[i].scale.correction);
     }
     MOEHUB_UNROLL for (size_t input = 0; input < Inputs; input += kInputsAtOnce) {
-      fetcher.step<2 * kInputsAtOnce * Outputs / kVisitsAtOnce>();
-      const size_t offset = PackedMatrix::kScaleBytes + input * Outputs;
-      dot_two_rows(sums, {two[0].panel + offset, two[1].panel + offset}, {two[0].inputs + input, two[1].inputs + input});
+      fetcher.step<kOwnRowsAtOnce * kInputsAtOnce * Outputs / kVisitsAtOnce>();
+      const uint8_t* weights[kOwnRowsAtOnce];
+      const int8_t* inputs[kOwnRowsAtOnce];
+      MOEHUB_UNROLL for (size_t i = 0; i < kOwnRowsAtOnce; ++i) {
+        weights[i] = factors[i].panel + PackedMatrix::kScaleBytes + input * Outputs;
+        inputs[i] = factors[i].inputs + input;
+      }
+      dot_rows(sums, weights, inputs);
     }
-    MOEHUB_UNROLL for (size_t i = 0; i < 2; ++i) {
-      if (first + i == count) continue;
-      const Strip strip{.scales = two[i].panel, .inputs = Inputs};
-      MOEHUB_UNROLL for (size_t v = 0; v < Outputs / kLanes; ++v)
-          sums[i][v] = rescale(sums[i][v], strip, v, two[i].scale.exponent, 0);
-      deliver(first + i, sums[i]);
+    MOEHUB_UNROLL for (size_t i = 0; i < kOwnRowsAtOnce; ++i) {
+      const Strip strip{.scales = factors[i].panel, .inputs = Inputs};
+      MOEHUB_UNROLL for (size_t v = 0; v < Outputs / kLanes; ++v) sums[i][v] =
+          rescale(sums[i][v], strip, v, factors[i].scale.exponent, 0);
+      if (first + i < count) deliver(first + i, sums[i]);
     }
   }
 }
@@ -56,21 +63,28 @@ MOEHUB_INLINE void multiply_each(size_t count, const auto& factors_of, ExpertFet
 using GatesAndUps = int32_t[kVisitsAtOnce][2 * SmallExperts::kWidth];
 
 template <uint32_t Hidden>
-MOEHUB_INLINE void visit_some(const SmallExperts& job, std::span<const Visit> visits, ExpertFetcher fetcher, GatesAndUps& gate_up) {
+MOEHUB_INLINE void visit_some(const SmallExperts& job, std::span<const Visit> visits, ExpertFetcher fetcher,
+                              GatesAndUps& gate_up) {
   constexpr uint32_t kWidth = SmallExperts::kWidth;
-  multiply_each<2 * kWidth, Hidden>(visits.size(),
+  multiply_each<2 * kWidth, Hidden>(
+      visits.size(),
       [&](size_t i) {
         const QuantizedRow& input = job.inputs[visits[i].row];
         return RowAndPanel{input.values, *input.blocks, job.experts[visits[i].expert]};
       },
-      fetcher, [&](size_t i, const auto& values) {
- MOEHUB_UNROLL for (size_t v = 0; v < 2 * kWidth / kLanes; ++v) store(values[v], gate_up[i] + v * kLanes); });
+      fetcher,
+      [&](size_t i, const auto& values) {
+        MOEHUB_UNROLL for (size_t v = 0; v < 2 * kWidth / kLanes; ++v)
+            store(values[v], gate_up[i] + v * kLanes);
+      });
   alignas(kCacheLine) int8_t activations[kVisitsAtOnce][kWidth];
   const BlockScales scales = quantize_together<kWidth, kVisitsAtOnce>(
       [&](size_t i, size_t output) { return gated(gate_up[i] + output, kWidth); }, activations[0]);
-  multiply_each<Hidden, kWidth>(visits.size(),
+  multiply_each<Hidden, kWidth>(
+      visits.size(),
       [&](size_t i) {
-        return RowAndPanel{activations[i], {scales.exponents[i], scales.corrections[i]},
+        return RowAndPanel{activations[i],
+                           {scales.exponents[i], scales.corrections[i]},
                            job.experts[visits[i].expert] + PackedMatrix::bytes_for(2 * kWidth, Hidden)};
       },
       fetcher,
@@ -94,10 +108,12 @@ __attribute__((flatten)) void visit_experts(const SmallExperts job) {
   for (size_t first = 0; first < count; first += kVisitsAtOnce) {
     // What the next visits need, and no less than an even share, so that memory is read all the time.
     const size_t next_end = std::min(first + 2 * kVisitsAtOnce, count);
-    const size_t due = std::max<size_t>(job.visits[next_end - 1].expert + 1, next_end * experts_per_visit >> 16);
+    const size_t due =
+        std::max<size_t>(job.visits[next_end - 1].expert + 1, next_end * experts_per_visit >> 16);
     const ExpertFetcher fetcher{job.experts.data() + fetched, std::min<size_t>(due - fetched, kVisitsAtOnce)};
     fetched += fetcher.count;
-    visit_some<Hidden>(job, job.visits.subspan(first, std::min<size_t>(count - first, kVisitsAtOnce)), fetcher, gate_up);
+    visit_some<Hidden>(job, job.visits.subspan(first, std::min<size_t>(count - first, kVisitsAtOnce)),
+                       fetcher, gate_up);
   }
 }
 

@@ -1,7 +1,9 @@
+constexpr size_t kOwnRowsAtOnce = 2;
+
 // Adds the products of each row's next 32 inputs and its own weights, which fill `sums` for each four inputs.
 template <size_t Vectors>
-MOEHUB_INLINE void dot_two_rows(Vec (&sums)[2][Vectors], const uint8_t* const (&weights)[2],
-                                const int8_t* const (&inputs)[2]) {
+MOEHUB_INLINE void dot_rows(Vec (&sums)[2][Vectors], const uint8_t* const (&weights)[2],
+                            const int8_t* const (&inputs)[2]) {
   const auto dot = [&](const uint8_t* first, const uint8_t* second) __attribute__((always_inline)) {
     MOEHUB_UNROLL for (size_t i = 0; i < 32 / 4; ++i) {
       MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
