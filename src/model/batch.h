@@ -89,8 +89,6 @@ class Batch {
   void run_dense(const LayerWeights& weights, RowRun run);
   void compact(size_t first, size_t end);
 
-  void fetch_ahead(uint32_t layer);
-  size_t fetched_ = 0, fetch_end_ = 0;
   ModelConfig config_;
   ThreadPool* pool_;
   size_t dense_bytes_;

@@ -6,9 +6,6 @@
 #include "kernels/parallel_kernels.h"
 #include "model/batch.h"
 
-#define CH 12
-#define HINT 3
-#define AHEAD 2
 namespace moehub {
 namespace {
 
@@ -48,16 +45,6 @@ void Batch::attend_and_route(const LayerWeights& weights) {
   if (dense_bytes_ <= kSmallLayerBytes && count >= kLeastSharedRows &&
       pays_to_share(dense_bytes_, count, pool_))
     return share_rows(weights);
-  if (pool_ == nullptr && std::ranges::all_of(places_, &Place::alone)) {
-    fetched_ = 0;
-    for (size_t first = 0; first < count; first += CH) {
-      fetch_end_ = std::min(count, first + AHEAD * CH);
-      fetched_ = std::max(fetched_, first + 1);
-      run_dense(weights, {first, std::min(count, first + CH), pool_});
-    }
-    fetch_end_ = 0;
-    return;
-  }
   run_dense(weights, {0, count, pool_});
 }
 
@@ -123,21 +110,6 @@ Attention Batch::attention_of(uint32_t layer, size_t row, uint32_t kv_head) cons
           .rotation = &rotations_[row][0]};
 }
 
-void Batch::fetch_ahead(uint32_t layer) {
-  if (fetched_ >= fetch_end_) return;
-  const Attention a = attention_of(layer, fetched_++, 0);
-  uint32_t slot = a.first / kTile * kTile % a.cache.slots;
-  const uint8_t *e = a.cache.exponents(), *k = a.cache.keys(), *v = a.cache.values();
-  for (uint32_t t = std::min(a.tiles(), 9U); t > 0; --t) {
-    __builtin_prefetch(e + slot, 0, HINT);
-    _Pragma("GCC unroll 4") for (size_t o = 0; o < 256; o += 64) {
-      __builtin_prefetch(k + slot * 16 + o, 0, HINT);
-      __builtin_prefetch(v + slot * 16 + o, 0, HINT);
-    }
-    slot = slot + kTile == a.cache.slots ? 0 : slot + kTile;
-  }
-}
-
 // As far as the rows' keys and values in their caches.
 void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
   const Kernels& kernel = kernels(config_.arithmetic);
@@ -162,7 +134,7 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
   };
   // Each attention fetches the next one's rows; the first one's arrive during the product.
   const Attention first = attention_of(layer, run.first, 0);
-  if (run.first == 0 || AHEAD == 0) first.cache.prefetch_range(first.first, first.last);
+  first.cache.prefetch_range(first.first, first.last);
   for (size_t row = run.first; row < run.end; ++row) {
     for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head)
       head(row, kv_head).prefetch(places_[row].position);
@@ -178,9 +150,7 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
   }
   kernel.normalize(residuals_.view(run.first, run.size()), {weights.attention_gains_, config_.norm_epsilon},
                    config_.hidden, normalized.data());
-  fetch_ahead(weights.layer());
   multiply(kernel, {weights.qkv_, normalized.data(), run.size(), qkv, weights.qkv_.outputs}, run.pool);
-  fetch_ahead(weights.layer());
   for (size_t row = run.first; row < run.end; ++row, qkv += weights.qkv_.outputs) {
     const Place& place = places_[row];
     if (config_.head_norms) {
@@ -224,20 +194,16 @@ void Batch::route(const LayerWeights& weights, RowRun run) {
   products.reshape(run.size(), std::max(weights.attention_output_.outputs, weights.router_.outputs));
   kernel.quantize_attended(scratch.attended.view(0, run.size()), weights.attention_output_.inputs,
                            scratch.quantized.data());
-  fetch_ahead(weights.layer());
   multiply(kernel,
            {weights.attention_output_, scratch.quantized.data(), run.size(), products[0], products.width()},
            run.pool);
   for (size_t row = run.first; row < run.end; ++row)
     kernel.add_weighted(products[row - run.first], 1 << kWeightBits, config_.hidden, residuals_[row]);
-  fetch_ahead(weights.layer());
   kernel.normalize(residuals_.view(run.first, run.size()), {weights.expert_gains_, config_.norm_epsilon},
                    config_.hidden, &expert_inputs_[run.first]);
-  fetch_ahead(weights.layer());
   multiply(kernel,
            {weights.router_, &expert_inputs_[run.first], run.size(), products[0], products.width(), true},
            run.pool);
-  fetch_ahead(weights.layer());
   kernel.route(products.view(0, run.size()), config_.experts, config_.experts_per_token, choices_[run.first]);
 }
 
