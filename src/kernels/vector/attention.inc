@@ -119,40 +119,18 @@ struct BestScores {
   Vec plain;   // without, if wide
 };
 
-// Some heads' rotated and quantized queries. They wait in those heads' outputs: quantizing is one long chain,
-// and a loop that does nothing else overlaps several.
-template <uint32_t Size, uint32_t Heads>
-struct __attribute__((may_alias)) Queries {
-  int8_t values[Heads][Size];
-  int32_t exponents[Heads];
-  int32_t corrections[Heads];
-
-  static MOEHUB_INLINE Queries& of(const Attention& attention, size_t first_head) {
-    static_assert(sizeof(Queries) <= Heads * Size * sizeof(int32_t));
-    return *reinterpret_cast<Queries*>(attention.out + first_head * Size);
-  }
-};
-
-template <uint32_t Size, uint32_t Heads>
-MOEHUB_INLINE void prepare_queries(const Attention& attention, size_t first_head) {
-  auto& queries = Queries<Size, Heads>::of(attention, first_head);
-  const BlockScales scales = quantize_together<Size, Heads>(
-      [&](size_t h, size_t i) {
-        return rotate(attention.queries + (first_head + h) * Size, *attention.rotation, i);
-      },
-      queries.values[0]);
-  std::memcpy(queries.exponents, &scales.exponents, sizeof queries.exponents);
-  std::memcpy(queries.corrections, &scales.corrections, sizeof queries.corrections);
-}
-
 // Writes scores as [tile][head][slot], each with its value's exponent folded in.
 template <uint32_t Size, uint32_t Heads>
-MOEHUB_INLINE BestScores score_keys(const Attention& attention, const Queries<Size, Heads>& queries,
-                                    int32_t* __restrict scores, Fetchers<Size>& fetchers) {
+MOEHUB_INLINE BestScores score_keys(const Attention& attention, const int32_t* queries, int32_t* scores,
+                                    Fetchers<Size>& fetchers) {
+  alignas(kCacheLine) int8_t quantized[Heads][Size];
+  const BlockScales scales = quantize_together<Size, Heads>(
+      [&](size_t h, size_t i) { return rotate(queries + h * Size, *attention.rotation, i); }, quantized[0]);
+  MOEHUB_IN_MEMORY(quantized);
   SignedQuad quads[Heads][Size / 4];
   MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
     MOEHUB_UNROLL for (size_t i = 0; i < Size; i += 4) quads[h][i / 4] =
-        signed_quads(splat_bytes(&queries.values[h][i]));
+        signed_quads(splat_bytes(&quantized[h][i]));
   }
   Vec best[Heads];
   Vec best_plain[Heads];
@@ -170,7 +148,7 @@ MOEHUB_INLINE BestScores score_keys(const Attention& attention, const Queries<Si
     if (fetches) fetcher.step();
     MOEHUB_UNROLL for (uint32_t lane = 0; lane < kTile; lane += kLanes) {
       Vec sums[Heads];
-      MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) sums[h] = splat(queries.corrections[h]);
+      MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) sums[h] = lane_of_each_four(scales.corrections, h);
       MOEHUB_UNROLL for (size_t i = 0; i < Size; i += 4) {
         const UnsignedQuads keys = unsigned_quads(load(cache.keys() + slot * Size + i * kTile + 4 * lane));
         MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
@@ -185,7 +163,7 @@ MOEHUB_INLINE BestScores score_keys(const Attention& attention, const Queries<Si
         bonus = (positions < first) | (positions > last) ? splat(kMaskedScore) : bonus;
       }
       MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-        const Vec score = score_of<Size>(sums[h], splat(queries.exponents[h]), exponents) + bonus;
+        const Vec score = score_of<Size>(sums[h], lane_of_each_four(scales.exponents, h), exponents) + bonus;
         store(score, scores + h * kTile + lane);
         best[h] = max(best[h], score);
         if (kWide) best_plain[h] = max(best_plain[h], score - folded);
@@ -319,7 +297,7 @@ template <uint32_t Size, uint32_t Heads>
 __attribute__((flatten, noinline)) void attend_heads(const Attention& attention, size_t first_head,
                                                      int32_t* scores, Fetchers<Size>& fetchers) {
   const BestScores best =
-      score_keys<Size, Heads>(attention, Queries<Size, Heads>::of(attention, first_head), scores, fetchers);
+      score_keys<Size, Heads>(attention, attention.queries + first_head * Size, scores, fetchers);
 
   constexpr size_t kAtOnce = kDimensionsAtOnce<Size, Heads>;
   const HeadCache cache = attention.cache;
@@ -358,26 +336,19 @@ __attribute__((flatten, noinline)) void attend_heads(const Attention& attention,
   }
 }
 
-// Calls body(first head, how many).
-MOEHUB_INLINE void in_head_groups(const Attention& attention, const auto& body) {
+void attend(std::span<const Attention> attentions, int32_t* scratch) {
   constexpr uint32_t kMany = Attention::kHeadsAtOnce;
-  size_t head = 0;
-  for (; head + kMany <= attention.heads; head += kMany) body(head, Constant<kMany>{});
-  for (; head + 2 <= attention.heads; head += 2) body(head, Constant<2>{});
-  if (head < attention.heads) body(head, Constant<1>{});
-}
-
-__attribute__((flatten)) void attend(std::span<const Attention> attentions, int32_t* scratch) {
   with_head_size(attentions.front().cache.head_size, [&](auto size) {
     Fetchers<size> fetchers{TileFetcher<size, true>(attentions), TileFetcher<size, false>(attentions)};
-    for (const Attention& attention : attentions)
-      in_head_groups(attention,
-                     [&](size_t head, auto heads) { prepare_queries<size, heads>(attention, head); });
     for (size_t index = 0; index < attentions.size(); ++index) {
-      in_head_groups(attentions[index], [&](size_t head, auto heads) {
-        fetchers.are_due = head == 0 && needs_fetching(attentions, index);
-        attend_heads<size, heads>(attentions[index], head, scratch, fetchers);
-      });
+      const Attention& attention = attentions[index];
+      fetchers.are_due = needs_fetching(attentions, index);
+      size_t head = 0;
+      for (; head + kMany <= attention.heads; head += kMany, fetchers.are_due = false)
+        attend_heads<size, kMany>(attention, head, scratch, fetchers);
+      for (; head + 2 <= attention.heads; head += 2, fetchers.are_due = false)
+        attend_heads<size, 2>(attention, head, scratch, fetchers);
+      if (head < attention.heads) attend_heads<size, 1>(attention, head, scratch, fetchers);
     }
   });
 }

@@ -154,8 +154,7 @@ MOEHUB_INLINE void dot_rows(Vec (&sums)[1][Vectors], const uint8_t* const (&weig
   std::memcpy(halves[0], &upper, sizeof upper);
   std::memcpy(halves[1], &lower, sizeof lower);
   MOEHUB_UNROLL for (size_t first = 0; first < Vectors; first += kAtOnce) {
-    // A load spreads a value over the lanes for free, but GCC would rather take a register apart.
-    asm("" : "+m"(halves));
+    MOEHUB_IN_MEMORY(halves);
     Vec uppers[kAtOnce] = {};
     // These are never negative, so they start from the least int16.
     Vec lowers[kAtOnce];

@@ -18,4 +18,6 @@
 #include "kernels/kernels.h"
 
 #define MOEHUB_INLINE inline __attribute__((always_inline))
+// A load spreads a value over the lanes for free, but GCC would rather take a register apart.
+#define MOEHUB_IN_MEMORY(array) asm("" : "+m"(array))
 #define MOEHUB_UNROLL _Pragma("GCC unroll 16")
