@@ -7,6 +7,7 @@ namespace moehub {
 namespace {
 
 constexpr size_t kQuad = 4;
+constexpr size_t kValueChunkBytes = size_t{kTile} * kTile;
 
 // Moves four bytes between their signed and their offset form, in either direction.
 void copy_flipped(const void* from, void* to) {
@@ -28,8 +29,7 @@ Slot locate(const HeadCache& cache, uint32_t position) {
   const uint32_t slot = position % cache.slots;
   const size_t tile = slot / kTile * cache.tile_bytes();
   const size_t lane = slot % kTile;
-  return {cache.keys() + tile + lane * kQuad,
-          cache.values() + tile + lane / kQuad * kQuad * cache.head_size + lane % kQuad,
+  return {cache.keys() + tile + lane * kQuad, cache.values() + tile + lane / 2 * 2 * kTile + lane % 2,
           cache.exponents() + slot, cache.value_exponents() + slot};
 }
 
@@ -59,7 +59,7 @@ void HeadCache::write(uint32_t position, const uint8_t* row) const {
   const size_t size = head_size;
   for (size_t chunk = 0; chunk < size; chunk += kTile) {
     for (size_t i = chunk; i < chunk + kTile; i += kQuad) copy_flipped(row + i, slot.key + i * kTile);
-    for (size_t i = 0; i < kTile; ++i) slot.value[(chunk + i) * kQuad] = row[size + chunk + i];
+    for (size_t i = 0; i < kTile; ++i) slot.value[chunk * kTile + 2 * i] = row[size + chunk + i];
   }
   *slot.exponents = row[2 * size];
   *slot.value_exponent = row[2 * size + exponent_bytes - 1];
@@ -70,7 +70,7 @@ void HeadCache::read(uint32_t position, uint8_t* row) const {
   const size_t size = head_size;
   for (size_t chunk = 0; chunk < size; chunk += kTile) {
     for (size_t i = chunk; i < chunk + kTile; i += kQuad) copy_flipped(slot.key + i * kTile, row + i);
-    for (size_t i = 0; i < kTile; ++i) row[size + chunk + i] = slot.value[(chunk + i) * kQuad];
+    for (size_t i = 0; i < kTile; ++i) row[size + chunk + i] = slot.value[chunk * kTile + 2 * i];
   }
   row[2 * size] = *slot.exponents;
   row[2 * size + exponent_bytes - 1] = *slot.value_exponent;
@@ -79,8 +79,9 @@ void HeadCache::read(uint32_t position, uint8_t* row) const {
 void HeadCache::prefetch(uint32_t position) const {
   const Slot slot = locate(*this, position);
   for (size_t offset = 0; offset < tile_bytes(); offset += kCacheLine) __builtin_prefetch(slot.key + offset);
-  for (size_t offset = 0; offset < kQuad * head_size; offset += kCacheLine)
+  for (size_t offset = 0; offset < tile_bytes(); offset += kValueChunkBytes) {
     __builtin_prefetch(slot.value + offset);
+  }
   __builtin_prefetch(slot.exponents);
   __builtin_prefetch(slot.value_exponent);
 }

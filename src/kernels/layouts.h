@@ -71,7 +71,7 @@ struct PackedMatrix {
 };
 
 // A view of one KV head of one layer; position p is in slot p % slots. Keys and values are in tiles of 16
-// slots: keys as [4 dimensions][slot][4], values as [4 slots][dimension][4]. A row outside the cache
+// slots: keys as [4 dimensions][slot][4], values as [16 dimensions][2 slots][16][2]. A row outside the cache
 // is its int8 key, its int8 value and their exponents: the low and high half of a byte if narrow, else a byte
 // each.
 struct HeadCache {

@@ -179,11 +179,8 @@ template <uint32_t Heads>
 struct TileWeights {
   alignas(kCacheLine) int32_t halves[(Heads + 1) / 2][kTile];
 
-  // In every two lanes.
-  MOEHUB_INLINE Vec of_four_slots(size_t head, size_t slot) const {
-    int64_t four = 0;
-    std::memcpy(&four, &halves[head / 2][slot + head % 2 * 2], sizeof four);
-    return reinterpret_cast<Vec>(Wide{} + four);
+  MOEHUB_INLINE int32_t of_two_slots(size_t head, size_t slot) const {
+    return halves[head / 2][slot / 4 * 4 + head % 2 * 2 + slot / 2 % 2];
   }
 };
 
@@ -256,39 +253,37 @@ struct WideSums {
   }
 };
 
-// As many as fit in registers: only the first pass over the values overlaps with fetching them. Two lanes
-// add up each dimension, so that a load of weights serves twice as many products.
-template <uint32_t Size, uint32_t Heads>
-constexpr uint32_t kDimensionsAtOnce = std::gcd(Size, kValueSumsAtOnce / Heads * kLanes / 2);
+// As many as fit in registers: only the first pass over the values overlaps with fetching them.
+template <uint32_t Size>
+constexpr uint32_t kValueVectors = Size / kLanes % kValueVectorsAtOnce == 0 ? kValueVectorsAtOnce : 1;
 
-template <size_t First>
-constexpr size_t every_other(size_t lane) {
-  return 2 * lane + First;
-}
-
-// Adds a run's weighted values of kDimensionsAtOnce, from `dimension`. `next_values(tile)` gives the tiles in
-// turn.
+// Adds a run's weighted values of kValueVectors times kLanes dimensions, from `dimension`.
+// `next_values(tile)` gives the tiles in turn.
 template <uint32_t Size, uint32_t Heads>
 MOEHUB_INLINE void weigh_values(std::span<const TileWeights<Heads>> run, size_t dimension,
                                 WideSums (&sums)[Heads][Size / kLanes], const auto& next_values) {
-  constexpr uint32_t kVectors = 2 * kDimensionsAtOnce<Size, Heads> / kLanes;
-  Vec partial[Heads][kVectors] = {};
+  constexpr uint32_t kVectors = kValueVectors<Size>;
+  // Two sets of sums hide the latency of the multiply-add.
+  constexpr uint32_t kSets = kVectors == 1 ? 2 : 1;
+  Vec partial[2][kVectors][Heads] = {};
   for (size_t tile = 0; tile < run.size(); ++tile) {
-    const uint8_t* tile_values = next_values(tile) + 4 * dimension;
-    MOEHUB_UNROLL for (size_t slot = 0; slot < kTile; slot += 4) {
+    const uint8_t* tile_values = next_values(tile);
+    MOEHUB_UNROLL for (size_t pair = 0; pair < kTile / 2; ++pair) {
       MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) {
-        const Vec values = load_pairs(tile_values + slot * Size + v * 2 * kLanes);
-        MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) partial[h][v] =
-            dot_pairs(partial[h][v], values, run[tile].of_four_slots(h, slot));
+        const size_t first = dimension + v * kLanes;
+        const size_t offset = first / kTile * kTile * kTile + first % kTile * 2;
+        const Vec values = load_pairs(tile_values + offset + pair * 2 * kTile);
+        MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
+          Vec& sum = partial[pair % kSets][v][h];
+          sum = dot_pairs(sum, values, splat(run[tile].of_two_slots(h, 2 * pair)));
+        }
       }
     }
   }
-  MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-    MOEHUB_UNROLL for (size_t v = 0; v < kVectors; v += 2) {
-      const Vec a = partial[h][v];
-      const Vec b = partial[h][v + 1];
-      WideSums& sum = sums[h][dimension / kLanes + v / 2];
-      sum = sum.plus(shuffle<every_other<0>>(a, b, kEachLane) + shuffle<every_other<1>>(a, b, kEachLane));
+  MOEHUB_UNROLL for (size_t v = 0; v < kVectors; ++v) {
+    MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
+      WideSums& sum = sums[h][dimension / kLanes + v];
+      sum = sum.plus(partial[0][v][h] + partial[1][v][h]);
     }
   }
 }
@@ -299,7 +294,7 @@ __attribute__((flatten, noinline)) void attend_heads(const Attention& attention,
   const BestScores best =
       score_keys<Size, Heads>(attention, attention.queries + first_head * Size, scores, fetchers);
 
-  constexpr size_t kAtOnce = kDimensionsAtOnce<Size, Heads>;
+  constexpr size_t kAtOnce = kValueVectors<Size> * kLanes;
   const HeadCache cache = attention.cache;
   const uint32_t tiles = attention.tiles();
   const bool fetches = fetchers.are_due;

@@ -12,7 +12,7 @@ namespace moehub::avx2 {
 constexpr uint32_t kLanes = 8;
 constexpr int kRowsAtOnce = 2;
 constexpr int kVectorsAtOnce = 4;
-constexpr uint32_t kValueSumsAtOnce = 8;
+constexpr uint32_t kValueVectorsAtOnce = 2;
 using Vec = int32_t __attribute__((vector_size(32)));
 using Wide = int64_t __attribute__((vector_size(32)));
 

@@ -17,7 +17,7 @@ namespace moehub::avx512 {
 constexpr uint32_t kLanes = 16;
 constexpr int kRowsAtOnce = 6;
 constexpr int kVectorsAtOnce = 4;
-constexpr uint32_t kValueSumsAtOnce = 16;
+constexpr uint32_t kValueVectorsAtOnce = 4;
 using Vec = int32_t __attribute__((vector_size(64)));
 using Wide = int64_t __attribute__((vector_size(64)));
 using UnsignedQuads = Vec;

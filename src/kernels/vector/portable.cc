@@ -11,7 +11,7 @@ constexpr uint32_t kLanes = 4;
 // The block of sums that a matrix product keeps in registers.
 constexpr int kRowsAtOnce = 2;
 constexpr int kVectorsAtOnce = 4;
-constexpr uint32_t kValueSumsAtOnce = 8;
+constexpr uint32_t kValueVectorsAtOnce = 1;
 using Vec = int32_t __attribute__((vector_size(16)));
 using Wide = int64_t __attribute__((vector_size(16)));
 using Halves = int16_t __attribute__((vector_size(16)));
