@@ -107,11 +107,13 @@ MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) {
 }
 
 MOEHUB_INLINE Vec load_pairs(const void* from) { return vec(_mm256_cvtepi8_epi16(load_128(from))); }
-// As assembly, or GCC 12 makes all the products of an unrolled loop first, and spills them.
+// Without this GCC 12 makes all the products of an unrolled loop before their sums, and spills them.
+MOEHUB_INLINE Vec settled(Vec v) {
+  asm("" : "+x"(v));
+  return v;
+}
 MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
-  Vec products;
-  asm("vpmaddwd %3, %2, %1; vpaddd %1, %0, %0" : "+x"(sum), "=&x"(products) : "x"(a), "xm"(b));
-  return sum;
+  return settled(sum + vec(_mm256_madd_epi16(raw(a), raw(b))));
 }
 
 // Bytes are widened to 16 bits first, because the 8-bit multiply-add saturates.
@@ -129,7 +131,7 @@ MOEHUB_INLINE Widened signed_quads(Vec bytes) {
   return {vec(_mm256_srai_epi16(_mm256_slli_epi16(raw(bytes), 8), 8)), vec(_mm256_srai_epi16(raw(bytes), 8))};
 }
 MOEHUB_INLINE Vec dot_quads(Vec sum, const Widened& a, const Widened& b) {
-  return dot_pairs(dot_pairs(sum, a.even, b.even), a.odd, b.odd);
+  return dot_pairs(sum + vec(_mm256_madd_epi16(raw(a.even), raw(b.even))), a.odd, b.odd);
 }
 
 // Adds to each int16 the dot product of its two bytes in `a`, which are unsigned, and in `b`.
@@ -140,6 +142,7 @@ MOEHUB_INLINE Vec dot_bytes(Vec sum, Vec a, Vec b) {
 }
 
 constexpr size_t kOwnRowsAtOnce = 1;
+constexpr size_t kOwnInputsAtOnce = 32;
 
 // A lone row cannot share the cost of widening weights. Its inputs are split into their upper and lower four
 // bits instead, whose 16 products with any weights add up within 16 bits.

@@ -1,11 +1,13 @@
 constexpr size_t kOwnRowsAtOnce = 2;
+constexpr size_t kOwnInputsAtOnce = 16;
 
-// Adds the products of each row's next 32 inputs and its own weights, which fill `sums` for each four inputs.
+// Adds the products of each row's next few inputs and its own weights, which fill `sums` for each four
+// inputs.
 template <size_t Vectors>
 MOEHUB_INLINE void dot_rows(Vec (&sums)[2][Vectors], const uint8_t* const (&weights)[2],
                             const int8_t* const (&inputs)[2]) {
   const auto dot = [&](const uint8_t* first, const uint8_t* second) __attribute__((always_inline)) {
-    MOEHUB_UNROLL for (size_t i = 0; i < 32 / 4; ++i) {
+    MOEHUB_UNROLL for (size_t i = 0; i < kOwnInputsAtOnce / 4; ++i) {
       MOEHUB_UNROLL for (size_t v = 0; v < Vectors; ++v) {
         MOEHUB_UNROLL for (size_t row = 0; row < 2; ++row) {
           int32_t quad = 0;

@@ -32,7 +32,6 @@ struct RowAndPanel {
 template <uint32_t Outputs, uint32_t Inputs>
 MOEHUB_INLINE void multiply_each(size_t count, const auto& factors_of, ExpertFetcher& fetcher,
                                  const auto& deliver) {
-  constexpr uint32_t kInputsAtOnce = 32;
   fetcher.step<PackedMatrix::kScaleBytes>();
   for (size_t first = 0; first < count; first += kOwnRowsAtOnce) {
     RowAndPanel factors[kOwnRowsAtOnce];
@@ -41,8 +40,8 @@ MOEHUB_INLINE void multiply_each(size_t count, const auto& factors_of, ExpertFet
       factors[i] = factors_of(std::min(first + i, count - 1));
       MOEHUB_UNROLL for (Vec& sum : sums[i]) sum = splat(factors[i].scale.correction);
     }
-    MOEHUB_UNROLL for (size_t input = 0; input < Inputs; input += kInputsAtOnce) {
-      fetcher.step<kOwnRowsAtOnce * kInputsAtOnce * Outputs / kVisitsAtOnce>();
+    MOEHUB_UNROLL for (size_t input = 0; input < Inputs; input += kOwnInputsAtOnce) {
+      fetcher.step<kOwnRowsAtOnce * kOwnInputsAtOnce * Outputs / kVisitsAtOnce>();
       const uint8_t* weights[kOwnRowsAtOnce];
       const int8_t* inputs[kOwnRowsAtOnce];
       MOEHUB_UNROLL for (size_t i = 0; i < kOwnRowsAtOnce; ++i) {
