@@ -152,7 +152,7 @@ MOEHUB_INLINE BestScores score_keys(const Attention& attention, const int32_t* q
       MOEHUB_UNROLL for (size_t i = 0; i < Size; i += 4) {
         const UnsignedQuads keys = unsigned_quads(load(cache.keys() + slot * Size + i * kTile + 4 * lane));
         MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
-          sums[h] = dot_quads(sums[h], keys, quads[h][i / 4]);
+          sums[h] = settled(dot_quads(sums[h], keys, quads[h][i / 4]));
         }
       }
       const Vec exponents = load_int8(cache.exponents() + slot + lane);
@@ -275,7 +275,7 @@ MOEHUB_INLINE void weigh_values(std::span<const TileWeights<Heads>> run, size_t 
         const Vec values = load_pairs(tile_values + offset + pair * 2 * kTile);
         MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
           Vec& sum = partial[pair % kSets][v][h];
-          sum = dot_pairs(sum, values, splat(run[tile].of_two_slots(h, 2 * pair)));
+          sum = settled(dot_pairs(sum, values, splat(run[tile].of_two_slots(h, 2 * pair))));
         }
       }
     }

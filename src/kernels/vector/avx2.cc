@@ -107,13 +107,10 @@ MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) {
 }
 
 MOEHUB_INLINE Vec load_pairs(const void* from) { return vec(_mm256_cvtepi8_epi16(load_128(from))); }
-// Without this GCC 12 makes all the products of an unrolled loop before their sums, and spills them.
-MOEHUB_INLINE Vec settled(Vec v) {
-  asm("" : "+x"(v));
-  return v;
-}
-MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
-  return settled(sum + vec(_mm256_madd_epi16(raw(a), raw(b))));
+MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) { return sum + vec(_mm256_madd_epi16(raw(a), raw(b))); }
+MOEHUB_INLINE Vec settled(Vec sum) {
+  asm("" : "+x"(sum));
+  return sum;
 }
 
 // Bytes are widened to 16 bits first, because the 8-bit multiply-add saturates.
@@ -131,7 +128,7 @@ MOEHUB_INLINE Widened signed_quads(Vec bytes) {
   return {vec(_mm256_srai_epi16(_mm256_slli_epi16(raw(bytes), 8), 8)), vec(_mm256_srai_epi16(raw(bytes), 8))};
 }
 MOEHUB_INLINE Vec dot_quads(Vec sum, const Widened& a, const Widened& b) {
-  return dot_pairs(sum + vec(_mm256_madd_epi16(raw(a.even), raw(b.even))), a.odd, b.odd);
+  return dot_pairs(dot_pairs(sum, a.even, b.even), a.odd, b.odd);
 }
 
 // Adds to each int16 the dot product of its two bytes in `a`, which are unsigned, and in `b`.

@@ -88,6 +88,7 @@ MOEHUB_INLINE Vec load_pairs(const void* from) { return vec(_mm512_cvtepi8_epi16
 MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
   return vec(_mm512_dpwssd_epi32(raw(sum), raw(a), raw(b)));
 }
+MOEHUB_INLINE Vec settled(Vec sum) { return sum; }
 
 #include "kernels/vector/dot_rows.inc"
 

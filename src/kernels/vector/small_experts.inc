@@ -79,6 +79,7 @@ MOEHUB_INLINE void visit_some(const SmallExperts& job, std::span<const Visit> vi
   alignas(kCacheLine) int8_t activations[kVisitsAtOnce][kWidth];
   const BlockScales scales = quantize_together<kWidth, kVisitsAtOnce>(
       [&](size_t i, size_t output) { return gated(gate_up[i] + output, kWidth); }, activations[0]);
+  MOEHUB_IN_MEMORY(activations);
   multiply_each<Hidden, kWidth>(
       visits.size(),
       [&](size_t i) {
