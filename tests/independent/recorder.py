@@ -25,11 +25,7 @@ class Recorder:
         address = urlsplit(self.urls[exchange.node])
         writer = None
         exchange_outcome = "left"
-        # The retry of an acknowledged request is a resume, which never queues.
-        resumes = exchange.idempotency_key and any(
-            (e.idempotency_key, e.status) == (exchange.idempotency_key, 200) and e.body == exchange.body
-            for e in self.record.exchanges
-        )
+        resumes = self._resumes(exchange)
         try:
             async with asyncio.timeout(self.silence_s) as silence:
                 reader, writer = await asyncio.open_connection(address.hostname, address.port)
@@ -57,6 +53,16 @@ class Recorder:
             if writer:
                 writer.transport.abort()
         return exchange
+
+    def _resumes(self, post: Exchange) -> bool:
+        """The retry of an acknowledged request is a resume, which never queues, unless it has been erased."""
+        stream = None
+        for e in self.record.exchanges if post.idempotency_key else []:
+            if (e.idempotency_key, e.status) == (post.idempotency_key, 200) and e.body == post.body:
+                stream = e.headers.get("x-stream-id")
+            elif stream and e.method == "DELETE" and e.path.endswith(stream):
+                return False
+        return stream is not None
 
     async def _read_head_after_queueing(self, exchange, reader, silence: asyncio.Timeout):
         """A new request may wait for admission, and only until then does it get longer than a reader."""
