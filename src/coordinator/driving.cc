@@ -195,7 +195,7 @@ void Driving::on_saved(Stream& stream) {
 }
 
 void Driving::tell_hubs() {
-  for (Lane lane = 0; lane < untold_.size(); ++lane) {
+  for (size_t lane = 0; lane < untold_.size(); ++lane) {
     if (untold_[lane].streams.empty()) continue;
     transport_.send(Address::of(self_, lane), untold_[lane]);
     untold_[lane].streams.clear();
