@@ -48,8 +48,8 @@ only extra pass, and the other 26 lost a second round. The busy machine's ratios
 ## Few rows
 
 With two rows a runner nothing is shared, and 48 exchanges of 2 ms are all cost. In five stages of three each worker holds all of its
-stage's experts, so a small pass uses its own. One cut then behaves as `spans` when quiet and shares reads when busy. This is tested
-in the simulator, and its speed is only predicted.
+stage's experts, so a small pass uses its own. One cut should then behave as `spans` when quiet and share reads when busy.
+[Real machines](#on-16-machines) showed that it is a little worse than `spans` at both.
 
 ## Kernels
 
@@ -61,14 +61,43 @@ about 2,700 to 2,400. Eight threads were within the noise. The other changes to 
 
 On 16 virtual machines preflight measured 5.9 to 14 GB/s and 105 to 240 G multiply-adds/s a thread, round trips of 1.7 to 3.7 ms with
 a spread of about 1 ms, and 1.5 to 1.8 Gbit/s. Twelve of 15 workers advised five stages in place of one. Weighting the quiet hour by a
-third chose five stages even for fast machines at 0.3 ms, at a large cost under the planned load, so it is a fifth.
+third chose five stages even for fast machines at 0.3 ms, at a large cost under the planned load, so it was a fifth.
 
 ## A wrong measurement
 
 The first runs gave 33 to 122 tokens/s. `moehub bench` lengthens its users' first prompts to put them out of step, whatever
 `--prompt-tokens` says, so those runs measured prompts. Short prompts need `--workload`.
 
-## Left
+## On 16 machines
 
-A prompt has one piece of 128 positions in a stage at a time, since a window layer's ring keeps only 192 spare rows. In one stage a lone
-prompt of 1,000 tokens therefore reads the experts eight times.
+Tokens/s in all, one run each. Set A ran 920fcc8, and one of its machines read at a third of the usual rate. Set B ran 078f270 and later, with the three changes below.
+
+| | A: first token | 32 streams | 400 | B: first token | 32 | 400 |
+|---|---|---|---|---|---|---|
+| 0.6.0, 5 spans | 11.0 s | 157 | 399 | 10.8 s | 170 | 407, 387 |
+| 5 spans | 4.8 s | 167 | 378 | 4.3 s cold, 3.4 warm | 193 | 392, 361 |
+| The same, in three groups rather than five | | | | | | 396 |
+| The same, a small group waits 60% of a pass | | | | | | 398 |
+| 7 spans (two copies), with that wait | | | | 3.4 s cold | | 358 |
+| 10 spans | | | | 3.5 s cold | 154 | 300 |
+| One stage | 6.9 s | 87 | 564 | | 48 | 365 |
+| Three stages | 5.1 s | 63 | 316 | | | |
+| Five stages | 4.5 s | 130 | 218, 219 | 4.3 s cold | 157 | 335 |
+
+The changes were made together, and the sets differ, so none has a figure of its own.
+
+- **Pieces of 256 positions.** A pass of ten layers took about 440 ms with them. Four pieces through five spans are eight such turns, against twelve shorter ones.
+  Larger pieces would on paper gain nothing, since the pipeline then fills more slowly. The rings grow to match, which adds a sixth to the caches. In one stage
+  the limit is the runner's link, which carries 1.3 GB for the prompt whatever the pieces.
+- **A team shares all or nothing.** In five stages the slow worker was busy twice as long as its team-mates. The guess was that hubs gave it few rows, so that it
+  read alone while the others waited for it as an owner. A promise now says whether its runner needs the team.
+- **A backlog goes in one pass,** where the slowest stage had taken one group at a time with three more waiting.
+
+I expected broken-up groups to explain the rest, since a log showed many passes of under ten rows. Neither way of merging them helped clearly: 4 rows took 35 ms and 25
+took 135, so small passes waste little. The same log had the slowest machines taking 250 ms for as many rows as the fastest did in 95. Hubs move one track in 6 to 12 steps,
+which is as many seconds here. That is the likeliest reason for the 5% lost to 0.6.0, and it was not tried.
+
+Preflight's majority had advised five stages on set B, and was split on set A. The model now adds 30% for the wait between stages, and weighs the quiet hour by a quarter.
+Given the recorded measurements of 25 workers it advises `spans`. One stage is a gamble on such networks: 1.5 times `spans` at 400 streams on one set, and a half to a quarter of it at 32.
+
+In the first run one worker started a few seconds late and was given no experts, since workers of other teams already held three copies. Those no longer count.
