@@ -19,8 +19,8 @@ from local_cluster import local_cluster
 
 CHECKPOINT = "ibm-granite/granite-3.1-1b-a400m-instruct"
 STREAMS, PROMPT_TOKENS, ANSWER_TOKENS, LONG_PROMPT_TOKENS = 64, 128, 256, 1000
-# Threads in each copy, and then flags. With an 8-bit cache this build aborts on Granite.
-ATTENTION = ["--flash-attn off -ctk f32 -ctv f32", "--flash-attn on"]
+# Threads in each copy, and then flags.
+ATTENTION = ["--flash-attn off -ctk f32 -ctv f32", "--flash-attn on", "--flash-attn on -ctk q8_0 -ctv q8_0"]
 PEER_MANY = [f"{threads} {flags}" for threads in (1, 4) for flags in ATTENTION]
 PEER_ONE = [f"{threads} {flags}" for threads in (16, 32) for flags in ATTENTION]
 OURS = [f"--workers {workers} --layout spans" for workers in (2, 4)]
@@ -79,10 +79,14 @@ def main() -> None:
     add("--check", type=int, default=1, help="moehub's answers to compare with its reference")
     options = parser.parse_args()
     prepare(options)
+    # With the rotation, an 8-bit cache makes this build abort on Granite.
+    os.environ["LLAMA_ATTN_ROT_DISABLE"] = "1"
     for setting in options.peer_many:
         reports = run_peer(setting, STREAMS, PROMPT_TOKENS + ANSWER_TOKENS // 2, options)
         rate = sum(report["speed_tg"] for report in reports)
-        print(f"llama.cpp {setting}: {rate:.0f} tokens/s for {STREAMS} streams", flush=True)
+        prompt_rate = sum(report["speed_pp"] for report in reports)
+        with_prompts = 1 / (1 / rate + PROMPT_TOKENS / ANSWER_TOKENS / prompt_rate)
+        print(f"llama.cpp {setting}: {with_prompts:.0f} tokens/s, {rate:.0f} without prompts", flush=True)
     for setting in options.peer_one:
         [one] = run_peer(setting, 1, LONG_PROMPT_TOKENS, options)
         rate, wait_ms = one["speed_tg"], 1000 * one["t_pp"]
