@@ -136,7 +136,10 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
   const Attention first = attention_of(layer, run.first, 0);
   first.cache.prefetch_range(first.first, first.last);
   for (size_t row = run.first; row < run.end; ++row) {
-    for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head)
+    // Four neighbouring positions have the same lines.
+    const bool follows =
+        row > run.first && caches_[row] == caches_[row - 1] && places_[row].position % 4 != 0;
+    for (size_t kv_head = 0; !follows && kv_head < config_.kv_heads; ++kv_head)
       head(row, kv_head).prefetch(places_[row].position);
     if (Place& place = places_[row]; !place.has_rotations) {
       rope_.at(place.position, rotations_[row][0], rotations_[row][1]);
