@@ -48,6 +48,48 @@ On AVX2 a block of 4 rows by 16 outputs (851f975) crossed each panel four times 
 outputs, with the whole panel's width fetched ahead (4100200), does 4% to 10% fewer operations. Its timings were too noisy
 to rank the two.
 
+## A third off `fernhollow`: missed
+
+Once the engine filled the cores, arithmetic was about 70% of a cluster's processor time, and the aim was a third less of it.
+**The result is about a seventh on AVX-512 and a fifth on AVX2.**
+
+What one decoding row at context 2,000 cannot avoid, on a core of 3.6 GHz:
+
+| | Amount | Least time |
+|---|---|---|
+| Multiply-adds | 2.36 M in matrices and 1.11 M with keys (8 bits), 1.11 M with values (16 bits) | 12 us on AVX-512, 40 us on AVX2 |
+| Cache rows | 0.57 MB | 15 to 29 us, at the 20 to 37 GB/s that one thread read from memory |
+| Weights, in a batch of 16 | 1.06 MB | 29 to 53 us from memory, 11 us from the third-level cache |
+
+That row takes about 90 us on a busy machine, and with cold caches half of it is attention, which waits for memory. The guess was that
+instructions were the limit, since two threads share a core. But a third fewer instructions in attention's loops changed its time by 0 to 3%.
+
+Variants were libraries in one program, which took turns every 20 to 50 ms on 8 layers and compared their outputs. Other work kept the machine
+busy, and identical code agreed within 2%. Figures are times over that of 920fcc8; each kept line includes the kept ones above it.
+
+| Change | Decoding, 16 rows | Prompt, 128 rows | Kept |
+|---|---|---|---|
+| Small experts four visits at a time, with no branch on an expert's rows; quantizing by packing; attention's weights in 16 bits (4e1e5ad) | 0.89 | 0.93 | yes |
+| Weights made beside the values; one pass to choose four experts; norms with a constant width (81c9469) | 0.84 to 0.88 | 0.86 | yes |
+| The same on AVX2, where GCC made all the products of an unrolled loop first and spilled them | 1.00 | 1.09 | |
+| AVX2: sums kept in order in attention, and a lone row's inputs split into four-bit halves (e0888dc) | 0.77 | 0.85 | yes |
+| AVX2: sums kept in order in matrix products too (b89ed70) | | 1.07 in the wide arithmetic | no |
+| Queries quantized in a pass of their own, and an expert's second product beside the next visits' quantizing (b89ed70) | 0.84 to 0.89 | 0.88 to 0.89 | no |
+| Values in fours of slots, which halves the loads of weights (77eac79) | 0.88 to 0.92; `medium` 1.04 | 0.84 | no |
+| Two visits to one expert share its loads; then without | 0.86; 0.91 | 0.85; 0.98 | yes |
+| Experts fetched in bursts of 16 lines instead of 8 | 0.87, against 0.86 | | no |
+| Experts fetched to the second-level cache only; not at all | 0.91; 0.95, against 0.89 | 0.89; 1.02, against 0.86 | no |
+| Cache rows fetched 2 KB ahead; 8 KB | 0.98; 0.87 to 0.95, against 0.89 to 0.92 | | no |
+| Windows fetched during the dense products, six rows at a time (245828c) | 0.92, against 0.88 | | no |
+| Each tile's keys and values side by side | 0.97, against 0.92 | | no |
+| A new cache row written only when attention has fetched its lines | 0.86, against 0.86 | | no |
+| A prompt's cache lines fetched once for four rows | | 0.84, against 0.87 | yes |
+
+With every visit sent to one of two experts, which gives wrong answers, decoding took 0.69. So even free weights would only just reach the aim.
+What is left is larger batches: 48 rows read 0.68 of the bytes a row that 8 do.
+
+`vpmaddubsw(|x|, sign(w, x))` was not used on AVX2, because weights and inputs may both be -128. The four-bit halves are exact for all of them.
+
 ## Not done
 
 - For large batches of `medium` and `full`, the shares of the two limits add up to about one: while further rows reuse
