@@ -23,8 +23,7 @@ struct Tuning {
         gathers(large_experts || layout.in_step),
         remote_experts(!layout.shards.empty()),
         pass_prompt_rows(prompt_rows_in_a_pass(config)),
-        prompt_window(std::clamp<uint32_t>(layout.spans.size() + 2, 3, 8) * pass_prompt_rows),
-        checkpoint_stride(heavy ? 128 : 512) {
+        prompt_window(std::clamp<uint32_t>(layout.spans.size() + 2, 3, 8) * pass_prompt_rows) {
     constexpr int64_t kOneCoreBytesPerMicro = 10'000;
     const bool lanes_compute = remote_experts && (!layout.in_step || layout.kind == LayoutKind::kPerLayer);
     if (lanes_compute) least_silence_us = config.expert_weights() * config.experts / kOneCoreBytesPerMicro;
@@ -45,8 +44,6 @@ struct Tuning {
   uint32_t pass_prompt_rows;
   // A prompt's positions that may be on their way: enough to keep every span busy.
   uint32_t prompt_window;
-  // Checkpoints are at the multiples of this. A light model's rows cost more to store than to compute again.
-  uint32_t checkpoint_stride;
   // Where the lanes compute, they say nothing during a layer.
   Micros least_silence_us = 0;
 };

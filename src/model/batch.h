@@ -39,6 +39,9 @@ class Batch {
   // Consecutive layers, each with all of its experts. A pool gains from having several at once.
   void run_layers(std::span<const LayerWeights> layers, std::span<const ExpertWeights> experts);
 
+  // Instead of the last layer, if nobody wants its output: only writes the keys and values.
+  void fill_caches(const LayerWeights& weights);
+
   // Writes each row's key and value to its cache, attends, and chooses its experts.
   void attend_and_route(const LayerWeights& weights);
   // Does nothing if the model has none.

@@ -99,6 +99,13 @@ void Batch::run_dense(const LayerWeights& weights, RowRun run) {
   route(weights, run);
 }
 
+void Batch::fill_caches(const LayerWeights& weights) {
+  Rows<int32_t>& qkv = thread_scratch().qkv;
+  qkv.reshape(rows(), weights.qkv_.outputs);
+  residuals_.reshape(rows(), config_.hidden);
+  project(weights, {0, rows(), pool_}, qkv[0]);
+}
+
 // Without its queries and its output.
 Attention Batch::attention_of(uint32_t layer, size_t row, uint32_t kv_head) const {
   const uint32_t reach = config_.attends_to_all(layer) ? UINT32_MAX : config_.window - 1;

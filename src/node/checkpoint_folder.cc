@@ -26,8 +26,15 @@ std::map<std::string, uint64_t> CheckpointFolder::list() {
 void CheckpointFolder::write(const std::string& name, ByteView contents) {
   std::error_code error;
   if (fs::space(folder_, error).available < reserve_bytes_ + contents.size()) return;
-  std::ofstream(folder_ / name, std::ios::binary)
-      .write(reinterpret_cast<const char*>(contents.data()), static_cast<std::streamsize>(contents.size()));
+  // Not truncated, so that its pages are used again.
+  std::ofstream file(folder_ / name, std::ios::binary | std::ios::in);
+  if (!file) file.open(folder_ / name, std::ios::binary);
+  file.write(reinterpret_cast<const char*>(contents.data()), static_cast<std::streamsize>(contents.size()));
+}
+
+void CheckpointFolder::rename(const std::string& from, const std::string& to) {
+  std::error_code ignored;
+  fs::rename(folder_ / from, folder_ / to, ignored);
 }
 
 Bytes CheckpointFolder::read(const std::string& name) {

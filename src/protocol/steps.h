@@ -62,6 +62,7 @@ struct StepBatch {
   PartId span = 0;
   bool decoding = false;          // goes before the pieces of prompts and replays
   bool returns_all_rows = false;  // else only the last row of each step
+  bool is_inside_prompt = false;  // no token is ever drawn from its rows, so they come back as zeros
   uint8_t prompt_share = 0;       // the percentage of a busy runner's time that pieces should get
   Route route;
   std::vector<HopTime> times;  // of the spans before `span`

@@ -55,6 +55,9 @@ struct MemoryCheckpointDisk final : CheckpointDisk {
   void write(const std::string& name, ByteView contents) override {
     files[name].assign(contents.begin(), contents.end());
   }
+  void rename(const std::string& from, const std::string& to) override {
+    if (auto file = files.extract(from)) files[to] = std::move(file.mapped());
+  }
   Bytes read(const std::string& name) override { return files.contains(name) ? files[name] : Bytes(); }
   void erase(const std::string& name) override { files.erase(name); }
 

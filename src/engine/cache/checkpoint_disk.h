@@ -15,7 +15,9 @@ class CheckpointDisk {
   virtual ~CheckpointDisk() = default;
   // Each name, with its size.
   virtual std::map<std::string, uint64_t> list() = 0;
+  // `contents` are no shorter than those of any file that has the name already.
   virtual void write(const std::string& name, ByteView contents) = 0;
+  virtual void rename(const std::string& from, const std::string& to) = 0;
   // Empty if it cannot be read.
   virtual Bytes read(const std::string& name) = 0;
   virtual void erase(const std::string& name) = 0;

@@ -9,12 +9,17 @@
 #include <xxhash.h>
 
 #include "base/probe.h"
-#include "engine/tuning.h"
 #include "engine/waits.h"
+#include "plan/cost_model.h"
 
 namespace moehub {
 namespace {
 
+// Checkpoints are at the multiples of this, so that those of all spans meet.
+constexpr uint32_t kStride = 128;
+// A new file for each took 5% of a light model's time. So its last file is overwritten with a longer one, up
+// to a multiple of this. Spans whose last files differ still meet there.
+constexpr uint32_t kLightFileRows = 512;
 // Past this the disk is behind, and checkpoints are skipped.
 constexpr uint64_t kMostUnwrittenBytes = 64 << 20;
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
@@ -34,8 +39,15 @@ size_t bytes_of(RowBlock block, const CacheRows& rows) {
 Checkpoints::Checkpoints(const EngineContext& context)
     : context_(context),
       disk_(context.machine.disk),
-      stride_(Tuning(context.config, context.layout).checkpoint_stride) {
-  if (disk_) adopt_files();
+      file_rows_(is_heavy(context.config) ? kStride : kLightFileRows) {
+  if (!disk_) return;
+  for (const Span span : context.layout.spans) shapes_.emplace_back(context.config, span, 1);
+  adopt_files();
+}
+
+uint64_t Checkpoints::bytes_for(PartId span, uint32_t from, uint32_t to) const {
+  const auto [old, recent] = blocks_of(from, to, context_.config.window);
+  return kChecksumBytes + bytes_of(old, shapes_[span]) + bytes_of(recent, shapes_[span]);
 }
 
 std::string Checkpoints::file_name(const Name& name, const File& file) {
@@ -51,7 +63,8 @@ uint64_t Checkpoints::checksum(const Name& name, const File& file, ByteView body
                               XXH3_64bits_withSeed(label.data(), label.size(), context_.model_fingerprint));
 }
 
-// Names sort by their first position. Whatever does not continue a chain from position 0 is of no use.
+// Names sort by their first position. Whatever does not continue a chain from position 0 is of no use, nor
+// is a file that a power cut has left short.
 void Checkpoints::adopt_files() {
   for (const auto& [text, size] : disk_->list()) {
     std::istringstream fields(text);
@@ -63,7 +76,8 @@ void Checkpoints::adopt_files() {
     name.first = StreamId::parse(id).value_or(StreamId{});
     const auto kept = kept_.find(name);
     if (text != file_name(name, file) || !context_.layout.is_span(name.second) || file.to <= file.from ||
-        file.from != (kept == kept_.end() ? 0 : kept->second.files.back().to)) {
+        file.from != (kept == kept_.end() ? 0 : kept->second.files.back().to) ||
+        size != bytes_for(name.second, file.from, file.to)) {
       on_disk_thread([this, text = text] { disk_->erase(text); });
       continue;
     }
@@ -73,32 +87,42 @@ void Checkpoints::adopt_files() {
   }
 }
 
-void Checkpoints::save(const StreamCache& cache, Micros now) {
+void Checkpoints::note_step(const StreamCache& cache, uint32_t rows, bool is_inside_prompt, Micros now) {
+  const uint32_t length = cache.rows().length();
+  const uint32_t past = length % (is_inside_prompt ? file_rows_ : kStride);
+  // A prompt's last piece makes up for those before it.
+  if (past < rows || (rows > 1 && !is_inside_prompt)) save(cache, length - past, now);
+}
+
+void Checkpoints::save(const StreamCache& cache, uint32_t to, Micros now) {
   const CacheRows& rows = cache.rows();
-  const uint32_t to = rows.length() / stride_ * stride_;
   if (!disk_ || to == 0 || !rows.can_step(to)) return;
   const Name name{cache.id(), cache.span()};
   const auto kept = kept_.find(name);
-  File file{kept == kept_.end() ? 0 : kept->second.files.back().to, to, kChecksumBytes};
-  if (file.from >= to) return;
-  const auto blocks = blocks_of(file.from, to, context_.config.window);
-  for (const RowBlock block : blocks) file.bytes += bytes_of(block, rows);
-  if (bytes_ + file.bytes > uint64_t{context_.settings.checkpoint_disk_mib} << 20 ||
+  const File last = kept == kept_.end() ? File{} : kept->second.files.back();
+  if (last.to >= to) return;
+  const bool grows = last.to % file_rows_ != 0 && last.to - last.from < file_rows_;
+  const uint32_t from = grows ? last.from : last.to;
+  const File file{from, to, bytes_for(cache.span(), from, to)};
+  const uint64_t added_bytes = file.bytes - (grows ? last.bytes : 0);
+  if (bytes_ + added_bytes > uint64_t{context_.settings.checkpoint_disk_mib} << 20 ||
       unwritten_bytes_ > kMostUnwrittenBytes) {
     return;
   }
 
   Bytes contents(kChecksumBytes);
   contents.reserve(file.bytes);
-  for (const RowBlock block : blocks) rows.export_block(block, contents);
-  kept_[name].files.push_back(file);
-  kept_[name].last_used = now;
-  bytes_ += file.bytes;
+  for (const RowBlock block : blocks_of(from, to, context_.config.window)) rows.export_block(block, contents);
+  Kept& grown = kept_[name];
+  (grows ? grown.files.back() : grown.files.emplace_back()) = file;
+  grown.last_used = now;
+  bytes_ += added_bytes;
   unwritten_bytes_ += file.bytes;
   on_disk_thread(
-      [this, name, file, contents = std::move(contents)]() mutable {
+      [this, name, file, last, grows, contents = std::move(contents)]() mutable {
         const uint64_t sum = checksum(name, file, ByteView(contents).subspan(kChecksumBytes));
         std::memcpy(contents.data(), &sum, kChecksumBytes);
+        if (grows) disk_->rename(file_name(name, last), file_name(name, file));
         disk_->write(file_name(name, file), contents);
       },
       [this, file] { unwritten_bytes_ -= file.bytes; });

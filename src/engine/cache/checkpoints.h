@@ -20,8 +20,8 @@ class Checkpoints {
   // Blocks while it lists what an earlier process left.
   explicit Checkpoints(const EngineContext& context);
 
-  // Adds a file for the rows up to the last multiple of the stride, unless there is one or the disk is full.
-  void save(const StreamCache& cache, Micros now);
+  // A step has added `rows` rows. If that passed a checkpoint it gets a file, unless the disk is full.
+  void note_step(const StreamCache& cache, uint32_t rows, bool is_inside_prompt, Micros now);
   // Where the cache could be restored, ascending. Counts as a use.
   std::vector<uint32_t> positions(const StreamId& id, PartId span, Micros now);
   // Replaces the cache's rows with those before `position`, which is one of positions(), unless a file is
@@ -57,6 +57,8 @@ class Checkpoints {
   };
 
   static std::string file_name(const Name& name, const File& file);
+  uint64_t bytes_for(PartId span, uint32_t from, uint32_t to) const;
+  void save(const StreamCache& cache, uint32_t to, Micros now);
   uint64_t checksum(const Name& name, const File& file, ByteView body) const;
   bool load(const Name& name, const File& file, CacheRows& rows) const;
   void adopt_files();
@@ -65,7 +67,8 @@ class Checkpoints {
 
   EngineContext context_;
   CheckpointDisk* disk_;
-  uint32_t stride_;
+  uint32_t file_rows_;
+  std::vector<CacheRows> shapes_;  // by span, for the sizes of rows
   std::map<Name, Kept> kept_;
   uint64_t bytes_ = 0;
   uint64_t unwritten_bytes_ = 0;

@@ -206,6 +206,7 @@ class Hub final : public Actor {
     for (uint32_t row = 0; row < count; ++row)
       head_.embed(stream.tokens[stream.sent++], &batch_.hidden[flight.rows++ * row_bytes_]);
     batch_.returns_all_rows = stream.is_scoring();  // then it is the batch's only step
+    batch_.is_inside_prompt = stream.sent < stream.layout.first_position();
     stream.sent_at = now_;
     flight.streams.push_back(Ticket::of(stream));
     flight.losses = std::max(flight.losses, stream.losses);

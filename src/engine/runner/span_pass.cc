@@ -36,6 +36,7 @@ bool SpanPass::run_layers(const auto& step) {
 
 // After each layer a piece gives way to decoding, and the lane to its messages.
 bool SpanPass::run_slice() {
+  if (nobody_reads_next_layer()) return run_layers([this] { return fill_last_caches(); });
   return run_layers([this] {
     const size_t count = is_urgent && !on_lane ? weights_->layers.size() - layer_index_ : 1;
     batch_->run_layers(std::span(weights_->layers).subspan(layer_index_, count),
@@ -54,6 +55,17 @@ void SpanPass::advance(Dispatcher& dispatcher) {
   do {
     is_done = weights_->experts.empty() ? run_layers(one_layer) : run_slice();
   } while (!is_done && stage_ == Stage::kAttend && context_.clock.now() < slice_end);
+}
+
+bool SpanPass::nobody_reads_next_layer() const {
+  return weights_->layers[layer_index_].layer() + 1 == context_.config.layers &&
+         std::ranges::all_of(steps, [](const QueuedStep& it) { return it.open->batch.is_inside_prompt; });
+}
+
+// The model's last layer often attends to everything, and is then a good part of a long prompt's work.
+size_t SpanPass::fill_last_caches() {
+  batch_->fill_caches(weights_->layers.back());
+  return 1;
 }
 
 // True once the layer is done.

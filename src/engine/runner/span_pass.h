@@ -57,6 +57,8 @@ class SpanPass final : public Job {
 
   // Times `step`, which returns how many layers it has finished. True after the last.
   bool run_layers(const auto& step);
+  bool nobody_reads_next_layer() const;
+  size_t fill_last_caches();
   bool advance_with_remote_experts(const LayerWeights& layer, Dispatcher& dispatcher);
   // Small experts' layers take less time than handing them over would.
   bool hands_over() const { return context_.layout.in_step && context_.machine.executor; }

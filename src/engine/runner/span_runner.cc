@@ -187,7 +187,7 @@ class SpanRunner final : public Actor {
     cache.note_use({}, now);
     mirror_.add(step.cache, step.step().stamp, batch.route[batch.span], {step.position, step.end(), true},
                 new_rows, now);
-    if (step.end() % tuning_.checkpoint_stride < step.rows()) checkpoints_.save(cache, now);
+    checkpoints_.note_step(cache, step.rows(), batch.is_inside_prompt, now);
   }
 
   bool is_stuck(Micros now) {

@@ -179,6 +179,7 @@ void StepQueue::send_on(OpenBatch& open, Micros now) {
   batch.times.push_back({static_cast<uint32_t>(began - open.arrived), static_cast<uint32_t>(now - began)});
   const bool is_last = ++batch.span == batch.route.size();
   leave_out(batch, open.refused, is_last && !batch.returns_all_rows, row_bytes_);
+  if (is_last && batch.is_inside_prompt) std::ranges::fill(batch.hidden, 0);
   if (!is_last && !batch.steps.empty()) {
     const Hop& next = batch.route[batch.span];
     return context_.transport.send(next.via_hub ? batch.hub : next.primary, batch);

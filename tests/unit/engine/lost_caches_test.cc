@@ -13,8 +13,10 @@ constexpr NodeId kWorkers = 6;
 constexpr uint32_t kStreams = 4;
 constexpr uint32_t kPrompt = 1100;  // past two checkpoints
 
-// Restarts every worker, with `meddle` let at each one's files. Returns the earliest position sent afterwards.
-uint32_t restart_all(EngineCluster& cluster, const std::function<void(std::map<std::string, Bytes>&)>& meddle) {
+// Restarts every worker, with `meddle` let at each one's files. Returns the earliest position sent
+// afterwards.
+uint32_t restart_all(EngineCluster& cluster,
+                     const std::function<void(std::map<std::string, Bytes>&)>& meddle) {
   for (uint32_t i = 0; i < kStreams; ++i) cluster.start(cluster.random_generation(kPrompt + i, 60));
   EXPECT_TRUE(cluster.run_to_token(20));
   for (NodeId worker = kWorker; worker < kWorker + kWorkers; ++worker) cluster.kill(worker);
@@ -25,7 +27,8 @@ uint32_t restart_all(EngineCluster& cluster, const std::function<void(std::map<s
   }
   uint32_t earliest = UINT32_MAX;
   cluster.network.on_send = [&](Address, const Envelope& envelope) {
-    envelope.handle<StepBatch>([&](const StepBatch& batch) { earliest = std::min(earliest, batch.steps[0].position); });
+    envelope.handle<StepBatch>(
+        [&](const StepBatch& batch) { earliest = std::min(earliest, batch.steps[0].position); });
   };
   cluster.publish_roster();
   cluster.expect_reference_answers();
@@ -35,7 +38,8 @@ uint32_t restart_all(EngineCluster& cluster, const std::function<void(std::map<s
 
 size_t files_left(EngineCluster& cluster) {
   size_t files = 0;
-  for (NodeId worker = kWorker; worker < kWorker + kWorkers; ++worker) files += cluster.checkpoints(worker).size();
+  for (NodeId worker = kWorker; worker < kWorker + kWorkers; ++worker)
+    files += cluster.checkpoints(worker).size();
   return files;
 }
 
@@ -74,6 +78,48 @@ TEST(LostCaches, RestartedWorkersGoOnFromTheirLastCheckpointAndThenEraseIt) {
   EXPECT_EQ(files_left(cluster), 0);
 }
 
+TEST(LostCaches, TheLastFileGrowsWithTheAnswer) {
+  EngineCluster cluster(EngineCluster::spans_layout(), 2, 1);
+  cluster.start(cluster.random_generation(450, 500));
+  ASSERT_TRUE(cluster.run_to_token(400));
+  ASSERT_EQ(cluster.checkpoints(kWorker).size(), 2);
+  EXPECT_TRUE(cluster.checkpoints(kWorker).rbegin()->first.ends_with("00000512-00000768"));
+  cluster.kill(kWorker);
+  cluster.boot(kWorker);
+  cluster.publish_roster();
+  cluster.expect_reference_answers();
+  EXPECT_EQ(cluster.control().report.replays, 0);
+}
+
+TEST(LostCaches, AWorkerThatReturnsAfterTheOthersStillSavesTheReplay) {
+  for (const Micros lateness : {100 * kMillisecond, 300 * kMillisecond}) {
+    EngineCluster cluster(EngineCluster::spans_layout(), 4, 2);
+    cluster.start(cluster.random_generation(4000, 200));
+    ASSERT_TRUE(cluster.run_to_token(120));
+    const NodeId late =
+        cluster.checkpoints(kWorker).size() > cluster.checkpoints(kWorker + 1).size() ? kWorker : kWorker + 1;
+    cluster.checkpoints(2 * kWorker + 1 - late).clear();
+    for (NodeId worker = kWorker; worker < kWorker + 4; ++worker) cluster.kill(worker);
+    cluster.network.set_delay({.least = 20 * kMillisecond});
+    cluster.network.run_for(100 * kMillisecond);
+    uint32_t rows = 0;
+    cluster.network.on_send = [&](Address, const Envelope& envelope) {
+      envelope.handle<StepBatch>(
+          [&](const StepBatch& it) { rows += it.span == 0 && !it.decoding ? it.steps[0].count : 0; });
+    };
+    for (NodeId worker = kWorker; worker < kWorker + 4; ++worker) {
+      if (worker != late) cluster.boot(worker);
+    }
+    cluster.publish_roster();
+    cluster.network.run_for(lateness);
+    cluster.boot(late);
+    cluster.publish_roster();
+    cluster.expect_reference_answers();
+    EXPECT_LT(rows, lateness < waits::kNextReturn ? 128 : 2000);
+    EXPECT_EQ(files_left(cluster), 0);
+  }
+}
+
 TEST(LostCaches, ADamagedCheckpointIsComputedAgainFromTheOneBefore) {
   const std::function<void(Bytes&)> damages[] = {[](Bytes& file) { file[file.size() / 2] ^= 1; },
                                                  [](Bytes& file) { file.pop_back(); },
@@ -98,7 +144,8 @@ TEST(LostCaches, AnotherStreamsCheckpointIsNotTrusted) {
 }
 
 TEST(LostCaches, CheckpointsKeepToTheirRoom) {
-  EngineCluster cluster(EngineCluster::spans_layout(), 2, 1, 1, *find_preset("tiny"), {.checkpoint_disk_mib = 1});
+  EngineCluster cluster(EngineCluster::spans_layout(), 2, 1, 1, *find_preset("tiny"),
+                        {.checkpoint_disk_mib = 1});
   for (int stream = 0; stream < 20; ++stream) cluster.start(cluster.random_generation(kPrompt, 300));
   size_t most_bytes = 0;
   cluster.network.on_send = [&](Address, const Envelope&) {
@@ -135,25 +182,31 @@ TEST(LostCaches, CheckpointsAndPrefixesThatNobodyClaimsAreGoneInFiveMinutes) {
 }
 
 TEST(LostCaches, TheCheapestReplaysGoFirstAndTheOthersAreSaidToBeInLine) {
-  EngineCluster cluster(EngineCluster::spans_layout(), 4, 2, 1, *find_preset("tiny"), {.checkpoint_disk_mib = 0});
+  EngineCluster cluster(EngineCluster::spans_layout(), 4, 2, 1, *find_preset("tiny"),
+                        {.checkpoint_disk_mib = 0});
   std::vector<StreamId> long_ones;
-  for (int stream = 0; stream < 80; ++stream) long_ones.push_back(cluster.start(cluster.random_generation(2100, 1000)));
+  for (int stream = 0; stream < 80; ++stream)
+    long_ones.push_back(cluster.start(cluster.random_generation(2100, 1000)));
   const StreamId cheap = cluster.start(cluster.random_generation(200, 1000));
   ASSERT_TRUE(cluster.run_to_token(2));
   for (NodeId worker = kWorker; worker < kWorker + 4; ++worker) cluster.kill(worker);
   cluster.network.run_for(10 * kMillisecond);
   const auto before = cluster.control().made;
-  const auto goes_on = [&](const StreamId& id) { return cluster.control().made[id].size() > before.at(id).size(); };
+  const auto goes_on = [&](const StreamId& id) {
+    return cluster.control().made[id].size() > before.at(id).size();
+  };
   std::set<StreamId> in_line;
   cluster.network.on_send = [&](Address, const Envelope& envelope) {
-    envelope.handle<StreamsInLine>([&](const StreamsInLine& it) { in_line.insert(it.ids.begin(), it.ids.end()); });
+    envelope.handle<StreamsInLine>(
+        [&](const StreamsInLine& it) { in_line.insert(it.ids.begin(), it.ids.end()); });
   };
   cluster.network.set_delay({150 * kMillisecond, 0});
   for (NodeId worker = kWorker; worker < kWorker + 4; ++worker) cluster.boot(worker);
   cluster.publish_roster();
   ASSERT_TRUE(cluster.network.run_until([&] { return goes_on(cheap); }));
   EXPECT_LT(std::ranges::count_if(long_ones, goes_on), 8);
-  ASSERT_TRUE(cluster.network.run_until([&] { return std::ranges::all_of(long_ones, goes_on); }, 30 * kSecond));
+  ASSERT_TRUE(
+      cluster.network.run_until([&] { return std::ranges::all_of(long_ones, goes_on); }, 30 * kSecond));
   EXPECT_FALSE(in_line.empty());
 }
 
