@@ -74,7 +74,7 @@ def main() -> None:
     parser.add_argument("--seed", help="repeats the requests")
     parser.add_argument("--check", default="4", help="answers to compare with the reference")
     parser.add_argument("--reports", type=Path, help="a folder for the whole reports")
-    arguments = parser.parse_args()
+    arguments = parser.parse_intermixed_args()
     for case in arguments.cases or CASES:
         print(f"{case}: {measure(arguments, case)}", flush=True)
 
