@@ -37,5 +37,8 @@ the scan and a purge, on 32 shared AMD EPYC virtual cores at a load of about 25:
 Of 5,000 random flips, cuts and removals in a small folder, each opened whole or named the file and could be salvaged. At first two kinds named the wrong file: RocksDB blames
 the manifest for a bad table footer, and calls a missing table `.ldb`.
 
+A manifest's bytes over the start of a log made every salvage abort. The two have one framing, so the checksums pass, and `RepairDB` asserts on what it
+then reads. It ignores a `WalFilter`, so it is now not shown the logs. The read-only open after it replays them, and they are dropped if it refuses.
+
 The planted bug "trust a salvaged store" at first survived 25,000 seeds. A peer that had been away learnt what was lost from the damaged member's memory before its store reopened.
 The fault now also restarts the member before that peer returns.

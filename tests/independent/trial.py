@@ -82,9 +82,9 @@ class Trial:
             await self._read_everything(users, faults)
 
             async def tokenize(messages: list[dict]) -> list[int]:
-                return json.loads(
-                    (await users.ask("POST", "/tokenize", body={"messages": messages})).exchange.reply
-                )["tokens"]
+                running = next(node for node in cluster.entrances if not node.exited())
+                reading = await users.ask("POST", "/tokenize", running, body={"messages": messages})
+                return json.loads(reading.exchange.reply)["tokens"]
 
             return cluster.model, await reference_requests(record, tokenize)
 

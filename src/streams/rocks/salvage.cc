@@ -48,19 +48,45 @@ Status put_if_absent(rocksdb::DB& db, const rocksdb::Slice& key, const rocksdb::
   return found.IsNotFound() ? db.Put(unlogged, key, value) : found;
 }
 
-// Reads from both ends, so one bad block costs only the keys in its range.
+// Reads from both ends, so one bad block costs only the keys in its range. Fails if it cannot open the
+// folder.
 Status copy_readable(const fs::path& folder, rocksdb::DB& to) {
   Database from;
-  if (const Status opened = open_read_only(forgiving_options(), folder, from); !opened.ok())
-    return unless_damage(opened);
+  if (Status opened = open_read_only(forgiving_options(), folder, from); !opened.ok()) return opened;
   for (const bool forward : {true, false}) {
     const std::unique_ptr<rocksdb::Iterator> it(from->NewIterator({}));
     for (forward ? it->SeekToFirst() : it->SeekToLast(); it->Valid(); forward ? it->Next() : it->Prev()) {
-      if (Status put = put_if_absent(to, it->key(), it->value()); !put.ok()) return put;
+      if (Status put = put_if_absent(to, it->key(), it->value()); !put.ok()) return not_damage(put);
     }
     if (!is_damage(it->status())) return it->status();
   }
   return Status::OK();
+}
+
+// RepairDB aborts the process at a log record that has a good checksum but is no write. Opening checks first.
+class WithoutLogs final : public rocksdb::EnvWrapper {
+ public:
+  WithoutLogs() : EnvWrapper(rocksdb::Env::Default()) {}
+
+  Status GetChildren(const std::string& folder, std::vector<std::string>* names) override {
+    Status status = EnvWrapper::GetChildren(folder, names);
+    std::erase_if(*names, [](const std::string& name) { return name.ends_with(".log"); });
+    return status;
+  }
+};
+
+// This needs no manifest, but it gives up whole tables, and the logs if one holds such a record.
+Status copy_after_repair(const fs::path& folder, rocksdb::DB& to) {
+  WithoutLogs env;
+  rocksdb::Options options = forgiving_options();
+  options.env = &env;
+  if (Status repaired = unless_damage(rocksdb::RepairDB(folder, options)); !repaired.ok()) return repaired;
+  if (Status copied = copy_readable(folder, to); !is_damage(copied)) return copied;
+  std::error_code ignored;
+  for (const fs::path& file : fs::directory_iterator(folder, ignored)) {
+    if (file.extension() == ".log") fs::remove(file, ignored);
+  }
+  return unless_damage(copy_readable(folder, to));
 }
 
 Status fill_draft(const fs::path& folder) {
@@ -68,10 +94,8 @@ Status fill_draft(const fs::path& folder) {
   Status status = rocksdb::DB::Open(salvage_options(), draft_of(folder), &opened);
   const Database draft(opened);
   if (status.ok()) status = put_if_absent(*draft, Store::kSalvagedKey, "");
-  if (status.ok()) status = copy_readable(folder, *draft);
-  // This needs no manifest, and so finds the rest, but it gives up whole tables.
-  if (status.ok()) status = unless_damage(rocksdb::RepairDB(folder, forgiving_options()));
-  if (status.ok()) status = copy_readable(folder, *draft);
+  if (status.ok()) status = unless_damage(copy_readable(folder, *draft));
+  if (status.ok()) status = copy_after_repair(folder, *draft);
   return status.ok() ? draft->Flush({}) : status;
 }
 

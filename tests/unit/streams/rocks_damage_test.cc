@@ -103,6 +103,38 @@ TEST_F(RocksDamage, AFolderOpensWholeOrNamesTheFileAndCanBeSalvaged) {
   }
 }
 
+// A manifest and a log have the same framing, so the checksums of one pass in the other.
+TEST_F(RocksDamage, AWriteThatLandsInAnotherFileCanBeSalvaged) {
+  const std::array kinds{".log", ".sst", "MANIFEST", "CURRENT", "WITNESS"};
+  for (const std::string_view source : kinds) {
+    const std::string stray = read_file(copy_and_find(source)).value().substr(0, 4096);
+    for (const std::string_view target : kinds) {
+      if (source == target) continue;
+      SCOPED_TRACE(fmt::format("{} in {}", source, target));
+      std::ofstream(copy_and_find(target), std::ios::in | std::ios::binary) << stray;
+      Folder folder(copy_);
+      if (read_all(folder) == written_) continue;
+      ASSERT_NE(folder.damage(), "");
+      folder.ask_for_salvage();
+      Contents left = read_all(folder).value();
+      ASSERT_EQ(left.erase(Store::kSalvagedKey), 1);
+      EXPECT_TRUE(std::ranges::includes(written_, left));
+      EXPECT_GE(left.size(), written_.size() * 2 / 3);
+    }
+  }
+}
+
+TEST_F(RocksDamage, ALogRecordThatIsNoWriteDoesNotAbortASalvage) {
+  // A good checksum, and then what reads as the start of a transaction, as some records of a manifest do.
+  using namespace std::string_view_literals;
+  std::ofstream(copy_and_find(".log"), std::ios::in | std::ios::binary)
+      << "\xf7\x5d\xc7\x2b\x0e\x00\x01xxxxxxxxxxxx\tx"sv;
+  Folder folder(copy_);
+  ASSERT_EQ(read_all(folder), std::nullopt);
+  folder.ask_for_salvage();
+  EXPECT_GT(read_all(folder).value().size(), written_.size() * 2 / 3);
+}
+
 TEST_F(RocksDamage, RefusingChangesNothing) {
   const fs::path log = copy_and_find(".log");
   const std::string whole = read_file(log).value();
