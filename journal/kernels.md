@@ -51,7 +51,7 @@ to rank the two.
 ## A third off `fernhollow`: missed
 
 Once the engine filled the cores, arithmetic was about 70% of a cluster's processor time, and the aim was a third less of it.
-**The result is about a seventh on AVX-512 and a fifth on AVX2.**
+**The result is about an eighth on AVX-512 and a fifth on AVX2.**
 
 What one decoding row at context 2,000 cannot avoid, on a core of 3.6 GHz:
 
@@ -84,6 +84,18 @@ busy, and identical code agreed within 2%. Figures are times over that of 920fcc
 | Each tile's keys and values side by side | 0.97, against 0.92 | | no |
 | A new cache row written only when attention has fetched its lines | 0.86, against 0.86 | | no |
 | A prompt's cache lines fetched once for four rows | | 0.84, against 0.87 | yes |
+
+All the kept changes together, on the same processor. Ranges are of three runs with 600 streams; the rest are single runs.
+
+| Time a row, over that of 920fcc8 | AVX-512 | AVX2 |
+|---|---|---|
+| `fernhollow`, decoding 8 rows | 0.89 to 0.96 | 0.77 to 0.82 |
+| 16 rows | 0.86 to 0.93 | 0.78 to 0.79 |
+| 48 rows | 0.81 to 0.89 | 0.79 to 0.81 |
+| Prompt, 128 rows | 0.79 to 0.88 | 0.85 to 0.87 |
+| Decoding at contexts around 28,000; prompts up to 14,000 | 0.95; 0.88 | 0.69; 0.74 |
+| `medium`: 16 rows; 48 rows; prompt | 1.01; 0.95; 0.90 | 0.90; 0.93; 0.91 |
+| Granite's shape with synthetic weights: 16 rows; prompt | 1.00; 0.99 | 0.92; 0.99 |
 
 With every visit sent to one of two experts, which gives wrong answers, decoding took 0.69. So even free weights would only just reach the aim.
 What is left is larger batches: 48 rows read 0.68 of the bytes a row that 8 do.
