@@ -42,7 +42,7 @@ class Hub final : public Actor {
         tokenizer_(tokenizer),
         control_(Address::of(context.transport.self().node())),
         row_bytes_(hidden_bytes(context.config)),
-        pace_(context),
+        pace_(context.settings),
         routes_(context),
         watch_(context, routes_),
         flights_(context, routes_, watch_, std::bind_front(&Hub::on_given_up, this)),
@@ -377,6 +377,7 @@ class Hub final : public Actor {
       report_.decoding_streams += stream.decoding;
     });
     pace_.note_wire(flights_.wire_us());
+    pieces_.give_way(pace_.is_late(flights_.step_us(), report_.decoding_streams));
     report_.room_streams = pace_.room(flights_.step_us(), report_.decoding_streams);
     report_.runners = routes_.times();
     context_.transport.send(control_, report_);

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "engine/context.h"
+#include "plan/settings.h"
 
 namespace moehub {
 
@@ -11,10 +11,9 @@ namespace moehub {
 // streams do not need to keep `kept_tokens_per_s`, and new streams are let in while there is such time.
 class Pace {
  public:
-  explicit Pace(const EngineContext& context)
-      : kept_period_us_(
-            context.settings.kept_tokens_per_s == 0 ? 0 : kSecond / context.settings.kept_tokens_per_s),
-        planned_streams_(context.settings.planned_streams / std::max(1U, context.settings.hub_lanes)) {}
+  explicit Pace(const Settings& settings)
+      : kept_period_us_(settings.kept_tokens_per_s == 0 ? 0 : kSecond / settings.kept_tokens_per_s),
+        planned_streams_(settings.planned_streams / std::max(1U, settings.hub_lanes)) {}
 
   // Call a few times a second.
   void note_wire(Micros wire_us) {
@@ -27,16 +26,23 @@ class Pace {
   // The least time between a stream's steps. Streams that run as fast as they can fill the narrowest place,
   // and then every gap varies with its queue. So a crowd that has slowed down anyway runs to a clock.
   Micros period_us(Micros step_us, uint32_t decoding_streams) const {
-    if (decoding_streams < planned_streams_) return 0;
+    if (!is_crowd(decoding_streams)) return 0;
     const Micros unhurried_us = std::max(kept_period_us_ / 3, least_wire_us_ * 3 / 2);
     return std::min(kept_period_us_, step_us + 3 * (step_us - unhurried_us));
+  }
+
+  // The planned streams are always let in, and a large model may never reach the pace.
+  bool is_crowd(uint32_t decoding_streams) const {
+    return kept_period_us_ > 0 && decoding_streams >= planned_streams_;
+  }
+  bool is_late(Micros step_us, uint32_t decoding_streams) const {
+    return is_crowd(decoding_streams) && step_us > target_us();
   }
 
   // The percentage of a busy runner's time that pieces should get.
   uint32_t prompt_share(Micros step_us, uint32_t decoding_streams, bool prompts_are_queued) const {
     const int64_t most = prompts_are_queued ? 50 : 33;
-    // The planned streams are always let in, and a large model may never reach the pace.
-    if (kept_period_us_ == 0 || decoding_streams < planned_streams_) return most;
+    if (!is_crowd(decoding_streams)) return most;
     // A steeper slope would swing. An answer twice as long as its prompt needs about a quarter.
     return std::clamp<int64_t>(25 + 80 * (target_us() - step_us) / target_us(), 12, most);
   }
@@ -47,8 +53,8 @@ class Pace {
   }
 
  private:
-  // A gap that is mostly wire says nothing about how full the workers are.
-  // Steps must end well before the clock's next beat, or its slower ones would miss it.
+  // Steps must end well before the clock's next beat, or the slower ones would miss it. But a gap that is
+  // mostly wire says nothing about how full the workers are.
   Micros target_us() const { return std::max(kept_period_us_ * 3 / 4, least_wire_us_ * 3 / 2); }
 
   Micros kept_period_us_;

@@ -29,6 +29,12 @@ void PieceQueue::add(const HubStream& stream, Micros now) {
   replays_ += is_replay;
 }
 
+void PieceQueue::give_way(bool streams_are_late) {
+  const uint32_t rows = streams_are_late ? std::min(allowed_rows_away_, rows_away_) / 4 * 3
+                                         : allowed_rows_away_ + allowed_rows_away_ / 8;
+  allowed_rows_away_ = std::clamp(rows, 2 * tuning_.pass_prompt_rows, most_rows_away_);
+}
+
 HubStream* PieceQueue::next() {
   for (auto entry = by_turn_.begin(); entry != by_turn_.end() && !is_full();) {
     HubStream* stream = streams_.find(entry->second.ticket);

@@ -20,8 +20,10 @@ class PieceQueue {
   HubStream* next();
   void note_sent(uint32_t rows) { rows_away_ += rows; }
   void note_back(uint32_t rows) { rows_away_ -= rows; }
+  // Call a few times a second. Fewer pieces then leave while running streams are late, but replays still do.
+  void give_way(bool streams_are_late);
   // Streams are waiting for their turn, not only for their own pieces.
-  bool is_full() const { return rows_away_ >= most_rows_away_; }
+  bool is_full() const { return rows_away_ >= (replays_ > 0 ? most_rows_away_ : allowed_rows_away_); }
   bool has_replay_waiting() const { return is_full() && replays_ > 0; }
 
  private:
@@ -33,6 +35,7 @@ class PieceQueue {
   const HubStreams& streams_;
   Tuning tuning_;
   uint32_t most_rows_away_;
+  uint32_t allowed_rows_away_ = most_rows_away_;
   std::multimap<Micros, Entry> by_turn_;
   uint32_t rows_away_ = 0;
   uint32_t replays_ = 0;

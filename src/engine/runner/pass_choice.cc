@@ -27,7 +27,7 @@ std::optional<PassChoice> split_rows(const RunnerLoad& load) {
   const bool few_threads = load.threads <= kMostThreadsForLaneToCompute;
   const bool on_lane = !lane_has_pass && (few_threads || (passes == 0 && rows <= worth_a_thread / 4));
   const bool lane_will_do = lane_has_pass && rows < worth_a_thread;
-  if (!on_lane && (lane_will_do || passes >= load.threads + (few_threads ? 0 : kQueuedPasses))) return {};
+  if (!on_lane && (lane_will_do || passes >= load.threads + (few_threads ? 1 : kQueuedPasses))) return {};
   const uint32_t free_threads = std::max(load.threads, passes + 1) - passes;
   const uint32_t parts = std::clamp(load.leading_rows / worth_a_thread, 1U, free_threads);
   return PassChoice{.decoding_rows = divide_up(load.leading_rows, parts), .on_lane = on_lane};

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "engine/executor.h"
+#include "engine/hub/pace.h"
 #include "engine/hub/route_table.h"
 #include "engine/hub/start_point.h"
 #include "engine/runner/pass_choice.h"
@@ -40,7 +41,7 @@ TEST(PassChoice, AmongFewThreadsTheLaneGoesFirstAndHandsOverABacklog) {
   EXPECT_FALSE(light_pass(load));
   load.decoding = {30, 1, true};
   EXPECT_FALSE(light_pass(load)->on_lane);
-  load.decoding = {30, 2, true};
+  load.decoding = {30, 3, true};
   EXPECT_FALSE(light_pass(load));
 }
 
@@ -69,6 +70,16 @@ TEST(PassChoice, PromptsRideAlongOnlyWithRemoteHeavyExperts) {
   Tuning with_shards = tuning_of("medium");
   with_shards.remote_experts = true;
   EXPECT_GT(choose_pass(load, with_shards)->piece_rows, 0);
+}
+
+TEST(Pace, OnlyACrowdThatHasSlowedDownRunsToTheClock) {
+  const Pace pace({.hub_lanes = 2, .kept_tokens_per_s = 32, .planned_streams = 400});
+  EXPECT_EQ(pace.period_us(20 * kMillisecond, 199), 0);
+  EXPECT_LT(pace.period_us(8 * kMillisecond, 500), 8 * kMillisecond);
+  EXPECT_EQ(pace.period_us(20 * kMillisecond, 500), kSecond / 32);
+  EXPECT_FALSE(pace.is_late(20 * kMillisecond, 500));
+  EXPECT_TRUE(pace.is_late(28 * kMillisecond, 500));
+  EXPECT_LT(pace.room(28 * kMillisecond, 500), 500);
 }
 
 struct IdleJob final : Job {
