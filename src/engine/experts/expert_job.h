@@ -5,6 +5,7 @@
 
 #include "engine/context.h"
 #include "engine/holdings.h"
+#include "plan/cost_model.h"
 #include "protocol/experts.h"
 
 namespace moehub {
@@ -20,7 +21,7 @@ struct ReceivedCall {
 class ExpertJob final : public Job {
  public:
   explicit ExpertJob(const EngineContext& context)
-      : context_(context), batch_(context.config, context.machine.pool) {
+      : context_(context), batch_(context.config, is_heavy(context.config) ? context.machine.pool : nullptr) {
     takes_team = true;
   }
 

@@ -24,6 +24,8 @@ Departures::Departures(const EngineContext& context, Send send) : send_(std::mov
   // In a single stage the runner gathers them, and may still get them into the present round.
   few_streams_wait_ = !tuning.gathers || batches_per_route_ > 1;
   if (!tuning.heavy && !tuning.remote_experts) light_batches_ = std::max(1U, kLightBatches / context.hubs);
+  // One more than the hub's own runner takes would wait there for a whole pass, again and again.
+  if (context.layout.kind == LayoutKind::kPerLayer && !tuning.heavy) most_batches_ = kRemoteBatches;
   most_streams_ = tuning.heavy || tuning.remote_experts ? kMostHeavyRows : kFullBatch;
 }
 
@@ -34,6 +36,18 @@ void Departures::add(const HubStream& stream) {
   platform.first_sent_at =
       platform.waiting.empty() ? stream.sent_at : std::min(platform.first_sent_at, stream.sent_at);
   platform.waiting.push_back(Ticket::of(stream));
+}
+
+void Departures::note_sent(const Route& route, uint32_t streams) {
+  Platform& platform = platforms_[route];
+  platform.away += streams;
+  platform.batches_away += streams > 0;
+}
+
+void Departures::note_back(const Route& route, uint32_t streams) {
+  Platform& platform = platforms_.at(route);
+  platform.away -= streams;
+  --platform.batches_away;
 }
 
 std::vector<Ticket> Departures::take_all() {
@@ -51,7 +65,7 @@ Micros Departures::poll(Micros least_period, Micros now) {
   for (const auto& [route, platform] : platforms_) all_streams += platform.streams();
   for (auto& [route, platform] : platforms_) {
     const size_t waiting = platform.waiting.size();
-    if (waiting == 0) continue;
+    if (waiting == 0 || platform.batches_away >= most_batches_) continue;
     const size_t share = (2 * light_batches_ * platform.streams() + all_streams) / (2 * all_streams);
     const size_t usual = std::clamp<size_t>(platform.streams() / std::max<size_t>(batches_per_route_, share),
                                             1, most_streams_);
@@ -61,7 +75,8 @@ Micros Departures::poll(Micros least_period, Micros now) {
       continue;
     }
     leaving_.swap(platform.waiting);
-    const size_t batches = std::max<size_t>(1, (waiting + usual / 2) / usual);
+    const size_t batches =
+        std::clamp<size_t>((waiting + usual / 2) / usual, 1, most_batches_ - platform.batches_away);
     for (size_t batch = 0; batch < batches; ++batch) {
       const size_t first = waiting * batch / batches;
       send_(route, std::span(leaving_).subspan(first, waiting * (batch + 1) / batches - first));

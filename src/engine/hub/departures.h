@@ -22,8 +22,8 @@ class Departures {
 
   void add(const HubStream& stream);
   // `send` calls the first, and each such batch ends with the second.
-  void note_sent(const Route& route, uint32_t streams) { platforms_[route].away += streams; }
-  void note_back(const Route& route, uint32_t streams) { platforms_.at(route).away -= streams; }
+  void note_sent(const Route& route, uint32_t streams);
+  void note_back(const Route& route, uint32_t streams);
   // Every waiting stream, to be added again.
   std::vector<Ticket> take_all();
   // No stream leaves sooner than `least_period` after it last did.
@@ -34,6 +34,7 @@ class Departures {
     std::vector<Ticket> waiting;
     Micros first_sent_at = 0;  // the earliest of theirs
     uint32_t away = 0;
+    uint32_t batches_away = 0;
 
     size_t streams() const { return waiting.size() + away; }
   };
@@ -41,6 +42,7 @@ class Departures {
   Send send_;
   uint32_t batches_per_route_;
   uint32_t light_batches_ = 0;  // shared among the routes
+  uint32_t most_batches_ = UINT32_MAX;
   uint32_t most_streams_;
   bool few_streams_wait_;
   std::map<Route, Platform> platforms_;

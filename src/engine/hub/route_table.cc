@@ -138,7 +138,9 @@ Hop RouteTable::hop_for(PartId span, size_t track, Address primary) const {
   const std::vector<Place>& places = places_[span];
   const uint32_t machine = by_address_.at(primary).holder.machine;
   Hop hop{primary};
-  const size_t most_mirrors = context_.settings.cache_copies - 1;
+  // Where the runners are a group's three coordinators, losing two stops it anyway.
+  const bool spare_is_futile = context_.layout.kind == LayoutKind::kPerLayer && places.size() <= 3;
+  const size_t most_mirrors = spare_is_futile ? 1 : context_.settings.cache_copies - 1;
   size_t mirrors = 0;
   for (const bool on_its_machine : {false, true}) {
     for (size_t step = 0; step < places.size() && mirrors < most_mirrors; ++step) {
