@@ -185,6 +185,7 @@ TEST(LostCaches, TheCheapestReplaysGoFirstAndTheOthersAreSaidToBeInLine) {
   EngineCluster cluster(EngineCluster::spans_layout(), 4, 2, 1, *find_preset("tiny"),
                         {.checkpoint_disk_mib = 0});
   std::vector<StreamId> long_ones;
+  long_ones.reserve(80);
   for (int stream = 0; stream < 80; ++stream)
     long_ones.push_back(cluster.start(cluster.random_generation(2100, 1000)));
   const StreamId cheap = cluster.start(cluster.random_generation(200, 1000));
