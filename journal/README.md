@@ -16,6 +16,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Sharing a layer](sharing-a-layer.md) | Split a layer among threads so that they seldom touch each other's cache lines |
 | [Short rows](short-rows.md) | Tune the kernels for a small model's short rows. Its scheduling is superseded |
 | [Cores](cores.md) | Give each worker's lane a core of its own. Its side thread is superseded |
+| [Long prompts](long-prompts.md) | Keep every span and thread busy with one prompt, and skip its unread last layer |
 | [Cache memory](cache-memory.md) | Take attention caches from a pool of huge pages |
 | [The peer](peer.md) | Compare with llama.cpp at its best settings, one copy on each core |
 
@@ -27,6 +28,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [The stream store](stream-store.md) | Write one RocksDB key for each commit of all streams |
 | [Damaged disks](damaged-disks.md) | Keep what can be read, and refill the rest from the peers |
 | [Erasing](erasing.md) | Erase by a mark that only spreads, with no vote |
+| [Lost caches](lost-caches.md) | Keep a third copy in memory and checkpoints on disk |
 | [Cuts between workers](cuts-between-workers.md) | Send steps round a suspect link through the hub |
 | [Checking the promises](checking-promises.md) | Judge every tool's history with one checker |
 | [The simulator](simulator.md) | Run the real actors and real arithmetic from one seed |
