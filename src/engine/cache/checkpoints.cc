@@ -16,7 +16,9 @@ namespace moehub {
 namespace {
 
 // Checkpoints are at the multiples of this, so that those of all spans meet.
-constexpr uint32_t kStride = 128;
+constexpr uint32_t kHeavyStride = 128;
+// Copying rows out takes as long for a light model, whose arithmetic is much quicker.
+constexpr uint32_t kLightStride = 256;
 // A new file for each took 5% of a light model's time. So its last file is overwritten with a longer one, up
 // to a multiple of this. Spans whose last files differ still meet there.
 constexpr uint32_t kLightFileRows = 512;
@@ -39,7 +41,8 @@ size_t bytes_of(RowBlock block, const CacheRows& rows) {
 Checkpoints::Checkpoints(const EngineContext& context)
     : context_(context),
       disk_(context.machine.disk),
-      file_rows_(is_heavy(context.config) ? kStride : kLightFileRows) {
+      stride_(is_heavy(context.config) ? kHeavyStride : kLightStride),
+      file_rows_(is_heavy(context.config) ? kHeavyStride : kLightFileRows) {
   if (!disk_) return;
   for (const Span span : context.layout.spans) shapes_.emplace_back(context.config, span, 1);
   adopt_files();
@@ -89,7 +92,7 @@ void Checkpoints::adopt_files() {
 
 void Checkpoints::note_step(const StreamCache& cache, uint32_t rows, bool is_inside_prompt, Micros now) {
   const uint32_t length = cache.rows().length();
-  const uint32_t past = length % (is_inside_prompt ? file_rows_ : kStride);
+  const uint32_t past = length % (is_inside_prompt ? file_rows_ : stride_);
   // A prompt's last piece makes up for those before it.
   if (past < rows || (rows > 1 && !is_inside_prompt)) save(cache, length - past, now);
 }

@@ -67,6 +67,7 @@ class Checkpoints {
 
   EngineContext context_;
   CheckpointDisk* disk_;
+  uint32_t stride_;
   uint32_t file_rows_;
   std::vector<CacheRows> shapes_;  // by span, for the sizes of rows
   std::map<Name, Kept> kept_;

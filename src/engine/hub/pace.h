@@ -55,7 +55,7 @@ class Pace {
  private:
   // Steps must end well before the clock's next beat, or the slower ones would miss it. But a gap that is
   // mostly wire says nothing about how full the workers are.
-  Micros target_us() const { return std::max(kept_period_us_ * 3 / 4, least_wire_us_ * 3 / 2); }
+  Micros target_us() const { return std::max(kept_period_us_ * 5 / 8, least_wire_us_ * 3 / 2); }
 
   Micros kept_period_us_;
   uint32_t planned_streams_;

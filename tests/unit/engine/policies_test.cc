@@ -77,7 +77,7 @@ TEST(Pace, OnlyACrowdThatHasSlowedDownRunsToTheClock) {
   EXPECT_EQ(pace.period_us(20 * kMillisecond, 199), 0);
   EXPECT_LT(pace.period_us(8 * kMillisecond, 500), 8 * kMillisecond);
   EXPECT_EQ(pace.period_us(20 * kMillisecond, 500), kSecond / 32);
-  EXPECT_FALSE(pace.is_late(20 * kMillisecond, 500));
+  EXPECT_FALSE(pace.is_late(18 * kMillisecond, 500));
   EXPECT_TRUE(pace.is_late(28 * kMillisecond, 500));
   EXPECT_LT(pace.room(28 * kMillisecond, 500), 500);
 }
