@@ -21,8 +21,7 @@ class Workload {
   // The samples before this one are short. The rest wrap the cache rings and share prefixes.
   static constexpr uint32_t kFirstLongSample = 40;
 
-  // The engine schedules a heavy model differently, and only its checkpoints are close enough for this
-  // context.
+  // The engine schedules and checkpoints a heavy model differently.
   explicit Workload(bool heavy);
 
   const ModelConfig& model() const { return source_.config(); }
