@@ -125,7 +125,8 @@ uint32_t StepQueue::leading_rows() const {
   for (const QueuedStep& step : decoding_.steps) {
     if (&*step.open != batch && rows > kTinyBatch) break;
     batch = &*step.open;
-    if ((rows += step.rows()) >= kMostRows) break;
+    rows += step.rows();
+    if (rows >= kMostRows) break;
   }
   return rows;
 }
