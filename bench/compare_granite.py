@@ -21,7 +21,7 @@ CHECKPOINT = "ibm-granite/granite-3.1-1b-a400m-instruct"
 STREAMS, PROMPT_TOKENS, ANSWER_TOKENS, LONG_PROMPT_TOKENS = 64, 128, 256, 1000
 # Threads in each copy, and then flags.
 ATTENTION = ["--flash-attn off -ctk f32 -ctv f32", "--flash-attn on", "--flash-attn on -ctk q8_0 -ctv q8_0"]
-PEER_MANY = [f"{threads} {flags}" for threads in (1, 4) for flags in ATTENTION]
+PEER_MANY = [f"{threads} {flags}" for threads in (1, 2, 4) for flags in ATTENTION]
 PEER_ONE = [f"{threads} {flags}" for threads in (16, 32) for flags in ATTENTION]
 OURS = [f"--workers {workers} --layout spans" for workers in (2, 4)]
 

@@ -56,5 +56,28 @@ The guess was that the gains belong wholly in the weights. Splitting them costs 
 
 ## The peer
 
-conda-forge's llama.cpp 9222 has no AVX instruction in its CPU library, and its builds 5649, 6441, 7880 and 8646 have none either (by `objdump`).
-The ratios in [peer.md](peer.md) are to that same build.
+None of the 14 versions of llama.cpp's CPU build on conda-forge, from 5649 to 9222, has an AVX instruction in its CPU library (by `objdump`), and none
+ships variants for each processor. The CUDA builds do not install without a GPU. The ratios in [peer.md](peer.md) are to the same 9222.
+
+One run each, on 32 cores with AVX2, at commit 81892db. An 8-bit cache aborts on Granite unless `LLAMA_ATTN_ROT_DISABLE` is set.
+
+| llama.cpp: threads a copy, cache | Tokens/s at 64 streams | Without prompts | One stream | First token |
+|---|---|---|---|---|
+| 1, q8_0 | **275** | 368 | | |
+| 2, q8_0 | 251 | 335 | | |
+| 4, q8_0 | 223 | 294 | | |
+| 4, f16 | 171 | 209 | | |
+| 4, f32 without flash attention | 204 | 269 | | |
+| 8, q8_0 | 218 | 291 | | |
+| 16, q8_0 | 104 | 123 | **60** | 4.1 s |
+| 32, q8_0; f16; f32 | | | 40; 35; 43 | 5.0; 4.6; 5.0 s |
+
+| moehub | Tokens/s at 64 streams | One stream | First token |
+|---|---|---|---|
+| 2 workers, `spans`, coordinators of one thread | 588 | 62 | 1.3 s |
+| **The same with six threads** | 626 | 97 | 1.3 s |
+| 2 workers, `mixed`, six threads | 449 | 52 | 1.6 s |
+| 4 workers, `auto`, six threads | 577 | 76 | 1.2 s |
+
+The worst gap was one stream's rate: a hub read the 50 MB head on one thread for every token. `up` now gives coordinators a fifth of the cores each
+when the vocabulary is large. The script first timed the peer on decoding alone while moehub also read prompts; it now prints both.

@@ -18,9 +18,8 @@ Token Sampler::next_token(const HeadWeights& head, ByteView hidden, const Sampli
 void Sampler::next_tokens(const HeadWeights& head, std::span<const Draw> draws, std::span<Token> tokens,
                           ThreadPool* pool) {
   MOEHUB_CHECK(draws.size() == tokens.size());
-  // Few enough that a small vocabulary's logits stay in the second-level cache. A large one's never do, and
-  // reading its output matrix is what costs.
-  const bool is_large = head.vocabulary() > 8192;
+  // Few enough that a small vocabulary's logits stay in the second-level cache.
+  const bool is_large = head.vocabulary() > kLargestSmallVocabulary;
   const size_t draws_at_once = is_large ? 96 : 12;
   scratch_.reshape(2, round_up(head.vocabulary(), kTile));
   words_.clear();

@@ -12,6 +12,9 @@
 
 namespace moehub {
 
+// Beyond this, reading the output matrix is most of a draw, and threads share it.
+constexpr uint32_t kLargestSmallVocabulary = 8192;
+
 // Turns last-layer hidden states into tokens. Holds only scratch memory; keep one a thread.
 class Sampler {
  public:

@@ -6,6 +6,7 @@
 #include "base/files.h"
 #include "base/parallel.h"
 #include "model/presets.h"
+#include "model/sampler.h"
 #include "model/span_cache.h"
 #include "node/link_setup.h"
 #include "node/process.h"
@@ -15,6 +16,7 @@
 namespace moehub {
 namespace {
 
+constexpr uint32_t kCoresForAHeadThread = 5;
 namespace fs = std::filesystem;
 
 constexpr uint32_t kDefaultWorkers = 15;
@@ -62,6 +64,9 @@ Result<std::vector<NodeConfig>> make_nodes(const LocalOptions& options, const Mo
     const uint32_t size = workers / groups + (group < workers % groups);
     for (uint32_t i = 0; i < coordinators; ++i) {
       NodeConfig& node = add(Role::kCoordinator, fmt::format("c{}", group * coordinators + i), group);
+      // Workers rest while their streams' tokens are drawn.
+      if (model.vocabulary > kLargestSmallVocabulary)
+        node.threads = std::max<uint32_t>(1, available_cores() / kCoresForAHeadThread);
       if (i > 0 && i <= size) node.machine = fmt::format("w{}", first_worker + i - 1);
     }
     for (uint32_t i = 0; i < size; ++i)
