@@ -2,7 +2,7 @@
 
 ## The problem
 
-In 0.6.0 a long prompt had one piece of 128 positions on its way, on one thread, so it used one core of the whole cluster. Under
+In 0.6.0 a long prompt had one pass of 128 positions on its way, on one thread, so it used one core of the whole cluster. Under
 `--traffic heavy-tail` such prompts are the p99 first token.
 
 ## Options
