@@ -26,8 +26,10 @@ std::optional<PassChoice> split_rows(const RunnerLoad& load) {
   const uint32_t worth_a_thread = kLeastPassUs / load.row_us + 1;
   const bool few_threads = load.threads <= kMostThreadsForLaneToCompute;
   const bool on_lane = !lane_has_pass && (few_threads || (passes == 0 && rows <= worth_a_thread / 4));
+  // The last of a few threads is kept for prompts, unless decoding is far behind.
+  const uint32_t extra_passes = few_threads ? rows >= 3 * worth_a_thread : kQueuedPasses;
   const bool lane_will_do = lane_has_pass && rows < worth_a_thread;
-  if (!on_lane && (lane_will_do || passes >= load.threads + (few_threads ? 1 : kQueuedPasses))) return {};
+  if (!on_lane && (lane_will_do || passes >= load.threads + extra_passes)) return {};
   const uint32_t free_threads = std::max(load.threads, passes + 1) - passes;
   const uint32_t parts = std::clamp(load.leading_rows / worth_a_thread, 1U, free_threads);
   return PassChoice{.decoding_rows = divide_up(load.leading_rows, parts), .on_lane = on_lane};

@@ -41,8 +41,10 @@ TEST(PassChoice, AmongFewThreadsTheLaneGoesFirstAndHandsOverABacklog) {
   EXPECT_FALSE(light_pass(load));
   load.decoding = {30, 1, true};
   EXPECT_FALSE(light_pass(load)->on_lane);
-  load.decoding = {30, 3, true};
+  load.decoding = {30, 2, true};
   EXPECT_FALSE(light_pass(load));
+  load.decoding = {90, 2, true};
+  EXPECT_TRUE(light_pass(load));
 }
 
 TEST(PassChoice, AnIdleLaneHelpsFewThreadsWithABacklogOfPrompts) {
