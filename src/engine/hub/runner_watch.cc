@@ -79,7 +79,7 @@ void RunnerWatch::poll(Micros usual_silence_us, Micros now) {
     } else if (watched.owes_since != kNever) {
       MOEHUB_PROBE("engine.runner_silent");
       budget_spent_until_ = std::max(budget_spent_until_, now) + kBudgetPrice;
-      const bool relapsed = now - watched.silent_at < watched.probation + waits::kRelapse;
+      const bool relapsed = now < watched.silent_at + watched.probation + waits::kRelapse;
       watched.probation =
           relapsed ? std::clamp(2 * watched.probation, waits::kUnsoundCheck, waits::kLongestProbation) : 0;
       watched.silent_at = now;
