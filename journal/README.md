@@ -7,6 +7,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | Entry | Decision |
 |---|---|
 | [The main job](main-job.md) | Judge the design by the p99 gap of the Fernhollow run, against one round trip a layer |
+| [One engine](one-engine.md) | Make the batch the unit, let a small worker's lane compute, and run crowds to a clock |
+| [The roofline](roofline.md) | Count what a token cannot avoid, and compare builds in alternating slices |
 | [Layouts](layouts.md) | Keep attention with the experts, and forward steps from worker to worker. Its batching is superseded |
 | [Placement](placement.md) | Fix the cut of the model, and let only the holders of its parts change |
 | [Experts in step](experts-in-step.md) | Keep workers in step, so that each large expert is read once for all streams |

@@ -47,7 +47,7 @@ Both cost less there, in proportion, than for `fernhollow`, and save more.
 
 The shares are single runs on a crowded machine. I had estimated 1% for the second row: creating a file on that ext4 took about 400 us, several times
 my guess. Overwriting has a risk. If some spans have written a checkpoint and others not, the stream goes back to the last multiple of 512.
-Heavy models keep a file for every 128, since their rows are dear to compute.
+Heavy models keep a file for every 128, since their rows are dear to compute. Light ones ended at 256, because copying the rows out falls on the lane, which sets their pace.
 
 ## Workers do not return at once
 
