@@ -41,8 +41,6 @@ class Transport {
     wire::encode(message, scratch_);
     send_bytes(to, Message::kKind, scratch_);
   }
-  // Sends the message of the last send() to another peer, without encoding it again.
-  void send_again(Address to, MessageKind kind) { send_bytes(to, kind, scratch_); }
 
  private:
   Bytes scratch_;
