@@ -48,3 +48,5 @@ takes over without asking. A frozen coordinator then cost 45 to 113 ms. The two 
   frozen 40 times in 25 s, for 70 to 300 ms. 4,563 moves caused no replay, and the longest pause was 144 ms.
 - One run without any fault, on that saturated machine and before the engine was rewritten, had a pause of 12.8 s, and another one of 2.6 s. The cause was not found.
   About one move in 2,000 then led to a replay, which ran on a thread of low priority, so that is the suspect. Nothing like it was seen in the 21 runs of the table in the manual.
+
+With the new engine on a busy machine, 19 runs lost none of 10,783 requests. The longest pause was 0.15 to 0.68 s in the six with a median gap of at most 16 ms, and up to 18.7 s in the other 13.

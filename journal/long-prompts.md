@@ -31,3 +31,6 @@ and 47. But nothing reads layer 47's output until the prompt's last row. Skippin
 
 Under load the gain is far smaller, and in two seeds of three short of the half that was wanted. A busy worker gives prompts a third of its
 time, and they take turns. A run of 15 s has a few hundred requests, so its p99 is the third or fourth slowest and depends on the seed.
+
+With the lanes computing, and on a machine with AVX-512, `heavy-tail` came out worse: 5.2, 4.7 and 5.5 s against 0.6.0's 3.7, 5.9 and 2.8. The cause was not traced. One suspect is that a lane which
+helps with prompts can take a long prompt's piece, and then computes it alone and in turns with decoding.
