@@ -47,7 +47,7 @@ Both cost less there, in proportion, than for `fernhollow`, and save more.
 
 The shares are single runs on a crowded machine. I had estimated 1% for the second row: creating a file on that ext4 took about 400 us, several times
 my guess. Overwriting has a risk. If some spans have written a checkpoint and others not, the stream goes back to the last multiple of 512.
-Heavy models keep a file for every 128, since their rows are dear to compute. Light ones ended at 256, because copying the rows out falls on the lane, which sets their pace.
+Heavy models keep a file for every 128, since their rows are dear to compute. Light ones ended at 256, because copying the rows out falls on the lane, which sets their pace. Restarting all workers then paused streams for 3.0 s. Against two copies and no checkpoints, eight pairs on the machine with AVX2 gave 0.995 of the rate (0.969 to 1.020).
 
 ## Workers do not return at once
 

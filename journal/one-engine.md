@@ -73,7 +73,7 @@ With one piece at a time on the whole team, `medium` on real machines used 3.9 o
 
 ## What did not move
 
-- **The rate at 400 streams on one machine.** Runs beside 0.6.0 during this work gave 0.9 to 1.3 times its rate, and five final pairs 0.98. The busiest lane is still full. Handing a backlog to another thread hardly relieves it:
+- **The rate at 400 streams on one machine.** Runs beside 0.6.0 during this work gave 0.9 to 1.3 times its rate, and five final pairs 0.98. A machine with AVX2, where arithmetic weighs more, gave 1.16. The busiest lane is still full. Handing a backlog to another thread hardly relieves it:
   with `threads = 1` a lane spent 149 us a token and made 88,900 tokens/s, against 152 us and 86,400. My untested guess is that caches and weights then cross between the host's chiplets.
   Not built: a second lane for mirror traffic, worth about a tenth of a lane by the profile, and threads that each take a turn as the lane.
 - **The gap without smoothing.** Its p99 is about 2.4 times the median, and was nearly so with the store in memory (10.9 ms against 12.4), so fsync is not the cause. In a trace of the slowest 2% of batches, queue, arithmetic

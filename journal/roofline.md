@@ -9,6 +9,9 @@ One build's rate moves by 60% within an hour on a shared host, and single runs h
 `bench/compare.py` alternates fresh clusters in short slices, gives both slices of a pair the same requests, and reports each ratio with its interval. A fresh cluster for each slice matters: five starts of one build in
 two minutes made from 81,000 to 122,000 tokens/s. Counts of packets and system calls are far steadier than times, with intervals of 5 to 15%.
 
+On a steadier machine, eight pairs of one build against itself gave 1.024 (0.990 to 1.059). With one side stopped for 5% of the time they gave 0.954 (0.906 to 1.004): the right size, but an interval that just
+includes 1. So seeing 5% takes more than eight pairs even there; the default is twelve.
+
 ## The limits
 
 These are for one `fernhollow` token at position 2,000 in five spans, with its half a prompt row, on AMD EPYC cores of 3.6 GHz with AVX-512. The floors are arithmetic. Today's figures are medians of five runs at 400 streams,
