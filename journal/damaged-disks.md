@@ -42,3 +42,10 @@ then reads. It ignores a `WalFilter`, so it is now not shown the logs. The read-
 
 The planted bug "trust a salvaged store" at first survived 25,000 seeds. A peer that had been away learnt what was lost from the damaged member's memory before its store reopened.
 The fault now also restarts the member before that peer returns.
+
+## Another file's contents
+
+Trials with nothing but damage, some of it a whole file replaced by another, found two more faults in RocksDB 7. In three, a coordinator hung at start: asked to skip bad log records, the reader loops for ever at a header whose type says
+"recycled". One flipped bit can make that type. Logs are now searched for such a header first, and then read only up to the damage. A fourth coordinator never finished its repair, probably for the same reason.
+
+**One is not fixed.** After a table had been replaced with another file, RocksDB's iterator failed an assertion and the process aborted. Nothing was lost, since the peers had everything. Salvaging in a child process would close the whole kind.

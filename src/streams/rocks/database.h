@@ -27,4 +27,8 @@ inline Status not_damage(const Status& status) {
 }
 bool is_lack_of_space(const Status& status);
 
+// False if a log has a header that damage has made look recycled: asked to skip that, RocksDB 7 loops for
+// ever.
+bool can_skip_bad_records(const std::filesystem::path& folder);
+
 }  // namespace moehub::rocks

@@ -106,7 +106,8 @@ Status inspect(const fs::path& folder, const Witness& witness, bool with_tables)
     // A power cut can leave a last write that has its full length but not its bytes.
     replay = Replay(folder, WALRecoveryMode::kPointInTimeRecovery);
     if (!replay.status.ok()) return naming_the_table(folder, replay.status);
-    if (!synced || Replay(folder, WALRecoveryMode::kSkipAnyCorruptedRecords).sequence > replay.sequence)
+    if (!synced || !can_skip_bad_records(folder) ||
+        Replay(folder, WALRecoveryMode::kSkipAnyCorruptedRecords).sequence > replay.sequence)
       return log_damaged(folder);
   }
   if (!replay.status.ok()) return naming_the_table(folder, replay.status);

@@ -52,7 +52,10 @@ Status put_if_absent(rocksdb::DB& db, const rocksdb::Slice& key, const rocksdb::
 // folder.
 Status copy_readable(const fs::path& folder, rocksdb::DB& to) {
   Database from;
-  if (Status opened = open_read_only(forgiving_options(), folder, from); !opened.ok()) return opened;
+  rocksdb::Options options = forgiving_options();
+  if (!can_skip_bad_records(folder))
+    options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
+  if (Status opened = open_read_only(options, folder, from); !opened.ok()) return opened;
   for (const bool forward : {true, false}) {
     const std::unique_ptr<rocksdb::Iterator> it(from->NewIterator({}));
     for (forward ? it->SeekToFirst() : it->SeekToLast(); it->Valid(); forward ? it->Next() : it->Prev()) {

@@ -135,6 +135,17 @@ TEST_F(RocksDamage, ALogRecordThatIsNoWriteDoesNotAbortASalvage) {
   EXPECT_GT(read_all(folder).value().size(), written_.size() * 2 / 3);
 }
 
+TEST_F(RocksDamage, AHeaderThatLooksRecycledDoesNotHangASalvage) {
+  constexpr int kTypeOffset = 6;
+  std::ofstream(copy_and_find(".log"), std::ios::in | std::ios::binary).seekp(kTypeOffset).put(5);
+  Folder folder(copy_);
+  ASSERT_FALSE(read_all(folder));
+  folder.ask_for_salvage();
+  Contents left = read_all(folder).value();
+  ASSERT_EQ(left.erase(Store::kSalvagedKey), 1);
+  EXPECT_TRUE(std::ranges::includes(written_, left));
+}
+
 TEST_F(RocksDamage, RefusingChangesNothing) {
   const fs::path log = copy_and_find(".log");
   const std::string whole = read_file(log).value();
