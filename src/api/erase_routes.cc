@@ -29,7 +29,10 @@ ApiResult<> ApiServer::erase_streams_of_key(Call& call) {
 void ApiServer::erase_in_groups(const std::shared_ptr<const Call>& call, std::vector<GroupId> groups,
                                 uint64_t erased) {
   if (groups.empty()) {
-    const std::string message = fmt::format("every stream of {} is erased ({} in all)", call->name, erased);
+    // A revoked key is in no file, so a misspelt name cannot be refused.
+    const std::string message =
+        erased == 0 ? fmt::format("{} has no streams to erase; check that this is the key's name", call->name)
+                    : fmt::format("every stream of {} is erased ({} in all)", call->name, erased);
     return call->exchange->respond({.body = json_text({{"message", message}, {"erased", erased}})});
   }
   const GroupId group = groups.back();

@@ -80,6 +80,7 @@ def test_an_admin_erases_all_of_one_key_in_every_group(start_cluster):
     assert len({stream_id[:4] for stream_id in ids[leaving]}) == 2
     assert nodes[0].post("/admin/keys/leaving/erase", key=staying).status == 403
 
+    assert "check that this is" in moehub("erase", "--dir", cluster.dir, "leavng").stdout
     assert f"({len(nodes)} in all)" in moehub("erase", "--dir", cluster.dir, "leaving").stdout
     for key, status in ((leaving, 404), (staying, 200)):
         assert {nodes[-1].resume(stream_id, key=key).status for stream_id in ids[key]} == {status}
