@@ -10,6 +10,9 @@ from huggingface_hub import snapshot_download
 from local_cluster import local_cluster
 from resuming_client import answer
 
+# Granite names no settings, and at the API's default temperature of 1 so small a model often talks nonsense.
+SETTINGS = {"temperature": 0.6, "top_p": 0.9, "max_output_tokens": 1000}
+
 
 def imported(moehub: Path, checkpoint: str) -> Path:
     """The model's folder, which is kept beside the program for the next time."""
@@ -27,7 +30,7 @@ def converse(urls: list[str]) -> None:
             continue
         turns.append({"role": "user", "content": question})
         reply = ""
-        for piece in answer(urls, "none", input=turns, max_output_tokens=1000):
+        for piece in answer(urls, "none", input=turns, **SETTINGS):
             print(piece, end="", flush=True)
             reply += piece
         print()

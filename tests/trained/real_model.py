@@ -1,10 +1,11 @@
-"""One short test on Granite. It downloads 2.7 GB, so only `make test-real-model` runs it."""
+"""Short tests on Granite. They download 2.7 GB, so only `make test-real-model` runs them."""
 
 import re
 import shutil
+import subprocess
 
 import pytest
-from harness import Cluster, moehub
+from harness import PATIENCE, REPOSITORY, Cluster, moehub
 from huggingface_hub import snapshot_download
 
 CHECKPOINT = "ibm-granite/granite-3.1-1b-a400m-instruct"
@@ -52,3 +53,12 @@ def test_granite_answers_sensibly_and_exactly_while_nodes_die(checkpoint, tmp_pa
     shutil.rmtree(model)
     assert tokens == expected["token_ids"]
     assert re.search("Mercury.*Venus.*Earth.*Mars", expected["text"], re.DOTALL), expected["text"]
+
+
+@pytest.mark.usefixtures("checkpoint")
+def test_make_chat_follows_a_conversation():
+    questions = "What is the capital of France? Be brief.\nAnd of Italy?\n"
+    said = subprocess.check_output(
+        ["make", "chat"], cwd=REPOSITORY, input=questions, text=True, timeout=5 * PATIENCE
+    )
+    assert re.search("> .*Paris.*> .*Rome", said, re.DOTALL), said

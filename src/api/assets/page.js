@@ -5,7 +5,8 @@
 const POLL_MS = 1000;
 const HISTORY_POINTS = 60;
 const WARNINGS_SHOWN = 4;
-const ANSWER_TOKENS = 200;
+// At the API's default temperature of 1, a small trained model often talks nonsense.
+const ANSWER_SETTINGS = { max_tokens: 200, temperature: 0.6, top_p: 0.9 };
 
 const byId = (id) => document.getElementById(id);
 const count = (value) => Math.round(value).toLocaleString("en");
@@ -183,7 +184,7 @@ async function* eventsOf(response) {
 
 async function showAnswer(prompt, signal) {
   const asked = performance.now();
-  const body = JSON.stringify({ messages: [{ role: "user", content: prompt }], max_tokens: ANSWER_TOKENS, stream: true });
+  const body = JSON.stringify({ messages: [{ role: "user", content: prompt }], ...ANSWER_SETTINGS, stream: true });
   let first = 0;
   for await (const event of eventsOf(await request("v1/chat/completions", { method: "POST", body, signal }))) {
     if (event.error) throw new Error(event.error.message);
