@@ -13,8 +13,8 @@ CXX_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h'
 # $(call build,FOLDER,TARGET,CMAKE OPTIONS)
 build = { test -f $1/build.ninja || cmake -G Ninja -B $1 $3; } && cmake --build $1 --parallel $(JOBS) --target $2
 
-.PHONY: moehub demo chat test test-real-model sanitize sanitize-address sanitize-thread fuzz lint format package install clean \
-	build-tools test-tools dev-tools
+.PHONY: moehub demo chat test test-real-model test-clone sanitize sanitize-address sanitize-thread fuzz lint format \
+	package install clean build-tools test-tools dev-tools
 .NOTPARALLEL:
 
 moehub: build-tools
@@ -33,6 +33,10 @@ test: test-tools
 
 test-real-model: moehub $(VENV)/installed
 	$(VENV)/bin/pytest -rs tests/trained/real_model.py
+
+# Apart from the other tests, whose clusters its build would starve.
+test-clone: test-tools
+	MOEHUB_TEST_CLONE=1 $(VENV)/bin/pytest tests/cluster/test_package.py -k install_from_a_clone
 
 sanitize: sanitize-address sanitize-thread
 

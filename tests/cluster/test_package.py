@@ -27,8 +27,13 @@ def unpack_the_deb(folder):
 
 def install_from_a_clone(folder):
     if not os.environ.get("MOEHUB_TEST_CLONE"):
-        pytest.skip("it builds everything again; set MOEHUB_TEST_CLONE=1")
-    run("git", "clone", REPOSITORY.as_uri(), folder / "clone")
+        pytest.skip("it builds everything again, so only `make test-clone` runs it")
+    # A repository of its own, so that the clone has the files under test even if they are not committed.
+    git = ["git", "--git-dir", folder / "origin", "--work-tree", REPOSITORY]
+    run("git", "init", "--bare", folder / "origin")
+    run(*git, "add", "--all", cwd=REPOSITORY)
+    run(*git, "-c", "user.name=test", "-c", "user.email=", "commit", "--quiet", "--message", "Snapshot")
+    run("git", "clone", (folder / "origin").as_uri(), folder / "clone")
     run("make", "install", f"PREFIX={folder / 'prefix'}", cwd=folder / "clone")
     shutil.rmtree(folder / "clone")
     return folder / "prefix"

@@ -25,7 +25,7 @@ def cluster(tmp_path_factory):
     (checkpoint / "chat_template.jinja").write_text(TEMPLATE)
     (checkpoint / "tokenizer_config.json").write_text(json.dumps({"eos_token": "<|end0|>"}))
     (checkpoint / "generation_config.json").write_text(json.dumps({"top_k": 2, "repetition_penalty": 1.5}))
-    moehub("import", checkpoint, "--out", folder / "model")
+    moehub("import", checkpoint, "--out", folder / "model", "--name", "org/tiny")
     with Cluster(folder, model=folder / "model") as cluster:
         yield cluster
 
@@ -38,6 +38,11 @@ def chat(node, *turns, **options):
 
 def prompt_of(node, answer):
     return node.post("/detokenize", {"tokens": answer["prompt_token_ids"]}).json()["prompt"]
+
+
+def test_a_name_with_a_slash_is_found_however_it_is_written(cluster):
+    for path in ("/v1/models/org/tiny", "/v1/models/org%2Ftiny"):
+        assert cluster.coordinators[0].get(path).json()["id"] == "org/tiny"
 
 
 def test_a_message_cannot_forge_a_turn_and_gets_the_default_settings(cluster):
