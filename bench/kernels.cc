@@ -1,4 +1,4 @@
-// Times the batched path on one core against that core's measured limits. docs/kernels.md has the results.
+// Times the batched path on one core against that core's measured limits. journal/kernels.md has results.
 
 #include <deque>
 #include <random>

@@ -3,7 +3,7 @@
 ## The problem
 
 The target was under 80 us of one core for a `fernhollow` decode token at context 2,000, in batches of 4 to 10 streams
-with cold caches, and under 45 us for a prompt token in pieces of 32. **Both are missed**; `docs/kernels.md` has the
+with cold caches, and under 45 us for a prompt token in pieces of 32. **Both are missed**; [One core](#one-core) has the
 figures. The guess behind the targets was that norms, softmax and the like would dominate. Memory does. Four experts in
 each of 48 layers are 1.2 MB, and few rows of a small batch share one. With cache rows and dense weights a token in a
 batch of 8 reads 1.8 MB. One core reads about 30 GB/s in order, so 60 us is the floor before any arithmetic, and these
@@ -101,6 +101,44 @@ With every visit sent to one of two experts, which gives wrong answers, decoding
 What is left is larger batches: 48 rows read 0.68 of the bytes a row that 8 do.
 
 `vpmaddubsw(|x|, sign(w, x))` was not used on AVX2, because weights and inputs may both be -128. The four-bit halves are exact for all of them.
+
+## One core
+
+    build/kernel_bench --presets fernhollow --reference
+    build/kernel_bench --presets medium --streams 128
+    build/kernel_bench --presets full --streams 128 --context 256
+
+The benchmark first measures two limits of the core: exact int8 multiply-adds in registers, and reading 1 GiB in order.
+Then streams take turns, each with a cache of its own, so caches are cold. A decode batch has one row from each of
+several streams, at context 2,000 unless `--context` says otherwise. A prompt batch is one piece of one stream, from
+anywhere in the first half of that context. The shares of the limits count only what cannot be avoided: the
+multiply-adds of matrices and attention, and each weight and cache row that a batch needs, read once. `full` is one
+window layer.
+
+The figures below are from one run with `--seconds 0.4` on a virtual AMD EPYC (family 26) with 32 cores. **Other work kept
+all its cores busy**, and repeated runs differ by 20% or more.
+
+The limits were 388 to 454 G multiply-adds/s on AVX-512, 89 to 101 on AVX2 (whose exact sums need 16-bit operands), and 13 to
+32 GB/s. Each cell is microseconds a token on AVX-512, then on AVX2.
+
+| Batch | `fernhollow` | `medium` | One layer of `full` |
+|---|---|---|---|
+| Decode, 1 row | 185; 318 | 2,008; 1,420 | 5,122; 4,708 |
+| Decode, 8 rows | 109; 220 | 1,376; 1,257 | 2,811; 3,285 |
+| Decode, 32 rows | 75; 217 | 927; 921 | 1,907; 2,526 |
+| Decode, 128 rows | 60; 149 | 487; 868 | 891; 1,805 |
+| Prompt, 32 rows | 60; 155 | 701; 856 | 1,632; 2,636 |
+| Prompt, 128 rows | 40; 97 | 289; 647 | 1,475; 1,918 |
+| Head and sampling, each of 8 tokens | 2.5; 9.0 | 4.9; 18 | 38; 160 |
+| Importing a mirrored position | 2.1; 3.6 | 8.7; 7.6 | 0.7; 0.4 |
+
+Memory is the nearer limit. On AVX-512, decoding `fernhollow` reaches 50% to 59% of the memory limit and 6% to 17% of the
+multiply-add limit. Rows in a small batch rarely share an expert, so the cost of a token falls with the size of the batch:
+
+| A `fernhollow` row at context 2,000, in a batch of | 8 | 16 | 32 | 48 |
+|---|---|---|---|---|
+| Weights read, if experts are chosen evenly (MB) | 1.25 | 1.06 | 0.82 | 0.67 |
+| Cache rows read (MB) | 0.57 | 0.57 | 0.57 | 0.57 |
 
 ## Not done
 

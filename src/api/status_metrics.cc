@@ -28,7 +28,7 @@ constexpr Source kGroupSources[] = {
     {"/counters/reused_prompt_tokens", "moehub_group_reused_prompt_tokens_total",
      "Prompt tokens found cached."},
     {"/counters/replays", "moehub_group_replays_total", "Caches computed again after a loss."},
-    {"/counters/hedged_steps", "moehub_group_hedged_steps_total", "Steps run by a standby."},
+    {"/counters/hedged_steps", "moehub_group_hedged_steps_total", "Steps sent again to a mirror."},
     {"/counters/link_bytes", "moehub_group_link_bytes_total", "Bytes sent between nodes."},
     {"/counters/timed_steps", "moehub_group_steps_total", "Decoding steps that were timed."},
     {"/counters/step_us", "moehub_group_step_seconds_total", "Time in those steps.", kMicros},
