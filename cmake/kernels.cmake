@@ -9,3 +9,10 @@ endif()
 # They write nothing that threads share. With TSan's checks the reference takes over ten minutes for a long answer,
 # and TSan cannot run the resolvers of their clones.
 set_source_files_properties(src/kernels/plain.cc PROPERTIES COMPILE_OPTIONS -fno-sanitize=thread)
+
+# Checking every variable and sum of the unrolled loops takes GCC over six minutes a file. The heap is still checked.
+if(MOEHUB_SANITIZE MATCHES "address" AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+  file(GLOB vector_kernels src/kernels/vector/*.cc)
+  set_source_files_properties(${vector_kernels} PROPERTIES
+    COMPILE_OPTIONS "-fno-sanitize=undefined;-fno-sanitize-address-use-after-scope;--param=asan-stack=0")
+endif()
