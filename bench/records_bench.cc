@@ -287,6 +287,7 @@ void measure(const Options& options) {
 }  // namespace moehub
 
 int main(int argc, char** argv) try {
+  moehub::run_store_job_if_asked(argc, argv);
   moehub::Options options;
   CLI::App app("Times saving tokens on a majority, with all members on this machine.");
   app.add_option("--dir", options.dir, "A folder for the stores, new or from an earlier run")->required();

@@ -20,7 +20,7 @@ the second gives up whole tables. A lone member refuses, since nobody can tell i
 ## Telling a cut log from a torn one
 
 No recovery mode of RocksDB can: a log cut in half, or a flip in a length near its end, looks like a crash in mid-write. The same holds for the manifest.
-So after each commit the store writes RocksDB's sequence number to a small file, without a sync. It can only lag, so it raises no false alarm.
+So after each commit the store writes that commit's number to a small file, without a sync. It can only lag, so it raises no false alarm.
 A synced witness would double each commit's syncs, and was not built. The folder is inspected read-only, because a normal opening replaces the log.
 
 Saving did not become measurably slower. `records_bench --streams 400 --answer 500 --tokens-per-s 50000 --retention-s 5 --seconds 28` ran alternately before and after, with
@@ -45,7 +45,19 @@ The fault now also restarts the member before that peer returns.
 
 ## Another file's contents
 
-Trials with nothing but damage, some of it a whole file replaced by another, found two more faults in RocksDB 7. In three, a coordinator hung at start: asked to skip bad log records, the reader loops for ever at a header whose type says
-"recycled". One flipped bit can make that type. Logs are now searched for such a header first, and then read only up to the damage. A fourth coordinator never finished its repair, probably for the same reason.
+Trials with nothing but damage, some of it a whole file replaced by another, found two more faults in RocksDB 7, whose assertions Debian leaves on. In 4 of 180 harms a coordinator hung: asked to skip bad
+log records, the reader loops for ever at a header whose type says "recycled", which one flipped bit can make. In 1 of 180 a table held another's bytes, and the iterator of every salvage aborted.
+Nothing was lost, but the member never healed. A block's checksum does not say where the block belongs, so a running store also read and compacted a swapped table of the same layout without complaint.
 
-**One is not fixed.** After a table had been replaced with another file, RocksDB's iterator failed an assertion and the process aborted. Nothing was lost, since the peers had everything. Salvaging in a child process would close the whole kind.
+| Option | Why not, or why |
+|---|---|
+| Look for each bad pattern first | Built for the recycled header (8458ecd). The third pattern came within 180 harms |
+| Build RocksDB without assertions | It would not be Debian's package, the loop would stay, and an abort would become a wrong read |
+| Keep the whole store in another process | Covers everything, but puts two more hops into every commit |
+| **A child process for files that nobody has checked** | Its death counts as damage. A salvage's reader sends entries through a pipe, so what it read before dying is kept and it cannot harm the new store |
+| **Hashes of each table's pages in memory** | The running process then gives RocksDB only bytes that it wrote or that matched the manifest's checksum. It costs 1 MiB for each GiB of tables |
+
+The last two were built. The child is ended after 1.5 s of CPU time without reading or sending anything. A limit in wall time would call a slow disk or a frozen machine damaged, and a lone member would then refuse.
+`RepairDB` is still not shown the logs, since it puts them aside even when a full disk keeps it from converting them.
+
+Sequence numbers did not tell a log from another store's. So each commit now carries a stamp, and the stamps in the tables, the logs and the witness must add up.

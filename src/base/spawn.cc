@@ -15,9 +15,14 @@ namespace moehub {
 
 Result<pid_t> spawn_process(const std::vector<std::string>& argv, const std::filesystem::path& log,
                             ChildLifetime lifetime) {
-  const Descriptor input(open("/dev/null", O_RDONLY | O_CLOEXEC));
   const Descriptor output(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (!output) return fail_to("write", log);
+  return spawn_process(argv, output.get(), output.get(), lifetime);
+}
+
+Result<pid_t> spawn_process(const std::vector<std::string>& argv, int output, int errors,
+                            ChildLifetime lifetime) {
+  const Descriptor input(open("/dev/null", O_RDONLY | O_CLOEXEC));
   std::vector<char*> words(argv.size() + 1);
   for (size_t i = 0; i < argv.size(); ++i) words[i] = const_cast<char*>(argv[i].c_str());
 
@@ -29,8 +34,8 @@ Result<pid_t> spawn_process(const std::vector<std::string>& argv, const std::fil
   if (pid == 0) {
     lifetime == ChildLifetime::kOwnSession ? setsid() : prctl(PR_SET_PDEATHSIG, SIGKILL);
     dup2(input.get(), STDIN_FILENO);
-    dup2(output.get(), STDOUT_FILENO);
-    dup2(output.get(), STDERR_FILENO);
+    dup2(output, STDOUT_FILENO);
+    dup2(errors, STDERR_FILENO);
     closefrom(STDERR_FILENO + 1);
     if (getppid() == parent) execv(words[0], words.data());
     child_errno = errno;

@@ -9,6 +9,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
+#include "streams/rocks_store.h"
 
 namespace moehub {
 namespace {
@@ -49,6 +50,7 @@ Command::Command(const char* name, const char* summary, CommandAction (*declare)
 int main(int argc, char** argv) {
   // A dump would hold prompts and secrets, and a limit of 0 does not stop one that is piped to a collector.
   if (std::getenv("MOEHUB_ALLOW_CORE_DUMPS") == nullptr) prctl(PR_SET_DUMPABLE, 0);
+  moehub::run_store_job_if_asked(argc, argv);
   try {
     return moehub::run(argc, argv);
   } catch (const std::exception& error) {

@@ -221,6 +221,7 @@ void damage_store(ChaosStage& stage, FileHarm harm) {
 
 void flip_bit(ChaosStage& stage) { damage_store(stage, FileHarm::kFlip); }
 void truncate_file(ChaosStage& stage) { damage_store(stage, FileHarm::kTruncation); }
+void overwrite_file(ChaosStage& stage) { damage_store(stage, FileHarm::kOverwriting); }
 
 void fill_disk(ChaosStage& stage) {
   stage.cluster.await_calm();
@@ -266,6 +267,7 @@ constexpr auto kScenarios = std::to_array<ChaosScenario>({
     {"roll-back-coordinator", 1, 3, roll_back_coordinator},
     {"flip-bit", 2, 3, flip_bit},
     {"truncate-file", 2, 3, truncate_file},
+    {"overwrite-file", 2, 3, overwrite_file},
     {"fill-disk", 2, 1, fill_disk},
     {"drain", 2, 1, drain},
     {"terminate", 2, 1, terminate},

@@ -9,6 +9,7 @@
 
 #include <fmt/format.h>
 
+#include "base/files.h"
 #include "load/chaos_cluster.h"
 
 namespace moehub {
@@ -38,21 +39,39 @@ bool flip_bit(const Descriptor& file, off_t offset, uint64_t bit) {
   return pwrite(file.get(), &byte, 1, offset) == 1;
 }
 
+auto any_of(const auto& choices, std::mt19937_64& random) {
+  return *std::next(choices.begin(), static_cast<ptrdiff_t>(random() % choices.size()));
+}
+
+bool overwrite(const Descriptor& file, const fs::path& source, bool cut_to_fit) {
+  const std::string contents = read_file(source).value_or("");
+  return !contents.empty() &&
+         pwrite(file.get(), contents.data(), contents.size(), 0) == std::ssize(contents) &&
+         (!cut_to_fit || ftruncate(file.get(), std::ssize(contents)) == 0);
+}
+
 }  // namespace
 
 DamagedFile::DamagedFile(const fs::path& folder, FileHarm harm, std::mt19937_64& random) {
   for (int tries = 0; tries < kMostTries; ++tries) {
     const auto kinds = files_by_kind(folder);
     if (kinds.empty()) break;
-    const auto& [kind, paths] = *std::next(kinds.begin(), static_cast<ptrdiff_t>(random() % kinds.size()));
-    const fs::path& path = paths[random() % paths.size()];
+    const auto [kind, paths] = any_of(kinds, random);
+    const fs::path path = any_of(paths, random);
     file_ = Descriptor(open(path.c_str(), O_RDWR | O_CLOEXEC));
     struct stat status{};
     if (!file_ || fstat(file_.get(), &status) != 0 || status.st_size == 0) continue;
+    kind_ = kind;
+    if (harm == FileHarm::kOverwriting) {
+      // One of its own kind is the hardest to tell.
+      const fs::path source = any_of(random() % 2 == 0 ? paths : any_of(kinds, random).second, random);
+      if (source == path || !overwrite(file_, source, random() % 2 == 0)) continue;
+      description_ = fmt::format("wrote {} over {}", source.filename().string(), path.filename().string());
+      return;
+    }
     const auto offset = static_cast<off_t>(random() % status.st_size);
     const bool flips = harm == FileHarm::kFlip;
     if (flips ? !flip_bit(file_, offset, random() % 8) : ftruncate(file_.get(), offset) != 0) continue;
-    kind_ = kind;
     description_ = fmt::format("{} {} at byte {} of {}", flips ? "flipped" : "cut", path.filename().string(),
                                offset, status.st_size);
     return;

@@ -8,10 +8,10 @@
 
 namespace moehub {
 
-enum class FileHarm : uint8_t { kFlip, kTruncation };
+enum class FileHarm : uint8_t { kFlip, kTruncation, kOverwriting };
 
-// Flips one bit of a file under a data folder, or cuts it short. Each kind of file is as likely as any other.
-// Throws ChaosFailure.
+// Flips one bit of a file under a data folder, cuts it short, or writes another file there over it. Each kind
+// of file is as likely as any other. Throws ChaosFailure.
 class DamagedFile {
  public:
   DamagedFile(const std::filesystem::path& folder, FileHarm harm, std::mt19937_64& random);

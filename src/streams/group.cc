@@ -43,6 +43,9 @@ ReplicaGroup::ReplicaGroup(std::vector<NodeId> members, Micros max_clock_skew, c
 }
 
 Result<> ReplicaGroup::start(std::optional<Standing> stored, bool salvaged) {
+  // A damaged store may have held a peer's file.
+  if (salvaged && stored && stored->self != standing_.self && stored->members == standing_.members)
+    stored.reset();
   if (stored) {
     if (stored->self != standing_.self) return fail("the data folder belongs to another coordinator");
     if (stored->members != standing_.members) {

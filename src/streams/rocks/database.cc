@@ -1,7 +1,6 @@
 #include "streams/rocks/database.h"
 
 #include <array>
-#include <fstream>
 #include <system_error>
 #include <vector>
 
@@ -66,32 +65,19 @@ Status make_private_folder(const std::filesystem::path& folder) {
   return error ? Status::Aborted("cannot make the folder", error.message()) : Status::OK();
 }
 
+std::vector<std::string> names_ending_in(const std::filesystem::path& folder, std::string_view ending) {
+  std::vector<std::string> names;
+  rocksdb::Env::Default()->GetChildren(folder, &names).PermitUncheckedError();
+  std::erase_if(names, [&](const std::string& name) { return !name.ends_with(ending); });
+  return names;
+}
+
 Status open_read_only(const rocksdb::Options& options, const std::filesystem::path& folder, Database& db) {
   db.reset();
   rocksdb::DB* opened = nullptr;
   Status status = rocksdb::DB::OpenForReadOnly(options, folder.string(), &opened);
   db.reset(opened);
   return status;
-}
-
-bool can_skip_bad_records(const std::filesystem::path& folder) {
-  // A header is a checksum, two bytes of length and a type. None crosses a block.
-  constexpr size_t kHeaderBytes = 7;
-  constexpr uint8_t kFirstRecycledType = 5;
-  constexpr uint8_t kLastRecycledType = 8;
-  std::vector<uint8_t> block(32 << 10);
-  std::error_code ignored;
-  for (const std::filesystem::path& path : std::filesystem::directory_iterator(folder, ignored)) {
-    if (path.extension() != ".log") continue;
-    for (std::ifstream log(path, std::ios::binary); log;) {
-      const size_t size = log.read(reinterpret_cast<char*>(block.data()), std::ssize(block)).gcount();
-      for (size_t at = 0; at + kHeaderBytes <= size;
-           at += kHeaderBytes + block[at + 4] + size_t{256} * block[at + 5]) {
-        if (block[at + 6] >= kFirstRecycledType && block[at + 6] <= kLastRecycledType) return false;
-      }
-    }
-  }
-  return true;
 }
 
 bool is_damage(const Status& status) {

@@ -17,8 +17,21 @@ constexpr const char* kSalvageFlag = "SALVAGING";
 
 rocksdb::Options store_options();
 Status make_private_folder(const std::filesystem::path& folder);
+std::vector<std::string> names_ending_in(const std::filesystem::path& folder, std::string_view ending);
 // Changes nothing in the folder.
 Status open_read_only(const rocksdb::Options& options, const std::filesystem::path& folder, Database& db);
+
+class WithoutLogs final : public rocksdb::EnvWrapper {
+ public:
+  using EnvWrapper::EnvWrapper;
+
+  Status GetChildren(const std::string& folder, std::vector<std::string>* names) override {
+    Status status = EnvWrapper::GetChildren(folder, names);
+    std::erase_if(*names, [](const std::string& name) { return name.ends_with(".log"); });
+    return status;
+  }
+};
+
 // Whether a file is wrong, unreadable or missing. Lack of space, descriptors or rights is not damage, nor is
 // anything that has been reworded by not_damage().
 bool is_damage(const Status& status);
@@ -26,9 +39,5 @@ inline Status not_damage(const Status& status) {
   return status.ok() || status.IsAborted() ? status : Status::Aborted(status.ToString());
 }
 bool is_lack_of_space(const Status& status);
-
-// False if a log has a header that damage has made look recycled: asked to skip that, RocksDB 7 loops for
-// ever.
-bool can_skip_bad_records(const std::filesystem::path& folder);
 
 }  // namespace moehub::rocks

@@ -33,10 +33,11 @@ Status Folder::write(uint64_t life, rocksdb::WriteBatch& batch, const std::funct
     if (life != life_) return Status::OK();
     rocksdb::WriteOptions options;
     options.sync = true;
-    Status status = db.Write(options, &batch);
+    Status status = add_next_stamp(stamp_, batch);
+    if (status.ok()) status = db.Write(options, &batch);
     if (status.ok()) {
       on_synced();
-      witness_->note_synced(db.GetLatestSequenceNumber());
+      witness_->note_synced(stamp_);
       return status;
     }
     // RocksDB refuses all writes after a failed one. Whether anything was lost shows when it is opened again.
@@ -71,7 +72,8 @@ Status Folder::check_next_file(rocksdb::DB& db, Micros& rest) {
   const auto next =
       std::ranges::upper_bound(tables, scanned_table_, {}, &rocksdb::LiveFileMetaData::file_number);
   const bool pass_over = next == tables.end() || next->file_number > last_table_of_pass_;
-  Status status = pass_over ? check_catalogue(path_, *witness_) : check_table(*next);
+  Status status =
+      pass_over ? check_catalogue(path_, *witness_) : guard_->check(path_ / next->relative_filename);
   db.EnableFileDeletions(false).PermitUncheckedError();
   if (!pass_over) {
     scanned_table_ = next->file_number;
@@ -119,19 +121,24 @@ Status Folder::open_if_whole() {
   rocksdb::FileLock* file_lock = nullptr;
   if (Status locked = env.LockFile(path_ / "LOCK", &file_lock); !locked.ok()) return locked;
   clean_up_after_salvage(path_);
-  if (!witness_) witness_ = std::make_shared<Witness>(path_);
-  // A full disk leads here twice a second, which is too often to read everything.
-  Status status = inspect(path_, *witness_, !tables_checked_);
+  // Both outlast a reopening: a full disk leads here twice a second, which is too often to read everything.
+  if (!witness_) {
+    witness_ = std::make_shared<Witness>(path_);
+    guard_ = std::make_shared<TableGuard>();
+    guarded_env_ = rocksdb::NewCompositeEnv(guard_);
+  }
+  Status status = inspect(path_, *witness_, *guard_);
   env.UnlockFile(file_lock).PermitUncheckedError();
   if (!status.ok()) return status;
-  tables_checked_ = true;
 
   rocksdb::Options options = store_options();
+  options.env = guarded_env_.get();
   options.listeners = {witness_};
   rocksdb::DB* opened = nullptr;
   status = rocksdb::DB::Open(options, path_, &opened);
   db_.reset(opened);
-  if (status.ok()) witness_->note_opened(*db_);
+  if (status.ok()) status = read_stamp(*db_, stamp_);
+  if (status.ok()) witness_->note_opened(*db_, stamp_);
   return status.IsCorruption() ? status : not_damage(status);
 }
 

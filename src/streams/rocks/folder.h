@@ -5,6 +5,7 @@
 #include <shared_mutex>
 
 #include "base/clock.h"
+#include "streams/rocks/table_guard.h"
 #include "streams/rocks/witness.h"
 
 namespace moehub::rocks {
@@ -16,8 +17,8 @@ class Folder {
 
   // Runs `work` on the database, which is first inspected and opened if it is not open.
   Status use(const std::function<Status(rocksdb::DB&)>& work);
-  // Does nothing if that life is over. Calls `on_synced` as early as it can. After a failure the next call
-  // opens the database again.
+  // One thread only. Does nothing if that life is over. Calls `on_synced` as early as it can. After a failure
+  // the next call opens the database again.
   Status write(uint64_t life, rocksdb::WriteBatch& batch, const std::function<void()>& on_synced);
   // Rewrites every file, which leaves out all that has been erased.
   Status compact();
@@ -44,8 +45,10 @@ class Folder {
   const std::filesystem::path path_;
   std::shared_mutex db_mutex_;  // exclusive for opening
   std::shared_ptr<Witness> witness_;
+  std::shared_ptr<TableGuard> guard_;
+  std::unique_ptr<rocksdb::Env> guarded_env_;
   Database db_;
-  bool tables_checked_ = false;
+  Stamp stamp_;
   std::atomic<uint64_t> life_ = 0;
   std::atomic<bool> usable_ = false;
   std::atomic<bool> interrupted_ = false;

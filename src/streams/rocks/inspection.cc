@@ -3,9 +3,10 @@
 #include <cstring>
 
 #include <fmt/format.h>
-#include <rocksdb/convenience.h>
-#include <rocksdb/file_checksum.h>
+#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/wal_filter.h>
+
+#include "streams/rocks/isolation.h"
 
 namespace moehub::rocks {
 namespace {
@@ -13,10 +14,10 @@ namespace {
 namespace fs = std::filesystem;
 using rocksdb::WALRecoveryMode;
 
-// Notices writes that are missing between one log and the next.
-class GapFinder final : public rocksdb::WalFilter {
+// Counts the commits in the logs, and notices writes that are missing between them.
+class CommitCounter final : public rocksdb::WalFilter {
  public:
-  const char* Name() const override { return "GapFinder"; }
+  const char* Name() const override { return "CommitCounter"; }
 
   void ColumnFamilyLogNumberMap(const std::map<uint32_t, uint64_t>& first_logs,
                                 const std::map<std::string, uint32_t>& /*names*/) override {
@@ -29,46 +30,56 @@ class GapFinder final : public rocksdb::WalFilter {
     if (log >= first_log_) {
       uint64_t sequence = 0;  // a batch begins with it
       std::memcpy(&sequence, batch.Data().data(), sizeof sequence);
-      found |= next_ != 0 && sequence > next_;
+      has_gap |= next_ != 0 && sequence > next_;
       next_ = sequence + batch.Count();
+      if (batch.Count() > 0) ++commits;
     }
     return WalProcessingOption::kContinueProcessing;
   }
 
-  bool found = false;
+  bool has_gap = false;
+  uint64_t commits = 0;
 
  private:
   uint64_t first_log_ = 0;
   uint64_t next_ = 0;
 };
 
+struct ListedTable {
+  std::string name;
+  std::string checksum;  // format 1 has none
+};
+
+struct Findings {
+  Stamp stamp;
+  bool ends_torn = false;
+  std::vector<ListedTable> tables;
+};
+
 // What a start in one of RocksDB's recovery modes would find.
 struct Replay {
-  Replay(const fs::path& folder, WALRecoveryMode mode) {
-    GapFinder gaps;
-    rocksdb::Options options = store_options();
+  Replay(const fs::path& folder, rocksdb::Options options, WALRecoveryMode mode) {
+    CommitCounter counter;
     options.wal_recovery_mode = mode;
-    options.wal_filter = &gaps;
+    options.wal_filter = &counter;
     Database db;
     status = open_read_only(options, folder, db);
+    if (status.ok()) status = read_stamp(*db, found.stamp);
     if (!status.ok()) return;
-    has_gap = gaps.found;
+    has_gap = counter.has_gap;
+    logged_commits = counter.commits;
     sequence = db->GetLatestSequenceNumber();
+    std::vector<rocksdb::LiveFileMetaData> tables;
     db->GetLiveFilesMetaData(&tables);
+    for (const auto& table : tables) found.tables.push_back({table.relative_filename, table.file_checksum});
   }
 
   Status status;
   bool has_gap = false;
+  uint64_t logged_commits = 0;
   uint64_t sequence = 0;
-  std::vector<rocksdb::LiveFileMetaData> tables;
+  Findings found;
 };
-
-std::vector<std::string> names_ending_in(const fs::path& folder, std::string_view extension) {
-  std::vector<std::string> names;
-  rocksdb::Env::Default()->GetChildren(folder, &names).PermitUncheckedError();
-  std::erase_if(names, [&](const std::string& name) { return !name.ends_with(extension); });
-  return names;
-}
 
 // RocksDB does not say which of its logs, but there is seldom more than one.
 Status log_damaged(const fs::path& folder) {
@@ -77,75 +88,97 @@ Status log_damaged(const fs::path& folder) {
   return Status::Corruption(fmt::format("{} has lost writes that had been synced", fmt::join(logs, " or ")));
 }
 
+Status replay_logs(const fs::path& folder, const rocksdb::Options& options, const IsolatedJob::Send& send) {
+  WithoutLogs env(options.env);
+  rocksdb::Options tables_only = options;
+  tables_only.env = &env;
+  const Replay flushed(folder, tables_only, WALRecoveryMode::kPointInTimeRecovery);
+  if (!flushed.status.ok()) return flushed.status;
+  Replay replay(folder, options, WALRecoveryMode::kTolerateCorruptedTailRecords);
+  if (replay.status.IsCorruption()) {
+    // A power cut can leave a last write that has its full length but not its bytes.
+    replay = Replay(folder, options, WALRecoveryMode::kPointInTimeRecovery);
+    replay.found.ends_torn = true;
+    if (replay.status.IsCorruption() ||
+        Replay(folder, options, WALRecoveryMode::kSkipAnyCorruptedRecords).sequence > replay.sequence)
+      return log_damaged(folder);
+  }
+  if (!replay.status.ok()) return replay.status;
+  const Stamp& first = flushed.found.stamp;
+  const Stamp& last = replay.found.stamp;
+  // Format 1 has no stamps.
+  const bool adds_up = last.store == 0 || last.commits == first.commits + replay.logged_commits;
+  if (replay.has_gap || !follows(last, first) || !adds_up) return log_damaged(folder);
+  Bytes findings;
+  wire::encode(replay.found, findings);
+  send(findings);
+  return Status::OK();
+}
+
+Status read_catalogue(const fs::path& folder, const rocksdb::Options& options,
+                      const IsolatedJob::Send& /*send*/) {
+  std::vector<std::string> families;
+  return rocksdb::DB::ListColumnFamilies(options, folder, &families);
+}
+
+Status read_table(const fs::path& table, const rocksdb::Options& options, const IsolatedJob::Send& /*send*/) {
+  rocksdb::SstFileReader reader(options);
+  if (Status opened = reader.Open(table); !opened.ok()) return opened;
+  const std::string written_as = fmt::format("{:06}.sst", reader.GetTableProperties()->orig_file_number);
+  return table.filename() == written_as ? reader.VerifyChecksum()
+                                        : Status::Corruption("it holds " + written_as);
+}
+
+const IsolatedJob kReplayLogs("replay-logs", replay_logs);
+const IsolatedJob kReadCatalogue("read-catalogue", read_catalogue);
+const IsolatedJob kReadTable("read-table", read_table);
+
 // RocksDB blames the manifest for any table that it cannot open.
 Status naming_the_table(const fs::path& folder, const Status& failure) {
   if (!is_damage(failure)) return failure;
   for (const std::string& name : names_ending_in(folder, ".sst")) {
-    const Status status = rocksdb::VerifySstFileChecksum(store_options(), {}, folder / name);
-    if (is_damage(status)) return Status::Corruption(name, status.ToString());
+    if (Status status = check_table_alone(folder / name); is_damage(status)) return status;
   }
   return failure;
 }
 
 bool is_new(const fs::path& folder, const Witness& witness) {
-  return !witness.sequence() && std::ranges::all_of(std::array{"CURRENT", ".log", ".sst"}, [&](auto ending) {
+  return !witness.stamp() && std::ranges::all_of(std::array{"CURRENT", ".log", ".sst"}, [&](auto ending) {
     return names_ending_in(folder, ending).empty();
   });
 }
 
 }  // namespace
 
-Status inspect(const fs::path& folder, const Witness& witness, bool with_tables) {
+Status inspect(const fs::path& folder, const Witness& witness, TableGuard& guard) {
   if (!names_ending_in(folder, kSalvageFlag).empty()) return Status::Corruption("a salvage was interrupted");
   if (is_new(folder, witness)) return Status::OK();
   if (Status status = check_catalogue(folder, witness); !status.ok()) return status;
 
-  const std::optional<uint64_t> synced = witness.sequence();
-  Replay replay(folder, WALRecoveryMode::kTolerateCorruptedTailRecords);
-  if (replay.status.IsCorruption()) {
-    // A power cut can leave a last write that has its full length but not its bytes.
-    replay = Replay(folder, WALRecoveryMode::kPointInTimeRecovery);
-    if (!replay.status.ok()) return naming_the_table(folder, replay.status);
-    if (!synced || !can_skip_bad_records(folder) ||
-        Replay(folder, WALRecoveryMode::kSkipAnyCorruptedRecords).sequence > replay.sequence)
-      return log_damaged(folder);
-  }
-  if (!replay.status.ok()) return naming_the_table(folder, replay.status);
-  if (replay.has_gap || replay.sequence < synced.value_or(0)) return log_damaged(folder);
-  if (!with_tables) return Status::OK();
-  for (const rocksdb::LiveFileMetaData& table : replay.tables) {
-    if (Status status = check_table(table); !status.ok()) return status;
+  Findings found;
+  const Status replayed = kReplayLogs.run(folder, [&](ByteView sent) {
+    return wire::decode(sent, found) ? Status::OK() : Status::Corruption("its tables cannot be listed");
+  });
+  if (!replayed.ok()) return naming_the_table(folder, replayed);
+  const std::optional<Stamp> synced = witness.stamp();
+  if (synced ? !follows(found.stamp, *synced) : found.ends_torn) return log_damaged(folder);
+  for (const auto& [name, checksum] : found.tables) {
+    Status status = checksum.empty() ? check_table_alone(folder / name) : Status::OK();
+    if (status.ok()) status = guard.admit(folder / name, checksum);
+    if (!status.ok()) return status;
   }
   return Status::OK();
 }
 
-Status check_table(const rocksdb::LiveFileMetaData& table) {
-  const std::string path = fs::path(table.directory) / table.relative_filename;
-  // Format 1 has checksums only for each block.
-  if (table.file_checksum.empty()) return rocksdb::VerifySstFileChecksum(store_options(), {}, path);
-
-  std::unique_ptr<rocksdb::SequentialFile> file;
-  if (Status status = rocksdb::Env::Default()->NewSequentialFile(path, &file, {}); !status.ok())
-    return status;
-  const auto checksum = rocksdb::GetFileChecksumGenCrc32cFactory()->CreateFileChecksumGenerator({});
-  std::string buffer(256 << 10, 0);
-  rocksdb::Slice piece;
-  do {
-    if (Status status = file->Read(buffer.size(), &piece, buffer.data()); !status.ok()) return status;
-    checksum->Update(piece.data(), piece.size());
-  } while (!piece.empty());
-  checksum->Finalize();
-  // So that the next check sees what the disk holds.
-  file->InvalidateCache(0, 0).PermitUncheckedError();
-  if (checksum->GetChecksum() == table.file_checksum) return Status::OK();
-  return Status::Corruption(table.relative_filename + " is not as it was written");
+Status check_table_alone(const fs::path& table) {
+  const Status read = kReadTable.run(table);
+  return is_damage(read) ? Status::Corruption(table.filename().string(), read.getState()) : read;
 }
 
 Status check_catalogue(const fs::path& folder, const Witness& witness) {
   if (Status status = witness.check_manifest(); !status.ok()) return status;
-  std::vector<std::string> families;
-  const Status listed = rocksdb::DB::ListColumnFamilies(store_options(), folder, &families);
-  return is_damage(listed) ? Status::Corruption("CURRENT or the MANIFEST that it names", listed.ToString())
+  const Status listed = kReadCatalogue.run(folder);
+  return is_damage(listed) ? Status::Corruption("CURRENT or the MANIFEST that it names", listed.getState())
                            : listed;
 }
 

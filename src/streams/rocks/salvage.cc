@@ -6,6 +6,8 @@
 
 #include "base/descriptor.h"
 #include "base/files.h"
+#include "streams/rocks/inspection.h"
+#include "streams/rocks/isolation.h"
 #include "streams/store.h"
 
 namespace moehub::rocks {
@@ -26,19 +28,10 @@ Status sync_folder(const fs::path& folder) {
 
 Status unless_damage(const Status& status) { return is_damage(status) ? Status::OK() : status; }
 
-// Two databases are open at once.
-rocksdb::Options salvage_options() {
-  rocksdb::Options options = store_options();
-  options.max_open_files /= 2;
-  return options;
-}
-
-rocksdb::Options forgiving_options() {
-  rocksdb::Options options = salvage_options();
-  options.paranoid_checks = false;
-  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kSkipAnyCorruptedRecords;
-  return options;
-}
+struct Salvaged {
+  std::string key;
+  std::string value;
+};
 
 Status put_if_absent(rocksdb::DB& db, const rocksdb::Slice& key, const rocksdb::Slice& value) {
   rocksdb::PinnableSlice held;
@@ -50,51 +43,73 @@ Status put_if_absent(rocksdb::DB& db, const rocksdb::Slice& key, const rocksdb::
 
 // Reads from both ends, so one bad block costs only the keys in its range. Fails if it cannot open the
 // folder.
-Status copy_readable(const fs::path& folder, rocksdb::DB& to) {
+template <rocksdb::WALRecoveryMode kMode>
+Status read_entries(const fs::path& folder, const rocksdb::Options& strict, const IsolatedJob::Send& send) {
+  rocksdb::Options options = strict;
+  options.paranoid_checks = false;
+  options.wal_recovery_mode = kMode;
   Database from;
-  rocksdb::Options options = forgiving_options();
-  if (!can_skip_bad_records(folder))
-    options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
   if (Status opened = open_read_only(options, folder, from); !opened.ok()) return opened;
   for (const bool forward : {true, false}) {
     const std::unique_ptr<rocksdb::Iterator> it(from->NewIterator({}));
+    std::optional<std::string> last;
     for (forward ? it->SeekToFirst() : it->SeekToLast(); it->Valid(); forward ? it->Next() : it->Prev()) {
-      if (Status put = put_if_absent(to, it->key(), it->value()); !put.ok()) return not_damage(put);
+      const Salvaged found{it->key().ToString(), it->value().ToString()};
+      // Among misplaced blocks it could go round in circles.
+      if (last && (forward ? found.key <= *last : found.key >= *last)) break;
+      last = found.key;
+      Bytes encoded;
+      wire::encode(found, encoded);
+      if (found.key != Stamp::kKey) send(encoded);
     }
-    if (!is_damage(it->status())) return it->status();
+    if (!it->Valid() && !is_damage(it->status())) return it->status();
   }
   return Status::OK();
 }
 
-// RepairDB aborts the process at a log record that has a good checksum but is no write. Opening checks first.
-class WithoutLogs final : public rocksdb::EnvWrapper {
- public:
-  WithoutLogs() : EnvWrapper(rocksdb::Env::Default()) {}
-
-  Status GetChildren(const std::string& folder, std::vector<std::string>* names) override {
-    Status status = EnvWrapper::GetChildren(folder, names);
-    std::erase_if(*names, [](const std::string& name) { return name.ends_with(".log"); });
-    return status;
-  }
-};
-
-// This needs no manifest, but it gives up whole tables, and the logs if one holds such a record.
-Status copy_after_repair(const fs::path& folder, rocksdb::DB& to) {
-  WithoutLogs env;
-  rocksdb::Options options = forgiving_options();
+Status rebuild_manifest(const fs::path& folder, const rocksdb::Options& strict,
+                        const IsolatedJob::Send& /*send*/) {
+  // RepairDB would put the logs aside even if it failed to convert them, as on a full disk.
+  WithoutLogs env(strict.env);
+  rocksdb::Options options = strict;
+  options.paranoid_checks = false;
   options.env = &env;
-  if (Status repaired = unless_damage(rocksdb::RepairDB(folder, options)); !repaired.ok()) return repaired;
-  if (Status copied = copy_readable(folder, to); !is_damage(copied)) return copied;
+  return rocksdb::RepairDB(folder, options);
+}
+
+const IsolatedJob kReadPastDamage("read-past-damage",
+                                  read_entries<rocksdb::WALRecoveryMode::kSkipAnyCorruptedRecords>);
+const IsolatedJob kReadUpToDamage("read-up-to-damage",
+                                  read_entries<rocksdb::WALRecoveryMode::kPointInTimeRecovery>);
+const IsolatedJob kRebuildManifest("rebuild-manifest", rebuild_manifest);
+
+// What a reader sent before it died is kept.
+Status copy_readable(const fs::path& folder, rocksdb::DB& to) {
+  const auto keep = [&](ByteView sent) {
+    Salvaged found;
+    return wire::decode(sent, found) ? not_damage(put_if_absent(to, found.key, found.value)) : Status::OK();
+  };
+  const Status copied = kReadPastDamage.run(folder, keep);
+  return is_damage(copied) ? kReadUpToDamage.run(folder, keep) : copied;
+}
+
+// This needs no manifest, but it gives up whole tables, and the logs if RocksDB cannot get through them.
+Status copy_after_repair(const fs::path& folder, rocksdb::DB& to) {
   std::error_code ignored;
-  for (const fs::path& file : fs::directory_iterator(folder, ignored)) {
-    if (file.extension() == ".log") fs::remove(file, ignored);
+  for (const std::string& table : names_ending_in(folder, ".sst")) {
+    Status checked = check_table_alone(folder / table);
+    if (!unless_damage(checked).ok()) return checked;
+    if (!checked.ok()) fs::remove(folder / table, ignored);
   }
+  if (Status repaired = unless_damage(kRebuildManifest.run(folder)); !repaired.ok()) return repaired;
+  if (Status copied = copy_readable(folder, to); !is_damage(copied)) return copied;
+  for (const std::string& log : names_ending_in(folder, ".log")) fs::remove(folder / log, ignored);
   return unless_damage(copy_readable(folder, to));
 }
 
 Status fill_draft(const fs::path& folder) {
   rocksdb::DB* opened = nullptr;
-  Status status = rocksdb::DB::Open(salvage_options(), draft_of(folder), &opened);
+  Status status = rocksdb::DB::Open(store_options(), draft_of(folder), &opened);
   const Database draft(opened);
   if (status.ok()) status = put_if_absent(*draft, Store::kSalvagedKey, "");
   if (status.ok()) status = unless_damage(copy_readable(folder, *draft));

@@ -25,9 +25,9 @@ Witness::Witness(std::filesystem::path folder) : folder_(std::move(folder)) {
   if (wire::decode_prefix(rest, hash) && hash == hash_of(stored.data(), size)) seen_ = std::move(seen);
 }
 
-std::optional<uint64_t> Witness::sequence() const {
+std::optional<Stamp> Witness::stamp() const {
   const std::lock_guard lock(mutex_);
-  return seen_ ? std::optional(seen_->sequence) : std::nullopt;
+  return seen_ ? std::optional(seen_->stamp) : std::nullopt;
 }
 
 Status Witness::check_manifest() const {
@@ -45,18 +45,18 @@ Status Witness::check_manifest() const {
   return Status::Corruption(manifest.name + " is not as it was written");
 }
 
-void Witness::note_opened(rocksdb::DB& db) {
+void Witness::note_opened(rocksdb::DB& db, const Stamp& stamp) {
   {
     const std::lock_guard lock(mutex_);
     file_ = Descriptor(open((folder_ / kFileName).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-    seen_ = Seen{db.GetLatestSequenceNumber()};
+    seen_ = Seen{stamp};
   }
   note_manifest(db);
 }
 
-void Witness::note_synced(uint64_t sequence) {
+void Witness::note_synced(const Stamp& stamp) {
   const std::lock_guard lock(mutex_);
-  if (seen_) seen_->sequence = sequence;
+  if (seen_) seen_->stamp = stamp;
   save();
 }
 

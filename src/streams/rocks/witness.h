@@ -7,7 +7,7 @@
 #include <rocksdb/listener.h>
 
 #include "base/descriptor.h"
-#include "streams/rocks/database.h"
+#include "streams/rocks/stamp.h"
 
 namespace moehub::rocks {
 
@@ -18,12 +18,12 @@ class Witness final : public rocksdb::EventListener {
  public:
   explicit Witness(std::filesystem::path folder);
 
-  // RocksDB's number of the last synced write. Empty if the file was missing or damaged.
-  std::optional<uint64_t> sequence() const;
+  // That of the last synced write. Empty if the file was missing or damaged.
+  std::optional<Stamp> stamp() const;
   Status check_manifest() const;
 
-  void note_opened(rocksdb::DB& db);
-  void note_synced(uint64_t sequence);
+  void note_opened(rocksdb::DB& db, const Stamp& stamp);
+  void note_synced(const Stamp& stamp);
   void OnFlushCompleted(rocksdb::DB* db, const rocksdb::FlushJobInfo& /*info*/) override {
     note_manifest(*db);
   }
@@ -38,7 +38,7 @@ class Witness final : public rocksdb::EventListener {
     uint64_t hash = 0;
   };
   struct Seen {
-    uint64_t sequence = 0;
+    Stamp stamp;
     Manifest manifest;
   };
 

@@ -59,6 +59,15 @@ TEST_F(Damage, ASalvagedStoreIsNotTrustedUntilEveryPeerHasFilledIt) {
   EXPECT_EQ(ending(b_), Finish::kCancelled);
 }
 
+TEST_F(Damage, APeersHeaderInASalvagedStoreIsNoReasonToRefuseIt) {
+  finish();
+  b_.disk.left_at_reopening = a_.disk.contents;
+  b_.store().scan_for_damage();
+  wait();
+  EXPECT_TRUE(b_->health().current);
+  EXPECT_EQ(open(b_), std::nullopt);
+}
+
 TEST_F(Damage, AWipedMemberCatchesUpBesideADamagedOne) {
   for (uint64_t n = 0; n < 40; ++n) finish({2, n});
   for (uint64_t n = 0; n < 40; n += 3) b_.disk.bad_keys.insert(key_of(KeyKind::kFinished, StreamId{2, n}));

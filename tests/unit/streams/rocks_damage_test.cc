@@ -10,7 +10,8 @@
 
 #include "base/files.h"
 #include "streams/rocks/folder.h"
-#include "streams/store.h"
+#include "streams/rocks/isolation.h"
+#include "streams/rocks_store.h"
 #include "support/temp_dir.h"
 
 namespace moehub::rocks {
@@ -21,50 +22,86 @@ using Contents = std::map<std::string, std::string>;
 
 class RocksDamage : public testing::Test {
  protected:
-  // Two tables and a log of more than one block.
   RocksDamage() {
     spdlog::set_level(spdlog::level::off);
-    Folder folder(whole_);
-    for (int commit = 0; commit < 60; ++commit) {
-      rocksdb::WriteBatch batch;
-      for (int entry = 0; entry < 5; ++entry) {
-        const std::string key = fmt::format("k{}", random_());
-        EXPECT_TRUE(batch.Put(key, written_[key] = std::string(500, static_cast<char>(commit))).ok());
-      }
-      EXPECT_TRUE(folder.write(0, batch, [] {}).ok());
-      if (commit == 19 || commit == 39) {
-        EXPECT_TRUE(folder.use([](rocksdb::DB& db) { return db.Flush({}); }).ok());
-      }
+    fill(whole_);
+  }
+
+  // Two tables of one size and layout, and a log of more than one block.
+  void fill(const fs::path& path) {
+    Folder folder(path);
+    for (int commits = 1; commits <= 60; ++commits) {
+      commit(folder);
+      if (commits == 20 || commits == 40) flush(folder);
     }
+  }
+
+  void commit(Folder& folder) {
+    rocksdb::WriteBatch batch;
+    for (int entry = 0; entry < 5; ++entry) {
+      const std::string key = fmt::format("k{:04}", written_.size());
+      EXPECT_TRUE(batch.Put(key, written_[key] = std::string(500, static_cast<char>(random_()))).ok());
+    }
+    EXPECT_TRUE(folder.write(0, batch, [] {}).ok());
+  }
+
+  static void flush(Folder& folder) {
+    EXPECT_TRUE(folder.use([](rocksdb::DB& db) { return db.Flush({}); }).ok());
+  }
+
+  static std::vector<fs::path> files_in(const fs::path& folder, std::string_view part) {
+    std::vector<fs::path> files;
+    for (const fs::path& file : fs::directory_iterator(folder)) {
+      if (file.filename().string().find(part) != std::string::npos) files.push_back(file);
+    }
+    std::ranges::sort(files);
+    return files;
+  }
+
+  static void write_over(const fs::path& file, std::string_view bytes) {
+    std::ofstream(file, std::ios::in | std::ios::binary) << bytes;
   }
 
   // Makes a fresh copy, and returns one of its files.
   fs::path copy_and_find(std::string_view part) {
     fs::remove_all(copy_);
     fs::copy(whole_, copy_);
-    std::vector<fs::path> files;
-    for (const fs::path& file : fs::directory_iterator(copy_)) {
-      if (file.filename().string().find(part) != std::string::npos) files.push_back(file);
-    }
-    std::ranges::sort(files);
+    const std::vector<fs::path> files = files_in(copy_, part);
     return files.at(random_() % files.size());
   }
 
   void flip(const fs::path& file, size_t offset) {
     std::string bytes = read_file(file).value();
     bytes[offset] = static_cast<char>(bytes[offset] ^ 1 << random_() % 8);
-    std::ofstream(file, std::ios::in | std::ios::binary) << bytes;
+    write_over(file, bytes);
   }
 
   static std::optional<Contents> read_all(Folder& folder) {
     Contents contents;
     const Status status = folder.use([&](rocksdb::DB& db) {
       const std::unique_ptr<rocksdb::Iterator> it(db.NewIterator({}));
-      for (it->SeekToFirst(); it->Valid(); it->Next())
+      for (it->Seek(Store::kSalvagedKey); it->Valid(); it->Next())
         contents[it->key().ToString()] = it->value().ToString();
       return it->status();
     });
     return status.ok() ? std::optional(contents) : std::nullopt;
+  }
+
+  // By default, what two of the three files with data hold.
+  void expect_salvage(Folder& folder, std::string_view named, size_t at_least = 200) const {
+    ASSERT_FALSE(read_all(folder));
+    ASSERT_NE(folder.damage(), "");
+    EXPECT_THAT(folder.damage(), testing::HasSubstr(std::string(named)));
+    folder.ask_for_salvage();
+    Contents left = read_all(folder).value();
+    ASSERT_EQ(left.erase(Store::kSalvagedKey), 1);
+    EXPECT_TRUE(std::ranges::includes(written_, left));
+    EXPECT_GE(left.size(), at_least);
+  }
+
+  void expect_whole_or_salvage(std::string_view named, size_t at_least = 200) const {
+    Folder folder(copy_);
+    if (read_all(folder) != written_) expect_salvage(folder, named, at_least);
   }
 
   TempDir dir_;
@@ -82,68 +119,137 @@ TEST_F(RocksDamage, AFolderOpensWholeOrNamesTheFileAndCanBeSalvaged) {
     const size_t size = fs::file_size(file);
     // A table's footer and a log's last write are the least protected.
     const size_t offset = size - 1 - random_() % (random_() % 2 == 0 ? size : std::min<size_t>(size, 60));
-    const uint64_t harm = random_() % 8;
+    const uint64_t harm = random_() % 10;
     SCOPED_TRACE(fmt::format("harm {} to {} at {} of {}", harm, file.string(), offset, size));
     if (harm == 0) fs::remove(file);
     if (harm > 0 && harm <= 2) fs::resize_file(file, offset);
-    if (harm > 2) flip(file, offset);
-
-    Folder folder(copy_);
-    if (const std::optional<Contents> contents = read_all(folder)) {
-      ASSERT_TRUE(*contents == written_);
-      continue;
+    if (harm > 2 && harm <= 7) flip(file, offset);
+    if (harm > 7) {
+      const std::vector<fs::path> alike = files_in(whole_, harm == 8 ? file.extension().string() : "");
+      const std::string stray = read_file(alike[random_() % alike.size()]).value();
+      write_over(file, stray.substr(0, offset));
     }
-    ASSERT_THAT(folder.damage(), testing::HasSubstr(kinds[round % kinds.size()]));
-    folder.ask_for_salvage();
-    Contents left = read_all(folder).value();
-    ASSERT_EQ(left.erase(Store::kSalvagedKey), 1);
-    ASSERT_TRUE(std::ranges::includes(written_, left));
-    // The other two of the three files that hold data.
-    ASSERT_GE(left.size(), written_.size() * 2 / 3);
+    expect_whole_or_salvage(kinds[round % kinds.size()]);
   }
 }
 
 // A manifest and a log have the same framing, so the checksums of one pass in the other.
 TEST_F(RocksDamage, AWriteThatLandsInAnotherFileCanBeSalvaged) {
-  const std::array kinds{".log", ".sst", "MANIFEST", "CURRENT", "WITNESS"};
-  for (const std::string_view source : kinds) {
-    const std::string stray = read_file(copy_and_find(source)).value().substr(0, 4096);
-    for (const std::string_view target : kinds) {
-      if (source == target) continue;
-      SCOPED_TRACE(fmt::format("{} in {}", source, target));
-      std::ofstream(copy_and_find(target), std::ios::in | std::ios::binary) << stray;
-      Folder folder(copy_);
-      if (read_all(folder) == written_) continue;
-      ASSERT_NE(folder.damage(), "");
-      folder.ask_for_salvage();
-      Contents left = read_all(folder).value();
-      ASSERT_EQ(left.erase(Store::kSalvagedKey), 1);
-      EXPECT_TRUE(std::ranges::includes(written_, left));
-      EXPECT_GE(left.size(), written_.size() * 2 / 3);
+  const std::vector<fs::path> files = files_in(whole_, "");
+  for (const fs::path& source : files) {
+    const std::string stray = read_file(source).value().substr(0, 4096);
+    for (const fs::path& target : files) {
+      SCOPED_TRACE(fmt::format("{} in {}", source.string(), target.string()));
+      write_over(copy_and_find(target.filename().string()), stray);
+      expect_whole_or_salvage("");
     }
   }
+}
+
+TEST_F(RocksDamage, ATableThatHoldsAnotherIsNamedAndSalvaged) {
+  for (const bool older_over_newer : {true, false}) {
+    copy_and_find(".sst");
+    std::vector<fs::path> tables = files_in(copy_, ".sst");
+    if (!older_over_newer) std::ranges::reverse(tables);
+    fs::copy_file(tables[0], tables[1], fs::copy_options::overwrite_existing);
+    Folder folder(copy_);
+    expect_salvage(folder, tables[1].filename().string());
+  }
+}
+
+// Compaction zeroes sequence numbers, and then RocksDB accepts two copies of a table until it iterates.
+TEST_F(RocksDamage, ACompactedTableInPlaceOfAnotherDoesNotAbortASalvage) {
+  copy_and_find(".sst");
+  {
+    Folder folder(copy_);
+    ASSERT_TRUE(folder.compact().ok());
+    commit(folder);
+    flush(folder);
+  }
+  const std::vector<fs::path> tables = files_in(copy_, ".sst");
+  fs::copy_file(tables.front(), tables.back(), fs::copy_options::overwrite_existing);
+  Folder folder(copy_);
+  expect_salvage(folder, "", 300);
+}
+
+// Each block has a good checksum, and lies where the other table's index expects one.
+TEST_F(RocksDamage, AnotherTablesBlocksAreNeitherReadNorCompacted) {
+  for (const bool compacts : {false, true}) {
+    copy_and_find(".sst");
+    const std::vector<fs::path> tables = files_in(copy_, ".sst");
+    Folder folder(copy_);
+    ASSERT_TRUE(folder.use([](rocksdb::DB&) { return Status::OK(); }).ok());
+    write_over(tables[1], read_file(tables[0]).value());
+    if (compacts) {
+      EXPECT_FALSE(folder.compact().ok());
+    }
+    expect_salvage(folder, tables[1].filename().string());
+  }
+}
+
+TEST_F(RocksDamage, AnEarlierLogIsNoticedWithoutTheWitness) {
+  const std::string earlier = read_file(copy_and_find(".log")).value();
+  {
+    Folder folder(copy_);
+    commit(folder);
+    flush(folder);
+    commit(folder);
+  }
+  std::ofstream(files_in(copy_, ".log").back(), std::ios::binary) << earlier;
+  fs::remove(copy_ / "WITNESS");
+  Folder folder(copy_);
+  expect_salvage(folder, ".log", 305);
+}
+
+// The two stores have files of the same names, sizes and sequence numbers.
+TEST_F(RocksDamage, AnotherStoresFileIsNoticed) {
+  const fs::path other = dir_.path() / "other";
+  written_.clear();
+  fill(other);
+  for (const char* kind : {".log", ".sst", "MANIFEST"}) {
+    const fs::path file = copy_and_find(kind);
+    fs::copy_file(other / file.filename(), file, fs::copy_options::overwrite_existing);
+    Folder folder(copy_);
+    ASSERT_FALSE(read_all(folder)) << kind;
+    EXPECT_THAT(folder.damage(), testing::HasSubstr(std::string(kind) == ".sst" ? "table file" : kind));
+    folder.ask_for_salvage();
+    EXPECT_TRUE(read_all(folder));
+  }
+}
+
+const IsolatedJob kAbort("abort",
+                         [](const fs::path& file, const rocksdb::Options& options,
+                            const IsolatedJob::Send& send) -> Status {
+                           std::string contents;
+                           rocksdb::ReadFileToString(options.env, file, &contents).PermitUncheckedError();
+                           send(Bytes{7});
+                           std::abort();
+                         });
+
+TEST_F(RocksDamage, AReaderThatDiesIsDamageAndWhatItSentCounts) {
+  Bytes sent;
+  const Status status = kAbort.run(whole_ / "CURRENT", [&](ByteView bytes) {
+    sent.assign(bytes.begin(), bytes.end());
+    return Status::OK();
+  });
+  EXPECT_TRUE(is_damage(status));
+  EXPECT_THAT(status.ToString(), testing::HasSubstr("crashed after it opened CURRENT"));
+  EXPECT_EQ(sent, Bytes{7});
 }
 
 TEST_F(RocksDamage, ALogRecordThatIsNoWriteDoesNotAbortASalvage) {
   // A good checksum, and then what reads as the start of a transaction, as some records of a manifest do.
   using namespace std::string_view_literals;
-  std::ofstream(copy_and_find(".log"), std::ios::in | std::ios::binary)
-      << "\xf7\x5d\xc7\x2b\x0e\x00\x01xxxxxxxxxxxx\tx"sv;
+  write_over(copy_and_find(".log"), "\xf7\x5d\xc7\x2b\x0e\x00\x01xxxxxxxxxxxx\tx"sv);
   Folder folder(copy_);
-  ASSERT_EQ(read_all(folder), std::nullopt);
-  folder.ask_for_salvage();
-  EXPECT_GT(read_all(folder).value().size(), written_.size() * 2 / 3);
+  expect_salvage(folder, ".log");
 }
 
 TEST_F(RocksDamage, AHeaderThatLooksRecycledDoesNotHangASalvage) {
   constexpr int kTypeOffset = 6;
   std::ofstream(copy_and_find(".log"), std::ios::in | std::ios::binary).seekp(kTypeOffset).put(5);
   Folder folder(copy_);
-  ASSERT_FALSE(read_all(folder));
-  folder.ask_for_salvage();
-  Contents left = read_all(folder).value();
-  ASSERT_EQ(left.erase(Store::kSalvagedKey), 1);
-  EXPECT_TRUE(std::ranges::includes(written_, left));
+  expect_salvage(folder, ".log");
 }
 
 TEST_F(RocksDamage, RefusingChangesNothing) {
@@ -180,9 +286,7 @@ TEST_F(RocksDamage, TheScanFindsWhatNobodyReads) {
     ASSERT_TRUE(read_all(folder));
     scan();
     ASSERT_EQ(folder.damage(), "");
-    for (const fs::path& file : fs::directory_iterator(copy_)) {
-      if (file.string().find(kind) != std::string::npos) flip(file, fs::file_size(file) / 2);
-    }
+    for (const fs::path& file : files_in(copy_, kind)) flip(file, fs::file_size(file) / 2);
     scan();
     EXPECT_THAT(folder.damage(), testing::HasSubstr(kind));
   }
