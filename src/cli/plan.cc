@@ -1,3 +1,4 @@
+#include <filesystem>
 #include <memory>
 
 #include <fmt/core.h>
@@ -24,7 +25,13 @@ struct PlanArguments {
   bool write = false;
 };
 
-Result<ModelConfig> model_for(const PlanArguments& arguments, const std::string& listed) {
+// `listed` is the cluster file's. The other overrides come later, since stand-in nodes depend on the model.
+Result<ModelConfig> model_for(const PlanArguments& arguments, std::string listed) {
+  constexpr std::string_view kModelOverride = "model=";
+  for (const std::string& assignment : arguments.overrides) {
+    if (!assignment.starts_with(kModelOverride)) continue;
+    listed = std::filesystem::path(arguments.config).parent_path() / assignment.substr(kModelOverride.size());
+  }
   const std::string& folder = arguments.model.empty() ? listed : arguments.model;
   if (!arguments.preset.empty()) return find_preset(arguments.preset);
   if (folder.empty()) return find_preset("fernhollow");

@@ -17,6 +17,13 @@ def follow_the_procedure(cluster, folder, model):
     cluster.wait_calm()
 
 
+def test_the_first_step_plans_the_new_model(shared_cluster, tmp_path):
+    moehub("synth", "--preset", "full", "--no-weights", "--out", tmp_path / "new")
+    config = shared_cluster.dir / "cluster.toml"
+    done = moehub("plan", "--config", config, "--set", f"model={tmp_path / 'new'}", check=False)
+    assert done.returncode == 1 and "is short of" in done.stderr, done.stderr
+
+
 def test_the_procedure_changes_the_model_and_changes_it_back(start_cluster, tmp_path):
     cluster = start_cluster(rtt_ms=2, set="reader_grace_s=0")
     old, first = cluster.model, cluster.coordinators[0]
