@@ -20,8 +20,9 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--config", arguments->config, "The cluster file, in the folder that `moehub init` wrote")
       ->envname("MOEHUB_CONFIG")
       ->required();
-  app.add_option("--also", arguments->names,
-                 "Host names or addresses besides the coordinators', such as a gateway's");
+  app.add_option(
+      "--also", arguments->names,
+      "Host names or addresses besides the coordinators', such as a gateway's; give them every time");
   app.add_option("--days", arguments->days, "How long it is valid; Apple's systems accept at most 824")
       ->capture_default_str()
       ->check(CLI::Range(1, kCertificateDays));
