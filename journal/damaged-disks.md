@@ -54,7 +54,7 @@ Nothing was lost, but the member never healed. A block's checksum does not say w
 | Look for each bad pattern first | Built for the recycled header (8458ecd). The third pattern came within 180 harms |
 | Build RocksDB without assertions | It would not be Debian's package, the loop would stay, and an abort would become a wrong read |
 | Keep the whole store in another process | Covers everything, but puts two more hops into every commit |
-| **A child process for files that nobody has checked** | Its death counts as damage. A salvage's reader sends entries through a pipe, so what it read before dying is kept and it cannot harm the new store |
+| **A child process for files that nobody has checked** | Its crash counts as damage, but not its being killed, as for lack of memory. A salvage's reader sends entries through a pipe, so what it read before dying is kept and it cannot harm the new store |
 | **Hashes of each table's pages in memory** | The running process then gives RocksDB only bytes that it wrote or that matched the manifest's checksum. It costs 1 MiB for each GiB of tables |
 
 The last two were built. The child is ended after 1.5 s of CPU time without reading or sending anything. A limit in wall time would call a slow disk or a frozen machine damaged, and a lone member would then refuse.

@@ -177,6 +177,8 @@ Status IsolatedJob::run(const fs::path& path, const Receive& receive) const {
   if (verdict) return *verdict;
   if (!WIFSIGNALED(end) || last_file.empty())
     return Status::Aborted("the process that checks it did not run");
+  // As when memory runs out, perhaps on every member at once. A salvage would give up whole files for it.
+  if (WTERMSIG(end) == SIGKILL) return Status::Aborted("the process that checks it was killed");
   return Status::Corruption(fmt::format("RocksDB {} after it opened {}",
                                         WTERMSIG(end) == SIGPROF ? "got stuck" : "crashed", last_file));
 }

@@ -20,7 +20,7 @@ class IsolatedJob {
 
   IsolatedJob(const char* name, Work work) noexcept;
 
-  // Blocks, and ends early if `receive` fails. A child that dies or spins counts as damage.
+  // Blocks, and ends early if `receive` fails. A child that crashes or spins counts as damage.
   Status run(const std::filesystem::path& path, const Receive& receive = {}) const;
 
  private:

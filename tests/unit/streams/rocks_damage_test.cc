@@ -1,5 +1,6 @@
 // Real files, damaged at random. MOEHUB_SEEDS sets how often.
 
+#include <csignal>
 #include <fstream>
 #include <map>
 #include <random>
@@ -27,7 +28,7 @@ class RocksDamage : public testing::Test {
     fill(whole_);
   }
 
-  // Two tables of one size and layout, and a log of more than one block.
+  // Two tables of one size and layout, and a log of more than one block. Their keys interleave, as ids do.
   void fill(const fs::path& path) {
     Folder folder(path);
     for (int commits = 1; commits <= 60; ++commits) {
@@ -39,7 +40,7 @@ class RocksDamage : public testing::Test {
   void commit(Folder& folder) {
     rocksdb::WriteBatch batch;
     for (int entry = 0; entry < 5; ++entry) {
-      const std::string key = fmt::format("k{:04}", written_.size());
+      const std::string key = fmt::format("k{:02}{:02}", written_.size() % 100, written_.size() / 100);
       EXPECT_TRUE(batch.Put(key, written_[key] = std::string(500, static_cast<char>(random_()))).ok());
     }
     EXPECT_TRUE(folder.write(0, batch, [] {}).ok());
@@ -235,6 +236,20 @@ TEST_F(RocksDamage, AReaderThatDiesIsDamageAndWhatItSentCounts) {
   EXPECT_TRUE(is_damage(status));
   EXPECT_THAT(status.ToString(), testing::HasSubstr("crashed after it opened CURRENT"));
   EXPECT_EQ(sent, Bytes{7});
+}
+
+const IsolatedJob kKilled("killed", [](const fs::path& file, const rocksdb::Options& options,
+                                       const IsolatedJob::Send& /*send*/) {
+  std::string contents;
+  Status read = rocksdb::ReadFileToString(options.env, file, &contents);
+  std::raise(SIGKILL);
+  return read;
+});
+
+TEST_F(RocksDamage, AReaderThatIsKilledSaysNothingOfTheFile) {
+  const Status status = kKilled.run(whole_ / "CURRENT");
+  EXPECT_FALSE(status.ok());
+  EXPECT_FALSE(is_damage(status));
 }
 
 TEST_F(RocksDamage, ALogRecordThatIsNoWriteDoesNotAbortASalvage) {
