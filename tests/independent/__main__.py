@@ -91,6 +91,7 @@ def judge(name: str, record: Record) -> bool:
     lines.append(
         f"  {len(history.erasures)} streams erased, {len(record.periods_of('damaged'))} files damaged"
     )
+    lines.append(f"  the check stalled for {sum(p.end - p.start for p in record.periods_of('blind')):.1f} s")
     for rule, sentences in found.items():
         lines += [f"  {rule}: {len(sentences)} violations", *(f"    {s[:600]}" for s in sentences[:4])]
     print("\n".join(lines), flush=True)

@@ -20,7 +20,7 @@ def files_in(folder: Path) -> list[Path]:
 
 
 def damage(path: Path, harm: str, others: list[Path], rng: random.Random) -> None:
-    """To "mix up" gives it the contents of one of `others`, of the same size if there is one."""
+    """To "mix up" gives it the contents of one of `others`, most often one of its kind or size."""
     with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
         contents = file.read()
         at = rng.randrange(max(1, len(contents)))
@@ -35,6 +35,10 @@ def damage(path: Path, harm: str, others: list[Path], rng: random.Random) -> Non
         elif harm == "delete":
             path.unlink()
         else:
-            alike = (o for o in rng.sample(others, len(others)) if o != path and _size(o) == len(contents))
+            others = [other for other in others if other != path]
+            kin = [other for other in others if other.suffix == path.suffix]
+            twins = [other for other in others if _size(other) == len(contents)]
             file.seek(0)
-            file.write(next(alike, rng.choice(others)).read_bytes())
+            file.write(rng.choice(twins or rng.choice([kin, kin, others]) or others or [path]).read_bytes())
+            if rng.random() < 0.5:
+                file.truncate()

@@ -35,6 +35,7 @@ FAULTS = (
     "damaged_checkpoints",
     "damaged_store",
     "forgotten_erasure",
+    "damaged_in_a_crash",
 )
 # For a cluster with a gateway. None outlasts the default stall_timeout_s, so the SDK must lose nothing.
 PLAIN_FAULTS = (
@@ -53,6 +54,18 @@ PLAIN_FAULTS = (
     "drain",
     "upgrade_coordinators",
     "replace_gateway",
+)
+# Only the clients of a struck node may notice these.
+UNNOTICED = (
+    "one_worker",
+    "one_coordinator",
+    "cut_coordinator",
+    "lost_disk",
+    "damaged_store",
+    "drain",
+    "stutter",
+    "upgrade_coordinators",
+    "rolling_restart",
 )
 
 
@@ -84,6 +97,8 @@ class Faults:
             await getattr(self, fault)()
             await self.heal()
             await self.expect_answers(sent_before=period.start)
+        if fault in UNNOTICED:
+            self.record.periods.append(replace(period, kind="unnoticed"))
 
     async def strike(self, nodes: list[Node], kind: str | None = None) -> None:
         for node in nodes:
@@ -247,7 +262,7 @@ class Faults:
         await self.recall()
 
     async def wiped_witness(self) -> None:
-        """A bare majority saves a cancel. One is wiped, the rest leave, and the client repeats its key."""
+        """A bare majority saves a cancel. One forgets, the rest leave, and the client repeats its key."""
         users = self.users
         unaware = self.some_coordinators(majority=False)
         await self.strike(unaware, "dead")
@@ -258,7 +273,7 @@ class Faults:
             stream, _ = await users.post(request, 1, wiped)
             await users.ask("POST", f"/v1/streams/{stream.id}/cancel", wiped)
         await self.strike([wiped, *others], "dead")
-        wiped.lose_disk(roll_back=False)
+        self.wipe_or_damage(wiped)
         for node in [wiped, *unaware]:
             node.revive()
         with contextlib.suppress(TimeoutError):
@@ -342,6 +357,19 @@ class Faults:
         self.record.periods.append(Period("damaged", now, now, node.name, note=f"{harm} {path.name}"))
         return self.record.periods[-1]
 
+    def harm_store(self, victim: Node) -> Period:
+        """A file that is mixed up may get the contents of a peer's."""
+        files = files_in(victim.data_dir)
+        records = [path for path in files if path.suffix in (".log", ".sst")]
+        others = files_in(self.rng.choice(self.cluster.coordinators).data_dir) or files
+        return self.harm(victim, self.rng.choice(self.rng.choice([files, records]) or files), others)
+
+    def wipe_or_damage(self, victim: Node) -> None:
+        if self.rng.random() < 0.5:
+            victim.lose_disk(roll_back=False)
+        else:
+            self.harm_store(victim)
+
     async def damaged_checkpoints(self) -> None:
         """Every worker restarts, and finds most of its caches on disk wrong."""
         await self.strike(self.cluster.workers, "dead")
@@ -357,17 +385,28 @@ class Faults:
         running = self.rng.random() < 0.5
         if not running:
             await self.strike([victim], "dead")
-        files = files_in(victim.data_dir)
-        records = [path for path in files if path.suffix in (".log", ".sst")]
-        damaged = self.harm(victim, self.rng.choice(self.rng.choice([files, records]) or files), files)
+        damaged = self.harm_store(victim)
         if running:
             await asyncio.sleep(self.rng.uniform(0, 6))
             # A start finds what the scan has not yet, so the next fault meets no damaged disk.
             await self.strike([victim], "dead")
             damaged.end = time.monotonic()
+        for _ in range(self.rng.choice([0, 0, 3])):  # deaths during the check and the salvage
+            victim.revive()
+            await asyncio.sleep(self.rng.uniform(0, 0.5))
+            await self.strike([victim], "dead")
+
+    async def damaged_in_a_crash(self) -> None:
+        """A bare majority has the newest tokens when every node dies, and one of its stores goes bad."""
+        await self.strike(self.some_coordinators(majority=False), "dead")
+        await self.expect_service()
+        victim = self.rng.choice(self.working())
+        await self.strike(list(self.cluster.nodes.values()), "dead")
+        self.harm_store(victim)
+        await self.recall()
 
     async def forgotten_erasure(self) -> None:
-        """A bare majority saves an erasure. One is wiped, the rest leave, and the others have the stream."""
+        """A bare majority saves an erasure. One forgets, the rest leave, and the others have the stream."""
         users = self.users
         stream, _ = await users.post(replace(users.prompts.request(), key=users.prompts.key()))
         unaware = self.some_coordinators(majority=False)
@@ -376,7 +415,7 @@ class Faults:
         async with self.patiently():
             await users.erase(stream, wiped)
         await self.strike([wiped, *others], "dead")
-        wiped.lose_disk(roll_back=False)
+        self.wipe_or_damage(wiped)
         for node in [wiped, *unaware]:
             node.revive()
         with contextlib.suppress(TimeoutError):

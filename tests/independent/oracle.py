@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 from .prompts import ADJUSTMENTS, CHAT, COMPLETIONS
-from .reading import COMPLETE, read
+from .reading import COMPLETE, read_choices
 from .record import Record
 
 SETTINGS = ("seed", "temperature", "top_p", "top_k", "stop", "ignore_eos", "max_tokens", *ADJUSTMENTS)
@@ -14,7 +14,7 @@ SETTINGS = ("seed", "temperature", "top_p", "top_k", "stop", "ignore_eos", "max_
 async def reference_requests(record: Record, tokenize) -> dict[str, dict]:
     """The /v1/completions body for each stream. `tokenize` turns a chat into its prompt."""
     requests, chats, texts = {}, {}, {}
-    for reading in [read(exchange) for exchange in record.exchanges]:
+    for reading in [r for exchange in record.exchanges for r in read_choices(exchange)]:
         stream, body, path = reading.stream, reading.exchange.body, reading.exchange.path
         if reading.ending in COMPLETE and reading.text is not None:
             texts[stream] = reading.text

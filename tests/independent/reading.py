@@ -1,7 +1,7 @@
 """What an exchange means, by docs/api.md."""
 
 import json
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from urllib.parse import parse_qs, urlsplit
 
 from .record import Exchange
@@ -28,6 +28,7 @@ class Token:
 class Reading:
     exchange: Exchange
     stream: str | None = None
+    choice: int | None = None  # its place among several
     first: int = 0  # the token index asked for
     first_number: int | None = None  # the Responses event asked for
     tokens: list[Token] = field(default_factory=list)
@@ -66,8 +67,8 @@ class Reading:
         return f"{e.method} {e.node}{e.path} ({self.stream}, sent {e.sent:.3f}, {e.status}, {e.outcome})"
 
 
-def read(exchange: Exchange) -> Reading:
-    reading = Reading(exchange, exchange.headers.get("x-stream-id"))
+def read(exchange: Exchange, choice: int | None = None) -> Reading:
+    reading = Reading(exchange, exchange.headers.get("x-stream-id"), choice)
     url = urlsplit(exchange.path)
     if url.path.startswith(("/v1/streams/", "/v1/responses/")):
         reading.stream = url.path.split("/")[3].removeprefix("resp_")
@@ -91,6 +92,28 @@ def read(exchange: Exchange) -> Reading:
         elif reading.first == 0:
             reading.length = 0
     return reading
+
+
+def read_choices(exchange: Exchange) -> list[Reading]:
+    """A streamed answer with `n` choices is one reading of each, as if choice i had asked with seed + i."""
+    streams = exchange.headers.get("x-stream-id", "").split(",")
+    if not (exchange.body or {}).get("n") or streams == [""]:
+        return [read(exchange)]
+    readings = []
+    for choice, stream in enumerate(streams):
+        # The others' chunks only show that the answer is moving.
+        events = [[t, e if _is_for(e, choice) else ": computing"] for t, e in exchange.events]
+        body = exchange.body | {"seed": exchange.body["seed"] + choice}
+        headers = exchange.headers | {"x-stream-id": stream}
+        readings.append(read(replace(exchange, body=body, headers=headers, events=events), choice))
+    if len(streams) != exchange.body["n"]:
+        readings[0].flaws.append(f"{len(streams)} streams for {exchange.body['n']} choices")
+    return readings
+
+
+def _is_for(event: str, choice: int) -> bool:
+    choices = json.loads(event.removeprefix("data: ")).get("choices") if event.startswith("data: {") else None
+    return not choices or choices[0]["index"] == choice
 
 
 def _take_event(reading: Reading, time: float, event: str) -> None:
@@ -135,6 +158,8 @@ def _text(holder: dict) -> str:
 
 def _take_error(reading: Reading, error: dict) -> None:
     reading.error = error
+    if reading.choice is not None:
+        return  # it may be another choice's ending
     if not error["resumable"] and (
         reading.streamed or error["code"] in ("cancelled", "deadline_exceeded", "diverged")
     ):

@@ -45,6 +45,7 @@ class Period:
     must-serve               the docs promise service, to new requests and to `streams`
     must-answer              by its end, awaited POSTs sent before it have had time for their answers
     tolerated                the docs promise that clients of the other coordinators get no error
+    unnoticed                the same, until the repair is over, and for new requests too
     recall                   no worker runs, so whatever `streams` deliver comes from disks
     earlier                  the nodes still ran an earlier release
     blind                    the check itself did not run, so it cannot say when an event came

@@ -5,10 +5,20 @@ import re
 from collections import defaultdict
 from itertools import pairwise
 
-from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, Reading, is_progress, read
+from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, Reading, is_progress, read_choices
 from .record import Exchange, Record
 
-ARRIVAL_S = 0.5  # for a request that has been sent to reach the server's code
+ARRIVAL_S = 0.5  # for what has been sent to reach the other side's code
+STATUS_OF_CODE = {
+    "invalid_value": 400,
+    "stream_not_found": 404,
+    "cancelled": 409,
+    "overloaded": 429,
+    "unavailable": 503,
+    "stalled": 503,
+    "outcome_unknown": 503,
+    "deadline_exceeded": 504,
+}
 
 
 def seconds_in(key: str) -> int:
@@ -19,7 +29,7 @@ def seconds_in(key: str) -> int:
 class History:
     def __init__(self, record: Record):
         self.record = record
-        everything = [read(exchange) for exchange in record.exchanges]
+        everything = [r for exchange in record.exchanges for r in read_choices(exchange)]
         self.strangers = [r for r in everything if r.exchange.stranger]
         owners = [r for r in everything if not r.exchange.stranger]
         self.erasures: dict[str, list[Reading]] = defaultdict(list)
@@ -54,13 +64,21 @@ class History:
         periods = self.record.periods_of(*kinds, node=exchange.node)
         return any(p.start <= exchange.closed and exchange.sent <= p.end for p in periods)
 
+    def sent_away(self, reading: Reading) -> bool:
+        """Whether it got the error that is documented for a coordinator that is damaged or cut off."""
+        e, code = reading.exchange, reading.error and reading.error["code"]
+        cuts = [p for p in self.record.periods_of("cut", node=e.node) if "nodes" in p.note]
+        if any(p.overlap(e.sent, e.closed) for p in cuts):
+            return STATUS_OF_CODE.get(code) == 503
+        return self.struck(e, "damaged") and code in ("unavailable", "outcome_unknown")
+
     def acknowledged(self) -> dict[str, list[Reading]]:
         return {id: rs for id, rs in self.streams.items() if any(r.exchange.status == 200 for r in rs)}
 
     def first_sent(self, stream: str) -> float:
         """The earliest time at which the stream can have existed. An unanswered POST may have made it."""
         post = self.streams[stream][0].exchange
-        return next(e.sent for e in self.record.exchanges if e.body == post.body)
+        return next((e.sent for e in self.record.exchanges if e.body == post.body), post.sent)
 
 
 def in_struck_group(reading: Reading) -> bool:
@@ -126,7 +144,7 @@ def replay(history: History):
     upgrade = max((p.end for p in history.record.periods_of("earlier")), default=0)
     for readings in history.streams.values():
         before, after = {}, {}
-        for r in readings:
+        for r in (r for r in readings if r.choice is None):  # several choices name their streams
             seen = before if r.exchange.sent < upgrade else after
             for place, event in r.numbered or [(token.index, token.event) for token in r.tokens]:
                 if seen.setdefault(place, event) != event:
@@ -197,10 +215,10 @@ def idempotency(history: History):
     by_request, by_stream = defaultdict(set), defaultdict(set)
     for number, r in enumerate(history.readings):
         if r.creates and r.stream:
-            request = (r.exchange.idempotency_key or number, json.dumps(r.exchange.body))
+            request = (r.exchange.idempotency_key or number, json.dumps(r.exchange.body), r.choice)
             by_request[request].add(r.stream)
             by_stream[r.stream].add(request)
-    yield from (f"key {key} made streams {ids}" for (key, _), ids in by_request.items() if len(ids) > 1)
+    yield from (f"key {key} made streams {ids}" for (key, *_), ids in by_request.items() if len(ids) > 1)
     yield from (f"{stream} answers several requests" for stream, asked in by_stream.items() if len(asked) > 1)
 
 
@@ -259,7 +277,7 @@ def plain_clients(history: History):
         e = r.exchange
         if not e.plain or e.outcome == "left" or (e.returned is not None and r.ending in COMPLETE):
             continue
-        if not history.struck(e, "dead", "cut", "damaged") and not _may_refuse(history, r):
+        if not (history.struck(e, "dead") or history.sent_away(r) or _may_refuse(history, r)):
             yield f"{r}: the SDK lost its answer after {len(r.tokens)} tokens, at {e.closed:.3f}: {r.error}"
 
 
@@ -294,7 +312,7 @@ def experts(history: History):
 
 
 def majority(history: History):
-    """Nothing new is delivered, acknowledged or cancelled without a majority, and /health says so."""
+    """Nothing new is delivered, acknowledged, read or cancelled without a majority, and /health says so."""
     yield from _outage(history, "no-majority")
     for period in history.record.periods_of("no-majority"):
         for r in history.readings:
@@ -302,9 +320,26 @@ def majority(history: History):
                 continue
             if r.creates and history.first_sent(r.stream) > period.start:
                 yield f"{r}: acknowledged without a majority"
+            if r.exchange.method == "GET" and r.stream and period.covers(r.exchange.sent):
+                yield f"{r}: read without a majority"
             cancels = [c.exchange.sent for c in history.streams.get(r.stream, []) if c.cancels]
             if r.cancels and r.ending == "cancelled" and min(cancels) > period.start:
                 yield f"{r}: cancelled without a majority"
+
+
+def _watched_s(record: Record, node: str, start: float, end: float) -> float:
+    """The part of a gap in which the node ran. An event may have waited unread for a stall of the check."""
+    for stall in reversed(record.periods_of("blind")):
+        if stall.start < end < stall.end + ARRIVAL_S:
+            end = stall.start
+    return end - start - sum(p.overlap(start, end) for p in record.periods_of("frozen", node=node))
+
+
+def _is_further(record: Record, reading: Reading, time: float, event: str) -> bool:
+    """No prompt gets further while a layer is missing, whatever a comment says."""
+    if event == ": computing" and in_struck_group(reading):
+        return not any(p.start + record.slack_s < time < p.end for p in record.periods_of("no-experts"))
+    return is_progress(event)
 
 
 def never_silent(history: History):
@@ -334,7 +369,7 @@ def never_silent(history: History):
             if r.first <= reach([o for o in history.streams[r.stream] if o.exchange.closed <= e.sent])
             else []
         )
-        further = [time for time, event in e.events if is_progress(event)]
+        further = [time for time, event in e.events if _is_further(record, r, time, event)]
         limits = record.settings | {"patience_s": record.settings["stall_timeout_s"] + record.patience_s}
         for setting, times in (
             ("patience_s", [*waiting_since, *data, e.closed]),
@@ -343,10 +378,8 @@ def never_silent(history: History):
         ):
             limit = limits[setting] + record.slack_s
             for start, end in pairwise(times):
-                if end - start > limit:
-                    unseen = record.periods_of("frozen", node=e.node) + record.periods_of("blind")
-                    if end - start - sum(p.overlap(start, end) for p in unseen) > limit:
-                        yield f"{r}: nothing for {end - start:.1f} s from {start:.3f}, despite {setting}"
+                if end - start > limit and _watched_s(record, e.node, start, end) > limit:
+                    yield f"{r}: nothing for {end - start:.1f} s from {start:.3f}, despite {setting}"
 
 
 def progress(history: History):
@@ -373,10 +406,24 @@ def undisturbed(history: History):
         for r in history.readings:
             if r.error and not r.ending and period.covers(r.exchange.closed):
                 spared = period.kind == "tolerated" or (r.cancels and period.covers(r.exchange.sent))
-                if spared and r.error["resumable"] and not history.struck(r.exchange, "cut", "draining"):
+                excused = history.sent_away(r) or history.struck(r.exchange, "draining")
+                if spared and r.error["resumable"] and not excused:
                     yield f"{r}: {r.error} in {period.note}"
     for period in history.record.periods_of("undrained"):
         yield f"{period.node} would not drain from a whole cluster: {period.note}"
+
+
+def unnoticed(history: History):
+    """From a tolerated loss to the end of its repair, the other nodes refuse nothing and drop no reader."""
+    erasures = [r for readings in history.erasures.values() for r in readings]
+    for period in history.record.periods_of("unnoticed"):
+        strikes = history.record.periods_of("dead", "frozen", "draining", "cut", "damaged")
+        struck = {p.node for p in strikes if period.covers(p.start)}
+        for r in history.readings + erasures:
+            e = r.exchange
+            failed = e.status == 503 or (r.error and r.error["resumable"] and e.status == 200)
+            if failed and e.node not in struck and period.covers(e.closed):
+                yield f"{r}: {r.error} {e.closed - period.start:.1f} s into {period.note}"
 
 
 def refusals(history: History):
@@ -384,6 +431,8 @@ def refusals(history: History):
     for r in history.readings:
         e = r.exchange
         yield from (f"{r}: {flaw}" for flaw in r.flaws)
+        if r.error and e.status not in (200, STATUS_OF_CODE.get(r.error["code"])):
+            yield f"{r}: the code {r.error['code']} is not documented for its status"
         if e.status in (429, 503):
             if e.path.startswith("/v1/") and "retry-after" not in e.headers:
                 yield f"{r}: no Retry-After"
@@ -399,7 +448,7 @@ def refusals(history: History):
 
 
 def ownership(history: History):
-    """Another user can neither read nor cancel a stream."""
+    """Another user can neither read, cancel nor erase a stream."""
     for r in history.strangers:
         if r.exchange.status not in (None, 404, 503):
             yield f"{r}: a stranger was not told that the stream is unknown"
@@ -427,6 +476,7 @@ RULES = (
     never_silent,
     progress,
     undisturbed,
+    unnoticed,
     refusals,
     ownership,
     no_crash,

@@ -133,6 +133,28 @@ def refusal_by_a_gateway(story: Story) -> None:
     story.during("tolerated", 19, 21)
 
 
+def answer_lost(story: Story, code: str, fault: str, note: str = "") -> None:
+    story.only(chunk(0), data({"error": {"code": code, "resumable": True}})).plain = True
+    story.during(fault, 1.1, 2, node="c0", note=note)
+
+
+def computing_without_experts(story: Story) -> None:
+    story.reread(*[": computing"] * 45)
+    story.during("no-experts", 19, 25)
+
+
+def silence_around_a_stall_of_the_check(story: Story) -> None:
+    story.reread(*[":"] * 45)
+    story.during("blind", 20.5, 22.5)
+
+
+def choices_with_one_seed(story: Story) -> None:
+    events = [chunk(0).replace('{"text"', f'{{"index": {choice}, "text"') for choice in range(2)]
+    post = story.add("POST", "/v1/completions", 20, events, body={"seed": 1, "n": 2})
+    post.headers["x-stream-id"] = "t,u"
+    story.record.answers["u"] = {"token_ids": [99], "text": "z", "finish_reason": "length"}
+
+
 DOCTORINGS = [
     ("order", "expected token 1", lambda s: s.post.events.pop(1)),
     ("order", "expected token 1", lambda s: s.reread(chunk(0), chunk(0))),
@@ -189,6 +211,14 @@ DOCTORINGS = [
     ("reference", "the SDK returned", lambda s: setattr(s.post, "returned", "abbc")),
     ("plain_clients", "after 1 tokens", answer_cut_by_a_drain),
     ("plain_clients", "after 0 tokens", refusal_by_a_gateway),
+    ("plain_clients", "stalled", lambda s: answer_lost(s, "stalled", "damaged")),
+    ("plain_clients", "unavailable", lambda s: answer_lost(s, "unavailable", "cut", "gateway")),
+    ("never_silent", "stall_timeout_s", computing_without_experts),
+    ("never_silent", "stall_timeout_s", silence_around_a_stall_of_the_check),
+    ("majority", "read without", lambda s: s.during("no-majority", 9, 11)),
+    ("reference", "token 0 is", choices_with_one_seed),
+    ("unnoticed", "unavailable", lambda s: (s.refuse(503, "unavailable"), s.during("unnoticed", 19, 21))),
+    ("refusals", "not documented", lambda s: s.refuse(503, "overloaded")),
     ("progress", "no new request", lambda s: s.during("must-serve", 9, 11)),
     ("progress", "did not move", lambda s: s.during("must-serve", 3, 4, streams=["0000s"])),
     ("progress", "become whole", lambda s: s.during("unhealed", 20)),

@@ -15,7 +15,7 @@ from .links import Links
 from .nodes import running_cluster
 from .oracle import reference_answers, reference_requests
 from .prompts import Prompts, Request
-from .reading import read
+from .reading import read_choices
 from .record import Period, Record
 from .recorder import Recorder
 from .users import Stream, Users
@@ -73,7 +73,7 @@ class Trial:
                 Links(cluster, folder / "cluster/cluster.toml", cleanup).reroute()
                 await faults.heal()
             async with asyncio.TaskGroup() as group:
-                load = [group.create_task(users.live(erases=not self.earlier)) for _ in range(self.users)]
+                load = [group.create_task(users.live(modern=not self.earlier)) for _ in range(self.users)]
                 load += [group.create_task(users.use_sdk()) for _ in range(self.sdk_users)]
                 await self._inflict(faults, random.Random(seed), seconds)
                 await faults.expect_answers(sent_before=time.monotonic())
@@ -129,8 +129,8 @@ class Trial:
 
         for e in faults.record.exchanges:
             if e.body and e.status == 200:  # also those whose user was stopped in mid-answer
-                id = read(e).stream
-                users.streams.setdefault(id, Stream(id, Request(e.path, e.body, 0)))
+                for id in (reading.stream for reading in read_choices(e)):
+                    users.streams.setdefault(id, Stream(id, Request(e.path, e.body, 0)))
         waiting = list(users.streams.values())
 
         async def reread() -> None:

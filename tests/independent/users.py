@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 from . import sdk
 from .nodes import Cluster, Node
 from .prompts import CHAT, COMPLETIONS, RESPONSES, Prompts, Request
-from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, PROMPT_PATHS, Reading, read
+from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, PROMPT_PATHS, Reading, read, read_choices
 from .record import Exchange
 from .recorder import Recorder
 
@@ -214,6 +214,16 @@ class Users:
         if request.key:
             await self.complete(request)
 
+    async def choosing(self) -> None:
+        """Asks for several choices at once, and resumes each by its own id."""
+        request = self.prompts.request(self.rng.choice([COMPLETIONS, CHAT]))
+        request.body |= {"n": self.rng.randint(2, 4), "stream_options": None}
+        tokens = self.rng.choice([self.rng.randint(1, request.limit), FOREVER])
+        exchange = (await self.ask("POST", request.path, tokens=tokens, body=request.body)).exchange
+        for reading in read_choices(exchange) if exchange.status == 200 else []:
+            stream = self.streams.setdefault(reading.stream, Stream(reading.stream, request))
+            await self.follow(stream, len(reading.tokens))
+
     async def conversing(self) -> None:
         """Three turns, each of which extends the last one's prompt and answer."""
         request = self.prompts.request()
@@ -232,10 +242,12 @@ class Users:
                 request.body["prompt"] = earlier["prompt"] + [t.ids[0] for t in tokens] + self.prompts.ids(5)
 
     async def leaving(self) -> None:
-        """Walks away from a stream, which a stranger then tries to read and cancel."""
+        """Walks away from a stream, which a stranger then tries to read, cancel and erase."""
         stream, _ = await self.post(self.prompts.request(), 1)
         await self.ask("GET", f"/v1/streams/{stream.id}?from=0", stranger=True)
         await self.ask("POST", f"/v1/streams/{stream.id}/cancel", stranger=True)
+        if not self.cluster.upgrades:
+            await self.ask("DELETE", f"/v1/streams/{stream.id}", stranger=True)
 
     async def backgrounding(self) -> None:
         request = self.prompts.request(RESPONSES)
@@ -254,9 +266,10 @@ class Users:
         }
         return await self.ask("POST", COMPLETIONS, node, body=body)
 
-    async def live(self, erases: bool) -> None:
+    async def live(self, modern: bool) -> None:
+        """Release 0.6.0 is not `modern`."""
         habits = [self.reading_through, self.unstreamed, self.hopping, self.crowded, self.retrying]
         habits += [self.conversing, self.cancelling, self.cancelling, self.leaving, self.backgrounding]
-        habits += [self.erasing] * erases
+        habits += [self.erasing, self.choosing] * modern
         while True:
             await self.rng.choice(habits)()
