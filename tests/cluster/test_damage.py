@@ -141,7 +141,8 @@ def test_a_start_on_a_full_disk_waits_and_says_why(start_cluster):
     cluster = start_cluster(coordinators=1, workers=3)
     node = cluster.coordinators[0]
     streams = finish_streams(node, 3)
-    node.argv = ["prlimit", "--fsize=0:unlimited", *node.argv]
+    # The thread sanitizer writes a temporary file before main(), if it can open one.
+    node.argv = ["env", "TMPDIR=/nonexistent", "prlimit", "--fsize=0:unlimited", *node.argv]
     node.restart()
     wait_until(lambda: "File too large" in health(node) or not node.alive(), "/health to give the cause")
     limit_file_size(node, resource.RLIM_INFINITY)
