@@ -15,6 +15,7 @@ constexpr uint32_t kMostRepeatedRows = 32;
 // A pass through a heavy model takes all the decoding rows that are waiting, up to this.
 constexpr uint32_t kMostHeavyRows = 256;
 
+inline int K(const char* n,int d){const char*v=getenv(n);return v?atoi(v):d;}
 // The engine's sizes that depend on the model.
 struct Tuning {
   Tuning(const ModelConfig& config, const Layout& layout)
@@ -23,7 +24,7 @@ struct Tuning {
         gathers(large_experts || layout.in_step),
         remote_experts(!layout.shards.empty()),
         pass_prompt_rows(prompt_rows_in_a_pass(config)),
-        prompt_window(std::clamp<uint32_t>(layout.spans.size() + 2, 3, 8) * pass_prompt_rows) {
+        prompt_window(std::clamp<uint32_t>(layout.spans.size() + 2, 3, 8) * pass_prompt_rows * K("K_WIN",1)) {
     constexpr int64_t kOneCoreBytesPerMicro = 10'000;
     const bool lanes_compute = remote_experts && (!layout.in_step || layout.kind == LayoutKind::kPerLayer);
     if (lanes_compute) least_silence_us = config.expert_weights() * config.experts / kOneCoreBytesPerMicro;
@@ -32,7 +33,8 @@ struct Tuning {
   // The most positions in the piece of a prompt that starts at `position`. Pieces are aligned to their size.
   // Late ones are short, since decoding waits for a piece's layer to end.
   uint32_t piece_rows(uint32_t position) const {
-    return large_experts || position < 8192 ? pass_prompt_rows : pass_prompt_rows / 2;
+    static const uint32_t h=K("K_HALF",8192);
+    return large_experts || position < h ? pass_prompt_rows : pass_prompt_rows / 2;
   }
 
   // Reading the weights takes most of a pass, so threads share each layer rather than the rows.

@@ -46,7 +46,8 @@ std::optional<PassChoice> take_all_rows(const RunnerLoad& load, const Tuning& tu
 }
 
 bool lane_has_time_for_piece(const RunnerLoad& load) {
-  return load.threads <= kMostThreadsForLaneToCompute && load.pieces.ready_rows > 0 &&
+  static const uint32_t most = K("K_LANE", 8192);
+  return load.piece_position < most && load.threads <= kMostThreadsForLaneToCompute && load.pieces.ready_rows > 0 &&
          !load.decoding.on_lane && !load.pieces.on_lane;
 }
 
@@ -64,7 +65,7 @@ std::optional<PassChoice> choose_pass(const RunnerLoad& load, const Tuning& tuni
   if (!choice && load.pieces.ready_rows > 0 && load.pieces.passes < most_piece_passes(load, tuning))
     choice = PassChoice{.piece_rows = tuning.pass_prompt_rows};
   if (!choice && !tuning.heavy && !lane_computes && lane_has_time_for_piece(load))
-    choice = PassChoice{.piece_rows = tuning.pass_prompt_rows, .on_lane = true};
+    choice = PassChoice{.piece_rows = 1, .on_lane = true};
   if (!choice) return {};
   choice->on_lane |= lane_computes;
   // Threads that each take a piece never wait for each other, so a backlog of prompts goes faster that way.

@@ -9,7 +9,7 @@ void SpanPass::begin(std::shared_ptr<const PartWeights> weights, Micros now) {
   began_ = advanced_at_ = now;
   busy_us_ = 0;
   is_done = false;
-  batch_ = takes_team ? &shared_ : &alone_;
+  batch_ = takes_team || welcomes_help ? &shared_ : &alone_;
   batch_->clear();
   combiner_.begin(*batch_);
   storages_.clear();

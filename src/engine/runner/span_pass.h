@@ -20,6 +20,9 @@ class SpanPass final : public Job {
   // Filled before begin(), and emptied by the caller once done.
   std::vector<QueuedStep> steps;
   bool on_lane = false;
+  // Idle threads join in, but unlike one that takes the team it does not wait for another to end.
+  bool welcomes_help = false;
+  Micros lane_began=0;
 
   // Borrows the steps' caches. Set `is_urgent` and `takes_team` first.
   void begin(std::shared_ptr<const PartWeights> weights, Micros now);

@@ -11,7 +11,9 @@ namespace moehub {
 namespace {
 
 // From here on a piece's attention is long enough to share with idle threads.
-constexpr uint32_t kLongContext = 2048;
+const uint32_t kLongContext = K("K_LONG",2048);
+const int kShare = K("K_SHARE",0);
+FILE* trace = getenv("K_TRACE") ? fopen((std::string(getenv("K_TRACE"))+std::to_string(getpid())).c_str(),"w") : nullptr;
 
 // Each reads the dense weights again.
 constexpr size_t kMostPassesInARound = 4;
@@ -78,6 +80,7 @@ class SpanRunner final : public Actor {
       load_.decoding.ready_rows = queue_.ready_rows(true);
       load_.pieces.ready_rows = queue_.ready_rows(false);
       load_.leading_rows = queue_.leading_rows();
+      load_.piece_position = load_.pieces.ready_rows > 0 ? queue_.ready_steps(false).front().position : 0;
       const std::optional<PassChoice> choice = choose_pass(load_, tuning_);
       if (!choice) return;
       start_pass(*choice, queue_.next_span(choice->decoding_rows > 0), now);
@@ -125,11 +128,14 @@ class SpanRunner final : public Actor {
     if (tuning_.gathers) gathering_.note_begun(pass.steps, now);
     pass.is_urgent = choice.decoding_rows > 0 || tuning_.gathers;
     pass.on_lane = choice.on_lane;
-    pass.takes_team = choice.takes_team ||
-                      (!pass.is_urgent && !pass.on_lane && pass.steps.front().position >= kLongContext);
+    static const int ex=K("K_EX",1);
+    pass.takes_team = choice.takes_team;
+    pass.welcomes_help = !pass.is_urgent && !pass.on_lane && pass.steps.front().position >= kLongContext;
+    if (ex) pass.takes_team |= pass.welcomes_help;
+    pass.lane_began=now;
     pass.begin(holdings_.parts[span].weights, now);
     if (pass.on_lane) return;
-    executor_->set_background_share(queue_.prompt_share());
+    executor_->set_background_share(kShare?kShare:queue_.prompt_share());
     executor_->start(pass);
   }
 
@@ -152,6 +158,7 @@ class SpanRunner final : public Actor {
       const auto pass = next++;
       if (!pass->is_done) continue;
       note_work(*pass);
+      if (trace && !pass->is_urgent) for (auto& s : pass->steps) { fprintf(trace,"%lu %u %u %u %u %d %d %ld %ld %ld %ld %ld %ld\n", *reinterpret_cast<const unsigned long*>(&s.step().id), s.cache->span(), s.position, s.rows(), pass->rows(), pass->on_lane, pass->takes_team, s.open->arrived, pass->lane_began, pass->began(), pass->advanced_at(), now, pass->busy_us()); }
       if (tuning_.gathers)
         gathering_.note_finished(pass->steps, (now - pass->began()) / pass->layers_done(), now);
       for (size_t row = 0; const QueuedStep& step : pass->steps) {
