@@ -7,10 +7,16 @@ namespace {
 
 // A shorter pass is not worth waking a thread for, and reading the weights into its cache.
 constexpr Micros kLeastPassUs = 400;
+// A lane that computes has the weights in its cache already, so it keeps more than that for itself.
+const Micros kLeastBacklogUs = K("K_PASS",1000);
 // With more, the lane has enough to do in keeping them busy.
 constexpr uint32_t kMostThreadsForLaneToCompute = 2;
 // These wait at the executor, so that its threads need not wait for the lane.
 constexpr uint32_t kQueuedPasses = 2;
+// From here on a piece's attention is long enough to share with idle threads.
+constexpr uint32_t kLongContext = 2048;
+// From here on, one layer of a piece would keep a lane from its messages for too long.
+constexpr uint32_t kVeryLongContext = 8192;
 constexpr uint32_t kMostRemoteRows = 128;
 // With remote experts, several passes hide each other's round trips; more would only make more messages.
 constexpr uint32_t kRemoteDecodingPasses = 3;
@@ -18,37 +24,38 @@ constexpr uint32_t kRemotePiecePasses = 6;
 
 constexpr uint32_t divide_up(uint32_t value, uint32_t parts) { return (value + parts - 1) / parts; }
 
+// The lane goes first, since it is awake. The last thread is kept for prompts, unless decoding is far behind.
+std::optional<PassChoice> hand_over_backlog(const RunnerLoad& load) {
+  const auto& [rows, passes, lane_has_pass] = load.decoding;
+  const Micros least_us = passes < load.threads ? kLeastBacklogUs : 3 * kLeastBacklogUs;
+  if (lane_has_pass && (passes > load.threads || rows * load.row_us < least_us)) return {};
+  return PassChoice{.decoding_rows = load.leading_rows, .on_lane = !lane_has_pass};
+}
+
 // Rows of different streams are independent, so each thread takes some through all layers and never waits.
-// The lane goes first, since it is awake and has the rows in its cache.
+// The lane takes only what it would finish before a thread woke.
 std::optional<PassChoice> split_rows(const RunnerLoad& load) {
   const auto& [rows, passes, lane_has_pass] = load.decoding;
-  if (rows == 0) return {};
   const uint32_t worth_a_thread = kLeastPassUs / load.row_us + 1;
-  const bool few_threads = load.threads <= kMostThreadsForLaneToCompute;
-  const bool on_lane = !lane_has_pass && (few_threads || (passes == 0 && rows <= worth_a_thread / 4));
-  // The last of a few threads is kept for prompts, unless decoding is far behind.
-  const uint32_t extra_passes = few_threads ? rows >= 3 * worth_a_thread : kQueuedPasses;
-  const bool lane_will_do = lane_has_pass && rows < worth_a_thread;
-  if (!on_lane && (lane_will_do || passes >= load.threads + extra_passes)) return {};
+  if (passes >= load.threads + kQueuedPasses || (lane_has_pass && rows < worth_a_thread)) return {};
   const uint32_t free_threads = std::max(load.threads, passes + 1) - passes;
   const uint32_t parts = std::clamp(load.leading_rows / worth_a_thread, 1U, free_threads);
-  return PassChoice{.decoding_rows = divide_up(load.leading_rows, parts), .on_lane = on_lane};
+  return PassChoice{.decoding_rows = divide_up(load.leading_rows, parts),
+                    .on_lane = passes == 0 && rows <= worth_a_thread / 4};
 }
 
 // One reading of the weights serves as many rows as have gathered.
 std::optional<PassChoice> take_all_rows(const RunnerLoad& load, const Tuning& tuning) {
-  if (load.decoding.ready_rows == 0 ||
-      load.decoding.passes >= (tuning.remote_experts ? kRemoteDecodingPasses : 1))
-    return {};
+  if (load.decoding.passes >= (tuning.remote_experts ? kRemoteDecodingPasses : 1)) return {};
   const bool prompts_ride = tuning.remote_experts && tuning.heavy;
   return PassChoice{.decoding_rows = tuning.heavy ? kMostHeavyRows : kMostRemoteRows,
                     .piece_rows = prompts_ride ? tuning.pass_prompt_rows : 0};
 }
 
-bool lane_has_time_for_piece(const RunnerLoad& load) {
-  static const uint32_t most = K("K_LANE", 8192);
-  return load.piece_position < most && load.threads <= kMostThreadsForLaneToCompute && load.pieces.ready_rows > 0 &&
-         !load.decoding.on_lane && !load.pieces.on_lane;
+std::optional<PassChoice> choose_decoding(const RunnerLoad& load, const Tuning& tuning) {
+  if (load.decoding.ready_rows == 0) return {};
+  if (tuning.heavy || tuning.remote_experts || load.threads == 0) return take_all_rows(load, tuning);
+  return load.threads <= kMostThreadsForLaneToCompute ? hand_over_backlog(load) : split_rows(load);
 }
 
 uint32_t most_piece_passes(const RunnerLoad& load, const Tuning& tuning) {
@@ -56,18 +63,32 @@ uint32_t most_piece_passes(const RunnerLoad& load, const Tuning& tuning) {
   return (tuning.heavy ? std::max(1U, load.threads / 2) : load.threads) + 1;
 }
 
+bool lane_has_time_for_piece(const RunnerLoad& load, const Tuning& tuning) {
+  return !tuning.heavy && !tuning.remote_experts && load.threads <= kMostThreadsForLaneToCompute &&
+         !load.decoding.on_lane && !load.pieces.on_lane && load.piece_position < kVeryLongContext;
+}
+
+std::optional<PassChoice> choose_pieces(const RunnerLoad& load, const Tuning& tuning) {
+  if (load.pieces.ready_rows == 0) return {};
+  if (load.pieces.passes < most_piece_passes(load, tuning)) {
+    // A helper that has other work, or must wait for a core, only holds the piece up.
+    static const int h = K("K_HELP", 0);
+    const bool threads_are_idle = load.decoding.passes - (h==1 && load.decoding.on_lane) + load.pieces.passes + 2 <= load.threads;
+    return PassChoice{.piece_rows = tuning.pass_prompt_rows,
+                      .welcomes_help = h!=2 && threads_are_idle && load.piece_position >= kLongContext};
+  }
+  // Only the first piece, since the next may be a long one.
+  if (lane_has_time_for_piece(load, tuning)) return PassChoice{.piece_rows = 1, .on_lane = true};
+  return {};
+}
+
 }  // namespace
 
 std::optional<PassChoice> choose_pass(const RunnerLoad& load, const Tuning& tuning) {
-  const bool lane_computes = load.threads == 0 || tuning.remote_experts;
-  std::optional<PassChoice> choice =
-      tuning.heavy || lane_computes ? take_all_rows(load, tuning) : split_rows(load);
-  if (!choice && load.pieces.ready_rows > 0 && load.pieces.passes < most_piece_passes(load, tuning))
-    choice = PassChoice{.piece_rows = tuning.pass_prompt_rows};
-  if (!choice && !tuning.heavy && !lane_computes && lane_has_time_for_piece(load))
-    choice = PassChoice{.piece_rows = 1, .on_lane = true};
+  std::optional<PassChoice> choice = choose_decoding(load, tuning);
+  if (!choice) choice = choose_pieces(load, tuning);
   if (!choice) return {};
-  choice->on_lane |= lane_computes;
+  choice->on_lane |= load.threads == 0 || tuning.remote_experts;
   // Threads that each take a piece never wait for each other, so a backlog of prompts goes faster that way.
   const bool is_extra_piece = choice->decoding_rows == 0 && load.pieces.passes > 0;
   choice->takes_team = tuning.remote_experts || (tuning.heavy && !is_extra_piece);

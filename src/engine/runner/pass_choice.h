@@ -29,6 +29,7 @@ struct PassChoice {
   uint32_t piece_rows = 0;
   bool on_lane = false;
   bool takes_team = false;
+  bool welcomes_help = false;
 };
 
 // Nothing if the ready rows should wait, and so gather more. Large experts are left to Gathering.

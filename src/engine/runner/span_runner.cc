@@ -10,9 +10,7 @@
 namespace moehub {
 namespace {
 
-// From here on a piece's attention is long enough to share with idle threads.
-const uint32_t kLongContext = K("K_LONG",2048);
-const int kShare = K("K_SHARE",0);
+const int kShare = K("K_SHARE",50);
 FILE* trace = getenv("K_TRACE") ? fopen((std::string(getenv("K_TRACE"))+std::to_string(getpid())).c_str(),"w") : nullptr;
 
 // Each reads the dense weights again.
@@ -128,10 +126,8 @@ class SpanRunner final : public Actor {
     if (tuning_.gathers) gathering_.note_begun(pass.steps, now);
     pass.is_urgent = choice.decoding_rows > 0 || tuning_.gathers;
     pass.on_lane = choice.on_lane;
-    static const int ex=K("K_EX",1);
     pass.takes_team = choice.takes_team;
-    pass.welcomes_help = !pass.is_urgent && !pass.on_lane && pass.steps.front().position >= kLongContext;
-    if (ex) pass.takes_team |= pass.welcomes_help;
+    pass.welcomes_help = choice.welcomes_help;
     pass.lane_began=now;
     pass.begin(holdings_.parts[span].weights, now);
     if (pass.on_lane) return;
