@@ -12,6 +12,9 @@ namespace moehub {
 // A decoding step may repeat this many positions, which is more than a mirror usually lacks.
 constexpr uint32_t kMostRepeatedRows = 32;
 
+// From here on a piece's attention is most of its work, and worth sharing with idle threads.
+constexpr uint32_t kLongContext = 2048;
+
 // A pass through a heavy model takes all the decoding rows that are waiting, up to this.
 constexpr uint32_t kMostHeavyRows = 256;
 

@@ -39,6 +39,8 @@ constexpr Micros kLocateLimit = 2 * kSecond;
 // Workers that went down together come back together, so after one a long replay waits this long for the
 // next.
 constexpr Micros kNextReturn = 200 * kMillisecond;
+// A runner counts as having a long prompt for this long after each of its pieces.
+constexpr Micros kNextPiece = 100 * kMillisecond;
 // Before a stream that is not on its wanted route tries again to move; it doubles up to the second.
 constexpr Micros kFirstMoveRetry = 10 * kMillisecond;
 constexpr Micros kLongestMoveRetry = 10 * kSecond;

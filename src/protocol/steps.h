@@ -133,6 +133,7 @@ struct Located {
   Stamp stamp;
   uint64_t newest_driver = 0;
   std::vector<SpanOffer> offers;
+  bool has_long_prompt = false;  // whose pieces it is computing
 };
 
 // Positions [from, to) of a cache, as SpanCache exports them.

@@ -24,13 +24,13 @@ size_t rank_in(const Hop& hop, Address runner) {
 Address best_primary(const std::vector<RunnerOffer>& offers, PartId span, const Hop& wanted,
                      uint32_t position) {
   Address best;
-  std::tuple<bool, size_t> best_rank;
-  for (const auto& [runner, offer, is_last_resort] : offers) {
+  std::tuple<bool, bool, size_t> best_rank;
+  for (const auto& [runner, offer, is_last_resort, is_occupied] : offers) {
     if (offer.span != span || !offer.has_room ||
         !(has_rows(offer, position) || std::ranges::binary_search(offer.checkpoints, position))) {
       continue;
     }
-    const std::tuple rank(is_last_resort, rank_in(wanted, runner));
+    const std::tuple rank(is_last_resort, is_occupied, rank_in(wanted, runner));
     if (!best || rank < best_rank) std::tie(best, best_rank) = std::tie(runner, rank);
   }
   return best;

@@ -12,6 +12,7 @@ struct RunnerOffer {
   Address runner;
   SpanOffer offer;
   bool is_last_resort = false;  // it is silent or leaving
+  bool is_occupied = false;     // with a long prompt, and this stream has one too
 };
 
 // Where a stream can go on from, and who runs each span from there.

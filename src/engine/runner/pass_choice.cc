@@ -13,8 +13,6 @@ const Micros kLeastBacklogUs = K("K_PASS",1000);
 constexpr uint32_t kMostThreadsForLaneToCompute = 2;
 // These wait at the executor, so that its threads need not wait for the lane.
 constexpr uint32_t kQueuedPasses = 2;
-// From here on a piece's attention is long enough to share with idle threads.
-constexpr uint32_t kLongContext = 2048;
 // From here on, one layer of a piece would keep a lane from its messages for too long.
 constexpr uint32_t kVeryLongContext = 8192;
 constexpr uint32_t kMostRemoteRows = 128;

@@ -41,8 +41,11 @@ class SpanRunner final : public Actor {
     envelope.handle<NextCalls>([&](const NextCalls& next) { dispatcher_.on_promise(from, next); });
     envelope.handle<MirrorLength>(
         [&](const MirrorLength& answer) { mirror_.on_length(from, answer, now()); });
-    envelope.handle<Locate>(
-        [&](const Locate& it) { context_.transport.send(from, caches_.locate(it, now())); });
+    envelope.handle<Locate>([&](const Locate& question) {
+      Located answer = caches_.locate(question, now());
+      answer.has_long_prompt = now() < long_prompt_until_;
+      context_.transport.send(from, answer);
+    });
     envelope.handle<RunnerCheck>([&](const RunnerCheck&) {
       context_.transport.send(from, RunnerState{queue_.serials_of(from), is_stuck(now())});
     });
@@ -128,6 +131,7 @@ class SpanRunner final : public Actor {
     pass.on_lane = choice.on_lane;
     pass.takes_team = choice.takes_team;
     pass.welcomes_help = choice.welcomes_help;
+    if (!pass.is_urgent && load_.piece_position >= kLongContext) long_prompt_until_ = now + waits::kNextPiece;
     pass.lane_began=now;
     pass.begin(holdings_.parts[span].weights, now);
     if (pass.on_lane) return;
@@ -215,6 +219,7 @@ class SpanRunner final : public Actor {
   std::list<SpanPass> passes_;  // under way, oldest first
   std::list<SpanPass> spare_passes_;
   bool last_was_urgent_ = false;
+  Micros long_prompt_until_ = 0;
   MirrorRows mirror_rows_;
 };
 

@@ -1,4 +1,5 @@
 #include "base/probe.h"
+#include "engine/tuning.h"
 #include "protocol/steps.h"
 #include "unit/engine/engine_cluster.h"
 
@@ -28,6 +29,27 @@ TEST(Engine, RunningStreamsKeepTheirPaceBesideALongPrompt) {
       EXPECT_GE(made[id].size() - tokens.size(), kLongPrompt / kMostPositionsForEachToken);
     }
     EXPECT_LE(cluster.control().longest_pause, 2 * usual_pause);
+  }
+}
+
+TEST(Engine, LongPromptsTakeDifferentHolders) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    EngineCluster cluster(EngineCluster::spans_layout(), 6, 3, seed);
+    std::map<StreamId, StepBatch> latest;
+    cluster.network.on_send = [&](Address, const Envelope& envelope) {
+      envelope.handle<StepBatch>([&](const StepBatch& batch) { latest[batch.steps.front().id] = batch; });
+    };
+    const StreamId first = cluster.start(cluster.random_generation(3 * kLongContext, 2));
+    ASSERT_TRUE(cluster.network.run_until(
+        [&] { return latest.contains(first) && latest[first].steps.front().position > 2 * kLongContext; }));
+    const Route taken = latest[first].route;
+    // With a stream on each holder's tracks, the next may well be given one of the first's.
+    cluster.start_many(2, 10, 100);
+    const StreamId second = cluster.start(cluster.random_generation(2 * kLongContext + 1, 2));
+    ASSERT_TRUE(cluster.network.run_until([&] { return latest.contains(second); }));
+    for (PartId span = 0; span < taken.size(); ++span)
+      EXPECT_NE(latest[second].route[span].primary, taken[span].primary);
+    if (seed == 1) cluster.expect_reference_answers();
   }
 }
 

@@ -37,13 +37,13 @@ TEST(PassChoice, AmongManyThreadsTheLaneTakesOnlyTheShortestPass) {
 TEST(PassChoice, AmongFewThreadsTheLaneGoesFirstAndHandsOverABacklog) {
   RunnerLoad load{.decoding = {10}, .threads = 2, .row_us = 20, .leading_rows = 10};
   EXPECT_TRUE(light_pass(load)->on_lane);
-  load.decoding = {10, 1, true};
+  load.decoding = {40, 1, true};
   EXPECT_FALSE(light_pass(load));
-  load.decoding = {30, 1, true};
+  load.decoding = {60, 1, true};
   EXPECT_FALSE(light_pass(load)->on_lane);
-  load.decoding = {30, 2, true};
+  load.decoding = {120, 2, true};
   EXPECT_FALSE(light_pass(load));
-  load.decoding = {90, 2, true};
+  load.decoding = {180, 2, true};
   EXPECT_TRUE(light_pass(load));
 }
 
@@ -51,6 +51,19 @@ TEST(PassChoice, AnIdleLaneHelpsFewThreadsWithABacklogOfPrompts) {
   EXPECT_FALSE(light_pass({.pieces = {512, 2}, .threads = 2})->on_lane);
   EXPECT_TRUE(light_pass({.pieces = {512, 3}, .threads = 2})->on_lane);
   EXPECT_FALSE(light_pass({.decoding = {0, 1, true}, .pieces = {512, 3}, .threads = 2}));
+  EXPECT_FALSE(light_pass({.pieces = {512, 3}, .threads = 2, .piece_position = 20'000}));
+}
+
+TEST(PassChoice, LongPiecesRunSideBySideAndOnlyIdleThreadsHelp) {
+  RunnerLoad load{.pieces = {128}, .threads = 2, .piece_position = 20'000};
+  EXPECT_TRUE(light_pass(load)->welcomes_help);
+  EXPECT_FALSE(light_pass(load)->takes_team);
+  load.pieces.passes = 1;
+  EXPECT_FALSE(light_pass(load)->welcomes_help);
+  load.threads = 7;
+  EXPECT_TRUE(light_pass(load)->welcomes_help);
+  load.piece_position = 128;
+  EXPECT_FALSE(light_pass(load)->welcomes_help);
 }
 
 TEST(PassChoice, HeavyPiecesBeyondTheFirstTakeOneThreadEach) {
