@@ -14,11 +14,12 @@ constexpr uint32_t kMostRepeatedRows = 32;
 
 // From here on a piece's attention is most of its work, and worth sharing with idle threads.
 constexpr uint32_t kLongContext = 2048;
+// From here on one layer of a piece takes long enough to be felt by whatever waits for it.
+constexpr uint32_t kVeryLongContext = 8192;
 
 // A pass through a heavy model takes all the decoding rows that are waiting, up to this.
 constexpr uint32_t kMostHeavyRows = 256;
 
-inline int K(const char* n,int d){const char*v=getenv(n);return v?atoi(v):d;}
 // The engine's sizes that depend on the model.
 struct Tuning {
   Tuning(const ModelConfig& config, const Layout& layout)
@@ -27,17 +28,16 @@ struct Tuning {
         gathers(large_experts || layout.in_step),
         remote_experts(!layout.shards.empty()),
         pass_prompt_rows(prompt_rows_in_a_pass(config)),
-        prompt_window(std::clamp<uint32_t>(layout.spans.size() + 2, 3, 8) * pass_prompt_rows * K("K_WIN",1)) {
+        prompt_window(std::clamp<uint32_t>(layout.spans.size() + 2, 3, 8) * pass_prompt_rows) {
     constexpr int64_t kOneCoreBytesPerMicro = 10'000;
     const bool lanes_compute = remote_experts && (!layout.in_step || layout.kind == LayoutKind::kPerLayer);
     if (lanes_compute) least_silence_us = config.expert_weights() * config.experts / kOneCoreBytesPerMicro;
   }
 
   // The most positions in the piece of a prompt that starts at `position`. Pieces are aligned to their size.
-  // Late ones are short, since decoding waits for a piece's layer to end.
+  // A heavy model's late ones are short, since its decoding waits for a piece's layer to end.
   uint32_t piece_rows(uint32_t position) const {
-    static const uint32_t h=K("K_HALF",8192);
-    return large_experts || position < h ? pass_prompt_rows : pass_prompt_rows / 2;
+    return heavy && !large_experts && position >= kVeryLongContext ? pass_prompt_rows / 2 : pass_prompt_rows;
   }
 
   // Reading the weights takes most of a pass, so threads share each layer rather than the rows.

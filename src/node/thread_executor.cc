@@ -17,8 +17,8 @@ void ThreadExecutor::start(Job& job) {
 
 void ThreadExecutor::prepare_thread() {
   pthread_setname_np(pthread_self(), name_);
-  // Every token waits for the lanes, so they should never wait for a core.
-  become_background_thread(getenv("K_NICE")?atoi(getenv("K_NICE")):10);
+  // Every token waits for the lanes, so they go first. Any lower, and other programs would starve these.
+  become_background_thread(/*niceness=*/3);
 }
 
 bool ThreadExecutor::run_some() {

@@ -144,8 +144,7 @@ void Recovery::on_located(Address from, const Located& located, Micros now) {
   if (from != context_.transport.self()) watch_.note_round_trip(now - stream->search.since);
   if (located.newest_driver > stream->stamp.driver)
     return callbacks_.on_superseded(*stream, located.newest_driver);
-  static const int av = K("K_AVOID", 1);
-  const bool is_occupied = av && 
+  const bool is_occupied =
       located.has_long_prompt && !stream->search.may_have_rows && stream->tokens.size() > 2 * kLongContext;
   for (const SpanOffer& offer : located.offers) {
     if (context_.layout.is_span(offer.span))

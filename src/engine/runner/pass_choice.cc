@@ -8,13 +8,11 @@ namespace {
 // A shorter pass is not worth waking a thread for, and reading the weights into its cache.
 constexpr Micros kLeastPassUs = 400;
 // A lane that computes has the weights in its cache already, so it keeps more than that for itself.
-const Micros kLeastBacklogUs = K("K_PASS",1000);
+constexpr Micros kLeastBacklogUs = 1000;
 // With more, the lane has enough to do in keeping them busy.
 constexpr uint32_t kMostThreadsForLaneToCompute = 2;
 // These wait at the executor, so that its threads need not wait for the lane.
 constexpr uint32_t kQueuedPasses = 2;
-// From here on, one layer of a piece would keep a lane from its messages for too long.
-constexpr uint32_t kVeryLongContext = 8192;
 constexpr uint32_t kMostRemoteRows = 128;
 // With remote experts, several passes hide each other's round trips; more would only make more messages.
 constexpr uint32_t kRemoteDecodingPasses = 3;
@@ -47,7 +45,8 @@ std::optional<PassChoice> take_all_rows(const RunnerLoad& load, const Tuning& tu
   if (load.decoding.passes >= (tuning.remote_experts ? kRemoteDecodingPasses : 1)) return {};
   const bool prompts_ride = tuning.remote_experts && tuning.heavy;
   return PassChoice{.decoding_rows = tuning.heavy ? kMostHeavyRows : kMostRemoteRows,
-                    .piece_rows = prompts_ride ? tuning.pass_prompt_rows : 0};
+                    .piece_rows = prompts_ride ? tuning.pass_prompt_rows : 0,
+                    .takes_team = tuning.heavy};
 }
 
 std::optional<PassChoice> choose_decoding(const RunnerLoad& load, const Tuning& tuning) {
@@ -69,11 +68,13 @@ bool lane_has_time_for_piece(const RunnerLoad& load, const Tuning& tuning) {
 std::optional<PassChoice> choose_pieces(const RunnerLoad& load, const Tuning& tuning) {
   if (load.pieces.ready_rows == 0) return {};
   if (load.pieces.passes < most_piece_passes(load, tuning)) {
+    const bool is_long = load.piece_position >= kLongContext;
     // A helper that has other work, or must wait for a core, only holds the piece up.
-    static const int h = K("K_HELP", 0);
-    const bool threads_are_idle = load.decoding.passes - (h==1 && load.decoding.on_lane) + load.pieces.passes + 2 <= load.threads;
+    const bool threads_are_idle = load.decoding.passes + load.pieces.passes + 2 <= load.threads;
+    // Threads that each take a piece never wait for each other, so a backlog of prompts goes faster that way.
     return PassChoice{.piece_rows = tuning.pass_prompt_rows,
-                      .welcomes_help = h!=2 && threads_are_idle && load.piece_position >= kLongContext};
+                      .takes_team = tuning.heavy && (is_long || load.pieces.passes == 0),
+                      .welcomes_help = is_long && threads_are_idle};
   }
   // Only the first piece, since the next may be a long one.
   if (lane_has_time_for_piece(load, tuning)) return PassChoice{.piece_rows = 1, .on_lane = true};
@@ -87,9 +88,7 @@ std::optional<PassChoice> choose_pass(const RunnerLoad& load, const Tuning& tuni
   if (!choice) choice = choose_pieces(load, tuning);
   if (!choice) return {};
   choice->on_lane |= load.threads == 0 || tuning.remote_experts;
-  // Threads that each take a piece never wait for each other, so a backlog of prompts goes faster that way.
-  const bool is_extra_piece = choice->decoding_rows == 0 && load.pieces.passes > 0;
-  choice->takes_team = tuning.remote_experts || (tuning.heavy && !is_extra_piece);
+  choice->takes_team |= tuning.remote_experts;
   return choice;
 }
 

@@ -22,9 +22,8 @@ class SpanPass final : public Job {
   bool on_lane = false;
   // Idle threads join in, but unlike one that takes the team it does not wait for another to end.
   bool welcomes_help = false;
-  Micros lane_began=0;
 
-  // Borrows the steps' caches. Set `is_urgent` and `takes_team` first.
+  // Borrows the steps' caches. Set the flags first.
   void begin(std::shared_ptr<const PartWeights> weights, Micros now);
   // For a span that has its experts. It touches only the pass, its steps' hidden states and their caches'
   // rows.

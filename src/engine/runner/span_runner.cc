@@ -10,9 +10,6 @@
 namespace moehub {
 namespace {
 
-const int kShare = K("K_SHARE",50);
-FILE* trace = getenv("K_TRACE") ? fopen((std::string(getenv("K_TRACE"))+std::to_string(getpid())).c_str(),"w") : nullptr;
-
 // Each reads the dense weights again.
 constexpr size_t kMostPassesInARound = 4;
 
@@ -132,10 +129,9 @@ class SpanRunner final : public Actor {
     pass.takes_team = choice.takes_team;
     pass.welcomes_help = choice.welcomes_help;
     if (!pass.is_urgent && load_.piece_position >= kLongContext) long_prompt_until_ = now + waits::kNextPiece;
-    pass.lane_began=now;
     pass.begin(holdings_.parts[span].weights, now);
     if (pass.on_lane) return;
-    executor_->set_background_share(kShare?kShare:queue_.prompt_share());
+    executor_->set_background_share(queue_.prompt_share());
     executor_->start(pass);
   }
 
@@ -158,7 +154,6 @@ class SpanRunner final : public Actor {
       const auto pass = next++;
       if (!pass->is_done) continue;
       note_work(*pass);
-      if (trace && !pass->is_urgent) for (auto& s : pass->steps) { fprintf(trace,"%lu %u %u %u %u %d %d %ld %ld %ld %ld %ld %ld\n", *reinterpret_cast<const unsigned long*>(&s.step().id), s.cache->span(), s.position, s.rows(), pass->rows(), pass->on_lane, pass->takes_team, s.open->arrived, pass->lane_began, pass->began(), pass->advanced_at(), now, pass->busy_us()); }
       if (tuning_.gathers)
         gathering_.note_finished(pass->steps, (now - pass->began()) / pass->layers_done(), now);
       for (size_t row = 0; const QueuedStep& step : pass->steps) {

@@ -69,6 +69,8 @@ TEST(PassChoice, LongPiecesRunSideBySideAndOnlyIdleThreadsHelp) {
 TEST(PassChoice, HeavyPiecesBeyondTheFirstTakeOneThreadEach) {
   EXPECT_TRUE(choose_pass({.pieces = {512, 0}, .threads = 8}, tuning_of("medium"))->takes_team);
   EXPECT_FALSE(choose_pass({.pieces = {512, 1}, .threads = 8}, tuning_of("medium"))->takes_team);
+  EXPECT_TRUE(choose_pass({.pieces = {512, 1}, .threads = 8, .piece_position = 4096}, tuning_of("medium"))
+                  ->takes_team);
   EXPECT_FALSE(choose_pass({.pieces = {512, 5}, .threads = 8}, tuning_of("medium")));
 }
 
