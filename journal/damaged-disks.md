@@ -61,3 +61,12 @@ The last two were built. The child is ended after 1.5 s of CPU time without read
 `RepairDB` is still not shown the logs, since it puts them aside even when a full disk keeps it from converting them.
 
 Sequence numbers did not tell a log from another store's. So each commit now carries a stamp, and the stamps in the tables, the logs and the witness must add up.
+
+The same `records_bench` command, alternately before and after, on that machine at a load of about 85, shows no longer wait. A member may use a little more CPU:
+
+| | Before | After |
+|---|---|---|
+| Wait until saved, p50, ms | 3.8, 4.2, 3.3 | 3.4, 3.4, 3.9 |
+| p99 | 29, 14, 16 | 14, 12, 15 |
+| Longest | 65, 31, 34 | 52, 45, 54 |
+| A member's cores | 0.49, 0.47, 0.54 | 0.49, 0.55, 0.61 |
