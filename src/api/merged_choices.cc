@@ -93,6 +93,7 @@ class Merger {
     std::erase_if(refusal.headers, [](const auto& header) { return header.first == "X-Stream-Id"; });
     json body = json::parse(refusal.body);
     body["error"]["resumable"] = false;
+    if (body["error"]["code"] == "outcome_unknown") body["error"]["code"] = "unavailable";
     refusal.body = json_text(body);
     client_->respond(refusal);
     end();

@@ -186,6 +186,14 @@ TEST_F(StreamingTest, NamesTheStreamOnlyIfItMayExist) {
   EXPECT_EQ(unknown->header("X-Stream-Id"), last<Submit>().id.to_string());
 }
 
+TEST_F(StreamingTest, SeveralChoicesOfUnknownOutcomeAreToBeAskedForAgain) {
+  const ClientPtr client = ask("completions", {{"n", 2}});
+  reply(Refused{last<Submit>().reader, Refusal::kOutcomeUnknown, "no majority"});
+  EXPECT_EQ(client->json()["error"]["code"], "unavailable");
+  EXPECT_EQ(client->json()["error"]["resumable"], false);
+  EXPECT_EQ(client->header("X-Stream-Id"), "");
+}
+
 TEST_F(StreamingTest, AsksAgainForABackgroundStreamSoThatTheClientDoesNotMakeASecond) {
   const ClientPtr lucky = ask("responses", {{"background", true}});
   const Submit first = last<Submit>();
