@@ -5,9 +5,9 @@
 
 namespace moehub {
 
-Result<std::shared_ptr<const PartWeights>> load_part(const TensorSource& source, const Layout& layout,
-                                                     PartId part, unsigned threads,
-                                                     const std::function<void()>& on_layer_loaded) {
+Result<std::shared_ptr<PartWeights>> load_part(const TensorSource& source, const Layout& layout, PartId part,
+                                               unsigned threads,
+                                               const std::function<void()>& on_layer_loaded) {
   const bool is_span = layout.is_span(part);
   const Shard extent = is_span ? Shard{layout.spans[part].first_layer, layout.spans[part].layer_count, 0,
                                        source.config().experts}

@@ -17,12 +17,13 @@ namespace moehub {
 struct PartWeights {
   std::vector<LayerWeights> layers;
   std::vector<ExpertWeights> experts;
+  uint32_t trial_expert_ns = 0;  // this machine's pace with them, if it was tried
 };
 
 // Blocks while it reads the layers on up to `threads` threads, any of which may call `on_layer_loaded`.
-Result<std::shared_ptr<const PartWeights>> load_part(const TensorSource& source, const Layout& layout,
-                                                     PartId part, unsigned threads = 1,
-                                                     const std::function<void()>& on_layer_loaded = {});
+Result<std::shared_ptr<PartWeights>> load_part(const TensorSource& source, const Layout& layout, PartId part,
+                                               unsigned threads = 1,
+                                               const std::function<void()>& on_layer_loaded = {});
 
 // What one lane holds and how hard it is used. Only that lane's thread may touch it.
 struct Holdings {

@@ -15,6 +15,8 @@ constexpr size_t kWorkPerByte = 8;
 constexpr size_t kTaskWork = size_t{1} << 19;
 constexpr size_t kLeastSharedWork = 4 * kTaskWork;
 constexpr size_t kTasksPerThread = 4;
+// With large matrices a task is this part of a thread's share of what is left, so all end together.
+constexpr size_t kShrinkingParts = 3;
 
 size_t work_of(const Product& product) { return product.matrix.bytes() * (kWorkPerByte + product.row_count); }
 
@@ -67,7 +69,7 @@ void multiply_all(const Kernels& kernel, std::span<const Product> products, Thre
     multiply_in_order(kernel, products);
     return;
   }
-  // Each task is a run of panels with an equal share of the work.
+  // Each task is a run of panels with a share of the work.
   thread_local std::vector<Product> slices;
   thread_local std::vector<size_t> starts;
   slices.clear();
@@ -75,11 +77,19 @@ void multiply_all(const Kernels& kernel, std::span<const Product> products, Thre
   size_t total = 0;
   for (const Product& product : products) total += work_of(product);
   size_t done = 0;
+  size_t task_end = 0;
+  const auto end_of_new_task = [&] {
+    if (!is_large(products.front().matrix)) return std::max(total * starts.size() / tasks, done + 1);
+    return done + std::max((total - done) / (kShrinkingParts * pool->threads()), kLeastSharedWork);
+  };
   for (const Product& product : products) {
     const size_t panel_work = product.matrix.panel_bytes() * (kWorkPerByte + product.row_count);
     for (uint32_t first = 0; first < product.matrix.outputs;) {
-      if (done * tasks >= total * starts.size()) starts.push_back(slices.size());
-      const size_t wanted = std::max(total * starts.size() / tasks, done + 1) - done;
+      if (done >= task_end) {
+        starts.push_back(slices.size());
+        task_end = end_of_new_task();
+      }
+      const size_t wanted = task_end - done;
       Product& slice = slices.emplace_back(product);
       const size_t outputs = (wanted + panel_work - 1) / panel_work * PackedMatrix::kPanelOutputs;
       slice.matrix = product.matrix.slice(first, std::min<size_t>(outputs, product.matrix.outputs));

@@ -10,6 +10,9 @@
 
 namespace moehub {
 
+// Its reading takes so long that threads should share it in small pieces, rather than wait for the slowest.
+inline bool is_large(const PackedMatrix& matrix) { return matrix.bytes() >= (4 << 20); }
+
 void multiply_all(const Kernels& kernel, std::span<const Product> products, ThreadPool* pool);
 // Whether `rows` rows through `bytes` bytes of weights would be shared out.
 bool pays_to_share(size_t bytes, size_t rows, const ThreadPool* pool);

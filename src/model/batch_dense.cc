@@ -5,6 +5,7 @@
 
 #include "kernels/parallel_kernels.h"
 #include "model/batch.h"
+#include "model/team_scratch.h"
 
 namespace moehub {
 namespace {
@@ -45,6 +46,7 @@ void Batch::attend_and_route(const LayerWeights& weights) {
   if (dense_bytes_ <= kSmallLayerBytes && count >= kLeastSharedRows &&
       pays_to_share(dense_bytes_, count, pool_))
     return share_rows(weights);
+  const TeamScratch team(thread_scratch(), pool_ && is_large(weights.qkv_));
   run_dense(weights, {0, count, pool_});
 }
 
@@ -100,6 +102,7 @@ void Batch::run_dense(const LayerWeights& weights, RowRun run) {
 }
 
 void Batch::fill_caches(const LayerWeights& weights) {
+  const TeamScratch team(thread_scratch(), pool_ && is_large(weights.qkv_));
   Rows<int32_t>& qkv = thread_scratch().qkv;
   qkv.reshape(rows(), weights.qkv_.outputs);
   residuals_.reshape(rows(), config_.hidden);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "kernels/parallel_kernels.h"
+#include "model/team_scratch.h"
 
 namespace moehub {
 namespace {
@@ -208,7 +209,7 @@ void ExpertOutputs::add_to(size_t row, size_t count, int32_t* total) {
 bool can_run_side_by_side(const ExpertWeights& routed, const ExpertRows& rows) {
   // Fewer would leave threads waiting for the last expert.
   constexpr size_t kLeastExpertsPerThread = 6;
-  if (rows.pool == nullptr) return false;
+  if (rows.pool == nullptr || is_large(routed.expert(routed.first_expert()).down)) return false;
   const size_t visits = count_held(routed, rows.choices[0], rows.count * rows.choices.width());
   // About as many as so many visits reach.
   const size_t experts = visits * routed.count() / (visits * 2 / 3 + routed.count());
@@ -254,10 +255,12 @@ void run_experts(const Expert* shared, const ExpertWeights* routed, const Expert
     run_side_by_side(shared, *routed, rows, outputs);
     return add_up(outputs, shared ? 1 : 0, *routed, rows);
   }
+  if (!shared && !routed) return;
+  const Expert like = shared ? *shared : routed->expert(routed->first_expert());
+  const TeamScratch team(thread_scratch(), rows.pool && is_large(like.down));
   ExpertScratch& plan = plan_visits(shared, routed, rows);
   if (plan.visits.empty()) return;
   const Kernels& kernel = kernels(rows.arithmetic);
-  const Expert like = shared ? *shared : routed->expert(routed->first_expert());
   if (SmallExperts::suits(like.gate_up.inputs, like.down.inputs)) {
     return kernel.run_small_experts(
         {like.gate_up.inputs, plan.experts, plan.visits, rows.inputs.data(), rows.totals[0]});

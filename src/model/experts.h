@@ -45,7 +45,7 @@ struct ExpertRows {
 // Either may be null. Choices that `routed` does not hold are skipped.
 void run_experts(const Expert* shared, const ExpertWeights* routed, const ExpertRows& rows);
 
-// Whether the pool's threads would each have enough whole experts.
+// Whether the pool's threads would each have enough whole experts, and short ones.
 bool can_run_side_by_side(const ExpertWeights& routed, const ExpertRows& rows);
 // Leaves the adding up to the caller, whose threads can do it on their way into the next layer.
 void run_side_by_side(const Expert* shared, const ExpertWeights& routed, const ExpertRows& rows,

@@ -5,6 +5,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
+#include "node/trial_pass.h"
+#include "plan/cost_model.h"
 
 namespace moehub {
 namespace {
@@ -61,7 +63,7 @@ Result<LoadedPart> BackgroundLoader::load(PartId part) const {
   const SystemClock clock;
   std::atomic<Micros> reported_at = clock.now();
   std::atomic<uint32_t> layers_done = 0;
-  Result<LoadedPart> loaded = load_part(*this, layout_, part, available_cores(), [&] {
+  auto loaded = load_part(*this, layout_, part, available_cores(), [&] {
     const uint32_t done = ++layers_done;
     if (clock.now() - reported_at < kSecond / 2) return;
     reported_at = clock.now();
@@ -69,6 +71,8 @@ Result<LoadedPart> BackgroundLoader::load(PartId part) const {
   });
   // Each loading thread's arena would otherwise keep its read buffers.
   malloc_trim(0);
+  if (loaded && has_large_experts(config()) && layout_.kind == LayoutKind::kSpans)
+    (*loaded)->trial_expert_ns = run_trial_pass(config(), **loaded, compute_threads_);
   return loaded;
 }
 

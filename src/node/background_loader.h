@@ -13,8 +13,8 @@ namespace moehub {
 // Loads a part on every core, logging its progress. It has threads only while it works.
 class BackgroundLoader final : public PartLoader, private TensorSource {
  public:
-  BackgroundLoader(std::shared_ptr<const TensorSource> source, const Layout& layout)
-      : source_(std::move(source)), layout_(layout) {}
+  BackgroundLoader(std::shared_ptr<const TensorSource> source, const Layout& layout, uint32_t compute_threads)
+      : source_(std::move(source)), layout_(layout), compute_threads_(compute_threads) {}
   // Abandons a load at its next tensor.
   ~BackgroundLoader() override;
 
@@ -29,6 +29,7 @@ class BackgroundLoader final : public PartLoader, private TensorSource {
 
   const std::shared_ptr<const TensorSource> source_;
   const Layout& layout_;
+  const uint32_t compute_threads_;
   std::atomic<bool> stopping_ = false;
   std::future<Result<LoadedPart>> loading_;
   std::vector<std::future<void>> freeing_;

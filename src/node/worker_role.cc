@@ -52,7 +52,7 @@ class WorkerRole final : public NodeRole {
   WorkerRole(const NodeSpec& spec, const ModelFolder& model, Network& network)
       : network_(network),
         lane_(network.lane(kControlLane)),
-        loader_(model.weights, spec.layout),
+        loader_(model.weights, spec.layout, spec.self().threads),
         disk_(std::filesystem::path(spec.self().data_dir) / "checkpoints",
               disk_reserve(spec.config.settings)),
         compute_(std::in_place, lane_, "compute", spec.self().threads),

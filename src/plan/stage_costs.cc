@@ -16,11 +16,6 @@ constexpr double kStraggling = 0.08;
 // Groups of streams reach a team out of time and uneven, and wait for its round. Fitted on 16 machines.
 constexpr double kWaitBetweenStages = 0.3;
 
-double experts_reached(const ModelConfig& model, double rows) {
-  return touched(std::max<double>(model.experts * kReachedShare, model.experts_per_token),
-                 rows * model.experts_per_token);
-}
-
 // One layer's time, in parts that follow each other.
 struct LayerTime {
   double dense_us = 0;
@@ -112,6 +107,11 @@ bool every_runner_has_its_experts(const Layout& layout, const std::vector<Worker
 }
 
 }  // namespace
+
+double experts_reached(const ModelConfig& model, double rows) {
+  return touched(std::max<double>(model.experts * kReachedShare, model.experts_per_token),
+                 rows * model.experts_per_token);
+}
 
 double reads_saved_by_sharing(const ModelConfig& model, double rows, double team) {
   return experts_reached(model, rows) - experts_reached(model, rows * team) / team;

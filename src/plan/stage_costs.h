@@ -12,6 +12,8 @@
 
 namespace moehub {
 
+// How many of a layer's experts a batch reads.
+double experts_reached(const ModelConfig& model, double rows);
 // How many experts fewer a worker reads if `team` workers with `rows` each share them out.
 double reads_saved_by_sharing(const ModelConfig& model, double rows, double team);
 // What a layer's dispatch and combine take in a team, given the usual round trip and its spread.

@@ -85,10 +85,17 @@ struct RunnerCheck {
   uint8_t unused = 0;
 };
 
+// Of a runner whose spans have large experts.
+struct RunnerPace {
+  uint32_t expert_ns = 0;  // its usual time for one, or 0 if it has no such spans or does not know yet
+  bool is_idle = false;
+};
+
 struct RunnerState {
   static constexpr MessageKind kKind = 0x010d;
   std::vector<uint64_t> serials;  // of that hub's batches that are here
   bool is_stuck = false;          // it has long been waiting for remote experts
+  RunnerPace pace;
 };
 
 // Counts as a use of the caches of streams that are waiting for something.
@@ -134,6 +141,7 @@ struct Located {
   uint64_t newest_driver = 0;
   std::vector<SpanOffer> offers;
   bool has_long_prompt = false;  // whose pieces it is computing
+  RunnerPace pace;
 };
 
 // Positions [from, to) of a cache, as SpanCache exports them.

@@ -63,6 +63,7 @@ class Hub final : public Actor {
     envelope.handle<Located>([&](const Located& located) { recovery_.on_located(from, located, now_); });
     envelope.handle<RunnerState>([&](const RunnerState& state) {
       flights_.note_seen(state.serials, now_);
+      routes_.set_pace(from, state.pace);
       watch_.on_state(from, state.is_stuck, now_);
     });
     envelope.handle<Roster>([&](const Roster& roster) { routes_.on_roster(roster); });

@@ -136,6 +136,7 @@ void Recovery::ask_unanswered(HubStream& stream, Micros now) {
 
 void Recovery::on_located(Address from, const Located& located, Micros now) {
   if (routes_.standing(from) == Standing::kUnlinked) routes_.set_standing(from, Standing::kSound);
+  routes_.set_pace(from, located.pace);
   HubStream* stream = streams_.find(located.id);
   if (!stream || stream->phase != Phase::kLocating || located.stamp != stream->stamp ||
       std::erase(stream->search.unanswered, from) == 0) {
@@ -179,9 +180,11 @@ void Recovery::decide(HubStream& stream, Micros now) {
   }
   const bool afresh = stream.losses >= kLossesBeforeStartingAfresh;
   const uint32_t latest = stream.wanted_row();
-  std::optional<StartPoint> start =
-      find_start_point(search.offers, routes_.wanted(stream.track), afresh ? 0 : latest);
   const uint32_t piece = prompt_rows_in_a_pass(context_.config);
+  const bool is_lone_prompt = !search.may_have_rows && latest > piece && streams_.size() == 1;
+  std::optional<StartPoint> start = find_start_point(
+      search.offers, is_lone_prompt ? routes_.quickest(stream.track) : routes_.wanted(stream.track),
+      afresh ? 0 : latest);
   const bool is_far_back = !start || latest - start->position > piece;
   if (awaits_answers(stream, !start || (is_far_back && search.may_have_rows), now)) return;
   if (!start || (!search.may_have_rows && lacks_room_for_mirror(search.offers, start->route)))

@@ -5,6 +5,8 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "engine/hub/start_point.h"
+#include "plan/cost_model.h"
 
 namespace moehub {
 namespace {
@@ -12,6 +14,10 @@ namespace {
 // Twelve can be shared evenly by two, three or four holders, and one track is a small part of any one's load.
 constexpr size_t kLeastTracks = 12;
 constexpr size_t kTracksPerHolder = 4;
+// Runners that tell their pace get finer shares. The slowest still keeps a track, or nobody would see it
+// recover.
+constexpr size_t kTracksPerPacedHolder = 8;
+constexpr uint64_t kMostPaceRatio = 6;
 constexpr Micros kLeastBalancingPeriod = 100 * kMillisecond;
 constexpr Micros kNegligibleUs = 200;
 
@@ -66,13 +72,21 @@ bool RouteTable::update_places(PartId span) {
     // Every hub then has the same order, and their batches share writes.
     std::ranges::sort(places, {}, &Place::runner);
   }
-  tracks_.resize(std::max(tracks_.size(), kTracksPerHolder * places.size()));
+  const bool is_paced = has_large_experts(context_.config) && context_.layout.kind == LayoutKind::kSpans;
+  tracks_.resize(
+      std::max(tracks_.size(), (is_paced ? kTracksPerPacedHolder : kTracksPerHolder) * places.size()));
   return std::ranges::any_of(places, holds_span, &Place::runner);
 }
 
 void RouteTable::set_standing(Address runner, Standing standing) {
   const auto found = by_address_.find(runner);
   if (found != by_address_.end() && std::exchange(found->second.standing, standing) != standing) deal_all();
+}
+
+void RouteTable::set_pace(Address runner, RunnerPace pace) {
+  const auto found = by_address_.find(runner);
+  if (found != by_address_.end() && std::exchange(found->second.pace, pace).expert_ns != pace.expert_ns)
+    deal_all();
 }
 
 RouteTable::Standing RouteTable::standing(Address runner) const {
@@ -111,7 +125,36 @@ uint32_t RouteTable::join() {
   return best;
 }
 
-// The fittest kind of holder shares the tracks, by the speeds in the cluster file and then by measured time.
+Route RouteTable::quickest(uint32_t track) const {
+  Route route = wanted(track);
+  const auto pace = [&](Address runner) { return by_address_.at(runner).pace; };
+  if (!std::ranges::all_of(runners_, [&](Address it) { return pace(it).is_idle && pace(it).expert_ns > 0; }))
+    return route;
+  for (PartId span = 0; span < route.size(); ++span) {
+    for (const Place& place : places_[span]) {
+      if (is_fit(place.runner, span) && pace(place.runner).expert_ns < pace(route[span].primary).expert_ns)
+        route[span] = hop_run_by(place.runner, wanted(track)[span]);
+    }
+  }
+  return route;
+}
+
+// As they have measured them if all have, else as in the cluster file.
+std::vector<double> RouteTable::speeds_of(const std::vector<Place*>& places) const {
+  const auto pace = [&](const Place* place) -> uint64_t {
+    return by_address_.at(place->runner).pace.expert_ns;
+  };
+  const uint64_t least = pace(std::ranges::min(places, {}, pace));
+  std::vector<double> speeds;
+  speeds.reserve(places.size());
+  for (const Place* place : places) {
+    speeds.push_back(least == 0 ? std::max(by_address_.at(place->runner).holder.speed, 1U)
+                                : 1.0 / std::min(pace(place), kMostPaceRatio * least));
+  }
+  return speeds;
+}
+
+// The fittest kind of holder shares the tracks, by speed and then by the time that their steps take.
 void RouteTable::set_quotas(PartId span) {
   std::vector<Place>& places = places_[span];
   const auto fitness = [&](const Place& place) {
@@ -125,12 +168,12 @@ void RouteTable::set_quotas(PartId span) {
     place.quota = 0;
     if (fitness(place) == best) sharing.push_back(&place);
   }
-  const auto load_with_one_more = [&](const Place* place) {
-    return (static_cast<double>(place->quota) + 0.5 - place->extra_tracks) /
-           std::max(by_address_.at(place->runner).holder.speed, 1U);
+  const std::vector<double> speeds = speeds_of(sharing);
+  const auto load_with_one_more = [&](Place* const& place) {
+    return (static_cast<double>(place->quota) + 0.5 - place->extra_tracks) / speeds[&place - sharing.data()];
   };
   for (size_t track = 0; track < tracks_.size(); ++track)
-    ++std::ranges::min(sharing, {}, load_with_one_more)->quota;
+    ++(*std::ranges::min_element(sharing, {}, load_with_one_more))->quota;
 }
 
 // Mirrors follow the track's own holder, whoever runs it, so that moving a track moves no copy.

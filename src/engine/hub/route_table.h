@@ -30,6 +30,7 @@ class RouteTable {
   void on_roster(const Roster& roster);
   void set_standing(Address runner, Standing standing);
   Standing standing(Address runner) const;
+  void set_pace(Address runner, RunnerPace pace);
   bool is_in_roster(Address runner) const {
     return by_address_.contains(runner) && by_address_.at(runner).in_roster;
   }
@@ -44,6 +45,8 @@ class RouteTable {
   void leave(uint32_t track) { --tracks_[track].streams; }
   // Only while there are runners().
   const Route& wanted(uint32_t track) const { return tracks_[track].route; }
+  // The same, but by the quickest holders if every runner is idle and has told its pace.
+  Route quickest(uint32_t track) const;
   // Changes whenever a route or a runner's fitness does.
   uint32_t version() const { return version_; }
 
@@ -59,6 +62,7 @@ class RouteTable {
     bool in_roster = false;
     Standing standing = Standing::kSound;
     RunnerTimes times;
+    RunnerPace pace;
   };
   // A holder's place in a span. One that has gone keeps it until a newcomer takes it, so few tracks move.
   struct Place {
@@ -76,6 +80,7 @@ class RouteTable {
 
   bool is_holder(Address address, PartId span) const;
   bool update_places(PartId span);
+  std::vector<double> speeds_of(const std::vector<Place*>& places) const;
   void set_quotas(PartId span);
   void deal(PartId span);
   Hop hop_for(PartId span, size_t track, Address primary) const;

@@ -2,6 +2,7 @@
 
 #include "engine/actors.h"
 #include "engine/cache/mirror.h"
+#include "engine/experts/pace_meter.h"
 #include "engine/runner/gathering.h"
 #include "engine/runner/pass_choice.h"
 #include "engine/runner/span_pass.h"
@@ -41,10 +42,11 @@ class SpanRunner final : public Actor {
     envelope.handle<Locate>([&](const Locate& question) {
       Located answer = caches_.locate(question, now());
       answer.has_long_prompt = now() < long_prompt_until_;
+      answer.pace = pace();
       context_.transport.send(from, answer);
     });
     envelope.handle<RunnerCheck>([&](const RunnerCheck&) {
-      context_.transport.send(from, RunnerState{queue_.serials_of(from), is_stuck(now())});
+      context_.transport.send(from, RunnerState{queue_.serials_of(from), is_stuck(now()), pace()});
     });
     envelope.handle<RenewCaches>([&](const RenewCaches& renewal) {
       for (const StreamId& id : renewal.ids) caches_.renew(id, now());
@@ -171,6 +173,8 @@ class SpanRunner final : public Actor {
     Holdings::Part& part = holdings_.parts[pass.steps.front().cache->span()];
     part.rows += pass.rows();
     part.busy_us += pass.busy_us();
+    if (tuning_.large_experts && !tuning_.remote_experts)
+      pace_.add_pass(context_.config, pass.rows(), pass.layers_done(), pass.busy_us());
     --backlog_of(pass).passes;
     backlog_of(pass).on_lane &= !pass.on_lane;
     if (!pass.is_urgent) return;
@@ -192,6 +196,14 @@ class SpanRunner final : public Actor {
     checkpoints_.note_step(cache, step.rows(), batch.is_inside_prompt, now);
   }
 
+  RunnerPace pace() const {
+    RunnerPace pace{pace_.expert_ns(), passes_.empty()};
+    for (PartId span = 0; span < context_.layout.spans.size() && pace.expert_ns == 0; ++span) {
+      if (holdings_.holds(span)) pace.expert_ns = holdings_.parts[span].weights->trial_expert_ns;
+    }
+    return pace;
+  }
+
   bool is_stuck(Micros now) {
     // A pass that is in step may rightly wait for a whole round.
     if (context_.layout.in_step && !dispatcher_.is_stalled()) return false;
@@ -210,6 +222,7 @@ class SpanRunner final : public Actor {
   Mirror mirror_;
   Dispatcher dispatcher_;
   Gathering gathering_;
+  PaceMeter pace_;
   RunnerLoad load_;
   std::list<SpanPass> passes_;  // under way, oldest first
   std::list<SpanPass> spare_passes_;
