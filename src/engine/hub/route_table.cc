@@ -1,6 +1,7 @@
 #include "engine/hub/route_table.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <tuple>
 
@@ -17,7 +18,9 @@ constexpr size_t kTracksPerHolder = 4;
 // Runners that tell their pace get finer shares. The slowest still keeps a track, or nobody would see it
 // recover.
 constexpr size_t kTracksPerPacedHolder = 8;
-constexpr uint64_t kMostPaceRatio = 6;
+constexpr uint64_t kMostPaceRatio = 4;
+// More rows share each read, so a quick holder can take more than its speed alone would give it.
+constexpr double kPaceExponent = 1.5;
 constexpr Micros kLeastBalancingPeriod = 100 * kMillisecond;
 constexpr Micros kNegligibleUs = 200;
 
@@ -149,7 +152,7 @@ std::vector<double> RouteTable::speeds_of(const std::vector<Place*>& places) con
   speeds.reserve(places.size());
   for (const Place* place : places) {
     speeds.push_back(least == 0 ? std::max(by_address_.at(place->runner).holder.speed, 1U)
-                                : 1.0 / std::min(pace(place), kMostPaceRatio * least));
+                                : std::pow(std::min(pace(place), kMostPaceRatio * least), -kPaceExponent));
   }
   return speeds;
 }
