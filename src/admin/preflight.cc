@@ -161,10 +161,15 @@ class Preflight {
     const ClusterConfig& config = spec_.config;
     const GroupId group = self_.spare ? config.groups().front() : self_.group;
     std::vector<const NodeConfig*> peers = config.coordinators(group);
-    std::vector<const NodeConfig*> workers = config.workers(group);
-    std::ranges::copy(workers, std::back_inserter(peers));
+    std::ranges::copy(config.workers(group), std::back_inserter(peers));
     std::erase(peers, &self_);
-    std::erase_if(workers, [&](const NodeConfig* it) { return it == &self_ || self_.role != Role::kWorker; });
+    // A node that is running has the cores and the memory, and its layout can no longer change.
+    const bool measures = self_.role == Role::kWorker && port_free;
+    SoundingPlan plan{.cores = measures ? measure_cores(self_, spec_.model) : CoreRates{}, .wait = wait};
+    for (const NodeConfig* peer : peers) {
+      plan.peers.push_back(peer->id());
+      if (measures && peer->role == Role::kWorker) plan.workers.push_back(peer->id());
+    }
 
     NetworkOptions options{identity_of(spec_), secret, self_.link.host, self_.link.port};
     if (!port_free) {
@@ -173,15 +178,14 @@ class Preflight {
       options.host = Endpoint().host;
       options.port = 0;
     }
-    const Result<Soundings> soundings = take_soundings(options, directory_of(config), peers, workers, wait);
+    const Result<Soundings> soundings = take_soundings(options, directory_of(config), plan);
     if (!soundings) return void(note("link", soundings, ""));
     for (const NodeConfig* peer : peers) findings_.push_back(judge_link(*peer, *soundings));
-    // A node that is running has the cores and the memory, and its layout can no longer change.
-    if (soundings->among_workers && port_free) check_speed(*soundings->among_workers);
+    if (soundings->own) check_speed(*soundings->own, soundings->workers);
   }
 
-  void check_speed(const LinkRates& links) {
-    const CoreRates cores = measure_cores(self_, spec_.model);
+  void check_speed(const WorkerRates& own, std::map<NodeId, WorkerRates> workers) {
+    const auto& [cores, links] = own;
     findings_.push_back({Level::kOk, "speed",
                          fmt::format("each thread reads {:.1f} GB/s and does {:.0f} G multiply-adds/s",
                                      cores.bytes_per_us / 1e3, cores.multiply_adds_per_us / 1e3)});
@@ -189,7 +193,9 @@ class Preflight {
         {Level::kOk, "network",
          fmt::format("among workers a round trip takes {:.2f} ms, one in ten {:.2f} ms more, at {} Mbit/s",
                      links.round_trip_us / 1e3, links.spread_us / 1e3, links.mbit_s)});
-    findings_.push_back(judge_cut(spec_.config, spec_.model, self_, cores, links));
+    workers[self_.id()] = own;
+    std::erase_if(workers, [&](const auto& it) { return spec_.config.find(it.first) == nullptr; });
+    findings_.push_back(judge_cut(spec_.config, spec_.model, workers));
   }
 
   Finding judge_link(const NodeConfig& peer, const Soundings& soundings) const {

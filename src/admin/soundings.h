@@ -16,16 +16,36 @@ struct LinkRates {
   uint32_t mbit_s = 0;       // out of this machine
 };
 
-struct Soundings {
-  std::map<NodeId, Member::Echo> quickest;  // from each peer that answered
-  std::optional<LinkRates> among_workers;
+// For each thread, while all of a node's threads run the experts' kernel.
+struct CoreRates {
+  uint32_t bytes_per_us = 0;
+  uint32_t multiply_adds_per_us = 0;
 };
 
-// Sounds `peers` over real links, and answers their soundings, until each has answered a few times or `wait`
-// is over. Then it measures the links to those of `workers` that answered, which takes two seconds, and
-// returns once no peer is still asking.
+// Workers' preflights tell each other these, so that all give the same advice.
+struct WorkerRates {
+  static constexpr MessageKind kKind = 0x018e;
+  CoreRates cores;
+  LinkRates links;
+};
+
+struct SoundingPlan {
+  std::vector<NodeId> peers;
+  std::vector<NodeId> workers;  // the peers to measure links with, and to tell `cores`
+  CoreRates cores;
+  Micros wait = 0;
+};
+
+struct Soundings {
+  std::map<NodeId, Member::Echo> quickest;  // from each peer that answered
+  std::optional<WorkerRates> own;
+  std::map<NodeId, WorkerRates> workers;  // the others'
+};
+
+// Sounds the peers over real links, and answers their soundings, until each has answered a few times or the
+// wait is over. Then it measures the links to the workers that answered, which takes two seconds, and returns
+// once no peer is still asking.
 Result<Soundings> take_soundings(const NetworkOptions& options, const Directory& directory,
-                                 const std::vector<const NodeConfig*>& peers,
-                                 const std::vector<const NodeConfig*>& workers, Micros wait);
+                                 const SoundingPlan& plan);
 
 }  // namespace moehub
