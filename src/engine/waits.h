@@ -34,6 +34,9 @@ constexpr Micros kLongestProbation = 800 * kMillisecond;
 
 // Before a question about a stream's caches is first repeated.
 constexpr Micros kLocateRepeat = 10 * kMillisecond;
+// A lone prompt through large experts waits this long for every runner's pace, since links may be dialled
+// first.
+constexpr Micros kPacesHeard = 100 * kMillisecond;
 // For runners that may have rows which would save a replay.
 constexpr Micros kLocateLimit = 2 * kSecond;
 // Workers that went down together come back together, so after one a long replay waits this long for the

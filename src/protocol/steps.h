@@ -88,7 +88,7 @@ struct RunnerCheck {
 // Of a runner whose spans have large experts.
 struct RunnerPace {
   uint32_t expert_ns = 0;  // its usual time for one, or 0 if it has no such spans or does not know yet
-  bool is_idle = false;
+  bool is_busy = false;
 };
 
 struct RunnerState {

@@ -154,14 +154,21 @@ void Recovery::on_located(Address from, const Located& located, Micros now) {
   if (!awaits_answers(*stream, false, now)) decide(*stream, now);
 }
 
+// It is long enough to be worth the quickest holders, rather than those of its track.
+bool Recovery::is_lone_prompt(const HubStream& stream) const {
+  return routes_.is_paced() && streams_.size() == 1 && !stream.search.may_have_rows &&
+         stream.wanted_row() > prompt_rows_in_a_pass(context_.config);
+}
+
 // At first for every sound runner, then only for those that it wants. If it might do better, for all.
 bool Recovery::awaits_answers(const HubStream& stream, bool might_do_better, Micros now) const {
   const Micros waited = now - stream.search.since;
   if (routes_.runners().empty() || waited >= waits::kLocateLimit) return false;
+  const Micros wait_for_all = is_lone_prompt(stream) ? waits::kPacesHeard : waits::kLocateRepeat;
   return std::ranges::any_of(stream.search.unanswered, [&](Address runner) {
     if (might_do_better) return routes_.is_in_roster(runner);
     return routes_.standing(runner) == Standing::kSound &&
-           (waited < waits::kLocateRepeat || is_on(routes_.wanted(stream.track), runner));
+           (waited < wait_for_all || is_on(routes_.wanted(stream.track), runner));
   });
 }
 
@@ -181,9 +188,8 @@ void Recovery::decide(HubStream& stream, Micros now) {
   const bool afresh = stream.losses >= kLossesBeforeStartingAfresh;
   const uint32_t latest = stream.wanted_row();
   const uint32_t piece = prompt_rows_in_a_pass(context_.config);
-  const bool is_lone_prompt = !search.may_have_rows && latest > piece && streams_.size() == 1;
   std::optional<StartPoint> start = find_start_point(
-      search.offers, is_lone_prompt ? routes_.quickest(stream.track) : routes_.wanted(stream.track),
+      search.offers, is_lone_prompt(stream) ? routes_.quickest(stream.track) : routes_.wanted(stream.track),
       afresh ? 0 : latest);
   const bool is_far_back = !start || latest - start->position > piece;
   if (awaits_answers(stream, !start || (is_far_back && search.may_have_rows), now)) return;

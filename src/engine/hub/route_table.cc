@@ -75,15 +75,18 @@ bool RouteTable::update_places(PartId span) {
     // Every hub then has the same order, and their batches share writes.
     std::ranges::sort(places, {}, &Place::runner);
   }
-  const bool is_paced = has_large_experts(context_.config) && context_.layout.kind == LayoutKind::kSpans;
   tracks_.resize(
-      std::max(tracks_.size(), (is_paced ? kTracksPerPacedHolder : kTracksPerHolder) * places.size()));
+      std::max(tracks_.size(), (is_paced() ? kTracksPerPacedHolder : kTracksPerHolder) * places.size()));
   return std::ranges::any_of(places, holds_span, &Place::runner);
 }
 
 void RouteTable::set_standing(Address runner, Standing standing) {
   const auto found = by_address_.find(runner);
   if (found != by_address_.end() && std::exchange(found->second.standing, standing) != standing) deal_all();
+}
+
+bool RouteTable::is_paced() const {
+  return has_large_experts(context_.config) && context_.layout.kind == LayoutKind::kSpans;
 }
 
 void RouteTable::set_pace(Address runner, RunnerPace pace) {
@@ -130,12 +133,17 @@ uint32_t RouteTable::join() {
 
 Route RouteTable::quickest(uint32_t track) const {
   Route route = wanted(track);
-  const auto pace = [&](Address runner) { return by_address_.at(runner).pace; };
-  if (!std::ranges::all_of(runners_, [&](Address it) { return pace(it).is_idle && pace(it).expert_ns > 0; }))
-    return route;
+  const auto is_busy = [&](Address it) {
+    return standing(it) == Standing::kSound && by_address_.at(it).pace.is_busy;
+  };
+  if (std::ranges::any_of(runners_, is_busy)) return route;
+  const auto pace = [&](Address runner) {
+    const uint32_t expert_ns = by_address_.at(runner).pace.expert_ns;
+    return expert_ns == 0 ? UINT32_MAX : expert_ns;
+  };
   for (PartId span = 0; span < route.size(); ++span) {
     for (const Place& place : places_[span]) {
-      if (is_fit(place.runner, span) && pace(place.runner).expert_ns < pace(route[span].primary).expert_ns)
+      if (is_fit(place.runner, span) && pace(place.runner) < pace(route[span].primary))
         route[span] = hop_run_by(place.runner, wanted(track)[span]);
     }
   }

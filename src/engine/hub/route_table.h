@@ -30,6 +30,8 @@ class RouteTable {
   void on_roster(const Roster& roster);
   void set_standing(Address runner, Standing standing);
   Standing standing(Address runner) const;
+  // Whether runners tell their pace.
+  bool is_paced() const;
   void set_pace(Address runner, RunnerPace pace);
   bool is_in_roster(Address runner) const {
     return by_address_.contains(runner) && by_address_.at(runner).in_roster;
@@ -45,7 +47,7 @@ class RouteTable {
   void leave(uint32_t track) { --tracks_[track].streams; }
   // Only while there are runners().
   const Route& wanted(uint32_t track) const { return tracks_[track].route; }
-  // The same, but by the quickest holders if every runner is idle and has told its pace.
+  // The same, but by the quickest holders if every runner is idle.
   Route quickest(uint32_t track) const;
   // Changes whenever a route or a runner's fitness does.
   uint32_t version() const { return version_; }

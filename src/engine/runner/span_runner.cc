@@ -197,7 +197,7 @@ class SpanRunner final : public Actor {
   }
 
   RunnerPace pace() const {
-    RunnerPace pace{pace_.expert_ns(), passes_.empty()};
+    RunnerPace pace{pace_.expert_ns(), !passes_.empty()};
     for (PartId span = 0; span < context_.layout.spans.size() && pace.expert_ns == 0; ++span) {
       if (holdings_.holds(span)) pace.expert_ns = holdings_.parts[span].weights->trial_expert_ns;
     }

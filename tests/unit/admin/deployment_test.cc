@@ -1,7 +1,10 @@
 #include "admin/deployment.h"
 
+#include <sstream>
+
 #include <gtest/gtest.h>
 
+#include "admin/measured_plan.h"
 #include "model/presets.h"
 #include "plan/planner.h"
 
@@ -24,9 +27,46 @@ ClusterConfig eleven_machines(uint32_t streams, const std::string& layout = "aut
   return design_deployment(deployment, full()).value();
 }
 
-TEST(Deployment, ChoosesTheLayoutsThatWereFastestOnRealMachines) {
+// What `init` writes for the machines of docs/full-model.md, with the settings that preflight then advises.
+ClusterConfig advised_on_sixteen_machines(uint32_t streams) {
+  Deployment deployment{.model = "/model",
+                        .machine_memory = uint64_t{32} << 30,
+                        .threads = 8,
+                        .overrides = {"planned_streams=" + std::to_string(streams)}};
+  for (int i = 1; i <= 16; ++i) deployment.hosts.push_back("10.0.0." + std::to_string(i));
+  ClusterConfig config = design_deployment(deployment, full()).value();
+  const std::vector<uint32_t> speeds{137, 67, 96, 167, 125, 110, 71, 139, 100, 57, 81, 116, 97, 76, 115};
+  std::map<NodeId, WorkerRates> workers;
+  for (const NodeConfig* worker : config.workers(0))
+    workers.emplace(worker->id(), WorkerRates{{116 * speeds[workers.size()], 200'677}, {2307, 1410, 1414}});
+
+  std::vector<std::string> advice;
+  std::istringstream words(judge_cut(config, full(), workers).detail);
+  for (std::string word; words >> word;) {
+    if (word == "--set") words >> advice.emplace_back();
+  }
+  EXPECT_TRUE(apply_overrides(config, advice));
+  EXPECT_EQ(judge_cut(config, full(), workers).level, Finding::Level::kOk);
+  return config;
+}
+
+// At 32 streams `spans` was 1.5 times as fast as the next layout. At 400 it and one stage took turns in the
+// lead.
+TEST(Deployment, PreflightLeadsToTheLayoutThatWasFastestOnRealMachines) {
   EXPECT_EQ(eleven_machines(32).cut, (Cut{LayoutKind::kSpans, 5, 0}));
-  EXPECT_EQ(eleven_machines(400).cut.kind, LayoutKind::kMixed);
+  for (const uint32_t streams : {32, 400})
+    EXPECT_EQ(advised_on_sixteen_machines(streams).cut, (Cut{LayoutKind::kSpans, 5, 0})) << streams;
+}
+
+TEST(Deployment, PreflightsAdviceGivesEverySpanQuickAndSlowWorkers) {
+  const ClusterConfig config = advised_on_sixteen_machines(400);
+  const Layout layout = make_layout(config.cut, full());
+  std::vector<double> speed_for_a_layer(layout.spans.size());
+  const std::vector<WorkerSeat> seats = place_group(config, 0, full(), layout).value();
+  for (const WorkerSeat& seat : seats)
+    speed_for_a_layer[seat.parts.at(0)] += 1.0 * seat.speed / layout.spans[seat.parts[0]].layer_count;
+  EXPECT_EQ(config.find("w9")->speed, 57);
+  EXPECT_LT(std::ranges::max(speed_for_a_layer), 1.15 * std::ranges::min(speed_for_a_layer));
 }
 
 // Five spans fit only if the coordinators leave their memory to the workers beside them.

@@ -6,6 +6,7 @@
 #include "engine/experts/owners.h"
 #include "engine/experts/pace_meter.h"
 #include "engine/experts/rendezvous.h"
+#include "model/presets.h"
 #include "support/sim_network.h"
 
 namespace moehub {
@@ -62,6 +63,15 @@ TEST(PaceMeter, FollowsALastingChangeButNotNoise) {
   EXPECT_EQ(work(48, 2000), 1'000'000);
   EXPECT_EQ(work(48, 2150), 1'000'000);
   EXPECT_NEAR(work(96, 4000), 2'000'000, 250'000);
+}
+
+TEST(PaceMeter, ARunnersPaceDoesNotDependOnTheSizeOfItsPasses) {
+  const ModelConfig model = *find_preset("full");
+  for (const uint32_t rows : {2, 27, 256}) {
+    PaceMeter meter;
+    while (meter.expert_ns() == 0) meter.add_pass(model, rows, 10, 10 * 200 * layer_work(model, rows));
+    EXPECT_NEAR(meter.expert_ns(), 200'000, 100) << rows;
+  }
 }
 
 TEST(Ticks, APassCatchesUpALittleAndOtherwiseWaitsForTheNextRound) {

@@ -191,6 +191,21 @@ TEST_P(BatchTest, ThreadsChangeNothing) {
   expect_reference(text, cache, 0, 300, 150, &pool);
 }
 
+// Shrinking tasks, shared scratch and the steps between the products, on the few rows that are enough for
+// them.
+TEST_P(BatchTest, ThreadsShareLargeMatrices) {
+  ModelConfig large = *find_preset("full");
+  large.layers = 1;
+  large.experts = 3;
+  large.experts_per_token = 2;
+  large.vocabulary = 259;
+  use(large);
+  const Text text(source_, 17, 3);
+  SpanCache cache = make_cache(17);
+  ThreadPool pool(3);
+  expect_reference(text, cache, 0, 17, 16, &pool);
+}
+
 // Threads split such a layer's rows and take whole experts, where they split a wider layer's products.
 TEST_P(BatchTest, ThreadsShareAMediumLayersPromptsAndDecodingRows) {
   ModelConfig medium = *find_preset("medium");

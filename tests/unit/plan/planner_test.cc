@@ -234,6 +234,29 @@ TEST(CostModel, RanksTheFullModelsLayoutsAsRealMachinesDid) {
             1.08 * token_us("layout=spans", "planned_streams=32"));
 }
 
+// The rates are preflight's, and the tokens/s were measured on the same machines.
+TEST(CostModel, RanksTheFullModelsLayoutsAsSixteenRealMachinesDid) {
+  const ClusterConfig machines = with(
+      sixteen_machines(), {"rtt_ms=0", "core_bytes_per_us=11577", "core_multiply_adds_per_us=200677",
+                           "network_round_trip_us=2307", "network_spread_us=1410", "network_mbit_s=1414"});
+  const auto rate = [&](const std::vector<std::string>& cut, uint32_t streams) {
+    const Planned plan(with(machines, cut), preset("full"));
+    return 1e6 * streams / predict(plan.config, preset("full"), plan.layout, plan.seats, streams).token_us;
+  };
+  const std::vector<std::string> spans{"layout=spans"};
+  const std::vector<std::string> one_stage{"layout=mixed", "spans=1"};
+  const std::vector<std::string> five_stages{"layout=mixed", "spans=5"};
+  const std::vector<std::string> per_layer{"layout=per-layer"};
+  // 217, 140, 90 and 56.
+  EXPECT_GT(rate(spans, 32), 1.2 * rate(five_stages, 32));
+  EXPECT_GT(rate(five_stages, 32), 1.2 * rate(one_stage, 32));
+  EXPECT_GT(rate(one_stage, 32), rate(per_layer, 32));
+  // 438 to 507 and 372 to 598, against 356 and 358.
+  EXPECT_NEAR(rate(spans, 400) / rate(one_stage, 400), 1, 0.2);
+  for (const auto& slower : {five_stages, per_layer})
+    EXPECT_LT(rate(slower, 400), std::min(rate(spans, 400), rate(one_stage, 400)));
+}
+
 TEST(Placement, ALargeWorkerTakesACopyOfEverythingWhenOnlyThatFits) {
   const std::vector<PartNeed> needs(6, PartNeed{10, 0, 1, 1.0, 2, 100});
   std::vector<WorkerSeat> seats{{1, 1, 20, 6}, {2, 2, 20, 6}, {3, 3, 20, 6}, {4, 4, 60, 6}};
