@@ -3,8 +3,6 @@
 // Runs lists of independent kernel calls: in order, each fetching the next one's data, or on a pool (which
 // may be null) when there is enough work to pay for waking it.
 
-#include <algorithm>
-#include <functional>
 #include <span>
 
 #include "kernels/kernels.h"
@@ -19,14 +17,5 @@ void multiply_all(const Kernels& kernel, std::span<const Product> products, Thre
 // Whether `rows` rows through `bytes` bytes of weights would be shared out.
 bool pays_to_share(size_t bytes, size_t rows, const ThreadPool* pool);
 void attend_all(const Kernels& kernel, std::span<const Attention> attentions, ThreadPool* pool);
-
-// Calls `body(first, end)` for runs of [0, count), on the pool if they come to many values.
-void share_runs(size_t count, size_t values, ThreadPool* pool, const auto& body) {
-  constexpr size_t kValuesInATask = 16 << 10;
-  const size_t tasks = pool == nullptr ? 1 : std::min({values / kValuesInATask, pool->threads(), count});
-  if (tasks <= 1) return body(0, count);
-  const auto task = [&](size_t index) { body(count * index / tasks, count * (index + 1) / tasks); };
-  pool->run(tasks, std::cref(task));
-}
 
 }  // namespace moehub

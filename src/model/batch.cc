@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "base/check.h"
-#include "kernels/parallel_kernels.h"
 
 namespace moehub {
 
@@ -76,10 +75,7 @@ void Batch::add_partial(size_t row, ByteView partial) {
   kernels(config_.arithmetic).add_partial(partial.data(), config_.hidden, residuals_[row]);
 }
 
-void Batch::finish_layer() {
-  share_runs(rows(), rows() * config_.hidden, has_small_layers() ? nullptr : pool_,
-             [this](size_t first, size_t end) { compact(first, end); });
-}
+void Batch::finish_layer() { compact(0, rows()); }
 
 void Batch::compact(size_t first, size_t end) {
   const auto compact_row = kernels(config_.arithmetic).compact;

@@ -82,7 +82,6 @@ class Batch {
     size_t size() const { return end - first; }
   };
 
-  bool has_small_layers() const { return dense_bytes_ <= 1 << 20; }
   ExpertRows expert_rows();
   void share_rows(const LayerWeights& weights);
   Attention attention_of(uint32_t layer, size_t row, uint32_t kv_head) const;

@@ -36,13 +36,15 @@ void multiply(const Kernels& kernel, const Product& product, ThreadPool* pool) {
 // Threads split the rows if each can afford to read all of a layer's dense weights, since then the steps
 // between the products are shared too. Otherwise they split each product.
 void Batch::attend_and_route(const LayerWeights& weights) {
+  constexpr size_t kSmallLayerBytes = 1 << 20;
   constexpr size_t kLeastSharedRows = 6;
   const size_t count = rows();
   if (count == 0) return;
   residuals_.reshape(count, config_.hidden);
   expert_inputs_.reshape(count, config_.hidden);
   choices_.reshape(count, config_.experts_per_token);
-  if (has_small_layers() && count >= kLeastSharedRows && pays_to_share(dense_bytes_, count, pool_))
+  if (dense_bytes_ <= kSmallLayerBytes && count >= kLeastSharedRows &&
+      pays_to_share(dense_bytes_, count, pool_))
     return share_rows(weights);
   const TeamScratch team(thread_scratch(), pool_ && is_large(weights.qkv_));
   run_dense(weights, {0, count, pool_});
@@ -141,8 +143,8 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
     return heads[(row - run.first) * config_.kv_heads + kv_head];
   };
   // Each attention fetches the next one's rows; the first one's arrive during the product.
-  const Attention leading = attention_of(layer, run.first, 0);
-  leading.cache.prefetch_range(leading.first, leading.last);
+  const Attention first = attention_of(layer, run.first, 0);
+  first.cache.prefetch_range(first.first, first.last);
   for (size_t row = run.first; row < run.end; ++row) {
     // Four neighbouring positions have the same lines.
     const bool follows =
@@ -157,32 +159,26 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
       outputs_.add_to(row, config_.experts_per_token + (config_.shared_expert ? 1 : 0), residuals_[row]);
       compact(row, row + 1);
     }
+    kernel.expand(hidden_[row], config_.hidden, residuals_[row]);
   }
-  share_runs(run.size(), run.size() * config_.hidden, run.pool, [&](size_t first, size_t end) {
-    for (size_t row = run.first + first; row < run.first + end; ++row)
-      kernel.expand(hidden_[row], config_.hidden, residuals_[row]);
-    kernel.normalize(residuals_.view(run.first + first, end - first),
-                     {weights.attention_gains_, config_.norm_epsilon}, config_.hidden, &normalized[first]);
-  });
+  kernel.normalize(residuals_.view(run.first, run.size()), {weights.attention_gains_, config_.norm_epsilon},
+                   config_.hidden, normalized.data());
   multiply(kernel, {weights.qkv_, normalized.data(), run.size(), qkv, weights.qkv_.outputs}, run.pool);
-  const auto write_row = [&](size_t row, int32_t* values) {
+  for (size_t row = run.first; row < run.end; ++row, qkv += weights.qkv_.outputs) {
     const Place& place = places_[row];
     if (config_.head_norms) {
-      kernel.normalize_heads(values, config_.query_heads, size, {weights.head_gains_, config_.norm_epsilon});
-      kernel.normalize_heads(values + config_.query_heads * size, config_.kv_heads, size,
+      kernel.normalize_heads(qkv, config_.query_heads, size, {weights.head_gains_, config_.norm_epsilon});
+      kernel.normalize_heads(qkv + config_.query_heads * size, config_.kv_heads, size,
                              {weights.head_gains_ + size, config_.norm_epsilon});
     }
     for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head) {
-      const int32_t* key = values + (config_.query_heads + kv_head) * size;
+      const int32_t* key = qkv + (config_.query_heads + kv_head) * size;
       uint8_t* cache_row =
           &exports_[place.export_at + place.cache->export_offset(layer, kv_head, place.run_length)];
       kernel.make_cache_row(key, key + config_.kv_heads * size, rotations_[row][1], size, cache_row);
       head(row, kv_head).write(place.position, cache_row);
     }
-  };
-  share_runs(run.size(), run.size() * config_.hidden, run.pool, [&](size_t first, size_t end) {
-    for (size_t i = first; i < end; ++i) write_row(run.first + i, qkv + i * weights.qkv_.outputs);
-  });
+  }
 }
 
 // One attention for each KV head and row, so that the rows of a prompt meet the same head in turn.
@@ -209,20 +205,15 @@ void Batch::route(const LayerWeights& weights, RowRun run) {
   Rows<int32_t>& products = scratch.products;
   scratch.quantized.reshape(run.size(), weights.attention_output_.inputs);
   products.reshape(run.size(), std::max(weights.attention_output_.outputs, weights.router_.outputs));
-  share_runs(run.size(), run.size() * config_.hidden, run.pool, [&](size_t first, size_t end) {
-    kernel.quantize_attended(scratch.attended.view(first, end - first), weights.attention_output_.inputs,
-                             &scratch.quantized[first]);
-  });
+  kernel.quantize_attended(scratch.attended.view(0, run.size()), weights.attention_output_.inputs,
+                           scratch.quantized.data());
   multiply(kernel,
            {weights.attention_output_, scratch.quantized.data(), run.size(), products[0], products.width()},
            run.pool);
-  share_runs(run.size(), run.size() * config_.hidden, run.pool, [&](size_t first, size_t end) {
-    for (size_t i = first; i < end; ++i)
-      kernel.add_weighted(products[i], 1 << kWeightBits, config_.hidden, residuals_[run.first + i]);
-    kernel.normalize(residuals_.view(run.first + first, end - first),
-                     {weights.expert_gains_, config_.norm_epsilon}, config_.hidden,
-                     &expert_inputs_[run.first + first]);
-  });
+  for (size_t row = run.first; row < run.end; ++row)
+    kernel.add_weighted(products[row - run.first], 1 << kWeightBits, config_.hidden, residuals_[row]);
+  kernel.normalize(residuals_.view(run.first, run.size()), {weights.expert_gains_, config_.norm_epsilon},
+                   config_.hidden, &expert_inputs_[run.first]);
   multiply(kernel,
            {weights.router_, &expert_inputs_[run.first], run.size(), products[0], products.width(), true},
            run.pool);

@@ -54,6 +54,14 @@ void multiply_groups(PackedMatrix Expert::* matrix, const QuantizedRow* inputs, 
   multiply_all(kernels(rows.arithmetic), scratch.products, rows.pool);
 }
 
+// Calls `body(first, end)` for runs of [0, count), on the pool if they come to many values.
+void share_runs(size_t count, size_t values, ThreadPool& pool, const auto& body) {
+  constexpr size_t kValuesInATask = 16 << 10;
+  const size_t tasks = std::clamp<size_t>(values / kValuesInATask, 1, std::min(pool.threads(), count));
+  const auto task = [&](size_t index) { body(count * index / tasks, count * (index + 1) / tasks); };
+  tasks == 1 ? task(0) : pool.run(tasks, std::cref(task));
+}
+
 // Every expert's first matrix, then every expert's second, each shared by all the threads.
 void run_in_stages(ExpertScratch& scratch, const ExpertRows& rows) {
   const Kernels& kernel = kernels(rows.arithmetic);
@@ -61,11 +69,11 @@ void run_in_stages(ExpertScratch& scratch, const ExpertRows& rows) {
   const PackedMatrix& down = scratch.groups[0].expert.down;
   scratch.activations.reshape(count, down.inputs);
   multiply_groups(&Expert::gate_up, scratch.inputs.data(), scratch, rows);
-  share_runs(count, count * down.inputs, rows.pool, [&](size_t first, size_t end) {
+  share_runs(count, count * down.inputs, *rows.pool, [&](size_t first, size_t end) {
     kernel.swiglu(scratch.outputs.view(first, end - first), down.inputs, &scratch.activations[first]);
   });
   multiply_groups(&Expert::down, scratch.activations.data(), scratch, rows);
-  share_runs(rows.count, count * down.outputs, rows.pool, [&](size_t first, size_t end) {
+  share_runs(rows.count, count * down.outputs, *rows.pool, [&](size_t first, size_t end) {
     for (size_t i = 0; i < count; ++i) {
       const Visit& visit = scratch.visits[i];
       if (visit.row >= first && visit.row < end)

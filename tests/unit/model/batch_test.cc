@@ -191,8 +191,7 @@ TEST_P(BatchTest, ThreadsChangeNothing) {
   expect_reference(text, cache, 0, 300, 150, &pool);
 }
 
-// Shrinking tasks, shared scratch and the steps between the products, on the few rows that are enough for
-// them.
+// In shrinking tasks, and with the scratch that all leaders share.
 TEST_P(BatchTest, ThreadsShareLargeMatrices) {
   ModelConfig large = *find_preset("full");
   large.layers = 1;
