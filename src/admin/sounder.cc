@@ -21,7 +21,10 @@ Sounder::Sounder(Transport& transport, const Clock& clock, SoundingPlan plan)
 
 void Sounder::on_message(const Envelope& envelope) {
   const NodeId peer = envelope.from.node();
-  if (answer_sounding(envelope, clock_, transport_)) last_asked_ = clock_.now();
+  if (answer_sounding(envelope, clock_, transport_)) {
+    last_asked_ = clock_.now();
+    askers_.insert(peer);
+  }
   envelope.handle<SoundingEcho>([&](const SoundingEcho& echo) { on_echo(peer, echo); });
   envelope.handle<WorkerRates>([&](const WorkerRates& rates) { soundings_.workers[peer] = rates; });
 }
@@ -47,10 +50,8 @@ Micros Sounder::poll() {
   }
   if (const Micros next = survey_->poll(now); next != kNever) return next;
   share_rates();
-  // A worker sends its rates right after its last sounding, so this waits for those too.
-  const Micros leaves_at =
-      std::min(last_asked_ + kQuietBeforeLeaving,
-               gives_up_at_ + (soundings_.quickest.empty() ? 0 : 2 * LinkSurvey::kLength));
+  const Micros latest = gives_up_at_ + (soundings_.quickest.empty() ? 0 : 2 * LinkSurvey::kLength);
+  const Micros leaves_at = awaits_rates() ? latest : std::min(last_asked_ + kQuietBeforeLeaving, latest);
   if (now < leaves_at) return leaves_at;
   is_finished_ = true;
   finished.set_value();
@@ -74,6 +75,13 @@ std::vector<Address> Sounder::answering_workers() const {
     if (soundings_.quickest.contains(worker)) addresses.push_back(Address::of(worker));
   }
   return addresses;
+}
+
+// A worker that has asked is a preflight too. It may be waiting for a third peer, and needs us for its
+// survey.
+bool Sounder::awaits_rates() const {
+  return std::ranges::any_of(
+      plan_.workers, [&](NodeId it) { return askers_.contains(it) && !soundings_.workers.contains(it); });
 }
 
 void Sounder::share_rates() {

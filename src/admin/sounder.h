@@ -3,6 +3,7 @@
 #include <future>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "admin/link_survey.h"
@@ -24,6 +25,7 @@ class Sounder final : public Actor {
   void on_echo(NodeId peer, const SoundingEcho& echo);
   bool sound(Micros now);
   std::vector<Address> answering_workers() const;
+  bool awaits_rates() const;
   void share_rates();
 
   Transport& transport_;
@@ -33,6 +35,7 @@ class Sounder final : public Actor {
   Soundings soundings_;
   std::map<NodeId, size_t> echoes_;
   std::map<NodeId, Micros> linked_at_;
+  std::set<NodeId> askers_;
   std::optional<LinkSurvey> survey_;
   Micros last_asked_;
   Micros next_round_ = 0;

@@ -46,14 +46,18 @@ TEST(Sounder, LeavesTheWaitForAPeerOutOfItsRoundTrip) {
   EXPECT_NEAR(sounder.soundings().quickest.at(2).clock_offset, 0, 30);
 }
 
+// The last also waits in vain for a coordinator, and so measures long after the others.
 TEST(Sounder, WorkersThatStartApartAllLearnEachOthersRates) {
   SimNetwork network;
   std::list<Sounder> sounders;
   for (const NodeId node : {1, 2, 3}) {
     std::vector<NodeId> others{1, 2, 3};
     std::erase(others, node);
+    std::vector<NodeId> peers = others;
+    if (node == 3) peers.push_back(9);
     SimLane& lane = network.lane(Address::of(node));
-    lane.add(sounders.emplace_back(lane, lane, SoundingPlan{others, others, {1000 * node, 1}, 30 * kSecond}));
+    lane.add(sounders.emplace_back(
+        lane, lane, SoundingPlan{peers, others, {1000 * node, 1}, (node == 3 ? 8 : 30) * kSecond}));
     network.run_for(3 * kSecond);
   }
   for (Sounder& sounder : sounders) {
