@@ -58,6 +58,17 @@ TRIALS = {
         " --set workers.threads=2 --rtt-ms 2",
         **LARGE,
     ),
+    # Hubs route by the paces that these runners tell.
+    "large-spans": Trial(
+        "--layout spans --workers 6 --set spans=2 --set workers.threads=2 --rtt-ms 2", **LARGE
+    ),
+    # Long prompts keep apart from each other, and share their attention among threads.
+    "long": Trial(
+        "--layout spans --preset tiny --workers 6 --set spans=2 --set workers.max_expert_share=1/1"
+        " --set workers.threads=3 --rtt-ms 4",
+        users=6,
+        longest_prompt=6000,
+    ),
     "rolling": Trial(SMALL, opening=("calm", "rolling_restart"), **PLAIN),
     "cold": Trial(SMALL, opening=("calm", "cold_restart")),
     "gateway": Trial(f"{SMALL} --gateway"),
