@@ -34,6 +34,7 @@ class Reading:
     tokens: list[Token] = field(default_factory=list)
     numbered: list[tuple[int, str]] = field(default_factory=list)  # Responses events
     ending: str | None = None  # a finish reason, or the code of a saved failure
+    finished: float | None = None  # when a chunk brought the finish reason
     length: int | None = None  # of the whole stream, if stated
     text: str | None = None  # of the whole stream, if stated
     ids: list[int] | None = None  # likewise
@@ -142,7 +143,7 @@ def _take_event(reading: Reading, time: float, event: str) -> None:
         ids = (choice or data)["token_ids"]
         reading.tokens.append(Token(time, data["token_index"], ids, _text(choice or data), event))
     if choice.get("finish_reason"):
-        reading.ending = choice["finish_reason"]
+        reading.ending, reading.finished = choice["finish_reason"], time
     if data.get("usage") and reading.ending:
         reading.length = data["usage"]["completion_tokens"]
     if "response" in data:

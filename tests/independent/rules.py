@@ -296,8 +296,9 @@ def _outage(history: History, kind: str):
             ):
                 yield f"{r}: healthy after {e.sent - period.start:.1f} s with {kind}"
             times = [token.time for token in r.tokens if period.covers(token.time)]
-            if r.ending in COMPLETE and period.covers(e.closed):
-                times.append(e.closed)
+            ended = e.closed if r.choice is None else r.finished  # the other choices keep it open
+            if r.ending in COMPLETE and period.covers(ended):
+                times.append(ended)
             if not times:
                 continue
             if history.first_sent(r.stream) > period.start:
