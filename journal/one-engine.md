@@ -44,6 +44,16 @@ would be of a pinned old engine with an unpinned new one. A lane computes in sli
 
 A split batch waits for its slowest part. Hence the rule that a lane computes only among one or two threads.
 
+A pass that is handed over reads the weights into another core's cache, and the lane hardly gains. These are means of nine runs on 32 cores with AVX2, where 0.6.0 made 38,900 tokens/s with a p99 gap of 15.0 ms:
+
+| Least backlog that is handed over | Tokens/s | p99 gap |
+|---|---|---|
+| **1 ms** | 43,200 | 13.7 ms |
+| 1.6 ms | 40,600 | 13.6 ms |
+| 2.4 ms | 40,900 | 13.3 ms |
+
+Three earlier runs had made 1.6 ms look a sixth faster than 1 ms, which was noise. 400 us made about the rate of 1 ms, but the threads spent a fifth to a half more time on each token, which prompts then lacked.
+
 ## How many batches
 
 Doubling the batches first changed nothing (68,000 and 67,700). A runner merged whatever was waiting into one pass, the merged batches left together, and soon they were one convoy again. With one batch a pass,
