@@ -4,6 +4,8 @@
 #include <sys/time.h>
 #include <sys/wait.h>
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <csignal>
 #include <cstdio>
@@ -177,8 +179,11 @@ Status IsolatedJob::run(const fs::path& path, const Receive& receive) const {
   if (verdict) return *verdict;
   if (!WIFSIGNALED(end) || last_file.empty())
     return Status::Aborted("the process that checks it did not run");
-  // As when memory runs out, perhaps on every member at once. A salvage would give up whole files for it.
-  if (WTERMSIG(end) == SIGKILL) return Status::Aborted("the process that checks it was killed");
+  // Others come from outside, perhaps on every member at once, as when memory runs out. A salvage would give
+  // up whole files for them.
+  constexpr std::array kOwnSignals{SIGABRT, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGPROF};
+  if (std::ranges::count(kOwnSignals, WTERMSIG(end)) == 0)
+    return Status::Aborted("the process that checks it was killed");
   return Status::Corruption(fmt::format("RocksDB {} after it opened {}",
                                         WTERMSIG(end) == SIGPROF ? "got stuck" : "crashed", last_file));
 }

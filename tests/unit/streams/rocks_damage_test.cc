@@ -238,18 +238,24 @@ TEST_F(RocksDamage, AReaderThatDiesIsDamageAndWhatItSentCounts) {
   EXPECT_EQ(sent, Bytes{7});
 }
 
-const IsolatedJob kKilled("killed", [](const fs::path& file, const rocksdb::Options& options,
-                                       const IsolatedJob::Send& /*send*/) {
+template <int Signal>
+Status read_until_killed(const fs::path& file, const rocksdb::Options& options,
+                         const IsolatedJob::Send& /*send*/) {
   std::string contents;
   Status read = rocksdb::ReadFileToString(options.env, file, &contents);
-  std::raise(SIGKILL);
+  std::raise(Signal);
   return read;
-});
+}
+
+const IsolatedJob kKilled("killed", read_until_killed<SIGKILL>);
+const IsolatedJob kTerminated("terminated", read_until_killed<SIGTERM>);
 
 TEST_F(RocksDamage, AReaderThatIsKilledSaysNothingOfTheFile) {
-  const Status status = kKilled.run(whole_ / "CURRENT");
-  EXPECT_FALSE(status.ok());
-  EXPECT_FALSE(is_damage(status));
+  for (const IsolatedJob* job : {&kKilled, &kTerminated}) {
+    const Status status = job->run(whole_ / "CURRENT");
+    EXPECT_FALSE(status.ok());
+    EXPECT_FALSE(is_damage(status));
+  }
 }
 
 TEST_F(RocksDamage, ALogRecordThatIsNoWriteDoesNotAbortASalvage) {
