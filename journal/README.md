@@ -12,6 +12,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Layouts](layouts.md) | Keep attention with the experts, and forward steps from worker to worker. Its batching is superseded |
 | [Placement](placement.md) | Fix the cut of the model, and let only the holders of its parts change |
 | [Experts in step](experts-in-step.md) | Keep workers in step, so that each large expert is read once for all streams |
+| [`full` on uneven machines](uneven-machines.md) | Runners tell their own pace, and preflight deals quick and slow machines to every span |
 | [Links](links.md) | Write one encrypted message for each wake-up, and hold injected delay at the receiver |
 | [Even gaps](even-gaps.md) | Keep a small reserve of saved tokens for each reader |
 | [Kernels](kernels.md) | Write the kernels once for three instruction sets |

@@ -95,7 +95,7 @@ The changes were made together, and the sets differ, so none has a figure of its
 
 I expected broken-up groups to explain the rest, since a log showed many passes of under ten rows. Neither way of merging them helped clearly: 4 rows took 35 ms and 25
 took 135, so small passes waste little. The same log had the slowest machines taking 250 ms for as many rows as the fastest did in 95. Hubs move one track in 6 to 12 steps,
-which is as many seconds here. That is the likeliest reason for the 5% lost to 0.6.0, and it was not tried.
+which is as many seconds here. That is the likeliest reason for the 5% lost to 0.6.0; see [uneven machines](uneven-machines.md).
 
 Preflight's majority had advised five stages on set B, and was split on set A. The model now adds 30% for the wait between stages, and weighs the quiet hour by a quarter.
 Given the recorded measurements of 25 workers it advises `spans`. One stage is a gamble on such networks: 1.5 times `spans` at 400 streams on one set, and a half to a quarter of it at 32.

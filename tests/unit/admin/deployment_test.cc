@@ -50,9 +50,9 @@ ClusterConfig advised_on_sixteen_machines(uint32_t streams) {
   return config;
 }
 
-// At 32 streams `spans` was 1.5 times as fast as the next layout. At 400 it and one stage took turns in the
-// lead.
-TEST(Deployment, PreflightLeadsToTheLayoutThatWasFastestOnRealMachines) {
+// At 32 streams `spans` was 1.5 times as fast as the next layout. At 400 it made 0.79 to 1.06 of one stage,
+// and more than any other.
+TEST(Deployment, PreflightLeadsToSpansOnTheMeasuredMachines) {
   EXPECT_EQ(eleven_machines(32).cut, (Cut{LayoutKind::kSpans, 5, 0}));
   for (const uint32_t streams : {32, 400})
     EXPECT_EQ(advised_on_sixteen_machines(streams).cut, (Cut{LayoutKind::kSpans, 5, 0})) << streams;
