@@ -32,6 +32,9 @@ struct Tuning {
     constexpr int64_t kOneCoreBytesPerMicro = 10'000;
     const bool lanes_compute = remote_experts && (!layout.in_step || layout.kind == LayoutKind::kPerLayer);
     if (lanes_compute) least_silence_us = config.expert_weights() * config.experts / kOneCoreBytesPerMicro;
+    // A prompt that is moved may have to begin again, which costs far more than half a layer on one core.
+    if (large_experts && !remote_experts)
+      least_silence_us = config.expert_weights() * config.experts / kOneCoreBytesPerMicro / 2;
   }
 
   // The most positions in the piece of a prompt that starts at `position`. Pieces are aligned to their size.

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "engine/hub/route_table.h"
+#include "engine/hub/runner_watch.h"
 #include "engine_cluster.h"
 #include "model/presets.h"
 #include "plan/cost_model.h"
@@ -59,6 +60,15 @@ TEST_F(PacedRoutes, ALonePromptTakesTheQuickestFitHolderUnlessAnyIsBusy) {
   EXPECT_EQ(routes_.quickest(0)[0].primary.node(), 11);
   routes_.set_pace(Address::of(11), {200, true});
   EXPECT_EQ(routes_.quickest(0), routes_.wanted(0));
+}
+
+TEST_F(PacedRoutes, AnIdleHubWaitsOutAShortSilence) {
+  RunnerWatch watch({model_, layout_, settings_, lane_, lane_}, routes_);
+  watch.doubt(Address::of(10), 0, kSecond);
+  watch.poll(5 * kMillisecond, kSecond + 50 * kMillisecond);
+  EXPECT_EQ(routes_.standing(Address::of(10)), RouteTable::Standing::kSound);
+  watch.poll(5 * kMillisecond, kSecond + 150 * kMillisecond);
+  EXPECT_EQ(routes_.standing(Address::of(10)), RouteTable::Standing::kSilent);
 }
 
 TEST(LonePrompt, RunsOnTheQuickestHolderAndThenMovesToItsTrack) {
