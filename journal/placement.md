@@ -22,7 +22,7 @@ finer shards too, and takes them when a layer fits on no worker or the cost mode
 
 ## Calibrating the cost model
 
-The first comparison with runs ([the table](../docs/planner.md)) found the right choice and the wrong speeds. On the AVX-512
+The first comparison with runs ([the table](#measured-and-predicted)) found the right choice and the wrong speeds. On the AVX-512
 machine at 0.3 ms, `fernhollow` was predicted at 185 tokens/s a stream in `spans` and measured at 115, and at 15 in
 `per-layer` against 36. The errors had opposite signs, so no scaling could fix them. Two guesses about structure were wrong.
 
@@ -95,3 +95,29 @@ instant, and a restart clears it.
 Once, on a loaded machine, three workers swapped parts 0.3 s after starting. Whichever coordinator first hears every node proposes, and the first in
 order takes over moments later. It had heard only some workers report that plan, and placed the rest afresh: in the simulator, on 16 of 40 seeds. Every
 coordinator makes the same first plan, so a new proposer now completes it when all reports agree with it.
+
+## Measured and predicted
+
+Figures are tokens/s a stream with 400 streams: measured, then predicted in brackets. Each is **one run of 4 s with the engine of 0.6.0 or earlier**,
+on 32 cores of an AMD EPYC with AVX2, so differences under 15% may be noise. `medium` had prompts of 100 tokens. Answers were not checked.
+
+    bench/layouts.py build/moehub fernhollow 0.3,auto 0.3,per-layer 2,per-layer,shards_per_layer=5
+    moehub plan --preset fernhollow --rtt-ms 0.3 --set workers.threads=2 --set workers.speed=55 --set coordinators.speed=55
+
+| Preset | Layout | 0.05 ms | 0.3 ms | 2 ms |
+|---|---|---|---|---|
+| `tiny` | **4 spans (chosen)** | 348 (319) | 346 (316) | 172 (184) |
+| | 8 spans | 188 (318) | | |
+| | `per-layer` | 284 (228) | 183 (198) | 52 (59) |
+| | `mixed` | 191 (136) | 138 (123) | |
+| `fernhollow` | **5 spans (chosen)** | 72 (65) | 70 (65) | 68 (60) |
+| | 10 spans | 54 (56) | | |
+| | `per-layer` | 40 (34) | 29 (30) | 9.0 (9.8) |
+| | `per-layer`, 5 shards a layer | | 26 (27) | 8.6 (9.7) |
+| | `mixed` | | 25 (21) | 7.3 (9.1) |
+| `medium` | **5 spans (chosen)** | 8.2 (11.5) | 7.9 (11.5) | 9.3 (11.3) |
+| | 10 spans | 8.4 (9.9) | | |
+| | `per-layer` | 8.0 (5.9) | 8.0 (5.8) | 6.1 (5.1) |
+| | `mixed` | 4.6 (6.2) | | |
+
+With AVX-512 VNNI, `spans` was at least 1.4 times as fast as `per-layer` in all nine cases.

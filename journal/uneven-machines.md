@@ -38,7 +38,7 @@ Sharing the steps between products among the threads (7f69c36) gained nothing ov
 but they would have to exchange cache rows in every layer. It was not built.
 
 On the set in the manual, 3 of 17 prompts took 4.5 to 6.9 s. In the log of the slowest, pieces moved to other holders and were computed twice. The likely cause is that a hub with no decoding
-streams gives a runner up after two round trips of silence.
+streams gives a runner up after two round trips of silence. It now waits at least 126 ms, which has not been tried on real machines.
 
 ## Why one stage varies
 

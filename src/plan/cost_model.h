@@ -14,7 +14,7 @@
 namespace moehub {
 
 // One core of an AMD EPYC with AVX-512 VNNI, which is what speed = 100 means. Only ratios choose a layout.
-// Fitted to the runs in docs/planner.md.
+// Fitted to the runs in journal/placement.md.
 struct MachineCosts {
   double multiply_adds_per_us = 56'000;
   double large_multiply_adds_per_us = 300'000;  // in a model with large experts
