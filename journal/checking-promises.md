@@ -85,6 +85,29 @@ Four alarms were the check's own:
 | Alarm | Cause | Now |
 |---|---|---|
 | No token for 6.8 s, with a stall timeout of 3 s | A replay said `: computing`, which rightly holds off the error | That restarts the stall timeout, but not a longer limit on the time without a token |
-| Three coordinators silent together for 3 s | The check itself did not run | It records its own stalls, and leaves them out |
+| Three coordinators silent together for 3 s | The check itself did not run | It records its own stalls, and leaves out one that ends a gap |
 | Tokens without a majority | The shell that had started the check exited, and the kernel woke the frozen nodes of the orphaned process group | An outage ends by checking that its victims are still stopped |
 | Events changed across an upgrade | The new release adds fields and orders them differently | Equal bytes within a release; across one, every old field keeps its value |
+
+## Narrowing the excuses
+
+Each excuse was later compared with the manual. The one for an upgrade stood, and these were wider than it allows:
+
+| Excuse | It passed | Now |
+|---|---|---|
+| The check's own stalls | Any stall inside a gap, though no event was waiting at its end | Only a stall that ends the gap |
+| `: computing` | The comment at any time | Not while a layer is missing. The manual now says that a moving queue sends it too |
+| A damaged or cut-off coordinator | Any loss of an answer, also after a cut from the gateway alone | Only the documented error |
+| A tolerated loss | Refused new requests, and any error during the repair | The rule `unnoticed` allows neither on the other nodes |
+
+The check also gained several choices, reads without a majority, a peer's file as damage, and deaths during a salvage.
+Seven of the next 37 runs failed, and none of them lost or changed a token:
+
+| Runs | Failure | Cause and outcome |
+|---|---|---|
+| 1 | `outcome_unknown` with no `X-Stream-Id`, for `n` choices | The product's. Their ids are not all known by then, so it now says `unavailable` |
+| 2 | Tokens 3 s into an outage | The check's. It dated a finished choice by the close of the connection, and now by that choice's last chunk |
+| 4 | Time limits, with about 140 threads wanting 32 cores | Put down to starvation: separate clusters fell to a tenth of their pace in the same seconds, and the check stalled for up to 15.6 s. No limit was raised |
+
+The figures in [the manual](../docs/testing.md#results) are from the 23 runs after those: 15 at 876a586, and 8 at b9c9ab3, which differs
+only for large experts in `spans`. They read 5.4 million tokens, and the SDK got 2,724 answers through a gateway.
