@@ -101,3 +101,5 @@ Preflight's majority had advised five stages on set B, and was split on set A. T
 Given the recorded measurements of 25 workers it advises `spans`. One stage is a gamble on such networks: 1.5 times `spans` at 400 streams on one set, and a half to a quarter of it at 32.
 
 In the first run one worker started a few seconds late and was given no experts, since workers of other teams already held three copies. Those no longer count.
+
+On 32 cores with AVX2 the cut made 895 to 994 tokens/s against 0.6.0's 501 to 562, in three pairs. That was 55 to 75% of the multiply-adds that `kernel_bench --threads 30` measured there.

@@ -91,3 +91,16 @@ With one piece at a time on the whole team, `medium` on real machines used 3.9 o
 - **`per-layer`** is bound by the hub lanes, which got no cheaper. Dropping its third copy and no longer sharing small experts among threads brought a worker from 816 us a token to 415, against 0.6.0's 590.
 
 [The roofline](roofline.md) says what is left.
+
+## The first full comparison
+
+At f09247d, before lanes kept a backlog of 1 ms, these were the ratios to 0.6.0 on one machine of 32 cores:
+
+| | Tokens/s, AVX-512; AVX2 | p99 gap, AVX-512; AVX2 |
+|---|---|---|
+| Default | 0.98; 1.16 | 0.90; 0.88 |
+| Without smoothing | 0.89; 0.98 | 0.93; 1.05 |
+| 4 workers of 7 threads | 1.18; 1.21 | 0.86; 0.81 |
+
+The machine with AVX-512 then made 81,000 to 122,000 tokens/s and held 2,825 streams against 0.6.0's 1,792; three hours later its host gave both builds half of that rate.
+On 16 machines a window 25 s after the first of 3,600 users had a p99 gap of 46 ms, since first prompts were still queued. It was moved to 45 s for both builds after seeing that, and has stayed there.
