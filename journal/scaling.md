@@ -78,3 +78,51 @@ Nothing in the server was changed for these sizes.
   time, and the last seen to go on had waited 19.9 s. One generator had a stream still waiting when the run ended, after 24.6 s. A
   long context at the back of the queue would explain that, but its record was not kept. Other groups had idle room, but a stream cannot leave its group.
 - The merged report counts those replays twice, as 725, because two generators read the same group's status.
+
+## With three copies and checkpoints
+
+[The final figures](../docs/scaling.md#real-machines) are of commit 876a586. An earlier build of the same version had run on another set of 256 machines, with the same load:
+
+| | Two runs | 0.6.0, one run between them |
+|---|---|---|
+| Tokens/s before the loss | 504,000 and 502,000 | 383,000 |
+| Streams at 25 tokens/s or more | 8,604 | 8,587 |
+| Each group's p99 gap | 42 to 83 ms, worse in half the groups | 45 to 55 ms |
+| Longest pause before the loss | 449 and 219 ms | 140 ms |
+| Longest pause after it | 0.76 and 0.83 s | 12.1 s |
+
+The ratio of the rates was 1.31 then and 1.34 in the end, so most of the difference is the machines. In all four final runs, the two longest pauses before the loss were in the two
+groups that shared one generator's machine. That points at the machine rather than the servers, but I did not move the generator to prove it.
+
+### What a group holds
+
+Dividing that rate by 25 predicted about 80,000 streams on 1,000 machines. It was too low: with 540 users a group waits on round trips, and more users raise its rate from 33,000 tokens/s to
+about 50,000. To choose the load, groups of 2-core machines ran as separate clusters, measured for 10 s from 65 s after the first user. Each row is one group.
+
+| Users | Workers' `threads` | Tokens/s | Held | p99 gap | p99 first token |
+|---|---|---|---|---|---|
+| 1,700 | 1 | 50,900 | 1,692 | 76 ms | 0.4 s |
+| 1,700 | 1 | 51,000 | 1,695 | 95 ms | 0.5 s |
+| 1,700 | 2 | 47,200 | 1,604 | 152 ms | 0.6 s |
+| 1,700, with `planned_streams = 500` and `kept_tokens_per_s = 27` | 1 | 45,300 | 1,617 | 68 ms | 7.8 s |
+| 2,000 | 1 | 58,900 | 1,967 | 76 ms | 0.4 s |
+| 2,000 | 1 | 42,200 | 55 | 92 ms | 39 s |
+| 2,000 | 2 | 55,900 | 1,868 | 94 ms | 0.5 s |
+| 2,300 | 1 | 42,300 | 3 | 101 ms | 50 s |
+
+Without pacing there is a cliff, since all of a group's streams fall below 25 tokens/s together. Pacing gave a shorter gap and made prompts wait. I chose 1,720 users, one thread and no pacing.
+
+**The first try was spoilt, probably by the generators again.** With two busy groups on each generator's machine, the tunnels there used a whole core. Five of the eight machines had pauses
+of 5.8 to 25 s, with no fault injected. With one busy group each, and more users, the longest pause was 446 ms. So at 1,000 every group had a generator's machine to itself.
+
+### 1,000 again
+
+The plan was 61 equal groups with 104,920 users, on 2,048 cores. Only a smaller set could be had, of 1,883 cores. Nine groups therefore got workers of one core and 600 users, a guess that held.
+That left 94,840 users, so the goal of 100,000 streams was out of reach before the run began. Sixty-one groups at the 1,650 that the larger ones held on average would just pass it, but that was not run.
+
+- **Size cost nothing that one run can show.** The users of a larger group got 48,600 to 51,600 tokens/s, as those of a group alone had.
+- **The coordinators were the full machines.** They had 0.24 of a core idle on average and the workers 0.58. The tunnel took 0.45 of a coordinator's core and the host 0.29.
+- **A lost coordinator is now the expensive loss.** The four groups that lost one had pauses of 1.07 to 1.42 s, as each moved some 570 readers to two full machines. The group that lost two holders had 0.31 s.
+  One group that lost a worker had 1.17 s, and one that lost nothing 1.37 s. Their streams may have been relayed to a lost coordinator; I did not trace them.
+- The cut took 11 s to reach all 20 machines, so it was gentler than a loss at one instant. The two holders went within a quarter of a second of each other.
+- Streams were not read again afterwards, as they had been at [the first 1,000](earlier-trials.md#1000-machines), which held 27,852 under a different load.
