@@ -111,3 +111,5 @@ Seven of the next 37 runs failed, and none of them lost or changed a token:
 
 The figures in [the manual](../docs/testing.md#results) are from the 23 runs after those: 15 at 876a586, and 8 at b9c9ab3, which differs
 only for large experts in `spans`. They read 5.4 million tokens, and the SDK got 2,724 answers through a gateway.
+
+Earlier builds of 0.7.0 went through 788 faults of `moehub chaos` in 14 runs. No stream failed, and the longest pause was 6.3 s.
