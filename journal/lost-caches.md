@@ -49,6 +49,10 @@ The shares are single runs on a crowded machine. I had estimated 1% for the seco
 my guess. Overwriting has a risk. If some spans have written a checkpoint and others not, the stream goes back to the last multiple of 512.
 Heavy models keep a file for every 128, since their rows are dear to compute. Light ones ended at 256, because copying the rows out falls on the lane, which sets their pace. Restarting all workers then paused streams for 3.0 s. Against two copies and no checkpoints, eight pairs on the machine with AVX2 gave 0.995 of the rate (0.969 to 1.020).
 
+After lanes began to [keep more decoding](one-engine.md#who-computes), six pairs gave 0.90 (0.86 to 0.96), and twelve more on another such machine 0.97 (0.90 to 1.05): 0.947 together, just past the 5% that was allowed.
+Five pairs each put the third copy at 0.99 and the checkpoints at 0.97, both within the noise. My guess is that a fuller lane feels their copying more. Not tried: sending the third copy
+in larger blocks, and giving the checkpoints' thread back the niceness of 10 that it lost along with the compute threads.
+
 ## Workers do not return at once
 
 With real processes and long contexts, 71 streams ran again within 2.8 s and one took 6.1 s. I did not trace that stream, but reading the code gave a
