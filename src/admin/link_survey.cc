@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/quantile.h"
+
 namespace moehub {
 namespace {
 
@@ -16,12 +18,6 @@ struct Ballast {
   static constexpr MessageKind kKind = 0x018f;
   Bytes bytes;
 };
-
-Micros quantile(std::vector<Micros> times, double share) {
-  const auto at = times.begin() + static_cast<ptrdiff_t>(share * (times.size() - 1));
-  std::ranges::nth_element(times, at);
-  return *at;
-}
 
 }  // namespace
 

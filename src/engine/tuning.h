@@ -20,6 +20,11 @@ constexpr uint32_t kVeryLongContext = 8192;
 // A pass through a heavy model takes all the decoding rows that are waiting, up to this.
 constexpr uint32_t kMostHeavyRows = 256;
 
+// Runners then measure their pace, and hubs share streams by it.
+inline bool is_paced(const ModelConfig& config, const Layout& layout) {
+  return has_large_experts(config) && layout.kind == LayoutKind::kSpans;
+}
+
 // The engine's sizes that depend on the model.
 struct Tuning {
   Tuning(const ModelConfig& config, const Layout& layout)
@@ -33,7 +38,7 @@ struct Tuning {
     const bool lanes_compute = remote_experts && (!layout.in_step || layout.kind == LayoutKind::kPerLayer);
     if (lanes_compute) least_silence_us = config.expert_weights() * config.experts / kOneCoreBytesPerMicro;
     // A prompt that is moved may have to begin again, which costs far more than half a layer on one core.
-    if (large_experts && !remote_experts)
+    if (is_paced(config, layout))
       least_silence_us = config.expert_weights() * config.experts / kOneCoreBytesPerMicro / 2;
   }
 

@@ -6,6 +6,8 @@
 
 #include <fmt/ranges.h>
 
+#include "base/quantile.h"
+
 namespace moehub {
 namespace {
 
@@ -19,11 +21,6 @@ constexpr double kSlowHedgedShare = 0.02;
 constexpr double kSlowAvoidedShare = 0.5;
 constexpr double kStepsToJudgeBy = 20;
 constexpr double kFullCache = 0.9;
-
-double quantile(std::vector<double> values, double share) {
-  std::ranges::sort(values);
-  return values.empty() ? 0 : values[static_cast<size_t>((values.size() - 1) * share)];
-}
 
 // One figure of several nodes.
 struct Spread {

@@ -5,8 +5,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
+#include "engine/tuning.h"
 #include "node/trial_pass.h"
-#include "plan/cost_model.h"
 
 namespace moehub {
 namespace {
@@ -71,7 +71,7 @@ Result<LoadedPart> BackgroundLoader::load(PartId part) const {
   });
   // Each loading thread's arena would otherwise keep its read buffers.
   malloc_trim(0);
-  if (loaded && has_large_experts(config()) && layout_.kind == LayoutKind::kSpans)
+  if (loaded && is_paced(config(), layout_))
     (*loaded)->trial_expert_ns = run_trial_pass(config(), **loaded, compute_threads_);
   return loaded;
 }

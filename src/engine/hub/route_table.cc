@@ -7,7 +7,7 @@
 
 #include "base/probe.h"
 #include "engine/hub/start_point.h"
-#include "plan/cost_model.h"
+#include "engine/tuning.h"
 
 namespace moehub {
 namespace {
@@ -85,9 +85,7 @@ void RouteTable::set_standing(Address runner, Standing standing) {
   if (found != by_address_.end() && std::exchange(found->second.standing, standing) != standing) deal_all();
 }
 
-bool RouteTable::is_paced() const {
-  return has_large_experts(context_.config) && context_.layout.kind == LayoutKind::kSpans;
-}
+bool RouteTable::is_paced() const { return moehub::is_paced(context_.config, context_.layout); }
 
 void RouteTable::set_pace(Address runner, RunnerPace pace) {
   const auto found = by_address_.find(runner);

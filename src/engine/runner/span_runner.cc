@@ -173,7 +173,7 @@ class SpanRunner final : public Actor {
     Holdings::Part& part = holdings_.parts[pass.steps.front().cache->span()];
     part.rows += pass.rows();
     part.busy_us += pass.busy_us();
-    if (tuning_.large_experts && !tuning_.remote_experts)
+    if (is_paced(context_.config, context_.layout))
       pace_.add_pass(context_.config, pass.rows(), pass.layers_done(), pass.busy_us());
     --backlog_of(pass).passes;
     backlog_of(pass).on_lane &= !pass.on_lane;
