@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "base/ids.h"
+#include "protocol/key_mark.h"
+
+namespace moehub {
+
+// The key marks of a member's records, endings and erasures. Each of those adds and removes its own.
+class KeyIndex {
+ public:
+  void add(const StreamId& id, const KeyMark& mark) {
+    if (mark.epoch != 0) ++epochs_[mark.epoch];
+    if (mark.digest != 0) ids_.emplace(mark.digest, id);
+  }
+
+  void remove(const StreamId& id, const KeyMark& mark) {
+    if (mark.epoch != 0 && --epochs_.at(mark.epoch) == 0) epochs_.erase(mark.epoch);
+    if (mark.digest != 0) ids_.erase(ids_.find({mark.digest, id}));
+  }
+
+  std::vector<StreamId> ids_with(uint64_t digest) const {
+    std::vector<StreamId> ids;
+    for (auto next = ids_.lower_bound({digest, {}}); next != ids_.end() && next->first == digest; ++next)
+      ids.push_back(next->second);
+    return ids;
+  }
+
+  bool has_digests() const { return !ids_.empty(); }
+  bool has_only(uint32_t epoch) const {
+    return std::ranges::all_of(epochs_, [epoch](const auto& held) { return held.first == epoch; });
+  }
+
+ private:
+  std::multiset<std::pair<uint64_t, StreamId>> ids_;
+  std::map<uint32_t, size_t> epochs_;
+};
+
+}  // namespace moehub
