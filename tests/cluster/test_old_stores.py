@@ -19,14 +19,18 @@ def text_of(chunks):
     return "".join(part or "" for part in parts)
 
 
-@pytest.mark.parametrize("release", ["a245ac9", "86386fb"])
-def test_every_stream_is_there(start_cluster, release):
-    cluster = start_cluster(rtt_ms=2)
+def stop_and_replace_stores(cluster, fixture):
     for node in cluster.coordinators:
         node.kill()
         node.wipe()
-    with tarfile.open(FIXTURES / f"{release}.tar.xz") as archive:
+    with tarfile.open(FIXTURES / f"{fixture}.tar.xz") as archive:
         archive.extractall(cluster.dir)
+
+
+@pytest.mark.parametrize("release", ["a245ac9", "86386fb", "7f1c8bc"])
+def test_every_stream_is_there(start_cluster, release):
+    cluster = start_cluster(rtt_ms=2)
+    stop_and_replace_stores(cluster, release)
     streams = json.loads((cluster.dir / "streams.json").read_text())
     assert len(streams) == 10
 
@@ -47,6 +51,24 @@ def test_every_stream_is_there(start_cluster, release):
 
     repeated = node.stream(completion(10, max_tokens=8, top_k=7), headers={"Idempotency-Key": "k"})
     assert repeated.stream_id == streams[0]["id"]
+
+
+@pytest.mark.parametrize("release", ["7f1c8bc"])
+def test_a_retry_of_each_saved_key_joins_its_stream(cluster, release):
+    stop_and_replace_stores(cluster, f"{release}-keyed")
+    for node in cluster.coordinators:
+        node.restart()
+    cluster.wait_calm()
+    requests = json.loads((cluster.dir / "requests.json").read_text())
+    assert len(requests) >= 30
+
+    def retry(request):
+        headers = {"Idempotency-Key": request["key"]}
+        answer = cluster.coordinators[1].post(request["path"], request["body"], headers=headers).read()
+        assert not answer.error
+        return request["key"], answer.stream_id
+
+    assert list(map(retry, requests)) == [(request["key"], request["id"]) for request in requests]
 
 
 def test_a_medium_folder_with_one_busy_copy_gets_even_threads_and_keeps_its_streams(tmp_path):
