@@ -5,6 +5,8 @@
 #include <numeric>
 #include <tuple>
 
+#include <xxhash.h>
+
 namespace moehub {
 namespace {
 
@@ -88,6 +90,24 @@ const GroupNews* Chooser::group_of(NodeId coordinator) const {
 GroupId Chooser::group_for_key(const StreamId& id) const {
   const std::vector<GroupId>& holders = table_.key_holders;
   return holders.empty() ? table_.home : holders[slot_of(id.low, holders.size())];
+}
+
+uint32_t Chooser::key_epoch(uint64_t model_fingerprint) const {
+  uint64_t hash = XXH3_64bits_withSeed(MOEHUB_VERSION, sizeof MOEHUB_VERSION, model_fingerprint);
+  for (const GroupId holder : table_.key_holders) hash = scramble(hash + holder + 1);
+  return std::max<uint32_t>(hash, KeyMark::kUnknownEpoch + 1);
+}
+
+std::vector<GroupId> Chooser::groups_to_search(const StreamId& id, uint32_t epoch) const {
+  std::vector<GroupId> groups{id.group()};
+  for (const GroupNews& group : table_.groups) {
+    const KeysHeld keys = group.keys.value_or(KeysHeld{KeyMark::kUnknownEpoch});
+    if (group.group == id.group() || group.coordinators.empty() || keys.epoch == 0 || keys.epoch == epoch)
+      continue;
+    if (keys.any_digest || std::ranges::count(table_.key_holders, group.group) > 0)
+      groups.push_back(group.group);
+  }
+  return groups;
 }
 
 double Chooser::streams_of(const CoordinatorLoad& coordinator) const {

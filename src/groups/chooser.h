@@ -25,6 +25,10 @@ class Chooser {
 
   // Depends on nothing but the id and the cluster file's key_groups.
   GroupId group_for_key(const StreamId& id) const;
+  // For a KeyMark. Under one epoch, one key and body always get the same id in the same group.
+  uint32_t key_epoch(uint64_t model_fingerprint) const;
+  // Where an earlier attempt at this id may be: its own group first, then those with keys of other epochs.
+  std::vector<GroupId> groups_to_search(const StreamId& id, uint32_t epoch) const;
   // Home while it is about as busy as the others. Otherwise a group below its share. Each lane favours a few
   // of those: lanes with the same old news must not all pick the emptiest, and each group that a lane uses
   // costs a link. Nothing if no group outside `tried` has room.

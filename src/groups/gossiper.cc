@@ -70,6 +70,10 @@ GroupTable Gossiper::table() const {
   };
   for (const auto& [group, heard] : heard_) fill(heard.news, clock_.now() - heard.seen_at);
   fill(observe_().news, 0);
+  for (GroupNews& row : table.groups) {
+    const auto last = last_keys_.find(row.group);
+    if (!row.keys && last != last_keys_.end()) row.keys = last->second;
+  }
   return table;
 }
 
@@ -100,8 +104,10 @@ void Gossiper::merge(Gossip& gossip) {
     const Micros seen_at = now - news.age;
     if (!added && seen_at <= known->second.seen_at) continue;
     any_began_or_ceased_to_serve |= news.serving != known->second.news.serving;
+    if (news.keys) last_keys_[news.group] = *news.keys;
     known->second = {std::move(news), seen_at};
   }
+  for (const auto& [group, keys] : gossip.last_keys) last_keys_.try_emplace(group, keys);
   // Otherwise new streams would follow the old news for a round after the status has changed.
   if (any_began_or_ceased_to_serve) tell_api_lanes();
 }
@@ -113,6 +119,7 @@ Gossip Gossiper::gossip(bool wants_answer) const {
     const Micros age = clock_.now() - heard.seen_at;
     if (age < kNewsLife) gossip.groups.emplace_back(heard.news).age = age;
   }
+  for (const auto& [group, keys] : last_keys_) gossip.last_keys.push_back({group, keys});
   return gossip;
 }
 
@@ -122,6 +129,7 @@ Micros Gossiper::poll() {
   if (now < next_round_) return next_round_;
   next_round_ = now + kGossipInterval;
   own_ = observe_();
+  if (own_.news.keys) last_keys_[home_] = *own_.news.keys;
   std::erase_if(heard_, [&](const auto& entry) { return now - entry.second.seen_at > kForgetAfter; });
   renew_partners(now);
   const Gossip asking = gossip(true);

@@ -61,6 +61,7 @@ class Gossiper final : public Actor {
   std::vector<NodeId> strangers_;  // every other group's
   std::vector<Partner> partners_;
   std::map<GroupId, Heard> heard_;
+  std::map<GroupId, KeysHeld> last_keys_;
   OwnNews own_;
   uint64_t rounds_ = 0;
   Micros next_round_ = 0;

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "base/check.h"
 #include "base/probe.h"
 
 namespace moehub {
@@ -34,11 +35,16 @@ StreamId Relay::place(const StreamId& drawn, bool keyed) {
   return drawn.in_group(table.draining ? table.home : chooser_.group_with_room({}).value_or(table.home));
 }
 
-void Relay::begin(std::variant<Submit, Attach, Cancel, Erase> request) {
+void Relay::begin(std::variant<Submit, Attach, Cancel, Erase> request, std::vector<StreamId> unmarked_ids) {
   Trip made = std::visit([](const auto& one) { return Trip{.reader = one.reader, .id = one.id}; }, request);
   if (Submit* submit = std::get_if<Submit>(&request)) {
     made.owner = submit->request.owner;
     made.keyed = submit->idempotent;
+    if (submit->key.digest != 0) {
+      submit->key.epoch = chooser_.key_epoch(submit->request.model_fingerprint);
+      made.to_search = chooser_.groups_to_search(made.id, submit->key.epoch);
+      made.unmarked_ids = std::move(unmarked_ids);
+    }
     made.submit = std::move(*submit);
   } else if (const Attach* attach = std::get_if<Attach>(&request)) {
     made.owner = attach->owner;
@@ -59,7 +65,7 @@ void Relay::begin(std::variant<Submit, Attach, Cancel, Erase> request) {
 NodeId Relay::next_control(const Trip& trip) const {
   const GroupTable& table = chooser_.table();
   // An id of no known group is looked up at home, like any other unknown id.
-  const GroupId group = chooser_.find(trip.id.group()) ? trip.id.group() : table.home;
+  const GroupId group = chooser_.find(trip.group()) ? trip.group() : table.home;
   if (group == table.home && !table.gateway) return trip.tried.empty() ? transport_.self().node() : 0;
   return chooser_.coordinator_in(group, trip.tried, [this](NodeId node) { return watch_.doubts(node); });
 }
@@ -75,6 +81,10 @@ bool Relay::send_on(Trip& trip, NodeId failed) {
   trip.tried.push_back(trip.control);
   ++trip.attempt;
   const Address to = Address::of(trip.control);
+  if (!trip.to_search.empty()) {
+    transport_.send(to, search_of(trip));
+    return true;
+  }
   if (trip.submit || trip.opened) chooser_.count_placed(trip.control);
   if (trip.submit) {
     trip.submit->reader = trip.wire_id();
@@ -91,6 +101,29 @@ bool Relay::send_on(Trip& trip, NodeId failed) {
     transport_.send(to, Attach{trip.wire_id(), trip.id, trip.owner, trip.up_to_date, failed});
   }
   return true;
+}
+
+FindKeyed Relay::search_of(const Trip& trip) {
+  MOEHUB_CHECK(trip.submit.has_value());
+  KeyQuery query{trip.owner, trip.id.in_group(trip.group()), trip.submit->key.digest};
+  for (const StreamId& id : trip.unmarked_ids) query.unmarked_ids.push_back(id.in_group(trip.group()));
+  return {trip.wire_id(), std::move(query)};
+}
+
+void Relay::on_searched(Trip& trip, const std::optional<StreamId>& found) {
+  MOEHUB_CHECK(trip.submit.has_value());
+  leave_control(trip);
+  trip.tried.clear();
+  trip.to_search.erase(trip.to_search.begin(), found ? trip.to_search.end() : trip.to_search.begin() + 1);
+  const bool renamed = found && *found != trip.id;
+  if (renamed) {
+    MOEHUB_PROBE("groups.key_found_under_another_id");
+    trip.id = *found;
+    trip.up_to_date = trip.submit->up_to_date;
+    trip.submit.reset();
+  }
+  if (!send_on(trip)) stranded_.push_back(trip.reader);
+  if (renamed) listener_.on_moved(trip.reader, *found);
 }
 
 void Relay::leave_control(Trip& trip) {
@@ -120,6 +153,10 @@ void Relay::on_message(const Envelope& envelope) {
   if (envelope.read(delivered_)) return on_delivered(from, now);
   envelope.handle<StillHere>([&](const StillHere& answer) { watch_.on_answer(from, answer); });
   envelope.handle<GroupTable>([&](GroupTable& table) { chooser_.update(std::move(table)); });
+  envelope.handle<KeyedFound>([&](const KeyedFound& found) {
+    Trip* trip = find_trip(from, found.reader);
+    if (trip && !trip->to_search.empty()) on_searched(*trip, found.id);
+  });
   envelope.handle<Opened>([&](Opened& opened) {
     Trip* trip = find_trip(from, opened.reader);
     if (!trip || std::exchange(trip->opened, true)) return;
@@ -232,7 +269,7 @@ void Relay::leave(NodeId coordinator, Trouble trouble, bool has_link) {
     if (trouble == Trouble::kNotServing) MOEHUB_PROBE("groups.coordinator_not_serving");
     if (has_link) transport_.send(Address::of(coordinator), Detach{trip.wire_id()});
     leave_control(trip);
-    trip.in_doubt = true;
+    trip.in_doubt |= trip.to_search.empty();
     if (!send_on(trip, coordinator)) stranded_.push_back(reader);
   }
 }
@@ -265,7 +302,7 @@ void Relay::settle_stranded() {
     if (move_to_another_group(trip) || wait_for_another_round(trip)) continue;
     MOEHUB_PROBE("groups.unreachable");
     give_up(trip,
-            {.message = fmt::format("no coordinator of group {} can be reached from here", trip.id.group())});
+            {.message = fmt::format("no coordinator of group {} can be reached from here", trip.group())});
   }
 }
 

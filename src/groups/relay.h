@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "groups/watch.h"
+#include "protocol/key_search.h"
 #include "protocol/reading.h"
 
 namespace moehub {
@@ -17,7 +18,7 @@ namespace moehub {
 class RelayListener {
  public:
   virtual ~RelayListener() = default;
-  // Before Opened: the new stream went to another group, and has another id.
+  // Before Opened: the stream has another id, since it went to another group or an earlier attempt made it.
   virtual void on_moved(ReaderId reader, const StreamId& id) = 0;
   virtual void on_opened(Opened opened) = 0;
   virtual void on_delivered(const Delivered& delivered) = 0;
@@ -37,8 +38,9 @@ class Relay final : public Actor {
   // The id that a new stream is to have.
   StreamId place(const StreamId& drawn, bool keyed);
   const GroupTable& table() const { return chooser_.table(); }
-  // The listener is not called from these.
-  void begin(std::variant<Submit, Attach, Cancel, Erase> request);
+  // The listener is not called from these. A Submit whose key has a digest first looks for an earlier
+  // attempt's stream, and joins that. `unmarked_ids` are as in KeyQuery.
+  void begin(std::variant<Submit, Attach, Cancel, Erase> request, std::vector<StreamId> unmarked_ids = {});
   void detach(ReaderId reader);
 
   void on_message(const Envelope& envelope) override;
@@ -53,6 +55,8 @@ class Relay final : public Actor {
     OwnerId owner = 0;
     std::optional<Submit> submit;  // until Opened
     bool keyed = false;
+    std::vector<GroupId> to_search;  // before it is submitted
+    std::vector<StreamId> unmarked_ids;
     bool cancels = false;
     std::optional<Erase> erase;  // counts as a cancel too
     bool up_to_date = false;
@@ -67,6 +71,7 @@ class Relay final : public Actor {
     std::vector<NodeId> tried;  // since the last new token
     std::vector<GroupId> left;
 
+    GroupId group() const { return to_search.empty() ? id.group() : to_search.front(); }
     // Each attempt has its own number on the wire, so that late answers to another are ignored.
     ReaderId wire_id() const { return reader << 8 | attempt; }
   };
@@ -76,6 +81,8 @@ class Relay final : public Actor {
   bool send_on(Trip& trip, NodeId failed = 0);
   void leave_control(Trip& trip);
   Trip* find_trip(NodeId from, ReaderId wire_id);
+  static FindKeyed search_of(const Trip& trip);
+  void on_searched(Trip& trip, const std::optional<StreamId>& found);
   void on_delivered(NodeId from, Micros now);
   void on_refused(Trip& trip, Refused refused);
   bool move_to_another_group(Trip& trip);

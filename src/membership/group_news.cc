@@ -10,7 +10,8 @@ GroupNews news_of(const GroupView& view, uint32_t tokens_per_second) {
                  .serving = view.sees_majority() && view.missing_parts().empty(),
                  .nodes = static_cast<uint32_t>(view.members().size()),
                  .min_copies = view.copies().empty() ? 0 : std::ranges::min(view.copies()),
-                 .tokens_per_second = tokens_per_second};
+                 .tokens_per_second = tokens_per_second,
+                 .keys = view.self().report.coordinator.keys};
   uint64_t admitted_at_most = 0;
   uint32_t waiting = 0;
   for (const Member& member : view.members()) {

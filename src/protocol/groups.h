@@ -3,8 +3,10 @@
 // Between groups, and from a control lane to its API lanes about the other groups.
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
+#include "protocol/key_mark.h"
 #include "protocol/status.h"
 
 namespace moehub {
@@ -32,6 +34,7 @@ struct GroupNews {
   uint32_t min_copies = 0;
   uint32_t tokens_per_second = 0;
   std::vector<CoordinatorLoad> coordinators;
+  std::optional<KeysHeld> keys;  // in a table, the last that was heard, however old
 
   bool fresh() const { return age < kNewsLife; }
   uint32_t streams() const {
@@ -41,10 +44,17 @@ struct GroupNews {
   }
 };
 
+struct GroupKeys {
+  GroupId group = 0;
+  KeysHeld keys;
+};
+
 struct Gossip {
   static constexpr MessageKind kKind = 0x0601;
   bool wants_answer = false;
   std::vector<GroupNews> groups;
+  // Of silent groups too, so that a node that starts need not wait for them.
+  std::vector<GroupKeys> last_keys;
 };
 
 // Pushed to the API lanes after each round of gossip. A row's coordinators are those of this node's cluster

@@ -16,4 +16,12 @@ struct KeyMark {
   bool operator==(const KeyMark&) const = default;
 };
 
+// What a group holds of such streams, so that others know whether a retry must look there.
+struct KeysHeld {
+  uint32_t epoch = 0;  // 0 if there are none, and kUnknownEpoch if they differ
+  bool any_digest = false;
+
+  bool operator==(const KeysHeld&) const = default;
+};
+
 }  // namespace moehub

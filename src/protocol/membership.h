@@ -9,6 +9,7 @@
 #include "plan/layout.h"
 #include "protocol/actor.h"
 #include "protocol/driving.h"
+#include "protocol/key_mark.h"
 
 namespace moehub {
 
@@ -52,7 +53,8 @@ struct CoordinatorState {
   std::string disk_fault;     // the damage, or why it cannot read or write
   uint32_t streams = 0;       // that it drives or has readers for
   uint64_t timed_saves = 0;
-  uint64_t save_us = 0;  // from a token being made until a majority has it, over timed_saves
+  uint64_t save_us = 0;          // from a token being made until a majority has it, over timed_saves
+  std::optional<KeysHeld> keys;  // absent while it may lack some
 };
 
 // What an operator needs to verify a change. A process tells its own control lane, at the start and whenever

@@ -9,6 +9,7 @@
 
 #include "base/request.h"
 #include "protocol/actor.h"
+#include "protocol/key_mark.h"
 
 namespace moehub {
 
@@ -22,6 +23,7 @@ struct Submit {
   Request request;
   bool idempotent = false;  // the id comes from an Idempotency-Key, so the stream may exist already
   bool up_to_date = false;  // as in Attach
+  KeyMark key;
 };
 
 // Reads an existing stream, always from index 0, because a token's text depends on those before it.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <map>
 #include <set>
 #include <vector>
@@ -30,9 +29,9 @@ class KeyIndex {
     return ids;
   }
 
-  bool has_digests() const { return !ids_.empty(); }
-  bool has_only(uint32_t epoch) const {
-    return std::ranges::all_of(epochs_, [epoch](const auto& held) { return held.first == epoch; });
+  KeysHeld held() const {
+    if (epochs_.empty()) return {};
+    return {epochs_.size() == 1 ? epochs_.begin()->first : KeyMark::kUnknownEpoch, !ids_.empty()};
   }
 
  private:

@@ -1,11 +1,13 @@
 #include "api/shapes/bodies.h"
 
 #include <algorithm>
+#include <set>
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
 #include "api/shapes/choices.h"
+#include "api/shapes/earlier_releases.h"
 #include "api/shapes/naming.h"
 #include "api/shapes/unsupported.h"
 #include "base/answer_layout.h"
@@ -149,6 +151,17 @@ Parsed<> parse_delivery(const json& body, const Served& served, Submission& subm
   });
 }
 
+void mark_choices(std::vector<Submission>& choices, uint64_t attempt) {
+  std::set<StreamId> ids;
+  for (size_t i = 0; i < choices.size(); ++i) {
+    Submission& choice = choices[i];
+    choice.digest = digest_of_choice(attempt, i);
+    if (ids.insert(choice.id).second) continue;
+    choice.unmarked_ids.push_back(choice.id);
+    choice.id = name_duplicate(choice.id, i);
+  }
+}
+
 }  // namespace
 
 ApiResult<json> BodyParser::parse_for_our_model(const std::string& text) const {
@@ -164,25 +177,40 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
                                    const Recalled& recalled) const {
   ApiResult<json> body = parse_for_our_model(request.body);
   if (!body) return tl::unexpected(body.error());
+  const std::string key(request.header("idempotency-key"));
+  if (key.empty()) return order_of(std::move(*body), shape, key, owner, wall, recalled);
+  std::vector<json> earlier_bodies = as_earlier_releases_read(*body, shape);
+  ApiResult<Order> order = order_of(std::move(*body), shape, key, owner, wall, recalled);
+  if (!order) return order;
+  mark_choices(order->choices, digest_of_attempt(owner, key, shape, request.body));
+  for (json& earlier_body : earlier_bodies) {
+    const ApiResult<Order> earlier = order_of(std::move(earlier_body), shape, key, owner, wall, recalled);
+    for (size_t i = 0; earlier && i < earlier->choices.size(); ++i)
+      order->choices.at(i).unmarked_ids.push_back(earlier->choices[i].id);
+  }
+  return order;
+}
+
+ApiResult<Order> BodyParser::order_of(json body, Shape shape, const std::string& key, OwnerId owner,
+                                      Micros wall, const Recalled& recalled) const {
   Parsed<Choices> choices =
-      refuse_unsupported_in(shape, *body).and_then([&] { return take_choices(*body, shape); });
+      refuse_unsupported_in(shape, body).and_then([&] { return take_choices(body, shape); });
   if (!choices) return tl::unexpected(bad_request(choices.error()));
   if (shape == Shape::kResponse && recalled.empty()) {
-    Parsed<std::vector<Mention>> mentions = mentions_in(*body);
+    Parsed<std::vector<Mention>> mentions = mentions_in(body);
     if (!mentions) return tl::unexpected(bad_request(mentions.error()));
     if (!mentions->empty()) return Order{.mentions = std::move(*mentions)};
   }
-  const std::string key(request.header("idempotency-key"));
   // Attempts with one key must make one prompt, on whatever day they arrive.
   const Served served{tokenizer_, options_.model, key.empty() ? wall / kSecond : seconds_in_key(key)};
   Order order{.choices_per_prompt = choices->per_prompt};
   uint64_t score_words = 0;
   for (size_t i = 0; i < std::max<size_t>(choices->prompts.size(), 1); ++i) {
-    if (!choices->prompts.empty()) (*body)["prompt"] = std::move(choices->prompts[i]);
+    if (!choices->prompts.empty()) body["prompt"] = std::move(choices->prompts[i]);
     Presentation presentation{.shape = shape};
-    auto parsed = shape == Shape::kCompletion ? parse_completion(*body, tokenizer_, served.limits)
-                  : shape == Shape::kChat     ? parse_chat(*body, served)
-                                              : parse_response(*body, served, recalled, presentation);
+    auto parsed = shape == Shape::kCompletion ? parse_completion(body, tokenizer_, served.limits)
+                  : shape == Shape::kChat     ? parse_chat(body, served)
+                                              : parse_response(body, served, recalled, presentation);
     if (!parsed) return tl::unexpected(bad_request(parsed.error()));
     score_words += choices->per_prompt * score_words_of(parsed->generation);
     if (score_words > AnswerLayout::kMaxWords) {
@@ -193,7 +221,7 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
     }
     Submission first{.request = {std::move(parsed->generation), owner, options_.model_fingerprint},
                      .idempotent = !key.empty()};
-    const Parsed<> delivery = parse_delivery(*body, served, first, presentation);
+    const Parsed<> delivery = parse_delivery(body, served, first, presentation);
     if (!delivery) return tl::unexpected(bad_request(delivery.error()));
     for (size_t sample = 0; sample < choices->per_prompt; ++sample) {
       Submission& choice = order.choices.emplace_back(first);

@@ -19,6 +19,9 @@ struct Submission {
   Request request;
   bool idempotent = false;
   bool streamed = false;
+  // With an Idempotency-Key, these two are as in KeyQuery.
+  uint64_t digest = 0;
+  std::vector<StreamId> unmarked_ids;
 };
 
 // What one POST asks for.
@@ -45,6 +48,8 @@ class BodyParser {
 
  private:
   ApiResult<nlohmann::json> parse_for_our_model(const std::string& text) const;
+  ApiResult<Order> order_of(nlohmann::json body, Shape shape, const std::string& key, OwnerId owner,
+                            Micros wall, const Recalled& recalled) const;
 
   const ApiOptions& options_;
   const Tokenizer& tokenizer_;

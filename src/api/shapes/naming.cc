@@ -1,5 +1,6 @@
 #include "api/shapes/naming.h"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <regex>
@@ -14,8 +15,21 @@ namespace {
 
 using Draw = std::array<uint8_t, SHA256_DIGEST_LENGTH>;
 
-StreamId take_id_and_seed(const Draw& draw, bool seed_given, Request& request) {
-  const auto words = std::bit_cast<std::array<uint64_t, 4>>(draw);
+using Words = std::array<uint64_t, 4>;
+
+Words hash_of(const Bytes& bytes) {
+  Draw draw{};
+  SHA256(bytes.data(), bytes.size(), draw.data());
+  return std::bit_cast<Words>(draw);
+}
+
+Words hash_of_values(const auto&... values) {
+  Bytes bytes;
+  (wire::encode(values, bytes), ...);
+  return hash_of(bytes);
+}
+
+StreamId take_id_and_seed(const Words& words, bool seed_given, Request& request) {
   if (!seed_given) request.generation.sampling.seed = words[2];
   return {words[0], words[1]};
 }
@@ -35,7 +49,7 @@ StreamId name_at_random(Request& request, Presentation presentation, bool seed_g
   request.presentation = presentation.encode();
   Draw draw{};
   fill_with_secret_bytes(draw);
-  return take_id_and_seed(draw, seed_given, request);
+  return take_id_and_seed(std::bit_cast<Words>(draw), seed_given, request);
 }
 
 StreamId name_by_key(Request& request, Presentation presentation, bool seed_given, std::string_view key) {
@@ -46,11 +60,22 @@ StreamId name_by_key(Request& request, Presentation presentation, bool seed_give
   wire::encode(request, hashed);
   // Earlier releases had no such field at the end.
   if (request.retention == kNever) hashed.resize(hashed.size() - sizeof request.retention);
-  Draw draw{};
-  SHA256(hashed.data(), hashed.size(), draw.data());
   presentation.created = seconds_in_key(key);
   if (presentation.created != 0) request.presentation = presentation.encode();
-  return take_id_and_seed(draw, seed_given, request);
+  return take_id_and_seed(hash_of(hashed), seed_given, request);
+}
+
+StreamId name_duplicate(const StreamId& id, uint64_t choice) {
+  const Words words = hash_of_values(id, choice);
+  return {words[0], words[1]};
+}
+
+uint64_t digest_of_attempt(OwnerId owner, std::string_view key, Shape shape, std::string_view body) {
+  return hash_of_values(owner, key, shape, body)[0];
+}
+
+uint64_t digest_of_choice(uint64_t attempt, uint64_t choice) {
+  return std::max<uint64_t>(hash_of_values(attempt, choice)[0], 1);
 }
 
 }  // namespace moehub

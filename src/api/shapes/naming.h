@@ -1,6 +1,6 @@
 #pragma once
 
-// How a new stream gets its id. Both functions complete the request: they save the presentation in it with
+// How a new stream gets its id. The first two complete the request: they save the presentation in it with
 // its time, and choose a seed unless one was given.
 
 #include <string_view>
@@ -17,5 +17,13 @@ StreamId name_at_random(Request& request, Presentation presentation, bool seed_g
 
 // From a hash of the Idempotency-Key and all that will be saved, so that racing retries make the same record.
 StreamId name_by_key(Request& request, Presentation presentation, bool seed_given, std::string_view key);
+
+// For a choice that asks for the same as an earlier one of its request, and so hashes alike.
+StreamId name_duplicate(const StreamId& id, uint64_t choice);
+
+// For a KeyMark. It is of what the client sent, so no model or version changes it.
+uint64_t digest_of_attempt(OwnerId owner, std::string_view key, Shape shape, std::string_view body);
+// Never 0.
+uint64_t digest_of_choice(uint64_t attempt, uint64_t choice);
 
 }  // namespace moehub

@@ -31,6 +31,7 @@ class RelayTest : public testing::Test, public RelayListener {
       envelope.handle<Submit>(note);
       envelope.handle<Attach>(note);
       envelope.handle<Cancel>(note);
+      envelope.handle<FindKeyed>([&](const FindKeyed& find) { note(Attach{find.reader, find.query.id}); });
       if (envelope.kind == AreYouThere::kKind) lane_.send(envelope.from, StillHere{});
     }
     Micros poll() override { return kNever; }
@@ -71,6 +72,19 @@ class RelayTest : public testing::Test, public RelayListener {
   void answer(Message message) {
     answer(asked_.back(), std::move(message));
   }
+  // Group 1 has the slot of kAway.
+  void share_keys(const std::vector<std::optional<KeysHeld>>& held) {
+    GroupTable table = relay_.table();
+    table.key_holders = {0, 1, 2};
+    for (size_t group = 0; group < held.size(); ++group) table.groups[group].keys = held[group];
+    network_.lane(Address::of(coordinator(0))).send(lane_.self(), table);
+    settle();
+  }
+  void submit_keyed() { begin(Submit{.reader = kReader, .id = kAway, .idempotent = true, .key = {9}}); }
+  void expect_asked(MessageKind kind, const StreamId& id) {
+    EXPECT_EQ(asked_.back().kind, kind);
+    EXPECT_EQ(asked_.back().id, id);
+  }
   void crash_group_one() {
     for (const uint32_t number : {3, 4, 5}) network_.crash(coordinator(number));
     network_.run_for(kSecond);
@@ -97,6 +111,37 @@ class RelayTest : public testing::Test, public RelayListener {
 TEST_F(RelayTest, AKeyGoesToItsSlotAndAnythingElseStaysHome) {
   EXPECT_EQ(relay_.place(kAtHome, true), kAway);
   EXPECT_EQ(relay_.place(kAway, false), kAtHome);
+}
+
+TEST_F(RelayTest, ARetryJoinsTheStreamThatAnotherEpochLeftInAnotherGroup) {
+  constexpr StreamId kEarlier = StreamId{7, 7}.in_group(2);
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{KeyMark::kUnknownEpoch}});
+  submit_keyed();
+  expect_asked(FindKeyed::kKind, kAway);
+  answer(KeyedFound{});
+  expect_asked(FindKeyed::kKind, kAway.in_group(2));
+  answer(KeyedFound{.id = kEarlier});
+  expect_asked(Attach::kKind, kEarlier);
+  EXPECT_EQ(moved_to_, kEarlier);
+}
+
+TEST_F(RelayTest, AKeyNeedsOnlyItsOwnGroupWhileTheOthersHoldThePresentEpoch) {
+  share_keys({});
+  const KeysHeld present{Chooser(relay_.table(), lane_.self(), 1).key_epoch(0), true};
+  share_keys({present, present, KeysHeld{}});
+  submit_keyed();
+  answer(KeyedFound{});
+  expect_asked(Submit::kKind, kAway);
+}
+
+TEST_F(RelayTest, AKeyIsNotSavedWhileAGroupThatMayHoldItIsAway) {
+  share_keys({KeysHeld{}, KeysHeld{}, std::nullopt});
+  for (const uint32_t number : {6, 7, 8}) network_.crash(coordinator(number));
+  submit_keyed();
+  answer(KeyedFound{});
+  network_.run_for(5 * kSecond);
+  EXPECT_EQ(refusal_, Refusal::kUnavailable);
+  EXPECT_EQ(std::ranges::count(asked_, Submit::kKind, &Asked::kind), 0);
 }
 
 TEST_F(RelayTest, AReaderOutlivesItsCoordinatorAndSeesEachTokenOnce) {
