@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
-#include "plan/smoothing.h"
+#include "coordinator/replica_options.h"
 
 namespace moehub {
 namespace {
@@ -22,15 +22,7 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
       lane_clock_(clock),
       clock_(clock),
       transport_(transport),
-      replica_({.members = options_.members,
-                .retention = options_.settings.retention,
-                .longest_deadline = options_.settings.deadline,
-                .open_timeout = kHoldTime,
-                .max_clock_skew = options_.settings.max_clock_skew,
-                .log_slots = options_.settings.token_log_commits,
-                .most_request_bytes = uint64_t{options_.settings.max_unfinished_mib} << 20,
-                .save_period = save_period_of(options_.settings.smoothing)},
-               clock, transport, store, *this, seed),
+      replica_(replica_options(options_.settings, options_.members), clock, transport, store, *this, seed),
       pace_limit_(options_.settings),
       admission_(pace_limit_.streams(), options_.settings.max_queued_streams, options_.max_prompt_positions),
       driving_(options_, condition_, clock_, transport, replica_, admission_),

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "coordinator/stream.h"
+#include "plan/settings.h"
+#include "plan/smoothing.h"
+#include "streams/replica.h"
+
+namespace moehub {
+
+inline ReplicaOptions replica_options(const Settings& settings, std::vector<NodeId> members) {
+  return {.members = std::move(members),
+          .retention = settings.retention,
+          .longest_deadline = settings.deadline,
+          .open_timeout = kHoldTime,
+          .max_clock_skew = settings.max_clock_skew,
+          .log_slots = settings.token_log_commits,
+          .most_request_bytes = uint64_t{settings.max_unfinished_mib} << 20,
+          .save_period = save_period_of(settings.smoothing)};
+}
+
+}  // namespace moehub
