@@ -18,6 +18,7 @@ Condition assess_condition(const ReplicaHealth& records, const std::string& miss
   std::string reason = why_it_cannot_drive(records, missing_coverage);
   const bool can_drive = reason.empty();
   if (draining) reason = "this coordinator is draining";
+  if (reason.empty() && records.time_unknown) reason = "the clocks of the coordinators within reach disagree";
   if (reason.empty() && records.disk_low) reason = "too little disk space is left for new streams";
   if (reason.empty() && records.memory_full) reason = "too many unfinished streams are being kept";
   return {.health = {reason.empty(), reason},

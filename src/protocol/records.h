@@ -22,7 +22,7 @@ enum class Trust : uint8_t {
 // The part of a record that is written once.
 struct RecordOrigin {
   Request request;
-  // The boot id of each member when the record was made, or 0. That boot cannot have forgotten the record.
+  // The members' boot ids when the record was made, or 0. Those boots cannot have forgotten the record.
   std::vector<uint64_t> boots;
   bool keyed = false;  // the id is not random, so the record may be older than `boots` say
 };
@@ -72,23 +72,6 @@ struct ChangeCursor {
   uint64_t finished = 0;
   uint64_t erased = 0;
   bool operator==(const ChangeCursor&) const = default;
-};
-
-// The greeting and the heartbeat.
-struct MemberStatus {
-  static constexpr MessageKind kKind = 0x0301;
-  std::vector<NodeId> members;
-  uint64_t boot = 0;
-  uint64_t session = 0;  // for the receiver to use; replaced whenever its boot id changes
-  uint64_t echo = 0;     // the session that the receiver last gave
-  bool hears_you = false;
-  uint64_t write_counter = 0;  // 0 until the receiver has said what it remembers
-  uint64_t your_write_counter = 0;
-  Micros wall = 0;
-  bool can_write = false;
-  bool disk_low = false;
-  std::vector<uint32_t> lost_versions;
-  ChangeCursor head;
 };
 
 struct TokenRun {

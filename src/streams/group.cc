@@ -15,25 +15,20 @@ constexpr Micros kHeartbeat = 100 * kMillisecond;
 constexpr Micros kSilence = 500 * kMillisecond;
 // Longer than it takes the members of a restarted group to find each other.
 constexpr Micros kAbsence = kSecond;
-constexpr uint32_t kSlowReadingsToBelieve = 4;
 constexpr size_t kBootsKept = 64;
 
 }  // namespace
 
 ReplicaGroup::ReplicaGroup(std::vector<NodeId> members, Micros max_clock_skew, const Clock& clock,
                            Transport& transport, uint64_t seed)
-    : max_clock_skew_(max_clock_skew),
-      clock_(clock),
+    : clock_(clock),
       transport_(transport),
       random_(seed ^ clock.wall()),
       boot_(random_() | 1),
-      peers_(members.size()) {
-  MOEHUB_CHECK(members.size() <= kMaxMembers);
-  std::ranges::sort(members);
-  standing_.write_counters.resize(members.size());
-  standing_.lost_versions.resize(members.size());
-  standing_.members = std::move(members);
-  standing_.self = transport.self().node();
+      standing_(blank_standing(std::move(members), transport.self().node())),
+      peers_(size()),
+      time_(size(), max_clock_skew, clock) {
+  MOEHUB_CHECK(size() <= kMaxMembers);
   const auto self = member_of(standing_.self);
   MOEHUB_CHECK(self);
   self_ = *self;
@@ -42,21 +37,11 @@ ReplicaGroup::ReplicaGroup(std::vector<NodeId> members, Micros max_clock_skew, c
   peers_[self_].status.boot = boot_;
 }
 
-Result<> ReplicaGroup::start(std::optional<Standing> stored, bool salvaged) {
-  // A damaged store may have held a peer's file.
-  if (salvaged && stored && stored->self != standing_.self && stored->members == standing_.members)
-    stored.reset();
-  if (stored) {
-    if (stored->self != standing_.self) return fail("the data folder belongs to another coordinator");
-    if (stored->members != standing_.members) {
-      return fail("the data folder was written by a group with other coordinators");
-    }
-    standing_ = std::move(*stored);
-  }
-  if (salvaged) {
-    standing_.disk = DiskState::kBehind;
-    standing_.boots.clear();
-  }
+Result<> ReplicaGroup::start(std::optional<Standing> stored, bool salvaged, uint64_t place) {
+  Result<Standing> resumed = resume_standing(standing_, std::move(stored), salvaged, place);
+  if (!resumed) return tl::unexpected(resumed.error());
+  standing_ = std::move(*resumed);
+  look_for_former_group();
   if (standing_.disk != DiskState::kIntact) {
     if (standing_.boots.size() == kBootsKept) standing_.boots.erase(standing_.boots.begin());
     standing_.boots.push_back(boot_);
@@ -98,33 +83,49 @@ void ReplicaGroup::on_status(Seat from, MemberStatus status) {
   // A late status of an earlier boot also lands here. That boot can never echo the new session.
   if (status.boot != peer.status.boot) peer.session = random_() | 1;
   const bool knows_me = status.echo == peer.session;
-  peer.owed_status |=
-      !knows_me || !status.hears_you || status.session != peer.status.session || (alive_ & only(from)) == 0;
+  peer.owed_status |= !knows_me || !status.hears_you || status.session != peer.status.session;
   if (knows_me) {
     if ((greeted_ & only(from)) == 0) compare_write_counter(status.your_write_counter);
     greeted_ |= only(from);
     standing_.write_counters[from] = std::max(standing_.write_counters[from], status.write_counter);
     merge_lost_versions(from, status.lost_versions);
   }
-  read_clock(peer, status.wall, now);
+  time_.read(from, status.clock, knows_me);
   peer.heard_at = now;
   peer.status = std::move(status);
-  const bool alive = knows_me && peer.status.hears_you;
+  look_for_former_group();
+  const bool waiting = awaits_former_group() || (peer.status.former && peer.status.former->awaited);
+  const bool alive = knows_me && peer.status.hears_you && !waiting;
+  peer.owed_status |= alive && (alive_ & only(from)) == 0;
   alive_ = alive ? alive_ | only(from) : alive_ & ~only(from);
+  time_.update(live_peers());
   // It must have this member's session before anything else that is sent to it.
   if (alive && peer.owed_status) send_status(from, now);
 }
 
-// A status that a pause or a partition held up makes its sender's clock look slow. Such statuses arrive all
-// at once, so a clock that has fallen back is believed only after several separate arrivals.
-void ReplicaGroup::read_clock(Peer& peer, Micros wall, Micros now) {
-  const Micros offset = wall - now;
-  if (peer.clock_offset && offset < *peer.clock_offset - kHeartbeat / 2) {
-    if (now - peer.heard_at >= kHeartbeat / 2) ++peer.slow_readings;
-    if (peer.slow_readings < kSlowReadingsToBelieve) return;
+void ReplicaGroup::look_for_former_group() {
+  if (!awaits_former_group()) return;
+  std::vector<FormerGroup> seen;
+  for (const Peer& peer : peers_) {
+    if (peer.status.former) seen.push_back(*peer.status.former);
   }
-  peer.clock_offset = offset;
-  peer.slow_readings = 0;
+  if (holds_former_streams(*former(), seen)) stop_awaiting_former_group();
+}
+
+void ReplicaGroup::stop_awaiting_former_group() {
+  standing_.provenance->former->awaited = false;
+  standing_changed_ = true;
+  heartbeat_at_ = 0;
+  for (Peer& peer : peers_) peer.alive_at = polled_at_;
+}
+
+std::string ReplicaGroup::why_disk_waits() const {
+  if (!awaits_former_group()) return {};
+  return fmt::format(
+      "the data folder was written by a group of {} with other coordinators, and too few of that group's "
+      "folders are here to hold every stream; start the others, or go on without them by `moehub "
+      "declare-lost --accept-loss` with this coordinator's name",
+      former()->members.size());
 }
 
 void ReplicaGroup::compare_write_counter(uint64_t remembered) {
@@ -139,13 +140,16 @@ void ReplicaGroup::compare_write_counter(uint64_t remembered) {
   }
   standing_.disk = DiskState::kBehind;
   standing_.boots = {boot_};
+  heartbeat_at_ = 0;
 }
 
 void ReplicaGroup::merge_lost_versions(Seat from, const std::vector<uint32_t>& versions) {
   for (Seat member = 0; member < size(); ++member) {
     uint32_t version = std::max(standing_.lost_versions[member], versions[member]);
     if (member == from || member == self_) version += version % 2;
-    standing_changed_ |= std::exchange(standing_.lost_versions[member], version) != version;
+    if (std::exchange(standing_.lost_versions[member], version) == version) continue;
+    standing_changed_ = true;
+    loss_accepted_by_.clear();
   }
 }
 
@@ -161,7 +165,10 @@ Micros ReplicaGroup::poll(const Condition& condition) {
   const Micros now = clock_.now();
   update_alive(now);
   const bool to_all = now >= heartbeat_at_ || condition.can_write != condition_.can_write;
-  if (to_all) heartbeat_at_ = now + kHeartbeat;
+  if (to_all) {
+    heartbeat_at_ = now + kHeartbeat;
+    time_.update(live_peers());
+  }
   condition_ = condition;
   for (Seat member = 0; member < size(); ++member) {
     if (member != self_ && (to_all || peers_[member].owed_status)) send_status(member, now);
@@ -184,18 +191,22 @@ void ReplicaGroup::update_alive(Micros now) {
 void ReplicaGroup::send_status(Seat to, Micros now) {
   Peer& peer = peers_[to];
   peer.owed_status = false;
+  const bool greeted = (greeted_ & only(to)) != 0;
   transport_.send(Address::of(node(to)),
                   MemberStatus{.members = standing_.members,
                                .boot = boot_,
                                .session = peer.session,
                                .echo = peer.status.session,
                                .hears_you = peer.heard_at != 0 && now - peer.heard_at <= kSilence,
-                               .write_counter = (greeted_ & only(to)) != 0 ? durable_counter_ : 0,
+                               .write_counter = greeted ? durable_counter_ : 0,
                                .your_write_counter = standing_.write_counters[to],
-                               .wall = clock_.wall(),
+                               .disk_intact = greeted && standing_.disk == DiskState::kIntact,
+                               .clock = time_.reading_for(to),
                                .can_write = condition_.can_write,
                                .disk_low = condition_.disk_low,
                                .lost_versions = standing_.lost_versions,
+                               .loss_accepted_by = loss_accepted_by_,
+                               .former = former(),
                                .head = condition_.head});
 }
 
@@ -216,18 +227,49 @@ MemberSet ReplicaGroup::lost() const {
   return select([&](Seat member) { return standing_.lost_versions[member] % 2 == 1; });
 }
 
-Result<> ReplicaGroup::declare_lost(NodeId node) {
+Result<> ReplicaGroup::declare_lost(NodeId node, bool accept_loss) {
   const auto member = member_of(node);
   if (!member) return fail("it is not a coordinator of this group");
+  if (*member == self_ && awaits_former_group()) {
+    if (!accept_loss) return fail(why_disk_waits());
+    stop_awaiting_former_group();
+    return {};
+  }
   if ((alive_ & only(*member)) != 0) return fail("it is running; stop it before declaring it lost");
   if (!has_majority()) return fail("this coordinator cannot reach a majority");
+  if (!accept_loss && !is_majority(alive_ & intact())) {
+    return fail(
+        "too few of the running coordinators have intact disks, so its disk may hold the only copy of "
+        "delivered tokens; start it, or give those up for good with --accept-loss");
+  }
   standing_.lost_versions[*member] |= 1;
+  if (accept_loss) loss_accepted_by_ = boots();
   standing_changed_ = true;
   heartbeat_at_ = 0;
   return {};
 }
 
+MemberSet ReplicaGroup::intact() const {
+  return select([&](Seat member) {
+    return member == self_ ? standing_.disk == DiskState::kIntact : peers_[member].status.disk_intact;
+  });
+}
+
+// If a lost member had saved anything since, one of these boots would have taken part, and know it to be
+// back.
+bool ReplicaGroup::is_loss_accepted_by(MemberSet members) const {
+  const auto names_them = [&](const std::vector<uint64_t>& boots) {
+    return boots.size() == size() &&
+           (members & select([&](Seat member) { return boots[member] != peers_[member].status.boot; })) == 0;
+  };
+  return names_them(loss_accepted_by_) || std::ranges::any_of(peers_, [&](const Peer& peer) {
+           return peer.status.lost_versions == standing_.lost_versions &&
+                  names_them(peer.status.loss_accepted_by);
+         });
+}
+
 bool ReplicaGroup::has_majority() const {
+  if (awaits_former_group()) return false;
   return is_majority(alive_ & select([&](Seat member) {
                        return member == self_ ? condition_.can_write : peers_[member].status.can_write;
                      }));
@@ -249,6 +291,7 @@ void ReplicaGroup::become_current() {
   settled_ = current_ = standing_changed_ = true;
   counter_when_current_ = standing_.write_counters[self_];
   standing_.disk = DiskState::kIntact;
+  heartbeat_at_ = 0;
   standing_.boots.clear();
   // No peer's disk can pass for a new one from now on, even if its counter has not been heard yet.
   for (Seat member = 0; member < size(); ++member) {
@@ -259,14 +302,14 @@ void ReplicaGroup::become_current() {
 
 Trust ReplicaGroup::trust_for(const RecordOrigin& origin) const {
   if (current_) return Trust::kFull;
-  const uint64_t boot = origin.boots[self_];
-  if (boot == boot_ && !origin.keyed) return Trust::kFull;
+  const auto saw_it_made = [&](uint64_t boot) { return std::ranges::count(origin.boots, boot) > 0; };
+  if (saw_it_made(boot_) && !origin.keyed) return Trust::kFull;
   if (!settled_) return Trust::kNone;
   // A repeated key makes a record that looks new, although this disk may have forgotten that it ended.
   if (origin.keyed && standing_.disk == DiskState::kBehind) return Trust::kNone;
   // Nor can it be told from a new one if the disk is an old copy that no peer within reach knows to be old.
-  if (boot == boot_ && counter_at_start_ == 0) return Trust::kFull;
-  const bool kept = standing_.disk == DiskState::kIntact || std::ranges::count(standing_.boots, boot) > 0;
+  if (saw_it_made(boot_) && counter_at_start_ == 0) return Trust::kFull;
+  const bool kept = standing_.disk == DiskState::kIntact || std::ranges::any_of(standing_.boots, saw_it_made);
   return kept ? Trust::kSaves : Trust::kNone;
 }
 
@@ -274,36 +317,6 @@ const Standing& ReplicaGroup::begin_commit() {
   committing_counter_ = ++standing_.write_counters[self_];
   standing_changed_ = false;
   return standing_;
-}
-
-std::vector<Micros> ReplicaGroup::sorted_clocks() const {
-  std::vector<Micros> clocks{clock_.wall()};
-  const Micros now = clock_.now();
-  for (Seat member = 0; member < size(); ++member) {
-    // The last words of a member that died before this start may have been held up for any time.
-    const std::optional<Micros>& offset = peers_[member].clock_offset;
-    if (offset && (greeted_ & only(member)) != 0) clocks.push_back(now + *offset);
-  }
-  std::ranges::sort(clocks);
-  return clocks;
-}
-
-Micros ReplicaGroup::wall() const {
-  const std::vector<Micros> clocks = sorted_clocks();
-  return clocks[std::min<size_t>(majority(), clocks.size()) - 1];
-}
-
-Micros ReplicaGroup::majority_wall() const {
-  const std::vector<Micros> clocks = sorted_clocks();
-  return clocks.size() < majority() ? 0 : clocks[clocks.size() - majority()];
-}
-
-bool ReplicaGroup::clock_far_off() const {
-  const Micros own_offset = clock_.wall() - clock_.now();
-  return is_majority(live_peers() & select([&](Seat member) {
-                       return std::abs(peers_[member].clock_offset.value_or(0) - own_offset) >
-                              max_clock_skew_;
-                     }));
 }
 
 }  // namespace moehub

@@ -4,29 +4,14 @@
 #include <cstdint>
 #include <optional>
 #include <random>
+#include <string>
 #include <vector>
 
 #include "base/result.h"
-#include "protocol/records.h"
-#include "streams/record.h"
+#include "streams/group_clock.h"
+#include "streams/standing.h"
 
 namespace moehub {
-
-// One bit for each member.
-using MemberSet = uint32_t;
-constexpr MemberSet only(Seat member) { return 1U << member; }
-
-enum class DiskState : uint8_t { kIntact, kEmpty, kBehind };
-
-// What a member stores about itself and its peers, in every commit.
-struct Standing {
-  std::vector<NodeId> members;
-  NodeId self = 0;
-  std::vector<uint64_t> write_counters;  // its own, and the highest heard from each peer
-  std::vector<uint32_t> lost_versions;   // odd while a member is declared lost
-  DiskState disk = DiskState::kEmpty;    // until it is next current
-  std::vector<uint64_t> boots;           // since the disk became suspect; it has all that they saved
-};
 
 // This member's view of its group: sessions, who is alive, clocks, and how far it may trust its own disk.
 class ReplicaGroup {
@@ -45,9 +30,8 @@ class ReplicaGroup {
   ReplicaGroup(std::vector<NodeId> members, Micros max_clock_skew, const Clock& clock, Transport& transport,
                uint64_t seed);
 
-  // Starts greeting, given what the disk held. Refuses another member's disk. A salvaged one counts as an
-  // older copy.
-  Result<> start(std::optional<Standing> stored, bool salvaged);
+  // Starts greeting, given what the disk held and Store::place(). Refuses a peer's disk.
+  Result<> start(std::optional<Standing> stored, bool salvaged, uint64_t place);
   // Handles a status itself, and returns any other message that came in the sender's present session.
   std::optional<Incoming> receive(const Envelope& envelope);
   void on_link_down(Address peer);
@@ -85,7 +69,11 @@ class ReplicaGroup {
   // They know this boot, so they have discarded the answers of earlier ones.
   MemberSet greeted() const { return greeted_; }
   MemberSet lost() const;
-  Result<> declare_lost(NodeId node);
+  Result<> declare_lost(NodeId node, bool accept_loss);
+  // Those whose disks are not suspect, as far as they know.
+  MemberSet intact() const;
+  // Whether an operator has told these members, as they run now, to give up what only the lost ones hold.
+  bool is_loss_accepted_by(MemberSet members) const;
   bool has_majority() const;
   bool disk_low() const;
   // Changes when the member starts again. Never 0.
@@ -102,16 +90,19 @@ class ReplicaGroup {
   void become_current();
   Trust trust_for(const RecordOrigin& origin) const;
   DiskState disk() const { return standing_.disk; }
+  // The disk was written by a group with other members, and too few of that group's disks have been seen.
+  bool awaits_former_group() const { return former() && former()->awaited; }
+  // That in words, or empty.
+  std::string why_disk_waits() const;
 
   bool standing_changed() const { return standing_changed_; }
   // Counts a commit, and returns what it must store.
   const Standing& begin_commit();
   void end_commit() { durable_counter_ = committing_counter_; }
 
-  Micros wall() const;
-  // A time that a majority's clocks have reached, or 0 if too few are known.
-  Micros majority_wall() const;
-  bool clock_far_off() const;
+  const GroupClock& time() const { return time_; }
+  Micros wall() const { return time_.wall(); }
+  Micros majority_wall() const { return time_.majority_wall(); }
 
   uint64_t random() { return random_(); }
 
@@ -121,21 +112,19 @@ class ReplicaGroup {
     uint64_t session = 0;  // given to it
     Micros heard_at = 0;   // 0 after a broken link
     Micros alive_at = 0;
-    std::optional<Micros> clock_offset;  // its wall clock, less our monotonic one
-    uint32_t slow_readings = 0;
     bool owed_status = false;
   };
 
   void on_status(Seat from, MemberStatus status);
-  static void read_clock(Peer& peer, Micros wall, Micros now);
+  const std::optional<FormerGroup>& former() const { return standing_.provenance->former; }
+  void look_for_former_group();
+  void stop_awaiting_former_group();
   void compare_write_counter(uint64_t remembered);
   void merge_lost_versions(Seat from, const std::vector<uint32_t>& versions);
   void update_alive(Micros now);
   void send_status(Seat to, Micros now);
   void send_scratch(MemberSet to, MessageKind kind);
-  std::vector<Micros> sorted_clocks() const;
 
-  const Micros max_clock_skew_;
   const Clock& clock_;
   Transport& transport_;
   std::mt19937_64 random_;
@@ -143,6 +132,8 @@ class ReplicaGroup {
   Standing standing_;
   Seat self_ = 0;
   std::vector<Peer> peers_;  // by member, with a place for this one
+  GroupClock time_;
+  std::vector<uint64_t> loss_accepted_by_;  // as in MemberStatus; void once lost_versions change
   Condition condition_;
   MemberSet alive_ = 0;
   MemberSet greeted_ = 0;

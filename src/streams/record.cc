@@ -89,9 +89,9 @@ void Record::call_again_for(Finish overruled) {
 bool Record::merge_origin(const RecordOrigin& other) {
   bool changed = raise(origin.request.created_wall, other.request.created_wall);
   changed |= raise(origin.request.deadline_wall, other.request.deadline_wall);
-  for (size_t member = 0; member < origin.boots.size(); ++member) {
-    if (origin.boots[member] == 0 || origin.boots[member] == other.boots[member]) continue;
-    origin.boots[member] = 0;
+  for (uint64_t& boot : origin.boots) {
+    if (boot == 0 || std::ranges::count(other.boots, boot) > 0) continue;
+    boot = 0;
     changed = true;
   }
   return changed;

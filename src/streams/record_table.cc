@@ -43,8 +43,8 @@ void RecordTable::read_disk() {
     // A full disk may get room.
     if (!recovered) read_disk_at_ = clock_.now() + kStartRetry;
     const Result<> started = recovered.and_then([this](const Recovered& found) {
-      return group_.start(found.header ? std::optional(found.header->standing) : std::nullopt,
-                          found.salvaged);
+      return group_.start(found.header ? std::optional(found.header->standing) : std::nullopt, found.salvaged,
+                          store_.place());
     });
     if (started) return on_recovered(std::move(*recovered));
     if (start_error_.empty()) spdlog::error("cannot use the stream store: {}", started.error().message);
@@ -145,7 +145,7 @@ bool RecordTable::supersedes(const RecordCopy& copy, const EndedEntry& entry) co
 
 void RecordTable::absorb(RecordCopy copy) {
   const RecordProgress& progress = copy.progress;
-  if (!is_well_formed(progress) || copy.origin.boots.size() != group_.size()) return;
+  if (!is_well_formed(progress)) return;
   if (has_expired(copy.origin, progress) || is_erased(copy.id)) return;
   const StreamId id = copy.id;
   const EndedIndex::Item* ended = ended_.find(id);

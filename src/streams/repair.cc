@@ -188,14 +188,18 @@ Micros Repair::pull_from(Seat member, Micros now) {
   if (source.page_open) {
     if (!source.listed.empty() || !source.fetching_listed.empty()) return kNever;
     source.page_open = false;
-    if (!source.more) source.merged_with_greeted = source.greeted_at_pull;
+    if (!source.more) {
+      source.merged_with_greeted = source.greeted_at_pull;
+      source.merged_intact = source.intact_at_pull;
+    }
     source.pull_at = source.more ? now : now + kPullPeriod;
   }
-  const bool unmerged = !group_.current() && (merged() & only(member)) == 0;
+  const bool unmerged = needs_merge(member);
   if (source.pull == 0 && !unmerged && !source.more && source.cursor == group_.head_of(member)) return kNever;
   if (now < source.pull_at && (source.pull != 0 || !unmerged)) return source.pull_at;
   source.pull = ++numbers_;
   source.greeted_at_pull = group_.greeted();
+  source.intact_at_pull = (group_.intact() & only(member)) != 0;
   group_.send(only(member), PullChanges{source.pull, source.cursor, group_.current()});
   return source.pull_at = now + kReplyTimeout;
 }
@@ -207,10 +211,26 @@ MemberSet Repair::merged() const {
          group_.select([&](Seat member) { return sources_[member].merged_with_greeted == group_.greeted(); });
 }
 
+bool Repair::needs_merge(Seat member) const {
+  if (group_.current()) return false;
+  return (merged() & only(member)) == 0 ||
+         ((group_.intact() & only(member)) != 0 && !sources_[member].merged_intact);
+}
+
+// A declaration may have lapsed unknown to these members. A majority of intact disks lacks nothing even then.
+bool Repair::may_do_without_the_lost(MemberSet read) const {
+  const MemberSet intact = read & group_.intact() & group_.select([&](Seat member) {
+    return member == group_.self() || sources_[member].merged_intact;
+  });
+  return (read | group_.lost()) == group_.everyone() &&
+         (group_.is_majority(intact) || group_.is_loss_accepted_by(read));
+}
+
 void Repair::advance_standing() {
   const MemberSet unmerged = group_.peers() & ~merged();
-  if (!group_.is_majority(group_.everyone() & ~unmerged)) return;
-  if ((unmerged & ~group_.lost()) == 0) {
+  const MemberSet read = group_.everyone() & ~unmerged;
+  if (!group_.is_majority(read) || group_.awaits_former_group()) return;
+  if (unmerged == 0 || may_do_without_the_lost(read)) {
     if (group_.select([&](Seat member) { return sources_[member].current; }) == group_.peers() &&
         unmerged == 0 && group_.size() > 1) {
       table_.drop_forgotten_records();

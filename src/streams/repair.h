@@ -29,6 +29,7 @@ class Repair {
     uint64_t pull = 0;  // the number of the one in flight
     Micros pull_at = 0;
     MemberSet greeted_at_pull = 0;
+    bool intact_at_pull = false;
 
     // The latest page.
     std::deque<RecordSummary> listed;
@@ -44,6 +45,7 @@ class Repair {
     std::vector<RecordSummary> fetching_listed;
 
     MemberSet merged_with_greeted = 0;  // who had been greeted before the last whole pass began
+    bool merged_intact = false;         // its disk was intact by then
   };
 
   Source& source_of(Seat member);
@@ -56,6 +58,8 @@ class Repair {
   void choose_listed(Source& source);
   bool is_being_fetched(const StreamId& id) const;
   MemberSet merged() const;
+  bool needs_merge(Seat member) const;
+  bool may_do_without_the_lost(MemberSet read) const;
   void advance_standing();
 
   ReplicaGroup& group_;

@@ -155,8 +155,7 @@ class Replica::Parts final : private RecordTable::Observer {
   void answer(Seat to, AskIfKept ask) {
     if (table.is_erased(ask.question.id)) {
       group.send(only(to), Erasures{.erasures = {*table.erasure_for(ask.question.id)}});
-    } else if (ask.boots.size() == group.size() &&
-               group.trust_for({.boots = std::move(ask.boots), .keyed = ask.keyed}) != Trust::kNone) {
+    } else if (group.trust_for({.boots = std::move(ask.boots), .keyed = ask.keyed}) != Trust::kNone) {
       group.send(only(to), StillKept{ask.question});
     }
   }
@@ -291,6 +290,8 @@ bool Replica::holds(const StreamId& id) const {
   return record != nullptr ? !parts_->table.is_expired(*record) : parts_->table.find_ended(id) != nullptr;
 }
 
+bool Replica::is_erased(const StreamId& id) const { return parts_->table.is_erased(id); }
+
 std::optional<RecordView> Replica::view(const StreamId& id) const {
   const Record* record = parts_->table.find(id);
   if (record == nullptr || record->watch != WatchState::kOpened) return std::nullopt;
@@ -361,8 +362,9 @@ ReplicaHealth Replica::health() const {
                        .disk_suspect = table.ready() && group.disk() != DiskState::kIntact,
                        .disk_low = group.disk_low(),
                        .memory_full = table.budget().is_full(),
-                       .clock_far_off = group.clock_far_off(),
-                       .store_error = table.error(),
+                       .clock_far_off = group.time().own_is_far_off(),
+                       .time_unknown = !group.time().is_known(),
+                       .store_error = table.error().empty() ? group.why_disk_waits() : table.error(),
                        .damaged_wall = damaged_wall_,
                        .records_in_memory = table.in_memory().size(),
                        .finished_records = table.ended_count(),
@@ -376,8 +378,9 @@ ReplicaHealth Replica::health() const {
   return health;
 }
 
-Result<> Replica::declare_lost(NodeId member) {
-  if (!damage_noted_ || member != transport_.self().node()) return parts_->group.declare_lost(member);
+Result<> Replica::declare_lost(NodeId member, bool accept_loss) {
+  if (!damage_noted_ || member != transport_.self().node())
+    return parts_->group.declare_lost(member, accept_loss);
   loss_accepted_ = true;
   return {};
 }

@@ -84,9 +84,10 @@ struct ReplicaHealth {
   bool disk_low = false;      // here, or on so many peers that no majority has room: admit nothing
   bool memory_full = false;   // of unfinished records: admit nothing
   bool clock_far_off = false;
-  std::string store_error;  // why it cannot read or write; empty if it can
-  std::string damage;       // the latest that was found in its store, until that is made good
-  Micros damaged_wall = 0;  // when any was last found, or 0
+  bool time_unknown = false;  // the clocks within reach disagree: admit nothing
+  std::string store_error;    // why it cannot read or write; empty if it can
+  std::string damage;         // the latest that was found in its store, until that is made good
+  Micros damaged_wall = 0;    // when any was last found, or 0
   std::vector<NodeId> absent;
   std::vector<NodeId> lost;        // absent and declared lost
   uint64_t records_in_memory = 0;  // the unfinished, and finished ones in use
@@ -118,6 +119,7 @@ class Replica : public Actor {
 
   // Whether this member has an unexpired copy, watched or not. It may not be on a majority.
   bool holds(const StreamId& id) const;
+  bool is_erased(const StreamId& id) const;
   // Empty unless `id` is opened.
   std::optional<RecordView> view(const StreamId& id) const;
 
@@ -152,7 +154,7 @@ class Replica : public Actor {
   // Whether the owner's unfinished requests are within its share of memory. Otherwise create() waits.
   bool has_room_for(OwnerId owner) const;
 
-  // The group's median wall clock, for stamping requests.
+  // The group's time, for stamping requests.
   Micros wall() const;
   // Whether a majority's clocks have reached this time: the test for a deadline.
   bool has_passed(Micros wall_time) const;
@@ -160,9 +162,10 @@ class Replica : public Actor {
   bool is_alive(NodeId member) const;
   ReplicaHealth health() const;
   // The operator's word that an absent member's disk is gone, so that nobody waits to merge from it. It is
-  // saved, spreads to the others, and lapses when that member is heard again. Said of a lone member whose
-  // store is damaged, it makes that go on with what can be read.
-  Result<> declare_lost(NodeId member);
+  // saved, spreads to the others, and lapses when that member is heard again. Unless a majority has intact
+  // disks it needs `accept_loss`, which holds only for the members' present boots. Said of a member that
+  // waits for its own disk, which is damaged or was a larger group's, it makes that go on with what is there.
+  Result<> declare_lost(NodeId member, bool accept_loss = true);
 
   void on_message(const Envelope& envelope) override;
   void on_link_down(Address peer) override;

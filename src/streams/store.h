@@ -42,6 +42,8 @@ class Store {
   // Goes on with what can still be read, in which any key may be missing or have an earlier value. No
   // callback of an earlier call runs.
   virtual void salvage() = 0;
+  // Changes when the store's files are copied or replaced, but not when they are written. Valid after a read.
+  virtual uint64_t place() const = 0;
   // There is room left only for the streams already admitted.
   virtual bool low_on_space() const = 0;
   // Runs the callbacks that are due.

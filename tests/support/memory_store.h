@@ -19,6 +19,7 @@ struct MemoryDisk {
   std::map<std::string, Bytes> contents;
   Micros min_latency = 200;
   Micros max_latency = 1500;
+  uint64_t place = 0;  // change it with `contents` for a copy of files, but not for a snapshot of blocks
   bool low = false;
   bool full = false;  // writes fail
   bool hung = false;  // nothing finishes
@@ -106,6 +107,7 @@ class MemoryStore final : public Store {
     if (disk_.is_damaged()) damage_ = "the scan found damage on the simulated disk";
   }
 
+  uint64_t place() const override { return disk_.place; }
   bool low_on_space() const override { return disk_.low || disk_.full; }
 
   void poll() override {

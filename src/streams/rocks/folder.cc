@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "streams/rocks/inspection.h"
+#include "streams/rocks/place.h"
 #include "streams/rocks/salvage.h"
 
 namespace moehub::rocks {
@@ -139,6 +140,7 @@ Status Folder::open_if_whole() {
   db_.reset(opened);
   if (status.ok()) status = read_stamp(*db_, stamp_);
   if (status.ok()) witness_->note_opened(*db_, stamp_);
+  if (status.ok()) status = read_place(path_, place_);
   return status.IsCorruption() ? status : not_damage(status);
 }
 

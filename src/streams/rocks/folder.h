@@ -31,6 +31,8 @@ class Folder {
   void ask_for_salvage();
   // Counts those requests.
   uint64_t life() const { return life_; }
+  // As Store::place().
+  uint64_t place() const { return place_; }
   // Ends a compaction that is running.
   void interrupt() { interrupted_ = true; }
   const std::filesystem::path& path() const { return path_; }
@@ -50,6 +52,7 @@ class Folder {
   Database db_;
   Stamp stamp_;
   std::atomic<uint64_t> life_ = 0;
+  std::atomic<uint64_t> place_ = 0;
   std::atomic<bool> usable_ = false;
   std::atomic<bool> interrupted_ = false;
 

@@ -111,6 +111,7 @@ class RocksStore final : public Store {
     folder_.ask_for_salvage();
   }
 
+  uint64_t place() const override { return folder_.place(); }
   bool low_on_space() const override { return low_on_space_.load(std::memory_order_relaxed); }
 
   void poll() override {

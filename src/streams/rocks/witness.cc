@@ -9,8 +9,6 @@
 namespace moehub::rocks {
 namespace {
 
-constexpr const char* kFileName = "WITNESS";
-
 uint64_t hash_of(const void* data, size_t size) { return XXH3_64bits(data, size); }
 
 }  // namespace

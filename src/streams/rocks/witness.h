@@ -16,6 +16,8 @@ namespace moehub::rocks {
 // may call.
 class Witness final : public rocksdb::EventListener {
  public:
+  static constexpr const char* kFileName = "WITNESS";
+
   explicit Witness(std::filesystem::path folder);
 
   // That of the last synced write. Empty if the file was missing or damaged.

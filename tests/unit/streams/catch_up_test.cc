@@ -220,7 +220,7 @@ TEST_F(CatchUp, DeclaringAPeerLostEndsTheWaitUntilItReturns) {
   wait();
   drive(a_, 10);
   ASSERT_EQ(saved(a_), 0);
-  ASSERT_TRUE(a_->declare_lost(c_.node));
+  ASSERT_TRUE(a_->declare_lost(c_.node, true));
   wait();
   EXPECT_EQ(saved(a_), 10);
   restart(a_);

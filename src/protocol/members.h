@@ -1,0 +1,50 @@
+#pragma once
+
+// What the coordinators of one group tell each other about themselves; docs/records.md explains it.
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/records.h"
+
+namespace moehub {
+
+// The group that wrote a data folder before the coordinators' names changed.
+struct FormerGroup {
+  std::vector<NodeId> members;
+  NodeId self = 0;
+  bool intact = false;  // the folder has all that this member saved there
+  bool awaited = true;  // too few of that group's folders have been seen, so this one is not used yet
+};
+
+struct ClockReading {
+  Micros wall = 0;
+  std::optional<Micros> agreed_lead;  // of the time that a majority last agreed on, over `wall`
+  Micros sent_at = 0;                 // on the sender's monotonic clock
+  // On the receiver's, a time before `wall` was read: its last `sent_at`, plus how long ago that arrived.
+  Micros read_after = 0;
+};
+
+// The greeting and the heartbeat.
+struct MemberStatus {
+  static constexpr MessageKind kKind = 0x0301;
+  std::vector<NodeId> members;
+  uint64_t boot = 0;
+  uint64_t session = 0;  // for the receiver to use; replaced whenever its boot id changes
+  uint64_t echo = 0;     // the session that the receiver last gave
+  bool hears_you = false;
+  uint64_t write_counter = 0;  // 0 until the receiver has said what it remembers
+  uint64_t your_write_counter = 0;
+  bool disk_intact = false;  // false until then too
+  ClockReading clock;
+  bool can_write = false;
+  bool disk_low = false;
+  std::vector<uint32_t> lost_versions;
+  // Each member's boot when an operator gave up what only the lost ones hold; empty if nobody has.
+  std::vector<uint64_t> loss_accepted_by;
+  std::optional<FormerGroup> former;
+  ChangeCursor head;
+};
+
+}  // namespace moehub

@@ -1,0 +1,102 @@
+#include "streams/group_clock.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace moehub {
+namespace {
+
+// The clock may have been set since.
+constexpr Micros kReadingLife = 2 * kSecond;
+constexpr Micros kLeastJump = kSecond;
+// Two clocks that were wrong one after the other can seem to agree for a reading's life.
+constexpr Micros kTimeToBelieveAJump = kReadingLife + kSecond / 2;
+
+}  // namespace
+
+GroupClock::GroupClock(Seat size, Micros max_skew, const Clock& clock)
+    : majority_(size / 2 + 1), max_skew_(max_skew), clock_(clock), peers_(size), latest_(own_offset()) {
+  update(0);
+}
+
+ClockReading GroupClock::reading_for(Seat peer) const {
+  const Micros now = clock_.now();
+  ClockReading reading{.wall = clock_.wall(),
+                       .sent_at = now,
+                       .read_after = peers_[peer].sent_at + now - peers_[peer].arrived_at};
+  if (agreed_) reading.agreed_lead = now + agreed_->not_passed - reading.wall;
+  return reading;
+}
+
+void GroupClock::read(Seat peer, const ClockReading& reading, bool is_answer) {
+  Peer& from = peers_[peer];
+  const Micros now = clock_.now();
+  from.sent_at = reading.sent_at;
+  from.arrived_at = now;
+  if (!is_answer) return;
+  from.read_at = std::min(reading.read_after, now);
+  // A status that was held up makes its clock look slow, so the estimate moves only as far as it must.
+  const Micros least = reading.wall - now;
+  from.offset = std::clamp(from.offset.value_or(least), least, reading.wall - from.read_at);
+  from.agreed_lead = reading.agreed_lead;
+}
+
+void GroupClock::update(MemberSet live_peers) {
+  std::vector<Micros> clocks{own_offset()};
+  std::vector<Micros> remembered;
+  for (Seat seat = 0; seat < peers_.size(); ++seat) {
+    const Peer& peer = peers_[seat];
+    if ((live_peers & only(seat)) == 0 || !peer.offset || clock_.now() - peer.read_at > kReadingLife)
+      continue;
+    clocks.push_back(*peer.offset);
+    if (peer.agreed_lead) remembered.push_back(*peer.offset + *peer.agreed_lead);
+  }
+  std::ranges::sort(clocks);
+  latest_ = clocks.back();
+
+  if (has_agreement(clocks)) {
+    const Agreement agreement{clocks[clocks.size() - majority_], clocks[majority_ - 1]};
+    if (believes(agreement)) agreed_ = agreement;
+    remembered = {agreement.not_passed};
+  } else {
+    jump_.reset();
+  }
+  if (agreed_) {
+    remembered.push_back(agreed_->not_passed);
+    reached_ = agreed_->reached;
+  } else if (clocks.size() >= majority_) {
+    reached_ = clocks[clocks.size() - majority_];
+  }
+  known_.reset();
+  if (remembered.empty()) return;
+  const auto [earliest, latest] = std::ranges::minmax(remembered);
+  if (latest - earliest <= max_skew_) known_ = latest;
+}
+
+bool GroupClock::has_agreement(const std::vector<Micros>& sorted) const {
+  for (size_t first = 0; first + majority_ <= sorted.size(); ++first) {
+    if (sorted[first + majority_ - 1] - sorted[first] <= max_skew_) return true;
+  }
+  return false;
+}
+
+bool GroupClock::believes(const Agreement& agreement) {
+  const auto is_near = [&](Micros offset) { return std::abs(agreement.reached - offset) < kLeastJump; };
+  if (agreed_ && majority_ > 1 && !is_near(agreed_->reached)) {
+    if (!jump_ || !is_near(*jump_)) {
+      MOEHUB_PROBE("records.clocks_jumped");
+      jump_ = agreement.reached;
+      jumped_at_ = clock_.now();
+    }
+    if (clock_.now() - jumped_at_ < kTimeToBelieveAJump) return false;
+  }
+  jump_.reset();
+  return true;
+}
+
+bool GroupClock::own_is_far_off() const {
+  return majority_ > 1 && known_ && std::abs(own_offset() - *known_) > max_skew_;
+}
+
+}  // namespace moehub

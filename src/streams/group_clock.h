@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/clock.h"
+#include "protocol/members.h"
+#include "streams/member_set.h"
+
+namespace moehub {
+
+// The group's time, which no minority of wall clocks can move. It is what a majority of them last agreed on,
+// carried forward by the monotonic clock.
+class GroupClock {
+ public:
+  GroupClock(Seat size, Micros max_skew, const Clock& clock);
+
+  ClockReading reading_for(Seat peer) const;
+  // Call for every status. Its reading counts only if it answers one that this process sent.
+  void read(Seat peer, const ClockReading& reading, bool is_answer);
+  // Call after read(), and a few times a second.
+  void update(MemberSet live_peers);
+
+  // Whether wall() may date a request. It may not while clocks disagree and nobody remembers which is right.
+  bool is_known() const { return known_.has_value(); }
+  // While the time is not known, the latest of the clocks, so that it shortens no stream's life.
+  Micros wall() const { return clock_.now() + known_.value_or(latest_); }
+  // A time that a majority's clocks have reached, or 0 if too few have been read.
+  Micros majority_wall() const { return reached_ ? clock_.now() + *reached_ : 0; }
+  bool own_is_far_off() const;
+
+ private:
+  // Every time but those named _at is an offset from this member's monotonic clock.
+  struct Peer {
+    Micros sent_at = 0;  // on its own clock
+    Micros arrived_at = 0;
+    Micros read_at = 0;
+    std::optional<Micros> offset;
+    std::optional<Micros> agreed_lead;
+  };
+  struct Agreement {
+    Micros reached = 0;     // by a majority
+    Micros not_passed = 0;  // by a majority
+  };
+
+  Micros own_offset() const { return clock_.wall() - clock_.now(); }
+  bool has_agreement(const std::vector<Micros>& sorted) const;
+  bool believes(const Agreement& agreement);
+
+  const Seat majority_;
+  const Micros max_skew_;
+  const Clock& clock_;
+  std::vector<Peer> peers_;
+  std::optional<Agreement> agreed_;
+  std::optional<Micros> jump_;  // an agreement far from the last, not believed yet
+  Micros jumped_at_ = 0;
+  std::optional<Micros> known_;
+  std::optional<Micros> reached_;
+  Micros latest_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,42 @@
+#pragma once
+
+// What a member stores about itself and its peers, in every commit, and what a start makes of it.
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "base/wire.h"
+#include "protocol/members.h"
+
+namespace moehub {
+
+enum class DiskState : uint8_t { kIntact, kEmpty, kBehind };
+
+struct Provenance {
+  uint64_t place = 0;  // the store's, when it was written
+  std::optional<FormerGroup> former;
+};
+
+struct Standing {
+  std::vector<NodeId> members;
+  NodeId self = 0;
+  std::vector<uint64_t> write_counters;  // its own, and the highest heard from each peer
+  std::vector<uint32_t> lost_versions;   // odd while a member is declared lost
+  DiskState disk = DiskState::kEmpty;    // until it is next current
+  wire::Added<Provenance> provenance;    // formats 1 and 2 have none
+  std::vector<uint64_t> boots;           // since the disk became suspect; it has all that they saved
+};
+
+Standing blank_standing(std::vector<NodeId> members, NodeId self);
+
+// The standing that `blank`'s member starts with, given what its disk held. A disk that was salvaged, copied
+// or written by other members counts as an older copy. Refuses a peer's disk.
+Result<Standing> resume_standing(Standing blank, std::optional<Standing> stored, bool salvaged,
+                                 uint64_t place);
+
+// Whether the folders of these members, `own` among them, hold all that its former group saved.
+bool holds_former_streams(const FormerGroup& own, const std::vector<FormerGroup>& peers);
+
+}  // namespace moehub
