@@ -17,8 +17,8 @@ CheckpointFolder::CheckpointFolder(fs::path folder, uint64_t reserve_bytes)
 std::map<std::string, uint64_t> CheckpointFolder::list() {
   std::map<std::string, uint64_t> sizes;
   std::error_code error;
-  for (const fs::directory_entry& file : fs::directory_iterator(folder_, error)) {
-    if (const uint64_t size = file.file_size(error); !error) sizes[file.path().filename()] = size;
+  for (fs::directory_iterator file(folder_, error); file != fs::directory_iterator(); file.increment(error)) {
+    if (const uint64_t size = file->file_size(error); !error) sizes[file->path().filename()] = size;
   }
   return sizes;
 }
@@ -37,10 +37,8 @@ void CheckpointFolder::rename(const std::string& from, const std::string& to) {
   fs::rename(folder_ / from, folder_ / to, ignored);
 }
 
-Bytes CheckpointFolder::read(const std::string& name) {
-  std::error_code error;
-  const uint64_t size = fs::file_size(folder_ / name, error);
-  Bytes contents(error ? 0 : size);
+Bytes CheckpointFolder::read(const std::string& name, uint64_t bytes) {
+  Bytes contents(bytes);
   return read_file_range(folder_ / name, 0, contents) ? contents : Bytes();
 }
 

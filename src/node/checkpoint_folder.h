@@ -15,7 +15,7 @@ class CheckpointFolder final : public CheckpointDisk {
   std::map<std::string, uint64_t> list() override;
   void write(const std::string& name, ByteView contents) override;
   void rename(const std::string& from, const std::string& to) override;
-  Bytes read(const std::string& name) override;
+  Bytes read(const std::string& name, uint64_t bytes) override;
   void erase(const std::string& name) override;
 
  private:

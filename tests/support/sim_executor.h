@@ -58,7 +58,10 @@ struct MemoryCheckpointDisk final : CheckpointDisk {
   void rename(const std::string& from, const std::string& to) override {
     if (auto file = files.extract(from)) files[to] = std::move(file.mapped());
   }
-  Bytes read(const std::string& name) override { return files.contains(name) ? files[name] : Bytes(); }
+  Bytes read(const std::string& name, uint64_t bytes) override {
+    if (!files.contains(name) || files[name].size() < bytes) return {};
+    return {files[name].data(), files[name].data() + bytes};
+  }
   void erase(const std::string& name) override { files.erase(name); }
 
   std::map<std::string, Bytes> files;

@@ -86,11 +86,11 @@ void CacheTable::release(const Release& release, Micros now) {
     CacheRows rows = retire(lease);
     if (keeps && release.keep_length < rows.capacity() / 2) {
       // An answer that ended early would hold on to room that it never used.
-      CacheRows used(context_.config, context_.layout.spans[lease.span], release.keep_length);
-      used.copy_from(rows, release.keep_length);
-      rows = std::move(used);
+      copy_as_prefix(lease.span, rows, {*release.keep_as, release.keep_length},
+                     room_for_prefixes(rows.bytes()), now);
+    } else if (keeps && rows.bytes() <= room_for_prefixes()) {
+      prefixes_.add(lease.span, *release.keep_as, std::move(rows), now);
     }
-    if (keeps) prefixes_.add(lease.span, *release.keep_as, std::move(rows), now);
     return true;
   });
   for (PartId span = 0; span < context_.layout.spans.size() && stream.leases.empty(); ++span)
@@ -138,11 +138,18 @@ void CacheTable::take_prefix(StreamCache& cache, const KeptPrefix& prefix) {
 }
 
 void CacheTable::keep_prefix(const StreamCache& cache, const KeptPrefix& prefix, Micros now) {
-  if (!cache.rows().can_step(prefix.length) || prefixes_.find(cache.span(), prefix.key)) return;
-  CacheRows copy(context_.config, context_.layout.spans[cache.span()], prefix.length);
-  copy.copy_from(cache.rows(), prefix.length);
-  prefixes_.add(cache.span(), prefix.key, std::move(copy), now);
-  trim_prefixes();
+  if (cache.rows().can_step(prefix.length))
+    copy_as_prefix(cache.span(), cache.rows(), prefix, room_for_prefixes(), now);
+}
+
+void CacheTable::copy_as_prefix(PartId span, const CacheRows& rows, const KeptPrefix& prefix, uint64_t room,
+                                Micros now) {
+  const uint64_t bytes = bytes_for(span, prefix.length);
+  if (bytes > room || prefixes_.find(span, prefix.key)) return;
+  prefixes_.shrink_to(room - bytes);
+  CacheRows copy(context_.config, context_.layout.spans[span], prefix.length);
+  copy.copy_from(rows, prefix.length);
+  prefixes_.add(span, prefix.key, std::move(copy), now);
 }
 
 Micros CacheTable::sweep(Micros now) {
@@ -204,9 +211,9 @@ CacheRows CacheTable::retire(Lease& lease) {
   return lease.cache->retire();
 }
 
-void CacheTable::trim_prefixes() {
+uint64_t CacheTable::room_for_prefixes(uint64_t in_use) const {
   const uint64_t capacity = holdings_.cache_capacity_bytes;
-  prefixes_.shrink_to(std::min(capacity / 4, capacity - std::min(capacity, holdings_.cache_leased_bytes)));
+  return std::min(capacity / 4, capacity - std::min(capacity, holdings_.cache_leased_bytes + in_use));
 }
 
 }  // namespace moehub

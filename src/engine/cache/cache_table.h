@@ -52,7 +52,12 @@ class CacheTable {
   void evict_spares();
   void set_spare(Lease& lease, bool is_spare);
   CacheRows retire(Lease& lease);
-  void trim_prefixes();
+  // Leaves `in_use` bytes alone, besides those that are leased.
+  uint64_t room_for_prefixes(uint64_t in_use = 0) const;
+  // Makes the room first, and copies nothing that could not be kept.
+  void copy_as_prefix(PartId span, const CacheRows& rows, const KeptPrefix& prefix, uint64_t room,
+                      Micros now);
+  void trim_prefixes() { prefixes_.shrink_to(room_for_prefixes()); }
 
   EngineContext context_;
   Holdings& holdings_;

@@ -24,13 +24,9 @@ constexpr uint32_t kLightStride = 256;
 constexpr uint32_t kLightFileRows = 512;
 // Past this the disk is behind, and checkpoints are skipped.
 constexpr uint64_t kMostUnwrittenBytes = 64 << 20;
+// A file passes through memory whole, beside its cache.
+constexpr uint64_t kLargeFileBytes = 16 << 20;
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
-
-// A file's two blocks: first the full layers alone, then all layers for the window before its end.
-std::array<RowBlock, 2> blocks_of(uint32_t from, uint32_t to, uint32_t window) {
-  const uint32_t split = std::max(from, to - std::min(to, window - 1));
-  return {{{from, split, false}, {split, to, true}}};
-}
 
 size_t bytes_of(RowBlock block, const CacheRows& rows) {
   return (block.to - block.from) * rows.row_bytes(block.with_window_layers);
@@ -48,9 +44,17 @@ Checkpoints::Checkpoints(const EngineContext& context)
   adopt_files();
 }
 
-uint64_t Checkpoints::bytes_for(PartId span, uint32_t from, uint32_t to) const {
-  const auto [old, recent] = blocks_of(from, to, context_.config.window);
-  return kChecksumBytes + bytes_of(old, shapes_[span]) + bytes_of(recent, shapes_[span]);
+// First the full layers alone, then all layers for the window before its end.
+std::array<RowBlock, 2> Checkpoints::blocks_of(const File& file) const {
+  const uint32_t window_rows = file.has_windows ? context_.config.window - 1 : 0;
+  const uint32_t split = std::max(file.from, file.to - std::min(file.to, window_rows));
+  return {{{file.from, split, false}, {split, file.to, true}}};
+}
+
+Checkpoints::File Checkpoints::file_for(PartId span, uint32_t from, uint32_t to, bool has_windows) const {
+  File file{from, to, kChecksumBytes, has_windows};
+  for (const RowBlock block : blocks_of(file)) file.bytes += bytes_of(block, shapes_[span]);
+  return file;
 }
 
 std::string Checkpoints::file_name(const Name& name, const File& file) {
@@ -78,9 +82,11 @@ void Checkpoints::adopt_files() {
     std::getline(fields, id, '-') >> name.second >> dash >> file.from >> dash >> file.to;
     name.first = StreamId::parse(id).value_or(StreamId{});
     const auto kept = kept_.find(name);
-    if (text != file_name(name, file) || !context_.layout.is_span(name.second) || file.to <= file.from ||
-        file.from != (kept == kept_.end() ? 0 : kept->second.files.back().to) ||
-        size != bytes_for(name.second, file.from, file.to)) {
+    const bool continues = text == file_name(name, file) && context_.layout.is_span(name.second) &&
+                           file.to > file.from &&
+                           file.from == (kept == kept_.end() ? 0 : kept->second.files.back().to);
+    file.has_windows = continues && size == file_for(name.second, file.from, file.to, true).bytes;
+    if (!continues || size != file_for(name.second, file.from, file.to, file.has_windows).bytes) {
       on_disk_thread([this, text = text] { disk_->erase(text); });
       continue;
     }
@@ -97,29 +103,48 @@ void Checkpoints::note_step(const StreamCache& cache, uint32_t rows, bool is_ins
   if (past < rows || (rows > 1 && !is_inside_prompt)) save(cache, length - past, now);
 }
 
-void Checkpoints::save(const StreamCache& cache, uint32_t to, Micros now) {
+// After a failover or a reused prefix, everything before `to` is new to this disk.
+std::optional<Checkpoints::File> Checkpoints::next_file(const StreamCache& cache, const File& last,
+                                                        uint32_t to) const {
+  if (last.to >= to) return std::nullopt;
   const CacheRows& rows = cache.rows();
-  if (!disk_ || to == 0 || !rows.can_step(to)) return;
-  const Name name{cache.id(), cache.span()};
-  const auto kept = kept_.find(name);
-  const File last = kept == kept_.end() ? File{} : kept->second.files.back();
-  if (last.to >= to) return;
   const bool grows = last.to % file_rows_ != 0 && last.to - last.from < file_rows_;
   const uint32_t from = grows ? last.from : last.to;
-  const File file{from, to, bytes_for(cache.span(), from, to)};
-  const uint64_t added_bytes = file.bytes - (grows ? last.bytes : 0);
-  if (bytes_ + added_bytes > uint64_t{context_.settings.checkpoint_disk_mib} << 20 ||
-      unwritten_bytes_ > kMostUnwrittenBytes) {
-    return;
-  }
+  const uint32_t window_rows = rows.row_bytes(true) == rows.row_bytes(false) ? 0 : context_.config.window - 1;
+  const uint64_t most_rows =
+      std::max<uint64_t>(kLargeFileBytes / std::max<size_t>(rows.row_bytes(false), 1), file_rows_);
+  const uint64_t cut = (from + most_rows) / file_rows_ * file_rows_;
+  if (cut > last.to && cut + std::max(window_rows, file_rows_) <= to)
+    return file_for(cache.span(), from, cut, window_rows == 0);
+  if (!last.has_windows && to - from < window_rows) return std::nullopt;
+  return file_for(cache.span(), from, to, true);
+}
 
+void Checkpoints::save(const StreamCache& cache, uint32_t to, Micros now) {
+  if (!disk_ || !cache.rows().can_step(to)) return;
+  while (unwritten_bytes_ <= kMostUnwrittenBytes) {
+    const auto kept = kept_.find({cache.id(), cache.span()});
+    const File last = kept == kept_.end() ? File{} : kept->second.files.back();
+    const std::optional<File> file = next_file(cache, last, to);
+    if (!file) return;
+    const uint64_t total = bytes_ + file->bytes - (file->from < last.to ? last.bytes : 0);
+    if (total > uint64_t{context_.settings.checkpoint_disk_mib} << 20) return;
+    bytes_ = total;
+    write(cache, last, *file, now);
+  }
+}
+
+void Checkpoints::write(const StreamCache& cache, const File& last, const File& file, Micros now) {
+  const Name name{cache.id(), cache.span()};
+  const bool grows = file.from < last.to;
   Bytes contents(kChecksumBytes);
   contents.reserve(file.bytes);
-  for (const RowBlock block : blocks_of(from, to, context_.config.window)) rows.export_block(block, contents);
+  for (const RowBlock block : blocks_of(file)) {
+    if (block.from < block.to) cache.rows().export_block(block, contents);
+  }
   Kept& grown = kept_[name];
   (grows ? grown.files.back() : grown.files.emplace_back()) = file;
   grown.last_used = now;
-  bytes_ += added_bytes;
   unwritten_bytes_ += file.bytes;
   on_disk_thread(
       [this, name, file, last, grows, contents = std::move(contents)]() mutable {
@@ -135,17 +160,19 @@ std::vector<uint32_t> Checkpoints::positions(const StreamId& id, PartId span, Mi
   std::vector<uint32_t> ends;
   if (const auto kept = kept_.find({id, span}); kept != kept_.end()) {
     kept->second.last_used = now;
-    for (const File& file : kept->second.files) ends.push_back(file.to);
+    for (const File& file : kept->second.files) {
+      if (file.has_windows) ends.push_back(file.to);
+    }
   }
   return ends;
 }
 
 bool Checkpoints::load(const Name& name, const File& file, CacheRows& rows) const {
-  const Bytes contents = disk_->read(file_name(name, file));
+  const Bytes contents = disk_->read(file_name(name, file), file.bytes);
   ByteView body = contents;
   uint64_t sum = 0;
   if (!wire::decode_prefix(body, sum) || sum != checksum(name, file, body)) return false;
-  const auto [old, recent] = blocks_of(file.from, file.to, context_.config.window);
+  const auto [old, recent] = blocks_of(file);
   const size_t split = std::min(bytes_of(old, rows), body.size());
   return rows.import_block(old, body.first(split)) && rows.import_block(recent, body.subspan(split));
 }
@@ -157,6 +184,8 @@ void Checkpoints::restore(const CachePtr& cache, uint32_t position, std::functio
   };
   const Name name{cache->id(), cache->span()};
   const auto restored = std::make_shared<Restored>();
+  // Rows that were never written take no memory, so the stream is never here twice.
+  cache->replace_rows({context_.config, context_.layout.spans[name.second], cache->rows().capacity()});
   on_disk_thread(
       [this, name, position, restored, files = kept_.at(name).files, capacity = cache->rows().capacity()] {
         restored->rows = CacheRows(context_.config, context_.layout.spans[name.second], capacity);

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,9 +14,10 @@
 namespace moehub {
 
 // Keeps a runner's caches on its own disk, so that they outlive the process. Each file has the rows from one
-// checkpoint to the next, and of the window layers only those that a step at its end needs. Files are derived
-// data: one that fails its checksum is dropped with all after it, and the hub computes those rows again.
-// Without a disk it keeps nothing.
+// checkpoint to the next, and of the window layers only those that a step at its end needs. A long stretch is
+// cut into several files, and all but the last lack the window layers. Files are derived data: one that fails
+// its checksum is dropped with all after it, and the hub computes those rows again. Without a disk it keeps
+// nothing.
 class Checkpoints {
  public:
   // Blocks while it lists what an earlier process left.
@@ -24,8 +27,8 @@ class Checkpoints {
   void note_step(const StreamCache& cache, uint32_t rows, bool is_inside_prompt, Micros now);
   // Where the cache could be restored, ascending. Counts as a use.
   std::vector<uint32_t> positions(const StreamId& id, PartId span, Micros now);
-  // Replaces the cache's rows with those before `position`, which is one of positions(), unless a file is
-  // damaged. Either way a later poll() calls `then`. The cache must be busy until then.
+  // Replaces the cache's rows with those before `position`, which is one of positions(), or with none if a
+  // file is damaged. Either way a later poll() calls `then`. The cache must be busy until then.
   void restore(const CachePtr& cache, uint32_t position, std::function<void()> then);
   void erase(const StreamId& id, PartId span) { drop_after({id, span}, 0); }
   // Erases those that have no cache and have not been used for a long time.
@@ -41,6 +44,7 @@ class Checkpoints {
     uint32_t from = 0;
     uint32_t to = 0;
     uint64_t bytes = 0;
+    bool has_windows = true;  // so a step can start at its end
   };
   struct Kept {
     std::vector<File> files;  // without gaps, from position 0
@@ -57,7 +61,10 @@ class Checkpoints {
   };
 
   static std::string file_name(const Name& name, const File& file);
-  uint64_t bytes_for(PartId span, uint32_t from, uint32_t to) const;
+  std::array<RowBlock, 2> blocks_of(const File& file) const;
+  File file_for(PartId span, uint32_t from, uint32_t to, bool has_windows) const;
+  std::optional<File> next_file(const StreamCache& cache, const File& last, uint32_t to) const;
+  void write(const StreamCache& cache, const File& last, const File& file, Micros now);
   void save(const StreamCache& cache, uint32_t to, Micros now);
   uint64_t checksum(const Name& name, const File& file, ByteView body) const;
   bool load(const Name& name, const File& file, CacheRows& rows) const;
