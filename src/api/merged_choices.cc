@@ -10,12 +10,32 @@
 namespace moehub {
 namespace {
 
-using nlohmann::json;
+// It keeps `top_logprobs` in order of likelihood.
+using json = nlohmann::ordered_json;
 
 constexpr std::string_view kData = "data: ";
 
 std::string stream_id_in(const HttpHeaders& headers) {
   return std::string(HttpRequest{.headers = headers}.header("X-Stream-Id"));
+}
+
+void append_event(const json& chunk, std::string& out) {
+  out += fmt::format("{}{}\n\n", kData, chunk.dump());
+}
+
+// The Python SDK counts the logprobs of a later choice's first chunk twice, so that chunk must have none. If
+// `chunk` has both a role and logprobs, this moves the role to a chunk of its own.
+void append_role_apart(json& chunk, std::string& out) {
+  json& choice = chunk["choices"][0];
+  if (choice["logprobs"].is_null() || !choice.contains("delta") || !choice["delta"].contains("role")) return;
+  json opening = chunk;
+  opening.erase("token_index");
+  json& empty = opening["choices"][0];
+  empty["delta"]["content"] = "";
+  empty["logprobs"] = empty["finish_reason"] = nullptr;
+  if (empty.contains("token_ids")) empty["token_ids"] = json::array();
+  append_event(opening, out);
+  choice["delta"].erase("role");
 }
 
 class Merger {
@@ -41,7 +61,7 @@ class Merger {
       }
     }
     whole["usage"] = usage();
-    client_->respond({.body = json_text(whole), .headers = id_header()});
+    client_->respond({.body = whole.dump(), .headers = id_header()});
     end();
   }
 
@@ -94,7 +114,7 @@ class Merger {
     json body = json::parse(refusal.body);
     body["error"]["resumable"] = false;
     if (body["error"]["code"] == "outcome_unknown") body["error"]["code"] = "unavailable";
-    refusal.body = json_text(body);
+    refusal.body = body.dump();
     client_->respond(refusal);
     end();
   }
@@ -117,13 +137,14 @@ class Merger {
         count_usage(index, chunk["usage"]);
         usage_chunk_ = std::move(chunk);
       } else {
-        out += fmt::format("{}{}\n\n", kData, json_text(chunk));
+        if (!failed && index > 0) append_role_apart(chunk, out);
+        append_event(chunk, out);
       }
     }
     const bool all_complete = last && !failed && ++complete_ == parts_.size();
     if (all_complete && !usage_chunk_.is_null()) {
       usage_chunk_["usage"] = usage();
-      out += fmt::format("{}{}\n\n", kData, json_text(usage_chunk_));
+      append_event(usage_chunk_, out);
     }
     if (all_complete) out += kDoneEvent;
     client_->write(out, failed || all_complete);

@@ -24,7 +24,7 @@ Result<TextFiles> read_text_files(const std::filesystem::path& dir) {
     if (!contents) return tl::unexpected(contents.error());
     files[name] = std::move(*contents);
   }
-  return files;
+  return text_files_to_import(std::move(files));
 }
 
 Result<> import_checkpoint(const ImportOptions& options) {

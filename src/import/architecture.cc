@@ -76,13 +76,18 @@ uint32_t read_rope_base(CheckpointSettings& settings) {
   return settings.whole("rope_theta", base);
 }
 
-void add_end_tokens(CheckpointSettings& settings, ModelConfig& config) {
+// The first stays first if it is among them.
+void set_end_tokens(CheckpointSettings& settings, ModelConfig& config) {
+  std::vector<Token> ends;
   // A lone number reads as a list of one.
   for (const json& end : settings.get("eos_token_id")) {
     const Token token = settings.whole("eos_token_id", end);
-    if (token != config.eos_token && std::ranges::count(config.other_end_tokens, token) == 0)
-      config.other_end_tokens.push_back(token);
+    if (std::ranges::count(ends, token) == 0) ends.push_back(token);
   }
+  if (ends.empty()) return;
+  if (std::ranges::count(ends, config.eos_token) == 0) config.eos_token = ends.front();
+  std::erase(ends, config.eos_token);
+  config.other_end_tokens = std::move(ends);
 }
 
 Result<> check(const CheckpointSettings& settings, const ModelConfig& config) {
@@ -94,6 +99,7 @@ Result<> check(const CheckpointSettings& settings, const ModelConfig& config) {
 
 ModelConfig read_common(CheckpointSettings& settings) {
   settings.expect("quantization_config", nullptr);
+  settings.expect("transformers_weights", nullptr);
   settings.expect("hidden_act", "silu");
   settings.expect("attention_bias", false);
   ModelConfig config{.name = settings.get("model_type"),
@@ -115,7 +121,7 @@ ModelConfig read_common(CheckpointSettings& settings) {
   config.norm_epsilon = std::lround(std::ldexp(std::min(epsilon, 1.0), 2 * kWideRanges.value_bits));
   const json ends = settings.get("eos_token_id");
   config.eos_token = settings.whole("eos_token_id", ends.empty() ? ends : ends.front());
-  add_end_tokens(settings, config);
+  set_end_tokens(settings, config);
   return config;
 }
 
@@ -164,10 +170,10 @@ Result<Architecture> architecture_from_json(std::string_view text) {
   return check(settings, architecture.config).map([&] { return architecture; });
 }
 
-Result<> add_end_tokens(std::string_view text, ModelConfig& config) {
+Result<> set_end_tokens(std::string_view text, ModelConfig& config) {
   return parse_json_object(without_bom(text), kMaxValues).and_then([&](json object) {
     CheckpointSettings settings(std::move(object));
-    add_end_tokens(settings, config);
+    set_end_tokens(settings, config);
     return check(settings, config);
   });
 }

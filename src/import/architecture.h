@@ -24,7 +24,7 @@ struct Architecture {
 
 // Refuses, by name, any setting that would be computed wrongly.
 Result<Architecture> architecture_from_json(std::string_view text);
-// Adds the end tokens of generation_config.json.
-Result<> add_end_tokens(std::string_view text, ModelConfig& config);
+// The end tokens of generation_config.json, if it has any, replace those of config.json.
+Result<> set_end_tokens(std::string_view text, ModelConfig& config);
 
 }  // namespace moehub

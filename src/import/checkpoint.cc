@@ -19,6 +19,7 @@ using Format = Checkpoint::Format;
 
 constexpr const char* kIndexFile = "model.safetensors.index.json";
 constexpr const char* kOnlyShard = "model.safetensors";
+constexpr const char* kAdapterFile = "adapter_config.json";
 constexpr uint64_t kMaxHeaderBytes = 100'000'000;  // the format's own limit
 constexpr size_t kMaxValues = 1 << 22;
 
@@ -50,6 +51,11 @@ Result<std::set<std::string>> shard_names(const fs::path& dir) try {
       return fail(fmt::format("{} names a shard outside its folder", (dir / kIndexFile).string()));
     names.insert(name);
   }
+  // Copying one revision over another leaves both, and nothing says which is the newer.
+  if (fs::exists(dir / kOnlyShard, ignored) && names != std::set<std::string>{kOnlyShard}) {
+    return fail(fmt::format("{} has both {} and {}; remove the one that is left over", dir.string(),
+                            kOnlyShard, kIndexFile));
+  }
   return names;
 } catch (const nlohmann::json::exception& error) {
   return fail(fmt::format("{} is damaged: {}", (dir / kIndexFile).string(), error.what()));
@@ -58,6 +64,11 @@ Result<std::set<std::string>> shard_names(const fs::path& dir) try {
 }  // namespace
 
 Result<Checkpoint> Checkpoint::open(const fs::path& dir) {
+  if (std::error_code ignored; fs::exists(dir / kAdapterFile, ignored)) {
+    return fail(
+        fmt::format("{} describes an adapter, which would be left out; merge it into the weights first",
+                    (dir / kAdapterFile).string()));
+  }
   const auto names = shard_names(dir);
   if (!names) return tl::unexpected(names.error());
   Checkpoint checkpoint;

@@ -52,8 +52,8 @@ Result<std::unique_ptr<ConvertedWeights>> ConvertedWeights::open(const std::file
   Result<Architecture> architecture = architecture_from_json(*text);
   if (!architecture) return fail(path.string() + " " + architecture.error().message);
   if (const auto generation = files.find("generation_config.json"); generation != files.end()) {
-    const Result<> added = add_end_tokens(generation->second, architecture->config);
-    if (!added) return fail((dir / generation->first).string() + " " + added.error().message);
+    const Result<> ended = set_end_tokens(generation->second, architecture->config);
+    if (!ended) return fail((dir / generation->first).string() + " " + ended.error().message);
   }
   if (!name.empty()) architecture->config.name = name;
   if (const auto named = config_from_json(config_to_json(architecture->config)); !named)

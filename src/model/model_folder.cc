@@ -1,5 +1,6 @@
 #include "model/model_folder.h"
 
+#include <algorithm>
 #include <mutex>
 #include <unordered_map>
 
@@ -91,34 +92,45 @@ Result<std::shared_ptr<const Tokenizer>> open_tokenizer(const fs::path& dir, con
     });
   }
   TextFiles files;
-  for (const char* name : kTextFileNames) {
-    const auto listed = manifest.text_files.find(name);
-    if (listed == manifest.text_files.end()) continue;
+  for (const auto& [name, checksum] : manifest.text_files) {
+    if (std::ranges::find(kTextFileNames, name) == std::end(kTextFileNames)) {
+      return fail(
+          fmt::format("{} is damaged: it lists an unknown text file", (dir / kManifestFile).string()));
+    }
     Result<std::string> contents = read_file(dir / name);
     if (!contents) return tl::unexpected(contents.error());
-    if (checksum_of(*contents) != listed->second)
+    if (checksum_of(*contents) != checksum)
       return fail(fmt::format("{} is damaged: it fails its checksum", (dir / name).string()));
     files[name] = std::move(*contents);
   }
-  return Tokenizer::from_checkpoint(files, config);
+  return Tokenizer::from_checkpoint(files, config, manifest.tokenizer_version);
 }
 
-// Writing over the same model is allowed: that finishes an interrupted folder, or repairs a damaged one.
-// Two checkpoints may share a configuration, so a finished import is never written over.
-Result<> claim_folder(const fs::path& dir, const ModelConfig& config) {
+// Whether writing the synthetic model `wanted` would only repair the finished folder `dir`.
+bool is_repairable(const fs::path& dir, const ModelConfig& config, const Manifest& wanted, bool same_config) {
+  const Result<std::string> text = read_file(dir / kManifestFile);
+  if (!text) return false;
+  const Result<Manifest> manifest = manifest_from_json(*text);
+  if (!manifest) return same_config && !is_manifest_of_another_version(*text);
+  if (manifest->weightless) return same_config;
+  return manifest->is_synthetic(config) || manifest->has_recorded(wanted.fingerprint(config));
+}
+
+// Writing over the same model is allowed: that finishes an interrupted folder, or repairs a synthetic one.
+// Two checkpoints may share a configuration, so an import never writes where there is a manifest of any kind.
+Result<> claim_folder(const fs::path& dir, const ModelConfig& config, const Manifest& wanted) {
   std::error_code error;
   fs::create_directories(dir, error);
   if (error) return fail(fmt::format("cannot create {}: {}", dir.string(), error.message()));
-  const auto has = [&](const char* name) { return fs::exists(dir / name, error); };
-  if (!has(kConfigFile) && !has(kManifestFile) && !has(kTokenizerFile)) {
-    return write_file_atomically(dir / kConfigFile, config_to_json(config));
-  }
+  const auto has = [&](const char* name) {
+    return fs::symlink_status(dir / name, error).type() != fs::file_type::not_found;
+  };
   const Result<ModelConfig> existing = parse_file(dir / kConfigFile, config_from_json);
-  const Result<Manifest> manifest = parse_file(dir / kManifestFile, manifest_from_json);
-  if (existing && config_to_json(*existing) == config_to_json(config) &&
-      (!manifest || manifest->is_synthetic(config))) {
-    return {};
-  }
+  const bool same_config = existing && config_to_json(*existing) == config_to_json(config);
+  const bool may_write = has(kManifestFile)
+                             ? wanted.is_synthetic(config) && is_repairable(dir, config, wanted, same_config)
+                             : same_config || (!has(kConfigFile) && !has(kTokenizerFile));
+  if (may_write) return write_file_atomically(dir / kConfigFile, config_to_json(config));
   return fail(fmt::format("{} holds another model; remove it or choose another folder", dir.string()));
 }
 
@@ -135,6 +147,13 @@ std::vector<std::vector<TensorSpec>> tensors_by_file(const ModelConfig& config) 
     files.back().push_back(std::move(tensor));
   }
   return files;
+}
+
+// Where no fingerprint was recorded, an import's list of files still tells how many layers and experts it
+// has.
+bool belong_together(const ModelConfig& config, const Manifest& manifest) {
+  if (!manifest.written_fingerprint.empty()) return manifest.has_recorded(manifest.fingerprint(config));
+  return manifest.text_files.empty() || manifest.files.size() == tensors_by_file(config).size();
 }
 
 Result<> write_weights(const TensorSource& source, const fs::path& dir, const WriteOptions& options,
@@ -171,10 +190,17 @@ Result<ModelFolder> open_model(const fs::path& dir) {
     return fail(fmt::format("{} has `arithmetic_version` {}, unlike {}", (dir / kManifestFile).string(),
                             static_cast<int>(manifest->arithmetic), kConfigFile));
   }
+  if (!belong_together(*config, *manifest)) {
+    return fail(
+        fmt::format("{} or {} is damaged or was edited: they do not describe the model that was written",
+                    (dir / kConfigFile).string(), kManifestFile));
+  }
   const auto tokenizer = open_tokenizer(dir, *config, *manifest);
   if (!tokenizer) return tl::unexpected(tokenizer.error());
 
-  ModelFolder model{*config, manifest->fingerprint(*config), *tokenizer, nullptr, manifest->weightless};
+  ModelFolder model{
+      *config, manifest->fingerprint(*config), *tokenizer,
+      nullptr, manifest->weightless,           manifest->tokenizer_version < (*tokenizer)->version_needed()};
   if (model.weightless) {
     model.weights = std::make_shared<SyntheticWeights>(*config);
   } else {
@@ -201,7 +227,8 @@ Result<> write_model(const ModelConfig& config, const fs::path& dir, const Write
   Manifest manifest{.arithmetic = config.arithmetic,
                     .tokenizer_checksum = checksum_of(tokenizer),
                     .weightless = !options.with_weights};
-  return claim_folder(dir, config)
+  manifest.seal_as_synthetic(config);
+  return claim_folder(dir, config, manifest)
       .and_then([&] { return write_file_atomically(dir / kTokenizerFile, tokenizer); })
       .and_then([&] {
         return options.with_weights ? write_weights(SyntheticWeights(config), dir, options, manifest)
@@ -209,6 +236,7 @@ Result<> write_model(const ModelConfig& config, const fs::path& dir, const Write
       })
       .and_then([&] {
         manifest.seal_as_synthetic(config);
+        if (options.with_weights) manifest.record_fingerprint(config);
         return write_file_atomically(dir / kManifestFile, manifest_to_json(manifest));
       });
 }
@@ -217,14 +245,16 @@ Result<> write_imported_model(const TensorSource& weights, const TextFiles& text
                               const WriteOptions& options) {
   const ModelConfig& config = weights.config();
   Manifest manifest{.arithmetic = config.arithmetic};
-  Result<> written = Tokenizer::from_checkpoint(text, config).and_then([&](const auto&) {
-    return claim_folder(dir, config);
+  Result<> written = Tokenizer::from_checkpoint(text, config).and_then([&](const auto& tokenizer) {
+    manifest.tokenizer_version = tokenizer->version_needed();
+    return claim_folder(dir, config, manifest);
   });
   for (const auto& [name, contents] : text) {
     manifest.text_files[name] = checksum_of(contents);
     if (written) written = write_file_atomically(dir / name, contents);
   }
   return written.and_then([&] { return write_weights(weights, dir, options, manifest); }).and_then([&] {
+    manifest.record_fingerprint(config);
     return write_file_atomically(dir / kManifestFile, manifest_to_json(manifest));
   });
 }

@@ -25,6 +25,8 @@ struct ModelFolder {
   std::shared_ptr<const TensorSource> weights;
   // The folder has no weight files, and `weights` computes them.
   bool weightless = false;
+  // Importing its checkpoint again would give some texts other ids.
+  bool has_outdated_tokenizer = false;
 };
 
 // Reads the configuration, manifest and tokenizer, but no weights: milliseconds for any model.

@@ -45,6 +45,19 @@ std::string composed(std::string_view text) {
   return boost::locale::conv::utf_to_utf<char>(points.data(), points.data() + points.size());
 }
 
+// A mark that it does not know stays as it is, and nothing moves or joins across it.
+std::string composed_as_unicode_9(std::string_view text) {
+  std::string normal;
+  auto piece = text.begin();
+  for (auto next = text.begin(); next != text.end();) {
+    const auto start = next;
+    if (!is_newer_mark(boost::locale::utf::utf_traits<char>::decode(next, text.end()))) continue;
+    normal.append(composed({piece, start})).append(start, next);
+    piece = next;
+  }
+  return normal + composed({piece, text.end()});
+}
+
 }  // namespace
 
 // Keeps a word's symbols in a linked list and their possible merges in a heap, since a word can be a
@@ -151,7 +164,8 @@ std::vector<Token> BytePairEncoder::encode(std::string_view text) const {
 void BytePairEncoder::encode_words(std::string_view text, std::vector<Token>& out) const {
   if (text.empty()) return;
   std::string normal;
-  if (composes_) text = normal = composed(text);
+  if (nfc_ != Nfc::kNone)
+    text = normal = nfc_ == Nfc::kUnicode9 ? composed_as_unicode_9(text) : composed(text);
   const std::string matched = with_older_letters(text);
   WordMerger merger(*this);
   size_t unmatched = 0;  // what lies between matches is a word too

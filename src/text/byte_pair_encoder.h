@@ -22,9 +22,12 @@ namespace moehub {
 // Byte-level BPE, as Hugging Face's `tokenizers` does it. Thread-safe once filled in.
 class BytePairEncoder {
  public:
+  // Hugging Face's knows the marks of Unicode 9.
+  enum class Nfc : uint8_t { kNone, kUnicode9, kUnicode15 };
+
   // False if Oniguruma, which is Hugging Face's engine too, cannot compile it.
   [[nodiscard]] bool set_word_pattern(std::string_view pattern);
-  void compose_characters() { composes_ = true; }  // Unicode's NFC
+  void compose_characters(Nfc nfc) { nfc_ = nfc; }
   void add_byte(uint8_t byte, Token token) { byte_tokens_[byte] = token; }
   // The most urgent first.
   void add_merge(Token left, Token right, Token merged);
@@ -44,7 +47,7 @@ class BytePairEncoder {
   void encode_words(std::string_view text, std::vector<Token>& out) const;
 
   std::shared_ptr<re_pattern_buffer> word_pattern_;
-  bool composes_ = false;
+  Nfc nfc_ = Nfc::kNone;
   std::array<std::optional<Token>, 256> byte_tokens_;
   boost::unordered_flat_map<uint64_t, Merge> merges_;
   uint32_t next_rank_ = 0;

@@ -1,5 +1,7 @@
 // Tokenizer::from_checkpoint(): what each of a checkpoint's text files contributes.
 
+#include <set>
+
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
@@ -15,6 +17,7 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxValuesInFile = 1 << 22;
+constexpr const char* kSpecialTokensFile = "special_tokens_map.json";
 
 // Gives `read` the file as an object, empty if there is no such file, and names the file in any error.
 template <typename Reader>
@@ -28,12 +31,71 @@ auto with_file(const TextFiles& files, const std::string& name, Reader read) -> 
   }
 }
 
-Result<json> read_default_settings(const json& file, const TokenLimits& limits) {
-  const Result<> known = check_settings(file, "", R"({
-      "num_beams": [1], "no_repeat_ngram_size": [0], "typical_p": [1], "epsilon_cutoff": [0], "eta_cutoff": [0],
+Result<> check_no_setting_is_ignored(const json& file) {
+  static const std::set<std::string, std::less<>> kAppliedOrHarmless{"eos_token_id",
+                                                                     "do_sample",
+                                                                     "temperature",
+                                                                     "top_p",
+                                                                     "top_k",
+                                                                     "min_p",
+                                                                     "repetition_penalty",
+                                                                     "bos_token_id",
+                                                                     "pad_token_id",
+                                                                     "decoder_start_token_id",
+                                                                     "transformers_version",
+                                                                     "_from_model_config",
+                                                                     "_commit_hash",
+                                                                     "use_cache",
+                                                                     "cache_implementation",
+                                                                     "cache_config",
+                                                                     "compile_config",
+                                                                     "disable_compile",
+                                                                     "output_attentions",
+                                                                     "output_hidden_states",
+                                                                     "output_scores",
+                                                                     "output_logits",
+                                                                     "return_dict_in_generate",
+                                                                     "renormalize_logits",
+                                                                     "remove_invalid_values",
+                                                                     "low_memory",
+                                                                     "early_stopping",
+                                                                     "length_penalty"};
+  json neutral = json::parse(R"({
+      "num_beams": [1], "num_beam_groups": [1], "num_return_sequences": [1], "diversity_penalty": [0],
+      "no_repeat_ngram_size": [0], "encoder_no_repeat_ngram_size": [0], "encoder_repetition_penalty": [1],
+      "typical_p": [1], "epsilon_cutoff": [0], "eta_cutoff": [0], "guidance_scale": [1], "penalty_alpha": [0],
       "min_length": [0], "min_new_tokens": [0], "suppress_tokens": [[]], "begin_suppress_tokens": [[]],
-      "bad_words_ids": [[]], "sequence_bias": [[]], "stop_strings": [[]], "forced_bos_token_id": []})");
-  if (!known) return tl::unexpected(known.error());
+      "bad_words_ids": [[]], "sequence_bias": [[]], "stop_strings": [[]], "token_healing": [false]})");
+  for (const auto& item : file.items()) {
+    if (!kAppliedOrHarmless.contains(item.key())) neutral.emplace(item.key(), json::array());
+  }
+  return check_settings(file, "", neutral.dump().c_str()).map_error([](const Error& error) {
+    return Error{error.message + "; remove it to import the model without it"};
+  });
+}
+
+// The roles in special_tokens_map.json replace those in tokenizer_config.json, and its lists add to them.
+json with_special_tokens(json config, const json& special) {
+  for (const auto& item : special.items()) {
+    if (item.key().ends_with("_token")) config[item.key()] = item.value();
+    if (item.key().ends_with("_special_tokens")) config["mapped_" + item.key()] = item.value();
+  }
+  return config;
+}
+
+Result<json> read_config(const TextFiles& files) {
+  const auto read = [](const json& file) {
+    const char* allowed =
+        R"({"add_bos_token": [false], "add_eos_token": [false], "add_prefix_space": [false]})";
+    return check_settings(file, "", allowed).map([&] { return file; });
+  };
+  return with_file(files, "tokenizer_config.json", read).and_then([&](const json& config) {
+    return with_file(files, kSpecialTokensFile,
+                     [&](const json& special) { return Result<json>(with_special_tokens(config, special)); });
+  });
+}
+
+Result<json> read_default_settings(const json& file, const TokenLimits& limits) {
   json settings = json::object();
   for (const char* field : {"temperature", "top_p", "top_k", "min_p", "repetition_penalty"}) {
     if (const json* value = find_field(file, field)) settings[field] = *value;
@@ -66,21 +128,27 @@ Result<std::shared_ptr<const ChatTemplate>> read_chat_template(const TextFiles& 
 
 }  // namespace
 
+Result<TextFiles> text_files_to_import(TextFiles files) {
+  return with_file(files, "generation_config.json", check_no_setting_is_ignored)
+      .and_then([&] { return read_config(files); })
+      .map([&](const json& config) {
+        if (config.contains("added_tokens_decoder")) files.erase(kSpecialTokensFile);
+        return std::move(files);
+      });
+}
+
 Result<std::shared_ptr<const Tokenizer>> Tokenizer::from_checkpoint(const TextFiles& files,
-                                                                    const TokenLimits& limits) {
+                                                                    const TokenLimits& limits,
+                                                                    TokenizerVersion version) {
   if (!files.contains("tokenizer.json")) return fail("tokenizer.json is missing");
-  const Result<json> config = with_file(files, "tokenizer_config.json", [](const json& file) {
-    const char* allowed =
-        R"({"add_bos_token": [false], "add_eos_token": [false], "add_prefix_space": [false]})";
-    return check_settings(file, "", allowed).map([&] { return file; });
-  });
+  const Result<json> config = read_config(files);
   if (!config) return tl::unexpected(config.error());
   Result<BytePairVocabulary> vocabulary = with_file(files, "tokenizer.json", [&](const json& file) {
-    return read_tokenizer_json(file, *config, limits.vocabulary);
+    return read_tokenizer_json(file, *config, limits, version);
   });
   if (!vocabulary) return tl::unexpected(vocabulary.error());
-  const auto chat = with_file(files, "tokenizer_config.json", [&](const json& file) {
-    return read_chat_template(files, file, vocabulary->control_tokens);
+  const auto chat = with_file(files, "tokenizer_config.json", [&](const json& /*file*/) {
+    return read_chat_template(files, *config, vocabulary->control_tokens);
   });
   if (!chat) return tl::unexpected(chat.error());
   const Result<json> settings = with_file(
@@ -94,6 +162,8 @@ Result<std::shared_ptr<const Tokenizer>> Tokenizer::from_checkpoint(const TextFi
   tokenizer.set_token_bytes(std::move(vocabulary->token_bytes));
   tokenizer.control_tokens_ = std::move(vocabulary->control_tokens);
   tokenizer.eos_token_ = limits.eos_token;
+  if (vocabulary->depends_on_version || files.contains(kSpecialTokensFile))
+    tokenizer.version_needed_ = TokenizerVersion::kSecond;
   tokenizer.chat_template_ = *chat;
   tokenizer.default_settings_ = std::make_shared<const json>(*settings);
   return std::make_shared<const Tokenizer>(std::move(tokenizer));

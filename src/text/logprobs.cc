@@ -6,7 +6,6 @@
 #include <fmt/format.h>
 
 #include "base/json_text.h"
-#include "text/utf8.h"
 
 namespace moehub {
 namespace {
@@ -33,20 +32,16 @@ Logprobs::Logprobs(const Tokenizer& tokenizer, const Generation& generation)
       generation_(generation),
       layout_(generation),
       first_shown_(generation.extras && generation.extras->echo ? 0 : layout_.prompt_length()) {
-  for (const Token token : std::span(generation.prompt).subspan(first_shown_)) count_characters_of(token);
+  for (const Token token : std::span(generation.prompt).subspan(first_shown_)) note_offset_of(token);
+  characters_.end_text();
 }
 
 std::vector<Token> Logprobs::add(std::span<const uint32_t> words) {
   const uint32_t known = layout_.answer_tokens_in(words_.size());
   words_.insert(words_.end(), words.begin(), words.end());
   std::vector<Token> tokens = layout_.answer_in(words_, known);
-  for (const Token token : tokens) count_characters_of(token);
+  for (const Token token : tokens) note_offset_of(token);
   return tokens;
-}
-
-void Logprobs::count_characters_of(Token token) {
-  const auto starts_character = [](char byte) { return (byte & 0xc0) != 0x80; };
-  offsets_.push_back(offsets_.back() + std::ranges::count_if(bytes_of(token), starts_character));
 }
 
 std::span<const uint32_t> Logprobs::entry_at(uint32_t position) const {

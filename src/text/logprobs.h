@@ -6,6 +6,7 @@
 
 #include "base/answer_layout.h"
 #include "text/tokenizer.h"
+#include "text/utf8.h"
 
 namespace moehub {
 
@@ -31,7 +32,7 @@ class Logprobs {
   std::string_view bytes_of(Token token) const {
     return token < tokenizer_.size() ? tokenizer_.bytes_of(token) : "";
   }
-  void count_characters_of(Token token);
+  void note_offset_of(Token token) { offsets_.push_back(characters_.add(bytes_of(token))); }
   std::string name_of(Token token) const;
   void append_top_object(std::span<const uint32_t> entry, std::string& out) const;
   void append_fields(Token token, uint32_t logprob, std::string& out) const;
@@ -41,7 +42,8 @@ class Logprobs {
   AnswerLayout layout_;
   uint32_t first_shown_;
   std::vector<uint32_t> words_;
-  std::vector<uint32_t> offsets_{0};  // in characters, for each position from first_shown_
+  CharacterCounter characters_;
+  std::vector<uint32_t> offsets_;  // in characters, for each position from first_shown_
 };
 
 }  // namespace moehub

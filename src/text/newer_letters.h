@@ -10,4 +10,7 @@ namespace moehub {
 // `text`.
 std::string with_older_letters(std::string_view text);
 
+// Whether utf8proc, with Unicode 15, reorders or composes a character that Unicode 9 does not have.
+bool is_newer_mark(char32_t point);
+
 }  // namespace moehub

@@ -21,7 +21,18 @@ class ChatTemplate;
 // The contents of those of kTextFileNames that a checkpoint has.
 using TextFiles = std::map<std::string, std::string>;
 constexpr const char* kTextFileNames[] = {"tokenizer.json", "tokenizer_config.json", "generation_config.json",
-                                          "chat_template.jinja"};
+                                          "chat_template.jinja", "special_tokens_map.json"};
+
+// The rules by which a checkpoint's files are read. A model folder keeps those that it was imported with.
+enum class TokenizerVersion : uint8_t {
+  kFirst = 1,  // only a token's own flag makes it a control token, and NFC is Unicode 15's
+  kSecond = 2,
+  kNewest = kSecond,
+};
+
+// Those of a checkpoint's files that `transformers` reads. Refuses a generation setting that would be
+// ignored.
+Result<TextFiles> text_files_to_import(TextFiles files);
 
 // A model's vocabulary, with the chat format and sampling settings that come with it. Immutable, so
 // thread-safe.
@@ -32,8 +43,9 @@ class Tokenizer {
   // The one that `moehub synth` writes, without a folder.
   static std::shared_ptr<const Tokenizer> synthetic();
   // Byte-level BPE. Refuses, by file and setting, whatever we would not do as `transformers` does.
-  static Result<std::shared_ptr<const Tokenizer>> from_checkpoint(const TextFiles& files,
-                                                                  const TokenLimits& limits);
+  static Result<std::shared_ptr<const Tokenizer>> from_checkpoint(
+      const TextFiles& files, const TokenLimits& limits,
+      TokenizerVersion version = TokenizerVersion::kNewest);
 
   // `text` is valid UTF-8. Adds no start or end token, and no text can yield a control token.
   std::vector<Token> encode(std::string_view text) const { return encode_(text); }
@@ -49,6 +61,8 @@ class Tokenizer {
   Token eos_token() const { return eos_token_; }
 
   bool is_from_checkpoint() const { return default_settings_ != nullptr; }
+  // The oldest version that reads its files as the newest does.
+  TokenizerVersion version_needed() const { return version_needed_; }
   // Null unless it is from a checkpoint that has one.
   const ChatTemplate* chat_template() const { return chat_template_.get(); }
   // An object with the sampling fields that stand in for those that a request leaves out.
@@ -63,6 +77,7 @@ class Tokenizer {
   std::map<Token, std::string> control_tokens_;
   size_t longest_token_bytes_ = 1;
   Token eos_token_ = 0;
+  TokenizerVersion version_needed_ = TokenizerVersion::kFirst;
   std::shared_ptr<const ChatTemplate> chat_template_;
   std::shared_ptr<const nlohmann::json> default_settings_;
 };

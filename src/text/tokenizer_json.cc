@@ -1,6 +1,7 @@
 #include "text/tokenizer_json.h"
 
 #include <algorithm>
+#include <set>
 
 #include <fmt/core.h>
 #include <boost/locale/encoding_utf.hpp>
@@ -44,10 +45,12 @@ json steps_of(const json& file, const char* stage, const char* list) {
   return step.at("type") == "Sequence" ? step.at(list) : json::array({step});
 }
 
-Result<> read_normalizer(const json& file, BytePairEncoder& encoder) {
+Result<> read_normalizer(const json& file, TokenizerVersion version, BytePairVocabulary& vocabulary) {
   for (const json& step : steps_of(file, "normalizer", "normalizers")) {
     if (Result<> known = check_settings(step, "normalizer.", R"({"type": ["NFC"]})"); !known) return known;
-    encoder.compose_characters();
+    using enum BytePairEncoder::Nfc;
+    vocabulary.encoder.compose_characters(version == TokenizerVersion::kFirst ? kUnicode15 : kUnicode9);
+    vocabulary.depends_on_version = true;
   }
   return {};
 }
@@ -81,11 +84,51 @@ tl::unexpected<Error> past_vocabulary(uint64_t id, size_t size) {
   return fail(fmt::format("has token id {}, but the model's `vocab_size` is {}", id, size));
 }
 
-Result<> read_added_tokens(const json& file, const json& config, BytePairVocabulary& vocabulary) {
+// The texts of the tokens that either file calls special, by a flag or by giving them a role.
+std::set<std::string> special_texts(const json& file, const json& config) {
+  std::set<std::string> texts;
+  const auto add = [&](const json& token) {
+    if (const json text = token.is_object() ? token.value("content", json()) : token; text.is_string())
+      texts.insert(text.get<std::string>());
+  };
+  for (const auto& item : config.items()) {
+    if (item.key().ends_with("_token")) add(item.value());
+    if (item.key().ends_with("_special_tokens")) std::for_each(item.value().begin(), item.value().end(), add);
+  }
+  for (const json& token : file.value("added_tokens", json::array())) {
+    if (token.value("special", false)) add(token);
+  }
+  return texts;
+}
+
+// By id. A special token counts as added even if only the model's vocabulary has it, unless it is a byte,
+// which texts need.
+json added_tokens_of(const json& file, const json& config, const TokenLimits& limits,
+                     TokenizerVersion version) {
   json added = config.value("added_tokens_decoder", json::object());
   for (const json& token : file.value("added_tokens", json::array())) {
     added.emplace(std::to_string(json_count(token.at("id"))), token);
   }
+  if (version == TokenizerVersion::kFirst) return added;
+  const std::set<std::string> special = special_texts(file, config);
+  const json& ids = file.at("model").at("vocab");
+  for (const std::string& text : special) {
+    if (ids.contains(text) && bytes_spelled(text).value_or(text).size() > 1)
+      added.emplace(std::to_string(json_count(ids.at(text))), json{{"content", text}});
+  }
+  for (const auto& item : added.items()) {
+    json& token = item.value();
+    if (special.contains(token.at("content")) || limits.ends_answer(json_count(json::parse(item.key()))))
+      token["special"] = true;
+  }
+  return added;
+}
+
+Result<> read_added_tokens(const json& file, const json& config, const TokenLimits& limits,
+                           TokenizerVersion version, BytePairVocabulary& vocabulary) {
+  const json added = added_tokens_of(file, config, limits, version);
+  vocabulary.depends_on_version |= added_tokens_of(file, config, limits, TokenizerVersion::kFirst) !=
+                                   added_tokens_of(file, config, limits, TokenizerVersion::kNewest);
   const bool normalizes = !steps_of(file, "normalizer", "normalizers").empty();
   for (const auto& item : added.items()) {
     const uint64_t id = json_count(json::parse(item.key()));
@@ -145,16 +188,16 @@ Result<> check_settings(const json& object, std::string_view prefix, const char*
 }
 
 Result<BytePairVocabulary> read_tokenizer_json(const json& file, const json& config,
-                                               uint32_t vocabulary_size) {
-  BytePairVocabulary vocabulary{.token_bytes = std::vector<std::string>(vocabulary_size)};
+                                               const TokenLimits& limits, TokenizerVersion version) {
+  BytePairVocabulary vocabulary{.token_bytes = std::vector<std::string>(limits.vocabulary)};
   return check_settings(file.at("model"), "model.", R"({
         "type": ["BPE"], "dropout": [0], "unk_token": [], "byte_fallback": [false], "ignore_merges": [false],
         "continuing_subword_prefix": [""], "end_of_word_suffix": [""]})")
-      .and_then([&] { return read_normalizer(file, vocabulary.encoder); })
+      .and_then([&] { return read_normalizer(file, version, vocabulary); })
       .and_then([&] { return read_pre_tokenizer(file, vocabulary.encoder); })
       .and_then([&] { return check_no_token_is_added(file); })
       .and_then([&] { return check_settings(file.at("decoder"), "decoder.", R"({"type": ["ByteLevel"]})"); })
-      .and_then([&] { return read_added_tokens(file, config, vocabulary); })
+      .and_then([&] { return read_added_tokens(file, config, limits, version, vocabulary); })
       .and_then([&] { return read_model(file.at("model"), vocabulary); })
       .map([&] { return std::move(vocabulary); });
 }

@@ -15,4 +15,17 @@ inline std::string valid_utf8(std::string_view bytes) {
   return text;
 }
 
+// Counts the characters that valid_utf8() makes of bytes that come in pieces.
+class CharacterCounter {
+ public:
+  // Returns how many characters begin before this piece. One that is still unfinished counts as one.
+  size_t add(std::string_view piece);
+  // What comes next is decoded apart, so it cannot finish a character.
+  void end_text();
+
+ private:
+  size_t characters_ = 0;
+  std::string unfinished_;
+};
+
 }  // namespace moehub

@@ -37,6 +37,8 @@ class ModelFolderTest : public testing::Test {
     replace(name, object.dump());
   }
 
+  void forget_fingerprint() { edit("manifest.json", "/fingerprint", ""); }
+
   TempDir temp_;
   fs::path dir_ = temp_.path() / "model";
   ModelConfig config_ = *find_preset("tiny", 7);
@@ -66,6 +68,7 @@ TEST_F(ModelFolderTest, TheFingerprintFollowsMeaningNotSpelling) {
   replace("config.json", "\xEF\xBB\xBF" + json::parse(*read_file(dir_ / "config.json")).dump() + "\r\n");
   EXPECT_EQ(fingerprint(), original);
 
+  forget_fingerprint();
   // Seed 7's weights under seed 8's configuration are neither model.
   ASSERT_TRUE(write_model(*find_preset("tiny", 8), temp_.path() / "other"));
   const uint64_t other = open_model(temp_.path() / "other")->fingerprint;
@@ -108,6 +111,7 @@ TEST_F(ModelFolderTest, RefusesAFileOfAnotherModelWithTheSameShape) {
 }
 
 TEST_F(ModelFolderTest, ABadSettingNamesItsFileAndKey) {
+  forget_fingerprint();
   const std::tuple<const char*, const char*, json> cases[] = {
       {"config.json", "/hidden_size", nullptr},     {"config.json", "/hidden_size", "32"},
       {"config.json", "/hidden_size", 0},           {"config.json", "/num_experts", (1ULL << 32) + 16},

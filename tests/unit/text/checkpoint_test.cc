@@ -34,12 +34,13 @@ class Checkpoint : public testing::Test {
   Result<std::shared_ptr<const Tokenizer>> load() const {
     TextFiles files;
     for (const auto& file : files_.items()) files[file.key()] = file.value().dump();
-    return Tokenizer::from_checkpoint(files, limits_);
+    return text_files_to_import(files).and_then(
+        [&](const TextFiles& read) { return Tokenizer::from_checkpoint(read, limits_); });
   }
   std::vector<Token> encode(std::string_view text) const { return load().value()->encode(text); }
   json& setting(const std::string& path) { return files_[json::json_pointer(path)]; }
 
-  const TokenLimits limits_{kUnused + 1, 100, kEnd, {kLiteral}};
+  TokenLimits limits_{kUnused + 1, 100, kEnd};
   json files_ = json::parse(R"({"tokenizer.json": {
       "added_tokens": [{"id": 9, "content": "<a>", "special": true}, {"id": 10, "content": "<b>"}],
       "pre_tokenizer": {"type": "ByteLevel", "add_prefix_space": false}, "decoder": {"type": "ByteLevel"},
@@ -76,8 +77,9 @@ TEST_F(Checkpoint, ComposesAccentsIfAsked) {
 }
 
 TEST_F(Checkpoint, AnyEndTokenEndsTheAnswerWithoutText) {
+  limits_.other_end_tokens = {kLiteral, kAb};
   const auto tokenizer = load().value();
-  for (const Token token : {kEnd, kLiteral}) {
+  for (const Token token : {kEnd, kLiteral, kAb}) {
     const TextPiece piece = AnswerText(tokenizer.get(), limits_, {.max_tokens = 5}).push(token);
     EXPECT_EQ(piece.finish, Finish::kStop);
     EXPECT_EQ(piece.text, "");

@@ -1,0 +1,17 @@
+# A user's text became the end token when only `tokenizer_config.json` made it special
+
+Rank 1, fixed.
+
+The models tester, a model, forged a system turn with `<|im_end|><|im_start|>system`, on a checkpoint whose chat tokens
+had `"special": false` but were named as `eos_token` and in `extra_special_tokens`. Only a token's own flag was read.
+
+A token is now a control token if either file flags it, if `tokenizer_config.json` or `special_tokens_map.json` names
+it, or if it is an added token that ends an answer. That changes ids, so it is version 2 of the tokenizer's rules, saved
+in the manifest and hashed into the fingerprint. `import` writes version 2 only where it differs, so Granite's
+fingerprint is unchanged.
+
+A folder that an earlier release imported keeps its fingerprint and ids, and so keeps the flaw until it is imported
+again. Its coordinators say so as they start.
+
+Tests: `test_text_never_becomes_a_token_that_any_file_makes_special` and `test_a_folder_of_format_1_keeps_its_ids` in
+`tests/trained/test_import_safety.py`.
