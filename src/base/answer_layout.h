@@ -22,7 +22,8 @@ class AnswerLayout {
   explicit AnswerLayout(const Generation& generation)
       : prompt_length_(generation.prompt.size()), first_position_(prompt_length_) {
     if (!generation.extras || !generation.extras->top_logprobs) return;
-    entry_words_ = 2 + 2 * *generation.extras->top_logprobs;
+    // Bounded, because even a saved request that cannot be computed is measured.
+    entry_words_ = 2 + 2 * std::min(*generation.extras->top_logprobs, kMaxWords);
     if (generation.extras->echo) first_position_ = 1;
   }
 

@@ -20,6 +20,7 @@ StreamOptions stream_options(const ClusterConfig& config, const ModelConfig& mod
   StreamOptions options{.settings = config.settings, .model_fingerprint = model_fingerprint};
   const GroupId group = config.find(self)->group;
   for (const NodeConfig* member : config.coordinators(group)) options.members.push_back(member->id());
+  options.limits = model;
   options.prompt_turn_rows = prompt_rows_in_a_pass(model);
   options.max_prompt_positions =
       positions_within(config.settings.stall_timeout / kPromptTurnsInAStall, config, model, group) /

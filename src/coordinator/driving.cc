@@ -2,8 +2,11 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
 #include "base/check.h"
 #include "base/probe.h"
+#include "text/request_check.h"
 
 namespace moehub {
 namespace {
@@ -81,27 +84,27 @@ Micros Driving::review_as_follower(Stream& stream, const RecordView& record) {
   const Micros active_at = std::max({stream.progress_at, stream.lost_at, following.since});
   if (following.given_up) {
     MOEHUB_PROBE("driving.handed_over");
-    return take_over(stream);
+    return take_over(stream, record);
   }
   if (record.driver == 0 || record.driver == self_ || !replica_.is_alive(record.driver)) {
     const Micros claim_at = active_at + (kWaitAfterLosing << doublings);
     if (stream.losses > 0 && now < claim_at) return claim_at;
     if (record.driver != 0 && record.driver != self_) MOEHUB_PROBE("driving.took_from_absent_driver");
-    return take_over(stream);
+    return take_over(stream, record);
   }
   if (now - active_at >= (options_.settings.stall_timeout / 2) << doublings) {
     MOEHUB_PROBE("driving.took_from_stalled_driver");
-    return take_over(stream);
+    return take_over(stream, record);
   }
   if (failed == record.driver) {
     MOEHUB_PROBE("driving.took_at_a_readers_word");
-    return take_over(stream);
+    return take_over(stream, record);
   }
   if (following.asked_at != kNever) {
     const Micros give_up_at = std::max(following.asked_at, active_at) + (kWaitForAnswer << doublings);
     if (now < give_up_at) return give_up_at;
     MOEHUB_PROBE("driving.took_from_silent_driver");
-    return take_over(stream);
+    return take_over(stream, record);
   }
   if (following.answered_at) {
     const Micros ask_at = std::max(*following.answered_at, active_at) + (kQuietBeforeAsking << doublings);
@@ -112,7 +115,15 @@ Micros Driving::review_as_follower(Stream& stream, const RecordView& record) {
   return now + (kWaitForAnswer << doublings);
 }
 
-Micros Driving::take_over(Stream& stream) {
+Micros Driving::take_over(Stream& stream, const RecordView& found) {
+  // Earlier releases saved whatever a gateway sent.
+  if (const Result<> valid = check_generation(found.request.generation, options_.limits); !valid) {
+    MOEHUB_PROBE("driving.invalid_request");
+    if (!std::exchange(stream.cancelled_here, true))
+      spdlog::error("cancelling stream {}: {}", stream.id.to_string(), valid.error().message);
+    replica_.end(stream.id, Finish::kCancelled);
+    return clock_.now() + kReviewInterval;
+  }
   const bool never_claimed = stream.following.number == 0 && stream.losses == 0;
   const uint64_t number = replica_.claim(stream.id, stream.lost_to);
   const std::optional<RecordView> record = replica_.view(stream.id);

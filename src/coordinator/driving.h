@@ -52,7 +52,7 @@ class Driving {
  private:
   Micros review_as_driver(Stream& stream, bool background);
   Micros review_as_follower(Stream& stream, const RecordView& record);
-  Micros take_over(Stream& stream);
+  Micros take_over(Stream& stream, const RecordView& found);
   void lose(Stream& stream, uint64_t number);
   void stop_hub(Stream& stream);
   Address hub_of(const Stream& stream) const;

@@ -6,11 +6,14 @@
 #include "base/check.h"
 #include "base/probe.h"
 #include "plan/cost_model.h"
+#include "text/request_check.h"
 
 namespace moehub {
 namespace {
 
 constexpr Micros kLongestRetryAfter = 10 * kSecond;
+// Each goes whole to every peer, whose link breaks at four times this.
+constexpr size_t kMostBytesBeingSaved = 8 << 20;
 
 }  // namespace
 
@@ -29,6 +32,11 @@ Intake::Intake(const StreamOptions& options, const Condition& condition, const A
 
 void Intake::on_submit(Address from, Submit& submit) {
   Reader& reader = readers_.add({from, submit.reader}, submit.id, submit.request.owner);
+  if (const Result<> valid = check_new_request(submit.request, options_.limits); !valid) {
+    MOEHUB_PROBE("admission.invalid_request");
+    return readers_.refuse(reader, Refusal::kUnavailable,
+                           "the request is not valid: " + valid.error().message);
+  }
   reader.submits = true;
   reader.idempotent = submit.idempotent;
   reader.up_to_date = submit.up_to_date && submit.idempotent;
@@ -105,9 +113,20 @@ void Intake::join_twins() {
   }
 }
 
+bool Intake::may_save_more() {
+  if (bytes_being_saved_ < kMostBytesBeingSaved) return true;
+  std::erase_if(being_saved_, [this](const auto& entry) {
+    const Stream* stream = streams_.find(entry.first);
+    const bool settled = stream == nullptr || stream->opened || !stream->creating;
+    if (settled) bytes_being_saved_ -= entry.second;
+    return settled;
+  });
+  return bytes_being_saved_ < kMostBytesBeingSaved;
+}
+
 void Intake::admit_waiting() {
   may_admit_ = false;
-  while (condition_.health.serving) {
+  while (condition_.health.serving && may_save_more()) {
     const std::optional<ReaderKey> next = admission_.pop_next();
     if (!next) return;
     Reader& reader = readers_.at(*next);
@@ -122,6 +141,7 @@ void Intake::admit_waiting() {
     Stream& stream = streams_.add(reader.stream);
     if (!stream.opened && !stream.creating) {
       stream.creating = true;
+      bytes_being_saved_ += being_saved_.emplace_back(stream.id, encoded_bytes(*request)).second;
       stream.owner = reader.owner;
       stream.prompt_positions =
           std::min<size_t>(request->generation.prompt.size(), options_.prompt_turn_rows);

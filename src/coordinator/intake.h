@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <utility>
+#include <vector>
 
 #include "coordinator/pace_limit.h"
 #include "coordinator/stream_readers.h"
@@ -32,6 +34,7 @@ class Intake {
   void enqueue(Reader& reader);
   Micros longest_wait() const;
   void join_twins();
+  bool may_save_more();
   void turn_away(Reader& reader);
 
   const StreamOptions& options_;
@@ -45,6 +48,9 @@ class Intake {
   StreamReaders& readers_;
 
   std::array<uint32_t, kLaneLimit> hub_backlogs_{};
+  // The sizes of the requests that no majority has yet. Others stay in the list until the total matters.
+  std::vector<std::pair<StreamId, size_t>> being_saved_;
+  size_t bytes_being_saved_ = 0;
   bool may_admit_ = false;
 };
 

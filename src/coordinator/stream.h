@@ -8,6 +8,7 @@
 #include "base/answer_layout.h"
 #include "coordinator/admission.h"
 #include "plan/settings.h"
+#include "text/token_limits.h"
 
 namespace moehub {
 
@@ -17,6 +18,7 @@ struct StreamOptions {
   std::vector<NodeId> members;  // the group's coordinators, in the same order on each
   uint64_t max_prompt_positions = std::numeric_limits<uint64_t>::max();
   uint32_t prompt_turn_rows = UINT32_MAX;  // the most that one prompt counts towards that
+  TokenLimits limits{.vocabulary = UINT32_MAX, .context_limit = UINT32_MAX};
 };
 
 // How long a request waits out an outage, and a cancel its vote. The SDKs' own retries last 1.3 s.
@@ -43,6 +45,8 @@ struct Reader {
   Micros first_queued_at = kNever;
   bool left_queue_for_twin = false;
   std::optional<Request> unsaved;  // until admitted
+  bool told_opened = false;
+  bool owed = false;  // what is due to it waits for room on the way to its lane
   uint32_t delivered = 0;
   Micros progress_at = 0;
   Micros untold_progress = 0;  // the time in which rows were computed since it last heard of that

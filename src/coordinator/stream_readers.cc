@@ -5,12 +5,20 @@
 #include "base/answer_layout.h"
 #include "base/check.h"
 #include "base/probe.h"
+#include "text/request_check.h"
 
 namespace moehub {
 namespace {
 
 constexpr const char* kUnknownStream = "this stream is expired or unknown";
 constexpr const char* kTooFewKnow = "too few coordinators that know this stream can be reached";
+
+// A reader waits while this much is on its way to its lane, since a full queue would break the link for all.
+// New tokens have more room, so that they do not wait for other readers to catch up.
+constexpr size_t kBacklogThatHoldsLarge = 1 << 20;
+constexpr size_t kBacklogThatHoldsAll = 24 << 20;
+constexpr size_t kSmallBytes = 1 << 10;
+constexpr Micros kLookForRoomInterval = 500;
 
 }  // namespace
 
@@ -116,9 +124,6 @@ void StreamReaders::begin_reading(Stream& stream, Reader& reader, const RecordVi
   stream.failed_for_reader = reader.failed;
   // A follower asks again, because a driver without readers gives way to one that has them.
   if (stream.reading++ == 0) stream.following.answered_at.reset();
-  transport_.send(reader.key.lane,
-                  Opened{reader.key.reader, stream.id, record.request,
-                         static_cast<uint32_t>(record.saved.size()), record.ending != Finish::kNone});
   deliver(reader, record);
 }
 
@@ -127,7 +132,43 @@ void StreamReaders::on_saved(Stream& stream, const RecordView& record) {
 }
 
 void StreamReaders::deliver(Reader& reader, const RecordView& record) {
-  if (reader.stage != Reader::Stage::kReading || reader.delivered >= record.saved.size()) return;
+  if (reader.stage != Reader::Stage::kReading || reader.owed) return;
+  const size_t bytes =
+      (record.saved.size() - std::min<size_t>(reader.delivered, record.saved.size())) * sizeof(Token) +
+      (reader.told_opened ? 0 : encoded_bytes(record.request));
+  if (bytes == 0) return;
+  const size_t most = bytes <= kSmallBytes ? kBacklogThatHoldsAll : kBacklogThatHoldsLarge;
+  if (transport_.backlog(reader.key.lane) < most) return send_due(reader, record);
+  MOEHUB_PROBE("readers.waited_for_room");
+  reader.owed = true;
+  owed_[reader.key.lane].push(reader.owner, reader.key.reader);
+}
+
+void StreamReaders::serve_owed() {
+  for (auto& [lane, queue] : owed_) {
+    while (!queue.empty() && transport_.backlog(lane) < kBacklogThatHoldsLarge) {
+      const auto found = readers_.find({lane, queue.pop()});
+      if (found == readers_.end() || !std::exchange(found->second.owed, false)) continue;
+      const std::optional<RecordView> record = replica_.view(found->second.stream);
+      MOEHUB_CHECK(record.has_value());
+      if (!record->expired) send_due(found->second, *record);
+      if (record->ending != Finish::kNone) streams_.review_soon(streams_.at(record->id));
+    }
+  }
+  std::erase_if(owed_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+Micros StreamReaders::next_look_for_room() const {
+  return owed_.empty() ? kNever : clock_.now() + kLookForRoomInterval;
+}
+
+void StreamReaders::send_due(Reader& reader, const RecordView& record) {
+  if (!std::exchange(reader.told_opened, true)) {
+    transport_.send(reader.key.lane,
+                    Opened{reader.key.reader, record.id, record.request,
+                           static_cast<uint32_t>(record.saved.size()), record.ending != Finish::kNone});
+  }
+  if (reader.delivered >= record.saved.size()) return;
   delivered_.reader = reader.key.reader;
   delivered_.first_index = reader.delivered;
   delivered_.tokens.assign(record.saved.begin() + reader.delivered, record.saved.end());
@@ -142,7 +183,7 @@ void StreamReaders::on_rows_computed(Stream& stream) {
 }
 
 void StreamReaders::note_rows_computed(Reader& reader) {
-  if (reader.stage != Reader::Stage::kReading) return;
+  if (reader.stage != Reader::Stage::kReading || reader.owed) return;
   const Micros now = clock_.now();
   reader.untold_progress += now - std::exchange(reader.progress_at, now);
   if (reader.untold_progress < options_.settings.keep_alive / 2) return;
@@ -150,21 +191,27 @@ void StreamReaders::note_rows_computed(Reader& reader) {
   transport_.send(reader.key.lane, Delivered{reader.key.reader, reader.delivered});
 }
 
-std::vector<ReaderKey> StreamReaders::on_ended(Stream& stream, const RecordView& record) {
+bool StreamReaders::finish_reading(Stream& stream, const RecordView& record) {
   let_confirmed_read(stream, record);
+  const uint32_t length = AnswerLayout(record.request.generation).answer_tokens_in(record.saved.size());
+  bool any_owed = false;
+  // Backwards, because a reader that is done leaves the list.
+  for (size_t index = stream.readers.size(); index-- > 0;) {
+    Reader& reader = *stream.readers[index];
+    deliver(reader, record);
+    any_owed |= reader.owed;
+    if (reader.owed || reader.stage == Reader::Stage::kConfirming) continue;
+    transport_.send(reader.key.lane, Ended{reader.key.reader, record.ending, length});
+    remove(reader);
+  }
+  return !any_owed;
+}
+
+std::vector<ReaderKey> StreamReaders::on_ended(Stream& stream) {
   std::vector<ReaderKey> trying_again;
   while (!stream.readers.empty()) {
-    Reader& reader = *stream.readers.back();
-    if (reader.stage == Reader::Stage::kConfirming) {
-      trying_again.push_back(reader.key);
-      leave_stream(reader);
-      continue;
-    }
-    deliver(reader, record);
-    transport_.send(reader.key.lane,
-                    Ended{reader.key.reader, record.ending,
-                          AnswerLayout(record.request.generation).answer_tokens_in(record.saved.size())});
-    remove(reader);
+    trying_again.push_back(stream.readers.back()->key);
+    leave_stream(*stream.readers.back());
   }
   return trying_again;
 }
@@ -213,6 +260,9 @@ void StreamReaders::time_out(Reader& reader, bool drain_over) {
 }
 
 void StreamReaders::refuse(Reader& reader, Refusal why, std::string message, uint32_t retry_after_s) {
+  // Its request is saved, but it has not been told.
+  if (reader.submits && reader.owed && !reader.told_opened && why != Refusal::kNotFound)
+    why = Refusal::kOutcomeUnknown;
   transport_.send(reader.key.lane, Refused{reader.key.reader, why, std::move(message), retry_after_s});
   remove(reader);
 }
@@ -222,6 +272,7 @@ void StreamReaders::detach(ReaderKey key) {
 }
 
 void StreamReaders::detach_lane(Address lane) {
+  owed_.erase(lane);
   for (auto entry = readers_.lower_bound({lane, 0}); entry != readers_.end() && entry->first.lane == lane;) {
     remove((entry++)->second);
   }

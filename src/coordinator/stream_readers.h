@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/turn_queue.h"
 #include "coordinator/driving.h"
 #include "coordinator/watched_streams.h"
 
@@ -33,12 +34,18 @@ class StreamReaders {
   void on_saved(Stream& stream, const RecordView& record);
   void on_rows_computed(Stream& stream);
   void let_confirmed_read(Stream& stream, const RecordView& record);
-  // These three leave the stream without readers. The first returns those that must open it again.
-  std::vector<ReaderKey> on_ended(Stream& stream, const RecordView& record);
+  // For a stream that has ended. False while a reader is still owed some of it; a review follows.
+  bool finish_reading(Stream& stream, const RecordView& record);
+  // These three leave the stream without readers. The first follows finish_reading(), and returns those
+  // that must open it again.
+  std::vector<ReaderKey> on_ended(Stream& stream);
   void on_expired(Stream& stream);
   void send_away(Stream& stream);
   // Refuses those that have waited too long, or are better served elsewhere.
   void time_out(Stream& stream, bool drain_over);
+  // Sends what has waited for room, as far as there is some.
+  void serve_owed();
+  Micros next_look_for_room() const;
   void note_able_to_drive() { could_drive_at_ = clock_.now(); }
 
  private:
@@ -46,6 +53,7 @@ class StreamReaders {
   void seek_confirmation(Reader& reader);
   void begin_reading(Stream& stream, Reader& reader, const RecordView& record);
   void deliver(Reader& reader, const RecordView& record);
+  void send_due(Reader& reader, const RecordView& record);
   void note_rows_computed(Reader& reader);
   void time_out(Reader& reader, bool drain_over);
   void leave_stream(Reader& reader);
@@ -61,7 +69,8 @@ class StreamReaders {
   WatchedStreams& streams_;
 
   std::map<ReaderKey, Reader> readers_;
-  Delivered delivered_;  // reused, so that its tokens need no allocation
+  std::map<Address, TurnQueue<ReaderId>> owed_;  // by lane; some may have left since
+  Delivered delivered_;                          // reused, so that its tokens need no allocation
   Micros could_drive_at_;
 };
 

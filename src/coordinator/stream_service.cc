@@ -121,12 +121,15 @@ void StreamService::on_link_down(Address peer) {
 Micros StreamService::poll() {
   const Micros now = clock_.now();
   if (now >= next_tick_) tick();
+  readers_.serve_owed();
   while (streams_.next_review_at() <= now) review(streams_.next_to_review());
   if (intake_.may_admit()) intake_.admit_waiting();
   // The replica goes after those, since every call to it needs a poll afterwards.
   const Micros records_due = replica_.poll();
   driving_.tell_hubs();
-  const Micros due = intake_.may_admit() ? now : std::min(next_tick_, streams_.next_review_at());
+  const Micros due = intake_.may_admit()
+                         ? now
+                         : std::min({next_tick_, streams_.next_review_at(), readers_.next_look_for_room()});
   return std::min(records_due, clock_.sleep_until(due));
 }
 
@@ -153,6 +156,7 @@ void StreamService::on_opened(const StreamId& id) {
   MOEHUB_CHECK(record.has_value());
   driving_.hold_slot(stream, stream.holds_slot && stream.owner == record->request.owner);
   stream.opened = true;
+  if (stream.creating) intake_.note_room();
   stream.owner = record->request.owner;
   stream.saved = record->saved.size();
   readers_.on_opened(stream);
@@ -205,10 +209,12 @@ void StreamService::review(Stream& stream) {
     return close(stream);
   }
   if (record->ending != Finish::kNone) {
+    if (!readers_.finish_reading(stream, *record))
+      return streams_.schedule(stream, clock_.now() + kTickInterval);
     // For the alert, since a background stream may have no reader to be sent the error.
     if (record->ending == Finish::kDiverged) MOEHUB_PROBE("streams.ended_diverged");
     driving_.on_ended(stream, *record);
-    const std::vector<ReaderKey> trying_again = readers_.on_ended(stream, *record);
+    const std::vector<ReaderKey> trying_again = readers_.on_ended(stream);
     close(stream);
     for (const ReaderKey& key : trying_again) intake_.try_again(readers_.at(key));
     return;

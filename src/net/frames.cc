@@ -7,7 +7,7 @@
 namespace moehub {
 
 void append_frame(Bytes& out, MessageKind kind, ByteView body) {
-  MOEHUB_CHECK(body.size() <= kMaxMessageBytes);
+  MOEHUB_CHECK(body.size() <= kMaxFrameBytes);
   const auto size = static_cast<uint32_t>(body.size());
   uint8_t header[kFrameHeaderBytes];
   std::memcpy(header, &size, sizeof size);
@@ -39,7 +39,7 @@ std::optional<Frame> FrameReader::next() {
   uint32_t size = 0;
   MessageKind kind = 0;
   if (!wire::decode_prefix(rest, size) || !wire::decode_prefix(rest, kind)) return {};
-  broken_ = size > kMaxMessageBytes;
+  broken_ = size > kMaxFrameBytes;
   if (broken_ || rest.size() < size) return {};
   consumed_ += kFrameHeaderBytes + size;
   return Frame{kind, rest.first(size)};

@@ -11,6 +11,9 @@ namespace moehub {
 
 constexpr size_t kFrameHeaderBytes = sizeof(uint32_t) + sizeof(MessageKind);
 
+// Senders keep to kMaxMessageBytes. A link carries more, because earlier releases could save larger records.
+constexpr size_t kMaxFrameBytes = 256 << 20;
+
 // Kinds below 0x0100 belong to the link itself.
 constexpr MessageKind kHelloFrame = 0x0001;
 constexpr MessageKind kStampFrame = 0x0002;  // the sender's clock at the write that it starts
@@ -32,7 +35,7 @@ class FrameReader {
   void feed(ByteView bytes);
   // Nothing until a whole frame has been fed.
   std::optional<Frame> next();
-  // A frame claimed more than kMaxMessageBytes. Nothing after it is returned.
+  // A frame claimed more than kMaxFrameBytes. Nothing after it is returned.
   bool broken() const { return broken_; }
 
  private:

@@ -102,12 +102,19 @@ void LaneLoop::send_bytes(Address to, MessageKind kind, ByteView body) {
   if (siblings_[to.lane()]) wire::encode(Letter{self_.lane(), kind, body}, outboxes_[to.lane()]);
 }
 
+size_t LaneLoop::backlog(Address peer) const {
+  if (peer.node() != self_.node()) return peers_.backlog(peer);
+  const std::unique_ptr<LaneLoop>& sibling = siblings_[peer.lane()];
+  return sibling ? outboxes_[peer.lane()].size() + sibling->mail_bytes_.load(std::memory_order_relaxed) : 0;
+}
+
 template <typename Change>
 void LaneLoop::leave_mail(Change change) {
   State was = State::kAwake;
   {
     const std::lock_guard lock(mutex_);
     change(mail_);
+    mail_bytes_.store(mail_.messages.size(), std::memory_order_relaxed);
     has_mail_ = true;
     was = std::exchange(state_, State::kAwake);
   }
@@ -209,6 +216,7 @@ void LaneLoop::deliver() {
     {
       const std::lock_guard lock(mutex_);
       std::swap(mail_, opened_);
+      mail_bytes_.store(0, std::memory_order_relaxed);
       has_mail_ = false;
     }
     for (Arrival& arrival : opened_.arrivals) peers_.adopt(std::move(arrival));

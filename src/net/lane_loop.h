@@ -22,6 +22,7 @@ class LaneLoop final : public LaneHost, private Actor {
 
   Address self() const override { return self_; }
   void send_bytes(Address to, MessageKind kind, ByteView body) override;
+  size_t backlog(Address peer) const override;
   void hang_up(Address peer) override { peers_.hang_up(peer); }
   void add(Actor& actor) override { actors_.push_back(&actor); }
   boost::asio::io_context& io() override;
@@ -73,6 +74,7 @@ class LaneLoop final : public LaneHost, private Actor {
   std::condition_variable nap_;
   State state_ = State::kAwake;
   std::atomic<bool> has_mail_ = false;  // set under the mutex
+  std::atomic<size_t> mail_bytes_ = 0;  // likewise
   Mail mail_;
 
   bool stopping_ = false;

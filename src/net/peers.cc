@@ -12,6 +12,7 @@
 namespace moehub {
 namespace {
 
+// Beside the largest message in the queue, so that any one can pass.
 constexpr size_t kMaxQueuedBytes = 2 * kMaxMessageBytes;
 constexpr size_t kReadBytes = 256 << 10;
 constexpr int kReadsPerTurn = 8;  // so that one flooding peer cannot hold the lane
@@ -42,11 +43,20 @@ void Peers::list(Peer& peer) {
 void Peers::send(Address to, MessageKind kind, ByteView body) {
   Peer& peer = peer_at(to);
   list(peer);
-  peer.overflowed |= peer.queue.size() + body.size() > kMaxQueuedBytes;
+  peer.largest_queued = std::max(peer.queue.empty() ? 0 : peer.largest_queued, body.size());
+  peer.overflowed |=
+      body.size() > kMaxFrameBytes || peer.queue.size() + body.size() > kMaxQueuedBytes + peer.largest_queued;
   if (peer.overflowed) return;
   if (delay_ > 0 && peer.queue.empty()) append_frame(peer.queue, kStampFrame, std::array<uint8_t, 4>{});
   append_frame(peer.queue, kind, body);
   messages_sent_.add(1);
+}
+
+size_t Peers::backlog(Address address) const {
+  const auto found = peers_.find(address);
+  if (found == peers_.end()) return 0;
+  const Peer& peer = found->second;
+  return peer.queue.size() + (peer.link ? peer.link->unsent_bytes() : 0);
 }
 
 void Peers::hang_up(Address address) {
@@ -183,7 +193,8 @@ bool Peers::hold_frames(Peer& peer, Link& link, Micros arrived, Micros previous_
   std::optional<uint32_t> stamp;
   while (const std::optional<Frame> frame = link.frames().next()) {
     if (frame->kind >= kFirstMessageKind) {
-      if (link.from_gateway() && !gateway_may_send(frame->kind)) return false;
+      if (link.from_gateway() && (!gateway_may_send(frame->kind) || frame->body.size() > kMaxMessageBytes))
+        return false;
       batch_.push_back({*frame, stamp.value_or(0)});
     } else if (frame->kind != kStampFrame || !wire::decode(frame->body, stamp.emplace())) {
       return false;

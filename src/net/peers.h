@@ -30,6 +30,7 @@ class Peers {
   Peers(Lane lane, Door& door, int epoll, Micros delay);
 
   void send(Address to, MessageKind kind, ByteView body);
+  size_t backlog(Address address) const;
   void hang_up(Address address);
   // Writes once to each peer that was sent to, and starts the dials that are due.
   void flush();
@@ -55,6 +56,7 @@ class Peers {
     uint64_t boot = 0;
     Micros linked_at = 0;
     Bytes queue;
+    size_t largest_queued = 0;
     bool listed = false;  // in to_write_
     bool overflowed = false;
     bool blocked = false;  // waiting for room in the socket

@@ -34,6 +34,9 @@ class Transport {
   // Frees the link to a peer that is no longer needed. What is in flight may be lost, and only the peer is
   // told. A later send makes a new link.
   virtual void hang_up(Address /*peer*/) {}
+  // The bytes sent to `peer` that still wait in this process. Whoever has much to send holds it back while
+  // there are many.
+  virtual size_t backlog(Address /*peer*/) const { return 0; }
 
   template <typename Message>
   void send(Address to, const Message& message) {

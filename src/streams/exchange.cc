@@ -15,6 +15,11 @@ constexpr Micros kLeastRunsGap = 200;
 // So often a report goes also to members that are not waiting for it, since knowing what is saved protects
 // it.
 constexpr uint32_t kTokensPerReportToAll = 32;
+// A new driver computes again the words that are not yet saved. Peers get this many again, which decoding can
+// be ahead. They fetch a longer stretch, such as a prompt's scores, once its claim shows them the gap.
+constexpr uint32_t kMostWordsSentAgain = 4096;
+// A message of runs is sent once it has this many.
+constexpr size_t kWordsPerMessage = 1 << 18;
 constexpr Micros kRetryTick = 20 * kMillisecond;
 constexpr Micros kFirstRetry = 40 * kMillisecond;
 constexpr Micros kBallotTime = 100 * kMillisecond;
@@ -48,7 +53,7 @@ void ReportExchange::append(Record& record, uint32_t index, Token token, Finish 
   if (index > record.length() || record.diverged) return;
   const TokenRun run{.first = index, .prefix_hash = record.hash_before(index), .complete = finish};
   const Growth growth = record.extend(run, {&token, 1});
-  if (growth != Growth::kDiverged) queue_run(record, index);
+  if (growth != Growth::kDiverged && record.length() - index <= kMostWordsSentAgain) queue_run(record, index);
   note_growth(record, growth, clock_.now());
 }
 
@@ -315,6 +320,12 @@ void ReportExchange::retry(Record& record, Micros now) {
   record.retry_at = now + (kFirstRetry << std::min(record.retries, kMostDoublings - 1));
 }
 
+void ReportExchange::send_runs() {
+  group_.send(group_.peers(), runs_);
+  runs_.runs.clear();
+  runs_.tokens.clear();
+}
+
 Micros ReportExchange::flush() {
   // Tokens go before any report that mentions them.
   const bool reporting =
@@ -325,11 +336,10 @@ Micros ReportExchange::flush() {
       if (record == nullptr) continue;
       const uint32_t first = std::exchange(record->unsent, Record::kAllSent);
       if (first <= record->length()) record->add_run_to(runs_, first);
+      if (runs_.tokens.size() >= kWordsPerMessage) send_runs();
     }
-    group_.send(group_.peers(), runs_);
+    send_runs();
     unsent_.clear();
-    runs_.runs.clear();
-    runs_.tokens.clear();
     runs_at_ = clock_.now() + runs_gap_;
   }
   for (Seat member = 0; member < group_.size(); ++member) {

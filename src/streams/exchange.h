@@ -49,6 +49,7 @@ class ReportExchange {
   // Empty while a commit is pending, since that will report to everyone who has asked.
   std::optional<DiskReport> report_of_clean(Record& record);
   void queue_run(Record& record, uint32_t first);
+  void send_runs();
   void queue_report(MemberSet to, const DiskReport& report);
   void vote(Record& record);
   void retry(Record& record, Micros now);

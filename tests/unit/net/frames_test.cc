@@ -27,7 +27,7 @@ RC_GTEST_PROP(FrameReader, ReturnsTheSameFramesHoweverTheStreamIsCut, (const Mes
 
 TEST(FrameReader, RefusesAnOversizedFrameFromItsHeaderAlone) {
   Bytes stream;
-  wire::encode(static_cast<uint32_t>(kMaxMessageBytes + 1), stream);
+  wire::encode(static_cast<uint32_t>(kMaxFrameBytes + 1), stream);
   wire::encode(MessageKind{0x0101}, stream);
   append_frame(stream, 0x0101, {});
   FrameReader reader;

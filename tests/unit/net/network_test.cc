@@ -188,6 +188,18 @@ TEST_F(NetworkTest, CarriesMoreThanTheSocketHolds) {
   EXPECT_EQ(seen.bytes, kMaxMessageBytes - 16 + 9'900'000);
 }
 
+// An earlier release could save a record of this size.
+TEST_F(NetworkTest, CarriesOneMessageThatIsLargerThanTheQueue) {
+  TestNode a(options_for("a"));
+  TestNode b(options_for("b"));
+  a.learn(b);
+  a.send(b.address(), 0, 1, 3 * kMaxMessageBytes);
+  a.send(b.address(), 1, 9);
+  const Seen seen = b.recorders[0].after(10);
+  EXPECT_EQ(seen.numbers, counting(10));
+  EXPECT_EQ(seen.links_down, 0);
+}
+
 TEST_F(NetworkTest, AFullQueueBreaksTheLinkInsteadOfLeavingAGap) {
   TestNode a(options_for("a"));
   TestNode b(options_for("b"));
