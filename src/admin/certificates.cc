@@ -72,8 +72,8 @@ Result<> save(const Signed& made, const fs::path& certificate_file, const fs::pa
   const Buffer key(BIO_new(BIO_s_mem()));
   PEM_write_bio_X509(certificate.get(), made.certificate.get());
   PEM_write_bio_PrivateKey(key.get(), made.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  return write_file_atomically(key_file, text_in(key), 0600).and_then([&] {
-    return write_file_atomically(certificate_file, text_in(certificate));
+  return rewrite_file(key_file, text_in(key), 0600).and_then([&] {
+    return rewrite_file(certificate_file, text_in(certificate));
   });
 }
 
@@ -89,6 +89,24 @@ Result<Signed> load_authority(const ClusterConfig& config) {
       X509_check_private_key(authority.certificate.get(), authority.key.get()))
     return authority;
   return fail(fmt::format("{} is not the key of {}", key_file.string(), config.tls_ca));
+}
+
+// A certificate from elsewhere, and above all its key, may exist only here.
+Result<> check_replaceable(const ClusterConfig& config, const Signed& authority) {
+  if (!fs::exists(config.tls_certificate) && !fs::exists(config.tls_key)) return {};
+  const Buffer file(BIO_new_file(config.tls_certificate.c_str(), "r"));
+  const Certificate present(file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr);
+  const Buffer key_file(BIO_new_file(config.tls_key.c_str(), "r"));
+  char no_password[] = "";
+  const PrivateKey key(key_file ? PEM_read_bio_PrivateKey(key_file.get(), nullptr, nullptr, no_password)
+                                : nullptr);
+  if (present && X509_verify(present.get(), authority.key.get()) == 1 &&
+      (!fs::exists(config.tls_key) || (key && X509_check_private_key(present.get(), key.get()) == 1)))
+    return {};
+  return fail(fmt::format(
+      "{} and {} are not a pair from this cluster's authority, so they are left as they are. Get a new "
+      "certificate from whoever issued them, or move both away and run this again",
+      config.tls_certificate, config.tls_key));
 }
 
 std::string alternative_name(const std::string& host) {
@@ -124,7 +142,9 @@ Result<> issue_certificate(const ClusterConfig& config, const std::vector<std::s
     names.insert({alternative_name(node.api.host), alternative_name(node.link.host)});
   }
   return load_authority(config)
-      .and_then([&](const Signed& authority) {
+      .and_then([&](const Signed& authority) -> Result<Signed> {
+        if (const Result<> ours = check_replaceable(config, authority); !ours)
+          return tl::unexpected(ours.error());
         return sign("moehub", days,
                     {{NID_basic_constraints, "critical,CA:FALSE"},
                      {NID_key_usage, "critical,digitalSignature"},

@@ -15,6 +15,7 @@ namespace {
 using nlohmann::json;
 
 constexpr const char* kDefaultUrl = "http://127.0.0.1:8000";
+constexpr std::chrono::milliseconds kPollPeriod(100);
 
 const json* find_node(const json& status, const std::string& name) {
   if (!status.contains("nodes")) return nullptr;
@@ -22,6 +23,13 @@ const json* find_node(const json& status, const std::string& name) {
     if (node.at("name") == name) return &node;
   }
   return nullptr;
+}
+
+// The nodes that the coordinator hears.
+size_t reach_of(const json& status) {
+  const json& nodes = status.at("nodes");
+  return std::count_if(nodes.begin(), nodes.end(),
+                       [](const json& node) { return node.at("state") != "down"; });
 }
 
 std::vector<json> await_all(std::vector<std::future<json>>& replies) {
@@ -73,8 +81,8 @@ Result<json> ClusterClient::fetch(const std::string& url, const std::string& pat
   });
 }
 
-Result<json> ClusterClient::status() const {
-  std::optional<json> unhealthy;
+Result<std::pair<json, std::string>> ClusterClient::best_status() const {
+  std::optional<std::pair<json, std::string>> unhealthy;
   std::string failures;
   for (const std::string& url : urls_) {
     Result<json> status = fetch(url, "/status", ClientMethod::kGet);
@@ -83,13 +91,35 @@ Result<json> ClusterClient::status() const {
     if (!status) {
       failures += fmt::format("\n  {}", status.error().message);
     } else if (status->at("health").at("serving") == true) {
-      return status;
-    } else if (!unhealthy) {
-      unhealthy = std::move(*status);
+      return std::pair(*status, url);
+    } else if (!unhealthy || reach_of(*status) > reach_of(unhealthy->first)) {
+      unhealthy.emplace(std::move(*status), url);
     }
   }
   if (unhealthy) return *unhealthy;
   return fail("no coordinator gave its status:" + failures);
+}
+
+Result<json> ClusterClient::status() const {
+  return best_status().map([](const auto& best) { return best.first; });
+}
+
+Result<> ClusterClient::check_up(const std::string& node) const {
+  const auto row_in = [&](const json& status) -> Result<json> {
+    const json* row = find_node(status, node);
+    if (!row) return fail(fmt::format("{} has left its group", node));
+    if (row->at("state") == "up") return *row;
+    const std::string detail = row->at("detail");
+    return fail(
+        fmt::format("{} is {}{}{}", node, row->value("state", ""), detail.empty() ? "" : ": ", detail));
+  };
+  const Result<json> row = for_node(node).and_then(&ClusterClient::status).and_then(row_in);
+  if (!row) return tl::unexpected(row.error());
+  if (row->at("role") != "coordinator") return {};
+  return fetch(row->at("url"), "/status", ClientMethod::kGet).and_then([&](const json& own) -> Result<> {
+    if (own.at("caught_up") != true) return fail(node + " has not caught up with every other coordinator");
+    return row_in(own).map([](const json&) {});
+  });
 }
 
 ClusterClient ClusterClient::for_group(const json& group) const {
@@ -145,15 +175,14 @@ Result<std::string> ClusterClient::erase_streams_of(const std::string& name) con
   return administer(fmt::format("/admin/keys/{}/erase", name));
 }
 
+// It goes to one coordinator only, which has just answered: a second copy could be carried out much later.
 Result<std::string> ClusterClient::administer(const std::string& path) const {
-  std::string failures;
-  for (const std::string& url : urls_) {
-    const Result<json> reply = fetch(url, path, ClientMethod::kPost);
+  return best_status().and_then([&](const auto& best) -> Result<std::string> {
+    const Result<json> reply = fetch(best.second, path, ClientMethod::kPost);
     if (reply) return reply->value("message", "");
     if (const auto refusal = server_message(reply.error())) return fail(*refusal);
-    failures += fmt::format("\n  {}", reply.error().message);
-  }
-  return fail("no coordinator took the command:" + failures);
+    return fail("the command may or may not take effect: " + reply.error().message);
+  });
 }
 
 Result<> await_drained(const ClusterClient& group, const std::string& node, Micros timeout) {
@@ -170,7 +199,20 @@ Result<> await_drained(const ClusterClient& group, const std::string& node, Micr
                       ? fmt::format("{} is still draining, with {} streams", node, entry->value("streams", 0))
                       : fmt::format("{} is not safe to stop: see `moehub status`", node));
     }
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    std::this_thread::sleep_for(kPollPeriod);
+  }
+}
+
+Result<> await_up(const ClusterClient& cluster, const std::string& node, Micros timeout) {
+  const SystemClock clock;
+  const Micros deadline = clock.now() + timeout;
+  std::string told;
+  while (true) {
+    Result<> up = cluster.check_up(node);
+    if (up || clock.now() >= deadline) return up;
+    if (std::exchange(told, up.error().message) != up.error().message)
+      fmt::print(stderr, "waiting: {}\n", told);
+    std::this_thread::sleep_for(kPollPeriod);
   }
 }
 

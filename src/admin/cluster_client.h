@@ -25,8 +25,10 @@ class ClusterClient {
  public:
   static Result<ClusterClient> connect(const ClusterAddress& address);
 
-  // From the first coordinator that answers, preferring one that serves.
+  // From the first coordinator that serves, or else the one that sees the most nodes.
   Result<nlohmann::json> status() const;
+  // Nothing, or why the node is not up. A coordinator must say so itself, and have merged from every peer.
+  Result<> check_up(const std::string& node) const;
   // For each group that `status` lists: a status, or {"group", "error"}.
   std::vector<nlohmann::json> group_statuses(const nlohmann::json& status) const;
   // For each coordinator of every group: its answer to GET `path`, or {"error"}.
@@ -39,6 +41,8 @@ class ClusterClient {
   Result<std::string> erase_streams_of(const std::string& name) const;
 
  private:
+  // The status, and the address that gave it.
+  Result<std::pair<nlohmann::json, std::string>> best_status() const;
   Result<std::string> administer(const std::string& path) const;
   ClusterClient for_group(const nlohmann::json& group) const;
   Result<nlohmann::json> fetch(const std::string& url, const std::string& path, ClientMethod method) const;
@@ -49,5 +53,6 @@ class ClusterClient {
 
 // Waits until the node has no streams and the group can do without it.
 Result<> await_drained(const ClusterClient& group, const std::string& node, Micros timeout);
+Result<> await_up(const ClusterClient& cluster, const std::string& node, Micros timeout);
 
 }  // namespace moehub

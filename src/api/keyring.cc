@@ -10,6 +10,8 @@ namespace {
 constexpr uint32_t kRefusalsLoggedASecond = 10;
 // Enough of an unknown key's hash to tell one client from another, and to find it in a keys file.
 constexpr size_t kLoggedHashDigits = 8;
+// Longer than it takes to save a file in place.
+constexpr Micros kSecondLook = 300 * kMillisecond;
 
 std::string terms_of(const KeyHolder& holder) {
   return fmt::format("key={:?} role={} max_streams={} requests_per_minute={}", holder.name, holder.role(),
@@ -78,7 +80,11 @@ Result<std::unique_ptr<Keyring>> Keyring::open(const std::filesystem::path& file
     keyring->names_[0] = "(no key)";
     return keyring;
   }
-  return keyring->load().map([&] { return std::move(keyring); });
+  keyring->loaded_ = file_version(file);
+  return read_keys(file).map([&](const std::vector<KeyEntry>& entries) {
+    keyring->admit(entries);
+    return std::move(keyring);
+  });
 }
 
 // Looking up a hash, not the key, leaves nothing to learn from timing.
@@ -117,34 +123,55 @@ std::vector<OwnerId> Keyring::owners() {
 void Keyring::refresh() {
   if (keyless()) return;
   const std::lock_guard lock(mutex_);
-  if (file_version(file_) == loaded_) return;
-  const Result<> loaded = load();
-  stale_ = !loaded;
-  if (!loaded) spdlog::error("keeping the earlier API keys: {}", loaded.error().message);
+  if (file_version(file_) != loaded_ || (stale_ && SystemClock().now() >= read_again_at_)) load();
 }
 
-Result<> Keyring::load() {
-  const bool first = std::exchange(loaded_, file_version(file_)) == FileVersion{} && !stale_;
-  return read_keys(file_).map([&](const std::vector<KeyEntry>& entries) {
-    if (!first) log_changes(entries);
-    auto earlier = std::exchange(by_hash_, {});
-    for (const auto& [holder, hash] : entries) {
-      names_[holder.owner()] = holder.name;
-      const auto kept = earlier.find(hash);
-      if (kept == earlier.end() || kept->second->owner() != holder.owner()) {
-        by_hash_[hash] = std::make_shared<Caller>(holder, holder.owner());
-        continue;
-      }
-      const std::shared_ptr<Caller>& caller = by_hash_[hash] = kept->second;
-      earlier.erase(kept);
-      const std::lock_guard lock(caller->mutex_);
-      caller->holder_ = holder;
+void Keyring::load() {
+  const Micros now = SystemClock().now();
+  loaded_ = file_version(file_);
+  Result<std::vector<KeyEntry>> entries = read_keys(file_);
+  const std::string mistake = entries ? "" : entries.error().message;
+  if (std::exchange(mistake_, mistake) != mistake && !entries)
+    spdlog::error("only the keys that can still be read in the keys file work: {}", mistake);
+  stale_ = !entries;
+  if (stale_) {
+    std::vector<KeyEntry> earlier;
+    for (const auto* callers : {&by_hash_, &unlisted_}) {
+      for (const auto& [hash, caller] : *callers) earlier.push_back({caller->holder(), hash});
     }
-    for (const auto& [hash, caller] : earlier) {
-      caller->revoked_ = true;
-      revoked_names_[hash] = caller->holder().name;
+    entries = salvage_keys(read_file(file_).value_or(""), earlier);
+  }
+  log_changes(*entries);
+  admit(*entries);
+  if (!stale_ || now >= read_again_at_) {
+    revoke_unlisted();
+    read_again_at_ = kNever;
+  }
+  if (stale_) read_again_at_ = std::min(read_again_at_, now + kSecondLook);
+}
+
+void Keyring::admit(const std::vector<KeyEntry>& entries) {
+  unlisted_.merge(by_hash_);
+  for (const auto& [holder, hash] : entries) {
+    if (by_hash_.contains(hash)) continue;
+    names_[holder.owner()] = holder.name;
+    const auto known = unlisted_.find(hash);
+    if (known != unlisted_.end() && known->second->owner() == holder.owner()) {
+      Caller& caller = *by_hash_.insert(unlisted_.extract(known)).position->second;
+      const std::lock_guard lock(caller.mutex_);
+      caller.holder_ = holder;
+      continue;
     }
-  });
+    if (known != unlisted_.end()) unlisted_.extract(known).mapped()->revoked_ = true;
+    by_hash_[hash] = std::make_shared<Caller>(holder, holder.owner());
+  }
+}
+
+void Keyring::revoke_unlisted() {
+  for (const auto& [hash, caller] : std::exchange(unlisted_, {})) {
+    caller->revoked_ = true;
+    revoked_names_[hash] = caller->holder().name;
+  }
 }
 
 void Keyring::log_changes(const std::vector<KeyEntry>& entries) const {

@@ -59,13 +59,16 @@ class Keyring {
   // Also of a key that has been revoked since the start.
   std::optional<std::string> name_of(OwnerId owner);
   std::vector<OwnerId> owners();
-  // One stat() unless the file has changed. If it has become unreadable, the last good keys stay.
+  // One stat() unless the file has changed. A file with a mistake counts for the keys that it still lists,
+  // and one that cannot be read for none.
   void refresh();
-  // The keys in use are earlier ones.
+  // The file has a mistake, or cannot be read.
   bool stale() const { return stale_; }
 
  private:
-  Result<> load();
+  void load();
+  void admit(const std::vector<KeyEntry>& entries);
+  void revoke_unlisted();
   void log_changes(const std::vector<KeyEntry>& entries) const;
 
   std::filesystem::path file_;
@@ -74,6 +77,10 @@ class Keyring {
   FileVersion loaded_{};
   std::atomic<bool> stale_ = false;
   std::map<std::string, std::shared_ptr<Caller>> by_hash_;
+  // Refused, but their readers stay for a moment, in case the file is only half written.
+  std::map<std::string, std::shared_ptr<Caller>> unlisted_;
+  Micros read_again_at_ = kNever;
+  std::string mistake_;
   std::map<OwnerId, std::string> names_;
   std::map<std::string, std::string> revoked_names_;  // by hash
 };

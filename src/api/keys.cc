@@ -2,13 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cstring>
 #include <functional>
+#include <set>
 #include <sstream>
 
 #include <fmt/format.h>
@@ -29,7 +28,13 @@ constexpr int64_t kKeysFileVersion = 1;
 constexpr size_t kMaxNameBytes = 64;
 constexpr size_t kHashDigits = 2 * SHA256_DIGEST_LENGTH;
 
+struct KeysFile {
+  std::vector<KeyEntry> entries;
+  std::set<std::string> revoked;
+};
+
 bool is_valid_name(std::string_view name) {
+  if (name == kKeylessName) return true;
   return !name.empty() && name.size() <= kMaxNameBytes && std::ranges::all_of(name, [](unsigned char c) {
     return std::isalnum(c) || c == '.' || c == '_' || c == '-' || c == '@';
   });
@@ -64,9 +69,48 @@ Result<KeyEntry> read_entry(const fs::path& file, std::string_view name, const t
   return entry;
 }
 
-std::string render(const std::vector<KeyEntry>& entries) {
+Result<KeysFile> parse_keys(const fs::path& file, std::string_view text) {
+  toml::table root;
+  try {
+    root = toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return fail(fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
+  }
+  if (root["version"].value<int64_t>() != kKeysFileVersion) {
+    return fail(fmt::format("{}: a keys file must have version = {}", file.string(), kKeysFileVersion));
+  }
+  KeysFile parsed;
+  if (const toml::table* keys = root["keys"].as_table()) {
+    for (const auto& [name, node] : *keys) {
+      auto entry = read_entry(file, name.str(), node);
+      if (!entry) return tl::unexpected(entry.error());
+      parsed.entries.push_back(std::move(*entry));
+    }
+  }
+  if (const toml::array* revoked = root["revoked"].as_array()) {
+    for (const toml::node& name : *revoked) parsed.revoked.insert(name.value_or(std::string()));
+  }
+  return parsed;
+}
+
+Result<KeysFile> read_keys_file(const fs::path& file) {
+  return read_file(file).and_then([&](const std::string& text) { return parse_keys(file, text); });
+}
+
+// Cut before each line that opens a table, and without comments.
+std::vector<std::string> tables_of(std::string_view text) {
+  std::vector<std::string> tables(1);
+  std::istringstream lines{std::string(text)};
+  for (std::string line; std::getline(lines >> std::ws, line);) {
+    if (line.starts_with('[')) tables.emplace_back();
+    tables.back() += line.substr(0, line.find('#')) + '\n';
+  }
+  return tables;
+}
+
+std::string render(const KeysFile& file) {
   toml::table keys;
-  for (const auto& [holder, sha256] : entries) {
+  for (const auto& [holder, sha256] : file.entries) {
     keys.insert(holder.name, toml::table{{"sha256", sha256},
                                          {"admin", holder.admin},
                                          {"max_streams", holder.max_streams},
@@ -74,36 +118,26 @@ std::string render(const std::vector<KeyEntry>& entries) {
     // Only where set, since 0.6.0 refuses a file with this field.
     if (holder.monitor) keys[holder.name].as_table()->insert("monitor", true);
   }
+  toml::table root{{"version", kKeysFileVersion}, {"keys", keys}};
+  toml::array revoked;
+  revoked.insert(revoked.end(), file.revoked.begin(), file.revoked.end());
+  if (!revoked.empty()) root.insert("revoked", std::move(revoked));
   std::ostringstream text;
-  text << toml::table{{"version", kKeysFileVersion}, {"keys", keys}} << '\n';
+  text << root << '\n';
   return text.str();
 }
 
-// When root edits the file, the service's user must still be able to read it.
-Result<> replace_file(const fs::path& file, const std::string& text) {
-  struct stat old{};
-  const bool anothers = stat(file.c_str(), &old) == 0 && old.st_uid != geteuid();
-  return write_file_atomically(file, text, 0600).and_then([&]() -> Result<> {
-    if (anothers && chown(file.c_str(), old.st_uid, old.st_gid) != 0) return fail_to("hand back", file);
-    return {};
-  });
-}
-
 // The folder is locked throughout, so that two commands at once lose neither's change.
-Result<> edit_keys(const fs::path& named, const std::function<Result<>(std::vector<KeyEntry>&)>& edit) {
+Result<> edit_keys(const fs::path& named, const std::function<Result<>(KeysFile&)>& edit) {
   const fs::path file = fs::weakly_canonical(fs::absolute(named));
   const Descriptor folder(open(file.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!folder || flock(folder.get(), LOCK_EX) != 0) return fail_to("open", file.parent_path());
-  auto entries = fs::exists(file) ? read_keys(file) : std::vector<KeyEntry>{};
-  if (!entries) return tl::unexpected(entries.error());
-  return edit(*entries)
-      .and_then([&] { return replace_file(file, render(*entries)); })
-      .and_then([&]() -> Result<> {
-        // Otherwise a power loss could bring back the old file, and with it a revoked key.
-        if (fsync(folder.get()) != 0) return fail_to("sync", file.parent_path());
-        return {};
-      });
+  Result<KeysFile> keys = fs::exists(file) ? read_keys_file(file) : KeysFile();
+  if (!keys) return tl::unexpected(keys.error());
+  return edit(*keys).and_then([&] { return rewrite_file(file, render(*keys), 0600); });
 }
+
+const std::string& name_in(const KeyEntry& entry) { return entry.holder.name; }
 
 Result<> no_such_key(const fs::path& file, std::string_view name) {
   return fail(fmt::format("{} has no key named {}", file.string(), name));
@@ -118,6 +152,7 @@ std::array<uint8_t, SHA256_DIGEST_LENGTH> sha256_of(std::string_view text) {
 }  // namespace
 
 OwnerId KeyHolder::owner() const {
+  if (name == kKeylessName) return 0;
   OwnerId id = 0;
   std::memcpy(&id, sha256_of(name).data(), sizeof id);
   return id | 1;
@@ -126,63 +161,63 @@ OwnerId KeyHolder::owner() const {
 std::string hash_key(std::string_view key) { return fmt::format("{:02x}", fmt::join(sha256_of(key), "")); }
 
 Result<std::vector<KeyEntry>> read_keys(const fs::path& file) {
-  const Result<std::string> text = read_file(file);
-  if (!text) return tl::unexpected(text.error());
-  toml::table root;
-  try {
-    root = toml::parse(*text);
-  } catch (const toml::parse_error& error) {
-    return fail(fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
-  }
-  if (root["version"].value<int64_t>() != kKeysFileVersion) {
-    return fail(fmt::format("{}: a keys file must have version = {}", file.string(), kKeysFileVersion));
-  }
+  return read_keys_file(file).map([](KeysFile keys) { return std::move(keys.entries); });
+}
+
+std::vector<KeyEntry> salvage_keys(std::string_view text, const std::vector<KeyEntry>& earlier) {
   std::vector<KeyEntry> entries;
-  if (const toml::table* keys = root["keys"].as_table()) {
-    for (const auto& [name, node] : *keys) {
-      auto entry = read_entry(file, name.str(), node);
-      if (!entry) return tl::unexpected(entry.error());
-      entries.push_back(std::move(*entry));
+  for (const std::string& table : tables_of(text)) {
+    const Result<KeysFile> whole = parse_keys({}, fmt::format("version = {}\n{}", kKeysFileVersion, table));
+    if (whole && !whole->entries.empty()) {
+      std::ranges::copy(whole->entries, std::back_inserter(entries));
+    } else {
+      std::ranges::copy_if(earlier, std::back_inserter(entries), [&](const KeyEntry& entry) {
+        return table.find(entry.sha256) != std::string::npos;
+      });
     }
   }
   return entries;
 }
 
-Result<std::string> add_key(const fs::path& file, const KeyHolder& holder) {
+Result<std::string> add_key(const fs::path& file, const KeyHolder& holder, bool same_user) {
   if (!is_valid_name(holder.name)) {
     return fail(fmt::format("a key's name is 1 to {} letters, digits or any of . _ - @", kMaxNameBytes));
   }
   std::string key = "mh-" + secret_hex(24);
-  return edit_keys(file,
-                   [&](std::vector<KeyEntry>& entries) -> Result<> {
-                     for (const KeyEntry& entry : entries) {
-                       if (entry.holder.name != holder.name) continue;
-                       return fail(fmt::format(
-                           "{} already has a key; revoke it first, or change it with `moehub key set`",
-                           holder.name));
-                     }
-                     entries.push_back({holder, hash_key(key)});
-                     return {};
-                   })
-      .map([&] { return key; });
+  const auto add = [&](KeysFile& keys) -> Result<> {
+    if (std::ranges::count(keys.entries, holder.name, name_in) > 0) {
+      return fail(fmt::format("{} already has a key; revoke it first, or change it with `moehub key set`",
+                              holder.name));
+    }
+    if (keys.revoked.erase(holder.name) > 0 && !same_user) {
+      return fail(
+          fmt::format("{} had a key before, and a new one would read that key's streams. Choose another "
+                      "name, or add --same-user",
+                      holder.name));
+    }
+    keys.entries.push_back({holder, hash_key(key)});
+    return {};
+  };
+  return edit_keys(file, add).map([&] { return key; });
 }
 
 Result<> change_key(const fs::path& file, std::string_view name,
                     const std::function<void(KeyHolder&)>& change) {
-  return edit_keys(file, [&](std::vector<KeyEntry>& entries) -> Result<> {
-    const auto found =
-        std::ranges::find(entries, name, [](const KeyEntry& entry) { return entry.holder.name; });
-    if (found == entries.end()) return no_such_key(file, name);
+  return edit_keys(file, [&](KeysFile& keys) -> Result<> {
+    const auto found = std::ranges::find(keys.entries, name, name_in);
+    if (found == keys.entries.end()) return no_such_key(file, name);
     change(found->holder);
     return {};
   });
 }
 
 Result<> revoke_key(const fs::path& file, std::string_view name) {
-  return edit_keys(file, [&](std::vector<KeyEntry>& entries) -> Result<> {
-    if (std::erase_if(entries, [&](const KeyEntry& entry) { return entry.holder.name == name; }) > 0)
-      return {};
-    return no_such_key(file, name);
+  return edit_keys(file, [&](KeysFile& keys) -> Result<> {
+    const auto found = std::ranges::find(keys.entries, name, name_in);
+    if (found == keys.entries.end()) return no_such_key(file, name);
+    keys.entries.erase(found);
+    keys.revoked.emplace(name);
+    return {};
   });
 }
 

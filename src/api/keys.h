@@ -1,7 +1,8 @@
 #pragma once
 
 // The keys file: TOML, one table for each user, holding the SHA-256 of the user's key and never the key.
-// Changes replace the file atomically and leave it readable only by its owner.
+// It also lists the names that have been revoked. Changes replace it atomically, and keep its owner and
+// group.
 
 #include <cstdint>
 #include <filesystem>
@@ -15,6 +16,9 @@
 
 namespace moehub {
 
+// The key of this name owns the streams that were begun while the cluster had no keys.
+constexpr std::string_view kKeylessName = "(keyless)";
+
 // Limits apply on each coordinator separately; 0 is no limit.
 struct KeyHolder {
   std::string name;
@@ -23,7 +27,7 @@ struct KeyHolder {
   uint32_t requests_per_minute = 0;
   bool monitor = false;  // may see what every key has used
 
-  // Follows from the name, so that a user whose key is replaced keeps their streams. Never 0.
+  // Follows from the name, so that a user whose key is replaced keeps their streams.
   OwnerId owner() const;
   bool sees_all_usage() const { return admin || monitor; }
   const char* role() const { return admin ? "admin" : monitor ? "monitor" : "user"; }
@@ -39,8 +43,14 @@ std::string hash_key(std::string_view key);
 
 Result<std::vector<KeyEntry>> read_keys(const std::filesystem::path& file);
 
-// Makes a key for a new name, creating the file if need be. The returned key cannot be had again.
-Result<std::string> add_key(const std::filesystem::path& file, const KeyHolder& holder);
+// What a file with a mistake still says: each table that is right by itself, and those of `earlier` whose
+// hash is in a table that is not. So a key that has been taken out is never among them.
+std::vector<KeyEntry> salvage_keys(std::string_view text, const std::vector<KeyEntry>& earlier);
+
+// Makes a key for a name that has none, creating the file if need be. The returned key cannot be had again. A
+// revoked name is refused unless it is for the `same_user`, since the key gets that name's streams.
+Result<std::string> add_key(const std::filesystem::path& file, const KeyHolder& holder,
+                            bool same_user = false);
 
 // Changes a user's role or limits, and leaves the key as it is.
 Result<> change_key(const std::filesystem::path& file, std::string_view name,

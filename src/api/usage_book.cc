@@ -34,7 +34,37 @@ uint64_t checksum_of(UsageFile file) {
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 
+std::optional<UsageFile> read_usage(const std::filesystem::path& path) {
+  const std::string text = read_file(path).value_or("");
+  UsageFile file;
+  const bool whole = wire::decode(Bytes(text.begin(), text.end()), file) &&
+                     file.version == kUsageFileVersion && file.checksum == checksum_of(file);
+  return whole ? std::optional(file) : std::nullopt;
+}
+
+Result<> write_usage(const std::filesystem::path& path, UsageFile file) {
+  file.checksum = checksum_of(file);
+  return write_file_atomically(path, encoding_of(file), 0600);
+}
+
 }  // namespace
+
+Result<> restore_usage(const std::filesystem::path& backup, const std::filesystem::path& file) {
+  std::optional<UsageFile> sum = read_usage(backup);
+  const std::optional<UsageFile> present = read_usage(file);
+  if (!sum || (present && present->since_wall <= sum->since_wall)) return {};
+  for (const UsageBook::Account& later : present.value_or(UsageFile()).accounts) {
+    const auto account = std::ranges::find(sum->accounts, later.owner, &UsageBook::Account::owner);
+    if (account == sum->accounts.end()) {
+      sum->accounts.push_back(later);
+      continue;
+    }
+    account->requests += later.requests;
+    account->prompt_tokens += later.prompt_tokens;
+    account->completion_tokens += later.completion_tokens;
+  }
+  return write_usage(file, *sum);
+}
 
 UsageBook::UsageBook(Keyring& keyring, std::filesystem::path file)
     : keyring_(keyring), file_(std::move(file)) {
@@ -45,15 +75,13 @@ UsageBook::UsageBook(Keyring& keyring, std::filesystem::path file)
 
 void UsageBook::load() {
   if (file_version(file_) == FileVersion{}) return;
-  const std::string text = read_file(file_).value_or("");
-  UsageFile file;
-  if (!wire::decode(Bytes(text.begin(), text.end()), file) || file.version != kUsageFileVersion ||
-      file.checksum != checksum_of(file)) {
+  const std::optional<UsageFile> file = read_usage(file_);
+  if (!file) {
     unsaved_ = true;
     return spdlog::error("{} is damaged, so usage is counted from zero", file_.string());
   }
-  since_wall_ = file.since_wall;
-  for (const Account& account : file.accounts) accounts_[account.owner] = account;
+  since_wall_ = file->since_wall;
+  for (const Account& account : file->accounts) accounts_[account.owner] = account;
 }
 
 void UsageBook::keep_saving(const std::stop_token& stop) {
@@ -67,8 +95,7 @@ void UsageBook::keep_saving(const std::stop_token& stop) {
     UsageFile file{.since_wall = since_wall_};
     for (const auto& [owner, account] : accounts_) file.accounts.push_back(account);
     lock.unlock();
-    file.checksum = checksum_of(file);
-    const Result<> written = write_file_atomically(file_, encoding_of(file), 0600);
+    const Result<> written = write_usage(file_, std::move(file));
     if (!written && !failing) spdlog::warn("usage is not being saved: {}", written.error().message);
     failing = !written;
   }

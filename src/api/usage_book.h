@@ -50,4 +50,7 @@ class UsageBook {
   std::jthread saver_;
 };
 
+// Adds a backup's counts to those in `file`, unless that goes back as far and so includes them.
+Result<> restore_usage(const std::filesystem::path& backup, const std::filesystem::path& file);
+
 }  // namespace moehub

@@ -1,20 +1,46 @@
 #include "base/files.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstdio>
+#include <functional>
 #include <memory>
 
 #include <fmt/core.h>
+
+#include "base/descriptor.h"
 
 namespace moehub {
 namespace {
 
 using File = std::unique_ptr<FILE, decltype([](FILE* file) { std::fclose(file); })>;
+
+Result<> replace_file(const std::filesystem::path& path, std::string_view contents, int mode,
+                      const std::function<bool(int draft)>& set_access) {
+  const std::string draft = fmt::format("{}.{}.part", path.string(), gettid());
+  const int descriptor = open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, mode);
+  if (descriptor < 0) return fail_to("write", path);
+  const File file(fdopen(descriptor, "w"));
+  const bool accessible = set_access(descriptor);
+  if (!accessible || !file ||
+      (!contents.empty() && std::fwrite(contents.data(), contents.size(), 1, file.get()) != 1) ||
+      std::fflush(file.get()) != 0 || fsync(descriptor) != 0 ||
+      std::rename(draft.c_str(), path.c_str()) != 0) {
+    const auto failure = fail_to(accessible ? "write" : "keep the owner and permissions of", path);
+    unlink(draft.c_str());
+    return failure;
+  }
+  const std::filesystem::path parent = std::filesystem::absolute(path).parent_path();
+  const Descriptor folder(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder || fsync(folder.get()) != 0) return fail_to("sync", parent);
+  return {};
+}
 
 }  // namespace
 
@@ -45,18 +71,20 @@ Result<> read_file_range(const std::filesystem::path& path, uint64_t offset, std
 }
 
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents, int mode) {
-  const std::string draft = fmt::format("{}.{}.part", path.string(), gettid());
-  const int descriptor = open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, mode);
-  if (descriptor < 0) return fail_to("write", path);
-  const File file(fdopen(descriptor, "w"));
-  if (file && (contents.empty() || std::fwrite(contents.data(), contents.size(), 1, file.get()) == 1) &&
-      std::fflush(file.get()) == 0 && fdatasync(descriptor) == 0 &&
-      std::rename(draft.c_str(), path.c_str()) == 0) {
-    return {};
-  }
-  const auto failure = fail_to("write", path);
-  unlink(draft.c_str());
-  return failure;
+  return replace_file(path, contents, mode, [](int /*draft*/) { return true; });
+}
+
+Result<> rewrite_file(const std::filesystem::path& path, std::string_view contents, int mode) {
+  struct stat old{};
+  if (stat(path.c_str(), &old) != 0) return write_file_atomically(path, contents, mode);
+  constexpr const char* kAccessList = "system.posix_acl_access";
+  std::string list(XATTR_SIZE_MAX, '\0');
+  const ssize_t list_size = getxattr(path.c_str(), kAccessList, list.data(), list.size());
+  return replace_file(std::filesystem::canonical(path), contents, S_IRUSR | S_IWUSR, [&](int draft) {
+    return fchown(draft, old.st_uid, old.st_gid) == 0 &&
+           (list_size <= 0 || fsetxattr(draft, kAccessList, list.data(), list_size, 0) == 0) &&
+           fchmod(draft, old.st_mode & (mode | S_IRWXU | S_IRWXG)) == 0;
+  });
 }
 
 FileVersion file_version(const std::filesystem::path& path) {

@@ -21,8 +21,13 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t max_byte
 // Fills `out` from `offset`, or fails.
 Result<> read_file_range(const std::filesystem::path& path, uint64_t offset, std::span<uint8_t> out);
 
-// Readers, and a restart after a power loss, see the old contents or the new, never a mixture.
+// Readers, and a restart after a power loss, see the old contents or the new, never a mixture. Once it
+// has returned, they see the new.
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents, int mode = 0644);
+
+// The same for a file that operators edit and the service reads. If it exists, it keeps its owner, group and
+// permissions, but for those of other users that `mode` lacks. A link is followed.
+Result<> rewrite_file(const std::filesystem::path& path, std::string_view contents, int mode = 0644);
 
 // Without the byte order mark that some editors put first.
 inline std::string_view without_bom(std::string_view text) {

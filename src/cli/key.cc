@@ -13,6 +13,7 @@ namespace {
 struct KeyArguments {
   std::string file;
   std::string name;
+  bool same_user = false;
   std::optional<bool> admin;
   std::optional<bool> monitor;
   std::optional<uint32_t> max_streams;
@@ -51,13 +52,19 @@ CommandAction declare(CLI::App& app) {
   }
   for (CLI::App* verb : {add, set, revoke}) verb->add_option("name", arguments->name, "The user")->required();
   for (CLI::App* verb : {add, set}) {
-    verb->add_flag("--admin,!--no-admin", arguments->admin, "Allow the operators' commands");
-    verb->add_flag("--monitor,!--no-monitor", arguments->monitor, "Allow seeing every key's usage");
+    // A flag that is bound to an optional sets it even when it is left out.
+    verb->add_flag_function(
+        "--admin,!--no-admin", [=](int64_t count) { arguments->admin = count > 0; },
+        "Allow the operators' commands");
+    verb->add_flag_function(
+        "--monitor,!--no-monitor", [=](int64_t count) { arguments->monitor = count > 0; },
+        "Allow seeing every key's usage");
     verb->add_option("--max-streams", arguments->max_streams,
                      "Streams open at once on each coordinator; 0 is no limit");
     verb->add_option("--requests-per-minute", arguments->requests_per_minute,
                      "Prompts a minute on each coordinator; 0 is no limit");
   }
+  add->add_flag("--same-user", arguments->same_user, "Replace a revoked key; the new one gets its streams");
   return [=]() -> Result<> {
     if (list->parsed()) return list_keys(arguments->file);
     if (revoke->parsed()) return revoke_key(arguments->file, arguments->name);
@@ -65,7 +72,7 @@ CommandAction declare(CLI::App& app) {
       return change_key(arguments->file, arguments->name,
                         [&](KeyHolder& holder) { holder = arguments->applied_to(holder); });
     }
-    return add_key(arguments->file, arguments->applied_to({.name = arguments->name}))
+    return add_key(arguments->file, arguments->applied_to({.name = arguments->name}), arguments->same_user)
         .map([](const std::string& key) { fmt::print("{}\n", key); });
   };
 }

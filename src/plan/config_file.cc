@@ -204,7 +204,7 @@ std::string format_cluster_config(const ClusterConfig& config) {
 }
 
 Result<> write_cluster_config(const ClusterConfig& config, const std::string& path) {
-  return write_file_atomically(path, format_cluster_config(config));
+  return rewrite_file(path, format_cluster_config(config));
 }
 
 Result<> apply_override(ClusterConfig& config, std::string_view assignment) {

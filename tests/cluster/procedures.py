@@ -18,6 +18,7 @@ ssh() {
 }
 exec 8>&1 9<&0
 """
+TIMED_OUT = 124
 SIGNALS = {"kill --signal=INT": signal.SIGINT, "stop": signal.SIGTERM}
 
 
@@ -26,7 +27,7 @@ def commands_of(page):
     return re.findall(r"```sh\n(.*?) *```", (REPOSITORY / "docs" / page).read_text(), flags=re.S)
 
 
-def follow(cluster, commands, folder, **variables):
+def follow(cluster, commands, folder, succeeds=True, **variables):
     variables["PATH"] = f"{Path(MOEHUB).parent}:{os.environ['PATH']}"
     argv = ["timeout", str(PATIENCE), "bash", "-ec", STAND_INS + commands]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
@@ -35,9 +36,9 @@ def follow(cluster, commands, folder, **variables):
             sys.stdout.write(line)
             if order := re.fullmatch(r"systemctl (.*) moehub@(\w+)\n", line):
                 node = cluster.node(order[2])
-                if order[1] in ("start", "restart"):
+                if order[1] == "restart" or (order[1] == "start" and not node.expected_alive):
                     node.restart()
-                else:
+                elif order[1] != "start" and node.expected_alive:
                     node.kill(SIGNALS[order[1]])
                 print(file=shell.stdin, flush=True)
-    assert shell.returncode == 0
+    assert shell.returncode != TIMED_OUT and (shell.returncode == 0) == succeeds

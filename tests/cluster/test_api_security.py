@@ -64,9 +64,8 @@ def test_a_revoked_key_stops_working_and_its_replacement_keeps_the_streams(keyed
     key_command(keyed, "revoke", "rotated")
     assert "rotated" not in key_command(keyed, "list")
     assert node.resume(stream.stream_id, key=old).status == 401
-    assert (
-        node.resume(stream.stream_id, key=key_command(keyed, "add", "rotated")).read().tokens == stream.tokens
-    )
+    new = key_command(keyed, "add", "rotated", "--same-user")
+    assert node.resume(stream.stream_id, key=new).read().tokens == stream.tokens
 
 
 def test_a_key_at_its_limit_holds_up_nobody_else(keyed):

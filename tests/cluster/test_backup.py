@@ -1,30 +1,180 @@
 """docs/backup.md, run as written."""
 
-from harness import completion
+import os
+import resource
+import shutil
+import subprocess
+
+import pytest
+from harness import completion, moehub
 from procedures import commands_of, follow
 
+BACK_UP, RESTORE = commands_of("backup.md")
+LONG = completion(2, max_tokens=600)
 
-def test_one_backup_restores_a_whole_group(start_cluster, tmp_path):
-    cluster = start_cluster(rtt_ms=2, set="reader_grace_s=0")
-    back_up, restore = commands_of("backup.md")
-    variables = {"NODE": "c1", "HOST": "here", "COORDINATORS": "c0@here c1@here c2@here"}
-    variables |= {"DATA": str(cluster.dir), "MOEHUB_CONFIG": str(cluster.dir / "cluster.toml")}
-    first = cluster.coordinators[0]
-    cluster.wait_calm()
-    finished = first.stream(completion(1)).read()
-    long_body = completion(2, max_tokens=600)
-    unfinished = first.stream(long_body).read(3)
+
+class Operator:
+    def __init__(self, cluster, folder, node):
+        self.cluster, self.folder, self.node = cluster, folder, cluster.node(node)
+        self.archive = folder / f"{node}.tar.gz"
+        cluster.wait_calm()
+
+    def follow(self, commands, succeeds):
+        variables = {"NODE": self.node.name, "HOST": "here", "DATA": str(self.cluster.dir)}
+        variables["COORDINATORS"] = " ".join(f"{node.name}@here" for node in self.cluster.coordinators)
+        variables["MOEHUB_CONFIG"] = str(self.cluster.dir / "cluster.toml")
+        follow(self.cluster, commands, self.folder, succeeds, **variables)
+        self.cluster.wait_calm()
+
+    def back_up(self, fault="", succeeds=True):
+        lines = BACK_UP.splitlines(keepends=True)
+        if len(self.cluster.coordinators) == 1:
+            lines = [line for line in lines if "moehub drain" not in line]
+        self.follow(fault + "\n" + "".join(lines), succeeds)
+
+    def restore(self, succeeds=True):
+        self.follow(RESTORE, succeeds)
+
+    def lose_disks(self, *names):
+        """Stops every coordinator first, so that none is refilled."""
+        for node in self.cluster.coordinators:
+            node.kill()
+        for name in names:
+            shutil.rmtree(self.cluster.node(name).data_dir)
+
+
+@pytest.fixture
+def group(start_cluster, tmp_path):
+    return Operator(start_cluster(rtt_ms=2, set="reader_grace_s=0"), tmp_path, "c1")
+
+
+@pytest.fixture
+def lone(start_cluster, tmp_path):
+    return Operator(start_cluster(coordinators=1, workers=2), tmp_path, "c0")
+
+
+def erase(node, stream):
+    assert node.request("DELETE", f"/v1/streams/{stream.stream_id}").status == 200
+
+
+def test_one_backup_restores_a_whole_group(group):
+    cluster, first = group.cluster, group.cluster.coordinators[0]
+    finished = group.node.stream(completion(1)).read()
+    unfinished = first.stream(LONG).read(3)
     unfinished.close()
 
-    follow(cluster, back_up, tmp_path, **variables)
-    assert (tmp_path / "c1.tar.gz").stat().st_mode & 0o077 == 0
-    cluster.wait_calm()
+    group.back_up()
+    assert group.archive.stat().st_mode & 0o077 == 0
     later = first.stream(completion(3)).read()
 
-    follow(cluster, restore, tmp_path, **variables)
-    cluster.wait_calm()
+    group.lose_disks("c0", "c1", "c2")
+    group.restore()
+    assert group.node.get("/usage").json()["keys"]["(no key)"]["requests"] == 1
     for node in cluster.coordinators:
         assert node.resume(finished.stream_id).read().chunks == finished.chunks
         assert node.resume(later.stream_id).status == 404
-    assert cluster.finish(first.resume(unfinished.stream_id)) == cluster.expected(long_body)
+    assert cluster.finish(first.resume(unfinished.stream_id)) == cluster.expected(LONG)
     assert not any(row["disk_damaged_at"] for row in first.status()["nodes"])
+
+
+def test_a_backup_has_the_streams_that_its_coordinator_had_missed(group):
+    first = group.cluster.coordinators[0]
+    resource.prlimit(group.node.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+    streams = [first.stream(completion(seed, max_tokens=3)).read() for seed in range(20)]
+    group.back_up()
+    group.lose_disks("c0", "c1", "c2")
+    group.restore()
+    for stream in streams:
+        assert first.resume(stream.stream_id).read().chunks == stream.chunks
+
+
+def test_a_coordinator_has_not_caught_up_while_a_peer_is_away(group):
+    group.cluster.node("c2").kill()
+    group.node.restart()
+    group.cluster.wait_healthy()
+    done = moehub("wait", "c1", "--dir", group.cluster.dir, "--wait", 1, check=False)
+    assert done.returncode == 1 and "has not caught up" in done.stderr
+
+
+def test_a_backup_that_fails_at_any_step_leaves_the_last_one(lone):
+    stream = lone.node.stream(completion(1)).read()
+    lone.back_up()
+    good = lone.archive.read_bytes()
+    packing = 'tar() { case "$*" in *" -c"*) %s;; *) command tar "$@";; esac; }'
+    for fault in (
+        "ssh() { return 255; }",
+        packing % 'command tar "$@" | head -c 1000; return 255',
+        packing % 'command tar "$@" | head -c 1000',
+        packing % 'command tar --exclude "*.sst" "$@"',
+        packing % 'command tar --exclude records "$@"',
+        packing % "kill -TERM $BASHPID",
+        "sync() { return 1; }",
+    ):
+        lone.back_up(fault, succeeds=False)
+        assert lone.node.alive() and lone.archive.read_bytes() == good, fault
+        assert list(lone.folder.iterdir()) == [lone.archive], fault
+    lone.back_up()
+    assert (lone.folder / "c0.previous.tar.gz").read_bytes() == good
+    lone.lose_disks("c0")
+    lone.restore()
+    assert lone.node.resume(stream.stream_id).read().chunks == stream.chunks
+
+
+def test_a_restore_refuses_a_wrong_archive_before_it_stops_anything(group):
+    group.back_up()
+    group.node = group.cluster.node("c2")
+    anothers = group.archive.rename(group.folder / "c2.tar.gz")
+    pids = [node.pid for node in group.cluster.serving()]
+    group.restore(succeeds=False)
+    subprocess.run(["tar", "-czf", anothers, "-T", "/dev/null"], check=True)
+    group.restore(succeeds=False)
+    assert [node.pid for node in group.cluster.serving()] == pids
+
+
+@pytest.mark.parametrize("lost", [(), ("c0", "c1"), ("c0", "c2")], ids=["none", "its-own", "the-others"])
+def test_a_restore_keeps_what_any_disk_that_is_left_knows(group, lost):
+    first = group.cluster.coordinators[0]
+    erased = first.stream(completion(1)).read()
+    cancelled = first.stream(LONG | {"max_tokens": 2000}).read(3)
+    cancelled.close()
+    group.back_up()
+    erase(first, erased)
+    assert first.cancel(cancelled.stream_id).status == 200
+    tokens = first.resume(cancelled.stream_id).read().tokens
+    later = first.stream(completion(3)).read()
+    # A restart leaves on each disk all that the others have.
+    for node in group.cluster.coordinators:
+        node.restart()
+        group.cluster.wait_calm()
+
+    group.lose_disks(*lost)
+    group.restore()
+    for node in group.cluster.coordinators:
+        assert node.resume(erased.stream_id).status == 404
+        again = node.resume(cancelled.stream_id).read()
+        assert (again.tokens, again.error["code"]) == (tokens, "cancelled")
+        assert node.resume(later.stream_id).read().chunks == later.chunks
+
+
+def test_a_restore_keeps_the_erasures_on_a_damaged_lone_disk(lone):
+    kept, erased = (lone.node.stream(completion(seed)).read() for seed in (1, 2))
+    lone.back_up()
+    erase(lone.node, erased)
+    lone.node.kill()
+    for table in lone.node.data_dir.rglob("*.sst"):
+        os.truncate(table, 10)
+
+    lone.restore()
+    assert lone.node.resume(kept.stream_id).read().chunks == kept.chunks
+    assert lone.node.resume(erased.stream_id).status == 404
+    assert list(lone.node.data_dir.glob("damaged-*/*.sst"))
+
+
+@pytest.mark.xfail(reason="only the coordinators' stores record an erasure", strict=True)
+def test_a_restore_keeps_an_erasure_whose_every_disk_is_lost(lone):
+    erased = lone.node.stream(completion(1)).read()
+    lone.back_up()
+    erase(lone.node, erased)
+    lone.lose_disks("c0")
+    lone.restore()
+    assert lone.node.resume(erased.stream_id).status == 404

@@ -193,3 +193,14 @@ def test_a_revoked_key_stays_revoked(spare_disk, tmp_path):
     listed = moehub("key", "list", "--file", keys).stdout
     assert "ana" in listed
     assert "bob" not in listed
+
+
+def test_a_changed_cluster_file_stays_changed(spare_disk, shared_cluster, tmp_path):
+    config = tmp_path / "spare" / "cluster.toml"
+    config.write_text((shared_cluster.dir / "cluster.toml").read_text())
+    subprocess.run(["sync", "--file-system", config], check=True)
+    moehub("plan", "--config", config, "--write", "--set", "stall_timeout_s=41")
+    spare_disk.lose_power()
+    spare_disk.unmount()
+    spare_disk.mount()
+    assert "stall_timeout_s = 41" in config.read_text()

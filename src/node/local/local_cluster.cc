@@ -9,6 +9,7 @@
 #include "model/sampler.h"
 #include "model/span_cache.h"
 #include "node/link_setup.h"
+#include "node/local/relocation.h"
 #include "node/process.h"
 #include "plan/cost_model.h"
 #include "plan/planner.h"
@@ -160,8 +161,9 @@ Result<> take_up_existing(const LocalOptions& options, LocalCluster& cluster) {
   return read_cluster_config(cluster.cluster_file())
       .and_then([&](ClusterConfig config) {
         cluster.config = std::move(config);
-        return open_model(cluster.config.model);
+        return follow_folder(cluster.dir, cluster.config);
       })
+      .and_then([&] { return open_model(cluster.config.model); })
       .and_then([&](const ModelFolder& model) {
         cluster.model = model;
         return check_same_cluster(options, cluster);
@@ -222,15 +224,29 @@ Result<> place_gateway(LocalCluster& cluster) {
   });
 }
 
+// So that `--set model=` is checked and opened as `--model` is.
+LocalOptions with_model_as_option(LocalOptions options, const fs::path& dir) {
+  const auto names_model = [&](const std::string& assignment) {
+    ClusterConfig blank;
+    if (!apply_override(blank, assignment) || blank.model.empty()) return false;
+    options.model = dir / blank.model;
+    return true;
+  };
+  std::erase_if(options.overrides, names_model);
+  return options;
+}
+
 // The keys file holds only hashes, so the key for nodes.json is kept beside it.
 Result<> provide_key(const LocalOptions& options, LocalCluster& cluster) {
   const fs::path key_file = cluster.dir / "api-key";
   std::string& keys_file = cluster.config.keys_file;
+  const bool ran_without_keys = keys_file.empty() && fs::exists(cluster.cluster_file());
   if (options.keys && keys_file.empty()) keys_file = cluster.dir / "keys.toml";
   if (keys_file.empty() || (!options.keys && !fs::exists(key_file))) return {};
   if (fs::exists(key_file))
     return read_file(key_file).map([&](const std::string& key) { cluster.api_key = key; });
-  return add_key(keys_file, {.name = "local-admin", .admin = true}).and_then([&](const std::string& key) {
+  const KeyHolder admin{.name = std::string(ran_without_keys ? kKeylessName : "local-admin"), .admin = true};
+  return add_key(keys_file, admin, true).and_then([&](const std::string& key) {
     cluster.api_key = key;
     return write_file_atomically(key_file, key, 0600);
   });
@@ -238,8 +254,9 @@ Result<> provide_key(const LocalOptions& options, LocalCluster& cluster) {
 
 }  // namespace
 
-Result<LocalCluster> prepare_local_cluster(const LocalOptions& options) {
-  LocalCluster cluster{.dir = fs::weakly_canonical(fs::absolute(options.dir))};
+Result<LocalCluster> prepare_local_cluster(const LocalOptions& given) {
+  LocalCluster cluster{.dir = fs::weakly_canonical(fs::absolute(given.dir))};
+  const LocalOptions options = with_model_as_option(given, cluster.dir);
   std::optional<uint16_t> port = options.port;
   return lock_folder(cluster.dir / "logs")
       .map_error([&](const Error& error) { return Error{"cannot run a cluster here: " + error.message}; })
@@ -265,6 +282,7 @@ Result<LocalCluster> prepare_local_cluster(const LocalOptions& options) {
         cluster.config = std::move(checked);
         return write_cluster_config(cluster.config, cluster.cluster_file());
       })
+      .and_then([&] { return note_location(cluster.dir); })
       .map([&] { return std::move(cluster); });
 }
 

@@ -64,9 +64,51 @@ TEST_F(AccessTest, FollowsTheFileWhileRunning) {
   EXPECT_EQ(reading->events().at(0)["error"]["code"], "invalid_api_key");
   EXPECT_EQ(models_status(first), 401);
 
-  std::ofstream(file_) << "not toml";
+  std::ofstream(file_, std::ios::app) << "not toml";
   EXPECT_EQ(models_status(second), 200);
   EXPECT_EQ(models_status(first), 401);
+}
+
+TEST_F(AccessTest, AMistakeInTheFileKeepsNoKeyThatWasTakenOut) {
+  const auto table = [](const std::string& name) {
+    return "[keys." + name + "]\nsha256 = '" + hash_key(name) + "'\n";
+  };
+  const auto status_of = [&](const std::string& key) {
+    return models_status({{"authorization", "Bearer " + key}});
+  };
+  std::ofstream(file_) << "version = 1\n"
+                       << table("gone") << table("hidden") << table("mistyped") << table("whole");
+  start(file_);
+  std::ofstream(file_) << "version = 1\n"
+                       << table("mistyped") << "max_streams = \n# sha256 = '" << hash_key("hidden") << "'\n"
+                       << table("whole") << table("added");
+  for (const char* key : {"gone", "hidden"}) EXPECT_EQ(status_of(key), 401) << key;
+  for (const char* key : {"mistyped", "whole", "added"}) EXPECT_EQ(status_of(key), 200) << key;
+
+  fs::remove(file_);
+  EXPECT_EQ(status_of("whole"), 401);
+  std::ofstream(file_) << "version = 1\n" << table("whole");
+  EXPECT_EQ(status_of("whole"), 200);
+}
+
+TEST_F(AccessTest, SavingTheFileInPlaceSendsNoReaderAway) {
+  const std::string key = add_key(file_, {.name = "user"}).value();
+  const auto keyring = Keyring::open(file_).value();
+  const std::shared_ptr<Caller> caller = keyring->find(key);
+  const std::string text = read_file(file_).value();
+  std::ofstream file(file_);
+  EXPECT_EQ(keyring->find(key), nullptr);
+  file << text << std::flush;
+  EXPECT_EQ(keyring->find(key), caller);
+  EXPECT_FALSE(caller->revoked());
+}
+
+TEST_F(AccessTest, GivesARevokedNameOnlyToTheSameUser) {
+  new_key({.name = "ana"});
+  ASSERT_TRUE(revoke_key(file_, "ana"));
+  new_key({.name = "bob"});
+  EXPECT_THAT(add_key(file_, {.name = "ana"}).error().message, HasSubstr("--same-user"));
+  EXPECT_TRUE(add_key(file_, {.name = "ana"}, true));
 }
 
 TEST_F(AccessTest, PassesOnOnlyAnAdminsCommands) {

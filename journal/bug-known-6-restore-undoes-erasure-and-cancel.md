@@ -1,0 +1,17 @@
+# A restore made an erased stream readable, and undid a cancel
+
+Rank 1, partly fixed.
+
+The manual admitted it, and the operator tester, a model, showed it. The restore emptied every coordinator's folder,
+intact ones too, and with them every later erasure and ending.
+
+Nothing is emptied now. `moehub restore` merges the backup into the folder as a peer's records would be merged, after
+salvaging the folder if it is damaged. Leaving only the other coordinators' folders alone would not have helped a lone
+coordinator, nor a group in which the backup's own disk is the one left.
+
+An erasure or cancel that came after the backup, and whose every disk is lost, is still undone: no store that is left
+knows of it. Streams begun after the backup now survive a restore if a disk has them.
+
+Tests, in `tests/cluster/test_backup.py`: `test_a_restore_keeps_what_any_disk_that_is_left_knows` and
+`test_a_restore_keeps_the_erasures_on_a_damaged_lone_disk`. `test_a_restore_keeps_an_erasure_whose_every_disk_is_lost`
+is expected to fail.

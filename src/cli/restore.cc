@@ -1,0 +1,66 @@
+#include <grp.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <memory>
+
+#include <fmt/core.h>
+#include <CLI/CLI.hpp>
+
+#include "admin/restore.h"
+#include "base/files.h"
+#include "cli/command.h"
+
+namespace moehub {
+namespace {
+
+struct RestoreArguments {
+  std::string config = "/etc/moehub/cluster.toml";
+  std::string name;
+  std::string from;
+  bool check = false;
+};
+
+// The service could not open files that root had written.
+Result<> become_owner_of(const std::string& folder) {
+  struct stat status{};
+  if (stat(folder.c_str(), &status) != 0) return fail_to("read", folder);
+  if (geteuid() != 0 || status.st_uid == 0) return {};
+  if (setgroups(0, nullptr) == 0 && setgid(status.st_gid) == 0 && setuid(status.st_uid) == 0) return {};
+  return fail_to("become the owner of", folder);
+}
+
+Result<> restore(const ClusterConfig& config, const RestoreArguments& arguments) {
+  if (arguments.check) {
+    return check_data_folder(config, arguments.name, arguments.from).map([&](uint64_t streams) {
+      fmt::print("the backup of {} is whole, and holds {} streams\n", arguments.name, streams);
+    });
+  }
+  return restore_data_folder(config, arguments.name, arguments.from).map([&](const auto& aside) {
+    if (aside) fmt::print("the store was damaged; delete its copy, {}, once all is well\n", aside->string());
+    fmt::print("{} now has the backup's streams\n", arguments.name);
+  });
+}
+
+CommandAction declare(CLI::App& app) {
+  const auto arguments = std::make_shared<RestoreArguments>();
+  app.add_option("--config", arguments->config, "The cluster file")
+      ->envname("MOEHUB_CONFIG")
+      ->capture_default_str();
+  app.add_option("--name", arguments->name, "The coordinator that the backup came from")->required();
+  app.add_option("--from", arguments->from, "The unpacked backup")->required()->check(CLI::ExistingDirectory);
+  app.add_flag("--check", arguments->check, "Only check that the backup is whole, and that coordinator's");
+  app.footer(
+      "What the folder still holds is kept, erasures and endings too. Run as root, it acts as the backup's "
+      "owner.");
+  return [=] {
+    return read_cluster_config(arguments->config).and_then([&](const ClusterConfig& config) {
+      return become_owner_of(arguments->from).and_then([&] { return restore(config, *arguments); });
+    });
+  };
+}
+
+const Command kRestore("restore", "Add a backup's streams to a stopped coordinator's folder", declare);
+
+}  // namespace
+}  // namespace moehub

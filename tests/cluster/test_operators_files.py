@@ -1,0 +1,68 @@
+"""The commands that edit an operator's files change only what they are asked to."""
+
+import os
+import shutil
+import stat
+import tomllib
+
+import pytest
+from harness import moehub
+
+
+@pytest.fixture
+def init(tmp_path):
+    moehub("synth", "--preset", "tiny", "--out", tmp_path / "model")
+    (tmp_path / "hosts.txt").write_text("127.0.0.2\n127.0.0.3\n127.0.0.4\n")
+
+    def make(out):
+        options = ("--hosts", tmp_path / "hosts.txt", "--model", tmp_path / "model", "--memory", "4GiB")
+        moehub("init", *options, "--out", out)
+        return out
+
+    return make
+
+
+@pytest.mark.parametrize("foreign", [("cert.pem", "key.pem"), ("key.pem",)], ids=["pair", "key"])
+def test_certify_leaves_what_it_did_not_issue(init, tmp_path, foreign):
+    ours, theirs = init(tmp_path / "ours"), init(tmp_path / "theirs")
+    for name in foreign:
+        shutil.copy(theirs / name, ours / name)
+    done = moehub("certify", "--config", ours / "cluster.toml", check=False)
+    assert done.returncode == 1 and "not a pair from this cluster's authority" in done.stderr
+    for name in foreign:
+        assert (ours / name).read_text() == (theirs / name).read_text()
+
+    for name in ("cert.pem", "key.pem"):
+        (ours / name).unlink()
+    moehub("certify", "--config", ours / "cluster.toml")
+
+
+def test_an_edited_file_keeps_its_group_and_mode(init, tmp_path):
+    folder = init(tmp_path / "cluster")
+    group = 4321 if os.geteuid() == 0 else os.getgroups()[-1]
+    files = [folder / name for name in ("keys.toml", "cluster.toml", "key.pem", "cert.pem")]
+    for file in files:
+        os.chown(file, -1, group)
+        file.chmod(0o640)
+    before = [file.read_text() for file in files]
+    moehub("key", "revoke", "--file", folder / "keys.toml", "admin")
+    moehub("plan", "--config", folder / "cluster.toml", "--write", "--set", "stall_timeout_s=40")
+    moehub("certify", "--config", folder / "cluster.toml")
+    for file, text in zip(files, before, strict=True):
+        assert file.read_text() != text
+        assert (file.stat().st_gid, stat.S_IMODE(file.stat().st_mode)) == (group, 0o640), file
+
+
+def test_key_set_changes_only_what_it_names(tmp_path):
+    file = tmp_path / "keys.toml"
+
+    def roles_after(*options):
+        moehub("key", "set", "--file", file, "ana", *options)
+        entry = tomllib.loads(file.read_text())["keys"]["ana"]
+        return {role for role in ("admin", "monitor") if entry.get(role)}
+
+    moehub("key", "add", "--file", file, "ana", "--admin")
+    assert roles_after("--max-streams", 3) == {"admin"}
+    assert roles_after("--monitor") == {"admin", "monitor"}
+    assert roles_after("--no-admin") == {"monitor"}
+    assert roles_after("--requests-per-minute", 3) == {"monitor"}

@@ -1,0 +1,65 @@
+"""`moehub up` on a folder that has been copied or moved, or is given other options."""
+
+import shutil
+
+import pytest
+from harness import Cluster, completion, moehub
+
+SMALL = {"coordinators": 1, "workers": 2}
+
+
+def stopped_cluster(folder, *arguments, **options):
+    """Returns a stream that it holds."""
+    folder.mkdir()
+    with Cluster(folder, *arguments, **SMALL, **options) as cluster:
+        return cluster.coordinators[0].stream(completion(1)).read()
+
+
+def tokens_in(folder, stream):
+    with Cluster(folder, **SMALL) as cluster:
+        return cluster.coordinators[0].resume(stream.stream_id).read().tokens
+
+
+@pytest.mark.parametrize("made_by_0_7_0", [False, True])
+def test_a_copy_runs_on_its_own_data_and_keys(tmp_path, made_by_0_7_0):
+    stream = stopped_cluster(tmp_path / "original", "--keys")
+    if made_by_0_7_0:
+        (tmp_path / "original/up/location").unlink(missing_ok=True)
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    with Cluster(tmp_path / "copy", **SMALL) as copy:
+        node = copy.coordinators[0]
+        assert node.request("DELETE", f"/v1/streams/{stream.stream_id}").status == 200
+        moehub("key", "revoke", "--file", copy.dir / "keys.toml", "local-admin")
+        assert node.get("/v1/models").status == 401
+    assert tokens_in(tmp_path / "original", stream) == stream.tokens
+
+
+def test_a_moved_folder_comes_back_with_its_streams(tmp_path):
+    stream = stopped_cluster(tmp_path / "before")
+    assert tokens_in((tmp_path / "before").rename(tmp_path / "after"), stream) == stream.tokens
+
+
+def test_a_copy_that_would_share_data_is_refused(tmp_path):
+    stopped_cluster(tmp_path / "original", set=f"c0.data_dir={tmp_path / 'elsewhere'}")
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    done = moehub("up", "--dir", tmp_path / "copy/up", "--port", 0, check=False, timeout=30)
+    assert done.returncode == 1 and "is a copy of" in done.stderr
+
+
+def test_another_model_is_refused_as_a_setting_too(tmp_path):
+    stream = stopped_cluster(tmp_path / "cluster")
+    moehub("synth", "--preset", "tiny", "--seed", 9, "--out", tmp_path / "other")
+    options = ("--dir", tmp_path / "cluster/up", "--port", 0, "--set", f"model={tmp_path / 'other'}")
+    done = moehub("up", *options, check=False, timeout=30)
+    assert done.returncode == 1 and "holds a cluster with --model" in done.stderr
+    assert tokens_in(tmp_path / "cluster", stream) == stream.tokens
+
+
+def test_streams_from_before_the_keys_go_to_the_admin(tmp_path):
+    stream = stopped_cluster(tmp_path / "cluster")
+    with Cluster(tmp_path / "cluster", "--keys", **SMALL) as cluster:
+        node = cluster.coordinators[0]
+        other = moehub("key", "add", "--file", cluster.dir / "keys.toml", "ana").stdout.strip()
+        assert node.resume(stream.stream_id, key=other).status == 404
+        assert node.resume(stream.stream_id).read().tokens == stream.tokens
+        assert "(1 in all)" in moehub("erase", "(keyless)", "--dir", cluster.dir).stdout
