@@ -15,6 +15,9 @@ namespace {
 using nlohmann::json;
 
 constexpr const char* kDefaultUrl = "http://127.0.0.1:8000";
+constexpr Micros kCommandTimeout = 5 * kSecond;
+// A key may have hundreds of thousands of streams.
+constexpr Micros kErasingTimeout = 600 * kSecond;
 constexpr std::chrono::milliseconds kPollPeriod(100);
 
 const json* find_node(const json& status, const std::string& name) {
@@ -72,12 +75,12 @@ Result<ClusterClient> ClusterClient::connect(const ClusterAddress& address) {
   return client;
 }
 
-Result<json> ClusterClient::fetch(const std::string& url, const std::string& path,
-                                  ClientMethod method) const {
+Result<json> ClusterClient::fetch(const std::string& url, const std::string& path, ClientMethod method,
+                                  Micros timeout) const {
   return resolve_endpoint(url).and_then([&](const ApiEndpoint& endpoint) {
     Target target = credentials_;
     target.endpoints = {endpoint};
-    return fetch_json(target, 0, path, method, (method == ClientMethod::kGet ? 2 : 5) * kSecond);
+    return fetch_json(target, 0, path, method, timeout);
   });
 }
 
@@ -85,7 +88,7 @@ Result<std::pair<json, std::string>> ClusterClient::best_status() const {
   std::optional<std::pair<json, std::string>> unhealthy;
   std::string failures;
   for (const std::string& url : urls_) {
-    Result<json> status = fetch(url, "/status", ClientMethod::kGet);
+    Result<json> status = fetch(url, "/status");
     if (status && status->value("version", json()) != 1)
       status = fail(url + ": not a status that this program reads");
     if (!status) {
@@ -116,7 +119,7 @@ Result<> ClusterClient::check_up(const std::string& node) const {
   const Result<json> row = for_node(node).and_then(&ClusterClient::status).and_then(row_in);
   if (!row) return tl::unexpected(row.error());
   if (row->at("role") != "coordinator") return {};
-  return fetch(row->at("url"), "/status", ClientMethod::kGet).and_then([&](const json& own) -> Result<> {
+  return fetch(row->at("url"), "/status").and_then([&](const json& own) -> Result<> {
     if (own.at("caught_up") != true) return fail(node + " has not caught up with every other coordinator");
     return row_in(own).map([](const json&) {});
   });
@@ -146,7 +149,7 @@ Result<std::vector<json>> ClusterClient::ask_every_coordinator(const std::string
     for (const json& group : status.at("groups")) {
       for (const json& url : group.at("coordinators")) {
         replies.push_back(std::async(std::launch::async, [this, &path, url]() -> json {
-          const Result<json> reply = fetch(url, path, ClientMethod::kGet);
+          const Result<json> reply = fetch(url, path);
           return reply ? *reply : json{{"error", reply.error().message}};
         }));
       }
@@ -167,18 +170,27 @@ Result<ClusterClient> ClusterClient::for_node(const std::string& node) const {
   });
 }
 
+ClusterClient ClusterClient::preferring(const std::string& node) const {
+  const Result<json> group = status();
+  const json* row = group ? find_node(*group, node) : nullptr;
+  if (!row || row->at("role") != "coordinator") return *this;
+  ClusterClient own = *this;
+  own.urls_ = {row->at("url").get<std::string>()};
+  return own.status() ? own : *this;
+}
+
 Result<std::string> ClusterClient::command(const std::string& node, const std::string& action) const {
-  return administer(fmt::format("/admin/nodes/{}/{}", node, action));
+  return administer(fmt::format("/admin/nodes/{}/{}", node, action), kCommandTimeout);
 }
 
 Result<std::string> ClusterClient::erase_streams_of(const std::string& name) const {
-  return administer(fmt::format("/admin/keys/{}/erase", name));
+  return administer(fmt::format("/admin/keys/{}/erase", name), kErasingTimeout);
 }
 
 // It goes to one coordinator only, which has just answered: a second copy could be carried out much later.
-Result<std::string> ClusterClient::administer(const std::string& path) const {
+Result<std::string> ClusterClient::administer(const std::string& path, Micros timeout) const {
   return best_status().and_then([&](const auto& best) -> Result<std::string> {
-    const Result<json> reply = fetch(best.second, path, ClientMethod::kPost);
+    const Result<json> reply = fetch(best.second, path, ClientMethod::kPost, timeout);
     if (reply) return reply->value("message", "");
     if (const auto refusal = server_message(reply.error())) return fail(*refusal);
     return fail("the command may or may not take effect: " + reply.error().message);

@@ -35,6 +35,8 @@ class ClusterClient {
   Result<std::vector<nlohmann::json>> ask_every_coordinator(const std::string& path) const;
   // A client for the group that `node` is in.
   Result<ClusterClient> for_node(const std::string& node) const;
+  // A client for that coordinator alone if it answers, and otherwise this one.
+  ClusterClient preferring(const std::string& node) const;
   // POST /admin/nodes/NODE/ACTION. Returns the coordinator's message, or its refusal.
   Result<std::string> command(const std::string& node, const std::string& action) const;
   // POST /admin/keys/NAME/erase, likewise.
@@ -43,9 +45,10 @@ class ClusterClient {
  private:
   // The status, and the address that gave it.
   Result<std::pair<nlohmann::json, std::string>> best_status() const;
-  Result<std::string> administer(const std::string& path) const;
+  Result<std::string> administer(const std::string& path, Micros timeout) const;
   ClusterClient for_group(const nlohmann::json& group) const;
-  Result<nlohmann::json> fetch(const std::string& url, const std::string& path, ClientMethod method) const;
+  Result<nlohmann::json> fetch(const std::string& url, const std::string& path,
+                               ClientMethod method = ClientMethod::kGet, Micros timeout = 2 * kSecond) const;
 
   std::vector<std::string> urls_;
   Target credentials_;

@@ -33,8 +33,13 @@ CommandAction declare_undrain(CLI::App& app) {
 
 CommandAction declare_lost(CLI::App& app) {
   app.footer("Only for a disk that is gone for good: what no other coordinator has saved is given up.");
-  return add_node_command(
-      app, [](const auto& group, const auto& node) { return run_command(group, node, "lost"); });
+  const auto accept_loss = std::make_shared<bool>(false);
+  app.add_flag("--accept-loss", *accept_loss,
+               "Go on even if its disk may hold the only copy of delivered tokens");
+  // Only a running coordinator itself can give up what its own disk lacks.
+  return add_node_command(app, [=](const ClusterClient& group, const std::string& node) {
+    return run_command(group.preferring(node), node, *accept_loss ? "accept-loss" : "lost");
+  });
 }
 
 const Command kDrain("drain", "Let a node's streams finish or move, so that it can be stopped",

@@ -52,7 +52,7 @@ class StoppedMember final : private Transport, private RecordTable::Observer {
   Result<> distrust() {
     std::optional<Result<>> written;
     store_->write({{Store::kSalvagedKey, Bytes()}},
-                  [&](Result<> outcome, auto) { written = std::move(outcome); });
+                  [&](Result<> outcome, const auto&) { written = std::move(outcome); });
     wait_until([&] { return written.has_value(); });
     return written->map([&] { read_disk(); }).and_then([&] { return condition(); });
   }

@@ -19,7 +19,7 @@ ssh() {
 exec 8>&1 9<&0
 """
 TIMED_OUT = 124
-SIGNALS = {"kill --signal=INT": signal.SIGINT, "stop": signal.SIGTERM}
+SIGNALS = {"kill --signal=INT": signal.SIGINT, "stop": signal.SIGTERM, "restart": signal.SIGTERM}
 
 
 def commands_of(page):
@@ -36,9 +36,9 @@ def follow(cluster, commands, folder, succeeds=True, **variables):
             sys.stdout.write(line)
             if order := re.fullmatch(r"systemctl (.*) moehub@(\w+)\n", line):
                 node = cluster.node(order[2])
-                if order[1] == "restart" or (order[1] == "start" and not node.expected_alive):
-                    node.restart()
-                elif order[1] != "start" and node.expected_alive:
+                if order[1] in SIGNALS and node.expected_alive:
                     node.kill(SIGNALS[order[1]])
+                if order[1] in ("start", "restart") and not node.expected_alive:
+                    node.restart()
                 print(file=shell.stdin, flush=True)
     assert shell.returncode != TIMED_OUT and (shell.returncode == 0) == succeeds

@@ -1,6 +1,7 @@
 """The status and the operator's commands agree with what would really happen."""
 
 import re
+from pathlib import Path
 
 from harness import completion, moehub, wait_until
 
@@ -13,9 +14,8 @@ def command(cluster, *arguments, **options):
 def restart_with_own_file(node, edit):
     """Gives the node an edited copy of the cluster file, and returns that."""
     place = node.argv.index("--config") + 1
-    with open(node.argv[place]) as shared:
-        own = node.data_dir.parent / f"{node}.toml"
-        own.write_text(edit(shared.read()))
+    own = node.data_dir.parent / f"{node}.toml"
+    own.write_text(edit(Path(node.argv[place]).read_text()))
     node.argv[place] = str(own)
     node.restart()
     return own
