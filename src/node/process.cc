@@ -11,13 +11,12 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include "base/files.h"
+#include "base/folders.h"
 
 namespace moehub {
 
 Result<Descriptor> lock_folder(const std::filesystem::path& folder) {
-  std::error_code error;
-  std::filesystem::create_directories(folder, error);
-  if (error) return fail(fmt::format("cannot create {}: {}", folder.string(), error.message()));
+  if (const Result<> made = make_folders(folder); !made) return tl::unexpected(made.error());
   Descriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock || fchmod(lock.get(), 0700) != 0) return fail_to("use", folder);
   for (int tries = 0; tries < 300; ++tries) {

@@ -147,6 +147,8 @@ void Committer::add_record(Record& record) {
 
 void Committer::write(Store::Entries batch) {
   began_at_ = clock_.now();
+  // A peer notices lost writes only if it has heard of them.
+  store_.guard_end_of_log(group_.size() == 1 || group_.live_peers() != group_.peers());
   store_.write(std::move(batch), [this](Result<> outcome, Store::Entries failed_batch) {
     if (outcome) return on_written();
     MOEHUB_PROBE("records.write_failed");

@@ -31,6 +31,8 @@ class Store {
 
   // Atomic, in order, and on disk before `done`.
   virtual void write(Entries batch, WriteDone done) = 0;
+  // While this is set, later writes take a second sync, so that a power cut cannot shorten the log unnoticed.
+  virtual void guard_end_of_log(bool guarded) = 0;
   // One entry for each key.
   virtual void read(std::vector<std::string> keys, ReadDone done) = 0;
   // Up to `limit` entries with first <= key < end, in order.

@@ -28,6 +28,7 @@ struct MemoryDisk {
   // What is left of a log that has lost its end. Only opening the store again shows that.
   std::optional<std::map<std::string, Bytes>> left_at_reopening;
   uint64_t erasures_since_purge = 0;
+  bool end_of_log_guarded = false;
 
   // As a start leaves it.
   std::map<std::string, Bytes> salvaged() const {
@@ -91,6 +92,7 @@ class MemoryStore final : public Store {
     });
   }
 
+  void guard_end_of_log(bool guarded) override { disk_.end_of_log_guarded = guarded; }
   void purge() override { disk_.erasures_since_purge = 0; }
   const std::string& damage() const override { return damage_; }
 

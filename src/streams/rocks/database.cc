@@ -1,5 +1,6 @@
 #include "streams/rocks/database.h"
 
+#include <algorithm>
 #include <array>
 #include <system_error>
 #include <vector>
@@ -7,6 +8,8 @@
 #include <rocksdb/file_checksum.h>
 #include <spdlog/spdlog.h>
 
+#include "base/files.h"
+#include "base/folders.h"
 #include "streams/rocks_store.h"
 
 namespace moehub::rocks {
@@ -32,7 +35,8 @@ bool mentions(const Status& status, int error) {
 
 }  // namespace
 
-rocksdb::Options store_options() {
+rocksdb::Options store_options(uint64_t room_bytes) {
+  room_bytes = std::clamp(room_bytes, kUsualRoomBytes / 8, kUsualRoomBytes);
   rocksdb::Options options;
   options.create_if_missing = true;
   // A wiped member's catch-up goes as fast as compaction, and compressing each level again was most of that.
@@ -40,11 +44,12 @@ rocksdb::Options store_options() {
   options.compression = rocksdb::kNoCompression;
   options.bottommost_compression = rocksdb::kLZ4Compression;
   options.max_background_jobs = 4;
-  options.write_buffer_size = 8 << 20;
+  options.write_buffer_size = room_bytes / 32;
   options.max_write_buffer_number = 4;
   options.level_compaction_dynamic_level_bytes = true;
-  options.max_bytes_for_level_base = 32 << 20;
-  options.target_file_size_base = 16 << 20;
+  options.max_bytes_for_level_base = room_bytes / 8;
+  options.target_file_size_base = room_bytes / 16;
+  options.max_compaction_bytes = room_bytes / 4;
   // Background files reach the disk in small pieces, so that no commit waits behind a large one.
   options.bytes_per_sync = 256 << 10;
   // The rest is for logs, and for the tables that a compaction or a scan keeps open beyond the cache.
@@ -58,10 +63,14 @@ rocksdb::Options store_options() {
   return options;
 }
 
+Status failure_to(std::string_view verb, const std::filesystem::path& path) {
+  return Status::IOError(fail_to(verb, path).value().message);
+}
+
 Status make_private_folder(const std::filesystem::path& folder) {
+  if (const Result<> made = make_folders(folder); !made) return Status::Aborted(made.error().message);
   std::error_code error;
-  std::filesystem::create_directories(folder, error);
-  if (!error) std::filesystem::permissions(folder, std::filesystem::perms::owner_all, error);
+  std::filesystem::permissions(folder, std::filesystem::perms::owner_all, error);
   return error ? Status::Aborted("cannot make the folder", error.message()) : Status::OK();
 }
 

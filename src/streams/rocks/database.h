@@ -15,7 +15,11 @@ using rocksdb::Status;
 // While this file is in the folder, the folder counts as damaged, however whole the rest looks.
 constexpr const char* kSalvageFlag = "SALVAGING";
 
-rocksdb::Options store_options();
+// No compaction needs more than a fraction of `room_bytes` of free space.
+constexpr uint64_t kUsualRoomBytes = uint64_t{256} << 20;
+rocksdb::Options store_options(uint64_t room_bytes = kUsualRoomBytes);
+// With what errno says.
+Status failure_to(std::string_view verb, const std::filesystem::path& path);
 Status make_private_folder(const std::filesystem::path& folder);
 std::vector<std::string> names_ending_in(const std::filesystem::path& folder, std::string_view ending);
 // Changes nothing in the folder.

@@ -36,9 +36,12 @@ Status Folder::write(uint64_t life, rocksdb::WriteBatch& batch, const std::funct
     options.sync = true;
     Status status = add_next_stamp(stamp_, batch);
     if (status.ok()) status = db.Write(options, &batch);
+    const bool guarded = end_guarded_;
+    if (status.ok() && guarded) status = witness_->note_synced(stamp_);
+    if (status.ok() && guarded) status = witness_->sync();
     if (status.ok()) {
       on_synced();
-      witness_->note_synced(stamp_);
+      if (!guarded) witness_->note_synced(stamp_).PermitUncheckedError();
       return status;
     }
     // RocksDB refuses all writes after a failed one. Whether anything was lost shows when it is opened again.
@@ -53,7 +56,12 @@ Status Folder::compact() {
     options.exclusive_manual_compaction = false;
     options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
     options.canceled = &interrupted_;
+    // Waiting for a stall to pass cannot be interrupted, and the stall may last until the next opening.
+    options.allow_write_stall = true;
     Status status = db.CompactRange(options, nullptr, nullptr);
+    // Until it is opened again, RocksDB now wants room for a compaction's input, however little of that is
+    // kept.
+    if (!status.ok()) close_soon();
     return status.IsCorruption() ? status : not_damage(status);
   });
 }
@@ -86,7 +94,9 @@ Status Folder::check_next_file(rocksdb::DB& db, Micros& rest) {
   // The log is not read, but replaced from memory if it has lasted a whole pass.
   uint64_t log = 0;
   db.GetIntProperty(rocksdb::DB::Properties::kMinLogNumberToKeep, &log);
-  if (std::exchange(log_at_last_pass_, log) == log) db.Flush({}).PermitUncheckedError();
+  rocksdb::FlushOptions at_once;
+  at_once.allow_write_stall = true;
+  if (std::exchange(log_at_last_pass_, log) == log) db.Flush(at_once).PermitUncheckedError();
   return status;
 }
 
@@ -97,7 +107,7 @@ Status Folder::open() {
   std::unique_lock damage_lock(damage_mutex_);
   if (salvage_wanted_) {
     damage_lock.unlock();
-    if (Status salvaged = salvage(path_); !salvaged.ok()) return not_damage(salvaged);
+    if (Status salvaged = salvage(path_, options_for_disk()); !salvaged.ok()) return not_damage(salvaged);
     spdlog::info("salvaged what could be read of {}", path_.string());
     witness_.reset();
     damage_lock.lock();
@@ -115,24 +125,30 @@ Status Folder::open() {
   return status;
 }
 
+rocksdb::Options Folder::options_for_disk() const {
+  std::error_code ignored;
+  return store_options(
+      std::max<uint64_t>(reserve_bytes_, std::filesystem::space(path_, ignored).capacity / 16));
+}
+
 Status Folder::open_if_whole() {
   if (Status made = make_private_folder(path_); !made.ok()) return made;
   // Another process's writes would look like damage.
   rocksdb::Env& env = *rocksdb::Env::Default();
   rocksdb::FileLock* file_lock = nullptr;
   if (Status locked = env.LockFile(path_ / "LOCK", &file_lock); !locked.ok()) return locked;
-  clean_up_after_salvage(path_);
+  Status status = not_damage(finish_salvage(path_));
   // Both outlast a reopening: a full disk leads here twice a second, which is too often to read everything.
-  if (!witness_) {
+  if (status.ok() && !witness_) {
     witness_ = std::make_shared<Witness>(path_);
     guard_ = std::make_shared<TableGuard>();
     guarded_env_ = rocksdb::NewCompositeEnv(guard_);
   }
-  Status status = inspect(path_, *witness_, *guard_);
+  if (status.ok()) status = inspect(path_, *witness_, *guard_);
   env.UnlockFile(file_lock).PermitUncheckedError();
   if (!status.ok()) return status;
 
-  rocksdb::Options options = store_options();
+  rocksdb::Options options = options_for_disk();
   options.env = guarded_env_.get();
   options.listeners = {witness_};
   rocksdb::DB* opened = nullptr;

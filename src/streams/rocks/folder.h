@@ -13,13 +13,17 @@ namespace moehub::rocks {
 // The database, and its life through failed writes and damage. Any thread may call, and calls block.
 class Folder {
  public:
-  explicit Folder(std::filesystem::path path) : path_(std::move(path)) {}
+  // Upkeep fits into `reserve_bytes` of free space, or a sixteenth of the disk if that is more.
+  explicit Folder(std::filesystem::path path, uint64_t reserve_bytes = kUsualRoomBytes)
+      : path_(std::move(path)), reserve_bytes_(reserve_bytes) {}
 
   // Runs `work` on the database, which is first inspected and opened if it is not open.
   Status use(const std::function<Status(rocksdb::DB&)>& work);
   // One thread only. Does nothing if that life is over. Calls `on_synced` as early as it can. After a failure
   // the next call opens the database again.
   Status write(uint64_t life, rocksdb::WriteBatch& batch, const std::function<void()>& on_synced);
+  // As Store::guard_end_of_log().
+  void guard_end_of_log(bool guarded) { end_guarded_ = guarded; }
   // Rewrites every file, which leaves out all that has been erased.
   Status compact();
   // Checks the next file, and says how long to rest.
@@ -39,12 +43,14 @@ class Folder {
 
  private:
   Status open();
+  rocksdb::Options options_for_disk() const;
   Status open_if_whole();
   Status check_next_file(rocksdb::DB& db, Micros& rest);
   void note(const Status& status);
   void close_soon();
 
   const std::filesystem::path path_;
+  const uint64_t reserve_bytes_;
   std::shared_mutex db_mutex_;  // exclusive for opening
   std::shared_ptr<Witness> witness_;
   std::shared_ptr<TableGuard> guard_;
@@ -53,6 +59,7 @@ class Folder {
   Stamp stamp_;
   std::atomic<uint64_t> life_ = 0;
   std::atomic<uint64_t> place_ = 0;
+  std::atomic<bool> end_guarded_ = false;
   std::atomic<bool> usable_ = false;
   std::atomic<bool> interrupted_ = false;
 

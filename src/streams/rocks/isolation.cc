@@ -29,7 +29,9 @@ using rocksdb::IOStatus;
 constexpr const char* kJobFlag = "--store-job";
 // Counted in the child's CPU time, so that a slow disk or a frozen machine does not look like damage.
 constexpr timeval kTick{0, 100'000};
-constexpr int kMostTicksWithoutProgress = 15;
+constexpr size_t kMostTicksWithoutProgress = 15;
+// One write can fill a log, and RocksDB replays it without reading. That took an eighth of this allowance.
+constexpr size_t kLogBytesPerTick = 64 << 10;
 
 enum class Said : uint32_t { kOutput, kOpening, kDone, kDamage, kFailure };
 struct Heading {
@@ -42,7 +44,8 @@ std::map<std::string_view, IsolatedJob::Work>& jobs() {
   return by_name;
 }
 
-std::atomic<int> ticks_without_progress = 0;
+std::atomic<size_t> ticks_without_progress = 0;
+std::atomic<size_t> longest_log_bytes = 0;
 
 void say(Said said, std::string_view text) {
   const Heading heading{said, static_cast<uint32_t>(text.size())};
@@ -54,7 +57,8 @@ void say(Said said, std::string_view text) {
 
 void die_without_progress() {
   std::signal(SIGPROF, [](int) {
-    if (++ticks_without_progress == kMostTicksWithoutProgress) std::signal(SIGPROF, SIG_DFL);
+    if (++ticks_without_progress >= kMostTicksWithoutProgress + longest_log_bytes / kLogBytesPerTick)
+      std::signal(SIGPROF, SIG_DFL);
   });
   sigset_t ticks;
   sigemptyset(&ticks);
@@ -74,8 +78,13 @@ class WatchedSequentialFile final : public rocksdb::FSSequentialFileOwnerWrapper
   using FSSequentialFileOwnerWrapper::FSSequentialFileOwnerWrapper;
   IOStatus Read(size_t size, const rocksdb::IOOptions& options, rocksdb::Slice* read, char* scratch,
                 rocksdb::IODebugContext* debug) override {
-    return progress_if_any(target()->Read(size, options, read, scratch, debug), read);
+    IOStatus status = target()->Read(size, options, read, scratch, debug);
+    if (status.ok()) longest_log_bytes = std::max<size_t>(longest_log_bytes, bytes_read_ += read->size());
+    return progress_if_any(status, read);
   }
+
+ private:
+  size_t bytes_read_ = 0;
 };
 
 class WatchedRandomAccessFile final : public rocksdb::FSRandomAccessFileOwnerWrapper {

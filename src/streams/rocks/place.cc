@@ -6,7 +6,6 @@
 
 #include <array>
 
-#include "base/files.h"
 #include "streams/rocks/witness.h"
 
 namespace moehub::rocks {
@@ -18,7 +17,7 @@ Status describe(const std::filesystem::path& path, struct statx& facts) {
   if (file && fsync(file.get()) == 0 &&
       statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME | STATX_CTIME, &facts) == 0)
     return Status::OK();
-  return Status::Aborted(fail_to("sync", path).value().message);
+  return failure_to("sync", path);
 }
 
 }  // namespace

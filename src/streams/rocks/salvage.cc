@@ -1,11 +1,9 @@
 #include "streams/rocks/salvage.h"
 
-#include <fcntl.h>
-
 #include <cstdio>
 
-#include "base/descriptor.h"
 #include "base/files.h"
+#include "base/folders.h"
 #include "streams/rocks/inspection.h"
 #include "streams/rocks/isolation.h"
 #include "streams/store.h"
@@ -15,15 +13,43 @@ namespace {
 
 namespace fs = std::filesystem;
 
-fs::path draft_of(const fs::path& folder) { return folder.string() + ".salvage"; }
+// The new store is a folder inside the old, whose name says how far it has got.
+constexpr const char* kDraft = "salvage-draft";
+constexpr const char* kWhole = "salvage-whole";    // the old files are to be removed
+constexpr const char* kMoving = "salvage-moving";  // they are gone, and these are to take their place
 
-Status failure_to(std::string_view verb, const fs::path& path) {
-  return Status::IOError(fail_to(verb, path).value().message);
+Status status_of(const Result<>& result) {
+  return result ? Status::OK() : Status::IOError(result.error().message);
 }
 
-Status sync_folder(const fs::path& folder) {
-  const Descriptor opened(open(folder.c_str(), O_RDONLY | O_CLOEXEC));
-  return opened && fsync(opened.get()) == 0 ? Status::OK() : failure_to("sync", folder);
+// Everything done in the folder so far is on disk before the new name is.
+Status rename_stage(const fs::path& folder, const char* from, const char* to) {
+  Status status = status_of(sync_folder(folder));
+  if (status.ok() && std::rename((folder / from).c_str(), (folder / to).c_str()) != 0)
+    status = failure_to("rename", folder / from);
+  return status.ok() ? status_of(sync_folder(folder)) : status;
+}
+
+// But for the lock, which may be held, and what a file system keeps at its root.
+Status remove_old_files(const fs::path& folder) {
+  for (const std::string& name : names_ending_in(folder, "")) {
+    if (name == kWhole || name == kSalvageFlag || name == "LOCK" || name == "lost+found" || name[0] == '.')
+      continue;
+    std::error_code error;
+    fs::remove_all(folder / name, error);
+    if (error) return Status::IOError("cannot remove " + name, error.message());
+  }
+  return rename_stage(folder, kWhole, kMoving);
+}
+
+Status move_new_files_in(const fs::path& folder) {
+  for (const std::string& name : names_ending_in(folder / kMoving, "")) {
+    if (name != "LOCK" && std::rename((folder / kMoving / name).c_str(), (folder / name).c_str()) != 0)
+      return failure_to("move", folder / kMoving / name);
+  }
+  std::error_code ignored;
+  fs::remove(folder / kSalvageFlag, ignored);
+  return rename_stage(folder, kMoving, kDraft);
 }
 
 Status unless_damage(const Status& status) { return is_damage(status) ? Status::OK() : status; }
@@ -107,9 +133,9 @@ Status copy_after_repair(const fs::path& folder, rocksdb::DB& to) {
   return unless_damage(copy_readable(folder, to));
 }
 
-Status fill_draft(const fs::path& folder) {
+Status fill_draft(const fs::path& folder, const rocksdb::Options& options) {
   rocksdb::DB* opened = nullptr;
-  Status status = rocksdb::DB::Open(store_options(), draft_of(folder), &opened);
+  Status status = rocksdb::DB::Open(options, folder / kDraft, &opened);
   const Database draft(opened);
   if (status.ok()) status = put_if_absent(*draft, Store::kSalvagedKey, "");
   if (status.ok()) status = unless_damage(copy_readable(folder, *draft));
@@ -119,26 +145,24 @@ Status fill_draft(const fs::path& folder) {
 
 }  // namespace
 
-Status salvage(const fs::path& folder) {
-  const fs::path draft = draft_of(folder);
-  clean_up_after_salvage(folder);
-  for (const fs::path& path : {folder, draft}) {
-    if (Status made = make_private_folder(path); !made.ok()) return made;
-  }
-  if (const Result<> flagged = write_file_atomically(folder / kSalvageFlag, "", 0600); !flagged)
-    return Status::IOError(flagged.error().message);
-  Status status = sync_folder(folder);
-  if (status.ok()) status = fill_draft(folder);
-  if (status.ok() && renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, folder.c_str(), RENAME_EXCHANGE) != 0)
-    status = failure_to("replace", folder);
-  if (status.ok()) status = sync_folder(folder.parent_path());
-  clean_up_after_salvage(folder);
-  return status;
+Status salvage(const fs::path& folder, const rocksdb::Options& options) {
+  Status status = make_private_folder(folder);
+  if (status.ok()) status = finish_salvage(folder);
+  if (status.ok()) status = status_of(write_file_atomically(folder / kSalvageFlag, "", 0600));
+  if (status.ok()) status = status_of(sync_folder(folder));
+  if (status.ok()) status = fill_draft(folder, options);
+  if (status.ok()) status = rename_stage(folder, kDraft, kWhole);
+  const Status finished = finish_salvage(folder);
+  return status.ok() ? finished : status;
 }
 
-void clean_up_after_salvage(const fs::path& folder) {
+Status finish_salvage(const fs::path& folder) {
   std::error_code ignored;
-  fs::remove_all(draft_of(folder), ignored);
+  Status status = fs::exists(folder / kWhole, ignored) ? remove_old_files(folder) : Status::OK();
+  if (status.ok() && fs::exists(folder / kMoving, ignored)) status = move_new_files_in(folder);
+  fs::remove_all(folder / kDraft, ignored);
+  fs::remove_all(folder.string() + ".salvage", ignored);  // where 0.7.0 had its draft
+  return status;
 }
 
 }  // namespace moehub::rocks

@@ -4,10 +4,11 @@
 
 namespace moehub::rocks {
 
-// Replaces a damaged folder that nobody has open with one that holds whatever could be read, and
-// kSalvagedKey. After a failure or a crash the folder still counts as damaged.
-Status salvage(const std::filesystem::path& folder);
-// Removes what a crash in salvage() may have left beside the folder.
-void clean_up_after_salvage(const std::filesystem::path& folder);
+// Leaves whatever could be read of a damaged folder that nobody has open, and kSalvagedKey. It works inside
+// the folder, which may be a link or a mount point. After a failure or a crash the folder is either still
+// damaged, or finish_salvage() completes the work.
+Status salvage(const std::filesystem::path& folder, const rocksdb::Options& options);
+// Call before using a folder. Completes an interrupted salvage, or removes its draft.
+Status finish_salvage(const std::filesystem::path& folder);
 
 }  // namespace moehub::rocks

@@ -27,7 +27,9 @@ constexpr auto kSpaceCheckPeriod = 1s;
 // Purges take this share of the time, as long as that begins one in every period.
 constexpr int kPurgeShareDivisor = 100;
 constexpr SteadyClock::duration kLongestPurgePeriod = 150s;
-constexpr SteadyClock::duration kPurgeRetry = 5s;
+constexpr SteadyClock::duration kFirstPurgeRetry = 5s;
+// Each try may fill the disk for a moment.
+constexpr SteadyClock::duration kLongestPurgeRetry = 40s;
 // With the period and the log's clearing, this makes the five minutes that are promised.
 constexpr auto kLongestPurge = 120s;
 
@@ -36,7 +38,7 @@ Bytes bytes_of(const rocksdb::Slice& slice) { return {slice.data(), slice.data()
 class RocksStore final : public Store {
  public:
   RocksStore(fs::path folder, std::function<void()> wake, uint64_t reserve_bytes)
-      : folder_(std::move(folder)), wake_(std::move(wake)), reserve_bytes_(reserve_bytes) {
+      : folder_(std::move(folder), reserve_bytes), wake_(std::move(wake)), reserve_bytes_(reserve_bytes) {
     asio::post(writer_, [] { pthread_setname_np(pthread_self(), "store-write"); });
     asio::post(reader_, [] { pthread_setname_np(pthread_self(), "store-read"); });
     asio::post(keeper_, [] { pthread_setname_np(pthread_self(), "store-upkeep"); });
@@ -99,6 +101,8 @@ class RocksStore final : public Store {
                return it->status();
              });
   }
+
+  void guard_end_of_log(bool guarded) override { folder_.guard_end_of_log(guarded); }
 
   void purge() override {
     asio::post(keeper_, [this] { purge_when_due(); });
@@ -203,11 +207,16 @@ class RocksStore final : public Store {
   void purge_now() {
     const SteadyClock::time_point began = SteadyClock::now();
     if (const Result<> purged = checked(folder_.compact()); !purged) {
-      spdlog::debug("cannot purge the stream store yet: {}", purged.error().message);
+      if (purge_retry_ != kFirstPurgeRetry) {
+        spdlog::warn("cannot rewrite the stream store, so erased text stays on disk until that works: {}",
+                     purged.error().message);
+      }
       report_damage();
-      next_purge_at_ = SteadyClock::now() + kPurgeRetry;
+      next_purge_at_ = SteadyClock::now() + purge_retry_;
+      purge_retry_ = std::min(2 * purge_retry_, kLongestPurgeRetry);
       return purge_when_due();
     }
+    purge_retry_ = kFirstPurgeRetry;
     const SteadyClock::duration took = SteadyClock::now() - began;
     next_purge_at_ = began + std::min(took * kPurgeShareDivisor, kLongestPurgePeriod);
     spdlog::debug("purged the stream store in {} ms", took / 1ms);
@@ -230,6 +239,7 @@ class RocksStore final : public Store {
   std::vector<std::pair<uint64_t, std::function<void()>>> running_;
   bool purge_waiting_ = false;
   SteadyClock::time_point next_purge_at_;
+  SteadyClock::duration purge_retry_ = kFirstPurgeRetry;
   // Apart, so that no commit waits for a read, and neither for a scan or a purge.
   asio::thread_pool writer_{1};
   asio::thread_pool reader_{1};

@@ -52,10 +52,14 @@ void Witness::note_opened(rocksdb::DB& db, const Stamp& stamp) {
   note_manifest(db);
 }
 
-void Witness::note_synced(const Stamp& stamp) {
+Status Witness::note_synced(const Stamp& stamp) {
   const std::lock_guard lock(mutex_);
   if (seen_) seen_->stamp = stamp;
-  save();
+  return save();
+}
+
+Status Witness::sync() const {
+  return fdatasync(file_.get()) == 0 ? Status::OK() : failure_to("sync", folder_ / kFileName);
 }
 
 void Witness::note_manifest(rocksdb::DB& db) {
@@ -72,16 +76,18 @@ void Witness::note_manifest(rocksdb::DB& db) {
   manifest.hash = hash_of(contents.data(), contents.size());
   const std::lock_guard lock(mutex_);
   if (seen_) seen_->manifest = std::move(manifest);
-  save();
+  // A failure only makes it lag.
+  save().PermitUncheckedError();
 }
 
-void Witness::save() {
-  if (!seen_ || !file_) return;
+Status Witness::save() {
+  if (!seen_) return Status::OK();
   Bytes bytes;
   wire::encode(*seen_, bytes);
   wire::encode(hash_of(bytes.data(), bytes.size()), bytes);
-  // A failure only makes it lag.
-  std::ignore = pwrite(file_.get(), bytes.data(), bytes.size(), 0);
+  return pwrite(file_.get(), bytes.data(), bytes.size(), 0) == std::ssize(bytes)
+             ? Status::OK()
+             : failure_to("write", folder_ / kFileName);
 }
 
 }  // namespace moehub::rocks

@@ -12,8 +12,8 @@
 namespace moehub::rocks {
 
 // RocksDB takes a log or a manifest that has lost its end for one whose last write was torn. This small file
-// says how far each had been synced. It is never synced itself, so it can lag but cannot be ahead. Any thread
-// may call.
+// says how far each had been synced. Until sync() it can lag after a power cut, but it is never ahead. Any
+// thread may call.
 class Witness final : public rocksdb::EventListener {
  public:
   static constexpr const char* kFileName = "WITNESS";
@@ -25,7 +25,9 @@ class Witness final : public rocksdb::EventListener {
   Status check_manifest() const;
 
   void note_opened(rocksdb::DB& db, const Stamp& stamp);
-  void note_synced(const Stamp& stamp);
+  Status note_synced(const Stamp& stamp);
+  // Only between two openings, and not beside one.
+  Status sync() const;
   void OnFlushCompleted(rocksdb::DB* db, const rocksdb::FlushJobInfo& /*info*/) override {
     note_manifest(*db);
   }
@@ -45,7 +47,7 @@ class Witness final : public rocksdb::EventListener {
   };
 
   void note_manifest(rocksdb::DB& db);
-  void save();
+  Status save();
 
   const std::filesystem::path folder_;
   std::mutex manifest_mutex_;  // held while one is hashed, which no commit may wait for

@@ -1,0 +1,108 @@
+#include "unit/streams/group_fixture.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kHours = 3 * 3600 * kSecond;
+
+class Clocks : public GroupFixture {
+ protected:
+  void set_clock(const SimMember& member, Micros skew) { network_.set_wall_skew(member.node, skew); }
+  Micros true_time() { return network_.lane(Address::of(99)).wall(); }
+
+  void expect_right_time(SimMember& member) {
+    EXPECT_FALSE(member->health().time_unknown);
+    EXPECT_LT(std::abs(member->wall() - true_time()), kSecond / 10);
+    EXPECT_TRUE(member->has_passed(true_time() - kSecond / 10));
+    EXPECT_FALSE(member->has_passed(true_time() + kSecond / 10));
+  }
+  void expect_stream_everywhere() {
+    wait(4 * kSecond);
+    for (const auto& member : members_) EXPECT_EQ(open(*member), std::nullopt);
+  }
+};
+
+TEST_F(Clocks, AStoppedMembersClockHasNoVote) {
+  set_clock(c_, kHours);
+  wait();
+  c_.crash();
+  set_clock(c_, 0);
+  create(a_);
+  set_clock(b_, kHours);
+  wait(10 * kSecond);
+  expect_right_time(a_);
+  EXPECT_TRUE(b_->health().clock_far_off);
+  EXPECT_FALSE(a_->health().clock_far_off);
+  set_clock(b_, 0);
+  c_.start();
+  expect_stream_everywhere();
+}
+
+TEST_F(Clocks, AWrongTimeThatGoesFromOneClockToTheNextExpiresNothing) {
+  create(a_);
+  for (size_t turn = 0; turn < 30; ++turn) {
+    const SimMember& wrong = *members_[turn % 3];
+    const SimMember& paused = *members_[turn / 3 % 3];
+    set_clock(wrong, kHours);
+    if (turn % 2 == 0) network_.pause(paused.node);
+    wait(700 * kMillisecond + turn * 100 * kMillisecond);
+    set_clock(wrong, 0);
+    network_.resume(paused.node);
+  }
+  expect_stream_everywhere();
+}
+
+TEST_F(Clocks, AMemberThatRestartsWithAWrongClockLearnsTheTimeFromItsOnlyPeer) {
+  c_.crash();
+  for (const Micros skew : {kHours, -kHours}) {
+    set_clock(b_, skew);
+    restart(b_);
+    wait(10 * kSecond);
+    expect_right_time(a_);
+    EXPECT_TRUE(b_->health().clock_far_off);
+    EXPECT_LT(std::abs(b_->wall() - true_time()), kSecond);
+  }
+}
+
+TEST_F(Clocks, AMemberThatRestartsBesideAWrongClockLearnsTheTimeThatItRemembers) {
+  c_.crash();
+  set_clock(b_, kHours);
+  restart(a_);
+  wait();
+  expect_right_time(a_);
+}
+
+TEST_F(Clocks, TwoThatDisagreeAndRememberNothingDateNoRequest) {
+  c_.crash();
+  set_clock(b_, kHours);
+  restart(a_);
+  restart(b_);
+  wait();
+  for (SimMember* member : {&a_, &b_}) {
+    EXPECT_TRUE((*member)->health().time_unknown);
+    EXPECT_FALSE((*member)->has_passed(true_time() + kSecond));
+  }
+  c_.start();
+  wait();
+  expect_right_time(b_);
+}
+
+TEST_F(Clocks, AMemberThatIsCutOffKeepsTimeWhateverItsClockDoes) {
+  network_.isolate(a_.node);
+  set_clock(a_, kHours);
+  wait(20 * kSecond);
+  expect_right_time(a_);
+}
+
+TEST_F(Clocks, AMajorityThatIsSetIsFollowed) {
+  for (const Micros skew : {kHours, -kHours}) {
+    set_clock(a_, skew);
+    set_clock(b_, skew);
+    wait(3 * kSecond);
+    EXPECT_LT(std::abs(c_->wall() - true_time() - skew), kSecond);
+    EXPECT_TRUE(c_->health().clock_far_off);
+  }
+}
+
+}  // namespace
+}  // namespace moehub

@@ -1,0 +1,212 @@
+// When a disk may be relied on: after a declaration of loss, a copy, or a change of the group's members.
+
+#include "unit/streams/group_fixture.h"
+
+namespace moehub {
+namespace {
+
+using testing::HasSubstr;
+
+class Declarations : public GroupFixture {
+ protected:
+  void save_ten_tokens_without(SimMember& absent, SimMember& driver) {
+    absent.crash();
+    wait();
+    create(driver);
+    drive(driver, 10);
+  }
+};
+
+TEST_F(Declarations, OneThatLapsedUnknownToAPeerGivesNothingUp) {
+  c_.crash();
+  wait();
+  ASSERT_TRUE(a_->declare_lost(c_.node, true));
+  wait();
+  b_.crash();
+  c_.start();
+  wait();
+  create(a_);
+  drive(a_, 10);
+  c_.crash();
+  wipe(a_);
+  b_.start();
+  wait();
+  EXPECT_FALSE(a_->health().current);
+  EXPECT_EQ(open(a_), OpenFailure::kUnavailable);
+  c_.start();
+  wait();
+  ASSERT_EQ(open(a_), std::nullopt);
+  EXPECT_EQ(saved(a_), 10);
+}
+
+TEST_F(Declarations, NorDoesOneThatACutOffPeerKeepsInMemory) {
+  c_.crash();
+  wait();
+  ASSERT_TRUE(b_->declare_lost(c_.node, true));
+  wait();
+  network_.isolate(b_.node);
+  c_.start();
+  wait();
+  create(a_);
+  drive(a_, 10);
+  c_.crash();
+  wipe(a_);
+  network_.heal();
+  wait(4 * kSecond);
+  EXPECT_EQ(open(b_), OpenFailure::kUnavailable);
+}
+
+TEST_F(Declarations, GivingUpTokensTakesAWordOfItsOwn) {
+  save_ten_tokens_without(a_, b_);
+  c_.crash();
+  wipe(b_);
+  a_.start();
+  wait();
+  const Result<> refused = a_->declare_lost(c_.node, false);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("--accept-loss"));
+  EXPECT_EQ(open(a_), OpenFailure::kUnavailable);
+  ASSERT_TRUE(a_->declare_lost(c_.node, true));
+  wait();
+  EXPECT_TRUE(b_->health().current);
+  EXPECT_EQ(open(a_), OpenFailure::kNoSuchStream);
+}
+
+TEST_F(Declarations, AMajorityOfIntactDisksNeedsNoSuchWord) {
+  save_ten_tokens_without(c_, a_);
+  restart(b_);
+  wait();
+  ASSERT_TRUE(a_->declare_lost(c_.node, false));
+  cancel(a_);
+  EXPECT_EQ(ending(a_), Finish::kCancelled);
+  EXPECT_EQ(saved(a_), 10);
+}
+
+using CopiedDisks = Declarations;
+
+TEST_F(CopiedDisks, OneThatNoPeerInReachKnowsToBeOldWaits) {
+  create(a_);
+  wait();
+  c_.crash();
+  const auto old_disk = b_.disk.contents;
+  cancel(a_);
+  a_.crash();
+  ++b_.disk.place;
+  restart(b_, old_disk);
+  c_.start();
+  wait();
+  EXPECT_EQ(open(c_), OpenFailure::kUnavailable);
+  restart(b_);
+  wait();
+  EXPECT_EQ(open(c_), OpenFailure::kUnavailable);
+  a_.start();
+  wait();
+  ASSERT_EQ(open(c_), std::nullopt);
+  EXPECT_EQ(ending(c_), Finish::kCancelled);
+}
+
+TEST_F(CopiedDisks, AWholeGroupComesBackByItself) {
+  save_ten_tokens_without(c_, a_);
+  for (const auto& member : members_) {
+    ++member->disk.place;
+    restart(*member);
+  }
+  wait();
+  for (const auto& member : members_) EXPECT_TRUE((*member)->health().current);
+  ASSERT_EQ(open(c_), std::nullopt);
+  EXPECT_EQ(saved(c_), 10);
+}
+
+TEST_F(CopiedDisks, TheEndOfTheLogIsGuardedWhileAPeerWouldNotMissIt) {
+  create(a_);
+  EXPECT_FALSE(a_.disk.end_of_log_guarded);
+  c_.crash();
+  wait();
+  drive(a_, 1);
+  EXPECT_TRUE(a_.disk.end_of_log_guarded);
+}
+
+class Regrouping : public Declarations {
+ protected:
+  static constexpr StreamId kFinished{2, 2};
+
+  // Only A and B have a finished stream, and ten tokens of a running one.
+  Regrouping() {
+    save_ten_tokens_without(c_, a_);
+    create(a_, kFinished);
+    drive(a_, kMaxTokens, kFinished);
+    a_.crash();
+    b_.crash();
+  }
+
+  // Each new member, with whose disk it gets.
+  std::vector<SimMember*> regroup(const std::map<NodeId, SimMember*>& disks) {
+    ReplicaOptions options;
+    for (const auto& [node, old] : disks) options.members.push_back(node);
+    std::vector<SimMember*> group;
+    for (const auto& [node, old] : disks) {
+      group.push_back(members_.emplace_back(std::make_unique<SimMember>(network_, node, options)).get());
+      if (old != nullptr) group.back()->disk = old->disk;
+      group.back()->start();
+    }
+    wait();
+    return group;
+  }
+
+  void expect_streams_on(const std::vector<SimMember*>& group) {
+    for (SimMember* member : group) {
+      EXPECT_TRUE((*member)->health().current);
+      ASSERT_EQ(open(*member, kFinished), std::nullopt);
+      EXPECT_EQ(saved(*member, kFinished), kMaxTokens);
+      ASSERT_EQ(open(*member), std::nullopt);
+      EXPECT_EQ(saved(*member), 10);
+    }
+    drive(*group.back(), 20);
+    cancel(*group.back());
+    EXPECT_EQ(ending(*group.front()), Finish::kCancelled);
+    EXPECT_EQ(saved(*group.front()), 20);
+  }
+};
+
+TEST_F(Regrouping, EveryMemberMayGetAnotherName) {
+  expect_streams_on(regroup({{7, &c_}, {8, &a_}, {9, &b_}}));
+}
+
+TEST_F(Regrouping, AMemberMayBeReplacedByOneOfAnotherName) {
+  expect_streams_on(regroup({{2, &b_}, {3, &c_}, {9, nullptr}}));
+}
+
+TEST_F(Regrouping, ThreeMayBecomeFiveAndThreeAgain) {
+  const auto five = regroup({{1, &a_}, {2, &b_}, {3, &c_}, {4, nullptr}, {5, nullptr}});
+  for (SimMember* member : five) member->crash();
+  expect_streams_on(regroup({{3, five[2]}, {4, five[3]}, {5, five[4]}}));
+}
+
+TEST_F(Regrouping, AMinorityOfTheFormerDisksWaitsForTheOperator) {
+  const auto group = regroup({{3, &c_}, {8, nullptr}, {9, nullptr}});
+  SimMember& former = *group[0];
+  EXPECT_THAT(former->health().store_error, HasSubstr("other coordinators"));
+  EXPECT_EQ(open(*group[1]), OpenFailure::kUnavailable);
+  EXPECT_FALSE(former->declare_lost(former.node, false));
+  ASSERT_TRUE(former->declare_lost(former.node, true));
+  wait();
+  EXPECT_EQ(open(*group[1]), OpenFailure::kNoSuchStream);
+}
+
+TEST_F(Regrouping, OneOfThreeGoesOnAloneOnlyWhenToldAndMayThenGrow) {
+  SimMember& alone = *regroup({{1, &a_}})[0];
+  EXPECT_FALSE(alone->health().has_majority);
+  ASSERT_TRUE(alone->declare_lost(alone.node, true));
+  wait();
+  alone.crash();
+  expect_streams_on(regroup({{1, &alone}, {8, nullptr}, {9, nullptr}}));
+}
+
+TEST_F(Regrouping, AStartWithTheWrongClusterFileCanBeTakenBack) {
+  SimMember& mistaken = *regroup({{1, &a_}})[0];
+  mistaken.crash();
+  expect_streams_on(regroup({{1, &mistaken}, {2, &b_}, {3, &c_}}));
+}
+
+}  // namespace
+}  // namespace moehub
