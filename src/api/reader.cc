@@ -37,9 +37,13 @@ void ClientReader::on_opened(Opened opened, Micros now) {
                  .message = "another version saved this stream",
                  .resumable = true});
   }
+  std::optional<MadeWith> made_with = made_with_in(opened.request.presentation);
   if (const uint64_t model = opened.request.model_fingerprint;
-      model != front_.options.model_fingerprint &&
-      !front_.options.models_with_this_tokenizer.contains(model)) {
+      !made_with && (model == front_.options.model_fingerprint ||
+                     front_.options.models_with_this_tokenizer.contains(model))) {
+    made_with = front_.parser.made_with();
+  }
+  if (!made_with || made_with->vocabulary != front_.parser.made_with().vocabulary) {
     return fail({409, "wrong_model", "this stream was made with another model, whose tokenizer may differ"});
   }
   if (reading_.form == Form::kSnapshot && opened.request.retention != kNever) {
@@ -48,13 +52,13 @@ void ClientReader::on_opened(Opened opened, Micros now) {
   if (reading_.as_response) presentation->shape = Shape::kResponse;
   worded_as_response_ = presentation->shape == Shape::kResponse;
   request_ = std::move(opened.request);
+  made_with_ = std::move(*made_with);
   const AnswerLayout layout(request_.generation);
   if (layout.has_scores()) logprobs_ = std::make_unique<Logprobs>(front_.tokenizer, request_.generation);
-  const Subject subject{reading_.id,    request_,        front_.options.model.name,
-                        *presentation,  reading_.cursor, front_.tokenizer,
-                        logprobs_.get()};
+  const Subject subject{reading_.id,     request_,         made_with_.name, *presentation,
+                        reading_.cursor, front_.tokenizer, logprobs_.get()};
   wording_ = worded_as_response_ ? word_as_response(subject) : word_as_completion(subject);
-  text_.emplace(&front_.tokenizer, front_.options.model, request_.generation);
+  text_.emplace(&front_.tokenizer, made_with_.end_tokens(), request_.generation);
   tokens_.reserve(request_.generation.max_tokens);
   saved_at_opening_ = layout.answer_tokens_in(opened.saved_tokens);
   ended_at_opening_ = opened.ended;
@@ -220,7 +224,8 @@ std::optional<ApiError> ClientReader::cursor_past(size_t length) const {
 
 AnswerSoFar ClientReader::answer() const {
   AnswerSoFar answer{.tokens = tokens_, .finish = finish_};
-  AnswerText text(&front_.tokenizer, front_.options.model, request_.generation);
+  AnswerText text(&front_.tokenizer, made_with_.end_tokens(), request_.generation);
+  if (shows_only_prompt(request_.generation)) return answer;
   for (const Token token : tokens_) answer.text += text.push(token).text;
   return answer;
 }

@@ -78,6 +78,7 @@ class ClientReader {
   Reading reading_;
   Front& front_;
   Request request_;
+  MadeWith made_with_;
   std::unique_ptr<Logprobs> logprobs_;
   std::unique_ptr<Wording> wording_;
   std::optional<AnswerText> text_;

@@ -39,6 +39,10 @@ ApiResult<> ApiServer::convert_text(Call& call) {
 }
 
 ApiResult<Reading> ApiServer::reading_of(const Call& call, Form form) {
+  if (call.name.find(',') != std::string::npos || call.name.find("-of-") != std::string::npos) {
+    return refuse(400, "invalid_value",
+                  "this id stands for several choices; send each choice's `stream_id` in turn", "id");
+  }
   const auto id = parse_public_id(call.name);
   if (!id) return tl::unexpected(unknown_stream());
   return Reading{.id = *id,

@@ -9,6 +9,11 @@
 
 namespace moehub {
 
+// `max_tokens` was 0, so the one token that is made is neither shown nor counted.
+inline bool shows_only_prompt(const Generation& generation) {
+  return generation.extras && generation.extras->prompt_only;
+}
+
 // Where things are in the 32-bit words that a stream's record calls its tokens. Usually each word is a token
 // of the answer. With logprobs each position has an entry of several: the token's logprob, each alternative's
 // id and logprob, and last the token. With `echo` too, entries begin at the prompt's second token. So scores
@@ -20,7 +25,9 @@ class AnswerLayout {
 
   AnswerLayout() = default;
   explicit AnswerLayout(const Generation& generation)
-      : prompt_length_(generation.prompt.size()), first_position_(prompt_length_) {
+      : prompt_length_(generation.prompt.size()),
+        first_position_(prompt_length_),
+        prompt_only_(shows_only_prompt(generation)) {
     if (!generation.extras || !generation.extras->top_logprobs) return;
     // Bounded, because even a saved request that cannot be computed is measured.
     entry_words_ = 2 + 2 * std::min(*generation.extras->top_logprobs, kMaxWords);
@@ -40,6 +47,7 @@ class AnswerLayout {
   uint32_t answer_tokens_in(uint32_t words) const {
     return std::max(position_after(words), prompt_length_) - prompt_length_;
   }
+  uint32_t shown_tokens_in(uint32_t words) const { return prompt_only_ ? 0 : answer_tokens_in(words); }
   // The answer's tokens, from index `first`.
   std::vector<Token> answer_in(std::span<const uint32_t> words, uint32_t first = 0) const {
     std::vector<Token> tokens;
@@ -53,6 +61,7 @@ class AnswerLayout {
   uint32_t prompt_length_ = 0;
   uint32_t first_position_ = 0;
   uint32_t entry_words_ = 1;
+  bool prompt_only_ = false;
 };
 
 // The most that its record can hold, or 0 without logprobs.

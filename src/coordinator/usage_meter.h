@@ -25,8 +25,8 @@ class UsageMeter {
   void count_up_to(Stream& stream, uint32_t words) {
     Drive& drive = stream.drive;
     if (drive.number == 0 || words <= drive.counted) return;
-    const uint32_t before = drive.layout.answer_tokens_in(std::exchange(drive.counted, words));
-    tell(Used{.owner = stream.owner, .completion_tokens = drive.layout.answer_tokens_in(words) - before});
+    const uint32_t before = drive.layout.shown_tokens_in(std::exchange(drive.counted, words));
+    tell(Used{.owner = stream.owner, .completion_tokens = drive.layout.shown_tokens_in(words) - before});
   }
 
   void on_ended(Stream& stream, const RecordView& record, Micros wall) {
@@ -39,7 +39,7 @@ class UsageMeter {
     const Request& request = record.request;
     tell(Finished{stream.id, stream.owner, record.ending,
                   static_cast<uint32_t>(request.generation.prompt.size()),
-                  AnswerLayout(request.generation).answer_tokens_in(length), wall - request.created_wall});
+                  AnswerLayout(request.generation).shown_tokens_in(length), wall - request.created_wall});
   }
 
  private:

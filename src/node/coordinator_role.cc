@@ -89,6 +89,12 @@ class CoordinatorRole final : public NodeRole {
 
 Result<std::unique_ptr<NodeRole>> open_coordinator(const NodeSpec& spec, const ModelFolder& model,
                                                    Network& network) {
+  if (model.has_outdated_tokenizer) {
+    spdlog::warn(
+        "{} gives some texts other ids than `transformers`, and may turn users' text into control tokens; "
+        "import its checkpoint again",
+        spec.config.model);
+  }
   auto role = std::make_unique<CoordinatorRole>(spec, model);
   return role->open(*model.weights, network).map([&] { return std::unique_ptr<NodeRole>(std::move(role)); });
 }

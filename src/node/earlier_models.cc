@@ -10,6 +10,11 @@ namespace moehub {
 // The notes are empty folders, tokenizers/DIGEST/FINGERPRINT, so there is no content to be damaged.
 std::set<uint64_t> note_tokenizer(const std::filesystem::path& data_dir, const ModelFolder& model) {
   uint64_t digest = model.config.eos_token;
+  // 0.7.0 left these out, so its notes on imported models cannot be trusted, and are not found.
+  if (model.tokenizer->is_from_checkpoint()) {
+    const std::vector<Token>& ends = model.config.other_end_tokens;
+    digest = XXH3_64bits_withSeed(ends.data(), ends.size() * sizeof(Token), digest);
+  }
   for (Token token = 0; token < model.tokenizer->size(); ++token) {
     const std::string_view bytes = model.tokenizer->bytes_of(token);
     digest = XXH3_64bits_withSeed(bytes.data(), bytes.size(), digest);

@@ -8,9 +8,9 @@
 
 namespace moehub {
 
-// A saved answer is token ids, which another tokenizer would turn into other text. This notes in `data_dir`
-// which tokenizer `model` has, and returns the fingerprints of all the models noted there with the same one.
-// Whatever the disk loses only makes the set smaller.
+// A stream that 0.7.0 or earlier saved names only its model's fingerprint. This notes in `data_dir` which
+// tokenizer and end tokens `model` has, and returns the fingerprints of all the models noted there with the
+// same. Whatever the disk loses only makes the set smaller.
 std::set<uint64_t> note_tokenizer(const std::filesystem::path& data_dir, const ModelFolder& model);
 
 }  // namespace moehub

@@ -62,9 +62,24 @@ Parsed<Pieces> template_pieces(const Chat& chat, const json& body, const ChatTem
   json variables = given != nullptr ? *given : json::object();
   if (!variables.is_object())
     return refuse_field("chat_template_kwargs", "invalid_type", "must be an object");
+  for (const char* ours : {"messages", "add_generation_prompt", "continue_final_message", "bos_token",
+                           "eos_token", "pad_token", "unk_token"}) {
+    const json* value = find_field(variables, ours);
+    if (value == nullptr || *value == (ours == std::string_view("add_generation_prompt"))) continue;
+    return refuse_field(fmt::format("chat_template_kwargs.{}", ours), "unsupported_parameter",
+                        "cannot be changed");
+  }
   if (const json* documents = find_field(body, "documents")) variables["documents"] = *documents;
   json& messages = variables["messages"] = json::array();
-  for (const Turn& turn : chat.turns) messages.push_back({{"role", turn.role}, {"content", turn.content}});
+  for (const Turn& turn : chat.turns) {
+    json message{{"role", turn.role}, {"content", turn.content}};
+    for (const char* detail : kMessageDetails) {
+      const json* value =
+          chat.messages != nullptr ? find_field(chat.messages->at(messages.size()), detail) : nullptr;
+      if (value != nullptr) message[detail] = *value;
+    }
+    messages.push_back(std::move(message));
+  }
   Result<Pieces> pieces = chat_template->render(variables, chat.now_s);
   if (pieces) return std::move(*pieces);
   return refuse_field(chat.field, "invalid_value",
@@ -80,8 +95,9 @@ Parsed<std::vector<Turn>> parse_turns(const json& messages, std::string_view fie
   for (const json& message : messages) {
     const std::string place = fmt::format("{}[{}]", field, turns.size());
     if (!message.is_object()) return refuse_field(place, "invalid_type", "must be an object");
-    if (const json* calls = find_field(message, "tool_calls"); calls != nullptr && !calls->empty()) {
-      return refuse_field(place + ".tool_calls", "unsupported_parameter", "is not supported");
+    for (const char* call : {"tool_calls", "function_call"}) {
+      if (const json* given = find_field(message, call); given != nullptr && !given->empty())
+        return refuse_field(fmt::format("{}.{}", place, call), "unsupported_parameter", "is not supported");
     }
     const Parsed<std::string_view> role = parse_role(message, place + ".role");
     if (!role) return tl::unexpected(role.error());
@@ -90,6 +106,18 @@ Parsed<std::vector<Turn>> parse_turns(const json& messages, std::string_view fie
     turns.push_back({std::string(*role), std::move(*content)});
   }
   return turns;
+}
+
+Parsed<> refuse_details_in(const json& messages, std::string_view field, const Tokenizer& tokenizer) {
+  const ChatTemplate* chat_template = tokenizer.chat_template();
+  for (size_t i = 0; chat_template != nullptr && messages.is_array() && i < messages.size(); ++i) {
+    for (const char* detail : kMessageDetails) {
+      if (find_field(messages[i], detail) == nullptr || !chat_template->mentions(detail)) continue;
+      return refuse_field(fmt::format("{}[{}].{}", field, i, detail), "unsupported_parameter",
+                          "is only for /v1/chat/completions");
+    }
+  }
+  return {};
 }
 
 std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, const Tokenizer& tokenizer) {

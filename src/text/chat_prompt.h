@@ -14,6 +14,13 @@ struct Turn {
   std::string content;
 };
 
+// What else a message can tell a template. A Turn does not keep these.
+constexpr const char* kMessageDetails[] = {"name", "reasoning_content"};
+
+// For messages that will be kept as turns: refuses a detail that the model's template would read.
+Parsed<> refuse_details_in(const nlohmann::json& messages, std::string_view field,
+                           const Tokenizer& tokenizer);
+
 // `messages` is a chat's list, or the same list as the `input` of a response.
 Parsed<std::vector<Turn>> parse_turns(const nlohmann::json& messages, std::string_view field);
 
@@ -22,8 +29,9 @@ std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, const Tokeni
 
 struct Chat {
   std::vector<Turn> turns;
-  std::string_view field;  // what the request calls them
-  int64_t now_s = 0;       // for a template that tells the date; 0 if that must not be told
+  std::string_view field;                    // what the request calls them
+  int64_t now_s = 0;                         // for a template that tells the date; 0 if that must not be told
+  const nlohmann::json* messages = nullptr;  // if set, one for each turn, with its details
 };
 
 // By the checkpoint's template, which also sees `chat_template_kwargs` and `documents` in `body`.

@@ -23,6 +23,8 @@ const json& unsupported_settings() {
     "bad_words": [[]], "allowed_token_ids": [], "truncate_prompt_tokens": [], "prompt_embeds": [],
     "response_format": [{"type": "text"}], "structured_outputs": [{}], "grammar": [""], "json_schema": [],
     "guided_json": [], "guided_regex": [], "guided_choice": [], "guided_grammar": [],
+    "regex": [""], "ebnf": [""], "structural_tag": [], "min_new_tokens": [0], "stop_regex": [[]],
+    "no_stop_trim": [false], "lora_path": [], "custom_logit_processor": [],
     "tools": [[]], "tool_choice": ["none", "auto"], "functions": [[]], "function_call": ["none", "auto"]})");
   return settings;
 }
@@ -149,6 +151,10 @@ Parsed<std::vector<Token>> parse_prompt(const json& body, const Tokenizer& token
 }
 
 }  // namespace
+
+bool limits_answer(const json& body) {
+  return find_field(body, name_of_limit(body, "max_tokens")) != nullptr;
+}
 
 Parsed<std::vector<Token>> parse_token_ids(const json& list, std::string_view field,
                                            const TokenLimits& limits) {

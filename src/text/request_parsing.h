@@ -36,6 +36,9 @@ struct ParsedGeneration {
   bool seed_given = false;  // if not, the seed is 0 and the caller may choose one
 };
 
+// Whether it has `max_tokens`, under any of its names.
+bool limits_answer(const nlohmann::json& body);
+
 // What an API calls these fields.
 struct FieldNames {
   std::string_view prompt = "prompt";

@@ -1,7 +1,10 @@
 """Fields of an answer that the reference cannot check, against the text itself and the SDK."""
 
+import re
+
 import openai
 import pytest
+from harness import wait_until
 
 FIRST_BYTE_TOKEN = 3
 
@@ -54,3 +57,25 @@ def test_alternatives_come_likeliest_first_in_every_choice(shared_cluster):
     for choice in shared_cluster.coordinators[0].post("/v1/completions", body).json()["choices"]:
         for alternatives in choice["logprobs"]["top_logprobs"]:
             assert list(alternatives.values()) == sorted(alternatives.values(), reverse=True)
+
+
+def test_scoring_with_no_answer_shows_and_counts_no_token_anywhere(start_cluster):
+    node = start_cluster(workers=2, coordinators=1).coordinators[0]
+    body = {"prompt": "The ferry", "echo": True, "logprobs": 0, "max_tokens": 0}
+    scoring = node.stream(body).read()
+    assert scoring.finish_reason == "length" and scoring.indexes == []
+    response = node.get(f"/v1/responses/{scoring.stream_id}").json()
+    assert (response["output"], response["usage"]["output_tokens"], response["max_output_tokens"]) == (
+        [],
+        0,
+        0,
+    )
+    assert node.get(f"/v1/responses/{scoring.stream_id}?stream=true").read().indexes == []
+
+    node.stream({"prompt": "Hi", "max_tokens": 7, "ignore_eos": True}).read()
+    wait_until(lambda: completion_tokens_counted(node) >= 7, "the usage")
+    assert completion_tokens_counted(node) == 7
+
+
+def completion_tokens_counted(node):
+    return sum(map(int, re.findall(r'"completion_tokens": ?(\d+)', node.get("/usage").text())))

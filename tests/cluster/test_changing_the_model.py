@@ -40,12 +40,12 @@ def test_the_procedure_changes_the_model_and_changes_it_back(start_cluster, tmp_
     assert first.resume(finished.stream_id).read().chunks == finished.chunks
     assert first.resume(unfinished.stream_id).json()["error"]["code"] == "wrong_model"
 
-    # Without the note, it cannot know that the tokenizer is the same.
+    # The stream itself says which tokenizer it needs.
     first.kill()
     shutil.rmtree(first.data_dir / "tokenizers")
     first.restart()
     cluster.wait_calm()
-    assert first.resume(finished.stream_id).json()["error"]["code"] == "wrong_model"
+    assert first.resume(finished.stream_id).read().chunks == finished.chunks
 
     follow_the_procedure(cluster, tmp_path, old)
     assert cluster.finish(first.resume(unfinished.stream_id)) == cluster.expected(long_body)

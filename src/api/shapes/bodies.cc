@@ -43,6 +43,7 @@ struct Served {
   const Tokenizer& tokenizer;
   TokenLimits limits;
   int64_t now_s = 0;  // as in Chat
+  uint32_t answer_room = 1;
 };
 
 Parsed<std::vector<Token>> parse_messages(const json& body, const Served& served) {
@@ -52,8 +53,8 @@ Parsed<std::vector<Token>> parse_messages(const json& body, const Served& served
       .and_then([&] { return require(body, "messages"); })
       .and_then([&](const json* messages) { return parse_turns(*messages, "messages"); })
       .and_then([&](std::vector<Turn> turns) {
-        return encode_chat({std::move(turns), "messages", served.now_s}, body, served.tokenizer,
-                           served.limits);
+        return encode_chat({std::move(turns), "messages", served.now_s, &body.at("messages")}, body,
+                           served.tokenizer, served.limits);
       });
 }
 
@@ -76,7 +77,12 @@ Parsed<ParsedGeneration> parse_response(const json& body, const Served& served, 
   if (instructions != nullptr && !instructions->is_string()) {
     return refuse_field("instructions", "invalid_type", "must be a string");
   }
-  const Parsed<std::vector<Turn>> all = conversation_of(body, recalled);
+  const Parsed<std::vector<Turn>> all =
+      conversation_of(body, recalled).and_then([&](std::vector<Turn> turns) {
+        return refuse_details_in(body.at("input"), "input", served.tokenizer).map([&] {
+          return std::move(turns);
+        });
+      });
   if (!all) return tl::unexpected(all.error());
   const auto parse_from = [&](size_t first) {
     std::vector<Turn> turns(all->begin() + first, all->end());
@@ -89,15 +95,20 @@ Parsed<ParsedGeneration> parse_response(const json& body, const Served& served, 
         });
   };
   Parsed<ParsedGeneration> whole = parse_from(0);
-  if (!is_too_long(whole) || !truncates(body)) return whole;
+  const auto lacks_room = [&](const Parsed<ParsedGeneration>& parsed) {
+    return is_too_long(parsed) ||
+           (parsed && !limits_answer(body) && parsed->generation.max_tokens < served.answer_room);
+  };
+  if (!truncates(body) || !lacks_room(whole)) return whole;
   // Templates expect a conversation to begin with the user.
   std::vector<size_t> starts;
   for (size_t i = 1; i < all->size(); ++i) {
     if ((*all)[i].role == "user") starts.push_back(i);
   }
-  const auto fitting =
-      std::ranges::partition_point(starts, [&](size_t first) { return is_too_long(parse_from(first)); });
-  return fitting == starts.end() ? whole : parse_from(*fitting);
+  if (starts.empty()) return whole;
+  // The last turn stays, even if it leaves less room.
+  return parse_from(*std::partition_point(starts.begin(), starts.end() - 1,
+                                          [&](size_t first) { return lacks_room(parse_from(first)); }));
 }
 
 Parsed<std::string> parse_echoed(const json& body, const json& defaults) {
@@ -178,13 +189,15 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
   ApiResult<json> body = parse_for_our_model(request.body);
   if (!body) return tl::unexpected(body.error());
   const std::string key(request.header("idempotency-key"));
-  if (key.empty()) return order_of(std::move(*body), shape, key, owner, wall, recalled);
+  const uint32_t answer_room = std::min(kDefaultMaxTokens, options_.model.context_limit / 2);
+  if (key.empty()) return order_of(std::move(*body), shape, key, owner, wall, recalled, answer_room);
   std::vector<json> earlier_bodies = as_earlier_releases_read(*body, shape);
-  ApiResult<Order> order = order_of(std::move(*body), shape, key, owner, wall, recalled);
+  ApiResult<Order> order = order_of(std::move(*body), shape, key, owner, wall, recalled, answer_room);
   if (!order) return order;
   mark_choices(order->choices, digest_of_attempt(owner, key, shape, request.body));
   for (json& earlier_body : earlier_bodies) {
-    const ApiResult<Order> earlier = order_of(std::move(earlier_body), shape, key, owner, wall, recalled);
+    const ApiResult<Order> earlier =
+        order_of(std::move(earlier_body), shape, key, owner, wall, recalled, kEarlierAnswerRoom);
     for (size_t i = 0; earlier && i < earlier->choices.size(); ++i)
       order->choices.at(i).unmarked_ids.push_back(earlier->choices[i].id);
   }
@@ -192,7 +205,7 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
 }
 
 ApiResult<Order> BodyParser::order_of(json body, Shape shape, const std::string& key, OwnerId owner,
-                                      Micros wall, const Recalled& recalled) const {
+                                      Micros wall, const Recalled& recalled, uint32_t answer_room) const {
   Parsed<Choices> choices =
       refuse_unsupported_in(shape, body).and_then([&] { return take_choices(body, shape); });
   if (!choices) return tl::unexpected(bad_request(choices.error()));
@@ -202,7 +215,8 @@ ApiResult<Order> BodyParser::order_of(json body, Shape shape, const std::string&
     if (!mentions->empty()) return Order{.mentions = std::move(*mentions)};
   }
   // Attempts with one key must make one prompt, on whatever day they arrive.
-  const Served served{tokenizer_, options_.model, key.empty() ? wall / kSecond : seconds_in_key(key)};
+  const Served served{tokenizer_, options_.model, key.empty() ? wall / kSecond : seconds_in_key(key),
+                      answer_room};
   Order order{.choices_per_prompt = choices->per_prompt};
   uint64_t score_words = 0;
   for (size_t i = 0; i < std::max<size_t>(choices->prompts.size(), 1); ++i) {
@@ -230,6 +244,7 @@ ApiResult<Order> BodyParser::order_of(json body, Shape shape, const std::string&
       choice.request.generation.sampling.seed += parsed->seed_given ? sample : order.choices.size() - 1;
       choice.id = key.empty() ? name_at_random(choice.request, presentation, parsed->seed_given, wall)
                               : name_by_key(choice.request, presentation, parsed->seed_given, key);
+      add_made_with(made_with_, choice.request.presentation);
     }
   }
   return order;

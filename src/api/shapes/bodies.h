@@ -36,7 +36,9 @@ class BodyParser {
  public:
   // Both must outlive this.
   BodyParser(const ApiOptions& options, const Tokenizer& tokenizer)
-      : options_(options), tokenizer_(tokenizer) {}
+      : options_(options), tokenizer_(tokenizer), made_with_(MadeWith::of(options.model, tokenizer)) {}
+
+  const MadeWith& made_with() const { return made_with_; }
 
   // Validates everything, and names each stream: at random, or by a hash if there is an Idempotency-Key.
   ApiResult<Order> order(Shape shape, const HttpRequest& request, OwnerId owner, Micros wall,
@@ -48,11 +50,13 @@ class BodyParser {
 
  private:
   ApiResult<nlohmann::json> parse_for_our_model(const std::string& text) const;
+  // Truncation leaves `answer_room` tokens for an answer that has no limit of its own.
   ApiResult<Order> order_of(nlohmann::json body, Shape shape, const std::string& key, OwnerId owner,
-                            Micros wall, const Recalled& recalled) const;
+                            Micros wall, const Recalled& recalled, uint32_t answer_room) const;
 
   const ApiOptions& options_;
   const Tokenizer& tokenizer_;
+  const MadeWith made_with_;
 };
 
 }  // namespace moehub

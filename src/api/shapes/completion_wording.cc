@@ -20,9 +20,13 @@ class CompletionWording final : public Wording {
   }
 
   void append_token(uint32_t index, Token token, const TextPiece& piece, std::string& out) const override {
-    out.append(chunk_start_).append(R"("token_index":)");
-    append_number(index, out);
-    out += R"(,"choices":[{"index":0,)";
+    out += chunk_start_;
+    if (!prompt_only_) {
+      out += R"("token_index":)";
+      append_number(index, out);
+      out += ',';
+    }
+    out += R"("choices":[{"index":0,)";
     if (chat_) {
       out += index == 0 ? R"("delta":{"role":"assistant","content":)" : R"("delta":{"content":)";
     } else {

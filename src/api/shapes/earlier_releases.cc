@@ -1,10 +1,11 @@
 #include "api/shapes/earlier_releases.h"
 
 #include <limits>
+#include <optional>
 
 #include <nlohmann/json.hpp>
 
-#include "text/request_fields.h"
+#include "text/chat_prompt.h"
 
 namespace moehub {
 namespace {
@@ -28,12 +29,31 @@ json differences_in_0_6(const json& body, Shape shape) {
   return patch;
 }
 
+// Empty if it understood the same.
+std::optional<json> as_0_7_read(const json& body, Shape shape) {
+  if (shape == Shape::kResponse && body.value("truncation", json()) == "auto" && !limits_answer(body))
+    return body;
+  const json* messages = shape == Shape::kChat ? find_field(body, "messages") : nullptr;
+  if (messages == nullptr || !messages->is_array()) return std::nullopt;
+  std::optional<json> earlier;
+  for (size_t i = 0; i < messages->size(); ++i) {
+    for (const char* detail : kMessageDetails) {
+      if (find_field((*messages)[i], detail) == nullptr) continue;
+      if (!earlier) earlier = body;
+      earlier->at("messages")[i].erase(detail);
+    }
+  }
+  return earlier;
+}
+
 }  // namespace
 
 std::vector<json> as_earlier_releases_read(const json& body, Shape shape) {
   std::vector<json> bodies;
+  const std::optional<json> in_0_7 = as_0_7_read(body, shape);
+  if (in_0_7) bodies.push_back(*in_0_7);
   if (const json patch = differences_in_0_6(body, shape); !patch.empty())
-    bodies.emplace_back(body).merge_patch(patch);
+    bodies.emplace_back(in_0_7.value_or(body)).merge_patch(patch);
   return bodies;
 }
 

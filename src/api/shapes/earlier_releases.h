@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <vector>
 
 #include <nlohmann/json_fwd.hpp>
@@ -12,5 +13,8 @@ namespace moehub {
 // gave it. For each that understood this body otherwise, this returns a body that now means what it
 // understood.
 std::vector<nlohmann::json> as_earlier_releases_read(const nlohmann::json& body, Shape shape);
+
+// What their truncation left for an answer. Those bodies must be parsed with this.
+constexpr uint32_t kEarlierAnswerRoom = 1;
 
 }  // namespace moehub

@@ -12,6 +12,23 @@ struct Versioned {
   Presentation presentation;
 };
 
+struct Saved {
+  Presentation presentation;
+  std::optional<MadeWith> made_with;
+};
+
+std::optional<Saved> decode_saved(const std::string& text) {
+  ByteView rest(reinterpret_cast<const uint8_t*>(text.data()), text.size());
+  Versioned read;
+  if (!wire::decode_prefix(rest, read) || read.version != kPresentationVersion ||
+      read.presentation.shape > Shape::kResponse) {
+    return std::nullopt;
+  }
+  Saved saved{std::move(read.presentation)};
+  if (!rest.empty() && !wire::decode(rest, saved.made_with.emplace())) return std::nullopt;
+  return saved;
+}
+
 }  // namespace
 
 std::string Presentation::encode() const {
@@ -21,13 +38,19 @@ std::string Presentation::encode() const {
 }
 
 std::optional<Presentation> Presentation::decode(const std::string& saved) {
-  const ByteView bytes(reinterpret_cast<const uint8_t*>(saved.data()), saved.size());
-  Versioned read;
-  if (!wire::decode(bytes, read) || read.version != kPresentationVersion ||
-      read.presentation.shape > Shape::kResponse) {
-    return std::nullopt;
-  }
-  return read.presentation;
+  std::optional<Saved> read = decode_saved(saved);
+  if (!read) return std::nullopt;
+  return std::move(read->presentation);
+}
+
+void add_made_with(const MadeWith& made_with, std::string& saved) {
+  Bytes bytes;
+  wire::encode(made_with, bytes);
+  saved.append(bytes.begin(), bytes.end());
+}
+
+std::optional<MadeWith> made_with_in(const std::string& saved) {
+  return decode_saved(saved).value_or(Saved()).made_with;
 }
 
 }  // namespace moehub

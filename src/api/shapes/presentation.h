@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "api/shapes/made_with.h"
 #include "base/wire.h"
 #include "text/chat_prompt.h"
 
@@ -30,5 +31,11 @@ struct Presentation {
   // Empty if another version wrote it.
   static std::optional<Presentation> decode(const std::string& saved);
 };
+
+// This follows the presentation in its saved form. It is added after naming, so that it changes no stream's
+// id.
+void add_made_with(const MadeWith& made_with, std::string& saved);
+// Empty for a stream that 0.7.0 or earlier saved.
+std::optional<MadeWith> made_with_in(const std::string& saved);
 
 }  // namespace moehub

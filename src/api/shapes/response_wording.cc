@@ -45,6 +45,7 @@ class ResponseWording final : public Wording {
  public:
   explicit ResponseWording(const Subject& subject)
       : subject_(subject),
+        prompt_only_(shows_only_prompt(subject.request.generation)),
         item_id_("msg_" + subject.id.to_string()),
         delta_start_(fmt::format("event: response.output_text.delta\n"
                                  R"(data: {{"type":"response.output_text.delta","item_id":"{}",)"
@@ -60,7 +61,7 @@ class ResponseWording final : public Wording {
   }
 
   void append_token(uint32_t index, Token token, const TextPiece& piece, std::string& out) const override {
-    if (index + kOpeningEvents < subject_.cursor.event) return;
+    if (prompt_only_ || index + kOpeningEvents < subject_.cursor.event) return;
     out += delta_start_;
     append_number(index + kOpeningEvents, out);
     out += R"(,"token_index":)";
@@ -77,7 +78,8 @@ class ResponseWording final : public Wording {
     out += "}\n\n";
   }
 
-  void append_closing(const AnswerSoFar& answer, bool /*finish_sent*/, std::string& out) const override {
+  void append_closing(const AnswerSoFar& made, bool /*finish_sent*/, std::string& out) const override {
+    const AnswerSoFar& answer = shown(made);
     const uint32_t next = answer.tokens.size() + kOpeningEvents;
     append_event(next, "response.output_text.done",
                  in_part({{"text", answer.text}, {"logprobs", json::array()}}), out, answer);
@@ -90,7 +92,8 @@ class ResponseWording final : public Wording {
     out += kDoneEvent;
   }
 
-  void append_error(const ApiError& error, const AnswerSoFar& answer, std::string& out) const override {
+  void append_error(const ApiError& error, const AnswerSoFar& made, std::string& out) const override {
+    const AnswerSoFar& answer = shown(made);
     uint32_t number = answer.tokens.size() + kOpeningEvents;
     // A resumable error is no part of the stream. It repeats the last number, so resuming after it skips
     // nothing.
@@ -105,10 +108,15 @@ class ResponseWording final : public Wording {
   }
 
   std::string whole(const AnswerSoFar& answer) const override {
-    return with_logprobs(response(answer), answer);
+    return with_logprobs(response(shown(answer)), shown(answer));
   }
 
  private:
+  const AnswerSoFar& shown(const AnswerSoFar& made) const {
+    static const AnswerSoFar kNothing{.finish = Finish::kLength};
+    return prompt_only_ && !made.tokens.empty() ? kNothing : made;
+  }
+
   void append_logprobs(uint32_t first, uint32_t end, std::string& out) const {
     if (subject_.logprobs != nullptr) return subject_.logprobs->append_list(first, end, out);
     out += "[]";
@@ -156,7 +164,7 @@ class ResponseWording final : public Wording {
                 {"background", request.background},
                 {"store", request.retention == kNever},
                 {"truncation", "disabled"},
-                {"max_output_tokens", request.generation.max_tokens},
+                {"max_output_tokens", prompt_only_ ? 0 : request.generation.max_tokens},
                 {"output", answer.tokens.empty() ? json::array() : json::array({message(answer)})},
                 {"error", nullptr},
                 {"incomplete_details", nullptr},
@@ -180,6 +188,7 @@ class ResponseWording final : public Wording {
   }
 
   const Subject subject_;
+  const bool prompt_only_;
   const std::string item_id_;
   const std::string delta_start_;
 };
