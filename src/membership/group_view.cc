@@ -14,10 +14,31 @@ namespace {
 // The fields that the roster and the plan depend on.
 auto standing(const NodeReport& report) {
   return std::tie(report.boot, report.draining, report.can_propose, report.worker.plan,
-                  report.worker.assigned, report.worker.loaded, report.worker.fault);
+                  report.worker.assigned, report.worker.loaded, report.worker.unloadable,
+                  report.worker.fault);
+}
+
+// Before `report` replaces the member's last.
+void note_progress(Member& member, const NodeReport& report, Micros now) {
+  const WorkerState& before = member.report.worker;
+  const WorkerState& worker = report.worker;
+  const bool restarted = report.boot != member.report.boot;
+  if (restarted && !has_tried_all(before)) ++member.failed_starts;
+  if (worker.plan != 0 && has_tried_all(worker)) member.failed_starts = 0;
+  const bool waits_to_drop = !std::ranges::includes(worker.assigned, worker.loaded);
+  if (member.failed_starts == 0 &&
+      (restarted || has_tried_all(worker) || waits_to_drop || worker.loaded != before.loaded)) {
+    member.last_progress = now;
+  }
 }
 
 }  // namespace
+
+bool has_tried_all(const WorkerState& worker) {
+  return std::ranges::all_of(worker.assigned, [&](PartId part) {
+    return holds(worker.loaded, part) || holds(worker.unloadable, part);
+  });
+}
 
 Micros Member::round_trip() const {
   std::vector<Echo> sorted(echoes.begin(), echoes.end());
@@ -55,8 +76,11 @@ void GroupView::reconfigure(const ClusterConfig& config, Micros now) {
 }
 
 Member& GroupView::add(const NodeConfig& node, Micros now) {
-  return members_.emplace_back(
-      Member{.config = node, .id = node.id(), .machine = node.machine_id(), .last_available = now});
+  return members_.emplace_back(Member{.config = node,
+                                      .id = node.id(),
+                                      .machine = node.machine_id(),
+                                      .last_available = now,
+                                      .last_progress = now});
 }
 
 void GroupView::index_members() {
@@ -75,7 +99,8 @@ Member* GroupView::find(NodeId node) { return const_cast<Member*>(std::as_const(
 Member* GroupView::record(NodeId from, const NodeReport& report, Micros now, Micros wall) {
   const auto unknown = [&](PartId part) { return part >= layout_.part_count(); };
   if (report.group != group_ || std::ranges::any_of(report.worker.assigned, unknown) ||
-      std::ranges::any_of(report.worker.loaded, unknown)) {
+      std::ranges::any_of(report.worker.loaded, unknown) ||
+      std::ranges::any_of(report.worker.unloadable, unknown)) {
     return nullptr;
   }
   Member* member = find(from);
@@ -86,6 +111,7 @@ Member* GroupView::record(NodeId from, const NodeReport& report, Micros now, Mic
     index_members();
   }
   changed_ |= standing(report) != standing(member->report);
+  note_progress(*member, report, now);
   member->report = report;
   member->heard = true;
   if (report.answers > 0 && report.answers <= now) {
@@ -112,6 +138,7 @@ void GroupView::tick(Micros now, Micros overslept) {
   for (Member& member : members_) {
     member.last_answer = std::min(now, member.last_answer + overslept);
     member.last_available = std::min(now, member.last_available + overslept);
+    member.last_progress = std::min(now, member.last_progress + overslept);
     if (member.live && member.id != self_ && now - member.last_answer > config_.settings.silence_timeout) {
       MOEHUB_PROBE("membership.silent");
       lose(member, "it has fallen silent");
@@ -176,6 +203,19 @@ uint32_t GroupView::majority() const {
 bool GroupView::sees_majority() const {
   return std::ranges::count_if(members_, [](const Member& m) { return !m.is_worker() && m.live; }) >=
          majority();
+}
+
+uint32_t GroupView::workers_reached() const {
+  return std::ranges::count_if(members_, [](const Member& member) {
+    return member.is_worker() && !member.config.spare && member.live;
+  });
+}
+
+bool GroupView::is_outreached() const {
+  const uint32_t reached = workers_reached();
+  return std::ranges::any_of(members_, [&](const Member& peer) {
+    return peer.id != self_ && peer.live && peer.report.can_propose && peer.report.workers_reached > reached;
+  });
 }
 
 const Member* GroupView::proposer() const {

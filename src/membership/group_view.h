@@ -14,6 +14,9 @@
 
 namespace moehub {
 
+// Whether it has loaded each part that it was assigned, or failed to.
+bool has_tried_all(const WorkerState& worker);
+
 struct Member {
   static constexpr size_t kEchoesKept = 9;
 
@@ -36,12 +39,16 @@ struct Member {
   bool heard = false;
   bool live = false;
   Micros last_answer = 0;
-  Micros last_available = 0;  // or when it became a member
-  std::deque<Echo> echoes;    // the last few
+  Micros last_available = 0;   // or when it became a member
+  Micros last_progress = 0;    // in loading; while it has nothing to load, that is its last report
+  uint32_t failed_starts = 0;  // since it last had nothing to load
+  std::deque<Echo> echoes;     // the last few
 
   bool is_worker() const { return config.role == Role::kWorker; }
   // It can be counted on to go on serving.
-  bool available() const { return live && !report.draining && report.worker.fault.empty(); }
+  bool staying() const { return live && !report.draining; }
+  // And it holds all that it should.
+  bool available() const { return staying() && report.worker.fault.empty(); }
   Micros round_trip() const;    // the median
   Micros clock_offset() const;  // ahead of ours
 };
@@ -76,6 +83,9 @@ class GroupView {
   const std::vector<PartId>& missing_parts() const { return missing_parts_; }
   const std::string& missing_coverage() const { return missing_coverage_; }
   bool sees_majority() const;
+  uint32_t workers_reached() const;
+  // Whether a peer that is able to propose reaches more workers.
+  bool is_outreached() const;
   // The first live coordinator, by name, that is able to; null if there is none.
   const Member* proposer() const;
   // Empty if the group would still serve without `member` and the nodes that are `about_to_drain`.

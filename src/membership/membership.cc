@@ -19,6 +19,9 @@ namespace {
 
 // Time to hear what the workers hold, before a starting coordinator plans around those that it has not.
 constexpr Micros kListenBeforeProposing = 3 * kRollCallInterval;
+// Coordinators hear of a worker's start or death at slightly different times, which must not change the
+// proposer.
+constexpr Micros kOutreachedPatience = 5 * kRollCallInterval;
 // Writing the status takes the thread that saves tokens, so many askers share one.
 constexpr Micros kStatusLife = 100 * kMillisecond;
 // Of each roll call in the group's token rate, which so covers about a second.
@@ -110,7 +113,8 @@ class Membership::Impl {
                       .link_bytes = link_bytes_(),
                       .facts = facts_,
                       .coordinator = state,
-                      .can_propose = can_propose()};
+                      .can_propose = can_propose(),
+                      .workers_reached = view.workers_reached()};
     for (const auto& [lane, totals] : lane_reports_) add_hub_report(totals, report.hubs);
     return report;
   }
@@ -122,7 +126,7 @@ class Membership::Impl {
   bool can_propose() const {
     const bool has_listened = clock.now() >= started_ + kListenBeforeProposing ||
                               std::ranges::all_of(view.members(), &Member::heard);
-    return has_listened && view.sees_majority();
+    return has_listened && view.sees_majority() && !is_cut_off_;
   }
 
   void call(const Member& member) { transport_.send(Address::of(member.id), RollCall{clock.now()}); }
@@ -153,6 +157,8 @@ class Membership::Impl {
     const Micros overslept = elapsed - kRollCallInterval;
     if (overslept > view.config().settings.silence_timeout) MOEHUB_PROBE("membership.woke_from_pause");
     view.tick(now, overslept);
+    if (!view.is_outreached()) reached_most_at_ = now;
+    is_cut_off_ = now - reached_most_at_ > kOutreachedPatience;
     ledger_.fade(elapsed);
     const uint64_t tokens = ledger_.totals().hubs.tokens;
     const double rate =
@@ -228,7 +234,9 @@ class Membership::Impl {
   DrainCommands commands_;
   const Micros started_;
   Micros last_tick_;
-  size_t called_ = 0;  // members, since the last tick
+  Micros reached_most_at_ = started_;
+  bool is_cut_off_ = false;  // from workers that a peer reaches
+  size_t called_ = 0;        // members, since the last tick
   std::map<Lane, HubReport> lane_reports_;
   uint64_t tokens_at_tick_ = 0;
   double token_rate_ = 0;

@@ -19,6 +19,14 @@ constexpr Micros kClaimTimeout = 400 * kMillisecond;
 constexpr Micros kRestAfterAskingEverySpare = 5 * kSecond;
 constexpr uint64_t kCoordinatorSlots = 8;
 
+// For one part, on the slowest disk that is still of use.
+Micros load_patience(const GroupView& view) {
+  constexpr uint64_t kSlowBytesPerSecond = 20'000'000;
+  const std::vector<PartNeed> needs = part_needs(view.layout(), view.model(), view.config().settings);
+  const uint64_t largest = std::ranges::max(needs, {}, &PartNeed::weight_bytes).weight_bytes;
+  return static_cast<Micros>(20 + largest / kSlowBytesPerSecond) * kSecond;
+}
+
 // Every coordinator makes the same first plan. One that takes over while it is on its way has heard only some
 // workers report it, and must not plan the others afresh.
 void complete_first_plan(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats) {
@@ -35,7 +43,11 @@ void complete_first_plan(const std::vector<PartNeed>& needs, std::vector<WorkerS
 }  // namespace
 
 Proposer::Proposer(const GroupView& view, const Ledger& ledger, Clock& clock, Transport& transport)
-    : view_(view), ledger_(ledger), clock_(clock), transport_(transport) {}
+    : view_(view),
+      ledger_(ledger),
+      clock_(clock),
+      transport_(transport),
+      load_patience_(load_patience(view)) {}
 
 void Proposer::step(bool resend) {
   if (view_.proposer() != &view_.self()) {
@@ -57,22 +69,35 @@ void Proposer::step(bool resend) {
   // Parts move only when every earlier change is complete, and every copy that is counted is really there.
   const bool settled = std::ranges::all_of(view_.members(), [&](const Member& member) {
     const WorkerState& worker = member.report.worker;
-    return !counts(member) || (dismissed(member) && worker.loaded.empty()) ||
-           (member.available() && worker.plan == plan_ && worker.loaded == worker.assigned);
+    return !counts(member) || is_stuck(member) || (dismissed(member) && worker.loaded.empty()) ||
+           (member.staying() && worker.plan == plan_ && has_tried_all(worker) &&
+            std::ranges::includes(worker.assigned, worker.loaded));
   });
   const int wanted = spares_wanted();
   if (wanted > 0 && clock_.now() >= next_claim_) claim_next_spare();
   if (wanted < 0 && settled) dismiss_a_spare();
 
   std::vector<WorkerSeat> seats = current_seats();
+  const std::vector<WorkerSeat> aside = set_aside(seats, -spares_wanted());
   improve(seats, settled && !renumber_);
+  complete(seats, aside);
   adopt(seats);
   send_assignments(resend);
 }
 
 bool Proposer::counts(const Member& member) const {
+  return member.is_worker() &&
+         (member.staying() || clock_.now() - member.last_available <= view_.config().settings.restore_after);
+}
+
+bool Proposer::is_stuck(const Member& member) const {
+  const Micros patience = member.failed_starts > 0 ? 0 : load_patience_;
+  return clock_.now() - member.last_progress > view_.config().settings.restore_after + patience;
+}
+
+bool Proposer::needs_stand_in(const Member& member) const {
   const bool in_grace = clock_.now() - member.last_available <= view_.config().settings.restore_after;
-  return member.is_worker() && (member.available() || in_grace);
+  return is_stuck(member) || !(member.available() || in_grace);
 }
 
 bool Proposer::dismissed(const Member& member) const {
@@ -90,8 +115,10 @@ std::vector<PartId> Proposer::intended_parts(const Member& member) const {
 // A worker loads nothing until it has dropped what is leaving, so workers could otherwise wait in a circle.
 bool Proposer::will_keep(const Member& member, PartId part) const {
   const std::vector<PartId> intended = intended_parts(member);
-  const std::vector<PartId>& loaded = member.report.worker.loaded;
-  return holds(intended, part) && (holds(loaded, part) || std::ranges::includes(intended, loaded));
+  const WorkerState& worker = member.report.worker;
+  const bool will_load =
+      !is_stuck(member) && !holds(worker.unloadable, part) && std::ranges::includes(intended, worker.loaded);
+  return holds(intended, part) && (holds(worker.loaded, part) || will_load);
 }
 
 template <typename Keeps>
@@ -100,7 +127,7 @@ bool Proposer::two_others(const Member& member, Keeps keeps) const {
   uint32_t keepers = 0;
   bool one_machine = true;
   for (const Member& other : view_.members()) {
-    if (other.id == member.id || !other.is_worker() || !other.available()) continue;
+    if (other.id == member.id || !other.is_worker() || !other.staying()) continue;
     one_machine &= other.machine == member.machine;
     if (!keeps(other)) continue;
     machines.insert(other.machine);
@@ -114,12 +141,15 @@ std::vector<WorkerSeat> Proposer::current_seats() {
   for (const Member& member : view_.members()) {
     if (!counts(member)) continue;
     WorkerSeat seat = seat_for(member.config, view_.model().layers * view_.model().experts);
+    if (member.heard) seat.memory = member.report.worker.memory;
+    seat.barred = member.report.worker.unloadable;
     seat.parts = intended_parts(member);
+    std::erase_if(seat.parts, [&](PartId part) { return holds(seat.barred, part); });
     const auto stranded = [&](PartId part) {
       return !holds(seat.parts, part) &&
              !two_others(member, [&](const Member& other) { return will_keep(other, part); });
     };
-    if (member.available() && std::ranges::any_of(member.report.worker.loaded, stranded)) {
+    if (member.staying() && std::ranges::any_of(member.report.worker.loaded, stranded)) {
       MOEHUB_PROBE("membership.move_undone");
       seat.parts = member.report.worker.loaded;
       if (dismissed(member)) targets_.erase(member.id);
@@ -127,6 +157,40 @@ std::vector<WorkerSeat> Proposer::current_seats() {
     if (!dismissed(member)) seats.push_back(std::move(seat));
   }
   return seats;
+}
+
+std::vector<WorkerSeat> Proposer::set_aside(std::vector<WorkerSeat>& seats, int surplus_spares) const {
+  std::vector<WorkerSeat> aside;
+  for (WorkerSeat& seat : std::exchange(seats, {})) {
+    const Member& member = *view_.find(seat.node);
+    const bool surplus = member.config.spare && !needs_stand_in(member) && surplus_spares-- > 0;
+    (surplus || is_stuck(member) ? aside : seats).push_back(std::move(seat));
+  }
+  return aside;
+}
+
+void Proposer::complete(std::vector<WorkerSeat>& seats, const std::vector<WorkerSeat>& aside) const {
+  const auto needs = [this] { return part_needs(view_.layout(), view_.model(), view_.config().settings); };
+  for (const WorkerSeat& seat : aside) {
+    seats.push_back(seat);
+    if (view_.find(seat.node)->config.spare && !seat.parts.empty()) continue;
+    std::vector<WorkerSeat> filled = seats;
+    place_extra_copies(needs(), filled);
+    seats.back() = std::move(filled.back());
+  }
+  for (WorkerSeat& seat : seats) {
+    // A seat that is too full gives up only what two others can take, since it would wait for ever.
+    const auto is_stranded = [&](PartId part) {
+      return !holds(seat.parts, part) && std::ranges::count_if(seats, [&](const WorkerSeat& other) {
+                                           return holds(other.parts, part);
+                                         }) < 2;
+    };
+    const Member& member = *view_.find(seat.node);
+    if (member.staying() && std::ranges::any_of(member.report.worker.loaded, is_stranded))
+      seat.parts = member.report.worker.loaded;
+  }
+  if (std::ranges::any_of(seats, [](const WorkerSeat& seat) { return !seat.barred.empty(); }))
+    retry_barred_parts(needs(), seats);
 }
 
 void Proposer::improve(std::vector<WorkerSeat>& seats, bool settled) {
@@ -208,7 +272,8 @@ int Proposer::spares_wanted() const {
   int wanted = 0;
   for (const Member& member : view_.members()) {
     if (member.is_worker())
-      wanted += member.config.spare ? -(counts(member) && !dismissed(member)) : !counts(member);
+      wanted +=
+          member.config.spare ? -(!needs_stand_in(member) && !dismissed(member)) : needs_stand_in(member);
   }
   return wanted;
 }

@@ -24,14 +24,21 @@ class Proposer {
  private:
   // Absent workers keep their place for restore_after, so that a restart moves nothing.
   bool counts(const Member& member) const;
+  // It keeps dying while it loads, or its load hangs. It is given parts, but they are not counted on.
+  bool is_stuck(const Member& member) const;
+  // It has been absent, draining, failed or stuck for restore_after.
+  bool needs_stand_in(const Member& member) const;
   bool dismissed(const Member& member) const;
   std::vector<PartId> intended_parts(const Member& member) const;
   bool will_keep(const Member& member, PartId part) const;
-  // Whether two available workers besides `member`, on different machines, satisfy `keeps`.
+  // Whether two staying workers besides `member`, on different machines, satisfy `keeps`.
   template <typename Keeps>
   bool two_others(const Member& member, Keeps keeps) const;
 
   std::vector<WorkerSeat> current_seats();
+  // Takes out the seats that the group must learn to do without.
+  std::vector<WorkerSeat> set_aside(std::vector<WorkerSeat>& seats, int surplus_spares) const;
+  void complete(std::vector<WorkerSeat>& seats, const std::vector<WorkerSeat>& aside) const;
   void improve(std::vector<WorkerSeat>& seats, bool settled);
   void adopt(const std::vector<WorkerSeat>& seats);
   void send_assignments(bool resend);
@@ -43,6 +50,7 @@ class Proposer {
   const Ledger& ledger_;
   Clock& clock_;
   Transport& transport_;
+  const Micros load_patience_;
 
   uint64_t plan_ = 0;  // 0 while another coordinator proposes
   bool renumber_ = false;

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Micros kUnaskedReportInterval = 2 * kRollCallInterval;
 constexpr Micros kLoadRetryInterval = 5 * kSecond;
+// After this a part may be assigned again in place of another, in case its file has been mended.
+constexpr Micros kFailureMemory = 60 * kSecond;
 constexpr Micros kLeavingCheckInterval = 20 * kMillisecond;
 
 }  // namespace
@@ -19,7 +21,9 @@ constexpr Micros kLeavingCheckInterval = 20 * kMillisecond;
 WorkerAgent::WorkerAgent(const ClusterConfig& config, const Layout& layout, PartHost& host, Clock& clock,
                          Transport& transport, uint64_t seed)
     : part_count_(layout.part_count()), host_(host), clock_(clock), transport_(transport), boot_(seed) {
-  MOEHUB_CHECK(config.find(transport.self().node()));
+  const NodeConfig* self = config.find(transport.self().node());
+  MOEHUB_CHECK(self != nullptr);
+  memory_ = self->memory;
   reconfigure(config);
 }
 
@@ -142,28 +146,59 @@ void WorkerAgent::load_assigned_parts() {
   if (loading_) {
     const std::optional<Result<>> outcome = host_.finish_load();
     if (!outcome) return;
-    if (*outcome) {
-      loaded_.insert(*loading_);
-      fault_.clear();
-      spdlog::info("loaded part {} ({} of {}) in {} ms", *loading_, loaded_.size(), assignment_.parts.size(),
-                   (now - load_began_) / kMillisecond);
-    } else {
-      fault_ = outcome->error().message;
-      retry_load_at_ = now + kLoadRetryInterval;
-      spdlog::error("cannot load part {}: {}", *loading_, fault_);
-    }
+    note_load(*loading_, *outcome, now);
     loading_.reset();
-    changed_ = true;
     drop_released_parts();
   }
-  const auto next =
-      std::ranges::find_if(assignment_.parts, [&](PartId part) { return !loaded_.contains(part); });
-  if (next == assignment_.parts.end()) return fault_.clear();
+  changed_ |= std::erase_if(failures_, [&](const auto& failure) {
+                return now - failure.second.at > kFailureMemory && !holds(assignment_.parts, failure.first);
+              }) > 0;
   // The new parts may need the memory of those that are leaving.
-  if (!leaving_since_.empty() || now < retry_load_at_) return;
-  loading_ = *next;
+  if (!leaving_since_.empty()) return;
+  loading_ = next_to_load(now);
+  if (!loading_) return;
   load_began_ = now;
-  host_.begin_load(*next);
+  host_.begin_load(*loading_);
+}
+
+void WorkerAgent::note_load(PartId part, const Result<>& outcome, Micros now) {
+  changed_ = true;
+  if (!outcome) {
+    failures_[part] = {outcome.error().message, now};
+    return spdlog::error("cannot load part {}: {}", part, outcome.error().message);
+  }
+  loaded_.insert(part);
+  failures_.erase(part);
+  spdlog::info("loaded part {} ({} of {}) in {} ms", part, loaded_.size(), assignment_.parts.size(),
+               (now - load_began_) / kMillisecond);
+}
+
+// Those that have not failed go first.
+std::optional<PartId> WorkerAgent::next_to_load(Micros now) const {
+  std::optional<PartId> next;
+  Micros failed_at = now - kLoadRetryInterval;
+  for (const PartId part : assignment_.parts) {
+    if (loaded_.contains(part)) continue;
+    const auto failure = failures_.find(part);
+    if (failure == failures_.end()) return part;
+    if (failure->second.at > failed_at) continue;
+    next = part;
+    failed_at = failure->second.at;
+  }
+  return next;
+}
+
+WorkerState WorkerAgent::state() const {
+  WorkerState state{.plan = assignment_.plan,
+                    .assigned = assignment_.parts,
+                    .loaded = {loaded_.begin(), loaded_.end()},
+                    .memory = memory_,
+                    .load = host_.load()};
+  for (const auto& [part, failure] : failures_) {
+    state.unloadable.push_back(part);
+    if (state.fault.empty() && holds(assignment_.parts, part)) state.fault = failure.message;
+  }
+  return state;
 }
 
 void WorkerAgent::report(NodeId coordinator, Micros answers) {
@@ -176,11 +211,7 @@ void WorkerAgent::report(NodeId coordinator, Micros answers) {
                                                        .drained = drained(),
                                                        .link_bytes = host_.link_bytes(),
                                                        .facts = facts_,
-                                                       .worker = {.plan = assignment_.plan,
-                                                                  .assigned = assignment_.parts,
-                                                                  .loaded = {loaded_.begin(), loaded_.end()},
-                                                                  .fault = fault_,
-                                                                  .load = host_.load()}});
+                                                       .worker = state()});
 }
 
 }  // namespace moehub

@@ -50,12 +50,20 @@ class WorkerAgent final : public Actor {
   std::optional<GroupId> group() const { return group_; }
 
  private:
+  struct Failure {
+    std::string message;
+    Micros at = 0;
+  };
+
   void join(GroupId group);
   void on_assignment(const Assignment& assignment);
   void on_claim(Address from, const Claim& claim);
   void set_draining(bool draining);
   void drop_released_parts();
   void load_assigned_parts();
+  void note_load(PartId part, const Result<>& outcome, Micros now);
+  std::optional<PartId> next_to_load(Micros now) const;
+  WorkerState state() const;
   void report(NodeId coordinator, Micros answers);
 
   const uint32_t part_count_;
@@ -63,6 +71,7 @@ class WorkerAgent final : public Actor {
   Clock& clock_;
   Transport& transport_;
   const uint64_t boot_;
+  uint64_t memory_ = 0;
   Settings settings_;
   NodeFacts facts_;
   std::map<GroupId, std::vector<NodeId>> coordinators_of_;
@@ -75,8 +84,7 @@ class WorkerAgent final : public Actor {
   std::map<PartId, Micros> leaving_since_;
   std::optional<PartId> loading_;
   Micros load_began_ = 0;
-  Micros retry_load_at_ = 0;
-  std::string fault_;
+  std::map<PartId, Failure> failures_;
   DrainState drain_;
   bool changed_ = false;
   Micros next_turn_ = 0;

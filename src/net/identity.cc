@@ -22,11 +22,12 @@ Result<Hello> check_hello(ByteView body, const Identity& self) {
   if (peer.model_fingerprint != self.model_fingerprint)
     return differs("model fingerprint", fmt::format("{:016x}", peer.model_fingerprint),
                    fmt::format("{:016x}", self.model_fingerprint));
-  if (self.group && peer.group == self.group) {
-    if (peer.coordinators != self.coordinators)
-      return differs("coordinator list", peer.coordinators, self.coordinators);
-    if (peer.layout != self.layout) return differs("layout", peer.layout, self.layout);
-  }
+  if (self.group && peer.group == self.group && peer.coordinators != self.coordinators)
+    return differs("coordinator list", peer.coordinators, self.coordinators);
+  // A spare may work in any group, and a gateway has no layout.
+  const bool share_parts = (!self.group || !peer.group || peer.group == self.group) && !self.layout.empty() &&
+                           !peer.layout.empty();
+  if (share_parts && peer.layout != self.layout) return differs("layout", peer.layout, self.layout);
   return hello;
 }
 

@@ -5,6 +5,7 @@
 
 #include "node/link_setup.h"
 #include "plan/config_changes.h"
+#include "plan/planner.h"
 
 namespace moehub {
 namespace {
@@ -17,6 +18,15 @@ Result<> check_same_place(const ClusterConfig& edited, const NodeSpec& spec) {
       coordinator_list(edited, self->group) != coordinator_list(spec.config, before.group))
     return fail("this node's role, group or coordinators changed, which takes a restart");
   return {};
+}
+
+// Where the file leaves the cut open, its workers and settings decide it. Another model's is not known here.
+Result<Cut> cut_at_next_start(ClusterConfig edited, const NodeSpec& spec) {
+  if (edited.model != spec.config.model) return spec.config.cut;
+  if (settle_fixed_layout(edited, spec.model)) return edited.cut;
+  const Result<Layout> layout = settle_layout(edited, spec.model);
+  if (!layout) return fail("no node could start from it: " + layout.error().message);
+  return edited.cut;
 }
 
 }  // namespace
@@ -32,13 +42,17 @@ Result<ClusterConfig> ConfigWatch::read_at_start() {
 
 std::optional<ClusterConfig> ConfigWatch::read_again(const NodeSpec& spec) {
   Result<ClusterConfig> config = read();
-  const Result<> usable = config.and_then([&](const auto& edited) { return check_same_place(edited, spec); });
+  const Result<Cut> usable = config.and_then([&](const ClusterConfig& edited) {
+    return check_same_place(edited, spec).and_then([&] { return cut_at_next_start(edited, spec); });
+  });
   error_ = usable ? "" : usable.error().message;
   if (!usable) {
     spdlog::error("ignored the changed cluster file: {}", error_);
     return {};
   }
   latest_ = *config;
+  // So that it shows as awaiting a restart.
+  if (latest_.cut == at_start_.cut && *usable != spec.config.cut) latest_.cut = *usable;
   spdlog::info("read the cluster file again: {} nodes", config->nodes.size());
   if (const auto keys = facts(spec).awaits_restart; !keys.empty())
     spdlog::warn("not in force until this node restarts: {}", fmt::join(keys, ", "));

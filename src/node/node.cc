@@ -88,11 +88,24 @@ class Node {
     return run_on_cores(cores_.first(1)).and_then([this] { return run_on_cores(cores_.subspan(1)); });
   }
 
+  // Running nodes take any edit of the workers, so they must also start from one that leaves too little room.
+  // Only a new coordinator refuses, which is enough to stop a new cluster.
+  Result<Layout> choose_layout() {
+    Result<Layout> layout = settle_layout(spec_.config, spec_.model);
+    std::error_code missing;
+    const bool is_new = std::filesystem::is_empty(spec_.self().data_dir, missing) || missing;
+    if (layout || (is_new && spec_.self().role == Role::kCoordinator)) return layout;
+    const std::optional<Layout> fixed = settle_fixed_layout(spec_.config, spec_.model);
+    if (!fixed) return layout;
+    spdlog::error("starting although {}", layout.error().message);
+    return *fixed;
+  }
+
   Result<> open_with(const ModelFolder& model) {
     spec_.model = model.config;
     spec_.model_fingerprint = model.fingerprint;
     const NodeConfig& self = spec_.self();
-    return settle_layout(spec_.config, spec_.model)
+    return choose_layout()
         .and_then([&](Layout layout) {
           spec_.layout = std::move(layout);
           return lock_folder(self.data_dir);

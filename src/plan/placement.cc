@@ -32,8 +32,13 @@ class Board {
     domain_count_ = one_machine_ ? seats.size() : machines.size();
     for (size_t seat = 0; seat < seats.size(); ++seat) {
       for (const PartId part : std::exchange(seats[seat].parts, {})) {
-        if (part < needs.size() && fits(seat, part)) add(seat, part);
+        if (part < needs.size() && may_hold(seat, part)) add(seat, part);
       }
+    }
+    // Larger caches or less memory can leave a seat too full. Its commonest parts go.
+    for (size_t seat = 0; seat < seats.size(); ++seat) {
+      const auto commonness = [this](PartId part) { return std::pair(copies(part), part); };
+      while (!has_room(seat, {})) remove(seat, std::ranges::max(seats[seat].parts, {}, commonness));
     }
   }
 
@@ -57,11 +62,7 @@ class Board {
     return !holders_[part].domains.contains(domain(seat));
   }
 
-  bool fits(size_t seat, PartId part) const {
-    return used_[seat].bytes + needs_[part].bytes() <= seats_[seat].memory &&
-           used_[seat].experts + needs_[part].experts <= seats_[seat].max_experts &&
-           !std::ranges::binary_search(seats_[seat].parts, part);
-  }
+  bool fits(size_t seat, PartId part) const { return has_room(seat, needs_[part]) && may_hold(seat, part); }
 
   bool leads_a_team(PartId part) const { return needs_[part].team == part; }
   // Whether an extra copy would be of use there.
@@ -123,7 +124,7 @@ class Board {
   template <typename GiveUp>
   bool swap_in(size_t seat, PartId part, GiveUp give_up) {
     std::vector<PartId> held = seats_[seat].parts;
-    if (std::ranges::binary_search(held, part)) return false;
+    if (!may_hold(seat, part)) return false;
     std::ranges::stable_sort(held, {}, [&](PartId other) { return pressure(other, seats_[seat].speed); });
     std::vector<std::pair<PartId, std::optional<size_t>>> undo;
     for (const PartId other : held) {
@@ -155,6 +156,14 @@ class Board {
     uint32_t count = 0;
     double speed = 0;
   };
+
+  bool has_room(size_t seat, const PartNeed& need) const {
+    return used_[seat].bytes + need.bytes() <= seats_[seat].memory &&
+           used_[seat].experts + need.experts <= seats_[seat].max_experts;
+  }
+  bool may_hold(size_t seat, PartId part) const {
+    return !std::ranges::binary_search(seats_[seat].parts, part) && !holds(seats_[seat].barred, part);
+  }
 
   uint32_t domain(size_t seat) const { return one_machine_ ? seats_[seat].node : seats_[seat].machine; }
 
@@ -288,6 +297,21 @@ void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<WorkerSe
     } else {
       open.erase(part);
     }
+  }
+}
+
+void retry_barred_parts(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats) {
+  std::vector<WorkerSeat> unbarred = seats;
+  for (WorkerSeat& seat : unbarred) seat.barred.clear();
+  Board board(needs, unbarred);
+  for (size_t seat = 0; seat < seats.size(); ++seat) {
+    if (unbarred[seat].parts != seats[seat].parts) continue;  // too full as it is
+    std::vector<PartId> barred = seats[seat].barred;
+    std::ranges::stable_sort(barred, {}, [&](PartId part) { return board.copies(part); });
+    for (const PartId part : barred) {
+      if (board.fits(seat, part)) board.add(seat, part);
+    }
+    seats[seat].parts = unbarred[seat].parts;
   }
 }
 

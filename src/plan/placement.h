@@ -35,7 +35,8 @@ struct WorkerSeat {
   uint64_t memory = 0;
   uint32_t max_experts = 0;
   uint32_t speed = 100;
-  std::vector<PartId> parts;  // ascending
+  std::vector<PartId> parts;   // ascending
+  std::vector<PartId> barred;  // it cannot load these
   bool operator==(const WorkerSeat&) const = default;
 };
 
@@ -56,6 +57,10 @@ std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs,
 // Fills the remaining room. Each copy goes to the part with the most load for its holders' speed, but every
 // part gets a third before any gets a fourth: with three, streams still have a standby after one loss.
 void place_extra_copies(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats);
+
+// Gives each seat's barred parts whatever room nothing else has taken, the scarcest first, so that it goes on
+// trying them.
+void retry_barred_parts(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats);
 
 enum class Loads : uint8_t { kEstimated, kMeasured };
 

@@ -167,9 +167,7 @@ Result<Cut> choose_cut(const ClusterConfig& config, const ModelConfig& model) {
   return *best;
 }
 
-}  // namespace
-
-Result<Layout> settle_layout(ClusterConfig& config, const ModelConfig& model) {
+Result<> check_cut(const ClusterConfig& config, const ModelConfig& model) {
   if (config.cut.spans > model.layers) {
     return fail(fmt::format("spans: {} is more than the model's {} layers", config.cut.spans, model.layers));
   }
@@ -177,15 +175,33 @@ Result<Layout> settle_layout(ClusterConfig& config, const ModelConfig& model) {
     return fail(fmt::format("shards_per_layer: {} is more than the {} experts in a layer",
                             config.cut.shards_per_layer, model.experts));
   }
+  return {};
+}
+
+Layout adopt_cut(const Cut& cut, ClusterConfig& config, const ModelConfig& model) {
+  config.cut = cut;
+  config.settings.hub_lanes = hub_lanes_for(config.settings, cut.kind.value(), model);
+  return make_layout(cut, model);
+}
+
+}  // namespace
+
+Result<Layout> settle_layout(ClusterConfig& config, const ModelConfig& model) {
+  if (const Result<> possible = check_cut(config, model); !possible) return tl::unexpected(possible.error());
   const auto without_workers = [&](GroupId group) { return config.workers(group).empty(); };
   if (config.groups().empty() || std::ranges::any_of(config.groups(), without_workers)) {
     return fail("every group needs a worker");
   }
-  return choose_cut(config, model).map([&](const Cut& cut) {
-    config.cut = cut;
-    config.settings.hub_lanes = hub_lanes_for(config.settings, *cut.kind, model);
-    return make_layout(cut, model);
-  });
+  return choose_cut(config, model).map([&](const Cut& cut) { return adopt_cut(cut, config, model); });
+}
+
+std::optional<Layout> settle_fixed_layout(ClusterConfig& config, const ModelConfig& model) {
+  const Cut wanted = config.cut;
+  if (!wanted.kind || !check_cut(config, model)) return std::nullopt;
+  const bool has_spans = wanted.spans != 0 || wanted.kind == LayoutKind::kPerLayer;
+  const bool has_shards = wanted.shards_per_layer != 0 || wanted.kind == LayoutKind::kSpans;
+  if (!has_spans || !has_shards) return std::nullopt;
+  return adopt_cut(candidate_cuts(wanted, *wanted.kind, model, 1).front(), config, model);
 }
 
 Layout make_layout(const Cut& cut, const ModelConfig& model) {

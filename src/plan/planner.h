@@ -3,6 +3,7 @@
 // From a cluster file and a model's shape to the cut. Pure and deterministic, so all nodes agree.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,9 @@ namespace moehub {
 // room for min_copies of every part; the error gives the shortfall in bytes. Every node calls it at start.
 // Write the config back afterwards, so that editing the list of workers cannot change the cut.
 Result<Layout> settle_layout(ClusterConfig& config, const ModelConfig& model);
+
+// As settle_layout, for a file that leaves nothing of the cut open, but whether or not the copies fit.
+std::optional<Layout> settle_fixed_layout(ClusterConfig& config, const ModelConfig& model);
 
 // `cut` leaves nothing open.
 Layout make_layout(const Cut& cut, const ModelConfig& model);

@@ -36,10 +36,12 @@ struct WorkerLoad {
 };
 
 struct WorkerState {
-  uint64_t plan = 0;             // the number of its assignment; 0 since it started
-  std::vector<PartId> assigned;  // by that plan
-  std::vector<PartId> loaded;    // including those that it is giving up
-  std::string fault;             // why the last load failed
+  uint64_t plan = 0;               // the number of its assignment; 0 since it started
+  std::vector<PartId> assigned;    // by that plan
+  std::vector<PartId> loaded;      // including those that it is giving up
+  std::vector<PartId> unloadable;  // these have failed lately; ascending, like the others
+  std::string fault;               // why an assigned part failed
+  uint64_t memory = 0;             // in force, whatever the cluster file says by now
   WorkerLoad load;
 };
 
@@ -90,6 +92,7 @@ struct NodeReport {
   // From coordinators only.
   CoordinatorState coordinator;
   bool can_propose = false;
+  uint32_t workers_reached = 0;
   HubReport hubs;  // summed over its lanes
 };
 

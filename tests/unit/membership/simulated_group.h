@@ -21,10 +21,11 @@ class FakeHost final : public PartHost {
  public:
   explicit FakeHost(Clock& clock) : clock_(clock) {}
 
-  void begin_load(PartId part) override { loading_ = {part, clock_.now() + 10 * kMillisecond}; }
+  void begin_load(PartId part) override { loading_ = {part, clock_.now() + load_time}; }
   std::optional<Result<>> finish_load() override {
     if (clock_.now() < loading_.second) return {};
     if (!fault.empty()) return fail(fault);
+    if (lacking.contains(loading_.first)) return fail("its file is missing");
     EXPECT_TRUE(parts.insert(loading_.first).second);
     most_parts = std::max(most_parts, parts.size());
     return Result<>();
@@ -46,7 +47,9 @@ class FakeHost final : public PartHost {
   size_t most_parts = 0;
   uint32_t streams = 0;
   std::map<PartId, uint64_t> busy_us;
-  std::string fault;
+  std::string fault;  // of every load
+  std::set<PartId> lacking;
+  Micros load_time = 10 * kMillisecond;
   std::function<void(PartId)> on_drop;
 
  private:

@@ -1,0 +1,203 @@
+// Service returns by itself after edits, cuts and workers that cannot load.
+
+#include <gmock/gmock.h>
+
+#include "unit/membership/simulated_group.h"
+
+namespace moehub {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::Ge;
+
+// Each worker has the memory for `spans_each` spans.
+ClusterConfig cluster_with_room(uint32_t workers, uint32_t spans, uint32_t spans_each) {
+  ClusterConfig config = cluster_of(workers);
+  config.cut = {LayoutKind::kSpans, spans};
+  const ModelConfig model = find_preset("fernhollow").value();
+  const uint64_t span_bytes = part_needs(make_layout(config.cut, model), model, config.settings)[0].bytes();
+  for (NodeConfig& node : config.nodes) {
+    if (node.role == Role::kWorker) node.memory = spans_each * span_bytes + span_bytes / 8;
+  }
+  return config;
+}
+
+ClusterConfig with_a_spare(ClusterConfig config) {
+  const uint64_t memory = config.nodes.back().memory;
+  NodeConfig& spare = add_node(config, "spare", Role::kWorker);
+  spare.spare = true;
+  spare.memory = memory;
+  return config;
+}
+
+std::vector<std::string> worker_names(const SimulatedGroup& group) {
+  std::vector<std::string> names;
+  for (const NodeConfig* worker : group.config.workers(0)) names.push_back(worker->name);
+  return names;
+}
+
+void restart(SimulatedGroup& group, const std::string& name) {
+  group.crash(name);
+  group.start(name);
+}
+
+TEST(Recovery, MoreMemoryInTheFileCountsOnlyOnceTheWorkerHasRestarted) {
+  SimulatedGroup group(cluster_with_room(4, 2, 1));
+  group.start_all();
+  for (const std::string& name : worker_names(group)) node_named(group.config, name).memory *= 2;
+  group.reconfigure();
+  group.network.run_for(10 * kSecond);
+  EXPECT_THAT(group.copies(), Each(2));
+  restart(group, "w0");
+  group.network.run_for(kSecond);
+  EXPECT_THAT(group.host("w0").parts, ElementsAre(0, 1));
+}
+
+TEST(Recovery, WorkersShareOutThePartsWhenLargerCachesLeaveRoomForFewer) {
+  SimulatedGroup group(cluster_with_room(4, 2, 2));
+  group.start_all();
+  ASSERT_THAT(group.copies(), Each(4));
+  group.config.settings.planned_streams *= 2;
+  for (const char* name : {"c0", "c1", "c2"}) restart(group, name);
+  group.network.run_for(5 * kSecond);
+  EXPECT_THAT(group.copies(), Each(2));
+  EXPECT_EQ(group.status()["coverage"]["min_copies"], 2);
+}
+
+TEST(Recovery, AnOverfullWorkerKeepsWhatNoOtherCanTake) {
+  SimulatedGroup group(cluster_with_room(2, 2, 2));
+  group.start_all();
+  group.config.settings.planned_streams *= 2;
+  for (const char* name : {"c0", "c1", "c2"}) restart(group, name);
+  group.network.run_for(5 * kSecond);
+  EXPECT_EQ(group.status()["coverage"]["min_copies"], 2);
+}
+
+TEST(Recovery, ACoordinatorThatIsCutOffFromTheWorkersLeavesThePlacementToAnother) {
+  SimulatedGroup group(cluster_with_room(4, 2, 1));
+  group.start_all();
+  for (const std::string& name : worker_names(group)) group.network.cut(node_id_of("c0"), node_id_of(name));
+  for (const std::string& name : worker_names(group)) {
+    restart(group, name);
+    group.network.run_for(4 * kSecond);
+    EXPECT_THAT(group.copies(), Each(2)) << name;
+  }
+}
+
+TEST(Recovery, WorkersThatHaveOnlyTheirOwnFilesGetTheirOwnPartsBack) {
+  SimulatedGroup group(cluster_with_room(6, 6, 2));
+  group.start_all();
+  std::map<std::string, std::set<PartId>> own;
+  for (const std::string& name : worker_names(group)) {
+    own[name] = group.host(name).parts;
+    group.crash(name);
+  }
+  group.network.run_for(8 * kSecond);
+  for (auto worker = own.rbegin(); worker != own.rend(); ++worker) {
+    group.start(worker->first);
+    for (PartId part = 0; part < 6; ++part) {
+      if (!worker->second.contains(part)) group.host(worker->first).lacking.insert(part);
+    }
+    group.network.run_for(kSecond / 2);
+  }
+  for (const Micros wait : {10 * kSecond, 300 * kSecond}) {
+    group.network.run_for(wait);
+    for (const auto& [name, parts] : own) EXPECT_EQ(group.host(name).parts, parts) << name;
+  }
+}
+
+TEST(Recovery, AFileThatComesLateIsLoadedByAWorkerThatIsFullOfOtherParts) {
+  SimulatedGroup group(cluster_with_room(4, 2, 1));
+  for (const NodeConfig& node : group.config.nodes) group.start(node.name);
+  for (const std::string& name : worker_names(group)) group.host(name).lacking = {1};
+  group.network.run_for(10 * kSecond);
+  EXPECT_THAT(group.copies(), ElementsAre(4, 0));
+  for (const std::string& name : worker_names(group)) group.host(name).lacking.clear();
+  group.network.run_for(90 * kSecond);
+  EXPECT_THAT(group.copies(), Each(2));
+}
+
+TEST(Recovery, ASpareStandsInForAWorkerThatKeepsDyingWhileItLoads) {
+  SimulatedGroup group(with_a_spare(cluster_with_room(4, 2, 1)));
+  group.start_all();
+  for (int start = 0; start < 8; ++start) {
+    group.crash("w0");
+    group.network.run_for(kSecond);
+    group.start("w0");
+    group.host("w0").load_time = 2 * kSecond;
+    group.network.run_for(kSecond);
+  }
+  EXPECT_EQ(group.host("spare").parts.size(), 1);
+  EXPECT_THAT(group.copies(), Each(2));
+  group.network.run_for(10 * kSecond);
+  EXPECT_EQ(group.agent("spare").group(), std::nullopt);
+  EXPECT_THAT(group.copies(), Each(2));
+}
+
+TEST(Recovery, ALoadThatHangsHoldsUpNoOtherMove) {
+  SimulatedGroup group(fernhollow_cluster());
+  group.start_all();
+  const std::string hanging = group.holders_of(0)[0];
+  restart(group, hanging);
+  group.host(hanging).load_time = 3600 * kSecond;
+  for (const std::string& name : group.holders_of(3)) group.crash(name);
+  group.network.run_for(60 * kSecond);
+  EXPECT_THAT(group.copies(), Each(Ge(2)));
+}
+
+TEST(Recovery, AReturningWorkerTakesOverFromItsSpare) {
+  for (const char* name : {"w0", "w1", "w2", "w3"}) {
+    SimulatedGroup group(with_a_spare(cluster_with_room(4, 6, 3)));
+    group.start_all();
+    group.crash(name);
+    group.network.run_for(10 * kSecond);
+    ASSERT_EQ(group.agent("spare").group(), 0);
+    group.start(name);
+    group.network.run_for(10 * kSecond);
+    EXPECT_EQ(group.agent("spare").group(), std::nullopt) << name;
+    EXPECT_THAT(group.copies(), Each(2)) << name;
+  }
+}
+
+// The group's own check makes sure that no drop leaves fewer than two copies.
+TEST(Recovery, ServiceReturnsAfterRandomEditsRestartsAndCuts) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedGroup group(with_a_spare(cluster_with_room(6, 6, 4)), seed);
+    const ClusterConfig planned = group.config;
+    auto& random = group.network.random();
+    const auto any = [&](size_t first, size_t count) { return planned.nodes[first + random() % count]; };
+    group.start_all();
+    for (int fault = 0; fault < 30; ++fault) {
+      const NodeConfig worker = any(3, 6);
+      switch (random() % 5) {
+        case 0:
+          node_named(group.config, worker.name).memory = worker.memory * (3 + random() % 4) / 4;
+          group.reconfigure();
+          break;
+        case 1:
+          group.network.cut(any(0, 1).id(), worker.id());
+          break;
+        case 2:
+          restart(group, any(0, 3).name);
+          break;
+        case 3:
+          restart(group, worker.name);
+          group.host(worker.name).lacking = {static_cast<PartId>(worker.id() % 6)};
+          break;
+        default:
+          group.crash(worker.name);
+          group.network.run_for(random() % (8 * kSecond));
+          group.start(worker.name);
+      }
+      group.network.run_for(random() % (3 * kSecond));
+    }
+    group.network.run_for(20 * kSecond);
+    EXPECT_THAT(group.copies(), Each(Ge(2)));
+    EXPECT_EQ(group.membership("c1").missing_coverage(), "");
+  }
+}
+
+}  // namespace
+}  // namespace moehub
