@@ -96,7 +96,7 @@ class Driver final : public Actor, private RecordListener {
   std::vector<StreamId> sample_of_finished(size_t count) {
     std::promise<std::vector<StreamId>> sample;
     on_lane([&] {
-      recover(*store_, [&](const Result<Recovered>& found) {
+      recover(*store_, ReplicaOptions{}.retention, [&](const Result<Recovered>& found) {
         const auto& ended = found.value().ended;
         std::vector<StreamId> ids;
         while (ids.size() < count && !ended.empty()) ids.push_back(ended[random_() % ended.size()].first);

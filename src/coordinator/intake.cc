@@ -38,6 +38,8 @@ void Intake::on_submit(Address from, Submit& submit) {
                            "the request is not valid: " + valid.error().message);
   }
   reader.submits = true;
+  reader.key_mark = submit.key;
+  reader.sent_wall = submit.sent_wall;
   reader.idempotent = submit.idempotent;
   reader.up_to_date = submit.up_to_date && submit.idempotent;
   reader.unsaved = std::move(submit.request);
@@ -57,6 +59,7 @@ void Intake::on_attach(Address from, const Attach& attach, bool cancels) {
   reader.cancels = cancels;
   reader.up_to_date = attach.up_to_date;
   reader.failed = attach.failed;
+  reader.passive = attach.passive;
   if (condition_.broken || (condition_.draining && !cancels)) return turn_away(reader);
   readers_.join(reader);
 }
@@ -130,6 +133,9 @@ void Intake::admit_waiting() {
     const std::optional<ReaderKey> next = admission_.pop_next();
     if (!next) return;
     Reader& reader = readers_.at(*next);
+    // Dated before the check, so that no pause can come between the two.
+    const Micros wall = replica_.wall();
+    if (readers_.send_back_if_late(reader.key, reader.stream, reader.sent_wall)) continue;
     if (!replica_.has_room_for(reader.owner)) {
       MOEHUB_PROBE("admission.over_share_of_memory");
       readers_.refuse(reader, Refusal::kOverloaded,
@@ -146,9 +152,9 @@ void Intake::admit_waiting() {
       stream.prompt_positions =
           std::min<size_t>(request->generation.prompt.size(), options_.prompt_turn_rows);
       driving_.hold_slot(stream, true);
-      request->created_wall = replica_.wall();
+      request->created_wall = wall;
       request->deadline_wall = request->created_wall + options_.settings.deadline;
-      replica_.create(stream.id, std::move(*request), reader.idempotent);
+      replica_.create(stream.id, std::move(*request), reader.idempotent, reader.key_mark);
     }
     readers_.join(reader);
   }

@@ -11,6 +11,7 @@ inline ReplicaOptions replica_options(const Settings& settings, std::vector<Node
   return {.members = std::move(members),
           .retention = settings.retention,
           .longest_deadline = settings.deadline,
+          .longest_delay = settings.queue_timeout + 3 * kHoldTime,
           .open_timeout = kHoldTime,
           .max_clock_skew = settings.max_clock_skew,
           .log_slots = settings.token_log_commits,

@@ -8,6 +8,7 @@
 #include "base/answer_layout.h"
 #include "coordinator/admission.h"
 #include "plan/settings.h"
+#include "protocol/key_mark.h"
 #include "text/token_limits.h"
 
 namespace moehub {
@@ -38,6 +39,7 @@ struct Reader {
   bool submits = false;
   bool idempotent = false;
   bool up_to_date = false;
+  bool passive = false;
   NodeId failed = 0;                 // as in Attach
   std::optional<uint64_t> question;  // the first that was put to the peers in Stage::kConfirming
   bool joined_late = false;  // after the look-up began, so "no such stream" may be older than this reader
@@ -45,6 +47,8 @@ struct Reader {
   Micros first_queued_at = kNever;
   bool left_queue_for_twin = false;
   std::optional<Request> unsaved;  // until admitted
+  KeyMark key_mark;
+  std::optional<Micros> sent_wall;
   bool told_opened = false;
   bool owed = false;  // what is due to it waits for room on the way to its lane
   uint32_t delivered = 0;

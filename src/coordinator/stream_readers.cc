@@ -42,7 +42,7 @@ Reader& StreamReaders::add(ReaderKey key, const StreamId& id, OwnerId owner) {
 
 void StreamReaders::join(Reader& reader) {
   reader.joined_late = streams_.find(reader.stream) != nullptr;
-  Stream& stream = streams_.watch(reader.stream);
+  Stream& stream = streams_.watch(reader.stream, !reader.unsaved);
   const bool created_it = reader.submits && stream.creating && !stream.opened && stream.readers.empty();
   reader.unchecked = reader.joined_late && !created_it;
   reader.stage = Reader::Stage::kOpening;
@@ -265,6 +265,14 @@ void StreamReaders::refuse(Reader& reader, Refusal why, std::string message, uin
     why = Refusal::kOutcomeUnknown;
   transport_.send(reader.key.lane, Refused{reader.key.reader, why, std::move(message), retry_after_s});
   remove(reader);
+}
+
+bool StreamReaders::send_back_if_late(ReaderKey key, const StreamId& id, std::optional<Micros> sent_wall) {
+  if (!sent_wall || !replica_.is_late(id, *sent_wall)) return false;
+  MOEHUB_PROBE("readers.too_late");
+  transport_.send(key.lane, TooLate{key.reader, replica_.wall()});
+  detach(key);
+  return true;
 }
 
 void StreamReaders::detach(ReaderKey key) {

@@ -25,6 +25,8 @@ class StreamReaders {
   // Watches its stream, and welcomes it once that is opened.
   void join(Reader& reader);
   void refuse(Reader& reader, Refusal why, std::string message, uint32_t retry_after_s = 1);
+  // True if it was, and then any reader with that key is gone.
+  bool send_back_if_late(ReaderKey key, const StreamId& id, std::optional<Micros> sent_wall);
   void detach(ReaderKey key);
   void detach_lane(Address lane);
 

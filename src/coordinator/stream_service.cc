@@ -46,8 +46,10 @@ void StreamService::on_reader_message(const Envelope& envelope) {
   const Address from = envelope.from;
   envelope.handle<Submit>([&](Submit& submit) { intake_.on_submit(from, submit); });
   envelope.handle<Attach>([&](const Attach& attach) { intake_.on_attach(from, attach, false); });
-  envelope.handle<Cancel>(
-      [&](const Cancel& cancel) { intake_.on_attach(from, {cancel.reader, cancel.id, cancel.owner}, true); });
+  envelope.handle<Cancel>([&](const Cancel& cancel) {
+    if (!readers_.send_back_if_late({from, cancel.reader}, cancel.id, cancel.sent_wall))
+      intake_.on_attach(from, {cancel.reader, cancel.id, cancel.owner}, true);
+  });
   envelope.handle<AnswersOpen>([&](const AnswersOpen& open) { lanes_with_answers_[from.lane()] = open.any; });
   envelope.handle<Erase>([&](const Erase& erase) { on_erase(from, erase); });
   envelope.handle<Detach>([&](const Detach& detach) { readers_.detach({from, detach.reader}); });
@@ -56,19 +58,22 @@ void StreamService::on_reader_message(const Envelope& envelope) {
 void StreamService::on_erase(Address from, const Erase& erase) {
   if (condition_.broken)
     return transport_.send(from, Refused{erase.reader, Refusal::kUnavailable, condition_.health.reason});
-  replica_.erase(
-      erase.owner, erase.all ? std::nullopt : std::optional(erase.id), [=, this](EraseOutcome outcome) {
-        if (!outcome.saved) {
-          transport_.send(
-              from, Refused{erase.reader, Refusal::kOutcomeUnknown,
-                            "no majority of coordinators confirmed the erasure in time; send it again"});
-        } else if (outcome.streams == 0 && !erase.all) {
-          transport_.send(from, Refused{erase.reader, Refusal::kNotFound});
-        } else {
-          transport_.send(from,
-                          Ended{erase.reader, Finish::kCancelled, static_cast<uint32_t>(outcome.streams)});
-        }
-      });
+  if (readers_.send_back_if_late({from, erase.reader}, erase.id, erase.sent_wall)) return;
+  const auto answer = [=, this](EraseOutcome outcome) {
+    if (!outcome.saved) {
+      transport_.send(from,
+                      Refused{erase.reader, Refusal::kOutcomeUnknown,
+                              "no majority of coordinators confirmed the erasure in time; send it again"});
+    } else if (erase.all && erase.cut_off_wall == 0) {
+      transport_.send(from, CutOff{erase.reader, outcome.cut_off_wall});
+    } else if (outcome.streams == 0 && !erase.all) {
+      transport_.send(from, Refused{erase.reader, Refusal::kNotFound});
+    } else {
+      transport_.send(from, Ended{erase.reader, Finish::kCancelled, static_cast<uint32_t>(outcome.streams)});
+    }
+  };
+  erase.all ? replica_.erase_before(erase.owner, erase.cut_off_wall, answer)
+            : replica_.erase(erase.owner, erase.id, answer);
 }
 
 void StreamService::on_driving_message(const Envelope& envelope) {

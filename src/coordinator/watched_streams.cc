@@ -2,9 +2,9 @@
 
 namespace moehub {
 
-Stream& WatchedStreams::watch(const StreamId& id) {
+Stream& WatchedStreams::watch(const StreamId& id, bool for_client) {
   const auto [entry, added] = streams_.try_emplace(id, Stream{.id = id});
-  if (added) replica_.open(id);
+  if (added) replica_.open(id, for_client);
   return entry->second;
 }
 

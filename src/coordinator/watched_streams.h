@@ -18,7 +18,7 @@ class WatchedStreams {
   WatchedStreams(Replica& replica, const AwakeClock& clock) : replica_(replica), clock_(clock) {}
 
   // Opens its record, unless it is watched already.
-  Stream& watch(const StreamId& id);
+  Stream& watch(const StreamId& id, bool for_client = false);
   // For a caller that creates the record itself.
   Stream& add(const StreamId& id) { return streams_.try_emplace(id, Stream{.id = id}).first->second; }
   void close(Stream& stream);

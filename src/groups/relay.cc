@@ -18,6 +18,7 @@ constexpr Micros kHoldTime = 3 * kSecond;
 // A request that has waited in one coordinator's queue is not made to wait in the next.
 constexpr Micros kPromptRefusal = kSecond;
 constexpr size_t kMostMoves = 2;
+constexpr uint8_t kMostTimesLate = 8;
 
 }  // namespace
 
@@ -49,6 +50,7 @@ void Relay::begin(std::variant<Submit, Attach, Cancel, Erase> request, std::vect
   } else if (const Attach* attach = std::get_if<Attach>(&request)) {
     made.owner = attach->owner;
     made.up_to_date = attach->up_to_date;
+    made.passive = attach->passive;
   } else if (const Erase* erase = std::get_if<Erase>(&request)) {
     made.erase = *erase;
     made.cancels = true;
@@ -73,34 +75,49 @@ NodeId Relay::next_control(const Trip& trip) const {
 bool Relay::send_on(Trip& trip, NodeId failed) {
   trip.control = next_control(trip);
   if (trip.control == 0) return false;
-  const bool at_home = is_own(trip.control);
-  if (!at_home) {
+  if (!is_own(trip.control)) {
     MOEHUB_PROBE("groups.passed_on");
     watch_.add_reader(trip.control);
   }
   trip.tried.push_back(trip.control);
+  send_to_control(trip, failed);
+  return true;
+}
+
+void Relay::send_to_control(Trip& trip, NodeId failed) {
   ++trip.attempt;
   const Address to = Address::of(trip.control);
-  if (!trip.to_search.empty()) {
-    transport_.send(to, search_of(trip));
-    return true;
-  }
+  if (!trip.to_search.empty()) return transport_.send(to, search_of(trip));
   if (trip.submit || trip.opened) chooser_.count_placed(trip.control);
   if (trip.submit) {
     trip.submit->reader = trip.wire_id();
     trip.submit->id = trip.id;
     // A coordinator that wakes from a freeze may act on this after another has.
-    trip.submit->idempotent = trip.keyed || !at_home;
+    trip.submit->idempotent = trip.keyed || !is_own(trip.control);
+    trip.submit->sent_wall = wall_at(trip.control);
     transport_.send(to, *trip.submit);
   } else if (trip.erase) {
     trip.erase->reader = trip.wire_id();
+    trip.erase->sent_wall = wall_at(trip.control);
     transport_.send(to, *trip.erase);
   } else if (trip.cancels) {
-    transport_.send(to, Cancel{trip.wire_id(), trip.id, trip.owner});
+    transport_.send(to, Cancel{trip.wire_id(), trip.id, trip.owner, wall_at(trip.control)});
   } else {
-    transport_.send(to, Attach{trip.wire_id(), trip.id, trip.owner, trip.up_to_date, failed});
+    transport_.send(to, Attach{trip.wire_id(), trip.id, trip.owner, trip.up_to_date, failed, trip.passive});
   }
-  return true;
+}
+
+Micros Relay::wall_at(NodeId coordinator) const {
+  const auto told = wall_offsets_.find(coordinator);
+  return told == wall_offsets_.end() ? clock_.wall() : clock_.now() + told->second;
+}
+
+void Relay::on_too_late(Trip& trip, Micros wall) {
+  MOEHUB_PROBE("groups.dated_again");
+  wall_offsets_[trip.control] = wall - clock_.now();
+  if (++trip.times_late <= kMostTimesLate) return send_to_control(trip);
+  on_refused(
+      trip, {.why = Refusal::kUnavailable, .message = "the request keeps reaching its coordinator too late"});
 }
 
 FindKeyed Relay::search_of(const Trip& trip) {
@@ -156,6 +173,15 @@ void Relay::on_message(const Envelope& envelope) {
   envelope.handle<KeyedFound>([&](const KeyedFound& found) {
     Trip* trip = find_trip(from, found.reader);
     if (trip && !trip->to_search.empty()) on_searched(*trip, found.id);
+  });
+  envelope.handle<TooLate>([&](const TooLate& late) {
+    if (Trip* trip = find_trip(from, late.reader)) on_too_late(*trip, late.wall);
+  });
+  envelope.handle<CutOff>([&](const CutOff& cut_off) {
+    Trip* trip = find_trip(from, cut_off.reader);
+    if (!trip || !trip->erase) return;
+    trip->erase->cut_off_wall = cut_off.wall;
+    send_to_control(*trip);
   });
   envelope.handle<Opened>([&](Opened& opened) {
     Trip* trip = find_trip(from, opened.reader);

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
@@ -60,6 +61,7 @@ class Relay final : public Actor {
     bool cancels = false;
     std::optional<Erase> erase;  // counts as a cancel too
     bool up_to_date = false;
+    bool passive = false;
     bool opened = false;
     bool in_doubt = false;  // an earlier attempt may have saved the request or the cancel
     bool flowing = false;   // `control` has sent a new token
@@ -67,6 +69,7 @@ class Relay final : public Actor {
     uint32_t delivered = 0;
     Micros progress_at = 0;  // of the beginning, the opening or the last new token
     uint8_t attempt = 0;
+    uint8_t times_late = 0;
     NodeId control = 0;
     std::vector<NodeId> tried;  // since the last new token
     std::vector<GroupId> left;
@@ -79,6 +82,9 @@ class Relay final : public Actor {
   bool is_own(NodeId node) const { return node == transport_.self().node(); }
   NodeId next_control(const Trip& trip) const;
   bool send_on(Trip& trip, NodeId failed = 0);
+  void send_to_control(Trip& trip, NodeId failed = 0);
+  Micros wall_at(NodeId coordinator) const;
+  void on_too_late(Trip& trip, Micros wall);
   void leave_control(Trip& trip);
   Trip* find_trip(NodeId from, ReaderId wire_id);
   static FindKeyed search_of(const Trip& trip);
@@ -99,8 +105,9 @@ class Relay final : public Actor {
   CoordinatorWatch watch_{chooser_, clock_, transport_};
   // Flat, because every token looks here. A call to the listener may begin a trip, and so move them all.
   boost::unordered_flat_map<ReaderId, Trip> trips_;
-  std::vector<ReaderId> stranded_;  // to be refused in the next poll
-  std::vector<ReaderId> waiting_;   // to try every coordinator again in the next round
+  std::vector<ReaderId> stranded_;         // to be refused in the next poll
+  std::vector<ReaderId> waiting_;          // to try every coordinator again in the next round
+  std::map<NodeId, Micros> wall_offsets_;  // from this lane's monotonic clock, of those that have told theirs
   Delivered delivered_;
   Micros next_round_ = 0;
 };

@@ -4,6 +4,7 @@
 // request, numbered by its API lane.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,7 @@ struct Submit {
   bool idempotent = false;  // the id comes from an Idempotency-Key, so the stream may exist already
   bool up_to_date = false;  // as in Attach
   KeyMark key;
+  std::optional<Micros> sent_wall;  // see TooLate
 };
 
 // Reads an existing stream, always from index 0, because a token's text depends on those before it.
@@ -37,6 +39,7 @@ struct Attach {
   // The reader has just given up on this coordinator. If it is the driver, it is replaced without being
   // asked.
   NodeId failed = 0;
+  bool passive = false;  // a poll, which does not keep the stream computing
 };
 
 // The reader has gone. Not needed after Ended or Refused.
@@ -51,6 +54,7 @@ struct Cancel {
   ReaderId reader = 0;
   StreamId id;
   OwnerId owner = 0;
+  std::optional<Micros> sent_wall;
 };
 
 // Ends and erases a stream, or with `all` every stream of the owner in that id's group. Answered by Ended,
@@ -61,6 +65,24 @@ struct Erase {
   StreamId id;
   OwnerId owner = 0;
   bool all = false;
+  // With `all`, later streams are spared. Without one, nothing is erased and the answer is CutOff. So a copy
+  // that is read late erases nothing new.
+  Micros cut_off_wall = 0;
+  std::optional<Micros> sent_wall;
+};
+
+struct CutOff {
+  static constexpr MessageKind kKind = 0x0410;
+  ReaderId reader = 0;
+  Micros wall = 0;
+};
+
+// The message was held up, or its `sent_wall` is not by the group's time, so nothing was done. A sender that
+// still waits sends it again, with a date reckoned from `wall`.
+struct TooLate {
+  static constexpr MessageKind kKind = 0x0411;
+  ReaderId reader = 0;
+  Micros wall = 0;
 };
 
 // The acknowledgement: the request is saved on a majority. Every token saved by then follows at once.

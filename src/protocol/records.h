@@ -9,6 +9,7 @@
 
 #include "base/request.h"
 #include "protocol/actor.h"
+#include "protocol/key_mark.h"
 
 namespace moehub {
 
@@ -24,7 +25,16 @@ struct RecordOrigin {
   Request request;
   // The members' boot ids when the record was made, or 0. Those boots cannot have forgotten the record.
   std::vector<uint64_t> boots;
-  bool keyed = false;  // the id is not random, so the record may be older than `boots` say
+  bool keyed = false;    // the id is not random, so the record may be older than `boots` say
+  Micros retention = 0;  // as it was when the record was made
+  KeyMark key;
+};
+
+// The times in an origin. Two attempts at one request can differ in them, and the later ones stand.
+struct Lifetime {
+  Micros created_wall = 0;
+  Micros deadline_wall = 0;
+  Micros retention = 0;
 };
 
 // A member's place in the vote on one ending. Everyone starts at ballot 0, whose value is "carry on".
@@ -49,8 +59,7 @@ struct RecordProgress {
   Finish wanted = Finish::kNone;  // the ending called for; it stays until one is chosen
   RecordEnding value;             // of stand.accepted
   Finish ending = Finish::kNone;  // chosen, at tokens.size()
-  // The cluster's retention counts from here, so it is set back for a request that has a shorter one.
-  Micros ended_wall = 0;
+  Micros expires_wall = 0;        // once it has ended
 };
 
 struct RecordCopy {
@@ -59,11 +68,23 @@ struct RecordCopy {
   RecordProgress progress;
 };
 
-// Stands in for an erased record. It expires a retention after `wall`, which is later than any copy does.
+// Keeps out every copy that it covers and that was created before `wall`.
 struct Erasure {
+  enum class Cause : uint8_t {
+    // These two cover the id, and last until `wall`, by when every copy has expired.
+    kErased,
+    kExpired,
+    // No copy could be found, so this covers the id only if it is the owner's. It too lasts until `wall`.
+    kErasedUnseen,
+    // This covers all of the owner's ids, and is kept for good.
+    kOwnerErased,
+  };
+
   StreamId id;
   OwnerId owner = 0;
   Micros wall = 0;
+  Cause cause = Cause::kErased;
+  KeyMark key;
 };
 
 // A place in a member's changes, meaningful for one of its boots.
@@ -97,9 +118,9 @@ struct DiskReport {
   uint32_t hash = 0;
   uint32_t saved = 0;
   Trust trust = Trust::kNone;
-  bool ended = false;          // the sender knows the ending; this is news, not a vote
-  std::optional<Stand> stand;  // absent at ballot 0
-  bool unsynced = false;       // the ending is not on its disk yet, so it may still forget it
+  bool ended = false;                // the sender knows the ending; this is news, not a vote
+  std::optional<Stand> stand;        // absent at ballot 0
+  std::optional<Lifetime> lifetime;  // of a keyed record, but for most reports in mid-answer
 };
 
 struct DiskReports {
@@ -110,18 +131,20 @@ struct DiskReports {
 struct RecordQuestion {
   StreamId id;
   uint32_t number = 0;
+  bool for_client = false;  // who may be told that there is no such stream
 };
 
-// Answered by DiskReports or RecordsLacked, unless the receiver cannot be trusted to say.
+// Answered by DiskReports, unless the receiver cannot be trusted to say. A question with a number may be
+// answered by Erasures and RecordsLacked instead.
 struct AskRecords {
   static constexpr MessageKind kKind = 0x0304;
   std::vector<RecordQuestion> questions;
 };
 
-// Only from a current member.
 struct RecordsLacked {
   static constexpr MessageKind kKind = 0x0305;
   std::vector<RecordQuestion> questions;
+  bool current = false;  // otherwise the sender may have forgotten them
 };
 
 struct FetchRecords {
@@ -136,13 +159,13 @@ struct RecordCopies {
   uint64_t number = 0;
   std::vector<RecordCopy> copies;
   std::vector<StreamId> left_out;  // held, but too much for one message: ask again
+  std::vector<Erasure> erasures;   // of those that are gone
 };
 
 struct PullChanges {
   static constexpr MessageKind kKind = 0x0308;
   uint64_t number = 0;
   ChangeCursor after;
-  bool current = false;
 };
 
 // Enough to tell whether a copy is worth fetching.
@@ -152,8 +175,8 @@ struct RecordSummary {
   uint32_t saved = 0;
   uint64_t driver = 0;
   std::optional<Stand> stand;
-  std::optional<Micros> ended_wall;
-  bool unsynced = false;  // as in DiskReport
+  Micros created_wall = 0;
+  bool ended = false;
 };
 
 // Every unfinished record that changed after the cursor, then a page of the finished ones, and one of
@@ -165,7 +188,6 @@ struct RecordChanges {
   std::vector<Erasure> erasures;
   ChangeCursor through;
   bool more = false;
-  bool current = false;
 };
 
 struct AskIfRunning {
@@ -181,13 +203,16 @@ struct StillRunning {
   uint64_t question = 0;
 };
 
-// Before a record is opened. Answered by Erasures if it is erased, or by StillKept if the receiver cannot
-// have forgotten that it is.
+// Before a record is opened. Answered by Erasures if it is gone, or by StillKept if it has not expired and
+// the receiver cannot have forgotten an erasure.
 struct AskIfKept {
   static constexpr MessageKind kKind = 0x030C;
   RecordQuestion question;
-  std::vector<uint64_t> boots;  // these two are the origin's
+  std::vector<uint64_t> boots;
   bool keyed = false;
+  OwnerId owner = 0;
+  Micros created_wall = 0;
+  Micros expires_wall = 0;
 };
 
 struct StillKept {
@@ -195,13 +220,14 @@ struct StillKept {
   RecordQuestion question;
 };
 
-// For one record of the owner, or else for a page of them all, in order of id.
+// For one record of the owner, or else for a page of those created before that time, in order of id.
 struct AskErasable {
   static constexpr MessageKind kKind = 0x030E;
   uint64_t job = 0;
   OwnerId owner = 0;
   std::optional<StreamId> id;
   StreamId after;
+  Micros before_wall = 0;
 };
 
 struct Erasable {
@@ -209,7 +235,8 @@ struct Erasable {
   uint64_t job = 0;
   StreamId after;
   std::vector<Erasure> erasures;
-  bool trusted = false;  // to have left none out
+  bool trusted = false;     // to have left none out
+  Micros cut_off_wall = 0;  // every record that it holds was created before
 };
 
 // Answered by ErasuresStored once they are on disk, unless `job` is 0.

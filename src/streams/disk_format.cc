@@ -3,8 +3,31 @@
 namespace moehub {
 namespace {
 
-// Where format 1 has the length of a prompt, which is never this.
-constexpr uint32_t kOriginMark = UINT32_MAX;
+// Where format 1 has the length of a prompt, which is never one of these.
+constexpr uint32_t kOriginMarkOfFormat2 = UINT32_MAX;
+constexpr uint32_t kOriginMark = UINT32_MAX - 1;
+
+constexpr KeyMark kUnknownKey{.epoch = KeyMark::kUnknownEpoch};
+
+struct OriginOfFormat2 {
+  Request request;
+  std::vector<uint64_t> boots;
+  bool keyed = false;
+};
+
+// In these two, the cluster's retention counted from the first time.
+struct EndedOfFormat1 {
+  Micros ended_wall = 0;
+  Micros deadline_wall = 0;
+  uint32_t length = 0;
+  bool tombstone = false;
+};
+
+struct ErasureOfFormat2 {
+  StreamId id;
+  OwnerId owner = 0;
+  Micros wall = 0;
+};
 
 struct OriginOfFormat1 {
   std::vector<Token> prompt;
@@ -25,7 +48,7 @@ struct OriginOfFormat1 {
   bool keyed = false;
 };
 
-RecordOrigin upgraded(OriginOfFormat1 old) {
+OriginOfFormat2 upgraded(OriginOfFormat1 old) {
   const Sampling sampling{
       .seed = old.seed, .temperature = old.temperature, .top_p = old.top_p, .top_k = old.top_k};
   return {.request = {.generation = {.prompt = std::move(old.prompt),
@@ -45,6 +68,23 @@ RecordOrigin upgraded(OriginOfFormat1 old) {
 
 }  // namespace
 
+EndedEntry ended_entry_of(const RecordOrigin& origin, const RecordProgress& progress) {
+  return {.created_wall = origin.request.created_wall,
+          .expires_wall = expiry_of(origin, progress),
+          .last_expiry_wall = last_expiry_of(origin, progress),
+          .length = static_cast<uint32_t>(progress.tokens.size()),
+          .reason = progress.ending,
+          .owner = origin.request.owner,
+          .key = origin.key};
+}
+
+std::string key_of(const Erasure& erasure) {
+  std::string key = key_of(KeyKind::kErased, erasure.id);
+  if (erasure.cause <= Erasure::Cause::kExpired) return key;
+  key.append(reinterpret_cast<const char*>(&erasure.owner), sizeof erasure.owner);
+  return key + static_cast<char>(erasure.cause);
+}
+
 Store::Entry entry_of(std::string key, const RecordOrigin& origin) {
   Store::Entry entry{std::move(key), Bytes{}};
   wire::encode(kOriginMark, *entry.value);
@@ -52,23 +92,49 @@ Store::Entry entry_of(std::string key, const RecordOrigin& origin) {
   return entry;
 }
 
-bool decode_entry(const Store::Entry& entry, RecordOrigin& origin) {
+bool decode_entry(const Store::Entry& entry, RecordOrigin& origin, Micros old_retention) {
   if (!entry.value) return false;
   ByteView rest = *entry.value;
-  if (uint32_t mark = 0; wire::decode_prefix(rest, mark) && mark == kOriginMark)
-    return wire::decode(rest, origin);
-  OriginOfFormat1 old;
-  if (!wire::decode(*entry.value, old)) return false;
-  origin = upgraded(std::move(old));
+  uint32_t mark = 0;
+  if (!wire::decode_prefix(rest, mark)) return false;
+  if (mark == kOriginMark) return wire::decode(rest, origin);
+  OriginOfFormat2 old;
+  if (mark != kOriginMarkOfFormat2) {
+    OriginOfFormat1 oldest;
+    if (!wire::decode(*entry.value, oldest)) return false;
+    old = upgraded(std::move(oldest));
+  } else if (!wire::decode(rest, old)) {
+    return false;
+  }
+  const Micros retention = std::min(old_retention, old.request.retention);
+  origin = {std::move(old.request), std::move(old.boots), old.keyed, retention, kUnknownKey};
   return true;
 }
 
-bool decode_entry(const Store::Entry& entry, EndedEntry& ended) {
+bool decode_entry(const Store::Entry& entry, EndedEntry& ended, Micros old_retention) {
+  if (decode_entry(entry, ended)) return true;
   if (!entry.value) return false;
-  if (wire::decode(*entry.value, ended)) return true;
-  Bytes with_owner = *entry.value;
-  wire::encode(OwnerId{0}, with_owner);
-  return wire::decode(with_owner, ended);
+  ByteView rest = *entry.value;
+  EndedOfFormat1 old;
+  OwnerId owner = 0;
+  if (!wire::decode_prefix(rest, old) || (!rest.empty() && !wire::decode(rest, owner))) return false;
+  // The reason matters only if the ending cut the answer short.
+  const Finish reason = old.ended_wall < old.deadline_wall ? Finish::kCancelled : Finish::kDeadline;
+  ended = {.expires_wall = later_by(old.ended_wall, old_retention),
+           .last_expiry_wall = later_by(std::max(old.ended_wall, old.deadline_wall), old_retention),
+           .length = old.length,
+           .reason = old.tombstone ? Finish::kNone : reason,
+           .owner = owner,
+           .key = kUnknownKey};
+  return true;
+}
+
+bool decode_entry(const Store::Entry& entry, Erasure& erasure, Micros old_retention) {
+  if (decode_entry(entry, erasure)) return true;
+  ErasureOfFormat2 old;
+  if (!decode_entry(entry, old)) return false;
+  erasure = {old.id, old.owner, later_by(old.wall, old_retention), Erasure::Cause::kErased, kUnknownKey};
+  return true;
 }
 
 }  // namespace moehub

@@ -8,19 +8,21 @@
 
 #include "protocol/records.h"
 #include "streams/group.h"
+#include "streams/record.h"
 #include "streams/store.h"
 
 namespace moehub {
 
 // Raise it with any change to a released key or value, Request included, and go on reading the older form.
-constexpr uint32_t kStoreVersion = 2;
+constexpr uint32_t kStoreVersion = 3;
 
 // The first byte of a key. A start reads all but the last two kinds, in this order.
 enum class KeyKind : char {
   kSalvaged = Store::kSalvagedKey[0],
   kVersion = 'a',
   kHeader = 'b',
-  kErased = 'd',      // + id
+  kOldRetention = 'c',
+  kErased = 'd',      // + id, and for some causes the owner and the cause
   kEnded = 'e',       // + id
   kLog = 'l',         // + slot
   kUnfinished = 'p',  // + id: RecordProgress, less what the log adds
@@ -42,12 +44,16 @@ struct LogEntry {
 
 // All that stays in memory of a finished record.
 struct EndedEntry {
-  Micros ended_wall = 0;
-  Micros deadline_wall = 0;
+  Micros created_wall = 0;
+  Micros expires_wall = 0;      // this counts, since an older format has another time in RecordProgress
+  Micros last_expiry_wall = 0;  // of any copy
   uint32_t length = 0;
-  bool tombstone = false;  // expired, and kept only to stop an unfinished copy from coming back
+  Finish reason = Finish::kNone;
   OwnerId owner = 0;
+  KeyMark key;
 };
+
+EndedEntry ended_entry_of(const RecordOrigin& origin, const RecordProgress& progress);
 
 inline std::string key_of(KeyKind kind) { return {static_cast<char>(kind)}; }
 
@@ -63,6 +69,8 @@ inline std::optional<StreamId> id_in(const std::string& key) {
   return id;
 }
 
+std::string key_of(const Erasure& erasure);
+
 template <typename Value>
 Store::Entry entry_of(std::string key, const Value& value) {
   Store::Entry entry{std::move(key), Bytes{}};
@@ -75,10 +83,12 @@ bool decode_entry(const Store::Entry& entry, Value& value) {
   return entry.value && wire::decode(*entry.value, value);
 }
 
-// An origin is never rewritten for an upgrade, so each says which format it has.
+// An upgrade rewrites none of these, so each shows which format it has. Formats 1 and 2 saved no lifetimes,
+// and get theirs from `old_retention`: the setting at the store's upgrade.
 Store::Entry entry_of(std::string key, const RecordOrigin& origin);
-bool decode_entry(const Store::Entry& entry, RecordOrigin& origin);
-// One of format 1 has no owner.
-bool decode_entry(const Store::Entry& entry, EndedEntry& ended);
+bool decode_entry(const Store::Entry& entry, RecordOrigin& origin, Micros old_retention);
+// One of format 1 has no owner. A tombstone of an older format is read as an entry with no reason.
+bool decode_entry(const Store::Entry& entry, EndedEntry& ended, Micros old_retention);
+bool decode_entry(const Store::Entry& entry, Erasure& erasure, Micros old_retention);
 
 }  // namespace moehub

@@ -4,33 +4,26 @@
 
 namespace moehub {
 
-EndedIndex::Item* EndedIndex::find(const StreamId& id) {
+const EndedIndex::Item* EndedIndex::find(const StreamId& id) const {
   const auto found = items_.find(id);
   return found == items_.end() ? nullptr : &found->second;
 }
 
-void EndedIndex::put(const StreamId& id, const EndedEntry& entry, Micros due_wall) {
+void EndedIndex::add(const StreamId& id, const EndedEntry& entry) {
   changes_.push_back(id);
-  Item& item = items_[id];
-  item.entry = entry;
-  item.change = head();
-  postpone(id, due_wall);
-}
-
-void EndedIndex::postpone(const StreamId& id, Micros due_wall) {
-  by_due_.erase({std::exchange(items_.at(id).due_wall, due_wall), id});
-  by_due_.emplace(due_wall, id);
+  items_.emplace(id, Item{entry, head()});
+  by_expiry_.emplace(entry.expires_wall, id);
 }
 
 void EndedIndex::erase(const StreamId& id) {
-  by_due_.erase({items_.at(id).due_wall, id});
+  by_expiry_.erase({items_.at(id).entry.expires_wall, id});
   items_.erase(id);
   for (; !changes_.empty() && item_of_change(forgotten_ + 1) == nullptr; ++forgotten_) changes_.pop_front();
 }
 
-std::optional<StreamId> EndedIndex::first_due(Micros wall) const {
-  if (by_due_.empty() || by_due_.begin()->first > wall) return std::nullopt;
-  return by_due_.begin()->second;
+std::optional<StreamId> EndedIndex::first_expired(Micros wall) const {
+  if (by_expiry_.empty() || by_expiry_.begin()->first > wall) return std::nullopt;
+  return by_expiry_.begin()->second;
 }
 
 const EndedIndex::Item* EndedIndex::item_of_change(uint64_t change) const {
@@ -46,7 +39,8 @@ uint64_t EndedIndex::list(uint64_t after, size_t limit, std::vector<RecordSummar
       summaries.push_back({.id = changes_[change - forgotten_ - 1],
                            .length = item->entry.length,
                            .saved = item->entry.length,
-                           .ended_wall = item->entry.ended_wall});
+                           .created_wall = item->entry.created_wall,
+                           .ended = true});
     }
   }
   return last;

@@ -16,17 +16,14 @@ class EndedIndex {
  public:
   struct Item {
     EndedEntry entry;
-    Micros due_wall = 0;
     uint64_t change = 0;
-    MemberSet known_to = 0;
   };
 
-  Item* find(const StreamId& id);
-  // Counts as a change.
-  void put(const StreamId& id, const EndedEntry& entry, Micros due_wall);
+  const Item* find(const StreamId& id) const;
+  // The id must be new. Counts as a change.
+  void add(const StreamId& id, const EndedEntry& entry);
   void erase(const StreamId& id);
-  void postpone(const StreamId& id, Micros due_wall);
-  std::optional<StreamId> first_due(Micros wall) const;
+  std::optional<StreamId> first_expired(Micros wall) const;
   const std::map<StreamId, Item>& items() const { return items_; }
   size_t size() const { return items_.size(); }
 
@@ -38,7 +35,7 @@ class EndedIndex {
   const Item* item_of_change(uint64_t change) const;
 
   std::map<StreamId, Item> items_;
-  std::set<std::pair<Micros, StreamId>> by_due_;
+  std::set<std::pair<Micros, StreamId>> by_expiry_;
   std::deque<StreamId> changes_;  // numbered from forgotten_ + 1
   uint64_t forgotten_ = 0;
 };

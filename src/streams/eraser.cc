@@ -15,8 +15,12 @@ constexpr size_t kErasuresPerPage = 256;
 Eraser::Eraser(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout)
     : group_(group), table_(table), clock_(clock), timeout_(timeout) {}
 
-void Eraser::erase(OwnerId owner, std::optional<StreamId> id, EraseDone done) {
-  jobs_[++numbers_] = {.owner = owner, .id = id, .done = std::move(done), .fail_at = clock_.now() + timeout_};
+void Eraser::erase(OwnerId owner, std::optional<StreamId> id, Micros before_wall, EraseDone done) {
+  jobs_[++numbers_] = {.owner = owner,
+                       .id = id,
+                       .before_wall = before_wall,
+                       .done = std::move(done),
+                       .fail_at = clock_.now() + timeout_};
 }
 
 void Eraser::on_message(Seat from, const Envelope& envelope) {
@@ -28,9 +32,11 @@ void Eraser::on_message(Seat from, const Envelope& envelope) {
 
 Erasable Eraser::list(const AskErasable& ask) {
   // A disk that only seems intact may be an old copy, and a record that it left out would never be erased.
-  Erasable listed{.job = ask.job, .after = ask.after, .trusted = group_.current()};
+  Erasable listed{
+      .job = ask.job, .after = ask.after, .trusted = group_.current(), .cut_off_wall = table_.cut_off_now()};
   if (!ask.id) {
-    listed.erasures = table_.erasures_for(ask.owner, ask.after, kErasuresPerPage);
+    if (ask.before_wall != 0)
+      listed.erasures = table_.erasures_for(ask.owner, ask.before_wall, ask.after, kErasuresPerPage);
     return listed;
   }
   const std::optional<Erasure> erasure = table_.erasure_for(*ask.id);
@@ -47,10 +53,9 @@ void Eraser::on_listed(Seat from, const Erasable& listed) {
   Share& share = job.shares[from];
   if (job.storing || listed.after != share.listed_to) return;
   for (const Erasure& erasure : listed.erasures) {
-    if (!job.found.insert(erasure.id).second) continue;
-    job.erasures.push_back(erasure);
-    job.own_commit = std::max(job.own_commit, table_.erase(erasure));
+    if (job.found.insert(erasure.id).second) add(job, erasure);
   }
+  job.outcome.cut_off_wall = std::max(job.outcome.cut_off_wall, listed.cut_off_wall);
   // What an untrusted member lists later may come before its last page.
   if (!listed.trusted) return;
   share.listed = listed.erasures.size() < kErasuresPerPage;
@@ -58,6 +63,27 @@ void Eraser::on_listed(Seat from, const Erasable& listed) {
   share.listed_to = listed.erasures.back().id;
   share.ask_at = 0;
   job.fail_at = clock_.now() + timeout_;
+}
+
+void Eraser::add(Job& job, const Erasure& erasure) {
+  job.erasures.push_back(erasure);
+  job.outcome.streams += erasure.cause == Erasure::Cause::kErased;
+  job.own_commit = std::max(job.own_commit, table_.erase(erasure));
+}
+
+// A request may have reached only a member that is out of reach, so one more erasure covers what was not
+// found.
+bool Eraser::begin_storing(Job& job) {
+  job.storing = true;
+  for (Share& share : job.shares) share.ask_at = 0;
+  if (!job.id) {
+    if (job.before_wall != 0) add(job, {{}, job.owner, job.before_wall, Erasure::Cause::kOwnerErased});
+  } else if (job.erasures.empty()) {
+    const std::optional<Erasure> unseen = table_.erasure_for_unseen(*job.id, job.owner);
+    if (!unseen) return false;
+    add(job, *unseen);
+  }
+  return true;
 }
 
 void Eraser::on_erasures(Seat from, const Erasures& erasures) {
@@ -83,7 +109,7 @@ void Eraser::ask(uint64_t number, Job& job, Seat member) {
   const Share& share = job.shares[member];
   if (!job.storing) {
     if (share.listed) return;
-    const AskErasable question{number, job.owner, job.id, share.listed_to};
+    const AskErasable question{number, job.owner, job.id, share.listed_to, job.before_wall};
     return member == group_.self() ? on_listed(member, list(question)) : group_.send(only(member), question);
   }
   const size_t end = std::min(job.erasures.size(), share.stored + kErasuresPerPage);
@@ -103,9 +129,7 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
       (job.id && !job.erasures.empty()) ||
       group_.is_majority(group_.select([&](Seat member) { return job.shares[member].listed; }));
   if (!all_found) return std::nullopt;
-  if (!std::exchange(job.storing, true)) {
-    for (Share& share : job.shares) share.ask_at = 0;
-  }
+  if (!job.storing && !begin_storing(job)) return EraseOutcome{};
   // With the erasures in this member's memory since before any peer stored them, a peer that has lost its
   // disk since then has got them back by merging.
   const MemberSet stored = group_.select([&](Seat member) {
@@ -114,7 +138,7 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
   });
   if (!group_.is_majority(stored)) return std::nullopt;
   MOEHUB_PROBE("records.erasure_saved");
-  return EraseOutcome{true, job.erasures.size()};
+  return job.outcome;
 }
 
 Micros Eraser::poll() {

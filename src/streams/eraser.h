@@ -16,7 +16,8 @@ class Eraser {
   // A job fails once it has got no further for `timeout`.
   Eraser(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout);
 
-  void erase(OwnerId owner, std::optional<StreamId> id, EraseDone done);
+  // The owner's record with that id, or else those created before that time.
+  void erase(OwnerId owner, std::optional<StreamId> id, Micros before_wall, EraseDone done);
   void on_message(Seat from, const Envelope& envelope);
   Micros poll();
   void fail_all();
@@ -32,10 +33,12 @@ class Eraser {
   struct Job {
     OwnerId owner = 0;
     std::optional<StreamId> id;
+    Micros before_wall = 0;
     EraseDone done;
     Micros fail_at = 0;
     std::vector<Erasure> erasures;
     std::set<StreamId> found;
+    EraseOutcome outcome{.saved = true};
     uint64_t own_commit = 0;
     bool storing = false;
     std::array<Share, kMaxMembers> shares;
@@ -49,6 +52,8 @@ class Eraser {
 
   Erasable list(const AskErasable& ask);
   void on_listed(Seat from, const Erasable& listed);
+  void add(Job& job, const Erasure& erasure);
+  bool begin_storing(Job& job);
   void on_erasures(Seat from, const Erasures& erasures);
   void on_stored(Seat from, const ErasuresStored& stored);
   void ask(uint64_t number, Job& job, Seat member);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 #include <vector>
 
@@ -9,38 +8,44 @@
 
 namespace moehub {
 
-// A member's erasures, in order of id, of arrival and of expiry.
+// A member's erasures, by what they cover, in order of arrival, and in order of lapsing.
 class ErasureIndex {
  public:
+  using Cause = Erasure::Cause;
+
   struct Item {
     Erasure erasure;
     uint64_t commit = 0;  // the one that stores it
     uint64_t change = 0;
   };
 
-  const std::map<StreamId, Item>& items() const { return items_; }
-
-  const Item* find(const StreamId& id) const {
-    const auto found = items_.find(id);
+  // The one that covers the same ids.
+  const Item* find(const Erasure& like) const {
+    const auto found = items_.find(Scope(like));
     return found == items_.end() ? nullptr : &found->second;
   }
 
-  void put(const Erasure& erasure, uint64_t commit) {
-    if (items_.contains(erasure.id)) remove(erasure.id);
-    items_[erasure.id] = {erasure, commit, ++head_};
-    by_change_[head_] = erasure.id;
-    by_time_.emplace(erasure.wall, erasure.id);
+  // No other may cover the same ids.
+  void add(const Erasure& erasure, uint64_t commit) {
+    const Item& item = items_[Scope(erasure)] = {erasure, commit, ++head_};
+    by_change_[head_] = &item.erasure;
+    if (erasure.cause != Cause::kOwnerErased) by_time_.emplace(erasure.wall, head_);
+    if (erasure.cause == Cause::kErasedUnseen) ++unseen_[erasure.owner];
   }
 
-  void remove(StreamId id) {
-    const Item item = items_.extract(id).mapped();
+  void remove(const Erasure& like) {
+    const Item item = items_.extract(Scope(like)).mapped();
+    const Erasure& erasure = item.erasure;
     by_change_.erase(item.change);
-    by_time_.erase({item.erasure.wall, id});
+    by_time_.erase({erasure.wall, item.change});
+    if (erasure.cause == Cause::kErasedUnseen && --unseen_[erasure.owner] == 0) unseen_.erase(erasure.owner);
   }
 
-  const Erasure* oldest() const {
-    return by_time_.empty() ? nullptr : &items_.at(by_time_.begin()->second).erasure;
+  const Erasure* first_to_lapse() const {
+    return by_time_.empty() ? nullptr : by_change_.at(by_time_.begin()->second);
   }
+
+  size_t unseen_of(OwnerId owner) const { return unseen_.contains(owner) ? unseen_.at(owner) : 0; }
 
   uint64_t head() const { return head_; }
 
@@ -48,15 +53,28 @@ class ErasureIndex {
   uint64_t list(uint64_t after, size_t limit, std::vector<Erasure>& erasures) const {
     for (auto next = by_change_.upper_bound(after); next != by_change_.end(); ++next) {
       if (limit-- == 0) return next->first - 1;
-      erasures.push_back(items_.at(next->second).erasure);
+      erasures.push_back(*next->second);
     }
     return head_;
   }
 
  private:
-  std::map<StreamId, Item> items_;
-  std::map<uint64_t, StreamId> by_change_;
-  std::set<std::pair<Micros, StreamId>> by_time_;
+  struct Scope {
+    explicit Scope(const Erasure& erasure)
+        : id(erasure.id),
+          owner(erasure.cause > Cause::kExpired ? erasure.owner : 0),
+          cause(std::max(erasure.cause, Cause::kExpired)) {}
+    auto operator<=>(const Scope&) const = default;
+
+    StreamId id;
+    OwnerId owner;
+    Cause cause;
+  };
+
+  std::map<Scope, Item> items_;
+  std::map<uint64_t, const Erasure*> by_change_;
+  std::set<std::pair<Micros, uint64_t>> by_time_;
+  std::map<OwnerId, size_t> unseen_;
   uint64_t head_ = 0;
 };
 

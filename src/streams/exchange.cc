@@ -92,8 +92,6 @@ void ReportExchange::push(const Record& record) {
   group_.send(group_.peers(), RecordCopies{0, {record.copy()}});
 }
 
-void ReportExchange::ask(const StreamId& id, uint32_t number) { asks_.questions.push_back({id, number}); }
-
 void ReportExchange::reread(Record& record) {
   record.answers = {};
   retry(record, clock_.now());
@@ -190,7 +188,11 @@ void ReportExchange::on_durable(Record& record, const DiskReport& report) {
   const bool routine = !record.ended() && !report.stand && !record.diverged &&
                        record.progress.complete == Finish::kNone && record.reported_to_all > 0 &&
                        report.length < record.reported_to_all + kTokensPerReportToAll;
-  if (!routine) record.reported_to_all = report.length;
+  if (routine) {
+    sent.lifetime.reset();
+  } else {
+    record.reported_to_all = report.length;
+  }
   queue_report(routine ? record.listeners : group_.peers(), sent);
 }
 
@@ -215,7 +217,6 @@ void ReportExchange::on_message(Seat from, const Envelope& envelope) {
   envelope.handle<AskRecords>([&](const AskRecords& asks) {
     for (const RecordQuestion& question : asks.questions) on_question(from, question);
     if (!replies_.reports.empty()) group_.send(only(from), std::exchange(replies_, {}));
-    if (!lacked_.questions.empty()) group_.send(only(from), std::exchange(lacked_, {}));
   });
   envelope.handle<AskIfRunning>([&](const AskIfRunning& ask) {
     const Record* record = table_.find(ask.id);
@@ -252,7 +253,6 @@ void ReportExchange::on_run(Seat from, const TokenRun& run, std::span<const Toke
 }
 
 void ReportExchange::on_report(Seat from, const DiskReport& report) {
-  if (report.ended && !report.unsynced) table_.note_ending_known(from, report.id);
   Record* record = table_.find(report.id);
   if (record == nullptr || record->ended()) {
     const EndedEntry* ended = table_.find_ended(report.id);
@@ -261,6 +261,8 @@ void ReportExchange::on_report(Seat from, const DiskReport& report) {
   }
   if (record->dropped) return;
   if (report.ended) return repair_.want(from, report.id);
+  if (report.lifetime && !table_.is_expired(*record) && record->merge_lifetime(*report.lifetime))
+    table_.touch(*record, Rewrite::kAll);
   take_answer(*record, from, report);
   // Running tokens reach this member from their driver, so being behind in them is no reason to fetch yet.
   const bool urgent = record->watch == WatchState::kOpening ||
@@ -275,13 +277,8 @@ void ReportExchange::on_question(Seat from, const RecordQuestion& question) {
     if (is_ahead(record->answers[from], *record)) repair_.want(from, question.id);
     if (const auto report = report_of_clean(*record)) replies_.reports.push_back(*report);
   } else if (const EndedEntry* ended = table_.find_ended(question.id)) {
-    replies_.reports.push_back({.id = question.id,
-                                .length = ended->length,
-                                .saved = ended->length,
-                                .ended = true,
-                                .unsynced = table_.is_unsynced(question.id)});
-  } else if (question.number != 0 && group_.current()) {
-    lacked_.questions.push_back(question);
+    replies_.reports.push_back(
+        {.id = question.id, .length = ended->length, .saved = ended->length, .ended = true});
   }
 }
 
@@ -310,7 +307,7 @@ void ReportExchange::retry() {
 
 void ReportExchange::retry(Record& record, Micros now) {
   if (const auto report = report_of_clean(record)) queue_report(group_.peers(), *report);
-  ask(record.id, 0);
+  ask({record.id});
   const MemberSet peers = answered(record, group_, Trust::kSaves) & group_.live_peers();
   for (Seat member = 0; member < group_.size(); ++member) {
     if ((peers & only(member)) != 0 && is_ahead(record.answers[member], record))

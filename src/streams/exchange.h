@@ -21,7 +21,7 @@ class ReportExchange {
   // Sends the whole record to every peer now.
   void push(const Record& record);
   // Asks every peer for its report, or with a number also whether it lacks the record.
-  void ask(const StreamId& id, uint32_t number);
+  void ask(const RecordQuestion& question) { asks_.questions.push_back(question); }
   // Forgets the peers' answers, so that the next ones show everything saved by now.
   void reread(Record& record);
   // Returns the question's number, which is above all earlier ones.
@@ -71,7 +71,6 @@ class ReportExchange {
   std::array<DiskReports, kMaxMembers> reports_;  // by receiver
   AskRecords asks_;
   DiskReports replies_;
-  RecordsLacked lacked_;
 };
 
 }  // namespace moehub

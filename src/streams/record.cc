@@ -18,6 +18,10 @@ std::optional<Stand> unless_initial(Stand stand) {
   return stand == Stand{} ? std::nullopt : std::optional(stand);
 }
 
+Lifetime lifetime_of(const RecordOrigin& origin) {
+  return {origin.request.created_wall, origin.request.deadline_wall, origin.retention};
+}
+
 template <typename T>
 bool raise(T& value, T other) {
   if (other <= value) return false;
@@ -86,9 +90,18 @@ void Record::call_again_for(Finish overruled) {
   diverged |= overruled == Finish::kDiverged;
 }
 
+bool Record::merge_lifetime(const Lifetime& other) {
+  const bool created = raise(origin.request.created_wall, other.created_wall);
+  const bool deadline = raise(origin.request.deadline_wall, other.deadline_wall);
+  return raise(origin.retention, other.retention) || created || deadline;
+}
+
 bool Record::merge_origin(const RecordOrigin& other) {
-  bool changed = raise(origin.request.created_wall, other.request.created_wall);
-  changed |= raise(origin.request.deadline_wall, other.request.deadline_wall);
+  bool changed = merge_lifetime(lifetime_of(other));
+  if (origin.key.digest == 0 && other.key.digest != 0) {
+    origin.key = other.key;
+    changed = true;
+  }
   for (uint64_t& boot : origin.boots) {
     if (boot == 0 || std::ranges::count(other.boots, boot) > 0) continue;
     boot = 0;
@@ -145,7 +158,7 @@ void Record::end(RecordEnding ending, Micros wall) {
   hashes_.resize(ending.length + 1);
   progress.saved = ending.length;
   progress.ending = ending.reason;
-  progress.ended_wall = wall;
+  progress.expires_wall = later_by(std::min(wall, origin.request.deadline_wall), origin.retention);
 }
 
 void Record::add_run_to(TokenRuns& runs, uint32_t first) const {
@@ -154,11 +167,23 @@ void Record::add_run_to(TokenRuns& runs, uint32_t first) const {
 }
 
 RecordSummary Record::summary() const {
-  return {id, length(), progress.saved, progress.driver, unless_initial(progress.stand), std::nullopt};
+  return {id,
+          length(),
+          progress.saved,
+          progress.driver,
+          unless_initial(progress.stand),
+          origin.request.created_wall};
 }
 
 DiskReport Record::report(Trust trust) const {
-  return {id, length(), hashes_.back(), progress.saved, trust, ended(), unless_initial(progress.stand)};
+  return {id,
+          length(),
+          hashes_.back(),
+          progress.saved,
+          trust,
+          ended(),
+          unless_initial(progress.stand),
+          origin.keyed ? std::optional(lifetime_of(origin)) : std::nullopt};
 }
 
 void prefetch(std::span<Record* const> records) {
@@ -173,6 +198,15 @@ void prefetch(std::span<Record* const> records) {
     __builtin_prefetch(record->progress.tokens.data() + record->length(), 1);
     __builtin_prefetch(&record->hashes_.back(), 1);
   }
+}
+
+Micros expiry_of(const RecordOrigin& origin, const RecordProgress& progress) {
+  return progress.ending != Finish::kNone ? progress.expires_wall
+                                          : later_by(origin.request.deadline_wall, origin.retention);
+}
+
+Micros last_expiry_of(const RecordOrigin& origin, const RecordProgress& progress) {
+  return std::max({expiry_of(origin, {}), progress.expires_wall, origin.request.created_wall});
 }
 
 size_t bytes_of(const Request& request) {

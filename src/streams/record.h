@@ -2,6 +2,7 @@
 
 // One member's copy of a record, and the pure rules by which copies grow and merge.
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -45,6 +46,8 @@ struct Record {
   bool sealed() const {
     return progress.stand.promised != progress.stand.accepted || progress.value.reason != Finish::kNone;
   }
+  // It may be an attempt that got nowhere, while a later one with later times was acknowledged.
+  bool may_be_stray() const { return origin.keyed && !ended() && length() == 0 && progress.stand == Stand{}; }
   // Whether the tokens from `first` on may wait for others to join them: no client is waiting for a first or
   // last one, and they are too few to hold up decoding.
   bool can_wait_from(uint32_t first) const {
@@ -55,6 +58,7 @@ struct Record {
   Growth extend(const TokenRun& run, std::span<const Token> tokens);
   // Takes whatever `other` has that this lacks.
   Rewrite merge(RecordCopy other);
+  bool merge_lifetime(const Lifetime& other);
   // An ending that saved tokens have passed is voted on anew, at a greater length.
   void call_again_for(Finish overruled);
   void end(RecordEnding ending, Micros wall);
@@ -72,8 +76,7 @@ struct Record {
   // The table's.
   Rewrite rewrite = Rewrite::kNothing;
   bool writing = false;
-  bool dropped = false;    // expired while still in use
-  bool unshared = false;   // read from disk at start, and listed by no peer since
+  bool dropped = false;    // expired or erased while still in use
   uint32_t written = 0;    // tokens handed to the store
   uint64_t logged_at = 0;  // the oldest log position that holds tokens missing from the stored progress
   uint64_t change = 0;
@@ -113,6 +116,14 @@ struct Record {
 // Starts loading all that a token touches of these records. Thousands of them do not stay in a core's caches,
 // and waiting for each line in turn was most of a token's cost.
 void prefetch(std::span<Record* const> records);
+
+// Adds a span that is not negative, and stops at kNever.
+constexpr Micros later_by(Micros wall, Micros span) { return std::min(wall, kNever - span) + span; }
+
+// A retention after the ending, or after the deadline if that comes first.
+Micros expiry_of(const RecordOrigin& origin, const RecordProgress& progress);
+// By then every copy has expired, whenever its member learns of an ending.
+Micros last_expiry_of(const RecordOrigin& origin, const RecordProgress& progress);
 
 // Roughly what it takes in memory or in a message.
 size_t bytes_of(const Request& request);

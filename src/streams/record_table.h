@@ -8,6 +8,7 @@
 #include "streams/committer.h"
 #include "streams/ended_index.h"
 #include "streams/erasure_index.h"
+#include "streams/key_index.h"
 #include "streams/recovery.h"
 #include "streams/replica.h"
 #include "streams/request_budget.h"
@@ -52,19 +53,24 @@ class RecordTable {
     }
     prefetch(prefetching_);
   }
-  bool is_unsynced(const StreamId& id) const;
   const Records& in_memory() const { return records_; }
   // Null if there is none, or it has expired.
-  const EndedEntry* find_ended(const StreamId& id);
+  const EndedEntry* find_ended(const StreamId& id) const;
   // Of the records in memory.
   const RequestBudget& budget() const { return budget_; }
   size_t ended_count() const { return ended_.size(); }
+  bool has_passed(Micros wall) const { return wall <= majority_wall_; }
   bool is_expired(const Record& record) const;
+  // Whether it has an unexpired copy.
+  bool holds(const StreamId& id) const;
+  const KeyIndex& keys() const { return keys_; }
+  // That of the owner's record, ending or erasure with this id, if there is one.
+  std::optional<KeyMark> mark_of(const StreamId& id, OwnerId owner) const;
 
   // Call after changing a record in memory.
   void touch(Record& record, Rewrite rewrite);
   void end(Record& record, RecordEnding ending);
-  // Merges a copy, unless it has expired.
+  // Merges a copy, unless it has expired or is erased.
   void absorb(RecordCopy copy);
   // Brings a finished record into memory, later.
   void load(const StreamId& id);
@@ -75,43 +81,45 @@ class RecordTable {
   void read_copies(const std::vector<StreamId>& ids, CopiesDone done);
   ChangeCursor head() const { return {changes_, ended_.head(), erasures_.head()}; }
   RecordChanges changes_after(ChangeCursor cursor) const;
-  // Learns what it can from a peer's summary alone.
-  void note_summary(Seat from, const RecordSummary& summary);
-  void note_ending_known(Seat to, const StreamId& id);
-  // For a listed record that the peer then had no copy of, or that is no longer worth fetching.
-  void note_vanished(const RecordSummary& summary);
   bool is_behind(const RecordSummary& summary);
-  // For when every peer is current and has listed all that it holds.
-  void drop_forgotten_records();
 
-  // Drops the record and keeps any copy of it out. Returns the commit that stores the erasure.
-  uint64_t erase(const Erasure& erasure);
-  bool is_erased(const StreamId& id) const;
+  // Drops what the erasure covers, and keeps any copy of that out. Returns the commit that stores it.
+  uint64_t erase(Erasure erasure);
+  // What is left of a record that has been erased or has expired.
+  std::optional<Erasure> erasure_of(const StreamId& id) const;
+  // One of any cause that keeps out such a copy.
+  std::optional<Erasure> erasure_over(const StreamId& id, OwnerId owner, Micros created_wall) const;
   // What erases or would erase a record; empty if it is unknown here.
   std::optional<Erasure> erasure_for(const StreamId& id);
-  // The same for the owner's first records after that id.
-  std::vector<Erasure> erasures_for(OwnerId owner, const StreamId& after, size_t limit);
+  // The same for the owner's first records after that id, of those that were created before that time.
+  std::vector<Erasure> erasures_for(OwnerId owner, Micros before_wall, const StreamId& after, size_t limit);
+  // For a record that nobody within reach holds. Empty if the owner has too many of these.
+  std::optional<Erasure> erasure_for_unseen(const StreamId& id, OwnerId owner) const;
+  // Every record here was created before this, as was any that a member out of reach made before it left.
+  Micros cut_off_now() const { return later_by(std::max(latest_created_wall_, group_.majority_wall()), 1); }
+  // The owner's records from before this time are erased.
+  Micros cut_off_of(OwnerId owner) const;
 
  private:
   void read_disk();
   void on_recovered(Recovered recovered);
-  bool has_expired(Micros wall) const { return wall <= majority_wall_ - retention_; }
-  Micros expiry_of(Micros wall) const { return std::min(wall, kNever - retention_) + retention_; }
-  // The time from which the cluster's retention runs out when the request's own does, counted from `wall`.
-  Micros set_back(Micros wall, const Request& request) const {
-    return wall - (retention_ - std::min(retention_, request.retention));
-  }
-  bool has_expired(const RecordOrigin& origin, const RecordProgress& progress) const;
-  bool supersedes(const RecordCopy& copy, const EndedEntry& entry) const;
   Record& insert(Record record);
   void index(const StreamId& id, const EndedEntry& entry);
-  void store_tombstone(const StreamId& id, EndedEntry entry);
-  void list_tombstone_again(const StreamId& id);
   void store_ending(const Record& record);
   void unindex(const StreamId& id);
   void drop(Record& record);
   void expire_unfinished();
   bool expire_ended();
+  bool make_way_for(const RecordCopy& copy);
+
+  // In record_table_erasing.cc.
+  const Erasure* find_erasure(const Erasure& like) const;
+  Erasure erasure_from(const StreamId& id, const EndedEntry& entry, Erasure::Cause cause) const;
+  std::optional<EndedEntry> entry_held(const StreamId& id) const;
+  void index(const Erasure& erasure, uint64_t commit);
+  void unindex(const Erasure& like);
+  void forget(Erasure erasure);
+  void erase_if_covered(const StreamId& id);
   bool expire_erasures(size_t limit);
 
   ReplicaGroup& group_;
@@ -120,11 +128,17 @@ class RecordTable {
   Observer& observer_;
   const Micros retention_;
   const Micros longest_deadline_;
-  const Micros max_clock_skew_;
+  // An erasure outlasts the copies by this, for clocks that step back and for attempts that come late.
+  const Micros erasure_margin_;
+  Micros old_retention_ = 0;
 
   Records records_;
   EndedIndex ended_;
   ErasureIndex erasures_;
+  KeyIndex keys_;
+  // Once for a record in memory, an ending, and an erasure that a user asked for.
+  std::multiset<std::pair<OwnerId, StreamId>> by_owner_;
+  Micros latest_created_wall_ = 0;
   Committer committer_;
   RequestBudget budget_;
   std::vector<StreamId> releasing_;

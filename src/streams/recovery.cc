@@ -15,8 +15,8 @@ constexpr size_t kBodiesPerScan = 256;
 
 class DiskReader : public std::enable_shared_from_this<DiskReader> {
  public:
-  DiskReader(Store& store, std::function<void(Result<Recovered>)> done)
-      : store_(store), done_(std::move(done)) {}
+  DiskReader(Store& store, Micros retention, std::function<void(Result<Recovered>)> done)
+      : store_(store), done_(std::move(done)), recovered_{.old_retention = retention} {}
 
   void scan_from(std::string first) {
     store_.scan(std::move(first), key_of(KeyKind::kFinished), kEntriesPerScan, then(&DiskReader::on_page));
@@ -49,12 +49,19 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
       }
     }
     if (entries.size() == kEntriesPerScan) return scan_from(entries.back().key + '\0');
+    if (version_ != 0 && version_ < kStoreVersion) note_upgrade();
     if (recovered_.salvaged || version_ == 1) return scan_bodies_from(key_of(KeyKind::kFinished));
     std::vector<std::string> keys;
     for (const auto& [id, found] : found_) {
       if (found.unfinished) keys.push_back(key_of(KeyKind::kOrigin, id));
     }
     store_.read(std::move(keys), then(&DiskReader::on_bodies));
+  }
+
+  // It goes first, so that no value is written that was worked out from another.
+  void note_upgrade() {
+    recovered_.corrections.insert(recovered_.corrections.begin(),
+                                  entry_of(key_of(KeyKind::kOldRetention), recovered_.old_retention));
   }
 
   void scan_bodies_from(std::string first) {
@@ -79,6 +86,12 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
 
   bool take(const Store::Entry& entry) {
     const auto kind = static_cast<KeyKind>(entry.key[0]);
+    if (kind == KeyKind::kErased) {
+      Erasure erasure;
+      if (!decode_entry(entry, erasure, recovered_.old_retention)) return false;
+      recovered_.erasures.push_back(erasure);
+      return true;
+    }
     if (const std::optional<StreamId> id = id_in(entry.key)) return take_part(kind, *id, entry);
     switch (kind) {
       case KeyKind::kSalvaged:
@@ -88,6 +101,8 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
         return decode_entry(entry, version_);
       case KeyKind::kHeader:
         return decode_into(entry, recovered_.header);
+      case KeyKind::kOldRetention:
+        return decode_entry(entry, recovered_.old_retention);
       case KeyKind::kLog: {
         LogEntry logged;
         if (!decode_entry(entry, logged)) return false;
@@ -101,17 +116,13 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
   }
 
   bool take_part(KeyKind kind, const StreamId& id, const Store::Entry& entry) {
-    if (kind == KeyKind::kErased) {
-      Erasure erasure;
-      if (!decode_entry(entry, erasure)) return false;
-      recovered_.erasures.push_back(erasure);
-      return true;
-    }
     Found& found = found_[id];
     RecordProgress progress;
     switch (kind) {
       case KeyKind::kEnded:
-        return decode_into(entry, found.ended);
+        if (!decode_into(entry, found.ended, recovered_.old_retention)) return false;
+        if (found.ended->reason == Finish::kNone) upgrade_tombstone(id, *std::exchange(found.ended, {}));
+        return true;
       case KeyKind::kUnfinished:
         if (!decode_entry(entry, progress) || !is_well_formed(progress)) return false;
         found.unfinished = std::move(progress);
@@ -122,9 +133,9 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
           lose_ending(id, found);
         return true;
       case KeyKind::kOrigin:
-        if (!decode_into(entry, found.origin)) return false;
+        if (!decode_into(entry, found.origin, recovered_.old_retention)) return false;
         found.has_origin = true;
-        if (found.ended && !found.ended->tombstone) note_owner(id, *found.ended, found.origin->request.owner);
+        if (found.ended) note_owner(id, *found.ended, found.origin->request.owner);
         if (!found.unfinished) found.origin.reset();
         return true;
       default:
@@ -133,9 +144,17 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
   }
 
   template <typename Value>
-  static bool decode_into(const Store::Entry& entry, std::optional<Value>& value) {
-    if (!decode_entry(entry, value.emplace())) value.reset();
+  static bool decode_into(const Store::Entry& entry, std::optional<Value>& value, auto... context) {
+    if (!decode_entry(entry, value.emplace(), context...)) value.reset();
     return value.has_value();
+  }
+
+  void upgrade_tombstone(const StreamId& id, const EndedEntry& tombstone) {
+    const Erasure erasure{id, tombstone.owner, tombstone.last_expiry_wall, Erasure::Cause::kExpired,
+                          tombstone.key};
+    recovered_.erasures.push_back(erasure);
+    recovered_.corrections.push_back(entry_of(key_of(erasure), erasure));
+    recovered_.corrections.push_back({key_of(KeyKind::kEnded, id)});
   }
 
   // Format 1 has it only in the origin.
@@ -146,15 +165,14 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
 
   void lose_ending(const StreamId& id, Found& found) {
     if (std::exchange(found.has_answer, false)) discard(key_of(KeyKind::kFinished, id));
-    if (!found.ended || found.ended->tombstone) return;
+    if (!found.ended) return;
     discard(key_of(KeyKind::kEnded, id));
     found.ended.reset();
   }
 
   // A record is kept whole or not at all, since a member does not fetch what it seems to have.
   void assemble(const StreamId& id, Found& found) {
-    if (all_bodies_read_ && found.ended && (found.ended->tombstone || !found.has_answer || !found.has_origin))
-      lose_ending(id, found);
+    if (all_bodies_read_ && found.ended && (!found.has_answer || !found.has_origin)) lose_ending(id, found);
     if (found.ended) recovered_.ended.emplace_back(id, *found.ended);
     if (found.unfinished && found.origin && !found.ended) {
       recovered_.unfinished.emplace(id,
@@ -194,8 +212,8 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
 
 }  // namespace
 
-void recover(Store& store, std::function<void(Result<Recovered>)> done) {
-  std::make_shared<DiskReader>(store, std::move(done))->scan_from(key_of(KeyKind::kSalvaged));
+void recover(Store& store, Micros retention, std::function<void(Result<Recovered>)> done) {
+  std::make_shared<DiskReader>(store, retention, std::move(done))->scan_from(key_of(KeyKind::kSalvaged));
 }
 
 }  // namespace moehub

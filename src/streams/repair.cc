@@ -48,7 +48,7 @@ Repair::Source& Repair::source_of(Seat member) {
 }
 
 void Repair::want(Seat from, const StreamId& id) {
-  if (!is_being_fetched(id) && !table_.is_erased(id)) source_of(from).wanted.insert(id);
+  if (!is_being_fetched(id) && !table_.erasure_of(id)) source_of(from).wanted.insert(id);
 }
 
 void Repair::on_message(Seat from, const Envelope& envelope) {
@@ -59,8 +59,6 @@ void Repair::on_message(Seat from, const Envelope& envelope) {
 }
 
 void Repair::on_pull(Seat from, const PullChanges& pull) {
-  // Until it has caught up, this disk may hold records that a current member has rightly forgotten.
-  if (pull.current && !group_.settled()) return;
   RecordChanges changes = table_.changes_after(pull.after);
   changes.number = pull.number;
   group_.send(only(from), changes);
@@ -72,26 +70,29 @@ void Repair::on_changes(Seat from, const RecordChanges& changes) {
   source.pull = 0;
   source.cursor = changes.through;
   source.more = changes.more;
-  source.current = changes.current;
   source.page_open = true;
   source.listed_due = clock_.now() + (catching_up() || changes.more ? 0 : kInFlightAllowance);
   for (const Erasure& erasure : changes.erasures) table_.erase(erasure);
   for (const RecordSummary& summary : changes.summaries) {
-    table_.note_summary(from, summary);
     if (table_.is_behind(summary)) source.listed.push_back(summary);
   }
 }
 
 void Repair::on_fetch(Seat from, const FetchRecords& fetch) {
   if (fetch.ids.size() > kRecordsPerFetch) return;
-  table_.read_copies(fetch.ids,
-                     [this, from, session = group_.session(from), number = fetch.number](auto copies) {
-                       if (copies && group_.session(from) == session)
-                         group_.send(only(from), reply_of(number, std::move(*copies)));
-                     });
+  table_.read_copies(fetch.ids, [this, from, session = group_.session(from), fetch](auto copies) {
+    if (!copies || group_.session(from) != session) return;
+    RecordCopies reply = reply_of(fetch.number, std::move(*copies));
+    // They may have gone since they were listed, and a member must not catch up with neither.
+    for (const StreamId& id : fetch.ids) {
+      if (const std::optional<Erasure> erasure = table_.erasure_of(id)) reply.erasures.push_back(*erasure);
+    }
+    group_.send(only(from), reply);
+  });
 }
 
 void Repair::on_copies(Seat from, RecordCopies& copies) {
+  for (const Erasure& erasure : copies.erasures) table_.erase(erasure);
   for (RecordCopy& copy : copies.copies) table_.absorb(std::move(copy));
   Source& source = source_of(from);
   // A table that cannot write turns copies away, so that fetch is left to time out.
@@ -106,10 +107,6 @@ void Repair::on_copies(Seat from, RecordCopies& copies) {
       source.listed.push_front(*listed);
       source.fetching_listed.erase(listed);
     }
-  }
-  for (const RecordSummary& summary : source.fetching_listed) {
-    const bool came = std::ranges::count(copies.copies, summary.id, &RecordCopy::id) > 0;
-    if (!came || !table_.is_behind(summary)) table_.note_vanished(summary);
   }
   source.fetching.clear();
   source.fetching_listed.clear();
@@ -167,9 +164,8 @@ void Repair::choose_listed(Source& source) {
   for (size_t left = source.listed.size(); left > 0 && source.fetching.size() < kRecordsPerFetch; --left) {
     const RecordSummary summary = source.listed.front();
     source.listed.pop_front();
-    if (!table_.is_behind(summary)) {
-      table_.note_vanished(summary);
-    } else if (is_being_fetched(summary.id)) {
+    if (!table_.is_behind(summary)) continue;
+    if (is_being_fetched(summary.id)) {
       source.listed.push_back(summary);
     } else {
       source.fetching.push_back(summary.id);
@@ -200,7 +196,7 @@ Micros Repair::pull_from(Seat member, Micros now) {
   source.pull = ++numbers_;
   source.greeted_at_pull = group_.greeted();
   source.intact_at_pull = (group_.intact() & only(member)) != 0;
-  group_.send(only(member), PullChanges{source.pull, source.cursor, group_.current()});
+  group_.send(only(member), PullChanges{source.pull, source.cursor});
   return source.pull_at = now + kReplyTimeout;
 }
 
@@ -231,10 +227,6 @@ void Repair::advance_standing() {
   const MemberSet read = group_.everyone() & ~unmerged;
   if (!group_.is_majority(read) || group_.awaits_former_group()) return;
   if (unmerged == 0 || may_do_without_the_lost(read)) {
-    if (group_.select([&](Seat member) { return sources_[member].current; }) == group_.peers() &&
-        unmerged == 0 && group_.size() > 1) {
-      table_.drop_forgotten_records();
-    }
     spdlog::info("stream records are current");
     group_.become_current();
   } else if (!group_.settled() && (unmerged & ~group_.absent()) == 0) {

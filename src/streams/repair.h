@@ -36,7 +36,6 @@ class Repair {
     Micros listed_due = 0;
     bool page_open = false;
     bool more = false;
-    bool current = false;
 
     std::set<StreamId> wanted;
     uint64_t fetch = 0;

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "streams/denials.h"
 #include "streams/eraser.h"
 #include "streams/exchange.h"
 #include "streams/quorum.h"
@@ -15,6 +16,7 @@ namespace moehub {
 namespace {
 
 constexpr Micros kOpenRetry = 40 * kMillisecond;
+constexpr Micros kClockJitter = 100 * kMillisecond;
 
 }  // namespace
 
@@ -28,12 +30,13 @@ class Replica::Parts final : private RecordTable::Observer {
         repair(group, table, clock),
         exchange(group, table, repair, clock, options.save_period),
         eraser(group, table, clock, options.open_timeout),
+        denials(options.longest_delay),
         clock_(clock),
         store_(store),
         listener_(listener),
         open_timeout_(options.open_timeout) {}
 
-  void watch(const StreamId& id, std::optional<RecordOrigin> to_create) {
+  void watch(const StreamId& id, std::optional<RecordOrigin> to_create, bool for_client) {
     Record* record = table.find(id);
     if (record != nullptr && record->watch == WatchState::kOpened) return;
     const auto [place, added] = openings_.try_emplace(id);
@@ -42,6 +45,7 @@ class Replica::Parts final : private RecordTable::Observer {
     opening = {.number = ++questions_,
                .fail_at = clock_.now() + open_timeout_,
                .creating = to_create.has_value(),
+               .for_client = for_client,
                .to_create = std::move(to_create)};
     advance_at_ = 0;
   }
@@ -76,6 +80,8 @@ class Replica::Parts final : private RecordTable::Observer {
     repair.on_message(incoming->from, incoming->envelope);
     eraser.on_message(incoming->from, incoming->envelope);
     incoming->envelope.handle<AskIfKept>([&](AskIfKept& ask) { answer(incoming->from, std::move(ask)); });
+    incoming->envelope.handle<AskRecords>(
+        [&](const AskRecords& asks) { say_what_is_lacked(incoming->from, asks); });
     incoming->envelope.handle<StillKept>([&](const StillKept& kept) {
       const auto found = openings_.find(kept.question.id);
       if (found == openings_.end() || found->second.number != kept.question.number) return;
@@ -86,7 +92,11 @@ class Replica::Parts final : private RecordTable::Observer {
       for (const RecordQuestion& question : lacked.questions) {
         const auto found = openings_.find(question.id);
         if (found == openings_.end() || found->second.number != question.number) continue;
-        found->second.lacking |= only(incoming->from);
+        Opening& opening = found->second;
+        const bool awaited = !is_lacked_by_majority(opening);
+        opening.lacking |= only(incoming->from);
+        if (lacked.current) opening.surely_lacking |= only(incoming->from);
+        if (opening.creating && awaited && is_lacked_by_majority(opening)) opening.retry_at = 0;
         advance_at_ = 0;
       }
     });
@@ -112,6 +122,7 @@ class Replica::Parts final : private RecordTable::Observer {
   Repair repair;
   ReportExchange exchange;
   Eraser eraser;
+  Denials denials;
 
  private:
   struct Opening {
@@ -119,9 +130,11 @@ class Replica::Parts final : private RecordTable::Observer {
     Micros fail_at = 0;
     Micros retry_at = 0;
     bool creating = false;
-    bool sent = false;  // the request has left this call
-    MemberSet lacking = 0;
-    MemberSet keeping = 0;  // the peers that have no erasure of it
+    bool for_client = false;
+    bool sent = false;             // the request has left this call
+    MemberSet lacking = 0;         // the peers that hold no copy
+    MemberSet surely_lacking = 0;  // those of them that cannot have forgotten one
+    MemberSet keeping = 0;         // the peers that have no erasure of it
     std::optional<RecordOrigin> to_create;
   };
 
@@ -130,7 +143,7 @@ class Replica::Parts final : private RecordTable::Observer {
       record.watch = WatchState::kOpening;
       // Peers that hold it already have nothing to commit, and so would not report.
       if (!is_new(record, openings_.at(record.id))) {
-        exchange.ask(record.id, 0);
+        exchange.ask({record.id});
         ask_if_kept(record, openings_.at(record.id));
       }
     }
@@ -148,16 +161,43 @@ class Replica::Parts final : private RecordTable::Observer {
 
   // This member may have missed an erasure, even of a record that it knows to have ended.
   void ask_if_kept(const Record& record, const Opening& opening) {
-    group.send(group.peers() & ~opening.keeping,
-               AskIfKept{{record.id, opening.number}, record.origin.boots, record.origin.keyed});
+    group.send(group.peers() & ~opening.keeping, AskIfKept{{record.id, opening.number},
+                                                           record.origin.boots,
+                                                           record.origin.keyed,
+                                                           record.origin.request.owner,
+                                                           record.origin.request.created_wall,
+                                                           expiry_of(record.origin, record.progress)});
   }
 
   void answer(Seat to, AskIfKept ask) {
-    if (table.is_erased(ask.question.id)) {
-      group.send(only(to), Erasures{.erasures = {*table.erasure_for(ask.question.id)}});
-    } else if (group.trust_for({.boots = std::move(ask.boots), .keyed = ask.keyed}) != Trust::kNone) {
+    if (const auto erasure = table.erasure_over(ask.question.id, ask.owner, ask.created_wall)) {
+      group.send(only(to), Erasures{.erasures = {*erasure}});
+    } else if (!table.has_passed(ask.expires_wall) &&
+               group.trust_for({.boots = std::move(ask.boots), .keyed = ask.keyed}) != Trust::kNone) {
       group.send(only(to), StillKept{ask.question});
     }
+  }
+
+  void say_what_is_lacked(Seat to, const AskRecords& asks) {
+    Erasures gone;
+    RecordsLacked lacked{.current = group.current()};
+    for (const RecordQuestion& question : asks.questions) {
+      if (question.number == 0 || table.holds(question.id)) continue;
+      if (const std::optional<Erasure> erasure = table.erasure_of(question.id)) {
+        gone.erasures.push_back(*erasure);
+      } else if (question.for_client) {
+        const auto own = openings_.find(question.id);
+        if (own != openings_.end() && own->second.creating) continue;
+        denials.add(question.id, clock_.now(), group.wall());
+      }
+      lacked.questions.push_back(question);
+    }
+    if (!gone.erasures.empty()) group.send(only(to), gone);
+    if (!lacked.questions.empty()) group.send(only(to), lacked);
+  }
+
+  bool is_lacked_by_majority(const Opening& opening) const {
+    return group.is_majority(opening.lacking | only(group.self()));
   }
 
   bool is_kept_by_majority(const Record& record) const {
@@ -172,9 +212,9 @@ class Replica::Parts final : private RecordTable::Observer {
     advance_at_ = kNever;
     std::vector<std::pair<StreamId, OpenFailure>> failures;
     for (auto& [id, opening] : openings_) {
-      if (is_known_absent(id, opening)) {
-        MOEHUB_PROBE("records.no_such_stream");
-        failures.emplace_back(id, OpenFailure::kNoSuchStream);
+      if (const std::optional<OpenFailure> why = judge_absence(id, opening)) {
+        if (why == OpenFailure::kNoSuchStream) MOEHUB_PROBE("records.no_such_stream");
+        failures.emplace_back(id, *why);
       } else if (now >= opening.fail_at) {
         MOEHUB_PROBE("records.open_timed_out");
         failures.emplace_back(id, opening.sent ? OpenFailure::kOutcomeUnknown : OpenFailure::kUnavailable);
@@ -196,14 +236,26 @@ class Replica::Parts final : private RecordTable::Observer {
     }
   }
 
-  bool is_known_absent(const StreamId& id, Opening& opening) {
-    if (table.is_erased(id)) return true;
-    if (opening.creating || opening.retry_at == 0 || table.find_ended(id) != nullptr) return false;
-    const Record* record = table.find(id);
-    const bool held = record != nullptr && !table.is_expired(*record);
-    // A copy that can be trusted is passed on to the peers, and so becomes saved.
-    if (held && group.trust_for(record->origin) != Trust::kNone) return false;
-    return group.is_majority(opening.lacking | (group.current() && !held ? only(group.self()) : 0));
+  // Empty while the record may yet open.
+  std::optional<OpenFailure> judge_absence(const StreamId& id, const Opening& opening) {
+    if (const std::optional<Erasure> erasure = table.erasure_of(id)) {
+      // Each member dates an ending itself, so the others must hear that it has expired here.
+      const bool stands = erasure->cause == Erasure::Cause::kErased || is_lacked_by_majority(opening);
+      return stands ? std::optional(OpenFailure::kNoSuchStream) : std::nullopt;
+    }
+    if (opening.creating || opening.retry_at == 0 || table.holds(id)) return std::nullopt;
+    if (!group.is_majority(opening.surely_lacking | (group.current() ? only(group.self()) : 0)))
+      return std::nullopt;
+    if (!opening.for_client) return OpenFailure::kNoSuchStream;
+    // Any one member may hold a request whose outcome was unknown, and would pass it on.
+    const MemberSet unheard = group.peers() & ~opening.lacking & ~group.lost();
+    if ((unheard & group.alive()) != 0) return std::nullopt;
+    if (unheard != 0) {
+      MOEHUB_PROBE("records.absent_member_may_hold_it");
+      return OpenFailure::kUnavailable;
+    }
+    denials.add(id, clock_.now(), group.wall());
+    return OpenFailure::kNoSuchStream;
   }
 
   void try_opening(const StreamId& id, Opening& opening) {
@@ -213,14 +265,16 @@ class Replica::Parts final : private RecordTable::Observer {
       const bool unwatched = std::exchange(record->watch, WatchState::kOpening) == WatchState::kNone;
       if (record->ended()) return exchange.announce(*record);
       if (unwatched) exchange.reread(*record);
-      if (!opening.creating && group.trust_for(record->origin) == Trust::kNone)
-        exchange.ask(id, opening.number);
     } else if (table.find_ended(id) != nullptr) {
       table.load(id);
-    } else if (opening.creating) {
+    } else if (const std::optional<Erasure> erasure = table.erasure_of(id)) {
+      group.send(group.peers(), Erasures{.erasures = {*erasure}});
+      exchange.ask({id, opening.number});
+    } else if (opening.creating && (!opening.to_create->keyed || is_lacked_by_majority(opening))) {
       try_creating(id, opening);
     } else {
-      exchange.ask(id, opening.number);
+      // A request asks too, since saving it beside an earlier attempt would move that one's deadline.
+      exchange.ask({id, opening.number, opening.for_client});
       if (group.size() == 1) advance_at_ = 0;
     }
   }
@@ -232,6 +286,8 @@ class Replica::Parts final : private RecordTable::Observer {
     }
     if (!group.has_majority() || !table.budget().has_room_for(opening.to_create->request.owner)) return;
     opening.to_create->boots = group.boots();
+    Request& request = opening.to_create->request;
+    request.created_wall = std::max(request.created_wall, table.cut_off_of(request.owner));
     table.absorb({id, *opening.to_create});
     const Record* record = table.find(id);
     if (record == nullptr) return;
@@ -247,7 +303,7 @@ class Replica::Parts final : private RecordTable::Observer {
       record->has_news = false;
       if (record->watch == WatchState::kOpened) {
         listener_.on_changed(id);
-      } else if (record->watch == WatchState::kOpening && !record->dropped &&
+      } else if (record->watch == WatchState::kOpening && !table.is_expired(*record) &&
                  (record->ended() || is_read_from_majority(*record, group)) && is_kept_by_majority(*record)) {
         record->watch = WatchState::kOpened;
         openings_.erase(id);
@@ -277,20 +333,29 @@ Replica::Replica(const ReplicaOptions& options, const Clock& clock, Transport& t
 
 Replica::~Replica() = default;
 
-void Replica::create(const StreamId& id, Request request, bool may_exist) {
-  parts_->watch(id, RecordOrigin{.request = std::move(request), .keyed = may_exist});
+void Replica::create(const StreamId& id, Request request, bool may_exist, KeyMark key) {
+  const Micros retention = std::min(request.retention, options_.retention);
+  parts_->watch(
+      id, RecordOrigin{.request = std::move(request), .keyed = may_exist, .retention = retention, .key = key},
+      false);
 }
 
-void Replica::open(const StreamId& id) { parts_->watch(id, std::nullopt); }
+void Replica::open(const StreamId& id, bool for_client) { parts_->watch(id, std::nullopt, for_client); }
+
+bool Replica::is_late(const StreamId& id, Micros sent_wall) const {
+  const Micros now = wall();
+  return sent_wall < std::max(now - options_.longest_delay, parts_->denials.wall_of(id)) ||
+         sent_wall > now + kClockJitter;
+}
 
 void Replica::close(const StreamId& id) { parts_->close(id); }
 
-bool Replica::holds(const StreamId& id) const {
-  const Record* record = parts_->table.find(id);
-  return record != nullptr ? !parts_->table.is_expired(*record) : parts_->table.find_ended(id) != nullptr;
-}
+bool Replica::holds(const StreamId& id) const { return parts_->table.holds(id); }
 
-bool Replica::is_erased(const StreamId& id) const { return parts_->table.is_erased(id); }
+bool Replica::is_erased(const StreamId& id) const {
+  const std::optional<Erasure> erasure = parts_->table.erasure_of(id);
+  return erasure && erasure->cause == Erasure::Cause::kErased;
+}
 
 std::optional<RecordView> Replica::view(const StreamId& id) const {
   const Record* record = parts_->table.find(id);
@@ -317,8 +382,12 @@ void Replica::end(const StreamId& id, Finish reason) {
   parts_->exchange.review(*record);
 }
 
-void Replica::erase(OwnerId owner, std::optional<StreamId> id, EraseDone done) {
-  parts_->eraser.erase(owner, id, std::move(done));
+void Replica::erase(OwnerId owner, const StreamId& id, EraseDone done) {
+  parts_->eraser.erase(owner, id, 0, std::move(done));
+}
+
+void Replica::erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done) {
+  parts_->eraser.erase(owner, std::nullopt, cut_off_wall, std::move(done));
 }
 
 uint64_t Replica::ask_if_running(const StreamId& id) {

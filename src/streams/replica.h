@@ -11,6 +11,7 @@
 #include "base/request.h"
 #include "base/result.h"
 #include "protocol/driving.h"
+#include "protocol/key_mark.h"
 #include "streams/store.h"
 
 namespace moehub {
@@ -18,10 +19,12 @@ namespace moehub {
 struct ReplicaOptions {
   // The group's 1, 3 or 5 coordinators, this one included, in any order.
   std::vector<NodeId> members;
-  // A record expires this long after it ends, or after its deadline if it never does.
+  // A new record will expire this long after its ending or its deadline, whichever comes first.
   Micros retention = 3600 * kSecond;
-  // No request's deadline is later than this after it was made.
+  // No new request's deadline is later than this after it was made.
   Micros longest_deadline = 3600 * kSecond;
+  // No request is saved later than this after it was sent.
+  Micros longest_delay = 20 * kSecond;
   Micros open_timeout = 3 * kSecond;
   Micros max_clock_skew = 30 * kSecond;
   // Commits that the token log holds. Simulations shrink it so that it wraps.
@@ -46,7 +49,7 @@ struct RecordView {
   NodeId driver = 0;
   // The Clock::now() at which this member last learned of a new token or claim, or first held the record.
   Micros active_at = 0;
-  // It has been erased, or had no ending by its deadline plus the retention. Show nobody any more of it.
+  // It has been erased, or has expired. Show nobody any more of it.
   bool expired = false;
 };
 
@@ -57,8 +60,9 @@ enum class OpenFailure : uint8_t {
 };
 
 struct EraseOutcome {
-  bool saved = false;    // on a majority; otherwise any of it may or may not last
-  uint64_t streams = 0;  // counting those that were erased before
+  bool saved = false;       // on a majority; otherwise any of it may or may not last
+  uint64_t streams = 0;     // counting those that were erased before
+  Micros cut_off_wall = 0;  // every record that was acknowledged before the call is older
 };
 using EraseDone = std::function<void(EraseOutcome)>;
 
@@ -112,13 +116,18 @@ class Replica : public Actor {
   // create() takes over an open() that is still waiting.
   //
   // create() saves the request or joins the record with that id. `may_exist` is false only for a random id.
-  void create(const StreamId& id, Request request, bool may_exist);
-  void open(const StreamId& id);
+  void create(const StreamId& id, Request request, bool may_exist, KeyMark key = {});
+  // Only `for_client` is kNoSuchStream final, and so needs the word of every member that is not lost.
+  void open(const StreamId& id, bool for_client = true);
+  // Whether a message that was sent at this time, by wall(), must not be acted on: it is too old or misdated,
+  // or this member has given that word since.
+  bool is_late(const StreamId& id, Micros sent_wall) const;
   // No more events for `id`. Tokens already appended, and a vote already begun, carry on.
   void close(const StreamId& id);
 
   // Whether this member has an unexpired copy, watched or not. It may not be on a majority.
   bool holds(const StreamId& id) const;
+  // By a user, as far as this member knows. Expiry does not count.
   bool is_erased(const StreamId& id) const;
   // Empty unless `id` is opened.
   std::optional<RecordView> view(const StreamId& id) const;
@@ -137,9 +146,12 @@ class Replica : public Actor {
   // older than a member's start needs a majority of current members; until then its tokens are still saved.
   void end(const StreamId& id, Finish reason);
 
-  // Erases one record if it is the owner's, or all that are. `done` runs in a later poll(). No record opens
-  // anywhere once its erasure is saved.
-  void erase(OwnerId owner, std::optional<StreamId> id, EraseDone done);
+  // Erases the owner's record with that id, even if only a member that is out of reach holds it. `done` runs
+  // in a later poll(). No record opens anywhere once its erasure is saved.
+  void erase(OwnerId owner, const StreamId& id, EraseDone done);
+  // The same for all that the owner created before a cut-off, which an earlier outcome gives. With 0 it
+  // erases nothing.
+  void erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done);
 
   // A view can lag behind what another member has delivered. This asks the peers once about an opened record
   // that has not ended, and returns the question's number. Each answer leads to on_changed.

@@ -12,6 +12,8 @@ namespace {
 
 // Two fill a reply to a fetch, and five an owner's share of memory.
 constexpr size_t kLargeRequestBytes = 600'000;
+// Once nothing is left of a stream, its key would rightly begin a second one.
+constexpr Micros kLongestRetrying = 30 * kSecond;
 
 Address api_lane_of(NodeId node) { return Address::of(node, kFirstApiLane); }
 
@@ -52,8 +54,8 @@ void Clients::add_user() {
   const std::vector<Workload::Sample>& samples = cluster_.workload.samples();
   if (dice_.one_in(cluster_.scenario.long_prompt_one_in))
     user.sample = dice_.between(Workload::kFirstLongSample, samples.size() - 1);
-  // After its record has expired, a retry would rightly begin a second life of the stream.
-  user.idempotent = dice_.one_in(2) && !cluster_.scenario.short_retention;
+  user.idempotent = dice_.one_in(2);
+  user.unstored = cluster_.scenario.short_retention && dice_.one_in(2);
   user.background = dice_.one_in(4);
   user.owner = dice_.pick({1U, 1U, 1U, 2U});
   user.large = cluster_.scenario.large_requests && user.owner == 1;
@@ -74,6 +76,10 @@ void Clients::add_user() {
     later(soon(), {.user = &user, .verb = Verb::kCancel, .tries_left = 2});
   if (dice_.one_in(cluster_.scenario.cancel_one_in))
     user.cancel_at_token = length - std::min(length, dice_.between(1, 6));
+  while (cluster_.scenario.short_retention && !dice_.one_in(3)) {
+    later(dice_.duration(kShortRetention, 8 * kShortRetention),
+          {.user = &user, .verb = user.idempotent && dice_.one_in(2) ? Verb::kSubmit : Verb::kResume});
+  }
   if (dice_.one_in(10)) {
     later(soon(), {.user = &user, .verb = dice_.pick({Verb::kResume, Verb::kCancel}), .stranger = true});
   }
@@ -90,11 +96,12 @@ void Clients::audit() {
   }
 }
 
-void Clients::reuse_an_expired_key() {
+void Clients::reuse_a_forgotten_key() {
   for (auto& [id, user] : users_) {
     if (!user.acknowledged || user.large || user.miscomputed || user.may_be_erased) continue;
     user.idempotent = user.may_end_twice = true;
-    user.acknowledged = false;
+    user.acknowledged = user.denied = false;
+    user.began = cluster_.network.now();
     told_.erase(id);
     return insist(user, Verb::kSubmit, nullptr);
   }
@@ -130,6 +137,10 @@ void Clients::later(Micros delay, const Task& task) {
 void Clients::connect(Task task) {
   User& user = *task.user;
   SimNode& coordinator = task.coordinator != nullptr ? *task.coordinator : *dice_.pick(cluster_.coordinators);
+  if (task.verb == Verb::kSubmit && cluster_.scenario.short_retention &&
+      cluster_.network.now() - user.began > kLongestRetrying) {
+    task.verb = Verb::kResume;
+  }
   // A gateway's attempts are like those with a key, and only such users are excused what that can bring.
   const bool by_gateway =
       task.coordinator == nullptr && (task.verb != Verb::kSubmit || user.idempotent) && dice_.one_in(3);
@@ -153,6 +164,8 @@ void Clients::connect(Task task) {
   if (by_gateway && !impatient)
     connections_[reader].patience *= static_cast<Micros>(cluster_.coordinators.size() + 1);
   connections_[reader].must_be_refused = must_be_erased(user);
+  connections_[reader].follows_denial = user.denied;
+  connections_[reader].denial_is_final = user.acknowledged || user.answered;
   watch(reader);
 
   const auto send = [&](const auto& request) {
@@ -164,9 +177,16 @@ void Clients::connect(Task task) {
   if (task.verb == Verb::kSubmit) {
     user.submitted = true;
     const Generation& generation = cluster_.workload.samples()[user.sample].generation;
-    const Request request{generation, owner, 1, user.background,
-                          std::string(user.large ? kLargeRequestBytes : 0, 'x')};
-    send(Submit{reader, user.id, request, user.idempotent});
+    Request request{generation, owner, 1, user.background,
+                    std::string(user.large ? kLargeRequestBytes : 0, 'x')};
+    if (user.unstored) request.retention = kShortRetention;
+    send(Submit{reader,
+                user.id,
+                request,
+                user.idempotent,
+                false,
+                {},
+                SimNetwork::kWallAtStart + now - 5 * kSmallSkew});
   } else if (task.verb == Verb::kCancel) {
     user.cancel_sent |= !task.stranger;
     send(Cancel{reader, user.id, owner});
@@ -238,10 +258,9 @@ void Clients::finish(ReaderId reader, Outcome outcome) {
   if (task.stranger) return;
   connection.exchange.outcome = outcome;
   connection.exchange.ended = cluster_.network.now();
-  if (may_be_a_ghost(*task.user)) {
-    connection.exchange.tokens.clear();
-    if (outcome == Outcome::kEnded) connection.exchange.outcome = Outcome::kNotFound;
-  }
+  task.user->answered |= task.verb == Verb::kSubmit && !task.user->idempotent && outcome == Outcome::kRefused;
+  task.user->denied |= outcome == Outcome::kNotFound && connection.denial_is_final &&
+                       !history_.erasures.contains(task.user->id);
   history_.exchanges.push_back(std::move(connection.exchange));
   if (outcome != Outcome::kEnded && outcome != Outcome::kNotFound) return retry(task);
   if (!task.insists) return;
@@ -290,6 +309,10 @@ void Clients::on_message(const Envelope& envelope) {
     on_erased(ended.reader);
     if (Connection* connection = heard(ended.reader)) on_ended(*connection, ended);
   });
+  envelope.handle<CutOff>([&](const CutOff& cut_off) { on_cut_off(cut_off); });
+  envelope.handle<TooLate>([&](const TooLate& late) {
+    if (heard(late.reader) != nullptr) on_refused({late.reader, Refusal::kUnavailable, "too late"});
+  });
   envelope.handle<Refused>([&](const Refused& refused) {
     if (heard(refused.reader) != nullptr) on_refused(refused);
   });
@@ -300,10 +323,12 @@ void Clients::on_opened(Connection& connection, const Opened& opened) {
   if (connection.task.stranger) return cluster_.violation("ownership: a stranger read a stream");
   if (connection.must_be_refused && must_be_erased(user))
     cluster_.violation(fmt::format("erased: stream {} was read after its erasure", user.id.to_string()));
+  if (connection.follows_denial && !may_return(user))
+    cluster_.violation(fmt::format("expired: stream {} was read after a 404", user.id.to_string()));
   if (opened.request.generation != cluster_.workload.samples()[user.sample].generation) {
     cluster_.violation("saved: a stream's request changed");
   }
-  if (connection.must_open_ended && !opened.ended && !user.may_be_forgotten && !may_be_a_ghost(user) &&
+  if (connection.must_open_ended && !opened.ended && !user.may_be_forgotten &&
       !is_excused(user, Rule::kOneEnding))
     cluster_.violation(
         fmt::format("one-ending: stream {} was said to run after it had ended", user.id.to_string()));
@@ -319,7 +344,6 @@ void Clients::on_delivered(Connection& connection, const Delivered& delivered) {
   uint32_t index = delivered.first_index;
   const std::vector<Token>& reference = cluster_.workload.samples()[user.sample].answer.tokens;
   for (const Token token : delivered.tokens) {
-    // The history leaves out ghosts, whose tokens must be right too.
     if ((index >= reference.size() || token != reference[index]) && !is_excused(user, Rule::kReference))
       cluster_.violation(fmt::format("reference: stream {}: wrong token {}", user.id.to_string(), index));
     // As the API does, skip what the client has already.
@@ -357,7 +381,7 @@ void Clients::on_ended(Connection& connection, const Ended& ended) {
   const bool contradicts =
       ended.length < told.tokens ||
       (told.ending != Finish::kNone && (told.ending != ended.finish || told.tokens != ended.length));
-  if (contradicts && !may_be_a_ghost(user) && !is_excused(user, Rule::kOneEnding)) {
+  if (contradicts && !is_excused(user, Rule::kOneEnding)) {
     cluster_.violation(fmt::format("one-ending: stream {} ended at {} tokens, against what was said before",
                                    user.id.to_string(), ended.length));
   }

@@ -20,8 +20,8 @@ class Clients {
   // Ends all retrying. Then reads every acknowledged stream to its ending, and asks each live coordinator for
   // a new one.
   void audit();
-  // Sends a request again after its record has expired, as part of the audit.
-  void reuse_an_expired_key();
+  // Sends a request again once nothing is left of its stream, as part of the audit.
+  void reuse_a_forgotten_key();
   bool audits_done() const { return audits_left_ == 0; }
   // When a client last got a token or an ending that none had had before.
   Micros last_news_at() const { return last_news_at_; }
@@ -42,9 +42,12 @@ class Clients {
     bool idempotent = false;
     bool background = false;
     bool large = false;
+    bool unstored = false;
     Micros began = kNever;
     bool submitted = false;
     bool acknowledged = false;
+    bool answered = false;  // by the coordinator that got its only request
+    bool denied = false;    // for good
     bool cancel_sent = false;
     bool audit_pending = false;
     bool miscomputed = false;
@@ -76,6 +79,8 @@ class Clients {
     Micros patience = 0;
     bool must_open_ended = false;
     bool must_be_refused = false;
+    bool follows_denial = false;
+    bool denial_is_final = false;
     uint32_t length = 0;
     uint32_t rows_computed = 0;  // since it last heard anything
   };
@@ -112,6 +117,7 @@ class Clients {
   // In erasures.cc.
   void plan_erasure(User& user, Micros delay);
   void send_erase(User& user, bool all, uint32_t tries_left);
+  void on_cut_off(const CutOff& cut_off);
   void on_erased(ReaderId reader);
   bool must_be_erased(const User& user) const;
 
@@ -119,7 +125,7 @@ class Clients {
   void miscompute(TokenMade& made);
   void note_reports(const Envelope& envelope);
   bool is_excused(const User& user, Rule rule) const;
-  bool may_be_a_ghost(const User& user) const;
+  bool may_return(const User& user) const;
   Micros longest_silence() const;
 
   SimCluster& cluster_;
@@ -130,7 +136,7 @@ class Clients {
   std::map<ReaderId, Connection> connections_;
   std::map<StreamId, Told> told_;
   std::map<ReaderId, std::vector<User*>> erasing_;  // those that were acknowledged when it was sent
-  bool all_are_being_erased_ = false;
+  Micros last_cut_off_at_ = 0;
   History history_;
   Micros last_news_at_ = 0;
   ReaderId last_reader_ = 0;

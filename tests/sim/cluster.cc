@@ -7,12 +7,9 @@ namespace {
 
 bool has_every_body(const std::map<std::string, Bytes>& disk) {
   return std::ranges::all_of(disk, [&](const auto& stored) {
-    EndedEntry ended;
-    if (!stored.first.starts_with(key_of(KeyKind::kEnded)) || !wire::decode(stored.second, ended))
-      return true;
+    if (!stored.first.starts_with(key_of(KeyKind::kEnded))) return true;
     const StreamId id = id_in(stored.first).value_or(StreamId{});
-    return ended.tombstone ||
-           (disk.contains(key_of(KeyKind::kFinished, id)) && disk.contains(key_of(KeyKind::kOrigin, id)));
+    return disk.contains(key_of(KeyKind::kFinished, id)) && disk.contains(key_of(KeyKind::kOrigin, id));
   });
 }
 
@@ -68,6 +65,12 @@ void SimCluster::start(SimNode& node) {
   node.process = std::make_unique<SimProcess>();
   SimProcess& process = *node.process;
   process.spec = {scenario.config, scenario.layout, workload.model(), 1, node.name, dice.bits()};
+  if (scenario.changing_settings && node.is_coordinator) {
+    Settings& settings = process.spec.config.settings;
+    for (Micros* setting : {&settings.deadline, &settings.retention})
+      *setting += dice.one_in(2) ? kMostSettingsChange : 0;
+    note("with a deadline of {} us and a retention of {} us", settings.deadline, settings.retention);
+  }
   const auto host = [](SimLane& lane, const std::vector<Actor*>& actors) {
     for (Actor* actor : actors) lane.add(*actor);
   };

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "sim/clients.h"
+#include "sim/faults.h"
 #include "streams/disk_format.h"
 
 namespace moehub {
@@ -9,6 +10,7 @@ namespace {
 
 // An admin erases all of this owner's streams at once.
 constexpr OwnerId kLeavingOwner = 3;
+constexpr Micros kCutOffSlack = 5 * kSmallSkew;
 constexpr Micros kSpreadLimit = 30 * kSecond;
 
 }  // namespace
@@ -17,8 +19,9 @@ void Clients::plan_erasure(User& user, Micros delay) {
   const bool all = dice_.one_in(3) && !user.large;
   if (all) user.owner = kLeavingOwner;
   user.may_be_erased = true;
-  // An order that is still on its way also covers streams that begin meanwhile.
-  if (all && all_are_being_erased_) history_.erasures.emplace(user.id, cluster_.network.now());
+  // However late an order arrives, it spares streams that begin after its cut-off.
+  if (all && cluster_.network.now() < last_cut_off_at_ + kCutOffSlack)
+    history_.erasures.emplace(user.id, cluster_.network.now());
   cluster_.network.after(delay, [this, &user, all] { send_erase(user, all, 4); });
   for (uint32_t reads = dice_.between(0, 4); reads > 0; --reads) {
     later(delay + dice_.duration(kMillisecond, 10 * kSecond),
@@ -37,11 +40,23 @@ void Clients::send_erase(User& user, bool all, uint32_t tries_left) {
     history_.erasures.emplace(id, cluster_.network.now());
     if (other.acknowledged) owed.push_back(&other);
   }
-  all_are_being_erased_ |= all;
   cluster_.note("reader {}: erase {} at {}", last_reader_, all ? "all" : user.id.to_string(),
                 coordinator.name);
   cluster_.network.lane(fronts_.begin()->first)
       .send(Address::of(coordinator.id), Erase{last_reader_, user.id, user.owner, all});
+}
+
+// As a gateway does when it gives up on a coordinator, this may leave a second copy of the order behind.
+void Clients::on_cut_off(const CutOff& cut_off) {
+  last_cut_off_at_ = cluster_.network.now();
+  for (const auto& [id, user] : users_) {
+    if (user.owner == kLeavingOwner) history_.erasures.emplace(id, cluster_.network.now());
+  }
+  for (uint32_t copies = dice_.between(1, 2); copies > 0; --copies) {
+    cluster_.network.lane(fronts_.begin()->first)
+        .send(Address::of(dice_.pick(cluster_.coordinators)->id),
+              Erase{cut_off.reader, {}, kLeavingOwner, true, cut_off.wall});
+  }
 }
 
 void Clients::on_erased(ReaderId reader) {

@@ -65,9 +65,10 @@ bool Clients::is_excused(const User& user, Rule rule) const {
   }
 }
 
-// Once a stream has expired everywhere, an old disk can bring back an unfinished copy, which may end anew.
-bool Clients::may_be_a_ghost(const User& user) const {
-  return cluster_.disk_rolled_back && cluster_.network.now() - user.began >= history_.retention;
+// The only disk that held a request may have been given up, or a disk may have forgotten an ending unnoticed.
+bool Clients::may_return(const User& user) const {
+  return user.may_be_forgotten || user.waited_for_a_lost_disk ||
+         std::ranges::any_of(cluster_.coordinators, &SimNode::damaged_unseen_at);
 }
 
 }  // namespace moehub

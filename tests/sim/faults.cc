@@ -31,6 +31,7 @@ Faults::Faults(SimCluster& cluster, Clients& clients)
                             &Faults::lose_power,
                             &Faults::crash_many,
                             &Faults::pause,
+                            &Faults::pause_for_long,
                             &Faults::cut_off,
                             &Faults::split,
                             &Faults::reset_links,
@@ -178,6 +179,14 @@ void Faults::pause() {
   SimNode& node = any_node();
   cluster_.pause(node);
   undo_later([this, &node] { cluster_.resume(node); });
+}
+
+// It wakes to messages about streams that have since ended, been erased or expired.
+void Faults::pause_for_long() {
+  MOEHUB_PROBE("fault.long_pause");
+  SimNode& node = any_coordinator();
+  cluster_.pause(node);
+  after(dice_.duration(kShortRetention, 20 * kShortRetention), [this, &node] { cluster_.resume(node); });
 }
 
 void Faults::cut_off() {

@@ -29,6 +29,7 @@ class Faults {
   void lose_power();
   void crash_many();
   void pause();
+  void pause_for_long();
   void cut_off();
   void split();
   void reset_links();

@@ -39,7 +39,8 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   scenario.most_users_in_a_burst = dice.pick({2, 4, 4, 10});
   scenario.tight_memory = dice.one_in(5);
   scenario.short_deadline = dice.one_in(4);
-  scenario.short_retention = dice.one_in(10);
+  scenario.short_retention = dice.one_in(6);
+  scenario.changing_settings = scenario.short_retention && dice.one_in(2);
   scenario.large_requests = dice.one_in(60);
   scenario.broken_machines = dice.one_in(10) ? dice.pick({1, 5}) : 0;
   scenario.wrong_token_one_in = dice.pick({2, 12});
@@ -70,7 +71,7 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   settings.token_log_commits = dice.pick({4, 64, 4096});
   settings.max_unfinished_mib = 5;
   if (scenario.short_deadline) settings.deadline = dice.duration(scenario.answer_time() / 4, 5 * kSecond);
-  if (scenario.short_retention) settings.retention = 5 * kSecond;
+  if (scenario.short_retention) settings.retention = kShortRetention;
 
   if (scenario.tight_memory) tighten_memory(config, model);
   scenario.layout = settle_layout(config, model).value();
@@ -85,12 +86,14 @@ Micros Scenario::answer_time() const {
 }
 
 std::string Scenario::describe() const {
-  return fmt::format("{} coordinators, {} workers, {} layout, {} spans, links {} us, disks {} us{}{}{}{}{}{}",
-                     config.coordinators(0).size(), config.workers(0).size(), layout_name(layout.kind),
-                     layout.spans.size(), delay.least, disk_latency, tight_memory ? ", tight memory" : "",
-                     short_deadline ? ", short deadline" : "", short_retention ? ", short retention" : "",
-                     large_requests ? ", large requests" : "", broken_machines > 0 ? ", broken machines" : "",
-                     config.settings.cache_copies == 2 ? ", no spare copies" : "");
+  return fmt::format(
+      "{} coordinators, {} workers, {} layout, {} spans, links {} us, disks {} us{}{}{}{}{}{}{}",
+      config.coordinators(0).size(), config.workers(0).size(), layout_name(layout.kind), layout.spans.size(),
+      delay.least, disk_latency, tight_memory ? ", tight memory" : "",
+      short_deadline ? ", short deadline" : "", short_retention ? ", short retention" : "",
+      changing_settings ? ", changing settings" : "", large_requests ? ", large requests" : "",
+      broken_machines > 0 ? ", broken machines" : "",
+      config.settings.cache_copies == 2 ? ", no spare copies" : "");
 }
 
 }  // namespace moehub

@@ -9,6 +9,10 @@
 
 namespace moehub {
 
+constexpr Micros kShortRetention = 5 * kSecond;
+// The most that a start adds to either.
+constexpr Micros kMostSettingsChange = 15 * kSecond;
+
 // The cluster that one seed runs.
 struct Scenario {
   ClusterConfig config;
@@ -23,6 +27,7 @@ struct Scenario {
   bool tight_memory = false;
   bool short_deadline = false;
   bool short_retention = false;
+  bool changing_settings = false;  // a coordinator may start with a longer deadline or retention
   bool large_requests = false;
   uint32_t broken_machines = 0;  // this many coordinators' hubs now and then make a wrong token
   uint32_t wrong_token_one_in = 0;

@@ -12,6 +12,8 @@ constexpr Micros kRecoveryLimit = 30 * kSecond;
 constexpr Micros kCacheIdleLimit = 70 * kSecond;
 // Whatever comes from users' text must leave the disks within this time.
 constexpr Micros kLeftoverLimit = 300 * kSecond;
+// With a short deadline and retention, nothing is left of a stream after this.
+constexpr Micros kErasureLimit = 90 * kSecond;
 
 class Simulation {
  public:
@@ -23,14 +25,23 @@ class Simulation {
     network_.run_for(dice_.one_in(8) ? dice_.duration(1, kSecond) : kSecond);
     for (uint32_t bursts = dice_.between(2, 6); bursts > 0; --bursts) run_burst();
     if (dice_.one_in(3)) network_.run_for(dice_.duration(kSecond, 12 * kSecond));
+    const Scenario& scenario = cluster_.scenario;
+    if (scenario.short_retention) network_.run_for(dice_.duration(kSecond, 16 * kShortRetention));
     faults_.heal();
     clients_.audit();
     demand_progress();
     // Before a key is reused, since that excuses its stream's first life too.
     clients_.check();
-    if (cluster_.scenario.short_retention && cluster_.violations.empty()) {
-      network_.run_for(cluster_.scenario.config.settings.retention + kSecond);
-      clients_.reuse_an_expired_key();
+    if (scenario.short_retention && cluster_.violations.empty()) {
+      // Meanwhile whatever was held up has had its effect.
+      network_.run_for(kShortRetention + kSecond);
+      clients_.audit();
+      demand_progress();
+      clients_.check();
+    }
+    if (scenario.short_retention && scenario.short_deadline && cluster_.violations.empty()) {
+      network_.run_for(kErasureLimit);
+      clients_.reuse_a_forgotten_key();
       demand_progress();
       clients_.check();
     }

@@ -19,12 +19,34 @@ class Erasing : public GroupFixture {
     a_->close(id);
   }
 
+  EraseOutcome await(const std::function<void(EraseDone)>& begin) {
+    std::optional<EraseOutcome> outcome;
+    begin([&](EraseOutcome done) { outcome = done; });
+    EXPECT_TRUE(network_.run_until([&] { return outcome.has_value(); }));
+    return outcome.value_or(EraseOutcome{});
+  }
+
+  EraseOutcome erase_before(SimMember& member, OwnerId owner, Micros cut_off_wall) {
+    return await([&](EraseDone done) { member->erase_before(owner, cut_off_wall, std::move(done)); });
+  }
+
   // Empty unless it is saved.
   std::optional<uint64_t> erase(SimMember& member, std::optional<StreamId> id = kId, OwnerId owner = 0) {
-    std::optional<EraseOutcome> outcome;
-    member->erase(owner, id, [&](EraseOutcome done) { outcome = done; });
-    EXPECT_TRUE(network_.run_until([&] { return outcome.has_value(); }));
-    return outcome && outcome->saved ? std::optional(outcome->streams) : std::nullopt;
+    EraseOutcome outcome = id ? await([&](EraseDone done) { member->erase(owner, *id, std::move(done)); })
+                              : erase_before(member, owner, 0);
+    if (!id && outcome.saved) outcome = erase_before(member, owner, outcome.cut_off_wall);
+    return outcome.saved ? std::optional(outcome.streams) : std::nullopt;
+  }
+
+  // The request reaches only a's disk.
+  void strand_a_request(bool keyed = false) {
+    for (SimMember* peer : {&b_, &c_}) a_.muted.emplace(peer->node, RecordCopies::kKind);
+    a_->create(kId, make_request(a_->wall(), kMaxTokens), keyed);
+    wait(100 * kMillisecond);
+    a_.crash();
+    a_.muted.clear();
+    wait();
+    ASSERT_TRUE(stored_lengths(a_.disk).contains(kId));
   }
 
   void expect_gone_everywhere() {
@@ -114,6 +136,85 @@ TEST_F(Erasing, TakesAllOfAnOwnersStreamsEvenFromAMemberThatMissedThem) {
   wait();
   for (const auto& member : members_)
     EXPECT_THAT(stored_lengths(member->disk), testing::ElementsAre(testing::Key(kId)));
+}
+
+TEST_F(Erasing, ALateCopyOfTheOrderSparesLaterStreams) {
+  finish();
+  const Micros cut_off = erase_before(a_, 0, 0).cut_off_wall;
+  EXPECT_EQ(open(b_), std::nullopt);
+  EXPECT_EQ(erase_before(b_, 0, cut_off).streams, 1);
+  finish({2, 2});
+  create(a_, {3, 3});
+  EXPECT_TRUE(erase_before(c_, 0, cut_off).saved);
+  expect_gone_everywhere();
+  EXPECT_EQ(open(c_, {2, 2}), std::nullopt);
+  EXPECT_EQ(open(c_, {3, 3}), std::nullopt);
+}
+
+TEST_F(Erasing, AStreamDatedAheadIsErasedTooAndLaterOnesAreNot) {
+  a_->create(kId, make_request(a_->wall() + 1000 * kSecond, kMaxTokens), false);
+  wait();
+  EXPECT_EQ(erase(b_, std::nullopt), 1);
+  expect_gone_everywhere();
+  finish({2, 2});
+  EXPECT_EQ(open(c_, {2, 2}), std::nullopt);
+  EXPECT_EQ(erase(b_, std::nullopt), 2);
+  EXPECT_EQ(open(c_, {2, 2}), OpenFailure::kNoSuchStream);
+}
+
+TEST_F(Erasing, NobodyDeniesARequestThatAnAbsentMemberMayHold) {
+  strand_a_request();
+  EXPECT_EQ(open(b_), OpenFailure::kUnavailable);
+  a_.start();
+  wait();
+  EXPECT_EQ(open(b_), std::nullopt);
+}
+
+TEST_F(Erasing, ReachesARequestThatOnlyAnAbsentMemberHolds) {
+  strand_a_request();
+  EXPECT_EQ(erase(b_), 0);
+  a_.start();
+  expect_gone_everywhere();
+}
+
+TEST_F(Erasing, AllOfAnOwnersIncludesARequestThatOnlyAnAbsentMemberHolds) {
+  strand_a_request();
+  EXPECT_EQ(erase(b_, std::nullopt), 0);
+  a_.start();
+  expect_gone_everywhere();
+}
+
+TEST_F(Erasing, AStrandedAttemptDoesNotTakeALaterOneWithIt) {
+  strand_a_request(true);
+  EXPECT_EQ(erase(b_, std::nullopt), 0);
+  create(b_, kId, true);
+  drive(b_, 5);
+  a_.start();
+  wait();
+  ASSERT_EQ(open(a_), std::nullopt);
+  EXPECT_EQ(saved(a_), 5);
+}
+
+TEST_F(Erasing, AStrangerCannotEraseAStreamBeforeItIsSeen) {
+  strand_a_request();
+  EXPECT_EQ(erase(b_, kId, 7), 0);
+  a_.start();
+  wait();
+  EXPECT_EQ(open(b_), std::nullopt);
+}
+
+TEST_F(Erasing, OutlastsACopyWhoseMemberReturnsWithALongerRetention) {
+  finish();
+  wait();
+  c_.crash();
+  ASSERT_EQ(erase(a_), 1);
+  wait(3 * kRetention);
+  ASSERT_FALSE(a_.disk.contents.contains(key_of(KeyKind::kErased, kId)));
+  for (const auto& member : members_) {
+    member->options().retention = 100 * kRetention;
+    restart(*member);
+  }
+  expect_gone_everywhere();
 }
 
 }  // namespace

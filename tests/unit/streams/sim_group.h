@@ -35,6 +35,8 @@ class SimMember final : public RecordListener, private Transport {
     store_.reset();
     failures.clear();
   }
+  // For its next start.
+  ReplicaOptions& options() { return options_; }
   bool is_up() const { return replica_ != nullptr; }
   // A call may queue work, so the lane gets a turn.
   Replica* operator->() {
@@ -97,7 +99,7 @@ inline std::map<StreamId, uint32_t> stored_lengths(MemoryDisk disk) {
   } clock;
   MemoryStore store(disk, clock, 1);
   std::map<StreamId, uint32_t> lengths;
-  recover(store, [&](const Result<Recovered>& found) {
+  recover(store, ReplicaOptions{}.retention, [&](const Result<Recovered>& found) {
     for (const auto& [id, entry] : found.value().ended) lengths[id] = entry.length;
     for (const auto& [id, record] : found.value().unfinished) lengths[id] = record.length();
   });
