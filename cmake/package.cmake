@@ -12,7 +12,8 @@ add_custom_command(TARGET moehub POST_BUILD
 
 install(TARGETS moehub DESTINATION bin)
 install(DIRECTORY ${CMAKE_BINARY_DIR}/lib/ DESTINATION lib/moehub)
-install(FILES deploy/moehub@.service deploy/moehub-gateway.service DESTINATION lib/systemd/system)
+install(FILES deploy/moehub@.service deploy/moehub-gateway.service deploy/moehub-clock.service
+        DESTINATION lib/systemd/system)
 install(DIRECTORY deploy/ DESTINATION share/moehub PATTERN debian EXCLUDE PATTERN *.service EXCLUDE)
 install(DIRECTORY examples DESTINATION share/moehub PATTERN __pycache__ EXCLUDE)
 # The manual, with all that it links to. Examples are in share/moehub too, since small images drop share/doc.

@@ -81,4 +81,4 @@ groups:
         expr: moehub_keys_stale == 1
         for: 1m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} cannot read the keys file, and is using the earlier keys."}
+        annotations: {summary: "{{ $labels.instance }} cannot read all of the keys file, and refuses the keys that it cannot read."}

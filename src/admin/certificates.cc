@@ -91,11 +91,16 @@ Result<Signed> load_authority(const ClusterConfig& config) {
   return fail(fmt::format("{} is not the key of {}", key_file.string(), config.tls_ca));
 }
 
+// Null if the file has none.
+Certificate read_certificate(const std::string& path) {
+  const Buffer file(BIO_new_file(path.c_str(), "r"));
+  return Certificate(file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr);
+}
+
 // A certificate from elsewhere, and above all its key, may exist only here.
 Result<> check_replaceable(const ClusterConfig& config, const Signed& authority) {
   if (!fs::exists(config.tls_certificate) && !fs::exists(config.tls_key)) return {};
-  const Buffer file(BIO_new_file(config.tls_certificate.c_str(), "r"));
-  const Certificate present(file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr);
+  const Certificate present = read_certificate(config.tls_certificate);
   const Buffer key_file(BIO_new_file(config.tls_key.c_str(), "r"));
   char no_password[] = "";
   const PrivateKey key(key_file ? PEM_read_bio_PrivateKey(key_file.get(), nullptr, nullptr, no_password)
@@ -153,6 +158,18 @@ Result<> issue_certificate(const ClusterConfig& config, const std::vector<std::s
                     &authority);
       })
       .and_then([&](const Signed& made) { return save(made, config.tls_certificate, config.tls_key); });
+}
+
+Result<> check_certificate_names(const ClusterConfig& config, const NodeConfig& coordinator) {
+  const Certificate certificate = read_certificate(config.tls_certificate);
+  for (const std::string& host : {coordinator.api.host, coordinator.link.host}) {
+    if (certificate && (X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1 ||
+                        X509_check_host(certificate.get(), host.data(), host.size(), 0, nullptr) == 1))
+      return {};
+  }
+  return fail(fmt::format(
+      "{} does not name {}, so clients and `moehub status` cannot call it there: run `moehub certify`",
+      config.tls_certificate, coordinator.link.host));
 }
 
 }  // namespace moehub

@@ -35,6 +35,11 @@ size_t reach_of(const json& status) {
                        [](const json& node) { return node.at("state") != "down"; });
 }
 
+bool lists_spare(const json& status, const std::string& name) {
+  const json spares = status.value("spare_names", json::array());
+  return std::find(spares.begin(), spares.end(), name) != spares.end();
+}
+
 std::vector<json> await_all(std::vector<std::future<json>>& replies) {
   std::vector<json> answers;
   answers.reserve(replies.size());
@@ -108,6 +113,7 @@ Result<json> ClusterClient::status() const {
 }
 
 Result<> ClusterClient::check_up(const std::string& node) const {
+  if (is_free_spare(node)) return {};
   const auto row_in = [&](const json& status) -> Result<json> {
     const json* row = find_node(status, node);
     if (!row) return fail(fmt::format("{} has left its group", node));
@@ -158,6 +164,15 @@ Result<std::vector<json>> ClusterClient::ask_every_coordinator(const std::string
   });
 }
 
+bool ClusterClient::is_free_spare(const std::string& node) const {
+  const Result<json> first = status();
+  if (!first || !lists_spare(*first, node)) return false;
+  return std::ranges::none_of(group_statuses(*first), [&](const json& status) {
+    const json* row = find_node(status, node);
+    return status.contains("error") || (row && row->at("state") != "down");
+  });
+}
+
 Result<ClusterClient> ClusterClient::for_node(const std::string& node) const {
   return status().and_then([&](const json& first) -> Result<ClusterClient> {
     // With one group the given addresses stay in use: they may be a proxy's.
@@ -166,7 +181,13 @@ Result<ClusterClient> ClusterClient::for_node(const std::string& node) const {
     for (size_t i = 0; i < statuses.size(); ++i) {
       if (find_node(statuses[i], node)) return for_group(first.at("groups")[i]);
     }
-    return fail(fmt::format("no group that answered has a node called {}", node));
+    std::string failures;
+    for (const json& status : statuses) {
+      if (status.contains("error"))
+        failures += fmt::format("\ngroup {}: {}", status.value("group", 0), status.value("error", ""));
+    }
+    if (failures.empty() && lists_spare(first, node)) return *this;
+    return fail(fmt::format("no group that answered has a node called {}{}", node, failures));
   });
 }
 
@@ -199,14 +220,19 @@ Result<std::string> ClusterClient::administer(const std::string& path, Micros ti
 
 Result<> await_drained(const ClusterClient& group, const std::string& node, Micros timeout) {
   const SystemClock clock;
-  const Micros deadline = clock.now() + timeout;
+  const Micros began = clock.now();
   while (true) {
     const Result<json> status = group.status();
     if (!status) return tl::unexpected(status.error());
     const json* entry = find_node(*status, node);
+    if (!entry && lists_spare(*status, node)) return {};
     if (!entry || entry->at("state") == "down") return fail(node + " went down while draining");
-    if (entry->at("state") == "drained" && entry->at("safe_to_stop") == true) return {};
-    if (clock.now() >= deadline) {
+    if (entry->value("drained", entry->at("state") == "drained") && entry->at("safe_to_stop") == true)
+      return {};
+    // At first this coordinator may not have heard of it yet.
+    if (!entry->value("draining", true) && clock.now() >= began + kCommandTimeout)
+      return fail(node + " has been put back in service");
+    if (clock.now() >= began + timeout) {
       return fail(entry->at("safe_to_stop") == true
                       ? fmt::format("{} is still draining, with {} streams", node, entry->value("streams", 0))
                       : fmt::format("{} is not safe to stop: see `moehub status`", node));

@@ -33,7 +33,9 @@ class ClusterClient {
   std::vector<nlohmann::json> group_statuses(const nlohmann::json& status) const;
   // For each coordinator of every group: its answer to GET `path`, or {"error"}.
   Result<std::vector<nlohmann::json>> ask_every_coordinator(const std::string& path) const;
-  // A client for the group that `node` is in.
+  // Whether the cluster file has such a spare, and no group is using it.
+  bool is_free_spare(const std::string& node) const;
+  // A client for the group that `node` is in, or for any if it is a free spare.
   Result<ClusterClient> for_node(const std::string& node) const;
   // A client for that coordinator alone if it answers, and otherwise this one.
   ClusterClient preferring(const std::string& node) const;

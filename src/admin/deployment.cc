@@ -75,6 +75,13 @@ std::vector<NodeConfig> nodes_for(const Deployment& deployment, uint32_t coordin
   return nodes;
 }
 
+Result<> update_gateway_secret(const ClusterConfig& config) {
+  const fs::path file = gateway_secret_file(config);
+  return derive_gateway_secret(config).and_then([&](const std::string& secret) {
+    return read_secret(file) == secret ? Result<>() : rewrite_file(file, secret + "\n", 0600);
+  });
+}
+
 }  // namespace
 
 std::vector<std::string> parse_host_list(std::string_view text) {
@@ -131,10 +138,7 @@ Result<std::string> write_deployment(const ClusterConfig& config, const fs::path
   const auto certify = [&] { return issue_certificate(placed, {}, kCertificateDays); };
   placed.secret_file = dir / config.secret_file;
   return write_new_secret(placed.secret_file)
-      .and_then([&] { return derive_gateway_secret(placed); })
-      .and_then([&](const std::string& secret) {
-        return write_file_atomically(gateway_secret_file(placed), secret + "\n", 0600);
-      })
+      .and_then([&] { return update_gateway_secret(placed); })
       .and_then([&] { return certifies ? create_authority(placed).and_then(certify) : Result<>(); })
       .and_then([&] { return write_cluster_config(config, dir / kClusterFile); })
       .and_then([&] { return add_key(dir / config.keys_file, {.name = "admin", .admin = true}); });
@@ -150,6 +154,10 @@ Result<std::vector<std::string>> files_for_host(const ClusterConfig& config, con
     serves_api |= node.role == Role::kCoordinator;
   }
   if (!has_node && !gateway) return fail(fmt::format("no node of the cluster file is on {:?}", host));
+  if (!has_node) {
+    if (const Result<> updated = update_gateway_secret(config); !updated)
+      return tl::unexpected(updated.error());
+  }
   std::vector<std::string> files{has_node ? config.secret_file : gateway_secret_file(config).string(),
                                  config.tls_ca};
   if (serves_api) files.insert(files.end(), {config.keys_file, config.tls_certificate, config.tls_key});

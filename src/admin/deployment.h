@@ -40,7 +40,8 @@ Result<ClusterConfig> design_deployment(const Deployment& deployment, const Mode
 // and its certificate. Refuses if one of them exists. Returns the admin's key.
 Result<std::string> write_deployment(const ClusterConfig& config, const std::filesystem::path& dir);
 
-// Besides the cluster file. Only a host that serves the API gets the users' keys and the TLS key.
+// Besides the cluster file. Only a host that serves the API gets the users' keys and the TLS key. The
+// gateways' secret is written again if the cluster's has changed.
 Result<std::vector<std::string>> files_for_host(const ClusterConfig& config, const std::string& host,
                                                 bool gateway);
 

@@ -7,6 +7,7 @@
 
 #include <fmt/format.h>
 
+#include "admin/certificates.h"
 #include "admin/measured_plan.h"
 #include "admin/text_table.h"
 #include "api/http/server_tls.h"
@@ -134,6 +135,8 @@ class Preflight {
       check_private("keys", config.keys_file, readable(read_keys(config.keys_file)));
     if (!config.tls_key.empty()) {
       note("tls", load_server_tls(config.tls_certificate, config.tls_key), config.tls_certificate);
+      if (const Result<> named = check_certificate_names(config, self_); !named)
+        findings_.push_back({Level::kWarning, "tls", named.error().message});
       check_private("tls", config.tls_key, readable(read_file(config.tls_key)));
     } else if (!self_.api.is_loopback()) {
       findings_.push_back(

@@ -56,6 +56,19 @@ std::string section(const char* title, const std::vector<std::string>& lines) {
   return fmt::format("{}:\n  {}\n", title, fmt::join(lines, "\n  "));
 }
 
+// Of every group, if the status has them all.
+std::vector<std::string> pending_changes(const json& status) {
+  if (!status.contains("group_statuses")) return status.value("pending_changes", json::array());
+  std::vector<std::string> changes;
+  for (const json& group : status["group_statuses"]) {
+    const std::vector<std::string> lines =
+        group.contains("error") ? std::vector<std::string>{"not known"} : pending_changes(group);
+    for (const std::string& line : lines)
+      changes.push_back(fmt::format("group {}: {}", group.value("group", 0), line));
+  }
+  return changes;
+}
+
 std::string safe_nodes(const json& status) {
   std::vector<std::string> needed;
   for (const json& node : status.at("nodes")) {
@@ -92,8 +105,11 @@ std::string describe_status(const json& status) {
   std::vector<std::string> slow;
   for (const json& entry : status.at("slow"))
     slow.push_back(entry.value("node", "") + ": " + entry.value("reason", ""));
+  const char* pending_title = status.value("spares", 0) == 0
+                                  ? "Not yet in force everywhere"
+                                  : "Not yet in force everywhere (spares that no group uses are not seen)";
   return text + section("Slow", slow) + section("At risk", status.at("at_risk")) +
-         section("Not yet in force everywhere", status.value("pending_changes", json::array())) +
+         section(pending_title, pending_changes(status)) +
          fmt::format("Safe to stop, one at a time: {}\n", safe_nodes(status));
 }
 
@@ -102,9 +118,11 @@ std::string describe_groups(const std::vector<json>& statuses) {
   size_t nodes = 0;
   size_t nodes_up = 0;
   size_t streams = 0;
+  std::string failures;
   for (const json& status : statuses) {
     if (status.contains("error")) {
       rows.push_back({status.at("group").dump(), "-", "-", "-", "-", "-", "UNREACHABLE"});
+      failures += fmt::format("Group {}: {}\n", status.value("group", 0), status.value("error", ""));
       continue;
     }
     const json& members = status.at("nodes");
@@ -119,7 +137,7 @@ std::string describe_groups(const std::vector<json>& statuses) {
                     health_of(status)});
   }
   rows.push_back({"all", fmt::format("{}/{}", nodes_up, nodes), "", std::to_string(streams)});
-  return format_table(rows);
+  return format_table(rows) + failures;
 }
 
 }  // namespace moehub

@@ -17,7 +17,11 @@ CommandAction declare_drain(CLI::App& app) {
   const auto wait_s = std::make_shared<uint32_t>(kLongestStopSeconds);
   app.add_option("--wait", *wait_s, "Seconds to wait until it is safe to stop; 0 returns at once")
       ->capture_default_str();
-  return add_node_command(app, [=](const ClusterClient& group, const std::string& node) {
+  return add_node_command(app, [=](const ClusterClient& group, const std::string& node) -> Result<> {
+    if (group.is_free_spare(node)) {
+      fmt::print("{} is a spare that no group is using, and is safe to stop\n", node);
+      return {};
+    }
     Result<> begun = run_command(group, node, "drain");
     if (!begun || *wait_s == 0) return begun;
     return await_drained(group, node, *wait_s * kSecond).map([&] {

@@ -26,6 +26,9 @@ CommandAction declare(CLI::App& app) {
   certificate->needs(key);
   app.add_flag("--plain-http", options->plain_http, "Serve without TLS, which is allowed only on loopback")
       ->excludes(certificate);
+  app.add_flag(
+      "--hand-over", options->hand_over,
+      "Serve from a child process, so that on SIGUSR2 this one can end before the open answers have");
   app.add_flag("--print-secret", *print_secret, "Print the gateways' secret, and do not run");
   app.footer("SIGTERM frees the port and lets open answers finish, SIGINT stops at once.");
   return [=]() -> Result<> {

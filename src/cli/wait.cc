@@ -13,7 +13,9 @@ CommandAction declare(CLI::App& app) {
   const auto wait_s = std::make_shared<uint32_t>(kDefaultWaitSeconds);
   app.add_option("node", *node, "Its name in the cluster file")->required();
   app.add_option("--wait", *wait_s, "Seconds until it gives up")->capture_default_str();
-  app.footer("A coordinator must also have copied all that every other one had saved when it started.");
+  app.footer(
+      "A coordinator must also have copied all that every other one had saved when it started. A spare that "
+      "no group is using cannot be seen, and counts as up.");
   return [=, address = add_cluster_options(app)] {
     return ClusterClient::connect(*address)
         .and_then([&](const ClusterClient& client) { return await_up(client, *node, *wait_s * kSecond); })

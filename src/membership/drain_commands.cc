@@ -6,14 +6,24 @@ namespace moehub {
 namespace {
 
 constexpr Micros kCommandTimeout = 3 * kSecond;
+// Long enough to read whatever waited in the sockets during a pause.
+constexpr Micros kAfterPause = kSecond;
 
 }  // namespace
+
+void DrainCommands::note_running(Micros now) {
+  if (now - std::exchange(ran_at_, now) > kCommandTimeout) distrusts_until_ = now + kAfterPause;
+}
 
 void DrainCommands::on_command(Address from, const AdminCommand& command) {
   if (command.action != AdminAction::kDrain && command.action != AdminAction::kUndrain) return;
   const auto refuse = [&](AdminOutcome outcome, std::string message) {
     transport_.send(from, AdminReply{command.query, outcome, std::move(message)});
   };
+  note_running(clock_.now());
+  // Its sender may have given up long ago, and the node may have been restarted since.
+  if (clock_.now() < distrusts_until_)
+    return refuse(AdminOutcome::kUnavailable, "this coordinator has just been paused; try again");
   const NodeConfig* node = view_.config().find(command.node);
   if (!node) return refuse(AdminOutcome::kUnknownNode, "the cluster file has no node of that name");
   const Member* member = view_.find(node->id());
@@ -38,6 +48,7 @@ void DrainCommands::on_command(Address from, const AdminCommand& command) {
 }
 
 void DrainCommands::answer(Micros now) {
+  note_running(now);
   std::erase_if(commands_, [&](const Command& command) {
     const Member* member = view_.find(command.node);
     AdminReply reply{command.query, AdminOutcome::kUnavailable, "the node did not confirm; try again"};

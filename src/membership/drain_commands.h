@@ -16,7 +16,7 @@ class DrainCommands {
 
   // The view must be refreshed. Other actions are ignored.
   void on_command(Address from, const AdminCommand& command);
-  // Replies to those that are confirmed or overdue.
+  // Replies to those that are confirmed or overdue. Call it at least once a second.
   void answer(Micros now);
 
  private:
@@ -28,10 +28,14 @@ class DrainCommands {
     Micros deadline = 0;
   };
 
+  void note_running(Micros now);
+
   const GroupView& view_;
   const Clock& clock_;
   Transport& transport_;
   std::vector<Command> commands_;
+  Micros ran_at_ = clock_.now();
+  Micros distrusts_until_ = 0;
 };
 
 }  // namespace moehub

@@ -31,8 +31,8 @@ std::pair<const char*, std::string> state_of(const Member& member) {
   if (!member.live && !member.refusal.empty()) return {"down", "refused: " + member.refusal};
   if (!member.live) return {"down", member.heard ? "" : "not heard from yet"};
   if (!report.worker.fault.empty()) return {"failed", report.worker.fault};
-  if (report.draining) return {report.drained ? "drained" : "draining", ""};
   if (!report.coordinator.disk_fault.empty()) return {"failed", report.coordinator.disk_fault};
+  if (report.draining) return {report.drained ? "drained" : "draining", ""};
   if (!member.is_worker())
     return report.coordinator.caught_up ? std::pair("up", "") : std::pair("loading", "catching up");
   if (report.worker.plan == 0) return {"loading", "waiting for an assignment"};
@@ -58,6 +58,8 @@ Json node_json(const Member& member, const GroupView& view, const Ledger& ledger
           {"spare", member.config.spare},
           {"state", state},
           {"detail", detail},
+          {"draining", report.draining},
+          {"drained", report.drained},
           {"version", text_or_null(report.facts.version)},
           {"model_fingerprint", member.live ? Json(fingerprint_of(report.facts)) : Json()},
           {"refused", member.live ? Json() : text_or_null(member.refusal)},
@@ -202,6 +204,8 @@ std::string status_json(const GroupView& view, const Ledger& ledger, const Healt
     running += member.report.hubs.running_streams;
     waiting += member.report.hubs.waiting_streams;
   }
+  Json spare_names = Json::array();
+  for (const NodeConfig* spare : view.config().spares()) spare_names.push_back(spare->name);
   const Layout& layout = view.layout();
   const Json status{{"version", 1},
                     {"coordinator", view.self().config.name},
@@ -235,6 +239,7 @@ std::string status_json(const GroupView& view, const Ledger& ledger, const Healt
                     {"safe_to_stop", safe_to_stop},
                     {"groups", groups_json(view.config(), groups)},
                     {"spares", view.config().spares().size()},
+                    {"spare_names", spare_names},
                     {"token_time", token_time_json(ledger)},
                     {"counters", counters_json(ledger.totals())}};
   // A fault may quote a path that is not UTF-8.

@@ -15,6 +15,7 @@
 #include "node/api_options.h"
 #include "node/link_setup.h"
 #include "node/process.h"
+#include "node/stand_in.h"
 
 namespace moehub {
 namespace {
@@ -25,8 +26,9 @@ namespace fs = std::filesystem;
 constexpr Micros kWaitForFirstNews = kSecond;
 // A request that is still arriving or being tokenized is not yet an open answer.
 constexpr Micros kIdleBeforeExit = 500 * kMillisecond;
+constexpr int kHandOver = SIGUSR2;
 
-bool asks_to_stop(int signal) { return signal == SIGINT || signal == SIGTERM; }
+bool asks_to_stop(int signal) { return signal == SIGINT || signal == SIGTERM || signal == kHandOver; }
 
 Result<std::string> secret_for(const GatewayOptions& options, const ClusterConfig& config) {
   if (!options.secret_file.empty()) return read_secret(options.secret_file);
@@ -74,7 +76,7 @@ class Gateway {
         });
   }
 
-  void serve(const Signals& signals) {
+  void serve(const Signals& signals, pid_t stand_in) {
     network_->set_directory(directory_of(config_));
     network_->start();
     const Micros began = clock_.now();
@@ -88,7 +90,11 @@ class Gateway {
       const FileVersion version = file_version(options_.cluster_file);
       if (std::exchange(file_version_, version) != version || signal == SIGHUP) reload();
     }
-    if (signal == SIGTERM) drain(signals);
+    if (signal != SIGINT) {
+      api_->close_port();
+      if (signal == kHandOver && stand_in != 0) release_stand_in(stand_in);
+      drain(signals);
+    }
     spdlog::info("stopping");
     api_->stop();
     network_->stop();
@@ -140,7 +146,6 @@ class Gateway {
   }
 
   void drain(const Signals& signals) {
-    api_->close_port();
     spdlog::info("the port is free, and open answers are finishing; another signal stops at once");
     control().post([this] { lookout_->drain(); });
     busy_at_ = clock_.now();
@@ -166,10 +171,13 @@ class Gateway {
 }  // namespace
 
 Result<> run_gateway(const GatewayOptions& options) {
-  const Signals signals{SIGINT, SIGTERM, SIGHUP};
+  const auto awaited = {SIGINT, SIGTERM, SIGHUP, kHandOver};
+  const Result<pid_t> stand_in = options.hand_over ? leave_stand_in(awaited) : 0;
+  if (!stand_in) return tl::unexpected(stand_in.error());
+  const Signals signals(awaited);
   const BackgroundLog log("gateway");
   Gateway gateway(options);
-  return gateway.open().map([&] { gateway.serve(signals); });
+  return gateway.open().map([&] { gateway.serve(signals, *stand_in); });
 }
 
 }  // namespace moehub

@@ -16,6 +16,7 @@ struct GatewayOptions {
   std::string tls_certificate;
   std::string tls_key;
   bool plain_http = false;  // although the coordinators use TLS; only on loopback
+  bool hand_over = false;   // on SIGUSR2, the process that was started ends as soon as the port is free
 };
 
 // Runs API lanes that have no coordinator of their own, until a signal stops them.

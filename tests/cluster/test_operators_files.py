@@ -66,3 +66,24 @@ def test_key_set_changes_only_what_it_names(tmp_path):
     assert roles_after("--monitor") == {"admin", "monitor"}
     assert roles_after("--no-admin") == {"monitor"}
     assert roles_after("--requests-per-minute", 3) == {"monitor"}
+
+
+def test_preflight_tells_of_a_coordinator_that_the_certificate_lacks(init, tmp_path):
+    config = init(tmp_path / "cluster") / "cluster.toml"
+    config.write_text(config.read_text().replace("127.0.0.2", "127.0.0.9"))
+
+    def warns():
+        report = moehub("preflight", "--config", config, "--name", "c0", "--wait", 1, check=False).stdout
+        return "does not name 127.0.0.9" in report
+
+    assert warns()
+    moehub("certify", "--config", config)
+    assert not warns()
+
+
+def test_gateways_get_a_secret_that_follows_the_clusters(init, tmp_path):
+    folder = init(tmp_path / "cluster")
+    (folder / "secret").write_text("another secret for this cluster")
+    config = ("--config", folder / "cluster.toml")
+    assert "gateway-secret" in moehub("files", *config, "gateway-host", "--gateway").stdout
+    assert (folder / "gateway-secret").read_text() == moehub("gateway", *config, "--print-secret").stdout

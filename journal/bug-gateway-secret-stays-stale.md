@@ -1,0 +1,10 @@
+# The gateways' secret stayed stale after the cluster's had changed
+
+Rank 3, fixed.
+
+A lead from the operator tester, a model. Only `init` wrote `gateway-secret`, so after a change of the cluster's secret,
+`push` sent gateways one that the nodes refuse.
+
+`moehub files --gateway`, which `push` runs, now writes it again if it differs.
+
+Test: `test_gateways_get_a_secret_that_follows_the_clusters` in `tests/cluster/test_operators_files.py`.
