@@ -5,6 +5,7 @@ OPENAI_API_KEY=... python resuming_client.py "Why is the sky blue?" http://c0:80
 
 import itertools
 import os
+import secrets
 import sys
 import time
 import uuid
@@ -27,13 +28,28 @@ def may_pass(error: openai.APIError) -> bool:
     return isinstance(error.body, dict) and bool(error.body.get("resumable"))
 
 
+def new_key() -> str:
+    """A version 7 UUID, whose time becomes the answer's `created_at` and the date that the model is told."""
+    return str(uuid.UUID(int=time.time_ns() // 10**6 << 80 | 7 << 76 | 2 << 62 | secrets.randbits(62)))
+
+
+def read(events: openai.Stream[Any]) -> Iterator[Any]:
+    """Older SDKs raise their HTTP library's own errors when a stream breaks."""
+    try:
+        yield from events
+    except openai.OpenAIError:
+        raise
+    except Exception as error:
+        raise openai.APIConnectionError(request=events.response.request) from error
+
+
 def answer(urls: list[str], api_key: str, **request: Any) -> Iterator[str]:
     """Yields each piece of the answer exactly once. `request` is what responses.create takes."""
     clients = [
         openai.OpenAI(base_url=f"{url}/v1", api_key=api_key, max_retries=0, timeout=SILENCE_S) for url in urls
     ]
     # With this header, asking again joins the same stream, even if the first reply was lost.
-    headers = {"Idempotency-Key": str(uuid.uuid4())}
+    headers = {"Idempotency-Key": new_key()}
     response_id, last_event, progress_at = None, -1, time.monotonic()
     for client in itertools.cycle(clients):
         try:
@@ -43,7 +59,7 @@ def answer(urls: list[str], api_key: str, **request: Any) -> Iterator[str]:
                 )
             else:
                 events = client.responses.retrieve(response_id, stream=True, starting_after=last_event)
-            for event in events:
+            for event in read(events):
                 last_event, progress_at = event.sequence_number, time.monotonic()
                 if event.type == "response.created":
                     response_id = event.response.id

@@ -33,7 +33,12 @@ Result<std::vector<std::string>> read_workload(const std::filesystem::path& path
   std::vector<std::string> bodies;
   const Result<> read = read_json_lines(path, [&](nlohmann::json& body) -> Result<> {
     if (!body.contains("prompt")) return fail("it has no \"prompt\"");
-    if (body["seed"].is_null())
+    const nlohmann::json& prompt = body["prompt"];
+    if ((prompt.is_array() && prompt.size() > 1 && !prompt[0].is_number()) ||
+        (body.contains("n") && !body["n"].is_null() && body["n"] != 1)) {
+      return fail("it asks for several choices; write a line for each");
+    }
+    if (body["seed"].is_null() || body["seed"].dump() == "-1")
       body["seed"] = random_for(traffic.seed, Purpose::kRequest, bodies.size())() >> 33;
     body.update({{"model", traffic.model_id}, {"stream", true}, {"return_token_ids", true}});
     bodies.push_back(body.dump());

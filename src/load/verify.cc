@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "base/answer_layout.h"
 #include "base/parallel.h"
 #include "model/answer.h"
 #include "text/request_parsing.h"
@@ -39,7 +40,8 @@ Result<ExpectedAnswer> expected_answer(const ModelFolder& model, const Reference
   if (!parsed) return fail("the reference refuses a request that was answered: " + parsed.error().message);
   Generation& generation = parsed->generation;
   if (!received.complete) generation.max_tokens = std::min(generation.max_tokens, received.length);
-  return reference_answer(reference, model.tokenizer.get(), generation).map([](Answer answer) {
+  return reference_answer(reference, model.tokenizer.get(), generation).map([&](Answer answer) {
+    if (shows_only_prompt(generation)) return ExpectedAnswer{{}, Finish::kLength};
     return ExpectedAnswer{std::move(answer.tokens), answer.finish};
   });
 }

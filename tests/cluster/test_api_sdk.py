@@ -213,6 +213,27 @@ def test_a_pause_of_several_keep_alive_periods(start_cluster):
     assert text == expected_chat(cluster, QUESTION, max_tokens=1000, **LONG)["text"]
 
 
+def test_the_example_resumes_with_an_sdk_that_lets_transport_errors_through(start_cluster, monkeypatch):
+    """As version 2 does."""
+    wrapping = openai.Stream.__iter__
+
+    def unwrapping(stream):
+        try:
+            yield from wrapping(stream)
+        except openai.APIConnectionError as error:
+            raise error.__cause__ from None
+
+    monkeypatch.setattr(openai.Stream, "__iter__", unwrapping)
+    cluster = start_cluster(rtt_ms=2)
+    urls = [node.url for node in cluster.coordinators]
+    pieces = runpy.run_path(str(EXAMPLE))["answer"](
+        urls, "none", input=QUESTION, max_output_tokens=400, extra_body=LONG
+    )
+    received = list(itertools.islice(pieces, 5))
+    cluster.coordinators[0].kill()
+    assert "".join([*received, *pieces]) == expected_chat(cluster, QUESTION, max_tokens=400, **LONG)["text"]
+
+
 def test_the_example_resumes_across_coordinators_deaths(start_cluster):
     cluster = start_cluster(rtt_ms=2)
     first, second, _ = cluster.coordinators

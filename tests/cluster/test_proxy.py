@@ -5,6 +5,7 @@ import copy
 import ctypes
 import http.client
 import http.server
+import json
 import os
 import re
 import socket
@@ -220,3 +221,26 @@ def test_the_tls_advice_verifies_the_coordinators_name(tmp_path, name):
             assert_fails_soon(connection)
         else:
             assert connection.getresponse().status == 200
+
+
+class FailingCoordinator(FakeCoordinator):
+    def do_POST(self):
+        self.close_connection = True
+
+
+def test_the_proxys_own_errors_have_the_documented_fields(tmp_path):
+    def error_of(port, request):
+        with socket.create_connection(("127.0.0.1", port)) as client:
+            client.sendall(request)
+            response = http.client.HTTPResponse(client)
+            response.begin()
+            return response.status, set(json.loads(response.read())["error"])
+
+    fields = {"message", "type", "code", "param", "resumable"}
+    post = b"POST /v1/completions HTTP/1.1\r\nHost: a\r\nContent-Length: 0\r\n\r\n"
+    with fake_coordinator() as (server, addresses), haproxy(tmp_path, addresses) as port:
+        server.RequestHandlerClass = FailingCoordinator
+        assert error_of(port, post) == (502, fields)
+        server.shutdown()
+        server.server_close()
+        assert error_of(port, post) == (503, fields)

@@ -32,6 +32,11 @@ void ExpressionParser::expect(std::string_view word) {
   if (!accept(word)) reject_next();
 }
 
+void ExpressionParser::skip_past(std::string_view word) {
+  while (!at(word) && next().kind != Kind::kEnd) ++next_;
+  expect(word);
+}
+
 std::string ExpressionParser::name() {
   const Lexeme& lexeme = lexemes_[next_];
   if (lexeme.kind != Kind::kWord || (std::isalpha(lexeme.text[0]) == 0 && lexeme.text[0] != '_'))

@@ -18,6 +18,7 @@ class ExpressionParser {
   // Stops before an `if`, which in a `for` tag would filter the items.
   Expression unconditional_expression() { return logical(true); }
 
+  const Lexeme& next() const { return lexemes_[next_]; }
   bool at(std::string_view word, size_t ahead = 0) const;
   bool accept(std::string_view word);
   std::optional<std::string> accept(Lexeme::Kind kind);
@@ -25,12 +26,23 @@ class ExpressionParser {
   std::string name();
   [[noreturn]] void reject_next() const;
 
+  size_t position() const { return next_; }
+  void move_to(size_t position) { next_ = position; }
+  // Moves past the next `word`.
+  void skip_past(std::string_view word);
+
   // Runs `parse` one level deeper, so that no file can overflow the stack.
   auto nested(auto parse) {
-    if (++depth_ > 64) unsupported("more than 64 levels of nesting");
-    auto parsed = parse();
-    --depth_;
-    return parsed;
+    if (depth_ == 64) unsupported("more than 64 levels of nesting");
+    ++depth_;
+    try {
+      auto parsed = parse();
+      --depth_;
+      return parsed;
+    } catch (const TemplateError&) {
+      --depth_;
+      throw;
+    }
   }
 
  private:

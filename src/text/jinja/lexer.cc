@@ -67,7 +67,7 @@ class Lexer {
   }
 
   Lexeme next_lexeme() {
-    if (rest_[0] == '\'' || rest_[0] == '"') return {Kind::kString, read_string()};
+    if (rest_[0] == '\'' || rest_[0] == '"') return read_string();
     const auto in_name = [](unsigned char letter) { return std::isalnum(letter) || letter == '_'; };
     if (const size_t length = std::ranges::find_if_not(rest_, in_name) - rest_.begin(); length > 0) {
       const std::string word(take(length));
@@ -78,23 +78,27 @@ class Lexer {
     return {Kind::kWord, std::string(take(compares && rest_.substr(1).starts_with('=') ? 2 : 1))};
   }
 
-  std::string read_string() {
+  // One with an unknown escape is a word that the parser rejects.
+  Lexeme read_string() {
     constexpr std::string_view kEscapes = "ntr\\'\"";
     constexpr std::string_view kMeanings = "\n\t\r\\'\"";
     const std::string_view quote = take(1);
     std::string text;
+    std::string unknown_escape;
     while (!accept(quote)) {
       if (rest_.size() < 2) throw TemplateError("has a string that is never closed");
       if (!accept("\\")) {
         text += take(1);
         continue;
       }
-      const size_t escape = kEscapes.find(take(1));
-      if (escape == std::string_view::npos)
-        unsupported("an escape other than \\n, \\t, \\r, \\\\ or a quote");
-      text += kMeanings[escape];
+      const std::string_view letter = take(1);
+      if (const size_t escape = kEscapes.find(letter); escape != std::string_view::npos) {
+        text += kMeanings[escape];
+      } else {
+        unknown_escape = fmt::format("\\{}", letter);
+      }
     }
-    return text;
+    return unknown_escape.empty() ? Lexeme{Kind::kString, text} : Lexeme{Kind::kWord, unknown_escape};
   }
 
   std::string_view rest_;

@@ -10,6 +10,9 @@ namespace {
 using nlohmann::json;
 using Kind = Lexeme::Kind;
 
+constexpr std::string_view kBlockKeywords[] = {"if",     "for",  "set", "macro", "call",
+                                               "filter", "with", "raw", "block", "generation"};
+
 void run_loop(const std::string& variable, const Value& list, const Program& body, Scope& scope,
               std::string& out) {
   if (!list) return;
@@ -41,13 +44,15 @@ class StatementParser {
       if (const auto text = in_.accept(Kind::kText)) {
         steps.emplace_back([text = *text](Scope&, std::string& out) { out += text; });
       } else if (in_.accept("{{")) {
-        steps.emplace_back(
-            [value = in_.expression()](Scope& scope, std::string& out) { out += printed(value(scope)); });
-        in_.expect("}}");
+        steps.push_back(
+            or_failing_when_reached([this] { return output(); }, [this] { in_.skip_past("}}"); }));
       } else {
         in_.expect("{%");
         if (std::ranges::any_of(endings, [this](auto ending) { return in_.at(ending); })) break;
-        steps.push_back(in_.nested([this] { return statement(); }));
+        // Such a tag is a part of the statement around this block, which is then not understood as a whole.
+        if (in_.at("else") || in_.at("elif") || in_.next().text.starts_with("end")) in_.reject_next();
+        steps.push_back(or_failing_when_reached([this] { return in_.nested([this] { return statement(); }); },
+                                                [this] { skip_statement(); }));
         in_.expect("%}");
       }
     }
@@ -57,14 +62,45 @@ class StatementParser {
   }
 
  private:
+  // Templates keep much for tools, which no chat reaches. If `parse` fails, `skip` passes the same lexemes.
+  Program or_failing_when_reached(auto parse, auto skip) {
+    const size_t start = in_.position();
+    try {
+      Program program = parse();
+      if (!in_.at("%}")) in_.expect("}}");
+      return program;
+    } catch (const TemplateError& error) {
+      in_.move_to(start);
+      skip();
+      return [error](Scope&, std::string&) { throw error; };
+    }
+  }
+
+  // From a tag's keyword to just before the `%}` of that tag, or of the one that closes it.
+  void skip_statement() {
+    const std::string keyword = in_.next().text;
+    for (int open = 0;; in_.skip_past("{%")) {
+      bool opens = in_.at(keyword) && std::ranges::find(kBlockKeywords, keyword) != std::end(kBlockKeywords);
+      if (in_.at("end" + keyword)) --open;
+      for (; !in_.at("%}") && in_.next().kind != Kind::kEnd; in_.move_to(in_.position() + 1)) {
+        if (keyword == "set" && in_.at("=")) opens = false;
+      }
+      if (opens) ++open;
+      if (open == 0) return;
+    }
+  }
+
+  Program output() {
+    return [value = in_.expression()](Scope& scope, std::string& out) { out += printed(value(scope)); };
+  }
+
   Program statement() {
     if (in_.accept("if")) return branches();
     if (in_.accept("for")) return loop();
     if (in_.accept("set")) return assignment();
-    // Templates keep macros for tools, which never get this far. A call to one is refused.
-    in_.expect("macro");
-    in_.expression();
-    body_until("endmacro");
+    if (!in_.at("macro")) in_.reject_next();
+    // A call to one is refused.
+    skip_statement();
     return [](Scope&, std::string&) {};
   }
 

@@ -164,6 +164,27 @@ TEST(ChatTemplate, FollowsJinja) {
   for (const auto& [source, expected] : cases) EXPECT_EQ(rendered(source), expected) << source;
 }
 
+TEST(ChatTemplate, UnknownSyntaxFailsOnlyWhereItIsReached) {
+  for (const std::string part : {
+           "{% for k in list if k > 1 %}{% for j in list %}{% endfor %}{% endfor %}",
+           "{% for k in [] %}{% else %}e{% endfor %}",
+           "{% for k in list %}{% break %}{% endfor %}",
+           "{% set a %}{% set b = 1 %}{% endset %}",
+           "{% set a = {'b': (1, 2.5)} %}",
+           "{% if 1.5 %}{% if a %}{% else %}{% endif %}{% endif %}",
+           "{{ {'a': {'b': 1}} }}",
+           "{{ '\\u00e9' }}",
+       }) {
+    EXPECT_EQ(rendered("{% macro m(a) %}" + part + "{% endmacro %}a"), "a") << part;
+    const std::string guarded = "{% if tools %}" + part + "{% else %}a{% endif %}b";
+    EXPECT_EQ(rendered(guarded), "ab") << part;
+    const auto reached =
+        ChatTemplate::compile(guarded, {}, {}).value().render({{"tools", true}, {"list", {1}}}, 0);
+    ASSERT_FALSE(reached) << part;
+    EXPECT_THAT(reached.error().message, HasSubstr("not supported"));
+  }
+}
+
 TEST(ChatTemplate, TellsOnlyTheTimeThatItIsGiven) {
   EXPECT_EQ(rendered("{{ strftime_now('%B %d, %Y') }}", 1'799'193'599), "January 05, 2027");
   EXPECT_EQ(rendered("{{ strftime_now('%B %d, %Y') }}"), "unknown");

@@ -1,0 +1,12 @@
+# `import` refused a template for a macro that no chat calls
+
+Rank 3, fixed.
+
+The models tester, a model, found it with a filtered loop such as Qwen3-Coder's macro for tools has. Unknown filters
+failed only when reached, but unknown syntax failed as the template was read.
+
+A macro's body is now skipped unread. Any other tag that does not parse is skipped up to its closing tag, and becomes a
+step that fails when it is reached. An `else` that the parser does not expect makes the whole statement such a step, or
+a loop over nothing would silently have left it out.
+
+Test: `ChatTemplate.UnknownSyntaxFailsOnlyWhereItIsReached` in `tests/unit/text/checkpoint_test.cc`.

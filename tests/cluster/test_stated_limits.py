@@ -1,0 +1,62 @@
+"""What the manual says of the API's limits, and what users would rather have."""
+
+import time
+import uuid
+
+import pytest
+from harness import completion
+
+SHORT = {"max_output_tokens": 4, "seed": 1}
+
+
+def test_each_prompts_choices_count_up_from_the_seed(shared_cluster):
+    body = completion(7, max_tokens=8)
+    prompts = [[5, 6], [7], [5, 6]]
+    answer = shared_cluster.coordinators[0].post("/v1/completions", body | {"prompt": prompts, "n": 2}).json()
+    alone = shared_cluster.reference(
+        [body | {"prompt": prompt, "seed": seed} for prompt in prompts for seed in (7, 8)]
+    )
+    assert [choice["token_ids"] for choice in answer["choices"]] == [one["token_ids"] for one in alone]
+
+
+def follow_up_of_an_erased_turn(node):
+    first = node.post("/v1/responses", SHORT | {"input": "The salary is 91000."}).json()["id"]
+    second = node.post("/v1/responses", SHORT | {"input": "So?", "previous_response_id": first}).json()["id"]
+    assert node.request("DELETE", f"/v1/responses/{first}").status == 200
+    return f"/v1/responses/{second}"
+
+
+def test_a_follow_up_keeps_its_copy_until_it_is_erased_too(shared_cluster):
+    node = shared_cluster.coordinators[0]
+    follow_up = follow_up_of_an_erased_turn(node)
+    assert "91000" in node.get(f"{follow_up}/input_items").text()
+    assert node.request("DELETE", follow_up).status == 200
+    for coordinator in shared_cluster.coordinators:
+        assert coordinator.get(f"{follow_up}/input_items").status == 404
+
+
+@pytest.mark.xfail(
+    reason="a follow-up has its own copy of the conversation", raises=AssertionError, strict=True
+)
+def test_erasing_a_turn_takes_it_out_of_its_follow_ups(shared_cluster):
+    node = shared_cluster.coordinators[0]
+    assert "91000" not in node.get(f"{follow_up_of_an_erased_turn(node)}/input_items").text()
+
+
+@pytest.mark.xfail(reason="attempts that race must state one time", raises=AssertionError, strict=True)
+def test_created_is_the_real_time_with_any_key(shared_cluster):
+    headers = {"Idempotency-Key": str(uuid.uuid4())}
+    answer = shared_cluster.coordinators[0].post(
+        "/v1/completions", completion(1, max_tokens=1), headers=headers
+    )
+    assert abs(answer.json()["created"] - time.time()) < 3600
+
+
+@pytest.mark.xfail(reason="a frozen process cannot write", raises=TimeoutError, strict=True)
+def test_a_frozen_coordinators_client_hears_something(start_cluster):
+    node = start_cluster(rtt_ms=20, set="keep_alive_s=1").coordinators[0]
+    stream = node.stream(completion(1, max_tokens=30000)).read(3)
+    node.freeze()
+    stream.socket.settimeout(3)
+    stream.read()
+    assert stream.done or stream.error
