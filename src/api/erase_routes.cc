@@ -41,6 +41,7 @@ void ApiServer::erase_in_groups(const std::shared_ptr<const Call>& call, std::ve
                   .form = Reading::Form::kEnding,
                   .exchange = call->exchange,
                   .caller = call->caller,
+                  .key = call->key,
                   .on_erased = [=, this](uint32_t count) { erase_in_groups(call, groups, erased + count); }},
                  KeyHolder{.name = call->name}.owner(), true);
 }

@@ -7,10 +7,16 @@
 #include "api/metrics.h"
 #include "api/options.h"
 #include "api/shapes/bodies.h"
+#include "api/shared_room.h"
 #include "api/usage_book.h"
 #include "text/tokenizer.h"
 
 namespace moehub {
+
+inline ApiError no_room() {
+  return {429, "overloaded",
+          "this key's open requests and unread answers have their share of this node's memory"};
+}
 
 // What a coordinator's API lanes share. All of it is constant or thread-safe.
 struct Front {
@@ -23,11 +29,21 @@ struct Front {
   const BodyParser parser{options, tokenizer};
   ApiMetrics metrics{options.model.name};
   UsageBook usage{*keyring, options.usage_file};
+  // For whatever a request makes this node hold, from its parsing until its client has taken the answer.
+  const std::shared_ptr<SharedRoom> room = std::make_shared<SharedRoom>(options.listen.limits.readers_bytes);
   const Micros started_wall = SystemClock().wall();
 
   void send_error(HttpExchange& exchange, const ApiError& error) {
     metrics.count_error(error.code);
     exchange.respond(error.to_response());
+  }
+
+  // For an answer that may be large, and that the client can simply ask for again.
+  void send_if_room(HttpExchange& exchange, OwnerId owner, HttpResponse response) {
+    const auto share = std::make_shared<RoomShare>(room, owner);
+    if (!share->try_resize(response.body.size())) return send_error(exchange, no_room());
+    response.body_room = share;
+    exchange.respond(response);
   }
 };
 

@@ -14,6 +14,36 @@ namespace {
 using json = nlohmann::ordered_json;
 
 constexpr std::string_view kData = "data: ";
+constexpr std::string_view kErrorStart = R"(data: {"error")";
+// Choices are cut out of their completions as text, since parsing one with logprobs would hold up the lane.
+// A quote in a string is escaped, so none of these can be mistaken for a client's text.
+constexpr std::string_view kChoices = R"("choices":[)";
+constexpr std::string_view kChoiceStart = R"({"index":0,)";
+constexpr std::string_view kDeltaWithRole = R"("delta":{"role")";
+constexpr std::string_view kUsage = R"(,"usage":{)";
+
+// An object or a chunk, in its order.
+struct CompletionText {
+  explicit CompletionText(std::string_view text) {
+    start = text.substr(0, text.find(kChoices) + kChoices.size());
+    text.remove_prefix(start.size());
+    if (text.starts_with(kChoiceStart)) {
+      text.remove_prefix(kChoiceStart.size());
+      choice = text.substr(0, text.rfind("}]") + 1);
+    }
+    rest = text.substr(choice.size());
+  }
+
+  std::string_view before_usage() const { return rest.substr(0, rest.rfind(kUsage)); }
+  json usage() const {
+    const std::string_view object = rest.substr(before_usage().size() + kUsage.size() - 1);
+    return json::parse(object.substr(0, object.rfind('}')));
+  }
+
+  std::string_view start;
+  std::string_view choice;  // after its index; empty in the chunk that has only the usage
+  std::string_view rest;
+};
 
 std::string stream_id_in(const HttpHeaders& headers) {
   return std::string(HttpRequest{.headers = headers}.header("X-Stream-Id"));
@@ -50,18 +80,17 @@ class Merger {
     part.stream_id = stream_id_in(response.headers);
     part.held = response.body;
     if (++complete_ < parts_.size()) return;
-    json whole;
+    std::string whole;
+    const CompletionText first(parts_[0].held);
+    append_start(0, first, whole);
     for (size_t i = 0; i < parts_.size(); ++i) {
-      json one = relabelled(i, json::parse(std::exchange(parts_[i].held, {})));
-      count_usage(i, one["usage"]);
-      if (i == 0) {
-        whole = std::move(one);
-      } else {
-        whole["choices"].push_back(std::move(one["choices"][0]));
-      }
+      const CompletionText one(parts_[i].held);
+      count_usage(i, one.usage());
+      if (i > 0) whole += ',';
+      append_choice(i, one, whole);
     }
-    whole["usage"] = usage();
-    client_->respond({.body = whole.dump(), .headers = id_header()});
+    whole.append(first.before_usage()).append(usage_and_end());
+    client_->respond({.body = std::move(whole), .headers = id_header()});
     end();
   }
 
@@ -87,9 +116,14 @@ class Merger {
   }
 
   bool backed_up(size_t index) const {
+    if (closed()) return client_->backed_up();
     return began_ ? index > speaking_ || client_->backed_up() : !parts_[index].stream_id.empty();
   }
   bool closed() const { return ended_ || client_->closed(); }
+  void abort() {
+    client_->abort();
+    end();
+  }
   void watch(size_t index, std::function<void()> on_change) {
     parts_[index].on_change = std::move(on_change);
   }
@@ -126,37 +160,52 @@ class Merger {
       const std::string_view event = events.substr(0, events.find("\n\n") + 2);
       events.remove_prefix(event.size());
       if (event == kDoneEvent) continue;
-      if (!event.starts_with(kData)) {
+      failed = event.starts_with(kErrorStart);
+      if (failed || !event.starts_with(kData)) {
         out += event;
-        continue;
-      }
-      json chunk = json::parse(event.substr(kData.size()));
-      failed = chunk.contains("error");
-      if (!failed) chunk = relabelled(index, std::move(chunk));
-      if (!failed && chunk["choices"].empty()) {
-        count_usage(index, chunk["usage"]);
-        usage_chunk_ = std::move(chunk);
       } else {
-        if (!failed && index > 0) append_role_apart(chunk, out);
-        append_event(chunk, out);
+        append_chunk(index, CompletionText(event), out);
       }
     }
     const bool all_complete = last && !failed && ++complete_ == parts_.size();
-    if (all_complete && !usage_chunk_.is_null()) {
-      usage_chunk_["usage"] = usage();
-      append_event(usage_chunk_, out);
-    }
+    if (all_complete && !usage_chunk_.empty())
+      out.append(usage_chunk_).append(usage_and_end()).append("\n\n");
     if (all_complete) out += kDoneEvent;
     client_->write(out, failed || all_complete);
     if (failed || all_complete) end();
   }
 
-  json relabelled(size_t index, json object) const {
-    const std::string id = object["id"];
-    object["id"] = id.substr(0, id.find('-') + 1) + parts_[0].stream_id;
-    for (json& choice : object["choices"])
-      choice.update({{"index", index}, {"stream_id", parts_[index].stream_id}});
-    return object;
+  void append_chunk(size_t index, const CompletionText& chunk, std::string& out) {
+    if (chunk.choice.empty()) {
+      count_usage(index, chunk.usage());
+      usage_chunk_.clear();
+      append_start(index, chunk, usage_chunk_);
+      usage_chunk_ += chunk.before_usage();
+      return;
+    }
+    const size_t begin = out.size();
+    append_start(index, chunk, out);
+    append_choice(index, chunk, out);
+    out += chunk.rest;
+    if (index == 0 || !chunk.choice.starts_with(kDeltaWithRole)) return;
+    json opening = json::parse(std::string_view(out).substr(begin + kData.size()));
+    out.resize(begin);
+    append_role_apart(opening, out);
+    append_event(opening, out);
+  }
+
+  // The id is not a stream's, so that nobody takes cancelling or erasing one choice for doing so to all.
+  void append_start(size_t index, const CompletionText& text, std::string& out) const {
+    const std::string& own_id = parts_[index].stream_id;
+    const size_t id = text.start.find(own_id);
+    fmt::format_to(std::back_inserter(out), "{}{}-of-{}{}", text.start.substr(0, id), parts_[0].stream_id,
+                   parts_.size(), text.start.substr(id + own_id.size()));
+  }
+
+  void append_choice(size_t index, const CompletionText& text, std::string& out) const {
+    fmt::format_to(std::back_inserter(out), R"({{"index":{},"stream_id":"{}",)", index,
+                   parts_[index].stream_id);
+    out += text.choice;
   }
 
   void count_usage(size_t index, const json& usage) {
@@ -164,10 +213,9 @@ class Merger {
     completion_tokens_ += usage["completion_tokens"].get<uint64_t>();
   }
 
-  json usage() const {
-    return {{"prompt_tokens", prompt_tokens_},
-            {"completion_tokens", completion_tokens_},
-            {"total_tokens", prompt_tokens_ + completion_tokens_}};
+  std::string usage_and_end() const {
+    return fmt::format(R"({}"prompt_tokens":{},"completion_tokens":{},"total_tokens":{}}}}})", kUsage,
+                       prompt_tokens_, completion_tokens_, prompt_tokens_ + completion_tokens_);
   }
 
   HttpHeaders id_header() const {
@@ -179,6 +227,7 @@ class Merger {
   // The connection may now serve another request, and the parts still reading must let go.
   void end() {
     ended_ = true;
+    for (Part& part : parts_) std::string().swap(part.held);
     wake_parts();
   }
 
@@ -191,7 +240,7 @@ class Merger {
   bool ended_ = false;
   uint64_t prompt_tokens_ = 0;
   uint64_t completion_tokens_ = 0;
-  json usage_chunk_;
+  std::string usage_chunk_;  // up to its usage
 };
 
 class ChoiceExchange final : public HttpExchange {
@@ -201,6 +250,7 @@ class ChoiceExchange final : public HttpExchange {
   void respond(const HttpResponse& response) override { merger_->respond(index_, response); }
   void begin_events(const HttpHeaders& headers) override { merger_->begin_events(index_, headers); }
   void write(std::string_view events, bool last) override { merger_->write(index_, events, last); }
+  void abort() override { merger_->abort(); }
   bool backed_up() const override { return merger_->backed_up(index_); }
   bool closed() const override { return merger_->closed(); }
   void watch(std::function<void()> on_change) override { merger_->watch(index_, std::move(on_change)); }

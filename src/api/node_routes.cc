@@ -50,9 +50,9 @@ void ApiServer::query_status(std::function<void(const std::string&)> then) {
 }
 
 ApiResult<> ApiServer::get_status(Call& call) {
-  query_status([this, exchange = call.exchange](const std::string& status) {
+  query_status([this, exchange = call.exchange, owner = call.caller->owner()](const std::string& status) {
     if (status.empty()) return front_->send_error(*exchange, {503, "unavailable", "no coordinator answers"});
-    exchange->respond({.body = status});
+    front_->send_if_room(*exchange, owner, {.body = status});
   });
   return {};
 }
@@ -77,8 +77,9 @@ ApiResult<> ApiServer::get_metrics(Call& call) {
       std::ranges::move(front->usage.samples_for(*caller), std::back_inserter(samples));
       return front->metrics.render(std::move(samples));
     };
-    offload(exchange, status.size(), render,
-            [exchange](std::string text) { exchange->respond(metrics_response(std::move(text))); });
+    offload(exchange, caller->owner(), status.size(), render, [this, exchange, caller](std::string text) {
+      front_->send_if_room(*exchange, caller->owner(), metrics_response(std::move(text)));
+    });
   });
   return {};
 }
@@ -88,7 +89,7 @@ ApiResult<> ApiServer::administer(Call& call) {
   spdlog::info("admin request {} from key {}", json_text(call.request.path),
                json_text(call.caller->holder().name));
   admin_queries_[++last_query_] = call.exchange;
-  transport_.send(control_lane(), AdminCommand{last_query_, action, call.name});
+  transport_.send(control_lane(), AdminCommand{last_query_, action, call.name, call.key});
   return {};
 }
 

@@ -21,15 +21,18 @@ struct HttpLimits {
 
   static HttpLimits from(const Settings& settings) {
     return {.body_bytes = size_t{settings.max_body_kib} << 10,
+            .readers_bytes = size_t{settings.max_readers_mib} << 20,
             .connections = settings.max_connections,
             .request_timeout = settings.request_timeout,
             .keep_alive_period = settings.keep_alive,
-            .longest_hold = settings.smoothing};
+            .longest_hold = settings.smoothing,
+            .stall_timeout = settings.stall_timeout};
   }
 
   size_t body_bytes = size_t{Settings().max_body_kib}
                       << 10;  // a prompt at the context limit is about 0.25 MB
-  size_t all_bodies_bytes = std::max(size_t{128} << 20, 4 * body_bytes);
+  size_t all_bodies_bytes = std::max(size_t{128} << 20, 4 * body_bytes);  // of one key
+  size_t readers_bytes = size_t{Settings().max_readers_mib} << 20;
   uint32_t header_bytes = 16 << 10;
   uint32_t connections = Settings().max_connections;
   Micros request_timeout = Settings().request_timeout;  // to send one whole request, TLS handshake included
@@ -37,6 +40,7 @@ struct HttpLimits {
   Micros write_timeout = 600 * kSecond;                 // for a reader that takes no bytes; it can resume
   Micros keep_alive_period = Settings().keep_alive;
   Micros longest_hold = Settings().smoothing;
+  Micros stall_timeout = Settings().stall_timeout;
 };
 
 struct ListenOptions {

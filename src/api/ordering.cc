@@ -4,11 +4,15 @@
 
 #include "api/merged_choices.h"
 #include "api/server.h"
+#include "text/request_check.h"
 
 namespace moehub {
 namespace {
 
 using Form = Reading::Form;
+
+// On its way to being saved, a request has so many more copies than its reader keeps.
+constexpr size_t kCopiesOfANewRequest = 2;
 
 // The stream that could not be read is an earlier turn's. The client's own has not begun, and must not be
 // mistaken for it.
@@ -18,6 +22,23 @@ ApiError refusal_of_mention(const Mention& mention, const ApiError& error) {
           .message = fmt::format("cannot read `{}`: {}", mention.field, error.message),
           .field = mention.field,
           .retry_after_s = error.retry_after_s};
+}
+
+ApiResult<std::shared_ptr<RoomShare>> take_room(const Order& order, std::shared_ptr<SharedRoom> room,
+                                                OwnerId owner) {
+  size_t total = 0;
+  for (const Submission& choice : order.choices) {
+    const size_t bytes = encoded_bytes(choice.request);
+    if (bytes > kMaxRequestBytes) {
+      return refuse(413, "body_too_large",
+                    fmt::format("the request would take {} bytes to save, which is over the limit of {}",
+                                bytes, kMaxRequestBytes));
+    }
+    total += kCopiesOfANewRequest * bytes + bytes_to_read(choice.request);
+  }
+  auto share = std::make_shared<RoomShare>(std::move(room), owner);
+  if (!share->try_resize(total)) return tl::unexpected(no_room());
+  return share;
 }
 
 }  // namespace
@@ -30,15 +51,16 @@ struct ApiServer::Ordering {
   std::vector<Mention> mentions;
   Recalled recalled;  // for the first of them, so far
   size_t recalled_bytes = 0;
+  std::shared_ptr<RoomShare> recalled_room;
 };
 
 template <Shape shape>
 ApiResult<> ApiServer::generate(Call& call) {
   return call.caller->count_request(clock_.now()).map([&] {
-    parse_and_submit(std::make_shared<Ordering>(
-        Ordering{shape,
-                 std::move(call.request),
-                 {.exchange = call.exchange, .caller = call.caller, .submitted_at = clock_.now()}}));
+    parse_and_submit(std::make_shared<Ordering>(Ordering{
+        shape,
+        std::move(call.request),
+        {.exchange = call.exchange, .caller = call.caller, .key = call.key, .submitted_at = clock_.now()}}));
   });
 }
 
@@ -47,7 +69,7 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
   // The work must not own the exchange, which only the lane may destroy. `then` outlives it, and keeps
   // `ordering`.
   offload(
-      reading.exchange, ordering->request.body.size() + ordering->recalled_bytes,
+      reading.exchange, reading.caller->owner(), ordering->request.body.size() + ordering->recalled_bytes,
       [&given = *ordering, front = front_, owner = reading.caller->owner(), wall = clock_.wall()] {
         return front->parser.order(given.shape, given.request, owner, wall, given.recalled);
       },
@@ -67,6 +89,10 @@ void ApiServer::recall_next(const std::shared_ptr<Ordering>& ordering) {
         *exchange, {413, "body_too_large",
                     fmt::format("the messages referred to are over the limit of {} bytes", most), "input"});
   }
+  const OwnerId owner = ordering->reading.caller->owner();
+  if (!ordering->recalled_room) ordering->recalled_room = std::make_shared<RoomShare>(front_->room, owner);
+  if (!ordering->recalled_room->try_resize(ordering->recalled_bytes))
+    return front_->send_error(*exchange, no_room());
   if (ordering->recalled.size() == ordering->mentions.size()) return parse_and_submit(ordering);
   const Mention mention = ordering->mentions[ordering->recalled.size()];
   const auto keep = [this, ordering, field = mention.field](std::vector<Turn> turns) {
@@ -74,11 +100,11 @@ void ApiServer::recall_next(const std::shared_ptr<Ordering>& ordering) {
     ordering->recalled[field] = std::move(turns);
     recall_next(ordering);
   };
-  const auto take_snapshot = [this, exchange, mention, keep](ApiResult<EarlierStream> saved) {
+  const auto take_snapshot = [this, exchange, owner, mention, keep](ApiResult<EarlierStream> saved) {
     if (!saved) return front_->send_error(*exchange, refusal_of_mention(mention, saved.error()));
-    const size_t bytes = saved->request.generation.prompt.size() * sizeof(Token);
+    const size_t bytes = encoded_bytes(saved->request) + saved->answer.size();
     offload(
-        exchange, bytes,
+        exchange, owner, bytes,
         [mention, front = front_, earlier = std::move(*saved)] {
           return recall(mention, earlier, front->tokenizer);
         },
@@ -88,14 +114,18 @@ void ApiServer::recall_next(const std::shared_ptr<Ordering>& ordering) {
                    .form = Form::kSnapshot,
                    .exchange = exchange,
                    .caller = ordering->reading.caller,
+                   .key = ordering->reading.key,
                    .take_snapshot = take_snapshot});
 }
 
 // No choice is submitted unless the key's limits allow them all.
 ApiResult<> ApiServer::submit(Shape shape, const Reading& reading, Order order) {
+  const auto room = take_room(order, front_->room, reading.caller->owner());
+  if (!room) return tl::unexpected(room.error());
   std::vector<Reading> readings(order.choices.size(), reading);
   for (size_t i = 0; i < readings.size(); ++i) {
     Submission& choice = order.choices[i];
+    readings[i].paid_room = *room;
     readings[i].id = choice.id = readers_.place(choice);
     auto slot = (i == 0 ? ApiResult<>() : reading.caller->count_request(clock_.now())).and_then([&] {
       return reading.caller->take_slot(choice.id);
@@ -109,8 +139,9 @@ ApiResult<> ApiServer::submit(Shape shape, const Reading& reading, Order order) 
     const auto exchanges = merge_choices(reading.exchange, readings.size(), order.choices_per_prompt);
     for (size_t i = 0; i < readings.size(); ++i) readings[i].exchange = exchanges[i];
   }
+  const auto line = readings.size() > 1 ? std::make_shared<ChoiceLine>() : nullptr;
   for (size_t i = 0; i < readings.size(); ++i)
-    readers_.submit(std::move(readings[i]), std::move(order.choices[i]));
+    readers_.submit(std::move(readings[i]), std::move(order.choices[i]), line);
   return {};
 }
 

@@ -5,7 +5,11 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "base/probe.h"
+#include "model/tensors.h"
 #include "plan/smoothing.h"
+#include "text/request_check.h"
+#include "text/utf8.h"
 
 namespace moehub {
 namespace {
@@ -15,21 +19,61 @@ using Form = Reading::Form;
 // About 20 us of work, so that a replay delays other streams' tokens by no more.
 constexpr size_t kBytesPerTurn = 32 << 10;
 constexpr uint32_t kTokensPerTurn = 1024;
+constexpr size_t kLargePieceBytes = 64 << 10;
+// Generous guesses at the text.
+constexpr size_t kBytesPerToken = 16;
+constexpr size_t kBytesPerScoreWord = 48;
+constexpr size_t kClosingEventsOfAResponse = 4;
+constexpr Micros kAskForRoomInterval = 50 * kMillisecond;
+// A snapshot is easily asked for again, so it waits for room only while its key's answers are moving.
+constexpr Micros kStandstill = kSecond;
+
+ApiError lost_message() {
+  return {.status = 503, .code = "unavailable", .message = "a message was lost", .resumable = true};
+}
+
+// Its coordinator saved it without looking inside.
+bool is_sound(const Presentation& presentation) {
+  const auto is_text = [](const Turn& turn) {
+    return valid_utf8(turn.role) == turn.role && valid_utf8(turn.content) == turn.content;
+  };
+  return (presentation.echoed.empty() || parse_json_object(presentation.echoed, kMaxJsonValues)) &&
+         (!presentation.turns || std::ranges::all_of(*presentation.turns, is_text));
+}
 
 }  // namespace
+
+size_t bytes_to_read(const Request& request) {
+  const Generation& generation = request.generation;
+  return sizeof(ClientReader) + 2 * encoded_bytes(request) +
+         (generation.max_tokens + score_words_of(generation)) * sizeof(Token);
+}
 
 ClientReader::ClientReader(Reading reading, Front& front)
     : reading_(std::move(reading)),
       front_(front),
+      room_(front.room, reading_.caller->owner()),
       pacer_(longest_pacing_of(front.options.listen.limits.longest_hold)) {
   front_.metrics.add_waiting(1);
 }
 
 ClientReader::~ClientReader() {
+  if (!answered_) let_go();
+}
+
+void ClientReader::let_go() {
+  answered_ = true;
   tokens_.empty() ? front_.metrics.add_waiting(-1) : front_.metrics.add_running(-1);
+  wording_.reset();
+  logprobs_.reset();
+  std::exchange(request_, {});
+  std::exchange(tokens_, {});
+  if (!large_piece_unsent_) room_.resize(0);
 }
 
 void ClientReader::on_opened(Opened opened, Micros now) {
+  const bool paid = std::exchange(reading_.paid_room, nullptr) != nullptr;
+  if (answered_) return;
   auto presentation = Presentation::decode(opened.request.presentation);
   if (!presentation) {
     return fail({.status = 503,
@@ -46,13 +90,26 @@ void ClientReader::on_opened(Opened opened, Micros now) {
   if (!made_with || made_with->vocabulary != front_.parser.made_with().vocabulary) {
     return fail({409, "wrong_model", "this stream was made with another model, whose tokenizer may differ"});
   }
+  const TokenLimits wordable{front_.tokenizer.size(), kLongestContext};
+  if (!check_generation(opened.request.generation, wordable) || !is_sound(*presentation))
+    return fail({409, "cancelled", "the stream cannot be read, because its saved request is not valid"});
   if (reading_.form == Form::kSnapshot && opened.request.retention != kNever) {
     return fail({404, "stream_not_found", "it was made with `store` false, so it can only be resumed"});
   }
+  own_bytes_ = bytes_to_read(opened.request);
+  if (paid) room_.resize(own_bytes_);
+  if (!room_.try_resize(own_bytes_)) {
+    MOEHUB_PROBE("api.no_room_for_reader");
+    ApiError error = no_room();
+    error.resumable = true;
+    return fail(std::move(error));
+  }
+  opened_ = true;
   if (reading_.as_response) presentation->shape = Shape::kResponse;
   worded_as_response_ = presentation->shape == Shape::kResponse;
   request_ = std::move(opened.request);
   made_with_ = std::move(*made_with);
+  shows_prompt_ = presentation->token_ids || (request_.generation.extras && request_.generation.extras->echo);
   const AnswerLayout layout(request_.generation);
   if (layout.has_scores()) logprobs_ = std::make_unique<Logprobs>(front_.tokenizer, request_.generation);
   const Subject subject{reading_.id,     request_,         made_with_.name, *presentation,
@@ -67,7 +124,14 @@ void ClientReader::on_opened(Opened opened, Micros now) {
   if (reading_.submitted_at != 0) front_.metrics.count_accepted(request_.generation.prompt.size());
 }
 
-bool ClientReader::on_delivered(const Delivered& delivered, Micros now) {
+void ClientReader::on_delivered(const Delivered& delivered, Micros now) {
+  if (away_) return put_off([=, this] { on_delivered(delivered, now); });
+  if (answered_ || error_ || take_words(delivered, now)) return;
+  MOEHUB_PROBE("api.tokens_out_of_order");
+  fail(lost_message());
+}
+
+bool ClientReader::take_words(const Delivered& delivered, Micros now) {
   if (!logprobs_) return take_tokens(delivered, now);
   if (delivered.first_index != logprobs_->words()) return false;
   const auto first = static_cast<uint32_t>(tokens_.size());
@@ -105,10 +169,10 @@ bool ClientReader::take_tokens(const Delivered& delivered, Micros now) {
 }
 
 void ClientReader::on_ended(const Ended& ended, Micros now) {
-  if (error_) return;
-  if (reading_.form != Form::kEnding && (!opened() || ended.length > tokens_.size())) {
-    return fail({.status = 503, .code = "unavailable", .message = "a message was lost", .resumable = true});
-  }
+  if (away_) return put_off([=, this] { on_ended(ended, now); });
+  if (answered_ || error_) return;
+  if (reading_.form != Form::kEnding && (!opened() || ended.length > tokens_.size()))
+    return fail(lost_message());
   ended_ = true;
   finish_ = ended.finish;
   ended_length_ = ended.length;
@@ -116,19 +180,50 @@ void ClientReader::on_ended(const Ended& ended, Micros now) {
 }
 
 void ClientReader::fail(ApiError error) {
+  if (away_) return put_off([=, this] { fail(error); });
   if (ended_ || error_) return;
   if (error.resumable) error.stream = reading_.id;
   error_ = std::move(error);
 }
 
+void ClientReader::cut_off(ApiError error) {
+  if (error.resumable) error.stream = reading_.id;
+  // What is left of the last events does no harm, but a revoked key must not keep the connection.
+  const bool must_not_go = large_piece_unsent_ || (answered_ && (!began_ || error.status == 401));
+  const bool aborts = must_not_go && reading_.exchange->backed_up();
+  if (aborts || !answered_) MOEHUB_PROBE("api.reader_cut_off");
+  if (aborts) return reading_.exchange->abort();
+  cut_by_ = std::move(error);
+}
+
 ClientReader::Progress ClientReader::advance(Micros now, std::string& scratch) {
+  if (away_) return Progress::kWaiting;
+  if (large_piece_unsent_ && !reading_.exchange->backed_up()) {
+    large_piece_unsent_ = false;
+    room_.resize(answered_ ? 0 : own_bytes_);
+  }
+  if (answered_) return Progress::kDone;
+  const Progress progress = advance_unanswered(now, scratch);
+  if (progress == Progress::kDone) let_go();
+  return progress;
+}
+
+ClientReader::Progress ClientReader::advance_unanswered(Micros now, std::string& scratch) {
+  std::optional<std::string> piece = std::exchange(large_piece_, std::nullopt);
   if (reading_.exchange->closed()) return Progress::kDone;
+  if (cut_by_) return end_at_once(*cut_by_);
+  if (piece) {
+    room_.resize(own_bytes_ + piece->size());
+    large_piece_unsent_ = true;
+    const Progress progress = send(*piece, now);
+    return progress == Progress::kDone ? progress : Progress::kMoreToWrite;
+  }
   // So that the answer about an ended stream does not depend on how its messages were batched.
   if (ended_at_opening_ && !ended_ && !error_) return Progress::kWaiting;
   if (opened() && reading_.form == Form::kEvents) return advance_events(now, scratch);
   if (error_) return reading_.take_snapshot ? hand_over(tl::unexpected(*error_)) : refuse_request(*error_);
   if (reading_.form == Form::kSnapshot && opened() && tokens_.size() >= saved_at_opening_) {
-    if (!reading_.take_snapshot) return respond_with_whole();
+    if (!reading_.take_snapshot) return word_and_send(bytes_of_whole(), now, scratch);
     return hand_over(EarlierStream{request_, answer().text, finish_ != Finish::kNone});
   }
   if (!ended_) return Progress::kWaiting;
@@ -142,43 +237,122 @@ ClientReader::Progress ClientReader::advance(Micros now, std::string& scratch) {
   }
   // A Response object can say that it failed; a completion cannot.
   if (!is_complete(finish_) && !worded_as_response_) return refuse_request(error_of(finish_, reading_.id));
-  return respond_with_whole();
+  return word_and_send(bytes_of_whole(), now, scratch);
 }
 
-ClientReader::Progress ClientReader::respond_with_whole() {
-  if (is_failure(finish_)) front_.metrics.count_error(std::string(name_of(finish_)));
-  return respond(wording_->whole(answer()));
-}
-
-ClientReader::Progress ClientReader::advance_events(Micros now, std::string& out) {
-  HttpExchange& exchange = *reading_.exchange;
-  if (exchange.backed_up()) return Progress::kWaiting;
-  out.clear();
-  const bool first = !std::exchange(began_, true);
-  if (first) {
+ClientReader::Progress ClientReader::advance_events(Micros now, std::string& scratch) {
+  if (reading_.exchange->backed_up()) return Progress::kWaiting;
+  if (!began_) {
     const size_t longest = ended_ && is_complete(finish_) ? tokens_.size() : request_.generation.max_tokens;
     if (const auto error = cursor_past(longest)) return refuse_request(*error);
-    exchange.begin_events({{"X-Stream-Id", reading_.id.to_string()}});
-    wording_->append_opening(out);
   }
-  const size_t due = tokens_.size() - (ended_ || error_ ? 0 : pacer_.release(now));
-  const size_t turn_end = std::min<size_t>(due, worded_ + kTokensPerTurn);
+  due_ = {tokens_.size() - (ended_ || error_ ? 0 : pacer_.release(now)), ended_ || error_};
+  size_t bytes = worded_ == 0 ? bytes_of_start() : 0;
+  if (ended_) {
+    const size_t end_bytes =
+        worded_as_response_ ? kClosingEventsOfAResponse * bytes_of_whole() : tokens_.size() * kBytesPerToken;
+    // A large end has a turn of its own.
+    due_.end = end_bytes <= kLargePieceBytes || worded_ == tokens_.size();
+    if (due_.end) bytes += end_bytes;
+  }
+  return word_and_send(bytes, now, scratch);
+}
+
+size_t ClientReader::bytes_of_whole() const {
+  const size_t tokens = tokens_.size() + (shows_prompt_ ? request_.generation.prompt.size() : 0);
+  return request_.presentation.size() + tokens * kBytesPerToken +
+         (logprobs_ ? logprobs_->words() * kBytesPerScoreWord : 0);
+}
+
+// A response's first two events repeat its instructions, and a completion's first token brings its echo.
+size_t ClientReader::bytes_of_start() const {
+  if (reading_.cursor.token > 0) return 0;
+  if (worded_as_response_) return began_ ? 0 : 2 * request_.presentation.size();
+  const Generation& generation = request_.generation;
+  if (due_.tokens == 0 || !generation.extras || !generation.extras->echo) return 0;
+  const AnswerLayout layout(generation);
+  return generation.prompt.size() * kBytesPerToken +
+         layout.words_before(layout.prompt_length()) * kBytesPerScoreWord;
+}
+
+ClientReader::Progress ClientReader::word_and_send(size_t bytes, Micros now, std::string& scratch) {
+  if (bytes <= kLargePieceBytes) {
+    scratch.clear();
+    word(scratch);
+    return send(scratch, now);
+  }
+  if (!room_.try_resize_large(own_bytes_ + bytes)) return wait_for_room(now);
+  room_.note_served(now);
+  room_wanted_at_ = kNever;
+  away_ = true;
+  return Progress::kToBeWorded;
+}
+
+ClientReader::Progress ClientReader::wait_for_room(Micros now) {
+  room_wanted_at_ = std::min(room_wanted_at_, now);
+  ask_for_room_at_ = now + kAskForRoomInterval;
+  const bool polls = reading_.form == Form::kSnapshot && reading_.submitted_at == 0;
+  if (now - room_wanted_at_ < front_.options.listen.limits.stall_timeout &&
+      (!polls || now - room_.owner_served_at() < kStandstill)) {
+    return Progress::kHolding;
+  }
+  MOEHUB_PROBE("api.no_room_for_answer");
+  ApiError error = no_room();
+  error.resumable = true;
+  error.stream = reading_.id;
+  // Sending it again would start a second stream.
+  if (request_.background && reading_.submitted_at != 0) error.headers = {{"X-Should-Retry", "false"}};
+  return end_at_once(error);
+}
+
+void ClientReader::word_away() { word(large_piece_.emplace()); }
+
+void ClientReader::come_back() {
+  away_ = false;
+  for (const auto& call : std::exchange(came_meanwhile_, {})) call();
+}
+
+void ClientReader::word(std::string& out) {
+  if (reading_.form != Form::kEvents) {
+    if (is_failure(finish_)) front_.metrics.count_error(std::string(name_of(finish_)));
+    out = wording_->whole(answer());
+    return;
+  }
+  if (!began_) wording_->append_opening(out);
+  const size_t turn_end = std::min<size_t>(due_.tokens, worded_ + kTokensPerTurn);
   for (; worded_ < turn_end && out.size() < kBytesPerTurn; ++worded_) {
     const TextPiece piece = text_->push(tokens_[worded_]);
     if (worded_ < reading_.cursor.token) continue;
     wording_->append_token(worded_, tokens_[worded_], piece, out);
     finish_sent_ = piece.finish != Finish::kNone;
   }
-  const bool caught_up = worded_ == tokens_.size();
-  const bool last = caught_up && (ended_ || error_);
-  if (last) append_end(out);
-  if (first || !out.empty()) {
-    exchange.write(out, last);
+  due_.end &= worded_ == tokens_.size();
+  if (due_.end) append_end(out);
+}
+
+ClientReader::Progress ClientReader::send(std::string& text, Micros now) {
+  if (reading_.form != Form::kEvents) return respond(std::move(text));
+  const bool first = !std::exchange(began_, true);
+  if (first) reading_.exchange->begin_events({{"X-Stream-Id", reading_.id.to_string()}});
+  if (first || !text.empty()) {
+    reading_.exchange->write(text, due_.end);
     last_write_at_ = now;
   }
-  if (last) return Progress::kDone;
-  if (caught_up) return Progress::kWaiting;
-  return worded_ < due ? Progress::kMoreToWrite : Progress::kHolding;
+  sent_ = worded_;
+  if (due_.end) return Progress::kDone;
+  if (worded_ < due_.tokens || ended_) return Progress::kMoreToWrite;
+  return worded_ == tokens_.size() ? Progress::kWaiting : Progress::kHolding;
+}
+
+ClientReader::Progress ClientReader::end_at_once(const ApiError& error) {
+  if (reading_.take_snapshot) return hand_over(tl::unexpected(error));
+  if (!began_) return refuse_request(error);
+  front_.metrics.count_error(error.code);
+  const size_t client_has = std::min<size_t>(std::max(sent_, reading_.cursor.token), tokens_.size());
+  std::string event;
+  wording_->append_error(error, {std::span(tokens_).first(client_has)}, event);
+  reading_.exchange->write(event, true);
+  return Progress::kDone;
 }
 
 void ClientReader::append_end(std::string& out) {
@@ -193,7 +367,7 @@ void ClientReader::send_comment_if_quiet_since(Micros since, Micros now) {
 }
 
 void ClientReader::send_comment(std::string_view comment, Micros now) {
-  if (!began_ || reading_.exchange->backed_up()) return;
+  if (!began_ || answered_ || reading_.exchange->backed_up()) return;
   reading_.exchange->write(comment, false);
   last_write_at_ = now;
 }

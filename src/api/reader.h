@@ -27,19 +27,24 @@ struct Reading {
   bool as_response = false;  // worded as /v1/responses, however it was asked for
   std::shared_ptr<HttpExchange> exchange;
   std::shared_ptr<Caller> caller;
+  std::string key;  // the caller's, which a gateway must show
   Caller::Slot slot;
-  Micros submitted_at = 0;  // 0 unless this request made the stream
+  std::shared_ptr<RoomShare> paid_room;  // for a submitted request, until it is acknowledged
+  Micros submitted_at = 0;               // 0 unless this request made the stream
   // If set, the snapshot or the refusal goes here, not to the client.
   std::function<void(ApiResult<EarlierStream>)> take_snapshot;
   // If set, this answers the client, given how many streams are erased.
   std::function<void(uint32_t)> on_erased;
 };
 
+// Roughly the most that a reader of this request holds, apart from a large piece of its answer.
+size_t bytes_to_read(const Request& request);
+
 // One client's progress through one stream. It keeps the tokens, and words them only as fast as the client
-// takes them.
+// takes them. A large piece, such as a whole answer, first waits for room and is then worded off the lane.
 class ClientReader {
  public:
-  enum class Progress : uint8_t { kWaiting, kMoreToWrite, kHolding, kDone };
+  enum class Progress : uint8_t { kWaiting, kMoreToWrite, kHolding, kToBeWorded, kDone };
 
   ClientReader(Reading reading, Front& front);
   ~ClientReader();
@@ -47,54 +52,92 @@ class ClientReader {
   ClientReader& operator=(const ClientReader&) = delete;
 
   void on_opened(Opened opened, Micros now);
-  // False if the tokens are not the next ones, which only a broken link can cause.
-  [[nodiscard]] bool on_delivered(const Delivered& delivered, Micros now);
+  void on_delivered(const Delivered& delivered, Micros now);
   void on_ended(const Ended& ended, Micros now);
   // The client still gets the tokens that came before.
   void fail(ApiError error);
+  // The client gets no more of the answer, even if all of it has come.
+  void cut_off(ApiError error);
 
   // Writes a bounded amount of what is due. `scratch` is only for its capacity.
   Progress advance(Micros now, std::string& scratch);
   void send_comment_if_quiet_since(Micros since, Micros now);
 
   // After kHolding: when to advance again.
-  Micros due_at() const { return pacer_.due_at(); }
+  Micros due_at() const { return room_wanted_at_ == kNever ? pacer_.due_at() : ask_for_room_at_; }
+  // After kToBeWorded: call the first on any thread, then the second on the lane, and advance again. The
+  // reader must live until then.
+  void word_away();
+  void come_back();
 
   Reading& reading() { return reading_; }
-  bool opened() const { return wording_ != nullptr; }
+  bool opened() const { return opened_; }
+  bool answered() const { return answered_; }
 
  private:
+  // What the next piece of events is to have.
+  struct EventsDue {
+    size_t tokens = 0;
+    bool end = false;
+  };
+
+  void put_off(std::function<void()> call) { came_meanwhile_.push_back(std::move(call)); }
+  bool take_words(const Delivered& delivered, Micros now);
   bool take_tokens(const Delivered& delivered, Micros now);
-  Progress advance_events(Micros now, std::string& out);
+  Progress advance_unanswered(Micros now, std::string& scratch);
+  Progress advance_events(Micros now, std::string& scratch);
+  Progress word_and_send(size_t bytes, Micros now, std::string& scratch);
+  Progress wait_for_room(Micros now);
+  void word(std::string& out);
+  Progress send(std::string& text, Micros now);
+  Progress end_at_once(const ApiError& error);
+  void let_go();
+  size_t bytes_of_whole() const;
+  size_t bytes_of_start() const;
   void send_comment(std::string_view comment, Micros now);
   void append_end(std::string& out);
   Progress refuse_request(const ApiError& error);
   Progress respond(std::string body);
-  Progress respond_with_whole();
   Progress hand_over(ApiResult<EarlierStream> snapshot);
   std::optional<ApiError> cursor_past(size_t length) const;
   AnswerSoFar answer() const;
 
   Reading reading_;
   Front& front_;
+  RoomShare room_;
+  size_t own_bytes_ = 0;  // of the room, without a large piece
+  bool opened_ = false;
   Request request_;
   MadeWith made_with_;
   std::unique_ptr<Logprobs> logprobs_;
   std::unique_ptr<Wording> wording_;
   std::optional<AnswerText> text_;
   bool worded_as_response_ = false;
+  bool shows_prompt_ = false;
 
   std::vector<Token> tokens_;
   Pacer pacer_;
   uint32_t saved_at_opening_ = 0;
   bool ended_at_opening_ = false;
   uint32_t worded_ = 0;
+  uint32_t sent_ = 0;
   Finish finish_ = Finish::kNone;
   bool ended_ = false;
   uint32_t ended_length_ = 0;
   std::optional<ApiError> error_;
+  std::optional<ApiError> cut_by_;
+
+  EventsDue due_;
+  Micros room_wanted_at_ = kNever;
+  Micros ask_for_room_at_ = 0;
+  // While it is away, another thread uses what has come so far, and whatever comes meanwhile waits.
+  bool away_ = false;
+  std::vector<std::function<void()>> came_meanwhile_;
+  std::optional<std::string> large_piece_;
+  bool large_piece_unsent_ = false;
 
   bool began_ = false;
+  bool answered_ = false;
   bool finish_sent_ = false;
   Micros last_token_at_ = 0;
   Micros last_write_at_ = 0;

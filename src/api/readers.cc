@@ -3,12 +3,16 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "protocol/backlog.h"
+#include "protocol/erasure_watch.h"
 
 namespace moehub {
 namespace {
 
 // Each attempt is held for a few seconds.
 constexpr uint8_t kMostTimesAskedAgain = 3;
+// A revocation or an erasure reaches every reader within a second.
+constexpr Micros kLongestSweepPeriod = 250 * kMillisecond;
 
 ApiError resumable_error(std::string code, std::string message) {
   return {.status = 503, .code = std::move(code), .message = std::move(message), .resumable = true};
@@ -49,6 +53,16 @@ ApiError error_of(const Refused& refused, ClientReader& reader) {
 
 }  // namespace
 
+Readers::Readers(Front& front, const Clock& clock, Transport& transport, Offload offload)
+    : front_(front),
+      clock_(clock),
+      transport_(transport),
+      offload_(std::move(offload)),
+      outbox_(
+          transport, front.options.groups.gateway,
+          [this](ReaderId wire_id) -> const Reading& { return entries_.at(wire_id >> 8)->reader.reading(); }),
+      relay_(front.options.groups, clock, outbox_, *this, clock.wall() ^ transport.self().bits) {}
+
 std::pair<ReaderId, Readers::Entry&> Readers::add(Reading&& reading) {
   const ReaderId id = ++last_id_;
   reading.exchange->watch([this, id] { update(id, [](Entry&) {}); });
@@ -57,8 +71,25 @@ std::pair<ReaderId, Readers::Entry&> Readers::add(Reading&& reading) {
   return {id, entry};
 }
 
-void Readers::submit(Reading reading, Submission submission) {
+void Readers::submit(Reading reading, Submission submission, std::shared_ptr<ChoiceLine> line) {
   const auto [id, entry] = add(std::move(reading));
+  if (!line) return send_submission(id, entry, std::move(submission));
+  entry.line = std::move(line);
+  entry.choice = std::make_unique<Submission>(std::move(submission));
+  ask_for_choice(id);
+}
+
+void Readers::ask_for_choice(std::optional<ReaderId> id) {
+  if (!id) return;
+  update(*id, [&](Entry& entry) {
+    if (!entry.choice) return;
+    entry.steps_when_asked = entry.line->on_asked();
+    send_submission(*id, entry, *entry.choice);
+  });
+}
+
+void Readers::send_submission(ReaderId id, Entry& entry, Submission submission) {
+  submission.id = entry.reader.reading().id;
   entry.outlasts_client = submission.request.background && entry.reader.reading().slot;
   const bool snapshot = entry.reader.reading().form == Reading::Form::kSnapshot;
   Submit submit{id, submission.id, std::move(submission.request), submission.idempotent, snapshot};
@@ -97,6 +128,23 @@ void Readers::fail_all(const std::string& message) {
   }
 }
 
+void Readers::on_message(const Envelope& envelope) {
+  relay_.on_message(envelope);
+  envelope.handle<FoundErased>([this](const FoundErased& found) {
+    const std::set<StreamId> erased(found.ids.begin(), found.ids.end());
+    for (auto& [id, entry] : entries_) {
+      if (!entry->reader.opened() || !erased.contains(entry->reader.reading().id)) continue;
+      entry->reader.cut_off(unknown_stream());
+      make_due(id, *entry);
+    }
+  });
+}
+
+void Readers::on_link_down(Address peer) {
+  outbox_.on_link_down(peer);
+  relay_.on_link_down(peer);
+}
+
 template <typename Change>
 void Readers::update(ReaderId id, Change&& change) {
   const auto found = entries_.find(id);
@@ -123,21 +171,20 @@ void Readers::on_moved(ReaderId reader, const StreamId& id) {
 void Readers::on_opened(Opened opened) {
   update(opened.reader, [&](Entry& entry) {
     entry.unconfirmed.reset();
+    entry.choice.reset();
     entry.reader.on_opened(std::move(opened), clock_.now());
+    if (entry.line) ask_for_choice(entry.line->on_opened());
   });
 }
 
 void Readers::on_delivered(const Delivered& delivered) {
-  update(delivered.reader, [&](Entry& entry) {
-    if (entry.reader.on_delivered(delivered, clock_.now())) return;
-    MOEHUB_PROBE("api.tokens_out_of_order");
-    entry.reader.fail(interruption(entry.reader, "a message was lost"));
-  });
+  update(delivered.reader, [&](Entry& entry) { entry.reader.on_delivered(delivered, clock_.now()); });
 }
 
 void Readers::on_ended(const Ended& ended) {
   update(ended.reader, [&](Entry& entry) {
     entry.attached = false;
+    if (entry.line) ask_for_choice(entry.line->on_ended());
     Reading& reading = entry.reader.reading();
     if (!entry.cancelling || reading.form == Reading::Form::kEnding)
       return entry.reader.on_ended(ended, clock_.now());
@@ -156,7 +203,14 @@ void Readers::on_refused(const Refused& refused) {
       entry.unconfirmed->idempotent = true;
       return relay_.begin(*entry.unconfirmed);
     }
+    if (entry.choice && refused.why == Refusal::kOverloaded) {
+      const ChoiceLine::Next next = entry.line->on_overloaded(refused.reader, entry.steps_when_asked);
+      if (next == ChoiceLine::Next::kAskAgain) ask_for_choice(refused.reader);
+      if (next != ChoiceLine::Next::kGiveUp) return;
+    }
     entry.attached = false;
+    if (refused.why == Refusal::kNotFound && entry.reader.opened())
+      return entry.reader.cut_off(unknown_stream());
     fail(entry, error_of(refused, entry.reader));
   });
 }
@@ -173,16 +227,13 @@ void Readers::fail(Entry& entry, ApiError error) {
 Micros Readers::poll() {
   const Micros readers_due = advance_readers();
   const Micros relay_due = relay_.poll();
+  const Micros outbox_due = outbox_.send_waiting() ? clock_.now() + kLookForRoomInterval : kNever;
   report_open_answers();
-  return due_.empty() ? std::min(readers_due, relay_due) : clock_.now();
+  return due_.empty() ? std::min({readers_due, relay_due, outbox_due}) : clock_.now();
 }
 
 void Readers::report_open_answers() {
-  std::erase_if(flushing_, [](const std::weak_ptr<HttpExchange>& weak) {
-    const std::shared_ptr<HttpExchange> exchange = weak.lock();
-    return !exchange || exchange->closed() || !exchange->backed_up();
-  });
-  const bool any = !entries_.empty() || !flushing_.empty();
+  const bool any = !entries_.empty();
   if (std::exchange(answers_open_, any) != any)
     transport_.send(Address::of(transport_.self().node()), AnswersOpen{any});
 }
@@ -196,22 +247,30 @@ Micros Readers::advance_readers() {
   advancing_.swap(due_);
   for (const ReaderId id : advancing_) {
     const auto found = entries_.find(id);
-    if (found == entries_.end()) continue;
-    Entry& entry = *found->second;
-    entry.due = false;
-    if (!entry.answered) {
-      const ClientReader::Progress progress = entry.reader.advance(now, scratch_);
-      if (progress == ClientReader::Progress::kMoreToWrite) make_due(id, entry);
-      if (progress == ClientReader::Progress::kHolding) set_alarm(id, entry);
-      entry.answered = progress == ClientReader::Progress::kDone;
-    }
-    if (!entry.answered || (entry.attached && entry.outlasts_client)) continue;
-    if (entry.attached) relay_.detach(id);
-    flushing_.emplace_back(entry.reader.reading().exchange);
-    entries_.erase(id);  // a follow-up may have added an entry, and so spoilt `found`
+    if (found != entries_.end()) advance(id, *found->second, now);
   }
   advancing_.clear();
   return alarms_.empty() ? next_sweep_ : std::min(next_sweep_, alarms_.top().first);
+}
+
+void Readers::advance(ReaderId id, Entry& entry, Micros now) {
+  using Progress = ClientReader::Progress;
+  entry.due = false;
+  ClientReader& reader = entry.reader;
+  const Progress progress = reader.advance(now, scratch_);
+  if (progress == Progress::kMoreToWrite) make_due(id, entry);
+  if (progress == Progress::kHolding) set_alarm(id, entry);
+  if (progress == Progress::kToBeWorded) {
+    offload_({.owner = reader.reading().caller->owner(),
+              .words_an_answer = true,
+              .work = [&reader] { reader.word_away(); },
+              .finish = [this, id] { update(id, [](Entry& back) { back.reader.come_back(); }); }});
+  }
+  if (progress != Progress::kDone || (entry.attached && entry.outlasts_client)) return;
+  if (std::exchange(entry.attached, false)) relay_.detach(id);
+  entry.choice.reset();
+  reader.reading().slot.reset();
+  if (!reader.reading().exchange->backed_up()) entries_.erase(id);
 }
 
 void Readers::set_alarm(ReaderId id, Entry& entry) {
@@ -233,18 +292,39 @@ void Readers::ring_alarms(Micros now) {
 
 void Readers::sweep(Micros now) {
   const Micros keep_alive = front_.options.listen.limits.keep_alive_period;
-  const Micros period = keep_alive / 10;
+  const Micros period = std::min(keep_alive / 10, kLongestSweepPeriod);
   next_sweep_ = now + period;
   front_.keyring->refresh();
+  std::set<StreamId> unwatched;
   for (auto& [id, entry] : entries_) {
-    if (entry->answered) continue;
-    entry->reader.send_comment_if_quiet_since(now - keep_alive + period, now);
-    if (!entry->reader.reading().caller->revoked()) continue;
-    entry->reader.fail({.status = 401,
-                        .code = "invalid_api_key",
-                        .message = "the API key has been revoked",
-                        .resumable = true});
+    ClientReader& reader = entry->reader;
+    reader.send_comment_if_quiet_since(now - keep_alive + period, now);
+    // Only the last reader of an exchange hears when that has been sent.
+    if (reader.answered()) make_due(id, *entry);
+    if (reader.opened() && !entry->attached) unwatched.insert(reader.reading().id);
+    if (!reader.reading().caller->revoked()) continue;
+    reader.cut_off({.status = 401,
+                    .code = "invalid_api_key",
+                    .message = "the API key has been revoked",
+                    .resumable = true});
     make_due(id, *entry);
+  }
+  if (!unwatched.empty()) ask_which_erased(unwatched);
+}
+
+void Readers::ask_which_erased(const std::set<StreamId>& ids) {
+  const GroupTable& table = relay_.table();
+  for (const GroupNews& group : table.groups) {
+    AskWhichErased ask;
+    std::ranges::copy_if(ids, std::back_inserter(ask.ids),
+                         [&](const StreamId& id) { return id.group() == group.group; });
+    if (ask.ids.empty()) continue;
+    if (group.group == table.home && !table.gateway) {
+      transport_.send(Address::of(transport_.self().node()), ask);
+    } else {
+      for (const CoordinatorLoad& coordinator : group.coordinators)
+        transport_.send(Address::of(coordinator.node), ask);
+    }
   }
 }
 

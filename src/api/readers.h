@@ -5,9 +5,13 @@
 #include <functional>
 #include <memory>
 #include <queue>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "api/choice_line.h"
+#include "api/offload.h"
+#include "api/outbox.h"
 #include "api/reader.h"
 #include "groups/relay.h"
 
@@ -19,15 +23,12 @@ inline ApiError unknown_stream() { return {404, "stream_not_found", "the stream 
 // One API lane's side of protocol/reading.h: every request of its clients that concerns a stream.
 class Readers final : public Actor, private RelayListener {
  public:
-  Readers(Front& front, const Clock& clock, Transport& transport)
-      : front_(front),
-        clock_(clock),
-        transport_(transport),
-        relay_(front.options.groups, clock, transport, *this, clock.wall() ^ transport.self().bits) {}
+  Readers(Front& front, const Clock& clock, Transport& transport, Offload offload);
 
   // The id to submit it under, which names its group.
   StreamId place(const Submission& submission) { return relay_.place(submission.id, submission.idempotent); }
-  void submit(Reading reading, Submission submission);
+  // `line` is shared by the choices of a request that has several.
+  void submit(Reading reading, Submission submission, std::shared_ptr<ChoiceLine> line);
   void attach(Reading reading);
   // Cancels, then reads the stream unless the form is kEnding.
   void cancel(Reading reading);
@@ -37,8 +38,8 @@ class Readers final : public Actor, private RelayListener {
   // Tells every client to resume elsewhere.
   void fail_all(const std::string& message);
 
-  void on_message(const Envelope& envelope) override { relay_.on_message(envelope); }
-  void on_link_down(Address peer) override { relay_.on_link_down(peer); }
+  void on_message(const Envelope& envelope) override;
+  void on_link_down(Address peer) override;
   Micros poll() override;
 
  private:
@@ -53,12 +54,17 @@ class Readers final : public Actor, private RelayListener {
     // second stream and leave the first running unread, so if the outcome is unknown we ask again for it.
     std::unique_ptr<Submit> unconfirmed;
     uint8_t times_asked_again = 0;
-    bool answered = false;
+    // For one of several choices. The submission is kept until it is acknowledged.
+    std::shared_ptr<ChoiceLine> line;
+    std::unique_ptr<Submission> choice;
+    uint32_t steps_when_asked = 0;
     bool due = false;
     Micros alarm_at = kNever;
   };
 
   std::pair<ReaderId, Entry&> add(Reading&& reading);
+  void send_submission(ReaderId id, Entry& entry, Submission submission);
+  void ask_for_choice(std::optional<ReaderId> id);
   // Calls `change` on the reader if it is still here, and has it advanced in the next poll.
   template <typename Change>
   void update(ReaderId id, Change&& change);
@@ -69,16 +75,21 @@ class Readers final : public Actor, private RelayListener {
   void on_refused(const Refused& refused) override;
   static void fail(Entry& entry, ApiError error);
   Micros advance_readers();
+  void advance(ReaderId id, Entry& entry, Micros now);
   void make_due(ReaderId id, Entry& entry);
   void set_alarm(ReaderId id, Entry& entry);
   void ring_alarms(Micros now);
   void sweep(Micros now);
+  void ask_which_erased(const std::set<StreamId>& ids);
   void report_open_answers();
 
   Front& front_;
   const Clock& clock_;
   Transport& transport_;
+  const Offload offload_;
+  Outbox outbox_;
   Relay relay_;
+  // An entry stays until the kernel has taken its whole answer.
   // Flat, because every token looks here. Entries stay in place, since advancing one may add another.
   boost::unordered_flat_map<ReaderId, std::unique_ptr<Entry>> entries_;
   // From the time, so that a remote control lane cannot confuse our readers with those of an earlier process.
@@ -87,7 +98,6 @@ class Readers final : public Actor, private RelayListener {
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
   std::vector<ReaderId> due_;
   std::vector<ReaderId> advancing_;
-  std::vector<std::weak_ptr<HttpExchange>> flushing_;  // answered, with bytes that the kernel has yet to take
   bool answers_open_ = false;
   Micros next_sweep_ = 0;
   std::string scratch_;

@@ -98,7 +98,8 @@ ApiResult<const ApiServer::Route*> ApiServer::admit(Call& call) {
     break;
   }
   if (route != nullptr && route->access == Access::kAnyone) return route;
-  call.caller = front_->keyring->find(bearer_key(request));
+  call.key = bearer_key(request);
+  call.caller = front_->keyring->find(call.key);
   if (!call.caller)
     return refuse(401, "invalid_api_key", "send a valid API key as `Authorization: Bearer KEY`");
   if (methods.empty()) return refuse(404, "not_found", "there is no such route; /openapi.json lists them");
@@ -119,6 +120,12 @@ std::optional<HttpResponse> ApiServer::screen(const HttpRequest& head) {
   const auto route = admit(call);
   if (route) return std::nullopt;
   return turn_away(head, route.error());
+}
+
+// The routes for anyone read no body.
+std::optional<OwnerId> ApiServer::owner_of(const HttpRequest& head) {
+  Call call{.request = head};
+  return admit(call) && call.caller ? std::optional(call.caller->owner()) : std::nullopt;
 }
 
 HttpResponse ApiServer::turn_away(const HttpRequest& head, const ApiError& error) {

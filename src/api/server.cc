@@ -19,7 +19,7 @@ ApiServer::ApiServer(std::shared_ptr<Front> front, const Clock& clock, Transport
       clock_(clock),
       transport_(transport),
       surroundings_(std::move(surroundings)),
-      readers_(*front_, clock, transport) {}
+      readers_(*front_, clock, transport, surroundings_.offload) {}
 
 void ApiServer::shut_down() {
   shut_down_ = true;

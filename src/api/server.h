@@ -18,10 +18,6 @@ inline int unready_status(const HttpRequest& health_check) {
 // One API lane: the routes, over the protocols in protocol/reading.h and protocol/status.h.
 class ApiServer final : public Actor, public HttpHandler {
  public:
-  // Runs `work` on some thread and then `finish` on this lane; or neither, and returns false, if too much is
-  // waiting. `bytes` is the size of the input.
-  using Offload = std::function<bool(size_t bytes, std::function<void()> work, std::function<void()> finish)>;
-
   struct Surroundings {
     Offload offload;
     std::function<uint32_t()> count_connections;
@@ -34,6 +30,7 @@ class ApiServer final : public Actor, public HttpHandler {
   void shut_down();
 
   std::optional<HttpResponse> screen(const HttpRequest& head) override;
+  std::optional<OwnerId> owner_of(const HttpRequest& head) override;
   HttpResponse turn_away(const HttpRequest& head, const ApiError& error) override;
   void handle(HttpRequest request, std::shared_ptr<HttpExchange> exchange) override;
 
@@ -46,7 +43,8 @@ class ApiServer final : public Actor, public HttpHandler {
     HttpRequest request;
     std::shared_ptr<HttpExchange> exchange;
     std::shared_ptr<Caller> caller;  // null on a route for anyone
-    std::string name;                // the part of the path that names a stream, model or node
+    std::string key;
+    std::string name;  // the part of the path that names a stream, model or node
 
     ApiResult<> respond(const HttpResponse& response) const {
       exchange->respond(response);
@@ -68,7 +66,8 @@ class ApiServer final : public Actor, public HttpHandler {
   template <auto convert>
   ApiResult<> convert_text(Call& call);
   template <typename Work, typename Then>
-  void offload(const std::shared_ptr<HttpExchange>& exchange, size_t bytes, Work work, Then then);
+  void offload(const std::shared_ptr<HttpExchange>& exchange, OwnerId owner, size_t bytes, Work work,
+               Then then);
   void parse_and_submit(const std::shared_ptr<Ordering>& ordering);
   void recall_next(const std::shared_ptr<Ordering>& ordering);
   ApiResult<> submit(Shape shape, const Reading& reading, Order order);
@@ -115,15 +114,18 @@ class ApiServer final : public Actor, public HttpHandler {
 
 // `work` returns an ApiResult, and runs off the lane unless `bytes` is small. `then` takes its value.
 template <typename Work, typename Then>
-void ApiServer::offload(const std::shared_ptr<HttpExchange>& exchange, size_t bytes, Work work, Then then) {
+void ApiServer::offload(const std::shared_ptr<HttpExchange>& exchange, OwnerId owner, size_t bytes, Work work,
+                        Then then) {
   const auto result = std::make_shared<std::invoke_result_t<Work>>();
-  const bool taken = surroundings_.offload(
-      bytes, [result, work = std::move(work)] { *result = work(); },
-      [this, result, exchange, then = std::move(then)] {
-        if (exchange->closed()) return;
-        if (shut_down_) *result = refuse(503, "unavailable", kStopping);
-        *result ? then(std::move(**result)) : front_->send_error(*exchange, result->error());
-      });
+  auto finish = [this, result, exchange, then = std::move(then)] {
+    if (exchange->closed()) return;
+    if (shut_down_) *result = refuse(503, "unavailable", kStopping);
+    *result ? then(std::move(**result)) : front_->send_error(*exchange, result->error());
+  };
+  const bool taken = surroundings_.offload({.owner = owner,
+                                            .input_bytes = bytes,
+                                            .work = [result, work = std::move(work)] { *result = work(); },
+                                            .finish = std::move(finish)});
   if (!taken)
     front_->send_error(*exchange, {429, "overloaded", "too many prompts are waiting to be tokenized"});
 }

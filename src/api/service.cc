@@ -1,63 +1,21 @@
 #include "api/service.h"
 
-#include <atomic>
 #include <future>
 #include <vector>
 
 #include <fmt/core.h>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 
+#include "api/gatekeeper.h"
 #include "api/http/listener.h"
 #include "api/server.h"
+#include "api/work_queues.h"
 
 namespace moehub {
 namespace {
 
 namespace asio = boost::asio;
-
-// Up to this size a body costs less than the two wake-ups of handing it to another thread.
-constexpr size_t kInlineBytes = 512;
-// Larger bodies have threads of their own, so that a short prompt never waits behind a long one.
-constexpr size_t kLongBodyBytes = 64 << 10;
-constexpr size_t kThreadsPerQueue = 2;
-// A few seconds of tokenizing.
-constexpr size_t kMaxQueuedBytes = 32 << 20;
-
-struct WorkQueue {
-  asio::thread_pool threads{kThreadsPerQueue};
-  std::atomic<size_t> bytes = 0;
-};
-
-struct WorkQueues {
-  WorkQueue short_bodies;
-  WorkQueue long_bodies;
-
-  bool run(asio::io_context& lane, size_t bytes, std::function<void()> work, std::function<void()> finish) {
-    if (bytes <= kInlineBytes) {
-      work();
-      finish();
-      return true;
-    }
-    WorkQueue& queue = bytes < kLongBodyBytes ? short_bodies : long_bodies;
-    if (queue.bytes > kMaxQueuedBytes) return false;
-    queue.bytes += bytes;
-    asio::post(queue.threads,
-               [&queue, &lane, bytes, work = std::move(work), finish = std::move(finish)]() mutable {
-                 work();
-                 queue.bytes -= bytes;
-                 asio::post(lane, std::move(finish));
-               });
-    return true;
-  }
-
-  // Work still queued holds connections, which must not outlive their lane's io_context.
-  void finish_all() {
-    short_bodies.threads.join();
-    long_bodies.threads.join();
-  }
-};
 
 class Service final : public ApiService {
  public:
@@ -74,6 +32,10 @@ class Service final : public ApiService {
     listener_->add_handler(*server, &io);
     lanes_.push_back({&io, server.get()});
     return server;
+  }
+
+  std::unique_ptr<Actor> make_gatekeeper(Transport& control, std::vector<Actor*> actors) override {
+    return std::make_unique<Gatekeeper>(*front_->keyring, control, std::move(actors));
   }
 
   void start() override { listener_->start(); }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "api/options.h"
 #include "base/result.h"
@@ -32,6 +33,10 @@ class ApiService {
   // transport.self()'s node, and answers 503 on /health until that has sent it a Health.
   virtual std::unique_ptr<Actor> add_lane(boost::asio::io_context& io, const Clock& clock,
                                           Transport& transport) = 0;
+
+  // The actor by which gateways' requests reach the `actors` of a coordinator's control lane. It must not be
+  // called once the service is destroyed.
+  virtual std::unique_ptr<Actor> make_gatekeeper(Transport& control, std::vector<Actor*> actors) = 0;
 
   // The rest may be called from any thread.
   virtual void start() = 0;

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "api/server.h"
+#include "text/request_check.h"
 
 namespace moehub {
 namespace {
@@ -30,11 +31,13 @@ ApiResult<> ApiServer::convert_text(Call& call) {
   const size_t bytes = call.request.body.size();
   return call.caller->count_request(clock_.now()).map([&] {
     offload(
-        call.exchange, bytes,
+        call.exchange, call.caller->owner(), bytes,
         [front = front_, body = std::move(call.request.body), wall = clock_.wall()] {
           return (front->parser.*convert)(body, wall);
         },
-        [exchange = call.exchange](std::string body) { exchange->respond({.body = std::move(body)}); });
+        [this, exchange = call.exchange, owner = call.caller->owner()](std::string body) {
+          front_->send_if_room(*exchange, owner, {.body = std::move(body)});
+        });
   });
 }
 
@@ -49,7 +52,8 @@ ApiResult<Reading> ApiServer::reading_of(const Call& call, Form form) {
                  .form = form,
                  .as_response = call.request.path.starts_with("/v1/responses/"),
                  .exchange = call.exchange,
-                 .caller = call.caller};
+                 .caller = call.caller,
+                 .key = call.key};
 }
 
 ApiResult<> ApiServer::read(Call& call, Form form, Cursor cursor) {
@@ -92,16 +96,18 @@ ApiResult<> ApiServer::get_input_items(Call& call) {
   const ItemPage page{order == "asc", static_cast<size_t>(*limit),
                       std::string(request.parameter("after").value_or(""))};
   return reading_of(call, Form::kSnapshot).map([&](Reading reading) {
-    reading.take_snapshot = [this, page, id = reading.id,
+    reading.take_snapshot = [this, page, id = reading.id, owner = call.caller->owner(),
                              exchange = call.exchange](ApiResult<EarlierStream> saved) {
       if (!saved) return front_->send_error(*exchange, saved.error());
-      const size_t bytes = saved->request.generation.prompt.size() * sizeof(Token);
+      const size_t bytes = encoded_bytes(saved->request);
       offload(
-          exchange, bytes,
+          exchange, owner, bytes,
           [page, id, front = front_, request = std::move(saved->request)] {
             return list_input_items(id, request, page, front->tokenizer);
           },
-          [exchange](std::string body) { exchange->respond({.body = std::move(body)}); });
+          [this, exchange, owner](std::string body) {
+            front_->send_if_room(*exchange, owner, {.body = std::move(body)});
+          });
     };
     readers_.attach(std::move(reading));
   });

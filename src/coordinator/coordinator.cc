@@ -7,6 +7,7 @@
 
 #include "model/span_cache.h"
 #include "plan/cost_model.h"
+#include "protocol/erasure_watch.h"
 
 namespace moehub {
 namespace {
@@ -42,6 +43,10 @@ Coordinator::Coordinator(const ClusterConfig& config, const ModelConfig& model, 
 
 void Coordinator::on_message(const Envelope& envelope) {
   streams_.on_message(envelope);
+  envelope.handle<AskWhichErased>([&](AskWhichErased& ask) {
+    std::erase_if(ask.ids, [this](const StreamId& id) { return !streams_.replica().is_erased(id); });
+    if (!ask.ids.empty()) transport_.send(envelope.from, FoundErased{std::move(ask.ids)});
+  });
   envelope.handle<AdminCommand>([&](const AdminCommand& command) {
     if (command.action == AdminAction::kDeclareLost) transport_.send(envelope.from, declare_lost(command));
   });

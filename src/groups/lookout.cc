@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "groups/gossiper.h"
-#include "protocol/reading.h"
+#include "protocol/gateway.h"
 
 namespace moehub {
 namespace {
@@ -145,7 +145,9 @@ void Lookout::run_errands(const Informant* informant) {
     if (std::exchange(errand.sent_to, to) == to || to == 0) continue;
     if (errand.command) {
       errand.command->query = number;
-      transport_.send(Address::of(to), *errand.command);
+      Bytes command;
+      wire::encode(*errand.command, command);
+      transport_.send(Address::of(to), OnBehalf{errand.command->key, AdminCommand::kKind, command});
     } else {
       transport_.send(Address::of(to), StatusQuery{number});
     }

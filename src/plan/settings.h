@@ -25,6 +25,8 @@
   /* HTTP, for each coordinator. */                                                                    \
   COUNT(max_body_kib, 2048, 1, 65'536)                                                                 \
   COUNT(max_connections, 16'384, 1, 1'000'000)                                                         \
+  /* Memory for the requests and answers of open readers; one key may hold half. */                    \
+  COUNT(max_readers_mib, 1024, 1, 1'000'000)                                                           \
   DURATION(request_timeout, 30, 0.1, 3600)                                                             \
   DURATION(smoothing, 0.12, 0, 10)                                                                     \
   DURATION(keep_alive, 10, 0.05, 3600)                                                                 \

@@ -1,17 +1,41 @@
 #pragma once
 
+// A gateway may run where the cluster's secret must not go, so coordinators take its word for nothing.
+
+#include <string>
+
+#include "protocol/erasure_watch.h"
 #include "protocol/groups.h"
+#include "protocol/key_search.h"
 #include "protocol/reading.h"
 #include "protocol/status.h"
 
 namespace moehub {
 
-// What an API lane can ask for, and no more: a gateway may run where the cluster's secret must not go. Any
-// other message breaks its link.
+// A message that needs the key of the client that it is sent for. If that key may not send it, the answer is
+// Refused or an AdminReply.
+struct OnBehalf {
+  static constexpr MessageKind kKind = 0x0432;
+  std::string key;
+  MessageKind kind = 0;
+  ByteView body;
+};
+
+constexpr bool needs_clients_key(MessageKind kind) {
+  return kind == Submit::kKind || kind == FindKeyed::kKind || kind == Attach::kKind ||
+         kind == Cancel::kKind || kind == Erase::kKind || kind == AdminCommand::kKind;
+}
+
+// Each of those, and Detach, begins with the number that its answer is to have.
+inline ReaderId reader_in(ByteView body) {
+  ReaderId reader = 0;
+  return wire::decode_prefix(body, reader) ? reader : 0;
+}
+
+// Any other message breaks its link.
 constexpr bool gateway_may_send(MessageKind kind) {
-  const bool about_a_stream = kind >> 8 == Submit::kKind >> 8 && kind != AnswersOpen::kKind;
-  return about_a_stream || kind == AreYouThere::kKind || kind == AskForNews::kKind ||
-         kind == StatusQuery::kKind || kind == AdminCommand::kKind;
+  return kind == OnBehalf::kKind || kind == Detach::kKind || kind == AskWhichErased::kKind ||
+         kind == AreYouThere::kKind || kind == AskForNews::kKind || kind == StatusQuery::kKind;
 }
 
 }  // namespace moehub

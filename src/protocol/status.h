@@ -73,6 +73,7 @@ struct AdminCommand {
   uint64_t query = 0;
   AdminAction action = AdminAction::kDrain;
   std::string node;
+  std::string key;  // the admin's, which a gateway's control lane must pass on
 };
 
 // As HTTP: 200 with {"message"}, then 404, 409 and 503 with {"error": {"message"}}.

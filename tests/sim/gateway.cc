@@ -15,7 +15,8 @@ SimGateway::SimGateway(SimCluster& cluster, std::function<void(const Envelope&)>
   cluster.network.lane(Address::of(kGatewayNode)).add(lookout_);
   lane_.add(relay_);
   cluster.observers.emplace_back([&cluster](Address to, const Envelope& envelope) {
-    if (envelope.from.node() == kGatewayNode && to.node() != kGatewayNode && !gateway_may_send(envelope.kind))
+    const bool allowed = gateway_may_send(envelope.kind) || needs_clients_key(envelope.kind);
+    if (envelope.from.node() == kGatewayNode && to.node() != kGatewayNode && !allowed)
       cluster.violation("gateway: it sent a message that its secret does not allow");
   });
 }

@@ -28,6 +28,10 @@ namespace http = boost::beast::http;
 using boost::system::error_code;
 
 constexpr size_t kReadBytes = 8 << 10;
+// Longer bodies leave some of the room, so that uploads cannot shut out ordinary prompts.
+constexpr size_t kShortBody = 64 << 10;
+// Twice a turn of events.
+constexpr size_t kKeptBufferBytes = 64 << 10;
 // Closing with unread input resets the connection, and the client would lose our last response.
 constexpr Micros kLinger = 2 * kSecond;
 // How long a connection past the limit keeps its descriptor once others are waiting for one.
@@ -45,11 +49,12 @@ struct GrowingBody : http::string_body {
 };
 
 // A read is always outstanding, also during a response: that is how a client's leaving is noticed.
-class Connection final : public HttpExchange, public std::enable_shared_from_this<Connection> {
+class Connection final : public std::enable_shared_from_this<Connection> {
  public:
   Connection(HttpSocket socket, ConnectionTicket ticket, HttpHandler& handler)
-      : ticket_(std::move(ticket)),
-        site_(*ticket_.site()),
+      : site_(ticket.site()),
+        over_limit_(ticket.over_limit()),
+        ticket_(std::move(ticket)),
         handler_(handler),
         socket_(std::move(socket)),
         timer_(socket_.get_executor()) {}
@@ -57,17 +62,54 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
   void start() {
     error_code ignored;
     std::ignore = socket_.non_blocking(true, ignored);
-    expire_in(site_.limits.request_timeout);
-    if (ticket_.over_limit()) give_way_within(kLinger);
-    if (!site_.tls) return read();
-    tls_.emplace(socket_, *site_.tls);
+    expire_in(site_->limits.request_timeout);
+    if (over_limit_) give_way_within(kLinger);
+    if (!site_->tls) return read();
+    tls_.emplace(socket_, *site_->tls);
     tls_->async_handshake(asio::ssl::stream_base::server, [self = shared_from_this()](error_code error) {
       self->tls_open_ = !error;
       error ? self->close() : self->read();
     });
   }
 
-  void respond(const HttpResponse& response) override {
+ private:
+  enum class Phase { kReceiving, kAnswering, kAnswered, kLingering };
+
+  // Whoever answers a request may keep this for any time, and so must not reach the answers after it.
+  class Exchange final : public HttpExchange {
+   public:
+    explicit Exchange(std::shared_ptr<Connection> connection)
+        : connection_(std::move(connection)), number_(connection_->answers_sent_) {}
+
+    void respond(const HttpResponse& response) override {
+      if (is_open()) connection_->respond(response);
+    }
+    void begin_events(const HttpHeaders& headers) override {
+      if (is_open()) connection_->begin_events(headers);
+    }
+    void write(std::string_view events, bool last) override {
+      if (is_open()) connection_->write(events, last);
+    }
+    void abort() override {
+      if (closed()) return;
+      connection_->on_change_ = nullptr;
+      connection_->close();
+    }
+    bool backed_up() const override { return !closed() && connection_->backed_up(); }
+    bool closed() const override { return connection_->answers_sent_ != number_ || connection_->closed(); }
+    void watch(std::function<void()> on_change) override {
+      if (!closed()) connection_->on_change_ = std::move(on_change);
+    }
+
+   private:
+    bool is_open() const { return !closed() && connection_->phase_ == Phase::kAnswering; }
+
+    const std::shared_ptr<Connection> connection_;
+    const uint64_t number_;
+  };
+
+  void respond(const HttpResponse& response) {
+    answer_room_ = response.body_room;
     append_head(response.status, response.content_type, response.headers);
     if (response.status != 204)
       fmt::format_to(std::back_inserter(unsent_), "Content-Length: {}\r\n", response.body.size());
@@ -76,7 +118,7 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
     complete();
   }
 
-  void begin_events(const HttpHeaders& headers) override {
+  void begin_events(const HttpHeaders& headers) {
     keep_alive_ = keep_alive_ && chunked_ && !head_only_;
     in_events_ = true;
     append_head(200, "text/event-stream; charset=utf-8", headers);
@@ -84,12 +126,9 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
     unsent_ += "X-Accel-Buffering: no\r\n\r\n";
   }
 
-  void write(std::string_view events, bool last) override {
-    if (head_only_) {
-      // The head is the whole answer, and the writer stops once the connection has closed.
-      if (phase_ == Phase::kAnswering) complete();
-      return;
-    }
+  void write(std::string_view events, bool last) {
+    // The head is the whole answer, and the writer stops once it has been sent.
+    if (head_only_) return complete();
     if (!chunked_) {
       unsent_ += events;
     } else if (!events.empty()) {
@@ -102,12 +141,8 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
     complete();
   }
 
-  bool backed_up() const override { return !sending_.empty(); }
-  bool closed() const override { return !socket_.is_open(); }
-  void watch(std::function<void()> on_change) override { on_change_ = std::move(on_change); }
-
- private:
-  enum class Phase { kReceiving, kAnswering, kAnswered, kLingering };
+  bool backed_up() const { return !sending_.empty(); }
+  bool closed() const { return !socket_.is_open(); }
 
   void read() {
     // A client that pipelines this much waits until we have caught up.
@@ -165,38 +200,46 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
       input_.erase(0, parser_->put(asio::buffer(input_), error));
       if (error == http::error::need_more) {
         // The parser bounds the head, but not a chunk's size line or the trailer.
-        if (input_.size() > site_.limits.header_bytes) reject(malformed(http::error::header_limit));
+        if (input_.size() > site_->limits.header_bytes) reject(malformed(http::error::header_limit));
         return;
       }
       if (error) return reject(malformed(error));
       if (!had_head && parser_->is_header_done()) on_head();
-      if (phase_ == Phase::kReceiving && !body_room_->resize(parser_->get().body().capacity())) {
+      if (phase_ == Phase::kReceiving && body_room_ && !take_room_for_body()) {
         MOEHUB_PROBE("api.no_room_for_body");
         return reject(
             {429, "overloaded", "this node is receiving as many request bodies as it has memory for"});
       }
-      if (phase_ == Phase::kReceiving && parser_->is_done()) {
-        request_.body = std::move(parser_->get().body());
-        request_.body_room = std::move(body_room_);
-        begin_answer();
-        handler_.handle(std::move(request_), shared_from_this());
-      }
+      if (phase_ == Phase::kReceiving && parser_->is_done()) hand_over();
     }
+  }
+
+  // It grows as bytes arrive, so announcing a size takes nothing.
+  bool take_room_for_body() {
+    const size_t bytes = parser_->get().body().capacity();
+    return bytes <= kShortBody ? body_room_->try_resize(bytes) : body_room_->try_resize_large(bytes);
+  }
+
+  void hand_over() {
+    keep_alive_ = keep_alive_ && parser_->is_done();
+    request_.body = std::move(parser_->get().body());
+    request_.body_room = std::move(body_room_);
+    begin_answer();
+    handler_.handle(std::move(request_), std::make_shared<Exchange>(shared_from_this()));
   }
 
   void begin_request() {
     parser_.emplace();
-    parser_->header_limit(site_.limits.header_bytes);
-    parser_->body_limit(site_.limits.body_bytes);
-    body_room_ = std::make_shared<BodyRoom>(ticket_.site());
+    parser_->header_limit(site_->limits.header_bytes);
+    parser_->body_limit(site_->limits.body_bytes);
     request_ = {};
     head_only_ = in_events_ = false;
-    expire_in(site_.limits.request_timeout);
+    expire_in(site_->limits.request_timeout);
   }
 
   void on_head() {
     const auto& head = parser_->get();
-    keep_alive_ = head.keep_alive() && !ticket_.site()->closing;
+    keep_alive_ = head.keep_alive() && !site_->closing;
     chunked_ = head.version() >= 11;
     head_only_ = head.method() == http::verb::head;
     request_.method = head.method_string();
@@ -208,16 +251,19 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
       keep_alive_ = false;
       return reject(framed.error());
     }
-    if (const auto answer = answer_preflight(request_, site_.allowed_origins)) return answer_early(*answer);
-    if (ticket_.over_limit()) return reject(too_many_connections());
+    if (const auto answer = answer_preflight(request_, site_->allowed_origins)) return answer_early(*answer);
+    if (over_limit_) return reject(too_many_connections());
     if (const auto refusal = handler_.screen(request_)) return answer_early(*refusal);
     if (const auto plain = check_content_encoding(request_); !plain) return reject(plain.error());
-    if (chunked_ && !parser_->is_done() && boost::beast::iequals(head[http::field::expect], "100-continue"))
-      send_continue();
+    if (parser_->is_done()) return;
+    const std::optional<OwnerId> owner = handler_.owner_of(request_);
+    if (!owner) return hand_over();
+    body_room_ = std::make_shared<RoomShare>(site_->bodies, *owner);
+    if (chunked_ && boost::beast::iequals(head[http::field::expect], "100-continue")) send_continue();
   }
 
   ApiError malformed(error_code error) const {
-    const HttpLimits& limits = site_.limits;
+    const HttpLimits& limits = site_->limits;
     ApiError refusal{400, "invalid_http", "the request is not valid HTTP: " + error.message()};
     if (error == http::error::body_limit) {
       refusal = {413, "body_too_large",
@@ -233,14 +279,14 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
 
   // If part of the request is unread, the connection cannot be used again.
   void answer_early(const HttpResponse& response) {
-    keep_alive_ = keep_alive_ && parser_->is_done() && !ticket_.over_limit();
+    keep_alive_ = keep_alive_ && parser_->is_done() && !over_limit_;
     begin_answer();
     respond(response);
   }
 
   void begin_answer() {
     phase_ = Phase::kAnswering;
-    cors_ = cors_headers(parser_->get()[http::field::origin], site_.allowed_origins);
+    cors_ = cors_headers(parser_->get()[http::field::origin], site_->allowed_origins);
     parser_.reset();
     body_room_.reset();
     timer_.expires_at(Timer::time_point::max());
@@ -261,18 +307,20 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
 
   void complete() {
     phase_ = Phase::kAnswered;
-    on_change_ = nullptr;
     send();
     if (!backed_up()) asio::post(socket_.get_executor(), [self = shared_from_this()] { self->await_next(); });
   }
 
   void await_next() {
     if (closed()) return;
+    ++answers_sent_;
+    answer_room_.reset();
+    if (const auto on_change = std::exchange(on_change_, nullptr)) on_change();
     unsent_.shrink_to_fit();
     sending_.shrink_to_fit();
     if (!keep_alive_) return linger();
     phase_ = Phase::kReceiving;
-    expire_in(site_.limits.idle_timeout);
+    expire_in(site_->limits.idle_timeout);
     parse();
     if (input_ended_ && phase_ == Phase::kReceiving) return linger();
     read();
@@ -306,7 +354,8 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
     }
     sending_.swap(unsent_);
     auto on_sent = [self = shared_from_this()](error_code error, size_t) {
-      error ? self->close() : self->on_sent();
+      if (error) self->close();
+      self->on_sent();
     };
     if (tls_) return asio::async_write(*tls_, asio::buffer(sending_), std::move(on_sent));
     asio::async_write(socket_, asio::buffer(sending_), std::move(on_sent));
@@ -314,6 +363,7 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
 
   void on_sent() {
     sending_.clear();
+    if (sending_.capacity() > kKeptBufferBytes) sending_.shrink_to_fit();
     send();
     if (backed_up()) return;
     if (phase_ == Phase::kAnswered) return await_next();
@@ -336,7 +386,7 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
     side_timer_.expires_after(std::chrono::microseconds(kRefusalTurn));
     side_timer_.async_wait([self = shared_from_this(), left](error_code error) {
       if (error || self->closed()) return;
-      if (left > 0 && !self->site_.crowded()) return self->give_way_within(left - kRefusalTurn);
+      if (left > 0 && !self->site_->crowded()) return self->give_way_within(left - kRefusalTurn);
       if (self->phase_ == Phase::kReceiving && !self->tls_)
         self->respond(self->too_many_connections().to_response());
       self->close();
@@ -346,7 +396,7 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
   ApiError too_many_connections() const {
     MOEHUB_PROBE("api.too_many_connections");
     return {503, "too_many_connections",
-            fmt::format("this node has its limit of {} connections", site_.limits.connections)};
+            fmt::format("this node has its limit of {} connections", site_->limits.connections)};
   }
 
   void close() {
@@ -356,13 +406,16 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
     side_timer_.cancel();
     parser_.reset();
     body_room_.reset();
+    answer_room_.reset();
+    ticket_.reset();
     if (const auto on_change = std::exchange(on_change_, nullptr)) on_change();
   }
 
   using Timer = asio::steady_timer;
 
-  const ConnectionTicket ticket_;
-  Site& site_;
+  const std::shared_ptr<Site> site_;
+  const bool over_limit_;
+  std::optional<ConnectionTicket> ticket_;  // until the socket is closed
   HttpHandler& handler_;
   HttpSocket socket_;
   std::optional<asio::ssl::stream<HttpSocket&>> tls_;
@@ -376,7 +429,7 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
   std::array<char, kReadBytes> received_;
   std::string input_;                                        // received and not yet parsed
   std::optional<http::request_parser<GrowingBody>> parser_;  // while a request is arriving
-  std::shared_ptr<BodyRoom> body_room_;                      // likewise
+  std::shared_ptr<RoomShare> body_room_;                     // likewise
   HttpRequest request_;
   HttpHeaders cors_;
   bool keep_alive_ = false;
@@ -386,7 +439,9 @@ class Connection final : public HttpExchange, public std::enable_shared_from_thi
 
   std::string unsent_;
   std::string sending_;  // in an asynchronous write
+  std::shared_ptr<void> answer_room_;
   std::function<void()> on_change_;
+  uint64_t answers_sent_ = 0;
 };
 
 }  // namespace

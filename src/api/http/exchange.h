@@ -10,6 +10,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/ids.h"
+
 namespace moehub {
 
 struct ApiError;
@@ -35,11 +37,12 @@ struct HttpResponse {
   std::string body;
   std::string content_type = "application/json";
   HttpHeaders headers;
+  std::shared_ptr<void> body_room;  // kept until the body has been sent
 };
 
 // One request's way back to its client: respond(), or begin_events(), write()s and a last write().
 // Only the connection's thread may call it. No call blocks or calls back, and none fails: what is sent to a
-// client that has gone is dropped.
+// client that has gone, or after the answer's end, is dropped.
 class HttpExchange {
  public:
   virtual ~HttpExchange() = default;
@@ -48,11 +51,14 @@ class HttpExchange {
   // The head of a 200 with server-sent events. It goes out with the first write().
   virtual void begin_events(const HttpHeaders& headers) = 0;
   virtual void write(std::string_view events, bool last) = 0;
+  // Breaks the connection, and drops what the kernel has not yet taken.
+  virtual void abort() = 0;
 
   // Earlier bytes are still waiting for the client, so more would only pile up.
   virtual bool backed_up() const = 0;
+  // The client has gone, or has had its answer.
   virtual bool closed() const = 0;
-  // Called when backed_up() clears or the client goes, until the response is complete.
+  // Called when backed_up() clears or the client goes, until the whole response has been sent.
   virtual void watch(std::function<void()> on_change) = 0;
 };
 
@@ -61,6 +67,8 @@ class HttpHandler {
   virtual ~HttpHandler() = default;
   // Sees the head alone, so that a stranger cannot make us hold a body. Returns the refusal, if any.
   virtual std::optional<HttpResponse> screen(const HttpRequest& head) = 0;
+  // Whose room the body takes. With nobody's, the request is handled without it.
+  virtual std::optional<OwnerId> owner_of(const HttpRequest& /*head*/) { return 0; }
   // Words a refusal that the connection has decided on.
   virtual HttpResponse turn_away(const HttpRequest& head, const ApiError& error);
   virtual void handle(HttpRequest request, std::shared_ptr<HttpExchange> exchange) = 0;

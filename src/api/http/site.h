@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "api/options.h"
+#include "api/shared_room.h"
 
 namespace boost::asio::ssl {
 class context;
@@ -25,7 +26,7 @@ struct Site {
   const std::shared_ptr<boost::asio::ssl::context> tls;  // null for plain HTTP
   std::atomic<uint32_t> serving = 0;
   std::atomic<uint32_t> refusing = 0;  // connections past the limit, open only for their 503
-  std::atomic<size_t> body_bytes = 0;
+  const std::shared_ptr<SharedRoom> bodies = std::make_shared<SharedRoom>(2 * limits.all_bodies_bytes);
   std::atomic<bool> closing = false;  // no connection is kept alive any more
 };
 
@@ -49,28 +50,6 @@ class ConnectionTicket {
 
   std::shared_ptr<Site> site_;
   bool over_limit_;
-};
-
-// One body's part of the memory that all bodies share. It grows as bytes arrive, so announcing a size takes
-// nothing.
-class BodyRoom {
- public:
-  explicit BodyRoom(std::shared_ptr<Site> site) : site_(std::move(site)) {}
-  BodyRoom(const BodyRoom&) = delete;
-  ~BodyRoom() { site_->body_bytes -= held_; }
-
-  // False past the bound. Its last quarter is for short bodies, so that uploads cannot shut out ordinary
-  // prompts.
-  [[nodiscard]] bool resize(size_t bytes) {
-    constexpr size_t kShortBody = 64 << 10;
-    if (bytes <= held_) return true;
-    const size_t total = site_->body_bytes += bytes - std::exchange(held_, bytes);
-    return total <= site_->limits.all_bodies_bytes / 4 * (bytes <= kShortBody ? 4 : 3);
-  }
-
- private:
-  std::shared_ptr<Site> site_;
-  size_t held_ = 0;
 };
 
 }  // namespace moehub

@@ -15,7 +15,9 @@ namespace moehub {
 
 // The id may be bare, or as an object carries it: cmpl-ID, chatcmpl-ID or resp_ID.
 inline std::optional<StreamId> parse_public_id(std::string_view text) {
-  return StreamId::parse(text.substr(text.find_first_of("-_") + 1));
+  // A follow-up saves the text as it was given.
+  constexpr size_t kLongestPrefix = sizeof "chatcmpl";
+  return StreamId::parse(text.substr(text.substr(0, kLongestPrefix).find_first_of("-_") + 1));
 }
 
 // A saved stream as it is now.

@@ -25,7 +25,8 @@ class FakeClient final : public HttpExchange {
     complete = last;
     ++writes;
   }
-  bool backed_up() const override { return stalled; }
+  void abort() override { gone = true; }
+  bool backed_up() const override { return stalled && !gone; }
   bool closed() const override { return gone; }
   void watch(std::function<void()> callback) override { on_change = std::move(callback); }
 
@@ -56,12 +57,14 @@ using ClientPtr = std::shared_ptr<FakeClient>;
 
 class ServerFixture : public testing::Test {
  protected:
-  void start(const std::filesystem::path& keys_file = {}) {
-    front_ = std::make_shared<Front>(ApiOptions{.model = find_preset("tiny").value()}, *tokenizer_,
-                                     Keyring::open(keys_file).value());
-    const auto in_place = [](size_t, const std::function<void()>& work, const std::function<void()>& finish) {
-      work();
-      finish();
+  void start(const std::filesystem::path& keys_file = {}, const HttpLimits& limits = {}) {
+    front_ = std::make_shared<Front>(
+        ApiOptions{.listen = {.limits = limits}, .model = find_preset("tiny").value()}, *tokenizer_,
+        Keyring::open(keys_file).value());
+    const auto in_place = [this](const OffloadedJob& job) {
+      answers_worded_away_ += job.words_an_answer;
+      job.work();
+      job.finish();
       return true;
     };
     server_.emplace(front_, lane_, lane_, ApiServer::Surroundings{in_place, [] { return 0U; }});
@@ -120,6 +123,7 @@ class ServerFixture : public testing::Test {
   Mailbox control_{control_lane_};
   std::shared_ptr<Front> front_;
   std::optional<ApiServer> server_;
+  int answers_worded_away_ = 0;
 };
 
 }  // namespace moehub

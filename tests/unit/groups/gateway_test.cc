@@ -4,6 +4,7 @@
 #include "groups/lookout.h"
 #include "groups/relay.h"
 #include "many_groups.h"
+#include "protocol/gateway.h"
 
 namespace moehub {
 namespace {
@@ -41,6 +42,8 @@ class Control final : public Actor {
     envelope.handle<Detach>([&](const Detach& detach) { readers.erase(detach.reader); });
     envelope.handle<StatusQuery>(
         [&](const StatusQuery& query) { lane_.send(envelope.from, StatusReply{query.query, "{}"}); });
+    envelope.handle<OnBehalf>(
+        [&](const OnBehalf& wrapped) { on_message({envelope.from, wrapped.kind, wrapped.body}); });
     envelope.handle<AdminCommand>([&](const AdminCommand& command) {
       ++commands;
       lane_.send(envelope.from, AdminReply{command.query});

@@ -1,0 +1,43 @@
+#include "api/gatekeeper.h"
+
+#include "base/probe.h"
+
+namespace moehub {
+namespace {
+
+constexpr const char* kNotAllowed =
+    "a coordinator does not accept this key for this request; its keys file differs from the gateway's";
+
+bool may_make(const Caller& caller, const Envelope& request) {
+  bool allowed = false;
+  const auto own = [&](OwnerId owner) { return owner == caller.owner(); };
+  request.handle<Submit>([&](const Submit& submit) { allowed = own(submit.request.owner); });
+  request.handle<FindKeyed>([&](const FindKeyed& find) { allowed = own(find.query.owner); });
+  request.handle<Attach>([&](const Attach& attach) { allowed = own(attach.owner); });
+  request.handle<Cancel>([&](const Cancel& cancel) { allowed = own(cancel.owner); });
+  request.handle<Erase>(
+      [&](const Erase& erase) { allowed = erase.all ? caller.holder().admin : own(erase.owner); });
+  request.handle<AdminCommand>([&](const AdminCommand&) { allowed = caller.holder().admin; });
+  return allowed;
+}
+
+}  // namespace
+
+void Gatekeeper::on_message(const Envelope& envelope) {
+  envelope.handle<OnBehalf>([&](const OnBehalf& wrapped) {
+    const Envelope request{envelope.from, wrapped.kind, wrapped.body};
+    if (const auto caller = keyring_.find(wrapped.key); caller && may_make(*caller, request)) {
+      for (Actor* actor : actors_) actor->on_message(request);
+      return;
+    }
+    MOEHUB_PROBE("api.gateways_request_refused");
+    if (request.kind == AdminCommand::kKind) {
+      transport_.send(envelope.from,
+                      AdminReply{reader_in(request.body), AdminOutcome::kUnavailable, kNotAllowed});
+    } else {
+      transport_.send(envelope.from, Refused{reader_in(request.body), Refusal::kUnavailable, kNotAllowed});
+    }
+  });
+}
+
+}  // namespace moehub

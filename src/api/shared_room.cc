@@ -1,0 +1,51 @@
+#include "api/shared_room.h"
+
+#include <utility>
+
+namespace moehub {
+
+RoomShare::RoomShare(std::shared_ptr<SharedRoom> room, OwnerId owner)
+    : room_(std::move(room)), owner_(owner) {
+  const std::lock_guard lock(room_->mutex_);
+  use_ = &room_->owners_[owner];
+  ++use_->shares;
+}
+
+RoomShare::~RoomShare() {
+  const std::lock_guard lock(room_->mutex_);
+  count(0);
+  if (--use_->shares == 0) room_->owners_.erase(owner_);
+}
+
+bool RoomShare::try_resize_within(size_t bytes, size_t limit) {
+  const std::lock_guard lock(room_->mutex_);
+  const size_t own_beside = use_->bytes - bytes_;
+  const size_t all_beside = room_->total_ - bytes_;
+  const bool fits = bytes <= bytes_ || all_beside + own_beside + 2 * bytes <= limit ||
+                    (own_beside == 0 && all_beside < limit / 2);
+  if (fits) count(bytes);
+  return fits;
+}
+
+void RoomShare::resize(size_t bytes) {
+  const std::lock_guard lock(room_->mutex_);
+  count(bytes);
+}
+
+void RoomShare::count(size_t bytes) {
+  const size_t before = std::exchange(bytes_, bytes);
+  use_->bytes += bytes - before;
+  room_->total_ += bytes - before;
+}
+
+void RoomShare::note_served(Micros now) {
+  const std::lock_guard lock(room_->mutex_);
+  use_->served_at = now;
+}
+
+Micros RoomShare::owner_served_at() const {
+  const std::lock_guard lock(room_->mutex_);
+  return use_->served_at;
+}
+
+}  // namespace moehub
