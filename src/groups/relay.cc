@@ -80,6 +80,7 @@ bool Relay::send_on(Trip& trip, NodeId failed) {
     watch_.add_reader(trip.control);
   }
   trip.tried.push_back(trip.control);
+  trip.departures = transport_.departures(Address::of(trip.control));
   send_to_control(trip, failed);
   return true;
 }
@@ -254,11 +255,11 @@ bool Relay::wait_for_another_round(Trip& trip) {
   return true;
 }
 
-// No client knows the id yet. If the first group did save the request, nobody reads it there, and so nobody
-// computes it, unless it runs in the background.
+// No client knows the id yet. A request that the first group may have saved stays there, since nobody could
+// erase that copy.
 bool Relay::move_to_another_group(Trip& trip) {
-  if (!trip.submit || trip.keyed || (trip.in_doubt && trip.submit->request.background) ||
-      trip.left.size() >= kMostMoves || chooser_.table().draining) {
+  if (!trip.submit || trip.keyed || trip.in_doubt || trip.left.size() >= kMostMoves ||
+      chooser_.table().draining) {
     return false;
   }
   trip.left.push_back(trip.id.group());
@@ -266,7 +267,6 @@ bool Relay::move_to_another_group(Trip& trip) {
   if (!group) return false;
   MOEHUB_PROBE("groups.moved_new_stream");
   trip.id = trip.id.in_group(*group);
-  trip.in_doubt = false;
   trip.tried.clear();
   if (!send_on(trip)) stranded_.push_back(trip.reader);
   listener_.on_moved(trip.reader, StreamId(trip.id));
@@ -287,6 +287,8 @@ void Relay::on_link_down(Address peer) {
 
 void Relay::leave(NodeId coordinator, Trouble trouble, bool has_link) {
   watch_.doubt(coordinator);
+  const std::optional<uint64_t> departures = transport_.departures(Address::of(coordinator));
+  bool any_unsent = false;
   for (auto& [reader, trip] : trips_) {
     if (trip.control != coordinator || (trouble != Trouble::kGone && next_control(trip) == 0)) continue;
     if (trouble == Trouble::kGone) MOEHUB_PROBE("groups.coordinator_lost");
@@ -295,9 +297,14 @@ void Relay::leave(NodeId coordinator, Trouble trouble, bool has_link) {
     if (trouble == Trouble::kNotServing) MOEHUB_PROBE("groups.coordinator_not_serving");
     if (has_link) transport_.send(Address::of(coordinator), Detach{trip.wire_id()});
     leave_control(trip);
-    trip.in_doubt |= trip.to_search.empty();
+    const bool unsent = trouble == Trouble::kGone && trip.submit && !trip.keyed && departures &&
+                        trip.departures == departures;
+    any_unsent |= unsent;
+    trip.in_doubt |= trip.to_search.empty() && !unsent;
     if (!send_on(trip, coordinator)) stranded_.push_back(reader);
   }
+  // Those must stay unsent.
+  if (any_unsent) transport_.hang_up(Address::of(coordinator));
 }
 
 Micros Relay::poll() {

@@ -71,7 +71,8 @@ class Relay final : public Actor {
     uint8_t attempt = 0;
     uint8_t times_late = 0;
     NodeId control = 0;
-    std::vector<NodeId> tried;  // since the last new token
+    std::optional<uint64_t> departures;  // to `control`, before it was sent there
+    std::vector<NodeId> tried;           // since the last new token
     std::vector<GroupId> left;
 
     GroupId group() const { return to_search.empty() ? id.group() : to_search.front(); }

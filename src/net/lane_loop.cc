@@ -108,6 +108,10 @@ size_t LaneLoop::backlog(Address peer) const {
   return sibling ? outboxes_[peer.lane()].size() + sibling->mail_bytes_.load(std::memory_order_relaxed) : 0;
 }
 
+std::optional<uint64_t> LaneLoop::departures(Address peer) const {
+  return peer.node() == self_.node() ? std::nullopt : std::optional(peers_.departures(peer));
+}
+
 template <typename Change>
 void LaneLoop::leave_mail(Change change) {
   State was = State::kAwake;

@@ -23,6 +23,7 @@ class LaneLoop final : public LaneHost, private Actor {
   Address self() const override { return self_; }
   void send_bytes(Address to, MessageKind kind, ByteView body) override;
   size_t backlog(Address peer) const override;
+  std::optional<uint64_t> departures(Address peer) const override;
   void hang_up(Address peer) override { peers_.hang_up(peer); }
   void add(Actor& actor) override { actors_.push_back(&actor); }
   boost::asio::io_context& io() override;

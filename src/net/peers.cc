@@ -59,6 +59,11 @@ size_t Peers::backlog(Address address) const {
   return peer.queue.size() + (peer.link ? peer.link->unsent_bytes() : 0);
 }
 
+uint64_t Peers::departures(Address address) const {
+  const auto found = peers_.find(address);
+  return found == peers_.end() ? 0 : found->second.departures;
+}
+
 void Peers::hang_up(Address address) {
   const auto found = peers_.find(address);
   if (found == peers_.end()) return;
@@ -105,6 +110,7 @@ void Peers::write(Peer& peer) {
       std::memcpy(&peer.queue[kFrameHeaderBytes], &stamp, sizeof stamp);
     }
     link.encrypt(peer.queue);
+    ++peer.departures;
     recycle(peer.queue);
   }
   if (link.unsent_bytes() > 0) {

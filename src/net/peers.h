@@ -31,6 +31,7 @@ class Peers {
 
   void send(Address to, MessageKind kind, ByteView body);
   size_t backlog(Address address) const;
+  uint64_t departures(Address address) const;
   void hang_up(Address address);
   // Writes once to each peer that was sent to, and starts the dials that are due.
   void flush();
@@ -57,6 +58,7 @@ class Peers {
     Micros linked_at = 0;
     Bytes queue;
     size_t largest_queued = 0;
+    uint64_t departures = 0;
     bool listed = false;  // in to_write_
     bool overflowed = false;
     bool blocked = false;  // waiting for room in the socket

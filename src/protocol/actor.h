@@ -4,6 +4,7 @@
 // them.
 
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "base/clock.h"
@@ -37,6 +38,10 @@ class Transport {
   // The bytes sent to `peer` that still wait in this process. Whoever has much to send holds it back while
   // there are many.
   virtual size_t backlog(Address /*peer*/) const { return 0; }
+  // Changes whenever messages for `peer` leave this process. So if it is the same when the link is reported
+  // down, or after hang_up(), then nothing that was sent meanwhile has arrived or will. Empty if it cannot
+  // tell.
+  virtual std::optional<uint64_t> departures(Address /*peer*/) const { return std::nullopt; }
 
   template <typename Message>
   void send(Address to, const Message& message) {

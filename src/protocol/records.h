@@ -153,13 +153,26 @@ struct FetchRecords {
   std::vector<StreamId> ids;
 };
 
-// The answer to a fetch, or with number 0 a new record or ballot.
+// The answer to a fetch, or with number 0 a new record, or the ballot of a diverged one.
 struct RecordCopies {
   static constexpr MessageKind kKind = 0x0307;
   uint64_t number = 0;
   std::vector<RecordCopy> copies;
   std::vector<StreamId> left_out;  // held, but too much for one message: ask again
   std::vector<Erasure> erasures;   // of those that are gone
+};
+
+// A copy of an unfinished record without what its receiver nearly always has: the request but for its owner
+// and times, and the tokens before `first`. A receiver that lacks those fetches the record.
+struct Ballot {
+  RecordCopy rest;
+  uint32_t first = 0;
+  uint32_t prefix_hash = 0;
+};
+
+struct Ballots {
+  static constexpr MessageKind kKind = 0x0312;
+  std::vector<Ballot> ballots;
 };
 
 struct PullChanges {

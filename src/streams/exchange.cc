@@ -23,7 +23,9 @@ constexpr size_t kWordsPerMessage = 1 << 18;
 constexpr Micros kRetryTick = 20 * kMillisecond;
 constexpr Micros kFirstRetry = 40 * kMillisecond;
 constexpr Micros kBallotTime = 100 * kMillisecond;
+constexpr Micros kSlowestCommit = 5 * kSecond;
 constexpr uint32_t kMostDoublings = 4;
+constexpr size_t kBallotsPerMessage = 1024;
 
 bool wants_ending(const Record& record) {
   return record.sealed() || record.diverged || record.calling != Finish::kNone ||
@@ -141,8 +143,13 @@ void ReportExchange::vote(Record& record) {
                      record.id.to_string());
   }
   const Micros now = clock_.now();
-  const bool left_alone = progress.stand.promised == record.seen_ballot && now >= record.vote_at;
-  if (left_alone && may_call_ballot(record, group_)) {
+  const bool own_to_propose =
+      progress.stand.promised == record.own_ballot && progress.stand.accepted != record.own_ballot;
+  if (const auto value = own_to_propose ? value_to_propose(record, group_) : std::nullopt) {
+    progress.stand.accepted = record.own_ballot;
+    progress.value = *value;
+    send_ballot(record);
+  } else if (is_time_for_a_ballot(record, now) && may_call_ballot(record, group_)) {
     if (record.sealed()) MOEHUB_PROBE("records.ballot_taken_over");
     // The random part keeps a member that lost its disk from using a ballot twice.
     const uint64_t round = (progress.stand.promised >> 32) + 1;
@@ -150,20 +157,46 @@ void ReportExchange::vote(Record& record) {
     progress.stand.promised = record.own_ballot;
     if (record.calling != Finish::kNone) progress.wanted = record.calling;
     if (record.diverged) progress.wanted = Finish::kDiverged;
-    table_.touch(record, Rewrite::kProgress);
-    push(record);
-  } else if (progress.stand.promised == record.own_ballot && progress.stand.accepted != record.own_ballot) {
-    if (const auto value = value_to_propose(record, group_)) {
-      progress.stand.accepted = record.own_ballot;
-      progress.value = *value;
-      table_.touch(record, Rewrite::kProgress);
-      push(record);
-    }
+    send_ballot(record);
   }
   if (std::exchange(record.seen_ballot, progress.stand.promised) != progress.stand.promised) {
     const Micros time = kBallotTime << std::min(record.ballots_seen++, kMostDoublings);
     record.vote_at = now + time + static_cast<Micros>(group_.random() % time);
   }
+}
+
+// A ballot takes two commits of a majority, however slow they are, and a higher one starts all over again.
+bool ReportExchange::is_time_for_a_ballot(Record& record, Micros now) const {
+  const Stand& stand = record.progress.stand;
+  const bool writing = record.answers[group_.self()].stand != stand;
+  if (writing) record.writing_vote_since = std::min(record.writing_vote_since, now);
+  // The proposer's disk may be as slow as this one has just been.
+  if (record.writing_vote_since != kNever)
+    record.vote_at =
+        std::max(record.vote_at, now + std::min(now - record.writing_vote_since, kSlowestCommit));
+  if (awaits_answers(record, group_)) record.vote_at = std::max(record.vote_at, now + kBallotTime);
+  if (writing) return false;
+  record.writing_vote_since = kNever;
+  return stand.promised == record.seen_ballot && now >= record.vote_at;
+}
+
+void ReportExchange::send_ballot(Record& record) {
+  table_.touch(record, Rewrite::kProgress);
+  if (record.diverged) return push(record);
+  ballots_.ballots.push_back(record.ballot());
+  if (ballots_.ballots.size() == kBallotsPerMessage) group_.send(group_.peers(), std::exchange(ballots_, {}));
+}
+
+void ReportExchange::on_ballot(Seat from, Ballot& ballot) {
+  const StreamId id = ballot.rest.id;
+  if (table_.find_ended(id) != nullptr || ballot.rest.progress.ending != Finish::kNone) return;
+  const Record* record = table_.find(id);
+  if (record == nullptr || !record->fill_in(ballot)) {
+    MOEHUB_PROBE("records.ballot_needs_fetch");
+    return repair_.want(from, id);
+  }
+  // Merging takes nothing else from the request of an unfinished copy.
+  table_.absorb(std::move(ballot.rest));
 }
 
 void ReportExchange::take_answer(Record& record, Seat from, const DiskReport& report) {
@@ -213,6 +246,9 @@ void ReportExchange::on_message(Seat from, const Envelope& envelope) {
   envelope.handle<DiskReports>([&](const DiskReports& reports) {
     table_.prefetch_for(reports.reports);
     for (const DiskReport& report : reports.reports) on_report(from, report);
+  });
+  envelope.handle<Ballots>([&](Ballots& sent) {
+    for (Ballot& ballot : sent.ballots) on_ballot(from, ballot);
   });
   envelope.handle<AskRecords>([&](const AskRecords& asks) {
     for (const RecordQuestion& question : asks.questions) on_question(from, question);
@@ -339,6 +375,7 @@ Micros ReportExchange::flush() {
     unsent_.clear();
     runs_at_ = clock_.now() + runs_gap_;
   }
+  if (!ballots_.ballots.empty()) group_.send(group_.peers(), std::exchange(ballots_, {}));
   for (Seat member = 0; member < group_.size(); ++member) {
     if (!reports_[member].reports.empty()) group_.send(only(member), reports_[member]);
     reports_[member].reports.clear();

@@ -52,6 +52,9 @@ class ReportExchange {
   void send_runs();
   void queue_report(MemberSet to, const DiskReport& report);
   void vote(Record& record);
+  bool is_time_for_a_ballot(Record& record, Micros now) const;
+  void send_ballot(Record& record);
+  void on_ballot(Seat from, Ballot& ballot);
   void retry(Record& record, Micros now);
 
   ReplicaGroup& group_;
@@ -69,6 +72,7 @@ class ReportExchange {
   Micros runs_at_ = 0;
   TokenRuns runs_;
   std::array<DiskReports, kMaxMembers> reports_;  // by receiver
+  Ballots ballots_;
   AskRecords asks_;
   DiskReports replies_;
 };

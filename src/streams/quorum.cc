@@ -107,6 +107,18 @@ bool may_call_ballot(const Record& record, const ReplicaGroup& group) {
   return group.is_majority(answered(record, group, Trust::kSaves) & group.alive());
 }
 
+bool awaits_answers(const Record& record, const ReplicaGroup& group) {
+  const Stand& stand = record.progress.stand;
+  // After a divergence, members may be unable to accept a value however long they take.
+  if (!record.sealed() || record.diverged) return false;
+  return !group.is_majority(answered(record, group, Trust::kSaves) & group.select([&](Seat member) {
+    const LastReport& answer = record.answers[member];
+    return stand.accepted == stand.promised
+               ? answer.stand == stand
+               : answer.stand.promised == stand.promised && !is_ahead(answer, record);
+  }));
+}
+
 std::optional<RecordEnding> value_to_propose(const Record& record, const ReplicaGroup& group) {
   const RecordProgress& progress = record.progress;
   const MemberSet promised = answered(record, group, Trust::kNone) & group.select([&](Seat member) {

@@ -27,6 +27,8 @@ bool is_running_on_majority(const Record& record, const ReplicaGroup& group, uin
 
 // Whether a new ballot could get anywhere. Sealing a record that nobody may cut short would only stall it.
 bool may_call_ballot(const Record& record, const ReplicaGroup& group);
+// Whether the latest ballot still waits for a majority's disks. A higher one would only wait longer.
+bool awaits_answers(const Record& record, const ReplicaGroup& group);
 // The value for this member's own ballot, once enough members have promised.
 std::optional<RecordEnding> value_to_propose(const Record& record, const ReplicaGroup& group);
 

@@ -8,6 +8,9 @@
 namespace moehub {
 namespace {
 
+// A peer is seldom further behind.
+constexpr uint32_t kTokensInABallot = 64;
+
 // One-to-one in each argument, so runs that differ in a single token never hash alike.
 uint32_t next_hash(uint32_t hash, Token token) {
   hash = (hash + token + 1) * 0x9E3779B1U;
@@ -164,6 +167,25 @@ void Record::end(RecordEnding ending, Micros wall) {
 void Record::add_run_to(TokenRuns& runs, uint32_t first) const {
   runs.runs.push_back({id, first, length() - first, hashes_[first], progress.complete, progress.driver});
   runs.tokens.insert(runs.tokens.end(), progress.tokens.begin() + first, progress.tokens.end());
+}
+
+Ballot Record::ballot() const {
+  const Request& request = origin.request;
+  const uint32_t first = length() - std::min(length(), kTokensInABallot);
+  const Request times{
+      .owner = request.owner, .created_wall = request.created_wall, .deadline_wall = request.deadline_wall};
+  Ballot ballot{{id, {times, origin.boots, origin.keyed, origin.retention, origin.key}, progress},
+                first,
+                hashes_[first]};
+  ballot.rest.progress.tokens = std::vector(progress.tokens.begin() + first, progress.tokens.end());
+  return ballot;
+}
+
+bool Record::fill_in(Ballot& ballot) const {
+  if (ballot.first > length() || hashes_[ballot.first] != ballot.prefix_hash) return false;
+  std::vector<Token>& tokens = ballot.rest.progress.tokens;
+  tokens.insert(tokens.begin(), progress.tokens.begin(), progress.tokens.begin() + ballot.first);
+  return true;
 }
 
 RecordSummary Record::summary() const {

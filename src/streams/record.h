@@ -65,6 +65,9 @@ struct Record {
   // Appends the tokens from `first` on.
   void add_run_to(TokenRuns& runs, uint32_t first) const;
   RecordCopy copy() const { return {id, origin, progress}; }
+  Ballot ballot() const;
+  // Puts the missing tokens back. False if this copy does not have them.
+  bool fill_in(Ballot& ballot) const;
   RecordSummary summary() const;
   DiskReport report(Trust trust) const;
 
@@ -95,6 +98,7 @@ struct Record {
   uint64_t own_ballot = 0;
   uint64_t seen_ballot = 0;
   uint32_t ballots_seen = 0;
+  Micros writing_vote_since = kNever;
   Micros vote_at = 0;  // leave seen_ballot alone until then
   std::array<LastReport, kMaxMembers> answers;
   std::array<uint64_t, kMaxMembers> running_as_of{};  // the latest question answered with StillRunning

@@ -45,6 +45,9 @@ class SimLane final : public Transport, public Clock {
 
   Address self() const override { return self_; }
   void send_bytes(Address to, MessageKind kind, ByteView body) override;
+  std::optional<uint64_t> departures(Address peer) const override {
+    return links_.contains(peer) ? links_.at(peer)->departures : 0;
+  }
   Micros now() const override;
   Micros wall() const override;
 
@@ -64,6 +67,7 @@ class SimLane final : public Transport, public Clock {
     std::deque<Packet> packets;
     bool blocked = false;
     LinkDelay delay;
+    uint64_t departures = 0;  // but for those that a lane without actors refuses
   };
 
   SimNetwork& network_;
@@ -286,7 +290,9 @@ class SimNetwork {
     if (to.node() == from.self_.node()) {
       arrive(lane(to), std::move(packet));
     } else {
-      enqueue(link_between(from, to), std::move(packet));
+      Link& link = link_between(from, to);
+      link.departures += link.blocked || !link.to->actors_.empty();
+      enqueue(link, std::move(packet));
     }
   }
 
@@ -314,6 +320,7 @@ class SimNetwork {
     while (carry_time(link) <= now_) {
       Packet& packet = link.packets.front();
       if (link.to->actors_.empty() && !packet.link_down) report_broken(reverse_of(link));
+      link.departures += !link.to->actors_.empty();
       arrive(*link.to, std::move(packet));
       link.packets.pop_front();
     }

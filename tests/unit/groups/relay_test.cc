@@ -211,16 +211,42 @@ TEST_F(RelayTest, ARefusedNewStreamMovesTwiceAtMost) {
 }
 
 TEST_F(RelayTest, ANewStreamLeavesADeadGroup) {
+  crash_group_one();
+  for (const bool background : {false, true}) {
+    moved_to_.reset();
+    begin(Submit{kReader, kAway, {.background = background}});
+    EXPECT_NE(moved_to_.value_or(kAway), kAway);
+    EXPECT_EQ(refusal_, std::nullopt);
+    relay_.detach(kReader);
+  }
+}
+
+TEST_F(RelayTest, ANewStreamStaysInAGroupThatMayHaveSavedIt) {
+  begin(Submit{kReader, kAtHome});
+  answer(Refused{.why = Refusal::kOutcomeUnknown});
+  EXPECT_EQ(std::exchange(refusal_, std::nullopt), Refusal::kOutcomeUnknown);
   begin(Submit{kReader, kAway});
   crash_group_one();
-  EXPECT_EQ(moved_to_, kAtHome);
-  EXPECT_EQ(refusal_, std::nullopt);
+  EXPECT_EQ(refusal_, Refusal::kOutcomeUnknown);
+  EXPECT_EQ(moved_to_, std::nullopt);
+}
+
+TEST_F(RelayTest, ARequestThatCameTooLateIsSentAgainOnlyWhileItsReaderWaits) {
+  begin(Submit{kReader, kAway});
+  answer(TooLate{.wall = lane_.wall()});
+  ASSERT_EQ(asked_.size(), 2);
+  EXPECT_EQ(asked_[1].node, asked_[0].node);
+  relay_.detach(kReader);
+  answer(TooLate{.wall = lane_.wall()});
+  EXPECT_EQ(asked_.size(), 2);
 }
 
 TEST_F(RelayTest, WhatMayHaveBeenSavedInADeadGroupHasAnUnknownOutcome) {
+  begin(Submit{kReader, kAway, {.background = true}});
   crash_group_one();
-  const std::vector<std::variant<Submit, Attach, Cancel, Erase>> requests{
-      Submit{kReader, kAway, {}, true}, Submit{kReader, kAway, {.background = true}}, Cancel{kReader, kAway}};
+  EXPECT_EQ(refusal_, Refusal::kOutcomeUnknown);
+  const std::vector<std::variant<Submit, Attach, Cancel, Erase>> requests{Submit{kReader, kAway, {}, true},
+                                                                          Cancel{kReader, kAway}};
   for (const auto& request : requests) {
     refusal_.reset();
     begin(request);

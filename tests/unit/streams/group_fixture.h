@@ -61,6 +61,7 @@ class GroupFixture : public testing::Test {
   static void mute(SimMember& from, const SimMember& to) {
     for (MessageKind kind = TokenRuns::kKind; kind <= RecordChanges::kKind; ++kind)
       from.muted.emplace(to.node, kind);
+    from.muted.emplace(to.node, Ballots::kKind);
   }
 
   static size_t saved(const SimMember& member, const StreamId& id = kId) {

@@ -205,7 +205,7 @@ TEST_F(Endings, ASealedMemberAcknowledgesNoSaveEvenOfTokensThatItHolds) {
   wait();
   // B promises while it has no tokens, and C's value is held up. A sees B's reports but no ballot.
   network_.cut(a_.node, c_.node);
-  b_.muted.emplace(a_.node, RecordCopies::kKind);
+  b_.muted = {{a_.node, RecordCopies::kKind}, {a_.node, Ballots::kKind}};
   c_->end(kId, Finish::kCancelled);
   network_.cut_one_way(b_.node, c_.node);
   wait(10 * kMillisecond);

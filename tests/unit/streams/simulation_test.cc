@@ -284,6 +284,7 @@ class Simulation {
         for (MessageKind kind = MemberStatus::kKind; kind <= RecordChanges::kKind; ++kind) {
           if (pick(3) == 0) member.muted.emplace(other, kind);
         }
+        if (pick(3) == 0) member.muted.emplace(other, Ballots::kKind);
         return later([&member] { member.muted.clear(); });
       case Fault::kPause:
         network_.pause(member.node);
