@@ -115,6 +115,7 @@ ModelConfig read_common(CheckpointSettings& settings) {
                      .shared_expert = false,
                      .rope_base = read_rope_base(settings)};
   config.window = config.context_limit;
+  config.dithers_long_attention = config.context_limit > kLongestRoundedAttention;
   config.head_size = settings.count("head_dim", config.hidden / std::max(config.query_heads, 1U));
   const double epsilon = settings.positive("rms_norm_eps", 1e-6);
   if (epsilon < 1e-6 || epsilon > 1e-3) settings.refuse("rms_norm_eps", epsilon, "1e-6 to 1e-3");

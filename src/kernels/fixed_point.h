@@ -117,11 +117,20 @@ constexpr int32_t softmax_rate(uint32_t temperature) { return (kLog2E << 14) / t
 // In 256ths of an octave: from here down every weight is 0.
 constexpr int32_t kSoftmaxSteps = 22 * 256;
 
-// Just under 2^22 * 2^(-steps / 256).
-inline int32_t weight_below(int64_t steps) {
-  steps = std::min<int64_t>(steps, kSoftmaxSteps);
-  return kExp2Coarse[steps >> 4 & 15] * kExp2Fine[steps & 15] >> (8 + (steps >> 8));
+// Just under 2^30 * 2^(-steps / 256).
+inline int32_t fine_weight_below(int64_t steps) {
+  return kExp2Coarse[steps >> 4 & 15] * kExp2Fine[steps & 15] >> std::min<int64_t>(steps >> 8, 31);
 }
+
+// Just under 2^22 * 2^(-steps / 256).
+inline int32_t weight_below(int64_t steps) { return fine_weight_below(steps) >> 8; }
+
+// What a wide attention adds to a fine weight before it drops the low 15 bits. Always adding a half would
+// drop every position that weighs under 2^-16 of the strongest, however many there are. Multiples of the
+// golden ratio are spread so evenly that the errors cancel.
+constexpr int32_t kDitherMask = (1 << kWeightBits) - 1;
+constexpr int32_t kDitherStep = 20251;
+constexpr int32_t dither_at(uint32_t position) { return position * kDitherStep & kDitherMask; }
 
 // Just under 2^22 * exp(-below_best / temperature).
 inline int32_t softmax_weight(int32_t below_best, int32_t rate) {

@@ -33,6 +33,7 @@ struct Attention {
   const int32_t* queries = nullptr;  // not yet rotated
   const Rotation* rotation = nullptr;
   int32_t* out = nullptr;
+  bool dithers = false;  // only if wide
 
   static constexpr uint32_t kHeadsAtOnce = 4;
   uint32_t tiles() const { return last / kTile - first / kTile + 1; }

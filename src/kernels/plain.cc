@@ -61,7 +61,7 @@ MOEHUB_CLONED Weighing weigh_narrow(Values scores, int query_exponent, const uin
 }
 
 MOEHUB_CLONED Weighing weigh_wide(Values scores, int query_exponent, const uint8_t* key_exponents,
-                                  const uint8_t* value_exponents, int shift) {
+                                  const uint8_t* value_exponents, int shift, uint32_t first, bool dithers) {
   // In 256ths of an octave.
   int32_t best = INT32_MIN;
   int32_t best_folded = INT32_MIN;
@@ -75,8 +75,10 @@ MOEHUB_CLONED Weighing weigh_wide(Values scores, int query_exponent, const uint8
   std::vector<int16_t> weights(scores.size());
   int64_t total = 0;
   for (size_t p = 0; p < scores.size(); ++p) {
-    weights[p] = round_shift(weight_below(best_folded - scores[p] - 32 * value_exponents[p]), 7);
-    total += weight_below(best - scores[p]);
+    const int32_t dither = dithers ? dither_at(first + p) : 1 << (kWeightBits - 1);
+    weights[p] =
+        (fine_weight_below(best_folded - scores[p] - 32 * value_exponents[p]) + dither) >> kWeightBits;
+    total += (fine_weight_below(best - scores[p]) + (dithers ? dither >> 7 : 0)) >> 8;
   }
   return {std::move(weights), attention_rescaling(Arithmetic::kWide, total, best_folded - best)};
 }
@@ -229,7 +231,8 @@ Values Steps::rotate(ValueView head, const Rotation& rotation) const {
   return out;
 }
 
-MOEHUB_CLONED Values Steps::attend(const Quantized& query, const History& history, uint32_t first) const {
+MOEHUB_CLONED Values Steps::attend(const Quantized& query, const History& history, uint32_t first,
+                                   bool dithers) const {
   const size_t count = history.key_exponents.size() - first;
   const uint8_t* key_exponents = &history.key_exponents[first];
   const uint8_t* value_exponents = &history.value_exponents[first];
@@ -243,7 +246,7 @@ MOEHUB_CLONED Values Steps::attend(const Quantized& query, const History& histor
   }
   const auto [weights, rescaling] =
       wide_ ? weigh_wide(std::move(scores), query.exponents[0], key_exponents, value_exponents,
-                         wide_score_shift(out.size()))
+                         wide_score_shift(out.size()), first, dithers)
             : weigh_narrow(std::move(scores), query.exponents[0], key_exponents, value_exponents);
 
   for (size_t i = 0; i < out.size(); ++i) {

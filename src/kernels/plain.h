@@ -54,7 +54,7 @@ class Steps {
                   bool gives_logits = false) const;
   Values rotate(ValueView head, const Rotation& rotation) const;
   // Over the positions from `first` to the history's end.
-  Values attend(const Quantized& query, const History& history, uint32_t first) const;
+  Values attend(const Quantized& query, const History& history, uint32_t first, bool dithers = false) const;
   // The first half of `gate_up` gates the second.
   Values swiglu(ValueView gate_up) const;
 

@@ -117,7 +117,8 @@ Attention Batch::attention_of(uint32_t layer, size_t row, uint32_t kv_head) cons
           .first = place.position - std::min(place.position, reach),
           .last = place.position,
           .heads = config_.query_heads / config_.kv_heads,
-          .rotation = &rotations_[row][0]};
+          .rotation = &rotations_[row][0],
+          .dithers = config_.dithers_attention_over(std::min(place.position, reach) + 1)};
 }
 
 // As far as the rows' keys and values in their caches.

@@ -10,6 +10,10 @@
 
 namespace moehub {
 
+// The wide arithmetic, but with dithered weights in an attention over more positions than this.
+constexpr uint32_t kDitheredVersion = 3;
+constexpr uint32_t kLongestRoundedAttention = 4096;
+
 // The numbers in a model folder's config.json.
 struct ModelConfig {
   std::string name;
@@ -35,7 +39,15 @@ struct ModelConfig {
   uint32_t rope_base = 65536;
   uint32_t norm_epsilon = 256;  // in the units of a value's square
   std::vector<Token> other_end_tokens;
+  bool dithers_long_attention = false;
 
+  // As config.json and manifest.json give it.
+  uint32_t arithmetic_version() const {
+    return dithers_long_attention ? kDitheredVersion : static_cast<uint32_t>(arithmetic);
+  }
+  bool dithers_attention_over(uint32_t positions) const {
+    return dithers_long_attention && positions > kLongestRoundedAttention;
+  }
   const Ranges& ranges() const { return ranges_of(arithmetic); }
   // In one expert: a byte each, and a multiply-add each for a row.
   uint64_t expert_weights() const { return uint64_t{3} * hidden * expert_width; }

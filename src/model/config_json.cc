@@ -65,7 +65,8 @@ Result<> read_dimensions(json& object, std::span<const Dimension> dimensions, Mo
 // A narrow model has none of these keys.
 Result<> read_wide_fields(json& object, ModelConfig& config) {
   if (!object.contains("arithmetic_version")) return {};
-  if (object["arithmetic_version"] != Arithmetic::kWide)
+  config.dithers_long_attention = object["arithmetic_version"] == kDitheredVersion;
+  if (object["arithmetic_version"] != Arithmetic::kWide && !config.dithers_long_attention)
     return fail("has an `arithmetic_version` that this program does not know");
   config.arithmetic = Arithmetic::kWide;
   for (const auto& [key, member] : kWideSwitches) {
@@ -94,7 +95,7 @@ std::string config_to_json(const ModelConfig& config) {
   json object = {{"model_type", kModelType}, {"name", config.name}, {"seed", config.seed}};
   for (const Dimension& dimension : kDimensions) object[dimension.key] = config.*dimension.member;
   if (config.arithmetic == Arithmetic::kWide) {
-    object["arithmetic_version"] = config.arithmetic;
+    object["arithmetic_version"] = config.arithmetic_version();
     object["other_eos_token_ids"] = config.other_end_tokens;
     for (const auto& [key, member] : kWideDimensions) object[key] = config.*member;
     for (const auto& [key, member] : kWideSwitches) object[key] = config.*member;

@@ -29,9 +29,7 @@ Result<> check_version(const json& object, const char* key, uint32_t newest) {
 
 Result<> check_versions(const json& object) {
   return check_version(object, "format_version", kFormatVersion)
-      .and_then([&] {
-        return check_version(object, "arithmetic_version", static_cast<uint32_t>(Arithmetic::kWide));
-      })
+      .and_then([&] { return check_version(object, "arithmetic_version", kDitheredVersion); })
       .and_then([&] {
         if (object.at("format_version") == 1) return Result<>();
         return check_version(object, "tokenizer_version", static_cast<uint32_t>(TokenizerVersion::kNewest));
@@ -59,9 +57,8 @@ bool Manifest::is_synthetic(const ModelConfig& config) const {
 }
 
 uint64_t Manifest::fingerprint(const ModelConfig& config) const {
-  std::string text =
-      fmt::format("{}{} {} {}", config_to_json(config), static_cast<int>(arithmetic), tokenizer_checksum,
-                  is_synthetic(config) ? "synthetic" : checksum_of_files(*this, config));
+  std::string text = fmt::format("{}{} {} {}", config_to_json(config), arithmetic_version, tokenizer_checksum,
+                                 is_synthetic(config) ? "synthetic" : checksum_of_files(*this, config));
   for (const auto& [name, checksum] : text_files) text += fmt::format(" {} {}", name, checksum);
   if (tokenizer_version != TokenizerVersion::kFirst)
     text += fmt::format(" tokenizer {}", static_cast<int>(tokenizer_version));
@@ -74,7 +71,7 @@ std::string manifest_to_json(const Manifest& manifest) {
     files[name] = {{"bytes", file.bytes}, {"header_xxh3", file.header_checksum}};
   }
   json object = {{"format_version", 1},
-                 {"arithmetic_version", manifest.arithmetic},
+                 {"arithmetic_version", manifest.arithmetic_version},
                  {"tokenizer_xxh3", manifest.tokenizer_checksum},
                  {"weightless", manifest.weightless},
                  {"synthetic_seal", manifest.synthetic_seal},
@@ -92,7 +89,7 @@ Result<Manifest> manifest_from_json(std::string_view text) try {
   const Result<> versions = check_versions(*object);
   if (!versions) return tl::unexpected(versions.error());
 
-  Manifest manifest{.arithmetic = object->at("arithmetic_version"),
+  Manifest manifest{.arithmetic_version = object->at("arithmetic_version"),
                     .tokenizer_checksum = object->at("tokenizer_xxh3"),
                     .text_files = object->value("text_files_xxh3", json::object()),
                     .weightless = object->at("weightless"),

@@ -13,7 +13,7 @@ namespace moehub {
 
 // The contents of manifest.json: enough to check any one file of a model, and to name the model unread.
 struct Manifest {
-  Arithmetic arithmetic = Arithmetic::kNarrow;
+  uint32_t arithmetic_version = 1;
   std::string tokenizer_checksum;  // of tokenizer.model, which an imported model lacks
   // An imported model's tokenizer, chat format and sampling defaults: each file's checksum.
   std::map<std::string, std::string> text_files;

@@ -186,9 +186,9 @@ Result<ModelFolder> open_model(const fs::path& dir) {
   if (!config) return tl::unexpected(config.error());
   Result<Manifest> manifest = parse_file(dir / kManifestFile, manifest_from_json);
   if (!manifest) return tl::unexpected(manifest.error());
-  if (manifest->arithmetic != config->arithmetic) {
+  if (manifest->arithmetic_version != config->arithmetic_version()) {
     return fail(fmt::format("{} has `arithmetic_version` {}, unlike {}", (dir / kManifestFile).string(),
-                            static_cast<int>(manifest->arithmetic), kConfigFile));
+                            manifest->arithmetic_version, kConfigFile));
   }
   if (!belong_together(*config, *manifest)) {
     return fail(
@@ -224,7 +224,7 @@ Result<> verify_weights(const ModelFolder& model) {
 
 Result<> write_model(const ModelConfig& config, const fs::path& dir, const WriteOptions& options) {
   const std::string tokenizer = synthetic_tokenizer_model();
-  Manifest manifest{.arithmetic = config.arithmetic,
+  Manifest manifest{.arithmetic_version = config.arithmetic_version(),
                     .tokenizer_checksum = checksum_of(tokenizer),
                     .weightless = !options.with_weights};
   manifest.seal_as_synthetic(config);
@@ -244,7 +244,7 @@ Result<> write_model(const ModelConfig& config, const fs::path& dir, const Write
 Result<> write_imported_model(const TensorSource& weights, const TextFiles& text, const fs::path& dir,
                               const WriteOptions& options) {
   const ModelConfig& config = weights.config();
-  Manifest manifest{.arithmetic = config.arithmetic};
+  Manifest manifest{.arithmetic_version = config.arithmetic_version()};
   Result<> written = Tokenizer::from_checkpoint(text, config).and_then([&](const auto& tokenizer) {
     manifest.tokenizer_version = tokenizer->version_needed();
     return claim_folder(dir, config, manifest);

@@ -93,7 +93,8 @@ Result<> ReferenceStream::run_layer(uint32_t layer, const Rotation& query_rotati
   attended.reserve(size_t{config.query_heads} * config.head_size);
   for (uint32_t query = 0; query < config.query_heads; ++query) {
     const plain::History& history = histories_[layer][query / (config.query_heads / config.kv_heads)];
-    const Values out = steps_.attend(rotated_head(query), history, first);
+    const Values out = steps_.attend(rotated_head(query), history, first,
+                                     config.dithers_attention_over(history.key_exponents.size() - first));
     attended.insert(attended.end(), out.begin(), out.end());
   }
   plain::add_weighted(

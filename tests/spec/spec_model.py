@@ -34,6 +34,7 @@ class Shape:
     head_norms: bool = False
     rope_base: int = 65536
     epsilon: int = 256
+    dithers: bool = False
 
 
 def rs(a: Any, n: int) -> Any:
@@ -108,8 +109,12 @@ def sine(i: int) -> int:
     return int(rs(series * x, 46))
 
 
+def fine(n: Any) -> Any:
+    return (COARSE[(n >> 4) % 16] * FINE[n % 16]) >> (n >> 8)
+
+
 def weight(n: Any) -> Any:
-    return (COARSE[(n >> 4) % 16] * FINE[n % 16]) >> (8 + (n >> 8))
+    return fine(n) >> 8
 
 
 @cache
@@ -153,7 +158,9 @@ def rotate(x: Vector, position: int, is_query: bool, shape: Shape) -> Vector:
     return sat(y, shape.wide)
 
 
-def attend(query: Vector, rows: list[tuple[Vector, int, Vector, int]], wide: bool) -> Vector:
+def attend(
+    query: Vector, rows: list[tuple[Vector, int, Vector, int]], wide: bool, dither: Vector | None
+) -> Vector:
     q, eq = quantize(query, wide)
     k, ek, v, ev = map(np.array, zip(*rows, strict=True))
     if not wide:
@@ -165,6 +172,9 @@ def attend(query: Vector, rows: list[tuple[Vector, int, Vector, int]], wide: boo
     folded = score + 32 * ev
     w = rs(weight(folded.max() - folded), 7)
     total = int(weight(score.max() - score).sum())
+    if dither is not None:
+        w = (fine(folded.max() - folded) + dither) >> 15
+        total = int(((fine(score.max() - score) + (dither >> 7)) >> 8).sum())
     gap = int(folded.max() - score.max())
     o, cut = (gap + 255) >> 8, max(total.bit_length() - 23, 0)
     return sat(rs((w @ v) * (int(weight(256 * o - gap)) * 2**22 // (total >> cut)), 37 + cut - o), wide)
@@ -264,7 +274,11 @@ class Stream:
             row = (*quantize(heads[q + kv], shape.wide), *quantize(heads[q + g + kv], shape.wide))
             self.rows.setdefault((layer, kv), []).append(row)
         first = 0 if (layer + 1) % shape.full_attention_period == 0 else -shape.window
-        outputs = [attend(heads[h], self.rows[layer, h // (q // g)][first:], shape.wide) for h in range(q)]
+        positions = np.arange(self.length + 1)[first:]
+        dither = 20251 * positions % 2**15 if shape.dithers and len(positions) > 4096 else None
+        outputs = [
+            attend(heads[h], self.rows[layer, h // (q // g)][first:], shape.wide, dither) for h in range(q)
+        ]
         return self.linear(f"layers.{layer}.attention_output", len(x), np.concatenate(outputs))
 
     def embed(self, token: int) -> Vector:
@@ -329,6 +343,7 @@ class ImportedStream(Stream):
                 head_norms=config["qk_norm"],
                 rope_base=config["rope_theta"],
                 epsilon=config["rms_norm_eps_units"],
+                dithers=config["arithmetic_version"] == 3,
             )
         )
         self.tensors = {

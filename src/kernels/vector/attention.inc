@@ -184,26 +184,33 @@ struct TileWeights {
   }
 };
 
-// Turns scores into weights, and adds those up.
+// Turns the scores of each tile in turn into weights, and adds those up.
 template <uint32_t Heads>
 class Weigher {
  public:
-  MOEHUB_INLINE explicit Weigher(const BestScores& best) : best_(best) {}
+  MOEHUB_INLINE Weigher(const BestScores& best, const Attention& attention)
+      : best_(best),
+        dithers_(attention.dithers),
+        dither_(dither_at(attention.first / kTile * kTile) + lane_numbers() * kDitherStep) {}
 
   MOEHUB_INLINE void weigh(const int32_t* scores, const HeadCache& cache, size_t slot,
                            TileWeights<Heads>& out) {
     MOEHUB_UNROLL for (size_t lane = 0; lane < kTile; lane += kLanes) {
       const Vec folded = value_exponents(cache, slot + lane);
       const Vec factors = (1 << kCacheExponentLimit) >> (folded >> 4);
+      const Vec dither = dithers_ ? dither_ & kDitherMask : splat(1 << (kWeightBits - 1));
+      const Vec dither_of_total = dithers_ ? dither >> 7 : Vec{};
       Vec own[Heads];  // weights if wide, else what to look them up by
       MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
         const Vec score = load(scores + h * kTile + lane);
         own[h] = lane_of_each_four(best_.folded, h) - score;
         if constexpr (kWide) {
-          own[h] = round_shift(weights_below(own[h]), 7);
-          sums_[h] += weights_below(lane_of_each_four(best_.plain, h) - score + folded);
+          const Vec below_plain = lane_of_each_four(best_.plain, h) - score + folded;
+          own[h] = (weights_below(own[h], 0) + dither) >> kWeightBits;
+          sums_[h] += (weights_below(below_plain, 0) + dither_of_total) >> 8;
         }
       }
+      if constexpr (kWide) dither_ = (dither_ & kDitherMask) + dither_at(kLanes);
       Vec weights[2] = {pack_halves(own[0], own[1 % Heads]), pack_halves(own[2 % Heads], own[3 % Heads])};
       if constexpr (!kWide) half_weights_.replace(weights);
       MOEHUB_UNROLL for (size_t i = 0; 2 * i < Heads; ++i) {
@@ -228,6 +235,8 @@ class Weigher {
   static constexpr size_t kSums = kWide ? Heads : (Heads + 1) / 2;
 
   BestScores best_;
+  bool dithers_;
+  Vec dither_;  // of the next lanes' positions, in its low bits
   HalfWeights half_weights_;
   Vec sums_[kSums] = {};
   Wide totals_[kSums] = {};
@@ -300,7 +309,7 @@ __attribute__((flatten, noinline)) void attend_heads(const Attention& attention,
   const bool fetches = fetchers.are_due;
   TileFetcher fetcher = fetchers.values;
   TileWalk walk(attention);
-  Weigher<Heads> weigher(best);
+  Weigher<Heads> weigher(best, attention);
   WideSums sums[Heads][Size / kLanes] = {};
   TileWeights<Heads> weights[kTilesPerRun];
   for (uint32_t done = 0; done < tiles; done += kTilesPerRun, scores += kTilesPerRun * Heads * kTile) {

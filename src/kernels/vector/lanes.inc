@@ -67,9 +67,9 @@ MOEHUB_INLINE Vec join_saturated(Wide even, Wide odd, int shift) {
   return (lane_numbers() & 1) != 0 ? exchange<1>(cut(odd)) : cut(even);
 }
 
-// weight_below() of each lane.
-MOEHUB_INLINE Vec weights_below(Vec steps) {
-  return shift_out(lookup(kExp2Coarse, steps >> 4) * lookup(kExp2Fine, steps), 8 + (steps >> 8));
+// fine_weight_below() of each lane, shifted right by `dropped_bits`. By default that is weight_below().
+MOEHUB_INLINE Vec weights_below(Vec steps, int dropped_bits = 8) {
+  return shift_out(lookup(kExp2Coarse, steps >> 4) * lookup(kExp2Fine, steps), dropped_bits + (steps >> 8));
 }
 
 struct Larger {

@@ -287,15 +287,17 @@ TEST_P(TwinsTest, AttendAroundARing) {
 
     const uint32_t heads = dice.between(1, 9);
     const Values queries = dice.saturated(heads * size);
+    const bool dithers = wide_ && dice.between(0, 1) == 1;
     Values out(queries.size());
-    const Attention attention{cache, first, last, heads, queries.data(), &query_rotation, out.data()};
+    const Attention attention{cache,          first,           last,       heads,
+                              queries.data(), &query_rotation, out.data(), dithers};
     Values scratch(attention.scratch_values());
     kernel_.attend({&attention, 1}, scratch.data());
     for (uint32_t start = 0; start < out.size(); start += size) {
       const auto query =
           plain_.quantize_head(plain_.rotate(std::span(queries).subspan(start, size), query_rotation));
       RC_ASSERT(Values(out.begin() + start, out.begin() + start + size) ==
-                plain_.attend(query, history, first));
+                plain_.attend(query, history, first, dithers));
     }
   });
 }
