@@ -10,6 +10,7 @@
 #include "streams/denials.h"
 #include "streams/eraser.h"
 #include "streams/exchange.h"
+#include "streams/key_finder.h"
 #include "streams/quorum.h"
 
 namespace moehub {
@@ -30,6 +31,7 @@ class Replica::Parts final : private RecordTable::Observer {
         repair(group, table, clock),
         exchange(group, table, repair, clock, options.save_period),
         eraser(group, table, clock, options.open_timeout),
+        key_finder(group, table, clock, options.open_timeout),
         denials(options.longest_delay),
         clock_(clock),
         store_(store),
@@ -79,6 +81,7 @@ class Replica::Parts final : private RecordTable::Observer {
     exchange.on_message(incoming->from, incoming->envelope);
     repair.on_message(incoming->from, incoming->envelope);
     eraser.on_message(incoming->from, incoming->envelope);
+    key_finder.on_message(incoming->from, incoming->envelope);
     incoming->envelope.handle<AskIfKept>([&](AskIfKept& ask) { answer(incoming->from, std::move(ask)); });
     incoming->envelope.handle<AskRecords>(
         [&](const AskRecords& asks) { say_what_is_lacked(incoming->from, asks); });
@@ -107,7 +110,7 @@ class Replica::Parts final : private RecordTable::Observer {
     const bool can_write = table.ready() && table.error().empty();
     Micros next = group.poll({can_write, store_.low_on_space(), table.head()});
     exchange.retry();
-    next = std::min(next, eraser.poll());
+    next = std::min({next, eraser.poll(), key_finder.poll()});
     advance_openings();
     tell_listener();
     next = std::min(next, table.poll());
@@ -122,6 +125,7 @@ class Replica::Parts final : private RecordTable::Observer {
   Repair repair;
   ReportExchange exchange;
   Eraser eraser;
+  KeyFinder key_finder;
   Denials denials;
 
  private:
@@ -382,6 +386,12 @@ void Replica::end(const StreamId& id, Finish reason) {
   parts_->exchange.review(*record);
 }
 
+void Replica::find_keyed(KeyQuery query, FindDone done) {
+  parts_->key_finder.find(std::move(query), std::move(done));
+}
+
+std::optional<KeysHeld> Replica::keys_held() const { return parts_->key_finder.keys_held(); }
+
 void Replica::erase(OwnerId owner, const StreamId& id, EraseDone done) {
   parts_->eraser.erase(owner, id, 0, std::move(done));
 }
@@ -479,6 +489,7 @@ Micros Replica::poll() {
 void Replica::restart_on_salvaged_store() {
   damage_noted_ = loss_accepted_ = false;
   parts_->eraser.fail_all();
+  parts_->key_finder.fail_all();
   store_.salvage();
   parts_ = std::make_unique<Parts>(options_, clock_, transport_, store_, listener_, parts_->group.random());
   listener_.on_restarted();

@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "protocol/driving.h"
 #include "protocol/key_mark.h"
+#include "protocol/key_search.h"
 #include "streams/store.h"
 
 namespace moehub {
@@ -65,6 +66,12 @@ struct EraseOutcome {
   Micros cut_off_wall = 0;  // every record that was acknowledged before the call is older
 };
 using EraseDone = std::function<void(EraseOutcome)>;
+
+struct FindOutcome {
+  bool answered = false;  // by a majority
+  std::optional<StreamId> id;
+};
+using FindDone = std::function<void(FindOutcome)>;
 
 // Called only from Replica::poll(), only for watched records, and free to call any method but poll().
 class RecordListener {
@@ -145,6 +152,12 @@ class Replica : public Actor {
   // Calls for kCancelled or kDeadline until the record ends, perhaps in another way, or is closed. A record
   // older than a member's start needs a majority of current members; until then its tokens are still saved.
   void end(const StreamId& id, Finish reason);
+
+  // Looks for the stream of an earlier attempt with an Idempotency-Key. `done` runs in a later poll(), within
+  // open_timeout.
+  void find_keyed(KeyQuery query, FindDone done);
+  // Empty while this member may lack some.
+  std::optional<KeysHeld> keys_held() const;
 
   // Erases the owner's record with that id, even if only a member that is out of reach holds it. `done` runs
   // in a later poll(). No record opens anywhere once its erasure is saved.

@@ -1,0 +1,79 @@
+#include "streams/key_finder.h"
+
+#include <algorithm>
+
+namespace moehub {
+namespace {
+
+constexpr Micros kAskForKeyAgain = 40 * kMillisecond;
+
+}  // namespace
+
+// Two streams mean that one was never acknowledged. If the present id is among them, it was saved because no
+// majority had the other.
+void KeyFinder::Search::note(Seat from, const std::optional<StreamId>& id) {
+  answered |= only(from);
+  if (id && (!found || *id == query.id)) found = id;
+}
+
+void KeyFinder::find(KeyQuery query, FindDone done) {
+  searches_[++numbers_] = {std::move(query), std::move(done), clock_.now() + timeout_};
+}
+
+bool KeyFinder::remembers_every_key() const {
+  return table_.ready() && group_.trust_for({.boots = group_.boots(), .keyed = true}) != Trust::kNone;
+}
+
+std::optional<KeysHeld> KeyFinder::keys_held() const {
+  return remembers_every_key() ? std::optional(table_.keys().held()) : std::nullopt;
+}
+
+std::optional<StreamId> KeyFinder::look_up(const KeyQuery& query) const {
+  if (table_.mark_of(query.id, query.owner)) return query.id;
+  for (const StreamId& id : table_.keys().ids_with(query.digest)) {
+    if (table_.mark_of(id, query.owner)) return id;
+  }
+  for (const StreamId& id : query.unmarked_ids) {
+    if (table_.mark_of(id, query.owner) == KeyMark{.epoch = KeyMark::kUnknownEpoch}) return id;
+  }
+  return std::nullopt;
+}
+
+void KeyFinder::on_message(Seat from, const Envelope& envelope) {
+  envelope.handle<AskForKey>([&](const AskForKey& ask) {
+    if (remembers_every_key()) group_.send(only(from), KeyAnswer{ask.search, look_up(ask.query)});
+  });
+  envelope.handle<KeyAnswer>([&](const KeyAnswer& answer) {
+    const auto found = searches_.find(answer.search);
+    if (found != searches_.end()) found->second.note(from, answer.id);
+  });
+}
+
+Micros KeyFinder::poll() {
+  if (searches_.empty()) return kNever;
+  const Micros now = clock_.now();
+  Micros next = kNever;
+  for (auto entry = searches_.begin(); entry != searches_.end();) {
+    auto& [number, search] = *entry;
+    if (now >= search.ask_at) {
+      search.ask_at = now + kAskForKeyAgain;
+      if (remembers_every_key()) search.note(group_.self(), look_up(search.query));
+      group_.send(group_.peers() & ~search.answered, AskForKey{number, search.query});
+    }
+    const bool answered = group_.is_majority(search.answered);
+    if (answered || now >= search.fail_at) {
+      const Search over = std::move(searches_.extract(entry++).mapped());
+      over.done({answered, over.found});
+      continue;
+    }
+    next = std::min({next, search.ask_at, search.fail_at});
+    ++entry;
+  }
+  return next;
+}
+
+void KeyFinder::fail_all() {
+  for (const auto& [number, search] : std::exchange(searches_, {})) search.done({});
+}
+
+}  // namespace moehub
