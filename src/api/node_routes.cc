@@ -89,12 +89,15 @@ ApiResult<> ApiServer::administer(Call& call) {
   spdlog::info("admin request {} from key {}", json_text(call.request.path),
                json_text(call.caller->holder().name));
   admin_queries_[++last_query_] = call.exchange;
-  transport_.send(control_lane(), AdminCommand{last_query_, action, call.name, call.key});
+  transport_.send(control_lane(), AdminCommand{last_query_, action, call.name, call.key,
+                                               std::string(call.request.parameter("ticket").value_or(""))});
   return {};
 }
 
 template ApiResult<> ApiServer::administer<AdminAction::kDrain>(Call&);
 template ApiResult<> ApiServer::administer<AdminAction::kUndrain>(Call&);
 template ApiResult<> ApiServer::administer<AdminAction::kDeclareLost>(Call&);
+template ApiResult<> ApiServer::administer<AdminAction::kAcceptLoss>(Call&);
+template ApiResult<> ApiServer::administer<AdminAction::kGiveTicket>(Call&);
 
 }  // namespace moehub

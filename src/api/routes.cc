@@ -75,6 +75,8 @@ const ApiServer::Route ApiServer::kRoutes[] = {
     {"POST", "/admin/nodes/*/drain", Access::kAdmin, &ApiServer::administer<AdminAction::kDrain>},
     {"POST", "/admin/nodes/*/undrain", Access::kAdmin, &ApiServer::administer<AdminAction::kUndrain>},
     {"POST", "/admin/nodes/*/lost", Access::kAdmin, &ApiServer::administer<AdminAction::kDeclareLost>},
+    {"POST", "/admin/nodes/*/accept-loss", Access::kAdmin, &ApiServer::administer<AdminAction::kAcceptLoss>},
+    {"POST", "/admin/nodes/*/ticket", Access::kAdmin, &ApiServer::administer<AdminAction::kGiveTicket>},
 };
 
 // Finds the route and the caller. Without a key, nothing is told about which routes exist.

@@ -9,7 +9,7 @@
 namespace moehub {
 namespace {
 
-Result<> run_command(const ClusterClient& group, const std::string& node, const char* action) {
+Result<> run_command(const ClusterClient& group, const std::string& node, const std::string& action) {
   return group.command(node, action).map([](const std::string& message) { fmt::print("{}\n", message); });
 }
 
@@ -36,13 +36,17 @@ CommandAction declare_undrain(CLI::App& app) {
 }
 
 CommandAction declare_lost(CLI::App& app) {
-  app.footer("Only for a disk that is gone for good: what no other coordinator has saved is given up.");
+  app.footer("Only for a disk that is gone for good.");
   const auto accept_loss = std::make_shared<bool>(false);
   app.add_flag("--accept-loss", *accept_loss,
                "Go on even if its disk may hold the only copy of delivered tokens");
   // Only a running coordinator itself can give up what its own disk lacks.
   return add_node_command(app, [=](const ClusterClient& group, const std::string& node) {
-    return run_command(group.preferring(node), node, *accept_loss ? "accept-loss" : "lost");
+    const ClusterClient asked = group.preferring(node);
+    return asked.command(node, "ticket").and_then([&](const std::string& ticket) {
+      return run_command(asked, node,
+                         fmt::format("{}?ticket={}", *accept_loss ? "accept-loss" : "lost", ticket));
+    });
   });
 }
 

@@ -9,6 +9,8 @@
 #include "plan/cost_model.h"
 #include "protocol/erasure_watch.h"
 
+#include "coordinator/loss_commands.h"
+
 namespace moehub {
 namespace {
 
@@ -48,7 +50,8 @@ void Coordinator::on_message(const Envelope& envelope) {
     if (!ask.ids.empty()) transport_.send(envelope.from, FoundErased{std::move(ask.ids)});
   });
   envelope.handle<AdminCommand>([&](const AdminCommand& command) {
-    if (command.action == AdminAction::kDeclareLost) transport_.send(envelope.from, declare_lost(command));
+    if (const auto reply = answer_about_loss(command, streams_.options().members, streams_.replica()))
+      transport_.send(envelope.from, *reply);
   });
 }
 
@@ -91,21 +94,6 @@ void Coordinator::assess() {
   for (uint32_t lane = 0; lane < api_lanes_; ++lane) {
     transport_.send(Address::of(transport_.self().node(), kFirstApiLane + lane), announced_);
   }
-}
-
-AdminReply Coordinator::declare_lost(const AdminCommand& command) {
-  const NodeId member = node_id_of(command.node);
-  const std::vector<NodeId>& members = streams_.options().members;
-  if (std::ranges::find(members, member) == members.end()) {
-    return {command.query, AdminOutcome::kUnknownNode,
-            fmt::format("{} is not a coordinator of this group", command.node)};
-  }
-  if (const Result<> declared = streams_.replica().declare_lost(member); !declared) {
-    return {command.query, AdminOutcome::kRefused,
-            fmt::format("{} cannot be declared lost: {}", command.node, declared.error().message)};
-  }
-  return {command.query, AdminOutcome::kDone,
-          fmt::format("{} is declared lost; nobody waits for its disk any more", command.node)};
 }
 
 }  // namespace moehub

@@ -27,7 +27,6 @@ class Coordinator final : public Actor {
 
  private:
   void assess();
-  AdminReply declare_lost(const AdminCommand& command);
 
   const Clock& clock_;
   Transport& transport_;

@@ -64,16 +64,17 @@ struct StatusReply {
   std::string json;  // empty from a gateway that reaches no coordinator
 };
 
-enum class AdminAction : uint8_t { kDrain, kUndrain, kDeclareLost };
+enum class AdminAction : uint8_t { kDrain, kUndrain, kDeclareLost, kAcceptLoss, kGiveTicket };
 
-// POST /admin/nodes/{node}/drain, /undrain and /lost. Membership answers the first two, once the node has
-// begun; the Coordinator answers kDeclareLost. All are repeatable.
+// POST /admin/nodes/{node}/drain, /undrain, /lost, /accept-loss and /ticket. Membership answers the first
+// two, once the node has begun, and the Coordinator the rest. All are repeatable.
 struct AdminCommand {
   static constexpr MessageKind kKind = 0x0513;
   uint64_t query = 0;
   AdminAction action = AdminAction::kDrain;
   std::string node;
-  std::string key;  // the admin's, which a gateway's control lane must pass on
+  std::string key;     // the admin's, which a gateway's control lane must pass on
+  std::string ticket;  // from kGiveTicket; with it a declaration that is held up does nothing
 };
 
 // As HTTP: 200 with {"message"}, then 404, 409 and 503 with {"error": {"message"}}.

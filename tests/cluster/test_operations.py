@@ -198,7 +198,7 @@ def test_only_an_absent_coordinator_can_be_declared_lost(cluster):
     await_state(cluster, "c2", "down")
     wait_until(cluster.node("c1").healthy, "c1 to serve new streams")
     assert not cluster.node("c1").status()["caught_up"]
-    assert "c2 is declared lost" in operate(cluster, "declare-lost", "c2").stdout
+    assert "c2 is declared lost" in operate(cluster, "declare-lost", "c2", "--accept-loss").stdout
     wait_until(lambda: cluster.node("c1").status()["caught_up"], "c1 to stop waiting for c2")
 
 

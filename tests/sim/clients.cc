@@ -124,8 +124,10 @@ bool Clients::only_votes_are_awaited() const {
 
 void Clients::send_admin_command(SimNode& coordinator, AdminAction action, const SimNode& subject) {
   if (!coordinator.process) return;
+  const Micros wall = coordinator.process->control->coordinator().streams().replica().wall();
   cluster_.network.lane(api_lane_of(coordinator.id))
-      .send(Address::of(coordinator.id), AdminCommand{0, action, subject.name});
+      .send(Address::of(coordinator.id),
+            AdminCommand{.action = action, .node = subject.name, .ticket = std::to_string(wall)});
 }
 
 void Clients::later(Micros delay, const Task& task) {

@@ -50,18 +50,20 @@ class RocksFolder : public testing::Test {
   static bool is_busy(Folder& folder) {
     using Properties = rocksdb::DB::Properties;
     uint64_t jobs = 0;
+    uint64_t errors = 0;
     const Status asked = folder.use([&](rocksdb::DB& db) {
       for (const std::string& name :
            {Properties::kNumImmutableMemTable, Properties::kNumRunningCompactions}) {
         if (jobs == 0) db.GetIntProperty(name, &jobs);
       }
+      db.GetIntProperty(Properties::kBackgroundErrors, &errors);
       return Status::OK();
     });
-    return asked.ok() && jobs > 0;
+    return asked.ok() && jobs > 0 && errors == 0;
   }
   // No faster than compactions go, as streams do.
   void fill(Folder& folder, int mib) {
-    for (int quarter = 0; quarter < 4 * mib; ++quarter) {
+    for (int quarter = 0; quarter < 4 * mib && !HasFatalFailure(); ++quarter) {
       put(folder, 64, 4096);
       while (is_busy(folder)) std::this_thread::sleep_for(1ms);
     }
