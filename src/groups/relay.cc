@@ -33,7 +33,18 @@ StreamId Relay::place(const StreamId& drawn, bool keyed) {
   if (keyed) return drawn.in_group(chooser_.group_for_key(drawn));
   const GroupTable& table = chooser_.table();
   // A draining coordinator refuses, so that the client comes to one that will stay.
-  return drawn.in_group(table.draining ? table.home : chooser_.group_with_room({}).value_or(table.home));
+  return drawn.in_group(table.draining ? table.home : group_with_room({}).value_or(table.home));
+}
+
+// Gossip may say that a group serves although this lane cannot reach it.
+std::optional<GroupId> Relay::group_with_room(const std::vector<GroupId>& left) const {
+  std::vector<GroupId> avoided = left;
+  for (const GroupNews& group : chooser_.table().groups) {
+    const auto is_doubted = [this](const CoordinatorLoad& one) { return watch_.doubts(one.node); };
+    if (std::ranges::all_of(group.coordinators, is_doubted)) avoided.push_back(group.group);
+  }
+  const std::optional<GroupId> reachable = chooser_.group_with_room(avoided);
+  return reachable ? reachable : chooser_.group_with_room(left);
 }
 
 void Relay::begin(std::variant<Submit, Attach, Cancel, Erase> request, std::vector<StreamId> unmarked_ids) {
@@ -218,7 +229,7 @@ void Relay::on_delivered(NodeId from, Micros now) {
   }
   trip->delivered += tokens.size();
   trip->tried.assign(1, trip->control);
-  trip->moved = false;
+  trip->moved = trip->went_round = false;
   if (!is_own(from) && !tokens.empty()) {
     const bool flowed = std::exchange(trip->flowing, true);
     watch_.on_tokens(from, flowed ? std::optional(now - trip->progress_at) : std::nullopt, now);
@@ -263,7 +274,7 @@ bool Relay::move_to_another_group(Trip& trip) {
     return false;
   }
   trip.left.push_back(trip.id.group());
-  const std::optional<GroupId> group = chooser_.group_with_room(trip.left);
+  const std::optional<GroupId> group = group_with_room(trip.left);
   if (!group) return false;
   MOEHUB_PROBE("groups.moved_new_stream");
   trip.id = trip.id.in_group(*group);
@@ -282,10 +293,10 @@ void Relay::give_up(Trip& trip, Refused refused) {
 }
 
 void Relay::on_link_down(Address peer) {
-  if (watch_.knows(peer.node())) leave(peer.node(), Trouble::kGone, false);
+  if (watch_.knows(peer.node())) leave(peer.node(), Trouble::kGone);
 }
 
-void Relay::leave(NodeId coordinator, Trouble trouble, bool has_link) {
+void Relay::leave(NodeId coordinator, Trouble trouble) {
   watch_.doubt(coordinator);
   const std::optional<uint64_t> departures = transport_.departures(Address::of(coordinator));
   bool any_unsent = false;
@@ -295,7 +306,8 @@ void Relay::leave(NodeId coordinator, Trouble trouble, bool has_link) {
     if (trouble == Trouble::kSilent) MOEHUB_PROBE("groups.coordinator_silent");
     if (trouble == Trouble::kStarved) MOEHUB_PROBE("groups.coordinator_starved");
     if (trouble == Trouble::kNotServing) MOEHUB_PROBE("groups.coordinator_not_serving");
-    if (has_link) transport_.send(Address::of(coordinator), Detach{trip.wire_id()});
+    // Also after a broken link: news of that can come after the reader was sent on a new one.
+    transport_.send(Address::of(coordinator), Detach{trip.wire_id()});
     leave_control(trip);
     const bool unsent = trouble == Trouble::kGone && trip.submit && !trip.keyed && departures &&
                         trip.departures == departures;
@@ -311,7 +323,7 @@ Micros Relay::poll() {
   if (watch_.next_look() == kNever && stranded_.empty() && waiting_.empty()) return kNever;
   const Micros now = clock_.now();
   if (now >= watch_.next_look()) {
-    for (const auto& [node, trouble] : watch_.look()) leave(node, trouble, true);
+    for (const auto& [node, trouble] : watch_.look()) leave(node, trouble);
   }
   if (now >= next_round_) {
     next_round_ = now + kRoundInterval;
@@ -333,6 +345,11 @@ void Relay::settle_stranded() {
     if (found == trips_.end()) continue;
     Trip& trip = found->second;
     if (move_to_another_group(trip) || wait_for_another_round(trip)) continue;
+    // Links that broke together count as tried, though all may be back.
+    if (trip.opened && !std::exchange(trip.went_round, true)) {
+      waiting_.push_back(reader);
+      continue;
+    }
     MOEHUB_PROBE("groups.unreachable");
     give_up(trip,
             {.message = fmt::format("no coordinator of group {} can be reached from here", trip.group())});

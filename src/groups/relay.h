@@ -63,9 +63,10 @@ class Relay final : public Actor {
     bool up_to_date = false;
     bool passive = false;
     bool opened = false;
-    bool in_doubt = false;  // an earlier attempt may have saved the request or the cancel
-    bool flowing = false;   // `control` has sent a new token
-    bool moved = false;     // since the last new token
+    bool in_doubt = false;    // an earlier attempt may have saved the request or the cancel
+    bool flowing = false;     // `control` has sent a new token
+    bool moved = false;       // since the last new token
+    bool went_round = false;  // likewise
     uint32_t delivered = 0;
     Micros progress_at = 0;  // of the beginning, the opening or the last new token
     uint8_t attempt = 0;
@@ -81,6 +82,7 @@ class Relay final : public Actor {
   };
 
   bool is_own(NodeId node) const { return node == transport_.self().node(); }
+  std::optional<GroupId> group_with_room(const std::vector<GroupId>& left) const;
   NodeId next_control(const Trip& trip) const;
   bool send_on(Trip& trip, NodeId failed = 0);
   void send_to_control(Trip& trip, NodeId failed = 0);
@@ -95,7 +97,7 @@ class Relay final : public Actor {
   bool move_to_another_group(Trip& trip);
   void give_up(Trip& trip, Refused refused);
   bool wait_for_another_round(Trip& trip);
-  void leave(NodeId coordinator, CoordinatorWatch::Trouble trouble, bool has_link);
+  void leave(NodeId coordinator, CoordinatorWatch::Trouble trouble);
   void settle_stranded();
   void end_stalls(Micros now);
 

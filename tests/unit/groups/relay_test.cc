@@ -31,10 +31,13 @@ class RelayTest : public testing::Test, public RelayListener {
       envelope.handle<Submit>(note);
       envelope.handle<Attach>(note);
       envelope.handle<Cancel>(note);
+      envelope.handle<Detach>([&](const Detach& detach) { detached.push_back(detach.reader); });
       envelope.handle<FindKeyed>([&](const FindKeyed& find) { note(Attach{find.reader, find.query.id}); });
       if (envelope.kind == AreYouThere::kKind) lane_.send(envelope.from, StillHere{});
     }
     Micros poll() override { return kNever; }
+
+    std::vector<ReaderId> detached;
 
    private:
     SimLane& lane_;
@@ -142,6 +145,35 @@ TEST_F(RelayTest, AKeyIsNotSavedWhileAGroupThatMayHoldItIsAway) {
   network_.run_for(5 * kSecond);
   EXPECT_EQ(refusal_, Refusal::kUnavailable);
   EXPECT_EQ(std::ranges::count(asked_, Submit::kKind, &Asked::kind), 0);
+}
+
+// Each notice is of an old link, and comes after the reader has been sent to that coordinator's new one.
+TEST_F(RelayTest, LinksThatBreakTogetherLeaveNoReaderBehindAndEndNoAnswer) {
+  begin(Attach{kReader, kAway});
+  answer(Opened{});
+  for (int notice = 0; notice < 3; ++notice) {
+    relay_.on_link_down(Address::of(asked_.back().node));
+    settle();
+  }
+  network_.run_for(kSecond);
+  EXPECT_EQ(refusal_, std::nullopt);
+  ASSERT_EQ(asked_.size(), 4);
+  std::vector<ReaderId> detached;
+  for (const Control& control : controls_) std::ranges::copy(control.detached, std::back_inserter(detached));
+  std::ranges::sort(detached);
+  EXPECT_EQ(detached, (std::vector{asked_[0].reader, asked_[1].reader, asked_[2].reader}));
+}
+
+TEST_F(RelayTest, NewStreamsAvoidAGroupThatThisLaneCannotReach) {
+  GroupTable table = relay_.table();
+  table.groups = {serving_group(0, 1000), serving_group(1), serving_group(2, 500)};
+  network_.lane(Address::of(coordinator(0))).send(lane_.self(), table);
+  settle();
+  ASSERT_EQ(relay_.place(kAtHome, false).group(), 1);
+  crash_group_one();
+  begin(Attach{kReader, kAway});
+  network_.run_for(kSecond);
+  EXPECT_EQ(relay_.place(kAtHome, false).group(), 2);
 }
 
 TEST_F(RelayTest, AReaderOutlivesItsCoordinatorAndSeesEachTokenOnce) {

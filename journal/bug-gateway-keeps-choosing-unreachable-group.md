@@ -1,0 +1,13 @@
+# A gateway kept placing new requests in a group that it could not reach
+
+Rank 2, fixed.
+
+Found by the gateway tester, a model.
+
+**Seen.** While a gateway was cut off from one of two groups, half of the background requests waited 13 s and got `outcome_unknown`.
+
+**Cause.** The choice of a group went by gossip alone, in which that group served. A failed dial also left a request in doubt, which tied it to the group.
+
+**Fix.** A lane avoids a group if it doubts all of its coordinators, unless no other has room. The doubt after a failed dial went with [another fix](bug-delete-misses-copy-left-in-first-group.md).
+
+**Test.** `RelayTest.NewStreamsAvoidAGroupThatThisLaneCannotReach`.
