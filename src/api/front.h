@@ -37,14 +37,6 @@ struct Front {
     metrics.count_error(error.code);
     exchange.respond(error.to_response());
   }
-
-  // For an answer that may be large, and that the client can simply ask for again.
-  void send_if_room(HttpExchange& exchange, OwnerId owner, HttpResponse response) {
-    const auto share = std::make_shared<RoomShare>(room, owner);
-    if (!share->try_resize(response.body.size())) return send_error(exchange, no_room());
-    response.body_room = share;
-    exchange.respond(response);
-  }
 };
 
 }  // namespace moehub

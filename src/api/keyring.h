@@ -33,8 +33,14 @@ class Caller : public std::enable_shared_from_this<Caller> {
   bool revoked() const { return revoked_; }
 
   // Each refuses with a 429 past the key's limit. With no limit the slot is null.
-  ApiResult<> count_request(Micros now);
+  ApiResult<> count_requests(uint32_t prompts, Micros now);
   ApiResult<Slot> take_slot(const StreamId& stream);
+  // The same, but null past the limit.
+  Slot try_slot(const StreamId& stream);
+  // Gives back what count_requests() took for one prompt.
+  void uncount_request();
+  // The stream counts no longer, although others may not have heard yet and still have slots for it.
+  void note_ended(const StreamId& stream);
 
  private:
   friend class Keyring;
@@ -43,7 +49,7 @@ class Caller : public std::enable_shared_from_this<Caller> {
   std::atomic<bool> revoked_ = false;
   mutable std::mutex mutex_;
   KeyHolder holder_;
-  std::map<StreamId, uint32_t> slots_by_stream_;
+  std::map<StreamId, std::weak_ptr<void>> slots_by_stream_;
   Micros paid_until_ = 0;  // each request costs a minute over the limit, and a minute's credit is allowed
 };
 

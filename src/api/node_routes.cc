@@ -50,9 +50,9 @@ void ApiServer::query_status(std::function<void(const std::string&)> then) {
 }
 
 ApiResult<> ApiServer::get_status(Call& call) {
-  query_status([this, exchange = call.exchange, owner = call.caller->owner()](const std::string& status) {
+  query_status([this, exchange = call.exchange, caller = call.caller](const std::string& status) {
     if (status.empty()) return front_->send_error(*exchange, {503, "unavailable", "no coordinator answers"});
-    front_->send_if_room(*exchange, owner, {.body = status});
+    readers_.respond({.exchange = exchange, .caller = caller}, {.body = status});
   });
   return {};
 }
@@ -78,7 +78,7 @@ ApiResult<> ApiServer::get_metrics(Call& call) {
       return front->metrics.render(std::move(samples));
     };
     offload(exchange, caller->owner(), status.size(), render, [this, exchange, caller](std::string text) {
-      front_->send_if_room(*exchange, caller->owner(), metrics_response(std::move(text)));
+      readers_.respond({.exchange = exchange, .caller = caller}, metrics_response(std::move(text)));
     });
   });
   return {};

@@ -26,7 +26,8 @@ struct HttpLimits {
             .request_timeout = settings.request_timeout,
             .keep_alive_period = settings.keep_alive,
             .longest_hold = settings.smoothing,
-            .stall_timeout = settings.stall_timeout};
+            .stall_timeout = settings.stall_timeout,
+            .reader_grace = settings.reader_grace};
   }
 
   size_t body_bytes = size_t{Settings().max_body_kib}
@@ -41,6 +42,7 @@ struct HttpLimits {
   Micros keep_alive_period = Settings().keep_alive;
   Micros longest_hold = Settings().smoothing;
   Micros stall_timeout = Settings().stall_timeout;
+  Micros reader_grace = Settings().reader_grace;
 };
 
 struct ListenOptions {

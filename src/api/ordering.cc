@@ -24,6 +24,20 @@ ApiError refusal_of_mention(const Mention& mention, const ApiError& error) {
           .retry_after_s = error.retry_after_s};
 }
 
+// No wait would help.
+ApiResult<> check_against_limits(const Order& order, const KeyHolder& holder) {
+  for (const auto& [limit, of_what] : {std::pair{holder.max_streams, "streams open at once"},
+                                       {holder.requests_per_minute, "prompts a minute"}}) {
+    if (limit == 0 || order.choices.size() <= limit) continue;
+    const char* field = order.choices_per_prompt > limit ? "n" : "prompt";
+    return refuse(400, "invalid_value",
+                  fmt::format("`{}` makes {} choices in all, but this key may have {} {}", field,
+                              order.choices.size(), limit, of_what),
+                  field);
+  }
+  return {};
+}
+
 ApiResult<std::shared_ptr<RoomShare>> take_room(const Order& order, std::shared_ptr<SharedRoom> room,
                                                 OwnerId owner) {
   size_t total = 0;
@@ -56,7 +70,7 @@ struct ApiServer::Ordering {
 
 template <Shape shape>
 ApiResult<> ApiServer::generate(Call& call) {
-  return call.caller->count_request(clock_.now()).map([&] {
+  return call.caller->count_requests(1, clock_.now()).map([&] {
     parse_and_submit(std::make_shared<Ordering>(Ordering{
         shape,
         std::move(call.request),
@@ -120,6 +134,9 @@ void ApiServer::recall_next(const std::shared_ptr<Ordering>& ordering) {
 
 // No choice is submitted unless the key's limits allow them all.
 ApiResult<> ApiServer::submit(Shape shape, const Reading& reading, Order order) {
+  // It was counted as one prompt on arrival, and now counts as all of its choices or as none.
+  reading.caller->uncount_request();
+  if (auto fits = check_against_limits(order, reading.caller->holder()); !fits) return fits;
   const auto room = take_room(order, front_->room, reading.caller->owner());
   if (!room) return tl::unexpected(room.error());
   std::vector<Reading> readings(order.choices.size(), reading);
@@ -127,14 +144,13 @@ ApiResult<> ApiServer::submit(Shape shape, const Reading& reading, Order order) 
     Submission& choice = order.choices[i];
     readings[i].paid_room = *room;
     readings[i].id = choice.id = readers_.place(choice);
-    auto slot = (i == 0 ? ApiResult<>() : reading.caller->count_request(clock_.now())).and_then([&] {
-      return reading.caller->take_slot(choice.id);
-    });
+    auto slot = reading.caller->take_slot(choice.id);
     if (!slot) return tl::unexpected(slot.error());
     readings[i].slot = std::move(*slot);
     const bool at_once = shape == Shape::kResponse && choice.request.background;
     if (!choice.streamed) readings[i].form = at_once ? Form::kSnapshot : Form::kWhole;
   }
+  if (auto counted = reading.caller->count_requests(readings.size(), clock_.now()); !counted) return counted;
   if (readings.size() > 1) {
     const auto exchanges = merge_choices(reading.exchange, readings.size(), order.choices_per_prompt);
     for (size_t i = 0; i < readings.size(); ++i) readings[i].exchange = exchanges[i];

@@ -71,9 +71,25 @@ void ClientReader::let_go() {
   if (!large_piece_unsent_) room_.resize(0);
 }
 
+// Before the answer's last byte, after which the client may at once ask another lane for its next stream.
+void ClientReader::free_slot() {
+  if (ended_) reading_.caller->note_ended(reading_.id);
+  if (!reading_.slot_outlasts_client) reading_.slot.reset();
+}
+
+void ClientReader::give(const HttpResponse& response) {
+  if (room_.try_resize(response.body.size())) {
+    large_piece_unsent_ = true;
+    reading_.exchange->respond(response);
+  } else {
+    refuse_request(no_room());
+  }
+  let_go();
+}
+
 void ClientReader::on_opened(Opened opened, Micros now) {
   const bool paid = std::exchange(reading_.paid_room, nullptr) != nullptr;
-  if (answered_) return;
+  if (answered_ || opened_) return;
   auto presentation = Presentation::decode(opened.request.presentation);
   if (!presentation) {
     return fail({.status = 503,
@@ -105,6 +121,7 @@ void ClientReader::on_opened(Opened opened, Micros now) {
     return fail(std::move(error));
   }
   opened_ = true;
+  needs_a_reader_ = !opened.ended && !opened.request.background;
   if (reading_.as_response) presentation->shape = Shape::kResponse;
   worded_as_response_ = presentation->shape == Shape::kResponse;
   request_ = std::move(opened.request);
@@ -228,6 +245,7 @@ ClientReader::Progress ClientReader::advance_unanswered(Micros now, std::string&
   }
   if (!ended_) return Progress::kWaiting;
   if (reading_.on_erased) {
+    free_slot();
     reading_.on_erased(ended_length_);
     return Progress::kDone;
   }
@@ -334,6 +352,7 @@ ClientReader::Progress ClientReader::send(std::string& text, Micros now) {
   if (reading_.form != Form::kEvents) return respond(std::move(text));
   const bool first = !std::exchange(began_, true);
   if (first) reading_.exchange->begin_events({{"X-Stream-Id", reading_.id.to_string()}});
+  if (due_.end) free_slot();
   if (first || !text.empty()) {
     reading_.exchange->write(text, due_.end);
     last_write_at_ = now;
@@ -351,6 +370,7 @@ ClientReader::Progress ClientReader::end_at_once(const ApiError& error) {
   const size_t client_has = std::min<size_t>(std::max(sent_, reading_.cursor.token), tokens_.size());
   std::string event;
   wording_->append_error(error, {std::span(tokens_).first(client_has)}, event);
+  free_slot();
   reading_.exchange->write(event, true);
   return Progress::kDone;
 }
@@ -373,11 +393,13 @@ void ClientReader::send_comment(std::string_view comment, Micros now) {
 }
 
 ClientReader::Progress ClientReader::refuse_request(const ApiError& error) {
+  free_slot();
   front_.send_error(*reading_.exchange, error);
   return Progress::kDone;
 }
 
 ClientReader::Progress ClientReader::respond(std::string body) {
+  free_slot();
   reading_.exchange->respond(
       {.body = std::move(body), .headers = {{"X-Stream-Id", reading_.id.to_string()}}});
   return Progress::kDone;

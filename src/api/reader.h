@@ -29,6 +29,7 @@ struct Reading {
   std::shared_ptr<Caller> caller;
   std::string key;  // the caller's, which a gateway must show
   Caller::Slot slot;
+  bool slot_outlasts_client = false;     // the stream goes on, and counts against its key
   std::shared_ptr<RoomShare> paid_room;  // for a submitted request, until it is acknowledged
   Micros submitted_at = 0;               // 0 unless this request made the stream
   // If set, the snapshot or the refusal goes here, not to the client.
@@ -59,6 +60,9 @@ class ClientReader {
   // The client gets no more of the answer, even if all of it has come.
   void cut_off(ApiError error);
 
+  // Instead of reading a stream: sends an answer that is ready, if its key has the room.
+  void give(const HttpResponse& response);
+
   // Writes a bounded amount of what is due. `scratch` is only for its capacity.
   Progress advance(Micros now, std::string& scratch);
   void send_comment_if_quiet_since(Micros since, Micros now);
@@ -73,6 +77,8 @@ class ClientReader {
   Reading& reading() { return reading_; }
   bool opened() const { return opened_; }
   bool answered() const { return answered_; }
+  // It was unfinished, and is computed only while somebody reads it.
+  bool needs_a_reader() const { return needs_a_reader_; }
 
  private:
   // What the next piece of events is to have.
@@ -92,6 +98,7 @@ class ClientReader {
   Progress send(std::string& text, Micros now);
   Progress end_at_once(const ApiError& error);
   void let_go();
+  void free_slot();
   size_t bytes_of_whole() const;
   size_t bytes_of_start() const;
   void send_comment(std::string_view comment, Micros now);
@@ -107,6 +114,7 @@ class ClientReader {
   RoomShare room_;
   size_t own_bytes_ = 0;  // of the room, without a large piece
   bool opened_ = false;
+  bool needs_a_reader_ = false;
   Request request_;
   MadeWith made_with_;
   std::unique_ptr<Logprobs> logprobs_;

@@ -13,6 +13,11 @@ namespace {
 constexpr uint8_t kMostTimesAskedAgain = 3;
 // A revocation or an erasure reaches every reader within a second.
 constexpr Micros kLongestSweepPeriod = 250 * kMillisecond;
+constexpr size_t kBytesThatASocketTakes = 64 << 10;
+
+bool shows_a_stream(const Reading& reading) {
+  return reading.form != Reading::Form::kEnding && reading.id != StreamId{};
+}
 
 ApiError resumable_error(std::string code, std::string message) {
   return {.status = 503, .code = std::move(code), .message = std::move(message), .resumable = true};
@@ -90,7 +95,7 @@ void Readers::ask_for_choice(std::optional<ReaderId> id) {
 
 void Readers::send_submission(ReaderId id, Entry& entry, Submission submission) {
   submission.id = entry.reader.reading().id;
-  entry.outlasts_client = submission.request.background && entry.reader.reading().slot;
+  entry.reader.reading().slot_outlasts_client = submission.request.background && entry.reader.reading().slot;
   const bool snapshot = entry.reader.reading().form == Reading::Form::kSnapshot;
   Submit submit{id, submission.id, std::move(submission.request), submission.idempotent, snapshot};
   if (submit.request.background && !submit.idempotent) entry.unconfirmed = std::make_unique<Submit>(submit);
@@ -100,7 +105,13 @@ void Readers::send_submission(ReaderId id, Entry& entry, Submission submission) 
 void Readers::attach(Reading reading) {
   const auto [id, entry] = add(std::move(reading));
   const Reading& added = entry.reader.reading();
-  relay_.begin(Attach{id, added.id, added.caller->owner(), added.form == Reading::Form::kSnapshot});
+  const bool snapshot = added.form == Reading::Form::kSnapshot;
+  entry.polls = snapshot && !added.take_snapshot && added.caller->holder().max_streams != 0;
+  relay_.begin(Attach{.reader = id,
+                      .id = added.id,
+                      .owner = added.caller->owner(),
+                      .up_to_date = snapshot,
+                      .passive = entry.polls || added.take_snapshot});
 }
 
 void Readers::cancel(Reading reading) {
@@ -113,6 +124,13 @@ void Readers::cancel(Reading reading) {
 void Readers::erase(Reading reading, OwnerId owner, bool all) {
   const auto [id, entry] = add(std::move(reading));
   relay_.begin(Erase{id, entry.reader.reading().id, owner, all});
+}
+
+void Readers::respond(Reading reading, const HttpResponse& response) {
+  if (response.body.size() <= kBytesThatASocketTakes) return reading.exchange->respond(response);
+  Entry& entry = add(std::move(reading)).second;
+  entry.attached = false;
+  entry.reader.give(response);
 }
 
 std::vector<GroupId> Readers::groups() const {
@@ -133,7 +151,7 @@ void Readers::on_message(const Envelope& envelope) {
   envelope.handle<FoundErased>([this](const FoundErased& found) {
     const std::set<StreamId> erased(found.ids.begin(), found.ids.end());
     for (auto& [id, entry] : entries_) {
-      if (!entry->reader.opened() || !erased.contains(entry->reader.reading().id)) continue;
+      if (!shows_a_stream(entry->reader.reading()) || !erased.contains(entry->reader.reading().id)) continue;
       entry->reader.cut_off(unknown_stream());
       make_due(id, *entry);
     }
@@ -209,6 +227,8 @@ void Readers::on_refused(const Refused& refused) {
       if (next != ChoiceLine::Next::kGiveUp) return;
     }
     entry.attached = false;
+    entry.interrupted =
+        refused.why != Refusal::kNotFound && refused.why != Refusal::kWrongModel && !entry.unconfirmed;
     if (refused.why == Refusal::kNotFound && entry.reader.opened())
       return entry.reader.cut_off(unknown_stream());
     fail(entry, error_of(refused, entry.reader));
@@ -233,7 +253,7 @@ Micros Readers::poll() {
 }
 
 void Readers::report_open_answers() {
-  const bool any = !entries_.empty();
+  const bool any = entries_.size() > keeping_slots_;
   if (std::exchange(answers_open_, any) != any)
     transport_.send(Address::of(transport_.self().node()), AnswersOpen{any});
 }
@@ -266,11 +286,45 @@ void Readers::advance(ReaderId id, Entry& entry, Micros now) {
               .work = [&reader] { reader.word_away(); },
               .finish = [this, id] { update(id, [](Entry& back) { back.reader.come_back(); }); }});
   }
-  if (progress != Progress::kDone || (entry.attached && entry.outlasts_client)) return;
+  if (progress != Progress::kDone) return;
+  Reading& reading = reader.reading();
+  if (std::exchange(entry.polls, false) && reader.needs_a_reader()) keep_polled_stream_going(id, entry, now);
+  const bool poll_is_over = entry.polled_at < now - front_.options.listen.limits.reader_grace;
+  const bool needs_slot = reading.slot_outlasts_client && (entry.attached || entry.interrupted) &&
+                          !poll_is_over && !reading.caller->revoked();
+  const bool flushed = !reading.exchange->backed_up();
+  keeping_slots_ -= std::exchange(entry.keeps_slot, needs_slot && flushed);
+  keeping_slots_ += entry.keeps_slot;
+  if (needs_slot) return;
   if (std::exchange(entry.attached, false)) relay_.detach(id);
+  if (std::exchange(entry.polled_at, kNever) != kNever) polled_.erase(reading.id);
   entry.choice.reset();
-  reader.reading().slot.reset();
-  if (!reader.reading().exchange->backed_up()) entries_.erase(id);
+  reading.slot.reset();
+  reading.slot_outlasts_client = false;
+  if (flushed) entries_.erase(id);
+}
+
+// A poll keeps a stream computing for a while, as any reader that leaves does, so it needs a slot for as
+// long.
+void Readers::keep_polled_stream_going(ReaderId id, Entry& entry, Micros now) {
+  Reading& reading = entry.reader.reading();
+  if (const auto earlier = polled_.find(reading.id); earlier != polled_.end()) {
+    entries_.at(earlier->second)->polled_at = now;
+    return;
+  }
+  reading.slot = reading.caller->try_slot(reading.id);
+  if (!reading.slot) return;
+  reading.slot_outlasts_client = true;
+  entry.polled_at = now;
+  polled_[reading.id] = id;
+  if (entry.attached) relay_.detach(id);
+  watch_for_end(id, entry);
+}
+
+void Readers::watch_for_end(ReaderId id, Entry& entry) {
+  const Reading& reading = entry.reader.reading();
+  entry.attached = true;
+  relay_.begin(Attach{id, reading.id, reading.caller->owner()});
 }
 
 void Readers::set_alarm(ReaderId id, Entry& entry) {
@@ -301,7 +355,8 @@ void Readers::sweep(Micros now) {
     reader.send_comment_if_quiet_since(now - keep_alive + period, now);
     // Only the last reader of an exchange hears when that has been sent.
     if (reader.answered()) make_due(id, *entry);
-    if (reader.opened() && !entry->attached) unwatched.insert(reader.reading().id);
+    if (entry->keeps_slot && std::exchange(entry->interrupted, false)) watch_for_end(id, *entry);
+    if (shows_a_stream(reader.reading()) && !entry->attached) unwatched.insert(reader.reading().id);
     if (!reader.reading().caller->revoked()) continue;
     reader.cut_off({.status = 401,
                     .code = "invalid_api_key",
@@ -314,15 +369,14 @@ void Readers::sweep(Micros now) {
 
 void Readers::ask_which_erased(const std::set<StreamId>& ids) {
   const GroupTable& table = relay_.table();
-  for (const GroupNews& group : table.groups) {
-    AskWhichErased ask;
-    std::ranges::copy_if(ids, std::back_inserter(ask.ids),
-                         [&](const StreamId& id) { return id.group() == group.group; });
-    if (ask.ids.empty()) continue;
-    if (group.group == table.home && !table.gateway) {
+  std::map<GroupId, AskWhichErased> asks;
+  for (const StreamId& id : ids) asks[id.group()].ids.push_back(id);
+  for (const auto& [group, ask] : asks) {
+    if (group == table.home && !table.gateway) {
       transport_.send(Address::of(transport_.self().node()), ask);
-    } else {
-      for (const CoordinatorLoad& coordinator : group.coordinators)
+    } else if (const auto news = std::ranges::find(table.groups, group, &GroupNews::group);
+               news != table.groups.end()) {
+      for (const CoordinatorLoad& coordinator : news->coordinators)
         transport_.send(Address::of(coordinator.node), ask);
     }
   }

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <queue>
 #include <set>
@@ -34,6 +35,8 @@ class Readers final : public Actor, private RelayListener {
   void cancel(Reading reading);
   // That stream, or with `all` every stream of the owner in its group.
   void erase(Reading reading, OwnerId owner, bool all);
+  // For an answer that may be large, and that the client can simply ask for again.
+  void respond(Reading reading, const HttpResponse& response);
   std::vector<GroupId> groups() const;
   // Tells every client to resume elsewhere.
   void fail_all(const std::string& message);
@@ -49,7 +52,11 @@ class Readers final : public Actor, private RelayListener {
     ClientReader reader;
     bool attached = true;  // the control lane has not sent its last message
     bool cancelling = false;
-    bool outlasts_client = false;  // a background stream counts against its key until it ends
+    // It has been answered, and stays only to hold its key's slot while the stream is computed.
+    bool keeps_slot = false;
+    bool interrupted = false;  // its stream lives, but it must attach again to hear of the end
+    bool polls = false;        // a snapshot for a key with a limit
+    Micros polled_at = kNever;
     // A background request with no Idempotency-Key, until it is acknowledged. A client's retry would make a
     // second stream and leave the first running unread, so if the outcome is unknown we ask again for it.
     std::unique_ptr<Submit> unconfirmed;
@@ -76,6 +83,8 @@ class Readers final : public Actor, private RelayListener {
   static void fail(Entry& entry, ApiError error);
   Micros advance_readers();
   void advance(ReaderId id, Entry& entry, Micros now);
+  void keep_polled_stream_going(ReaderId id, Entry& entry, Micros now);
+  void watch_for_end(ReaderId id, Entry& entry);
   void make_due(ReaderId id, Entry& entry);
   void set_alarm(ReaderId id, Entry& entry);
   void ring_alarms(Micros now);
@@ -98,6 +107,8 @@ class Readers final : public Actor, private RelayListener {
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
   std::vector<ReaderId> due_;
   std::vector<ReaderId> advancing_;
+  std::map<StreamId, ReaderId> polled_;
+  size_t keeping_slots_ = 0;
   bool answers_open_ = false;
   Micros next_sweep_ = 0;
   std::string scratch_;

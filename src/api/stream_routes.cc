@@ -29,14 +29,14 @@ ApiResult<int32_t> parse_parameter(const HttpRequest& request, const char* name,
 template <auto convert>
 ApiResult<> ApiServer::convert_text(Call& call) {
   const size_t bytes = call.request.body.size();
-  return call.caller->count_request(clock_.now()).map([&] {
+  return call.caller->count_requests(1, clock_.now()).map([&] {
     offload(
         call.exchange, call.caller->owner(), bytes,
         [front = front_, body = std::move(call.request.body), wall = clock_.wall()] {
           return (front->parser.*convert)(body, wall);
         },
-        [this, exchange = call.exchange, owner = call.caller->owner()](std::string body) {
-          front_->send_if_room(*exchange, owner, {.body = std::move(body)});
+        [this, exchange = call.exchange, caller = call.caller](std::string body) {
+          readers_.respond({.exchange = exchange, .caller = caller}, {.body = std::move(body)});
         });
   });
 }
@@ -96,17 +96,17 @@ ApiResult<> ApiServer::get_input_items(Call& call) {
   const ItemPage page{order == "asc", static_cast<size_t>(*limit),
                       std::string(request.parameter("after").value_or(""))};
   return reading_of(call, Form::kSnapshot).map([&](Reading reading) {
-    reading.take_snapshot = [this, page, id = reading.id, owner = call.caller->owner(),
+    reading.take_snapshot = [this, page, id = reading.id, caller = call.caller,
                              exchange = call.exchange](ApiResult<EarlierStream> saved) {
       if (!saved) return front_->send_error(*exchange, saved.error());
       const size_t bytes = encoded_bytes(saved->request);
       offload(
-          exchange, owner, bytes,
+          exchange, caller->owner(), bytes,
           [page, id, front = front_, request = std::move(saved->request)] {
             return list_input_items(id, request, page, front->tokenizer);
           },
-          [this, exchange, owner](std::string body) {
-            front_->send_if_room(*exchange, owner, {.body = std::move(body)});
+          [this, id, exchange, caller](std::string body) {
+            readers_.respond({.id = id, .exchange = exchange, .caller = caller}, {.body = std::move(body)});
           });
     };
     readers_.attach(std::move(reading));

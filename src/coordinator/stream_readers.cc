@@ -5,6 +5,7 @@
 #include "base/answer_layout.h"
 #include "base/check.h"
 #include "base/probe.h"
+#include "protocol/backlog.h"
 #include "text/request_check.h"
 
 namespace moehub {
@@ -12,13 +13,6 @@ namespace {
 
 constexpr const char* kUnknownStream = "this stream is expired or unknown";
 constexpr const char* kTooFewKnow = "too few coordinators that know this stream can be reached";
-
-// A reader waits while this much is on its way to its lane, since a full queue would break the link for all.
-// New tokens have more room, so that they do not wait for other readers to catch up.
-constexpr size_t kBacklogThatHoldsLarge = 1 << 20;
-constexpr size_t kBacklogThatHoldsAll = 24 << 20;
-constexpr size_t kSmallBytes = 1 << 10;
-constexpr Micros kLookForRoomInterval = 500;
 
 }  // namespace
 
@@ -123,7 +117,7 @@ void StreamReaders::begin_reading(Stream& stream, Reader& reader, const RecordVi
   reader.stage = Reader::Stage::kReading;
   stream.failed_for_reader = reader.failed;
   // A follower asks again, because a driver without readers gives way to one that has them.
-  if (stream.reading++ == 0) stream.following.answered_at.reset();
+  if (!reader.passive && stream.reading++ == 0) stream.following.answered_at.reset();
   deliver(reader, record);
 }
 
@@ -137,8 +131,7 @@ void StreamReaders::deliver(Reader& reader, const RecordView& record) {
       (record.saved.size() - std::min<size_t>(reader.delivered, record.saved.size())) * sizeof(Token) +
       (reader.told_opened ? 0 : encoded_bytes(record.request));
   if (bytes == 0) return;
-  const size_t most = bytes <= kSmallBytes ? kBacklogThatHoldsAll : kBacklogThatHoldsLarge;
-  if (transport_.backlog(reader.key.lane) < most) return send_due(reader, record);
+  if (has_room_for(bytes, transport_, reader.key.lane)) return send_due(reader, record);
   MOEHUB_PROBE("readers.waited_for_room");
   reader.owed = true;
   owed_[reader.key.lane].push(reader.owner, reader.key.reader);
@@ -146,7 +139,7 @@ void StreamReaders::deliver(Reader& reader, const RecordView& record) {
 
 void StreamReaders::serve_owed() {
   for (auto& [lane, queue] : owed_) {
-    while (!queue.empty() && transport_.backlog(lane) < kBacklogThatHoldsLarge) {
+    while (!queue.empty() && has_room_for_large(transport_, lane)) {
       const auto found = readers_.find({lane, queue.pop()});
       if (found == readers_.end() || !std::exchange(found->second.owed, false)) continue;
       const std::optional<RecordView> record = replica_.view(found->second.stream);
@@ -289,7 +282,7 @@ void StreamReaders::detach_lane(Address lane) {
 void StreamReaders::leave_stream(Reader& reader) {
   Stream* stream = streams_.find(reader.stream);
   if (stream == nullptr || std::erase(stream->readers, &reader) == 0) return;
-  if (reader.stage == Reader::Stage::kReading) {
+  if (reader.stage == Reader::Stage::kReading && !reader.passive) {
     --stream->reading;
     stream->last_read_at = clock_.now();
   }

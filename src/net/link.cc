@@ -12,7 +12,8 @@ namespace moehub {
 namespace {
 
 // Data unacknowledged for this long breaks the link. Left alone, TCP would back off for minutes, and a healed
-// partition would stay unused for as long. A paused process is safe: its kernel still acknowledges.
+// partition would stay unused for as long. A paused process's kernel still acknowledges, until its socket is
+// full.
 constexpr int kUnacknowledgedLimitMs = 3000;
 
 Micros arrival_of(msghdr& message) {

@@ -171,6 +171,11 @@ Result<> TlsSession::decrypt(ByteView incoming, FrameReader& frames) {
 bool TlsSession::established() const { return SSL_is_init_finished(ssl_); }
 
 void TlsSession::encrypt(ByteView plain) {
+  if (records_with_key_ >= kRecordsPerKey) {
+    MOEHUB_CHECK(SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED));
+    records_with_key_ = 0;
+  }
+  records_with_key_ += plain.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
   MOEHUB_CHECK(SSL_write(ssl_, plain.data(), plain.size()) == static_cast<int>(plain.size()));
 }
 

@@ -44,6 +44,9 @@ class TlsSession {
  public:
   enum class Role : uint8_t { kDialler, kAcceptor };
 
+  // RFC 8446 allows one AES-GCM key about 24 million records.
+  static constexpr uint64_t kRecordsPerKey = 1 << 20;
+
   // Everything for the peer is appended to `outgoing`, starting with a dialler's first flight.
   TlsSession(const TlsContext& context, Role role, Bytes& outgoing);
   TlsSession(const TlsSession&) = delete;
@@ -66,6 +69,7 @@ class TlsSession {
   ByteView incoming_;
   Bytes& outgoing_;
   bool from_gateway_ = false;
+  uint64_t records_with_key_ = 0;
 };
 
 }  // namespace moehub

@@ -109,7 +109,6 @@ class Connection final : public std::enable_shared_from_this<Connection> {
   };
 
   void respond(const HttpResponse& response) {
-    answer_room_ = response.body_room;
     append_head(response.status, response.content_type, response.headers);
     if (response.status != 204)
       fmt::format_to(std::back_inserter(unsent_), "Content-Length: {}\r\n", response.body.size());
@@ -314,7 +313,6 @@ class Connection final : public std::enable_shared_from_this<Connection> {
   void await_next() {
     if (closed()) return;
     ++answers_sent_;
-    answer_room_.reset();
     if (const auto on_change = std::exchange(on_change_, nullptr)) on_change();
     unsent_.shrink_to_fit();
     sending_.shrink_to_fit();
@@ -406,7 +404,6 @@ class Connection final : public std::enable_shared_from_this<Connection> {
     side_timer_.cancel();
     parser_.reset();
     body_room_.reset();
-    answer_room_.reset();
     ticket_.reset();
     if (const auto on_change = std::exchange(on_change_, nullptr)) on_change();
   }
@@ -439,7 +436,6 @@ class Connection final : public std::enable_shared_from_this<Connection> {
 
   std::string unsent_;
   std::string sending_;  // in an asynchronous write
-  std::shared_ptr<void> answer_room_;
   std::function<void()> on_change_;
   uint64_t answers_sent_ = 0;
 };

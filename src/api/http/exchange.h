@@ -37,7 +37,6 @@ struct HttpResponse {
   std::string body;
   std::string content_type = "application/json";
   HttpHeaders headers;
-  std::shared_ptr<void> body_room;  // kept until the body has been sent
 };
 
 // One request's way back to its client: respond(), or begin_events(), write()s and a last write().

@@ -81,6 +81,10 @@ class ListenerTest : public testing::Test, public HttpHandler {
     if (request.path.starts_with("/where"))
       return exchange->respond(
           {.body = "<" + std::string(request.header("host")) + request.path + " " + request.query + ">"});
+    if (request.path == "/late") {
+      if (const auto earlier = std::exchange(held_, exchange)) earlier->write("stray", false);
+      return exchange->respond({.body = "<>"});
+    }
     if (request.path == "/keep") {
       kept_.push_back(std::move(request));
       return exchange->respond({.body = "<>"});
@@ -113,6 +117,15 @@ TEST_F(ListenerTest, AnswersPipelinedRequestsInOrder) {
           .send(post("/echo", "a") + post("/short", "") + post("/private", "") + post("/echo", "b", kClose))
           .read_to_end();
   EXPECT_THAT(text, testing::ContainsRegex("<a>.*chunked.*6\r\nfirst\n\r\n0\r\n\r\nHTTP/1.1 401.*<b>$"));
+}
+
+TEST_F(ListenerTest, AnExchangeThatIsKeptReachesNoLaterAnswerAndHoldsNoPlace) {
+  const std::string text = Client(listen()).send(post("/late", "") + post("/late", "", kClose)).read_to_end();
+  EXPECT_THAT(text, testing::ContainsRegex("<>HTTP/1.1 200.*<>$"));
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(30);
+  while (listener_->connections() > 0 && std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  EXPECT_EQ(listener_->connections(), 0);
 }
 
 TEST_F(ListenerTest, ReadsARequestThatComesByteByByteOrInChunks) {

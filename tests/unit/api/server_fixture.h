@@ -17,12 +17,14 @@ class FakeClient final : public HttpExchange {
     EXPECT_FALSE(complete);
     response = given;
     complete = true;
+    if (on_complete) on_complete();
   }
   void begin_events(const HttpHeaders& headers) override { response = {.headers = headers}; }
   void write(std::string_view events, bool last) override {
     EXPECT_FALSE(complete);
     response.body += events;
     complete = last;
+    if (last && on_complete) on_complete();
     ++writes;
   }
   void abort() override { gone = true; }
@@ -51,6 +53,7 @@ class FakeClient final : public HttpExchange {
   bool gone = false;
   int writes = 0;
   std::function<void()> on_change;
+  std::function<void()> on_complete;
 };
 
 using ClientPtr = std::shared_ptr<FakeClient>;

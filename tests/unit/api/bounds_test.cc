@@ -1,0 +1,307 @@
+// What a client can make an API lane hold or do.
+
+#include <gmock/gmock.h>
+
+#include "api/gatekeeper.h"
+#include "support/temp_dir.h"
+#include "unit/api/server_fixture.h"
+
+namespace moehub {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+
+TEST(SharedRoom, GivesOneOwnerHalfAndTheNextHalfOfTheRest) {
+  const auto room = std::make_shared<SharedRoom>(1000);
+  RoomShare first(room, 1);
+  RoomShare second(room, 1);
+  ASSERT_TRUE(first.try_resize(300));
+  EXPECT_FALSE(second.try_resize_large(100));
+  EXPECT_FALSE(second.try_resize(201));
+  ASSERT_TRUE(second.try_resize(200));
+  {
+    RoomShare others(room, 2);
+    EXPECT_FALSE(others.try_resize(251));
+    EXPECT_TRUE(others.try_resize(250));
+  }
+  ASSERT_TRUE(second.try_resize(0));
+  EXPECT_TRUE(first.try_resize(5000)) << "what is alone must fit some day";
+}
+
+class ApiBounds : public ServerFixture {
+ protected:
+  static constexpr uint32_t kTokens = 10'000;
+
+  HttpHeaders new_key(const KeyHolder& holder) {
+    return {{"authorization", "Bearer " + add_key(file_, holder).value()}};
+  }
+  ClientPtr ask(const HttpHeaders& key, const json& extra = json::object()) {
+    json body{{"input", "hello"}, {"max_output_tokens", kTokens}, {"stream", true}};
+    body.update(extra);
+    return call("POST", "/v1/responses", body, key);
+  }
+  static void resume_taking(FakeClient& client) {
+    client.stalled = false;
+    client.on_change();
+  }
+
+  TempDir folder_;
+  std::filesystem::path file_ = folder_.path() / "keys.toml";
+  const std::vector<Token> tokens_ = std::vector<Token>(kTokens, 300);
+};
+
+TEST_F(ApiBounds, WritesNothingAfterTheEndOfAnAnswerWhoseStreamGoesOn) {
+  const HttpHeaders key = new_key({.name = "ann", .max_streams = 1});
+  start(file_);
+  const ClientPtr client = ask(key, {{"background", true}});
+  const Submit submit = accept();
+  ASSERT_TRUE(revoke_key(file_, "ann"));
+  network_.run_for(2 * kSecond);
+  ASSERT_TRUE(client->complete);
+  reply(Delivered{submit.reader});
+  EXPECT_THAT(client->response.body, testing::Not(HasSubstr("computing")));
+}
+
+TEST_F(ApiBounds, ARevocationDoesNotWaitForTheKeepAlivePeriod) {
+  const HttpHeaders key = new_key({.name = "ann"});
+  start(file_, {.keep_alive_period = 3600 * kSecond});
+  const ClientPtr client = ask(key);
+  accept();
+  ASSERT_TRUE(revoke_key(file_, "ann"));
+  network_.run_for(kSecond / 2);
+  EXPECT_EQ(client->events().back()["code"], "invalid_api_key");
+}
+
+TEST_F(ApiBounds, WordsLargePiecesOffTheLaneAndNothingElse) {
+  start();
+  ask({});
+  finish_with(accept().reader, {300, 301}, Finish::kStop);
+  EXPECT_EQ(answers_worded_away_, 0);
+
+  const ClientPtr streamed = ask({});
+  finish_with(accept().reader, tokens_, Finish::kLength);
+  EXPECT_EQ(answers_worded_away_, 1);
+  EXPECT_EQ(streamed->events().size(), 4 + kTokens + 4 + 1);
+
+  const ClientPtr whole = ask({}, {{"stream", false}});
+  finish_with(accept().reader, tokens_, Finish::kLength);
+  EXPECT_EQ(answers_worded_away_, 2);
+  EXPECT_EQ(whole->json()["usage"]["output_tokens"], kTokens);
+}
+
+TEST_F(ApiBounds, AnAnswerWaitsForItsKeysRoomButNotForEver) {
+  start({}, {.readers_bytes = 1 << 20});
+  const auto ask_whole = [this] {
+    ClientPtr client = ask({}, {{"stream", false}});
+    client->stalled = true;
+    finish_with(accept().reader, tokens_, Finish::kLength);
+    return client;
+  };
+  std::vector<ClientPtr> clients{ask_whole()};
+  while (clients.back()->complete && clients.size() < 100) clients.push_back(ask_whole());
+  ASSERT_FALSE(clients.back()->complete);
+  resume_taking(*clients.front());
+  network_.run_for(kSecond);
+  EXPECT_EQ(clients.back()->response.status, 200);
+
+  const ClientPtr last_client = ask_whole();
+  network_.run_for(40 * kSecond);
+  EXPECT_EQ(last_client->response.status, 429);
+  EXPECT_EQ(last_client->json()["error"]["resumable"], true);
+  EXPECT_EQ(last_client->header("X-Stream-Id"), last<Submit>().id.to_string());
+}
+
+TEST_F(ApiBounds, AnErasureDropsTheTokensThatAClientHasNotTaken) {
+  start();
+  for (const bool ended : {false, true}) {
+    const ClientPtr client = ask({});
+    const Submit submit = accept();
+    client->stalled = true;
+    if (ended) {
+      finish_with(submit.reader, tokens_, Finish::kLength);
+      network_.run_for(kSecond);
+      reply(FoundErased{last<AskWhichErased>().ids});
+    } else {
+      reply(Delivered{submit.reader, 0, tokens_});
+      reply(Refused{submit.reader, Refusal::kNotFound});
+    }
+    resume_taking(*client);
+    settle();
+    ASSERT_EQ(client->events().size(), 4 + 1);
+    EXPECT_EQ(client->events().back()["code"], "stream_not_found");
+  }
+}
+
+TEST_F(ApiBounds, RefusesToWordASavedRequestThatNoParserMade) {
+  const std::function<void(Request&)> spoilers[] = {
+      [](Request& request) { request.generation.prompt = {UINT32_MAX}; },
+      [](Request& request) { request.generation.extras = Extras{.top_logprobs = INT32_MAX}; },
+      [](Request& request) {
+        const std::string nested =
+            R"({"a":)" + std::string(1'000'000, '[') + std::string(1'000'000, ']') + "}";
+        request.presentation = Presentation{.shape = Shape::kResponse, .echoed = nested}.encode();
+      }};
+  start();
+  ask({});
+  const Submit sound = accept();
+  for (const auto& spoil : spoilers) {
+    Submit submit = sound;
+    spoil(submit.request);
+    const ClientPtr client = call("GET", "/v1/responses/" + submit.id.to_string() + "/input_items");
+    replay(submit, {}, Finish::kCancelled);
+    EXPECT_EQ(client->response.status, 409);
+  }
+}
+
+TEST_F(ApiBounds, AListIsRefusedOnlyIfNoneOfItsChoicesGetsOn) {
+  start();
+  const auto ask_for_two = [this] {
+    control_.clear();
+    return call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}});
+  };
+  const ClientPtr refused = ask_for_two();
+  for (const Submit& submit : control_.all<Submit>())
+    reply(Refused{submit.reader, Refusal::kOverloaded, "full"});
+  EXPECT_EQ(refused->response.status, 429);
+
+  const ClientPtr served = ask_for_two();
+  const Submit first = control_.all<Submit>().front();
+  reply(Opened{first.reader, first.id, first.request});
+  reply(Refused{last<Submit>().reader, Refusal::kOverloaded, "full"});
+  finish_with(first.reader, {2}, Finish::kStop);
+  ASSERT_EQ(control_.count<Submit>(), 3);
+  finish_with(accept().reader, {2}, Finish::kStop);
+  EXPECT_EQ(served->json()["choices"].size(), 2);
+}
+
+TEST_F(ApiBounds, AListPastAKeysLimitIsRefusedForGoodAndNoRefusedListIsCharged) {
+  const HttpHeaders few_streams = new_key({.name = "ann", .max_streams = 8});
+  const HttpHeaders slow = new_key({.name = "ben", .requests_per_minute = 10});
+  start(file_);
+  const auto ask_for = [this](const HttpHeaders& key, size_t prompts, size_t n = 1) {
+    return call("POST", "/v1/completions", {{"prompt", std::vector<std::string>(prompts, "Hi")}, {"n", n}},
+                key);
+  };
+  EXPECT_EQ(ask_for(few_streams, 9)->json()["error"]["param"], "prompt");
+  EXPECT_EQ(ask_for(few_streams, 1, 9)->json()["error"]["param"], "n");
+  EXPECT_EQ(ask_for(slow, 11)->response.status, 400);
+  ask_for(slow, 1);
+  const ClientPtr early = ask_for(slow, 10);
+  ASSERT_EQ(early->response.status, 429);
+  network_.run_for(std::stoi(early->header("Retry-After")) * kSecond);
+  ask_for(slow, 10);
+  EXPECT_EQ(control_.count<Submit>(), 11);
+}
+
+TEST_F(ApiBounds, APollKeepsAStreamComputingOnlyWithASlot) {
+  const HttpHeaders key = new_key({.name = "ann", .max_streams = 1});
+  start(file_);
+  const ClientPtr leaver = ask(key);
+  const Request request = accept().request;
+  leaver->gone = true;
+  leaver->on_change();
+  const auto poll_wakes = [&](const StreamId& id) {
+    const ClientPtr client = call("GET", "/v1/responses/" + id.to_string(), {}, key);
+    EXPECT_TRUE(last<Attach>().passive);
+    reply(Opened{last<Attach>().reader, id, request});
+    EXPECT_EQ(client->json()["status"], "in_progress");
+    return !last<Attach>().passive;
+  };
+  EXPECT_TRUE(poll_wakes({0, 1}));
+  EXPECT_FALSE(poll_wakes({0, 2}));
+  EXPECT_EQ(ask(key)->response.status, 429);
+  network_.run_for(Settings().reader_grace + kSecond);
+  EXPECT_TRUE(poll_wakes({0, 2}));
+}
+
+TEST_F(ApiBounds, ABackgroundStreamKeepsItsSlotThroughAStallAndIsNoOpenAnswer) {
+  const HttpHeaders key = new_key({.name = "ann", .max_streams = 1});
+  start(file_);
+  ask(key, {{"background", true}, {"stream", false}});
+  const Submit submit = accept();
+  EXPECT_FALSE(last<AnswersOpen>().any);
+  reply(Refused{submit.reader, Refusal::kStalled, "no progress"});
+  network_.run_for(kSecond);
+  EXPECT_EQ(ask(key)->response.status, 429);
+  replay(submit, {2}, Finish::kStop);
+  ask(key);
+  EXPECT_EQ(control_.count<Submit>(), 2);
+}
+
+// The client's next request may reach another lane at that very moment.
+TEST_F(ApiBounds, ASlotIsFreeBeforeTheClientHearsThatItsStreamHasEnded) {
+  const std::string key = add_key(file_, {.name = "ann", .max_streams = 1}).value();
+  const HttpHeaders headers{{"authorization", "Bearer " + key}};
+  start(file_);
+  int times_free = 0;
+  const auto try_slot = [&] { times_free += front_->keyring->find(key)->take_slot({9, 9}).has_value(); };
+  for (const bool streamed : {false, true}) {
+    ask(headers, {{"stream", streamed}})->on_complete = try_slot;
+    finish_with(accept().reader, {2}, Finish::kStop);
+  }
+  ask(headers);
+  call("POST", "/v1/streams/" + accept().id.to_string() + "/cancel", {}, headers)->on_complete = try_slot;
+  reply(Ended{last<Cancel>().reader, Finish::kCancelled});
+  EXPECT_EQ(times_free, 3);
+}
+
+TEST_F(ApiBounds, AnAnswerIsOpenUntilItsLastByteHasLeft) {
+  start();
+  const auto open_until_taken = [this](FakeClient& client) {
+    ASSERT_TRUE(client.complete);
+    EXPECT_TRUE(last<AnswersOpen>().any);
+    resume_taking(client);
+    settle();
+    EXPECT_FALSE(last<AnswersOpen>().any);
+  };
+  const ClientPtr choices = call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}});
+  choices->stalled = true;
+  for (const Submit& submit : control_.all<Submit>()) {
+    reply(Opened{submit.reader, submit.id, submit.request});
+    finish_with(submit.reader, {2}, Finish::kStop);
+  }
+  open_until_taken(*choices);
+
+  const auto tokenized = std::make_shared<FakeClient>();
+  tokenized->stalled = true;
+  server_->handle({"POST", "/tokenize", "", {}, json{{"prompt", std::string(100'000, '~')}}.dump()},
+                  tokenized);
+  settle();
+  open_until_taken(*tokenized);
+}
+
+TEST_F(ApiBounds, AGatewaysRequestPassesOnlyWithAKeyThatMayMakeIt) {
+  const KeyHolder ann{.name = "ann"};
+  const KeyHolder root{.name = "root", .admin = true};
+  const std::string anns = add_key(file_, ann).value();
+  const std::string roots = add_key(file_, root).value();
+  const std::unique_ptr<Keyring> keyring = Keyring::open(file_).value();
+  Gatekeeper gatekeeper(*keyring, control_lane_, {&control_});
+  const auto passes = [&]<typename Message>(const std::string& key, const Message& message) {
+    Bytes inner;
+    Bytes outer;
+    wire::encode(message, inner);
+    wire::encode(OnBehalf{key, Message::kKind, inner}, outer);
+    control_.clear();
+    gatekeeper.on_message({lane_.self(), OnBehalf::kKind, outer});
+    EXPECT_FALSE(gateway_may_send(Message::kKind));
+    return control_.count<Message>() == 1;
+  };
+  const auto only_ann_may = [&](const auto& message) {
+    return passes(anns, message) && !passes(roots, message) && !passes(hash_key(anns), message);
+  };
+  EXPECT_TRUE(only_ann_may(Submit{.request = {.owner = ann.owner()}}));
+  EXPECT_TRUE(only_ann_may(FindKeyed{.query = {.owner = ann.owner()}}));
+  EXPECT_TRUE(only_ann_may(Attach{.owner = ann.owner()}));
+  EXPECT_TRUE(only_ann_may(Cancel{.owner = ann.owner()}));
+  EXPECT_TRUE(only_ann_may(Erase{.owner = ann.owner()}));
+  EXPECT_FALSE(passes(anns, Erase{.owner = ann.owner(), .all = true}));
+  EXPECT_TRUE(passes(roots, Erase{.owner = ann.owner(), .all = true}));
+  EXPECT_FALSE(passes(anns, AdminCommand{}));
+  EXPECT_TRUE(passes(roots, AdminCommand{}));
+  EXPECT_FALSE(passes(roots, AnswersOpen{}));
+}
+
+}  // namespace
+}  // namespace moehub
