@@ -74,6 +74,7 @@ Micros Committer::poll() {
     add(entry_of(key_of_slot(log_.position), log_));
     log_.runs.runs.clear();
     log_.runs.tokens.clear();
+    log_.saved.reset();
     ++log_.position;
   }
   add(entry_of(key_of(KeyKind::kHeader), StoredHeader{group_.begin_commit(), log_.position - 1}));
@@ -125,24 +126,31 @@ void Committer::clear_log() {
 
 void Committer::add_record(Record& record) {
   const Rewrite rewrite = std::exchange(record.rewrite, Rewrite::kNothing);
+  const uint32_t saved = std::max(record.progress.saved, record.ended() ? 0 : record.saved_in_doubt);
   if (record.dropped) {
     record.logged_at = 0;
     add({key_of(KeyKind::kUnfinished, record.id)});
     erase_body(record.id);
   } else if (rewrite == Rewrite::kTokens) {
     record.add_run_to(log_.runs, record.written);
+    if (saved > record.progress.saved) {
+      if (!log_.saved) log_.saved.emplace();
+      log_.saved->push_back({record.id, saved, record.hash_before(saved)});
+    }
     if (record.logged_at == 0) logged_.emplace_back(record.logged_at = log_.position, record.id);
   } else {
     record.logged_at = 0;
     if (rewrite == Rewrite::kAll) add(entry_of(key_of(KeyKind::kOrigin, record.id), record.origin));
     if (record.ended()) add({key_of(KeyKind::kUnfinished, record.id)});
-    add(entry_of(key_of(record.ended() ? KeyKind::kFinished : KeyKind::kUnfinished, record.id),
-                 record.progress));
+    RecordProgress stored = record.progress;
+    stored.saved = saved;
+    add(entry_of(key_of(record.ended() ? KeyKind::kFinished : KeyKind::kUnfinished, record.id), stored));
   }
   record.written = record.length();
   record.writing = true;
   // Trust is judged now: what the member merges later, and is trusted for, is not in this commit.
   reports_.push_back(record.report(group_.trust_for(record.origin)));
+  reports_.back().saved = saved;
 }
 
 void Committer::write(Store::Entries batch) {

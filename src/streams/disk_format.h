@@ -37,8 +37,15 @@ struct StoredHeader {
   uint64_t log_position = 0;
 };
 
+struct SavedPrefix {
+  StreamId id;
+  uint32_t count = 0;
+  uint32_t hash = 0;  // of that many tokens
+};
+
 struct LogEntry {
   uint64_t position = 0;
+  wire::Added<std::vector<SavedPrefix>> saved;  // those that were in doubt
   TokenRuns runs;
 };
 

@@ -118,9 +118,14 @@ void ReportExchange::review(Record& record) {
   if (record.watch == WatchState::kOpening) announce(record);
   if (record.ended() || record.dropped) return;
   const uint32_t saved = record.progress.saved;
+  const uint32_t saved_in_doubt = record.saved_in_doubt;
   if (const auto ending = tally(record, group_)) {
     table_.end(record, *ending);
     return announce(record);
+  }
+  if (record.saved_in_doubt > std::max(saved_in_doubt, record.progress.saved)) {
+    MOEHUB_PROBE("records.saved_in_doubt");
+    table_.touch(record, Rewrite::kTokens);
   }
   const bool progressed = record.progress.saved > saved;
   if (progressed) announce(record);

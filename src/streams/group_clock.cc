@@ -1,6 +1,7 @@
 #include "streams/group_clock.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probe.h"
 
@@ -16,7 +17,12 @@ constexpr Micros kTimeToBelieveAJump = kReadingLife + kSecond / 2;
 }  // namespace
 
 GroupClock::GroupClock(Seat size, Micros max_skew, const Clock& clock)
-    : majority_(size / 2 + 1), max_skew_(max_skew), clock_(clock), peers_(size), latest_(own_offset()) {
+    : majority_(size / 2 + 1),
+      max_skew_(max_skew),
+      clock_(clock),
+      peers_(size),
+      latest_(own_offset()),
+      own_(latest_) {
   update(0);
 }
 
@@ -40,38 +46,42 @@ void GroupClock::read(Seat peer, const ClockReading& reading, bool is_answer) {
   const Micros least = reading.wall - now;
   from.offset = std::clamp(from.offset.value_or(least), least, reading.wall - from.read_at);
   from.agreed_lead = reading.agreed_lead;
+  latest_ = std::max(latest_, least);
 }
 
 void GroupClock::update(MemberSet live_peers) {
-  std::vector<Micros> clocks{own_offset()};
+  const Micros now = clock_.now();
+  const Micros own_before = std::exchange(own_, own_offset());
+  if (std::abs(own_ - own_before) >= kLeastJump) own_set_at_ = now;
+  const Micros read_since = std::max(now - kReadingLife, own_set_at_);
+  std::vector<Micros> clocks{own_};
   std::vector<Micros> remembered;
   for (Seat seat = 0; seat < peers_.size(); ++seat) {
     const Peer& peer = peers_[seat];
-    if ((live_peers & only(seat)) == 0 || !peer.offset || clock_.now() - peer.read_at > kReadingLife)
-      continue;
+    if ((live_peers & only(seat)) == 0 || !peer.offset || peer.read_at < read_since) continue;
     clocks.push_back(*peer.offset);
     if (peer.agreed_lead) remembered.push_back(*peer.offset + *peer.agreed_lead);
   }
   std::ranges::sort(clocks);
-  latest_ = clocks.back();
+  latest_ = std::max(latest_, own_);
 
   if (has_agreement(clocks)) {
     const Agreement agreement{clocks[clocks.size() - majority_], clocks[majority_ - 1]};
     if (believes(agreement)) agreed_ = agreement;
-    remembered = {agreement.not_passed};
+    if (agreed_) remembered = {agreement.not_passed};
   } else {
     jump_.reset();
   }
   if (agreed_) {
     remembered.push_back(agreed_->not_passed);
     reached_ = agreed_->reached;
-  } else if (clocks.size() >= majority_) {
-    reached_ = clocks[clocks.size() - majority_];
   }
   known_.reset();
   if (remembered.empty()) return;
   const auto [earliest, latest] = std::ranges::minmax(remembered);
-  if (latest - earliest <= max_skew_) known_ = latest;
+  if (latest - earliest > max_skew_) return;
+  known_ = latest_ = latest;
+  if (!agreed_) reached_ = std::min(own_, earliest);
 }
 
 bool GroupClock::has_agreement(const std::vector<Micros>& sorted) const {
@@ -83,7 +93,10 @@ bool GroupClock::has_agreement(const std::vector<Micros>& sorted) const {
 
 bool GroupClock::believes(const Agreement& agreement) {
   const auto is_near = [&](Micros offset) { return std::abs(agreement.reached - offset) < kLeastJump; };
-  if (agreed_ && majority_ > 1 && !is_near(agreed_->reached)) {
+  // A first agreement that includes this clock is real, since that has not been set since the others were
+  // read.
+  const bool is_sure = agreed_ ? is_near(agreed_->reached) : std::abs(agreement.reached - own_) <= max_skew_;
+  if (majority_ > 1 && !is_sure) {
     if (!jump_ || !is_near(*jump_)) {
       MOEHUB_PROBE("records.clocks_jumped");
       jump_ = agreement.reached;

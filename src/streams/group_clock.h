@@ -23,9 +23,10 @@ class GroupClock {
 
   // Whether wall() may date a request. It may not while clocks disagree and nobody remembers which is right.
   bool is_known() const { return known_.has_value(); }
-  // While the time is not known, the latest of the clocks, so that it shortens no stream's life.
+  // While the time is not known, the latest that any clock has shown since, so that it shortens no stream's
+  // life.
   Micros wall() const { return clock_.now() + known_.value_or(latest_); }
-  // A time that a majority's clocks have reached, or 0 if too few have been read.
+  // A time that a majority's clocks have reached, or 0 if none has been known yet.
   Micros majority_wall() const { return reached_ ? clock_.now() + *reached_ : 0; }
   bool own_is_far_off() const;
 
@@ -57,6 +58,8 @@ class GroupClock {
   std::optional<Micros> known_;
   std::optional<Micros> reached_;
   Micros latest_;
+  Micros own_;
+  Micros own_set_at_ = 0;
 };
 
 }  // namespace moehub

@@ -17,6 +17,18 @@ void compare_tokens(LastReport& answer, Record& record) {
   record.diverged |= !same;
 }
 
+// 0 if they are no majority.
+uint32_t length_on_majority(const Record& record, const ReplicaGroup& group, MemberSet members) {
+  std::array<uint32_t, kMaxMembers> lengths{};  // longest first
+  for (Seat member = 0; member < group.size(); ++member) {
+    const uint32_t length = (members & only(member)) != 0 ? record.answers[member].agreed : 0;
+    Seat place = member;
+    for (; place > 0 && lengths[place - 1] < length; --place) lengths[place] = lengths[place - 1];
+    lengths[place] = length;
+  }
+  return lengths[group.majority() - 1];
+}
+
 // A diverged stream cannot carry on, so there is nothing to gain by waiting for current members.
 Trust trust_to_cut_short(const Record& record) { return record.diverged ? Trust::kSaves : Trust::kFull; }
 
@@ -58,21 +70,22 @@ std::optional<RecordEnding> tally(Record& record, const ReplicaGroup& group) {
   // A member votes only at the ballot that it has promised, so a value that it merely copied is no vote.
   const Stand voting{progress.stand.accepted, progress.stand.accepted};
   const MemberSet trusted = answered(record, group, Trust::kSaves);
-  std::array<uint32_t, kMaxMembers> lengths{};  // longest first
-  Seat voters = 0;
+  // What its own disk says was saved needs no trust.
+  const MemberSet heard = trusted | (answered(record, group, Trust::kNone) & only(group.self()));
+  MemberSet voters = 0;
   for (Seat member = 0; member < group.size(); ++member) {
-    if ((trusted & only(member)) == 0) continue;
+    if ((heard & only(member)) == 0) continue;
     LastReport& answer = record.answers[member];
     compare_tokens(answer, record);
     progress.saved = std::max(progress.saved, std::min(answer.saved, answer.agreed));
-    if (answer.stand != voting) continue;
-    Seat place = voters++;
-    for (; place > 0 && lengths[place - 1] < answer.agreed; --place) lengths[place] = lengths[place - 1];
-    lengths[place] = answer.agreed;
+    if (answer.stand == voting) voters |= trusted & only(member);
   }
-  if (voters >= group.majority()) {
+  if (group.is_majority(voters)) {
     if (progress.value.reason == Finish::kNone) {
-      progress.saved = std::max(progress.saved, lengths[group.majority() - 1]);
+      const MemberSet sure = voters & answered(record, group, Trust::kFull);
+      progress.saved = std::max(progress.saved, length_on_majority(record, group, sure));
+      if (sure != voters)
+        record.saved_in_doubt = std::max(record.saved_in_doubt, length_on_majority(record, group, voters));
     } else if (progress.value.length >= progress.saved) {
       return progress.value;
     }

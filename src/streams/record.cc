@@ -152,6 +152,7 @@ void Record::replace_tokens(const RecordProgress& other) {
   hashes_.resize(1);
   hash_new_tokens();
   answers = {};
+  saved_in_doubt = 0;
 }
 
 void Record::end(RecordEnding ending, Micros wall) {

@@ -75,6 +75,9 @@ struct Record {
   RecordProgress progress;
   Micros active_at = 0;
   bool diverged = false;
+  // Tokens on a majority only by the word of a disk that may be an old copy. They count as saved once this
+  // count is on disk too, so that no restart lets an ending which that copy had forgotten cut them.
+  uint32_t saved_in_doubt = 0;
 
   // The table's.
   Rewrite rewrite = Rewrite::kNothing;

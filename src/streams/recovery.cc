@@ -80,6 +80,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     for (const LogEntry& entry : log_) {
       for_each_run(entry.runs,
                    [this](const TokenRun& run, std::span<const Token> tokens) { replay(run, tokens); });
+      for (const SavedPrefix& saved : entry.saved.value_or(std::vector<SavedPrefix>{})) replay(saved);
     }
     done_(std::move(recovered_));
   }
@@ -198,6 +199,17 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     if (record.extend(run, tokens) != Growth::kGrew && run.driver <= record.progress.driver) return;
     MOEHUB_PROBE("records.log_replayed");
     record.progress.driver = std::max(record.progress.driver, run.driver);
+    record.rewrite = Rewrite::kProgress;
+  }
+
+  void replay(const SavedPrefix& saved) {
+    const auto found = recovered_.unfinished.find(saved.id);
+    if (found == recovered_.unfinished.end()) return;
+    Record& record = found->second;
+    if (saved.count <= record.progress.saved || saved.count > record.length() ||
+        record.hash_before(saved.count) != saved.hash)
+      return;
+    record.progress.saved = saved.count;
     record.rewrite = Rewrite::kProgress;
   }
 

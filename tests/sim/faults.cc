@@ -6,6 +6,8 @@
 namespace moehub {
 namespace {
 
+constexpr Micros kLargeSkew = 10'000 * kSecond;
+
 // How many of the member's commits this disk knows of.
 uint64_t write_counter_of(NodeId member, const std::map<std::string, Bytes>& disk) {
   const auto stored = disk.find(key_of(KeyKind::kHeader));
@@ -23,7 +25,8 @@ Faults::Faults(SimCluster& cluster, Clients& clients)
       dice_(cluster.dice),
       network_(cluster.network),
       longest_(dice_.pick({kSecond / 5, 2 * kSecond, 8 * kSecond, 30 * kSecond})),
-      coordinator_percent_(dice_.pick({10, 50, 90})) {
+      coordinator_percent_(dice_.pick({10, 50, 90})),
+      declares_(dice_.one_in(4)) {
   cluster.observers.emplace_back([this](Address to, const Envelope& envelope) { on_send(to, envelope); });
   while (kinds_.empty()) {
     for (const auto kind : {&Faults::crash,
@@ -41,6 +44,7 @@ Faults::Faults(SimCluster& cluster, Clients& clients)
                             &Faults::fill_disk,
                             &Faults::slow_disk,
                             &Faults::skew_clock,
+                            &Faults::pass_a_wrong_time_on,
                             &Faults::drain,
                             &Faults::terminate,
                             &Faults::hang_disk,
@@ -55,6 +59,7 @@ Faults::Faults(SimCluster& cluster, Clients& clients)
       if (dice_.one_in(3)) kinds_.push_back(kind);
     }
   }
+  if (declares_) kinds_.insert(kinds_.end(), {&Faults::declare_lost, &Faults::let_a_declaration_lapse});
 }
 
 void Faults::inflict_one() {
@@ -341,8 +346,11 @@ bool Faults::replace_disk(SimNode& node, std::map<std::string, Bytes> contents) 
   cluster_.note("{} {}", wiped ? "wipe" : "roll back", node.name);
   cluster_.disk_rolled_back |= !wiped;
   node.disk_damaged = true;  // the crash looked again
+  const bool copied = !wiped && (declares_ || dice_.one_in(3));
+  if (copied) MOEHUB_PROBE("fault.copied_files");
+  if (copied) node.disk.place = dice_.bits();
   const auto cannot_notice = [&](const SimNode* peer) {
-    if (peer == &node) return false;
+    if (peer == &node || copied) return false;
     if (peer->disk.is_damaged()) return true;
     return wiped ? peer->disk_new
                  : write_counter_of(node.id, peer->disk.contents) <= write_counter_of(node.id, contents);
@@ -383,13 +391,75 @@ void Faults::hang_disk() {
 
 void Faults::skew_clock() {
   MOEHUB_PROBE("fault.clock_skew");
-  const uint32_t index = dice_.between(0, cluster_.coordinators.size() - 1);
-  const SimNode& node = *cluster_.coordinators[index];
-  const Micros most = index < cluster_.minority() ? 10'000 * kSecond : kSmallSkew;
+  SimNode& node = any_coordinator();
+  const Micros most = cluster_.minority() > 0 && dice_.one_in(2) ? kLargeSkew : kSmallSkew;
   const Micros skew = dice_.duration(kMillisecond, most) * dice_.pick({-1, 1});
+  set_clock(node, skew);
+  undo_later([this, &node] { set_clock(node, 0); });
+}
+
+// One clock after another shows the same wrong time, and each is stopped or cut off while it does.
+void Faults::pass_a_wrong_time_on() {
+  if (cluster_.minority() == 0) return skew_clock();
+  MOEHUB_PROBE("fault.wrong_time_passed_on");
+  const Micros skew = kLargeSkew * dice_.pick({-1, 1, 1});
+  Micros delay = 0;
+  for (size_t turn = 0; turn <= cluster_.minority(); ++turn) {
+    SimNode& node = *dice_.pick(cluster_.coordinators);
+    after(delay, [=, this, &node] { set_clock(node, skew); });
+    delay += dice_.duration(kSecond / 5, 4 * kSecond);
+    after(delay, [this, &node] {
+      victim_ = &node;
+      (this->*dice_.pick({&Faults::crash, &Faults::lose_power, &Faults::pause, &Faults::cut_off}))();
+      set_clock(node, 0);
+    });
+  }
+}
+
+void Faults::set_clock(SimNode& node, Micros skew) {
+  std::erase(far_off_, &node);
+  if (std::abs(skew) > kSmallSkew) {
+    if (far_off_.size() == cluster_.minority()) set_clock(*far_off_.front(), 0);
+    far_off_.push_back(&node);
+  }
   cluster_.note("skew the clock of {} by {} us", node.name, skew);
   network_.set_wall_skew(node.id, skew);
-  undo_later([this, &node] { network_.set_wall_skew(node.id, 0); });
+}
+
+// The operator is wrong, and the coordinator comes back.
+void Faults::declare_lost() {
+  MOEHUB_PROBE("fault.declared_lost");
+  SimNode& node = any_coordinator();
+  crash_for_a_while(node);
+  for (uint32_t copies = dice_.between(1, 3); copies > 0; --copies) {
+    after(dice_.duration(1, longest_), [this, &node] {
+      cluster_.note("declare {} lost", node.name);
+      clients_.send_admin_command(*dice_.pick(cluster_.coordinators), AdminAction::kDeclareLost, node);
+    });
+  }
+}
+
+// A peer is away while the lost coordinator returns, and another that saw that then loses its disk.
+void Faults::let_a_declaration_lapse() {
+  if (cluster_.coordinators.size() != 3) return declare_lost();
+  MOEHUB_PROBE("fault.lapsed_declaration");
+  const size_t first = dice_.between(0, 2);
+  SimNode& lost = *cluster_.coordinators[first];
+  SimNode& unaware = *cluster_.coordinators[(first + 1) % 3];
+  SimNode& witness = *cluster_.coordinators[(first + 2) % 3];
+  cluster_.crash(lost);
+  after(kSecond / 50, [&] { clients_.send_admin_command(unaware, AdminAction::kDeclareLost, lost); });
+  after(kSecond / 20, [&] {
+    cluster_.crash(unaware);
+    cluster_.start(lost);
+  });
+  after(dice_.duration(kSecond, 3 * kSecond), [&] { clients_.add_user(); });
+  after(3 * kSecond + cluster_.scenario.answer_time(), [&] {
+    crash_for_a_while(lost);
+    replace_disk(witness, {});
+    cluster_.start(witness);
+    cluster_.start(unaware);
+  });
 }
 
 void Faults::drain() {

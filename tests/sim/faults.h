@@ -42,6 +42,9 @@ class Faults {
   void slow_disk();
   void hang_disk();
   void skew_clock();
+  void pass_a_wrong_time_on();
+  void declare_lost();
+  void let_a_declaration_lapse();
   void drain();
   void terminate();
   void add_worker();
@@ -53,6 +56,8 @@ class Faults {
   SimNode& any_node();
   SimNode& any_coordinator();
   void crash_for_a_while(SimNode& node);
+  // Sets another right first, if that is needed to keep a majority right.
+  void set_clock(SimNode& node, Micros skew);
   void restart_together(const std::vector<SimNode*>& workers);
   void roll_back_checkpoints(SimNode& worker);
   void harm_checkpoint(SimNode& worker, const std::string& name);
@@ -77,6 +82,10 @@ class Faults {
   uint32_t coordinator_percent_;
   std::vector<MessageKind> kinds_seen_;
   std::map<MessageKind, uint32_t> ambushes_;  // messages left until the strike; 0 for none
+  std::vector<SimNode*> far_off_;             // whose clocks are
+  // A declaration has the disks that are left taken at their word, so those seeds put back only copies of
+  // files.
+  bool declares_;
   SimNode* victim_ = nullptr;
   uint32_t faults_left_ = 100;  // faults beget faults, and could do so for ever
   bool healed_ = false;

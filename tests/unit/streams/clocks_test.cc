@@ -83,8 +83,34 @@ TEST_F(Clocks, TwoThatDisagreeAndRememberNothingDateNoRequest) {
     EXPECT_FALSE((*member)->has_passed(true_time() + kSecond));
   }
   c_.start();
-  wait();
+  wait(3 * kSecond);
   expect_right_time(b_);
+}
+
+TEST_F(Clocks, AWrongTimeThatMovesJustAfterAStartIsNoAgreement) {
+  create(a_);
+  c_.crash();
+  set_clock(b_, kHours);
+  restart(a_);
+  restart(b_);
+  wait();
+  set_clock(b_, 0);
+  set_clock(a_, kHours);
+  for (int turn = 0; turn < 100; ++turn) {
+    wait(10 * kMillisecond);
+    for (SimMember* member : {&a_, &b_}) ASSERT_FALSE((*member)->has_passed(true_time() + kSecond));
+  }
+}
+
+TEST_F(Clocks, AClockThatIsSetBackJustAfterAStartDatesNoEndingEarly) {
+  set_clock(a_, kHours);
+  restart(a_);
+  wait(kSecond / 10);
+  set_clock(a_, -kHours);
+  for (int turn = 0; turn < 400; ++turn) {
+    wait(10 * kMillisecond);
+    ASSERT_GT(a_->wall(), true_time() - kSecond);
+  }
 }
 
 TEST_F(Clocks, AMemberThatIsCutOffKeepsTimeWhateverItsClockDoes) {

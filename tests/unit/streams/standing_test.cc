@@ -105,6 +105,27 @@ TEST_F(CopiedDisks, OneThatNoPeerInReachKnowsToBeOldWaits) {
   EXPECT_EQ(ending(c_), Finish::kCancelled);
 }
 
+TEST_F(CopiedDisks, ASnapshotThatHidACancelLosesNoDeliveredTokenAtARestart) {
+  create(a_);
+  wait();
+  c_.crash();
+  const auto old_disk = b_.disk.contents;
+  cancel(a_);
+  a_.crash();
+  restart(b_, old_disk);
+  c_.start();
+  ASSERT_EQ(open(c_), std::nullopt);
+  for (uint32_t index = 0; index < 10; ++index) c_->append(kId, index, true_token(kId, index), Finish::kNone);
+  ASSERT_TRUE(network_.run_until([&] { return saved(c_) == 10; }));
+  for (const auto& member : members_) restart(*member);
+  wait(4 * kSecond);
+  for (const auto& member : members_) {
+    ASSERT_EQ(open(*member), std::nullopt);
+    EXPECT_EQ(saved(*member), 10);
+    EXPECT_EQ(ending(*member), Finish::kCancelled);
+  }
+}
+
 TEST_F(CopiedDisks, AWholeGroupComesBackByItself) {
   save_ten_tokens_without(c_, a_);
   for (const auto& member : members_) {
