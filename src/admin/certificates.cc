@@ -9,6 +9,7 @@
 #include <openssl/x509v3.h>
 #include <boost/asio/ip/address.hpp>
 
+#include "base/edit_lock.h"
 #include "base/files.h"
 #include "base/secrets.h"
 
@@ -146,6 +147,8 @@ Result<> issue_certificate(const ClusterConfig& config, const std::vector<std::s
     // An API that listens on 0.0.0.0 is reached at the link's host.
     names.insert({alternative_name(node.api.host), alternative_name(node.link.host)});
   }
+  const Result<Descriptor> lock = lock_for_editing(authority_key_file(config));
+  if (!lock) return fail("only the cluster's own authority can do this: " + lock.error().message);
   return load_authority(config)
       .and_then([&](const Signed& authority) -> Result<Signed> {
         if (const Result<> ours = check_replaceable(config, authority); !ours)
@@ -160,8 +163,10 @@ Result<> issue_certificate(const ClusterConfig& config, const std::vector<std::s
       .and_then([&](const Signed& made) { return save(made, config.tls_certificate, config.tls_key); });
 }
 
-Result<> check_certificate_names(const ClusterConfig& config, const NodeConfig& coordinator) {
+Result<> check_certificate(const ClusterConfig& config, const NodeConfig& coordinator) {
   const Certificate certificate = read_certificate(config.tls_certificate);
+  if (certificate && X509_cmp_current_time(X509_get0_notAfter(certificate.get())) < 0)
+    return fail(config.tls_certificate + " has expired: run `moehub certify`");
   for (const std::string& host : {coordinator.api.host, coordinator.link.host}) {
     if (certificate && (X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1 ||
                         X509_check_host(certificate.get(), host.data(), host.size(), 0, nullptr) == 1))

@@ -25,7 +25,7 @@ Result<> create_authority(const ClusterConfig& config);
 // Writes `tls_certificate` and `tls_key` for the hosts of every coordinator's API and for `more_names`.
 Result<> issue_certificate(const ClusterConfig& config, const std::vector<std::string>& more_names, int days);
 
-// Whether `tls_certificate` names the host at which this coordinator's API is reached.
-Result<> check_certificate_names(const ClusterConfig& config, const NodeConfig& coordinator);
+// Whether `tls_certificate` is still valid, and names the host at which this coordinator's API is reached.
+Result<> check_certificate(const ClusterConfig& config, const NodeConfig& coordinator);
 
 }  // namespace moehub

@@ -35,6 +35,14 @@ size_t reach_of(const json& status) {
                        [](const json& node) { return node.at("state") != "down"; });
 }
 
+// So that the server takes the name as it was typed.
+std::string escaped(std::string_view name) {
+  std::string text;
+  for (const unsigned char byte : name)
+    text += std::isalnum(byte) ? std::string(1, byte) : fmt::format("%{:02X}", byte);
+  return text;
+}
+
 bool lists_spare(const json& status, const std::string& name) {
   const json spares = status.value("spare_names", json::array());
   return std::find(spares.begin(), spares.end(), name) != spares.end();
@@ -67,6 +75,8 @@ Result<ClusterClient> ClusterClient::connect(const ClusterAddress& address) {
     if (!local) return tl::unexpected(local.error());
     for (const ApiEndpoint& endpoint : local->target.endpoints) client.urls_.push_back(endpoint.url);
     client.credentials_.api_keys = local->target.api_keys;
+    const Result<ClusterConfig> config = read_cluster_config(address.dir + "/cluster.toml");
+    if (config && address.ca_file.empty()) client.credentials_.ca_file = config->tls_ca;
   } else if (client.urls_.empty() && !address.config.empty()) {
     const Result<ClusterConfig> config = read_cluster_config(address.config);
     if (!config) return tl::unexpected(config.error());
@@ -114,20 +124,15 @@ Result<json> ClusterClient::status() const {
 
 Result<> ClusterClient::check_up(const std::string& node) const {
   if (is_free_spare(node)) return {};
-  const auto row_in = [&](const json& status) -> Result<json> {
+  return for_node(node).and_then(&ClusterClient::status).and_then([&](const json& status) -> Result<> {
     const json* row = find_node(status, node);
     if (!row) return fail(fmt::format("{} has left its group", node));
-    if (row->at("state") == "up") return *row;
-    const std::string detail = row->at("detail");
-    return fail(
-        fmt::format("{} is {}{}{}", node, row->value("state", ""), detail.empty() ? "" : ": ", detail));
-  };
-  const Result<json> row = for_node(node).and_then(&ClusterClient::status).and_then(row_in);
-  if (!row) return tl::unexpected(row.error());
-  if (row->at("role") != "coordinator") return {};
-  return fetch(row->at("url"), "/status").and_then([&](const json& own) -> Result<> {
-    if (own.at("caught_up") != true) return fail(node + " has not caught up with every other coordinator");
-    return row_in(own).map([](const json&) {});
+    if (const std::string detail = row->at("detail"); row->at("state") != "up")
+      return fail(
+          fmt::format("{} is {}{}{}", node, row->value("state", ""), detail.empty() ? "" : ": ", detail));
+    if (row->at("role") == "coordinator" && !row->value("caught_up", false))
+      return fail(node + " has not caught up with every other coordinator");
+    return {};
   });
 }
 
@@ -142,7 +147,9 @@ std::vector<json> ClusterClient::group_statuses(const json& status) const {
   for (const json& group : status.at("groups")) {
     replies.push_back(std::async(std::launch::async, [&]() -> json {
       if (group.at("group") == status.at("group")) return status;
-      const Result<json> reply = for_group(group).status();
+      Result<json> reply = for_group(group).status();
+      if (reply && reply->at("group") != group.at("group"))
+        reply = fail(reply->value("coordinator", "") + ", of another group, answered at its address");
       return reply ? *reply : json{{"group", group.at("group")}, {"error", reply.error().message}};
     }));
   }
@@ -197,15 +204,16 @@ ClusterClient ClusterClient::preferring(const std::string& node) const {
   if (!row || row->at("role") != "coordinator") return *this;
   ClusterClient own = *this;
   own.urls_ = {row->at("url").get<std::string>()};
-  return own.status() ? own : *this;
+  const Result<json> answer = own.status();
+  return answer && answer->at("coordinator") == node ? own : *this;
 }
 
 Result<std::string> ClusterClient::command(const std::string& node, const std::string& action) const {
-  return administer(fmt::format("/admin/nodes/{}/{}", node, action), kCommandTimeout);
+  return administer(fmt::format("/admin/nodes/{}/{}", escaped(node), action), kCommandTimeout);
 }
 
 Result<std::string> ClusterClient::erase_streams_of(const std::string& name) const {
-  return administer(fmt::format("/admin/keys/{}/erase", name), kErasingTimeout);
+  return administer(fmt::format("/admin/keys/{}/erase", escaped(name)), kErasingTimeout);
 }
 
 // It goes to one coordinator only, which has just answered: a second copy could be carried out much later.

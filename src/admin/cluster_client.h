@@ -27,7 +27,7 @@ class ClusterClient {
 
   // From the first coordinator that serves, or else the one that sees the most nodes.
   Result<nlohmann::json> status() const;
-  // Nothing, or why the node is not up. A coordinator must say so itself, and have merged from every peer.
+  // Nothing, or why the node is not up. A coordinator must also have merged from every peer.
   Result<> check_up(const std::string& node) const;
   // For each group that `status` lists: a status, or {"group", "error"}.
   std::vector<nlohmann::json> group_statuses(const nlohmann::json& status) const;

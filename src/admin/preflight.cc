@@ -16,6 +16,7 @@
 #include "base/files.h"
 #include "base/parallel.h"
 #include "load/target.h"
+#include "model/manifest.h"
 #include "model/model_folder.h"
 #include "model/self_test.h"
 #include "net/network.h"
@@ -70,6 +71,7 @@ class Preflight {
     spec_.model = model->config;
     spec_.model_fingerprint = model->fingerprint;
     note("model", model, fmt::format("{}, fingerprint {:016x}", model->config.name, model->fingerprint));
+    if (!model->weightless) check_weight_files();
     const Cut written = spec_.config.cut;
     const Result<Layout> layout = settle_layout(spec_.config, spec_.model);
     if (layout) spec_.layout = *layout;
@@ -81,6 +83,22 @@ class Preflight {
            "and shards_per_layer as `moehub plan` prints them"});
     }
     return true;
+  }
+
+  // Reading them would take minutes, and a worker does that when it loads them.
+  void check_weight_files() {
+    const fs::path folder = spec_.config.model;
+    const Result<Manifest> manifest = read_file(folder / "manifest.json").and_then(manifest_from_json);
+    if (!manifest) return void(note("weights", manifest, ""));
+    std::vector<std::string> lacking;
+    for (const auto& [name, record] : manifest->files) {
+      if (std::error_code missing; fs::file_size(folder / name, missing) != record.bytes)
+        lacking.push_back(name);
+    }
+    if (lacking.empty()) return;
+    findings_.push_back({Level::kWarning, "weights",
+                         fmt::format("{} of {} files are missing or have the wrong size, such as {}",
+                                     lacking.size(), manifest->files.size(), lacking.front())});
   }
 
   void check_cores() {
@@ -135,7 +153,7 @@ class Preflight {
       check_private("keys", config.keys_file, readable(read_keys(config.keys_file)));
     if (!config.tls_key.empty()) {
       note("tls", load_server_tls(config.tls_certificate, config.tls_key), config.tls_certificate);
-      if (const Result<> named = check_certificate_names(config, self_); !named)
+      if (const Result<> named = check_certificate(config, self_); !named)
         findings_.push_back({Level::kWarning, "tls", named.error().message});
       check_private("tls", config.tls_key, readable(read_file(config.tls_key)));
     } else if (!self_.api.is_loopback()) {
@@ -165,6 +183,9 @@ class Preflight {
     const GroupId group = self_.spare ? config.groups().front() : self_.group;
     std::vector<const NodeConfig*> peers = config.coordinators(group);
     std::ranges::copy(config.workers(group), std::back_inserter(peers));
+    // They ask this group, so it must wait for them.
+    if (!self_.spare && group == config.groups().front())
+      std::ranges::copy(config.spares(), std::back_inserter(peers));
     std::erase(peers, &self_);
     // A node that is running has the cores and the memory, and its layout can no longer change.
     const bool measures = self_.role == Role::kWorker && port_free;
@@ -208,7 +229,7 @@ class Preflight {
       // One worker may be checked while another is down.
       const bool between_workers = peer.role == Role::kWorker && self_.role == Role::kWorker;
       return {
-          between_workers ? Level::kWarning : Level::kFailure, topic,
+          between_workers || peer.spare ? Level::kWarning : Level::kFailure, topic,
           fmt::format("no answer from {}; if it refused us, the log above says why", peer.link.to_string())};
     }
     const auto [round_trip, offset] = found->second;

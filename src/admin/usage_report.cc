@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include <set>
+
 #include <fmt/chrono.h>
 #include <nlohmann/json.hpp>
 
@@ -31,9 +33,16 @@ TableRow row_of(const std::string& name, const json& counts) {
 json sum_usage(const std::vector<json>& answers) {
   json sum{{"since", nullptr}, {"keys", json::object()}, {"missing", json::array()}};
   add_counts(json::object(), sum["total"]);
+  std::set<std::string> counted;
   for (const json& answer : answers) {
     if (answer.contains("error")) {
       sum["missing"].push_back(answer["error"]);
+      continue;
+    }
+    if (answer.contains("coordinator") && !counted.insert(answer["coordinator"]).second) {
+      sum["missing"].push_back(
+          answer.value("coordinator", "") +
+          " answered at another's address; give each coordinator an `api` that this host can reach");
       continue;
     }
     if (sum["since"].is_null() || answer.at("since") < sum["since"]) sum["since"] = answer.at("since");

@@ -1,8 +1,5 @@
 #include "api/keys.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include <algorithm>
 #include <array>
 #include <cstring>
@@ -14,7 +11,7 @@
 #include <fmt/ranges.h>
 #include <openssl/sha.h>
 
-#include "base/descriptor.h"
+#include "base/edit_lock.h"
 #include "base/files.h"
 #include "base/secrets.h"
 #include "base/toml.h"
@@ -79,6 +76,8 @@ Result<KeysFile> parse_keys(const fs::path& file, std::string_view text) {
   if (root["version"].value<int64_t>() != kKeysFileVersion) {
     return fail(fmt::format("{}: a keys file must have version = {}", file.string(), kKeysFileVersion));
   }
+  if (root.contains("key") || (root.contains("keys") && !root["keys"].is_table()))
+    return fail(fmt::format("{}: each key must be a table, [keys.NAME]", file.string()));
   KeysFile parsed;
   if (const toml::table* keys = root["keys"].as_table()) {
     for (const auto& [name, node] : *keys) {
@@ -127,12 +126,10 @@ std::string render(const KeysFile& file) {
   return text.str();
 }
 
-// The folder is locked throughout, so that two commands at once lose neither's change.
-Result<> edit_keys(const fs::path& named, const std::function<Result<>(KeysFile&)>& edit) {
-  const fs::path file = fs::weakly_canonical(fs::absolute(named));
-  const Descriptor folder(open(file.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder || flock(folder.get(), LOCK_EX) != 0) return fail_to("open", file.parent_path());
-  Result<KeysFile> keys = fs::exists(file) ? read_keys_file(file) : KeysFile();
+Result<> edit_keys(const fs::path& file, IfMissing missing, const std::function<Result<>(KeysFile&)>& edit) {
+  const Result<Descriptor> lock = lock_for_editing(file, missing);
+  if (!lock) return tl::unexpected(lock.error());
+  Result<KeysFile> keys = fs::is_empty(file) ? KeysFile() : read_keys_file(file);
   if (!keys) return tl::unexpected(keys.error());
   return edit(*keys).and_then([&] { return rewrite_file(file, render(*keys), 0600); });
 }
@@ -198,12 +195,12 @@ Result<std::string> add_key(const fs::path& file, const KeyHolder& holder, bool 
     keys.entries.push_back({holder, hash_key(key)});
     return {};
   };
-  return edit_keys(file, add).map([&] { return key; });
+  return edit_keys(file, IfMissing::kCreate, add).map([&] { return key; });
 }
 
 Result<> change_key(const fs::path& file, std::string_view name,
                     const std::function<void(KeyHolder&)>& change) {
-  return edit_keys(file, [&](KeysFile& keys) -> Result<> {
+  return edit_keys(file, IfMissing::kFail, [&](KeysFile& keys) -> Result<> {
     const auto found = std::ranges::find(keys.entries, name, name_in);
     if (found == keys.entries.end()) return no_such_key(file, name);
     change(found->holder);
@@ -212,7 +209,7 @@ Result<> change_key(const fs::path& file, std::string_view name,
 }
 
 Result<> revoke_key(const fs::path& file, std::string_view name) {
-  return edit_keys(file, [&](KeysFile& keys) -> Result<> {
+  return edit_keys(file, IfMissing::kFail, [&](KeysFile& keys) -> Result<> {
     const auto found = std::ranges::find(keys.entries, name, name_in);
     if (found == keys.entries.end()) return no_such_key(file, name);
     keys.entries.erase(found);

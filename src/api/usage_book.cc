@@ -148,7 +148,7 @@ std::string UsageBook::json_for(const Caller& caller) const {
                           {"prompt_tokens", account.prompt_tokens},
                           {"completion_tokens", account.completion_tokens}};
   }
-  return json_text({{"since", since_wall_ / kSecond}, {"keys", keys}});
+  return json_text({{"coordinator", file_.stem()}, {"since", since_wall_ / kSecond}, {"keys", keys}});
 }
 
 std::vector<MetricSample> UsageBook::samples_for(const Caller& caller) const {

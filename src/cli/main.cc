@@ -8,6 +8,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/files.h"
 #include "cli/command.h"
 #include "streams/rocks_store.h"
 
@@ -34,7 +35,8 @@ int run(int argc, char** argv) {
     actions[subcommand] = entry.declare(*subcommand);
   }
   CLI11_PARSE(app, argc, argv);
-  const Result<> result = actions.at(app.get_subcommands().front())();
+  Result<> result = actions.at(app.get_subcommands().front())();
+  if (result && std::fflush(stdout) != 0) result = fail_to("write", "the output");
   if (!result) std::fprintf(stderr, "moehub: %s\n", result.error().message.c_str());
   return result ? 0 : 1;
 }

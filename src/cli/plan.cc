@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/plan_report.h"
+#include "base/edit_lock.h"
 #include "cli/command.h"
 #include "cli/override_options.h"
 #include "model/model_folder.h"
@@ -58,6 +59,8 @@ Result<> write_overrides(const PlanArguments& arguments) {
 }
 
 Result<> show_plan(const PlanArguments& arguments) {
+  const Result<Descriptor> lock = arguments.write ? lock_for_editing(arguments.config) : Descriptor();
+  if (!lock) return tl::unexpected(lock.error());
   Result<ClusterConfig> config =
       arguments.config.empty() ? ClusterConfig() : read_cluster_config(arguments.config);
   if (!config) return tl::unexpected(config.error());
@@ -77,13 +80,15 @@ CommandAction declare(CLI::App& app) {
   auto* config =
       app.add_option("--config", arguments->config, "A cluster file; else the cluster that `up` makes");
   auto* preset = app.add_option("--preset", arguments->preset, "A synthetic model [fernhollow]");
-  app.add_option("--model", arguments->model, "A model folder")->excludes(preset);
+  auto* model = app.add_option("--model", arguments->model, "A model folder")->excludes(preset);
   app.add_option("--workers", arguments->workers, "In one group [15]")
       ->check(CLI::Range(1, 4096))
       ->excludes(config);
   add_override_options(app, arguments->overrides);
   app.add_flag("--write", arguments->write, "Save the changes in the cluster file, which loses its comments")
-      ->needs(config);
+      ->needs(config)
+      ->excludes(model)
+      ->excludes(preset);
   app.add_flag("--json", arguments->json, "For scripts");
   return [=] { return show_plan(*arguments); };
 }

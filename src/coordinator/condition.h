@@ -15,6 +15,7 @@ struct Condition {
   bool broken = false;     // its own disk or clock is at fault, so waiting here is pointless
   bool cut_off = false;    // from its peers and from workers too, so the others are probably serving
   bool draining = false;
+  std::string hindrance;  // why its disk, memory or clock leaves it of no use for new streams
 
   // The cause lies with other nodes and may pass in a moment, so a new request is worth holding.
   bool in_outage() const { return !can_drive && !broken && !draining; }

@@ -148,6 +148,7 @@ void StreamService::set_condition(const Condition& condition) {
 CoordinatorState StreamService::state() const {
   CoordinatorState state = driving_.totals();
   state.streams = streams_.size();
+  state.hindrance = condition_.hindrance;
   if (!condition_.draining) return state;
   // Nobody needs to wait for unread streams that cannot go on here, or have had their time.
   if ((drain_over() || !condition_.can_drive) && readers_.empty()) state.streams = 0;

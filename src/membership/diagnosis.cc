@@ -146,10 +146,18 @@ std::vector<std::string> find_pending_changes(const GroupView& view) {
     changes.push_back(fmt::format("the cluster file is ignored by {}: {}", names_of(view, ignores), error));
   }
   const NodeFacts& own = view.self().report.facts;
-  const auto differs = [&](const NodeFacts& facts) { return facts.settings_digest != own.settings_digest; };
+  const auto differs = [&](const NodeFacts& facts) { return facts.file_digest != own.file_digest; };
   if (const std::string names = names_of(view, differs); !names.empty()) {
-    changes.push_back(fmt::format("the cluster file of {} has other settings than that of {}", names,
-                                  view.self().config.name));
+    changes.push_back(
+        fmt::format("the cluster file of {} differs from that of {}", names, view.self().config.name));
+  }
+  const auto other_keys = [&](const NodeFacts& facts) {
+    return facts.keys_digest != 0 && facts.keys_digest != own.keys_digest;
+  };
+  if (const std::string names = names_of(view, other_keys); !names.empty()) {
+    changes.push_back(
+        fmt::format("the keys file of {} differs from that of {}, so a revoked key may still work", names,
+                    view.self().config.name));
   }
   versions.erase(own.version);
   for (const std::string& version : versions) {
@@ -190,6 +198,8 @@ std::vector<std::string> find_risks(const GroupView& view) {
     } else if (state.disk_suspect && state.caught_up) {
       risks.push_back(name + " has an empty or old disk, and needs every other coordinator to fill it");
     }
+    if (const std::string& hindrance = member.report.coordinator.hindrance; !hindrance.empty())
+      risks.push_back(fmt::format("{} takes no new streams: {}", name, hindrance));
     if (worker.load.cache_bytes > kFullCache * worker.load.cache_capacity_bytes) {
       risks.push_back(name + " has little room left for caches");
     }

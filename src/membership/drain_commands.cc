@@ -44,7 +44,7 @@ void DrainCommands::on_command(Address from, const AdminCommand& command) {
     if (!objection.empty()) return refuse(AdminOutcome::kRefused, std::move(objection));
   }
   commands_.push_back({from, command.query, member->id, draining, clock_.now() + kCommandTimeout});
-  transport_.send(Address::of(member->id), SetDraining{draining});
+  transport_.send(Address::of(member->id), SetDraining{draining, member->report.wall + kCommandTimeout});
 }
 
 void DrainCommands::answer(Micros now) {

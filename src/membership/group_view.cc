@@ -231,9 +231,15 @@ std::string GroupView::why_needed(const Member& member, const std::vector<NodeId
   const auto remains = [&](NodeId node) { return node != member.id && !holds(about_to_drain, node); };
   if (!member.live) return {};
   if (!member.is_worker()) {
+    const auto is_unhindered = [](const Member& one) {
+      return one.live && !one.is_worker() && one.report.coordinator.hindrance.empty();
+    };
+    // A group that takes no new streams as it is must still be able to restart its coordinators.
+    const bool admits = std::ranges::count_if(members_, is_unhindered) >= majority();
     const auto others = std::ranges::count_if(members_, [&](const Member& other) {
       const CoordinatorState& state = other.report.coordinator;
-      return other.available() && state.caught_up && !state.disk_suspect && remains(other.id);
+      return other.available() && state.caught_up && !state.disk_suspect && remains(other.id) &&
+             (is_unhindered(other) || !admits);
     });
     if (others >= majority()) return {};
     return fmt::format("{} is needed for a majority: {} other coordinators are in service, and {} must be",

@@ -58,7 +58,9 @@ class Membership::Impl {
     envelope.handle<LinkVerdict>([&](const LinkVerdict& verdict) {
       if (Member* member = view.find(verdict.node)) member->refusal = verdict.refusal;
     });
-    envelope.handle<SetDraining>([&](const SetDraining& order) { set_draining(order.draining); });
+    envelope.handle<SetDraining>([&](const SetDraining& order) {
+      if (clock.wall() < order.void_from) set_draining(order.draining);
+    });
     envelope.handle<ClaimRefused>([&](const ClaimRefused&) {
       transport_.hang_up(from);
       proposer_.on_claim_refused();

@@ -34,7 +34,8 @@ std::pair<const char*, std::string> state_of(const Member& member) {
   if (!report.coordinator.disk_fault.empty()) return {"failed", report.coordinator.disk_fault};
   if (report.draining) return {report.drained ? "drained" : "draining", ""};
   if (!member.is_worker())
-    return report.coordinator.caught_up ? std::pair("up", "") : std::pair("loading", "catching up");
+    return report.coordinator.caught_up ? std::pair("up", report.coordinator.hindrance)
+                                        : std::pair("loading", std::string("catching up"));
   if (report.worker.plan == 0) return {"loading", "waiting for an assignment"};
   const size_t all = report.worker.assigned.size();
   const size_t left = parts_to_load(member).size();
@@ -60,6 +61,7 @@ Json node_json(const Member& member, const GroupView& view, const Ledger& ledger
           {"detail", detail},
           {"draining", report.draining},
           {"drained", report.drained},
+          {"caught_up", report.coordinator.current},
           {"version", text_or_null(report.facts.version)},
           {"model_fingerprint", member.live ? Json(fingerprint_of(report.facts)) : Json()},
           {"refused", member.live ? Json() : text_or_null(member.refusal)},

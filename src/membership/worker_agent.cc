@@ -1,6 +1,7 @@
 #include "membership/worker_agent.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include <spdlog/spdlog.h>
 
@@ -37,7 +38,15 @@ void WorkerAgent::reconfigure(const ClusterConfig& config) {
     const bool may_serve = spare_ || node.group == self->group;
     if (node.role == Role::kCoordinator && may_serve) coordinators_of_[node.group].push_back(node.id());
   }
-  if (!spare_ || group_) join(spare_ ? *group_ : self->group);
+  if (spare_ && group_ && !coordinators_of_.contains(*group_)) {
+    // Nobody is left to dismiss it.
+    assignment_ = {.released = std::vector<PartId>(part_count_), .urgent = true, .dismissed = true};
+    std::iota(assignment_.released.begin(), assignment_.released.end(), 0);
+    report_due_.clear();
+    changed_ = true;
+  } else if (!spare_ || group_) {
+    join(spare_ ? *group_ : self->group);
+  }
 }
 
 void WorkerAgent::join(GroupId group) {
@@ -55,7 +64,9 @@ void WorkerAgent::on_message(const Envelope& envelope) {
   if (envelope.from.lane() != kControlLane || !report_due_.contains(envelope.from.node())) return;
   envelope.handle<RollCall>([&](const RollCall& call) { report(envelope.from.node(), call.sent_at); });
   envelope.handle<Assignment>([&](const Assignment& assignment) { on_assignment(assignment); });
-  envelope.handle<SetDraining>([&](const SetDraining& order) { set_draining(order.draining); });
+  envelope.handle<SetDraining>([&](const SetDraining& order) {
+    if (clock_.wall() < order.void_from) set_draining(order.draining);
+  });
 }
 
 void WorkerAgent::on_claim(Address from, const Claim& claim) {

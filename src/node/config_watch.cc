@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
 #include "node/link_setup.h"
 #include "plan/config_changes.h"
@@ -61,10 +62,20 @@ std::optional<ClusterConfig> ConfigWatch::read_again(const NodeSpec& spec) {
   return *config;
 }
 
+bool ConfigWatch::read_keys_again(const NodeSpec& spec) {
+  if (spec.self().role != Role::kCoordinator) return false;
+  const FileVersion version = file_version(at_start_.keys_file);
+  if (std::exchange(keys_version_, version) == version) return false;
+  const std::string text = read_file(at_start_.keys_file).value_or("");
+  keys_digest_ = XXH3_64bits(text.data(), text.size());
+  return true;
+}
+
 NodeFacts ConfigWatch::facts(const NodeSpec& spec) const {
   return {.version = MOEHUB_VERSION,
           .model_fingerprint = spec.model_fingerprint,
-          .settings_digest = digest_of(latest_.settings),
+          .file_digest = digest_of(latest_),
+          .keys_digest = keys_digest_,
           .awaits_restart = keys_awaiting_restart(at_start_, latest_, spec.name),
           .config_error = error_};
 }

@@ -17,6 +17,8 @@ class ConfigWatch {
   bool has_changed() const { return file_version(file_) != version_; }
   // What the node that started as `spec` goes by from now on. Empty if it has to ignore the file.
   std::optional<ClusterConfig> read_again(const NodeSpec& spec);
+  // Whether a coordinator's keys file has changed.
+  bool read_keys_again(const NodeSpec& spec);
   NodeFacts facts(const NodeSpec& spec) const;
 
  private:
@@ -27,6 +29,8 @@ class ConfigWatch {
   ClusterConfig at_start_;
   ClusterConfig latest_;  // as written, and not ignored
   std::string error_;
+  FileVersion keys_version_{};
+  uint64_t keys_digest_ = 0;
 };
 
 }  // namespace moehub

@@ -86,10 +86,7 @@ class Gateway {
     api_->start();
     spdlog::info("moehub " MOEHUB_VERSION " gateway for {} ({:016x}) at {}", model_.config.name,
                  model_.fingerprint, options_.listen.to_string());
-    for (; !asks_to_stop(signal); signal = signals.wait(kSecond)) {
-      const FileVersion version = file_version(options_.cluster_file);
-      if (std::exchange(file_version_, version) != version || signal == SIGHUP) reload();
-    }
+    for (; !asks_to_stop(signal); signal = signals.wait(kSecond)) follow_file(signal);
     if (signal != SIGINT) {
       api_->close_port();
       if (signal == kHandOver && stand_in != 0) release_stand_in(stand_in);
@@ -137,7 +134,9 @@ class Gateway {
     return signals.wait(timeout);
   }
 
-  void reload() {
+  void follow_file(int signal) {
+    const FileVersion version = file_version(options_.cluster_file);
+    if (std::exchange(file_version_, version) == version && signal != SIGHUP) return;
     Result<ClusterConfig> config = read_cluster_config(options_.cluster_file);
     if (!config) return spdlog::error("ignored the changed cluster file: {}", config.error().message);
     spdlog::info("read the cluster file again: {} nodes", config->nodes.size());
@@ -151,7 +150,9 @@ class Gateway {
     busy_at_ = clock_.now();
     const Micros deadline = clock_.now() + config_.settings.drain_time;
     while (clock_.now() < std::min(deadline, busy_at_ + kIdleBeforeExit)) {
-      if (asks_to_stop(observe(signals, 10 * kMillisecond))) return;
+      const int signal = observe(signals, 10 * kMillisecond);
+      if (asks_to_stop(signal)) return;
+      follow_file(signal);
     }
   }
 

@@ -64,14 +64,13 @@ class Node {
     if (has_lane_core())
       network_->lane(kControlLane).post([this] { std::ignore = run_on_cores(cores_.first(1)); });
     const std::jthread cache_memory([](const std::stop_token& stop) { cache_pool().stay_ahead(stop); });
+    config_watch_.read_keys_again(spec_);
     tell_control_lane(config_watch_.facts(spec_));
     network_->start();
     role_->open_to_clients();
     malloc_trim(0);  // what parsing a long cluster file left behind
     int signal = 0;
-    while ((signal = signals.wait(kSecond)) != SIGINT && signal != SIGTERM) {
-      if (config_watch_.has_changed() || signal == SIGHUP) reload();
-    }
+    while ((signal = signals.wait(kSecond)) != SIGINT && signal != SIGTERM) follow_files(signal);
     if (signal == SIGTERM) drain(signals);
     spdlog::info("stopping");
     role_->close_to_clients();
@@ -101,6 +100,14 @@ class Node {
     return *fixed;
   }
 
+  Result<Descriptor> take_data_dir() const {
+    const NodeConfig& self = spec_.self();
+    const Result<> usable = make_private_folder(self.data_dir);
+    if (usable || self.role == Role::kCoordinator) return lock_folder(self.data_dir);
+    spdlog::warn("keeping no checkpoints: {}", usable.error().message);
+    return Descriptor();
+  }
+
   Result<> open_with(const ModelFolder& model) {
     spec_.model = model.config;
     spec_.model_fingerprint = model.fingerprint;
@@ -108,7 +115,7 @@ class Node {
     return choose_layout()
         .and_then([&](Layout layout) {
           spec_.layout = std::move(layout);
-          return lock_folder(self.data_dir);
+          return take_data_dir();
         })
         .and_then([&](Descriptor lock) {
           lock_ = std::move(lock);
@@ -129,8 +136,9 @@ class Node {
         })
         .and_then([&](std::unique_ptr<Network> network) {
           network_ = std::move(network);
-          return self.role == Role::kCoordinator ? open_coordinator(spec_, model, *network_)
-                                                 : open_worker(spec_, model, *network_);
+          return self.role == Role::kCoordinator
+                     ? open_coordinator(spec_, model, *network_)
+                     : open_worker(spec_, model, *network_, static_cast<bool>(lock_));
         })
         .map([this](std::unique_ptr<NodeRole> role) { role_ = std::move(role); });
   }
@@ -144,6 +152,11 @@ class Node {
   // On the door's thread.
   void on_dialled(NodeId node, const std::string& refusal) {
     if (std::exchange(refusals_[node], refusal) != refusal) tell_control_lane(LinkVerdict{node, refusal});
+  }
+
+  void follow_files(int signal) {
+    if (config_watch_.has_changed() || signal == SIGHUP) reload();
+    if (config_watch_.read_keys_again(spec_)) tell_control_lane(config_watch_.facts(spec_));
   }
 
   void reload() {
@@ -166,6 +179,7 @@ class Node {
       control.post([this] { drained_ = role_->drained(); });
       const int signal = signals.wait(10 * kMillisecond);
       if (signal == SIGINT || signal == SIGTERM) return;
+      follow_files(signal);
     }
   }
 

@@ -15,10 +15,17 @@
 
 namespace moehub {
 
+Result<> make_private_folder(const std::filesystem::path& folder) {
+  return make_folders(folder).and_then([&]() -> Result<> {
+    if (chmod(folder.c_str(), 0700) != 0) return fail_to("use", folder);
+    return {};
+  });
+}
+
 Result<Descriptor> lock_folder(const std::filesystem::path& folder) {
-  if (const Result<> made = make_folders(folder); !made) return tl::unexpected(made.error());
+  if (const Result<> made = make_private_folder(folder); !made) return tl::unexpected(made.error());
   Descriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock || fchmod(lock.get(), 0700) != 0) return fail_to("use", folder);
+  if (!lock) return fail_to("use", folder);
   for (int tries = 0; tries < 300; ++tries) {
     if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
     std::this_thread::sleep_for(std::chrono::milliseconds(10));

@@ -12,7 +12,10 @@
 
 namespace moehub {
 
-// Creates the folder, readable only by its owner, and holds it against other processes while the result
+// Creates the folder if need be, and makes it readable only by its owner.
+Result<> make_private_folder(const std::filesystem::path& folder);
+
+// The same, and holds it against other processes while the result
 // lives. Waits briefly for a holder that has just been killed.
 Result<Descriptor> lock_folder(const std::filesystem::path& folder);
 

@@ -28,6 +28,6 @@ class NodeRole {
 Result<std::unique_ptr<NodeRole>> open_coordinator(const NodeSpec& spec, const ModelFolder& model,
                                                    Network& network);
 Result<std::unique_ptr<NodeRole>> open_worker(const NodeSpec& spec, const ModelFolder& model,
-                                              Network& network);
+                                              Network& network, bool has_data_dir);
 
 }  // namespace moehub

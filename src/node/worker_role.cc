@@ -49,7 +49,7 @@ uint64_t disk_reserve(const Settings& settings) {
 
 class WorkerRole final : public NodeRole {
  public:
-  WorkerRole(const NodeSpec& spec, const ModelFolder& model, Network& network)
+  WorkerRole(const NodeSpec& spec, const ModelFolder& model, Network& network, bool has_data_dir)
       : network_(network),
         lane_(network.lane(kControlLane)),
         loader_(model.weights, spec.layout, spec.self().threads),
@@ -58,7 +58,8 @@ class WorkerRole final : public NodeRole {
         compute_(std::in_place, lane_, "compute", spec.self().threads),
         disk_thread_(std::in_place, lane_, "checkpoints", 1),
         worker_(spec, clock_, lane_, loader_,
-                {compute_->threads() > 1 ? &compute_->pool() : nullptr, &*compute_, &disk_, &*disk_thread_}) {
+                {compute_->threads() > 1 ? &compute_->pool() : nullptr, &*compute_,
+                 has_data_dir ? &disk_ : nullptr, &*disk_thread_}) {
     for (Actor* actor : worker_.actors()) lane_.add(*actor);
   }
 
@@ -102,8 +103,8 @@ class WorkerRole final : public NodeRole {
 }  // namespace
 
 Result<std::unique_ptr<NodeRole>> open_worker(const NodeSpec& spec, const ModelFolder& model,
-                                              Network& network) {
-  auto role = std::make_unique<WorkerRole>(spec, model, network);
+                                              Network& network, bool has_data_dir) {
+  auto role = std::make_unique<WorkerRole>(spec, model, network, has_data_dir);
   return role->open_monitor(spec.self().api).map([&] { return std::unique_ptr<NodeRole>(std::move(role)); });
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 
 #include <xxhash.h>
 
@@ -44,12 +45,18 @@ std::vector<std::string> keys_awaiting_restart(const ClusterConfig& at_start, co
   return names;
 }
 
-uint64_t digest_of(const Settings& settings) {
-  // Defaults are left out, so that a version with one more setting still agrees.
-  std::string text;
-  for (const ConfigKey<Settings>& key : setting_keys()) {
-    if (key.write(settings) != key.write(Settings())) text += key.name + "=" + key.write(settings) + "\n";
-  }
+std::vector<std::string*> paths_of(ClusterConfig& config) {
+  std::vector<std::string*> paths{&config.model,           &config.secret_file, &config.keys_file,
+                                  &config.tls_certificate, &config.tls_key,     &config.tls_ca};
+  for (NodeConfig& node : config.nodes) paths.push_back(&node.data_dir);
+  return paths;
+}
+
+uint64_t digest_of(ClusterConfig config) {
+  for (std::string* path : paths_of(config)) *path = std::filesystem::path(*path).filename();
+  std::ranges::sort(config.nodes, {}, &NodeConfig::name);
+  // This leaves defaults out, so that a version with one more setting still agrees.
+  const std::string text = format_cluster_config(config);
   return XXH3_64bits(text.data(), text.size());
 }
 

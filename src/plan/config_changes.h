@@ -18,7 +18,10 @@ Settings settings_in_force(const Settings& running, const Settings& edited);
 std::vector<std::string> keys_awaiting_restart(const ClusterConfig& at_start, const ClusterConfig& edited,
                                                std::string_view node);
 
-// Equal for files that have the same settings, however they are written.
-uint64_t digest_of(const Settings& settings);
+// Every file and folder that it names.
+std::vector<std::string*> paths_of(ClusterConfig& config);
+
+// Equal for files that say the same, however they are written and in whichever folder they lie.
+uint64_t digest_of(ClusterConfig config);
 
 }  // namespace moehub

@@ -53,6 +53,7 @@ struct CoordinatorState {
   bool disk_damaged = false;  // and not yet repaired
   Micros damaged_wall = 0;    // when damage was last found, or 0
   std::string disk_fault;     // the damage, or why it cannot read or write
+  std::string hindrance;      // why its disk, memory or clock leaves it of no use for new streams
   uint32_t streams = 0;       // that it drives or has readers for
   uint64_t timed_saves = 0;
   uint64_t save_us = 0;          // from a token being made until a majority has it, over timed_saves
@@ -65,7 +66,8 @@ struct NodeFacts {
   static constexpr MessageKind kKind = 0x0520;
   std::string version;
   uint64_t model_fingerprint = 0;
-  uint64_t settings_digest = 0;             // of its copy of the cluster file
+  uint64_t file_digest = 0;                 // of its copy of the cluster file
+  uint64_t keys_digest = 0;                 // of a coordinator's copy of the keys file
   std::vector<std::string> awaits_restart;  // keys edited there that are not in force
   std::string config_error;                 // why it ignores that file
 };
@@ -110,6 +112,7 @@ struct Assignment {
 struct SetDraining {
   static constexpr MessageKind kKind = 0x0505;
   bool draining = false;
+  Micros void_from = kNever;  // by the receiver's wall clock, since either end may be paused meanwhile
 };
 
 // A free spare joins the sender's group and starts to report there; any other answers ClaimRefused.

@@ -178,3 +178,20 @@ def test_a_restore_keeps_an_erasure_whose_every_disk_is_lost(lone):
     lone.lose_disks("c0")
     lone.restore()
     assert lone.node.resume(erased.stream_id).status == 404
+
+
+def test_linked_folders_are_backed_up_and_restored(lone, tmp_path_factory):
+    stream = lone.node.stream(completion(1)).read()
+    lone.node.kill()
+    large = tmp_path_factory.mktemp("large")
+    for folder in (lone.node.data_dir / "records", lone.node.data_dir):
+        folder.symlink_to(folder.rename(large / folder.name))
+    lone.node.restart()
+    lone.cluster.wait_calm()
+    lone.back_up()
+    lone.node.kill()
+    shutil.rmtree(large / "records")
+    (large / "records").mkdir()
+    lone.restore()
+    assert lone.node.resume(stream.stream_id).read().chunks == stream.chunks
+    assert list((large / "records").iterdir())

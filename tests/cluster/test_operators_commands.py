@@ -2,13 +2,18 @@
 
 import os
 import re
+import shutil
+import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 from harness import PATIENCE, completion, moehub, wait_until
 from procedures import commands_of, follow
+
+(ROLL,) = (block for block in commands_of("operations.md") if "moehub drain" in block)
 
 
 def command(cluster, *arguments, **options):
@@ -89,7 +94,103 @@ def test_the_rolling_loop_restarts_every_group_and_spare(start_cluster, tmp_path
     wait_until(lambda: "group 1: stall_timeout_s awaits" in command(cluster, "status").stdout, "the status")
     before = {node.pid for node in cluster.nodes}
 
-    (loop,) = (block for block in commands_of("operations.md") if "moehub drain" in block)
-    follow(cluster, loop, tmp_path, MOEHUB_CONFIG=str(config))
+    follow(cluster, ROLL, tmp_path, MOEHUB_CONFIG=str(config))
     assert [node for node in cluster.nodes if node.pid in before] == []
     wait_until(lambda: "awaits" not in command(cluster, "status").stdout, "the status to agree")
+
+
+def test_the_rolling_loop_turns_tls_on(start_cluster, tmp_path):
+    cluster = start_cluster(workers=2)
+    cluster.wait_calm()
+    (tmp_path / "hosts").write_text("127.0.0.1\n127.0.0.2\n127.0.0.3\n")
+    options = ("--hosts", tmp_path / "hosts", "--model", cluster.model, "--memory", "4GiB")
+    moehub("init", *options, "--out", tmp_path)
+    config = cluster.dir / "cluster.toml"
+    files = {"tls_certificate": "cert.pem", "tls_key": "key.pem", "tls_ca": "authority.pem"}
+    moehub("plan", "--config", config, "--write", *(f"--set={key}={tmp_path / files[key]}" for key in files))
+    follow(cluster, re.sub(r".*moehub drain.*\n", "", ROLL), tmp_path, MOEHUB_CONFIG=str(config))
+    assert "sees it: serving" in command(cluster, "status").stdout
+
+
+def test_a_drain_that_waited_at_a_frozen_worker_is_not_carried_out(start_cluster):
+    cluster = start_cluster(set="silence_timeout_s=10")
+    cluster.wait_calm()
+    worker = cluster.node("w0")
+    worker.freeze()
+    assert "did not confirm" in command(cluster, "drain", "w0", check=False).stderr
+    worker.wake()
+    # Its answer to a later order shows that it has read the first.
+    command(cluster, "undrain", "w0")
+    command(cluster, "drain", "w0")
+    log = cluster.dir / "logs/w0.log"
+    wait_until(lambda: "draining" in log.read_text(), "the log")
+    assert "back in service" not in log.read_text()
+
+
+def test_a_coordinator_is_needed_while_another_is_low_on_disk(cluster):
+    first, _, last = cluster.coordinators
+    reserve = (shutil.disk_usage(last.data_dir).free >> 20) + 100_000
+    restart_with_own_file(
+        last, lambda text: text.replace("[settings]", f"[settings]\nmin_free_disk_mib = {reserve}")
+    )
+    wait_until(lambda: "c2 takes no new streams" in str(first.status()["at_risk"]), "the status")
+    assert "c0" not in first.status()["safe_to_stop"]
+    assert "needed for a majority" in command(cluster, "drain", "c0", check=False).stderr
+
+
+def miss_a_revocation(cluster):
+    """Returns the revoked key, which the last coordinator's own copy of the keys file still has."""
+    keys = cluster.dir / "keys.toml"
+    key = moehub("key", "add", "--file", keys, "ana").stdout.strip()
+    (cluster.dir / "copy").mkdir()
+    own = shutil.copy(keys, cluster.dir / "copy")
+    restart_with_own_file(cluster.coordinators[-1], lambda text: text.replace(str(keys), own))
+    cluster.wait_calm()
+    wait_until(lambda: not cluster.coordinators[0].status()["pending_changes"], "the copies to agree")
+    moehub("key", "revoke", "--file", keys, "ana")
+    wait_until(lambda: "the keys file of c2 differs" in command(cluster, "status").stdout, "the keys")
+    return key
+
+
+def test_the_status_names_files_that_differ(start_cluster):
+    cluster = start_cluster("--keys")
+    miss_a_revocation(cluster)
+    cluster.add_node("w9", "worker")
+    wait_until(lambda: "the cluster file of c2 differs" in command(cluster, "status").stdout, "the nodes")
+
+
+@pytest.mark.xfail(reason="each coordinator goes by its own copy of the keys file", strict=True)
+def test_a_key_that_most_coordinators_have_revoked_works_nowhere(start_cluster):
+    cluster = start_cluster("--keys")
+    key = miss_a_revocation(cluster)
+    assert cluster.coordinators[-1].get("/v1/models", key=key).status == 401
+
+
+def test_usage_counts_no_coordinator_twice(cluster):
+    """Two are listed at one address, as if they had the same loopback port on two hosts."""
+    first, second, _ = cluster.coordinators
+    own, other = (node.url.removeprefix("http://") for node in (first, second))
+    elsewhere = re.compile(rf'link = "127.0.0.1(:\d+"\napi = "){other}')
+    restart_with_own_file(first, lambda text: elsewhere.sub(rf'link = "localhost\g<1>{own}', text))
+    wait_until(lambda: answers(first), "its API")
+    done = moehub("usage", "--url", first.url, check=False)
+    assert done.returncode == 1 and "c0 answered at another's address" in done.stderr
+
+
+def test_erase_takes_a_name_as_it_is_typed(start_cluster):
+    cluster = start_cluster("--keys", coordinators=1, workers=2)
+    stream = cluster.coordinators[0].stream(completion(1)).read()
+    assert "has no streams to erase" in command(cluster, "erase", "local-%61dmin").stdout
+    assert cluster.coordinators[0].resume(stream.stream_id).read().done
+
+
+def test_a_stopping_coordinator_learns_of_a_new_worker(start_cluster):
+    cluster = start_cluster(rtt_ms=50)
+    first = cluster.coordinators[0]
+    answer = first.stream(completion(1, max_tokens=3000)).read(1)
+    os.kill(first.pid, signal.SIGTERM)
+    wait_until(lambda: first.states()["c0"] == "draining", "the drain")
+    cluster.add_node("w9", "worker")
+    wait_until(lambda: first.states().get("w9") == "up", "the new worker")
+    first.kill()
+    answer.close()

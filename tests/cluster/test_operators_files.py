@@ -2,11 +2,15 @@
 
 import os
 import shutil
+import ssl
 import stat
+import subprocess
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
-from harness import moehub
+from harness import MOEHUB, PATIENCE, free_port, moehub
 
 
 @pytest.fixture
@@ -16,7 +20,7 @@ def init(tmp_path):
 
     def make(out):
         options = ("--hosts", tmp_path / "hosts.txt", "--model", tmp_path / "model", "--memory", "4GiB")
-        moehub("init", *options, "--out", out)
+        moehub("init", *options, "--link-port", free_port(), "--port", free_port(), "--out", out)
         return out
 
     return make
@@ -87,3 +91,42 @@ def test_gateways_get_a_secret_that_follows_the_clusters(init, tmp_path):
     config = ("--config", folder / "cluster.toml")
     assert "gateway-secret" in moehub("files", *config, "gateway-host", "--gateway").stdout
     assert (folder / "gateway-secret").read_text() == moehub("gateway", *config, "--print-secret").stdout
+
+
+def test_preflight_tells_of_missing_weights(init, tmp_path):
+    options = ("--config", init(tmp_path / "cluster") / "cluster.toml", "--name", "w0", "--wait", 0)
+    assert "missing" not in moehub("preflight", *options, check=False).stdout
+    lost = max((tmp_path / "model").glob("*.safetensors"))
+    lost.unlink()
+    assert f"such as {lost.name}" in moehub("preflight", *options, check=False).stdout
+
+
+def test_the_first_group_waits_for_the_spares_preflight(init, tmp_path):
+    config = init(tmp_path / "cluster") / "cluster.toml"
+    with config.open("a") as file:
+        file.write(
+            f'[[node]]\nname = "s0"\nrole = "worker"\nspare = true\nlink = "127.0.0.5:{free_port()}"\n'
+        )
+    assert (
+        "link to s0"
+        in moehub("preflight", "--config", config, "--name", "c0", "--wait", 1, check=False).stdout
+    )
+
+
+def test_commands_at_one_moment_lose_nothing(init, tmp_path):
+    folder = init(tmp_path / "cluster")
+    config = folder / "cluster.toml"
+    settings = ("stall_timeout_s", "keep_alive_s", "max_queued_streams", "restore_after_s")
+    for value in range(31, 41):
+        commands = [("plan", "--write", "--set", f"{name}={value}") for name in settings] + [("certify",)] * 4
+        with ThreadPoolExecutor(len(commands)) as pool:
+            list(pool.map(lambda command: moehub(*command, "--config", config), commands))
+        saved = tomllib.loads(config.read_text())["settings"]
+        assert {saved.get(name) for name in settings} == {value}
+        ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(folder / "cert.pem", folder / "key.pem")
+
+
+def test_a_key_that_cannot_be_printed_is_a_failure(tmp_path):
+    with Path("/dev/full").open("w") as full:
+        argv = [MOEHUB, "key", "add", "--file", tmp_path / "keys.toml", "ana"]
+        assert subprocess.run(argv, stdout=full, timeout=PATIENCE, check=False).returncode == 1

@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from harness import Cluster, completion, moehub
+from harness import MOEHUB, Cluster, completion, moehub, wait_until
 
 SMALL = {"coordinators": 1, "workers": 2}
 
@@ -63,3 +63,37 @@ def test_streams_from_before_the_keys_go_to_the_admin(tmp_path):
         assert node.resume(stream.stream_id, key=other).status == 404
         assert node.resume(stream.stream_id).read().tokens == stream.tokens
         assert "(1 in all)" in moehub("erase", "(keyless)", "--dir", cluster.dir).stdout
+
+
+def test_a_lost_admin_key_is_replaced(tmp_path):
+    stream = stopped_cluster(tmp_path / "cluster", "--keys", set="keys_file=users.toml")
+    (tmp_path / "cluster/up/api-key").unlink()
+    with Cluster(tmp_path / "cluster", "--keys", **SMALL) as cluster:
+        assert cluster.coordinators[0].resume(stream.stream_id).read().tokens == stream.tokens
+
+
+def test_a_saved_folder_with_too_little_room_still_starts(tmp_path):
+    stream = stopped_cluster(tmp_path / "cluster")
+    config = tmp_path / "cluster/up/cluster.toml"
+    text = (
+        config.read_text()
+        .replace('"spans"', '"per-layer"\nshards_per_layer = 2')
+        .replace("\nspans =", "\n# spans =")
+    )
+    config.write_text(text.replace('name = "c0"', 'name = "c0"\nmemory = "1MiB"'))
+    assert "is short of" in moehub("plan", "--config", config, check=False).stderr
+    assert tokens_in(tmp_path / "cluster", stream) == stream.tokens
+
+
+def test_a_damaged_lone_coordinator_waits_for_the_operator(tmp_path):
+    stopped_cluster(tmp_path / "cluster")
+    cluster = Cluster(tmp_path / "cluster")
+    for manifest in cluster.dir.glob("c0/records/MANIFEST*"):
+        manifest.write_bytes(b"x" * 40 + manifest.read_bytes()[40:])
+    up = cluster.spawn([MOEHUB, "up", "--dir", cluster.dir], "up")
+    try:
+        wait_until(lambda: "c0 must repair its disk" in cluster.logs() or up.poll(), "up to say so")
+        assert "NOT SERVING" in moehub("status", "--config", cluster.dir / "cluster.toml").stdout
+        assert up.poll() is None
+    finally:
+        cluster.stop()

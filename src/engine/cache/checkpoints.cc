@@ -71,7 +71,7 @@ uint64_t Checkpoints::checksum(const Name& name, const File& file, ByteView body
 }
 
 // Names sort by their first position. Whatever does not continue a chain from position 0 is of no use, nor
-// is a file that a power cut has left short.
+// is a file that a power cut has left short. A file with another kind of name is not ours to delete.
 void Checkpoints::adopt_files() {
   for (const auto& [text, size] : disk_->list()) {
     std::istringstream fields(text);
@@ -81,9 +81,9 @@ void Checkpoints::adopt_files() {
     char dash = 0;
     std::getline(fields, id, '-') >> name.second >> dash >> file.from >> dash >> file.to;
     name.first = StreamId::parse(id).value_or(StreamId{});
+    if (text != file_name(name, file)) continue;
     const auto kept = kept_.find(name);
-    const bool continues = text == file_name(name, file) && context_.layout.is_span(name.second) &&
-                           file.to > file.from &&
+    const bool continues = context_.layout.is_span(name.second) && file.to > file.from &&
                            file.from == (kept == kept_.end() ? 0 : kept->second.files.back().to);
     file.has_windows = continues && size == file_for(name.second, file.from, file.to, true).bytes;
     if (!continues || size != file_for(name.second, file.from, file.to, file.has_windows).bytes) {

@@ -23,6 +23,7 @@ namespace fs = std::filesystem;
 constexpr uint32_t kDefaultWorkers = 15;
 constexpr uint32_t kDefaultCoordinators = 3;
 constexpr uint16_t kDefaultPort = 8000;
+constexpr std::string_view kAdminName = "local-admin";
 // Past this many expert weights, each node computes its own part instead of reading it.
 constexpr uint64_t kLargestWrittenModel = 256 << 20;
 
@@ -142,6 +143,9 @@ Result<> check_same_cluster(const LocalOptions& options, const LocalCluster& clu
   if (options.workers.value_or(workers) != workers)
     fmt::print(stderr, "starting the {} workers that {} lists, whatever --workers says\n", workers,
                cluster.cluster_file().string());
+  if (options.spares != 0 && options.spares != config.spares().size())
+    fmt::print(stderr, "starting the {} spares that {} lists, whatever --spares says\n",
+               config.spares().size(), cluster.cluster_file().string());
   for (const NodeConfig& node : config.nodes) {
     if (const auto lock = lock_folder(node.data_dir); !lock)
       return fail(fmt::format("cannot start {}: {}", node.name, lock.error().message));
@@ -182,6 +186,17 @@ Result<> apply_options(const LocalOptions& options, ClusterConfig& config) {
     config.settings.hub_lanes = 0;
     return apply_overrides(config, options.overrides);
   });
+}
+
+// Nodes start from a saved file that leaves too little room, so only a new one or a change is refused for
+// that.
+Result<Layout> choose_layout(LocalCluster& cluster, bool as_saved) {
+  Result<Layout> layout = settle_layout(cluster.config, cluster.model.config);
+  if (layout || !as_saved) return layout;
+  const std::optional<Layout> fixed = settle_fixed_layout(cluster.config, cluster.model.config);
+  if (!fixed) return layout;
+  fmt::print(stderr, "starting although {}\n", layout.error().message);
+  return *fixed;
 }
 
 // API ports count up from --port. Any other port stays as it is if it is free, and is otherwise picked.
@@ -245,7 +260,16 @@ Result<> provide_key(const LocalOptions& options, LocalCluster& cluster) {
   if (keys_file.empty() || (!options.keys && !fs::exists(key_file))) return {};
   if (fs::exists(key_file))
     return read_file(key_file).map([&](const std::string& key) { cluster.api_key = key; });
-  const KeyHolder admin{.name = std::string(ran_without_keys ? kKeylessName : "local-admin"), .admin = true};
+  keys_file = cluster.dir / keys_file;
+  KeyHolder admin{.name = std::string(ran_without_keys ? kKeylessName : kAdminName), .admin = true};
+  // Its key is lost, so it gets another.
+  for (const KeyEntry& entry : read_keys(keys_file).value_or(std::vector<KeyEntry>())) {
+    const std::string& name = entry.holder.name;
+    if (entry.holder.admin && (name == kAdminName || name == kKeylessName) && revoke_key(keys_file, name)) {
+      admin = entry.holder;
+      break;
+    }
+  }
   return add_key(keys_file, admin, true).and_then([&](const std::string& key) {
     cluster.api_key = key;
     return write_file_atomically(key_file, key, 0600);
@@ -258,6 +282,7 @@ Result<LocalCluster> prepare_local_cluster(const LocalOptions& given) {
   LocalCluster cluster{.dir = fs::weakly_canonical(fs::absolute(given.dir))};
   const LocalOptions options = with_model_as_option(given, cluster.dir);
   std::optional<uint16_t> port = options.port;
+  bool as_saved = false;
   return lock_folder(cluster.dir / "logs")
       .map_error([&](const Error& error) { return Error{"cannot run a cluster here: " + error.message}; })
       .and_then([&](Descriptor lock) {
@@ -267,10 +292,15 @@ Result<LocalCluster> prepare_local_cluster(const LocalOptions& given) {
         port = port.value_or(kDefaultPort);
         return design_new(options, cluster);
       })
-      .and_then([&] { return apply_options(options, cluster.config); })
+      .and_then([&] {
+        const std::string saved = format_cluster_config(cluster.config);
+        return apply_options(options, cluster.config).map([&] {
+          as_saved = fs::exists(cluster.cluster_file()) && format_cluster_config(cluster.config) == saved;
+        });
+      })
       .and_then([&] { return assign_ports(port, cluster); })
       .and_then([&] { return options.gateway ? place_gateway(cluster) : Result<>(); })
-      .and_then([&] { return settle_layout(cluster.config, cluster.model.config); })
+      .and_then([&] { return choose_layout(cluster, as_saved); })
       .and_then([&](Layout layout) {
         cluster.layout = std::move(layout);
         return provide_key(options, cluster);

@@ -14,6 +14,9 @@ Result<std::string> awaited_in(const nlohmann::json& status) {
   for (const nlohmann::json& node : status.at("nodes")) {
     const std::string name = node.at("name");
     const std::string state = node.at("state");
+    if (state == "failed" && node.at("role") == "coordinator")
+      return fmt::format("{} must repair its disk; a lone one needs a restore or `moehub declare-lost`: {}",
+                         name, node.value("detail", ""));
     if (state == "failed")
       return fail(fmt::format("{} cannot load its part: {}", name, node.value("detail", "")));
     if (state != "up") awaited = fmt::format("{} is {}", name, state);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/files.h"
+#include "plan/config_changes.h"
 
 namespace moehub {
 namespace {
@@ -10,13 +11,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kLocationFile = "location";
-
-std::vector<std::string*> paths_of(ClusterConfig& config) {
-  std::vector<std::string*> paths{&config.model,           &config.secret_file, &config.keys_file,
-                                  &config.tls_certificate, &config.tls_key,     &config.tls_ca};
-  for (NodeConfig& node : config.nodes) paths.push_back(&node.data_dir);
-  return paths;
-}
 
 bool lies_in(const fs::path& dir, const fs::path& path) {
   const fs::path relative = path.lexically_relative(dir);

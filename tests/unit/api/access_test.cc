@@ -103,6 +103,13 @@ TEST_F(AccessTest, SavingTheFileInPlaceSendsNoReaderAway) {
   EXPECT_FALSE(caller->revoked());
 }
 
+TEST_F(AccessTest, RefusesKeysInTheWrongKindOfTable) {
+  for (const char* header : {"[key.a]", "[[keys]]"}) {
+    std::ofstream(file_) << "version = 1\n" << header << "\nsha256 = '" << hash_key("k") << "'\n";
+    EXPECT_FALSE(read_keys(file_)) << header;
+  }
+}
+
 TEST_F(AccessTest, GivesARevokedNameOnlyToTheSameUser) {
   new_key({.name = "ana"});
   ASSERT_TRUE(revoke_key(file_, "ana"));

@@ -137,6 +137,20 @@ TEST_F(Liveness, ADrainThatIsNotConfirmedSaysSo) {
   EXPECT_EQ(command(AdminAction::kDrain, "w0").outcome, AdminOutcome::kUnavailable);
 }
 
+TEST_F(Liveness, ACoordinatorThatTakesNoNewStreamsDoesNotStandInForAnother) {
+  const auto hinder = [&](const char* name) {
+    membership(name).set_state({.caught_up = true, .hindrance = "its disk is low"});
+    network.run_for(kSecond);
+  };
+  hinder("c2");
+  EXPECT_THAT(strings(status()["at_risk"]), Contains("c2 takes no new streams: its disk is low"));
+  EXPECT_EQ(status_of("c0")["safe_to_stop"], false);
+  EXPECT_EQ(status_of("c2")["safe_to_stop"], true);
+  EXPECT_EQ(command(AdminAction::kDrain, "c1").outcome, AdminOutcome::kRefused);
+  hinder("c1");
+  EXPECT_EQ(command(AdminAction::kDrain, "c1").outcome, AdminOutcome::kDone) << "nothing is left to lose";
+}
+
 TEST_F(Liveness, AStoppingWorkerCannotBeUndrained) {
   agent("w0").drain();
   EXPECT_FALSE(agent("w0").drained());
@@ -224,11 +238,11 @@ TEST_F(Liveness, StatusSaysWhichNodesAChangeHasNotReached) {
   for (const NodeConfig& node : config.nodes) send_to(node.name, kControlLane, usual);
   network.run_for(kSecond);
   EXPECT_THAT(status()["pending_changes"], IsEmpty());
-  send_to("w3", kControlLane, NodeFacts{.version = "1.1", .settings_digest = 7});
+  send_to("w3", kControlLane, NodeFacts{.version = "1.1", .file_digest = 7});
   network.run_for(kSecond);
   EXPECT_EQ(status_of("w3")["version"], "1.1");
   EXPECT_THAT(strings(status()["pending_changes"]),
-              testing::ElementsAre("the cluster file of w3 has other settings than that of c0",
+              testing::ElementsAre("the cluster file of w3 differs from that of c0",
                                    "version 1.1 is on w3, and 1.0 on c0"));
 }
 

@@ -251,6 +251,25 @@ TEST(Proposer, ASpareGoesToTheFirstGroupThatNeedsOneAndReturnsAfterwards) {
   EXPECT_EQ(group.status("c0")["coverage"]["min_copies"], 2);
 }
 
+TEST(Proposer, ASpareIsFreeAgainWhenItsGroupIsRemoved) {
+  SimulatedGroup group(two_groups_and_a_spare());
+  group.start_all();
+  group.crash("x3");
+  group.network.run_for(10 * kSecond);
+  ASSERT_EQ(group.agent("spare").group(), 1);
+
+  const auto in_group_1 = [](const NodeConfig& node) { return node.group == 1; };
+  for (const NodeConfig& node : group.config.nodes) {
+    if (in_group_1(node) && node.name != "x3") group.crash(node.name);
+  }
+  std::erase_if(group.config.nodes, in_group_1);
+  group.reconfigure();
+  group.crash("w6");
+  group.network.run_for(10 * kSecond);
+  EXPECT_EQ(group.agent("spare").group(), 0);
+  EXPECT_EQ(group.status()["groups"].size(), 1);
+}
+
 TEST(Proposer, TheMixedLayoutCoversTwoHundredSmallWorkersAndTellsItsRunners) {
   ClusterConfig config = cluster_of(200, {1, 80});
   config.cut.kind = LayoutKind::kMixed;

@@ -1,8 +1,8 @@
-# The gateways' secret stayed stale after the cluster's had changed
+# Changing the cluster's secret locked every gateway out
 
-Rank 3, fixed.
+Rank 2, fixed.
 
-A lead from the operator tester, a model. Only `init` wrote `gateway-secret`, so after a change of the cluster's secret,
+Found by the operator tester, a model. Only `init` wrote `gateway-secret`, so after a change of the cluster's secret,
 `push` sent gateways one that the nodes refuse.
 
 `moehub files --gateway`, which `push` runs, now writes it again if it differs.

@@ -1,0 +1,10 @@
+# After a group was removed, `moehub erase` failed for a minute
+
+Rank 3, fixed.
+
+Found by the operator tester, a model. The table of groups kept every group that it had heard of for 60 s, and the
+erasure stops at a group that it cannot reach.
+
+A group that leaves the cluster file now leaves the table at once, and news of it is ignored.
+
+Test: `ASpareIsFreeAgainWhenItsGroupIsRemoved` in `tests/unit/membership/proposer_test.cc`, which also checks the table.

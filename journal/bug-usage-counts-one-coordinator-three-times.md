@@ -1,0 +1,11 @@
+# `moehub usage` counted one coordinator three times, and the others not at all
+
+Rank 2, fixed.
+
+Found by the operator tester, a model. Each coordinator's `api` was the same loopback address, so every call reached the
+local one.
+
+`/usage` now names who answers, and the command fails on a second answer from one coordinator. The status likewise
+refuses an answer from the wrong group.
+
+Test: `test_usage_counts_no_coordinator_twice` in `tests/cluster/test_operators_commands.py`.
