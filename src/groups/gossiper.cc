@@ -41,10 +41,7 @@ Gossiper::Gossiper(const ClusterConfig& config, const Clock& clock, Transport& t
 
 void Gossiper::reconfigure(const ClusterConfig& config) {
   const bool had_strangers = !strangers_.empty();
-  for (const GroupNews& row : listed_.groups) removed_.insert(row.group);
   listed_ = table_of(config, home_);
-  for (const GroupNews& row : listed_.groups) removed_.erase(row.group);
-  for (const GroupId group : removed_) heard_.erase(group);
   peers_.clear();
   strangers_.clear();
   for (const NodeConfig& node : config.nodes) {
@@ -102,7 +99,7 @@ void Gossiper::merge(Gossip& gossip) {
   const Micros now = clock_.now();
   bool any_began_or_ceased_to_serve = false;
   for (GroupNews& news : gossip.groups) {
-    if (news.group == home_ || removed_.contains(news.group) || news.age < 0 || !news.fresh()) continue;
+    if (news.group == home_ || news.age < 0 || !news.fresh()) continue;
     const auto [known, added] = heard_.try_emplace(news.group);
     const Micros seen_at = now - news.age;
     if (!added && seen_at <= known->second.seen_at) continue;
@@ -133,7 +130,11 @@ Micros Gossiper::poll() {
   next_round_ = now + kGossipInterval;
   own_ = observe_();
   if (own_.news.keys) last_keys_[home_] = *own_.news.keys;
-  std::erase_if(heard_, [&](const auto& entry) { return now - entry.second.seen_at > kForgetAfter; });
+  std::erase_if(heard_, [&](const auto& entry) {
+    // A silent group that the file does not list has been removed, and nothing should wait for it.
+    const bool listed = std::ranges::count(listed_.groups, entry.first, &GroupNews::group) > 0;
+    return now - entry.second.seen_at > (listed ? kForgetAfter : kNewsLife);
+  });
   renew_partners(now);
   const Gossip asking = gossip(true);
   for (const Partner& partner : partners_) transport_.send(Address::of(partner.node), asking);

@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <random>
-#include <set>
 #include <vector>
 
 #include "plan/cluster_config.h"
@@ -62,7 +61,6 @@ class Gossiper final : public Actor {
   std::vector<NodeId> strangers_;  // every other group's
   std::vector<Partner> partners_;
   std::map<GroupId, Heard> heard_;
-  std::set<GroupId> removed_;  // from the cluster file, though others may still tell of them
   std::map<GroupId, KeysHeld> last_keys_;
   OwnNews own_;
   uint64_t rounds_ = 0;
