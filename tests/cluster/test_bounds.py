@@ -211,3 +211,20 @@ def test_a_list_longer_than_the_queue_is_served(start_cluster):
     assert [choice["token_ids"] for choice in answer.json()["choices"]] == [
         line["token_ids"] for line in cluster.reference(bodies)
     ]
+
+
+@pytest.mark.xfail(reason="each node enforces a key's limits by itself", strict=True)
+def test_a_keys_limit_holds_across_coordinators(keyed):
+    _, key = new_key(keyed, "--requests-per-minute", 1)
+    statuses = [node.post("/v1/completions", completion(4), key=key).status for node in keyed.coordinators]
+    assert statuses == [200, 429, 429]
+
+
+@pytest.mark.xfail(reason="usage is written only every 5 s", strict=False)
+def test_usage_survives_a_crash(start_cluster):
+    cluster = start_cluster(workers=2, coordinators=1)
+    node = cluster.coordinators[0]
+    assert node.stream(completion(5)).read().done
+    node.restart()
+    cluster.wait_healthy()
+    assert sum(counts["completion_tokens"] for counts in node.get("/usage").json()["keys"].values()) == 40

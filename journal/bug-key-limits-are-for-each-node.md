@@ -1,0 +1,12 @@
+# A key's limits hold on each node, not in the cluster
+
+Rank 3, open.
+
+This is a known limit, which docs/usage.md states. A user who can reach three coordinators gets three times the limits.
+
+**Cause.** Each coordinator and gateway counts by itself.
+
+**Why it is open.** An exact limit needs a majority's agreement before each request, across groups too, and would refuse
+requests when that fails. No attempt was made. Letting users reach only a gateway gives them exact limits.
+
+**Test.** `test_a_keys_limit_holds_across_coordinators`, which is expected to fail.
