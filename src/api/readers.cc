@@ -94,12 +94,16 @@ void Readers::ask_for_choice(std::optional<ReaderId> id) {
 }
 
 void Readers::send_submission(ReaderId id, Entry& entry, Submission submission) {
-  submission.id = entry.reader.reading().id;
+  // An earlier round may have moved it. A key's stream is looked for afresh, since another's id must not be
+  // saved.
+  StreamId& known_id = entry.reader.reading().id;
+  known_id = submission.id = submission.idempotent ? submission.id : known_id;
   entry.reader.reading().slot_outlasts_client = submission.request.background && entry.reader.reading().slot;
   const bool snapshot = entry.reader.reading().form == Reading::Form::kSnapshot;
-  Submit submit{id, submission.id, std::move(submission.request), submission.idempotent, snapshot};
+  Submit submit{id,       submission.id,      std::move(submission.request), submission.idempotent,
+                snapshot, {submission.digest}};
   if (submit.request.background && !submit.idempotent) entry.unconfirmed = std::make_unique<Submit>(submit);
-  relay_.begin(std::move(submit));
+  relay_.begin(std::move(submit), std::move(submission.unmarked_ids));
 }
 
 void Readers::attach(Reading reading) {

@@ -51,8 +51,22 @@ void StreamService::on_reader_message(const Envelope& envelope) {
       intake_.on_attach(from, {cancel.reader, cancel.id, cancel.owner}, true);
   });
   envelope.handle<AnswersOpen>([&](const AnswersOpen& open) { lanes_with_answers_[from.lane()] = open.any; });
+  envelope.handle<FindKeyed>([&](FindKeyed& find) { on_find_keyed(from, find); });
   envelope.handle<Erase>([&](const Erase& erase) { on_erase(from, erase); });
   envelope.handle<Detach>([&](const Detach& detach) { readers_.detach({from, detach.reader}); });
+}
+
+void StreamService::on_find_keyed(Address from, FindKeyed& find) {
+  const auto answer = [this, from, reader = find.reader](FindOutcome outcome) {
+    if (outcome.answered) return transport_.send(from, KeyedFound{reader, outcome.id});
+    const std::string why =
+        condition_.health.serving
+            ? "no majority of coordinators can say whether this Idempotency-Key has a stream"
+            : condition_.health.reason;
+    transport_.send(from, Refused{reader, Refusal::kUnavailable, why});
+  };
+  if (condition_.broken || condition_.draining) return answer({});
+  replica_.find_keyed(std::move(find.query), answer);
 }
 
 void StreamService::on_erase(Address from, const Erase& erase) {
@@ -148,6 +162,7 @@ void StreamService::set_condition(const Condition& condition) {
 CoordinatorState StreamService::state() const {
   CoordinatorState state = driving_.totals();
   state.streams = streams_.size();
+  state.keys = replica_.keys_held();
   state.hindrance = condition_.hindrance;
   if (!condition_.draining) return state;
   // Nobody needs to wait for unread streams that cannot go on here, or have had their time.

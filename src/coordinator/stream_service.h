@@ -28,6 +28,7 @@ class StreamService final : public Actor, private RecordListener {
 
  private:
   void on_reader_message(const Envelope& envelope);
+  void on_find_keyed(Address from, FindKeyed& find);
   void on_erase(Address from, const Erase& erase);
   void on_driving_message(const Envelope& envelope);
   void on_opened(const StreamId& id) override;

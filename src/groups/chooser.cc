@@ -70,6 +70,11 @@ Chooser::Chooser(GroupTable table, Address self, uint64_t seed)
     : table_(std::move(table)), self_(self), seed_(scramble(seed ^ scramble(self.bits))) {}
 
 void Chooser::update(GroupTable table) {
+  for (auto& [group, tables] : former_holders_) --tables;
+  std::erase_if(former_holders_, [](const auto& entry) { return entry.second == 0; });
+  if (table.key_holders != table_.key_holders) {
+    for (const GroupId group : table_.key_holders) former_holders_[group] = kNewsLife / kGossipInterval;
+  }
   table_ = std::move(table);
   for (auto& [coordinator, count] : just_placed_) count *= kPlacedFade;
   std::erase_if(just_placed_, [](const auto& entry) { return entry.second < 0.1; });
@@ -101,7 +106,9 @@ uint32_t Chooser::key_epoch(uint64_t model_fingerprint) const {
 std::vector<GroupId> Chooser::groups_to_search(const StreamId& id, uint32_t epoch) const {
   std::vector<GroupId> groups{id.group()};
   for (const GroupNews& group : table_.groups) {
-    const KeysHeld keys = group.keys.value_or(KeysHeld{KeyMark::kUnknownEpoch});
+    const KeysHeld keys = former_holders_.contains(group.group)
+                              ? KeysHeld{KeyMark::kUnknownEpoch, true}
+                              : group.keys.value_or(KeysHeld{KeyMark::kUnknownEpoch});
     if (group.group == id.group() || group.coordinators.empty() || keys.epoch == 0 || keys.epoch == epoch)
       continue;
     if (keys.any_digest || std::ranges::count(table_.key_holders, group.group) > 0)

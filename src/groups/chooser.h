@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <unordered_map>
 #include <vector>
@@ -50,6 +51,9 @@ class Chooser {
   const Address self_;
   const uint64_t seed_;
   std::unordered_map<NodeId, double> just_placed_;
+  // After an edit, the groups whose last keys of the old epoch may not be in the news yet, and for how many
+  // more tables.
+  std::map<GroupId, int64_t> former_holders_;
 };
 
 }  // namespace moehub

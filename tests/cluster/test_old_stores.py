@@ -53,7 +53,7 @@ def test_every_stream_is_there(start_cluster, release):
     assert repeated.stream_id == streams[0]["id"]
 
 
-@pytest.mark.parametrize("release", ["7f1c8bc"])
+@pytest.mark.parametrize("release", ["86386fb", "7f1c8bc"])
 def test_a_retry_of_each_saved_key_joins_its_stream(cluster, release):
     stop_and_replace_stores(cluster, f"{release}-keyed")
     for node in cluster.coordinators:
@@ -69,6 +69,20 @@ def test_a_retry_of_each_saved_key_joins_its_stream(cluster, release):
         return request["key"], answer.stream_id
 
     assert list(map(retry, requests)) == [(request["key"], request["id"]) for request in requests]
+
+
+@pytest.mark.xfail(strict=True, reason="0.7.0 saved nothing of a key but an id that depends on the model")
+def test_a_retry_of_a_released_key_survives_a_change_of_model(start_cluster, tmp_path):
+    moehub("synth", "--preset", "tiny", "--seed", 99, "--out", tmp_path / "new")
+    cluster = start_cluster(model=tmp_path / "new", workers=2)
+    stop_and_replace_stores(cluster, "7f1c8bc-keyed")
+    for node in cluster.coordinators:
+        node.restart()
+    cluster.wait_calm()
+    request = json.loads((cluster.dir / "requests.json").read_text())[0]
+    headers = {"Idempotency-Key": request["key"]}
+    answer = cluster.coordinators[0].post(request["path"], request["body"], headers=headers)
+    assert answer.status == 409 or answer.stream_id == request["id"]
 
 
 def test_a_medium_folder_with_one_busy_copy_gets_even_threads_and_keeps_its_streams(tmp_path):

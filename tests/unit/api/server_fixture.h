@@ -84,6 +84,7 @@ class ServerFixture : public testing::Test {
                      std::move(headers), body.dump()},
                     client);
     settle();
+    for (const FindKeyed& find : control_.all<FindKeyed>()) reply(KeyedFound{find.reader});
     return client;
   }
 

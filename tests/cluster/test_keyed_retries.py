@@ -1,0 +1,79 @@
+"""A request that is repeated with its Idempotency-Key finds its stream, whatever has changed meanwhile."""
+
+import re
+
+import pytest
+from harness import completion, moehub, wait_until
+from test_edits import edit, without_node
+
+KEYS = range(12)
+
+
+def send(node, key, **fields):
+    return node.stream(completion(1, max_tokens=5) | fields, headers={"Idempotency-Key": str(key)})
+
+
+def ids_and_tokens(node, keys=KEYS):
+    return {key: (answer.stream_id, answer.read().tokens) for key in keys for answer in [send(node, key)]}
+
+
+def with_key_groups(text, count):
+    others = re.sub(r"(?m)^key_groups = .*\n", "", text)
+    return others.replace("[settings]\n", f"[settings]\nkey_groups = {count}\n")
+
+
+@pytest.mark.parametrize("groups", [1, 2])
+def test_after_a_change_of_model(start_cluster, tmp_path, groups):
+    cluster = start_cluster(groups=groups, workers=4 * groups, rtt_ms=2, set="reader_grace_s=0")
+    node = cluster.coordinators[0]
+    before = ids_and_tokens(node)
+    send(node, "unfinished", max_tokens=30_000).read(3).close()
+    assert node.request("DELETE", f"/v1/streams/{send(node, 'erased').read().stream_id}").status == 200
+
+    moehub("synth", "--preset", "tiny", "--seed", 99, "--out", tmp_path / "new")
+    for one in cluster.nodes:
+        one.kill()
+    edit(cluster, lambda text: re.sub(r"(?m)^model = .*", f'model = "{tmp_path / "new"}"', text))
+    for one in cluster.nodes:
+        one.restart()
+    cluster.wait_calm()
+
+    assert ids_and_tokens(node) == before
+    assert send(node, "unfinished", max_tokens=30_000).json()["error"]["code"] == "wrong_model"
+    assert send(node, "erased").status == 404
+    assert send(node, "new").read().tokens != before[0][1]
+
+
+def test_after_key_groups_is_raised_and_lowered(start_cluster):
+    cluster = start_cluster(groups=2, workers=8, set="key_groups=1")
+    node = cluster.coordinators[0]
+    sent = ids_and_tokens(node)
+    for holders, keys in ((2, range(100, 130)), (1, range(200, 205))):
+        edit(cluster, lambda text, n=holders: with_key_groups(text, n))
+        wait_until(lambda n=holders: node.status()["settings"]["key_groups"] == n, "the edit")
+        assert ids_and_tokens(node, sent) == sent
+        sent |= ids_and_tokens(node, keys)
+    assert {stream_id[:4] for stream_id, _ in sent.values()} == {"0000", "0001"}
+
+
+def test_after_the_lowest_group_is_removed(start_cluster):
+    cluster = start_cluster(groups=3, workers=12, coordinators=1)
+    node = cluster.coordinators[1]
+    kept = {key: one for key, one in ids_and_tokens(node, range(30)).items() if one[0][:4] != "0000"}
+    leaving = set(cluster.coordinators[0].states())
+    for name in leaving:
+        cluster.node(name).kill()
+        edit(cluster, without_node(name))
+    wait_until(lambda: len(node.status()["groups"]) == 2, "the edit")
+    assert ids_and_tokens(node, kept) == kept != {}
+
+
+def test_equal_prompts_of_one_request_have_streams_of_their_own(shared_cluster):
+    node = shared_cluster.coordinators[0]
+    first, again = (send(node, "list", prompt=["a", "b", "a"]).read().stream_id.split(",") for _ in "12")
+    assert first == again and len(set(first)) == 3
+
+
+def test_a_key_that_is_used_again_with_another_body_starts_another_stream(shared_cluster):
+    node = shared_cluster.coordinators[0]
+    assert send(node, "reused").read().stream_id != send(node, "reused", store=False).read().stream_id
