@@ -10,7 +10,8 @@ still there, outside a comment. A file that cannot be read admits nobody, and is
 get that long too, so saving the file in place does not send them away. `key revoke` lists the name in the file, and
 `key add` refuses it without `--same-user`.
 
-It costs availability at a node whose keys file is unreadable. Names that 0.7.0 revoked, or that are deleted by hand,
+It costs availability at a node whose keys file is unreadable: it answers 503 and fails its health check.
+Names that 0.7.0 revoked, or that are deleted by hand,
 are not listed.
 
 Tests, in `tests/unit/api/access_test.cc`: `AMistakeInTheFileKeepsNoKeyThatWasTakenOut` and

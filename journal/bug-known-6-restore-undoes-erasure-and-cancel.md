@@ -7,11 +7,13 @@ intact ones too, and with them every later erasure and ending.
 
 Nothing is emptied now. `moehub restore` merges the backup into the folder as a peer's records would be merged, after
 salvaging the folder if it is damaged. Leaving only the other coordinators' folders alone would not have helped a lone
-coordinator, nor a group in which the backup's own disk is the one left.
+coordinator, nor a group in which the backup's own disk is the one left. Coordinators also log each erasure, and the
+restore reads their logs. Streams begun after the backup now survive a restore if a disk has them.
 
-An erasure or cancel that came after the backup, and whose every disk is lost, is still undone: no store that is left
-knows of it. Streams begun after the backup now survive a restore if a disk has them.
+Two cases remain. An erasure that is on no disk and in no log cannot be known. A cancel that only a log knows is undone:
+the backup lacks the tokens up to it, and ending the stream at the backup's length would cut tokens that were delivered.
 
-Tests, in `tests/cluster/test_backup.py`: `test_a_restore_keeps_what_any_disk_that_is_left_knows` and
-`test_a_restore_keeps_the_erasures_on_a_damaged_lone_disk`. `test_a_restore_keeps_an_erasure_whose_every_disk_is_lost`
-is expected to fail.
+Tests, in `tests/cluster/test_backup.py`: `test_a_restore_keeps_what_any_disk_that_is_left_knows`,
+`test_a_restore_keeps_the_erasures_on_a_damaged_lone_disk` and
+`test_a_restore_keeps_the_erasures_that_only_the_logs_know`. `test_a_restore_keeps_a_cancel_whose_every_disk_is_lost` is
+expected to fail.

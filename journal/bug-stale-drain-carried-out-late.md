@@ -5,7 +5,8 @@ Rank 2, fixed.
 Found by the gateway tester, a model. The command had moved on to another coordinator, and the first copy later drained
 a worker that had been restarted.
 
-The command now goes once, to a coordinator that has just given its status. A coordinator that was paused for over 3 s
+The command now goes once, to a coordinator that has just given its status, and a gateway
+no longer sends it twice. A coordinator that was paused for over 3 s
 refuses drains and undrains for a second, which covers those that waited in its sockets. Its order to the node lapses
 after 3 s on that node's own clock. So a drain can be at most a few seconds late, unless the network itself holds the
 request up.

@@ -37,7 +37,8 @@ Result<uint64_t> check_data_folder(const ClusterConfig& config, const std::strin
 }
 
 Result<std::optional<fs::path>> restore_data_folder(const ClusterConfig& config, const std::string& name,
-                                                    const fs::path& backup) {
+                                                    const fs::path& backup,
+                                                    const std::vector<Erasure>& logged) {
   if (const auto checked = check_data_folder(config, name, backup); !checked)
     return tl::unexpected(checked.error());
   const NodeConfig& node = *config.find(name);
@@ -46,7 +47,8 @@ Result<std::optional<fs::path>> restore_data_folder(const ClusterConfig& config,
   if (!lock) return tl::unexpected(lock.error());
   const fs::path aside = folder / fmt::format("damaged-{}", SystemClock().wall() / kSecond);
   const std::string usage_file = name + ".usage";
-  return merge_backup(backup / kRecords, folder / kRecords, aside, options_of(config, node), node.id())
+  return merge_backup(backup / kRecords, folder / kRecords, aside, logged, options_of(config, node),
+                      node.id())
       .and_then([&] { return restore_usage(backup / usage_file, folder / usage_file); })
       .map([&] {
         if (fs::exists(backup / kTokenizerNotes)) {

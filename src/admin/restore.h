@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "plan/cluster_config.h"
+#include "protocol/records.h"
 
 namespace moehub {
 
@@ -20,6 +21,7 @@ Result<uint64_t> check_data_folder(const ClusterConfig& config, const std::strin
 // returns where a copy of it was put.
 Result<std::optional<std::filesystem::path>> restore_data_folder(const ClusterConfig& config,
                                                                  const std::string& name,
-                                                                 const std::filesystem::path& backup);
+                                                                 const std::filesystem::path& backup,
+                                                                 const std::vector<Erasure>& logged);
 
 }  // namespace moehub

@@ -145,6 +145,12 @@ void Keyring::refresh() {
   if (file_version(file_) != loaded_ || (stale_ && SystemClock().now() >= read_again_at_)) load();
 }
 
+bool Keyring::unusable() {
+  refresh();
+  const std::lock_guard lock(mutex_);
+  return stale_ && by_hash_.empty();
+}
+
 void Keyring::load() {
   const Micros now = SystemClock().now();
   loaded_ = file_version(file_);

@@ -53,6 +53,8 @@ class Caller : public std::enable_shared_from_this<Caller> {
   Micros paid_until_ = 0;  // each request costs a minute over the limit, and a minute's credit is allowed
 };
 
+constexpr const char* kKeysUnusable = "this node cannot read its keys file";
+
 // The keys file as it is now. It logs each change, and each key that it refuses. Thread-safe.
 class Keyring {
  public:
@@ -70,6 +72,8 @@ class Keyring {
   void refresh();
   // The file has a mistake, or cannot be read.
   bool stale() const { return stale_; }
+  // So badly that no key is left. Clients should then try another node.
+  bool unusable();
 
  private:
   void load();

@@ -28,8 +28,9 @@ ApiResult<> ApiServer::get_model(Call& call) {
 }
 
 ApiResult<> ApiServer::get_health(Call& call) {
-  HttpResponse response = health_response(problem_);
-  if (!problem_.empty()) response.status = unready_status(call.request);
+  const std::string problem = front_->keyring->unusable() ? kKeysUnusable : problem_;
+  HttpResponse response = health_response(problem);
+  if (!problem.empty()) response.status = unready_status(call.request);
   return call.respond(response);
 }
 

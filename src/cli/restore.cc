@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <iostream>
 #include <memory>
 
 #include <fmt/core.h>
@@ -10,6 +11,7 @@
 #include "admin/restore.h"
 #include "base/files.h"
 #include "cli/command.h"
+#include "streams/erasure_log.h"
 
 namespace moehub {
 namespace {
@@ -19,6 +21,7 @@ struct RestoreArguments {
   std::string name;
   std::string from;
   bool check = false;
+  bool logs = false;
 };
 
 // The service could not open files that root had written.
@@ -36,7 +39,9 @@ Result<> restore(const ClusterConfig& config, const RestoreArguments& arguments)
       fmt::print("the backup of {} is whole, and holds {} streams\n", arguments.name, streams);
     });
   }
-  return restore_data_folder(config, arguments.name, arguments.from).map([&](const auto& aside) {
+  const std::vector<Erasure> logged = arguments.logs ? erasures_in_log(std::cin) : std::vector<Erasure>();
+  if (arguments.logs) fmt::print("the logs tell of {} erasures\n", logged.size());
+  return restore_data_folder(config, arguments.name, arguments.from, logged).map([&](const auto& aside) {
     if (aside) fmt::print("the store was damaged; delete its copy, {}, once all is well\n", aside->string());
     fmt::print("{} now has the backup's streams\n", arguments.name);
   });
@@ -50,6 +55,8 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--name", arguments->name, "The coordinator that the backup came from")->required();
   app.add_option("--from", arguments->from, "The unpacked backup")->required()->check(CLI::ExistingDirectory);
   app.add_flag("--check", arguments->check, "Only check that the backup is whole, and that coordinator's");
+  app.add_flag("--logs", arguments->logs,
+               "Read the coordinators' logs on standard input, and keep the erasures in them");
   app.footer(
       "What the folder still holds is kept, erasures and endings too. Run as root, it acts as the backup's "
       "owner.");

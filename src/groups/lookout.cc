@@ -141,6 +141,8 @@ void Lookout::run_errands(const Informant* informant) {
     return true;
   });
   for (auto& [number, errand] : errands_) {
+    // The first copy of a command may still be carried out, after whatever the operator does next.
+    if (errand.command && errand.sent_to != 0) continue;
     const NodeId to = coordinator_for(errand, informant);
     if (std::exchange(errand.sent_to, to) == to || to == 0) continue;
     if (errand.command) {

@@ -126,7 +126,7 @@ Result<uint64_t> check_backup(const fs::path& backup, const ReplicaOptions& opti
 }
 
 Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::path& aside,
-                      const ReplicaOptions& options, NodeId self) {
+                      const std::vector<Erasure>& logged, const ReplicaOptions& options, NodeId self) {
   StoppedMember target(options, self);
   const auto take = [&](const std::vector<Erasure>& erasures, std::vector<RecordCopy> copies) {
     for (const Erasure& erasure : erasures) target.table().erase(erasure);
@@ -140,6 +140,7 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
         fs::copy(folder, aside, fs::copy_options::recursive);
         return target.salvage();
       })
+      .and_then([&] { return take(logged, {}); })
       .and_then([&] { return read_backup(backup, options, self, take); });
 }
 

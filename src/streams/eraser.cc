@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "streams/erasure_log.h"
 
 namespace moehub {
 namespace {
@@ -138,6 +139,8 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
   });
   if (!group_.is_majority(stored)) return std::nullopt;
   MOEHUB_PROBE("records.erasure_saved");
+  // For a whole owner, the last one covers the rest.
+  if (!job.erasures.empty()) log_erasure(job.erasures.back());
   return job.outcome;
 }
 

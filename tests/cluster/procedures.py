@@ -16,6 +16,7 @@ sudo() { if [ "$1" = systemctl ]; then echo "$*" >&8; read -r _ <&9; else "$@"; 
 ssh() {
   if [ "$1" = -n ]; then "${@:3}" </dev/null; else "${@:2}" && { [ ! -f /dev/stdin ] || cat >/dev/null; }; fi
 }
+journalctl() { unit=${*: -1}; cat "$LOGS/up/logs/${unit#*@}.log" "$LOGS/${unit#*@}"-*.log; }
 exec 8>&1 9<&0
 """
 TIMED_OUT = 124
@@ -28,6 +29,7 @@ def commands_of(page):
 
 
 def follow(cluster, commands, folder, succeeds=True, **variables):
+    variables = {"LOGS": str(cluster.folder)} | variables
     variables["PATH"] = f"{Path(MOEHUB).parent}:{os.environ['PATH']}"
     argv = ["timeout", str(PATIENCE), "bash", "-ec", STAND_INS + commands]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}

@@ -6,7 +6,7 @@ import shutil
 import subprocess
 
 import pytest
-from harness import completion, moehub
+from harness import completion, moehub, wait_until
 from procedures import commands_of, follow
 
 BACK_UP, RESTORE = commands_of("backup.md")
@@ -32,8 +32,8 @@ class Operator:
             lines = [line for line in lines if "moehub drain" not in line]
         self.follow(fault + "\n" + "".join(lines), succeeds)
 
-    def restore(self, succeeds=True):
-        self.follow(RESTORE, succeeds)
+    def restore(self, succeeds=True, logs=False):
+        self.follow(RESTORE if logs else "journalctl() { return 1; }\n" + RESTORE, succeeds)
 
     def lose_disks(self, *names):
         """Stops every coordinator first, so that none is refilled."""
@@ -170,14 +170,35 @@ def test_a_restore_keeps_the_erasures_on_a_damaged_lone_disk(lone):
     assert list(lone.node.data_dir.glob("damaged-*/*.sst"))
 
 
-@pytest.mark.xfail(reason="only the coordinators' stores record an erasure", strict=True)
-def test_a_restore_keeps_an_erasure_whose_every_disk_is_lost(lone):
-    erased = lone.node.stream(completion(1)).read()
-    lone.back_up()
-    erase(lone.node, erased)
-    lone.lose_disks("c0")
-    lone.restore()
-    assert lone.node.resume(erased.stream_id).status == 404
+def test_a_restore_keeps_the_erasures_that_only_the_logs_know(group):
+    first, _, last = group.cluster.coordinators
+    kept, erased = (first.stream(completion(seed)).read() for seed in (1, 2))
+    group.back_up()
+    erase(last, erased)
+    wait_until(lambda: "erased stream=" in group.cluster.logs(), "the log")
+    group.lose_disks("c0", "c1", "c2")
+    group.restore(logs=True)
+    assert first.resume(kept.stream_id).read().chunks == kept.chunks
+    assert first.resume(erased.stream_id).status == 404
+
+    moehub("erase", "(keyless)", "--dir", group.cluster.dir)
+    wait_until(lambda: "erased stream=all" in group.cluster.logs(), "the log")
+    group.lose_disks("c0", "c1", "c2")
+    group.restore(logs=True)
+    assert first.resume(kept.stream_id).status == 404
+
+
+@pytest.mark.xfail(reason="a cancel that no surviving store holds is undone", strict=True)
+def test_a_restore_keeps_a_cancel_whose_every_disk_is_lost(group):
+    first = group.cluster.coordinators[0]
+    cancelled = first.stream(LONG | {"max_tokens": 2000}).read(3)
+    cancelled.close()
+    group.back_up()
+    assert first.cancel(cancelled.stream_id).status == 200
+    length = len(first.resume(cancelled.stream_id).read().tokens)
+    group.lose_disks("c0", "c1", "c2")
+    group.restore(logs=True)
+    assert first.resume(cancelled.stream_id).read(length + 1).error
 
 
 def test_linked_folders_are_backed_up_and_restored(lone, tmp_path_factory):

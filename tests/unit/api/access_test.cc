@@ -86,7 +86,8 @@ TEST_F(AccessTest, AMistakeInTheFileKeepsNoKeyThatWasTakenOut) {
   for (const char* key : {"mistyped", "whole", "added"}) EXPECT_EQ(status_of(key), 200) << key;
 
   fs::remove(file_);
-  EXPECT_EQ(status_of("whole"), 401);
+  EXPECT_EQ(status_of("whole"), 503);
+  EXPECT_THAT(call("GET", "/health")->response.body, HasSubstr("keys file"));
   std::ofstream(file_) << "version = 1\n" << table("whole");
   EXPECT_EQ(status_of("whole"), 200);
 }

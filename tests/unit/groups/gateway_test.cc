@@ -233,6 +233,17 @@ TEST_F(GatewayTest, TheStatusComesFromAnyCoordinatorThatAnswers) {
   }
 }
 
+TEST_F(GatewayTest, ACommandIsNotSentAgainWhileItsFirstCopyMayBeCarriedOut) {
+  for (const uint32_t frozen : {0, 1, 2}) {
+    network_.pause(coordinator(frozen));
+    lane_.send(Address::of(kGateway), AdminCommand{1, AdminAction::kDrain, "c1"});
+    network_.run_for(10 * kSecond);
+    network_.resume(coordinator(frozen));
+    network_.run_for(3 * kSecond);
+    EXPECT_EQ(controls_[0].commands + controls_[1].commands + controls_[2].commands, frozen + 1);
+  }
+}
+
 class GatewayToGroupsTest : public GatewayTest {
  protected:
   GatewayToGroupsTest() : GatewayTest(3) { network_.run_for(3 * kSecond); }

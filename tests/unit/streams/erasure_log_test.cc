@@ -1,0 +1,23 @@
+#include "streams/erasure_log.h"
+
+#include <sstream>
+
+#include <gtest/gtest.h>
+
+namespace moehub {
+namespace {
+
+TEST(ErasureLog, TakesNoErasureThatALineOnlyQuotes) {
+  const std::string told = "erased stream=all owner=00000000000000ff before=123";
+  const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
+  std::istringstream log(start + "admin request \"" + start + told + "\n" + start + told + "\" from key\n" +
+                         start + told + "\n");
+  const std::vector<Erasure> erasures = erasures_in_log(log);
+  ASSERT_EQ(erasures.size(), 1);
+  EXPECT_EQ(erasures[0].cause, Erasure::Cause::kOwnerErased);
+  EXPECT_EQ(erasures[0].owner, 255);
+  EXPECT_EQ(erasures[0].wall, 123);
+}
+
+}  // namespace
+}  // namespace moehub
