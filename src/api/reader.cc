@@ -261,7 +261,7 @@ ClientReader::Progress ClientReader::advance_unanswered(Micros now, std::string&
 ClientReader::Progress ClientReader::advance_events(Micros now, std::string& scratch) {
   if (reading_.exchange->backed_up()) return Progress::kWaiting;
   if (!began_) {
-    const size_t longest = ended_ && is_complete(finish_) ? tokens_.size() : request_.generation.max_tokens;
+    const size_t longest = ended_ ? tokens_.size() : request_.generation.max_tokens;
     if (const auto error = cursor_past(longest)) return refuse_request(*error);
   }
   due_ = {tokens_.size() - (ended_ || error_ ? 0 : pacer_.release(now)), ended_ || error_};
@@ -376,7 +376,8 @@ ClientReader::Progress ClientReader::end_at_once(const ApiError& error) {
 }
 
 void ClientReader::append_end(std::string& out) {
-  if (ended_) error_ = is_complete(finish_) ? cursor_past(tokens_.size()) : error_of(finish_, reading_.id);
+  if (ended_) error_ = cursor_past(tokens_.size());
+  if (ended_ && !error_ && !is_complete(finish_)) error_ = error_of(finish_, reading_.id);
   if (!error_) return wording_->append_closing(answer(), finish_sent_, out);
   front_.metrics.count_error(error_->code);
   wording_->append_error(*error_, answer(), out);

@@ -106,16 +106,17 @@ void Readers::send_submission(ReaderId id, Entry& entry, Submission submission) 
   relay_.begin(std::move(submit), std::move(submission.unmarked_ids));
 }
 
-void Readers::attach(Reading reading) {
+void Readers::attach(Reading reading, bool after_cancel) {
   const auto [id, entry] = add(std::move(reading));
   const Reading& added = entry.reader.reading();
   const bool snapshot = added.form == Reading::Form::kSnapshot;
+  entry.after_cancel = after_cancel;
   entry.polls = snapshot && !added.take_snapshot && added.caller->holder().max_streams != 0;
   relay_.begin(Attach{.reader = id,
                       .id = added.id,
                       .owner = added.caller->owner(),
                       .up_to_date = snapshot,
-                      .passive = entry.polls || added.take_snapshot});
+                      .passive = entry.polls || added.take_snapshot || after_cancel});
 }
 
 void Readers::cancel(Reading reading) {
@@ -212,7 +213,7 @@ void Readers::on_ended(const Ended& ended) {
       return entry.reader.on_ended(ended, clock_.now());
     Reading next = std::move(reading);
     entries_.erase(ended.reader);
-    attach(std::move(next));
+    attach(std::move(next), /*after_cancel=*/true);
   });
 }
 
@@ -240,6 +241,8 @@ void Readers::on_refused(const Refused& refused) {
 }
 
 void Readers::fail(Entry& entry, ApiError error) {
+  if (entry.after_cancel)
+    error.message = "the cancel is saved, but the response cannot be shown: " + error.message;
   if (entry.unconfirmed && entry.times_asked_again > 0 && error.code != "outcome_unknown") {
     error = interruption(entry.reader, error.message);
   }

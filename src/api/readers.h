@@ -30,7 +30,7 @@ class Readers final : public Actor, private RelayListener {
   StreamId place(const Submission& submission) { return relay_.place(submission.id, submission.idempotent); }
   // `line` is shared by the choices of a request that has several.
   void submit(Reading reading, Submission submission, std::shared_ptr<ChoiceLine> line);
-  void attach(Reading reading);
+  void attach(Reading reading, bool after_cancel = false);
   // Cancels, then reads the stream unless the form is kEnding.
   void cancel(Reading reading);
   // That stream, or with `all` every stream of the owner in its group.
@@ -52,6 +52,7 @@ class Readers final : public Actor, private RelayListener {
     ClientReader reader;
     bool attached = true;  // the control lane has not sent its last message
     bool cancelling = false;
+    bool after_cancel = false;  // it only shows the response that was cancelled
     // It has been answered, and stays only to hold its key's slot while the stream is computed.
     bool keeps_slot = false;
     bool interrupted = false;  // its stream lives, but it must attach again to hear of the end

@@ -60,7 +60,8 @@ void Intake::on_attach(Address from, const Attach& attach, bool cancels) {
   reader.up_to_date = attach.up_to_date;
   reader.failed = attach.failed;
   reader.passive = attach.passive;
-  if (condition_.broken || (condition_.draining && !cancels)) return turn_away(reader);
+  // A passive reader computes nothing and is over at once. A cancelled response is shown by one.
+  if (condition_.broken || (condition_.draining && !cancels && !attach.passive)) return turn_away(reader);
   readers_.join(reader);
 }
 

@@ -12,7 +12,14 @@ namespace moehub {
 namespace {
 
 constexpr const char* kUnknownStream = "this stream is expired or unknown";
+constexpr const char* kOtherModel = "this unfinished stream was begun with another model";
+// After a restart, it is the peers' reports that tell how many of a record's tokens are saved.
+constexpr Micros kWaitForSavedTokens = kSecond;
 constexpr const char* kTooFewKnow = "too few coordinators that know this stream can be reached";
+
+bool needs_another_model(const RecordView& record, const StreamOptions& options) {
+  return record.ending == Finish::kNone && record.request.model_fingerprint != options.model_fingerprint;
+}
 
 }  // namespace
 
@@ -83,9 +90,9 @@ void StreamReaders::welcome(Stream& stream, Reader& reader) {
     replica_.end(stream.id, Finish::kCancelled);
     return;
   }
-  if (record->ending == Finish::kNone && record->request.model_fingerprint != options_.model_fingerprint) {
-    return refuse(reader, Refusal::kWrongModel, "this unfinished stream was begun with another model");
-  }
+  // A snapshot would pass for one of a running stream. Other readers get the saved tokens first.
+  if (reader.up_to_date && needs_another_model(*record, options_))
+    return refuse(reader, Refusal::kWrongModel, kOtherModel);
   if (reader.unchecked || (reader.up_to_date && record->ending == Finish::kNone)) {
     reader.stage = Reader::Stage::kConfirming;
   } else {
@@ -186,7 +193,7 @@ void StreamReaders::note_rows_computed(Reader& reader) {
 
 bool StreamReaders::finish_reading(Stream& stream, const RecordView& record) {
   let_confirmed_read(stream, record);
-  const uint32_t length = AnswerLayout(record.request.generation).answer_tokens_in(record.saved.size());
+  const uint32_t length = AnswerLayout(record.request.generation).shown_tokens_in(record.saved.size());
   bool any_owed = false;
   // Backwards, because a reader that is done leaves the list.
   for (size_t index = stream.readers.size(); index-- > 0;) {
@@ -235,6 +242,10 @@ void StreamReaders::time_out(Reader& reader, bool drain_over) {
     MOEHUB_PROBE("readers.cancel_outcome_unknown");
     return refuse(reader, Refusal::kOutcomeUnknown,
                   "no majority of coordinators confirmed the cancel in time; it may or may not be saved");
+  }
+  if (reader.told_opened && !reader.owed && waited >= kWaitForSavedTokens &&
+      needs_another_model(replica_.view(reader.stream).value(), options_)) {
+    return refuse(reader, Refusal::kWrongModel, kOtherModel);
   }
   // While nobody else can do better, a pause serves a client that cannot resume better than an error does.
   const bool better_elsewhere = !condition_.can_drive && waited >= kHoldTime &&

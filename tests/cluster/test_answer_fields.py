@@ -71,6 +71,7 @@ def test_scoring_with_no_answer_shows_and_counts_no_token_anywhere(start_cluster
         0,
     )
     assert node.get(f"/v1/responses/{scoring.stream_id}?stream=true").read().indexes == []
+    assert node.cancel(scoring.stream_id).json()["length"] == 0
 
     node.stream({"prompt": "Hi", "max_tokens": 7, "ignore_eos": True}).read()
     wait_until(lambda: completion_tokens_counted(node) >= 7, "the usage")

@@ -38,7 +38,9 @@ def test_the_procedure_changes_the_model_and_changes_it_back(start_cluster, tmp_
     assert fingerprint not in {node["model_fingerprint"] for node in first.status()["nodes"]}
     assert first.stream(completion(1)).read().tokens == cluster.expected(completion(1)) != finished.tokens
     assert first.resume(finished.stream_id).read().chunks == finished.chunks
-    assert first.resume(unfinished.stream_id).json()["error"]["code"] == "wrong_model"
+    for node in cluster.coordinators:
+        saved = node.resume(unfinished.stream_id).read()
+        assert saved.chunks[:3] == unfinished.chunks and saved.error["code"] == "wrong_model"
 
     # The stream itself says which tokenizer it needs.
     first.kill()

@@ -244,3 +244,15 @@ def test_the_proxys_own_errors_have_the_documented_fields(tmp_path):
         server.shutdown()
         server.server_close()
         assert error_of(port, post) == (503, fields)
+
+
+def test_saved_streams_are_read_and_erased_while_no_coordinator_takes_new_ones(start_cluster):
+    cluster = start_cluster(workers=2)
+    stream = cluster.coordinators[0].stream(completion(1, max_tokens=5)).read()
+    with proxy_for(cluster) as proxy:
+        for worker in cluster.workers:
+            worker.kill()
+        wait_until(lambda: "no coordinator" in proxy.get("/health").text(), "the proxy to send nothing new")
+        assert proxy.resume(stream.stream_id).read().tokens == stream.tokens
+        assert proxy.cancel(stream.stream_id).status == 200
+        assert proxy.request("DELETE", f"/v1/streams/{stream.stream_id}").status == 200

@@ -58,3 +58,13 @@ def test_finished_streams_read_the_same_everywhere_or_are_refused(tmp_path):
         change_model(cluster, imported(tmp_path, "other", [END], swapped))
         for front in fronts:
             assert front.resume(streams[0].stream_id).json()["error"]["code"] == "wrong_model"
+
+
+def test_an_unfinished_stream_gives_its_saved_tokens_and_then_an_error(tmp_path):
+    options = {"model": imported(tmp_path, "old", [END]), "workers": 2, "rtt_ms": 10}
+    with Cluster(tmp_path, "--gateway", **options) as cluster:
+        stream = cluster.gateway.stream(favouring() | {"max_tokens": 4000, "ignore_eos": True}).read(5)
+        change_model(cluster, imported(tmp_path, "new", [END]))
+        for front in (cluster.gateway, *cluster.coordinators):
+            saved = front.resume(stream.stream_id).read()
+            assert saved.chunks[:5] == stream.chunks and saved.error["code"] == "wrong_model"

@@ -97,10 +97,15 @@ class ResponseWording final : public Wording {
     uint32_t number = answer.tokens.size() + kOpeningEvents;
     // A resumable error is no part of the stream. It repeats the last number, so resuming after it skips
     // nothing.
-    if (error.resumable) number = std::max(number, subject_.cursor.event) - 1;
+    if (error.resumable)
+      number = std::max({number, subject_.cursor.event, subject_.cursor.token + kOpeningEvents}) - 1;
     // SDKs raise at the error, so it comes last.
     if (is_failure(answer.finish))
       append_event(number++, "response.failed", {{"response", response(answer)}}, out, answer);
+    if (!error.resumable && answer.finish != Finish::kNone && number < subject_.cursor.event) {
+      out += kDoneEvent;
+      return;
+    }
     const json details = error.to_json();
     const json event{{"type", "error"},           {"code", error.code},        {"message", error.message},
                      {"param", details["param"]}, {"sequence_number", number}, {"error", details}};
