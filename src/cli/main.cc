@@ -6,6 +6,8 @@
 #include <map>
 #include <string_view>
 
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 #include <CLI/CLI.hpp>
 
 #include "base/files.h"
@@ -26,6 +28,8 @@ std::map<std::string_view, Entry>& commands() {
 }
 
 int run(int argc, char** argv) {
+  // Scripts read the standard output.
+  spdlog::default_logger()->sinks() = {std::make_shared<spdlog::sinks::stderr_sink_mt>()};
   CLI::App app("Streams answers from a mixture-of-experts model spread over many machines.", "moehub");
   app.set_version_flag("--version", "moehub " MOEHUB_VERSION);
   app.require_subcommand(1);

@@ -89,7 +89,9 @@ def test_gateways_get_a_secret_that_follows_the_clusters(init, tmp_path):
     folder = init(tmp_path / "cluster")
     (folder / "secret").write_text("another secret for this cluster")
     config = ("--config", folder / "cluster.toml")
-    assert "gateway-secret" in moehub("files", *config, "gateway-host", "--gateway").stdout
+    (folder / "secret").chmod(0o644)  # which draws a warning
+    listed = moehub("files", *config, "gateway-host", "--gateway").stdout.split()
+    assert str(folder / "gateway-secret") in listed and all(Path(file).exists() for file in listed)
     assert (folder / "gateway-secret").read_text() == moehub("gateway", *config, "--print-secret").stdout
 
 

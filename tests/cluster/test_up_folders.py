@@ -16,7 +16,7 @@ def stopped_cluster(folder, *arguments, **options):
 
 
 def tokens_in(folder, stream):
-    with Cluster(folder, **SMALL) as cluster:
+    with Cluster(folder, layout=None, **SMALL) as cluster:
         return cluster.coordinators[0].resume(stream.stream_id).read().tokens
 
 
@@ -97,3 +97,10 @@ def test_a_damaged_lone_coordinator_waits_for_the_operator(tmp_path):
         assert up.poll() is None
     finally:
         cluster.stop()
+
+
+def test_an_option_with_which_it_cannot_start_is_not_saved(tmp_path):
+    stream = stopped_cluster(tmp_path / "cluster")
+    options = ("--set", "tls_certificate=missing.pem", "--set", "tls_key=missing.pem")
+    assert moehub("up", "--dir", tmp_path / "cluster/up", *options, check=False).returncode == 1
+    assert tokens_in(tmp_path / "cluster", stream) == stream.tokens

@@ -293,9 +293,11 @@ Result<LocalCluster> prepare_local_cluster(const LocalOptions& given) {
         return design_new(options, cluster);
       })
       .and_then([&] {
-        const std::string saved = format_cluster_config(cluster.config);
+        const ClusterConfig saved = cluster.config;
         return apply_options(options, cluster.config).map([&] {
-          as_saved = fs::exists(cluster.cluster_file()) && format_cluster_config(cluster.config) == saved;
+          if (!fs::exists(cluster.cluster_file())) return;
+          as_saved = format_cluster_config(cluster.config) == format_cluster_config(saved);
+          if (!as_saved) cluster.before_options = saved;
         });
       })
       .and_then([&] { return assign_ports(port, cluster); })

@@ -32,6 +32,7 @@ struct LocalOptions {
 struct LocalCluster {
   std::filesystem::path dir;
   ClusterConfig config;
+  std::optional<ClusterConfig> before_options;  // if they have changed an existing folder's
   ModelFolder model;
   Layout layout;
   std::optional<std::string> api_key;

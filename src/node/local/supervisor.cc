@@ -129,6 +129,9 @@ Result<> supervise(const LocalCluster& cluster) {
   });
   if (ready == true && cluster.gateway)
     ready = start_gateway(cluster, *cluster.gateway, children, signals, *described);
+  if (!ready && cluster.before_options &&
+      write_cluster_config(*cluster.before_options, cluster.cluster_file()))
+    return fail(ready.error().message + "\nThe options have not been saved.");
   if (ready != true) return ready.map([](bool) {});
 
   return write_file_atomically(cluster.dir / "nodes.json", described->dump(2) + "\n", 0600).map([&] {
