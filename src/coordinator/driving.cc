@@ -41,6 +41,12 @@ Driving::Driving(const StreamOptions& options, const Condition& condition, const
 Micros Driving::review(Stream& stream) {
   const std::optional<RecordView> record = replica_.view(stream.id);
   if (!record || record->request.model_fingerprint != options_.model_fingerprint) return kNever;
+  if (record->ending_put_off) {
+    MOEHUB_PROBE("driving.stopped_before_the_ending");
+    if (stream.drive.number != 0) meter_.count_up_to(stream, stream.drive.next_index);
+    stop(stream);
+    return kNever;
+  }
   const bool background = record->request.background;
   if (stream.drive.number != 0 && record->driver_number > stream.drive.number) {
     lose(stream, record->driver_number);

@@ -37,6 +37,8 @@ void Intake::on_submit(Address from, Submit& submit) {
     return readers_.refuse(reader, Refusal::kUnavailable,
                            "the request is not valid: " + valid.error().message);
   }
+  if (submit.only_copy && submit.boots_mark != replica_.boots_mark()) return readers_.send_back(reader.key);
+  reader.boots_mark = submit.boots_mark;
   reader.submits = true;
   reader.key_mark = submit.key;
   reader.sent_wall = submit.sent_wall;
@@ -155,7 +157,7 @@ void Intake::admit_waiting() {
       driving_.hold_slot(stream, true);
       request->created_wall = wall;
       request->deadline_wall = request->created_wall + options_.settings.deadline;
-      replica_.create(stream.id, std::move(*request), reader.idempotent, reader.key_mark);
+      replica_.create(stream.id, std::move(*request), reader.idempotent, reader.key_mark, reader.boots_mark);
     }
     readers_.join(reader);
   }

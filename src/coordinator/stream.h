@@ -38,6 +38,7 @@ struct Reader {
   bool cancels = false;
   bool submits = false;
   bool idempotent = false;
+  std::optional<uint64_t> boots_mark;
   bool up_to_date = false;
   bool passive = false;
   NodeId failed = 0;                 // as in Attach

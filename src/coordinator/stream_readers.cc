@@ -274,9 +274,13 @@ void StreamReaders::refuse(Reader& reader, Refusal why, std::string message, uin
 bool StreamReaders::send_back_if_late(ReaderKey key, const StreamId& id, std::optional<Micros> sent_wall) {
   if (!sent_wall || !replica_.is_late(id, *sent_wall)) return false;
   MOEHUB_PROBE("readers.too_late");
-  transport_.send(key.lane, TooLate{key.reader, replica_.wall()});
-  detach(key);
+  send_back(key);
   return true;
+}
+
+void StreamReaders::send_back(ReaderKey key) {
+  transport_.send(key.lane, TooLate{key.reader, replica_.wall(), replica_.boots_mark()});
+  detach(key);
 }
 
 void StreamReaders::detach(ReaderKey key) {

@@ -27,6 +27,7 @@ class StreamReaders {
   void refuse(Reader& reader, Refusal why, std::string message, uint32_t retry_after_s = 1);
   // True if it was, and then any reader with that key is gone.
   bool send_back_if_late(ReaderKey key, const StreamId& id, std::optional<Micros> sent_wall);
+  void send_back(ReaderKey key);
   void detach(ReaderKey key);
   void detach_lane(Address lane);
 

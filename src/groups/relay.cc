@@ -106,6 +106,8 @@ void Relay::send_to_control(Trip& trip, NodeId failed) {
     trip.submit->id = trip.id;
     // A coordinator that wakes from a freeze may act on this after another has.
     trip.submit->idempotent = trip.keyed || !is_own(trip.control);
+    trip.submit->only_copy = !trip.keyed && !is_own(trip.control) && !trip.in_doubt;
+    if (trip.submit->only_copy) trip.submit->boots_mark = boots_marks_[trip.control];
     trip.submit->sent_wall = wall_at(trip.control);
     transport_.send(to, *trip.submit);
   } else if (trip.erase) {
@@ -124,9 +126,10 @@ Micros Relay::wall_at(NodeId coordinator) const {
   return told == wall_offsets_.end() ? clock_.wall() : clock_.now() + told->second;
 }
 
-void Relay::on_too_late(Trip& trip, Micros wall) {
+void Relay::on_too_late(Trip& trip, const TooLate& late) {
   MOEHUB_PROBE("groups.dated_again");
-  wall_offsets_[trip.control] = wall - clock_.now();
+  wall_offsets_[trip.control] = late.wall - clock_.now();
+  boots_marks_[trip.control] = late.boots_mark;
   if (++trip.times_late <= kMostTimesLate) return send_to_control(trip);
   on_refused(
       trip, {.why = Refusal::kUnavailable, .message = "the request keeps reaching its coordinator too late"});
@@ -187,7 +190,7 @@ void Relay::on_message(const Envelope& envelope) {
     if (trip && !trip->to_search.empty()) on_searched(*trip, found.id);
   });
   envelope.handle<TooLate>([&](const TooLate& late) {
-    if (Trip* trip = find_trip(from, late.reader)) on_too_late(*trip, late.wall);
+    if (Trip* trip = find_trip(from, late.reader)) on_too_late(*trip, late);
   });
   envelope.handle<CutOff>([&](const CutOff& cut_off) {
     Trip* trip = find_trip(from, cut_off.reader);

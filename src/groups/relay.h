@@ -87,7 +87,7 @@ class Relay final : public Actor {
   bool send_on(Trip& trip, NodeId failed = 0);
   void send_to_control(Trip& trip, NodeId failed = 0);
   Micros wall_at(NodeId coordinator) const;
-  void on_too_late(Trip& trip, Micros wall);
+  void on_too_late(Trip& trip, const TooLate& late);
   void leave_control(Trip& trip);
   Trip* find_trip(NodeId from, ReaderId wire_id);
   static FindKeyed search_of(const Trip& trip);
@@ -111,6 +111,7 @@ class Relay final : public Actor {
   std::vector<ReaderId> stranded_;         // to be refused in the next poll
   std::vector<ReaderId> waiting_;          // to try every coordinator again in the next round
   std::map<NodeId, Micros> wall_offsets_;  // from this lane's monotonic clock, of those that have told theirs
+  std::map<NodeId, uint64_t> boots_marks_;
   Delivered delivered_;
   Micros next_round_ = 0;
 };

@@ -26,6 +26,10 @@ struct Submit {
   bool up_to_date = false;  // as in Attach
   KeyMark key;
   std::optional<Micros> sent_wall;  // see TooLate
+  // For a random id that is `idempotent` only because it is passed on: the coordinators' boots as last told
+  // before any copy of this could be saved.
+  std::optional<uint64_t> boots_mark;
+  bool only_copy = false;  // so a mark that is out of date can still be replaced, after TooLate
 };
 
 // Reads an existing stream, always from index 0, because a token's text depends on those before it.
@@ -83,6 +87,7 @@ struct TooLate {
   static constexpr MessageKind kKind = 0x0411;
   ReaderId reader = 0;
   Micros wall = 0;
+  uint64_t boots_mark = 0;
 };
 
 // The acknowledgement: the request is saved on a majority. Every token saved by then follows at once.

@@ -28,6 +28,7 @@ struct RecordOrigin {
   bool keyed = false;    // the id is not random, so the record may be older than `boots` say
   Micros retention = 0;  // as it was when the record was made
   KeyMark key;
+  bool boots_came_first = false;  // though it is keyed: they began before its id was first sent
 };
 
 // The times in an origin. Two attempts at one request can differ in them, and the later ones stand.
@@ -222,7 +223,7 @@ struct AskIfKept {
   static constexpr MessageKind kKind = 0x030C;
   RecordQuestion question;
   std::vector<uint64_t> boots;
-  bool keyed = false;
+  bool keyed = false;  // and `boots` did not come first
   OwnerId owner = 0;
   Micros created_wall = 0;
   Micros expires_wall = 0;

@@ -287,6 +287,12 @@ std::vector<uint64_t> ReplicaGroup::boots() const {
   return boots;
 }
 
+uint64_t ReplicaGroup::boots_mark() const {
+  uint64_t mark = 0;
+  for (const Peer& peer : peers_) mark += peer.status.boot;
+  return mark;
+}
+
 void ReplicaGroup::become_current() {
   settled_ = current_ = standing_changed_ = true;
   counter_when_current_ = standing_.write_counters[self_];
@@ -303,10 +309,11 @@ void ReplicaGroup::become_current() {
 Trust ReplicaGroup::trust_for(const RecordOrigin& origin) const {
   if (current_) return Trust::kFull;
   const auto saw_it_made = [&](uint64_t boot) { return std::ranges::count(origin.boots, boot) > 0; };
-  if (saw_it_made(boot_) && !origin.keyed) return Trust::kFull;
+  const bool may_be_older = origin.keyed && !origin.boots_came_first;
+  if (saw_it_made(boot_) && !may_be_older) return Trust::kFull;
   if (!settled_) return Trust::kNone;
   // A repeated key makes a record that looks new, although this disk may have forgotten that it ended.
-  if (origin.keyed && standing_.disk == DiskState::kBehind) return Trust::kNone;
+  if (may_be_older && standing_.disk == DiskState::kBehind) return Trust::kNone;
   // Nor can it be told from a new one if the disk is an old copy that no peer within reach knows to be old.
   if (saw_it_made(boot_) && counter_at_start_ == 0) return Trust::kFull;
   const bool kept = standing_.disk == DiskState::kIntact || std::ranges::any_of(standing_.boots, saw_it_made);

@@ -80,6 +80,8 @@ class ReplicaGroup {
   uint64_t session(Seat member) const { return peers_[member].session; }
   ChangeCursor head_of(Seat member) const { return peers_[member].status.head; }
   std::vector<uint64_t> boots() const;
+  // Changes with any of those.
+  uint64_t boots_mark() const;
 
   // Settled: merged from every peer that it can reach. Current: from all. Both last until it stops.
   bool settled() const { return settled_; }

@@ -115,8 +115,9 @@ bool is_running_on_majority(const Record& record, const ReplicaGroup& group, uin
 }
 
 bool may_call_ballot(const Record& record, const ReplicaGroup& group) {
-  if (!record.sealed()) return may_cut_short(record, group);
-  if (is_odd_one_out(record, group)) return false;
+  const bool call_is_unsaved = record.calling != Finish::kNone && record.progress.wanted == Finish::kNone;
+  if (!record.sealed() && !call_is_unsaved) return may_cut_short(record, group);
+  if (record.sealed() && is_odd_one_out(record, group)) return false;
   return group.is_majority(answered(record, group, Trust::kSaves) & group.alive());
 }
 

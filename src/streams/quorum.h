@@ -25,7 +25,8 @@ bool is_surely_running(const Record& record, const ReplicaGroup& group);
 // Whether a majority has vouched for that since the question was asked.
 bool is_running_on_majority(const Record& record, const ReplicaGroup& group, uint64_t question);
 
-// Whether a new ballot could get anywhere. Sealing a record that nobody may cut short would only stall it.
+// Whether a new ballot could get anywhere. A record that nobody may cut short gets just one, to save the
+// call.
 bool may_call_ballot(const Record& record, const ReplicaGroup& group);
 // Whether the latest ballot still waits for a majority's disks. A higher one would only wait longer.
 bool awaits_answers(const Record& record, const ReplicaGroup& group);

@@ -38,7 +38,8 @@ class Replica::Parts final : private RecordTable::Observer {
         listener_(listener),
         open_timeout_(options.open_timeout) {}
 
-  void watch(const StreamId& id, std::optional<RecordOrigin> to_create, bool for_client) {
+  void watch(const StreamId& id, std::optional<RecordOrigin> to_create, bool for_client,
+             std::optional<uint64_t> boots_mark = {}) {
     Record* record = table.find(id);
     if (record != nullptr && record->watch == WatchState::kOpened) return;
     const auto [place, added] = openings_.try_emplace(id);
@@ -48,7 +49,8 @@ class Replica::Parts final : private RecordTable::Observer {
                .fail_at = clock_.now() + open_timeout_,
                .creating = to_create.has_value(),
                .for_client = for_client,
-               .to_create = std::move(to_create)};
+               .to_create = std::move(to_create),
+               .boots_mark = boots_mark};
     advance_at_ = 0;
   }
 
@@ -72,7 +74,7 @@ class Replica::Parts final : private RecordTable::Observer {
     const NodeId driver = progress.driver == 0 ? 0 : group.node(progress.driver % (1 << kMemberBits));
     return {record.id,        record.origin.request, std::span(progress.tokens).first(progress.saved),
             progress.ending,  progress.driver,       driver,
-            record.active_at, record.dropped};
+            record.active_at, record.dropped,        progress.wanted != Finish::kNone && !record.sealed()};
   }
 
   void on_message(const Envelope& envelope) {
@@ -140,6 +142,7 @@ class Replica::Parts final : private RecordTable::Observer {
     MemberSet surely_lacking = 0;  // those of them that cannot have forgotten one
     MemberSet keeping = 0;         // the peers that have no erasure of it
     std::optional<RecordOrigin> to_create;
+    std::optional<uint64_t> boots_mark;
   };
 
   void on_record_changed(Record& record) override {
@@ -165,12 +168,13 @@ class Replica::Parts final : private RecordTable::Observer {
 
   // This member may have missed an erasure, even of a record that it knows to have ended.
   void ask_if_kept(const Record& record, const Opening& opening) {
-    group.send(group.peers() & ~opening.keeping, AskIfKept{{record.id, opening.number},
-                                                           record.origin.boots,
-                                                           record.origin.keyed,
-                                                           record.origin.request.owner,
-                                                           record.origin.request.created_wall,
-                                                           expiry_of(record.origin, record.progress)});
+    group.send(group.peers() & ~opening.keeping,
+               AskIfKept{{record.id, opening.number},
+                         record.origin.boots,
+                         record.origin.keyed && !record.origin.boots_came_first,
+                         record.origin.request.owner,
+                         record.origin.request.created_wall,
+                         expiry_of(record.origin, record.progress)});
   }
 
   void answer(Seat to, AskIfKept ask) {
@@ -290,6 +294,7 @@ class Replica::Parts final : private RecordTable::Observer {
     }
     if (!group.has_majority() || !table.budget().has_room_for(opening.to_create->request.owner)) return;
     opening.to_create->boots = group.boots();
+    opening.to_create->boots_came_first = opening.boots_mark == group.boots_mark();
     Request& request = opening.to_create->request;
     request.created_wall = std::max(request.created_wall, table.cut_off_of(request.owner));
     table.absorb({id, *opening.to_create});
@@ -337,11 +342,12 @@ Replica::Replica(const ReplicaOptions& options, const Clock& clock, Transport& t
 
 Replica::~Replica() = default;
 
-void Replica::create(const StreamId& id, Request request, bool may_exist, KeyMark key) {
+void Replica::create(const StreamId& id, Request request, bool may_exist, KeyMark key,
+                     std::optional<uint64_t> boots_mark) {
   const Micros retention = std::min(request.retention, options_.retention);
   parts_->watch(
       id, RecordOrigin{.request = std::move(request), .keyed = may_exist, .retention = retention, .key = key},
-      false);
+      false, boots_mark);
 }
 
 void Replica::open(const StreamId& id, bool for_client) { parts_->watch(id, std::nullopt, for_client); }
@@ -426,6 +432,8 @@ bool Replica::has_passed(Micros wall_time) const {
   const Micros reached = parts_->group.majority_wall();
   return reached != 0 && reached >= wall_time;
 }
+
+uint64_t Replica::boots_mark() const { return parts_->group.boots_mark(); }
 
 bool Replica::is_alive(NodeId member) const {
   const auto index = parts_->group.member_of(member);

@@ -52,6 +52,8 @@ struct RecordView {
   Micros active_at = 0;
   // It has been erased, or has expired. Show nobody any more of it.
   bool expired = false;
+  // An ending has been called for, but its length cannot be fixed until an absent member returns.
+  bool ending_put_off = false;
 };
 
 enum class OpenFailure : uint8_t {
@@ -123,7 +125,9 @@ class Replica : public Actor {
   // create() takes over an open() that is still waiting.
   //
   // create() saves the request or joins the record with that id. `may_exist` is false only for a random id.
-  void create(const StreamId& id, Request request, bool may_exist, KeyMark key = {});
+  // `boots_mark` is one that was known before any attempt with that id could be saved.
+  void create(const StreamId& id, Request request, bool may_exist, KeyMark key = {},
+              std::optional<uint64_t> boots_mark = {});
   // Only `for_client` is kNoSuchStream final, and so needs the word of every member that is not lost.
   void open(const StreamId& id, bool for_client = true);
   // Whether a message that was sent at this time, by wall(), must not be acted on: it is too old or misdated,
@@ -150,7 +154,7 @@ class Replica : public Actor {
   // Makes the append() of each of these quicker.
   void expect(std::span<const TokenMade> tokens);
   // Calls for kCancelled or kDeadline until the record ends, perhaps in another way, or is closed. A record
-  // older than a member's start needs a majority of current members; until then its tokens are still saved.
+  // older than a member's start needs a majority of current members; until then its ending is put off.
   void end(const StreamId& id, Finish reason);
 
   // Looks for the stream of an earlier attempt with an Idempotency-Key. `done` runs in a later poll(), within
@@ -183,6 +187,8 @@ class Replica : public Actor {
   Micros wall() const;
   // Whether a majority's clocks have reached this time: the test for a deadline.
   bool has_passed(Micros wall_time) const;
+  // Changes whenever a member starts.
+  uint64_t boots_mark() const;
   // This member, or a peer in two-way contact. A broken link shows at once, and silence after half a second.
   bool is_alive(NodeId member) const;
   ReplicaHealth health() const;
@@ -190,7 +196,7 @@ class Replica : public Actor {
   // saved, spreads to the others, and lapses when that member is heard again. Unless a majority has intact
   // disks it needs `accept_loss`, which holds only for the members' present boots. Said of a member that
   // waits for its own disk, which is damaged or was a larger group's, it makes that go on with what is there.
-  Result<> declare_lost(NodeId member, bool accept_loss = true);
+  Result<> declare_lost(NodeId member, bool accept_loss = false);
 
   void on_message(const Envelope& envelope) override;
   void on_link_down(Address peer) override;

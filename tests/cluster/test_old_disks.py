@@ -1,8 +1,10 @@
 """Disks that are put back, given up or taken over by other coordinators, and clocks that are wrong."""
 
 import os
+import re
 import shutil
 import subprocess
+import time
 
 import pytest
 from harness import completion, moehub, wait_until
@@ -212,3 +214,68 @@ def test_two_clocks_that_are_wrong_in_turn_expire_nothing(group, tmp_path):
     group.wait_calm()
     for node in group.coordinators:
         assert_serves(node, streams)
+
+
+def test_a_new_data_folder_is_synced_into_its_parents(start_cluster, tmp_path):
+    cluster = start_cluster(coordinators=1, workers=3)
+    (node,) = cluster.coordinators
+    trace, folder = tmp_path / "trace", tmp_path / "new" / "c0"
+    node.kill()
+    config = cluster.dir / "cluster.toml"
+    config.write_text(re.sub(r'data_dir = ".*c0"', f'data_dir = "{folder}"', config.read_text()))
+    # With -D the node itself is the child. A leak check cannot run under a tracer.
+    options = f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:detect_leaks=0"
+    node.argv = ["strace", "-DfyE", options, "-e", "trace=mkdir,fsync", "-o", trace, *node.argv]
+    restart(node)
+    calls = trace.read_text()
+    for made in (folder.parent, folder, folder / "records"):
+        assert re.search(rf'mkdir\("{made}", .*\n.*fsync\(\d+<{made.parent}>', calls), made
+
+
+def made_tokens(*nodes):
+    return sum(node.status()["counters"]["tokens"] for node in nodes)
+
+
+@pytest.fixture
+def after_a_restart(group):
+    """A background stream that is older than one coordinator's start, while another stays away."""
+    first, restarted, absent = group.coordinators
+    stream = first.stream(ENDLESS | {"background": True}).read(1)
+    stream.close()
+    absent.kill()
+    restart(restarted)
+    return stream.stream_id
+
+
+@pytest.mark.xfail(reason="a restarted coordinator cannot tell its disk from an old snapshot", strict=True)
+def test_a_stream_can_be_cancelled_after_a_restart_with_a_peer_away(group, after_a_restart):
+    assert group.coordinators[0].cancel(after_a_restart).status == 200
+
+
+def test_a_cancel_that_must_wait_for_a_peer_stops_the_computing_and_is_kept(group, after_a_restart):
+    first, restarted, absent = group.coordinators
+    assert first.cancel(after_a_restart).json()["error"]["code"] == "outcome_unknown"
+
+    def is_idle():
+        before = made_tokens(first, restarted)
+        time.sleep(1)
+        return made_tokens(first, restarted) == before
+
+    wait_until(is_idle, "the computing to stop", timeout=20)
+    restart(first, absent)
+    assert absent.resume(after_a_restart).read().error["code"] == "cancelled"
+
+
+def test_a_gateways_new_streams_need_no_absent_coordinator(start_cluster):
+    cluster = start_cluster("--gateway", workers=3, rtt_ms=2)
+    cluster.wait_calm()
+    _, restarted, absent = cluster.coordinators
+    absent.kill()
+    for wiped in (False, True):
+        restarted.kill()
+        if wiped:
+            restarted.wipe()
+        restart(restarted)
+        cluster.wait_healthy()
+        stream = cluster.gateway.stream(ENDLESS).read(3)
+        assert cluster.gateway.cancel(stream.stream_id).status == 200
