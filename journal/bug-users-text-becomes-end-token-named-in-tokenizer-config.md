@@ -13,5 +13,8 @@ fingerprint is unchanged.
 A folder that an earlier release imported keeps its fingerprint and ids, and so keeps the flaw until it is imported
 again. Its coordinators say so as they start.
 
+A comparison with `transformers` 5.27.1 showed one difference, kept on purpose: it still finds in text an unflagged token
+that only `extra_special_tokens` lists, and we do not.
+
 Tests: `test_text_never_becomes_a_token_that_any_file_makes_special` and `test_a_folder_of_format_1_keeps_its_ids` in
 `tests/trained/test_import_safety.py`.

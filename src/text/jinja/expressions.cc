@@ -156,7 +156,30 @@ Expression ExpressionParser::subscript(const Expression& container) {
   };
 }
 
+// A tuple or a dictionary fails only when it is evaluated, which an `and` before it may prevent.
 Expression ExpressionParser::primary() {
+  if (!at("(") && !at("{")) return known_primary();
+  const size_t start = next_;
+  try {
+    return known_primary();
+  } catch (const TemplateError& error) {
+    next_ = start;
+    if (!skip_brackets()) throw;
+    return [error](Scope&) -> Value { throw error; };
+  }
+}
+
+bool ExpressionParser::skip_brackets() {
+  for (int open = 0; !at("%}") && !at("}}") && next().kind != Kind::kEnd;) {
+    if (at("(") || at("{")) ++open;
+    if (at(")") || at("}")) --open;
+    ++next_;
+    if (open == 0) return true;
+  }
+  return false;
+}
+
+Expression ExpressionParser::known_primary() {
   if (const auto text = accept(Kind::kString)) return constant(*text);
   if (const auto digits = accept(Kind::kNumber)) return constant(std::stoi(*digits));
   if (accept("true") || accept("True")) return constant(true);

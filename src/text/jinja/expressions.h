@@ -55,6 +55,9 @@ class ExpressionParser {
   Expression postfixed();
   Expression subscript(const Expression& container);
   Expression primary();
+  Expression known_primary();
+  // From an opening bracket to just past the one that closes it. False if none does within the tag.
+  bool skip_brackets();
   Expression call(const std::string& function);
   Arguments arguments_until(std::string_view closing);
   static std::vector<Value> evaluate(const Arguments& arguments, Scope& scope);

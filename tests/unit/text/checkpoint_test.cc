@@ -183,6 +183,7 @@ TEST(ChatTemplate, UnknownSyntaxFailsOnlyWhereItIsReached) {
     ASSERT_FALSE(reached) << part;
     EXPECT_THAT(reached.error().message, HasSubstr("not supported"));
   }
+  EXPECT_EQ(rendered("{% if tools and tools[0] in ('a', ('b', {'c': 1})) %}x{% else %}y{% endif %}"), "y");
 }
 
 TEST(ChatTemplate, TellsOnlyTheTimeThatItIsGiven) {
