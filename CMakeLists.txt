@@ -19,6 +19,10 @@ endif()
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 # GCC 12 sees an overflow in a correct vector::insert at the end of an empty vector.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow>)
+# Its -fipa-modref can drop a field that wire::decode has read. clang-tidy refuses the flag that turns that off,
+# so a specs file passes it. The kernels decode nothing, and are tested against their plain twins.
+set(is_not_kernels $<NOT:$<STREQUAL:$<TARGET_PROPERTY:NAME>,moehub_kernels>>)
+add_compile_options($<$<AND:$<CXX_COMPILER_ID:GNU>,${is_not_kernels}>:-specs=${PROJECT_SOURCE_DIR}/cmake/gcc.specs>)
 add_compile_definitions(MOEHUB_VERSION="${PROJECT_VERSION}" FMT_HEADER_ONLY XXH_INLINE_ALL)
 add_link_options(-fuse-ld=mold)
 if(MOEHUB_SANITIZE)

@@ -167,7 +167,7 @@ void Clients::connect(Task task) {
     connections_[reader].patience *= static_cast<Micros>(cluster_.coordinators.size() + 1);
   connections_[reader].must_be_refused = must_be_erased(user);
   connections_[reader].follows_denial = user.denied;
-  connections_[reader].denial_is_final = user.acknowledged || user.answered;
+  connections_[reader].denial_is_final = user.answered || (user.acknowledged && !may_begin_again(user));
   watch(reader);
 
   const auto send = [&](const auto& request) {
@@ -199,6 +199,13 @@ void Clients::connect(Task task) {
         up_to_date && told != told_.end() && told->second.ending != Finish::kNone;
     send(Attach{reader, user.id, owner, up_to_date});
   }
+}
+
+// A stream that got no further than being saved leaves no erasure, so its key is free as soon as it expires.
+bool Clients::may_begin_again(const User& user) const {
+  const auto told = told_.find(user.id);
+  return user.idempotent && cluster_.scenario.short_deadline &&
+         (told == told_.end() || (told->second.tokens == 0 && told->second.ending == Finish::kNone));
 }
 
 // Looking for an earlier attempt, queueing and saving each take a few seconds at most.

@@ -97,6 +97,7 @@ class Clients {
   User& make_user();
   void later(Micros delay, const Task& task);
   void connect(Task task);
+  bool may_begin_again(const User& user) const;
   void watch(ReaderId reader);
   void hang_up(ReaderId reader, Outcome outcome);
   void break_connections(Address front, NodeId coordinator);

@@ -1,0 +1,141 @@
+// Stores of formats 1 and 2, put together here value by value. tests/cluster/old_stores has real ones.
+
+#include "unit/streams/group_fixture.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kRetention = 100 * kSecond;
+constexpr OwnerId kOwner = 7;
+constexpr StreamId kRunning{2, 1};
+constexpr StreamId kFinished{2, 2};
+constexpr StreamId kUnstored{2, 3};
+constexpr StreamId kExpired{2, 4};
+constexpr StreamId kErased{2, 5};
+
+Bytes bytes_in_turn(const auto&... values) {
+  Bytes bytes;
+  (wire::encode(values, bytes), ...);
+  return bytes;
+}
+
+class Upgrade : public GroupFixture, public testing::WithParamInterface<uint32_t> {
+ protected:
+  Upgrade() : GroupFixture({.retention = kRetention}) {
+    for (const auto& member : members_) {
+      member->crash();
+      member->disk.contents[key_of(KeyKind::kVersion)] = bytes_in_turn(GetParam());
+      put_unfinished(*member, kRunning);
+      put_finished(*member, kFinished, began_);
+      put_finished(*member, kUnstored, began_ - kRetention + kUnstoredRetention);
+    }
+    // c missed the ending of one stream, and the erasure of another.
+    for (SimMember* member : {&a_, &b_}) {
+      put_ended(*member, kExpired, began_ - 2 * kRetention, true);
+      if (GetParam() == 2)
+        member->disk.contents[key_of(KeyKind::kErased, kErased)] = bytes_in_turn(kErased, kOwner, deadline_);
+    }
+    put_unfinished(c_, kExpired);
+    if (GetParam() == 2) put_finished(c_, kErased, began_);
+  }
+
+  void put_origin(SimMember& member, const StreamId& id) {
+    const Request request{.generation = {.prompt = {1, 2, 3}, .max_tokens = kMaxTokens},
+                          .owner = kOwner,
+                          .created_wall = began_ - 3 * kRetention,
+                          .deadline_wall = deadline_};
+    const std::vector<uint64_t> boots(3);
+    member.disk.contents[key_of(KeyKind::kOrigin, id)] =
+        GetParam() == 2 ? bytes_in_turn(UINT32_MAX, request, boots, false)
+                        : bytes_in_turn(request.generation, request.owner, request.model_fingerprint, false,
+                                        request.presentation, request.created_wall, deadline_, boots, false);
+  }
+  void put_unfinished(SimMember& member, const StreamId& id) {
+    put_origin(member, id);
+    member.disk.contents[key_of(KeyKind::kUnfinished, id)] = bytes_in_turn(RecordProgress{.tokens = {8, 9}});
+  }
+  void put_ended(SimMember& member, const StreamId& id, Micros ended_wall, bool tombstone) {
+    Bytes& entry = member.disk.contents[key_of(KeyKind::kEnded, id)];
+    entry = bytes_in_turn(ended_wall, deadline_, uint32_t{2}, tombstone);
+    if (GetParam() == 2) wire::encode(kOwner, entry);
+  }
+  void put_finished(SimMember& member, const StreamId& id, Micros ended_wall) {
+    put_origin(member, id);
+    put_ended(member, id, ended_wall, false);
+    member.disk.contents[key_of(KeyKind::kFinished, id)] = bytes_in_turn(RecordProgress{
+        .tokens = {8, 9}, .saved = 2, .ending = Finish::kCancelled, .expires_wall = ended_wall});
+  }
+
+  void start_all(Micros retention) {
+    for (const auto& member : members_) {
+      member->crash();
+      member->options().retention = retention;
+      member->start();
+    }
+  }
+  void expect_readable(const std::set<StreamId>& readable) {
+    for (const auto& member : members_) {
+      EXPECT_EQ(member->restarts, 0);
+      for (const StreamId& id : {kRunning, kFinished, kUnstored, kExpired, kErased}) {
+        ASSERT_EQ(open(*member, id),
+                  readable.contains(id) ? std::nullopt : std::optional(OpenFailure::kNoSuchStream))
+            << id.low;
+        if (readable.contains(id)) {
+          EXPECT_THAT(member->replica().view(id)->saved, testing::ElementsAre(8, 9));
+        }
+        (*member)->close(id);
+      }
+    }
+  }
+
+  static constexpr Micros kUnstoredRetention = 20 * kSecond;
+  const Micros began_ = SimNetwork::kWallAtStart + network_.now();
+  const Micros deadline_ = began_ + 10 * kRetention;
+};
+
+TEST_P(Upgrade, KeepsEachLifetimeWhateverTheSettingBecomes) {
+  start_all(kRetention);
+  wait();
+  start_all(kSecond);
+  wait();
+  expect_readable({kRunning, kFinished, kUnstored});
+  // What a peer is given has the same lifetime.
+  wipe(b_);
+  wait();
+  start_all(100 * kRetention);
+  wait(kUnstoredRetention);
+  expect_readable({kRunning, kFinished});
+  wait(kRetention);
+  expect_readable({kRunning});
+}
+
+TEST_P(Upgrade, CanBeInterruptedAtAnyMoment) {
+  std::vector<std::map<std::string, Bytes>> old_disks;
+  old_disks.reserve(members_.size());
+  for (const auto& member : members_) old_disks.push_back(member->disk.contents);
+  std::set<Bytes> versions_left;
+  for (Micros lasts = 0; lasts < 12 * kMillisecond; lasts += 250) {
+    for (size_t index = 0; index < members_.size(); ++index) restart(*members_[index], old_disks[index]);
+    wait(lasts);
+    start_all(kRetention);
+    versions_left.insert(a_.disk.contents.at(key_of(KeyKind::kVersion)));
+    wait(200 * kMillisecond);
+    expect_readable({kRunning, kFinished, kUnstored});
+  }
+  EXPECT_THAT(versions_left, testing::ElementsAre(bytes_in_turn(GetParam()), bytes_in_turn(kStoreVersion)));
+}
+
+TEST_P(Upgrade, LeavesAnOwnersStreamsErasable) {
+  start_all(kRetention);
+  wait();
+  start_all(kRetention);
+  wait();
+  a_->erase_before(kOwner, a_->wall(), [](EraseOutcome /*outcome*/) {});
+  wait();
+  expect_readable({});
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, Upgrade, testing::Values(1, 2));
+
+}  // namespace
+}  // namespace moehub
