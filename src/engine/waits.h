@@ -63,6 +63,11 @@ constexpr Micros kMirrorLag = 20 * kMillisecond;
 // For a mirror's answer, and before one without room is tried again.
 constexpr Micros kMirrorRetry = kSecond;
 
+// A disk that finishes nothing for this long has hung, and its checkpoints are done without.
+constexpr Micros kUntilDiskHangs = 2 * kSecond;
+// Nor is a slow disk waited for any longer than this.
+inline Micros longest_restore(Micros stall_timeout) { return stall_timeout / 3; }
+
 // A cache whose driver died waits for the next driver, but not at the cost of refusing other streams or
 // holding up a drain.
 constexpr Micros kCacheIdle = 60 * kSecond;

@@ -51,4 +51,30 @@ struct NextCalls {
   bool needs_team = false;  // it has too many rows to read their experts alone
 };
 
+// Asks a hub to pass a message on, across a cut between two workers.
+struct PassOn {
+  static constexpr MessageKind kKind = 0x0183;
+  Address to;
+  MessageKind kind = 0;
+  ByteView body;
+};
+
+struct PassedOn {
+  static constexpr MessageKind kKind = 0x0184;
+  Address from;
+  MessageKind kind = 0;
+  ByteView body;
+
+  Envelope opened() const { return {from, kind, body}; }
+};
+
+// Through the hub `via`, or directly if that is nobody.
+template <typename Message>
+void send_via(Transport& transport, Address via, Address to, const Message& message) {
+  if (!via) return transport.send(to, message);
+  Bytes body;
+  wire::encode(message, body);
+  transport.send(via, PassOn{to, Message::kKind, body});
+}
+
 }  // namespace moehub

@@ -20,10 +20,15 @@ class SimExecutor final : public Executor {
     fill_threads();
   }
   void set_background_share(uint32_t percent) override { queue_->set_background_share(percent); }
+  // While it hangs, no slice begins.
+  void set_hung(bool is_hung) {
+    is_hung_ = is_hung;
+    fill_threads();
+  }
 
  private:
   void fill_threads() {
-    for (Job* job = nullptr; busy_ < threads_ && (job = queue_->take()) != nullptr; ++busy_) {
+    for (Job* job = nullptr; !is_hung_ && busy_ < threads_ && (job = queue_->take()) != nullptr; ++busy_) {
       const auto took = static_cast<Micros>(network_.random()() % longest_slice_);
       network_.after(took, [this, job, took, weak = std::weak_ptr(queue_)] {
         if (weak.expired()) return;
@@ -42,6 +47,7 @@ class SimExecutor final : public Executor {
   size_t threads_;
   Micros longest_slice_;
   size_t busy_ = 0;
+  bool is_hung_ = false;
   std::shared_ptr<JobQueue> queue_ = std::make_shared<JobQueue>();
 };
 

@@ -161,7 +161,7 @@ std::vector<uint32_t> Checkpoints::positions(const StreamId& id, PartId span, Mi
   if (const auto kept = kept_.find({id, span}); kept != kept_.end()) {
     kept->second.last_used = now;
     for (const File& file : kept->second.files) {
-      if (file.has_windows) ends.push_back(file.to);
+      if (file.has_windows && now < hangs_at()) ends.push_back(file.to);
     }
   }
   return ends;
@@ -177,33 +177,41 @@ bool Checkpoints::load(const Name& name, const File& file, CacheRows& rows) cons
   return rows.import_block(old, body.first(split)) && rows.import_block(recent, body.subspan(split));
 }
 
+// A job for each file, so that a long chain is not taken for a disk that hangs.
 void Checkpoints::restore(const CachePtr& cache, uint32_t position, std::function<void()> then) {
   struct Restored {
     CacheRows rows;
     uint32_t sound_to = 0;
   };
   const Name name{cache->id(), cache->span()};
-  const auto restored = std::make_shared<Restored>();
+  const Span layers = context_.layout.spans[name.second];
+  const uint32_t capacity = cache->rows().capacity();
   // Rows that were never written take no memory, so the stream is never here twice.
-  cache->replace_rows({context_.config, context_.layout.spans[name.second], cache->rows().capacity()});
-  on_disk_thread(
-      [this, name, position, restored, files = kept_.at(name).files, capacity = cache->rows().capacity()] {
-        restored->rows = CacheRows(context_.config, context_.layout.spans[name.second], capacity);
-        for (const File& file : files) {
-          if (file.to > position || !load(name, file, restored->rows)) break;
-          restored->sound_to = file.to;
-        }
-      },
-      [this, name, position, restored, cache, then = std::move(then)] {
-        if (restored->sound_to < position) {
-          MOEHUB_PROBE("engine.checkpoint_damaged");
-          drop_after(name, restored->sound_to);
-        } else if (!cache->is_retired()) {
-          MOEHUB_PROBE("engine.checkpoint_restored");
-          cache->replace_rows(std::move(restored->rows));
-        }
-        then();
-      });
+  cache->replace_rows({context_.config, layers, capacity});
+  const auto restored = std::make_shared<Restored>();
+  on_disk_thread([=, this] { restored->rows = CacheRows(context_.config, layers, capacity); });
+  for (const File& file : kept_.at(name).files) {
+    if (file.to > position) break;
+    on_disk_thread([=, this] {
+      if (restored->sound_to == file.from && load(name, file, restored->rows)) restored->sound_to = file.to;
+    });
+  }
+  const uint64_t number = ++restores_begun_;
+  restores_[number] = {name, cache, std::move(then),
+                       context_.clock.now() + waits::longest_restore(context_.settings.stall_timeout)};
+  const auto finish = [=, this] {
+    const auto awaited = restores_.extract(number);
+    if (!awaited) return;
+    if (restored->sound_to < position) {
+      MOEHUB_PROBE("engine.checkpoint_damaged");
+      drop_after(name, restored->sound_to);
+    } else if (!awaited.mapped().cache->is_retired()) {
+      MOEHUB_PROBE("engine.checkpoint_restored");
+      awaited.mapped().cache->replace_rows(std::move(restored->rows));
+    }
+    awaited.mapped().then();
+  };
+  on_disk_thread([] {}, finish);
 }
 
 void Checkpoints::drop_after(const Name& name, uint32_t position) {
@@ -230,16 +238,34 @@ void Checkpoints::sweep(const std::function<bool(const StreamId&, PartId)>& has_
 }
 
 void Checkpoints::on_disk_thread(std::function<void()> work, std::function<void()> then) {
+  if (jobs_.empty()) first_job_since_ = context_.clock.now();
   DiskJob& job = jobs_.emplace_back();
   job.work = std::move(work);
   job.then = std::move(then);
   context_.machine.disk_executor->start(job);
 }
 
-void Checkpoints::poll() {
+Micros Checkpoints::hangs_at() const {
+  return jobs_.empty() || jobs_.front().is_done ? kNever : first_job_since_ + waits::kUntilDiskHangs;
+}
+
+Micros Checkpoints::poll() {
+  if (jobs_.empty()) return kNever;
+  const Micros now = context_.clock.now();
   for (; !jobs_.empty() && jobs_.front().is_done; jobs_.pop_front()) {
+    first_job_since_ = now;
     if (jobs_.front().then) jobs_.front().then();
   }
+  while (!restores_.empty()) {
+    const Micros give_up_at = std::min(hangs_at(), restores_.begin()->second.give_up_at);
+    if (now < give_up_at) return give_up_at;
+    MOEHUB_PROBE("engine.restore_given_up");
+    const auto late = restores_.extract(restores_.begin());
+    // Or the hub would ask for them again.
+    drop_after(late.mapped().name, 0);
+    late.mapped().then();
+  }
+  return kNever;
 }
 
 }  // namespace moehub

@@ -25,15 +25,17 @@ class Checkpoints {
 
   // A step has added `rows` rows. If that passed a checkpoint it gets a file, unless the disk is full.
   void note_step(const StreamCache& cache, uint32_t rows, bool is_inside_prompt, Micros now);
-  // Where the cache could be restored, ascending. Counts as a use.
+  // Where the cache could be restored, ascending, or nowhere while the disk hangs. Counts as a use.
   std::vector<uint32_t> positions(const StreamId& id, PartId span, Micros now);
   // Replaces the cache's rows with those before `position`, which is one of positions(), or with none if a
-  // file is damaged. Either way a later poll() calls `then`. The cache must be busy until then.
+  // file is damaged or the disk is too slow. Either way a later poll() calls `then`. The cache must be busy
+  // until then.
   void restore(const CachePtr& cache, uint32_t position, std::function<void()> then);
   void erase(const StreamId& id, PartId span) { drop_after({id, span}, 0); }
   // Erases those that have no cache and have not been used for a long time.
   void sweep(const std::function<bool(const StreamId&, PartId)>& has_cache, Micros now);
-  void poll();
+  // Returns when to be called again.
+  Micros poll();
 
   bool empty() const { return kept_.empty(); }
   uint64_t bytes() const { return bytes_; }
@@ -49,6 +51,12 @@ class Checkpoints {
   struct Kept {
     std::vector<File> files;  // without gaps, from position 0
     Micros last_used = 0;
+  };
+  struct Restore {
+    Name name;
+    CachePtr cache;
+    std::function<void()> then;
+    Micros give_up_at = 0;
   };
   struct DiskJob final : Job {
     std::function<void()> work;
@@ -68,6 +76,7 @@ class Checkpoints {
   void save(const StreamCache& cache, uint32_t to, Micros now);
   uint64_t checksum(const Name& name, const File& file, ByteView body) const;
   bool load(const Name& name, const File& file, CacheRows& rows) const;
+  Micros hangs_at() const;
   void adopt_files();
   void drop_after(const Name& name, uint32_t position);
   void on_disk_thread(std::function<void()> work, std::function<void()> then = {});
@@ -81,6 +90,9 @@ class Checkpoints {
   uint64_t bytes_ = 0;
   uint64_t unwritten_bytes_ = 0;
   std::deque<DiskJob> jobs_;
+  Micros first_job_since_ = 0;
+  std::map<uint64_t, Restore> restores_;  // that steps wait for, oldest first
+  uint64_t restores_begun_ = 0;
 };
 
 }  // namespace moehub

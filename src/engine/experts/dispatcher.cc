@@ -1,5 +1,7 @@
 #include "engine/experts/dispatcher.h"
 
+#include <set>
+
 #include "base/probe.h"
 #include "engine/waits.h"
 #include "plan/cost_model.h"
@@ -61,6 +63,21 @@ bool Dispatcher::is_stalled() {
   return std::ranges::any_of(calls_, [&](const Call& call) {
     return call.combiner && (!call.server || holders_.servers[call.server].silent);
   });
+}
+
+void Dispatcher::seek_through(Address hub) {
+  const Micros now = context_.clock.now();
+  const auto is_long_silent = [&](Address address) {
+    const Server& server = holders_.servers[address];
+    return server.silent && now - server.silent_since >= waits::kLeastUntilLost;
+  };
+  std::set<Address> sought;
+  for (const Call& call : calls_) {
+    const std::vector<Address>& holders = holders_.of(call.slice.shard);
+    if (call.combiner && std::ranges::all_of(holders, is_long_silent))
+      sought.insert(holders.begin(), holders.end());
+  }
+  for (const Address server : sought) send_via(context_.transport, hub, server, ExpertCall{});
 }
 
 bool Dispatcher::can_go_alone(PartId span) {
@@ -130,7 +147,7 @@ void Dispatcher::on_roster(const Roster& roster) {
   }
 }
 
-void Dispatcher::on_reply(Address from, const ExpertReply& reply) {
+void Dispatcher::on_reply(Address from, const ExpertReply& reply, Address via) {
   if (reply.asks) promises_.repeat_to(from);
   const auto found = holders_.servers.find(from);
   if (found == holders_.servers.end() || reply.asks) return;
@@ -146,10 +163,24 @@ void Dispatcher::on_reply(Address from, const ExpertReply& reply) {
   server.asked_at = 0;
   const Micros silence = server.silence.heard(now, server.calls > 0);
   // The longer it was away, the longer before we lean on it again.
-  if (std::exchange(server.silent, false)) server.shunned_until = now + std::min(2 * silence, lost_call_us_);
+  const bool was_silent = std::exchange(server.silent, false);
+  if (was_silent) server.shunned_until = now + std::min(2 * silence, lost_call_us_);
+  if (via != server.via && (was_silent || !via)) set_way(from, via, now);
   if (call != calls_.end() && !answered) {
     MOEHUB_PROBE("engine.expert_refused");
     shun(from, now);
+  }
+}
+
+void Dispatcher::set_way(Address server, Address via, Micros now) {
+  holders_.servers[server].via = via;
+  if (!via) return;
+  MOEHUB_PROBE("engine.expert_calls_diverted");
+  for (Call& call : calls_) {
+    if (call.combiner && call.server && (call.server == server || holders_.servers[call.server].silent) &&
+        std::ranges::count(holders_.of(call.slice.shard), server) > 0) {
+      send(call, server, now);
+    }
   }
 }
 
@@ -168,7 +199,9 @@ void Dispatcher::combine(Call& call, const ExpertReply& reply, Micros now) {
 }
 
 void Dispatcher::on_link_down(Address peer) {
-  if (holders_.servers.contains(peer)) shun(peer, context_.clock.now());
+  for (const auto& [address, server] : holders_.servers) {
+    if (peer == (server.via ? server.via : address)) shun(address, context_.clock.now());
+  }
 }
 
 Micros Dispatcher::poll(Micros now) {
@@ -194,7 +227,7 @@ void Dispatcher::send(Call& call, Address server, Micros now) {
   state.silence.expect(now);
   call.sent_at = now;
   ++call.tries;
-  context_.transport.send(server, call.message);
+  send_via(context_.transport, state.via, server, call.message);
 }
 
 void Dispatcher::send_elsewhere(Call& call, Micros now) {
@@ -230,7 +263,7 @@ Micros Dispatcher::watch_servers(Micros now) {
   for (auto& [address, server] : holders_.servers) {
     if (now < due(server)) continue;
     if (in_step_ && server.asked_at == 0) {
-      context_.transport.send(address, ExpertCall{});
+      send_via(context_.transport, server.via, address, ExpertCall{});
       server.asked_at = now;
     } else {
       shun(address, now);

@@ -11,7 +11,8 @@
 namespace moehub {
 
 // Dispatch and combine: sends a batch's rows to the holders of their experts, and adds each partial sum
-// exactly once. A call to a silent holder is repeated at another; with no holder at all it waits.
+// exactly once. A call to a silent holder is repeated at another. If all are silent they are sought
+// through a hub, and with no holder at all it waits.
 class Dispatcher {
  public:
   explicit Dispatcher(const EngineContext& context);
@@ -21,7 +22,10 @@ class Dispatcher {
   // Some call has no holder that answers.
   bool is_stalled();
   void on_roster(const Roster& roster);
-  void on_reply(Address from, const ExpertReply& reply);
+  // Probes through `hub` the holders that such calls have long been waiting for.
+  void seek_through(Address hub);
+  // `via` is the hub that passed it on, if any.
+  void on_reply(Address from, const ExpertReply& reply, Address via = {});
   void on_promise(Address from, const NextCalls& next);
   void on_link_down(Address peer);
   Micros poll(Micros now);
@@ -47,6 +51,7 @@ class Dispatcher {
   void combine(Call& call, const ExpertReply& reply, Micros now);
   void send(Call& call, Address server, Micros now);
   void send_elsewhere(Call& call, Micros now);
+  void set_way(Address server, Address via, Micros now);
   void shun(Address address, Micros now);
   Micros watch_servers(Micros now);
 

@@ -81,13 +81,14 @@ Address ExpertHolders::choose(const Slice& slice, bool in_step, Micros now) {
 }
 
 void ExpertHolders::shun(Address address, Micros now) {
-  servers[address].silent = true;
-  servers[address].shunned_until = now + probe_interval_;
+  Server& server = servers[address];
+  if (!std::exchange(server.silent, true)) server.silent_since = now;
+  server.shunned_until = now + probe_interval_;
 }
 
 int ExpertHolders::doubt(Address address, Micros now) {
   Server& server = servers[address];
-  if (server.silent && now >= server.shunned_until) {
+  if ((server.silent || server.via) && now >= server.shunned_until) {
     context_.transport.send(address, ExpertCall{});
     server.shunned_until = now + probe_interval_;
   }

@@ -21,8 +21,10 @@ class ExpertHolders {
     uint32_t expert_ns = 0;
     bool listed = false;  // in the roster
     bool silent = false;
+    Address via;  // the hub through which it answers, while it does not answer directly
+    Micros silent_since = 0;
     Micros asked_at = 0;       // if since it was last heard
-    Micros shunned_until = 0;  // while silent: when to probe it next
+    Micros shunned_until = 0;  // while silent or behind a hub: when to probe it next
   };
   // Experts of one shard that go in one call.
   struct Slice {
@@ -49,7 +51,7 @@ class ExpertHolders {
   std::map<Address, Server> servers;
 
  private:
-  // 0 for a server to lean on, 1 for one that was silent lately, 2 for one that is.
+  // 0 for a server to lean on, 1 for one that is behind a hub or was silent lately, 2 for one that is silent.
   int doubt(Address address, Micros now);
   void refresh_paces(Micros now);
   void share_layer(uint32_t layer);

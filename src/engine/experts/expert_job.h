@@ -14,6 +14,7 @@ struct ReceivedCall {
   Address from;
   ExpertCall call;
   Micros arrived = 0;
+  Address via;  // the hub that passed it on, if any
   size_t rows = 0;
 };
 

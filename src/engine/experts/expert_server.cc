@@ -28,7 +28,10 @@ class ExpertServer final : public Actor {
   }
 
   void on_message(const Envelope& envelope) override {
-    if (envelope.kind == ExpertCall::kKind) return on_call(envelope);
+    if (envelope.kind == ExpertCall::kKind) return on_call(envelope, {});
+    envelope.handle<PassedOn>([&](const PassedOn& letter) {
+      if (letter.kind == ExpertCall::kKind) on_call(letter.opened(), envelope.from);
+    });
     envelope.handle<NextCalls>([&](const NextCalls& next) {
       if (next.span < stages_.size())
         stages_[next.span].rendezvous.on_promise(envelope.from, next.tick, context_.clock.now());
@@ -58,14 +61,14 @@ class ExpertServer final : public Actor {
     std::deque<ReceivedCall> waiting;
   };
 
-  void on_call(const Envelope& envelope) {
-    ReceivedCall received{envelope.from, spare_calls_.take(), context_.clock.now()};
+  void on_call(const Envelope& envelope, Address via) {
+    ReceivedCall received{envelope.from, spare_calls_.take(), context_.clock.now(), via};
     if (!envelope.read(received.call)) return;
     if (!is_servable(received.call)) return answer(received, {}, kNoTick);
     received.rows = received.call.choices.back().row + 1;
     Stage& stage = stages_[context_.layout.span_of(received.call.layer)];
     const bool repeated = std::ranges::any_of(stage.waiting, [&](const ReceivedCall& it) {
-      return it.from == received.from && it.call.call == received.call.call;
+      return it.from == received.from && it.via == via && it.call.call == received.call.call;
     });
     if (repeated) return;
     stage.rendezvous.on_call(received.call.tick);
@@ -145,8 +148,8 @@ class ExpertServer final : public Actor {
 
   void answer(const ReceivedCall& received, ByteView partials, Tick front) {
     const auto held_us = static_cast<uint32_t>(context_.clock.now() - received.arrived);
-    context_.transport.send(received.from,
-                            ExpertReply{received.call.call, partials, front, pace_.expert_ns(), held_us});
+    send_via(context_.transport, received.via, received.from,
+             ExpertReply{received.call.call, partials, front, pace_.expert_ns(), held_us});
   }
 
   EngineContext context_;

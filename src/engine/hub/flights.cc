@@ -67,8 +67,9 @@ bool Flights::must_leave_its_route(const Flight& flight) {
       MOEHUB_PROBE("engine.runner_lost");
       return true;
     }
-    if (routes_.standing(hop.primary) == RouteTable::Standing::kSilent &&
-        std::ranges::any_of(hop.mirrors, [&](Address mirror) { return routes_.is_fit(mirror, span); })) {
+    if (routes_.is_dead_end(hop.primary, span) ||
+        (routes_.standing(hop.primary) == RouteTable::Standing::kSilent &&
+         std::ranges::any_of(hop.mirrors, [&](Address mirror) { return routes_.is_fit(mirror, span); }))) {
       MOEHUB_PROBE("engine.step_hedged");
       routes_.note_hedged(hop.primary, flight.decoding ? flight.streams.size() : 0);
       return true;

@@ -23,8 +23,8 @@ struct Flight {
 };
 
 // The batches on their way. A late one has its runners checked. It is given up if one of them is gone, or
-// silent with a mirror to take over, or if all answer and none has it. One that is only queued never is:
-// sending it again would add work to an overloaded cluster until nothing finishes.
+// a dead end, or silent with a mirror to take over, or if all answer and none has it. One that is only queued
+// never is: sending it again would add work to an overloaded cluster until nothing finishes.
 class Flights {
  public:
   using OnGivenUp = std::function<void(const Flight&, bool is_lost)>;

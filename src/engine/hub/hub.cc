@@ -12,6 +12,7 @@
 #include "engine/hub/prefix_keys.h"
 #include "engine/hub/recovery.h"
 #include "engine/waits.h"
+#include "protocol/experts.h"
 
 namespace moehub {
 namespace {
@@ -67,6 +68,10 @@ class Hub final : public Actor {
       watch_.on_state(from, state.is_stuck, now_);
     });
     envelope.handle<Roster>([&](const Roster& roster) { routes_.on_roster(roster); });
+    envelope.handle<PassOn>([&](const PassOn& letter) {
+      if (routes_.is_holder(letter.to.node()))
+        context_.transport.send(letter.to, PassedOn{from, letter.kind, letter.body});
+    });
     // In the per-layer layout, batches are meant for this lane's runner.
     if (context_.layout.kind != LayoutKind::kPerLayer && envelope.read(batch_) &&
         batch_.span < batch_.route.size())

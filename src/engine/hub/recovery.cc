@@ -182,6 +182,7 @@ void Recovery::decide(HubStream& stream, Micros now) {
   bool is_busy = false;
   for (RunnerOffer& it : search.offers) {
     it.is_last_resort = !routes_.is_fit(it.runner, it.offer.span);
+    it.is_dead_end = routes_.is_dead_end(it.runner, it.offer.span);
     rows_offered += it.offer.length;
     is_busy |= it.offer.is_busy && routes_.standing(it.runner) == Standing::kSound;
   }

@@ -48,9 +48,11 @@ void RouteTable::on_roster(const Roster& roster) {
     // Coming back into the roster outweighs a link that broke before.
     if (!std::exchange(runner.in_roster, false)) runner.standing = Standing::kSound;
   }
+  holders_.clear();
   runners_.clear();
   const auto is_span = [this](PartId part) { return context_.layout.is_span(part); };
   for (const Holder& holder : roster.holders) {
+    holders_.push_back(holder.node);
     if (std::ranges::none_of(holder.parts, is_span) && std::ranges::none_of(holder.leaving, is_span))
       continue;
     Runner& runner = by_address_[runners_.emplace_back(Address::of(holder.node, lane))];
@@ -61,6 +63,12 @@ void RouteTable::on_roster(const Roster& roster) {
   bool is_whole = true;
   for (PartId span = 0; span < places_.size(); ++span) is_whole &= update_places(span);
   if (!is_whole) runners_.clear();
+  has_all_experts_ = true;
+  for (PartId shard = places_.size(); shard < context_.layout.part_count(); ++shard) {
+    has_all_experts_ &= std::ranges::any_of(roster.holders, [&](const Holder& holder) {
+      return holds(holder.parts, shard) || holds(holder.leaving, shard);
+    });
+  }
   deal_all();
 }
 
@@ -110,6 +118,13 @@ bool RouteTable::is_gone(Address runner, PartId span) const {
 
 bool RouteTable::is_fit(Address runner, PartId span) const {
   return standing(runner) == Standing::kSound && holds(by_address_.at(runner).holder.parts, span);
+}
+
+bool RouteTable::is_dead_end(Address runner, PartId span) const {
+  return standing(runner) == Standing::kStuck && has_all_experts_ &&
+         std::ranges::any_of(places_[span], [&](const Place& other) {
+           return standing(other.runner) == Standing::kSound && is_holder(other.runner, span);
+         });
 }
 
 uint32_t RouteTable::join() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <random>
 #include <vector>
@@ -22,7 +23,8 @@ class RouteTable {
   enum class Standing : uint8_t {
     kSound,
     kSilent,    // runs no steps, but stays a mirror, so that they can soon come back
-    kUnlinked,  // nor that
+    kStuck,     // likewise, but it answers that it cannot reach the experts
+    kUnlinked,  // not even a mirror
   };
 
   explicit RouteTable(const EngineContext& context);
@@ -36,11 +38,15 @@ class RouteTable {
   bool is_in_roster(Address runner) const {
     return by_address_.contains(runner) && by_address_.at(runner).in_roster;
   }
+  // Of any part.
+  bool is_holder(NodeId node) const { return std::ranges::count(holders_, node) > 0; }
   // Everyone in the roster with a span, or nobody if some span has no holder.
   const std::vector<Address>& runners() const { return runners_; }
   bool is_gone(Address runner, PartId span) const;
   // Neither gone, silent nor leaving.
   bool is_fit(Address runner, PartId span) const;
+  // It is stuck, and another holder could do better. Whatever rows it has are then not worth waiting for.
+  bool is_dead_end(Address runner, PartId span) const;
 
   // The track with the fewest streams.
   uint32_t join();
@@ -91,9 +97,11 @@ class RouteTable {
 
   EngineContext context_;
   std::map<Address, Runner> by_address_;
+  std::vector<NodeId> holders_;
   std::vector<Address> runners_;
   std::vector<std::vector<Place>> places_;  // by span, then address
   std::vector<Track> tracks_;
+  bool has_all_experts_ = false;
   uint32_t version_ = 1;
   Micros balance_at_ = 0;
   std::minstd_rand random_;

@@ -39,8 +39,9 @@ void RunnerWatch::on_state(Address runner, bool is_stuck, Micros now) {
   if (watched.owes_since != kNever) note_round_trip(now - std::exchange(watched.owes_since, kNever));
   watched.answered_at = now;
   if (is_stuck) MOEHUB_PROBE("engine.runner_stuck");
-  const bool is_sound = !is_stuck && now >= watched.silent_at + watched.probation;
-  routes_.set_standing(runner, is_sound ? Standing::kSound : Standing::kSilent);
+  const Standing unless_stuck =
+      now >= watched.silent_at + watched.probation ? Standing::kSound : Standing::kSilent;
+  routes_.set_standing(runner, is_stuck ? Standing::kStuck : unless_stuck);
   next_look_ = now;
 }
 

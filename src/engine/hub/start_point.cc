@@ -25,8 +25,8 @@ Address best_primary(const std::vector<RunnerOffer>& offers, PartId span, const 
                      uint32_t position) {
   Address best;
   std::tuple<bool, bool, size_t> best_rank;
-  for (const auto& [runner, offer, is_last_resort, is_occupied] : offers) {
-    if (offer.span != span || !offer.has_room ||
+  for (const auto& [runner, offer, is_last_resort, is_occupied, is_dead_end] : offers) {
+    if (offer.span != span || is_dead_end || !offer.has_room ||
         !(has_rows(offer, position) || std::ranges::binary_search(offer.checkpoints, position))) {
       continue;
     }

@@ -13,6 +13,7 @@ struct RunnerOffer {
   SpanOffer offer;
   bool is_last_resort = false;  // it is silent or leaving
   bool is_occupied = false;     // with a long prompt, and this stream has one too
+  bool is_dead_end = false;     // it can only be a mirror
 };
 
 // Where a stream can go on from, and who runs each span from there.

@@ -36,6 +36,10 @@ class SpanRunner final : public Actor {
     if (envelope.kind == StepBatch::kKind) return queue_.receive(envelope, now());
     if (envelope.read(mirror_rows_)) return mirror_.on_rows(from, mirror_rows_, now());
     envelope.handle<ExpertReply>([&](const ExpertReply& reply) { dispatcher_.on_reply(from, reply); });
+    envelope.handle<PassedOn>([&](const PassedOn& letter) {
+      letter.opened().handle<ExpertReply>(
+          [&](const ExpertReply& reply) { dispatcher_.on_reply(letter.from, reply, from); });
+    });
     envelope.handle<NextCalls>([&](const NextCalls& next) { dispatcher_.on_promise(from, next); });
     envelope.handle<MirrorLength>(
         [&](const MirrorLength& answer) { mirror_.on_length(from, answer, now()); });
@@ -47,6 +51,7 @@ class SpanRunner final : public Actor {
     });
     envelope.handle<RunnerCheck>([&](const RunnerCheck&) {
       context_.transport.send(from, RunnerState{queue_.serials_of(from), is_stuck(now()), pace()});
+      if (context_.layout.kind == LayoutKind::kMixed) dispatcher_.seek_through(from);
     });
     envelope.handle<RenewCaches>([&](const RenewCaches& renewal) {
       for (const StreamId& id : renewal.ids) caches_.renew(id, now());
@@ -63,8 +68,8 @@ class SpanRunner final : public Actor {
   Micros poll() override {
     const Micros now = context_.clock.now();
     finish_passes(now);
-    checkpoints_.poll();
-    const Micros next = std::min({caches_.sweep(now), mirror_.poll(now), dispatcher_.poll(now)});
+    const Micros next =
+        std::min({checkpoints_.poll(), caches_.sweep(now), mirror_.poll(now), dispatcher_.poll(now)});
     if (!tuning_.gathers) start_passes(now);
     const Micros gathered_at = tuning_.gathers ? start_gathered_pass(now) : kNever;
     return advance_on_lane() ? 0 : std::min(next, gathered_at);

@@ -154,10 +154,10 @@ class EngineCluster {
     return generation;
   }
 
-  StreamId start(const Generation& generation, OwnerId owner = 0) {
+  StreamId start(const Generation& generation, OwnerId owner = 0, NodeId hub = kHub) {
     const StreamId id{random_(), random_()};
     generations_[id] = generation;
-    send_start(kHub, {id, ++last_driver_, owner, generation, {}, true});
+    send_start(hub, {id, ++last_driver_, owner, generation, {}, true});
     return id;
   }
 
@@ -207,6 +207,7 @@ class EngineCluster {
   FakeControl& control(NodeId hub = kHub) { return *nodes_.at(hub).control; }
   Holdings& holdings(NodeId node) { return *nodes_.at(node).holdings; }
   std::map<std::string, Bytes>& checkpoints(NodeId node) { return disks_[node].files; }
+  SimExecutor& disk_thread(NodeId node) { return *nodes_.at(node).disk_executor; }
   const ModelConfig& config() const { return source_.config(); }
 
   SimNetwork network;
