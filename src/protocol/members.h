@@ -18,10 +18,18 @@ struct FormerGroup {
   bool awaited = true;  // too few of that group's folders have been seen, so this one is not used yet
 };
 
+// The bounds that a majority's clocks put on the time, as offsets from another clock.
+struct AgreedTime {
+  Micros reached = 0;
+  Micros not_passed = 0;
+
+  AgreedTime plus(Micros offset) const { return {reached + offset, not_passed + offset}; }
+};
+
 struct ClockReading {
   Micros wall = 0;
-  std::optional<Micros> agreed_lead;  // of the time that a majority last agreed on, over `wall`
-  Micros sent_at = 0;                 // on the sender's monotonic clock
+  std::optional<AgreedTime> agreed;  // the last that the sender saw, from `wall`
+  Micros sent_at = 0;                // on the sender's monotonic clock
   // On the receiver's, a time before `wall` was read: its last `sent_at`, plus how long ago that arrived.
   Micros read_after = 0;
 };

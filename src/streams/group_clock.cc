@@ -31,7 +31,7 @@ ClockReading GroupClock::reading_for(Seat peer) const {
   ClockReading reading{.wall = clock_.wall(),
                        .sent_at = now,
                        .read_after = peers_[peer].sent_at + now - peers_[peer].arrived_at};
-  if (agreed_) reading.agreed_lead = now + agreed_->not_passed - reading.wall;
+  if (agreed_) reading.agreed = agreed_->plus(now - reading.wall);
   return reading;
 }
 
@@ -45,7 +45,7 @@ void GroupClock::read(Seat peer, const ClockReading& reading, bool is_answer) {
   // A status that was held up makes its clock look slow, so the estimate moves only as far as it must.
   const Micros least = reading.wall - now;
   from.offset = std::clamp(from.offset.value_or(least), least, reading.wall - from.read_at);
-  from.agreed_lead = reading.agreed_lead;
+  from.agreed = reading.agreed;
   latest_ = std::max(latest_, least);
 }
 
@@ -55,33 +55,33 @@ void GroupClock::update(MemberSet live_peers) {
   if (std::abs(own_ - own_before) >= kLeastJump) own_set_at_ = now;
   const Micros read_since = std::max(now - kReadingLife, own_set_at_);
   std::vector<Micros> clocks{own_};
-  std::vector<Micros> remembered;
+  std::vector<AgreedTime> remembered;
   for (Seat seat = 0; seat < peers_.size(); ++seat) {
     const Peer& peer = peers_[seat];
     if ((live_peers & only(seat)) == 0 || !peer.offset || peer.read_at < read_since) continue;
     clocks.push_back(*peer.offset);
-    if (peer.agreed_lead) remembered.push_back(*peer.offset + *peer.agreed_lead);
+    if (peer.agreed) remembered.push_back(peer.agreed->plus(*peer.offset));
   }
   std::ranges::sort(clocks);
   latest_ = std::max(latest_, own_);
 
   if (has_agreement(clocks)) {
-    const Agreement agreement{clocks[clocks.size() - majority_], clocks[majority_ - 1]};
-    if (believes(agreement)) agreed_ = agreement;
-    if (agreed_) remembered = {agreement.not_passed};
+    const AgreedTime agreement{clocks[clocks.size() - majority_], clocks[majority_ - 1]};
+    if (believes(agreement, remembered)) agreed_ = agreement;
+    if (agreed_) remembered = {agreement};
   } else {
     jump_.reset();
   }
   if (agreed_) {
-    remembered.push_back(agreed_->not_passed);
+    remembered.push_back(*agreed_);
     reached_ = agreed_->reached;
   }
   known_.reset();
   if (remembered.empty()) return;
-  const auto [earliest, latest] = std::ranges::minmax(remembered);
-  if (latest - earliest > max_skew_) return;
-  known_ = latest_ = latest;
-  if (!agreed_) reached_ = std::min(own_, earliest);
+  const auto [earliest, latest] = std::ranges::minmax(remembered, {}, &AgreedTime::not_passed);
+  if (latest.not_passed - earliest.not_passed > max_skew_) return;
+  known_ = latest_ = latest.not_passed;
+  if (!agreed_) reached_ = std::min(own_, std::ranges::min(remembered, {}, &AgreedTime::reached).reached);
 }
 
 bool GroupClock::has_agreement(const std::vector<Micros>& sorted) const {
@@ -91,11 +91,15 @@ bool GroupClock::has_agreement(const std::vector<Micros>& sorted) const {
   return false;
 }
 
-bool GroupClock::believes(const Agreement& agreement) {
+bool GroupClock::believes(const AgreedTime& agreement, const std::vector<AgreedTime>& remembered) {
   const auto is_near = [&](Micros offset) { return std::abs(agreement.reached - offset) < kLeastJump; };
-  // A first agreement that includes this clock is real, since that has not been set since the others were
-  // read.
-  const bool is_sure = agreed_ ? is_near(agreed_->reached) : std::abs(agreement.reached - own_) <= max_skew_;
+  const auto fits = [&](Micros offset) { return std::abs(agreement.reached - offset) <= max_skew_; };
+  // Waiting would slow every start. This clock, at least, has not been set since the others were read.
+  const auto is_undisputed = [&] {
+    return fits(own_) && (!jump_ || fits(*jump_)) &&
+           std::ranges::all_of(remembered, fits, &AgreedTime::reached);
+  };
+  const bool is_sure = agreed_ ? is_near(agreed_->reached) : is_undisputed();
   if (majority_ > 1 && !is_sure) {
     if (!jump_ || !is_near(*jump_)) {
       MOEHUB_PROBE("records.clocks_jumped");

@@ -37,22 +37,18 @@ class GroupClock {
     Micros arrived_at = 0;
     Micros read_at = 0;
     std::optional<Micros> offset;
-    std::optional<Micros> agreed_lead;
-  };
-  struct Agreement {
-    Micros reached = 0;     // by a majority
-    Micros not_passed = 0;  // by a majority
+    std::optional<AgreedTime> agreed;  // from its clock
   };
 
   Micros own_offset() const { return clock_.wall() - clock_.now(); }
   bool has_agreement(const std::vector<Micros>& sorted) const;
-  bool believes(const Agreement& agreement);
+  bool believes(const AgreedTime& agreement, const std::vector<AgreedTime>& remembered);
 
   const Seat majority_;
   const Micros max_skew_;
   const Clock& clock_;
   std::vector<Peer> peers_;
-  std::optional<Agreement> agreed_;
+  std::optional<AgreedTime> agreed_;
   std::optional<Micros> jump_;  // an agreement far from the last, not believed yet
   Micros jumped_at_ = 0;
   std::optional<Micros> known_;

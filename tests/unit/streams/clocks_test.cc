@@ -113,6 +113,16 @@ TEST_F(Clocks, AClockThatIsSetBackJustAfterAStartDatesNoEndingEarly) {
   }
 }
 
+TEST_F(Clocks, AMemberThatStartsWithAWrongClockPassesNoDeadlineByAPeerThatIsSlightlyFast) {
+  c_.crash();
+  set_clock(a_, 20 * kSecond);
+  wait(4 * kSecond);
+  set_clock(b_, kHours);
+  restart(b_);
+  wait();
+  EXPECT_FALSE(b_->has_passed(true_time() + kSecond));
+}
+
 TEST_F(Clocks, AMemberThatIsCutOffKeepsTimeWhateverItsClockDoes) {
   network_.isolate(a_.node);
   set_clock(a_, kHours);
