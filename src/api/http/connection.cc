@@ -1,5 +1,7 @@
 #include "api/http/connection.h"
 
+#include <poll.h>
+
 #include <algorithm>
 #include <array>
 #include <charconv>
@@ -97,6 +99,11 @@ class Connection final : public std::enable_shared_from_this<Connection> {
     }
     bool backed_up() const override { return !closed() && connection_->backed_up(); }
     bool closed() const override { return connection_->answers_sent_ != number_ || connection_->closed(); }
+    bool may_have_left() const override {
+      if (closed()) return true;
+      pollfd socket{.fd = connection_->socket_.native_handle(), .events = POLLRDHUP};
+      return poll(&socket, 1, 0) > 0;
+    }
     void watch(std::function<void()> on_change) override {
       if (!closed()) connection_->on_change_ = std::move(on_change);
     }

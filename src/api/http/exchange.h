@@ -57,6 +57,8 @@ class HttpExchange {
   virtual bool backed_up() const = 0;
   // The client has gone, or has had its answer.
   virtual bool closed() const = 0;
+  // Or it has closed its sending half, as one that gives up does, even if that has not been read yet.
+  virtual bool may_have_left() const { return closed(); }
   // Called when backed_up() clears or the client goes, until the whole response has been sent.
   virtual void watch(std::function<void()> on_change) = 0;
 };
