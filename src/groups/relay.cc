@@ -92,8 +92,30 @@ bool Relay::send_on(Trip& trip, NodeId failed) {
   }
   trip.tried.push_back(trip.control);
   trip.departures = transport_.departures(Address::of(trip.control));
-  send_to_control(trip, failed);
+  // A link can be dead unnoticed, and a request that was sent on it could no longer go to another group.
+  const bool may_move = trip.submit && !trip.keyed && !trip.in_doubt && chooser_.table().groups.size() > 1;
+  trip.held = may_move && !is_own(trip.control) && !watch_.is_in_touch(trip.control);
+  if (trip.held) {
+    held_.push_back(trip.reader);
+  } else {
+    send_to_control(trip, failed);
+  }
   return true;
+}
+
+void Relay::send_held(NodeId control) {
+  for (const ReaderId reader : std::exchange(held_, {})) {
+    const auto found = trips_.find(reader);
+    if (found == trips_.end() || !found->second.held) continue;
+    Trip& trip = found->second;
+    if (trip.control != control) {
+      held_.push_back(reader);
+      continue;
+    }
+    trip.held = false;
+    trip.departures = transport_.departures(Address::of(control));
+    send_to_control(trip);
+  }
 }
 
 void Relay::send_to_control(Trip& trip, NodeId failed) {
@@ -183,7 +205,10 @@ void Relay::on_message(const Envelope& envelope) {
   const Micros now = clock_.now();
   if (!is_own(from)) watch_.on_heard(from, now);
   if (envelope.read(delivered_)) return on_delivered(from, now);
-  envelope.handle<StillHere>([&](const StillHere& answer) { watch_.on_answer(from, answer); });
+  envelope.handle<StillHere>([&](const StillHere& answer) {
+    watch_.on_answer(from, answer);
+    send_held(from);
+  });
   envelope.handle<GroupTable>([&](GroupTable& table) { chooser_.update(std::move(table)); });
   envelope.handle<KeyedFound>([&](const KeyedFound& found) {
     Trip* trip = find_trip(from, found.reader);
@@ -315,7 +340,7 @@ void Relay::leave(NodeId coordinator, Trouble trouble) {
     const bool unsent = trouble == Trouble::kGone && trip.submit && !trip.keyed && departures &&
                         trip.departures == departures;
     any_unsent |= unsent;
-    trip.in_doubt |= trip.to_search.empty() && !unsent;
+    trip.in_doubt |= trip.to_search.empty() && !unsent && !trip.held;
     if (!send_on(trip, coordinator)) stranded_.push_back(reader);
   }
   // Those must stay unsent.

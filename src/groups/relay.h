@@ -62,6 +62,7 @@ class Relay final : public Actor {
     std::optional<Erase> erase;  // counts as a cancel too
     bool up_to_date = false;
     bool passive = false;
+    bool held = false;  // until `control` shows that it can be reached
     bool opened = false;
     bool in_doubt = false;    // an earlier attempt may have saved the request or the cancel
     bool flowing = false;     // `control` has sent a new token
@@ -88,6 +89,7 @@ class Relay final : public Actor {
   void send_to_control(Trip& trip, NodeId failed = 0);
   Micros wall_at(NodeId coordinator) const;
   void on_too_late(Trip& trip, const TooLate& late);
+  void send_held(NodeId control);
   void leave_control(Trip& trip);
   Trip* find_trip(NodeId from, ReaderId wire_id);
   static FindKeyed search_of(const Trip& trip);
@@ -108,6 +110,7 @@ class Relay final : public Actor {
   CoordinatorWatch watch_{chooser_, clock_, transport_};
   // Flat, because every token looks here. A call to the listener may begin a trip, and so move them all.
   boost::unordered_flat_map<ReaderId, Trip> trips_;
+  std::vector<ReaderId> held_;
   std::vector<ReaderId> stranded_;         // to be refused in the next poll
   std::vector<ReaderId> waiting_;          // to try every coordinator again in the next round
   std::map<NodeId, Micros> wall_offsets_;  // from this lane's monotonic clock, of those that have told theirs

@@ -19,6 +19,7 @@ constexpr Micros kNotServingLimit = 500 * kMillisecond;
 constexpr Micros kGoneAfterSilenceTimeout = 400 * kMillisecond;
 // By then it knows itself whether it serves.
 constexpr Micros kDoubtTime = 3 * kSecond;
+constexpr Micros kInTouchTime = 3 * kAskInterval;
 constexpr Micros kIdleLinkLife = 10 * kSecond;
 
 }  // namespace
@@ -49,6 +50,7 @@ void CoordinatorWatch::remove_reader(NodeId node, bool flowing) {
 // This may add a coordinator that has dialled back to answer late, so that its link is closed again.
 void CoordinatorWatch::on_heard(NodeId node, Micros now) {
   Remote& remote = remote_at(node, now);
+  remote.in_touch_until = now + kInTouchTime;
   const Micros lull = now - std::exchange(remote.heard_at, now);
   if (remote.readers > 0 && lull < chooser_.table().silence_timeout)
     remote.longest_lull = std::max(remote.longest_lull, lull);
@@ -83,6 +85,14 @@ bool CoordinatorWatch::doubts(NodeId node) const {
   return remote.serving_as_of < remote.doubted_until || remote.not_serving_since != kNever;
 }
 
+bool CoordinatorWatch::is_in_touch(NodeId node) {
+  const Micros now = clock_.now();
+  Remote& remote = remote_at(node, now);
+  if (now < remote.in_touch_until) return true;
+  if (remote.readers <= 1) ask(node, remote, now);
+  return false;
+}
+
 void CoordinatorWatch::ask(NodeId node, Remote& remote, Micros now) {
   remote.asked_at = now;
   transport_.send(Address::of(node), AreYouThere{now});
@@ -96,7 +106,8 @@ std::vector<CoordinatorWatch::Finding> CoordinatorWatch::look() {
   std::vector<std::pair<NodeId, Symptom>> suspects;
   for (auto entry = remotes_.begin(); entry != remotes_.end();) {
     auto& [node, remote] = *entry;
-    if (remote.readers == 0 && now - remote.used_at > kIdleLinkLife) {
+    const bool is_missed = doubts(node) && chooser_.group_of(node) != nullptr;
+    if (remote.readers == 0 && now - remote.used_at > kIdleLinkLife && !is_missed) {
       transport_.hang_up(Address::of(node));
       entry = remotes_.erase(entry);
       continue;

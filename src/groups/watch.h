@@ -36,6 +36,9 @@ class CoordinatorWatch {
   // For a while, and then until it says that it serves, new readers should go elsewhere.
   void doubt(NodeId node);
 
+  // Whether it has been heard just now. If not, it is asked.
+  bool is_in_touch(NodeId node);
+
   bool knows(NodeId node) const { return remotes_.contains(node); }
   bool doubts(NodeId node) const;
   Micros next_look() const { return remotes_.empty() ? kNever : next_look_; }
@@ -47,7 +50,8 @@ class CoordinatorWatch {
     uint32_t readers = 0;
     uint32_t flowing = 0;
     Micros used_at = 0;
-    Micros heard_at = 0;
+    Micros heard_at = 0;  // or since when it is awaited
+    Micros in_touch_until = 0;
     Micros token_at = 0;
     Micros asked_at = 0;
     Micros longest_lull = 0;  // of recent silences that ended; it fades

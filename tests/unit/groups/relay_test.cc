@@ -176,6 +176,21 @@ TEST_F(RelayTest, NewStreamsAvoidAGroupThatThisLaneCannotReach) {
   EXPECT_EQ(relay_.place(kAtHome, false).group(), 2);
 }
 
+TEST_F(RelayTest, ANewStreamIsNotLeftInDoubtOnALinkThatHasLongBeenSilent) {
+  for (const uint32_t number : {3, 4, 5}) network_.pause(coordinator(number));
+  begin(Submit{kReader, kAway});
+  network_.run_for(10 * kSecond);
+  EXPECT_EQ(refusal_, std::nullopt);
+  EXPECT_NE(moved_to_.value_or(kAway), kAway);
+
+  // The doubt lasts while nothing is asked of that group.
+  GroupTable table = relay_.table();
+  table.groups = {serving_group(0, 1000), serving_group(1), serving_group(2, 500)};
+  network_.lane(Address::of(coordinator(0))).send(lane_.self(), table);
+  network_.run_for(60 * kSecond);
+  EXPECT_EQ(relay_.place(kAtHome, false).group(), 2);
+}
+
 TEST_F(RelayTest, AReaderOutlivesItsCoordinatorAndSeesEachTokenOnce) {
   begin(Submit{kReader, kAway});
   answer(Opened{});
