@@ -42,6 +42,7 @@ Gossiper::Gossiper(const ClusterConfig& config, const Clock& clock, Transport& t
 void Gossiper::reconfigure(const ClusterConfig& config) {
   const bool had_strangers = !strangers_.empty();
   listed_ = table_of(config, home_);
+  longest_life_ = std::max(longest_life_, config.settings.deadline + config.settings.retention);
   peers_.clear();
   strangers_.clear();
   for (const NodeConfig& node : config.nodes) {
@@ -71,10 +72,16 @@ GroupTable Gossiper::table() const {
   for (const auto& [group, heard] : heard_) fill(heard.news, clock_.now() - heard.seen_at);
   fill(observe_().news, 0);
   for (GroupNews& row : table.groups) {
-    const auto last = last_keys_.find(row.group);
-    if (!row.keys && last != last_keys_.end()) row.keys = last->second;
+    if (!row.keys || !row.fresh()) row.keys = keys_of_silent(row.group);
   }
   return table;
+}
+
+std::optional<KeysHeld> Gossiper::keys_of_silent(GroupId group) const {
+  const auto last = last_keys_.find(group);
+  const bool heard = last != last_keys_.end();
+  if (clock_.now() - (heard ? last->second.seen_at : started_at_) > longest_life_) return KeysHeld{};
+  return heard ? std::optional(last->second.keys) : std::nullopt;
 }
 
 void Gossiper::on_message(const Envelope& envelope) {
@@ -104,10 +111,15 @@ void Gossiper::merge(Gossip& gossip) {
     const Micros seen_at = now - news.age;
     if (!added && seen_at <= known->second.seen_at) continue;
     any_began_or_ceased_to_serve |= news.serving != known->second.news.serving;
-    if (news.keys) last_keys_[news.group] = *news.keys;
+    if (news.keys) last_keys_[news.group] = {*news.keys, seen_at};
     known->second = {std::move(news), seen_at};
   }
-  for (const auto& [group, keys] : gossip.last_keys) last_keys_.try_emplace(group, keys);
+  for (const auto& [group, keys, age] : gossip.last_keys) {
+    if (age < 0) continue;
+    // Only what is clearly newer, or time on the wire would keep it young.
+    const auto [last, added] = last_keys_.try_emplace(group);
+    if (added || now - age > last->second.seen_at + kNewsLife) last->second = {keys, now - age};
+  }
   // Otherwise new streams would follow the old news for a round after the status has changed.
   if (any_began_or_ceased_to_serve) tell_api_lanes();
 }
@@ -119,7 +131,8 @@ Gossip Gossiper::gossip(bool wants_answer) const {
     const Micros age = clock_.now() - heard.seen_at;
     if (age < kNewsLife) gossip.groups.emplace_back(heard.news).age = age;
   }
-  for (const auto& [group, keys] : last_keys_) gossip.last_keys.push_back({group, keys});
+  for (const auto& [group, last] : last_keys_)
+    gossip.last_keys.push_back({group, last.keys, clock_.now() - last.seen_at});
   return gossip;
 }
 
@@ -129,7 +142,7 @@ Micros Gossiper::poll() {
   if (now < next_round_) return next_round_;
   next_round_ = now + kGossipInterval;
   own_ = observe_();
-  if (own_.news.keys) last_keys_[home_] = *own_.news.keys;
+  if (own_.news.keys) last_keys_[home_] = {*own_.news.keys, now};
   std::erase_if(heard_, [&](const auto& entry) {
     // A silent group that the file does not list has been removed, and nothing should wait for it.
     const bool listed = std::ranges::count(listed_.groups, entry.first, &GroupNews::group) > 0;

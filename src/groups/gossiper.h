@@ -39,12 +39,17 @@ class Gossiper final : public Actor {
     GroupNews news;
     Micros seen_at = 0;  // by its own coordinator, on this node's clock
   };
+  struct LastKeys {
+    KeysHeld keys;
+    Micros seen_at = 0;
+  };
   struct Partner {
     NodeId node = 0;
     Micros answered_at = 0;
     Micros until = 0;
   };
 
+  std::optional<KeysHeld> keys_of_silent(GroupId group) const;
   void merge(Gossip& gossip);
   Gossip gossip(bool wants_answer) const;
   void renew_partners(Micros now);
@@ -61,7 +66,9 @@ class Gossiper final : public Actor {
   std::vector<NodeId> strangers_;  // every other group's
   std::vector<Partner> partners_;
   std::map<GroupId, Heard> heard_;
-  std::map<GroupId, KeysHeld> last_keys_;
+  std::map<GroupId, LastKeys> last_keys_;
+  const Micros started_at_ = clock_.now();
+  Micros longest_life_ = 0;  // of a stream
   OwnNews own_;
   uint64_t rounds_ = 0;
   Micros next_round_ = 0;

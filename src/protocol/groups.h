@@ -34,7 +34,7 @@ struct GroupNews {
   uint32_t min_copies = 0;
   uint32_t tokens_per_second = 0;
   std::vector<CoordinatorLoad> coordinators;
-  std::optional<KeysHeld> keys;  // in a table, the last that was heard, however old
+  std::optional<KeysHeld> keys;  // in a table, the last that was heard, for as long as a stream can last
 
   bool fresh() const { return age < kNewsLife; }
   uint32_t streams() const {
@@ -47,6 +47,7 @@ struct GroupNews {
 struct GroupKeys {
   GroupId group = 0;
   KeysHeld keys;
+  Micros age = 0;
 };
 
 struct Gossip {

@@ -39,6 +39,36 @@ TEST_F(GossiperTest, OneGroupSendsNothing) {
   EXPECT_EQ(known_to(0), 1);
 }
 
+TEST(SilentGroups, CountAsHoldingKeysOnlyWhileAStreamOfTheirsCanLast) {
+  ClusterConfig config = groups_of_three(3);
+  config.settings.deadline = config.settings.retention = 50 * kSecond;
+  const KeysHeld held{7, true};
+  SimNetwork network;
+  std::deque<Gossiper> gossipers;
+  const auto start = [&](uint32_t number) -> Gossiper& {
+    SimLane& lane = network.lane(Address::of(coordinator(number)));
+    lane.add(gossipers.emplace_back(config, lane, lane, number, [=] {
+      Gossiper::OwnNews own{serving_group(number / 3), true};
+      own.news.keys = held;
+      return own;
+    }));
+    return gossipers.back();
+  };
+  const Gossiper& first = start(0);
+  start(3);
+  network.run_for(2 * kSecond);
+  network.crash(coordinator(3));
+  network.run_for(80 * kSecond);
+  const Gossiper& late = start(1);
+  network.run_for(2 * kSecond);
+  EXPECT_EQ(late.table().groups[1].keys, held);
+  EXPECT_EQ(first.table().groups[2].keys, std::nullopt);
+
+  network.run_for(20 * kSecond);
+  EXPECT_EQ(late.table().groups[1].keys, KeysHeld{});
+  EXPECT_EQ(first.table().groups[2].keys, KeysHeld{});
+}
+
 TEST_F(GossiperTest, NewsCrossesSixtyGroupsInTwoSecondsOverAFewLinksEach) {
   start(60);
   network_.run_for(kSecond);
