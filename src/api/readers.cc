@@ -240,6 +240,11 @@ void Readers::on_refused(const Refused& refused) {
   });
 }
 
+bool Readers::is_awaited(ReaderId reader) {
+  const auto found = entries_.find(reader);
+  return found != entries_.end() && !found->second->reader.reading().exchange->may_have_left();
+}
+
 void Readers::fail(Entry& entry, ApiError error) {
   if (entry.after_cancel)
     error.message = "the cancel is saved, but the response cannot be shown: " + error.message;

@@ -81,6 +81,7 @@ class Readers final : public Actor, private RelayListener {
   void on_delivered(const Delivered& delivered) override;
   void on_ended(const Ended& ended) override;
   void on_refused(const Refused& refused) override;
+  bool is_awaited(ReaderId reader) override;
   static void fail(Entry& entry, ApiError error);
   Micros advance_readers();
   void advance(ReaderId id, Entry& entry, Micros now);

@@ -157,7 +157,8 @@ void Intake::admit_waiting() {
       driving_.hold_slot(stream, true);
       request->created_wall = wall;
       request->deadline_wall = request->created_wall + options_.settings.deadline;
-      replica_.create(stream.id, std::move(*request), reader.idempotent, reader.key_mark, reader.boots_mark);
+      replica_.create(stream.id, std::move(*request), reader.idempotent, reader.key_mark, reader.boots_mark,
+                      reader.sent_wall.value_or(kNever));
     }
     readers_.join(reader);
   }

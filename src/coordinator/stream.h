@@ -41,8 +41,9 @@ struct Reader {
   std::optional<uint64_t> boots_mark;
   bool up_to_date = false;
   bool passive = false;
-  NodeId failed = 0;                 // as in Attach
-  std::optional<uint64_t> question;  // the first that was put to the peers in Stage::kConfirming
+  NodeId failed = 0;                         // as in Attach
+  std::optional<uint64_t> question;          // the first that was put to the peers in Stage::kConfirming
+  std::optional<uint32_t> confirmed_length;  // what their answers say that another client may have
   bool joined_late = false;  // after the look-up began, so "no such stream" may be older than this reader
   bool unchecked = false;    // for the same reason, the stream may have been erased before it came
   Micros first_queued_at = kNever;

@@ -66,6 +66,13 @@ std::vector<ReaderKey> StreamReaders::on_open_failed(Stream& stream, OpenFailure
       leave_stream(*reader);
     } else if (why == OpenFailure::kNoSuchStream) {
       refuse(*reader, Refusal::kNotFound, kUnknownStream);
+    } else if (why == OpenFailure::kNotInReach) {
+      MOEHUB_PROBE("readers.denial_needed");
+      replica_.deny(reader->owner, stream.id, [this, key = reader->key](EraseOutcome outcome) {
+        transport_.send(key.lane, outcome.saved ? Refused{key.reader, Refusal::kNotFound, kUnknownStream}
+                                                : Refused{key.reader, Refusal::kUnavailable, kTooFewKnow});
+      });
+      remove(*reader);
     } else if (why == OpenFailure::kOutcomeUnknown && reader->submits) {
       MOEHUB_PROBE("readers.submit_outcome_unknown");
       refuse(*reader, Refusal::kOutcomeUnknown,
@@ -106,6 +113,7 @@ void StreamReaders::seek_confirmation(Reader& reader) {
     MOEHUB_PROBE("readers.not_confirmed");
     return refuse(reader, reader.submits ? Refusal::kOutcomeUnknown : Refusal::kUnavailable, kTooFewKnow);
   }
+  if (reader.confirmed_length) return;
   const uint64_t question = replica_.ask_if_running(reader.stream);
   reader.question = reader.question.value_or(question);
 }
@@ -113,8 +121,12 @@ void StreamReaders::seek_confirmation(Reader& reader) {
 void StreamReaders::let_confirmed_read(Stream& stream, const RecordView& record) {
   for (Reader* reader : stream.readers) {
     if (reader->stage != Reader::Stage::kConfirming) continue;
-    if ((record.ending != Finish::kNone && !reader->unchecked) ||
-        (reader->question && replica_.was_running_at(stream.id, *reader->question))) {
+    if (!reader->confirmed_length && reader->question &&
+        replica_.was_running_at(stream.id, *reader->question))
+      reader->confirmed_length = reader->up_to_date ? replica_.longest_copy(stream.id) : 0;
+    const bool ended = record.ending != Finish::kNone;
+    if (reader->confirmed_length ? ended || record.saved.size() >= *reader->confirmed_length
+                                 : ended && !reader->unchecked) {
       begin_reading(stream, *reader, record);
     }
   }

@@ -220,6 +220,11 @@ void Relay::on_message(const Envelope& envelope) {
   envelope.handle<CutOff>([&](const CutOff& cut_off) {
     Trip* trip = find_trip(from, cut_off.reader);
     if (!trip || !trip->erase) return;
+    if (!listener_.is_awaited(trip->reader)) {
+      MOEHUB_PROBE("groups.erasure_given_up");
+      leave_control(*trip);
+      return give_up(*trip, {.message = "keep the connection open for the streams to be erased"});
+    }
     trip->erase->cut_off_wall = cut_off.wall;
     send_to_control(*trip);
   });

@@ -25,6 +25,8 @@ class RelayListener {
   virtual void on_delivered(const Delivered& delivered) = 0;
   virtual void on_ended(const Ended& ended) = 0;
   virtual void on_refused(const Refused& refused) = 0;
+  // False if the order may have waited in a socket until its client gave up.
+  virtual bool is_awaited(ReaderId /*reader*/) { return true; }
 };
 
 // Takes an API lane's readers to a control lane of their stream's group: a coordinator's own, for its own

@@ -77,6 +77,10 @@ struct Erasure {
     kExpired,
     // No copy could be found, so this covers the id only if it is the owner's. It too lasts until `wall`.
     kErasedUnseen,
+    // A client was told that there is no such stream. This is like the last, but covers only a copy from
+    // before
+    // `denied_wall` that nobody has acted on, since its key may be sent again.
+    kDenied,
     // This covers all of the owner's ids, and is kept for good.
     kOwnerErased,
   };
@@ -86,6 +90,7 @@ struct Erasure {
   Micros wall = 0;
   Cause cause = Cause::kErased;
   KeyMark key;
+  Micros denied_wall = 0;
 };
 
 // A place in a member's changes, meaningful for one of its boots.
@@ -132,7 +137,8 @@ struct DiskReports {
 struct RecordQuestion {
   StreamId id;
   uint32_t number = 0;
-  bool for_client = false;  // who may be told that there is no such stream
+  bool for_client = false;    // who may be told that there is no such stream
+  Micros sent_wall = kNever;  // of the request that would be saved
 };
 
 // Answered by DiskReports, unless the receiver cannot be trusted to say. A question with a number may be
@@ -215,6 +221,7 @@ struct StillRunning {
   static constexpr MessageKind kKind = 0x030B;
   StreamId id;
   uint64_t question = 0;
+  uint32_t length = 0;
 };
 
 // Before a record is opened. Answered by Erasures if it is gone, or by StillKept if it has not expired and
@@ -242,6 +249,7 @@ struct AskErasable {
   std::optional<StreamId> id;
   StreamId after;
   Micros before_wall = 0;
+  bool denies = false;  // a receiver that lacks the record is to keep it out for a while, and list nothing
 };
 
 struct Erasable {
@@ -250,7 +258,7 @@ struct Erasable {
   StreamId after;
   std::vector<Erasure> erasures;
   bool trusted = false;     // to have left none out
-  Micros cut_off_wall = 0;  // every record that it holds was created before
+  Micros cut_off_wall = 0;  // every record that it holds, or that it now keeps out, was created before
 };
 
 // Answered by ErasuresStored once they are on disk, unless `job` is 0.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 
@@ -8,25 +9,25 @@
 
 namespace moehub {
 
-// The ids of which a member has lately said that there is no such stream. A request that is still on its way
-// must not make that untrue. None outlives its connection, so memory is enough.
+// The ids of which a member has lately said that there is no such stream, and when. What is still on its way
+// must not make that untrue.
 class Denials {
  public:
-  explicit Denials(Micros longest_delay) : longest_delay_(longest_delay) {}
+  explicit Denials(Micros lasts) : lasts_(lasts) {}
 
   void add(const StreamId& id, Micros now, Micros wall) {
-    for (; !by_age_.empty() && now - by_age_.front().first > longest_delay_; by_age_.pop_front()) {
+    for (; !by_age_.empty() && now - by_age_.front().first > lasts_; by_age_.pop_front()) {
       const auto old = latest_.find(by_age_.front().second);
       if (old != latest_.end() && old->second.at == by_age_.front().first) latest_.erase(old);
     }
-    latest_[id] = {now, wall};
+    latest_[id] = {now, std::max(wall, wall_of(id, now))};
     by_age_.emplace_back(now, id);
   }
 
   // 0 if there is none.
-  Micros wall_of(const StreamId& id) const {
+  Micros wall_of(const StreamId& id, Micros now) const {
     const auto found = latest_.find(id);
-    return found == latest_.end() ? 0 : found->second.wall;
+    return found == latest_.end() || now - found->second.at > lasts_ ? 0 : found->second.wall;
   }
 
  private:
@@ -35,7 +36,7 @@ class Denials {
     Micros wall = 0;
   };
 
-  const Micros longest_delay_;
+  const Micros lasts_;
   std::map<StreamId, Denial> latest_;
   std::deque<std::pair<Micros, StreamId>> by_age_;
 };

@@ -24,6 +24,13 @@ void Eraser::erase(OwnerId owner, std::optional<StreamId> id, Micros before_wall
                        .fail_at = clock_.now() + timeout_};
 }
 
+// A majority first promises to keep the record out, so that it cannot be acknowledged while the denial
+// spreads.
+void Eraser::deny(OwnerId owner, const StreamId& id, EraseDone done) {
+  erase(owner, id, kNever, std::move(done));
+  jobs_.at(numbers_).denies = true;
+}
+
 void Eraser::on_message(Seat from, const Envelope& envelope) {
   envelope.handle<AskErasable>([&](const AskErasable& ask) { group_.send(only(from), list(ask)); });
   envelope.handle<Erasable>([&](const Erasable& listed) { on_listed(from, listed); });
@@ -35,6 +42,11 @@ Erasable Eraser::list(const AskErasable& ask) {
   // A disk that only seems intact may be an old copy, and a record that it left out would never be erased.
   Erasable listed{
       .job = ask.job, .after = ask.after, .trusted = group_.current(), .cut_off_wall = table_.cut_off_now()};
+  if (ask.id && ask.denies) {
+    listed.trusted &= !table_.holds(*ask.id) && group_.time().is_known();
+    if (listed.trusted) listed.cut_off_wall = table_.promise_denial(*ask.id);
+    return listed;
+  }
   if (!ask.id) {
     if (ask.before_wall != 0)
       listed.erasures = table_.erasures_for(ask.owner, ask.before_wall, ask.after, kErasuresPerPage);
@@ -59,6 +71,7 @@ void Eraser::on_listed(Seat from, const Erasable& listed) {
   job.outcome.cut_off_wall = std::max(job.outcome.cut_off_wall, listed.cut_off_wall);
   // What an untrusted member lists later may come before its last page.
   if (!listed.trusted) return;
+  if (job.denies) job.before_wall = std::min(job.before_wall, listed.cut_off_wall);
   share.listed = listed.erasures.size() < kErasuresPerPage;
   if (share.listed) return;
   share.listed_to = listed.erasures.back().id;
@@ -80,8 +93,10 @@ bool Eraser::begin_storing(Job& job) {
   if (!job.id) {
     if (job.before_wall != 0) add(job, {{}, job.owner, job.before_wall, Erasure::Cause::kOwnerErased});
   } else if (job.erasures.empty()) {
-    const std::optional<Erasure> unseen = table_.erasure_for_unseen(*job.id, job.owner);
+    std::optional<Erasure> unseen = table_.erasure_for_unseen(
+        *job.id, job.owner, job.denies ? Erasure::Cause::kDenied : Erasure::Cause::kErasedUnseen);
     if (!unseen) return false;
+    if (job.denies) unseen->denied_wall = job.before_wall;
     add(job, *unseen);
   }
   return true;
@@ -110,7 +125,7 @@ void Eraser::ask(uint64_t number, Job& job, Seat member) {
   const Share& share = job.shares[member];
   if (!job.storing) {
     if (share.listed) return;
-    const AskErasable question{number, job.owner, job.id, share.listed_to, job.before_wall};
+    const AskErasable question{number, job.owner, job.id, share.listed_to, job.before_wall, job.denies};
     return member == group_.self() ? on_listed(member, list(question)) : group_.send(only(member), question);
   }
   const size_t end = std::min(job.erasures.size(), share.stored + kErasuresPerPage);
@@ -120,7 +135,7 @@ void Eraser::ask(uint64_t number, Job& job, Seat member) {
 }
 
 std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros now) {
-  if (now >= job.fail_at) return EraseOutcome{};
+  if (now >= job.fail_at || (job.denies && !job.storing && table_.holds(*job.id))) return EraseOutcome{};
   for (Seat member = 0; member < group_.size() && table_.ready(); ++member) {
     if (now < job.shares[member].ask_at) continue;
     job.shares[member].ask_at = now + kAskAgain;

@@ -18,6 +18,8 @@ class Eraser {
 
   // The owner's record with that id, or else those created before that time.
   void erase(OwnerId owner, std::optional<StreamId> id, Micros before_wall, EraseDone done);
+  // Fails if a member within reach holds the record.
+  void deny(OwnerId owner, const StreamId& id, EraseDone done);
   void on_message(Seat from, const Envelope& envelope);
   Micros poll();
   void fail_all();
@@ -33,7 +35,8 @@ class Eraser {
   struct Job {
     OwnerId owner = 0;
     std::optional<StreamId> id;
-    Micros before_wall = 0;
+    Micros before_wall = 0;  // for a denial, the earliest that a member has promised
+    bool denies = false;
     EraseDone done;
     Micros fail_at = 0;
     std::vector<Erasure> erasures;

@@ -30,7 +30,7 @@ class ErasureIndex {
     const Item& item = items_[Scope(erasure)] = {erasure, commit, ++head_};
     by_change_[head_] = &item.erasure;
     if (erasure.cause != Cause::kOwnerErased) by_time_.emplace(erasure.wall, head_);
-    if (erasure.cause == Cause::kErasedUnseen) ++unseen_[erasure.owner];
+    if (is_unseen(erasure)) ++unseen_[erasure.owner];
   }
 
   void remove(const Erasure& like) {
@@ -38,7 +38,7 @@ class ErasureIndex {
     const Erasure& erasure = item.erasure;
     by_change_.erase(item.change);
     by_time_.erase({erasure.wall, item.change});
-    if (erasure.cause == Cause::kErasedUnseen && --unseen_[erasure.owner] == 0) unseen_.erase(erasure.owner);
+    if (is_unseen(erasure) && --unseen_[erasure.owner] == 0) unseen_.erase(erasure.owner);
   }
 
   const Erasure* first_to_lapse() const {
@@ -59,6 +59,10 @@ class ErasureIndex {
   }
 
  private:
+  static bool is_unseen(const Erasure& erasure) {
+    return erasure.cause == Cause::kErasedUnseen || erasure.cause == Cause::kDenied;
+  }
+
   struct Scope {
     explicit Scope(const Erasure& erasure)
         : id(erasure.id),

@@ -262,11 +262,12 @@ void ReportExchange::on_message(Seat from, const Envelope& envelope) {
   envelope.handle<AskIfRunning>([&](const AskIfRunning& ask) {
     const Record* record = table_.find(ask.id);
     if (record != nullptr && is_surely_running(*record, group_))
-      group_.send(only(from), StillRunning{ask.id, ask.question});
+      group_.send(only(from), StillRunning{ask.id, ask.question, record->length()});
   });
   envelope.handle<StillRunning>([&](const StillRunning& answer) {
     if (Record* record = table_.find(answer.id)) {
       record->running_as_of[from] = answer.question;
+      record->longest_running = std::max(record->longest_running, answer.length);
       announce(*record);
     }
   });

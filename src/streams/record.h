@@ -34,6 +34,12 @@ enum class WatchState : uint8_t { kNone, kOpening, kOpened };
 enum class Rewrite : uint8_t { kNothing, kTokens, kProgress, kAll };
 enum class Growth : uint8_t { kSame, kGrew, kGap, kDiverged };
 
+// Nothing in it shows that the record was ever on a majority.
+inline bool is_untouched(const RecordProgress& progress) {
+  return progress.tokens.empty() && progress.driver == 0 && progress.stand == Stand{} &&
+         progress.ending == Finish::kNone;
+}
+
 struct Record {
   static constexpr uint32_t kAllSent = UINT32_MAX;
   static constexpr uint32_t kMostWaitingTokens = 16;
@@ -47,7 +53,7 @@ struct Record {
     return progress.stand.promised != progress.stand.accepted || progress.value.reason != Finish::kNone;
   }
   // It may be an attempt that got nowhere, while a later one with later times was acknowledged.
-  bool may_be_stray() const { return origin.keyed && !ended() && length() == 0 && progress.stand == Stand{}; }
+  bool may_be_stray() const { return origin.keyed && is_untouched(progress); }
   // Whether the tokens from `first` on may wait for others to join them: no client is waiting for a first or
   // last one, and they are too few to hold up decoding.
   bool can_wait_from(uint32_t first) const {
@@ -105,6 +111,7 @@ struct Record {
   Micros vote_at = 0;  // leave seen_ballot alone until then
   std::array<LastReport, kMaxMembers> answers;
   std::array<uint64_t, kMaxMembers> running_as_of{};  // the latest question answered with StillRunning
+  uint32_t longest_running = 0;                       // in those answers
 
   RecordOrigin origin;  // last, because no token touches it
 

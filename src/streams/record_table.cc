@@ -26,6 +26,7 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
       retention_(options.retention),
       longest_deadline_(options.longest_deadline),
       erasure_margin_(options.max_clock_skew + options.longest_delay),
+      promises_(2 * options.open_timeout),
       committer_(records_, group, store, clock, options.log_slots, options.save_period,
                  [this](Record& record, const DiskReport& report) {
                    observer_.on_record_durable(record, report);
@@ -158,6 +159,7 @@ bool RecordTable::make_way_for(const RecordCopy& copy) {
     if (ended) erase(erasure_from(copy.id, theirs, Erasure::Cause::kExpired));
     return false;
   }
+  if (is_untouched(copy.progress) && theirs.created_wall < denied_before(copy.id, theirs.owner)) return false;
   if (const ErasureIndex::Item* earlier = erasures_.find({copy.id})) forget(earlier->erasure);
   const std::optional<EndedEntry> own = entry_held(copy.id);
   if (!own) return true;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "streams/committer.h"
+#include "streams/denials.h"
 #include "streams/ended_index.h"
 #include "streams/erasure_index.h"
 #include "streams/key_index.h"
@@ -94,11 +95,14 @@ class RecordTable {
   // The same for the owner's first records after that id, of those that were created before that time.
   std::vector<Erasure> erasures_for(OwnerId owner, Micros before_wall, const StreamId& after, size_t limit);
   // For a record that nobody within reach holds. Empty if the owner has too many of these.
-  std::optional<Erasure> erasure_for_unseen(const StreamId& id, OwnerId owner) const;
+  std::optional<Erasure> erasure_for_unseen(const StreamId& id, OwnerId owner, Erasure::Cause cause) const;
+  // Keeps out untouched copies for long enough to store a denial, and returns the time before which it does.
+  Micros promise_denial(const StreamId& id);
+  Micros denied_before(const StreamId& id, OwnerId owner) const;
   // Every record here was created before this, as was any that a member out of reach made before it left.
-  Micros cut_off_now() const { return later_by(std::max(latest_created_wall_, group_.majority_wall()), 1); }
-  // The owner's records from before this time are erased.
-  Micros cut_off_of(OwnerId owner) const;
+  Micros cut_off_now() const;
+  // A new record of the owner with this id must be dated no earlier, or it would be kept out.
+  Micros earliest_date_for(const StreamId& id, OwnerId owner) const;
 
  private:
   void read_disk();
@@ -135,6 +139,7 @@ class RecordTable {
   Records records_;
   EndedIndex ended_;
   ErasureIndex erasures_;
+  Denials promises_;
   KeyIndex keys_;
   // Once for a record in memory, an ending, and an erasure that a user asked for.
   std::multiset<std::pair<OwnerId, StreamId>> by_owner_;

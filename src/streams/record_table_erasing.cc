@@ -16,7 +16,9 @@ constexpr size_t kMostUnseenOfAnOwner = 10'000;
 // Whether `known` has gained from `other`, which covers the same ids.
 bool merge_into(Erasure& known, const Erasure& other) {
   const bool gains_key = known.key.digest == 0 && other.key.digest != 0;
-  const bool gains = other.wall > known.wall || other.cause < known.cause || gains_key;
+  const bool gains = other.wall > known.wall || other.cause < known.cause || gains_key ||
+                     other.denied_wall > known.denied_wall;
+  known.denied_wall = std::max(known.denied_wall, other.denied_wall);
   known.wall = std::max(known.wall, other.wall);
   known.cause = std::min(known.cause, other.cause);
   if (gains_key) known.key = other.key;
@@ -63,9 +65,25 @@ std::optional<Erasure> RecordTable::erasure_over(const StreamId& id, OwnerId own
   return std::nullopt;
 }
 
-Micros RecordTable::cut_off_of(OwnerId owner) const {
-  const Erasure* erasure = find_erasure({{}, owner, 0, Cause::kOwnerErased});
-  return erasure == nullptr ? 0 : erasure->wall;
+Micros RecordTable::cut_off_now() const {
+  const Micros wall = group_.time().is_known() ? group_.wall() : group_.majority_wall();
+  return later_by(std::max(latest_created_wall_, wall), 1);
+}
+
+Micros RecordTable::promise_denial(const StreamId& id) {
+  const Micros wall = group_.wall();
+  promises_.add(id, clock_.now(), wall);
+  return wall;
+}
+
+Micros RecordTable::denied_before(const StreamId& id, OwnerId owner) const {
+  const Erasure* denial = find_erasure({id, owner, 0, Cause::kDenied});
+  return std::max(denial == nullptr ? 0 : denial->denied_wall, promises_.wall_of(id, clock_.now()));
+}
+
+Micros RecordTable::earliest_date_for(const StreamId& id, OwnerId owner) const {
+  const Erasure* all = find_erasure({{}, owner, 0, Cause::kOwnerErased});
+  return std::max(all == nullptr ? 0 : all->wall, denied_before(id, owner));
 }
 
 std::optional<KeyMark> RecordTable::mark_of(const StreamId& id, OwnerId owner) const {
@@ -100,7 +118,7 @@ uint64_t RecordTable::erase(Erasure erasure) {
   if (by_id) {
     if (ended_.find(id) != nullptr) unindex(id);
     if (Record* record = find(id); record != nullptr && !record->dropped) drop(*record);
-  } else if (erasure.cause == Cause::kErasedUnseen) {
+  } else if (erasure.cause != Cause::kOwnerErased) {
     erase_if_covered(id);
   } else {
     std::vector<StreamId> held;
@@ -117,9 +135,15 @@ void RecordTable::erase_if_covered(const StreamId& id) {
   const std::optional<EndedEntry> held = entry_held(id);
   const std::optional<Erasure> erasure =
       held ? erasure_over(id, held->owner, held->created_wall) : std::nullopt;
-  if (!erasure) return;
-  MOEHUB_PROBE("records.erased_unseen");
   Record* record = find(id);
+  if (!erasure) {
+    const Erasure* denial = held ? find_erasure({id, held->owner, 0, Cause::kDenied}) : nullptr;
+    if (denial == nullptr || held->created_wall >= denial->denied_wall) return;
+    MOEHUB_PROBE("records.denied_copy_found");
+    if (record != nullptr && is_untouched(record->progress)) drop(*record);
+    return;
+  }
+  MOEHUB_PROBE("records.erased_unseen");
   if (record != nullptr && record->may_be_stray() && erasure->cause == Cause::kOwnerErased)
     return drop(*record);
   erase(erasure_from(id, *held, erasure->cause == Cause::kExpired ? Cause::kExpired : Cause::kErased));
@@ -150,9 +174,8 @@ std::vector<Erasure> RecordTable::erasures_for(OwnerId owner, Micros before_wall
   return erasures;
 }
 
-std::optional<Erasure> RecordTable::erasure_for_unseen(const StreamId& id, OwnerId owner) const {
-  const Erasure erasure{id, owner, group_.wall() + longest_deadline_ + retention_ + erasure_margin_,
-                        Cause::kErasedUnseen};
+std::optional<Erasure> RecordTable::erasure_for_unseen(const StreamId& id, OwnerId owner, Cause cause) const {
+  const Erasure erasure{id, owner, group_.wall() + longest_deadline_ + retention_ + erasure_margin_, cause};
   const bool has_room =
       erasures_.unseen_of(owner) < kMostUnseenOfAnOwner || erasures_.find(erasure) != nullptr;
   return has_room ? std::optional(erasure) : std::nullopt;

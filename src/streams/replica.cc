@@ -39,7 +39,7 @@ class Replica::Parts final : private RecordTable::Observer {
         open_timeout_(options.open_timeout) {}
 
   void watch(const StreamId& id, std::optional<RecordOrigin> to_create, bool for_client,
-             std::optional<uint64_t> boots_mark = {}) {
+             std::optional<uint64_t> boots_mark = {}, Micros sent_wall = kNever) {
     Record* record = table.find(id);
     if (record != nullptr && record->watch == WatchState::kOpened) return;
     const auto [place, added] = openings_.try_emplace(id);
@@ -50,7 +50,8 @@ class Replica::Parts final : private RecordTable::Observer {
                .creating = to_create.has_value(),
                .for_client = for_client,
                .to_create = std::move(to_create),
-               .boots_mark = boots_mark};
+               .boots_mark = boots_mark,
+               .sent_wall = sent_wall};
     advance_at_ = 0;
   }
 
@@ -112,9 +113,10 @@ class Replica::Parts final : private RecordTable::Observer {
     const bool can_write = table.ready() && table.error().empty();
     Micros next = group.poll({can_write, store_.low_on_space(), table.head()});
     exchange.retry();
-    next = std::min({next, eraser.poll(), key_finder.poll()});
+    next = std::min(next, key_finder.poll());
     advance_openings();
     tell_listener();
+    next = std::min(next, eraser.poll());
     next = std::min(next, table.poll());
     next = std::min(next, exchange.flush());
     if (table.ready()) next = std::min(next, repair.poll());
@@ -143,6 +145,7 @@ class Replica::Parts final : private RecordTable::Observer {
     MemberSet keeping = 0;         // the peers that have no erasure of it
     std::optional<RecordOrigin> to_create;
     std::optional<uint64_t> boots_mark;
+    Micros sent_wall = kNever;
   };
 
   void on_record_changed(Record& record) override {
@@ -193,6 +196,8 @@ class Replica::Parts final : private RecordTable::Observer {
       if (question.number == 0 || table.holds(question.id)) continue;
       if (const std::optional<Erasure> erasure = table.erasure_of(question.id)) {
         gone.erasures.push_back(*erasure);
+      } else if (question.sent_wall < denials.wall_of(question.id, clock_.now())) {
+        continue;
       } else if (question.for_client) {
         const auto own = openings_.find(question.id);
         if (own != openings_.end() && own->second.creating) continue;
@@ -258,12 +263,8 @@ class Replica::Parts final : private RecordTable::Observer {
     // Any one member may hold a request whose outcome was unknown, and would pass it on.
     const MemberSet unheard = group.peers() & ~opening.lacking & ~group.lost();
     if ((unheard & group.alive()) != 0) return std::nullopt;
-    if (unheard != 0) {
-      MOEHUB_PROBE("records.absent_member_may_hold_it");
-      return OpenFailure::kUnavailable;
-    }
     denials.add(id, clock_.now(), group.wall());
-    return OpenFailure::kNoSuchStream;
+    return unheard == 0 ? OpenFailure::kNoSuchStream : OpenFailure::kNotInReach;
   }
 
   void try_opening(const StreamId& id, Opening& opening) {
@@ -282,7 +283,7 @@ class Replica::Parts final : private RecordTable::Observer {
       try_creating(id, opening);
     } else {
       // A request asks too, since saving it beside an earlier attempt would move that one's deadline.
-      exchange.ask({id, opening.number, opening.for_client});
+      exchange.ask({id, opening.number, opening.for_client, opening.sent_wall});
       if (group.size() == 1) advance_at_ = 0;
     }
   }
@@ -293,10 +294,12 @@ class Replica::Parts final : private RecordTable::Observer {
       return table.release(*expired);
     }
     if (!group.has_majority() || !table.budget().has_room_for(opening.to_create->request.owner)) return;
+    // Dating it anew would take it past a denial.
+    if (opening.sent || opening.sent_wall < table.denied_before(id, opening.to_create->request.owner)) return;
     opening.to_create->boots = group.boots();
     opening.to_create->boots_came_first = opening.boots_mark == group.boots_mark();
     Request& request = opening.to_create->request;
-    request.created_wall = std::max(request.created_wall, table.cut_off_of(request.owner));
+    request.created_wall = std::max(request.created_wall, table.earliest_date_for(id, request.owner));
     table.absorb({id, *opening.to_create});
     const Record* record = table.find(id);
     if (record == nullptr) return;
@@ -343,18 +346,18 @@ Replica::Replica(const ReplicaOptions& options, const Clock& clock, Transport& t
 Replica::~Replica() = default;
 
 void Replica::create(const StreamId& id, Request request, bool may_exist, KeyMark key,
-                     std::optional<uint64_t> boots_mark) {
+                     std::optional<uint64_t> boots_mark, Micros sent_wall) {
   const Micros retention = std::min(request.retention, options_.retention);
   parts_->watch(
       id, RecordOrigin{.request = std::move(request), .keyed = may_exist, .retention = retention, .key = key},
-      false, boots_mark);
+      false, boots_mark, sent_wall);
 }
 
 void Replica::open(const StreamId& id, bool for_client) { parts_->watch(id, std::nullopt, for_client); }
 
 bool Replica::is_late(const StreamId& id, Micros sent_wall) const {
   const Micros now = wall();
-  return sent_wall < std::max(now - options_.longest_delay, parts_->denials.wall_of(id)) ||
+  return sent_wall < std::max(now - options_.longest_delay, parts_->denials.wall_of(id, clock_.now())) ||
          sent_wall > now + kClockJitter;
 }
 
@@ -406,6 +409,10 @@ void Replica::erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done) {
   parts_->eraser.erase(owner, std::nullopt, cut_off_wall, std::move(done));
 }
 
+void Replica::deny(OwnerId owner, const StreamId& id, EraseDone done) {
+  parts_->eraser.deny(owner, id, std::move(done));
+}
+
 uint64_t Replica::ask_if_running(const StreamId& id) {
   Record* record = parts_->find_running(id);
   MOEHUB_CHECK(record != nullptr);
@@ -415,6 +422,11 @@ uint64_t Replica::ask_if_running(const StreamId& id) {
 bool Replica::was_running_at(const StreamId& id, uint64_t question) const {
   const Record* record = parts_->find_running(id);
   return record != nullptr && is_running_on_majority(*record, parts_->group, question);
+}
+
+uint32_t Replica::longest_copy(const StreamId& id) const {
+  const Record* record = parts_->find_running(id);
+  return record == nullptr ? 0 : std::max(record->length(), record->longest_running);
 }
 
 void Replica::for_each_unfinished(const std::function<void(const RecordView&)>& visit) const {

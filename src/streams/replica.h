@@ -58,6 +58,7 @@ struct RecordView {
 
 enum class OpenFailure : uint8_t {
   kNoSuchStream,    // expired, erased or never acknowledged
+  kNotInReach,      // only for a client: a member that is away may hold a request whose outcome was unknown
   kUnavailable,     // this call saved nothing
   kOutcomeUnknown,  // only from create(): the request may or may not be saved
 };
@@ -127,8 +128,9 @@ class Replica : public Actor {
   // create() saves the request or joins the record with that id. `may_exist` is false only for a random id.
   // `boots_mark` is one that was known before any attempt with that id could be saved.
   void create(const StreamId& id, Request request, bool may_exist, KeyMark key = {},
-              std::optional<uint64_t> boots_mark = {});
-  // Only `for_client` is kNoSuchStream final, and so needs the word of every member that is not lost.
+              std::optional<uint64_t> boots_mark = {}, Micros sent_wall = kNever);
+  // Only `for_client` is kNoSuchStream final, and so needs the word of every member that is not lost, or
+  // deny().
   void open(const StreamId& id, bool for_client = true);
   // Whether a message that was sent at this time, by wall(), must not be acted on: it is too old or misdated,
   // or this member has given that word since.
@@ -170,11 +172,16 @@ class Replica : public Actor {
   // erases nothing.
   void erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done);
 
+  // After kNotInReach: once this is saved, the owner may be told that there is no such stream.
+  void deny(OwnerId owner, const StreamId& id, EraseDone done);
+
   // A view can lag behind what another member has delivered. This asks the peers once about an opened record
   // that has not ended, and returns the question's number. Each answer leads to on_changed.
   uint64_t ask_if_running(const StreamId& id);
   // Whether a majority has shown that the record had no ending when that question was asked.
   bool was_running_at(const StreamId& id, uint64_t question) const;
+  // Once that is so, no client had more tokens than this when the question was asked.
+  uint32_t longest_copy(const StreamId& id) const;
 
   // Every unfinished, unexpired record held here, watched or not; none until the first catch-up is over.
   // Linear in their number, so call it on a timer. `visit` may call only const methods.

@@ -197,6 +197,7 @@ void Clients::connect(Task task) {
     const auto told = told_.find(user.id);
     connections_[reader].must_open_ended =
         up_to_date && told != told_.end() && told->second.ending != Finish::kNone;
+    if (up_to_date && told != told_.end()) connections_[reader].must_open_at = told->second.tokens;
     send(Attach{reader, user.id, owner, up_to_date});
   }
 }
@@ -334,6 +335,10 @@ void Clients::on_opened(Connection& connection, const Opened& opened) {
     cluster_.violation(fmt::format("erased: stream {} was read after its erasure", user.id.to_string()));
   if (connection.follows_denial && !may_return(user))
     cluster_.violation(fmt::format("expired: stream {} was read after a 404", user.id.to_string()));
+  if (opened.saved_tokens < connection.must_open_at && !user.may_be_forgotten &&
+      !is_excused(user, Rule::kSaved))
+    cluster_.violation(
+        fmt::format("saved: a snapshot of stream {} lacked delivered tokens", user.id.to_string()));
   if (opened.request.generation != cluster_.workload.samples()[user.sample].generation) {
     cluster_.violation("saved: a stream's request changed");
   }

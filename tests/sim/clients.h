@@ -78,6 +78,7 @@ class Clients {
     Micros heard_at = 0;
     Micros patience = 0;
     bool must_open_ended = false;
+    uint32_t must_open_at = 0;
     bool must_be_refused = false;
     bool follows_denial = false;
     bool denial_is_final = false;

@@ -38,6 +38,10 @@ class Erasing : public GroupFixture {
     return outcome.saved ? std::optional(outcome.streams) : std::nullopt;
   }
 
+  bool deny(SimMember& member) {
+    return await([&](EraseDone done) { member->deny(0, kId, std::move(done)); }).saved;
+  }
+
   // The request reaches only a's disk.
   void strand_a_request(bool keyed = false) {
     for (SimMember* peer : {&b_, &c_}) a_.muted.emplace(peer->node, RecordCopies::kKind);
@@ -164,10 +168,73 @@ TEST_F(Erasing, AStreamDatedAheadIsErasedTooAndLaterOnesAreNot) {
 
 TEST_F(Erasing, NobodyDeniesARequestThatAnAbsentMemberMayHold) {
   strand_a_request();
-  EXPECT_EQ(open(b_), OpenFailure::kUnavailable);
+  EXPECT_EQ(open(b_), OpenFailure::kNotInReach);
   a_.start();
   wait();
   EXPECT_EQ(open(b_), std::nullopt);
+}
+
+TEST_F(Erasing, ADenialOutlastsTheAbsenceAndALostDisk) {
+  strand_a_request();
+  ASSERT_TRUE(deny(b_));
+  wait(10 * kSecond);
+  wipe(b_);
+  restart(c_);
+  a_.start();
+  expect_gone_everywhere();
+}
+
+TEST_F(Erasing, ADeniedKeyCanBeSentAgain) {
+  strand_a_request(true);
+  ASSERT_TRUE(deny(b_));
+  create(c_, kId, true);
+  a_.start();
+  wait();
+  for (const auto& member : members_) EXPECT_EQ(open(*member), std::nullopt);
+}
+
+TEST_F(Erasing, ADenialAndAnAcknowledgementNeverBothSucceed) {
+  network_.cut(a_.node, b_.node);
+  wait();
+  std::set<bool> outcomes;
+  for (uint64_t lead = 0; lead < 100; ++lead) {
+    const StreamId id{2, lead};
+    const Request request = make_request(a_->wall() - kSecond, kMaxTokens);
+    std::optional<bool> denied;
+    network_.after(lead * 20, [&] { a_->create(id, request, false); });
+    network_.after(kMillisecond, [&] { b_->deny(0, id, [&](EraseOutcome done) { denied = done.saved; }); });
+    wait(4 * kSecond);
+    const std::optional<RecordView> opened = a_->view(id);
+    ASSERT_NE(denied.value(), opened.has_value());
+    ASSERT_FALSE(opened && opened->expired);
+    outcomes.insert(*denied);
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_F(Erasing, AnOwnerCanLeaveOnlySoManyErasuresOfUnknownIds) {
+  uint64_t saved = 0;
+  for (uint64_t n = 0; n < 10'100; ++n) {
+    a_->erase(7, {3, n}, [&](EraseOutcome done) { saved += done.saved; });
+    if (n % 100 == 0) wait(20 * kMillisecond);
+  }
+  wait();
+  EXPECT_EQ(saved, 10'000);
+  EXPECT_EQ(erase(a_, kId, 8), 0);
+}
+
+// Going through all later records for each page would cost many times the processor time of making them.
+TEST_F(Erasing, APageOfAnOwnersStreamsCostsNoMoreWhenThereAreMany) {
+  constexpr uint64_t kStreams = 60'000;
+  const std::clock_t began = std::clock();
+  for (uint64_t n = 0; n < kStreams; ++n) {
+    a_->create({2, n}, make_request(a_->wall(), kMaxTokens), false);
+    if (n % 100 == 0) wait(10 * kMillisecond);
+  }
+  wait();
+  const std::clock_t created = std::clock();
+  EXPECT_EQ(erase(b_, std::nullopt), kStreams);
+  EXPECT_LT(std::clock() - created, 4 * (created - began));
 }
 
 TEST_F(Erasing, ReachesARequestThatOnlyAnAbsentMemberHolds) {

@@ -1,0 +1,13 @@
+# Lowering `deadline_s` let an ended stream run again
+
+Rank 1, fixed.
+
+It was known, and the history tester, a model, showed it with a replaced disk and a coordinator that had missed the
+cancel.
+
+A member that inherited a tombstone guessed the stream's deadline from its own setting.
+
+It now inherits an erasure, which carries the time until which it must be kept. A fetch of a record that has just
+expired returns that erasure, so nobody catches up with neither.
+
+Test: `Expiry.AWipedMemberWithAShorterDeadlineRemembersAnEndingForAsLongAsAnyCopyLasts`.
