@@ -12,7 +12,10 @@ decided.
 coordinator checks that again. For records that are on a disk already, a link carries a frame of up to 256 MiB, and its
 queue's limit leaves out its largest message. A larger message breaks the link, and aborts nothing.
 
-**Cost.** Requests of 13 to 16 MiB as saved, which only turns that a template drops can reach, are refused.
+The same setting let `/tokenize` take 250 times its body in memory, which the runs for another bug showed. Its text is now
+limited to 4 MiB.
+
+**Cost.** Longer texts must be tokenized in parts. Requests of 13 to 16 MiB as saved, which only turns that a template drops can reach, are refused.
 
 **Tests.** `test_a_request_too_large_to_save_is_refused`, `NetworkTest.CarriesOneMessageThatIsLargerThanTheQueue` and
 `CoordinatorBounds.SavesNoRequestThatTheParserWouldRefuse`.

@@ -10,6 +10,6 @@ several choices were merged by parsing and printing each.
 
 **Fix.** Those pieces are [worded off the lane](bug-whole-answers-freeze-other-streams.md). Choices are spliced as text.
 
-**Cost.** The lane still copies each large piece once, at a few milliseconds for 10 MB.
+**Cost.** The lane still copies each large piece once, at about a millisecond for each megabyte.
 
 **Test.** `ApiBounds.WordsLargePiecesOffTheLaneAndNothingElse`.

@@ -85,6 +85,7 @@ def test_a_request_too_large_to_save_is_refused(start_cluster):
         assert (refusal.status, refusal.json()["error"]["param"]) == (400, "previous_response_id")
         ordinary = body | {"previous_response_id": f"resp_{earlier}", "ignored": padding}
         assert node.post("/v1/responses", ordinary).status == 200
+        assert node.post("/tokenize", {"prompt": padding[: (4 << 20) + 1]}).status == 400
 
 
 def test_a_body_with_no_key_takes_no_room(keyed, front, sockets):

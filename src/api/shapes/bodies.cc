@@ -19,6 +19,8 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxMetadataBytes = 16 << 10;
+// No context limits what /tokenize is given, and SentencePiece takes 250 bytes for each.
+constexpr size_t kMaxTokenizedBytes = 4 << 20;
 // With `store` false: long enough for a client to resume after a coordinator's failure.
 constexpr Micros kUnstoredRetention = 60 * kSecond;
 
@@ -256,7 +258,10 @@ ApiResult<std::string> BodyParser::tokenize(const std::string& text, Micros wall
       return parse_messages(body, {tokenizer_, options_.model, wall / kSecond});
     return require(body, "prompt").and_then([this](const json* prompt) -> Parsed<std::vector<Token>> {
       if (!prompt->is_string()) return refuse_field("prompt", "invalid_type", "must be a string");
-      return tokenizer_.encode(prompt->get_ref<const std::string&>());
+      const auto& prompt_text = prompt->get_ref<const std::string&>();
+      if (prompt_text.size() > kMaxTokenizedBytes)
+        return refuse_field("prompt", "invalid_value", fmt::format("may have at most {} bytes", kMaxTokenizedBytes));
+      return tokenizer_.encode(prompt_text);
     });
   };
   return parse_for_our_model(text)
