@@ -139,6 +139,8 @@ class Connection final : public std::enable_shared_from_this<Connection> {
       unsent_ += events;
     } else if (!events.empty()) {
       std::array<char, 16> size{};
+      unsent_.reserve(unsent_.size() + events.size() +
+                      2 * size.size());  // so that a large piece is copied once
       unsent_.append(size.data(), std::to_chars(size.begin(), size.end(), events.size(), 16).ptr);
       unsent_.append("\r\n").append(events).append("\r\n");
     }
@@ -352,7 +354,7 @@ class Connection final : public std::enable_shared_from_this<Connection> {
   void send() {
     if (closed()) unsent_.clear();
     if (backed_up() || unsent_.empty()) return;
-    if (!tls_) {
+    if (!tls_ && unsent_.size() <= kKeptBufferBytes) {
       error_code ignored;
       unsent_.erase(0, socket_.write_some(asio::buffer(unsent_), ignored));
       if (unsent_.empty()) return;

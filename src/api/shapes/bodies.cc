@@ -260,7 +260,8 @@ ApiResult<std::string> BodyParser::tokenize(const std::string& text, Micros wall
       if (!prompt->is_string()) return refuse_field("prompt", "invalid_type", "must be a string");
       const auto& prompt_text = prompt->get_ref<const std::string&>();
       if (prompt_text.size() > kMaxTokenizedBytes)
-        return refuse_field("prompt", "invalid_value", fmt::format("may have at most {} bytes", kMaxTokenizedBytes));
+        return refuse_field("prompt", "invalid_value",
+                            fmt::format("may have at most {} bytes", kMaxTokenizedBytes));
       return tokenizer_.encode(prompt_text);
     });
   };
