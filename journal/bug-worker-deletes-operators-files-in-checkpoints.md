@@ -1,10 +1,13 @@
-# A worker deleted the operator's own files in `checkpoints/`
+# A node deleted the operator's own files in `checkpoints/` and `records/`
 
 Rank 1, fixed.
 
-Found by the operator tester, a model. A worker whose `data_dir` already had such a folder emptied it at its start.
+Found by the operator tester, a model. A node whose `data_dir` already had such a folder emptied it within seconds of
+its start.
 
-It deleted every file that it could not use. It now deletes only those that are named as its checkpoints are. The same
-find showed a coordinator "repairing" a foreign `records/`, which has a fix of its own in the store.
+A worker deleted every file that it could not use. A coordinator took any `*.log` for the remains of a damaged store,
+and its salvage removed everything else in the folder. Each now looks at, and deletes, only files that are named as its
+own are.
 
-Test: `test_a_worker_leaves_other_files_among_its_checkpoints` in `tests/cluster/test_node_folders.py`.
+Tests: `test_a_worker_leaves_other_files_among_its_checkpoints` and
+`test_a_coordinator_leaves_other_files_among_its_records` in `tests/cluster/test_node_folders.py`.

@@ -33,3 +33,26 @@ def test_keys_can_be_edited_in_a_running_nodes_folder(shared_cluster):
     file = shared_cluster.coordinators[0].data_dir / "keys.toml"
     for verb in ("add", "revoke"):
         moehub("key", verb, "--file", file, "ana", timeout=PATIENCE)
+
+
+def test_a_coordinator_leaves_other_files_among_its_records(cluster):
+    stream = cluster.coordinators[0].stream(completion(1)).read()
+    node = cluster.coordinators[2]
+    node.kill()
+    node.wipe()
+    theirs = [node.data_dir / "records" / name for name in ("audit.log", "2026/customers.csv")]
+    for file in theirs:
+        file.parent.mkdir(exist_ok=True)
+        file.write_text("the only copy")
+
+    def found_damage_at_its_start():
+        node.restart()
+        cluster.wait_calm()
+        assert node.resume(stream.stream_id).read().tokens == stream.tokens
+        assert [file.read_text() for file in theirs] == ["the only copy"] * 2
+        return any(row["disk_damaged_at"] for row in node.status()["nodes"])
+
+    assert not found_damage_at_its_start()
+    node.kill()
+    (node.data_dir / "records/CURRENT").unlink()
+    assert found_damage_at_its_start()

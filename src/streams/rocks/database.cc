@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <regex>
 #include <system_error>
 #include <vector>
 
@@ -75,9 +76,15 @@ Status make_private_folder(const std::filesystem::path& folder) {
 }
 
 std::vector<std::string> names_ending_in(const std::filesystem::path& folder, std::string_view ending) {
+  // "lost" is where RocksDB's repair puts what it gives up.
+  static const std::regex kOwnNames(
+      R"(\d{6,}\.(log|sst|ldb|dbtmp)|(MANIFEST|OPTIONS)-\d+(\.dbtmp)?|CURRENT|IDENTITY|LOCK|LOG(\.old\.\d+)?|lost|)"
+      R"(WITNESS|SALVAGING(\.\d+\.part)?)");
   std::vector<std::string> names;
   rocksdb::Env::Default()->GetChildren(folder, &names).PermitUncheckedError();
-  std::erase_if(names, [&](const std::string& name) { return !name.ends_with(ending); });
+  std::erase_if(names, [&](const std::string& name) {
+    return !name.ends_with(ending) || !std::regex_match(name, kOwnNames);
+  });
   return names;
 }
 

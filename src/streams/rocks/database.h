@@ -21,6 +21,7 @@ rocksdb::Options store_options(uint64_t room_bytes = kUsualRoomBytes);
 // With what errno says.
 Status failure_to(std::string_view verb, const std::filesystem::path& path);
 Status make_private_folder(const std::filesystem::path& folder);
+// Only names that a store gives its files, since the folder may also hold an operator's.
 std::vector<std::string> names_ending_in(const std::filesystem::path& folder, std::string_view ending);
 // Changes nothing in the folder.
 Status open_read_only(const rocksdb::Options& options, const std::filesystem::path& folder, Database& db);

@@ -30,11 +30,10 @@ Status rename_stage(const fs::path& folder, const char* from, const char* to) {
   return status.ok() ? status_of(sync_folder(folder)) : status;
 }
 
-// But for the lock, which may be held, and what a file system keeps at its root.
+// But for the lock, which may be held.
 Status remove_old_files(const fs::path& folder) {
   for (const std::string& name : names_ending_in(folder, "")) {
-    if (name == kWhole || name == kSalvageFlag || name == "LOCK" || name == "lost+found" || name[0] == '.')
-      continue;
+    if (name == kSalvageFlag || name == "LOCK") continue;
     std::error_code error;
     fs::remove_all(folder / name, error);
     if (error) return Status::IOError("cannot remove " + name, error.message());
