@@ -12,6 +12,9 @@ The stress tester, a model, found it. Each 200-byte `GET` of a scored response h
 finds none waits for up to `stall_timeout_s`. A snapshot waits only while the key's other answers move. Then the client
 gets a resumable 429. The last quarter of the room is kept from large pieces, so that readers can still open.
 
+The first version counted only large pieces, and so missed an answer of 100 short choices. Now any piece over 1 KiB counts
+once it is worded. Clients that wait for the status share one query.
+
 Wording only as fast as the client reads was declined: `Content-Length` needs the whole text, and every wording would have
 to be resumable.
 

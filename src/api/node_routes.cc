@@ -46,8 +46,14 @@ ApiResult<> ApiServer::get_page(Call& call) {
 ApiResult<> ApiServer::get_description(Call& call) { return call.respond({.body = std::string(kOpenApi)}); }
 
 void ApiServer::query_status(std::function<void(const std::string&)> then) {
-  status_queries_[++last_query_] = std::move(then);
-  transport_.send(control_lane(), StatusQuery{last_query_});
+  awaiting_next_status_.push_back(std::move(then));
+  send_status_query();
+}
+
+void ApiServer::send_status_query() {
+  if (!awaiting_status_.empty() || awaiting_next_status_.empty()) return;
+  awaiting_status_.swap(awaiting_next_status_);
+  transport_.send(control_lane(), StatusQuery{++last_query_});
 }
 
 ApiResult<> ApiServer::get_status(Call& call) {

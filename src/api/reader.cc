@@ -20,6 +20,8 @@ using Form = Reading::Form;
 constexpr size_t kBytesPerTurn = 32 << 10;
 constexpr uint32_t kTokensPerTurn = 1024;
 constexpr size_t kLargePieceBytes = 64 << 10;
+// A token's event, which is not worth counting. Larger pieces add up, since a request can have 100 readers.
+constexpr size_t kUncountedBytes = 1 << 10;
 // Generous guesses at the text.
 constexpr size_t kBytesPerToken = 16;
 constexpr size_t kBytesPerScoreWord = 48;
@@ -45,7 +47,7 @@ bool is_sound(const Presentation& presentation) {
 
 size_t bytes_to_read(const Request& request) {
   const Generation& generation = request.generation;
-  return sizeof(ClientReader) + 2 * encoded_bytes(request) +
+  return sizeof(ClientReader) + kUncountedBytes + 2 * encoded_bytes(request) +
          (generation.max_tokens + score_words_of(generation)) * sizeof(Token);
 }
 
@@ -68,7 +70,13 @@ void ClientReader::let_go() {
   logprobs_.reset();
   std::exchange(request_, {});
   std::exchange(tokens_, {});
-  if (!large_piece_unsent_) room_.resize(0);
+  own_bytes_ = sizeof *this + kUncountedBytes;
+  count_unsent(unsent_bytes_);
+}
+
+void ClientReader::count_unsent(size_t bytes) {
+  unsent_bytes_ = bytes;
+  room_.resize(own_bytes_ + bytes);
 }
 
 // Before the answer's last byte, after which the client may at once ask another lane for its next stream.
@@ -79,7 +87,7 @@ void ClientReader::free_slot() {
 
 void ClientReader::give(const HttpResponse& response) {
   if (room_.try_resize(response.body.size())) {
-    large_piece_unsent_ = true;
+    unsent_bytes_ = response.body.size();
     reading_.exchange->respond(response);
   } else {
     refuse_request(no_room());
@@ -206,7 +214,8 @@ void ClientReader::fail(ApiError error) {
 void ClientReader::cut_off(ApiError error) {
   if (error.resumable) error.stream = reading_.id;
   // What is left of the last events does no harm, but a revoked key must not keep the connection.
-  const bool must_not_go = large_piece_unsent_ || (answered_ && (!began_ || error.status == 401));
+  const bool must_not_go =
+      unsent_bytes_ > kLargePieceBytes || (answered_ && (!began_ || error.status == 401));
   const bool aborts = must_not_go && reading_.exchange->backed_up();
   if (aborts || !answered_) MOEHUB_PROBE("api.reader_cut_off");
   if (aborts) return reading_.exchange->abort();
@@ -215,10 +224,7 @@ void ClientReader::cut_off(ApiError error) {
 
 ClientReader::Progress ClientReader::advance(Micros now, std::string& scratch) {
   if (away_) return Progress::kWaiting;
-  if (large_piece_unsent_ && !reading_.exchange->backed_up()) {
-    large_piece_unsent_ = false;
-    room_.resize(answered_ ? 0 : own_bytes_);
-  }
+  if (unsent_bytes_ > 0 && !reading_.exchange->backed_up()) count_unsent(0);
   if (answered_) return Progress::kDone;
   const Progress progress = advance_unanswered(now, scratch);
   if (progress == Progress::kDone) let_go();
@@ -230,8 +236,7 @@ ClientReader::Progress ClientReader::advance_unanswered(Micros now, std::string&
   if (reading_.exchange->closed()) return Progress::kDone;
   if (cut_by_) return end_at_once(*cut_by_);
   if (piece) {
-    room_.resize(own_bytes_ + piece->size());
-    large_piece_unsent_ = true;
+    count_unsent(piece->size());
     const Progress progress = send(*piece, now);
     return progress == Progress::kDone ? progress : Progress::kMoreToWrite;
   }
@@ -297,6 +302,7 @@ ClientReader::Progress ClientReader::word_and_send(size_t bytes, Micros now, std
   if (bytes <= kLargePieceBytes) {
     scratch.clear();
     word(scratch);
+    if (scratch.size() > kUncountedBytes) count_unsent(scratch.size());
     return send(scratch, now);
   }
   if (!room_.try_resize_large(own_bytes_ + bytes)) return wait_for_room(now);

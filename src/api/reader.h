@@ -99,6 +99,7 @@ class ClientReader {
   Progress end_at_once(const ApiError& error);
   void let_go();
   void free_slot();
+  void count_unsent(size_t bytes);
   size_t bytes_of_whole() const;
   size_t bytes_of_start() const;
   void send_comment(std::string_view comment, Micros now);
@@ -142,7 +143,7 @@ class ClientReader {
   bool away_ = false;
   std::vector<std::function<void()>> came_meanwhile_;
   std::optional<std::string> large_piece_;
-  bool large_piece_unsent_ = false;
+  size_t unsent_bytes_ = 0;  // of the room, until the exchange has sent them
 
   bool began_ = false;
   bool answered_ = false;

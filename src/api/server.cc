@@ -35,7 +35,8 @@ void ApiServer::on_message(const Envelope& envelope) {
     if (health.serving) problem_.clear();
   });
   envelope.handle<StatusReply>([this](const StatusReply& reply) {
-    if (const auto query = status_queries_.extract(reply.query)) query.mapped()(reply.json);
+    for (const auto& then : std::exchange(awaiting_status_, {})) then(reply.json);
+    send_status_query();
   });
   envelope.handle<AdminReply>([this](const AdminReply& reply) {
     const auto query = admin_queries_.extract(reply.query);

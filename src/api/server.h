@@ -97,6 +97,7 @@ class ApiServer final : public Actor, public HttpHandler {
 
   nlohmann::json model_object() const;
   void query_status(std::function<void(const std::string&)> then);
+  void send_status_query();
   Address control_lane() const { return Address::of(transport_.self().node()); }
 
   const std::shared_ptr<Front> front_;
@@ -108,7 +109,9 @@ class ApiServer final : public Actor, public HttpHandler {
   bool shut_down_ = false;
 
   uint64_t last_query_ = 0;
-  std::unordered_map<uint64_t, std::function<void(const std::string&)>> status_queries_;
+  // A status can be large, so one query at a time serves all who came before it was sent.
+  std::vector<std::function<void(const std::string&)>> awaiting_status_;
+  std::vector<std::function<void(const std::string&)>> awaiting_next_status_;
   std::unordered_map<uint64_t, std::shared_ptr<HttpExchange>> admin_queries_;
 };
 

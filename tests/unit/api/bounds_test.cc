@@ -112,6 +112,36 @@ TEST_F(ApiBounds, AnAnswerWaitsForItsKeysRoomButNotForEver) {
   EXPECT_EQ(last_client->header("X-Stream-Id"), last<Submit>().id.to_string());
 }
 
+TEST_F(ApiBounds, ManyShortChoicesThatNobodyTakesCountToo) {
+  start({}, {.readers_bytes = 8 << 20});
+  const std::vector<Token> tokens(3000, 300);
+  size_t unread_bytes = 0;
+  for (int round = 0; round < 100; ++round) {
+    control_.clear();
+    const ClientPtr client =
+        call("POST", "/v1/completions",
+             {{"prompt", "hi"}, {"n", 20}, {"max_tokens", 3000}, {"return_token_ids", true}});
+    if (client->complete) break;
+    client->stalled = true;
+    for (const Submit& submit : control_.all<Submit>()) {
+      reply(Opened{submit.reader, submit.id, submit.request});
+      finish_with(submit.reader, tokens, Finish::kLength);
+    }
+    unread_bytes += client->response.body.size();
+  }
+  EXPECT_THAT(unread_bytes, testing::AllOf(testing::Gt(2 << 20), testing::Lt(5 << 20)));
+}
+
+TEST_F(ApiBounds, ClientsThatWaitForTheStatusShareOneQuery) {
+  start();
+  const std::vector clients{call("GET", "/status"), call("GET", "/status"), call("GET", "/status")};
+  ASSERT_EQ(control_.count<StatusQuery>(), 1);
+  reply(StatusReply{last<StatusQuery>().query, "1"});
+  reply(StatusReply{last<StatusQuery>().query, "2"});
+  EXPECT_EQ(control_.count<StatusQuery>(), 2);
+  EXPECT_EQ(clients[0]->response.body + clients[1]->response.body + clients[2]->response.body, "122");
+}
+
 TEST_F(ApiBounds, AnErasureDropsTheTokensThatAClientHasNotTaken) {
   start();
   for (const bool ended : {false, true}) {
