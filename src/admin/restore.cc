@@ -30,7 +30,7 @@ Result<uint64_t> check_data_folder(const ClusterConfig& config, const std::strin
   const NodeConfig* node = config.find(name);
   if (!node || node->role != Role::kCoordinator)
     return fail("the cluster file has no coordinator called " + name);
-  return check_backup(backup / kRecords, options_of(config, *node), node->id())
+  return check_backup(backup / kRecords, options_of(config, *node), node->id(), node->group)
       .map_error([&](const Error& error) {
         return Error{fmt::format("this is not a whole backup of {}: {}", name, error.message)};
       });

@@ -83,7 +83,7 @@ Result<> rewrite_file(const std::filesystem::path& path, std::string_view conten
   return replace_file(std::filesystem::canonical(path), contents, S_IRUSR | S_IWUSR, [&](int draft) {
     return fchown(draft, old.st_uid, old.st_gid) == 0 &&
            (list_size <= 0 || fsetxattr(draft, kAccessList, list.data(), list_size, 0) == 0) &&
-           fchmod(draft, old.st_mode & (mode | S_IRWXU | S_IRWXG)) == 0;
+           fchmod(draft, old.st_mode & ACCESSPERMS) == 0;
   });
 }
 

@@ -26,7 +26,7 @@ Result<> read_file_range(const std::filesystem::path& path, uint64_t offset, std
 Result<> write_file_atomically(const std::filesystem::path& path, std::string_view contents, int mode = 0644);
 
 // The same for a file that operators edit and the service reads. If it exists, it keeps its owner, group and
-// permissions, but for those of other users that `mode` lacks. A link is followed.
+// permissions. A link is followed.
 Result<> rewrite_file(const std::filesystem::path& path, std::string_view contents, int mode = 0644);
 
 // Without the byte order mark that some editors put first.

@@ -116,9 +116,13 @@ Result<> read_backup(const fs::path& backup, const ReplicaOptions& options, Node
 
 }  // namespace
 
-Result<uint64_t> check_backup(const fs::path& backup, const ReplicaOptions& options, NodeId self) {
+Result<uint64_t> check_backup(const fs::path& backup, const ReplicaOptions& options, NodeId self,
+                              GroupId group) {
   uint64_t records = 0;
   const auto count = [&](const auto& /*erasures*/, const auto& copies) -> Result<> {
+    for (const RecordCopy& copy : copies) {
+      if (copy.id.group() != group) return fail(fmt::format("it holds streams of group {}", copy.id.group()));
+    }
     records += copies.size();
     return {};
   };

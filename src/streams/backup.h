@@ -11,9 +11,10 @@
 
 namespace moehub {
 
-// Reads every record, and returns their number. Fails unless `backup` is a whole store of the member `self`.
-Result<uint64_t> check_backup(const std::filesystem::path& backup, const ReplicaOptions& options,
-                              NodeId self);
+// Reads every record, and returns their number. Fails unless `backup` is a whole store of the member `self`,
+// under any name, with only the streams of `group`.
+Result<uint64_t> check_backup(const std::filesystem::path& backup, const ReplicaOptions& options, NodeId self,
+                              GroupId group);
 
 // Merges `backup` into `folder` as a peer's records would be, so the tokens, endings and erasures of both
 // hold. The disk then counts as an older copy. A damaged `folder` is copied to `aside` and salvaged first.

@@ -216,3 +216,13 @@ def test_linked_folders_are_backed_up_and_restored(lone, tmp_path_factory):
     lone.restore()
     assert lone.node.resume(stream.stream_id).read().chunks == stream.chunks
     assert list((large / "records").iterdir())
+
+
+def test_another_groups_backup_is_refused(start_cluster):
+    cluster = start_cluster(groups=2, coordinators=1)
+    other = cluster.node("c1")
+    wait_until(lambda: other.stream(completion(1)).read().stream_id.startswith("0001"), "a stream of its own")
+    other.kill()
+    options = ("--check", "--config", cluster.dir / "cluster.toml", "--from", other.data_dir)
+    assert "streams of group 1" in moehub("restore", *options, "--name", "c0", check=False).stderr
+    moehub("restore", *options, "--name", "c1")

@@ -41,20 +41,21 @@ def test_certify_leaves_what_it_did_not_issue(init, tmp_path, foreign):
     moehub("certify", "--config", ours / "cluster.toml")
 
 
-def test_an_edited_file_keeps_its_group_and_mode(init, tmp_path):
+@pytest.mark.parametrize("mode", [0o640, 0o644], ids=oct)
+def test_an_edited_file_keeps_its_group_and_mode(init, tmp_path, mode):
     folder = init(tmp_path / "cluster")
     group = 4321 if os.geteuid() == 0 else os.getgroups()[-1]
     files = [folder / name for name in ("keys.toml", "cluster.toml", "key.pem", "cert.pem")]
     for file in files:
         os.chown(file, -1, group)
-        file.chmod(0o640)
+        file.chmod(mode)
     before = [file.read_text() for file in files]
     moehub("key", "revoke", "--file", folder / "keys.toml", "admin")
     moehub("plan", "--config", folder / "cluster.toml", "--write", "--set", "stall_timeout_s=40")
     moehub("certify", "--config", folder / "cluster.toml")
     for file, text in zip(files, before, strict=True):
         assert file.read_text() != text
-        assert (file.stat().st_gid, stat.S_IMODE(file.stat().st_mode)) == (group, 0o640), file
+        assert (file.stat().st_gid, stat.S_IMODE(file.stat().st_mode)) == (group, mode), file
 
 
 def test_key_set_changes_only_what_it_names(tmp_path):

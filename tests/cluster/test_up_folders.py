@@ -104,3 +104,29 @@ def test_an_option_with_which_it_cannot_start_is_not_saved(tmp_path):
     options = ("--set", "tls_certificate=missing.pem", "--set", "tls_key=missing.pem")
     assert moehub("up", "--dir", tmp_path / "cluster/up", *options, check=False).returncode == 1
     assert tokens_in(tmp_path / "cluster", stream) == stream.tokens
+
+
+def test_a_copys_nodes_cannot_join_the_original(tmp_path):
+    stopped_cluster(tmp_path / "original")
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    with Cluster(tmp_path / "copy", **SMALL) as copy:
+        # Its file now has the copy's ports, as it would if they had been free.
+        config = tmp_path / "original/up/cluster.toml"
+        config.write_text((copy.dir / "cluster.toml").read_text().replace(str(copy.dir), str(config.parent)))
+        copy.node("w0").kill()
+        copy.spawn([MOEHUB, "node", "--config", config, "--name", "w0"], "originals")
+        wait_until(lambda: "different cluster secret" in copy.logs(), "the refusal")
+        assert copy.coordinators[0].states()["w0"] == "down"
+
+
+def test_a_copy_that_0_7_0_may_have_run_on_its_originals_data_is_refused(tmp_path):
+    first = stopped_cluster(tmp_path / "original")
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    note = tmp_path / "copy/up/location"
+    note.unlink()
+    with Cluster(tmp_path / "original", **SMALL) as original:
+        original.coordinators[0].stream(completion(2)).read()
+    done = moehub("up", "--dir", tmp_path / "copy/up", check=False, timeout=30)
+    assert done.returncode == 1 and f"touch {note}" in done.stderr
+    note.touch()
+    assert tokens_in(tmp_path / "copy", first) == first.tokens
