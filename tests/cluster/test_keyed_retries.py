@@ -27,7 +27,8 @@ def test_after_a_change_of_model(start_cluster, tmp_path, groups):
     cluster = start_cluster(groups=groups, workers=4 * groups, rtt_ms=2, set="reader_grace_s=0")
     node = cluster.coordinators[0]
     before = ids_and_tokens(node)
-    send(node, "unfinished", max_tokens=30_000).read(3).close()
+    unfinished = send(node, "unfinished", max_tokens=30_000).read(3)
+    unfinished.close()
     assert node.request("DELETE", f"/v1/streams/{send(node, 'erased').read().stream_id}").status == 200
 
     moehub("synth", "--preset", "tiny", "--seed", 99, "--out", tmp_path / "new")
@@ -39,7 +40,11 @@ def test_after_a_change_of_model(start_cluster, tmp_path, groups):
     cluster.wait_calm()
 
     assert ids_and_tokens(node) == before
-    assert send(node, "unfinished", max_tokens=30_000).json()["error"]["code"] == "wrong_model"
+    reordered = dict(reversed((completion(1, max_tokens=5) | {"model": cluster.model_id}).items()))
+    assert node.post("/v1/completions", reordered, headers={"Idempotency-Key": "0"}).stream_id == before[0][0]
+    retried = send(node, "unfinished", max_tokens=30_000).read()
+    assert (retried.stream_id, retried.tokens[:3]) == (unfinished.stream_id, unfinished.tokens)
+    assert retried.error["code"] == "wrong_model"
     assert send(node, "erased").status == 404
     assert send(node, "new").read().tokens != before[0][1]
 
@@ -77,3 +82,19 @@ def test_equal_prompts_of_one_request_have_streams_of_their_own(shared_cluster):
 def test_a_key_that_is_used_again_with_another_body_starts_another_stream(shared_cluster):
     node = shared_cluster.coordinators[0]
     assert send(node, "reused").read().stream_id != send(node, "reused", store=False).read().stream_id
+
+
+@pytest.mark.xfail(
+    strict=True, reason="with no older key in the groups that are up, nothing shows the change"
+)
+def test_a_former_holder_that_starts_late_is_waited_for(start_cluster):
+    cluster = start_cluster(groups=2, workers=8, coordinators=1)
+    first = cluster.coordinators[0]
+    key = next(key for key in range(100) if send(first, key).read().stream_id.startswith("0001"))
+    for node in cluster.coordinators:
+        node.kill()
+    first.wipe()
+    edit(cluster, lambda text: with_key_groups(text, 1))
+    first.restart()
+    cluster.wait_healthy()
+    assert send(first, key).status == 503

@@ -193,10 +193,11 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
   const std::string key(request.header("idempotency-key"));
   const uint32_t answer_room = std::min(kDefaultMaxTokens, options_.model.context_limit / 2);
   if (key.empty()) return order_of(std::move(*body), shape, key, owner, wall, recalled, answer_room);
+  const uint64_t digest = digest_of_attempt(owner, key, shape, *body);
   std::vector<json> earlier_bodies = as_earlier_releases_read(*body, shape);
   ApiResult<Order> order = order_of(std::move(*body), shape, key, owner, wall, recalled, answer_room);
   if (!order) return order;
-  mark_choices(order->choices, digest_of_attempt(owner, key, shape, request.body));
+  mark_choices(order->choices, digest);
   for (json& earlier_body : earlier_bodies) {
     const ApiResult<Order> earlier =
         order_of(std::move(earlier_body), shape, key, owner, wall, recalled, kEarlierAnswerRoom);

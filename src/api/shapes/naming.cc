@@ -6,6 +6,7 @@
 #include <regex>
 
 #include <openssl/sha.h>
+#include <nlohmann/json.hpp>
 
 #include "base/secrets.h"
 #include "base/wire.h"
@@ -70,8 +71,16 @@ StreamId name_duplicate(const StreamId& id, uint64_t choice) {
   return {words[0], words[1]};
 }
 
-uint64_t digest_of_attempt(OwnerId owner, std::string_view key, Shape shape, std::string_view body) {
-  return hash_of_values(owner, key, shape, body)[0];
+uint64_t digest_of_attempt(OwnerId owner, std::string_view key, Shape shape, const nlohmann::json& body) {
+  // As with ids, neither the fields' order nor the way in which the answer is delivered makes another
+  // request.
+  Bytes hashed;
+  for (const auto& field : body.items()) {
+    if (field.key() == "stream") continue;
+    wire::encode(field.key(), hashed);
+    wire::encode(field.value().dump(), hashed);
+  }
+  return hash_of_values(owner, key, shape, hash_of(hashed))[0];
 }
 
 uint64_t digest_of_choice(uint64_t attempt, uint64_t choice) {

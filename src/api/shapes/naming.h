@@ -5,6 +5,8 @@
 
 #include <string_view>
 
+#include <nlohmann/json_fwd.hpp>
+
 #include "api/shapes/presentation.h"
 #include "base/request.h"
 
@@ -22,7 +24,7 @@ StreamId name_by_key(Request& request, Presentation presentation, bool seed_give
 StreamId name_duplicate(const StreamId& id, uint64_t choice);
 
 // For a KeyMark. It is of what the client sent, so no model or version changes it.
-uint64_t digest_of_attempt(OwnerId owner, std::string_view key, Shape shape, std::string_view body);
+uint64_t digest_of_attempt(OwnerId owner, std::string_view key, Shape shape, const nlohmann::json& body);
 // Never 0.
 uint64_t digest_of_choice(uint64_t attempt, uint64_t choice);
 

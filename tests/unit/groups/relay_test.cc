@@ -191,6 +191,16 @@ TEST_F(RelayTest, ANewStreamIsNotLeftInDoubtOnALinkThatHasLongBeenSilent) {
   EXPECT_EQ(relay_.place(kAtHome, false).group(), 2);
 }
 
+TEST_F(RelayTest, AnUnheardGroupThatHoldsNoKeysNowIsSearchedOnlyAfterAChange) {
+  GroupTable table = relay_.table();
+  const uint32_t epoch = Chooser(table, lane_.self(), 1).key_epoch(0);
+  table.groups[0].keys = KeysHeld{};
+  table.groups[1].keys = KeysHeld{epoch, true};
+  EXPECT_EQ(Chooser(table, lane_.self(), 1).groups_to_search(kAway, epoch), std::vector<GroupId>{1});
+  table.groups[1].keys = KeysHeld{KeyMark::kUnknownEpoch, true};
+  EXPECT_EQ(Chooser(table, lane_.self(), 1).groups_to_search(kAway, epoch), (std::vector<GroupId>{1, 2}));
+}
+
 TEST_F(RelayTest, AReaderOutlivesItsCoordinatorAndSeesEachTokenOnce) {
   begin(Submit{kReader, kAway});
   answer(Opened{});
