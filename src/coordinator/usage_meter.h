@@ -39,7 +39,8 @@ class UsageMeter {
     const Request& request = record.request;
     tell(Finished{stream.id, stream.owner, record.ending,
                   static_cast<uint32_t>(request.generation.prompt.size()),
-                  AnswerLayout(request.generation).shown_tokens_in(length), wall - request.created_wall});
+                  AnswerLayout(request.generation).shown_tokens_in(length),
+                  std::max<Micros>(0, wall - request.created_wall)});
   }
 
  private:

@@ -53,6 +53,7 @@ struct MemberStatus {
   std::vector<uint64_t> loss_accepted_by;
   std::optional<FormerGroup> former;
   ChangeCursor head;
+  std::optional<OldRetention> old_retention;
 };
 
 }  // namespace moehub

@@ -3,6 +3,7 @@
 // Between the control lanes of one group's coordinators; docs/records.md explains the protocol. Every message
 // but MemberStatus is preceded by the 64-bit session that its receiver gave to its sender.
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -79,7 +80,7 @@ struct Erasure {
     kErasedUnseen,
     // A client was told that there is no such stream. This is like the last, but covers only a copy from
     // before
-    // `denied_wall` that nobody has acted on, since its key may be sent again.
+    // `before_wall` that nobody has acted on, since its key may be sent again.
     kDenied,
     // This covers all of the owner's ids, and is kept for good.
     kOwnerErased,
@@ -90,7 +91,19 @@ struct Erasure {
   Micros wall = 0;
   Cause cause = Cause::kErased;
   KeyMark key;
-  Micros denied_wall = 0;
+  Micros before_wall = kNever;  // nor does it cover a copy that was created since
+  // For kExpired. It counts only once a member's own time has passed this, so that one wrong clock deletes
+  // nothing elsewhere. But if the record had ended, it covers unfinished copies at once.
+  Micros expired_wall = 0;
+  bool had_ended = false;
+
+  bool is_about(Micros created_wall) const { return created_wall < std::min(wall, before_wall); }
+};
+
+// Store formats 1 and 2 saved no lifetimes, so their records get the retention that was set at the upgrade.
+struct OldRetention {
+  Micros retention = 0;
+  bool agreed = false;  // by a majority, and so for good
 };
 
 // A place in a member's changes, meaningful for one of its boots.
@@ -234,6 +247,7 @@ struct AskIfKept {
   OwnerId owner = 0;
   Micros created_wall = 0;
   Micros expires_wall = 0;
+  bool ended = false;
 };
 
 struct StillKept {

@@ -78,6 +78,16 @@ EndedEntry ended_entry_of(const RecordOrigin& origin, const RecordProgress& prog
           .key = origin.key};
 }
 
+Erasure erasure_from(const StreamId& id, const EndedEntry& entry, Erasure::Cause cause, Micros margin) {
+  Erasure erasure{id, entry.owner, later_by(entry.last_expiry_wall, margin), cause, entry.key};
+  if (cause != Erasure::Cause::kExpired) return erasure;
+  erasure.expired_wall = entry.expires_wall;
+  erasure.had_ended = entry.reason != Finish::kNone;
+  // Those versions let a key begin a second stream as soon as its first had expired.
+  if (is_of_old_format(entry.key)) erasure.before_wall = entry.expires_wall;
+  return erasure;
+}
+
 std::string key_of(const Erasure& erasure) {
   std::string key = key_of(KeyKind::kErased, erasure.id);
   if (erasure.cause <= Erasure::Cause::kExpired) return key;
@@ -116,17 +126,32 @@ bool decode_entry(const Store::Entry& entry, EndedEntry& ended, Micros old_reten
   if (!entry.value) return false;
   ByteView rest = *entry.value;
   EndedOfFormat1 old;
+  if (!wire::decode_prefix(rest, old)) return false;
+  // Format 2 has the owner, and an upgrade adds both.
   OwnerId owner = 0;
-  if (!wire::decode_prefix(rest, old) || (!rest.empty() && !wire::decode(rest, owner))) return false;
+  Micros created_wall = 0;
+  if (!rest.empty() && !wire::decode_prefix(rest, owner)) return false;
+  if (!rest.empty() && !wire::decode(rest, created_wall)) return false;
   // The reason matters only if the ending cut the answer short.
   const Finish reason = old.ended_wall < old.deadline_wall ? Finish::kCancelled : Finish::kDeadline;
-  ended = {.expires_wall = later_by(old.ended_wall, old_retention),
+  ended = {.created_wall = created_wall,
+           .expires_wall = later_by(old.ended_wall, old_retention),
            .last_expiry_wall = later_by(std::max(old.ended_wall, old.deadline_wall), old_retention),
            .length = old.length,
            .reason = old.tombstone ? Finish::kNone : reason,
            .owner = owner,
            .key = kUnknownKey};
   return true;
+}
+
+std::optional<Bytes> with_origin_noted(ByteView ended, const Request& request) {
+  EndedOfFormat1 old;
+  if (!wire::decode_prefix(ended, old) || ended.size() > sizeof(OwnerId)) return std::nullopt;
+  Bytes noted;
+  wire::encode(old, noted);
+  wire::encode(request.owner, noted);
+  wire::encode(request.created_wall, noted);
+  return noted;
 }
 
 bool decode_entry(const Store::Entry& entry, Erasure& erasure, Micros old_retention) {

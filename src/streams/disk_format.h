@@ -62,6 +62,11 @@ struct EndedEntry {
 
 EndedEntry ended_entry_of(const RecordOrigin& origin, const RecordProgress& progress);
 
+// It outlasts every copy by `margin`.
+Erasure erasure_from(const StreamId& id, const EndedEntry& entry, Erasure::Cause cause, Micros margin);
+
+inline bool is_of_old_format(const KeyMark& key) { return key.epoch == KeyMark::kUnknownEpoch; }
+
 inline std::string key_of(KeyKind kind) { return {static_cast<char>(kind)}; }
 
 template <typename Suffix>
@@ -90,12 +95,14 @@ bool decode_entry(const Store::Entry& entry, Value& value) {
   return entry.value && wire::decode(*entry.value, value);
 }
 
-// An upgrade rewrites none of these, so each shows which format it has. Formats 1 and 2 saved no lifetimes,
-// and get theirs from `old_retention`: the setting at the store's upgrade.
+// An upgrade converts none of these, so each shows which format it has. `old_retention` is as in
+// OldRetention.
 Store::Entry entry_of(std::string key, const RecordOrigin& origin);
 bool decode_entry(const Store::Entry& entry, RecordOrigin& origin, Micros old_retention);
-// One of format 1 has no owner. A tombstone of an older format is read as an entry with no reason.
+// A tombstone of an older format is read as an entry with no reason.
 bool decode_entry(const Store::Entry& entry, EndedEntry& ended, Micros old_retention);
+// An entry of an older format, with what only its origin has. Empty if nothing is missing.
+std::optional<Bytes> with_origin_noted(ByteView ended, const Request& request);
 bool decode_entry(const Store::Entry& entry, Erasure& erasure, Micros old_retention);
 
 }  // namespace moehub

@@ -40,8 +40,10 @@ void Eraser::on_message(Seat from, const Envelope& envelope) {
 
 Erasable Eraser::list(const AskErasable& ask) {
   // A disk that only seems intact may be an old copy, and a record that it left out would never be erased.
-  Erasable listed{
-      .job = ask.job, .after = ask.after, .trusted = group_.current(), .cut_off_wall = table_.cut_off_now()};
+  Erasable listed{.job = ask.job,
+                  .after = ask.after,
+                  .trusted = group_.current(),
+                  .cut_off_wall = table_.cut_off_now(ask.owner)};
   if (ask.id && ask.denies) {
     listed.trusted &= !table_.holds(*ask.id) && group_.time().is_known();
     if (listed.trusted) listed.cut_off_wall = table_.promise_denial(*ask.id);
@@ -96,7 +98,7 @@ bool Eraser::begin_storing(Job& job) {
     std::optional<Erasure> unseen = table_.erasure_for_unseen(
         *job.id, job.owner, job.denies ? Erasure::Cause::kDenied : Erasure::Cause::kErasedUnseen);
     if (!unseen) return false;
-    if (job.denies) unseen->denied_wall = job.before_wall;
+    if (job.denies) unseen->before_wall = job.before_wall;
     add(job, *unseen);
   }
   return true;

@@ -45,6 +45,12 @@ class ErasureIndex {
     return by_time_.empty() ? nullptr : by_change_.at(by_time_.begin()->second);
   }
 
+  std::vector<Erasure> all() const {
+    std::vector<Erasure> erasures;
+    list(0, SIZE_MAX, erasures);
+    return erasures;
+  }
+
   size_t unseen_of(OwnerId owner) const { return unseen_.contains(owner) ? unseen_.at(owner) : 0; }
 
   uint64_t head() const { return head_; }

@@ -207,7 +207,8 @@ void ReplicaGroup::send_status(Seat to, Micros now) {
                                .lost_versions = standing_.lost_versions,
                                .loss_accepted_by = loss_accepted_by_,
                                .former = former(),
-                               .head = condition_.head});
+                               .head = condition_.head,
+                               .old_retention = condition_.old_retention});
 }
 
 void ReplicaGroup::send_scratch(MemberSet to, MessageKind kind) {

@@ -21,6 +21,7 @@ class ReplicaGroup {
     bool can_write = false;
     bool disk_low = false;
     ChangeCursor head;
+    std::optional<OldRetention> old_retention;
   };
   struct Incoming {
     Seat from;

@@ -15,6 +15,11 @@ constexpr Micros kStartRetry = 500 * kMillisecond;
 constexpr size_t kExpiriesPerTurn = 64;
 constexpr size_t kEndedPerPage = 512;
 
+// A key that is sent again after its stream has gone makes a second one with the same id.
+bool is_later_stream(Micros created_wall, const EndedEntry& than) {
+  return created_wall > than.created_wall && created_wall >= than.expires_wall;
+}
+
 }  // namespace
 
 RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, Observer& observer,
@@ -90,8 +95,10 @@ Micros RecordTable::poll() {
     }
   }
   releasing_.clear();
-  if (const Micros now = clock_.now(); now >= expire_at_ || majority_wall_ == 0) {
-    majority_wall_ = group_.majority_wall();
+  if (old_retention_ && !old_retention_->agreed && group_.settled())
+    store_old_retention({old_retention_->retention, true});
+  const bool knew_time = std::exchange(majority_wall_, group_.majority_wall()) != 0;
+  if (const Micros now = clock_.now(); now >= expire_at_ || !knew_time) {
     const bool more = expire_ended() || expire_erasures(kExpiriesPerTurn);
     if (!more && majority_wall_ != 0) expire_unfinished();
     expire_at_ = now + (more ? kMillisecond : kExpiryPeriod);
@@ -124,15 +131,19 @@ Record& RecordTable::insert(Record record) {
   budget_.add(record.origin.request);
   keys_.add(record.id, record.origin.key);
   by_owner_.emplace(record.origin.request.owner, record.id);
-  latest_created_wall_ = std::max(latest_created_wall_, record.origin.request.created_wall);
+  note_created(record.origin.request.owner, record.origin.request.created_wall);
   const StreamId id = record.id;
   return *records_.emplace(id, std::make_unique<Record>(std::move(record))).first->second;
 }
 
+void RecordTable::note_created(OwnerId owner, Micros wall) {
+  Micros& latest = latest_created_wall_[owner];
+  latest = std::max(latest, wall);
+}
+
 void RecordTable::touch(Record& record, Rewrite rewrite) {
   record.change = ++changes_;
-  if (rewrite == Rewrite::kAll)
-    latest_created_wall_ = std::max(latest_created_wall_, record.origin.request.created_wall);
+  if (rewrite == Rewrite::kAll) note_created(record.origin.request.owner, record.origin.request.created_wall);
   if (rewrite != Rewrite::kNothing) committer_.mark(record, rewrite);
 }
 
@@ -142,17 +153,18 @@ void RecordTable::end(Record& record, RecordEnding ending) {
   touch(record, Rewrite::kProgress);
 }
 
-// False if the copy must stay out. A key that is sent again once nothing is left of its first stream makes a
-// second record with the same id, and a member that cannot tell the time may still hold the first.
+// False if the copy must stay out.
 bool RecordTable::make_way_for(const RecordCopy& copy) {
   const EndedEntry theirs = ended_entry_of(copy.origin, copy.progress);
   const bool ended = theirs.reason != Finish::kNone;
-  if (const std::optional<Erasure> erasure = erasure_over(copy.id, theirs.owner, theirs.created_wall)) {
+  if (const std::optional<Erasure> erasure =
+          erasure_over(copy.id, theirs.owner, theirs.created_wall, ended)) {
     // It may be all that this member ever sees of the record, and outlast the erasure.
-    if (erasure->cause != Erasure::Cause::kOwnerErased || ended)
-      erase(erasure_from(
-          copy.id, theirs,
-          erasure->cause == Erasure::Cause::kExpired ? erasure->cause : Erasure::Cause::kErased));
+    if (erasure->cause == Erasure::Cause::kExpired) {
+      erase(erasure_from(copy.id, theirs, erasure->cause));
+    } else if (erasure->cause != Erasure::Cause::kOwnerErased || ended) {
+      erase(erasure_from(copy.id, theirs, Erasure::Cause::kErased));
+    }
     return false;
   }
   if (has_passed(theirs.expires_wall)) {
@@ -160,14 +172,18 @@ bool RecordTable::make_way_for(const RecordCopy& copy) {
     return false;
   }
   if (is_untouched(copy.progress) && theirs.created_wall < denied_before(copy.id, theirs.owner)) return false;
-  if (const ErasureIndex::Item* earlier = erasures_.find({copy.id})) forget(earlier->erasure);
   const std::optional<EndedEntry> own = entry_held(copy.id);
-  if (!own) return true;
-  if (theirs.created_wall < later_by(own->last_expiry_wall, erasure_margin_))
-    return !ended || own->created_wall < later_by(theirs.last_expiry_wall, erasure_margin_);
+  if (own && ended && is_later_stream(own->created_wall, theirs)) return false;
+  if (const ErasureIndex::Item* known = erasures_.find({copy.id})) {
+    if (known->erasure.is_about(theirs.created_wall)) {
+      expired_elsewhere_.emplace(known->erasure.expired_wall, copy.id);
+    } else {
+      forget(known->erasure);
+    }
+  }
+  if (!own || !is_later_stream(theirs.created_wall, *own)) return true;
   MOEHUB_PROBE("records.id_reused");
-  if (ended_.find(copy.id) != nullptr) unindex(copy.id);
-  if (Record* record = find(copy.id)) drop(*record);
+  drop_copy(copy.id);
   return true;
 }
 
@@ -207,7 +223,7 @@ void RecordTable::index(const StreamId& id, const EndedEntry& entry) {
   ended_.add(id, entry);
   keys_.add(id, entry.key);
   by_owner_.emplace(entry.owner, id);
-  latest_created_wall_ = std::max(latest_created_wall_, entry.created_wall);
+  note_created(entry.owner, entry.created_wall);
 }
 
 void RecordTable::store_ending(const Record& record) {
@@ -216,13 +232,22 @@ void RecordTable::store_ending(const Record& record) {
   committer_.add(entry_of(key_of(KeyKind::kEnded, record.id), entry));
 }
 
-void RecordTable::unindex(const StreamId& id) {
+void RecordTable::forget_ending(const StreamId& id) {
   const EndedEntry& entry = ended_.find(id)->entry;
   keys_.remove(id, entry.key);
   by_owner_.erase(by_owner_.find({entry.owner, id}));
   ended_.erase(id);
+}
+
+void RecordTable::unindex(const StreamId& id) {
+  forget_ending(id);
   committer_.add({key_of(KeyKind::kEnded, id)});
   committer_.erase_body(id);
+}
+
+void RecordTable::drop_copy(const StreamId& id) {
+  if (ended_.find(id) != nullptr) unindex(id);
+  if (Record* record = find(id); record != nullptr && !record->dropped) drop(*record);
 }
 
 void RecordTable::drop(Record& record) {
@@ -245,10 +270,15 @@ void RecordTable::expire_unfinished() {
 
 bool RecordTable::expire_ended() {
   for (size_t count = 0; count < kExpiriesPerTurn; ++count) {
+    if (!expired_elsewhere_.empty() && has_passed(expired_elsewhere_.begin()->first)) {
+      erase_if_covered(expired_elsewhere_.extract(expired_elsewhere_.begin()).value().second);
+      continue;
+    }
     const auto id = ended_.first_expired(majority_wall_);
     if (!id) return false;
     MOEHUB_PROBE("records.expired");
     erase(erasure_from(*id, ended_.find(*id)->entry, Erasure::Cause::kExpired));
+    drop_copy(*id);
   }
   return true;
 }
@@ -293,7 +323,8 @@ void RecordTable::read_copies(const std::vector<StreamId>& ids, CopiesDone done)
       RecordCopy copy{*id_in((*found)[2 * i].key)};
       const EndedIndex::Item* item = ended_.find(copy.id);
       if (item == nullptr) continue;
-      if (decode_entry((*found)[2 * i], copy.origin, old_retention_) &&
+      if (decode_entry((*found)[2 * i], copy.origin,
+                       old_retention_ ? old_retention_->retention : retention_) &&
           decode_entry((*found)[2 * i + 1], copy.progress)) {
         copy.progress.expires_wall = item->entry.expires_wall;
         copies.push_back(std::move(copy));
@@ -322,9 +353,9 @@ RecordChanges RecordTable::changes_after(ChangeCursor cursor) const {
 
 bool RecordTable::is_behind(const RecordSummary& summary) {
   if (const std::optional<Erasure> erasure = erasure_of(summary.id))
-    return summary.created_wall >= erasure->wall;
+    return !erasure->is_about(summary.created_wall);
   if (const EndedIndex::Item* item = ended_.find(summary.id))
-    return summary.saved > item->entry.length || summary.created_wall > item->entry.last_expiry_wall;
+    return summary.saved > item->entry.length || is_later_stream(summary.created_wall, item->entry);
   const Record* record = find(summary.id);
   if (record == nullptr || summary.ended || summary.created_wall > record->origin.request.created_wall)
     return true;

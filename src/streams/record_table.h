@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -89,7 +90,8 @@ class RecordTable {
   // What is left of a record that has been erased or has expired.
   std::optional<Erasure> erasure_of(const StreamId& id) const;
   // One of any cause that keeps out such a copy.
-  std::optional<Erasure> erasure_over(const StreamId& id, OwnerId owner, Micros created_wall) const;
+  std::optional<Erasure> erasure_over(const StreamId& id, OwnerId owner, Micros created_wall,
+                                      bool ended) const;
   // What erases or would erase a record; empty if it is unknown here.
   std::optional<Erasure> erasure_for(const StreamId& id);
   // The same for the owner's first records after that id, of those that were created before that time.
@@ -99,18 +101,26 @@ class RecordTable {
   // Keeps out untouched copies for long enough to store a denial, and returns the time before which it does.
   Micros promise_denial(const StreamId& id);
   Micros denied_before(const StreamId& id, OwnerId owner) const;
-  // Every record here was created before this, as was any that a member out of reach made before it left.
-  Micros cut_off_now() const;
+  // The owner's records here were created before this, as was any that a member out of reach made before it
+  // left.
+  Micros cut_off_now(OwnerId owner) const;
   // A new record of the owner with this id must be dated no earlier, or it would be kept out.
   Micros earliest_date_for(const StreamId& id, OwnerId owner) const;
+
+  const std::optional<OldRetention>& old_retention() const { return old_retention_; }
+  // Takes a peer's in place of its own if that comes first. False if the peer must do so, and until then be
+  // ignored.
+  bool reconcile(const OldRetention& theirs);
 
  private:
   void read_disk();
   void on_recovered(Recovered recovered);
   Record& insert(Record record);
+  void note_created(OwnerId owner, Micros wall);
   void index(const StreamId& id, const EndedEntry& entry);
   void store_ending(const Record& record);
   void unindex(const StreamId& id);
+  void forget_ending(const StreamId& id);
   void drop(Record& record);
   void expire_unfinished();
   bool expire_ended();
@@ -119,12 +129,19 @@ class RecordTable {
   // In record_table_erasing.cc.
   const Erasure* find_erasure(const Erasure& like) const;
   Erasure erasure_from(const StreamId& id, const EndedEntry& entry, Erasure::Cause cause) const;
+  bool covers(const Erasure& erasure, Micros created_wall, bool ended) const;
+  uint64_t store(const Erasure& erasure);
+  void drop_copy(const StreamId& id);
   std::optional<EndedEntry> entry_held(const StreamId& id) const;
   void index(const Erasure& erasure, uint64_t commit);
   void unindex(const Erasure& like);
   void forget(Erasure erasure);
   void erase_if_covered(const StreamId& id);
   bool expire_erasures(size_t limit);
+
+  // In record_table_upgrade.cc.
+  void store_old_retention(OldRetention old);
+  void change_old_retention(Micros from, Micros to);
 
   ReplicaGroup& group_;
   Store& store_;
@@ -134,16 +151,17 @@ class RecordTable {
   const Micros longest_deadline_;
   // An erasure outlasts the copies by this, for clocks that step back and for attempts that come late.
   const Micros erasure_margin_;
-  Micros old_retention_ = 0;
+  std::optional<OldRetention> old_retention_;
 
   Records records_;
   EndedIndex ended_;
   ErasureIndex erasures_;
+  std::set<std::pair<Micros, StreamId>> expired_elsewhere_;  // copies whose erasures will count from then
   Denials promises_;
   KeyIndex keys_;
   // Once for a record in memory, an ending, and an erasure that a user asked for.
   std::multiset<std::pair<OwnerId, StreamId>> by_owner_;
-  Micros latest_created_wall_ = 0;
+  std::map<OwnerId, Micros> latest_created_wall_;
   Committer committer_;
   RequestBudget budget_;
   std::vector<StreamId> releasing_;

@@ -16,11 +16,14 @@ constexpr size_t kMostUnseenOfAnOwner = 10'000;
 // Whether `known` has gained from `other`, which covers the same ids.
 bool merge_into(Erasure& known, const Erasure& other) {
   const bool gains_key = known.key.digest == 0 && other.key.digest != 0;
-  const bool gains = other.wall > known.wall || other.cause < known.cause || gains_key ||
-                     other.denied_wall > known.denied_wall;
-  known.denied_wall = std::max(known.denied_wall, other.denied_wall);
+  const bool gains = gains_key || other.wall > known.wall || other.cause < known.cause ||
+                     other.before_wall > known.before_wall || other.expired_wall < known.expired_wall ||
+                     other.had_ended > known.had_ended;
   known.wall = std::max(known.wall, other.wall);
   known.cause = std::min(known.cause, other.cause);
+  known.before_wall = std::max(known.before_wall, other.before_wall);
+  known.expired_wall = std::min(known.expired_wall, other.expired_wall);
+  known.had_ended |= other.had_ended;
   if (gains_key) known.key = other.key;
   return gains;
 }
@@ -34,7 +37,12 @@ const Erasure* RecordTable::find_erasure(const Erasure& like) const {
 }
 
 Erasure RecordTable::erasure_from(const StreamId& id, const EndedEntry& entry, Cause cause) const {
-  return {id, entry.owner, later_by(entry.last_expiry_wall, erasure_margin_), cause, entry.key};
+  return moehub::erasure_from(id, entry, cause, erasure_margin_);
+}
+
+bool RecordTable::covers(const Erasure& erasure, Micros created_wall, bool ended) const {
+  return erasure.is_about(created_wall) &&
+         (has_passed(erasure.expired_wall) || (erasure.had_ended && !ended));
 }
 
 // An unfinished record is described as if it had an entry too.
@@ -46,7 +54,8 @@ std::optional<EndedEntry> RecordTable::entry_held(const StreamId& id) const {
 }
 
 std::optional<Erasure> RecordTable::erasure_of(const StreamId& id) const {
-  if (const Erasure* erasure = find_erasure({id})) return *erasure;
+  if (const Erasure* erasure = find_erasure({id}); erasure != nullptr && has_passed(erasure->expired_wall))
+    return *erasure;
   // Many may expire at once, and then wait their turn.
   const EndedIndex::Item* item = ended_.find(id);
   if (item == nullptr || !has_passed(item->entry.expires_wall)) return std::nullopt;
@@ -54,20 +63,22 @@ std::optional<Erasure> RecordTable::erasure_of(const StreamId& id) const {
   return has_passed(due.wall) ? std::nullopt : std::optional(due);
 }
 
-std::optional<Erasure> RecordTable::erasure_over(const StreamId& id, OwnerId owner,
-                                                 Micros created_wall) const {
-  if (std::optional<Erasure> own = erasure_of(id); own && created_wall < own->wall) return own;
-  for (const Erasure& like :
-       {Erasure{id, owner, 0, Cause::kErasedUnseen}, Erasure{{}, owner, 0, Cause::kOwnerErased}}) {
-    if (const Erasure* erasure = find_erasure(like); erasure != nullptr && created_wall < erasure->wall)
+std::optional<Erasure> RecordTable::erasure_over(const StreamId& id, OwnerId owner, Micros created_wall,
+                                                 bool ended) const {
+  if (std::optional<Erasure> own = erasure_of(id); own && own->is_about(created_wall)) return own;
+  for (const Erasure& like : {Erasure{id}, Erasure{id, owner, 0, Cause::kErasedUnseen},
+                              Erasure{{}, owner, 0, Cause::kOwnerErased}}) {
+    if (const Erasure* erasure = find_erasure(like);
+        erasure != nullptr && covers(*erasure, created_wall, ended))
       return *erasure;
   }
   return std::nullopt;
 }
 
-Micros RecordTable::cut_off_now() const {
+Micros RecordTable::cut_off_now(OwnerId owner) const {
   const Micros wall = group_.time().is_known() ? group_.wall() : group_.majority_wall();
-  return later_by(std::max(latest_created_wall_, wall), 1);
+  const auto latest = latest_created_wall_.find(owner);
+  return later_by(latest == latest_created_wall_.end() ? wall : std::max(wall, latest->second), 1);
 }
 
 Micros RecordTable::promise_denial(const StreamId& id) {
@@ -78,7 +89,7 @@ Micros RecordTable::promise_denial(const StreamId& id) {
 
 Micros RecordTable::denied_before(const StreamId& id, OwnerId owner) const {
   const Erasure* denial = find_erasure({id, owner, 0, Cause::kDenied});
-  return std::max(denial == nullptr ? 0 : denial->denied_wall, promises_.wall_of(id, clock_.now()));
+  return std::max(denial == nullptr ? 0 : denial->before_wall, promises_.wall_of(id, clock_.now()));
 }
 
 Micros RecordTable::earliest_date_for(const StreamId& id, OwnerId owner) const {
@@ -94,51 +105,68 @@ std::optional<KeyMark> RecordTable::mark_of(const StreamId& id, OwnerId owner) c
   return held->key;
 }
 
+uint64_t RecordTable::store(const Erasure& erasure) {
+  if (erasure.cause != Cause::kOwnerErased && has_passed(erasure.wall)) return 0;
+  Erasure merged = erasure;
+  if (const ErasureIndex::Item* known = erasures_.find(erasure)) {
+    merged = known->erasure;
+    if (!merge_into(merged, erasure)) return known->commit;
+    unindex(merged);
+  }
+  if (merged.cause == Cause::kErased) MOEHUB_PROBE("records.erased");
+  index(merged, committer_.next_commit());
+  committer_.add(entry_of(key_of(merged), merged));
+  return committer_.next_commit();
+}
+
 uint64_t RecordTable::erase(Erasure erasure) {
   const StreamId& id = erasure.id;
   const bool by_id = erasure.cause <= Cause::kExpired;
-  if (const std::optional<EndedEntry> held = by_id ? entry_held(id) : std::nullopt) {
-    // It is about an earlier stream with this id.
-    if (held->created_wall >= erasure.wall) return 0;
+  const std::optional<EndedEntry> held = by_id ? entry_held(id) : std::nullopt;
+  if (held) {
+    if (!erasure.is_about(held->created_wall)) return 0;
     // The copy here may be of a later attempt, which would outlast it.
     merge_into(erasure, erasure_from(id, *held, erasure.cause));
     erasure.owner = held->owner;
   }
-  uint64_t commit = 0;
-  if (erasure.cause == Cause::kOwnerErased || !has_passed(erasure.wall)) {
-    if (const ErasureIndex::Item* known = erasures_.find(erasure)) {
-      Erasure merged = known->erasure;
-      if (!merge_into(merged, erasure) && !(by_id && entry_held(id))) return known->commit;
-      unindex(erasure = merged);
-    }
-    if (erasure.cause == Cause::kErased) MOEHUB_PROBE("records.erased");
-    index(erasure, commit = committer_.next_commit());
-    committer_.add(entry_of(key_of(erasure), erasure));
-  }
+  const uint64_t commit = store(erasure);
   if (by_id) {
-    if (ended_.find(id) != nullptr) unindex(id);
-    if (Record* record = find(id); record != nullptr && !record->dropped) drop(*record);
+    if (!held) return commit;
+    if (!covers(erasure, held->created_wall, held->reason != Finish::kNone)) {
+      MOEHUB_PROBE("records.expired_elsewhere_first");
+      expired_elsewhere_.emplace(erasure.expired_wall, id);
+      return commit;
+    }
+    drop_copy(id);
+    return committer_.next_commit();
   } else if (erasure.cause != Cause::kOwnerErased) {
     erase_if_covered(id);
   } else {
-    std::vector<StreamId> held;
+    std::vector<StreamId> owned;
     for (auto next = by_owner_.lower_bound({erasure.owner, {}});
          next != by_owner_.end() && next->first == erasure.owner; ++next) {
-      if (entry_held(next->second)) held.push_back(next->second);
+      if (entry_held(next->second)) owned.push_back(next->second);
     }
-    for (const StreamId& one : held) erase_if_covered(one);
+    for (const StreamId& one : owned) erase_if_covered(one);
   }
   return commit;
 }
 
 void RecordTable::erase_if_covered(const StreamId& id) {
   const std::optional<EndedEntry> held = entry_held(id);
+  if (!held) return;
+  // Taking it in again drops the copy, now or in time.
+  if (const ErasureIndex::Item* known = erasures_.find({id});
+      known != nullptr && known->erasure.is_about(held->created_wall)) {
+    erase(known->erasure);
+    if (!entry_held(id)) return;
+  }
   const std::optional<Erasure> erasure =
-      held ? erasure_over(id, held->owner, held->created_wall) : std::nullopt;
+      erasure_over(id, held->owner, held->created_wall, held->reason != Finish::kNone);
   Record* record = find(id);
   if (!erasure) {
-    const Erasure* denial = held ? find_erasure({id, held->owner, 0, Cause::kDenied}) : nullptr;
-    if (denial == nullptr || held->created_wall >= denial->denied_wall) return;
+    const Erasure* denial = find_erasure({id, held->owner, 0, Cause::kDenied});
+    if (denial == nullptr || held->created_wall >= denial->before_wall) return;
     MOEHUB_PROBE("records.denied_copy_found");
     if (record != nullptr && is_untouched(record->progress)) drop(*record);
     return;
@@ -197,6 +225,9 @@ void RecordTable::unindex(const Erasure& like) {
 
 void RecordTable::forget(Erasure erasure) {
   committer_.add({key_of(erasure)});
+  // It may be stored as a tombstone.
+  if (is_of_old_format(erasure.key) && ended_.find(erasure.id) == nullptr)
+    committer_.add({key_of(KeyKind::kEnded, erasure.id)});
   unindex(erasure);
 }
 

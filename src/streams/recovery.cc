@@ -16,7 +16,7 @@ constexpr size_t kBodiesPerScan = 256;
 class DiskReader : public std::enable_shared_from_this<DiskReader> {
  public:
   DiskReader(Store& store, Micros retention, std::function<void(Result<Recovered>)> done)
-      : store_(store), done_(std::move(done)), recovered_{.old_retention = retention} {}
+      : store_(store), done_(std::move(done)), retention_(retention) {}
 
   void scan_from(std::string first) {
     store_.scan(std::move(first), key_of(KeyKind::kFinished), kEntriesPerScan, then(&DiskReader::on_page));
@@ -26,6 +26,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
   // The parts of one record that have been found.
   struct Found {
     std::optional<EndedEntry> ended;
+    Bytes stored_ended;  // if it may be of an older format
     std::optional<RecordProgress> unfinished;
     std::optional<RecordOrigin> origin;  // kept only if it is unfinished
     bool has_answer = false;
@@ -49,8 +50,12 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
       }
     }
     if (entries.size() == kEntriesPerScan) return scan_from(entries.back().key + '\0');
-    if (version_ != 0 && version_ < kStoreVersion) note_upgrade();
-    if (recovered_.salvaged || version_ == 1) return scan_bodies_from(key_of(KeyKind::kFinished));
+    const bool upgrading = version_ != 0 && version_ < kStoreVersion;
+    if (upgrading && !recovered_.old_retention) {
+      recovered_.old_retention = {retention_};
+      recovered_.corrections.push_back(entry_of(key_of(KeyKind::kOldRetention), *recovered_.old_retention));
+    }
+    if (recovered_.salvaged || upgrading) return scan_bodies_from(key_of(KeyKind::kFinished));
     std::vector<std::string> keys;
     for (const auto& [id, found] : found_) {
       if (found.unfinished) keys.push_back(key_of(KeyKind::kOrigin, id));
@@ -58,10 +63,8 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     store_.read(std::move(keys), then(&DiskReader::on_bodies));
   }
 
-  // It goes first, so that no value is written that was worked out from another.
-  void note_upgrade() {
-    recovered_.corrections.insert(recovered_.corrections.begin(),
-                                  entry_of(key_of(KeyKind::kOldRetention), recovered_.old_retention));
+  Micros old_retention() const {
+    return recovered_.old_retention ? recovered_.old_retention->retention : retention_;
   }
 
   void scan_bodies_from(std::string first) {
@@ -89,7 +92,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     const auto kind = static_cast<KeyKind>(entry.key[0]);
     if (kind == KeyKind::kErased) {
       Erasure erasure;
-      if (!decode_entry(entry, erasure, recovered_.old_retention)) return false;
+      if (!decode_entry(entry, erasure, old_retention())) return false;
       recovered_.erasures.push_back(erasure);
       return true;
     }
@@ -103,7 +106,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
       case KeyKind::kHeader:
         return decode_into(entry, recovered_.header);
       case KeyKind::kOldRetention:
-        return decode_entry(entry, recovered_.old_retention);
+        return decode_into(entry, recovered_.old_retention);
       case KeyKind::kLog: {
         LogEntry logged;
         if (!decode_entry(entry, logged)) return false;
@@ -121,8 +124,12 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     RecordProgress progress;
     switch (kind) {
       case KeyKind::kEnded:
-        if (!decode_into(entry, found.ended, recovered_.old_retention)) return false;
-        if (found.ended->reason == Finish::kNone) upgrade_tombstone(id, *std::exchange(found.ended, {}));
+        if (!decode_into(entry, found.ended, old_retention())) return false;
+        if (found.ended->reason == Finish::kNone) {
+          take_tombstone(id, *std::exchange(found.ended, {}));
+        } else if (is_of_old_format(found.ended->key)) {
+          found.stored_ended = *entry.value;
+        }
         return true;
       case KeyKind::kUnfinished:
         if (!decode_entry(entry, progress) || !is_well_formed(progress)) return false;
@@ -134,9 +141,9 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
           lose_ending(id, found);
         return true;
       case KeyKind::kOrigin:
-        if (!decode_into(entry, found.origin, recovered_.old_retention)) return false;
+        if (!decode_into(entry, found.origin, old_retention())) return false;
         found.has_origin = true;
-        if (found.ended) note_owner(id, *found.ended, found.origin->request.owner);
+        if (found.ended) note_origin(id, *found.ended, found.stored_ended, found.origin->request);
         if (!found.unfinished) found.origin.reset();
         return true;
       default:
@@ -150,18 +157,17 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     return value.has_value();
   }
 
-  void upgrade_tombstone(const StreamId& id, const EndedEntry& tombstone) {
-    const Erasure erasure{id, tombstone.owner, tombstone.last_expiry_wall, Erasure::Cause::kExpired,
-                          tombstone.key};
-    recovered_.erasures.push_back(erasure);
-    recovered_.corrections.push_back(entry_of(key_of(erasure), erasure));
-    recovered_.corrections.push_back({key_of(KeyKind::kEnded, id)});
+  void take_tombstone(const StreamId& id, EndedEntry tombstone) {
+    tombstone.reason = Finish::kCancelled;
+    recovered_.erasures.push_back(erasure_from(id, tombstone, Erasure::Cause::kExpired, 0));
   }
 
-  // Format 1 has it only in the origin.
-  void note_owner(const StreamId& id, EndedEntry& ended, OwnerId owner) {
-    if (std::exchange(ended.owner, owner) != owner)
-      recovered_.corrections.push_back(entry_of(key_of(KeyKind::kEnded, id), ended));
+  void note_origin(const StreamId& id, EndedEntry& ended, ByteView stored, const Request& request) {
+    std::optional<Bytes> noted = with_origin_noted(stored, request);
+    if (!noted) return;
+    ended.owner = request.owner;
+    ended.created_wall = request.created_wall;
+    recovered_.corrections.push_back({key_of(KeyKind::kEnded, id), std::move(noted)});
   }
 
   void lose_ending(const StreamId& id, Found& found) {
@@ -215,6 +221,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
 
   Store& store_;
   std::function<void(Result<Recovered>)> done_;
+  const Micros retention_;
   uint32_t version_ = 0;
   bool all_bodies_read_ = false;
   Recovered recovered_;

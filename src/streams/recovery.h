@@ -20,8 +20,7 @@ struct Recovered {
   std::map<StreamId, Record> unfinished;
   // For the first commit: it empties the log, upgrades old entries and erases the remains of lost records.
   Store::Entries corrections;
-  // For the values of older formats.
-  Micros old_retention = 0;
+  std::optional<OldRetention> old_retention;
   // The store has been salvaged, so anything may be missing or out of date.
   bool salvaged = false;
   // If not empty, the entries contradict each other although the store knows of no damage. Ignore the rest.
@@ -29,8 +28,8 @@ struct Recovered {
 };
 
 // Reads everything but the bodies of finished records, and after a salvage or an upgrade those too. `done`
-// runs inside the store's poll(). `retention` is the present setting, which an upgrade fixes for good for the
-// records that it finds.
+// runs inside the store's poll(). `retention` is the present setting, which an upgrade proposes as
+// OldRetention.
 void recover(Store& store, Micros retention, std::function<void(Result<Recovered>)> done);
 
 }  // namespace moehub

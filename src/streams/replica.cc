@@ -79,6 +79,11 @@ class Replica::Parts final : private RecordTable::Observer {
   }
 
   void on_message(const Envelope& envelope) {
+    if (MemberStatus status; envelope.read(status) && status.old_retention && table.ready() &&
+                             group.member_of(envelope.from.node()) &&
+                             !table.reconcile(*status.old_retention)) {
+      return;
+    }
     const auto incoming = group.receive(envelope);
     if (!incoming) return;
     exchange.on_message(incoming->from, incoming->envelope);
@@ -111,7 +116,7 @@ class Replica::Parts final : private RecordTable::Observer {
   Micros poll() {
     store_.poll();
     const bool can_write = table.ready() && table.error().empty();
-    Micros next = group.poll({can_write, store_.low_on_space(), table.head()});
+    Micros next = group.poll({can_write, store_.low_on_space(), table.head(), table.old_retention()});
     exchange.retry();
     next = std::min(next, key_finder.poll());
     advance_openings();
@@ -177,11 +182,12 @@ class Replica::Parts final : private RecordTable::Observer {
                          record.origin.keyed && !record.origin.boots_came_first,
                          record.origin.request.owner,
                          record.origin.request.created_wall,
-                         expiry_of(record.origin, record.progress)});
+                         expiry_of(record.origin, record.progress),
+                         record.ended()});
   }
 
   void answer(Seat to, AskIfKept ask) {
-    if (const auto erasure = table.erasure_over(ask.question.id, ask.owner, ask.created_wall)) {
+    if (const auto erasure = table.erasure_over(ask.question.id, ask.owner, ask.created_wall, ask.ended)) {
       group.send(only(to), Erasures{.erasures = {*erasure}});
     } else if (!table.has_passed(ask.expires_wall) &&
                group.trust_for({.boots = std::move(ask.boots), .keyed = ask.keyed}) != Trust::kNone) {

@@ -255,6 +255,25 @@ TEST_F(Expiry, ARequestIsLateOnceItIsOldOrItsIdHasBeenDenied) {
   EXPECT_TRUE(b_->is_late({2, 2}, sent));
 }
 
+TEST_F(Expiry, APeersWordThatARecordHasExpiredWaitsForTheTime) {
+  create(a_);
+  finish(kId);
+  const Micros expires = a_->wall() + kRetention / 2;
+  wait(100 * kMillisecond);
+  c_.crash();
+  const Erasure early{kId, 0, expires + 3600 * kSecond, Erasure::Cause::kExpired, {}, kNever, expires, true};
+  c_.disk.contents[key_of(early)] = *entry_of({}, early).value;
+  c_.start();
+  wait(kSecond);
+  for (const auto& member : members_) {
+    EXPECT_EQ(open(*member), std::nullopt);
+    (*member)->close(kId);
+  }
+  wait();
+  expect_gone_everywhere();
+  for (const auto& member : members_) EXPECT_EQ(stored_lengths(member->disk).size(), 0);
+}
+
 TEST_F(Expiry, OneWildClockExpiresNothingAndPassesNoDeadline) {
   create(a_);
   network_.set_wall_skew(c_.node, 24 * 3600 * kSecond);

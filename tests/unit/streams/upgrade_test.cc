@@ -39,10 +39,10 @@ class Upgrade : public GroupFixture, public testing::WithParamInterface<uint32_t
     if (GetParam() == 2) put_finished(c_, kErased, began_);
   }
 
-  void put_origin(SimMember& member, const StreamId& id) {
+  void put_origin(SimMember& member, const StreamId& id, Micros age = 3 * kRetention) {
     const Request request{.generation = {.prompt = {1, 2, 3}, .max_tokens = kMaxTokens},
                           .owner = kOwner,
-                          .created_wall = began_ - 3 * kRetention,
+                          .created_wall = began_ - age,
                           .deadline_wall = deadline_};
     const std::vector<uint64_t> boots(3);
     member.disk.contents[key_of(KeyKind::kOrigin, id)] =
@@ -133,6 +133,53 @@ TEST_P(Upgrade, LeavesAnOwnersStreamsErasable) {
   a_->erase_before(kOwner, a_->wall(), [](EraseOutcome /*outcome*/) {});
   wait();
   expect_readable({});
+}
+
+TEST_P(Upgrade, AMemberThatComesLateWithAShorterRetentionTakesTheOthers) {
+  for (SimMember* member : {&a_, &b_}) member->start();
+  wait();
+  c_.options().retention = kSecond;
+  c_.start();
+  wait();
+  expect_readable({kRunning, kFinished, kUnstored});
+  restart(c_);
+  wait();
+  expect_readable({kRunning, kFinished, kUnstored});
+}
+
+TEST_P(Upgrade, AMemberThatComesLateWithALongerRetentionBringsNothingBack) {
+  for (SimMember* member : {&a_, &b_}) member->start();
+  wait(13 * kRetention);
+  c_.options().retention = 100 * kRetention;
+  c_.start();
+  wait();
+  expect_readable({});
+}
+
+TEST_P(Upgrade, MembersThatStartTogetherTakeTheLongestRetention) {
+  a_.options().retention = b_.options().retention = kSecond;
+  for (SimMember* member : {&a_, &c_}) member->start();
+  wait();
+  b_.start();
+  wait();
+  expect_readable({kRunning, kFinished, kUnstored});
+}
+
+// Those versions let a key begin a second stream once the first had expired.
+TEST_P(Upgrade, AMemberThatKnowsOnlyAKeysFirstStreamLeavesTheSecond) {
+  for (SimMember* member : {&a_, &b_}) {
+    for (const StreamId& id : {kRunning, kFinished, kUnstored}) put_origin(*member, id, kRetention / 2);
+  }
+  c_.disk.contents.erase(key_of(KeyKind::kUnfinished, kRunning));
+  for (const StreamId& id : {kRunning, kFinished}) put_finished(c_, id, began_ - 2 * kRetention);
+  for (const KeyKind kind : {KeyKind::kFinished, KeyKind::kOrigin})
+    c_.disk.contents.erase(key_of(kind, kUnstored));
+  put_ended(c_, kUnstored, began_ - 2 * kRetention, true);
+  for (int starts = 0; starts < 2; ++starts) {
+    start_all(kRetention);
+    wait();
+    expect_readable({kRunning, kFinished, kUnstored});
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, Upgrade, testing::Values(1, 2));
