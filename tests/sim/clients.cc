@@ -143,9 +143,7 @@ void Clients::connect(Task task) {
       cluster_.network.now() - user.began > kLongestRetrying) {
     task.verb = Verb::kResume;
   }
-  // A gateway's attempts are like those with a key, and only such users are excused what that can bring.
-  const bool by_gateway =
-      task.coordinator == nullptr && (task.verb != Verb::kSubmit || user.idempotent) && dice_.one_in(3);
+  const bool by_gateway = task.coordinator == nullptr && dice_.one_in(3);
   const bool remote = by_gateway || dice_.one_in(6);
   if (!coordinator.process && !remote) return retry(task);
 
@@ -189,6 +187,8 @@ void Clients::connect(Task task) {
                 false,
                 {},
                 SimNetwork::kWallAtStart + now - 5 * kSmallSkew});
+    // A gateway's attempts are like those with a key, and only such users are excused what that can bring.
+    user.idempotent |= by_gateway;
   } else if (task.verb == Verb::kCancel) {
     user.cancel_sent |= !task.stranger;
     send(Cancel{reader, user.id, owner});

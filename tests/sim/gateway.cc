@@ -22,8 +22,6 @@ SimGateway::SimGateway(SimCluster& cluster, std::function<void(const Envelope&)>
 }
 
 void SimGateway::begin(std::variant<Submit, Attach, Cancel, Erase> request) {
-  // A plain client sends no key, so making the attempts one stream is up to the gateway.
-  if (Submit* submit = std::get_if<Submit>(&request)) submit->idempotent = false;
   relay_.begin(std::move(request));
   lane_.wake();
 }
