@@ -12,6 +12,8 @@ After a restart of all three the first ending stood, and 20 delivered tokens wer
 - A store notes what no copy of its files can keep: the inode and birth time of `WITNESS`, and the change time of `IDENTITY`. A folder that was copied back, even over the old files, is suspect and waits for every peer.
 - When a majority needs a member whose disk may be old, the saved count goes into the log before the tokens are delivered. So no restart lets a hidden ending cut them. Logging the count with the next tokens would have left the last ones unprotected.
 
+**On the way.** With that count on disk, a starting member could end a whole answer before it had heard any peer, and a slow clock then expired it. The simulator found that. An ending now waits until a majority's clocks have been read.
+
 **What remains.** After a snapshot of the whole file system is put back, and until the witness returns, a cancelled stream can run on and an erased one can be read. The stream then has a second, longer ending.
 
 No fix exists that keeps the other promises. Take two histories with c0 down at the end. In one, c1 merely lost power at time T, and c0 died soon after. In the other, c1 was copied at T, went on to save a cancel with c0, and was put back.

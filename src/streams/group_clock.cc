@@ -112,6 +112,11 @@ bool GroupClock::believes(const AgreedTime& agreement, const std::vector<AgreedT
   return true;
 }
 
+bool GroupClock::has_read_a_majority() const {
+  return std::ranges::count_if(peers_, [](const Peer& peer) { return peer.offset.has_value(); }) + 1 >=
+         majority_;
+}
+
 bool GroupClock::own_is_far_off() const {
   return majority_ > 1 && known_ && std::abs(own_offset() - *known_) > max_skew_;
 }

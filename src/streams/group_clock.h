@@ -23,6 +23,8 @@ class GroupClock {
 
   // Whether wall() may date a request. It may not while clocks disagree and nobody remembers which is right.
   bool is_known() const { return known_.has_value(); }
+  // Until then wall() may be early, and must date no ending.
+  bool has_read_a_majority() const;
   // While the time is not known, the latest that any clock has shown since, so that it shortens no stream's
   // life.
   Micros wall() const { return clock_.now() + known_.value_or(latest_); }

@@ -90,7 +90,8 @@ std::optional<RecordEnding> tally(Record& record, const ReplicaGroup& group) {
       return progress.value;
     }
   }
-  if (progress.complete != Finish::kNone && progress.saved == record.length()) {
+  if (progress.complete != Finish::kNone && progress.saved == record.length() &&
+      group.time().has_read_a_majority()) {
     return RecordEnding{progress.complete, progress.saved};
   }
   return std::nullopt;

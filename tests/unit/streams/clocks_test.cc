@@ -123,6 +123,23 @@ TEST_F(Clocks, AMemberThatStartsWithAWrongClockPassesNoDeadlineByAPeerThatIsSlig
   EXPECT_FALSE(b_->has_passed(true_time() + kSecond));
 }
 
+TEST_F(Clocks, AMemberThatFindsAWholeAnswerOnItsDiskDoesNotDateItsEndingAlone) {
+  create(a_);
+  c_.crash();
+  restart(b_);
+  wait();
+  for (uint32_t index = 0; index < kMaxTokens; ++index)
+    a_->append(kId, index, true_token(kId, index), index + 1 == kMaxTokens ? Finish::kLength : Finish::kNone);
+  a_.disk.min_latency = a_.disk.max_latency = 50 * kMillisecond;
+  ASSERT_TRUE(network_.run_until([&] { return ending(a_) == Finish::kLength; }));
+  set_clock(a_, -kHours);
+  restart(a_);
+  wait();
+  set_clock(a_, 0);
+  c_.start();
+  expect_stream_everywhere();
+}
+
 TEST_F(Clocks, AMemberThatIsCutOffKeepsTimeWhateverItsClockDoes) {
   network_.isolate(a_.node);
   set_clock(a_, kHours);
