@@ -71,3 +71,168 @@ These describe the engine that 0.7.0 replaced.
 | [Convoys](convoys.md) | Streams went round the busy copies in a few large groups |
 | [The full model](full-model.md) | The engine's waits were scaled to a large model's layers |
 | [Earlier trials](earlier-trials.md) | The measurements and fault trials of that engine |
+
+## Bugs
+
+Rank 1 loses data, answers wrongly, crashes or is a serious security hole. Rank 2 is a hang, an outage, a leak of erased text or a lesser wrong value. Rank 3 is any other broken promise.
+The testers who found them are models, and the ranks are model-labelled.
+
+| Rank | State | Bug |
+|---|---|---|
+| 1 | Partly fixed | [After a change of model, a keyed retry got 200 and another answer](bug-keyed-retry-after-model-change-gets-another-answer.md) |
+| 1 | Partly fixed | [A disk that was put back while its witness was away lost delivered tokens](bug-known-2-disk-put-back-unseen.md) |
+| 1 | Partly fixed | [A restore made an erased stream readable, and undid a cancel](bug-known-6-restore-undoes-erasure-and-cancel.md) |
+| 1 | Fixed | [With a linked folder, the backup held no streams, or the restore restored nothing](bug-backup-of-linked-records-holds-no-streams.md) |
+| 1 | Fixed | [A backup succeeded on a coordinator that lacked streams](bug-backup-taken-from-coordinator-that-lacks-streams.md) |
+| 1 | Fixed | [`moehub certify` overwrote a private key that it had not issued](bug-certify-overwrites-operators-own-key.md) |
+| 1 | Fixed | [A checkpoint whose size was damaged aborted its worker](bug-checkpoint-with-damaged-size-aborts-worker.md) |
+| 1 | Fixed | [GCC 12 dropped half of a stream's id while decoding an old erasure](bug-compiler-drops-a-decoded-field.md) |
+| 1 | Fixed | [A copied `up` folder joined its running original](bug-copied-up-folder-joins-the-running-original.md) |
+| 1 | Fixed | [A damaged `config.json` in a model folder was served without an error](bug-damaged-model-config-is-served-silently.md) |
+| 1 | Fixed | [An erased stream was readable again after `retention_s` was raised](bug-erased-stream-returns-after-retention-raised.md) |
+| 1 | Fixed | [A backup that failed destroyed the last good backup](bug-failed-backup-destroys-the-last-good-one.md) |
+| 1 | Fixed | [A gateway could act as any user or admin, and have a request saved that aborts nodes](bug-gateway-is-trusted.md) |
+| 1 | Fixed | [A paused coordinator ran a gateway's abandoned request after its stream had expired](bug-gateway-request-replayed-after-expiry.md) |
+| 1 | Fixed | [`import` converted left-over shards and ignored `model.safetensors`](bug-import-takes-stale-shards-over-model-safetensors.md) |
+| 1 | Fixed | [`moehub import` wrote over another model whose manifest was newer or damaged](bug-import-writes-over-finished-folder.md) |
+| 1 | Fixed | [Revoking a key as root made the keys file unreadable, so the key went on working](bug-key-revoke-as-root-locks-service-out-of-keys-file.md) |
+| 1 | Fixed | [A client with no key could make every user's prompt fail with 429](bug-keyless-bodies-shut-out-all-prompts.md) |
+| 1 | Fixed | [A revoked key worked while the keys file had a mistake, and a reused name read the former user's streams](bug-known-10-revoked-key-works-and-reused-name-reads.md) |
+| 1 | Fixed | [A keyed retry ran a cancelled stream again once that had expired](bug-known-19-retry-starts-a-second-stream.md) |
+| 1 | Fixed | [A lone coordinator silently forgot acknowledged streams after a power cut](bug-known-3-lone-coordinator-forgets-after-power-cut.md) |
+| 1 | Fixed | [An expired stream ran again after one disk was put back](bug-known-7-expired-stream-comes-back.md) |
+| 1 | Fixed | [Lowering `deadline_s` let an ended stream run again](bug-known-8-lowered-deadline-shortens-tombstone.md) |
+| 1 | Fixed | [declare-lost gave up delivered tokens, and did not say so](bug-known-9-declare-lost-gives-up-tokens.md) |
+| 1 | Fixed | [A lapsed declare-lost came back, and delivered tokens were lost](bug-lapsed-declare-lost-returns-and-cuts-delivered-tokens.md) |
+| 1 | Fixed | [One saved request aborted every coordinator, again after each restart](bug-large-request-aborts-node.md) |
+| 1 | Fixed | [After a crash during a large write, an intact store counted as damaged](bug-large-write-makes-intact-store-count-as-damaged.md) |
+| 1 | Fixed | [One long prompt took a worker to nearly twice its `memory`](bug-long-prompt-doubles-worker-memory.md) |
+| 1 | Fixed | [Six megabytes of requests took four gigabytes, and stopped other users](bug-many-choices-exhaust-memory.md) |
+| 1 | Fixed | [After a model gained an end token, finished streams read with other endings and other text](bug-new-end-token-changes-finished-streams.md) |
+| 1 | Fixed | [The parents of a new data folder were never synced, so a power cut could make a store look new](bug-new-folders-parents-not-synced.md) |
+| 1 | Fixed | [A finished `moehub erase` later erased the key's new streams](bug-old-erase-command-erases-later-streams.md) |
+| 1 | Fixed | [A paused coordinator brought an expired stream back](bug-paused-coordinator-revives-expired-stream.md) |
+| 1 | Fixed | [Saved streams did not survive a change of the coordinators' names](bug-renaming-coordinators-loses-saved-streams.md) |
+| 1 | Fixed | [Resuming scored prompts after a lost majority aborted the coordinator](bug-resumed-scored-prompts-abort-coordinator.md) |
+| 1 | Fixed | [With `n`, the SDK's stream helper counted each later choice's first logprob twice](bug-sdk-helper-doubles-first-logprob-with-n.md) |
+| 1 | Fixed | [A stopped coordinator's wrong clock kept its vote, so one more jump expired every stream](bug-stopped-coordinators-wrong-clock-expires-every-stream.md) |
+| 1 | Fixed | [Changing `retention_s` lost `"store": false` streams at once, or kept them for hours](bug-store-false-expiry-moves-with-retention.md) |
+| 1 | Fixed | [A revoked key's finished answer wrote into its connection's next answer](bug-stray-comment-corrupts-next-answer.md) |
+| 1 | Fixed | [After `outcome_unknown`, GET and DELETE said 404, and the stream then appeared](bug-stream-appears-after-404-for-unknown-outcome.md) |
+| 1 | Fixed | [`text_offset` was wrong after a byte that is no character](bug-text-offset-drifts-after-stray-byte.md) |
+| 1 | Fixed | [`truncation: auto` left no room for the answer](bug-truncation-auto-leaves-no-room-for-answer.md) |
+| 1 | Fixed | [One limited key could use up a node's memory with answers that it never read](bug-unread-answers-exhaust-memory.md) |
+| 1 | Fixed | [`moehub up` on a copied folder ran on the original's data](bug-up-on-copied-folder-uses-the-originals-data.md) |
+| 1 | Fixed | [After the upgrade from 0.6.0, a keyed retry with `"store": false` got another answer](bug-upgrade-retry-with-store-false-starts-second-stream.md) |
+| 1 | Fixed | [The upgrade moved a copied `up` folder back to its stale data](bug-upgrade-switches-copied-up-folder-to-stale-data.md) |
+| 1 | Fixed | [A user's text became the end token when only `tokenizer_config.json` made it special](bug-users-text-becomes-end-token-named-in-tokenizer-config.md) |
+| 1 | Fixed | [A node deleted the operator's own files in `checkpoints/` and `records/`](bug-worker-deletes-operators-files-in-checkpoints.md) |
+| 2 | Open | [An erased response stays readable in its follow-up turns](bug-known-11-erasure-misses-follow-up-turns.md) |
+| 2 | Open | [A client gets silence when the process that holds its connection freezes](bug-known-15-frozen-or-dead-coordinator-gives-silence.md) |
+| 2 | Open | [`created` is 0 when the `Idempotency-Key` is not a version 7 UUID](bug-known-24-created-is-zero-for-other-keys.md) |
+| 2 | Open | [A template's date depends on the day and on the kind of `Idempotency-Key`](bug-template-date-depends-on-key.md) |
+| 2 | Partly fixed | [A revoked key worked wherever the keys file had not been sent, and nothing showed it](bug-known-10-keys-files-differ-unseen.md) |
+| 2 | Partly fixed | [After one restart with a peer away, streams could not be ended](bug-known-14-restart-with-peer-away.md) |
+| 2 | Partly fixed | [After a restart of every node, a retry skipped a former key holder that was not back yet](bug-retry-misses-former-key-holder-that-starts-late.md) |
+| 2 | Partly fixed | [A node could start before its host had set the clock](bug-time-sync-target-waits-for-nothing.md) |
+| 2 | Fixed | [In a long context, attention dropped every token under 2^-16 of the strongest](bug-attention-drops-the-tail-of-a-long-context.md) |
+| 2 | Fixed | [Closed connections stayed counted while their background streams ran](bug-background-stream-keeps-connection-counted.md) |
+| 2 | Fixed | [Changing the cluster's secret locked every gateway out](bug-changing-the-secret-locks-out-gateways.md) |
+| 2 | Fixed | [A message's `name` and `reasoning_content` never reached the chat template](bug-chat-fields-silently-dropped.md) |
+| 2 | Fixed | [While the first coordinator was cut off from the workers, no restarted worker loaded](bug-cut-off-first-coordinator-blocks-worker-placement.md) |
+| 2 | Fixed | [A runner that was cut off from the experts trapped every request whose prefix it kept](bug-cut-off-runner-with-prefix-traps-requests.md) |
+| 2 | Fixed | [After a change of `key_groups`, one dead group stopped every keyed request for ever](bug-dead-group-refuses-every-keyed-request-for-ever.md) |
+| 2 | Fixed | [DELETE by a completion's `id` said "deleted", but erased only its first choice](bug-delete-by-completion-id-leaves-other-choices.md) |
+| 2 | Fixed | [DELETE missed the copy that a moved request had left in its first group](bug-delete-misses-copy-left-in-first-group.md) |
+| 2 | Fixed | [`moehub drain` hung for an hour on a worker that could not load a part](bug-drain-hangs-on-failed-worker.md) |
+| 2 | Fixed | [Two choices of one request were the same stream](bug-equal-prompts-share-one-stream.md) |
+| 2 | Fixed | [`moehub erase` could erase another name than the one typed](bug-erase-does-not-escape-names.md) |
+| 2 | Fixed | [`moehub erase` of many unfinished streams timed out, and stalled the group](bug-erase-of-many-unfinished-streams-stalls-group.md) |
+| 2 | Fixed | [Erased text stayed on disk, with no warning, when the store was larger than the free space](bug-erased-text-stays-when-store-exceeds-free-space.md) |
+| 2 | Fixed | [The example client died with its coordinator unless the SDK was recent](bug-example-client-dies-with-older-sdk.md) |
+| 2 | Fixed | [A gateway kept placing new requests in a group that it could not reach](bug-gateway-keeps-choosing-unreachable-group.md) |
+| 2 | Fixed | [Moving readers overflowed a gateway's links, again and again](bug-gateway-link-overflow-livelock.md) |
+| 2 | Fixed | [Through a gateway, every stream was treated as if it had an Idempotency-Key](bug-gateway-streams-uncancellable-after-restart.md) |
+| 2 | Fixed | [One worker's hung disk stalled recovering streams for as long as it hung](bug-hung-worker-disk-stalls-recovering-streams.md) |
+| 2 | Fixed | [`import` silently dropped generation settings that change the answer](bug-import-drops-generation-settings-silently.md) |
+| 2 | Fixed | [Editing a keys file that root owned and everyone could read locked every user out](bug-key-add-on-world-readable-file-locks-everyone-out.md) |
+| 2 | Fixed | [`moehub key` hung if the keys file was in a running node's `data_dir`](bug-key-revoke-hangs-beside-running-node.md) |
+| 2 | Fixed | [`moehub key set` took away the admin and monitor roles](bug-key-set-strips-admin-and-monitor.md) |
+| 2 | Fixed | [After a change of model, delivered tokens could not be read](bug-known-20-model-change-makes-saved-streams-unreadable.md) |
+| 2 | Fixed | [Restarting a lone gateway closed its port until its old answers had finished](bug-known-27-gateway-restart-closes-port.md) |
+| 2 | Fixed | [Running nodes accepted a cluster file from which no node could start](bug-live-edit-accepted-that-no-node-can-start-from.md) |
+| 2 | Fixed | [A group whose records had filled its disks refused requests even after they had all expired](bug-low-disk-never-recovers-after-streams-expire.md) |
+| 2 | Fixed | [Many long-prompt streams past their deadline kept a group down](bug-mass-deadline-keeps-group-down-on-slow-links.md) |
+| 2 | Fixed | [Cancelling many long-prompt streams broke the links between coordinators](bug-mass-ending-overflows-peer-links.md) |
+| 2 | Fixed | [In `mixed`, a cut between workers stalled every stream](bug-mixed-layout-stalls-on-cut-between-workers.md) |
+| 2 | Fixed | [NFC tokenizers gave other ids than `transformers` for 108 combining marks](bug-nfc-differs-from-transformers-for-newer-marks.md) |
+| 2 | Fixed | [A replaced file could come back after a power cut](bug-no-folder-sync-after-rename.md) |
+| 2 | Fixed | [One fast clock of three kept streams from expiring or meeting their deadline](bug-one-fast-clock-stops-expiry-and-deadlines.md) |
+| 2 | Fixed | [One user's answer with logprobs stopped other users' streams](bug-one-scored-answer-freezes-other-streams.md) |
+| 2 | Fixed | [In `per-layer`, streams stalled at a healthy coordinator while another was cut off from the workers](bug-per-layer-streams-stick-to-cut-off-coordinator.md) |
+| 2 | Fixed | [Rolling a higher `planned_streams` wedged the placement](bug-raising-planned-streams-wedges-placement.md) |
+| 2 | Fixed | [Raising the workers' `memory` in the cluster file stopped all service](bug-raising-worker-memory-stops-all-service.md) |
+| 2 | Fixed | [Removing a group moved the other groups' Idempotency-Keys](bug-removing-a-group-moves-other-groups-keys.md) |
+| 2 | Fixed | [Repair failed if the records folder was a mount point, and stranded erased text if it was a link](bug-repair-breaks-on-linked-or-mounted-records.md) |
+| 2 | Fixed | [A request that only a stopped coordinator held survived `moehub erase`](bug-request-on-stopped-coordinator-survives-erase.md) |
+| 2 | Fixed | [After a change of model, a retry with its fields in another order got another answer](bug-respaced-retry-after-model-change-gets-another-answer.md) |
+| 2 | Fixed | [Cancelling a response at a draining coordinator gave 503, although the cancel was saved](bug-response-cancel-gives-503-while-draining.md) |
+| 2 | Fixed | [The restore failed on new disks](bug-restore-script-fails-on-new-disks.md) |
+| 2 | Fixed | [A response's resumable error could have too low a `sequence_number`](bug-resumable-error-numbered-before-cursor.md) |
+| 2 | Fixed | [A revoked key's readers stayed for a tenth of `keep_alive_s`](bug-revocation-waits-for-keep-alive.md) |
+| 2 | Fixed | ["Safe to stop" and `moehub drain` ignored a coordinator that was low on disk](bug-safe-to-stop-ignores-low-disk.md) |
+| 2 | Fixed | [With a slow disk in the majority, a cancel was never decided](bug-slow-disk-makes-cancel-vote-livelock.md) |
+| 2 | Fixed | [A reader that was behind got an erased stream to its end](bug-slow-reader-keeps-erased-stream.md) |
+| 2 | Fixed | [A reader that was behind kept getting text after its key was revoked](bug-slow-reader-outlives-revocation-and-erasure.md) |
+| 2 | Fixed | [A spare with another cut was accepted, and stalled a healthy group](bug-spare-with-another-cut-stalls-the-group.md) |
+| 2 | Fixed | [A frozen coordinator carried out an old `drain` when it woke](bug-stale-drain-carried-out-late.md) |
+| 2 | Fixed | [SIGTERM cut off an answer with several choices](bug-stop-cuts-answer-with-several-choices.md) |
+| 2 | Fixed | [Turning keys on made every saved stream unreadable and unerasable](bug-up-keys-hides-saved-streams.md) |
+| 2 | Fixed | [`moehub up` stopped the whole cluster when one coordinator found damage](bug-up-refuses-folder-with-damaged-coordinator.md) |
+| 2 | Fixed | [0.7.0 refused cluster files that 0.6.0 had written and run](bug-upgrade-refuses-cluster-file-that-0-6-0-ran.md) |
+| 2 | Fixed | [The store's upkeep could wait for ever for a write stall, and so block reopening and stopping](bug-upkeep-waits-out-write-stalls.md) |
+| 2 | Fixed | [`moehub usage` counted one coordinator three times, and the others not at all](bug-usage-counts-one-coordinator-three-times.md) |
+| 2 | Fixed | [One limited key froze other users' streams and `/health` for seconds](bug-whole-answers-freeze-other-streams.md) |
+| 2 | Fixed | [A worker did not start on a read-only or full disk](bug-worker-will-not-start-on-read-only-disk.md) |
+| 2 | Fixed | [Workers that could not load one part stayed stuck](bug-workers-with-only-their-own-files-never-come-back.md) |
+| 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](bug-zero-max-tokens-counts-a-hidden-token.md) |
+| 3 | Open | [A key's limits hold on each node, not in the cluster](bug-key-limits-are-for-each-node.md) |
+| 3 | Open | [Usage counts can be missed, doubled or lost](bug-usage-is-lost-in-a-crash.md) |
+| 3 | Fixed | [A group added as documented could not be reached by the operator's commands](bug-added-group-unreachable-for-operator-commands.md) |
+| 3 | Fixed | [A list larger than a key's limit got "try again" for ever, and used up its rate](bug-batch-over-key-limit-gets-429-for-ever.md) |
+| 3 | Fixed | [`moehub bench --workload` reported violations on a healthy cluster](bug-bench-reports-false-violations.md) |
+| 3 | Fixed | [Two `certify` at once broke the TLS pair, and two `plan --write` lost a change](bug-certify-and-plan-write-race.md) |
+| 3 | Fixed | [The manual said that choice `i` of a list of prompts uses `seed + i`](bug-choices-of-a-prompt-list-share-a-seed.md) |
+| 3 | Fixed | [No spare stood in for a worker that kept dying while it loaded](bug-crash-looping-worker-gets-no-spare.md) |
+| 3 | Fixed | [A cursor past the end of a cancelled stream was ignored](bug-cursor-past-cancelled-stream-ignored.md) |
+| 3 | Fixed | [After a group was removed, `moehub erase` failed for a minute](bug-erase-fails-after-group-is-removed.md) |
+| 3 | Fixed | [With one coordinator down, an unknown id gave 503](bug-expired-stream-gives-503-while-one-is-down.md) |
+| 3 | Fixed | [After its links were reset together, a gateway left readers behind](bug-forgotten-readers-after-links-reset.md) |
+| 3 | Fixed | [Behind the example HAProxy file, nothing could be read or erased while new requests were refused](bug-haproxy-blocks-erase-and-read-without-workers.md) |
+| 3 | Fixed | [The example HAProxy file's errors lacked the documented fields](bug-haproxy-errors-lack-documented-fields.md) |
+| 3 | Fixed | [An idle cluster computed most of a long list, threw it away, and said "try again"](bug-idle-cluster-never-serves-a-long-list.md) |
+| 3 | Fixed | [`import` refused a template for a macro that no chat calls](bug-import-refuses-template-for-a-macro-it-never-calls.md) |
+| 3 | Fixed | [Commands reported success when their output was lost](bug-key-is-lost-when-output-fails.md) |
+| 3 | Fixed | [A keyed retry at a coordinator that lacked the stream moved its deadline](bug-keyed-retry-moves-deadline.md) |
+| 3 | Fixed | [A keys file with `[key.NAME]` or `[[keys]]` was read as having no keys](bug-keys-in-wrong-table-read-as-none.md) |
+| 3 | Fixed | [A link never changed its AES-GCM key](bug-link-never-changes-its-key.md) |
+| 3 | Fixed | [`--max-streams` was escaped by hanging up and polling](bug-max-streams-bypassed-by-polling.md) |
+| 3 | Fixed | [`--max-streams` refused a client that was within its limit](bug-max-streams-refuses-sequential-client.md) |
+| 3 | Fixed | [One slow disk of three delayed cancels by seconds](bug-one-slow-disk-delays-cancels.md) |
+| 3 | Fixed | [`moehub erase` and `drain` failed while the first coordinator was cut off](bug-operator-commands-fail-while-first-coordinator-is-cut-off.md) |
+| 3 | Fixed | [A comment said that a paused peer's link is safe, but it breaks once the peer's socket is full](bug-paused-peers-link-breaks.md) |
+| 3 | Fixed | [A polled response lacked tokens that a client already had](bug-polled-response-lacks-delivered-tokens.md) |
+| 3 | Fixed | [A spare's preflight failed good links if it began a little late](bug-preflight-fails-late-spare.md) |
+| 3 | Fixed | [Preflight passed a worker with no weights, and a certificate that clients refuse](bug-preflight-passes-missing-weights-and-wrong-certificate.md) |
+| 3 | Fixed | [A repair deleted everything else on the disk that `records` linked to](bug-repair-deletes-operators-files-beside-records.md) |
+| 3 | Fixed | [`moehub restore` took another group's backup as this coordinator's](bug-restore-check-passes-another-groups-backup.md) |
+| 3 | Fixed | [The rolling loop left out spares and all groups but one](bug-rolling-loop-skips-other-groups-and-spares.md) |
+| 3 | Fixed | [A group with full workers never gave a spare back](bug-spare-never-given-back.md) |
+| 3 | Fixed | [A spare stayed claimed by a group that had been removed](bug-spare-stays-with-removed-group.md) |
+| 3 | Fixed | [After a stall, a background stream no longer counted against `--max-streams`](bug-stall-frees-background-streams-slot.md) |
+| 3 | Fixed | [The status did not notice cluster files that differed in their nodes](bug-status-misses-cluster-files-with-other-nodes.md) |
+| 3 | Fixed | [A coordinator that drained after SIGTERM no longer read the cluster file](bug-stopping-coordinator-ignores-cluster-file.md) |
+| 3 | Fixed | [Turning on TLS could not be rolled as the manual said](bug-turning-on-tls-cannot-be-rolled.md) |
+| 3 | Fixed | [`moehub up --keys` failed once `api-key` had been deleted](bug-up-keys-fails-once-key-is-deleted.md) |
+| 3 | Fixed | [`moehub up` saved an option with which the folder could not start](bug-up-saves-option-that-cannot-start.md) |
+| 3 | Fixed | [`moehub up --set model=OTHER` changed a folder's model, and never became ready](bug-up-set-model-bypasses-refusal.md) |
