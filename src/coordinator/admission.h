@@ -29,10 +29,10 @@ class Admission {
   // Counts a running stream. Resumed streams are counted without asking for room.
   void add_running(OwnerId owner);
   void remove_running(OwnerId owner);
-  // Streams that have started but wait for cache room. While there are many, more would only join them.
+  // Streams and requests that were let in but wait for cache room. While there are many, more would only join
+  // them.
   void set_backlog(uint32_t streams) { backlog_ = streams; }
-  // The positions that a new stream has on their way at once, until its first token. Prompts take turns, so
-  // with too many of them each would wait so long for its turn that its reader is told of a stall.
+  // A new stream's StreamOptions::prompt_weight(), until its first token.
   void add_prompt(uint32_t positions) { prompt_positions_ += positions; }
   void remove_prompt(uint32_t positions) { prompt_positions_ -= positions; }
   // Streams already running stay, whatever the new limit.
@@ -51,6 +51,7 @@ class Admission {
   Micros longest_wait(Micros now) const;
 
   uint32_t running() const { return running_; }
+  uint32_t running(OwnerId owner) const { return owners_.contains(owner) ? owners_.at(owner).running : 0; }
   uint32_t queued() const { return queued_; }
 
  private:

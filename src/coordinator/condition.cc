@@ -23,7 +23,8 @@ std::string hindrance_of(const ReplicaHealth& records) {
 
 }  // namespace
 
-Condition assess_condition(const ReplicaHealth& records, const std::string& missing_coverage, bool draining) {
+Condition assess_condition(const ReplicaHealth& records, const std::string& missing_coverage, bool draining,
+                           bool peer_serves) {
   std::string reason = why_it_cannot_drive(records, missing_coverage);
   const bool can_drive = reason.empty();
   if (draining) reason = "this coordinator is draining";
@@ -33,7 +34,7 @@ Condition assess_condition(const ReplicaHealth& records, const std::string& miss
           .has_majority = records.has_majority,
           .can_drive = can_drive,
           .broken = !records.store_error.empty() || records.clock_far_off,
-          .cut_off = !records.has_majority && !missing_coverage.empty(),
+          .cut_off = !records.has_majority && (peer_serves || !missing_coverage.empty()),
           .draining = draining,
           .hindrance = hindrance};
 }

@@ -13,7 +13,7 @@ struct Condition {
   bool has_majority = false;
   bool can_drive = false;  // tokens can be computed and saved from here
   bool broken = false;     // its own disk or clock is at fault, so waiting here is pointless
-  bool cut_off = false;    // from its peers and from workers too, so the others are probably serving
+  bool cut_off = false;    // from its peers, which are serving or, if workers are missing too, probably are
   bool draining = false;
   std::string hindrance;  // why its disk, memory or clock leaves it of no use for new streams
 
@@ -21,6 +21,7 @@ struct Condition {
   bool in_outage() const { return !can_drive && !broken && !draining; }
 };
 
-Condition assess_condition(const ReplicaHealth& records, const std::string& missing_coverage, bool draining);
+Condition assess_condition(const ReplicaHealth& records, const std::string& missing_coverage, bool draining,
+                           bool peer_serves = false);
 
 }  // namespace moehub

@@ -70,7 +70,8 @@ void Coordinator::assess() {
   covered_ = membership_.missing_coverage().empty();
   draining_ = membership_.draining();
   const ReplicaHealth records = streams_.replica().health();
-  const Condition condition = assess_condition(records, membership_.missing_coverage(), draining_);
+  const Condition condition = assess_condition(records, membership_.missing_coverage(), draining_,
+                                               membership_.workers_hear_a_peer_serve());
   streams_.set_condition(condition);
 
   CoordinatorState state = streams_.state();

@@ -141,6 +141,7 @@ Micros Driving::take_over(Stream& stream, const RecordView& found) {
     stream.drive.layout = AnswerLayout(record->request.generation);
     if (never_claimed && saved == 0) meter_.count_request(record->request);
     stream.following = {};
+    stream.has_reserved_room = false;
     hold_slot(stream, true);
     transport_.send(hub_of(stream), StartStream{.id = stream.id,
                                                 .driver = number,
@@ -163,6 +164,7 @@ void Driving::lose(Stream& stream, uint64_t number) {
 }
 
 void Driving::stop(Stream& stream) {
+  if (std::exchange(stream.has_reserved_room, false)) transport_.send(hub_of(stream), GiveUpRoom{stream.id});
   stop_hub(stream);
   hold_slot(stream, false);
   stream.drive.number = 0;
@@ -231,16 +233,20 @@ void Driving::on_ask(Stream* stream, Address from, const AskDriver& ask) {
   const bool keeps = stream != nullptr && stream->drive.number != 0 && condition_.can_drive &&
                      (stream->reading > 0 || (!ask.has_reader && !condition_.draining));
   if (keeps && ask.has_reader) stream->drive.follower = from.node();
-  transport_.send(from, DriverIntent{ask.id, keeps});
+  transport_.send(from, DriverIntent{ask.id, keeps, keeps ? stream->drive.computing_notes : 0});
 }
 
-void Driving::on_intent(Stream& stream, NodeId from, const DriverIntent& intent) {
+bool Driving::on_intent(Stream& stream, NodeId from, const DriverIntent& intent) {
   const std::optional<RecordView> record = replica_.view(stream.id);
-  if (!record || record->driver != from || record->driver_number != stream.following.number) return;
+  if (!record || record->driver != from || record->driver_number != stream.following.number) return false;
   if (intent.keeps_driving) MOEHUB_PROBE("driving.followed");
   stream.following.asked_at = kNever;
   stream.following.answered_at = clock_.now();
   stream.following.given_up = !intent.keeps_driving;
+  if (intent.computing_notes <= stream.following.computing_notes) return false;
+  stream.following.computing_notes = intent.computing_notes;
+  stream.progress_at = clock_.now();
+  return true;
 }
 
 void Driving::announce_fitness() {

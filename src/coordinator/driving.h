@@ -36,7 +36,8 @@ class Driving {
   }
   // Follow these with review().
   void on_superseded(Stream& stream, uint64_t number);
-  void on_intent(Stream& stream, NodeId from, const DriverIntent& intent);
+  // True if the driver's prompt or replay has got further.
+  bool on_intent(Stream& stream, NodeId from, const DriverIntent& intent);
   // `stream` is null if it is not watched here.
   void on_ask(Stream* stream, Address from, const AskDriver& ask);
 

@@ -11,6 +11,7 @@
 namespace moehub {
 namespace {
 
+constexpr Micros kUsualRoomSearch = 100 * kMillisecond;
 constexpr Micros kLongestRetryAfter = 10 * kSecond;
 // Each goes whole to every peer, whose link breaks at four times this.
 constexpr size_t kMostBytesBeingSaved = 8 << 20;
@@ -18,8 +19,8 @@ constexpr size_t kMostBytesBeingSaved = 8 << 20;
 }  // namespace
 
 Intake::Intake(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
-               Replica& replica, Admission& admission, PaceLimit& pace_limit, Driving& driving,
-               WatchedStreams& streams, StreamReaders& readers)
+               Transport& transport, Replica& replica, Admission& admission, PaceLimit& pace_limit,
+               Driving& driving, WatchedStreams& streams, StreamReaders& readers)
     : options_(options),
       condition_(condition),
       clock_(clock),
@@ -28,7 +29,8 @@ Intake::Intake(const StreamOptions& options, const Condition& condition, const A
       pace_limit_(pace_limit),
       driving_(driving),
       streams_(streams),
-      readers_(readers) {}
+      readers_(readers),
+      room_(options, transport, admission) {}
 
 void Intake::on_submit(Address from, Submit& submit) {
   Reader& reader = readers_.add({from, submit.reader}, submit.id, submit.request.owner);
@@ -75,7 +77,23 @@ void Intake::on_hub_report(Lane hub, const HubReport& report) {
   note_room();
 }
 
+void Intake::on_room_found(const RoomFound& found) {
+  if (found.fits) {
+    room_.on_found(found.id);
+    return note_room();
+  }
+  for (const ReaderKey& key : room_.readers_of(found.id)) {
+    Reader* reader = stop_finding_room(key);
+    if (reader == nullptr || look_for_twin(*reader)) continue;
+    MOEHUB_PROBE("admission.too_large_for_caches");
+    readers_.refuse(*reader, Refusal::kOverloaded,
+                    "the prompt and max_tokens need more cache memory than the workers have; ask for less",
+                    kLongestRetryAfter / kSecond);
+  }
+}
+
 void Intake::try_again(Reader& reader) {
+  reader.looked_for_twin = true;
   // The time spent looking for a twin counts as time in the queue.
   if (reader.unsaved)
     return reader.first_queued_at < clock_.now() - longest_wait() ? turn_away(reader) : enqueue(reader);
@@ -89,6 +107,41 @@ void Intake::tick() {
   admit_waiting();
   for (const ReaderKey& key : admission_.waiting_since(clock_.now() - longest_wait()))
     turn_away(readers_.at(key));
+  review_room_requests();
+}
+
+Reader* Intake::finding_room(ReaderKey key) {
+  Reader* reader = readers_.find(key);
+  return reader != nullptr && reader->stage == Reader::Stage::kFindingRoom ? reader : nullptr;
+}
+
+Reader* Intake::stop_finding_room(ReaderKey key) {
+  room_.remove(key);
+  note_room();
+  return finding_room(key);
+}
+
+void Intake::review_room_requests() {
+  for (const ReaderKey& key : room_.readers()) {
+    Reader* reader = finding_room(key);
+    const Micros waited = reader == nullptr ? 0 : clock_.now() - reader->first_queued_at;
+    if (reader != nullptr && waited >= longest_wait()) {
+      turn_away(*reader);
+    } else if (waited >= kUsualRoomSearch) {
+      look_for_twin(*reader);
+    }
+    if (finding_room(key) == nullptr) stop_finding_room(key);
+  }
+}
+
+// A retry of a request that was accepted is owed a place however full the caches are.
+bool Intake::look_for_twin(Reader& reader) {
+  if (!reader.idempotent || !condition_.has_majority || condition_.draining) return false;
+  if (reader.looked_for_twin &&
+      (!replica_.holds(reader.stream) || std::exchange(reader.left_queue_for_twin, true)))
+    return false;
+  readers_.join(reader);
+  return true;
 }
 
 Micros Intake::longest_wait() const {
@@ -133,35 +186,54 @@ bool Intake::may_save_more() {
 void Intake::admit_waiting() {
   may_admit_ = false;
   while (condition_.health.serving && may_save_more()) {
-    const std::optional<ReaderKey> next = admission_.pop_next();
-    if (!next) return;
-    Reader& reader = readers_.at(*next);
-    // Dated before the check, so that no pause can come between the two.
-    const Micros wall = replica_.wall();
-    if (readers_.send_back_if_late(reader.key, reader.stream, reader.sent_wall)) continue;
-    if (!replica_.has_room_for(reader.owner)) {
-      MOEHUB_PROBE("admission.over_share_of_memory");
-      readers_.refuse(reader, Refusal::kOverloaded,
-                      "this key has too many unfinished streams; read or cancel some of them");
-      continue;
+    if (const std::optional<ReaderKey> key = room_.next_with_room()) {
+      Reader* reader = finding_room(*key);
+      room_.remove(*key, reader != nullptr && save(*reader));
+    } else if (const std::optional<ReaderKey> next = admission_.pop_next()) {
+      find_room(readers_.at(*next));
+    } else {
+      return;
     }
-    std::optional<Request> request = std::exchange(reader.unsaved, std::nullopt);
-    MOEHUB_CHECK(request.has_value());
-    Stream& stream = streams_.add(reader.stream);
-    if (!stream.opened && !stream.creating) {
-      stream.creating = true;
-      bytes_being_saved_ += being_saved_.emplace_back(stream.id, encoded_bytes(*request)).second;
-      stream.owner = reader.owner;
-      stream.prompt_positions =
-          std::min<size_t>(request->generation.prompt.size(), options_.prompt_turn_rows);
-      driving_.hold_slot(stream, true);
-      request->created_wall = wall;
-      request->deadline_wall = request->created_wall + options_.settings.deadline;
-      replica_.create(stream.id, std::move(*request), reader.idempotent, reader.key_mark, reader.boots_mark,
-                      reader.sent_wall.value_or(kNever));
-    }
-    readers_.join(reader);
   }
+}
+
+void Intake::find_room(Reader& reader) {
+  reader.stage = Reader::Stage::kFindingRoom;
+  const Stream* twin = streams_.find(reader.stream);
+  if ((twin != nullptr && (twin->opened || twin->creating)) || !replica_.has_room_for(reader.owner)) {
+    save(reader);
+  } else {
+    room_.add(reader, replica_.wall() - (clock_.now() - reader.first_queued_at));
+  }
+}
+
+bool Intake::save(Reader& reader) {
+  // Dated before the check, so that no pause can come between the two.
+  const Micros wall = replica_.wall();
+  if (readers_.send_back_if_late(reader.key, reader.stream, reader.sent_wall)) return false;
+  if (!replica_.has_room_for(reader.owner)) {
+    MOEHUB_PROBE("admission.over_share_of_memory");
+    readers_.refuse(reader, Refusal::kOverloaded,
+                    "this key has too many unfinished streams; read or cancel some of them");
+    return false;
+  }
+  std::optional<Request> request = std::exchange(reader.unsaved, std::nullopt);
+  MOEHUB_CHECK(request.has_value());
+  Stream& stream = streams_.add(reader.stream);
+  if (!stream.opened && !stream.creating) {
+    stream.creating = true;
+    bytes_being_saved_ += being_saved_.emplace_back(stream.id, encoded_bytes(*request)).second;
+    stream.owner = reader.owner;
+    stream.prompt_positions = options_.prompt_weight(request->generation.prompt.size());
+    stream.has_reserved_room = true;
+    driving_.hold_slot(stream, true);
+    request->created_wall = wall;
+    request->deadline_wall = request->created_wall + options_.settings.deadline;
+    replica_.create(stream.id, std::move(*request), reader.idempotent, reader.key_mark, reader.boots_mark,
+                    reader.sent_wall.value_or(kNever));
+  }
+  readers_.join(reader);
+  return true;
 }
 
 void Intake::turn_away(Reader& reader) {

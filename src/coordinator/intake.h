@@ -5,27 +5,31 @@
 #include <vector>
 
 #include "coordinator/pace_limit.h"
+#include "coordinator/room_requests.h"
 #include "coordinator/stream_readers.h"
 
 namespace moehub {
 
-// Takes each request from its arrival to its stream: queues a new one, saves it when Admission lets it in, or
-// turns it away.
+// Takes each request from its arrival to its stream: queues a new one, saves it when Admission has let it in
+// and its hub has reserved cache room, or turns it away.
 class Intake {
  public:
-  Intake(const StreamOptions& options, const Condition& condition, const AwakeClock& clock, Replica& replica,
-         Admission& admission, PaceLimit& pace_limit, Driving& driving, WatchedStreams& streams,
-         StreamReaders& readers);
+  Intake(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
+         Transport& transport, Replica& replica, Admission& admission, PaceLimit& pace_limit,
+         Driving& driving, WatchedStreams& streams, StreamReaders& readers);
 
   void on_submit(Address from, Submit& submit);
   void on_attach(Address from, const Attach& attach, bool cancels);
   void on_hub_report(Lane hub, const HubReport& report);
+  void on_room_found(const RoomFound& found);
   // For a reader whose stream could not be opened.
   void try_again(Reader& reader);
 
   // Something that Admission counts has ended, so call admit_waiting() before the lane sleeps.
-  void note_room() { may_admit_ |= admission_.queued() > 0; }
+  void note_room() { may_admit_ |= admission_.queued() > 0 || room_.next_with_room(); }
   bool may_admit() const { return may_admit_; }
+  // The requests that are not saved yet.
+  uint32_t queued() const { return admission_.queued() + room_.size(); }
   void admit_waiting();
   // Call a few times a second.
   void tick();
@@ -34,7 +38,16 @@ class Intake {
   void enqueue(Reader& reader);
   Micros longest_wait() const;
   void join_twins();
+  void find_room(Reader& reader);
+  // Null if that reader has left.
+  Reader* finding_room(ReaderKey key);
+  Reader* stop_finding_room(ReaderKey key);
+  void review_room_requests();
+  // True if it now waits for the look-up.
+  bool look_for_twin(Reader& reader);
   bool may_save_more();
+  // Or joins an earlier attempt. False if it is refused instead.
+  bool save(Reader& reader);
   void turn_away(Reader& reader);
 
   const StreamOptions& options_;
@@ -47,6 +60,7 @@ class Intake {
   WatchedStreams& streams_;
   StreamReaders& readers_;
 
+  RoomRequests room_;
   std::array<uint32_t, kLaneLimit> hub_backlogs_{};
   // The sizes of the requests that no majority has yet. Others stay in the list until the total matters.
   std::vector<std::pair<StreamId, size_t>> being_saved_;

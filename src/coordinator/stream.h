@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <optional>
@@ -18,8 +19,17 @@ struct StreamOptions {
   uint64_t model_fingerprint = 0;
   std::vector<NodeId> members;  // the group's coordinators, in the same order on each
   uint64_t max_prompt_positions = std::numeric_limits<uint64_t>::max();
-  uint32_t prompt_turn_rows = UINT32_MAX;  // the most that one prompt counts towards that
+  uint32_t prompt_turn_rows = UINT32_MAX;  // that a prompt computes before it is the next one's turn
   TokenLimits limits{.vocabulary = UINT32_MAX, .context_limit = UINT32_MAX};
+
+  // What a prompt counts towards `max_prompt_positions`. Each must get its turn well within the stall
+  // timeout, and all must be done as well within the deadline. One alone never keeps out an owner who runs
+  // little.
+  uint32_t prompt_weight(uint32_t length) const {
+    const uint64_t whole = uint64_t{length} * settings.stall_timeout / settings.deadline;
+    const uint64_t most = std::min<uint64_t>(max_prompt_positions, UINT32_MAX - 1) + 1;
+    return std::max<uint64_t>(std::min(length, prompt_turn_rows), std::min(whole, most));
+  }
 };
 
 // How long a request waits out an outage, and a cancel its vote. The SDKs' own retries last 1.3 s.
@@ -29,7 +39,7 @@ constexpr Micros kHoldTime = 3 * kSecond;
 
 // One HTTP request, from its arrival until its last message.
 struct Reader {
-  enum class Stage : uint8_t { kQueued, kOpening, kConfirming, kReading, kCancelling };
+  enum class Stage : uint8_t { kQueued, kFindingRoom, kOpening, kConfirming, kReading, kCancelling };
 
   ReaderKey key;
   StreamId stream;
@@ -47,6 +57,7 @@ struct Reader {
   bool joined_late = false;  // after the look-up began, so "no such stream" may be older than this reader
   bool unchecked = false;    // for the same reason, the stream may have been erased before it came
   Micros first_queued_at = kNever;
+  bool looked_for_twin = false;
   bool left_queue_for_twin = false;
   std::optional<Request> unsaved;  // until admitted
   KeyMark key_mark;
@@ -67,6 +78,7 @@ struct Drive {
   uint32_t counted = 0;  // tokens, by the UsageMeter or by earlier drivers
   AnswerLayout layout{};
   NodeId follower = 0;
+  uint32_t computing_notes = 0;  // times that its prompt or replay, or the line ahead of it, has got further
   // One token at a time is timed from the hub to the majority.
   uint32_t timed_index = 0;
   Micros timed_at = kNever;
@@ -79,6 +91,7 @@ struct Following {
   Micros asked_at = kNever;  // of the question still open
   std::optional<Micros> answered_at;
   bool given_up = false;
+  uint32_t computing_notes = 0;  // as the driver last told them
 };
 
 // A record that this coordinator watches: for readers, to drive it, or to end it.
@@ -87,8 +100,9 @@ struct Stream {
   OwnerId owner = 0;
   bool creating = false;
   bool opened = false;
-  bool holds_slot = false;        // counted by Admission
-  uint32_t prompt_positions = 0;  // counted with the slot, until the first token
+  bool holds_slot = false;         // counted by Admission
+  uint32_t prompt_positions = 0;   // counted with the slot, until the first token
+  bool has_reserved_room = false;  // at its hub, until it is started
   bool overdue = false;
   bool cancelled_here = false;
   std::vector<Reader*> readers;

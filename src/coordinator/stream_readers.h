@@ -21,6 +21,7 @@ class StreamReaders {
   // Replaces an earlier reader with that key. A reader stays in place until it is refused, ended or detached.
   Reader& add(ReaderKey key, const StreamId& id, OwnerId owner);
   Reader& at(ReaderKey key) { return readers_.at(key); }
+  Reader* find(ReaderKey key) { return readers_.contains(key) ? &readers_.at(key) : nullptr; }
   bool empty() const { return readers_.empty(); }
   // Watches its stream, and welcomes it once that is opened.
   void join(Reader& reader);

@@ -28,8 +28,8 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
       driving_(options_, condition_, clock_, transport, replica_, admission_),
       streams_(replica_, clock_),
       readers_(options_, condition_, clock_, transport, replica_, admission_, driving_, streams_),
-      intake_(options_, condition_, clock_, replica_, admission_, pace_limit_, driving_, streams_, readers_) {
-}
+      intake_(options_, condition_, clock_, transport, replica_, admission_, pace_limit_, driving_, streams_,
+              readers_) {}
 
 void StreamService::on_message(const Envelope& envelope) {
   switch (envelope.kind >> 8) {
@@ -102,11 +102,11 @@ void StreamService::on_driving_message(const Envelope& envelope) {
     Stream* stream = streams_.find_opened(rows.id);
     if (stream == nullptr || rows.end <= stream->rows_computed) return;
     stream->rows_computed = rows.end;
-    readers_.on_rows_computed(*stream);
+    note_computing(*stream);
   });
   envelope.handle<StreamsInLine>([&](const StreamsInLine& in_line) {
     for (const StreamId& id : in_line.ids) {
-      if (Stream* stream = streams_.find_opened(id)) readers_.on_rows_computed(*stream);
+      if (Stream* stream = streams_.find_opened(id)) note_computing(*stream);
     }
   });
   envelope.handle<Superseded>([&](const Superseded& superseded) {
@@ -121,11 +121,17 @@ void StreamService::on_driving_message(const Envelope& envelope) {
     // A draining driver offers its background streams; opening one leads to asking for it.
     Stream& stream = streams_.watch(intent.id);
     if (!stream.opened) return;
-    driving_.on_intent(stream, from.node(), intent);
+    if (driving_.on_intent(stream, from.node(), intent)) readers_.on_rows_computed(stream);
     streams_.review_soon(stream);
   });
   envelope.handle<FitToDrive>([&](const FitToDrive& fitness) { driving_.on_fitness(from.node(), fitness); });
+  envelope.handle<RoomFound>([&](const RoomFound& found) { intake_.on_room_found(found); });
   envelope.handle<HubReport>([&](const HubReport& report) { intake_.on_hub_report(from.lane(), report); });
+}
+
+void StreamService::note_computing(Stream& stream) {
+  ++stream.drive.computing_notes;
+  readers_.on_rows_computed(stream);
 }
 
 void StreamService::on_link_down(Address peer) {

@@ -22,7 +22,7 @@ class StreamService final : public Actor, private RecordListener {
   Replica& replica() { return replica_; }
   const Replica& replica() const { return replica_; }
   CoordinatorState state() const;
-  uint32_t queued_requests() const { return admission_.queued(); }
+  uint32_t queued_requests() const { return intake_.queued(); }
   // No reader, queued request or watched record is left.
   bool idle() const { return readers_.empty() && streams_.size() == 0 && admission_.running() == 0; }
 
@@ -31,6 +31,7 @@ class StreamService final : public Actor, private RecordListener {
   void on_find_keyed(Address from, FindKeyed& find);
   void on_erase(Address from, const Erase& erase);
   void on_driving_message(const Envelope& envelope);
+  void note_computing(Stream& stream);
   void on_opened(const StreamId& id) override;
   void on_open_failed(const StreamId& id, OpenFailure why) override;
   void on_changed(const StreamId& id) override;

@@ -57,6 +57,15 @@ constexpr Micros kRoomRetry = 100 * kMillisecond;
 // The oldest of those streams then has room kept for it, for as long as it keeps asking.
 constexpr Micros kUntilRoomIsKept = kSecond;
 constexpr Micros kRoomPlaceLife = 2 * kSecond;
+// Room that is promised is kept this long, unless it is renewed.
+constexpr Micros kPromiseLife = 5 * kSecond;
+// After an outage new requests wait until every hub's paused streams have asked for their room.
+constexpr Micros kPausedStreamsFirst = 500 * kMillisecond;
+// Rounds a deadline up, so that waiting streams share their wake-ups.
+inline Micros on_a_tick(Micros due) {
+  constexpr Micros kTick = 2 * kMillisecond;
+  return (due / kTick + 1) * kTick;
+}
 
 // New rows wait this long to share a message to their mirror. A failover computes them again.
 constexpr Micros kMirrorLag = 20 * kMillisecond;

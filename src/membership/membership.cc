@@ -131,7 +131,9 @@ class Membership::Impl {
     return has_listened && view.sees_majority() && !is_cut_off_;
   }
 
-  void call(const Member& member) { transport_.send(Address::of(member.id), RollCall{clock.now()}); }
+  void call(const Member& member) {
+    transport_.send(Address::of(member.id), RollCall{clock.now(), health.serving});
+  }
 
   void on_roll_call(Address from, const RollCall& roll_call) {
     if (view.find(from.node())) transport_.send(from, own_report(roll_call.sent_at));
@@ -262,6 +264,12 @@ void Membership::reconfigure(const ClusterConfig& config) {
 }
 
 const std::string& Membership::missing_coverage() const { return impl_->view.missing_coverage(); }
+
+bool Membership::workers_hear_a_peer_serve() const {
+  return std::ranges::any_of(impl_->view.members(), [](const Member& member) {
+    return member.live && member.report.hears_another_serve;
+  });
+}
 
 bool Membership::draining() const { return impl_->drain.is_on(); }
 bool Membership::drained() const { return impl_->drained(); }

@@ -33,6 +33,9 @@ class Membership final : public Actor {
   // The cluster file has changed: workers, spares and groups may come and go.
   void reconfigure(const ClusterConfig& config);
 
+  // Workers hear both sides of a cut between coordinators.
+  bool workers_hear_a_peer_serve() const;
+
   // The calls below are cheap enough for every poll.
   // Empty while every part has a live holder; else a reason for /health that names the layers.
   const std::string& missing_coverage() const;

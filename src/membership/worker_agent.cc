@@ -62,7 +62,10 @@ void WorkerAgent::on_message(const Envelope& envelope) {
   if (envelope.handle<NodeFacts>([&](const NodeFacts& facts) { facts_ = facts; })) return;
   if (answer_sounding(envelope, clock_, transport_)) return;
   if (envelope.from.lane() != kControlLane || !report_due_.contains(envelope.from.node())) return;
-  envelope.handle<RollCall>([&](const RollCall& call) { report(envelope.from.node(), call.sent_at); });
+  envelope.handle<RollCall>([&](const RollCall& call) {
+    serving_until_[envelope.from.node()] = call.serving ? clock_.now() + settings_.silence_timeout : 0;
+    report(envelope.from.node(), call.sent_at);
+  });
   envelope.handle<Assignment>([&](const Assignment& assignment) { on_assignment(assignment); });
   envelope.handle<SetDraining>([&](const SetDraining& order) {
     if (clock_.wall() < order.void_from) set_draining(order.draining);
@@ -214,6 +217,9 @@ WorkerState WorkerAgent::state() const {
 
 void WorkerAgent::report(NodeId coordinator, Micros answers) {
   report_due_[coordinator] = clock_.now() + kUnaskedReportInterval;
+  const bool hears_another_serve = std::ranges::any_of(serving_until_, [&](const auto& entry) {
+    return entry.first != coordinator && clock_.now() < entry.second;
+  });
   transport_.send(Address::of(coordinator), NodeReport{.boot = boot_,
                                                        .group = *group_,
                                                        .answers = answers,
@@ -222,7 +228,8 @@ void WorkerAgent::report(NodeId coordinator, Micros answers) {
                                                        .drained = drained(),
                                                        .link_bytes = host_.link_bytes(),
                                                        .facts = facts_,
-                                                       .worker = state()});
+                                                       .worker = state(),
+                                                       .hears_another_serve = hears_another_serve});
 }
 
 }  // namespace moehub

@@ -78,7 +78,8 @@ class WorkerAgent final : public Actor {
   bool spare_ = false;
 
   std::optional<GroupId> group_;
-  std::map<NodeId, Micros> report_due_;  // for each coordinator of the group
+  std::map<NodeId, Micros> report_due_;     // for each coordinator of the group
+  std::map<NodeId, Micros> serving_until_;  // by their roll calls
   Assignment assignment_;
   std::set<PartId> loaded_;
   std::map<PartId, Micros> leaving_since_;

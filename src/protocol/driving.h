@@ -16,6 +16,26 @@ constexpr uint32_t kRunAhead = 64;
 // Every coordinator uses the same lane for a stream, so that caches kept on coordinators can be found.
 inline Lane hub_lane_of(const StreamId& id, uint32_t hub_lanes) { return kFirstHubLane + id.low % hub_lanes; }
 
+// Reserves cache room for a request before it is saved. The hub tries until it has answered or gets a
+// GiveUpRoom, and keeps the room for a few seconds, for the StartStream.
+struct FindRoom {
+  static constexpr MessageKind kKind = 0x0220;
+  StreamId id;
+  uint32_t capacity = 0;  // the positions of its prompt and its longest answer
+  uint64_t turn = 0;      // above 0; of the requests that have long waited, the lowest goes first
+};
+
+struct RoomFound {
+  static constexpr MessageKind kKind = 0x0221;
+  StreamId id;
+  bool fits = true;  // else it is larger than the whole cache memory of some span's holders
+};
+
+struct GiveUpRoom {
+  static constexpr MessageKind kKind = 0x0222;
+  StreamId id;
+};
+
 // Starts computing the tokens after `tokens`, which are saved and unfinished. Replaces an earlier start.
 struct StartStream {
   static constexpr MessageKind kKind = 0x0201;
@@ -93,7 +113,7 @@ struct RunnerTimes {
 struct HubReport {
   static constexpr MessageKind kKind = 0x0206;
   uint32_t running_streams = 0;
-  uint32_t waiting_streams = 0;  // for cache room or a lost part
+  uint32_t waiting_streams = 0;  // for cache room or a lost part, saved or not
   uint32_t decoding_streams = 0;
   uint32_t room_streams = 0;  // how many could decode at the kept pace
   uint64_t tokens = 0;

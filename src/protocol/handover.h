@@ -21,6 +21,8 @@ struct DriverIntent {
   static constexpr MessageKind kKind = 0x0281;
   StreamId id;
   bool keeps_driving = false;
+  uint32_t computing_notes =
+      0;  // rises while a prompt or a replay gets further, or waits in a line that moves
 };
 
 // Repeated a few times a second by a coordinator that can take on other coordinators' streams.

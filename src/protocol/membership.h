@@ -21,6 +21,7 @@ constexpr Micros kLeavingNotice = 250 * kMillisecond;
 struct RollCall {
   static constexpr MessageKind kKind = 0x0502;
   Micros sent_at = 0;
+  bool serving = false;
 };
 
 struct PartUse {
@@ -91,6 +92,7 @@ struct NodeReport {
   uint64_t link_bytes = 0;
   NodeFacts facts;
   WorkerState worker;
+  bool hears_another_serve = false;  // from a worker: some coordinator other than the receiver is serving
   // From coordinators only.
   CoordinatorState coordinator;
   bool can_propose = false;

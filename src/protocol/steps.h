@@ -113,6 +113,32 @@ struct Release {
   uint32_t keep_length = 0;
 };
 
+// Asks a runner to keep one span's room for a request that is not saved yet.
+struct Reserve {
+  static constexpr MessageKind kKind = 0x0109;
+  StreamId id;
+  uint64_t attempt = 0;
+  PartId span = 0;
+  uint32_t capacity = 0;
+  uint64_t turn = 0;  // as in FindRoom
+};
+
+enum class Room : uint8_t { kReserved, kLacking, kNever };
+
+struct Reserved {
+  static constexpr MessageKind kKind = 0x010a;
+  StreamId id;
+  uint64_t attempt = 0;
+  PartId span = 0;
+  Room room = Room::kLacking;
+};
+
+struct Unreserve {
+  static constexpr MessageKind kKind = 0x010b;
+  StreamId id;
+  bool keeps_turn = false;  // it will ask again
+};
+
 // Asks a runner what it has for a stream.
 struct Locate {
   static constexpr MessageKind kKind = 0x0105;
@@ -120,12 +146,14 @@ struct Locate {
   Stamp stamp;
   uint32_t capacity = 0;
   std::vector<PrefixKey> prefixes;  // element i names the first i + 1 blocks
+  bool has_waited = false;          // so new requests must leave it room, until a Release or a step
 };
 
 struct SpanOffer {
   PartId span = 0;
-  bool has_room = false;  // for the stream's whole lease
-  bool is_busy = false;   // with steps of the stream, so `length` is about to grow
+  bool has_room = false;       // for the stream's whole lease
+  bool can_make_room = false;  // if other streams' mirrors give way
+  bool is_busy = false;        // with steps of the stream, so `length` is about to grow
   // A step may start anywhere from `earliest` to `length`. Both are 0 without a copy.
   uint32_t earliest = 0;
   uint32_t length = 0;

@@ -27,34 +27,57 @@ CachePtr CacheTable::find(const StreamId& id, PartId span) const {
   return found == stream->second.leases.end() ? nullptr : found->cache;
 }
 
-CachePtr CacheTable::open(const StreamId& id, PartId span, uint32_t capacity, Stamp stamp, bool is_spare) {
+CachePtr CacheTable::open(const StreamId& id, PartId span, uint32_t capacity, Stamp stamp, Copy copy) {
   if (!context_.layout.is_span(span) || !holdings_.holds(span)) return nullptr;
   if (const auto stream = streams_.find(id); stream != streams_.end()) {
     const auto lease = std::ranges::find(stream->second.leases, span, &Lease::span);
     if (lease != stream->second.leases.end()) {
-      if (stamp >= lease->cache->newest()) set_spare(*lease, is_spare);
+      if (stamp >= lease->cache->newest()) set_copy(*lease, copy);
       return lease->cache->rows().capacity() == capacity ? lease->cache : nullptr;
     }
     if (stamp <= stream->second.released) return nullptr;
   }
   if (capacity > context_.config.context_limit) return nullptr;
   const uint64_t bytes = bytes_for(span, capacity);
-  if (is_spare ? holdings_.cache_leased_bytes + bytes > holdings_.cache_capacity_bytes / 4 * 3
-               : !has_room(bytes)) {
+  promises_.end(id, span);
+  if (!has_room(bytes, copy)) {
+    if (copy == Copy::kMirror && bytes <= holdings_.cache_capacity_bytes)
+      promises_.make(id, span, bytes, context_.clock.now());
     return nullptr;
   }
   holdings_.cache_leased_bytes += bytes;
+  bytes_of(copy) += bytes;
   ++holdings_.parts[span].streams;
   evict_spares();
+  evict_mirrors();
   trim_prefixes();
   room_queue_.leave({stamp.driver, id});
   Stream& stream = streams_[id];
   Lease& lease = stream.leases.emplace_back(
       Lease{boost::make_local_shared<StreamCache>(
                 id, span, CacheRows(context_.config, context_.layout.spans[span], capacity), stream.released),
-            span});
-  set_spare(lease, is_spare);
+            span, copy});
   return lease.cache;
+}
+
+Room CacheTable::reserve(const Reserve& request, Micros now) {
+  const auto& [id, attempt, span, capacity, turn] = request;
+  if (!context_.layout.is_span(span) || !holdings_.holds(span)) return Room::kLacking;
+  // An earlier attempt at the same request.
+  if (find(id, span) || promises_.has(id, span)) return Room::kReserved;
+  const uint64_t bytes = bytes_for(span, capacity);
+  if (bytes > holdings_.cache_capacity_bytes) return Room::kNever;
+  const RoomQueue::Place place{turn, id};
+  const bool fits = has_room(bytes + promises_.bytes_beside(id, span) + request_queue_.kept_from(place, now),
+                             Copy::kMirror);
+  request_queue_.note_question(place, bytes, !fits, now);
+  if (fits) promises_.make(id, span, bytes, now);
+  return fits ? Room::kReserved : Room::kLacking;
+}
+
+void CacheTable::unreserve(const Unreserve& order) {
+  promises_.end_all(order.id);
+  if (!order.keeps_turn) request_queue_.leave({UINT64_MAX, order.id});
 }
 
 uint64_t CacheTable::newest_driver(const StreamId& id) const {
@@ -66,6 +89,7 @@ uint64_t CacheTable::newest_driver(const StreamId& id) const {
 }
 
 void CacheTable::renew(const StreamId& id, Micros now) {
+  promises_.renew(id, now);
   const auto stream = streams_.find(id);
   if (stream == streams_.end()) return;
   for (const Lease& lease : stream->second.leases) lease.cache->note_use({}, now);
@@ -75,13 +99,14 @@ void CacheTable::release(const Release& release, Micros now) {
   Stream& stream = streams_[release.id];
   stream.released = std::max(stream.released, release.stamp);
   stream.released_at = now;
+  promises_.end_all(release.id);
   room_queue_.leave({release.stamp.driver, release.id});
   erase_leases_if(stream.leases, [&](Lease& lease) {
     if (lease.cache->newest() > release.stamp) {
       MOEHUB_PROBE("engine.stale_release");
       return false;
     }
-    const bool keeps = release.keep_as && !lease.is_spare && !lease.cache->is_lent() &&
+    const bool keeps = release.keep_as && lease.copy != Copy::kSpare && !lease.cache->is_lent() &&
                        lease.cache->rows().can_step(release.keep_length);
     CacheRows rows = retire(lease);
     if (keeps && release.keep_length < rows.capacity() / 2) {
@@ -100,6 +125,7 @@ void CacheTable::release(const Release& release, Micros now) {
 
 Located CacheTable::locate(const Locate& question, Micros now) {
   Located answer{question.id, question.stamp, newest_driver(question.id)};
+  request_queue_.leave({UINT64_MAX, question.id});
   const RoomQueue::Place place{question.stamp.driver, question.id};
   const uint64_t kept = room_queue_.kept_from(place, now);
   if (kept > 0) MOEHUB_PROBE("engine.room_kept");
@@ -110,10 +136,13 @@ Located CacheTable::locate(const Locate& question, Micros now) {
     SpanOffer& offer = answer.offers.emplace_back(SpanOffer{.span = span});
     const CachePtr cache = find(question.id, span);
     const uint64_t bytes = cache ? 0 : bytes_for(span, question.capacity);
-    offer.has_room = cache || has_room(bytes + kept);
+    offer.has_room =
+        cache || has_room(bytes + kept + promises_.bytes_beside(question.id, span), Copy::kMirror);
+    offer.can_make_room = cache || has_room(bytes + kept, Copy::kPrimary);
     if (bytes <= holdings_.cache_capacity_bytes) {
       wanted += bytes;
-      refused |= !offer.has_room;
+      refused |= !offer.can_make_room;
+      if (question.has_waited && !cache) promises_.make(question.id, span, bytes, now);
     }
     if (cache) {
       offer.is_busy = cache->is_busy();
@@ -153,7 +182,7 @@ void CacheTable::copy_as_prefix(PartId span, const CacheRows& rows, const KeptPr
 }
 
 Micros CacheTable::sweep(Micros now) {
-  if (streams_.empty() && prefixes_.empty() && checkpoints_.empty()) return kNever;
+  if (streams_.empty() && prefixes_.empty() && checkpoints_.empty() && promises_.empty()) return kNever;
   if (now < next_sweep_) return next_sweep_;
   const bool pressed = std::exchange(short_of_room_, false) || holdings_.draining;
   const Micros idle_limit = pressed ? waits::kCacheIdleWhenPressed : waits::kCacheIdle;
@@ -168,6 +197,7 @@ Micros CacheTable::sweep(Micros now) {
     const bool forget = stream.leases.empty() && now - stream.released_at > waits::kReleaseMemory;
     if (const auto current = entry++; forget) streams_.erase(current);
   }
+  promises_.end_lapsed(now);
   prefixes_.drop_added_before(now - waits::kLeftoverLife);
   trim_prefixes();
   checkpoints_.sweep([this](const StreamId& id, PartId span) { return find(id, span) != nullptr; }, now);
@@ -179,8 +209,11 @@ uint64_t CacheTable::bytes_for(PartId span, uint32_t capacity) const {
   return CacheRows::bytes_for(context_.config, context_.layout.spans[span], capacity);
 }
 
-bool CacheTable::has_room(uint64_t bytes) {
-  if (holdings_.cache_leased_bytes - spare_bytes_ + bytes <= holdings_.cache_capacity_bytes) return true;
+bool CacheTable::has_room(uint64_t bytes, Copy copy) {
+  if (copy == Copy::kSpare)
+    return holdings_.cache_leased_bytes + bytes <= holdings_.cache_capacity_bytes / 4 * 3;
+  const uint64_t taken = bytes_of(Copy::kPrimary) + (copy == Copy::kMirror ? bytes_of(Copy::kMirror) : 0);
+  if (taken + bytes <= holdings_.cache_capacity_bytes) return true;
   MOEHUB_PROBE("engine.no_cache_room");
   short_of_room_ = true;
   return false;
@@ -190,7 +223,7 @@ void CacheTable::evict_spares() {
   const auto is_over = [this] { return holdings_.cache_leased_bytes > holdings_.cache_capacity_bytes; };
   for (auto entry = streams_.begin(); is_over() && entry != streams_.end(); ++entry) {
     erase_leases_if(entry->second.leases, [&](Lease& lease) {
-      if (!lease.is_spare) return false;
+      if (lease.copy != Copy::kSpare) return false;
       MOEHUB_PROBE("engine.spare_evicted");
       retire(lease);
       return true;
@@ -198,14 +231,32 @@ void CacheTable::evict_spares() {
   }
 }
 
-void CacheTable::set_spare(Lease& lease, bool is_spare) {
-  if (std::exchange(lease.is_spare, is_spare) == is_spare) return;
-  const uint64_t bytes = lease.cache->rows().bytes();
-  spare_bytes_ = is_spare ? spare_bytes_ + bytes : spare_bytes_ - bytes;
+// The one that was fed last goes first: a mirror that has gone quiet may be all that its stream has left.
+void CacheTable::evict_mirrors() {
+  while (holdings_.cache_leased_bytes > holdings_.cache_capacity_bytes) {
+    Stream* owner = nullptr;
+    Lease* victim = nullptr;
+    for (auto& [id, stream] : streams_) {
+      for (Lease& lease : stream.leases) {
+        if (lease.copy == Copy::kMirror && (!victim || lease.cache->last_used() > victim->cache->last_used()))
+          std::tie(owner, victim) = std::pair(&stream, &lease);
+      }
+    }
+    if (!victim) return;
+    MOEHUB_PROBE("engine.mirror_evicted");
+    retire(*victim);
+    erase_leases_if(owner->leases, [](const Lease& lease) { return lease.cache->is_retired(); });
+  }
+}
+
+void CacheTable::set_copy(Lease& lease, Copy copy) {
+  if (lease.copy == copy) return;
+  bytes_of(std::exchange(lease.copy, copy)) -= lease.cache->rows().bytes();
+  bytes_of(copy) += lease.cache->rows().bytes();
 }
 
 CacheRows CacheTable::retire(Lease& lease) {
-  set_spare(lease, false);
+  bytes_of(lease.copy) -= lease.cache->rows().bytes();
   holdings_.cache_leased_bytes -= lease.cache->rows().bytes();
   --holdings_.parts[lease.span].streams;
   return lease.cache->retire();

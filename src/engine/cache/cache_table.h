@@ -1,10 +1,13 @@
 #pragma once
 
+#include <array>
+
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "engine/cache/checkpoints.h"
 #include "engine/cache/prefix_store.h"
+#include "engine/cache/room_promises.h"
 #include "engine/cache/room_queue.h"
 #include "engine/cache/stream_cache.h"
 #include "engine/context.h"
@@ -12,15 +15,20 @@
 
 namespace moehub {
 
-// A runner's attention caches and the memory that they lease. Only a spare copy is ever evicted.
+// A runner's attention caches and the memory that they lease. Streams that are saved come first, then
+// first mirrors, then new requests, and then spare copies. A primary's copy is never evicted.
 class CacheTable {
  public:
+  enum class Copy : uint8_t { kPrimary, kMirror, kSpare };
+
   CacheTable(const EngineContext& context, Holdings& holdings, Checkpoints& checkpoints);
 
   CachePtr find(const StreamId& id, PartId span) const;
   // Finds the cache or leases it. Null if the span is not held, there is no room, or `stamp` was released.
   // The caller notes the use.
-  CachePtr open(const StreamId& id, PartId span, uint32_t capacity, Stamp stamp, bool is_spare = false);
+  CachePtr open(const StreamId& id, PartId span, uint32_t capacity, Stamp stamp, Copy copy = Copy::kPrimary);
+  Room reserve(const Reserve& request, Micros now);
+  void unreserve(const Unreserve& order);
   void renew(const StreamId& id, Micros now);
   void release(const Release& release, Micros now);
   Located locate(const Locate& question, Micros now);
@@ -37,7 +45,7 @@ class CacheTable {
   struct Lease {
     CachePtr cache;
     PartId span = 0;
-    bool is_spare = false;
+    Copy copy = Copy::kPrimary;
   };
   // Stays for a while after a release, so that late messages lease nothing.
   struct Stream {
@@ -48,9 +56,12 @@ class CacheTable {
 
   uint64_t bytes_for(PartId span, uint32_t capacity) const;
   uint64_t newest_driver(const StreamId& id) const;
-  bool has_room(uint64_t bytes);
+  // Counts as room what lesser copies have.
+  bool has_room(uint64_t bytes, Copy copy);
   void evict_spares();
-  void set_spare(Lease& lease, bool is_spare);
+  void evict_mirrors();
+  void set_copy(Lease& lease, Copy copy);
+  uint64_t& bytes_of(Copy copy) { return bytes_by_copy_[static_cast<size_t>(copy)]; }
   CacheRows retire(Lease& lease);
   // Leaves `in_use` bytes alone, besides those that are leased.
   uint64_t room_for_prefixes(uint64_t in_use = 0) const;
@@ -66,7 +77,9 @@ class CacheTable {
   boost::unordered_flat_map<StreamId, Stream, std::hash<StreamId>> streams_;
   PrefixStore prefixes_;
   RoomQueue room_queue_;
-  uint64_t spare_bytes_ = 0;
+  RoomQueue request_queue_;  // the same for requests that are not saved yet, by their turns
+  RoomPromises promises_;
+  std::array<uint64_t, 3> bytes_by_copy_{};
   Micros next_sweep_ = 0;
   bool short_of_room_ = false;
 };

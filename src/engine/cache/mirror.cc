@@ -57,8 +57,9 @@ void Mirror::add(const CachePtr& cache, Stamp stamp, const Hop& hop, RowBlock bl
 void Mirror::on_rows(Address from, const MirrorRows& message, Micros now) {
   // In a loop of its own, so that its cache misses overlap.
   for (const MirrorEntry& entry : message.entries) {
-    CachePtr& cache =
-        opened_.emplace_back(caches_.open(entry.id, entry.span, entry.capacity, entry.stamp, entry.is_spare));
+    CachePtr& cache = opened_.emplace_back(
+        caches_.open(entry.id, entry.span, entry.capacity, entry.stamp,
+                     entry.is_spare ? CacheTable::Copy::kSpare : CacheTable::Copy::kMirror));
     // An older driver's rows could carry the rings past where the new one is.
     if (cache && entry.stamp.driver < cache->newest().driver) cache = nullptr;
     if (cache) cache->note_use(entry.stamp, now);

@@ -11,6 +11,7 @@
 #include "engine/hub/piece_queue.h"
 #include "engine/hub/prefix_keys.h"
 #include "engine/hub/recovery.h"
+#include "engine/hub/room_finder.h"
 #include "engine/waits.h"
 #include "protocol/experts.h"
 
@@ -49,6 +50,7 @@ class Hub final : public Actor {
         flights_(context, routes_, watch_, std::bind_front(&Hub::on_given_up, this)),
         departures_(context, std::bind_front(&Hub::send_decoding, this)),
         pieces_(context, streams_),
+        room_finder_(context, routes_, watch_),
         recovery_(context, streams_, routes_, watch_, report_,
                   {std::bind_front(&Hub::on_ready, this), std::bind_front(&Hub::give_way, this)}) {}
 
@@ -57,6 +59,12 @@ class Hub final : public Actor {
     now_ = context_.clock.now();
     if (envelope.read(done_)) return on_batch_done();
     envelope.handle<TokensSaved>([&](const TokensSaved& saved) { on_saved(saved); });
+    envelope.handle<FindRoom>([&](const FindRoom& request) {
+      if (streams_.find(request.id)) return context_.transport.send(control_, RoomFound{request.id});
+      room_finder_.find(request, now_);
+    });
+    envelope.handle<Reserved>([&](const Reserved& answer) { room_finder_.on_reserved(from, answer, now_); });
+    envelope.handle<GiveUpRoom>([&](const GiveUpRoom& order) { room_finder_.give_up(order.id); });
     envelope.handle<StartStream>([&](StartStream& message) { start(message); });
     envelope.handle<StopStream>([&](const StopStream& stop) {
       if (HubStream* stream = streams_.find(stop.id)) drop(*stream);
@@ -86,10 +94,11 @@ class Hub final : public Actor {
     watch_.poll(flights_.usual_silence_us(), now_);
     flights_.poll(now_);
     recovery_.poll(now_);
+    room_finder_.poll(now_);
     const Micros departure = send_steps();
     // Each of these may have been given something to wait for by a later one.
     const Micros next = std::min({departure, flights_.next_look(), recovery_.next_due(), watch_.next_look()});
-    return std::min({next, renew_waiting_streams(), report()});
+    return std::min({next, room_finder_.next_due(), renew_waiting_streams(), report()});
   }
 
  private:
@@ -99,10 +108,11 @@ class Hub final : public Actor {
     Generation& generation = start.generation;
     AnswerText answer(tokenizer_, context_.config, generation);
     const AnswerLayout layout(generation);
+    std::optional<RoomFinder::Found> room = room_finder_.take(start.id);
     HubStream& stream = streams_.add({.id = start.id,
                                       .stamp = {start.driver},
                                       .has_reader = start.has_reader,
-                                      .track = routes_.join(),
+                                      .track = room ? room->track : routes_.join(),
                                       .progress_at = now_,
                                       .sampling = generation.sampling,
                                       .tokens = std::move(generation.prompt),
@@ -110,6 +120,7 @@ class Hub final : public Actor {
                                       .layout = layout,
                                       .owner = start.owner,
                                       .search = {.may_have_rows = !start.fresh}});
+    if (room) stream.search.reserved_at = std::move(room->runners);
     stream.prompt_length = stream.tokens.size();
     stream.capacity = stream.prompt_length + generation.max_tokens;
     stream.words = start.tokens.size();
@@ -375,9 +386,10 @@ class Hub final : public Actor {
   }
 
   Micros report() {
-    if (streams_.size() == 0 && !report_is_owed_) return kNever;
+    if (streams_.size() == 0 && room_finder_.empty() && !report_is_owed_) return kNever;
     if (now_ < report_at_) return report_at_;
-    report_.running_streams = report_.decoding_streams = report_.waiting_streams = 0;
+    report_.running_streams = report_.decoding_streams = 0;
+    report_.waiting_streams = room_finder_.waiting();
     streams_.for_each([this](const HubStream& stream) {
       ++(stream.search.has_waited ? report_.waiting_streams : report_.running_streams);
       report_.decoding_streams += stream.decoding;
@@ -387,7 +399,7 @@ class Hub final : public Actor {
     report_.room_streams = pace_.room(flights_.step_us(), report_.decoding_streams);
     report_.runners = routes_.times();
     context_.transport.send(control_, report_);
-    report_is_owed_ = false;
+    report_is_owed_ = report_.waiting_streams > 0;
     return report_at_ = now_ + kReportPeriod;
   }
 
@@ -407,6 +419,7 @@ class Hub final : public Actor {
   Flights flights_;
   Departures departures_;
   PieceQueue pieces_;
+  RoomFinder room_finder_;
   Recovery recovery_;
   Detours detours_;
   RecentPrefixes recent_prefixes_;

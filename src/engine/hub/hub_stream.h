@@ -25,7 +25,8 @@ struct HubStream {
     Micros due = kNever;
     std::vector<Address> unanswered;
     std::vector<RunnerOffer> offers;
-    std::set<Address> absent;  // left its route while out of reach, and may come back with checkpoints
+    std::set<Address> absent;       // left its route while out of reach, and may come back with checkpoints
+    std::set<Address> reserved_at;  // until it has a route
     uint64_t rows_offered_before = 0;
     uint32_t collisions = 0;  // times that it got part of its room and had to give that back
     bool has_waited = false;  // so any runner may be keeping room for it

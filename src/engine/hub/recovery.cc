@@ -18,8 +18,6 @@ constexpr uint32_t kLossesBeforeStartingAfresh = 5;
 constexpr uint32_t kMostBackOffs = 4;
 // It is worth looking twice for a checkpoint that would save this many rows.
 constexpr uint32_t kLongReplay = 512;
-// Deadlines are rounded up to this, so that waiting streams share their wake-ups.
-constexpr Micros kTick = 2 * kMillisecond;
 
 bool is_on(const Route& route, Address runner) {
   return std::ranges::any_of(route, [&](const Hop& hop) {
@@ -29,13 +27,6 @@ bool is_on(const Route& route, Address runner) {
 
 bool has_same_primaries(const Route& route, const Route& other) {
   return std::ranges::equal(route, other, {}, &Hop::primary, &Hop::primary);
-}
-
-// A new stream waits for room on a mirror too, if there is one to be had.
-bool lacks_room_for_mirror(const std::vector<RunnerOffer>& offers, const Route& route) {
-  return std::ranges::any_of(offers, [&](const RunnerOffer& it) {
-    return !it.offer.has_room && it.runner == route[it.offer.span].mirrors[0];
-  });
 }
 
 }  // namespace
@@ -96,6 +87,7 @@ std::set<Address> Recovery::room_holders(const HubStream& stream) const {
   for (const RunnerOffer& it : stream.search.offers) {
     if (it.offer.length > 0 || !it.offer.checkpoints.empty()) holders.insert(it.runner);
   }
+  holders.insert(stream.search.reserved_at.begin(), stream.search.reserved_at.end());
   if (stream.search.has_waited) holders.insert(routes_.runners().begin(), routes_.runners().end());
   return holders;
 }
@@ -129,7 +121,8 @@ void Recovery::ask_everyone(HubStream& stream, Micros now) {
 }
 
 void Recovery::ask_unanswered(HubStream& stream, Micros now) {
-  const Locate question{stream.id, stream.stamp, stream.capacity, stream.prefix_keys};
+  const Locate question{stream.id, stream.stamp, stream.capacity, stream.prefix_keys,
+                        stream.search.has_waited};
   for (const Address runner : stream.search.unanswered) context_.transport.send(runner, question);
   set_due(stream, now + std::max(waits::kLocateRepeat, now - stream.search.since));
 }
@@ -194,8 +187,7 @@ void Recovery::decide(HubStream& stream, Micros now) {
       afresh ? 0 : latest);
   const bool is_far_back = !start || latest - start->position > piece;
   if (awaits_answers(stream, !start || (is_far_back && search.may_have_rows), now)) return;
-  if (!start || (!search.may_have_rows && lacks_room_for_mirror(search.offers, start->route)))
-    return wait(stream, now);
+  if (!start) return wait(stream, now);
 
   if (search.may_have_rows && latest - start->position > kLongReplay &&
       now < returned_at_ + waits::kNextReturn) {
@@ -227,6 +219,7 @@ void Recovery::run_from(HubStream& stream, StartPoint start, Micros now) {
   set_route(stream, std::move(start.route), now);
   set_due(stream, kNever);
   stream.search.offers = {};
+  stream.search.reserved_at.clear();
   stream.search.may_have_rows = true;
   stream.search.has_waited = false;
   stream.phase = Phase::kRunning;
@@ -255,7 +248,7 @@ void Recovery::wait(HubStream& stream, Micros now) {
 
 void Recovery::set_due(HubStream& stream, Micros due) {
   due_.erase({stream.search.due, stream.id});
-  stream.search.due = due == kNever ? kNever : (due / kTick + 1) * kTick;
+  stream.search.due = due == kNever ? kNever : waits::on_a_tick(due);
   if (due != kNever) due_.emplace(stream.search.due, stream.id);
 }
 

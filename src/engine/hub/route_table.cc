@@ -163,6 +163,20 @@ Route RouteTable::quickest(uint32_t track) const {
   return route;
 }
 
+std::vector<Address> RouteTable::best_holders(uint32_t track, PartId span) const {
+  const Hop& hop = wanted(track)[span];
+  std::vector<Address> holders;
+  const auto add = [&](Address runner) {
+    if (!is_gone(runner, span) && is_fit(runner, span) == is_fit(hop.primary, span) &&
+        standing(runner) == standing(hop.primary) && std::ranges::count(holders, runner) == 0) {
+      holders.push_back(runner);
+    }
+  };
+  for (const Address runner : {hop.primary, hop.mirrors[0], hop.mirrors[1]}) add(runner);
+  for (const Place& place : places_[span]) add(place.runner);
+  return holders;
+}
+
 // As they have measured them if all have, else as in the cluster file.
 std::vector<double> RouteTable::speeds_of(const std::vector<Place*>& places) const {
   const auto pace = [&](const Place* place) -> uint64_t {

@@ -55,6 +55,8 @@ class RouteTable {
   const Route& wanted(uint32_t track) const { return tracks_[track].route; }
   // The same, but by the quickest holders if every runner is idle.
   Route quickest(uint32_t track) const;
+  // The span's holders of the fittest kind, those of the track's route first.
+  std::vector<Address> best_holders(uint32_t track, PartId span) const;
   // Changes whenever a route or a runner's fitness does.
   uint32_t version() const { return version_; }
 

@@ -22,15 +22,15 @@ size_t rank_in(const Hop& hop, Address runner) {
 
 // Nobody if no runner can start the span at `position`.
 Address best_primary(const std::vector<RunnerOffer>& offers, PartId span, const Hop& wanted,
-                     uint32_t position) {
+                     uint32_t position, bool may_evict) {
   Address best;
-  std::tuple<bool, bool, size_t> best_rank;
+  std::tuple<bool, bool, bool, size_t> best_rank;
   for (const auto& [runner, offer, is_last_resort, is_occupied, is_dead_end] : offers) {
-    if (offer.span != span || is_dead_end || !offer.has_room ||
+    if (offer.span != span || is_dead_end || !(offer.has_room || (may_evict && offer.can_make_room)) ||
         !(has_rows(offer, position) || std::ranges::binary_search(offer.checkpoints, position))) {
       continue;
     }
-    const std::tuple rank(is_last_resort, is_occupied, rank_in(wanted, runner));
+    const std::tuple rank(is_last_resort, !offer.has_room, is_occupied, rank_in(wanted, runner));
     if (!best || rank < best_rank) std::tie(best, best_rank) = std::tie(runner, rank);
   }
   return best;
@@ -49,20 +49,18 @@ void find_room_for_mirror(const std::vector<RunnerOffer>& offers, PartId span, H
 }
 
 std::optional<StartPoint> start_at(const std::vector<RunnerOffer>& offers, const Route& wanted,
-                                   uint32_t position) {
+                                   uint32_t position, bool may_evict) {
   StartPoint start{position};
   for (PartId span = 0; span < wanted.size(); ++span) {
-    const Address primary = best_primary(offers, span, wanted[span], position);
+    const Address primary = best_primary(offers, span, wanted[span], position, may_evict);
     if (!primary) return std::nullopt;
     find_room_for_mirror(offers, span, start.route.emplace_back(hop_run_by(primary, wanted[span])));
   }
   return start;
 }
 
-}  // namespace
-
-std::optional<StartPoint> find_start_point(const std::vector<RunnerOffer>& offers, const Route& wanted,
-                                           uint32_t latest) {
+std::optional<StartPoint> latest_start(const std::vector<RunnerOffer>& offers, const Route& wanted,
+                                       uint32_t latest, bool may_evict) {
   std::set<uint32_t, std::greater<>> positions{0};
   for (const RunnerOffer& it : offers) {
     positions.insert(std::min(it.offer.length, latest));
@@ -77,12 +75,20 @@ std::optional<StartPoint> find_start_point(const std::vector<RunnerOffer>& offer
   uint32_t earliest = 0;
   for (auto position = positions.lower_bound(latest); position != positions.end() && *position >= earliest;
        ++position) {
-    std::optional<StartPoint> start = start_at(offers, wanted, *position);
+    std::optional<StartPoint> start = start_at(offers, wanted, *position, may_evict);
     if (!start || (best && wanted_primaries(*start) <= wanted_primaries(*best))) continue;
     if (!best) earliest = *position - std::min(*position, kMostRepeatedRows - 1);
     best = std::move(start);
   }
   return best;
+}
+
+}  // namespace
+
+std::optional<StartPoint> find_start_point(const std::vector<RunnerOffer>& offers, const Route& wanted,
+                                           uint32_t latest) {
+  std::optional<StartPoint> start = latest_start(offers, wanted, latest, false);
+  return start ? start : latest_start(offers, wanted, latest, true);
 }
 
 Hop hop_run_by(Address primary, const Hop& wanted) {

@@ -49,6 +49,11 @@ class SpanRunner final : public Actor {
       answer.pace = pace();
       context_.transport.send(from, answer);
     });
+    envelope.handle<Reserve>([&](const Reserve& request) {
+      context_.transport.send(
+          from, Reserved{request.id, request.attempt, request.span, caches_.reserve(request, now())});
+    });
+    envelope.handle<Unreserve>([&](const Unreserve& order) { caches_.unreserve(order); });
     envelope.handle<RunnerCheck>([&](const RunnerCheck&) {
       context_.transport.send(from, RunnerState{queue_.serials_of(from), is_stuck(now()), pace()});
       if (context_.layout.kind == LayoutKind::kMixed) dispatcher_.seek_through(from);

@@ -4,6 +4,7 @@
 
 #include "coordinator/stream_service.h"
 #include "support/memory_store.h"
+#include "support/room_giver.h"
 #include "support/sim_network.h"
 #include "text/request_check.h"
 
@@ -29,6 +30,7 @@ class CoordinatorBounds : public testing::Test, private Actor, private Transport
     control_.add(*this);
     control_.add(*service_);
     hub_.emplace(network_.lane(Address::of(1, kFirstHubLane)));
+    room_.emplace(network_.lane(Address::of(1, kFirstHubLane)));
     network_.run_for(2 * kSecond);
   }
 
@@ -43,6 +45,7 @@ class CoordinatorBounds : public testing::Test, private Actor, private Transport
   SimLane& api_ = network_.lane(Address::of(9, kFirstApiLane));
   Mailbox mail_{api_};
   std::optional<Mailbox> hub_;
+  std::optional<RoomGiver> room_;
   MemoryDisk disk_;
   std::optional<MemoryStore> store_;
   std::optional<StreamService> service_;

@@ -41,5 +41,13 @@ TEST(Condition, ALowDiskAFullMemoryOrADrainStopsOnlyNewStreams) {
   }
 }
 
+TEST(Condition, WithoutAMajorityItIsCutOffOnlyIfOthersMayBeServing) {
+  ReplicaHealth records = sound_records();
+  EXPECT_FALSE(assess_condition(records, "", false, true).cut_off);
+  records.has_majority = false;
+  EXPECT_FALSE(assess_condition(records, "", false, false).cut_off);
+  EXPECT_TRUE(assess_condition(records, "", false, true).cut_off);
+}
+
 }  // namespace
 }  // namespace moehub

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "support/memory_store.h"
+#include "support/room_giver.h"
 #include "support/sim_network.h"
 
 namespace moehub {
@@ -72,6 +73,7 @@ class Member final : public Actor {
         store(disk, control, id),
         service(options, control, control, store, id),
         hub(network.lane(Address::of(id, kFirstHubLane))),
+        room(network.lane(Address::of(id, kFirstHubLane))),
         mail(api) {
     control.add(*this);
     control.add(service);
@@ -115,6 +117,7 @@ class Member final : public Actor {
   MemoryStore store;
   StreamService service;
   CountingHub hub;
+  RoomGiver room;
   Mailbox mail;
   std::string missing_coverage;
   bool draining = false;
@@ -231,6 +234,67 @@ TEST_F(StreamServiceTest, ALongPromptIsNoStallUnlessItKeepsStartingOver) {
   EXPECT_EQ(first.mail.all<Delivered>().size(), 4) << "the reader hears of new rows, and only of those";
   EXPECT_THAT(first.tokens(), IsEmpty());
   EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kStalled));
+}
+
+TEST_F(StreamServiceTest, AReaderAtAnotherMemberHearsOfThePromptsProgressAndLeavesItsDriverAlone) {
+  first.hub.stuck = second.hub.stuck = true;
+  first.submit(1);
+  network.run_for(kSecond);
+  second.ask(Attach{1, kStream, kOwner});
+  for (uint32_t end = 1; end <= 10; ++end) {
+    network.run_for(options.settings.stall_timeout / 3);
+    network.lane(Address::of(1, kFirstHubLane)).send(first.control.self(), RowsComputed{kStream, end});
+  }
+  EXPECT_THAT(first.refusals(), IsEmpty());
+  EXPECT_THAT(second.refusals(), IsEmpty());
+  EXPECT_GE(second.mail.count<Delivered>(), 9);
+  EXPECT_THAT(second.hub.starts, IsEmpty());
+}
+
+TEST_F(StreamServiceTest, ARequestWithoutCacheRoomWaitsUnsavedAndIsThenTurnedAway) {
+  first.room.is_full = true;
+  first.submit(1);
+  network.run_for(options.settings.queue_timeout - kSecond);
+  EXPECT_EQ(first.unfinished_records(), 0);
+  EXPECT_THAT(first.refusals(), IsEmpty());
+  network.run_for(2 * kSecond);
+  EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kOverloaded));
+  EXPECT_THAT(first.room.waiting, IsEmpty());
+
+  first.submit(2, {2, 2});
+  network.run_for(kSecond);
+  first.ask(Detach{2});
+  first.submit(3, {3, 3});
+  network.run_for(kSecond);
+  EXPECT_THAT(first.room.waiting, ElementsAre(StreamId{3, 3}));
+  first.room.is_full = false;
+  expect_whole_answer(first);
+}
+
+TEST_F(StreamServiceTest, ARetryOfASavedRequestNeedsNoCacheRoom) {
+  first.submit(1, kStream, false, true);
+  expect_whole_answer(first);
+  second.room.is_full = true;
+  second.submit(1, kStream, false, true);
+  network.run_for(kSecond);
+  EXPECT_EQ(second.mail.count<Ended>(), 1);
+  EXPECT_THAT(second.room.waiting, IsEmpty());
+}
+
+TEST(StreamService, StartsNoMoreLongPromptsThanCanBeDoneWellBeforeTheirDeadline) {
+  StreamOptions options{.members = {1}, .max_prompt_positions = 2000, .prompt_turn_rows = 128};
+  options.settings.hub_lanes = 1;
+  options.settings.deadline = 5 * options.settings.stall_timeout;
+  SimNetwork network;
+  Member member(network, 1, options);
+  network.run_for(2 * kSecond);
+  member.hub.stuck = true;
+  const Generation generation{.prompt = std::vector<Token>(4000, 1), .max_tokens = 1};
+  for (ReaderId reader = 1; reader <= 10; ++reader)
+    member.ask(Submit{reader, {reader, reader}, {generation, kOwner}});
+  network.run_for(options.settings.queue_timeout + kSecond);
+  EXPECT_EQ(member.hub.starts.size(), 3);
+  EXPECT_EQ(member.refusals(), std::vector(7, Refusal::kOverloaded));
 }
 
 TEST(StreamService, APromptHoldsBackTheNextUntilItHasATokenOrEnds) {

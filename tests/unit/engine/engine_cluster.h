@@ -2,6 +2,7 @@
 
 // The engine's actors on a simulated network, with the least control lane that can drive them.
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <random>
@@ -39,6 +40,7 @@ class FakeControl final : public Actor {
       lane_.send(envelope.from, saved);
     });
     envelope.handle<Superseded>([&](const Superseded&) { ++superseded; });
+    envelope.handle<RoomFound>(on_room_found);
     envelope.handle<HubReport>([&](const HubReport& latest) { report = latest; });
   }
   Micros poll() override { return kNever; }
@@ -47,6 +49,7 @@ class FakeControl final : public Actor {
   Micros longest_pause = 0;
   int superseded = 0;
   HubReport report;
+  std::function<void(const RoomFound&)> on_room_found = [](const RoomFound&) {};
 
  private:
   SimLane& lane_;
@@ -161,6 +164,24 @@ class EngineCluster {
     return id;
   }
 
+  // As a coordinator does: it starts, and counts among the streams, only once it has its room.
+  StreamId request(const Generation& generation, NodeId hub = kHub) {
+    const StreamId id{random_(), random_()};
+    unsaved_[id] = generation;
+    control(hub).on_room_found = [this, hub](const RoomFound& found) {
+      const auto waiting = unsaved_.extract(found.id);
+      if (!waiting || !found.fits) return;
+      generations_[found.id] = waiting.mapped();
+      send_start(hub, {found.id, ++last_driver_, 0, waiting.mapped(), {}, true});
+    };
+    const auto capacity = static_cast<uint32_t>(generation.prompt.size() + generation.max_tokens);
+    network.lane(Address::of(hub))
+        .send(Address::of(hub, kFirstHubLane), FindRoom{id, capacity, ++last_driver_});
+    return id;
+  }
+  size_t started() const { return generations_.size(); }
+  size_t unsaved() const { return unsaved_.size(); }
+
   void start_many(uint32_t count, uint32_t longest_prompt, uint32_t max_tokens) {
     for (uint32_t i = 0; i < count; ++i) start(random_generation(1 + random_() % longest_prompt, max_tokens));
   }
@@ -237,6 +258,7 @@ class EngineCluster {
   std::map<NodeId, std::vector<PartId>> parts_of_;
   std::map<NodeId, Node> nodes_;
   std::map<StreamId, Generation> generations_;
+  std::map<StreamId, Generation> unsaved_;
   HiddenWatcher::Checksums checksums_;
   uint64_t last_driver_ = 0;
 };

@@ -43,6 +43,19 @@ TEST_F(Liveness, ACrashedWorkerIsGoneAtOnceAndBackAsSoonAsItHasLoaded) {
   EXPECT_EQ(host("w4").parts, parts);
 }
 
+TEST_F(Liveness, WorkersTellACoordinatorThatIsCutOffFromItsPeersWhetherOneOfThemServes) {
+  for (const char* peer : {"c1", "c2"}) network.cut(node_id_of("c0"), node_id_of(peer));
+  membership("c0").set_health({true, ""});
+  network.run_for(kSecond);
+  EXPECT_FALSE(membership("c0").workers_hear_a_peer_serve());
+  membership("c1").set_health({true, ""});
+  network.run_for(kSecond);
+  EXPECT_TRUE(membership("c0").workers_hear_a_peer_serve());
+  crash("c1");
+  network.run_for(2 * kSecond);
+  EXPECT_FALSE(membership("c0").workers_hear_a_peer_serve());
+}
+
 TEST_F(Liveness, AFrozenWorkerIsGoneAfterASecond) {
   network.pause(node_id_of("w4"));
   network.run_for(700 * kMillisecond);

@@ -1,0 +1,70 @@
+#include "coordinator/room_requests.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace moehub {
+namespace {
+
+// As in Admission's queue: the owner that runs fewest, and then the oldest request.
+uint64_t turn_of(uint32_t running, Micros arrived_wall) {
+  constexpr int kTimeBits = 44;
+  const uint64_t time = static_cast<uint64_t>(arrived_wall / kMillisecond) % (uint64_t{1} << kTimeBits);
+  return uint64_t{std::min<uint32_t>(running, UINT16_MAX)} << kTimeBits | time;
+}
+
+}  // namespace
+
+void RoomRequests::add(const Reader& reader, Micros arrived_wall) {
+  MOEHUB_CHECK(reader.unsaved.has_value());
+  const Generation& generation = reader.unsaved->generation;
+  const auto prompt = static_cast<uint32_t>(generation.prompt.size());
+  remove(reader.key);
+  const Entry& entry = entries_[reader.key] = {reader.stream, reader.owner, options_.prompt_weight(prompt)};
+  by_stream_.emplace(reader.stream, reader.key);
+  admission_.add_running(entry.owner);
+  admission_.add_prompt(entry.prompt_positions);
+  transport_.send(hub_of(reader.stream), FindRoom{reader.stream, prompt + generation.max_tokens,
+                                                  turn_of(admission_.running(reader.owner), arrived_wall)});
+}
+
+void RoomRequests::remove(ReaderKey key, bool takes_it) {
+  const auto removed = entries_.extract(key);
+  if (!removed) return;
+  const Entry& entry = removed.mapped();
+  admission_.remove_running(entry.owner);
+  admission_.remove_prompt(entry.prompt_positions);
+  std::erase(with_room_, key);
+  const auto [first, end] = by_stream_.equal_range(entry.stream);
+  by_stream_.erase(std::find_if(first, end, [&](const auto& it) { return it.second == key; }));
+  if (!takes_it && !by_stream_.contains(entry.stream))
+    transport_.send(hub_of(entry.stream), GiveUpRoom{entry.stream});
+}
+
+void RoomRequests::on_found(const StreamId& id) {
+  for (const ReaderKey& key : readers_of(id)) with_room_.push_back(key);
+}
+
+std::optional<ReaderKey> RoomRequests::next_with_room() const {
+  return with_room_.empty() ? std::nullopt : std::optional(with_room_.front());
+}
+
+std::vector<ReaderKey> RoomRequests::readers() const {
+  std::vector<ReaderKey> keys;
+  keys.reserve(entries_.size());
+  for (const auto& [key, entry] : entries_) keys.push_back(key);
+  return keys;
+}
+
+std::vector<ReaderKey> RoomRequests::readers_of(const StreamId& id) const {
+  std::vector<ReaderKey> keys;
+  for (auto [it, end] = by_stream_.equal_range(id); it != end; ++it) keys.push_back(it->second);
+  return keys;
+}
+
+Address RoomRequests::hub_of(const StreamId& id) const {
+  return Address::of(transport_.self().node(), hub_lane_of(id, options_.settings.hub_lanes));
+}
+
+}  // namespace moehub

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "coordinator/stream.h"
+#include "protocol/driving.h"
+
+namespace moehub {
+
+// The requests that Admission has let in, while their hubs reserve cache room for them. They are not saved
+// yet, but count as running.
+class RoomRequests {
+ public:
+  RoomRequests(const StreamOptions& options, Transport& transport, Admission& admission)
+      : options_(options), transport_(transport), admission_(admission) {}
+
+  // For a reader that has its unsaved request. `arrived_wall` orders it among those that wait.
+  void add(const Reader& reader, Micros arrived_wall);
+  // The room is given up, unless the stream `takes_it` or another reader waits for it.
+  void remove(ReaderKey key, bool takes_it = false);
+  void on_found(const StreamId& id);
+  // One that has its room. Follow it with remove().
+  std::optional<ReaderKey> next_with_room() const;
+  size_t size() const { return entries_.size(); }
+  std::vector<ReaderKey> readers() const;
+  std::vector<ReaderKey> readers_of(const StreamId& id) const;
+
+ private:
+  struct Entry {
+    StreamId stream;
+    OwnerId owner = 0;
+    uint32_t prompt_positions = 0;
+  };
+
+  Address hub_of(const StreamId& id) const;
+
+  const StreamOptions& options_;
+  Transport& transport_;
+  Admission& admission_;
+  std::map<ReaderKey, Entry> entries_;
+  std::multimap<StreamId, ReaderKey> by_stream_;
+  std::deque<ReaderKey> with_room_;
+};
+
+}  // namespace moehub

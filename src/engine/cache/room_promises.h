@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <utility>
+
+#include "base/ids.h"
+#include "engine/waits.h"
+#include "plan/layout.h"
+
+namespace moehub {
+
+// Cache room that is spoken for but not leased yet: reserved for a new request, or wanted by a stream or a
+// first mirror that has had to wait. No other request can reserve it.
+class RoomPromises {
+ public:
+  bool empty() const { return promises_.empty(); }
+  bool has(const StreamId& id, PartId span) const { return promises_.contains({id, span}); }
+  // All but this one.
+  uint64_t bytes_beside(const StreamId& id, PartId span) const {
+    const auto own = promises_.find({id, span});
+    return bytes_ - (own == promises_.end() ? 0 : own->second.bytes);
+  }
+
+  void make(const StreamId& id, PartId span, uint64_t bytes, Micros now) {
+    bytes_ = bytes_beside(id, span) + bytes;
+    promises_[{id, span}] = {bytes, now};
+  }
+  void renew(const StreamId& id, Micros now) {
+    for (auto it = promises_.lower_bound({id, 0}); it != promises_.end() && it->first.first == id; ++it)
+      it->second.renewed_at = now;
+  }
+
+  void end(const StreamId& id, PartId span) {
+    if (const auto promise = promises_.extract({id, span})) bytes_ -= promise.mapped().bytes;
+  }
+  void end_all(const StreamId& id) {
+    for (auto it = promises_.lower_bound({id, 0}); it != promises_.end() && it->first.first == id;)
+      end(id, it++->first.second);
+  }
+  void end_lapsed(Micros now) {
+    for (auto next = promises_.begin(); next != promises_.end();) {
+      const auto [name, promise] = *next++;
+      if (now - promise.renewed_at > waits::kPromiseLife) end(name.first, name.second);
+    }
+  }
+
+ private:
+  struct Promise {
+    uint64_t bytes = 0;
+    Micros renewed_at = 0;
+  };
+
+  std::map<std::pair<StreamId, PartId>, Promise> promises_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace moehub

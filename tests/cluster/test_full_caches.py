@@ -1,0 +1,27 @@
+"""A request is acknowledged only once the workers have room for its cache."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import completion
+
+
+def test_a_burst_past_the_cache_room_gets_tokens_or_429_and_never_a_stall(start_cluster):
+    settings = ["spans=1", "planned_streams=40", "queue_timeout_s=1"]
+    cluster = start_cluster(workers=2, worker_memory="12MiB", rtt_ms=20, set=settings)
+
+    def ask(seed):
+        return cluster.coordinators[seed % 3].stream(completion(seed, max_tokens=30_000))
+
+    with ThreadPoolExecutor(24) as pool:
+        responses = list(pool.map(ask, range(24)))
+    assert {response.status for response in responses} == {200, 429}
+    running = [response for response in responses if response.status == 200]
+    for response in running:
+        assert len(response.read(2).tokens) == 2, response.error
+
+    for response in running:
+        assert cluster.coordinators[0].cancel(response.stream_id).status == 200
+    body = completion(99)
+    assert cluster.finish(cluster.coordinators[1].stream(body)) == cluster.expected(body)
+    for response in responses:
+        response.close()

@@ -1,0 +1,113 @@
+#include "unit/engine/engine_cluster.h"
+
+namespace moehub {
+namespace {
+
+constexpr NodeId kWorker = EngineCluster::kFirstWorker;
+constexpr NodeId kOtherHub = EngineCluster::kOtherHub;
+
+// Every worker holds the one span, and has room for kRoom of the requests.
+class FullCaches : public testing::Test {
+ protected:
+  static constexpr uint32_t kRoom = 6;
+  static constexpr uint32_t kPrompt = 600;
+  static constexpr uint32_t kAnswer = 300;
+
+  void make(uint32_t workers) {
+    cluster_.emplace(Layout{LayoutKind::kSpans, {{0, 8}}, {}}, workers, workers, 1, *find_preset("tiny"),
+                     Settings{.checkpoint_disk_mib = 0});
+    cluster().network.set_delay({20 * kMillisecond, 100});
+    for (NodeId worker = kWorker; worker < kWorker + workers; ++worker) limit(worker);
+  }
+  void limit(NodeId worker) {
+    cluster().holdings(worker).cache_capacity_bytes =
+        kRoom * SpanCache::bytes_for(cluster().config(), 0, 8, kPrompt + kAnswer);
+  }
+  Generation generation() { return cluster().random_generation(kPrompt, kAnswer); }
+  EngineCluster& cluster() { return *cluster_; }
+
+ private:
+  std::optional<EngineCluster> cluster_;
+};
+
+TEST_F(FullCaches, RequestsAtTwoHubsGetRoomOnlyForThemselvesAndTheirMirrors) {
+  make(3);
+  for (NodeId request = 0; request < 20; ++request) cluster().request(generation(), 1 + request % 2);
+  cluster().network.run_for(5 * kSecond);
+  EXPECT_GE(cluster().started(), 3 * kRoom / 2 - 1);
+  EXPECT_LE(cluster().started(), 3 * kRoom / 2);
+  EXPECT_EQ(cluster().control().made.size() + cluster().control(kOtherHub).made.size(), cluster().started());
+  EXPECT_EQ(cluster().control().report.waiting_streams + cluster().control(kOtherHub).report.waiting_streams,
+            cluster().unsaved());
+}
+
+TEST_F(FullCaches, WaitingRequestsStartAsOthersEnd) {
+  make(2);
+  for (uint32_t request = 0; request < kRoom + 3; ++request) cluster().request(generation());
+  ASSERT_TRUE(cluster().network.run_until([&] { return cluster().unsaved() == 0; }, 60 * kSecond));
+  cluster().expect_reference_answers();
+  EXPECT_EQ(cluster().control().report.waiting_streams, 0);
+}
+
+TEST_F(FullCaches, ALongRequestGetsItsTurnAmongEndlessShortOnes) {
+  make(2);
+  const auto ask_short_ones = [&](int count) {
+    for (int request = 0; request < count; ++request) {
+      cluster().request(cluster().random_generation(5, 10));
+      cluster().network.run_for(200 * kMillisecond);
+    }
+  };
+  ask_short_ones(5);
+  for (const NodeId worker : {kWorker, kWorker + 1})
+    cluster().holdings(worker).cache_capacity_bytes = SpanCache::bytes_for(cluster().config(), 0, 8, 700);
+  const StreamId long_one = cluster().request(cluster().random_generation(690, 10));
+  ask_short_ones(20);
+  EXPECT_EQ(cluster().control().made[long_one].size(), 10);
+}
+
+TEST_F(FullCaches, ARequestThatCanNeverFitIsToldAtOnce) {
+  make(2);
+  cluster().request(cluster().random_generation(10, 30'000));
+  cluster().network.run_for(100 * kMillisecond);
+  EXPECT_EQ(cluster().unsaved(), 0);
+  EXPECT_EQ(cluster().started(), 0);
+}
+
+TEST_F(FullCaches, AFrozenWorkerDoesNotHoldUpARequest) {
+  make(2);
+  cluster().network.pause(kWorker);
+  cluster().request(generation());
+  cluster().network.run_for(kSecond);
+  EXPECT_EQ(cluster().control().made.size(), 1);
+}
+
+TEST_F(FullCaches, MirrorsGiveWayToTheStreamsOfADeadWorker) {
+  make(3);
+  for (uint32_t stream = 0; stream < 2 * kRoom; ++stream) cluster().start(generation());
+  ASSERT_TRUE(cluster().run_to_token(10));
+  cluster().kill(kWorker);
+  cluster().expect_reference_answers();
+  EXPECT_LT(cluster().control().longest_pause, 3 * kSecond);
+}
+
+TEST_F(FullCaches, AfterARestartTheRoomGoesToRunningStreamsBeforeRequests) {
+  make(2);
+  for (uint32_t stream = 0; stream < kRoom; ++stream) cluster().request(generation());
+  cluster().network.run_for(2 * kSecond);
+  for (NodeId request = 0; request < 20; ++request) cluster().request(generation(), 1 + request % 2);
+  cluster().network.run_for(kSecond);
+  for (const NodeId worker : {kWorker, kWorker + 1}) cluster().kill(worker);
+  cluster().network.run_for(500 * kMillisecond);
+  for (const NodeId worker : {kWorker, kWorker + 1}) {
+    cluster().boot(worker);
+    limit(worker);
+    cluster().publish_roster();
+    cluster().network.run_for(150 * kMillisecond);
+  }
+  ASSERT_TRUE(cluster().run_to_token(kAnswer - 50));
+  EXPECT_EQ(cluster().started(), kRoom);
+  EXPECT_LT(cluster().control().longest_pause, 3 * kSecond);
+}
+
+}  // namespace
+}  // namespace moehub
