@@ -143,9 +143,12 @@ void Relay::send_to_control(Trip& trip, NodeId failed) {
   }
 }
 
+// This machine's clock may be ahead, which would make a late message look fresh. A date of 0 is always sent
+// back.
 Micros Relay::wall_at(NodeId coordinator) const {
   const auto told = wall_offsets_.find(coordinator);
-  return told == wall_offsets_.end() ? clock_.wall() : clock_.now() + told->second;
+  if (told != wall_offsets_.end()) return clock_.now() + told->second;
+  return is_own(coordinator) ? clock_.wall() : 0;
 }
 
 void Relay::on_too_late(Trip& trip, const TooLate& late) {

@@ -298,6 +298,18 @@ TEST_F(RelayTest, ARequestThatCameTooLateIsSentAgainOnlyWhileItsReaderWaits) {
   EXPECT_EQ(asked_.size(), 2);
 }
 
+TEST_F(RelayTest, ARequestIsDatedOnlyByItsCoordinatorsTime) {
+  const Micros true_wall = lane_.wall();
+  network_.set_wall_skew(coordinator(0), 10 * kSecond);
+  std::vector<Micros> dates;
+  network_.on_send = [&](Address /*to*/, const Envelope& envelope) {
+    envelope.handle<Submit>([&](const Submit& submit) { dates.push_back(submit.sent_wall.value()); });
+  };
+  begin(Submit{kReader, kAway, {}, true});
+  answer(TooLate{.wall = true_wall});
+  EXPECT_EQ(dates, (std::vector<Micros>{0, true_wall}));
+}
+
 TEST_F(RelayTest, WhatMayHaveBeenSavedInADeadGroupHasAnUnknownOutcome) {
   begin(Submit{kReader, kAway, {.background = true}});
   crash_group_one();
