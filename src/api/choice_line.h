@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "protocol/reading.h"
 
@@ -13,6 +14,9 @@ namespace moehub {
 class ChoiceLine {
  public:
   enum class Next : uint8_t { kWait, kAskAgain, kGiveUp };
+
+  void add(ReaderId choice) { all_.push_back(choice); }
+  const std::vector<ReaderId>& all() const { return all_; }
 
   // Returns the value for on_overloaded().
   uint32_t on_asked() {
@@ -42,6 +46,7 @@ class ChoiceLine {
     return next;
   }
 
+  std::vector<ReaderId> all_;
   uint32_t active_ = 0;  // queued or running at a coordinator
   uint32_t steps_ = 0;
   std::deque<ReaderId> waiting_;

@@ -153,7 +153,12 @@ ApiResult<> ApiServer::submit(Shape shape, const Reading& reading, Order order) 
   if (auto counted = reading.caller->count_requests(readings.size(), clock_.now()); !counted) return counted;
   if (readings.size() > 1) {
     const auto exchanges = merge_choices(reading.exchange, readings.size(), order.choices_per_prompt);
-    for (size_t i = 0; i < readings.size(); ++i) readings[i].exchange = exchanges[i];
+    const auto whole =
+        order.choices[0].streamed ? nullptr : std::make_shared<WholeChoices>(WholeChoices{readings.size()});
+    for (size_t i = 0; i < readings.size(); ++i) {
+      readings[i].exchange = exchanges[i];
+      readings[i].whole_choices = whole;
+    }
   }
   const auto line = readings.size() > 1 ? std::make_shared<ChoiceLine>() : nullptr;
   for (size_t i = 0; i < readings.size(); ++i)

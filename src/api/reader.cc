@@ -76,6 +76,7 @@ void ClientReader::let_go() {
 
 void ClientReader::count_unsent(size_t bytes) {
   unsent_bytes_ = bytes;
+  if (bytes == 0) piece_room_.reset();
   room_.resize(own_bytes_ + bytes);
 }
 
@@ -201,6 +202,10 @@ void ClientReader::on_ended(const Ended& ended, Micros now) {
   ended_ = true;
   finish_ = ended.finish;
   ended_length_ = ended.length;
+  if (WholeChoices* choices = reading_.whole_choices.get()) {
+    --choices->unfinished;
+    choices->bytes += bytes_of_whole();
+  }
   if (reading_.submitted_at != 0) front_.metrics.count_ending(finish_, now - reading_.submitted_at);
 }
 
@@ -237,6 +242,10 @@ ClientReader::Progress ClientReader::advance_unanswered(Micros now, std::string&
   if (cut_by_) return end_at_once(*cut_by_);
   if (piece) {
     count_unsent(piece->size());
+    // Its true size is counted now, in place of the guess.
+    WholeChoices* choices = reading_.whole_choices.get();
+    if (choices != nullptr) choices->bytes -= bytes_of_whole();
+    if (piece_room_) piece_room_->resize(choices != nullptr ? choices->bytes : 0);
     const Progress progress = send(*piece, now);
     return progress == Progress::kDone ? progress : Progress::kMoreToWrite;
   }
@@ -260,7 +269,9 @@ ClientReader::Progress ClientReader::advance_unanswered(Micros now, std::string&
   }
   // A Response object can say that it failed; a completion cannot.
   if (!is_complete(finish_) && !worded_as_response_) return refuse_request(error_of(finish_, reading_.id));
-  return word_and_send(bytes_of_whole(), now, scratch);
+  const WholeChoices* choices = reading_.whole_choices.get();
+  if (choices != nullptr && choices->unfinished > 0) return Progress::kWaiting;
+  return word_and_send(choices != nullptr ? choices->bytes : bytes_of_whole(), now, scratch);
 }
 
 ClientReader::Progress ClientReader::advance_events(Micros now, std::string& scratch) {
@@ -271,6 +282,13 @@ ClientReader::Progress ClientReader::advance_events(Micros now, std::string& scr
   }
   due_ = {tokens_.size() - (ended_ || error_ ? 0 : pacer_.release(now)), ended_ || error_};
   size_t bytes = worded_ == 0 ? bytes_of_start() : 0;
+  // A choice's first piece is held until all have begun, so it must not be one that takes room.
+  if (!began_ && !worded_as_response_ && bytes > kLargePieceBytes) {
+    due_ = {};
+    scratch.clear();
+    send(scratch, now);
+    return Progress::kMoreToWrite;
+  }
   if (ended_) {
     const size_t end_bytes =
         worded_as_response_ ? kClosingEventsOfAResponse * bytes_of_whole() : tokens_.size() * kBytesPerToken;
@@ -305,11 +323,18 @@ ClientReader::Progress ClientReader::word_and_send(size_t bytes, Micros now, std
     if (scratch.size() > kUncountedBytes) count_unsent(scratch.size());
     return send(scratch, now);
   }
-  if (!room_.try_resize_large(own_bytes_ + bytes)) return wait_for_room(now);
-  room_.note_served(now);
+  if (!take_room_for_piece(bytes, now)) return wait_for_room(now);
   room_wanted_at_ = kNever;
   away_ = true;
   return Progress::kToBeWorded;
+}
+
+bool ClientReader::take_room_for_piece(size_t bytes, Micros now) {
+  WholeChoices* choices = reading_.whole_choices.get();
+  if (choices != nullptr) piece_room_ = choices->room.lock();
+  if (!piece_room_) piece_room_ = std::make_shared<RoomShare>(front_.room, reading_.caller->owner());
+  if (choices != nullptr) choices->room = piece_room_;
+  return piece_room_->try_take_for_answer(bytes, now);
 }
 
 ClientReader::Progress ClientReader::wait_for_room(Micros now) {

@@ -12,6 +12,14 @@
 
 namespace moehub {
 
+// Choices that go out as one object. They take their room together once all have ended, since one that held
+// room while another waited for some could do so for ever.
+struct WholeChoices {
+  size_t unfinished = 0;
+  size_t bytes = 0;
+  std::weak_ptr<RoomShare> room;
+};
+
 // What a client wants from a stream.
 struct Reading {
   enum class Form : uint8_t {
@@ -31,7 +39,8 @@ struct Reading {
   Caller::Slot slot;
   bool slot_outlasts_client = false;     // the stream goes on, and counts against its key
   std::shared_ptr<RoomShare> paid_room;  // for a submitted request, until it is acknowledged
-  Micros submitted_at = 0;               // 0 unless this request made the stream
+  std::shared_ptr<WholeChoices> whole_choices;
+  Micros submitted_at = 0;  // 0 unless this request made the stream
   // If set, the snapshot or the refusal goes here, not to the client.
   std::function<void(ApiResult<EarlierStream>)> take_snapshot;
   // If set, this answers the client, given how many streams are erased.
@@ -93,6 +102,7 @@ class ClientReader {
   Progress advance_unanswered(Micros now, std::string& scratch);
   Progress advance_events(Micros now, std::string& scratch);
   Progress word_and_send(size_t bytes, Micros now, std::string& scratch);
+  bool take_room_for_piece(size_t bytes, Micros now);
   Progress wait_for_room(Micros now);
   void word(std::string& out);
   Progress send(std::string& text, Micros now);
@@ -142,6 +152,7 @@ class ClientReader {
   // While it is away, another thread uses what has come so far, and whatever comes meanwhile waits.
   bool away_ = false;
   std::vector<std::function<void()>> came_meanwhile_;
+  std::shared_ptr<RoomShare> piece_room_;  // from asking for it until the piece has been sent
   std::optional<std::string> large_piece_;
   size_t unsent_bytes_ = 0;  // of the room, until the exchange has sent them
 

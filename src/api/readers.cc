@@ -80,6 +80,7 @@ void Readers::submit(Reading reading, Submission submission, std::shared_ptr<Cho
   const auto [id, entry] = add(std::move(reading));
   if (!line) return send_submission(id, entry, std::move(submission));
   entry.line = std::move(line);
+  entry.line->add(id);
   entry.choice = std::make_unique<Submission>(std::move(submission));
   ask_for_choice(id);
 }
@@ -91,6 +92,16 @@ void Readers::ask_for_choice(std::optional<ReaderId> id) {
     entry.steps_when_asked = entry.line->on_asked();
     send_submission(*id, entry, *entry.choice);
   });
+}
+
+// An answer begins only once all its choices have. Until then only those can tell the client of an error.
+void Readers::fail_unopened_choices(const Entry& failed, const ApiError& error) {
+  if (!failed.line || failed.choice) return;
+  for (const ReaderId id : failed.line->all()) {
+    update(id, [&](Entry& entry) {
+      if (entry.choice) entry.reader.fail(error);
+    });
+  }
 }
 
 void Readers::send_submission(ReaderId id, Entry& entry, Submission submission) {
@@ -207,8 +218,12 @@ void Readers::on_delivered(const Delivered& delivered) {
 void Readers::on_ended(const Ended& ended) {
   update(ended.reader, [&](Entry& entry) {
     entry.attached = false;
-    if (entry.line) ask_for_choice(entry.line->on_ended());
     Reading& reading = entry.reader.reading();
+    if (entry.line && is_complete(ended.finish)) ask_for_choice(entry.line->on_ended());
+    if (!is_complete(ended.finish)) fail_unopened_choices(entry, error_of(ended.finish, reading.id));
+    if (reading.whole_choices && reading.whole_choices->unfinished == 1) {
+      for (const ReaderId id : entry.line->all()) update(id, [](Entry&) {});
+    }
     if (!entry.cancelling || reading.form == Reading::Form::kEnding)
       return entry.reader.on_ended(ended, clock_.now());
     Reading next = std::move(reading);
@@ -234,6 +249,7 @@ void Readers::on_refused(const Refused& refused) {
     entry.attached = false;
     entry.interrupted =
         refused.why != Refusal::kNotFound && refused.why != Refusal::kWrongModel && !entry.unconfirmed;
+    fail_unopened_choices(entry, error_of(refused, entry.reader));
     if (refused.why == Refusal::kNotFound && entry.reader.opened())
       return entry.reader.cut_off(unknown_stream());
     fail(entry, error_of(refused, entry.reader));

@@ -73,6 +73,7 @@ class Readers final : public Actor, private RelayListener {
   std::pair<ReaderId, Entry&> add(Reading&& reading);
   void send_submission(ReaderId id, Entry& entry, Submission submission);
   void ask_for_choice(std::optional<ReaderId> id);
+  void fail_unopened_choices(const Entry& failed, const ApiError& error);
   // Calls `change` on the reader if it is still here, and has it advanced in the next poll.
   template <typename Change>
   void update(ReaderId id, Change&& change);

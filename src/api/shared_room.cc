@@ -14,15 +14,20 @@ RoomShare::RoomShare(std::shared_ptr<SharedRoom> room, OwnerId owner)
 RoomShare::~RoomShare() {
   const std::lock_guard lock(room_->mutex_);
   count(0);
+  use_->answers -= is_answer_;
   if (--use_->shares == 0) room_->owners_.erase(owner_);
+}
+
+bool RoomShare::fits_within(size_t bytes, size_t limit) const {
+  const size_t own_beside = use_->bytes - bytes_;
+  const size_t all_beside = room_->total_ - bytes_;
+  return bytes <= bytes_ || all_beside + own_beside + 2 * bytes <= limit ||
+         (own_beside == 0 && all_beside < limit / 2);
 }
 
 bool RoomShare::try_resize_within(size_t bytes, size_t limit) {
   const std::lock_guard lock(room_->mutex_);
-  const size_t own_beside = use_->bytes - bytes_;
-  const size_t all_beside = room_->total_ - bytes_;
-  const bool fits = bytes <= bytes_ || all_beside + own_beside + 2 * bytes <= limit ||
-                    (own_beside == 0 && all_beside < limit / 2);
+  const bool fits = fits_within(bytes, limit);
   if (fits) count(bytes);
   return fits;
 }
@@ -38,9 +43,15 @@ void RoomShare::count(size_t bytes) {
   room_->total_ += bytes - before;
 }
 
-void RoomShare::note_served(Micros now) {
+bool RoomShare::try_take_for_answer(size_t bytes, Micros now) {
+  if (is_answer_) return true;
   const std::lock_guard lock(room_->mutex_);
+  is_answer_ = fits_within(bytes, large_limit()) || (use_->answers == 0 && room_->total_ < room_->capacity_);
+  if (!is_answer_) return false;
+  count(bytes);
+  ++use_->answers;
   use_->served_at = now;
+  return true;
 }
 
 Micros RoomShare::owner_served_at() const {

@@ -23,6 +23,7 @@ class SharedRoom {
   struct Use {
     size_t shares = 0;
     size_t bytes = 0;
+    size_t answers = 0;
     Micros served_at = 0;
   };
 
@@ -44,24 +45,27 @@ class RoomShare {
   // else while the room is half empty, so no request is refused for ever.
   [[nodiscard]] bool try_resize(size_t bytes) { return try_resize_within(bytes, room_->capacity_); }
   // The same without the room's last quarter, which is kept for small needs.
-  [[nodiscard]] bool try_resize_large(size_t bytes) {
-    return try_resize_within(bytes, room_->capacity_ / 4 * 3);
-  }
+  [[nodiscard]] bool try_resize_large(size_t bytes) { return try_resize_within(bytes, large_limit()); }
   // For memory that is in use already.
   void resize(size_t bytes);
 
-  // So that the owner's requests that wait for room can tell whether their turn is coming.
-  void note_served(Micros now);
+  // Like try_resize_large(), and true again once it has been. Sending an answer is what frees a reader's
+  // room, so an owner that has no other answer under way may take whatever is left, and more.
+  [[nodiscard]] bool try_take_for_answer(size_t bytes, Micros now);
+  // When that last succeeded, so that those who wait can tell whether their turn is coming.
   Micros owner_served_at() const;
 
  private:
   bool try_resize_within(size_t bytes, size_t limit);
+  size_t large_limit() const { return room_->capacity_ / 4 * 3; }
+  bool fits_within(size_t bytes, size_t limit) const;
   void count(size_t bytes);
 
   const std::shared_ptr<SharedRoom> room_;
   const OwnerId owner_;
   SharedRoom::Use* use_ = nullptr;
   size_t bytes_ = 0;
+  bool is_answer_ = false;
 };
 
 }  // namespace moehub

@@ -10,7 +10,6 @@ namespace moehub {
 namespace {
 
 using nlohmann::json;
-using testing::HasSubstr;
 
 TEST(SharedRoom, GivesOneOwnerHalfAndTheNextHalfOfTheRest) {
   const auto room = std::make_shared<SharedRoom>(1000);
@@ -56,11 +55,12 @@ TEST_F(ApiBounds, WritesNothingAfterTheEndOfAnAnswerWhoseStreamGoesOn) {
   start(file_);
   const ClientPtr client = ask(key, {{"background", true}});
   const Submit submit = accept();
-  ASSERT_TRUE(revoke_key(file_, "ann"));
-  network_.run_for(2 * kSecond);
+  reply(Delivered{submit.reader, /*first_index=*/5, {300}});
   ASSERT_TRUE(client->complete);
+  ASSERT_EQ(control_.count<Detach>(), 0);
   reply(Delivered{submit.reader});
-  EXPECT_THAT(client->response.body, testing::Not(HasSubstr("computing")));
+  network_.run_for(30 * kSecond);
+  EXPECT_EQ(client->writes, 2);
 }
 
 TEST_F(ApiBounds, ARevocationDoesNotWaitForTheKeepAlivePeriod) {
@@ -113,18 +113,18 @@ TEST_F(ApiBounds, AnAnswerWaitsForItsKeysRoomButNotForEver) {
 }
 
 TEST_F(ApiBounds, ManyShortChoicesThatNobodyTakesCountToo) {
+  const std::vector<Token> tokens(100, 300);
   start({}, {.readers_bytes = 8 << 20});
-  const std::vector<Token> tokens(3000, 300);
   size_t unread_bytes = 0;
   for (int round = 0; round < 100; ++round) {
     control_.clear();
     const ClientPtr client =
-        call("POST", "/v1/completions",
-             {{"prompt", "hi"}, {"n", 20}, {"max_tokens", 3000}, {"return_token_ids", true}});
+        call("POST", "/v1/completions", {{"prompt", "hi"}, {"n", 20}, {"max_tokens", 100}, {"stream", true}});
     if (client->complete) break;
     client->stalled = true;
+    // As for a retry, whose streams have ended.
     for (const Submit& submit : control_.all<Submit>()) {
-      reply(Opened{submit.reader, submit.id, submit.request});
+      reply(Opened{submit.reader, submit.id, submit.request, 100, true});
       finish_with(submit.reader, tokens, Finish::kLength);
     }
     unread_bytes += client->response.body.size();
@@ -203,6 +203,38 @@ TEST_F(ApiBounds, AListIsRefusedOnlyIfNoneOfItsChoicesGetsOn) {
   ASSERT_EQ(control_.count<Submit>(), 3);
   finish_with(accept().reader, {2}, Finish::kStop);
   EXPECT_EQ(served->json()["choices"].size(), 2);
+}
+
+TEST_F(ApiBounds, AStreamedListThatHasNotBegunTellsOfAChoiceThatFails) {
+  start();
+  for (const bool stalls : {true, false}) {
+    control_.clear();
+    const ClientPtr client =
+        call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}, {"stream", true}});
+    const Submit first = control_.all<Submit>().front();
+    reply(Opened{first.reader, first.id, first.request});
+    reply(Refused{last<Submit>().reader, Refusal::kOverloaded, "full"});
+    stalls ? reply(Refused{first.reader, Refusal::kStalled, "no progress"})
+           : reply(Ended{first.reader, Finish::kCancelled});
+    ASSERT_TRUE(client->complete);
+    EXPECT_EQ(client->json()["error"]["code"], stalls ? "stalled" : "cancelled");
+  }
+}
+
+TEST_F(ApiBounds, AnswersThatTogetherAreMoreThanTheRoomAreAllSent) {
+  start({}, {.readers_bytes = 1 << 20});
+  const std::vector clients{
+      call("POST", "/v1/completions", {{"prompt", "a"}, {"n", 4}, {"max_tokens", kTokens}}),
+      call("POST", "/v1/completions", {{"prompt", "b"}, {"n", 4}, {"max_tokens", kTokens}})};
+  const std::vector<Submit> submits = control_.all<Submit>();
+  for (const Submit& submit : submits) reply(Opened{submit.reader, submit.id, submit.request});
+  for (const size_t index : {0, 4, 1, 5, 2, 6, 3, 7})
+    finish_with(submits.at(index).reader, tokens_, Finish::kLength);
+  network_.run_for(kSecond);
+  for (const ClientPtr& client : clients) {
+    ASSERT_EQ(client->response.status, 200);
+    EXPECT_EQ(client->json()["usage"]["completion_tokens"], 4 * kTokens);
+  }
 }
 
 TEST_F(ApiBounds, AListPastAKeysLimitIsRefusedForGoodAndNoRefusedListIsCharged) {
