@@ -2,7 +2,7 @@
 
 Rank 1, fixed.
 
-This was a known limit, which a review of the documents listed. It was reproduced with an unchanged gateway that had a
+This was a known limit, which a model's review of the documents listed. It was reproduced with an unchanged gateway that had a
 keys file of its own: with a forged key it read and erased a user's stream, and drained a worker. The bad requests were
 shown in unit tests only, since no unchanged program sends one.
 
@@ -14,6 +14,9 @@ cannot make a key up.
 
 A coordinator checks each request against all that the parser ensures, before saving it and again before computing it. A
 saved one that fails is cancelled. An API lane checks a request, and its presentation, before wording it.
+
+Links now carry frames of up to 256 MiB, and at first a gateway's were checked against its 16 MiB only once they were whole.
+A model's review of the tests found that. They are refused by their header again.
 
 **What remains.** Whoever controls a gateway can use the keys that clients send to it, past their limits. Its secret still
 shows the status, and lets its holder load a coordinator with questions.

@@ -199,8 +199,8 @@ class AsioDoor final : public Door {
     if (const auto received = link.receive(scratch_); !received)
       return give_up(*attempt, received.error().message);
     if (attempt->dialling && link.established() && !attempt->greeted) greet(*attempt);
-    const std::optional<Frame> frame = link.frames().next();
-    if (!frame && !link.frames().broken()) return write_and_wait(attempt);
+    const std::optional<Frame> frame = link.next_frame();
+    if (!frame && !link.frame_too_large()) return write_and_wait(attempt);
 
     const Result<Hello> hello =
         check_hello(frame && frame->kind == kHelloFrame ? frame->body : ByteView(), options_.identity);

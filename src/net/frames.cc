@@ -34,12 +34,12 @@ void FrameReader::feed(ByteView bytes) {
   buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
 }
 
-std::optional<Frame> FrameReader::next() {
+std::optional<Frame> FrameReader::next(size_t most_bytes) {
   ByteView rest = ByteView(buffer_).subspan(consumed_);
   uint32_t size = 0;
   MessageKind kind = 0;
   if (!wire::decode_prefix(rest, size) || !wire::decode_prefix(rest, kind)) return {};
-  broken_ = size > kMaxFrameBytes;
+  broken_ = size > most_bytes;
   if (broken_ || rest.size() < size) return {};
   consumed_ += kFrameHeaderBytes + size;
   return Frame{kind, rest.first(size)};

@@ -34,8 +34,8 @@ class FrameReader {
   // Invalidates the bodies of earlier frames.
   void feed(ByteView bytes);
   // Nothing until a whole frame has been fed.
-  std::optional<Frame> next();
-  // A frame claimed more than kMaxFrameBytes. Nothing after it is returned.
+  std::optional<Frame> next(size_t most_bytes = kMaxFrameBytes);
+  // A frame claimed more than `most_bytes`. Nothing after it is returned.
   bool broken() const { return broken_; }
 
  private:

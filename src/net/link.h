@@ -25,9 +25,12 @@ class Link {
   bool established() const { return tls_.established(); }
   bool from_gateway() const { return tls_.from_gateway(); }
 
-  // One read through `scratch` into frames(). The error is empty if the connection merely ended.
+  // One read through `scratch` into next_frame(). The error is empty if the connection merely ended.
   Result<Received> receive(std::span<uint8_t> scratch);
-  FrameReader& frames() { return frames_; }
+  std::optional<Frame> next_frame() {
+    return frames_.next(from_gateway() ? kMaxMessageBytes : kMaxFrameBytes);
+  }
+  bool frame_too_large() const { return frames_.broken(); }
 
   void encrypt(ByteView frames) { tls_.encrypt(frames); }
   // One write of what has been encrypted. Returns how much the kernel took.

@@ -197,10 +197,9 @@ bool Peers::read(Peer& peer, Link& link, Micros previous_look) {
 bool Peers::hold_frames(Peer& peer, Link& link, Micros arrived, Micros previous_look) {
   batch_.clear();
   std::optional<uint32_t> stamp;
-  while (const std::optional<Frame> frame = link.frames().next()) {
+  while (const std::optional<Frame> frame = link.next_frame()) {
     if (frame->kind >= kFirstMessageKind) {
-      if (link.from_gateway() && (!gateway_may_send(frame->kind) || frame->body.size() > kMaxMessageBytes))
-        return false;
+      if (link.from_gateway() && !gateway_may_send(frame->kind)) return false;
       batch_.push_back({*frame, stamp.value_or(0)});
     } else if (frame->kind != kStampFrame || !wire::decode(frame->body, stamp.emplace())) {
       return false;
@@ -212,7 +211,7 @@ bool Peers::hold_frames(Peer& peer, Link& link, Micros arrived, Micros previous_
     peer.last_due = std::max(peer.last_due, own_arrival + delay_);
     arrived_.hold(peer.last_due, {peer.address, frame.kind, frame.body});
   }
-  return !link.frames().broken();
+  return !link.frame_too_large();
 }
 
 void Peers::drop_links(Peer& peer) {

@@ -26,15 +26,17 @@ RC_GTEST_PROP(FrameReader, ReturnsTheSameFramesHoweverTheStreamIsCut, (const Mes
 }
 
 TEST(FrameReader, RefusesAnOversizedFrameFromItsHeaderAlone) {
-  Bytes stream;
-  wire::encode(static_cast<uint32_t>(kMaxFrameBytes + 1), stream);
-  wire::encode(MessageKind{0x0101}, stream);
-  append_frame(stream, 0x0101, {});
-  FrameReader reader;
-  reader.feed(stream);
-  EXPECT_FALSE(reader.next());
-  EXPECT_TRUE(reader.broken());
-  EXPECT_FALSE(reader.next());
+  for (const size_t limit : {kMaxMessageBytes, kMaxFrameBytes}) {
+    Bytes stream;
+    wire::encode(static_cast<uint32_t>(limit + 1), stream);
+    wire::encode(MessageKind{0x0101}, stream);
+    append_frame(stream, 0x0101, {});
+    FrameReader reader;
+    reader.feed(stream);
+    EXPECT_FALSE(reader.next(limit));
+    EXPECT_TRUE(reader.broken());
+    EXPECT_FALSE(reader.next(limit));
+  }
 }
 
 TEST(DelayLine, ReleasesByTimeAndThenByArrival) {
