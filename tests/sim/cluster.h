@@ -123,7 +123,6 @@ class SimCluster {
   std::function<void(SimNode&)> on_coordinator_crash;
   std::function<void(TokenMade&)> miscompute;  // sees each token of a broken machine
   std::vector<std::function<void(Address to, const Envelope&)>> observers;  // of every message sent
-  bool disk_rolled_back = false;
   bool disk_was_damaged = false;
   std::vector<Outage> outages;
   std::vector<std::string> violations;

@@ -293,7 +293,6 @@ void Faults::cut_the_log() {
   if (!may_corrupt(node)) return crash();
   MOEHUB_PROBE("fault.cut_log");
   cluster_.note("cut the log of {}", node.name);
-  cluster_.disk_rolled_back = true;
   node.disk.left_at_reopening = node.disk.contents;
   std::vector<SimNode*> peers = cluster_.coordinators;
   std::erase(peers, &node);
@@ -344,7 +343,6 @@ bool Faults::replace_disk(SimNode& node, std::map<std::string, Bytes> contents) 
   if (wiped) MOEHUB_PROBE("fault.wiped_disk");
   if (!wiped) MOEHUB_PROBE("fault.rolled_back_disk");
   cluster_.note("{} {}", wiped ? "wipe" : "roll back", node.name);
-  cluster_.disk_rolled_back |= !wiped;
   node.disk_damaged = true;  // the crash looked again
   const bool copied = !wiped && (declares_ || dice_.one_in(3));
   if (copied) MOEHUB_PROBE("fault.copied_files");
