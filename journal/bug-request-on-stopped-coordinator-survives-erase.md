@@ -2,7 +2,7 @@
 
 Rank 2, fixed.
 
-It was a lead from reading the code, and a unit test confirmed it.
+A model suspected it from reading the code, and a unit test confirmed it.
 
 Erasing a key's streams erased those that a majority listed. A request whose outcome was unknown could be on one absent
 member, which later passed it on.
