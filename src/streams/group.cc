@@ -40,7 +40,9 @@ ReplicaGroup::ReplicaGroup(std::vector<NodeId> members, Micros max_clock_skew, c
 Result<> ReplicaGroup::start(std::optional<Standing> stored, bool salvaged, uint64_t place) {
   Result<Standing> resumed = resume_standing(standing_, std::move(stored), salvaged, place);
   if (!resumed) return tl::unexpected(resumed.error());
-  standing_ = std::move(*resumed);
+  former_standing_ = std::move(*resumed);
+  standing_ = former_standing_.members == standing_.members ? former_standing_
+                                                            : regrouped(standing_, former_standing_);
   look_for_former_group();
   if (standing_.disk != DiskState::kIntact) {
     if (standing_.boots.size() == kBootsKept) standing_.boots.erase(standing_.boots.begin());
@@ -324,7 +326,7 @@ Trust ReplicaGroup::trust_for(const RecordOrigin& origin) const {
 const Standing& ReplicaGroup::begin_commit() {
   committing_counter_ = ++standing_.write_counters[self_];
   standing_changed_ = false;
-  return standing_;
+  return awaits_former_group() ? former_standing_ : standing_;
 }
 
 }  // namespace moehub

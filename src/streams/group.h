@@ -133,6 +133,7 @@ class ReplicaGroup {
   std::mt19937_64 random_;
   uint64_t boot_;
   Standing standing_;
+  Standing former_standing_;  // stored while that group is awaited, so a wrong cluster file changes nothing
   Seat self_ = 0;
   std::vector<Peer> peers_;  // by member, with a place for this one
   GroupClock time_;

@@ -18,27 +18,6 @@ void suspect(Standing& standing) {
   standing.boots.clear();
 }
 
-Standing regrouped(Standing blank, const Standing& stored) {
-  MOEHUB_PROBE("records.regrouped");
-  for (size_t seat = 0; seat < blank.members.size(); ++seat) {
-    const NodeId member = blank.members[seat];
-    const auto old = std::ranges::find(stored.members, member == blank.self ? stored.self : member);
-    if (old != stored.members.end())
-      blank.write_counters[seat] = stored.write_counters[old - stored.members.begin()];
-  }
-  blank.disk = DiskState::kBehind;
-  blank.provenance = stored.provenance;
-  // A folder that was never used under its last names still belongs to those before.
-  std::optional<FormerGroup>& former = blank.provenance->former;
-  if (!former || !former->awaited) {
-    former = FormerGroup{stored.members, stored.self, stored.disk == DiskState::kIntact};
-  } else if (former->members == blank.members && former->self == blank.self) {
-    former.reset();
-  }
-  spdlog::warn("the stream store was written by a group with other coordinators, and is being taken over");
-  return blank;
-}
-
 }  // namespace
 
 Standing blank_standing(std::vector<NodeId> members, NodeId self) {
@@ -50,7 +29,7 @@ Standing blank_standing(std::vector<NodeId> members, NodeId self) {
   return blank;
 }
 
-Result<Standing> resume_standing(Standing blank, std::optional<Standing> stored, bool salvaged,
+Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> stored, bool salvaged,
                                  uint64_t place) {
   if (stored && stored->members == blank.members && stored->self != blank.self) {
     // A damaged store may have held a peer's file.
@@ -65,7 +44,22 @@ Result<Standing> resume_standing(Standing blank, std::optional<Standing> stored,
     spdlog::warn("the stream store's files have been copied or replaced; older streams wait for every peer");
   }
   if (salvaged || copied) suspect(standing);
-  return standing.members == blank.members ? standing : regrouped(std::move(blank), standing);
+  return standing;
+}
+
+Standing regrouped(Standing blank, const Standing& stored) {
+  MOEHUB_PROBE("records.regrouped");
+  for (size_t seat = 0; seat < blank.members.size(); ++seat) {
+    const NodeId member = blank.members[seat];
+    const auto old = std::ranges::find(stored.members, member == blank.self ? stored.self : member);
+    if (old != stored.members.end())
+      blank.write_counters[seat] = stored.write_counters[old - stored.members.begin()];
+  }
+  blank.disk = DiskState::kBehind;
+  blank.provenance = Provenance{stored.provenance->place,
+                                FormerGroup{stored.members, stored.self, stored.disk == DiskState::kIntact}};
+  spdlog::warn("the stream store was written by a group with other coordinators, and is being taken over");
+  return blank;
 }
 
 bool holds_former_streams(const FormerGroup& own, const std::vector<FormerGroup>& peers) {

@@ -31,10 +31,12 @@ struct Standing {
 
 Standing blank_standing(std::vector<NodeId> members, NodeId self);
 
-// The standing that `blank`'s member starts with, given what its disk held. A disk that was salvaged, copied
-// or written by other members counts as an older copy. Refuses a peer's disk.
-Result<Standing> resume_standing(Standing blank, std::optional<Standing> stored, bool salvaged,
+// What the disk of `blank`'s member held, which may name other members. One that was salvaged or copied
+// counts as an older copy. Refuses a peer's disk.
+Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> stored, bool salvaged,
                                  uint64_t place);
+// The standing of a disk that other members wrote, which counts as an older copy too.
+Standing regrouped(Standing blank, const Standing& stored);
 
 // Whether the folders of these members, `own` among them, hold all that its former group saved.
 bool holds_former_streams(const FormerGroup& own, const std::vector<FormerGroup>& peers);

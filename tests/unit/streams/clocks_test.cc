@@ -130,12 +130,15 @@ TEST_F(Clocks, AMemberThatFindsAWholeAnswerOnItsDiskDoesNotDateItsEndingAlone) {
   wait();
   for (uint32_t index = 0; index < kMaxTokens; ++index)
     a_->append(kId, index, true_token(kId, index), index + 1 == kMaxTokens ? Finish::kLength : Finish::kNone);
-  a_.disk.min_latency = a_.disk.max_latency = 50 * kMillisecond;
+  b_.disk.min_latency = b_.disk.max_latency = 50 * kMillisecond;
   ASSERT_TRUE(network_.run_until([&] { return ending(a_) == Finish::kLength; }));
   set_clock(a_, -kHours);
+  network_.isolate(a_.node);
   restart(a_);
   wait();
+  EXPECT_EQ(a_->health().finished_records, 0);
   set_clock(a_, 0);
+  network_.heal();
   c_.start();
   expect_stream_everywhere();
 }

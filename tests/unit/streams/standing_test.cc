@@ -226,7 +226,12 @@ TEST_F(Regrouping, OneOfThreeGoesOnAloneOnlyWhenToldAndMayThenGrow) {
 TEST_F(Regrouping, AStartWithTheWrongClusterFileCanBeTakenBack) {
   SimMember& mistaken = *regroup({{1, &a_}})[0];
   mistaken.crash();
-  expect_streams_on(regroup({{1, &mistaken}, {2, &b_}, {3, &c_}}));
+  b_.start();
+  restart(a_, mistaken.disk.contents);
+  wait();
+  EXPECT_FALSE(a_->health().disk_suspect);
+  ASSERT_EQ(open(a_, kFinished), std::nullopt);
+  EXPECT_EQ(saved(a_, kFinished), kMaxTokens);
 }
 
 }  // namespace
