@@ -178,7 +178,11 @@ void RecordTable::erase_if_covered(const StreamId& id) {
 }
 
 std::optional<Erasure> RecordTable::erasure_for(const StreamId& id) {
-  if (std::optional<Erasure> erasure = erasure_of(id)) return erasure;
+  if (std::optional<Erasure> erasure = erasure_of(id)) {
+    // The user wants it gone, even if it has expired only here.
+    erasure->expired_wall = 0;
+    return erasure;
+  }
   const std::optional<EndedEntry> held = entry_held(id);
   if (!held || has_passed(held->expires_wall)) return std::nullopt;
   Erasure erasure = erasure_from(id, *held, Cause::kErased);

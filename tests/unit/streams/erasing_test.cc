@@ -212,6 +212,20 @@ TEST_F(Erasing, ADenialAndAnAcknowledgementNeverBothSucceed) {
   EXPECT_EQ(outcomes.size(), 2);
 }
 
+TEST_F(Erasing, HoldsEvenIfTheMemberAskedThinksThatItHasExpired) {
+  finish();
+  wait();
+  // c sees only one of the two fast clocks, so its time stays behind.
+  network_.set_wall_skew(a_.node, 20 * kSecond);
+  network_.set_wall_skew(b_.node, 20 * kSecond);
+  network_.cut(a_.node, c_.node);
+  wait(kRetention - 15 * kSecond);
+  ASSERT_TRUE(c_->holds(kId));
+  ASSERT_EQ(erase(b_), 0);
+  wait(kSecond);
+  EXPECT_FALSE(c_->holds(kId));
+}
+
 TEST_F(Erasing, AnOwnerCanLeaveOnlySoManyErasuresOfUnknownIds) {
   uint64_t saved = 0;
   for (uint64_t n = 0; n < 10'100; ++n) {
