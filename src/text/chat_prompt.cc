@@ -108,16 +108,24 @@ Parsed<std::vector<Turn>> parse_turns(const json& messages, std::string_view fie
   return turns;
 }
 
-Parsed<> refuse_details_in(const json& messages, std::string_view field, const Tokenizer& tokenizer) {
-  const ChatTemplate* chat_template = tokenizer.chat_template();
-  for (size_t i = 0; chat_template != nullptr && messages.is_array() && i < messages.size(); ++i) {
+Parsed<> refuse_details_in(const json& body, const std::vector<Turn>& turns, const Tokenizer& tokenizer) {
+  const json& input = body.at("input");
+  if (tokenizer.chat_template() == nullptr || !input.is_array()) return {};
+  json details(turns.size(), json::object());
+  std::string first;
+  for (size_t i = 0; i < input.size(); ++i) {
     for (const char* detail : kMessageDetails) {
-      if (find_field(messages[i], detail) == nullptr || !chat_template->mentions(detail)) continue;
-      return refuse_field(fmt::format("{}[{}].{}", field, i, detail), "unsupported_parameter",
-                          "is only for /v1/chat/completions");
+      const json* value = find_field(input[i], detail);
+      if (value == nullptr) continue;
+      details[turns.size() - input.size() + i][detail] = *value;
+      if (first.empty()) first = fmt::format("input[{}].{}", i, detail);
     }
   }
-  return {};
+  const auto prompt_with = [&](const json* messages) {
+    return template_pieces({turns, "input", 0, messages}, body, tokenizer.chat_template()).value_or(Pieces{});
+  };
+  if (first.empty() || prompt_with(&details) == prompt_with(nullptr)) return {};
+  return refuse_field(first, "unsupported_parameter", "is only for /v1/chat/completions");
 }
 
 std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, const Tokenizer& tokenizer) {

@@ -17,8 +17,9 @@ struct Turn {
 // What else a message can tell a template. A Turn does not keep these.
 constexpr const char* kMessageDetails[] = {"name", "reasoning_content"};
 
-// For messages that will be kept as turns: refuses a detail that the model's template would read.
-Parsed<> refuse_details_in(const nlohmann::json& messages, std::string_view field,
+// For a response, whose `input` will be kept as the last of `turns`: refuses a detail that would change the
+// prompt.
+Parsed<> refuse_details_in(const nlohmann::json& body, const std::vector<Turn>& turns,
                            const Tokenizer& tokenizer);
 
 // `messages` is a chat's list, or the same list as the `input` of a response.

@@ -43,7 +43,6 @@ Result<ChatTemplate> ChatTemplate::compile(const std::string& source,
   try {
     std::vector<jinja::Lexeme> lexemes = jinja::lexemes_of(source);
     for (auto& [kind, text] : lexemes) {
-      if (kind != jinja::Lexeme::Kind::kText) chat.words_.insert(text);
       if (kind == jinja::Lexeme::Kind::kText || kind == jinja::Lexeme::Kind::kString) {
         text = chat.with_controls_marked(text);
       }

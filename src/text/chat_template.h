@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -20,6 +19,8 @@ class ChatTemplate {
   struct Piece {
     std::string text;
     std::optional<Token> control;  // follows the text
+
+    bool operator==(const Piece&) const = default;
   };
 
   // Tries some chats, and refuses by name whatever they need and we lack. `token_variables` are such as
@@ -32,9 +33,6 @@ class ChatTemplate {
   // `now_s` is what strftime_now() formats, in UTC; for 0 it gives "unknown".
   Result<std::vector<Piece>> render(const nlohmann::json& variables, int64_t now_s) const;
 
-  // Whether its tags have this name or string anywhere.
-  bool mentions(const std::string& word) const { return words_.contains(word); }
-
  private:
   ChatTemplate() = default;
   std::string with_controls_marked(std::string_view text) const;
@@ -42,7 +40,6 @@ class ChatTemplate {
   Result<> try_chats() const;
 
   jinja::Program program_;
-  std::set<std::string> words_;
   std::map<Token, std::string> control_tokens_;
   nlohmann::json token_variables_ = nlohmann::json::object();
 };

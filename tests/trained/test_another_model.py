@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 from harness import Cluster, moehub, wait_until
 from random_checkpoints import byte_tokenizer, write_checkpoint
 
@@ -58,6 +59,18 @@ def test_finished_streams_read_the_same_everywhere_or_are_refused(tmp_path):
         change_model(cluster, imported(tmp_path, "other", [END], swapped))
         for front in fronts:
             assert front.resume(streams[0].stream_id).json()["error"]["code"] == "wrong_model"
+
+
+@pytest.mark.xfail(strict=True, reason="an end token spells nothing, so the vocabulary counts as another")
+def test_a_finished_stream_outlasts_a_plain_added_token_becoming_an_end_token(tmp_path):
+    tokenizer = byte_tokenizer()
+    next(token for token in tokenizer["added_tokens"] if token["id"] == END_OF_TURN)["special"] = False
+    with Cluster(
+        tmp_path, "--gateway", model=imported(tmp_path, "old", [END], tokenizer), workers=2
+    ) as cluster:
+        stream = cluster.gateway.stream(favouring(LETTER)).read()
+        change_model(cluster, imported(tmp_path, "new", [END, END_OF_TURN], tokenizer))
+        assert cluster.gateway.resume(stream.stream_id).status == 200
 
 
 def test_an_unfinished_stream_gives_its_saved_tokens_and_then_an_error(tmp_path):

@@ -65,6 +65,11 @@ def test_what_would_be_dropped_is_refused_by_name(node, route, fields, named):
     assert refused.status == 400 and refused.json()["error"]["param"].endswith(named)
 
 
+def test_a_response_takes_a_detail_that_changes_nothing(node):
+    body = {"input": [user("hi", name="")], "max_output_tokens": 1}
+    assert node.post("/v1/responses", body).status == 200
+
+
 def truncated(node, turns, **fields):
     response = node.post("/v1/responses", {"input": turns, "truncation": "auto", "seed": 1} | fields).json()
     return response["usage"]["input_tokens"], response["max_output_tokens"]

@@ -81,9 +81,7 @@ Parsed<ParsedGeneration> parse_response(const json& body, const Served& served, 
   }
   const Parsed<std::vector<Turn>> all =
       conversation_of(body, recalled).and_then([&](std::vector<Turn> turns) {
-        return refuse_details_in(body.at("input"), "input", served.tokenizer).map([&] {
-          return std::move(turns);
-        });
+        return refuse_details_in(body, turns, served.tokenizer).map([&] { return std::move(turns); });
       });
   if (!all) return tl::unexpected(all.error());
   const auto parse_from = [&](size_t first) {
