@@ -58,7 +58,7 @@ TEST_F(ApiBounds, WritesNothingAfterTheEndOfAnAnswerWhoseStreamGoesOn) {
   reply(Delivered{submit.reader, /*first_index=*/5, {300}});
   ASSERT_TRUE(client->complete);
   ASSERT_EQ(control_.count<Detach>(), 0);
-  reply(Delivered{submit.reader});
+  reply(Delivered{submit.reader, /*first_index=*/1});
   network_.run_for(30 * kSecond);
   EXPECT_EQ(client->writes, 2);
 }
