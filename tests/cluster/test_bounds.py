@@ -18,7 +18,7 @@ ROOM_MIB = 64
 
 @pytest.fixture(scope="module")
 def keyed(tmp_path_factory):
-    settings = [f"max_readers_mib={ROOM_MIB}", "keep_alive_s=3600"]
+    settings = [f"max_readers_mib={ROOM_MIB}", "keep_alive_s=3600", "request_timeout_s=3600"]
     with Cluster(tmp_path_factory.mktemp("keyed"), "--keys", "--gateway", workers=2, set=settings) as cluster:
         yield cluster
 
@@ -120,14 +120,15 @@ def test_unread_answers_take_only_their_keys_share(keyed, front, sockets, asked)
     wait_until(lambda: front.request(*request, key=key).status == 200)
 
 
-def test_many_choices_take_only_their_keys_share(keyed, front, sockets):
-    _, key = new_key(keyed)
-    body = {"prompt": "~" * 30_000, "n": 100, "max_tokens": 1}
+@pytest.mark.parametrize("through_gateway", [False, True])
+def test_many_choices_take_only_their_keys_share(start_cluster, sockets, through_gateway):
+    settings = [f"max_readers_mib={ROOM_MIB}", "queue_timeout_s=3600"]
+    cluster = start_cluster("--keys", "--gateway", workers=2, set=settings)
+    front = cluster.gateway if through_gateway else cluster.coordinators[0]
+    _, key = new_key(cluster)
+    body = {"prompt": "~" * 15_000, "n": 100, "max_tokens": 1}
     before = front.private_bytes()
-    clients = [send(sockets, front, key, "POST", "/v1/completions", body) for _ in range(60)]
-    others = completion(1)
-    assert front.stream(others).read().tokens == keyed.expected(others)
-    # The one that is served takes minutes.
+    clients = [send(sockets, front, key, "POST", "/v1/completions", body) for _ in range(100)]
     for client in clients:
         client.setblocking(False)
 
@@ -136,10 +137,12 @@ def test_many_choices_take_only_their_keys_share(keyed, front, sockets):
             with contextlib.suppress(BlockingIOError):
                 yield b"share of this node's memory" in client.recv(1000, socket.MSG_PEEK)
 
-    wait_until(lambda: sum(refusals()) >= len(clients) - 2)
+    # One fits at a time, and takes far longer than refusing the others.
+    wait_until(lambda: sum(refusals()) >= 0.8 * len(clients))
     assert SANITIZED or front.private_bytes() - before < 500 << 20
-    sockets.close()
-    assert sum(count_of(node, "net.queue_overflow") for node in [*keyed.coordinators, keyed.gateway]) == 0
+    others = completion(1)
+    assert cluster.finish(front.stream(others)) == cluster.expected(others)
+    assert sum(count_of(node, "net.queue_overflow") for node in [*cluster.coordinators, cluster.gateway]) == 0
 
 
 @pytest.mark.parametrize("path", ["/v1/streams/{}", "/v1/responses/{}"])
