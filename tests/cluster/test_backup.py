@@ -59,7 +59,8 @@ def erase(node, stream):
 
 def test_one_backup_restores_a_whole_group(group):
     cluster, first = group.cluster, group.cluster.coordinators[0]
-    finished = group.node.stream(completion(1)).read()
+    finished = first.stream(completion(1)).read()
+    group.node.stream(completion(4)).read()  # for its usage counts
     unfinished = first.stream(LONG).read(3)
     unfinished.close()
 

@@ -79,7 +79,7 @@ class Simulation {
     if (!all_up && (!all_intact || clients_.only_votes_are_awaited())) {
       MOEHUB_PROBE("sim.operator_declared_a_loss");
       clients_.note_declared_loss();
-      if (await_audits(AdminAction::kAcceptLoss)) return;
+      if (await_audits(all_intact ? AdminAction::kDeclareLost : AdminAction::kAcceptLoss)) return;
     }
     cluster_.note_holdings();
     cluster_.violation("progress: service did not return after the faults healed");
@@ -90,7 +90,7 @@ class Simulation {
     const Micros began = network_.now();
     while (network_.now() - std::max(began, clients_.last_news_at()) < kRecoveryLimit) {
       for (const SimNode& node : cluster_.nodes) {
-        if ((action == AdminAction::kAcceptLoss) == !!node.process) continue;
+        if ((action == AdminAction::kUndrain) != !!node.process) continue;
         clients_.send_admin_command(*dice_.pick(cluster_.coordinators), action, node);
       }
       if (network_.run_until([&] { return clients_.audits_done(); }, kSecond)) return true;
