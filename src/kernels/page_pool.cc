@@ -4,7 +4,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
 
+#include "base/wiping.h"
 #include "kernels/layouts.h"
 
 namespace moehub {
@@ -93,6 +95,9 @@ void PagePool::give_back(uintptr_t start, size_t bytes) {
     spare_ -= longest;
     cold_ += longest;
   }
+  if (!is_wiping()) return;
+  for (const Range& kept : spare_& range_of(start, bytes))
+    std::memset(pointer_to(kept.lower()), 0, boost::icl::length(kept));
 }
 
 }  // namespace moehub

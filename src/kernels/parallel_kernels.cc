@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/wiping.h"
 #include "kernels/rows.h"
 
 namespace moehub {
@@ -53,7 +54,7 @@ void multiply_in_order(const Kernels& kernel, std::span<const Product> products)
 }
 
 void attend_in_order(const Kernels& kernel, std::span<const Attention> attentions) {
-  thread_local Rows<int32_t> scratch;
+  thread_local ThreadScratch<Rows<int32_t>> scratch;
   size_t most = 0;
   for (const Attention& attention : attentions) most = std::max(most, attention.scratch_values());
   scratch.reshape(1, most);

@@ -4,14 +4,25 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <new>
 #include <vector>
-
-#include <boost/align/aligned_allocator.hpp>
 
 #include "kernels/fixed_point.h"
 #include "kernels/layouts.h"
 
 namespace moehub {
+
+// Through operator delete, which a worker has overwrite the block.
+template <typename T>
+struct LineAllocator {
+  using value_type = T;
+
+  T* allocate(size_t count) {
+    return static_cast<T*>(operator new(count * sizeof(T), std::align_val_t{kCacheLine}));
+  }
+  void deallocate(T* block, size_t /*count*/) { operator delete(block, std::align_val_t{kCacheLine}); }
+  bool operator==(const LineAllocator&) const = default;
+};
 
 template <typename T>
 class Rows {
@@ -32,7 +43,7 @@ class Rows {
 
  private:
   size_t width_ = 0;
-  std::vector<T, boost::alignment::aligned_allocator<T, kCacheLine>> data_;
+  std::vector<T, LineAllocator<T>> data_;
 };
 
 // Each row's values are followed by an exponent byte a block: the form in which it crosses a wire.

@@ -4,6 +4,8 @@
 #include <chrono>
 #include <utility>
 
+#include "base/wiping.h"
+
 namespace moehub {
 namespace {
 
@@ -47,6 +49,12 @@ void ThreadPool::rouse() {
   round_.notify_one();
 }
 
+void ThreadPool::wipe_threads() {
+  ++wipes_;
+  ++round_;
+  round_.notify_all();
+}
+
 void ThreadPool::run(size_t count, const std::function<void(size_t)>& task) {
   if (in_use_.exchange(true)) {
     for (size_t index = 0; index < count; ++index) task(index);
@@ -66,7 +74,8 @@ void ThreadPool::run(size_t count, const std::function<void(size_t)>& task) {
 void ThreadPool::help(size_t seat) {
   this_seat = seat;
   if (own_work_ != nullptr) own_work_->prepare_thread();
-  for (uint32_t round = round_, runs = 0; !stopping_; round = round_) {
+  for (uint32_t round = round_, runs = 0, wipes = 0; !stopping_; round = round_) {
+    if (const uint32_t wanted = wipes_; std::exchange(wipes, wanted) != wanted) wipe_thread();
     if (own_work_ != nullptr && own_work_->run_some()) continue;
     // Only after a round is it likely that another follows at once.
     if (const uint32_t seen = std::exchange(runs, runs_); seen == runs) {

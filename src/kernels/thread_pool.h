@@ -37,6 +37,8 @@ class ThreadPool {
   static size_t seat();
   // Wakes one thread for its own work.
   void rouse();
+  // Has each of its threads call wipe_thread() once it is between tasks.
+  void wipe_threads();
   // Calls task(0) to task(count - 1), and returns when all have returned. They start in that order, so a task
   // may wait for an earlier one.
   void run(size_t count, const std::function<void(size_t)>& task);
@@ -56,6 +58,7 @@ class ThreadPool {
   alignas(kCacheLine) std::atomic<uint32_t> unfinished_ = 0;
   alignas(kCacheLine) std::atomic<uint32_t> round_ = 0;
   std::atomic<uint32_t> runs_ = 0;  // `round_` also counts rouse()
+  std::atomic<uint32_t> wipes_ = 0;
   std::atomic<bool> stopping_ = false;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/wiping.h"
 #include "kernels/parallel_kernels.h"
 #include "model/batch.h"
 #include "model/team_scratch.h"
@@ -23,7 +24,7 @@ struct Scratch {
 };
 
 Scratch& thread_scratch() {
-  thread_local Scratch scratch;
+  thread_local ThreadScratch<Scratch> scratch;
   return scratch;
 }
 
@@ -57,7 +58,7 @@ void Batch::share_rows(const LayerWeights& weights) {
   constexpr size_t kEnoughTiles = 100;
   const size_t most_rows = std::min(kMostRows, (rows() - 1) / pool_->threads() + 1);
   thread_local std::vector<RowRun> thread_runs[2];
-  thread_local Rows<int32_t> thread_qkv;
+  thread_local ThreadScratch<Rows<int32_t>> thread_qkv;
   auto& [together, alone] = thread_runs;
   Rows<int32_t>& qkv = thread_qkv;
   together.clear();

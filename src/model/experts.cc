@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/wiping.h"
 #include "kernels/parallel_kernels.h"
 #include "model/team_scratch.h"
 
@@ -39,7 +40,7 @@ struct ExpertScratch {
 };
 
 ExpertScratch& thread_scratch() {
-  thread_local ExpertScratch scratch;
+  thread_local ThreadScratch<ExpertScratch> scratch;
   return scratch;
 }
 
@@ -251,7 +252,7 @@ void run_side_by_side(const Expert* shared, const ExpertWeights& routed, const E
 
 void run_experts(const Expert* shared, const ExpertWeights* routed, const ExpertRows& rows) {
   if (routed && can_run_side_by_side(*routed, rows)) {
-    thread_local ExpertOutputs outputs;
+    thread_local ThreadScratch<ExpertOutputs> outputs;
     run_side_by_side(shared, *routed, rows, outputs);
     return add_up(outputs, shared ? 1 : 0, *routed, rows);
   }

@@ -18,6 +18,9 @@ class DelayLine {
   Micros next_due() const { return heap_.empty() ? kNever : heap_.front().due; }
   // Gives `actor` everything that is due. The actor must not call hold().
   void release(Micros now, Actor& actor);
+  void drop_buffers() {
+    for (Shelf& shelf : shelves_) shelf.bodies.shrink_to_fit();
+  }
 
  private:
   struct Item {

@@ -1,6 +1,7 @@
 #include "net/frames.h"
 
 #include <cstring>
+#include <utility>
 
 #include "base/check.h"
 
@@ -32,6 +33,10 @@ void FrameReader::feed(ByteView bytes) {
   }
   consumed_ = 0;
   buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
+}
+
+void FrameReader::drop_buffer() {
+  buffer_ = Bytes(buffer_.begin() + std::exchange(consumed_, 0), buffer_.end());
 }
 
 std::optional<Frame> FrameReader::next(size_t most_bytes) {

@@ -35,6 +35,8 @@ class FrameReader {
   void feed(ByteView bytes);
   // Nothing until a whole frame has been fed.
   std::optional<Frame> next(size_t most_bytes = kMaxFrameBytes);
+  // Frees the frames that have been returned.
+  void drop_buffer();
   // A frame claimed more than `most_bytes`. Nothing after it is returned.
   bool broken() const { return broken_; }
 

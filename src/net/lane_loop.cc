@@ -13,6 +13,7 @@
 
 #include "base/check.h"
 #include "base/parallel.h"
+#include "base/wiping.h"
 
 namespace moehub {
 namespace {
@@ -155,12 +156,27 @@ void LaneLoop::run() {
   prctl(PR_SET_TIMERSLACK, 1);
   take_short_turns();
   Micros deadline = 0;
+  Micros wipe_at = is_wiping() ? clock_.now() + kWipePeriod : kNever;
   while (!stopping_) {
-    sleep_until(deadline);
+    sleep_until(std::min(deadline, wipe_at));
     deliver();
     deadline = poll();
     flush();
+    if (looked_at_ < wipe_at) continue;
+    drop_buffers();
+    wipe_at = looked_at_ + kWipePeriod;
   }
+}
+
+void LaneLoop::drop_buffers() {
+  for (Actor* actor : actors_) actor->drop_buffers();
+  peers_.drop_buffers();
+  drop_scratch();
+  for (Bytes& outbox : outboxes_) outbox.shrink_to_fit();
+  opened_.messages.shrink_to_fit();
+  wipe_thread();
+  const std::lock_guard lock(mutex_);
+  mail_.messages.shrink_to_fit();
 }
 
 // Returns early when there is something to deliver. Whatever the sockets held has then been read.

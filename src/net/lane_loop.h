@@ -49,6 +49,7 @@ class LaneLoop final : public LaneHost, private Actor {
   void on_message(const Envelope& envelope) override;
   void on_link_down(Address peer) override;
   Micros poll() override;
+  void drop_buffers() override;
 
   void run();
   void sleep_until(Micros deadline);

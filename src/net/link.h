@@ -32,6 +32,8 @@ class Link {
   }
   bool frame_too_large() const { return frames_.broken(); }
 
+  void drop_buffer() { frames_.drop_buffer(); }
+
   void encrypt(ByteView frames) { tls_.encrypt(frames); }
   // One write of what has been encrypted. Returns how much the kernel took.
   Result<size_t> transmit();

@@ -238,6 +238,16 @@ void Peers::fail(Peer& peer) {
   peer.overflowed = false;
 }
 
+void Peers::drop_buffers() {
+  arrived_.drop_buffers();
+  for (auto& [address, peer] : peers_) {
+    peer.queue.shrink_to_fit();
+    for (Link* link : {peer.link.get(), peer.crossed.get()}) {
+      if (link) link->drop_buffer();
+    }
+  }
+}
+
 void Peers::add_traffic(Traffic& total) const {
   total.bytes_sent += bytes_sent_.get();
   total.bytes_received += bytes_received_.get();

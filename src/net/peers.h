@@ -44,6 +44,7 @@ class Peers {
   DelayLine& arrived() { return arrived_; }
   size_t link_count() const { return links_.get(); }
 
+  void drop_buffers();
   void close_all() { peers_.clear(); }
   void add_traffic(Traffic& total) const;
 

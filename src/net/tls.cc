@@ -122,6 +122,7 @@ TlsContext::TlsContext(std::string_view secret, bool gateway)
   SSL_CTX_set_num_tickets(context_, 0);
   SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context_, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_set_options(context_, SSL_OP_CLEANSE_PLAINTEXT);
   // An idle link then keeps 33 KB less.
   SSL_CTX_set_mode(context_, SSL_MODE_RELEASE_BUFFERS);
   BIO_meth_set_read(memory_, TlsCallbacks::read);

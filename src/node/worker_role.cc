@@ -2,6 +2,7 @@
 #include <optional>
 
 #include "api/monitor.h"
+#include "base/wiping.h"
 #include "node/background_loader.h"
 #include "node/checkpoint_folder.h"
 #include "node/roles.h"
@@ -47,7 +48,7 @@ uint64_t disk_reserve(const Settings& settings) {
   return (uint64_t{settings.min_free_disk_mib} + 2048) << 20;
 }
 
-class WorkerRole final : public NodeRole {
+class WorkerRole final : public NodeRole, private Actor {
  public:
   WorkerRole(const NodeSpec& spec, const ModelFolder& model, Network& network, bool has_data_dir)
       : network_(network),
@@ -61,6 +62,8 @@ class WorkerRole final : public NodeRole {
                 {compute_->threads() > 1 ? &compute_->pool() : nullptr, &*compute_,
                  has_data_dir ? &disk_ : nullptr, &*disk_thread_}) {
     for (Actor* actor : worker_.actors()) lane_.add(*actor);
+    lane_.add(*this);
+    begin_wiping();
   }
 
   // Their jobs belong to the actors.
@@ -81,6 +84,13 @@ class WorkerRole final : public NodeRole {
   bool drained() override { return worker_.agent().drained(); }
 
  private:
+  void on_message(const Envelope& /*envelope*/) override {}
+  Micros poll() override { return kNever; }
+  void drop_buffers() override {
+    compute_->pool().wipe_threads();
+    disk_thread_->pool().wipe_threads();
+  }
+
   MonitorReport ask_the_lane() {
     const auto report = std::make_shared<std::promise<MonitorReport>>();
     std::future<MonitorReport> answer = report->get_future();

@@ -50,6 +50,9 @@ class Transport {
     send_bytes(to, Message::kKind, scratch_);
   }
 
+ protected:
+  void drop_scratch() { Bytes().swap(scratch_); }
+
  private:
   Bytes scratch_;
 };
@@ -89,6 +92,8 @@ class Actor {
   // Does a bounded amount of work, and is cheap when there is none. Returns the Clock::now() at which to be
   // polled again at the latest.
   virtual Micros poll() = 0;
+  // Frees the storage that it keeps for reuse, now or when that is next idle. See base/wiping.h.
+  virtual void drop_buffers() {}
 };
 
 }  // namespace moehub

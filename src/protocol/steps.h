@@ -96,6 +96,7 @@ struct RunnerState {
   std::vector<uint64_t> serials;  // of that hub's batches that are here
   bool is_stuck = false;          // it has long been waiting for remote experts
   RunnerPace pace;
+  bool pieces_move = false;  // it has lately finished a piece of any hub's prompt or replay
 };
 
 // Counts as a use of the caches of streams that are waiting for something.

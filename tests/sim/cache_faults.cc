@@ -30,6 +30,18 @@ void Faults::restart_all_workers() {
   restart_together(cluster_.workers);
 }
 
+// Until the worker restarts or the cluster is healed. The others' restart makes streams want its checkpoints.
+void Faults::hang_checkpoint_disk() {
+  SimNode* worker = dice_.pick(cluster_.workers);
+  if (!worker->process) return;
+  MOEHUB_PROBE("fault.hung_checkpoint_disk");
+  cluster_.note("hang the disk of {}", worker->name);
+  worker->process->disk_executor->set_hung(true);
+  std::vector<SimNode*> others = cluster_.workers;
+  std::erase(others, worker);
+  if (dice_.one_in(2)) restart_together(others);
+}
+
 // Only a restart makes a worker read its files. Those that run on meanwhile still believe in what they wrote.
 void Faults::harm_checkpoints() {
   const uint32_t one_in = dice_.pick({1, 2, 5});

@@ -54,6 +54,7 @@ Faults::Faults(SimCluster& cluster, Clients& clients)
                             &Faults::cut_the_log,
                             &Faults::crash_two_holders,
                             &Faults::restart_all_workers,
+                            &Faults::hang_checkpoint_disk,
                             &Faults::harm_checkpoints,
                             &Faults::harm_checkpoints}) {
       if (dice_.one_in(3)) kinds_.push_back(kind);
@@ -102,6 +103,7 @@ void Faults::heal() {
   bool worker_may_stay_down = dice_.one_in(3) && !cluster_.scenario.tight_memory;
   for (SimNode& node : cluster_.nodes) {
     node.disk.full = node.disk.low = node.disk.hung = false;
+    if (node.process && node.process->disk_executor) node.process->disk_executor->set_hung(false);
     node.disk.max_latency = cluster_.scenario.disk_latency;
     network_.set_wall_skew(node.id, 0);
     cluster_.resume(node);

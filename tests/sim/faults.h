@@ -51,6 +51,7 @@ class Faults {
   void crash_two_holders();
   void restart_all_workers();
   void harm_checkpoints();
+  void hang_checkpoint_disk();
 
   void on_send(Address to, const Envelope& envelope);
   SimNode& any_node();

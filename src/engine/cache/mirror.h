@@ -19,6 +19,9 @@ class Mirror {
   void on_rows(Address from, const MirrorRows& message, Micros now);
   void on_length(Address from, const MirrorLength& answer, Micros now);
   void on_link_down(Address peer) { peers_.erase(peer); }
+  void drop_buffers() {
+    for (auto& [address, peer] : peers_) peer.rows.shrink_to_fit();
+  }
   // Exports only from caches that are not lent, so call it between finishing passes and starting the next.
   Micros poll(Micros now);
 

@@ -218,6 +218,11 @@ Micros Dispatcher::poll(Micros now) {
   return next;
 }
 
+void Dispatcher::drop_buffers() {
+  std::erase_if(calls_, [](const Call& call) { return !call.combiner; });
+  for (Call& call : calls_) call.message = ExpertCall(call.message);
+}
+
 void Dispatcher::send(Call& call, Address server, Micros now) {
   if (call.server) --holders_.servers[call.server].calls;
   call.server = server;

@@ -29,6 +29,7 @@ class Dispatcher {
   void on_promise(Address from, const NextCalls& next);
   void on_link_down(Address peer);
   Micros poll(Micros now);
+  void drop_buffers();
 
  private:
   using Server = ExpertHolders::Server;

@@ -29,6 +29,7 @@ class ExpertJob final : public Job {
   // Set before it runs. The calls are well formed, and `weights` has their experts.
   std::vector<ReceivedCall> calls;
   std::shared_ptr<const ExpertWeights> weights;
+  bool may_be_reused = true;  // and its calls
 
   bool run_slice() override;
 

@@ -55,6 +55,15 @@ class ExpertServer final : public Actor {
     return next;
   }
 
+  void drop_buffers() override {
+    spare_calls_ = {};
+    spare_jobs_.clear();
+    for (ExpertJob& job : jobs_) job.may_be_reused = false;
+    for (Stage& stage : stages_) {
+      for (ReceivedCall& received : stage.waiting) received.call = ExpertCall(received.call);
+    }
+  }
+
  private:
   struct Stage {
     Rendezvous rendezvous;
@@ -138,11 +147,12 @@ class ExpertServer final : public Actor {
         answer(received, job.partials(row, received.rows), front);
         row += received.rows;
         part.rows += received.rows;
-        spare_calls_.keep(std::move(received.call));
+        if (job.may_be_reused) spare_calls_.keep(std::move(received.call));
       }
       job.calls.clear();
       job.weights.reset();
       spare_jobs_.splice(spare_jobs_.begin(), jobs_, jobs_.begin());
+      if (!job.may_be_reused) spare_jobs_.pop_front();
     }
   }
 

@@ -72,6 +72,7 @@ class Hub final : public Actor {
     envelope.handle<Located>([&](const Located& located) { recovery_.on_located(from, located, now_); });
     envelope.handle<RunnerState>([&](const RunnerState& state) {
       flights_.note_seen(state.serials, now_);
+      if (state.pieces_move && !state.serials.empty()) piece_done_at_ = now_;
       routes_.set_pace(from, state.pace);
       watch_.on_state(from, state.is_stuck, now_);
     });

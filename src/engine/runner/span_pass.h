@@ -22,6 +22,7 @@ class SpanPass final : public Job {
   bool on_lane = false;
   // Idle threads join in, but unlike one that takes the team it does not wait for another to end.
   bool welcomes_help = false;
+  bool may_be_reused = true;
 
   // Borrows the steps' caches. Set the flags first.
   void begin(std::shared_ptr<const PartWeights> weights, Micros now);

@@ -55,7 +55,8 @@ class SpanRunner final : public Actor {
     });
     envelope.handle<Unreserve>([&](const Unreserve& order) { caches_.unreserve(order); });
     envelope.handle<RunnerCheck>([&](const RunnerCheck&) {
-      context_.transport.send(from, RunnerState{queue_.serials_of(from), is_stuck(now()), pace()});
+      context_.transport.send(
+          from, RunnerState{queue_.serials_of(from), is_stuck(now()), pace(), now() < pieces_move_until_});
       if (context_.layout.kind == LayoutKind::kMixed) dispatcher_.seek_through(from);
     });
     envelope.handle<RenewCaches>([&](const RenewCaches& renewal) {
@@ -78,6 +79,14 @@ class SpanRunner final : public Actor {
     if (!tuning_.gathers) start_passes(now);
     const Micros gathered_at = tuning_.gathers ? start_gathered_pass(now) : kNever;
     return advance_on_lane() ? 0 : std::min(next, gathered_at);
+  }
+
+  void drop_buffers() override {
+    spare_passes_.clear();
+    for (SpanPass& pass : passes_) pass.may_be_reused = false;
+    queue_.drop_buffers();
+    mirror_.drop_buffers();
+    dispatcher_.drop_buffers();
   }
 
  private:
@@ -176,6 +185,7 @@ class SpanRunner final : public Actor {
       }
       pass->steps.clear();
       spare_passes_.splice(spare_passes_.begin(), passes_, pass);
+      if (!pass->may_be_reused) spare_passes_.pop_front();
     }
   }
 
@@ -199,6 +209,7 @@ class SpanRunner final : public Actor {
     const StepBatch& batch = step.open->batch;
     cache.note_result(step.end(), step.hidden, hidden_bytes(context_.config),
                       batch.decoding ? 0 : tuning_.prompt_window + tuning_.pass_prompt_rows);
+    if (!batch.decoding) pieces_move_until_ = now + waits::kCacheRenewal;
     if (cache.is_retired()) return;
     cache.note_use({}, now);
     mirror_.add(step.cache, step.step().stamp, batch.route[batch.span], {step.position, step.end(), true},
@@ -238,6 +249,7 @@ class SpanRunner final : public Actor {
   std::list<SpanPass> spare_passes_;
   bool last_was_urgent_ = false;
   Micros long_prompt_until_ = 0;
+  Micros pieces_move_until_ = 0;
   MirrorRows mirror_rows_;
 };
 

@@ -171,6 +171,7 @@ void StepQueue::count_finished(std::list<OpenBatch>::iterator open, Micros now) 
   if (--open->unfinished > 0) return;
   send_on(*open, now);
   spare_.splice(spare_.begin(), open_, open);
+  if (!open->may_be_reused) spare_.pop_front();
   if (spare_.size() > kMostSpareBatches) spare_.pop_back();
 }
 
@@ -189,6 +190,11 @@ void StepQueue::send_on(OpenBatch& open, Micros now) {
   context_.transport.send(batch.hub, done);
   batch.times = std::move(done.times);
   batch.steps = std::move(done.steps);
+}
+
+void StepQueue::drop_buffers() {
+  spare_.clear();
+  for (OpenBatch& open : open_) open.may_be_reused = false;
 }
 
 std::vector<uint64_t> StepQueue::serials_of(Address hub) const {

@@ -18,6 +18,7 @@ struct OpenBatch {
   Micros began = kNever;
   uint32_t unfinished = 0;
   std::vector<bool> refused;  // by step
+  bool may_be_reused = true;
 };
 
 // The rows of one step that are still to be computed.
@@ -53,6 +54,7 @@ class StepQueue {
   void finish(const QueuedStep& step, Micros now);
   void refuse(const QueuedStep& step, Micros now);
   std::vector<uint64_t> serials_of(Address hub) const;
+  void drop_buffers();
   // The latest word of any hub.
   uint32_t prompt_share() const { return prompt_share_; }
 

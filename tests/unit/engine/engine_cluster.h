@@ -225,6 +225,12 @@ class EngineCluster {
     network.run_for(kSecond);
   }
 
+  void drop_buffers() {
+    for (auto& [id, node] : nodes_) {
+      for (const auto& actor : node.actors) actor->drop_buffers();
+    }
+  }
+
   FakeControl& control(NodeId hub = kHub) { return *nodes_.at(hub).control; }
   Holdings& holdings(NodeId node) { return *nodes_.at(node).holdings; }
   std::map<std::string, Bytes>& checkpoints(NodeId node) { return disks_[node].files; }
