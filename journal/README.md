@@ -86,11 +86,11 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [A backup succeeded on a coordinator that lacked streams](bug-backup-taken-from-coordinator-that-lacks-streams.md) |
 | 1 | Fixed | [`moehub certify` overwrote a private key that it had not issued](bug-certify-overwrites-operators-own-key.md) |
 | 1 | Fixed | [A checkpoint whose size was damaged aborted its worker](bug-checkpoint-with-damaged-size-aborts-worker.md) |
-| 1 | Fixed | [GCC 12 dropped half of a stream's id while decoding an old erasure](bug-compiler-drops-a-decoded-field.md) |
 | 1 | Fixed | [A copied `up` folder joined its running original](bug-copied-up-folder-joins-the-running-original.md) |
 | 1 | Fixed | [A damaged `config.json` in a model folder was served without an error](bug-damaged-model-config-is-served-silently.md) |
 | 1 | Fixed | [An erased stream was readable again after `retention_s` was raised](bug-erased-stream-returns-after-retention-raised.md) |
 | 1 | Fixed | [A backup that failed destroyed the last good backup](bug-failed-backup-destroys-the-last-good-one.md) |
+| 1 | Fixed | [With a gateway's clock ahead, a stream appeared after its 404](bug-fast-gateway-clock-makes-404-not-final.md) |
 | 1 | Fixed | [A gateway could act as any user or admin, and have a request saved that aborts nodes](bug-gateway-is-trusted.md) |
 | 1 | Fixed | [A paused coordinator ran a gateway's abandoned request after its stream had expired](bug-gateway-request-replayed-after-expiry.md) |
 | 1 | Fixed | [`import` converted left-over shards and ignored `model.safetensors`](bug-import-takes-stale-shards-over-model-safetensors.md) |
@@ -106,6 +106,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [A lapsed declare-lost came back, and delivered tokens were lost](bug-lapsed-declare-lost-returns-and-cuts-delivered-tokens.md) |
 | 1 | Fixed | [One saved request aborted every coordinator, again after each restart](bug-large-request-aborts-node.md) |
 | 1 | Fixed | [After a crash during a large write, an intact store counted as damaged](bug-large-write-makes-intact-store-count-as-damaged.md) |
+| 1 | Fixed | [A coordinator that was upgraded late gave old streams other lifetimes](bug-late-upgraded-coordinator-redates-streams.md) |
 | 1 | Fixed | [One long prompt took a worker to nearly twice its `memory`](bug-long-prompt-doubles-worker-memory.md) |
 | 1 | Fixed | [Six megabytes of requests took four gigabytes, and stopped other users](bug-many-choices-exhaust-memory.md) |
 | 1 | Fixed | [After a model gained an end token, finished streams read with other endings and other text](bug-new-end-token-changes-finished-streams.md) |
@@ -123,12 +124,16 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [`truncation: auto` left no room for the answer](bug-truncation-auto-leaves-no-room-for-answer.md) |
 | 1 | Fixed | [One limited key could use up a node's memory with answers that it never read](bug-unread-answers-exhaust-memory.md) |
 | 1 | Fixed | [`moehub up` on a copied folder ran on the original's data](bug-up-on-copied-folder-uses-the-originals-data.md) |
+| 1 | Fixed | [After an upgrade, a coordinator that had been away deleted a live stream everywhere](bug-upgrade-deletes-stream-of-reused-key.md) |
+| 1 | Fixed | [The upgrade forgot every erasure, because GCC 12 dropped half of each id](bug-upgrade-forgets-every-erasure.md) |
 | 1 | Fixed | [After the upgrade from 0.6.0, a keyed retry with `"store": false` got another answer](bug-upgrade-retry-with-store-false-starts-second-stream.md) |
 | 1 | Fixed | [The upgrade moved a copied `up` folder back to its stale data](bug-upgrade-switches-copied-up-folder-to-stale-data.md) |
 | 1 | Fixed | [A user's text became the end token when only `tokenizer_config.json` made it special](bug-users-text-becomes-end-token-named-in-tokenizer-config.md) |
 | 1 | Fixed | [A node deleted the operator's own files in `checkpoints/` and `records/`](bug-worker-deletes-operators-files-in-checkpoints.md) |
 | 2 | Open | [An erased response stays readable in its follow-up turns](bug-known-11-erasure-misses-follow-up-turns.md) |
+| 2 | Open | [An erasure does not stop a reader that is behind at a cut-off coordinator](bug-known-11-erasure-misses-readers-at-cut-off-coordinator.md) |
 | 2 | Open | [A client gets silence when the process that holds its connection freezes](bug-known-15-frozen-or-dead-coordinator-gives-silence.md) |
+| 2 | Open | [Pauses of 12 to 35 s on busy hosts have no proven cause](bug-known-16-long-pauses-on-busy-hosts.md) |
 | 2 | Open | [`created` is 0 when the `Idempotency-Key` is not a version 7 UUID](bug-known-24-created-is-zero-for-other-keys.md) |
 | 2 | Open | [A template's date depends on the day and on the kind of `Idempotency-Key`](bug-template-date-depends-on-key.md) |
 | 2 | Partly fixed | [A revoked key worked wherever the keys file had not been sent, and nothing showed it](bug-known-10-keys-files-differ-unseen.md) |
@@ -139,6 +144,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [Closed connections stayed counted while their background streams ran](bug-background-stream-keeps-connection-counted.md) |
 | 2 | Fixed | [Changing the cluster's secret locked every gateway out](bug-changing-the-secret-locks-out-gateways.md) |
 | 2 | Fixed | [A message's `name` and `reasoning_content` never reached the chat template](bug-chat-fields-silently-dropped.md) |
+| 2 | Fixed | [Choices held room for answers while their siblings waited for some, until all got 429](bug-choices-deadlock-on-answer-room.md) |
 | 2 | Fixed | [While the first coordinator was cut off from the workers, no restarted worker loaded](bug-cut-off-first-coordinator-blocks-worker-placement.md) |
 | 2 | Fixed | [A runner that was cut off from the experts trapped every request whose prefix it kept](bug-cut-off-runner-with-prefix-traps-requests.md) |
 | 2 | Fixed | [After a change of `key_groups`, one dead group stopped every keyed request for ever](bug-dead-group-refuses-every-keyed-request-for-ever.md) |
@@ -148,8 +154,13 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [Two choices of one request were the same stream](bug-equal-prompts-share-one-stream.md) |
 | 2 | Fixed | [`moehub erase` could erase another name than the one typed](bug-erase-does-not-escape-names.md) |
 | 2 | Fixed | [`moehub erase` of many unfinished streams timed out, and stalled the group](bug-erase-of-many-unfinished-streams-stalls-group.md) |
+| 2 | Fixed | [An erased prompt could still be read from a worker's memory after five minutes](bug-erased-prompt-stays-in-worker-memory.md) |
 | 2 | Fixed | [Erased text stayed on disk, with no warning, when the store was larger than the free space](bug-erased-text-stays-when-store-exceeds-free-space.md) |
 | 2 | Fixed | [The example client died with its coordinator unless the SDK was recent](bug-example-client-dies-with-older-sdk.md) |
+| 2 | Fixed | [With full caches, a healthy cluster acknowledged requests and then reported a stall](bug-full-cache-acknowledges-then-stalls.md) |
+| 2 | Fixed | [A healthy cluster whose caches were full failed requests as `stalled` instead of giving 429](bug-full-cache-gives-stalled-not-429.md) |
+| 2 | Fixed | [With full caches, new prompts took the room of streams that were being replayed](bug-full-cache-new-prompts-displace-running-streams.md) |
+| 2 | Fixed | [With full caches, one worker's death stalled running streams although the rest had room for them](bug-full-cache-one-worker-death-stalls-streams.md) |
 | 2 | Fixed | [A gateway kept placing new requests in a group that it could not reach](bug-gateway-keeps-choosing-unreachable-group.md) |
 | 2 | Fixed | [Moving readers overflowed a gateway's links, again and again](bug-gateway-link-overflow-livelock.md) |
 | 2 | Fixed | [Through a gateway, every stream was treated as if it had an Idempotency-Key](bug-gateway-streams-uncancellable-after-restart.md) |
@@ -158,6 +169,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [Editing a keys file that root owned and everyone could read locked every user out](bug-key-add-on-world-readable-file-locks-everyone-out.md) |
 | 2 | Fixed | [`moehub key` hung if the keys file was in a running node's `data_dir`](bug-key-revoke-hangs-beside-running-node.md) |
 | 2 | Fixed | [`moehub key set` took away the admin and monitor roles](bug-key-set-strips-admin-and-monitor.md) |
+| 2 | Fixed | [After a burst of long prompts, readers got only `: computing` until their deadline](bug-known-13-computing-holds-off-the-stall-error.md) |
 | 2 | Fixed | [After a change of model, delivered tokens could not be read](bug-known-20-model-change-makes-saved-streams-unreadable.md) |
 | 2 | Fixed | [Restarting a lone gateway closed its port until its old answers had finished](bug-known-27-gateway-restart-closes-port.md) |
 | 2 | Fixed | [Running nodes accepted a cluster file from which no node could start](bug-live-edit-accepted-that-no-node-can-start-from.md) |
@@ -181,12 +193,14 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [A response's resumable error could have too low a `sequence_number`](bug-resumable-error-numbered-before-cursor.md) |
 | 2 | Fixed | [A revoked key's readers stayed for a tenth of `keep_alive_s`](bug-revocation-waits-for-keep-alive.md) |
 | 2 | Fixed | ["Safe to stop" and `moehub drain` ignored a coordinator that was low on disk](bug-safe-to-stop-ignores-low-disk.md) |
+| 2 | Fixed | [A second reader of a long prompt made a healthy cluster say `stalled`](bug-second-reader-of-long-prompt-causes-stall.md) |
 | 2 | Fixed | [With a slow disk in the majority, a cancel was never decided](bug-slow-disk-makes-cancel-vote-livelock.md) |
 | 2 | Fixed | [A reader that was behind got an erased stream to its end](bug-slow-reader-keeps-erased-stream.md) |
 | 2 | Fixed | [A reader that was behind kept getting text after its key was revoked](bug-slow-reader-outlives-revocation-and-erasure.md) |
 | 2 | Fixed | [A spare with another cut was accepted, and stalled a healthy group](bug-spare-with-another-cut-stalls-the-group.md) |
 | 2 | Fixed | [A frozen coordinator carried out an old `drain` when it woke](bug-stale-drain-carried-out-late.md) |
 | 2 | Fixed | [SIGTERM cut off an answer with several choices](bug-stop-cuts-answer-with-several-choices.md) |
+| 2 | Fixed | [A streamed list got silence for ever if an outage came while some of its choices waited](bug-streamed-list-hangs-for-ever-after-outage.md) |
 | 2 | Fixed | [Turning keys on made every saved stream unreadable and unerasable](bug-up-keys-hides-saved-streams.md) |
 | 2 | Fixed | [`moehub up` stopped the whole cluster when one coordinator found damage](bug-up-refuses-folder-with-damaged-coordinator.md) |
 | 2 | Fixed | [0.7.0 refused cluster files that 0.6.0 had written and run](bug-upgrade-refuses-cluster-file-that-0-6-0-ran.md) |
@@ -197,6 +211,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [Workers that could not load one part stayed stuck](bug-workers-with-only-their-own-files-never-come-back.md) |
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](bug-zero-max-tokens-counts-a-hidden-token.md) |
 | 3 | Open | [A key's limits hold on each node, not in the cluster](bug-key-limits-are-for-each-node.md) |
+| 3 | Open | [Making a plain added token an end token makes finished streams `wrong_model`](bug-new-end-token-makes-same-tokenizer-wrong-model.md) |
 | 3 | Open | [Usage counts can be missed, doubled or lost](bug-usage-is-lost-in-a-crash.md) |
 | 3 | Fixed | [A group added as documented could not be reached by the operator's commands](bug-added-group-unreachable-for-operator-commands.md) |
 | 3 | Fixed | [A list larger than a key's limit got "try again" for ever, and used up its rate](bug-batch-over-key-limit-gets-429-for-ever.md) |
@@ -215,6 +230,8 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [Commands reported success when their output was lost](bug-key-is-lost-when-output-fails.md) |
 | 3 | Fixed | [A keyed retry at a coordinator that lacked the stream moved its deadline](bug-keyed-retry-moves-deadline.md) |
 | 3 | Fixed | [A keys file with `[key.NAME]` or `[[keys]]` was read as having no keys](bug-keys-in-wrong-table-read-as-none.md) |
+| 3 | Fixed | [A healthy cluster could give `stalled` when `threads` or `speed` was overstated](bug-known-17-overstated-speed-gives-stalled.md) |
+| 3 | Fixed | [A coordinator that was cut off only from its peers kept its readers for 30 s](bug-known-18-cut-off-from-peers-keeps-readers.md) |
 | 3 | Fixed | [A link never changed its AES-GCM key](bug-link-never-changes-its-key.md) |
 | 3 | Fixed | [`--max-streams` was escaped by hanging up and polling](bug-max-streams-bypassed-by-polling.md) |
 | 3 | Fixed | [`--max-streams` refused a client that was within its limit](bug-max-streams-refuses-sequential-client.md) |
@@ -225,6 +242,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [A spare's preflight failed good links if it began a little late](bug-preflight-fails-late-spare.md) |
 | 3 | Fixed | [Preflight passed a worker with no weights, and a certificate that clients refuse](bug-preflight-passes-missing-weights-and-wrong-certificate.md) |
 | 3 | Fixed | [A repair deleted everything else on the disk that `records` linked to](bug-repair-deletes-operators-files-beside-records.md) |
+| 3 | Fixed | [A response refused a message's `name` that its template never read](bug-response-refuses-name-that-template-never-reads.md) |
 | 3 | Fixed | [`moehub restore` took another group's backup as this coordinator's](bug-restore-check-passes-another-groups-backup.md) |
 | 3 | Fixed | [The rolling loop left out spares and all groups but one](bug-rolling-loop-skips-other-groups-and-spares.md) |
 | 3 | Fixed | [A group with full workers never gave a spare back](bug-spare-never-given-back.md) |
