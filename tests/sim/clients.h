@@ -117,6 +117,7 @@ class Clients {
   void insist(User& user, Verb verb, SimNode* coordinator);
 
   // In erasures.cc.
+  void give_to_leaving_owner(User& user);
   void plan_erasure(User& user, Micros delay);
   void send_erase(User& user, bool all, uint32_t tries_left);
   void on_cut_off(const CutOff& cut_off);

@@ -15,13 +15,18 @@ constexpr Micros kSpreadLimit = 30 * kSecond;
 
 }  // namespace
 
+// However late an order arrives, it spares streams that begin after its cut-off.
+void Clients::give_to_leaving_owner(User& user) {
+  user.owner = kLeavingOwner;
+  user.may_be_erased = true;
+  if (cluster_.network.now() < last_cut_off_at_ + kCutOffSlack)
+    history_.erasures.emplace(user.id, cluster_.network.now());
+}
+
 void Clients::plan_erasure(User& user, Micros delay) {
   const bool all = dice_.one_in(3) && !user.large;
-  if (all) user.owner = kLeavingOwner;
+  if (all) give_to_leaving_owner(user);
   user.may_be_erased = true;
-  // However late an order arrives, it spares streams that begin after its cut-off.
-  if (all && cluster_.network.now() < last_cut_off_at_ + kCutOffSlack)
-    history_.erasures.emplace(user.id, cluster_.network.now());
   cluster_.network.after(delay, [this, &user, all] { send_erase(user, all, 4); });
   for (uint32_t reads = dice_.between(0, 4); reads > 0; --reads) {
     later(delay + dice_.duration(kMillisecond, 10 * kSecond),
@@ -52,11 +57,13 @@ void Clients::on_cut_off(const CutOff& cut_off) {
   for (const auto& [id, user] : users_) {
     if (user.owner == kLeavingOwner) history_.erasures.emplace(id, cluster_.network.now());
   }
-  for (uint32_t copies = dice_.between(1, 2); copies > 0; --copies) {
+  const auto send = [this, cut_off] {
     cluster_.network.lane(fronts_.begin()->first)
         .send(Address::of(dice_.pick(cluster_.coordinators)->id),
               Erase{cut_off.reader, {}, kLeavingOwner, true, cut_off.wall});
-  }
+  };
+  send();
+  if (dice_.one_in(2)) cluster_.network.after(dice_.duration(kSecond, 15 * kSecond), send);
 }
 
 void Clients::on_erased(ReaderId reader) {
