@@ -10,7 +10,8 @@ namespace moehub {
 using Cause = Erasure::Cause;
 
 void log_erasure(const Erasure& erasure) {
-  if (erasure.cause == Cause::kExpired) return;
+  // No user asked for these.
+  if (erasure.cause == Cause::kExpired || erasure.cause == Cause::kDenied) return;
   const char* found = erasure.cause == Cause::kErased ? "yes" : "no";
   if (erasure.cause == Cause::kOwnerErased) {
     spdlog::info("erased stream=all owner={:016x} before={}", erasure.owner, erasure.wall);

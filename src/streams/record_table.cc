@@ -356,6 +356,7 @@ bool RecordTable::is_behind(const RecordSummary& summary) {
     return !erasure->is_about(summary.created_wall);
   if (const EndedIndex::Item* item = ended_.find(summary.id))
     return summary.saved > item->entry.length || is_later_stream(summary.created_wall, item->entry);
+  if (is_leaving(summary.id)) return true;
   const Record* record = find(summary.id);
   if (record == nullptr || summary.ended || summary.created_wall > record->origin.request.created_wall)
     return true;

@@ -63,6 +63,8 @@ class RecordTable {
   size_t ended_count() const { return ended_.size(); }
   bool has_passed(Micros wall) const { return wall <= majority_wall_; }
   bool is_expired(const Record& record) const;
+  // A copy that has expired or been dropped is still in memory, and no other can be merged until it has left.
+  bool is_leaving(const StreamId& id) const { return records_.contains(id) && !holds(id); }
   // Whether it has an unexpired copy.
   bool holds(const StreamId& id) const;
   const KeyIndex& keys() const { return keys_; }

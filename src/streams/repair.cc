@@ -108,6 +108,9 @@ void Repair::on_copies(Seat from, RecordCopies& copies) {
       source.fetching_listed.erase(listed);
     }
   }
+  for (const RecordSummary& summary : source.fetching_listed) {
+    if (table_.is_leaving(summary.id)) source.listed.push_back(summary);
+  }
   source.fetching.clear();
   source.fetching_listed.clear();
 }
@@ -165,7 +168,7 @@ void Repair::choose_listed(Source& source) {
     const RecordSummary summary = source.listed.front();
     source.listed.pop_front();
     if (!table_.is_behind(summary)) continue;
-    if (is_being_fetched(summary.id)) {
+    if (is_being_fetched(summary.id) || table_.is_leaving(summary.id)) {
       source.listed.push_back(summary);
     } else {
       source.fetching.push_back(summary.id);

@@ -154,6 +154,8 @@ class Replica::Parts final : private RecordTable::Observer {
   };
 
   void on_record_changed(Record& record) override {
+    // It may be a stray attempt, which must make way for the one that was acknowledged.
+    if (record.dropped && record.watch == WatchState::kOpening) record.watch = WatchState::kNone;
     if (record.watch == WatchState::kNone && openings_.contains(record.id) && !table.is_expired(record)) {
       record.watch = WatchState::kOpening;
       // Peers that hold it already have nothing to commit, and so would not report.

@@ -67,10 +67,10 @@ void Clients::add_user() {
   };
 
   if (dice_.one_in(cluster_.scenario.erase_one_in)) {
- plan_erasure(user, soon());
- } else if (last_cut_off_at_ != 0 && !user.large && dice_.one_in(2)) {
- give_to_leaving_owner(user);
- }
+    plan_erasure(user, soon());
+  } else if (last_cut_off_at_ != 0 && !user.large && dice_.one_in(2)) {
+    give_to_leaving_owner(user);
+  }
   Task task{.user = &user, .tries_left = dice_.between(0, 6)};
   if (dice_.one_in(3)) task.leave_at_token = dice_.between(0, length);
   connect(task);

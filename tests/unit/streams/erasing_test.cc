@@ -193,6 +193,21 @@ TEST_F(Erasing, ADeniedKeyCanBeSentAgain) {
   for (const auto& member : members_) EXPECT_EQ(open(*member), std::nullopt);
 }
 
+TEST_F(Erasing, AMemberThatDropsADeniedAttemptStillTakesTheLaterOne) {
+  strand_a_request(true);
+  ASSERT_TRUE(deny(b_));
+  create(c_, kId, true);
+  drive(c_, 5);
+  wait();
+  a_.disk.min_latency = a_.disk.max_latency = 100 * kMillisecond;
+  a_.start();
+  a_->open(kId);
+  ASSERT_TRUE(network_.run_until([&] { return a_.replica().health().current; }));
+  EXPECT_EQ(stored_lengths(a_.disk)[kId], 5);
+  wait();
+  EXPECT_TRUE(a_->view(kId).has_value());
+}
+
 TEST_F(Erasing, ADenialAndAnAcknowledgementNeverBothSucceed) {
   network_.cut(a_.node, b_.node);
   wait();

@@ -3,6 +3,8 @@
 #include <sstream>
 
 #include <gtest/gtest.h>
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
 
 namespace moehub {
 namespace {
@@ -17,6 +19,19 @@ TEST(ErasureLog, TakesNoErasureThatALineOnlyQuotes) {
   EXPECT_EQ(erasures[0].cause, Erasure::Cause::kOwnerErased);
   EXPECT_EQ(erasures[0].owner, 255);
   EXPECT_EQ(erasures[0].wall, 123);
+}
+
+TEST(ErasureLog, HasOnlyWhatAUserAskedToErase) {
+  using enum Erasure::Cause;
+  std::ostringstream log;
+  const std::shared_ptr<spdlog::logger> usual = spdlog::default_logger();
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::ostream_sink_st>(log)));
+  for (const Erasure::Cause cause : {kExpired, kDenied}) log_erasure({{1, 2}, 3, 4, cause});
+  EXPECT_EQ(log.str(), "");
+  log_erasure({{1, 2}, 3, 4, kErasedUnseen});
+  EXPECT_NE(log.str(), "");
+  spdlog::set_default_logger(usual);
 }
 
 }  // namespace
