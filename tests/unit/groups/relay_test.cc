@@ -272,7 +272,7 @@ TEST_F(RelayTest, ANewStreamLeavesADeadGroup) {
   for (const bool background : {false, true}) {
     moved_to_.reset();
     begin(Submit{kReader, kAway, {.background = background}});
-    EXPECT_NE(moved_to_.value_or(kAway), kAway);
+    EXPECT_EQ(moved_to_, kAtHome);
     EXPECT_EQ(refusal_, std::nullopt);
     relay_.detach(kReader);
   }

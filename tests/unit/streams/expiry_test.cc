@@ -49,7 +49,13 @@ TEST_F(Expiry, LeavesNothingBehindButRunningStreams) {
   b_->close({2, 299});
   wait(kRetention + kSecond);
   EXPECT_EQ(open(b_, {2, 299}), OpenFailure::kNoSuchStream);
-  for (const auto& member : members_) EXPECT_EQ(records(*member), 1);
+  const auto is_erasure = [](const auto& stored) {
+    return stored.first.starts_with(key_of(KeyKind::kErased));
+  };
+  for (const auto& member : members_) {
+    EXPECT_EQ(records(*member), 1);
+    EXPECT_LE(std::ranges::count_if(member->disk.contents, std::not_fn(is_erasure)), 2 + 8 + 2);
+  }
   wait(kBriefLife);
   for (const auto& member : members_) {
     // The version, the header, the log, and one record's two keys.
