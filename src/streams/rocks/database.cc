@@ -75,16 +75,21 @@ Status make_private_folder(const std::filesystem::path& folder) {
   return error ? Status::Aborted("cannot make the folder", error.message()) : Status::OK();
 }
 
-std::vector<std::string> names_ending_in(const std::filesystem::path& folder, std::string_view ending) {
+rocksdb::IOStatus OwnFiles::GetChildren(const std::string& folder, const rocksdb::IOOptions& options,
+                                        std::vector<std::string>* names, rocksdb::IODebugContext* debug) {
   // "lost" is where RocksDB's repair puts what it gives up.
   static const std::regex kOwnNames(
       R"(\d{6,}\.(log|sst|ldb|dbtmp)|(MANIFEST|OPTIONS)-\d+(\.dbtmp)?|CURRENT|IDENTITY|LOCK|LOG(\.old\.\d+)?|lost|)"
-      R"(WITNESS|SALVAGING(\.\d+\.part)?)");
+      R"(WITNESS|\d+\.place|SALVAGING(\.\d+\.part)?)");
+  rocksdb::IOStatus status = target()->GetChildren(folder, options, names, debug);
+  std::erase_if(*names, [](const std::string& name) { return !std::regex_match(name, kOwnNames); });
+  return status;
+}
+
+std::vector<std::string> names_ending_in(const std::filesystem::path& folder, std::string_view ending) {
   std::vector<std::string> names;
-  rocksdb::Env::Default()->GetChildren(folder, &names).PermitUncheckedError();
-  std::erase_if(names, [&](const std::string& name) {
-    return !name.ends_with(ending) || !std::regex_match(name, kOwnNames);
-  });
+  OwnFiles().GetChildren(folder, {}, &names, nullptr).PermitUncheckedError();
+  std::erase_if(names, [&](const std::string& name) { return !name.ends_with(ending); });
   return names;
 }
 

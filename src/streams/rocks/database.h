@@ -6,6 +6,7 @@
 #include <memory>
 
 #include <rocksdb/db.h>
+#include <rocksdb/file_system.h>
 
 namespace moehub::rocks {
 
@@ -21,7 +22,16 @@ rocksdb::Options store_options(uint64_t room_bytes = kUsualRoomBytes);
 // With what errno says.
 Status failure_to(std::string_view verb, const std::filesystem::path& path);
 Status make_private_folder(const std::filesystem::path& folder);
-// Only names that a store gives its files, since the folder may also hold an operator's.
+
+// Lists only names that a store gives its files, since the folder may also hold an operator's.
+class OwnFiles : public rocksdb::FileSystemWrapper {
+ public:
+  OwnFiles() : FileSystemWrapper(Default()) {}
+  const char* Name() const override { return "OwnFiles"; }
+  rocksdb::IOStatus GetChildren(const std::string& folder, const rocksdb::IOOptions& options,
+                                std::vector<std::string>* names, rocksdb::IODebugContext* debug) override;
+};
+
 std::vector<std::string> names_ending_in(const std::filesystem::path& folder, std::string_view ending);
 // Changes nothing in the folder.
 Status open_read_only(const rocksdb::Options& options, const std::filesystem::path& folder, Database& db);

@@ -6,7 +6,6 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "streams/rocks/inspection.h"
-#include "streams/rocks/place.h"
 #include "streams/rocks/salvage.h"
 
 namespace moehub::rocks {
@@ -34,9 +33,10 @@ Status Folder::write(uint64_t life, rocksdb::WriteBatch& batch, const std::funct
     if (life != life_) return Status::OK();
     rocksdb::WriteOptions options;
     options.sync = true;
+    const bool guarded = end_guarded_;
+    if (guarded) place_.note_change();
     Status status = add_next_stamp(stamp_, batch);
     if (status.ok()) status = db.Write(options, &batch);
-    const bool guarded = end_guarded_;
     if (status.ok() && guarded) status = witness_->note_synced(stamp_);
     if (status.ok() && guarded) status = witness_->sync();
     if (status.ok()) {
@@ -156,7 +156,7 @@ Status Folder::open_if_whole() {
   db_.reset(opened);
   if (status.ok()) status = read_stamp(*db_, stamp_);
   if (status.ok()) witness_->note_opened(*db_, stamp_);
-  if (status.ok()) status = read_place(path_, place_);
+  if (status.ok()) status = place_.read();
   return status.IsCorruption() ? status : not_damage(status);
 }
 

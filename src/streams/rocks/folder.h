@@ -5,6 +5,7 @@
 #include <shared_mutex>
 
 #include "base/clock.h"
+#include "streams/rocks/place.h"
 #include "streams/rocks/table_guard.h"
 #include "streams/rocks/witness.h"
 
@@ -36,7 +37,7 @@ class Folder {
   // Counts those requests.
   uint64_t life() const { return life_; }
   // As Store::place().
-  uint64_t place() const { return place_; }
+  uint64_t place() const { return place_.hash(); }
   // Ends a compaction that is running.
   void interrupt() { interrupted_ = true; }
   const std::filesystem::path& path() const { return path_; }
@@ -58,7 +59,7 @@ class Folder {
   Database db_;
   Stamp stamp_;
   std::atomic<uint64_t> life_ = 0;
-  std::atomic<uint64_t> place_ = 0;
+  Place place_{path_};
   std::atomic<bool> end_guarded_ = false;
   std::atomic<bool> usable_ = false;
   std::atomic<bool> interrupted_ = false;

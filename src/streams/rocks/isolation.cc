@@ -96,9 +96,8 @@ class WatchedRandomAccessFile final : public rocksdb::FSRandomAccessFileOwnerWra
   }
 };
 
-class WatchedFiles final : public rocksdb::FileSystemWrapper {
+class WatchedFiles final : public OwnFiles {
  public:
-  WatchedFiles() : FileSystemWrapper(Default()) {}
   const char* Name() const override { return "WatchedFiles"; }
 
   IOStatus NewSequentialFile(const std::string& path, const rocksdb::FileOptions& options,

@@ -1,13 +1,31 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 
 #include "streams/rocks/database.h"
 
 namespace moehub::rocks {
 
-// A hash of what no copy of a file can keep: the inode and birth time of the witness, which every commit
-// rewrites, and the change time of RocksDB's IDENTITY, which nothing does. The database must be open.
-Status read_place(const std::filesystem::path& folder, std::atomic<uint64_t>& place);
+// Tells a folder from its copies, by the inodes and birth times of the witness and of an empty marker file.
+// Copying over the files would keep those, so the marker is renamed as the store changes: the copy's then
+// comes back beside it.
+class Place {
+ public:
+  explicit Place(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  // Whenever the database has been opened.
+  Status read();
+  // Before a write that a copy put back must not hide. Not beside read().
+  void note_change();
+  // Any thread may call.
+  uint64_t hash() const { return hash_; }
+
+ private:
+  const std::filesystem::path folder_;
+  std::filesystem::path marker_;
+  std::chrono::steady_clock::time_point renamed_at_;
+  std::atomic<uint64_t> hash_ = 0;
+};
 
 }  // namespace moehub::rocks

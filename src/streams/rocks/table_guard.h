@@ -12,11 +12,9 @@ namespace moehub::rocks {
 // A block of one table passes RocksDB's checksum in any other. This file system keeps a hash of each page of
 // each table, which takes a thousandth of its size in memory, and fails any read of other bytes. Any thread
 // may call.
-class TableGuard final : public rocksdb::FileSystemWrapper {
+class TableGuard final : public OwnFiles {
  public:
   using PageHashes = std::vector<uint32_t>;
-
-  TableGuard() : FileSystemWrapper(Default()) {}
 
   // Takes on a table that was written before this start, if it has that checksum or none is given.
   Status admit(const std::filesystem::path& table, const std::string& checksum);

@@ -112,7 +112,7 @@ class RocksFolder : public testing::Test {
   size_t keys_ = 0;
 };
 
-TEST_F(RocksFolder, KeepsItsPlaceThroughWritesRestartsAndARenaming) {
+TEST_F(RocksFolder, KeepsItsPlaceThroughWritesRestartsNewModesAndARenaming) {
   write_and_close(1);
   const uint64_t place = place_of(path_);
   {
@@ -120,6 +120,9 @@ TEST_F(RocksFolder, KeepsItsPlaceThroughWritesRestartsAndARenaming) {
     put(folder, 1);
     ASSERT_TRUE(folder.compact().ok());
   }
+  EXPECT_EQ(place_of(path_), place);
+  std::this_thread::sleep_for(20ms);  // files' times are coarse
+  for (const fs::path& file : fs::directory_iterator(path_)) fs::permissions(file, fs::perms::owner_all);
   EXPECT_EQ(place_of(path_), place);
   fs::rename(path_, other_);
   EXPECT_EQ(place_of(other_), place);
@@ -129,7 +132,16 @@ TEST_F(RocksFolder, ACopyHasAnotherPlaceEvenIfItOverwritesTheFiles) {
   write_and_close(1);
   const uint64_t place = place_of(path_);
   fs::copy(path_, other_);
-  std::this_thread::sleep_for(20ms);  // files' times are coarse
+  {
+    Folder folder(path_);
+    folder.guard_end_of_log(true);
+    put(folder, 1);
+  }
+  EXPECT_EQ(place_of(path_), place);
+  // Only the marker is left of what came since.
+  for (const std::string& name : names_ending_in(path_, "")) {
+    if (!name.ends_with(".place") && !fs::exists(other_ / name)) fs::remove(path_ / name);
+  }
   fs::copy(other_, path_, fs::copy_options::recursive | fs::copy_options::overwrite_existing);
   EXPECT_NE(place_of(other_), place);
   EXPECT_NE(place_of(path_), place);
@@ -156,6 +168,16 @@ TEST_F(RocksFolder, ANeedlessSalvageLosesNothing) {
   erase(folder, 100);
   folder.ask_for_salvage();
   EXPECT_EQ(count_keys(folder), keys_ - 100);
+}
+
+TEST_F(RocksFolder, AnOperatorsNumberedLogsAreNeitherReadNorRemoved) {
+  write_and_close(10);
+  for (const char* name : {"1.log", "2027.log"}) std::ofstream(path_ / name) << "notes";
+  Folder folder(path_);
+  EXPECT_EQ(count_keys(folder), 10) << folder.damage();
+  folder.ask_for_salvage();
+  EXPECT_EQ(count_keys(folder), 10) << folder.damage();
+  for (const char* name : {"1.log", "2027.log"}) EXPECT_EQ(read_file(path_ / name).value_or(""), "notes");
 }
 
 TEST_F(RocksFolder, ALinkedFolderIsRepairedWhereItIs) {
