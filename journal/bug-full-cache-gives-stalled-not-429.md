@@ -8,6 +8,6 @@ one among them, got 200 and then `stalled`.
 **Cause.** Requests were acknowledged before they had cache room.
 
 [The fix](bug-full-cache-acknowledges-then-stalls.md) reserves the room first. Among requests that wait for it, runners keep
-room for the one whose key runs the fewest streams. Answers that are running keep theirs.
+room first for one whose key runs less than its share. Answers that are running keep theirs.
 
 **Test.** `test_full_caches.py`.

@@ -22,10 +22,14 @@ bool Admission::has_room(OwnerId owner) const {
   const uint32_t headroom = std::max(1U, max_running_ / 8);
   const bool backlogged = backlog_ > headroom || prompt_positions_ > max_prompt_positions_;
   if (running_ < max_running_ && !backlogged) return true;
+  return runs_less_than_its_share(owner) && running_ < max_running_ + headroom && backlog_ <= 2 * headroom &&
+         prompt_positions_ / 3 * 2 <= max_prompt_positions_;
+}
+
+bool Admission::runs_less_than_its_share(OwnerId owner) const {
   const auto use = owners_.find(owner);
   const uint64_t own = use == owners_.end() ? 0 : use->second.running;
-  return own * owners_.size() < std::min(running_, max_running_) && running_ < max_running_ + headroom &&
-         backlog_ <= 2 * headroom && prompt_positions_ / 3 * 2 <= max_prompt_positions_;
+  return own * owners_.size() < std::min(running_, max_running_);
 }
 
 void Admission::enqueue(OwnerId owner, ReaderKey request, Micros now) {

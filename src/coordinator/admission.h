@@ -38,6 +38,7 @@ class Admission {
   // Streams already running stay, whatever the new limit.
   void set_max_running(uint32_t streams) { max_running_ = streams; }
   bool has_room(OwnerId owner) const;
+  bool runs_less_than_its_share(OwnerId owner) const;
 
   // Follow it with pop_next() and then pop_excess(), each until it returns nothing.
   void enqueue(OwnerId owner, ReaderKey request, Micros now);
@@ -51,7 +52,6 @@ class Admission {
   Micros longest_wait(Micros now) const;
 
   uint32_t running() const { return running_; }
-  uint32_t running(OwnerId owner) const { return owners_.contains(owner) ? owners_.at(owner).running : 0; }
   uint32_t queued() const { return queued_; }
 
  private:

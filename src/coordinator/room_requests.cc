@@ -5,28 +5,22 @@
 #include "base/check.h"
 
 namespace moehub {
-namespace {
-
-// As in Admission's queue: the owner that runs fewest, and then the oldest request.
-uint64_t turn_of(uint32_t running, Micros arrived_wall) {
-  constexpr int kTimeBits = 44;
-  const uint64_t time = static_cast<uint64_t>(arrived_wall / kMillisecond) % (uint64_t{1} << kTimeBits);
-  return uint64_t{std::min<uint32_t>(running, UINT16_MAX)} << kTimeBits | time;
-}
-
-}  // namespace
 
 void RoomRequests::add(const Reader& reader, Micros arrived_wall) {
   MOEHUB_CHECK(reader.unsaved.has_value());
   const Generation& generation = reader.unsaved->generation;
   const auto prompt = static_cast<uint32_t>(generation.prompt.size());
   remove(reader.key);
+  // The oldest goes first, but an owner that runs little goes ahead of all that wait.
+  const Micros turn =
+      arrived_wall +
+      (admission_.runs_less_than_its_share(reader.owner) ? 0 : options_.settings.queue_timeout);
   const Entry& entry = entries_[reader.key] = {reader.stream, reader.owner, options_.prompt_weight(prompt)};
   by_stream_.emplace(reader.stream, reader.key);
   admission_.add_running(entry.owner);
   admission_.add_prompt(entry.prompt_positions);
-  transport_.send(hub_of(reader.stream), FindRoom{reader.stream, prompt + generation.max_tokens,
-                                                  turn_of(admission_.running(reader.owner), arrived_wall)});
+  transport_.send(hub_of(reader.stream),
+                  FindRoom{reader.stream, prompt + generation.max_tokens, static_cast<uint64_t>(turn)});
 }
 
 void RoomRequests::remove(ReaderKey key, bool takes_it) {

@@ -121,7 +121,8 @@ struct Reserve {
   uint64_t attempt = 0;
   PartId span = 0;
   uint32_t capacity = 0;
-  uint64_t turn = 0;  // as in FindRoom
+  uint64_t turn = 0;                  // as in FindRoom
+  std::vector<PartId> earlier_spans;  // that this attempt has asked this runner for
 };
 
 enum class Room : uint8_t { kReserved, kLacking, kNever };

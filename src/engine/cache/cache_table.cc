@@ -61,16 +61,23 @@ CachePtr CacheTable::open(const StreamId& id, PartId span, uint32_t capacity, St
 }
 
 Room CacheTable::reserve(const Reserve& request, Micros now) {
-  const auto& [id, attempt, span, capacity, turn] = request;
+  const auto& [id, attempt, span, capacity, turn, earlier_spans] = request;
   if (!context_.layout.is_span(span) || !holdings_.holds(span)) return Room::kLacking;
   // An earlier attempt at the same request.
   if (find(id, span) || promises_.has(id, span)) return Room::kReserved;
   const uint64_t bytes = bytes_for(span, capacity);
-  if (bytes > holdings_.cache_capacity_bytes) return Room::kNever;
+  uint64_t all_bytes = bytes;
+  for (const PartId earlier : earlier_spans)
+    all_bytes += context_.layout.is_span(earlier) ? bytes_for(earlier, capacity) : 0;
   const RoomQueue::Place place{turn, id};
+  if (all_bytes > holdings_.cache_capacity_bytes) {
+    // Keeping room for it would only keep everyone else out.
+    request_queue_.leave(place);
+    return Room::kNever;
+  }
   const bool fits = has_room(bytes + promises_.bytes_beside(id, span) + request_queue_.kept_from(place, now),
                              Copy::kMirror);
-  request_queue_.note_question(place, bytes, !fits, now);
+  request_queue_.note_question(place, all_bytes, !fits, now);
   if (fits) promises_.make(id, span, bytes, now);
   return fits ? Room::kReserved : Room::kLacking;
 }

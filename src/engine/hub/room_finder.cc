@@ -87,8 +87,13 @@ RoomFinder::Outlook RoomFinder::advance_span(Search& search, PartId span) {
 
 void RoomFinder::ask(const Search& search, const Question& question) {
   const FindRoom& request = search.request;
-  context_.transport.send(question.runner,
-                          Reserve{request.id, search.attempt, question.span, request.capacity, request.turn});
+  Reserve message{request.id, search.attempt, question.span, request.capacity, request.turn};
+  for (const Question& earlier : search.questions) {
+    if (&earlier == &question) break;
+    if (earlier.runner == question.runner && earlier.answer != Room::kNever)
+      message.earlier_spans.push_back(earlier.span);
+  }
+  context_.transport.send(question.runner, message);
 }
 
 void RoomFinder::wait(Search& search, Micros now) {

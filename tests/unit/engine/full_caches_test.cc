@@ -65,6 +65,31 @@ TEST_F(FullCaches, ALongRequestGetsItsTurnAmongEndlessShortOnes) {
   EXPECT_EQ(cluster().control().made[long_one].size(), 10);
 }
 
+// Each worker holds all eight spans. The long request needs most of its room, or more than all.
+TEST(FullCachesOfManySpans, ALongRequestGetsItsTurnUnlessItCanNeverFit) {
+  Layout layout{LayoutKind::kSpans, {}, {}};
+  for (uint32_t layer = 0; layer < 8; ++layer) layout.spans.push_back({layer, 1});
+  for (const uint32_t length : {2000, 4000}) {
+    EngineCluster cluster(layout, 2, 2);
+    cluster.network.set_delay({20 * kMillisecond, 100});
+    for (const NodeId worker : {kWorker, kWorker + 1})
+      cluster.holdings(worker).cache_capacity_bytes = SpanCache::bytes_for(cluster.config(), 0, 8, 2100);
+    const auto ask_short_ones = [&](int count) {
+      for (int request = 0; request < count; ++request) {
+        cluster.request(cluster.random_generation(5, 10));
+        cluster.network.run_for(400 * kMillisecond);
+      }
+    };
+    ask_short_ones(5);
+    const StreamId long_one = cluster.request(cluster.random_generation(5, length));
+    ask_short_ones(15);
+    EXPECT_EQ(cluster.control().made.contains(long_one), length == 2000);
+    if (length == 4000) {
+      EXPECT_EQ(cluster.started(), 20);
+    }
+  }
+}
+
 TEST_F(FullCaches, ARequestThatCanNeverFitIsToldAtOnce) {
   make(2);
   cluster().request(cluster().random_generation(10, 30'000));

@@ -1,0 +1,33 @@
+#include "coordinator/room_requests.h"
+
+#include <gtest/gtest.h>
+
+#include "support/sim_network.h"
+
+namespace moehub {
+namespace {
+
+TEST(RoomRequests, AnOwnersTurnsKeepTheirOrderAsItsStreamsEndAndALightOwnerGoesFirst) {
+  constexpr OwnerId kHeavy = 1;
+  constexpr OwnerId kLight = 2;
+  StreamOptions options;
+  options.settings.hub_lanes = 1;
+  SimNetwork network;
+  Mailbox hub(network.lane(Address::of(1, kFirstHubLane)));
+  Admission admission(100, 100, UINT64_MAX);
+  RoomRequests requests(options, network.lane(Address::of(1)), admission);
+  const auto ask = [&](ReaderId reader, OwnerId owner) {
+    requests.add({.key = {{}, reader}, .stream = {reader, reader}, .owner = owner, .unsaved = Request{}},
+                 SimNetwork::kWallAtStart + network.now());
+    network.run_for(kSecond);
+    return hub.all<FindRoom>().back().turn;
+  };
+  for (int stream = 0; stream < 10; ++stream) admission.add_running(kHeavy);
+  const uint64_t first = ask(1, kHeavy);
+  for (int stream = 0; stream < 5; ++stream) admission.remove_running(kHeavy);
+  EXPECT_GT(ask(2, kHeavy), first);
+  EXPECT_LT(ask(3, kLight), first);
+}
+
+}  // namespace
+}  // namespace moehub
