@@ -1,7 +1,9 @@
 """A request is acknowledged only once the workers have room for its cache."""
 
+import select
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness import completion
 
 
@@ -25,3 +27,15 @@ def test_a_burst_past_the_cache_room_gets_tokens_or_429_and_never_a_stall(start_
     assert cluster.finish(cluster.coordinators[1].stream(body)) == cluster.expected(body)
     for response in responses:
         response.close()
+
+
+@pytest.mark.xfail(
+    reason="the status line waits for every choice, and the last for another's room", strict=False
+)
+def test_streamed_choices_past_the_cache_room_are_answered_within_the_stall_timeout(start_cluster):
+    settings = ["spans=1", "planned_streams=40", "queue_timeout_s=1", "stall_timeout_s=2"]
+    cluster = start_cluster(workers=2, worker_memory="12MiB", rtt_ms=20, set=settings)
+    connection = cluster.coordinators[0].send_only(completion(1, max_tokens=30_000, n=24))
+    readable, _, _ = select.select([connection.sock], [], [], 6)
+    connection.close()
+    assert readable
