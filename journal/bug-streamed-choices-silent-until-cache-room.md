@@ -1,16 +1,19 @@
-# A streamed request with more choices than cache room gets no status line until some have finished
+# A streamed request with more choices than cache room got silence until whole answers had been computed
 
-Rank 2, open.
+Rank 2, fixed.
 
-Found by the tester of the engine's fixes, a model. With `n` 60 and room for 56, the client got nothing for 70 s, while 56
-choices were being computed. No token is lost or wrong, and the answer comes once the first choices end.
+The tester of the engine's fixes, a model, found it: with `n` = 60 and room for 56 streams, no status line came for 70 s.
+Two fixes caused it together, and it was never released.
 
-**Cause.** Two fixes meet. A choice is [saved only once it has cache room](bug-full-cache-acknowledges-then-stalls.md), and
-one that is refused waits for as long as another choice runs. The status line lists every choice's id, so it waits too.
-0.7.0 answered at once, and gave `stalled` after 30 s.
+**Cause.** A choice is now saved only once there is cache room for it, and one that was refused
+[waited for its siblings to end](bug-idle-cluster-never-serves-a-long-list.md). But a streamed answer's head waits for all
+its choices.
 
-**Not fixed,** for lack of time. The reservation stays, because without it every request to full caches is acknowledged and
-then stalls. The likely fix is 429 for a streamed request whose waiting choices have seen no other begin or end for
-`stall_timeout_s`.
+**Fix.** The choices of a streamed request do not wait, so it gets 429 after `queue_timeout_s`. Sending the head early was
+declined: it is the acknowledgement that every choice is saved, and lists ids that can still change.
 
-**Test.** `test_streamed_choices_past_the_cache_room_are_answered_within_the_stall_timeout`, expected to fail.
+**Cost.** A streamed request whose choices never fit at once gets 429 on every try, although 0.7.0 served one that only
+lacked cache room. Its client must ask for fewer choices, or not stream.
+
+**Tests.** `ApiBounds.AStreamedListDoesNotWaitInSilenceForItsOwnChoicesToEnd` and
+`test_streamed_choices_past_the_cache_room_are_answered_within_the_stall_timeout`.

@@ -11,7 +11,7 @@ tell the client, since a streamed answer begins only once all its choices have.
 **Fix.** A choice that is refused or ends badly fails those that have not opened, and the client gets that error as the
 status.
 
-A streamed list still sends nothing until its last choice is saved, because its head is the acknowledgement of them all.
+The choices of a streamed list [no longer wait](bug-streamed-choices-silent-until-cache-room.md) past the queue's limit at all.
 
 **Cost.** None.
 

@@ -241,7 +241,8 @@ void Readers::on_refused(const Refused& refused) {
       entry.unconfirmed->idempotent = true;
       return relay_.begin(*entry.unconfirmed);
     }
-    if (entry.choice && refused.why == Refusal::kOverloaded) {
+    // A streamed answer begins only once all its choices have, so waiting would leave its client in silence.
+    if (entry.choice && !entry.choice->streamed && refused.why == Refusal::kOverloaded) {
       const ChoiceLine::Next next = entry.line->on_overloaded(refused.reader, entry.steps_when_asked);
       if (next == ChoiceLine::Next::kAskAgain) ask_for_choice(refused.reader);
       if (next != ChoiceLine::Next::kGiveUp) return;

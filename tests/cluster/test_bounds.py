@@ -129,6 +129,8 @@ def test_many_choices_take_only_their_keys_share(start_cluster, sockets, through
     body = {"prompt": "~" * 15_000, "n": 100, "max_tokens": 1}
     before = front.private_bytes()
     clients = [send(sockets, front, key, "POST", "/v1/completions", body) for _ in range(100)]
+    others = completion(1)
+    assert front.stream(others).read().tokens == cluster.expected(others)
     for client in clients:
         client.setblocking(False)
 
@@ -140,8 +142,6 @@ def test_many_choices_take_only_their_keys_share(start_cluster, sockets, through
     # One fits at a time, and takes far longer than refusing the others.
     wait_until(lambda: sum(refusals()) >= 0.8 * len(clients))
     assert SANITIZED or front.private_bytes() - before < 500 << 20
-    others = completion(1)
-    assert cluster.finish(front.stream(others)) == cluster.expected(others)
     assert sum(count_of(node, "net.queue_overflow") for node in [*cluster.coordinators, cluster.gateway]) == 0
 
 
@@ -215,6 +215,12 @@ def test_a_list_longer_than_the_queue_is_served(start_cluster):
     assert [choice["token_ids"] for choice in answer.json()["choices"]] == [
         line["token_ids"] for line in cluster.reference(bodies)
     ]
+
+
+@pytest.mark.xfail(reason="a streamed answer needs room for all its choices at once", strict=True)
+def test_a_streamed_list_longer_than_the_queue_is_served(start_cluster):
+    cluster = start_cluster(workers=2, coordinators=1, set=["max_running_streams=2", "max_queued_streams=2"])
+    assert cluster.coordinators[0].stream(completion(1, n=20)).status == 200
 
 
 @pytest.mark.xfail(reason="each node enforces a key's limits by itself", strict=True)

@@ -3,7 +3,6 @@
 import select
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from harness import completion
 
 
@@ -29,9 +28,6 @@ def test_a_burst_past_the_cache_room_gets_tokens_or_429_and_never_a_stall(start_
         response.close()
 
 
-@pytest.mark.xfail(
-    reason="the status line waits for every choice, and the last for another's room", strict=False
-)
 def test_streamed_choices_past_the_cache_room_are_answered_within_the_stall_timeout(start_cluster):
     settings = ["spans=1", "planned_streams=40", "queue_timeout_s=1", "stall_timeout_s=2"]
     cluster = start_cluster(workers=2, worker_memory="12MiB", rtt_ms=20, set=settings)

@@ -205,6 +205,15 @@ TEST_F(ApiBounds, AListIsRefusedOnlyIfNoneOfItsChoicesGetsOn) {
   EXPECT_EQ(served->json()["choices"].size(), 2);
 }
 
+TEST_F(ApiBounds, AStreamedListDoesNotWaitInSilenceForItsOwnChoicesToEnd) {
+  start();
+  const ClientPtr client = call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}, {"stream", true}});
+  const Submit first = control_.all<Submit>().front();
+  reply(Opened{first.reader, first.id, first.request});
+  reply(Refused{last<Submit>().reader, Refusal::kOverloaded, "full"});
+  EXPECT_EQ(client->response.status, 429);
+}
+
 TEST_F(ApiBounds, AStreamedListThatHasNotBegunTellsOfAChoiceThatFails) {
   start();
   for (const bool stalls : {true, false}) {
@@ -213,7 +222,6 @@ TEST_F(ApiBounds, AStreamedListThatHasNotBegunTellsOfAChoiceThatFails) {
         call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}, {"stream", true}});
     const Submit first = control_.all<Submit>().front();
     reply(Opened{first.reader, first.id, first.request});
-    reply(Refused{last<Submit>().reader, Refusal::kOverloaded, "full"});
     stalls ? reply(Refused{first.reader, Refusal::kStalled, "no progress"})
            : reply(Ended{first.reader, Finish::kCancelled});
     ASSERT_TRUE(client->complete);
