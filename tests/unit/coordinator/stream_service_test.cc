@@ -281,6 +281,17 @@ TEST_F(StreamServiceTest, ARetryOfASavedRequestNeedsNoCacheRoom) {
   EXPECT_THAT(second.room.waiting, IsEmpty());
 }
 
+TEST_F(StreamServiceTest, ARetryOfAnErasedRequestNeedsNoCacheRoomToBeToldSo) {
+  first.submit(1, kStream, false, true);
+  expect_whole_answer(first);
+  first.ask(Erase{.reader = 2, .id = kStream, .owner = kOwner});
+  network.run_for(kSecond);
+  second.room.is_full = true;
+  second.submit(1, kStream, false, true);
+  network.run_for(kSecond);
+  EXPECT_THAT(second.refusals(), ElementsAre(Refusal::kNotFound));
+}
+
 TEST(StreamService, StartsNoMoreLongPromptsThanCanBeDoneWellBeforeTheirDeadline) {
   StreamOptions options{.members = {1}, .max_prompt_positions = 2000, .prompt_turn_rows = 128};
   options.settings.hub_lanes = 1;
