@@ -269,7 +269,7 @@ class Replica::Parts final : private RecordTable::Observer {
       return std::nullopt;
     if (!opening.for_client) return OpenFailure::kNoSuchStream;
     // Any one member may hold a request whose outcome was unknown, and would pass it on.
-    const MemberSet unheard = group.peers() & ~opening.lacking & ~group.lost();
+    const MemberSet unheard = group.peers() & ~opening.lacking;
     if ((unheard & group.alive()) != 0) return std::nullopt;
     denials.add(id, clock_.now(), group.wall());
     return unheard == 0 ? OpenFailure::kNoSuchStream : OpenFailure::kNotInReach;
@@ -355,6 +355,9 @@ Replica::~Replica() = default;
 
 void Replica::create(const StreamId& id, Request request, bool may_exist, KeyMark key,
                      std::optional<uint64_t> boots_mark, Micros sent_wall) {
+  // wall() can fall back as far as this, and a later cut-off or denial must still come after the request.
+  if (const Micros reached = parts_->group.majority_wall(); reached != 0)
+    request.created_wall -= std::max<Micros>(0, wall() - reached);
   const Micros retention = std::min(request.retention, options_.retention);
   parts_->watch(
       id, RecordOrigin{.request = std::move(request), .keyed = may_exist, .retention = retention, .key = key},

@@ -129,8 +129,7 @@ class Replica : public Actor {
   // `boots_mark` is one that was known before any attempt with that id could be saved.
   void create(const StreamId& id, Request request, bool may_exist, KeyMark key = {},
               std::optional<uint64_t> boots_mark = {}, Micros sent_wall = kNever);
-  // Only `for_client` is kNoSuchStream final, and so needs the word of every member that is not lost, or
-  // deny().
+  // Only `for_client` is kNoSuchStream final, and so needs the word of every member, or deny().
   void open(const StreamId& id, bool for_client = true);
   // Whether a message that was sent at this time, by wall(), must not be acted on: it is too old or misdated,
   // or this member has given that word since.

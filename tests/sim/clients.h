@@ -140,6 +140,7 @@ class Clients {
   std::map<StreamId, Told> told_;
   std::map<ReaderId, std::vector<User*>> erasing_;  // those that were acknowledged when it was sent
   Micros last_cut_off_at_ = 0;
+  std::map<ReaderId, Micros> unconfirmed_cut_offs_;
   History history_;
   Micros last_news_at_ = 0;
   ReaderId last_reader_ = 0;

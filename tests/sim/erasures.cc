@@ -15,11 +15,15 @@ constexpr Micros kSpreadLimit = 30 * kSecond;
 
 }  // namespace
 
-// However late an order arrives, it spares streams that begin after its cut-off.
+// However late an order arrives, it spares streams that begin after its cut-off. Until it is confirmed,
+// that is only as exact as the clocks.
 void Clients::give_to_leaving_owner(User& user) {
   user.owner = kLeavingOwner;
   user.may_be_erased = true;
-  if (cluster_.network.now() < last_cut_off_at_ + kCutOffSlack)
+  Micros spared_from = last_cut_off_at_;
+  for (const auto& [reader, at] : unconfirmed_cut_offs_)
+    spared_from = std::max(spared_from, at + cluster_.scenario.config.settings.max_clock_skew);
+  if (cluster_.network.now() < spared_from + kCutOffSlack)
     history_.erasures.emplace(user.id, cluster_.network.now());
 }
 
@@ -53,7 +57,7 @@ void Clients::send_erase(User& user, bool all, uint32_t tries_left) {
 
 // As a gateway does when it gives up on a coordinator, this may leave a second copy of the order behind.
 void Clients::on_cut_off(const CutOff& cut_off) {
-  last_cut_off_at_ = cluster_.network.now();
+  unconfirmed_cut_offs_[cut_off.reader] = last_cut_off_at_ = cluster_.network.now();
   for (const auto& [id, user] : users_) {
     if (user.owner == kLeavingOwner) history_.erasures.emplace(id, cluster_.network.now());
   }
@@ -67,6 +71,7 @@ void Clients::on_cut_off(const CutOff& cut_off) {
 }
 
 void Clients::on_erased(ReaderId reader) {
+  unconfirmed_cut_offs_.erase(reader);
   const auto owed = erasing_.extract(reader);
   if (!owed) return;
   cluster_.note("reader {}: erased", reader);

@@ -184,6 +184,27 @@ TEST_F(Erasing, ADenialOutlastsTheAbsenceAndALostDisk) {
   expect_gone_everywhere();
 }
 
+TEST_F(Erasing, AMemberThatIsDeclaredLostMayStillReturnWithARequest) {
+  strand_a_request();
+  ASSERT_TRUE(b_->declare_lost(a_.node, false));
+  wait();
+  EXPECT_EQ(open(b_), OpenFailure::kNotInReach);
+}
+
+// With c away, the group's time is that of a's fast clock. It falls back when c takes a's place.
+TEST_F(Erasing, ReachesARequestThatAFastClockDated) {
+  network_.set_wall_skew(a_.node, 20 * kSecond);
+  network_.isolate(c_.node);
+  wait(5 * kSecond);
+  ASSERT_GT(a_->wall(), c_->wall() + 10 * kSecond);
+  strand_a_request();
+  network_.heal();
+  wait(5 * kSecond);
+  EXPECT_EQ(erase(b_, std::nullopt), 0);
+  a_.start();
+  expect_gone_everywhere();
+}
+
 TEST_F(Erasing, ADeniedKeyCanBeSentAgain) {
   strand_a_request(true);
   ASSERT_TRUE(deny(b_));

@@ -69,7 +69,11 @@ TEST_F(Declarations, GivingUpTokensTakesAWordOfItsOwn) {
   ASSERT_TRUE(a_->declare_lost(c_.node, true));
   wait();
   EXPECT_TRUE(b_->health().current);
-  EXPECT_EQ(open(a_), OpenFailure::kNoSuchStream);
+  EXPECT_EQ(open(a_), OpenFailure::kNotInReach);
+  bool denied = false;
+  a_->deny(0, kId, [&](EraseOutcome outcome) { denied = outcome.saved; });
+  wait();
+  EXPECT_TRUE(denied);
 }
 
 TEST_F(Declarations, AMajorityOfIntactDisksNeedsNoSuchWord) {
