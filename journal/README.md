@@ -82,12 +82,14 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Partly fixed | [After a change of model, a keyed retry got 200 and another answer](bug-keyed-retry-after-model-change-gets-another-answer.md) |
 | 1 | Partly fixed | [A disk that was put back while its witness was away lost delivered tokens](bug-known-2-disk-put-back-unseen.md) |
 | 1 | Partly fixed | [A restore made an erased stream readable, and undid a cancel](bug-known-6-restore-undoes-erasure-and-cancel.md) |
+| 1 | Fixed | [declare-lost had its --accept-loss flag before the server had the route](bug-accept-loss-is-not-wired-up.md) |
 | 1 | Fixed | [With a linked folder, the backup held no streams, or the restore restored nothing](bug-backup-of-linked-records-holds-no-streams.md) |
 | 1 | Fixed | [A backup succeeded on a coordinator that lacked streams](bug-backup-taken-from-coordinator-that-lacks-streams.md) |
 | 1 | Fixed | [`moehub certify` overwrote a private key that it had not issued](bug-certify-overwrites-operators-own-key.md) |
 | 1 | Fixed | [A checkpoint whose size was damaged aborted its worker](bug-checkpoint-with-damaged-size-aborts-worker.md) |
 | 1 | Fixed | [A copied `up` folder joined its running original](bug-copied-up-folder-joins-the-running-original.md) |
 | 1 | Fixed | [A damaged `config.json` in a model folder was served without an error](bug-damaged-model-config-is-served-silently.md) |
+| 1 | Fixed | [A member that dropped a denied attempt caught up without the acknowledged one](bug-dropped-attempt-keeps-out-acknowledged-stream.md) |
 | 1 | Fixed | [An erased stream was readable again after `retention_s` was raised](bug-erased-stream-returns-after-retention-raised.md) |
 | 1 | Fixed | [A backup that failed destroyed the last good backup](bug-failed-backup-destroys-the-last-good-one.md) |
 | 1 | Fixed | [With a gateway's clock ahead, a stream appeared after its 404](bug-fast-gateway-clock-makes-404-not-final.md) |
@@ -112,10 +114,13 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [After a model gained an end token, finished streams read with other endings and other text](bug-new-end-token-changes-finished-streams.md) |
 | 1 | Fixed | [The parents of a new data folder were never synced, so a power cut could make a store look new](bug-new-folders-parents-not-synced.md) |
 | 1 | Fixed | [A finished `moehub erase` later erased the key's new streams](bug-old-erase-command-erases-later-streams.md) |
+| 1 | Fixed | [One coordinator's clock jump deleted finished streams on all three](bug-one-jumping-clock-deletes-streams-everywhere.md) |
 | 1 | Fixed | [A paused coordinator brought an expired stream back](bug-paused-coordinator-revives-expired-stream.md) |
 | 1 | Fixed | [Saved streams did not survive a change of the coordinators' names](bug-renaming-coordinators-loses-saved-streams.md) |
+| 1 | Fixed | [`moehub restore --logs` deleted a stream whose id had once got a 404](bug-restore-deletes-stream-once-denied.md) |
 | 1 | Fixed | [Resuming scored prompts after a lost majority aborted the coordinator](bug-resumed-scored-prompts-abort-coordinator.md) |
 | 1 | Fixed | [With `n`, the SDK's stream helper counted each later choice's first logprob twice](bug-sdk-helper-doubles-first-logprob-with-n.md) |
+| 1 | Fixed | [With one clock 20 s ahead, a request outlived its 404 and `moehub erase`](bug-skew-within-the-limit-undoes-404-and-erase.md) |
 | 1 | Fixed | [A stopped coordinator's wrong clock kept its vote, so one more jump expired every stream](bug-stopped-coordinators-wrong-clock-expires-every-stream.md) |
 | 1 | Fixed | [Changing `retention_s` lost `"store": false` streams at once, or kept them for hours](bug-store-false-expiry-moves-with-retention.md) |
 | 1 | Fixed | [A revoked key's finished answer wrote into its connection's next answer](bug-stray-comment-corrupts-next-answer.md) |
@@ -145,9 +150,11 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [Changing the cluster's secret locked every gateway out](bug-changing-the-secret-locks-out-gateways.md) |
 | 2 | Fixed | [A message's `name` and `reasoning_content` never reached the chat template](bug-chat-fields-silently-dropped.md) |
 | 2 | Fixed | [Choices held room for answers while their siblings waited for some, until all got 429](bug-choices-deadlock-on-answer-room.md) |
+| 2 | Fixed | [A chown or chmod made an intact store count as copied](bug-chown-makes-intact-store-count-as-copied.md) |
 | 2 | Fixed | [While the first coordinator was cut off from the workers, no restarted worker loaded](bug-cut-off-first-coordinator-blocks-worker-placement.md) |
 | 2 | Fixed | [A runner that was cut off from the experts trapped every request whose prefix it kept](bug-cut-off-runner-with-prefix-traps-requests.md) |
 | 2 | Fixed | [After a change of `key_groups`, one dead group stopped every keyed request for ever](bug-dead-group-refuses-every-keyed-request-for-ever.md) |
+| 2 | Fixed | [A coordinator that was declared lost and returned undid a 404](bug-declared-lost-coordinator-undoes-a-404.md) |
 | 2 | Fixed | [DELETE by a completion's `id` said "deleted", but erased only its first choice](bug-delete-by-completion-id-leaves-other-choices.md) |
 | 2 | Fixed | [DELETE missed the copy that a moved request had left in its first group](bug-delete-misses-copy-left-in-first-group.md) |
 | 2 | Fixed | [`moehub drain` hung for an hour on a worker that could not load a part](bug-drain-hangs-on-failed-worker.md) |
@@ -200,6 +207,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [A spare with another cut was accepted, and stalled a healthy group](bug-spare-with-another-cut-stalls-the-group.md) |
 | 2 | Fixed | [A frozen coordinator carried out an old `drain` when it woke](bug-stale-drain-carried-out-late.md) |
 | 2 | Fixed | [SIGTERM cut off an answer with several choices](bug-stop-cuts-answer-with-several-choices.md) |
+| 2 | Fixed | [A streamed request with more choices than cache room got silence until whole answers had been computed](bug-streamed-choices-silent-until-cache-room.md) |
 | 2 | Fixed | [A streamed list got silence for ever if an outage came while some of its choices waited](bug-streamed-list-hangs-for-ever-after-outage.md) |
 | 2 | Fixed | [Turning keys on made every saved stream unreadable and unerasable](bug-up-keys-hides-saved-streams.md) |
 | 2 | Fixed | [`moehub up` stopped the whole cluster when one coordinator found damage](bug-up-refuses-folder-with-damaged-coordinator.md) |
@@ -213,6 +221,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Open | [A key's limits hold on each node, not in the cluster](bug-key-limits-are-for-each-node.md) |
 | 3 | Open | [Making a plain added token an end token makes finished streams `wrong_model`](bug-new-end-token-makes-same-tokenizer-wrong-model.md) |
 | 3 | Open | [Usage counts can be missed, doubled or lost](bug-usage-is-lost-in-a-crash.md) |
+| 3 | Partly fixed | [An idle cluster computed most of a long list, threw it away, and said "try again"](bug-idle-cluster-never-serves-a-long-list.md) |
 | 3 | Fixed | [A group added as documented could not be reached by the operator's commands](bug-added-group-unreachable-for-operator-commands.md) |
 | 3 | Fixed | [A list larger than a key's limit got "try again" for ever, and used up its rate](bug-batch-over-key-limit-gets-429-for-ever.md) |
 | 3 | Fixed | [`moehub bench --workload` reported violations on a healthy cluster](bug-bench-reports-false-violations.md) |
@@ -221,20 +230,23 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [No spare stood in for a worker that kept dying while it loaded](bug-crash-looping-worker-gets-no-spare.md) |
 | 3 | Fixed | [A cursor past the end of a cancelled stream was ignored](bug-cursor-past-cancelled-stream-ignored.md) |
 | 3 | Fixed | [After a group was removed, `moehub erase` failed for a minute](bug-erase-fails-after-group-is-removed.md) |
+| 3 | Fixed | [With full caches, the keyed retry of an erased stream got 429 instead of 404](bug-erased-key-retry-gets-429-with-full-caches.md) |
 | 3 | Fixed | [With one coordinator down, an unknown id gave 503](bug-expired-stream-gives-503-while-one-is-down.md) |
 | 3 | Fixed | [After its links were reset together, a gateway left readers behind](bug-forgotten-readers-after-links-reset.md) |
 | 3 | Fixed | [Behind the example HAProxy file, nothing could be read or erased while new requests were refused](bug-haproxy-blocks-erase-and-read-without-workers.md) |
 | 3 | Fixed | [The example HAProxy file's errors lacked the documented fields](bug-haproxy-errors-lack-documented-fields.md) |
-| 3 | Fixed | [An idle cluster computed most of a long list, threw it away, and said "try again"](bug-idle-cluster-never-serves-a-long-list.md) |
 | 3 | Fixed | [`import` refused a template for a macro that no chat calls](bug-import-refuses-template-for-a-macro-it-never-calls.md) |
 | 3 | Fixed | [Commands reported success when their output was lost](bug-key-is-lost-when-output-fails.md) |
 | 3 | Fixed | [A keyed retry at a coordinator that lacked the stream moved its deadline](bug-keyed-retry-moves-deadline.md) |
 | 3 | Fixed | [A keys file with `[key.NAME]` or `[[keys]]` was read as having no keys](bug-keys-in-wrong-table-read-as-none.md) |
 | 3 | Fixed | [A healthy cluster could give `stalled` when `threads` or `speed` was overstated](bug-known-17-overstated-speed-gives-stalled.md) |
 | 3 | Fixed | [A coordinator that was cut off only from its peers kept its readers for 30 s](bug-known-18-cut-off-from-peers-keeps-readers.md) |
+| 3 | Fixed | [A worker with several spans kept too little room for the long request that was first in line](bug-large-request-starved-with-several-spans.md) |
+| 3 | Fixed | [With full caches, later requests overtook a long one until it got 429](bug-later-requests-overtake-one-waiting-for-room.md) |
 | 3 | Fixed | [A link never changed its AES-GCM key](bug-link-never-changes-its-key.md) |
 | 3 | Fixed | [`--max-streams` was escaped by hanging up and polling](bug-max-streams-bypassed-by-polling.md) |
 | 3 | Fixed | [`--max-streams` refused a client that was within its limit](bug-max-streams-refuses-sequential-client.md) |
+| 3 | Fixed | [An operator's numbered log file in the records folder made a coordinator repair its store for ever](bug-numbered-log-file-makes-repair-loop-for-ever.md) |
 | 3 | Fixed | [One slow disk of three delayed cancels by seconds](bug-one-slow-disk-delays-cancels.md) |
 | 3 | Fixed | [`moehub erase` and `drain` failed while the first coordinator was cut off](bug-operator-commands-fail-while-first-coordinator-is-cut-off.md) |
 | 3 | Fixed | [A comment said that a paused peer's link is safe, but it breaks once the peer's socket is full](bug-paused-peers-link-breaks.md) |
