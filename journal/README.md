@@ -35,6 +35,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Cuts between workers](cuts-between-workers.md) | Send steps round a suspect link through the hub |
 | [Checking the promises](checking-promises.md) | Judge every tool's history with one checker |
 | [The simulator](simulator.md) | Run the real actors and real arithmetic from one seed |
+| [The cost of the fixes](cost-of-the-fixes.md) | Keep every fix of 0.8.0, for about 2% of the rate |
 | [Real machines](real-machines.md) | Test power loss under the real store, and probe connections that may be dead |
 
 ## Models
@@ -161,6 +162,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [Two choices of one request were the same stream](bug-equal-prompts-share-one-stream.md) |
 | 2 | Fixed | [`moehub erase` could erase another name than the one typed](bug-erase-does-not-escape-names.md) |
 | 2 | Fixed | [`moehub erase` of many unfinished streams timed out, and stalled the group](bug-erase-of-many-unfinished-streams-stalls-group.md) |
+| 2 | Fixed | [With wide layers and several threads, an erased prompt stayed in a worker's memory](bug-erased-prompt-stays-in-team-scratch.md) |
 | 2 | Fixed | [An erased prompt could still be read from a worker's memory after five minutes](bug-erased-prompt-stays-in-worker-memory.md) |
 | 2 | Fixed | [Erased text stayed on disk, with no warning, when the store was larger than the free space](bug-erased-text-stays-when-store-exceeds-free-space.md) |
 | 2 | Fixed | [The example client died with its coordinator unless the SDK was recent](bug-example-client-dies-with-older-sdk.md) |
@@ -229,9 +231,11 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [The manual said that choice `i` of a list of prompts uses `seed + i`](bug-choices-of-a-prompt-list-share-a-seed.md) |
 | 3 | Fixed | [No spare stood in for a worker that kept dying while it loaded](bug-crash-looping-worker-gets-no-spare.md) |
 | 3 | Fixed | [A cursor past the end of a cancelled stream was ignored](bug-cursor-past-cancelled-stream-ignored.md) |
+| 3 | Fixed | [Choices that had ended counted against `--max-streams` until their slowest sibling did](bug-ended-choices-keep-their-slots.md) |
 | 3 | Fixed | [After a group was removed, `moehub erase` failed for a minute](bug-erase-fails-after-group-is-removed.md) |
 | 3 | Fixed | [With full caches, the keyed retry of an erased stream got 429 instead of 404](bug-erased-key-retry-gets-429-with-full-caches.md) |
 | 3 | Fixed | [With one coordinator down, an unknown id gave 503](bug-expired-stream-gives-503-while-one-is-down.md) |
+| 3 | Fixed | [A gateway's first keyed request waited its turn, and was sent to the back](bug-first-keyed-request-loses-its-turn.md) |
 | 3 | Fixed | [After its links were reset together, a gateway left readers behind](bug-forgotten-readers-after-links-reset.md) |
 | 3 | Fixed | [Behind the example HAProxy file, nothing could be read or erased while new requests were refused](bug-haproxy-blocks-erase-and-read-without-workers.md) |
 | 3 | Fixed | [The example HAProxy file's errors lacked the documented fields](bug-haproxy-errors-lack-documented-fields.md) |
@@ -254,6 +258,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [A spare's preflight failed good links if it began a little late](bug-preflight-fails-late-spare.md) |
 | 3 | Fixed | [Preflight passed a worker with no weights, and a certificate that clients refuse](bug-preflight-passes-missing-weights-and-wrong-certificate.md) |
 | 3 | Fixed | [A repair deleted everything else on the disk that `records` linked to](bug-repair-deletes-operators-files-beside-records.md) |
+| 3 | Fixed | [With `instructions`, a response dropped a `name` that would have changed the prompt](bug-response-drops-name-after-instructions.md) |
 | 3 | Fixed | [A response refused a message's `name` that its template never read](bug-response-refuses-name-that-template-never-reads.md) |
 | 3 | Fixed | [`moehub restore` took another group's backup as this coordinator's](bug-restore-check-passes-another-groups-backup.md) |
 | 3 | Fixed | [The rolling loop left out spares and all groups but one](bug-rolling-loop-skips-other-groups-and-spares.md) |

@@ -270,7 +270,10 @@ ClientReader::Progress ClientReader::advance_unanswered(Micros now, std::string&
   // A Response object can say that it failed; a completion cannot.
   if (!is_complete(finish_) && !worded_as_response_) return refuse_request(error_of(finish_, reading_.id));
   const WholeChoices* choices = reading_.whole_choices.get();
-  if (choices != nullptr && choices->unfinished > 0) return Progress::kWaiting;
+  if (choices != nullptr && choices->unfinished > 0) {
+    free_slot();
+    return Progress::kWaiting;
+  }
   return word_and_send(choices != nullptr ? choices->bytes : bytes_of_whole(), now, scratch);
 }
 

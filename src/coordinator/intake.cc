@@ -39,7 +39,9 @@ void Intake::on_submit(Address from, Submit& submit) {
     return readers_.refuse(reader, Refusal::kUnavailable,
                            "the request is not valid: " + valid.error().message);
   }
-  if (submit.only_copy && submit.boots_mark != replica_.boots_mark()) return readers_.send_back(reader.key);
+  // One that is sure to be sent back must not queue first.
+  if (submit.sent_wall == 0 || (submit.only_copy && submit.boots_mark != replica_.boots_mark()))
+    return readers_.send_back(reader.key);
   reader.boots_mark = submit.boots_mark;
   reader.submits = true;
   reader.key_mark = submit.key;

@@ -112,12 +112,14 @@ Parsed<> refuse_details_in(const json& body, const std::vector<Turn>& turns, con
   const json& input = body.at("input");
   if (tokenizer.chat_template() == nullptr || !input.is_array()) return {};
   json details(turns.size(), json::object());
+  // Truncation may have dropped the first of them.
+  const size_t kept = turns.size() - (find_field(body, "instructions") != nullptr ? 1 : 0);
   std::string first;
-  for (size_t i = 0; i < input.size(); ++i) {
+  for (size_t i = input.size() - std::min(input.size(), kept); i < input.size(); ++i) {
     for (const char* detail : kMessageDetails) {
       const json* value = find_field(input[i], detail);
       if (value == nullptr) continue;
-      details[turns.size() - input.size() + i][detail] = *value;
+      details[turns.size() + i - input.size()][detail] = *value;
       if (first.empty()) first = fmt::format("input[{}].{}", i, detail);
     }
   }

@@ -17,8 +17,8 @@ struct Turn {
 // What else a message can tell a template. A Turn does not keep these.
 constexpr const char* kMessageDetails[] = {"name", "reasoning_content"};
 
-// For a response, whose `input` will be kept as the last of `turns`: refuses a detail that would change the
-// prompt.
+// For a response, whose `input` ends `turns`, which are as they will be rendered: refuses a detail that would
+// change the prompt.
 Parsed<> refuse_details_in(const nlohmann::json& body, const std::vector<Turn>& turns,
                            const Tokenizer& tokenizer);
 

@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from harness import completion, moehub, wait_until
+from harness import Response, completion, moehub, wait_until
 from test_edits import edit, without_node
 
 KEYS = range(12)
@@ -71,6 +71,20 @@ def test_after_the_lowest_group_is_removed(start_cluster):
         edit(cluster, without_node(name))
     wait_until(lambda: len(node.status()["groups"]) == 2, "the edit")
     assert ids_and_tokens(node, kept) == kept != {}
+
+
+def test_a_gateways_first_keyed_request_keeps_its_turn(start_cluster):
+    cluster = start_cluster("--gateway", workers=2, coordinators=1, rtt_ms=5, set="max_running_streams=1")
+    node, endless = cluster.coordinators[0], completion(1, max_tokens=30_000)
+    wait_until(cluster.gateway.healthy, "the gateway")
+    running = node.stream(endless).read(1)
+    keyed = cluster.gateway.send_only(completion(2), headers={"Idempotency-Key": "k"})
+    wait_until(lambda: "records.no_such_stream" in node.get("/metrics").text(), "the keyed request to queue")
+    later = node.send_only(endless)
+    wait_until(lambda: node.status()["queued_requests"] == 2, "the later request to queue")
+    assert node.cancel(running.stream_id).status == 200
+    assert Response(keyed).status == 200
+    later.close()
 
 
 def test_equal_prompts_of_one_request_have_streams_of_their_own(shared_cluster):

@@ -10,7 +10,8 @@ from random_checkpoints import write_checkpoint
 CONTEXT = 256
 TEMPLATE = (
     "{% if dated %}{{ strftime_now('%Y') }};{% endif %}"
-    "{% for m in messages %}{{ m.role }}{% if m.name %}({{ m.name }}){% endif %}:"
+    "{% for m in messages %}{{ m.role }}"
+    "{% if m.name and not (loop.first and m.role == 'system') %}({{ m.name }}){% endif %}:"
     "{% if m.reasoning_content %}[{{ m.reasoning_content }}]{% endif %}{{ m.content }};{% endfor %}"
     "{% if add_generation_prompt %}assistant:{% endif %}"
 )
@@ -58,6 +59,11 @@ def test_a_name_and_reasoning_reach_the_template(node):
         ("chat/completions", {"regex": "a+"}, "regex"),
         ("chat/completions", {"min_new_tokens": 5}, "min_new_tokens"),
         ("responses", {"input": [user("hi", name="ana")]}, "input[0].name"),
+        (
+            "responses",
+            {"instructions": "i", "input": [user("s", role="system", name="a"), user("hi")]},
+            "input[0].name",
+        ),
     ],
 )
 def test_what_would_be_dropped_is_refused_by_name(node, route, fields, named):

@@ -79,16 +79,17 @@ Parsed<ParsedGeneration> parse_response(const json& body, const Served& served, 
   if (instructions != nullptr && !instructions->is_string()) {
     return refuse_field("instructions", "invalid_type", "must be a string");
   }
-  const Parsed<std::vector<Turn>> all =
-      conversation_of(body, recalled).and_then([&](std::vector<Turn> turns) {
-        return refuse_details_in(body, turns, served.tokenizer).map([&] { return std::move(turns); });
-      });
+  const Parsed<std::vector<Turn>> all = conversation_of(body, recalled);
   if (!all) return tl::unexpected(all.error());
   const auto parse_from = [&](size_t first) {
     std::vector<Turn> turns(all->begin() + first, all->end());
     if (served.tokenizer.is_from_checkpoint()) presentation.turns = turns;
     if (instructions != nullptr) turns.insert(turns.begin(), {"system", *instructions});
-    return encode_chat({std::move(turns), "input", served.now_s}, body, served.tokenizer, served.limits)
+    return refuse_details_in(body, turns, served.tokenizer)
+        .and_then([&] {
+          return encode_chat({std::move(turns), "input", served.now_s}, body, served.tokenizer,
+                             served.limits);
+        })
         .and_then([&](std::vector<Token> prompt) {
           return parse_generation(body, std::move(prompt), served.tokenizer, served.limits,
                                   {"input", "max_output_tokens"});

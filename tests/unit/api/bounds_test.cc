@@ -316,6 +316,15 @@ TEST_F(ApiBounds, ASlotIsFreeBeforeTheClientHearsThatItsStreamHasEnded) {
   EXPECT_EQ(times_free, 3);
 }
 
+TEST_F(ApiBounds, AChoiceThatHasEndedFreesItsSlotBeforeItsSiblingsDo) {
+  const HttpHeaders key = new_key({.name = "ann", .max_streams = 2});
+  start(file_);
+  call("POST", "/v1/completions", {{"prompt", "a"}, {"n", 2}}, key);
+  finish_with(accept().reader, {2}, Finish::kStop);
+  ask(key);
+  EXPECT_EQ(control_.count<Submit>(), 3);
+}
+
 TEST_F(ApiBounds, AnAnswerIsOpenUntilItsLastByteHasLeft) {
   start();
   const auto open_until_taken = [this](FakeClient& client) {

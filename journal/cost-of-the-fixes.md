@@ -1,0 +1,16 @@
+# What the fixes of 0.8.0 cost
+
+Each [bug's entry](README.md#bugs) gives its own cost in availability and formats. This is the speed of all together, on the main job.
+
+`bench/demo.py build/moehub --seconds 15` ran three times with each build in turn, on an otherwise idle machine of 32 AMD EPYC cores. No request failed or was refused, and every answer that was checked matched the reference.
+
+| Build | Tokens/s | p99 gap, ms | Median first token, ms |
+|---|---|---|---|
+| 0.7.0 | 41,543 to 42,802 | 13.4 to 13.7 | 101 to 104 |
+| With the fixes, but for [the wiping of workers](bug-erased-prompt-stays-in-worker-memory.md) | 40,933 to 42,695 | 13.6 to 13.9 | 107 to 108 |
+| 0.7.0, on a noisier host | 35,074 to 43,155 | 13.4 to 17.5 | 105 to 123 |
+| With the wiping too, on that host | 39,115 to 41,771 | 14.3 to 15.4 | 110 to 122 |
+
+The rate fell by under 2% in the first pair, which is inside the spread of the runs. The first token is about 4 ms later, probably for the round trip that reserves cache room. The second pair is too noisy to show a cost of a few percent.
+
+Not measured: keyed requests, a lone coordinator's second sync, imported models' attention, and wiping with large models.
