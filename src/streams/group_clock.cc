@@ -67,7 +67,10 @@ void GroupClock::update(MemberSet live_peers) {
 
   if (has_agreement(clocks)) {
     const AgreedTime agreement{clocks[clocks.size() - majority_], clocks[majority_ - 1]};
-    if (believes(agreement, remembered)) agreed_ = agreement;
+    // In a larger group, two peers' clocks may have been wrong one after the other.
+    const bool is_plain =
+        majority_ <= 2 || (clocks.size() == peers_.size() && clocks.back() - clocks.front() <= max_skew_);
+    if (believes(agreement, remembered, is_plain)) agreed_ = agreement;
     if (agreed_) remembered = {agreement};
   } else {
     jump_.reset();
@@ -91,12 +94,13 @@ bool GroupClock::has_agreement(const std::vector<Micros>& sorted) const {
   return false;
 }
 
-bool GroupClock::believes(const AgreedTime& agreement, const std::vector<AgreedTime>& remembered) {
+bool GroupClock::believes(const AgreedTime& agreement, const std::vector<AgreedTime>& remembered,
+                          bool is_plain) {
   const auto is_near = [&](Micros offset) { return std::abs(agreement.reached - offset) < kLeastJump; };
   const auto fits = [&](Micros offset) { return std::abs(agreement.reached - offset) <= max_skew_; };
   // Waiting would slow every start. This clock, at least, has not been set since the others were read.
   const auto is_undisputed = [&] {
-    return fits(own_) && (!jump_ || fits(*jump_)) &&
+    return is_plain && fits(own_) && (!jump_ || fits(*jump_)) &&
            std::ranges::all_of(remembered, fits, &AgreedTime::reached);
   };
   const bool is_sure = agreed_ ? is_near(agreed_->reached) : is_undisputed();

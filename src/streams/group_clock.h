@@ -44,7 +44,7 @@ class GroupClock {
 
   Micros own_offset() const { return clock_.wall() - clock_.now(); }
   bool has_agreement(const std::vector<Micros>& sorted) const;
-  bool believes(const AgreedTime& agreement, const std::vector<AgreedTime>& remembered);
+  bool believes(const AgreedTime& agreement, const std::vector<AgreedTime>& remembered, bool is_plain);
 
   const Seat majority_;
   const Micros max_skew_;
