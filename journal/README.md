@@ -94,6 +94,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [An erased stream was readable again after `retention_s` was raised](bug-erased-stream-returns-after-retention-raised.md) |
 | 1 | Fixed | [A backup that failed destroyed the last good backup](bug-failed-backup-destroys-the-last-good-one.md) |
 | 1 | Fixed | [With a gateway's clock ahead, a stream appeared after its 404](bug-fast-gateway-clock-makes-404-not-final.md) |
+| 1 | Fixed | [In a group of five, clocks that were wrong one after another made a running stream expire](bug-five-clocks-agree-one-after-another.md) |
 | 1 | Fixed | [A gateway could act as any user or admin, and have a request saved that aborts nodes](bug-gateway-is-trusted.md) |
 | 1 | Fixed | [A paused coordinator ran a gateway's abandoned request after its stream had expired](bug-gateway-request-replayed-after-expiry.md) |
 | 1 | Fixed | [`import` converted left-over shards and ignored `model.safetensors`](bug-import-takes-stale-shards-over-model-safetensors.md) |

@@ -11,3 +11,5 @@ It now inherits an erasure, which carries the time until which it must be kept. 
 expired returns that erasure, so nobody catches up with neither.
 
 Test: `Expiry.AWipedMemberWithAShorterDeadlineRemembersAnEndingForAsLongAsAnyCopyLasts`.
+
+The tester's script declares a coordinator lost beside a wiped disk, which now takes `--accept-loss`. With that flag it passes.
