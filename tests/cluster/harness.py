@@ -1,5 +1,6 @@
 """Starts, breaks and talks to a local cluster of real processes."""
 
+import atexit
 import contextlib
 import http.client
 import json
@@ -10,6 +11,7 @@ import signal
 import socket
 import subprocess
 import time
+import tomllib
 import urllib.parse
 from pathlib import Path
 
@@ -45,10 +47,20 @@ def wait_until(condition, what="the condition", timeout=PATIENCE):
     return value
 
 
+def hold_port(port):
+    """A socket that keeps other tests from being given the port, and still lets a node listen there."""
+    holder = socket.socket()
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    with contextlib.suppress(OSError):  # Something listens, which keeps them away too.
+        holder.bind(("", port))
+    return holder
+
+
 def free_port():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
+    """A port that is this process's until it ends."""
+    holder = hold_port(0)
+    atexit.register(holder.close)
+    return holder.getsockname()[1]
 
 
 def completion(seed, prompt_tokens=20, max_tokens=40, **fields):
@@ -255,6 +267,8 @@ class Cluster:
         self.nodes = []
         self._env = os.environ | (env or {})
         self._children = []
+        self._ports = []
+        self._held_ports = contextlib.ExitStack()
         self._up = None
         # On so small a cluster the planner's choice is close, and would depend on the machine's cores.
         defaults = {"workers": 4, "port": 0, "layout": "spans"}
@@ -276,6 +290,7 @@ class Cluster:
     def __exit__(self, *_):
         dead = [node for node in self.nodes if node.expected_alive and not node.alive()]
         self.stop()
+        self._held_ports.close()
         print(self.logs())
         assert not dead, f"died unasked: {dead}"
         assert_no_crash_in_logs(self.folder)
@@ -297,6 +312,10 @@ class Cluster:
         wait_until(lambda: nodes_json.exists() or self._up.poll() is not None, "nodes.json")
         assert nodes_json.exists(), f"moehub up failed\n{self.logs()}"
         described = json.loads(nodes_json.read_text())
+        tables = tomllib.loads((self.dir / "cluster.toml").read_text())["node"]
+        addresses = [table[key] for table in tables for key in ("link", "api") if key in table]
+        addresses += [described["gateway_url"]] if "gateway" in described else []
+        self._ports = [int(str(address).rpartition(":")[2]) for address in addresses]
         self.model = described["model"]
         self.model_id = described["model_id"]
         self.api_key = described["api_key"]
@@ -324,6 +343,8 @@ class Cluster:
                 os.killpg(process.pid, signal.SIGKILL)
                 process.wait()
         self._children.clear()
+        while self._ports:
+            self._held_ports.enter_context(hold_port(self._ports.pop()))
 
     def node(self, name):
         return next(node for node in self.nodes if node.name == name)

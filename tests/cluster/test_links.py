@@ -10,7 +10,7 @@ import subprocess
 import tomllib
 
 import pytest
-from harness import MOEHUB, PATIENCE, completion, moehub, wait_until
+from harness import MOEHUB, PATIENCE, completion, free_port, moehub, wait_until
 
 
 @pytest.fixture(autouse=True)
@@ -36,8 +36,7 @@ def join_stranger(cluster, folder, name, **changes):
     for key, value in changes.items():
         text, count = re.subn(rf"^{key} = .*", f'{key} = "{value}"', text, flags=re.MULTILINE)
         assert count == 1
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
+    port = free_port()
     file = folder / "cluster.toml"
     file.write_text(text + f'\n[[node]]\nname = "{name}"\nrole = "worker"\nlink = "127.0.0.1:{port}"\n')
     cluster.spawn([MOEHUB, "node", "--config", file, "--name", name], name)

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import MOEHUB, SANITIZED, completion, moehub, wait_until
+from harness import MOEHUB, SANITIZED, completion, free_port, moehub, wait_until
 
 
 def log_of(cluster, name):
@@ -149,8 +149,7 @@ def test_a_worker_added_to_the_file_joins_and_a_broken_file_is_ignored(cluster):
     text = file.read_text()
     file.write_text(text + "[[node")
     wait_until(lambda: "ignored the changed cluster file" in log_of(cluster, "c0"), "the complaint")
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
+    port = free_port()
     file.write_text(text + f'\n[[node]]\nname = "extra"\nrole = "worker"\nlink = "127.0.0.1:{port}"\n')
     cluster.spawn([MOEHUB, "node", "--config", file, "--name", "extra"], "extra")
     wait_until(lambda: status_of(cluster, "extra").get("parts"), "the newcomer to hold a part")

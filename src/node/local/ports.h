@@ -11,12 +11,12 @@ namespace moehub {
 // Whether a connection to this machine's loopback address is taken there.
 bool is_listened_on(uint16_t port);
 
-// Keeps ports for nodes on this machine. A node can listen on a kept port, but another PortKeeper cannot pick
+// Keeps ports for nodes on this machine. A node can listen on a kept port, but another PortKeeper cannot have
 // it, even while that node is down.
 class PortKeeper {
  public:
   PortKeeper();
-  // False if something listens there.
+  // False if something listens there, or another PortKeeper has it.
   bool keep(uint16_t port);
   // From below the ephemeral range, where no outgoing connection can take it before a restart.
   Result<uint16_t> pick();
