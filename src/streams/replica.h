@@ -73,6 +73,7 @@ using EraseDone = std::function<void(EraseOutcome)>;
 struct FindOutcome {
   bool answered = false;  // by a majority
   std::optional<StreamId> id;
+  bool may_be_unmarked = false;  // as in KeyedFound
 };
 using FindDone = std::function<void(FindOutcome)>;
 
