@@ -76,11 +76,12 @@ std::pair<ReaderId, Readers::Entry&> Readers::add(Reading&& reading) {
   return {id, entry};
 }
 
-void Readers::submit(Reading reading, Submission submission, std::shared_ptr<ChoiceLine> line) {
+void Readers::submit(Reading reading, Submission submission, std::shared_ptr<Siblings> siblings) {
   const auto [id, entry] = add(std::move(reading));
-  if (!line) return send_submission(id, entry, std::move(submission));
-  entry.line = std::move(line);
-  entry.line->add(id);
+  if (!siblings) return send_submission(id, entry, std::move(submission));
+  entry.siblings = std::move(siblings);
+  entry.siblings->all.push_back(id);
+  if (submission.streamed) entry.siblings->turns.add();
   entry.choice = std::make_unique<Submission>(std::move(submission));
   ask_for_choice(id);
 }
@@ -89,15 +90,58 @@ void Readers::ask_for_choice(std::optional<ReaderId> id) {
   if (!id) return;
   update(*id, [&](Entry& entry) {
     if (!entry.choice) return;
-    entry.steps_when_asked = entry.line->on_asked();
+    entry.steps_when_asked = entry.siblings->line.on_asked();
     send_submission(*id, entry, *entry.choice);
   });
 }
 
+void Readers::on_choice_opened(ReaderId id, Entry& entry, bool has_begun) {
+  if (!std::exchange(entry.choice, nullptr)->streamed)
+    return ask_for_choice(entry.siblings->line.on_opened());
+  if (entry.for_later) {
+    relay_.detach(id);
+    entry.attached = false;
+    // Another attempt at the same request is ahead of this one.
+    if (has_begun) watch_for_end(id, entry);
+  }
+  entry.siblings->turns.on_saved(id, entry.attached);
+  take_turns(entry.siblings->turns);
+}
+
+void Readers::on_choice_ended(ReaderId id, Entry& entry) {
+  if (entry.reader.reading().whole_choices) return ask_for_choice(entry.siblings->line.on_ended());
+  entry.siblings->turns.on_ended(id);
+  take_turns(entry.siblings->turns);
+}
+
+bool Readers::wait_for_siblings(ReaderId id, Entry& entry) {
+  if (!entry.choice->streamed) {
+    const ChoiceLine::Next next = entry.siblings->line.on_overloaded(id, entry.steps_when_asked);
+    if (next == ChoiceLine::Next::kAskAgain) ask_for_choice(id);
+    return next != ChoiceLine::Next::kGiveUp;
+  }
+  if (entry.for_later) return false;
+  ChoiceTurns& turns = entry.siblings->turns;
+  turns.on_overloaded(id);
+  if (turns.none_has_room()) return false;
+  take_turns(turns);
+  return true;
+}
+
+void Readers::take_turns(ChoiceTurns& turns) {
+  for (const ReaderId id : turns.take_refused()) {
+    MOEHUB_PROBE("api.choice_saved_for_later");
+    update(id, [](Entry& entry) { entry.for_later = true; });
+    ask_for_choice(id);
+  }
+  while (const std::optional<ReaderId> id = turns.take_next())
+    update(*id, [&](Entry& entry) { watch_for_end(*id, entry); });
+}
+
 // An answer begins only once all its choices have. Until then only those can tell the client of an error.
 void Readers::fail_unopened_choices(const Entry& failed, const ApiError& error) {
-  if (!failed.line || failed.choice) return;
-  for (const ReaderId id : failed.line->all()) {
+  if (!failed.siblings || failed.choice) return;
+  for (const ReaderId id : failed.siblings->all) {
     update(id, [&](Entry& entry) {
       if (entry.choice) entry.reader.fail(error);
     });
@@ -113,6 +157,7 @@ void Readers::send_submission(ReaderId id, Entry& entry, Submission submission) 
   const bool snapshot = entry.reader.reading().form == Reading::Form::kSnapshot;
   Submit submit{id,       submission.id,      std::move(submission.request), submission.idempotent,
                 snapshot, {submission.digest}};
+  submit.for_later = entry.for_later;
   if (submit.request.background && !submit.idempotent) entry.unconfirmed = std::make_unique<Submit>(submit);
   relay_.begin(std::move(submit), std::move(submission.unmarked_ids));
 }
@@ -205,9 +250,10 @@ void Readers::on_moved(ReaderId reader, const StreamId& id) {
 void Readers::on_opened(Opened opened) {
   update(opened.reader, [&](Entry& entry) {
     entry.unconfirmed.reset();
-    entry.choice.reset();
+    const ReaderId id = opened.reader;
+    const bool has_begun = opened.saved_tokens > 0 || opened.ended;
     entry.reader.on_opened(std::move(opened), clock_.now());
-    if (entry.line) ask_for_choice(entry.line->on_opened());
+    if (entry.choice) on_choice_opened(id, entry, has_begun);
   });
 }
 
@@ -219,10 +265,10 @@ void Readers::on_ended(const Ended& ended) {
   update(ended.reader, [&](Entry& entry) {
     entry.attached = false;
     Reading& reading = entry.reader.reading();
-    if (entry.line && is_complete(ended.finish)) ask_for_choice(entry.line->on_ended());
+    if (entry.siblings && is_complete(ended.finish)) on_choice_ended(ended.reader, entry);
     if (!is_complete(ended.finish)) fail_unopened_choices(entry, error_of(ended.finish, reading.id));
     if (reading.whole_choices && reading.whole_choices->unfinished == 1) {
-      for (const ReaderId id : entry.line->all()) update(id, [](Entry&) {});
+      for (const ReaderId id : entry.siblings->all) update(id, [](Entry&) {});
     }
     if (!entry.cancelling || reading.form == Reading::Form::kEnding)
       return entry.reader.on_ended(ended, clock_.now());
@@ -241,12 +287,8 @@ void Readers::on_refused(const Refused& refused) {
       entry.unconfirmed->idempotent = true;
       return relay_.begin(*entry.unconfirmed);
     }
-    // A streamed answer begins only once all its choices have, so waiting would leave its client in silence.
-    if (entry.choice && !entry.choice->streamed && refused.why == Refusal::kOverloaded) {
-      const ChoiceLine::Next next = entry.line->on_overloaded(refused.reader, entry.steps_when_asked);
-      if (next == ChoiceLine::Next::kAskAgain) ask_for_choice(refused.reader);
-      if (next != ChoiceLine::Next::kGiveUp) return;
-    }
+    if (entry.choice && refused.why == Refusal::kOverloaded && wait_for_siblings(refused.reader, entry))
+      return;
     entry.attached = false;
     entry.interrupted =
         refused.why != Refusal::kNotFound && refused.why != Refusal::kWrongModel && !entry.unconfirmed;

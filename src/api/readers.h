@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "api/choice_line.h"
+#include "api/choice_turns.h"
 #include "api/offload.h"
 #include "api/outbox.h"
 #include "api/reader.h"
@@ -21,6 +22,13 @@ namespace moehub {
 // The same for another owner's stream, so that ids cannot be probed.
 inline ApiError unknown_stream() { return {404, "stream_not_found", "the stream is expired or unknown"}; }
 
+// What the choices of a request that has several share.
+struct Siblings {
+  std::vector<ReaderId> all;
+  ChoiceLine line;    // if it is not streamed
+  ChoiceTurns turns;  // if it is
+};
+
 // One API lane's side of protocol/reading.h: every request of its clients that concerns a stream.
 class Readers final : public Actor, private RelayListener {
  public:
@@ -28,8 +36,7 @@ class Readers final : public Actor, private RelayListener {
 
   // The id to submit it under, which names its group.
   StreamId place(const Submission& submission) { return relay_.place(submission.id, submission.idempotent); }
-  // `line` is shared by the choices of a request that has several.
-  void submit(Reading reading, Submission submission, std::shared_ptr<ChoiceLine> line);
+  void submit(Reading reading, Submission submission, std::shared_ptr<Siblings> siblings);
   void attach(Reading reading, bool after_cancel = false);
   // Cancels, then reads the stream unless the form is kEnding.
   void cancel(Reading reading);
@@ -63,9 +70,10 @@ class Readers final : public Actor, private RelayListener {
     std::unique_ptr<Submit> unconfirmed;
     uint8_t times_asked_again = 0;
     // For one of several choices. The submission is kept until it is acknowledged.
-    std::shared_ptr<ChoiceLine> line;
+    std::shared_ptr<Siblings> siblings;
     std::unique_ptr<Submission> choice;
     uint32_t steps_when_asked = 0;
+    bool for_later = false;  // as in Submit
     bool due = false;
     Micros alarm_at = kNever;
   };
@@ -73,6 +81,11 @@ class Readers final : public Actor, private RelayListener {
   std::pair<ReaderId, Entry&> add(Reading&& reading);
   void send_submission(ReaderId id, Entry& entry, Submission submission);
   void ask_for_choice(std::optional<ReaderId> id);
+  void on_choice_opened(ReaderId id, Entry& entry, bool has_begun);
+  void on_choice_ended(ReaderId id, Entry& entry);
+  // False if the request must be refused.
+  bool wait_for_siblings(ReaderId id, Entry& entry);
+  void take_turns(ChoiceTurns& turns);
   void fail_unopened_choices(const Entry& failed, const ApiError& error);
   // Calls `change` on the reader if it is still here, and has it advanced in the next poll.
   template <typename Change>

@@ -44,6 +44,7 @@ void Intake::on_submit(Address from, Submit& submit) {
     return readers_.send_back(reader.key);
   reader.boots_mark = submit.boots_mark;
   reader.submits = true;
+  reader.passive = submit.for_later;
   reader.key_mark = submit.key;
   reader.sent_wall = submit.sent_wall;
   reader.idempotent = submit.idempotent;
@@ -155,7 +156,11 @@ void Intake::enqueue(Reader& reader) {
   if (!condition_.health.serving && !condition_.in_outage()) return turn_away(reader);
   reader.stage = Reader::Stage::kQueued;
   reader.first_queued_at = std::min(reader.first_queued_at, clock_.now());
-  admission_.enqueue(reader.owner, reader.key, reader.first_queued_at);
+  if (reader.passive && condition_.health.serving) {
+    find_room(reader);
+  } else {
+    admission_.enqueue(reader.owner, reader.key, reader.first_queued_at);
+  }
   admit_waiting();
   while (const auto excess = admission_.pop_excess()) turn_away(readers_.at(*excess));
 }

@@ -30,6 +30,8 @@ struct Submit {
   // before any copy of this could be saved.
   std::optional<uint64_t> boots_mark;
   bool only_copy = false;  // so a mark that is out of date can still be replaced, after TooLate
+  // A choice that will run in the room of another. It is saved without queueing, and its reader is passive.
+  bool for_later = false;
 };
 
 // Reads an existing stream, always from index 0, because a token's text depends on those before it.
