@@ -16,6 +16,9 @@ choices has found room, the others are saved without room and without a reader, 
 resumes each when another has ended. Saving them with readers, as 0.7.0 did, was declined: they take other streams' mirrors'
 room, and stall after 30 s.
 
+The first version failed one run in three through a gateway on busy cores: a choice that left a briefly silent coordinator for
+a full one came back with an unknown outcome. Such a choice now waits like the others, and is sent again under the same id.
+
 **Cost.** An unstreamed list can wait for longer than `queue_timeout_s`, as long as it makes progress. A resumed choice does
 not queue, so a coordinator can briefly run more than `max_running_streams`.
 

@@ -158,6 +158,7 @@ void Readers::send_submission(ReaderId id, Entry& entry, Submission submission) 
   Submit submit{id,       submission.id,      std::move(submission.request), submission.idempotent,
                 snapshot, {submission.digest}};
   submit.for_later = entry.for_later;
+  submit.idempotent |= entry.may_be_saved;
   if (submit.request.background && !submit.idempotent) entry.unconfirmed = std::make_unique<Submit>(submit);
   relay_.begin(std::move(submit), std::move(submission.unmarked_ids));
 }
@@ -250,6 +251,7 @@ void Readers::on_moved(ReaderId reader, const StreamId& id) {
 void Readers::on_opened(Opened opened) {
   update(opened.reader, [&](Entry& entry) {
     entry.unconfirmed.reset();
+    entry.may_be_saved = true;
     const ReaderId id = opened.reader;
     const bool has_begun = opened.saved_tokens > 0 || opened.ended;
     entry.reader.on_opened(std::move(opened), clock_.now());
@@ -287,11 +289,13 @@ void Readers::on_refused(const Refused& refused) {
       entry.unconfirmed->idempotent = true;
       return relay_.begin(*entry.unconfirmed);
     }
-    if (entry.choice && refused.why == Refusal::kOverloaded && wait_for_siblings(refused.reader, entry))
-      return;
+    // A choice that left a silent coordinator for a full one has an unknown outcome.
+    const bool may_lack_room = refused.why == Refusal::kOverloaded || refused.why == Refusal::kOutcomeUnknown;
+    entry.may_be_saved |= refused.why == Refusal::kOutcomeUnknown;
+    if (entry.choice && may_lack_room && wait_for_siblings(refused.reader, entry)) return;
     entry.attached = false;
-    entry.interrupted =
-        refused.why != Refusal::kNotFound && refused.why != Refusal::kWrongModel && !entry.unconfirmed;
+    entry.interrupted = entry.may_be_saved && refused.why != Refusal::kNotFound &&
+                        refused.why != Refusal::kWrongModel && !entry.unconfirmed;
     fail_unopened_choices(entry, error_of(refused, entry.reader));
     if (refused.why == Refusal::kNotFound && entry.reader.opened())
       return entry.reader.cut_off(unknown_stream());

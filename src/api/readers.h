@@ -62,8 +62,9 @@ class Readers final : public Actor, private RelayListener {
     bool after_cancel = false;  // it only shows the response that was cancelled
     // It has been answered, and stays only to hold its key's slot while the stream is computed.
     bool keeps_slot = false;
-    bool interrupted = false;  // its stream lives, but it must attach again to hear of the end
-    bool polls = false;        // a snapshot for a key with a limit
+    bool interrupted = false;   // its stream lives, but it must attach again to hear of the end
+    bool may_be_saved = false;  // it was opened, or its outcome is unknown
+    bool polls = false;         // a snapshot for a key with a limit
     Micros polled_at = kNever;
     // A background request with no Idempotency-Key, until it is acknowledged. A client's retry would make a
     // second stream and leave the first running unread, so if the outcome is unknown we ask again for it.

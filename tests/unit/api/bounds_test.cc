@@ -184,6 +184,22 @@ TEST_F(ApiBounds, RefusesToWordASavedRequestThatNoParserMade) {
   }
 }
 
+TEST_F(ApiBounds, ARefusedBackgroundRequestKeepsItsSlotOnlyIfItMayBeSaved) {
+  HttpHeaders key = new_key({.name = "ann", .max_streams = 1});
+  key.emplace_back("idempotency-key", "");
+  start(file_);
+  for (const Refusal why : {Refusal::kUnavailable, Refusal::kOverloaded, Refusal::kOutcomeUnknown}) {
+    key.back().second += "a";
+    const ClientPtr client = ask(key, {{"background", true}});
+    ASSERT_FALSE(client->complete);
+    reply(Refused{last<Submit>().reader, why, "not now"});
+    network_.run_for(kSecond);
+    EXPECT_EQ(control_.count<Attach>(), why == Refusal::kOutcomeUnknown);
+  }
+  reply(Refused{last<Attach>().reader, Refusal::kUnavailable, "not now"});
+  EXPECT_EQ(ask({key.front()})->response.status, 429);
+}
+
 TEST_F(ApiBounds, AListIsRefusedOnlyIfNoneOfItsChoicesGetsOn) {
   start();
   const auto ask_for_two = [this] {
@@ -244,6 +260,20 @@ TEST_F(ApiBounds, TheFirstChoiceOfAStreamedListDoesNotWaitForLaterOnes) {
   accept();
   ASSERT_EQ(control_.count<Attach>(), 1);
   EXPECT_EQ(last<Attach>().id, first[0].id);
+}
+
+TEST_F(ApiBounds, AChoiceOfAListThatMayBeSavedIsAskedForAgainUnderItsId) {
+  start();
+  for (const bool streamed : {false, true}) {
+    control_.clear();
+    call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}, {"stream", streamed}});
+    const std::vector<Submit> first = control_.all<Submit>();
+    reply(Refused{first[1].reader, Refusal::kOutcomeUnknown, "full"});
+    reply(Opened{first[0].reader, first[0].id, first[0].request});
+    ASSERT_EQ(control_.count<Submit>(), 3);
+    EXPECT_EQ(last<Submit>().id, first[1].id);
+    EXPECT_TRUE(last<Submit>().idempotent);
+  }
 }
 
 TEST_F(ApiBounds, AStreamedListIsRefusedIfNoChoiceHasRoomOrOneCannotBeSaved) {
