@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import json
 import subprocess
+import sys
 from pathlib import Path
 
 from huggingface_hub import snapshot_download
@@ -24,9 +25,14 @@ def imported(moehub: Path, checkpoint: str) -> Path:
 
 
 def converse(urls: list[str]) -> None:
+    # A terminal in another encoding sends bytes that are no character, and so can a backspace over one.
+    sys.stdin.reconfigure(errors="replace")  # type: ignore[union-attr]
     turns = []
     while True:
         if not (question := input("\n> ").strip()):
+            continue
+        if "\ufffd" in question:
+            print(f"That line is not {sys.stdin.encoding} text, so it was not sent.")
             continue
         turns.append({"role": "user", "content": question})
         reply = ""

@@ -1,6 +1,6 @@
 #pragma once
 
-// Checks and restores an unpacked copy of a coordinator's data folder.
+// Checks and restores an unpacked copy of a coordinator's data folder, and leaves that as it was.
 
 #include <cstdint>
 #include <filesystem>

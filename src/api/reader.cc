@@ -255,7 +255,8 @@ ClientReader::Progress ClientReader::advance_unanswered(Micros now, std::string&
   if (error_) return reading_.take_snapshot ? hand_over(tl::unexpected(*error_)) : refuse_request(*error_);
   if (reading_.form == Form::kSnapshot && opened() && tokens_.size() >= saved_at_opening_) {
     if (!reading_.take_snapshot) return word_and_send(bytes_of_whole(), now, scratch);
-    return hand_over(EarlierStream{request_, answer().text, finish_ != Finish::kNone});
+    // A follow-up's prompt decides its id, so it must stay as released versions made it.
+    return hand_over(EarlierStream{request_, answer(Held::kLeftOut).text, finish_ != Finish::kNone});
   }
   if (!ended_) return Progress::kWaiting;
   if (reading_.on_erased) {
@@ -411,7 +412,11 @@ ClientReader::Progress ClientReader::end_at_once(const ApiError& error) {
 
 void ClientReader::append_end(std::string& out) {
   if (ended_) error_ = cursor_past(tokens_.size());
-  if (ended_ && !error_ && !is_complete(finish_)) error_ = error_of(finish_, reading_.id);
+  if (ended_ && !error_ && !is_complete(finish_)) {
+    error_ = error_of(finish_, reading_.id);
+    // In an event of its own, a client that resumed just after it would get it twice.
+    error_->held_text = text_->held();
+  }
   if (!error_) return wording_->append_closing(answer(), finish_sent_, out);
   front_.metrics.count_error(error_->code);
   wording_->append_error(*error_, answer(), out);
@@ -453,11 +458,12 @@ std::optional<ApiError> ClientReader::cursor_past(size_t length) const {
       "from"};
 }
 
-AnswerSoFar ClientReader::answer() const {
+AnswerSoFar ClientReader::answer(Held held) const {
   AnswerSoFar answer{.tokens = tokens_, .finish = finish_};
   AnswerText text(&front_.tokenizer, made_with_.end_tokens(), request_.generation);
   if (shows_only_prompt(request_.generation)) return answer;
   for (const Token token : tokens_) answer.text += text.push(token).text;
+  if (finish_ != Finish::kNone && held == Held::kShownAtTheEnd) answer.text += text.held();
   return answer;
 }
 

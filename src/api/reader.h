@@ -118,7 +118,8 @@ class ClientReader {
   Progress respond(std::string body);
   Progress hand_over(ApiResult<EarlierStream> snapshot);
   std::optional<ApiError> cursor_past(size_t length) const;
-  AnswerSoFar answer() const;
+  enum class Held : uint8_t { kShownAtTheEnd, kLeftOut };
+  AnswerSoFar answer(Held held = Held::kShownAtTheEnd) const;
 
   Reading reading_;
   Front& front_;

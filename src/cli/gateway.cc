@@ -17,8 +17,9 @@ CommandAction declare(CLI::App& app) {
   const auto print_secret = std::make_shared<bool>();
   app.add_option("--config", options->cluster_file, "The cluster file")->envname("MOEHUB_CONFIG")->required();
   app.add_option("--listen", *listen, "HOST:PORT for clients")->capture_default_str();
-  app.add_option("--secret-file", options->secret_file,
-                 "The gateways' secret [gateway-secret beside the cluster's, else derived from that]");
+  app.add_option(
+      "--secret-file", options->secret_file,
+      "The gateways' secret [gateway-secret beside the cluster's, or derived from that if it is newer]");
   app.add_option("--model", options->model, "The model folder, which needs no weights [the cluster file's]");
   auto* certificate =
       app.add_option("--tls-certificate", options->tls_certificate, "For this host [the cluster file's]");

@@ -1,3 +1,4 @@
+#include <array>
 #include <filesystem>
 #include <memory>
 
@@ -11,6 +12,7 @@
 #include "cli/override_options.h"
 #include "model/model_folder.h"
 #include "model/presets.h"
+#include "plan/cut_overrides.h"
 #include "plan/planner.h"
 
 namespace moehub {
@@ -50,9 +52,15 @@ std::vector<NodeConfig> stand_in_nodes(const ModelConfig& model, uint32_t worker
   return nodes;
 }
 
-Result<> write_overrides(const PlanArguments& arguments) {
+// A cut that is changed is written whole, or the next edit of the workers could change it again.
+Result<> write_overrides(const PlanArguments& arguments, const ModelConfig& model) {
+  const bool names_cut =
+      std::ranges::any_of(std::array{"layout", "spans", "shards_per_layer"},
+                          [&](const char* key) { return overrides_key(arguments.overrides, key); });
   return read_cluster_config(arguments.config, Paths::kAsWritten).and_then([&](ClusterConfig config) {
-    return apply_overrides(config, arguments.overrides)
+    return apply_overrides_to_settled(config, arguments.overrides)
+        .and_then(
+            [&] { return names_cut ? settle_layout(config, model).map([](const Layout&) {}) : Result<>(); })
         .and_then([&] { return parse_cluster_config(format_cluster_config(config), arguments.config); })
         .and_then([&](const ClusterConfig&) { return write_cluster_config(config, arguments.config); });
   });
@@ -67,11 +75,11 @@ Result<> show_plan(const PlanArguments& arguments) {
   const Result<ModelConfig> model = model_for(arguments, config->model);
   if (!model) return tl::unexpected(model.error());
   if (arguments.config.empty()) config->nodes = stand_in_nodes(*model, arguments.workers);
-  return apply_overrides(*config, arguments.overrides)
+  return apply_overrides_to_settled(*config, arguments.overrides)
       .and_then([&] { return plan_report(*config, *model); })
       .and_then([&](const nlohmann::ordered_json& report) {
         fmt::print("{}", arguments.json ? report.dump(2) + "\n" : describe_plan(report));
-        return arguments.write ? write_overrides(arguments) : Result<>();
+        return arguments.write ? write_overrides(arguments, *model) : Result<>();
       });
 }
 

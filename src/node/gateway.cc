@@ -33,8 +33,17 @@ bool asks_to_stop(int signal) { return signal == SIGINT || signal == SIGTERM || 
 Result<std::string> secret_for(const GatewayOptions& options, const ClusterConfig& config) {
   if (!options.secret_file.empty()) return read_secret(options.secret_file);
   const fs::path usual = gateway_secret_file(config);
-  if (fs::exists(usual)) return read_secret(usual);
-  return derive_gateway_secret(config).map_error([&](const Error& error) {
+  const Result<std::string> derived = derive_gateway_secret(config);
+  if (fs::exists(usual)) {
+    Result<std::string> given = read_secret(usual);
+    if (!given || !derived || *given == *derived) return given;
+    // A host is sent only one of the two, so either may be left over from before a change.
+    const bool is_stale = fs::last_write_time(usual) < fs::last_write_time(config.secret_file);
+    spdlog::warn("{} does not follow from {}; going by the {}, which is newer", usual.string(),
+                 config.secret_file, is_stale ? "latter" : "former");
+    return is_stale ? derived : given;
+  }
+  return derived.map_error([&](const Error& error) {
     return Error{
         fmt::format("there is no {}, and {}. Make it with `moehub gateway --print-secret` on a node's host",
                     usual.string(), error.message)};

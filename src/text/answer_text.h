@@ -30,6 +30,8 @@ class AnswerText {
   Finish push_for_finish(Token token);
   // The text still held back, for an answer that was cut short.
   std::string flush();
+  // The same without an unfinished character: what might have been the start of a stop string.
+  const std::string& held() const { return held_; }
 
  private:
   // Knuth-Morris-Pratt, so that a token costs the same however long the stop string is.

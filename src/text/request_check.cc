@@ -42,7 +42,7 @@ size_t encoded_bytes(const Request& request) {
 Result<> check_generation(const Generation& generation, const TokenLimits& limits) {
   const std::vector<Token>& prompt = generation.prompt;
   if (prompt.empty() || generation.max_tokens == 0) return fail("its prompt or its answer has no token");
-  if (prompt.size() + generation.max_tokens > limits.context_limit)
+  if (prompt.size() + generation.max_tokens - shows_only_prompt(generation) > limits.context_limit)
     return fail("it is longer than the model's context");
   if (std::ranges::max(prompt) >= limits.vocabulary)
     return fail("its prompt has a token that the model lacks");

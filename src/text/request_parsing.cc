@@ -88,10 +88,11 @@ Parsed<uint32_t> parse_max_tokens(const json& body, size_t prompt_tokens, const 
                                   const FieldNames& names, bool prompt_only) {
   const int64_t room = int64_t{limits.context_limit} - static_cast<int64_t>(prompt_tokens);
   const auto asked =
-      prompt_only ? Parsed<int64_t>(1)
+      prompt_only ? Parsed<int64_t>(0)
                   : parse_integer(body, names.max_tokens, 1, std::clamp<int64_t>(room, 1, kDefaultMaxTokens));
   if (!asked) return tl::unexpected(asked.error());
-  if (*asked <= room) return *asked;
+  // For a prompt alone one token is drawn, but it is never fed, and so needs no room.
+  if (*asked <= room) return std::max<int64_t>(*asked, 1);
   return context_exceeded(
       room > 0 ? names.max_tokens : names.prompt, limits,
       fmt::format("the request needs {}: {} in `{}` and {} for `{}`", prompt_tokens + *asked, prompt_tokens,

@@ -23,11 +23,13 @@ const char* type_of(int status) {
 }  // namespace
 
 nlohmann::json ApiError::to_json() const {
-  return {{"message", message},
-          {"type", type_of(status)},
-          {"code", code},
-          {"param", field.empty() ? nlohmann::json() : nlohmann::json(field)},
-          {"resumable", resumable}};
+  nlohmann::json error{{"message", message},
+                       {"type", type_of(status)},
+                       {"code", code},
+                       {"param", field.empty() ? nlohmann::json() : nlohmann::json(field)},
+                       {"resumable", resumable}};
+  if (!held_text.empty()) error["held_text"] = held_text;
+  return error;
 }
 
 HttpResponse ApiError::to_response() const {

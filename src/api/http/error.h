@@ -21,7 +21,8 @@ struct ApiError {
   bool resumable = false;  // this node cannot go on, but the stream may be alive
   uint32_t retry_after_s = 1;
   std::optional<StreamId> stream;
-  HttpHeaders headers;  // beyond those that follow from the rest
+  HttpHeaders headers;    // beyond those that follow from the rest
+  std::string held_text;  // with a saved ending: the end of the answer's text, which no token's event had
 
   // What goes under "error".
   nlohmann::json to_json() const;

@@ -59,8 +59,9 @@ class Hub final : public Actor {
     now_ = context_.clock.now();
     if (envelope.read(done_)) return on_batch_done();
     envelope.handle<TokensSaved>([&](const TokensSaved& saved) { on_saved(saved); });
-    envelope.handle<FindRoom>([&](const FindRoom& request) {
+    envelope.handle<FindRoom>([&](FindRoom& request) {
       if (streams_.find(request.id)) return context_.transport.send(control_, RoomFound{request.id});
+      request.capacity = within_context(request.capacity);
       room_finder_.find(request, now_);
     });
     envelope.handle<Reserved>([&](const Reserved& answer) { room_finder_.on_reserved(from, answer, now_); });
@@ -123,7 +124,7 @@ class Hub final : public Actor {
                                       .search = {.may_have_rows = !start.fresh}});
     if (room) stream.search.reserved_at = std::move(room->runners);
     stream.prompt_length = stream.tokens.size();
-    stream.capacity = stream.prompt_length + generation.max_tokens;
+    stream.capacity = within_context(stream.prompt_length + generation.max_tokens);
     stream.words = start.tokens.size();
     stream.saved = layout.answer_tokens_in(stream.words);
     if (generation.extras) stream.extras = std::make_unique<Extras>(std::move(*generation.extras));
@@ -198,6 +199,11 @@ class Hub final : public Actor {
       send(std::move(flight));
     }
     return next;
+  }
+
+  // A scored prompt may fill the context. The token after it is never fed.
+  uint32_t within_context(uint32_t positions) const {
+    return std::min(positions, context_.config.context_limit);
   }
 
   void send_decoding(const Route& route, std::span<const Ticket> tickets) {

@@ -12,6 +12,7 @@
 #include "node/local/relocation.h"
 #include "node/process.h"
 #include "plan/cost_model.h"
+#include "plan/cut_overrides.h"
 #include "plan/planner.h"
 
 namespace moehub {
@@ -177,14 +178,23 @@ Result<> take_up_existing(const LocalOptions& options, LocalCluster& cluster) {
       });
 }
 
-Result<> apply_options(const LocalOptions& options, ClusterConfig& config) {
-  const auto settled_kind = config.cut.kind;
-  return apply_overrides(config, options.overrides).and_then([&]() -> Result<> {
-    if (!settled_kind || config.cut.kind == settled_kind) return {};
-    // What was settled for the old layout does not suit a new one.
-    config.cut = {};
-    config.settings.hub_lanes = 0;
-    return apply_overrides(config, options.overrides);
+// Half the workers' memory is only a guess, which may not suit the layout or the memory in the options.
+void plan_fewer_streams_until_they_fit(const ModelConfig& model, ClusterConfig& config) {
+  for (uint32_t streams = config.settings.planned_streams; streams > 0; streams /= 2) {
+    ClusterConfig trial = config;
+    trial.settings.planned_streams = streams;
+    if (!settle_layout(trial, model)) continue;
+    config.settings.planned_streams = streams;
+    return;
+  }
+}
+
+Result<> apply_options(const LocalOptions& options, LocalCluster& cluster) {
+  const bool chooses_streams = cluster.model.config.arithmetic == Arithmetic::kWide &&
+                               !fs::exists(cluster.cluster_file()) &&
+                               !overrides_key(options.overrides, "planned_streams");
+  return apply_overrides_to_settled(cluster.config, options.overrides).map([&] {
+    if (chooses_streams) plan_fewer_streams_until_they_fit(cluster.model.config, cluster.config);
   });
 }
 
@@ -294,7 +304,7 @@ Result<LocalCluster> prepare_local_cluster(const LocalOptions& given) {
       })
       .and_then([&] {
         const ClusterConfig saved = cluster.config;
-        return apply_options(options, cluster.config).map([&] {
+        return apply_options(options, cluster).map([&] {
           if (!fs::exists(cluster.cluster_file())) return;
           as_saved = format_cluster_config(cluster.config) == format_cluster_config(saved);
           if (!as_saved) cluster.before_options = saved;
