@@ -131,6 +131,8 @@ Result<uint64_t> check_backup(const fs::path& backup, const ReplicaOptions& opti
 
 Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::path& aside,
                       const std::vector<Erasure>& logged, const ReplicaOptions& options, NodeId self) {
+  // Until the salvage is done the folder is as it was, so each try may replace the last one's copy.
+  const fs::path unfinished_aside = aside.parent_path() / "damaged-unfinished";
   StoppedMember target(options, self);
   const auto take = [&](const std::vector<Erasure>& erasures, std::vector<RecordCopy> copies) {
     for (const Erasure& erasure : erasures) target.table().erase(erasure);
@@ -141,11 +143,13 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
       .and_then([&] {
         if (target.table().damage().empty())
           return target.condition().and_then([&] { return target.distrust(); });
-        fs::copy(folder, aside, fs::copy_options::recursive);
-        return target.salvage();
+        return copy_store_files(folder, unfinished_aside).and_then([&] { return target.salvage(); });
       })
       .and_then([&] { return take(logged, {}); })
-      .and_then([&] { return read_backup(backup, options, self, take); });
+      .and_then([&] { return read_backup(backup, options, self, take); })
+      .map([&] {
+        if (fs::exists(unfinished_aside)) fs::rename(unfinished_aside, aside);
+      });
 }
 
 }  // namespace moehub

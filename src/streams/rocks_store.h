@@ -20,6 +20,9 @@ Result<std::unique_ptr<Store>> open_rocks_store(const std::filesystem::path& fol
                                                 std::function<void()> wake,
                                                 uint64_t reserve_bytes = kDefaultDiskReserveBytes);
 
+// Replaces `to` with a copy of the store's own files, each as far as the disk can read it.
+Result<> copy_store_files(const std::filesystem::path& folder, const std::filesystem::path& to);
+
 // A store checks its files in new processes of the same program, so a program that opens one must call this
 // from main(). In those processes it does not return.
 void run_store_job_if_asked(int argc, char** argv);

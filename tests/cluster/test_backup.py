@@ -171,6 +171,22 @@ def test_a_restore_keeps_the_erasures_on_a_damaged_lone_disk(lone):
     assert list(lone.node.data_dir.glob("damaged-*/*.sst"))
 
 
+def test_a_restore_sets_aside_one_copy_of_only_the_stores_own_files(lone):
+    kept = lone.node.stream(completion(1)).read()
+    lone.back_up()
+    lone.node.kill()
+    records = lone.node.data_dir / "records"
+    (records / "CURRENT").write_text("nonsense")
+    (records / "notes").symlink_to("nowhere")
+    (lone.node.data_dir / "damaged-unfinished").mkdir()  # as an interrupted restore leaves it
+
+    lone.restore()
+    assert lone.node.resume(kept.stream_id).read().chunks == kept.chunks
+    [aside] = lone.node.data_dir.glob("damaged-*")
+    assert (aside / "CURRENT").read_text() == "nonsense"
+    assert (records / "notes").is_symlink()
+
+
 def test_a_restore_keeps_the_erasures_that_only_the_logs_know(group):
     first, _, last = group.cluster.coordinators
     kept, erased = (first.stream(completion(seed)).read() for seed in (1, 2))

@@ -1,5 +1,7 @@
 #include "streams/rocks/salvage.h"
 
+#include <unistd.h>
+
 #include <cstdio>
 
 #include "base/files.h"
@@ -17,6 +19,8 @@ namespace fs = std::filesystem;
 constexpr const char* kDraft = "salvage-draft";
 constexpr const char* kWhole = "salvage-whole";    // the old files are to be removed
 constexpr const char* kMoving = "salvage-moving";  // they are gone, and these are to take their place
+// Links to the old files, for RocksDB's repair to change.
+constexpr const char* kScratch = "salvage-scratch";
 
 Status status_of(const Result<>& result) {
   return result ? Status::OK() : Status::IOError(result.error().message);
@@ -118,18 +122,33 @@ Status copy_readable(const fs::path& folder, rocksdb::DB& to) {
   return is_damage(copied) ? kReadUpToDamage.run(folder, keep) : copied;
 }
 
+Status link_into(const fs::path& scratch, const std::string& name) {
+  return symlink(("../" + name).c_str(), (scratch / name).c_str()) == 0 ? Status::OK()
+                                                                        : failure_to("link", scratch / name);
+}
+
+Status link_whole_tables_and_logs(const fs::path& folder, const fs::path& scratch) {
+  Status status = make_private_folder(scratch);
+  for (const std::string& table : names_ending_in(folder, ".sst")) {
+    if (!status.ok()) break;
+    const Status checked = check_table_alone(folder / table);
+    status = checked.ok() ? link_into(scratch, table) : unless_damage(checked);
+  }
+  for (const std::string& log : names_ending_in(folder, ".log")) {
+    if (status.ok()) status = link_into(scratch, log);
+  }
+  return status;
+}
+
 // This needs no manifest, but it gives up whole tables, and the logs if RocksDB cannot get through them.
 Status copy_after_repair(const fs::path& folder, rocksdb::DB& to) {
+  const fs::path scratch = folder / kScratch;
+  if (Status linked = link_whole_tables_and_logs(folder, scratch); !linked.ok()) return linked;
+  if (Status repaired = unless_damage(kRebuildManifest.run(scratch)); !repaired.ok()) return repaired;
+  if (Status copied = copy_readable(scratch, to); !is_damage(copied)) return copied;
   std::error_code ignored;
-  for (const std::string& table : names_ending_in(folder, ".sst")) {
-    Status checked = check_table_alone(folder / table);
-    if (!unless_damage(checked).ok()) return checked;
-    if (!checked.ok()) fs::remove(folder / table, ignored);
-  }
-  if (Status repaired = unless_damage(kRebuildManifest.run(folder)); !repaired.ok()) return repaired;
-  if (Status copied = copy_readable(folder, to); !is_damage(copied)) return copied;
-  for (const std::string& log : names_ending_in(folder, ".log")) fs::remove(folder / log, ignored);
-  return unless_damage(copy_readable(folder, to));
+  for (const std::string& log : names_ending_in(scratch, ".log")) fs::remove(scratch / log, ignored);
+  return unless_damage(copy_readable(scratch, to));
 }
 
 Status fill_draft(const fs::path& folder, const rocksdb::Options& options) {
@@ -160,6 +179,7 @@ Status finish_salvage(const fs::path& folder) {
   Status status = fs::exists(folder / kWhole, ignored) ? remove_old_files(folder) : Status::OK();
   if (status.ok() && fs::exists(folder / kMoving, ignored)) status = move_new_files_in(folder);
   fs::remove_all(folder / kDraft, ignored);
+  fs::remove_all(folder / kScratch, ignored);
   fs::remove_all(folder.string() + ".salvage", ignored);  // where 0.7.0 had its draft
   return status;
 }

@@ -11,6 +11,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 
+#include "base/folders.h"
 #include "streams/rocks/folder.h"
 #include "streams/rocks_store.h"
 
@@ -257,6 +258,19 @@ Result<std::unique_ptr<Store>> open_rocks_store(const fs::path& folder, std::fun
   if (const Result<> started = store->start(); !started)
     return fail("cannot open the stream store " + started.error().message);
   return store;
+}
+
+Result<> copy_store_files(const fs::path& folder, const fs::path& to) {
+  fs::remove_all(to);
+  if (const Status made = rocks::make_private_folder(to); !made.ok()) return fail(made.ToString());
+  for (const std::string& name : rocks::names_ending_in(folder, "")) {
+    std::error_code error;
+    // Closing the lock file would give up the lock.
+    if (name != "LOCK" && fs::is_regular_file(folder / name, error)) fs::copy_file(folder / name, to / name, error);
+    if (error && !rocks::is_damage(Status::IOError(error.message())))
+      return fail(fmt::format("cannot copy {} to {}: {}", (folder / name).string(), to.string(), error.message()));
+  }
+  return sync_folder(to);
 }
 
 }  // namespace moehub

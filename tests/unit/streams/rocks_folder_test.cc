@@ -13,6 +13,7 @@
 
 #include "base/files.h"
 #include "streams/rocks/folder.h"
+#include "streams/rocks/salvage.h"
 #include "streams/store.h"
 #include "support/temp_dir.h"
 
@@ -168,6 +169,34 @@ TEST_F(RocksFolder, ANeedlessSalvageLosesNothing) {
   erase(folder, 100);
   folder.ask_for_salvage();
   EXPECT_EQ(count_keys(folder), keys_ - 100);
+}
+
+TEST_F(RocksFolder, ASalvageThatFailsCostsTheNextOneNothing) {
+  struct NoRoomForTables : rocksdb::FileSystemWrapper {
+    NoRoomForTables() : FileSystemWrapper(Default()) {}
+    const char* Name() const override { return "NoRoomForTables"; }
+    rocksdb::IOStatus NewWritableFile(const std::string& name, const rocksdb::FileOptions& options,
+                                      std::unique_ptr<rocksdb::FSWritableFile>* file,
+                                      rocksdb::IODebugContext* debug) override {
+      return name.ends_with(".sst") ? rocksdb::IOStatus::NoSpace()
+                                    : target()->NewWritableFile(name, options, file, debug);
+    }
+  };
+  {
+    Folder folder(path_);
+    put(folder, 100, 4096);
+    ASSERT_TRUE(folder.compact().ok());
+  }
+  const fs::path table = path_ / names_ending_in(path_, ".sst").at(0);
+  std::fstream(table).seekp(static_cast<std::streamoff>(fs::file_size(table) / 2)) << "wrong";
+  const auto full_disk = rocksdb::NewCompositeEnv(std::make_shared<NoRoomForTables>());
+  rocksdb::Options options = store_options();
+  options.env = full_disk.get();
+  ASSERT_FALSE(salvage(path_, options).ok());
+
+  Folder folder(path_);
+  folder.ask_for_salvage();
+  EXPECT_GT(count_keys(folder), 90);
 }
 
 TEST_F(RocksFolder, AnOperatorsNumberedLogsAreNeitherReadNorRemoved) {
