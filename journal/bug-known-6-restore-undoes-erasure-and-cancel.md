@@ -7,8 +7,8 @@ intact ones too, and with them every later erasure and ending.
 
 Nothing is emptied now. `moehub restore` merges the backup into the folder as a peer's records would be merged, after
 salvaging the folder if it is damaged. Leaving only the other coordinators' folders alone would not have helped a lone
-coordinator, nor a group in which the backup's own disk is the one left. Coordinators also log each erasure, and the
-restore reads their logs. Streams begun after the backup now survive a restore if a disk has them.
+coordinator, nor a group in which the backup's own disk is the one left. Each coordinator that saves an erasure before it is
+confirmed logs it, so a majority does, and the restore reads their logs. Streams begun after the backup now survive a restore if a disk has them.
 
 Two cases remain. An erasure that is on no disk and in no log cannot be known. A cancel that only a log knows is undone:
 the backup lacks the tokens up to it, and ending the stream at the backup's length would cut tokens that were delivered.

@@ -11,8 +11,8 @@ A record now counts as created at the time that a majority of clocks has reached
 majority has not passed, and since majorities overlap, that is never earlier. The deadline is still counted from the
 later time.
 
-Two edges were read in the code, and not run. An order to erase that was never confirmed, and takes effect late, can
-cover streams that began up to the clocks' difference after it. And a request that is held up on its way while the time
+Two edges were read in the code, and not run. An order to erase that took effect late
+[covered later streams](bug-late-erase-covers-later-streams.md), which has been mended since. And a request that is held up on its way while the time
 falls back can pass for that much newer than it is.
 
 Test: `Erasing.ReachesARequestThatAFastClockDated`.

@@ -15,4 +15,4 @@ reading was taken. The group's time is the last that a majority agreed on, carri
 
 **On the way.** That fault found four holes in the first version, each in about one seed of 3,000. A member that had just started believed its first agreement, although its own clock had jumped after its peer's was read.
 And one whose clock was set back before it knew the time dated an ending by that clock, which expired the stream everywhere. While the time is unknown, a member now uses the latest that any clock has shown.
-In a group of five, a first agreement was believed against what the peers remembered. And a starting member took the upper bound of a peer's time for the lower.
+A first agreement was believed against what the peers remembered, in groups of three too, which ended running streams at their deadlines. And a starting member took the upper bound of a peer's time for the lower.

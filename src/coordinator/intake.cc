@@ -207,8 +207,8 @@ void Intake::admit_waiting() {
 void Intake::find_room(Reader& reader) {
   reader.stage = Reader::Stage::kFindingRoom;
   const Stream* twin = streams_.find(reader.stream);
-  if ((twin != nullptr && (twin->opened || twin->creating)) || replica_.is_erased(reader.stream) ||
-      !replica_.has_room_for(reader.owner)) {
+  if ((twin != nullptr && (twin->opened || twin->creating)) ||
+      replica_.is_gone(reader.stream, reader.owner) || !replica_.has_room_for(reader.owner)) {
     save(reader);
   } else {
     room_.add(reader, replica_.wall() - (clock_.now() - reader.first_queued_at));

@@ -123,7 +123,7 @@ void StreamReaders::let_confirmed_read(Stream& stream, const RecordView& record)
     if (reader->stage != Reader::Stage::kConfirming) continue;
     if (!reader->confirmed_length && reader->question &&
         replica_.was_running_at(stream.id, *reader->question))
-      reader->confirmed_length = reader->up_to_date ? replica_.longest_copy(stream.id) : 0;
+      reader->confirmed_length = reader->up_to_date ? replica_.longest_copy(stream.id, *reader->question) : 0;
     const bool ended = record.ending != Finish::kNone;
     if (reader->confirmed_length ? ended || record.saved.size() >= *reader->confirmed_length
                                  : ended && !reader->unchecked) {

@@ -79,11 +79,13 @@ struct Erasure {
     // No copy could be found, so this covers the id only if it is the owner's. It too lasts until `wall`.
     kErasedUnseen,
     // A client was told that there is no such stream. This is like the last, but covers only a copy from
-    // before
-    // `before_wall` that nobody has acted on, since its key may be sent again.
+    // before `before_wall` that nobody has acted on, since its key may be sent again.
     kDenied,
     // This covers all of the owner's ids, and is kept for good.
     kOwnerErased,
+    // The last may follow at any time, up to `before_wall`. So the owner's new records are dated no earlier,
+    // and one that a member made without knowing that is kept out. It lasts until `wall`, and drops nothing.
+    kCutOff,
   };
 
   StreamId id;
@@ -152,6 +154,9 @@ struct RecordQuestion {
   uint32_t number = 0;
   bool for_client = false;    // who may be told that there is no such stream
   Micros sent_wall = kNever;  // of the request that would be saved
+  OwnerId owner = 0;          // likewise
+  Micros cut_off_wall = 0;    // in the answer: that request must be dated no earlier
+  bool erased = false;        // the receiver answers only once its disk has an erasure of the record
 };
 
 // Answered by DiskReports, unless the receiver cannot be trusted to say. A question with a number may be
@@ -281,6 +286,7 @@ struct Erasures {
   uint64_t job = 0;
   uint64_t end = 0;  // of this page, among the job's erasures
   std::vector<Erasure> erasures;
+  bool sums_up = false;  // the last of these covers all of the job's
 };
 
 struct ErasuresStored {

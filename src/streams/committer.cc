@@ -13,6 +13,8 @@ constexpr Micros kWriteRetry = 500 * kMillisecond;
 constexpr Micros kStuckWrite = 5 * kSecond;
 // A busy log comes round sooner than this, and so needs no clearing.
 constexpr Micros kClearingPeriod = 10 * kSecond;
+// More than a whole group has on its way to a majority, so only a member that lags turns any away.
+constexpr size_t kMostRequestBytes = 48 << 20;
 constexpr size_t kSlotsClearedPerCommit = 32;
 constexpr size_t kFoldsForClearingPerCommit = 2;
 
@@ -38,8 +40,18 @@ void Committer::start(uint64_t log_position, Store::Entries corrections) {
 void Committer::mark(Record& record, Rewrite rewrite) {
   if (record.rewrite == Rewrite::kNothing) marked_.push_back(&record);
   if (record.rewrite < Rewrite::kProgress && rewrite >= Rewrite::kProgress) ++backlog_;
+  if (record.rewrite < Rewrite::kAll && rewrite == Rewrite::kAll && !record.dropped)
+    request_bytes_ += bytes_of(record.origin.request);
+  guards_next_ |= rewrite >= Rewrite::kProgress && record.progress.stand != Stand{};
   record.rewrite = std::max(record.rewrite, rewrite);
   can_wait_ = can_wait_ && rewrite == Rewrite::kTokens && record.can_wait_from(record.written);
+}
+
+bool Committer::is_full() const { return request_bytes_ >= kMostRequestBytes; }
+
+// A peer may have failed some commits before that showed, so one more is guarded then.
+bool Committer::has_news_of_its_own() const {
+  return group_.standing_changed() || (!guarded_ && !group_.has_every_witness());
 }
 
 void Committer::erase_body(const StreamId& id) {
@@ -58,18 +70,19 @@ Micros Committer::poll() {
   }
   if (busy_) return retry_at_;
   if ((erased_ || purge_owed_) && clock_.now() >= clear_at_) clear_log();
-  if (marked_.empty() && batch_.empty() && !group_.standing_changed())
+  if (marked_.empty() && batch_.empty() && !has_news_of_its_own())
     return erased_ || purge_owed_ ? clear_at_ : kNever;
 
   const Micros due_at = began_at_ + save_period_;
-  if (can_wait_ && batch_.empty() && !group_.standing_changed() && clock_.now() < due_at) return due_at;
+  if (can_wait_ && batch_.empty() && !has_news_of_its_own() && clock_.now() < due_at) return due_at;
   fold_old_slots();
   prefetch(marked_);
   for (Record* record : marked_) add_record(*record);
   committing_.swap(marked_);
   marked_.clear();
   can_wait_ = true;
-  backlog_ = 0;
+  backlog_ = request_bytes_ = 0;
+  guarded_ = std::exchange(guards_next_, false) || !group_.has_every_witness();
   if (!log_.runs.runs.empty()) {
     add(entry_of(key_of_slot(log_.position), log_));
     log_.runs.runs.clear();
@@ -155,8 +168,7 @@ void Committer::add_record(Record& record) {
 
 void Committer::write(Store::Entries batch) {
   began_at_ = clock_.now();
-  // A peer notices lost writes only if it has heard of them.
-  store_.guard_end_of_log(group_.size() == 1 || group_.live_peers() != group_.peers());
+  store_.guard_end_of_log(guarded_);
   store_.write(std::move(batch), [this](Result<> outcome, Store::Entries failed_batch) {
     if (outcome) return on_written();
     MOEHUB_PROBE("records.write_failed");

@@ -40,10 +40,14 @@ class Committer {
   void add(Store::Entry entry) { batch_.push_back(std::move(entry)); }
   // Its tokens leave the log too, and all of it leaves the store's files.
   void erase_body(const StreamId& id);
+  // It must not go missing unnoticed, even if the peers fail before they have saved this member's counter.
+  void guard_next_commit() { guards_next_ = true; }
   Micros poll();
 
   // Records to be written in full by the next commit.
   size_t backlog() const { return backlog_; }
+  // The next commit has enough requests, so further ones must wait or be fetched later.
+  bool is_full() const;
   const std::string& error() const { return error_; }
   uint64_t commits() const { return commits_; }
   // What commits() is once all that has been added or marked is on disk.
@@ -51,6 +55,7 @@ class Committer {
   Micros commit_time() const { return commit_time_; }
 
  private:
+  bool has_news_of_its_own() const;
   void fold_old_slots();
   bool fold_first_logged();
   void clear_log();
@@ -73,6 +78,9 @@ class Committer {
   std::vector<Record*> marked_;
   bool can_wait_ = true;  // all that is marked
   size_t backlog_ = 0;
+  size_t request_bytes_ = 0;  // of those
+  bool guards_next_ = false;
+  bool guarded_ = false;  // the last commit
   Store::Entries batch_;
   LogEntry log_;  // the next slot's
   std::deque<std::pair<uint64_t, StreamId>> logged_;

@@ -46,7 +46,7 @@ Erasable Eraser::list(const AskErasable& ask) {
                   .cut_off_wall = table_.cut_off_now(ask.owner)};
   if (ask.id && ask.denies) {
     listed.trusted &= !table_.holds(*ask.id) && group_.time().is_known();
-    if (listed.trusted) listed.cut_off_wall = table_.promise_denial(*ask.id);
+    if (listed.trusted) listed.cut_off_wall = table_.promise_denial(*ask.id, ask.owner);
     return listed;
   }
   if (!ask.id) {
@@ -93,7 +93,8 @@ bool Eraser::begin_storing(Job& job) {
   job.storing = true;
   for (Share& share : job.shares) share.ask_at = 0;
   if (!job.id) {
-    if (job.before_wall != 0) add(job, {{}, job.owner, job.before_wall, Erasure::Cause::kOwnerErased});
+    add(job, job.before_wall == 0 ? table_.notice_of_cut_off(job.owner, job.outcome.cut_off_wall)
+                                  : Erasure{{}, job.owner, job.before_wall, Erasure::Cause::kOwnerErased});
   } else if (job.erasures.empty()) {
     std::optional<Erasure> unseen = table_.erasure_for_unseen(
         *job.id, job.owner, job.denies ? Erasure::Cause::kDenied : Erasure::Cause::kErasedUnseen);
@@ -109,6 +110,12 @@ void Eraser::on_erasures(Seat from, const Erasures& erasures) {
   for (const Erasure& erasure : erasures.erasures) commit = std::max(commit, table_.erase(erasure));
   // A member that cannot write would pile these up.
   if (erasures.job == 0 || !table_.error().empty()) return;
+  const auto is_repeat = [&](const OwedAnswer& owed) {
+    return owed.to == from && owed.answer.job == erasures.job && owed.answer.end == erasures.end;
+  };
+  // The log of the member that runs the job may be lost with its disk.
+  if (erasures.sums_up && !erasures.erasures.empty() && std::ranges::none_of(owed_, is_repeat))
+    log_erasure(erasures.erasures.back());
   owed_.push_back({from, group_.session(from), commit, {erasures.job, erasures.end}});
 }
 
@@ -133,7 +140,7 @@ void Eraser::ask(uint64_t number, Job& job, Seat member) {
   const size_t end = std::min(job.erasures.size(), share.stored + kErasuresPerPage);
   if (member == group_.self() || end == share.stored) return;
   const std::span page = std::span(job.erasures).first(end).subspan(share.stored);
-  group_.send(only(member), Erasures{number, end, {page.begin(), page.end()}});
+  group_.send(only(member), Erasures{number, end, {page.begin(), page.end()}, end == job.erasures.size()});
 }
 
 std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros now) {
@@ -157,7 +164,7 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
   if (!group_.is_majority(stored)) return std::nullopt;
   MOEHUB_PROBE("records.erasure_saved");
   // For a whole owner, the last one covers the rest.
-  if (!job.erasures.empty()) log_erasure(job.erasures.back());
+  log_erasure(job.erasures.back());
   return job.outcome;
 }
 

@@ -11,7 +11,8 @@ using Cause = Erasure::Cause;
 
 void log_erasure(const Erasure& erasure) {
   // No user asked for these.
-  if (erasure.cause == Cause::kExpired || erasure.cause == Cause::kDenied) return;
+  if (erasure.cause == Cause::kExpired || erasure.cause == Cause::kDenied || erasure.cause == Cause::kCutOff)
+    return;
   const char* found = erasure.cause == Cause::kErased ? "yes" : "no";
   if (erasure.cause == Cause::kOwnerErased) {
     spdlog::info("erased stream=all owner={:016x} before={}", erasure.owner, erasure.wall);

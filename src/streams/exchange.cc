@@ -267,7 +267,7 @@ void ReportExchange::on_message(Seat from, const Envelope& envelope) {
   envelope.handle<StillRunning>([&](const StillRunning& answer) {
     if (Record* record = table_.find(answer.id)) {
       record->running_as_of[from] = answer.question;
-      record->longest_running = std::max(record->longest_running, answer.length);
+      record->running_length[from] = answer.length;
       announce(*record);
     }
   });

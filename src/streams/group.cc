@@ -278,6 +278,11 @@ bool ReplicaGroup::has_majority() const {
                      }));
 }
 
+bool ReplicaGroup::has_every_witness() const {
+  const MemberSet writing = select([&](Seat member) { return peers_[member].status.can_write; });
+  return size() > 1 && (live_peers() & writing) == peers();
+}
+
 bool ReplicaGroup::disk_low() const {
   const MemberSet low = alive_ & select([&](Seat member) { return peers_[member].status.disk_low; });
   return condition_.disk_low || (low != 0 && !is_majority(alive_ & ~low));

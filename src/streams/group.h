@@ -76,6 +76,9 @@ class ReplicaGroup {
   // Whether an operator has told these members, as they run now, to give up what only the lost ones hold.
   bool is_loss_accepted_by(MemberSet members) const;
   bool has_majority() const;
+  // There are peers, and each hears this member's write counter and can save it, so it would notice lost
+  // writes.
+  bool has_every_witness() const;
   bool disk_low() const;
   // Changes when the member starts again. Never 0.
   uint64_t session(Seat member) const { return peers_[member].session; }

@@ -88,9 +88,10 @@ struct Record {
   // The table's.
   Rewrite rewrite = Rewrite::kNothing;
   bool writing = false;
-  bool dropped = false;    // expired or erased while still in use
-  uint32_t written = 0;    // tokens handed to the store
-  uint64_t logged_at = 0;  // the oldest log position that holds tokens missing from the stored progress
+  bool unannounced = false;  // made here with a random id, of which no client has been told yet
+  bool dropped = false;      // expired or erased while still in use
+  uint32_t written = 0;      // tokens handed to the store
+  uint64_t logged_at = 0;    // the oldest log position that holds tokens missing from the stored progress
   uint64_t change = 0;
 
   // The exchange's.
@@ -110,8 +111,8 @@ struct Record {
   Micros writing_vote_since = kNever;
   Micros vote_at = 0;  // leave seen_ballot alone until then
   std::array<LastReport, kMaxMembers> answers;
-  std::array<uint64_t, kMaxMembers> running_as_of{};  // the latest question answered with StillRunning
-  uint32_t longest_running = 0;                       // in those answers
+  std::array<uint64_t, kMaxMembers> running_as_of{};   // the latest question answered with StillRunning
+  std::array<uint32_t, kMaxMembers> running_length{};  // in that answer
 
   RecordOrigin origin;  // last, because no token touches it
 

@@ -74,6 +74,7 @@ void RecordTable::on_recovered(Recovered recovered) {
   for (const Erasure& erasure : recovered.erasures) {
     if (erasures_.find(erasure) == nullptr) index(erasure, 0);
   }
+  old_retention_lost_ = !old_retention_ && ended_.size() + records_.size() > 0;
   // A salvage can bring back what had been erased.
   for (const auto& [id, entry] : recovered.ended) erase_if_covered(id);
   for (const auto& [id, stored] : recovered.unfinished) erase_if_covered(id);
@@ -173,6 +174,12 @@ bool RecordTable::make_way_for(const RecordCopy& copy) {
   }
   if (is_untouched(copy.progress) && theirs.created_wall < denied_before(copy.id, theirs.owner)) return false;
   const std::optional<EndedEntry> own = entry_held(copy.id);
+  // A disk that is being refilled may have helped to acknowledge it.
+  if (!own && is_untouched(copy.progress) && group_.disk() == DiskState::kIntact &&
+      theirs.created_wall < last_cut_off(theirs.owner)) {
+    MOEHUB_PROBE("records.dated_before_a_cut_off");
+    return false;
+  }
   if (own && ended && is_later_stream(own->created_wall, theirs)) return false;
   if (const ErasureIndex::Item* known = erasures_.find({copy.id})) {
     if (known->erasure.is_about(theirs.created_wall)) {

@@ -91,6 +91,9 @@ class RecordTable {
   uint64_t erase(Erasure erasure);
   // What is left of a record that has been erased or has expired.
   std::optional<Erasure> erasure_of(const StreamId& id) const;
+  bool has_saved_erasure_of(const StreamId& id) const;
+  // Whether an erasure keeps out any new record of the owner with this id.
+  bool is_gone(const StreamId& id, OwnerId owner) const;
   // One of any cause that keeps out such a copy.
   std::optional<Erasure> erasure_over(const StreamId& id, OwnerId owner, Micros created_wall,
                                       bool ended) const;
@@ -101,11 +104,14 @@ class RecordTable {
   // For a record that nobody within reach holds. Empty if the owner has too many of these.
   std::optional<Erasure> erasure_for_unseen(const StreamId& id, OwnerId owner, Erasure::Cause cause) const;
   // Keeps out untouched copies for long enough to store a denial, and returns the time before which it does.
-  Micros promise_denial(const StreamId& id);
+  Micros promise_denial(const StreamId& id, OwnerId owner);
   Micros denied_before(const StreamId& id, OwnerId owner) const;
   // The owner's records here were created before this, as was any that a member out of reach made before it
   // left.
   Micros cut_off_now(OwnerId owner) const;
+  // A majority must have saved this before the cut-off is used.
+  Erasure notice_of_cut_off(OwnerId owner, Micros wall) const;
+  Micros last_cut_off(OwnerId owner) const;
   // A new record of the owner with this id must be dated no earlier, or it would be kept out.
   Micros earliest_date_for(const StreamId& id, OwnerId owner) const;
 
@@ -132,6 +138,7 @@ class RecordTable {
   const Erasure* find_erasure(const Erasure& like) const;
   Erasure erasure_from(const StreamId& id, const EndedEntry& entry, Erasure::Cause cause) const;
   bool covers(const Erasure& erasure, Micros created_wall, bool ended) const;
+  void date_after_cut_off(OwnerId owner);
   uint64_t store(const Erasure& erasure);
   void drop_copy(const StreamId& id);
   std::optional<EndedEntry> entry_held(const StreamId& id) const;
@@ -154,6 +161,7 @@ class RecordTable {
   // An erasure outlasts the copies by this, for clocks that step back and for attempts that come late.
   const Micros erasure_margin_;
   std::optional<OldRetention> old_retention_;
+  bool old_retention_lost_ = false;  // by a salvage, so that older records were read with today's
 
   Records records_;
   EndedIndex ended_;

@@ -63,6 +63,15 @@ std::optional<Erasure> RecordTable::erasure_of(const StreamId& id) const {
   return has_passed(due.wall) ? std::nullopt : std::optional(due);
 }
 
+bool RecordTable::has_saved_erasure_of(const StreamId& id) const {
+  const ErasureIndex::Item* item = erasures_.find({id});
+  return item != nullptr && item->commit <= committer_.commits() && erasure_of(id);
+}
+
+bool RecordTable::is_gone(const StreamId& id, OwnerId owner) const {
+  return erasure_of(id) || find_erasure({id, owner, 0, Cause::kErasedUnseen}) != nullptr;
+}
+
 std::optional<Erasure> RecordTable::erasure_over(const StreamId& id, OwnerId owner, Micros created_wall,
                                                  bool ended) const {
   if (std::optional<Erasure> own = erasure_of(id); own && own->is_about(created_wall)) return own;
@@ -78,11 +87,35 @@ std::optional<Erasure> RecordTable::erasure_over(const StreamId& id, OwnerId own
 Micros RecordTable::cut_off_now(OwnerId owner) const {
   const Micros wall = group_.time().is_known() ? group_.wall() : group_.majority_wall();
   const auto latest = latest_created_wall_.find(owner);
-  return later_by(latest == latest_created_wall_.end() ? wall : std::max(wall, latest->second), 1);
+  const Micros latest_held = latest == latest_created_wall_.end() ? 0 : latest->second;
+  return later_by(std::max({wall, latest_held, last_cut_off(owner)}), 1);
 }
 
-Micros RecordTable::promise_denial(const StreamId& id) {
-  const Micros wall = group_.wall();
+Erasure RecordTable::notice_of_cut_off(OwnerId owner, Micros wall) const {
+  return {
+      .owner = owner, .wall = later_by(wall, erasure_margin_), .cause = Cause::kCutOff, .before_wall = wall};
+}
+
+Micros RecordTable::last_cut_off(OwnerId owner) const {
+  const Erasure* used = find_erasure({{}, owner, 0, Cause::kOwnerErased});
+  const Erasure* given = find_erasure({{}, owner, 0, Cause::kCutOff});
+  return std::max(used == nullptr ? 0 : used->wall, given == nullptr ? 0 : given->before_wall);
+}
+
+// A request that no client knows of yet may as well have come after the cut-off.
+void RecordTable::date_after_cut_off(OwnerId owner) {
+  const Micros wall = last_cut_off(owner);
+  for (auto& [id, record] : records_) {
+    if (record->unannounced && record->origin.request.owner == owner && !record->dropped &&
+        is_untouched(record->progress) && record->merge_lifetime({.created_wall = wall})) {
+      MOEHUB_PROBE("records.dated_after_a_cut_off");
+      touch(*record, Rewrite::kAll);
+    }
+  }
+}
+
+Micros RecordTable::promise_denial(const StreamId& id, OwnerId owner) {
+  const Micros wall = std::max(group_.wall(), later_by(last_cut_off(owner), 1));
   promises_.add(id, clock_.now(), wall);
   return wall;
 }
@@ -93,8 +126,7 @@ Micros RecordTable::denied_before(const StreamId& id, OwnerId owner) const {
 }
 
 Micros RecordTable::earliest_date_for(const StreamId& id, OwnerId owner) const {
-  const Erasure* all = find_erasure({{}, owner, 0, Cause::kOwnerErased});
-  return std::max(all == nullptr ? 0 : all->wall, denied_before(id, owner));
+  return std::max(last_cut_off(owner), denied_before(id, owner));
 }
 
 std::optional<KeyMark> RecordTable::mark_of(const StreamId& id, OwnerId owner) const {
@@ -116,6 +148,7 @@ uint64_t RecordTable::store(const Erasure& erasure) {
   if (merged.cause == Cause::kErased) MOEHUB_PROBE("records.erased");
   index(merged, committer_.next_commit());
   committer_.add(entry_of(key_of(merged), merged));
+  if (merged.cause != Cause::kExpired) committer_.guard_next_commit();
   return committer_.next_commit();
 }
 
@@ -130,6 +163,8 @@ uint64_t RecordTable::erase(Erasure erasure) {
     erasure.owner = held->owner;
   }
   const uint64_t commit = store(erasure);
+  if (erasure.cause >= Cause::kOwnerErased) date_after_cut_off(erasure.owner);
+  if (erasure.cause == Cause::kCutOff) return commit;
   if (by_id) {
     if (!held) return commit;
     if (!covers(erasure, held->created_wall, held->reason != Finish::kNone)) {

@@ -10,7 +10,11 @@ namespace moehub {
 // before a majority hears it, so nothing has yet expired by the one that gives way.
 bool RecordTable::reconcile(const OldRetention& theirs) {
   if (!old_retention_) {
-    if (theirs.agreed) store_old_retention(theirs);
+    if (!theirs.agreed) return true;
+    // Some may have come from peers with the right one. Those that last too long get the peers' erasures.
+    if (old_retention_lost_ && theirs.retention > retention_)
+      change_old_retention(retention_, theirs.retention);
+    store_old_retention(theirs);
     return true;
   }
   const OldRetention own = *old_retention_;

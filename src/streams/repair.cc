@@ -93,6 +93,10 @@ void Repair::on_fetch(Seat from, const FetchRecords& fetch) {
 
 void Repair::on_copies(Seat from, RecordCopies& copies) {
   for (const Erasure& erasure : copies.erasures) table_.erase(erasure);
+  if (copies.number == 0 && table_.committer().is_full()) {
+    MOEHUB_PROBE("records.left_for_a_later_commit");
+    return;
+  }
   for (RecordCopy& copy : copies.copies) table_.absorb(std::move(copy));
   Source& source = source_of(from);
   // A table that cannot write turns copies away, so that fetch is left to time out.
@@ -148,7 +152,7 @@ Micros Repair::fetch_from(Seat member, Micros now) {
     return source.fetch_at = now + kTurnForOthers;
   }
   // The commit that clears the backlog brings another poll.
-  if (table_.committer().backlog() >= 2 * kRecordsPerFetch) return kNever;
+  if (table_.committer().backlog() >= 2 * kRecordsPerFetch || table_.committer().is_full()) return kNever;
 
   while (!source.wanted.empty() && source.fetching.size() < kRecordsPerFetch) {
     const StreamId id = source.wanted.extract(source.wanted.begin()).value();

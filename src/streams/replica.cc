@@ -59,6 +59,7 @@ class Replica::Parts final : private RecordTable::Observer {
     openings_.erase(id);
     if (Record* record = table.find(id)) {
       record->watch = WatchState::kNone;
+      record->unannounced = false;
       record->calling = Finish::kNone;
       table.release(*record);
     }
@@ -106,6 +107,11 @@ class Replica::Parts final : private RecordTable::Observer {
         Opening& opening = found->second;
         const bool awaited = !is_lacked_by_majority(opening);
         opening.lacking |= only(incoming->from);
+        if (question.erased) opening.erasing |= only(incoming->from);
+        if (opening.to_create) {
+          Micros& created_wall = opening.to_create->request.created_wall;
+          created_wall = std::max(created_wall, question.cut_off_wall);
+        }
         if (lacked.current) opening.surely_lacking |= only(incoming->from);
         if (opening.creating && awaited && is_lacked_by_majority(opening)) opening.retry_at = 0;
         advance_at_ = 0;
@@ -147,6 +153,7 @@ class Replica::Parts final : private RecordTable::Observer {
     bool sent = false;             // the request has left this call
     MemberSet lacking = 0;         // the peers that hold no copy
     MemberSet surely_lacking = 0;  // those of them that cannot have forgotten one
+    MemberSet erasing = 0;         // those of them that have saved an erasure of it
     MemberSet keeping = 0;         // the peers that have no erasure of it
     std::optional<RecordOrigin> to_create;
     std::optional<uint64_t> boots_mark;
@@ -200,8 +207,10 @@ class Replica::Parts final : private RecordTable::Observer {
   void say_what_is_lacked(Seat to, const AskRecords& asks) {
     Erasures gone;
     RecordsLacked lacked{.current = group.current()};
-    for (const RecordQuestion& question : asks.questions) {
+    for (RecordQuestion question : asks.questions) {
       if (question.number == 0 || table.holds(question.id)) continue;
+      if (question.erased && !table.has_saved_erasure_of(question.id)) continue;
+      question.cut_off_wall = table.last_cut_off(question.owner);
       if (const std::optional<Erasure> erasure = table.erasure_of(question.id)) {
         gone.erasures.push_back(*erasure);
       } else if (question.sent_wall < denials.wall_of(question.id, clock_.now())) {
@@ -260,8 +269,11 @@ class Replica::Parts final : private RecordTable::Observer {
   // Empty while the record may yet open.
   std::optional<OpenFailure> judge_absence(const StreamId& id, const Opening& opening) {
     if (const std::optional<Erasure> erasure = table.erasure_of(id)) {
-      // Each member dates an ending itself, so the others must hear that it has expired here.
-      const bool stands = erasure->cause == Erasure::Cause::kErased || is_lacked_by_majority(opening);
+      // Each member dates an ending itself, so the others must hear that it has expired here. And a user's
+      // erasure may have got no further than this member.
+      const MemberSet own = table.has_saved_erasure_of(id) ? only(group.self()) : 0;
+      const bool stands = erasure->cause == Erasure::Cause::kErased ? group.is_majority(opening.erasing | own)
+                                                                    : is_lacked_by_majority(opening);
       return stands ? std::optional(OpenFailure::kNoSuchStream) : std::nullopt;
     }
     if (opening.creating || opening.retry_at == 0 || table.holds(id)) return std::nullopt;
@@ -281,17 +293,22 @@ class Replica::Parts final : private RecordTable::Observer {
       if (!is_new(*record, opening)) ask_if_kept(*record, opening);
       const bool unwatched = std::exchange(record->watch, WatchState::kOpening) == WatchState::kNone;
       if (record->ended()) return exchange.announce(*record);
+      if (const Micros dated = record->origin.request.created_wall;
+          record->unannounced && std::exchange(opening.to_create->request.created_wall, dated) != dated) {
+        exchange.push(*record);
+      }
       if (unwatched) exchange.reread(*record);
     } else if (table.find_ended(id) != nullptr) {
       table.load(id);
     } else if (const std::optional<Erasure> erasure = table.erasure_of(id)) {
       group.send(group.peers(), Erasures{.erasures = {*erasure}});
-      exchange.ask({id, opening.number});
+      exchange.ask({.id = id, .number = opening.number, .erased = erasure->cause == Erasure::Cause::kErased});
     } else if (opening.creating && (!opening.to_create->keyed || is_lacked_by_majority(opening))) {
       try_creating(id, opening);
     } else {
       // A request asks too, since saving it beside an earlier attempt would move that one's deadline.
-      exchange.ask({id, opening.number, opening.for_client, opening.sent_wall});
+      exchange.ask({id, opening.number, opening.for_client, opening.sent_wall,
+                    opening.to_create ? opening.to_create->request.owner : 0});
       if (group.size() == 1) advance_at_ = 0;
     }
   }
@@ -301,6 +318,7 @@ class Replica::Parts final : private RecordTable::Observer {
       expired->watch = WatchState::kNone;
       return table.release(*expired);
     }
+    if (table.committer().is_full()) return;
     if (!group.has_majority() || !table.budget().has_room_for(opening.to_create->request.owner)) return;
     // Dating it anew would take it past a denial.
     if (opening.sent || opening.sent_wall < table.denied_before(id, opening.to_create->request.owner)) return;
@@ -309,8 +327,9 @@ class Replica::Parts final : private RecordTable::Observer {
     Request& request = opening.to_create->request;
     request.created_wall = std::max(request.created_wall, table.earliest_date_for(id, request.owner));
     table.absorb({id, *opening.to_create});
-    const Record* record = table.find(id);
+    Record* record = table.find(id);
     if (record == nullptr) return;
+    record->unannounced = !record->origin.keyed;
     opening.sent = true;
     exchange.push(*record);
   }
@@ -326,6 +345,7 @@ class Replica::Parts final : private RecordTable::Observer {
       } else if (record->watch == WatchState::kOpening && !table.is_expired(*record) &&
                  (record->ended() || is_read_from_majority(*record, group)) && is_kept_by_majority(*record)) {
         record->watch = WatchState::kOpened;
+        record->unannounced = false;
         openings_.erase(id);
         listener_.on_opened(id);
       }
@@ -381,6 +401,12 @@ bool Replica::is_erased(const StreamId& id) const {
   return erasure && erasure->cause == Erasure::Cause::kErased;
 }
 
+bool Replica::is_erased_on_disk(const StreamId& id) const {
+  return is_erased(id) && parts_->table.has_saved_erasure_of(id);
+}
+
+bool Replica::is_gone(const StreamId& id, OwnerId owner) const { return parts_->table.is_gone(id, owner); }
+
 std::optional<RecordView> Replica::view(const StreamId& id) const {
   const Record* record = parts_->table.find(id);
   if (record == nullptr || record->watch != WatchState::kOpened) return std::nullopt;
@@ -435,9 +461,15 @@ bool Replica::was_running_at(const StreamId& id, uint64_t question) const {
   return record != nullptr && is_running_on_majority(*record, parts_->group, question);
 }
 
-uint32_t Replica::longest_copy(const StreamId& id) const {
+uint32_t Replica::longest_copy(const StreamId& id, uint64_t question) const {
   const Record* record = parts_->find_running(id);
-  return record == nullptr ? 0 : std::max(record->length(), record->longest_running);
+  if (record == nullptr) return 0;
+  uint32_t longest = record->length();
+  for (Seat member = 0; member < kMaxMembers; ++member) {
+    if (record->running_as_of[member] >= question)
+      longest = std::max(longest, record->running_length[member]);
+  }
+  return longest;
 }
 
 void Replica::for_each_unfinished(const std::function<void(const RecordView&)>& visit) const {

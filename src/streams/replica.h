@@ -142,6 +142,9 @@ class Replica : public Actor {
   bool holds(const StreamId& id) const;
   // By a user, as far as this member knows. Expiry does not count.
   bool is_erased(const StreamId& id) const;
+  bool is_erased_on_disk(const StreamId& id) const;
+  // Whether a request of the owner with this id would get kNoSuchStream, or no answer.
+  bool is_gone(const StreamId& id, OwnerId owner) const;
   // Empty unless `id` is opened.
   std::optional<RecordView> view(const StreamId& id) const;
 
@@ -181,7 +184,7 @@ class Replica : public Actor {
   // Whether a majority has shown that the record had no ending when that question was asked.
   bool was_running_at(const StreamId& id, uint64_t question) const;
   // Once that is so, no client had more tokens than this when the question was asked.
-  uint32_t longest_copy(const StreamId& id) const;
+  uint32_t longest_copy(const StreamId& id, uint64_t question) const;
 
   // Every unfinished, unexpired record held here, watched or not; none until the first catch-up is over.
   // Linear in their number, so call it on a timer. `visit` may call only const methods.

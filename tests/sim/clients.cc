@@ -49,7 +49,7 @@ Clients::User& Clients::make_user() {
   return users_[id] = {.id = id, .sample = dice_.between(0, Workload::kFirstLongSample - 1), .owner = 2};
 }
 
-void Clients::add_user() {
+void Clients::add_user(bool of_leaving_owner) {
   User& user = make_user();
   const std::vector<Workload::Sample>& samples = cluster_.workload.samples();
   if (dice_.one_in(cluster_.scenario.long_prompt_one_in))
@@ -66,9 +66,9 @@ void Clients::add_user() {
                            : dice_.duration(dice_.pick({Micros{10}, span / 10}), span);
   };
 
-  if (dice_.one_in(cluster_.scenario.erase_one_in)) {
+  if (!of_leaving_owner && dice_.one_in(cluster_.scenario.erase_one_in)) {
     plan_erasure(user, soon());
-  } else if (last_cut_off_at_ != 0 && !user.large && dice_.one_in(2)) {
+  } else if (of_leaving_owner || (cut_off_given_ && !user.large && dice_.one_in(2))) {
     give_to_leaving_owner(user);
   }
   Task task{.user = &user, .tries_left = dice_.between(0, 6)};

@@ -16,7 +16,7 @@ class Clients {
   explicit Clients(SimCluster& cluster);
 
   // One new stream, and whatever its user then does to it.
-  void add_user();
+  void add_user(bool of_leaving_owner = false);
   // Ends all retrying. Then reads every acknowledged stream to its ending, and asks each live coordinator for
   // a new one.
   void audit();
@@ -139,8 +139,7 @@ class Clients {
   std::map<ReaderId, Connection> connections_;
   std::map<StreamId, Told> told_;
   std::map<ReaderId, std::vector<User*>> erasing_;  // those that were acknowledged when it was sent
-  Micros last_cut_off_at_ = 0;
-  std::map<ReaderId, Micros> unconfirmed_cut_offs_;
+  bool cut_off_given_ = false;
   History history_;
   Micros last_news_at_ = 0;
   ReaderId last_reader_ = 0;

@@ -10,21 +10,15 @@ namespace {
 
 // An admin erases all of this owner's streams at once.
 constexpr OwnerId kLeavingOwner = 3;
-constexpr Micros kCutOffSlack = 5 * kSmallSkew;
 constexpr Micros kSpreadLimit = 30 * kSecond;
 
 }  // namespace
 
-// However late an order arrives, it spares streams that begin after its cut-off. Until it is confirmed,
-// that is only as exact as the clocks.
+// However late an order arrives, it spares the streams that begin after its cut-off was given.
 void Clients::give_to_leaving_owner(User& user) {
   user.owner = kLeavingOwner;
   user.may_be_erased = true;
-  Micros spared_from = last_cut_off_at_;
-  for (const auto& [reader, at] : unconfirmed_cut_offs_)
-    spared_from = std::max(spared_from, at + cluster_.scenario.config.settings.max_clock_skew);
-  if (cluster_.network.now() < spared_from + kCutOffSlack)
-    history_.erasures.emplace(user.id, cluster_.network.now());
+  user.large = false;
 }
 
 void Clients::plan_erasure(User& user, Micros delay) {
@@ -57,7 +51,7 @@ void Clients::send_erase(User& user, bool all, uint32_t tries_left) {
 
 // As a gateway does when it gives up on a coordinator, this may leave a second copy of the order behind.
 void Clients::on_cut_off(const CutOff& cut_off) {
-  unconfirmed_cut_offs_[cut_off.reader] = last_cut_off_at_ = cluster_.network.now();
+  cut_off_given_ = true;
   for (const auto& [id, user] : users_) {
     if (user.owner == kLeavingOwner) history_.erasures.emplace(id, cluster_.network.now());
   }
@@ -66,12 +60,16 @@ void Clients::on_cut_off(const CutOff& cut_off) {
         .send(Address::of(dice_.pick(cluster_.coordinators)->id),
               Erase{cut_off.reader, {}, kLeavingOwner, true, cut_off.wall});
   };
-  send();
-  if (dice_.one_in(2)) cluster_.network.after(dice_.duration(kSecond, 15 * kSecond), send);
+  if (!dice_.one_in(4)) send();
+  if (dice_.one_in(2)) return;
+  const Micros delay = dice_.duration(10 * kMillisecond, 15 * kSecond);
+  cluster_.network.after(dice_.duration(1, delay), [this] {
+    if (!history_.audited) add_user(/*of_leaving_owner=*/true);
+  });
+  cluster_.network.after(delay, send);
 }
 
 void Clients::on_erased(ReaderId reader) {
-  unconfirmed_cut_offs_.erase(reader);
   const auto owed = erasing_.extract(reader);
   if (!owed) return;
   cluster_.note("reader {}: erased", reader);

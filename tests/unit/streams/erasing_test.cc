@@ -205,6 +205,94 @@ TEST_F(Erasing, ReachesARequestThatAFastClockDated) {
   expect_gone_everywhere();
 }
 
+// With c away, the cut-off is by a's fast clock, and new records are dated by the others.
+class AnUnconfirmedOrder : public Erasing {
+ protected:
+  AnUnconfirmedOrder() {
+    network_.set_wall_skew(a_.node, 20 * kSecond);
+    network_.isolate(c_.node);
+    wait(5 * kSecond);
+    cut_off_ = erase_before(a_, 0, 0).cut_off_wall;
+  }
+
+  Micros cut_off_ = 0;
+};
+
+TEST_F(AnUnconfirmedOrder, SparesAStreamBegunJustAfterItsCutOff) {
+  restart(b_);
+  wait();
+  create(b_);
+  drive(b_, 5);
+  EXPECT_EQ(erase_before(a_, 0, cut_off_).streams, 0);
+  network_.heal();
+  wait();
+  for (const auto& member : members_) EXPECT_EQ(open(*member), std::nullopt);
+}
+
+TEST_F(AnUnconfirmedOrder, SparesTheStreamsOfAMemberThatMissedIt) {
+  for (SimMember* peer : {&a_, &b_}) peer->muted.emplace(c_.node, RecordChanges::kKind);
+  network_.heal();
+  wait();
+  create(c_, {2, 2}, true);
+  c_->create(kId, make_request(c_->wall(), kMaxTokens), false);
+  wait(kSecond);
+  EXPECT_FALSE(c_->view(kId).has_value());
+  for (SimMember* peer : {&a_, &b_}) peer->muted.clear();
+  wait(kSecond);
+  ASSERT_TRUE(c_->view(kId).has_value());
+  ASSERT_TRUE(erase_before(a_, 0, cut_off_).saved);
+  wait();
+  for (const auto& member : members_) {
+    for (const StreamId& id : {kId, StreamId{2, 2}}) EXPECT_EQ(open(*member, id), std::nullopt);
+  }
+}
+
+TEST_F(Erasing, AMemberWithASlowClockTakesARequestJustAfterAnOrder) {
+  network_.set_wall_skew(c_.node, -20 * kSecond);
+  network_.cut(b_.node, c_.node);
+  wait(5 * kSecond);
+  a_.muted.emplace(c_.node, RecordChanges::kKind);
+  ASSERT_EQ(erase(b_, std::nullopt), 0);
+  a_.muted.clear();
+  create(c_);
+  wait();
+  EXPECT_EQ(open(a_), std::nullopt);
+}
+
+TEST_F(Erasing, OneThatNoMajorityHasSavedIsNoAnswer) {
+  finish();
+  wait();
+  network_.isolate(c_.node);
+  ASSERT_EQ(erase(c_), std::nullopt);
+  EXPECT_EQ(open(c_), OpenFailure::kUnavailable);
+  a_.disk.hung = b_.disk.hung = true;
+  network_.heal();
+  EXPECT_EQ(open(c_), OpenFailure::kUnavailable);
+  a_.disk.hung = b_.disk.hung = false;
+  expect_gone_everywhere();
+}
+
+TEST_F(Erasing, IsGuardedAgainstACopyOfTheFolder) {
+  finish();
+  wait();
+  ASSERT_FALSE(a_.disk.end_of_log_guarded);
+  ASSERT_EQ(erase(a_), 1);
+  wait(10 * kMillisecond);
+  EXPECT_TRUE(a_.disk.end_of_log_guarded);
+}
+
+TEST_F(AnUnconfirmedOrder, CanBeGivenAgainForARequestThatItDatedAhead) {
+  network_.set_wall_skew(a_.node, 0);
+  wait(4 * kSecond);
+  strand_a_request();
+  network_.heal();
+  wait();
+  EXPECT_EQ(erase(b_, std::nullopt), 0);
+  a_.start();
+  wait(60 * kSecond);
+  expect_gone_everywhere();
+}
+
 TEST_F(Erasing, ADeniedKeyCanBeSentAgain) {
   strand_a_request(true);
   ASSERT_TRUE(deny(b_));

@@ -151,6 +151,28 @@ TEST_F(CopiedDisks, TheEndOfTheLogIsGuardedWhileAPeerWouldNotMissIt) {
   EXPECT_TRUE(a_.disk.end_of_log_guarded);
 }
 
+TEST_F(CopiedDisks, AVoteIsAlwaysGuarded) {
+  create(a_);
+  cancel(a_);
+  for (const auto& member : members_) EXPECT_TRUE(member->disk.end_of_log_guarded);
+}
+
+TEST_F(CopiedDisks, WhatWasWrittenJustAsAPeerFellSilentIsGuardedOnceThatShows) {
+  create(a_);
+  network_.isolate(c_.node);
+  drive(a_, 1);
+  wait();
+  EXPECT_TRUE(a_.disk.end_of_log_guarded);
+}
+
+TEST_F(CopiedDisks, APeerThatCannotWriteIsNoWitness) {
+  c_.disk.full = true;
+  create(a_);
+  wait();
+  drive(a_, 1);
+  EXPECT_TRUE(a_.disk.end_of_log_guarded);
+}
+
 class Regrouping : public Declarations {
  protected:
   static constexpr StreamId kFinished{2, 2};

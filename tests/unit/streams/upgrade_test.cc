@@ -109,6 +109,16 @@ TEST_P(Upgrade, KeepsEachLifetimeWhateverTheSettingBecomes) {
   expect_readable({kRunning});
 }
 
+TEST_P(Upgrade, AMemberWhoseSalvageLosesTheOldRetentionTakesItsPeers) {
+  start_all(kRetention);
+  wait();
+  c_.disk.bad_keys = {key_of(KeyKind::kOldRetention)};
+  start_all(kSecond);
+  wait();
+  c_.restarts = 0;
+  expect_readable({kRunning, kFinished, kUnstored});
+}
+
 TEST_P(Upgrade, CanBeInterruptedAtAnyMoment) {
   std::vector<std::map<std::string, Bytes>> old_disks;
   old_disks.reserve(members_.size());
