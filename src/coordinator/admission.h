@@ -39,6 +39,9 @@ class Admission {
   void set_max_running(uint32_t streams) { max_running_ = streams; }
   bool has_room(OwnerId owner) const;
   bool runs_less_than_its_share(OwnerId owner) const;
+  bool runs_nothing(OwnerId owner) const {
+    return !owners_.contains(owner) || owners_.at(owner).running == 0;
+  }
 
   // Follow it with pop_next() and then pop_excess(), each until it returns nothing.
   void enqueue(OwnerId owner, ReaderKey request, Micros now);

@@ -18,12 +18,18 @@ constexpr Micros kQuietBeforeAsking = 100 * kMillisecond;
 constexpr Micros kWaitForAnswer = 100 * kMillisecond;
 constexpr Micros kWaitAfterLosing = 100 * kMillisecond;
 constexpr uint32_t kMostDoublings = 5;
+// Well over the time that two such coordinators take to swap a stream and swap it back.
+constexpr Micros kLossMemory = 30 * kSecond;
 constexpr Micros kReviewWhileUnfit = 100 * kMillisecond;
 // An outranked hub runs on for this long. Stopping at once could free the caches before the new driver's
 // first step has claimed them.
 constexpr Micros kHandoverTime = kSecond;
 constexpr Micros kFitnessLifetime = kSecond;
 constexpr uint32_t kTokensPerSavedNotice = kRunAhead / 8;
+
+uint32_t recent_losses(const Stream& stream, Micros now) {
+  return now - stream.lost_at < kLossMemory ? stream.losses : 0;
+}
 
 }  // namespace
 
@@ -86,7 +92,7 @@ Micros Driving::review_as_follower(Stream& stream, const RecordView& record) {
     return now + kReviewWhileUnfit;
   }
 
-  const uint32_t doublings = std::min(stream.losses, kMostDoublings);
+  const uint32_t doublings = std::min(recent_losses(stream, now), kMostDoublings);
   const Micros active_at = std::max({stream.progress_at, stream.lost_at, following.since});
   if (following.given_up) {
     MOEHUB_PROBE("driving.handed_over");
@@ -94,7 +100,7 @@ Micros Driving::review_as_follower(Stream& stream, const RecordView& record) {
   }
   if (record.driver == 0 || record.driver == self_ || !replica_.is_alive(record.driver)) {
     const Micros claim_at = active_at + (kWaitAfterLosing << doublings);
-    if (stream.losses > 0 && now < claim_at) return claim_at;
+    if (doublings > 0 && now < claim_at) return claim_at;
     if (record.driver != 0 && record.driver != self_) MOEHUB_PROBE("driving.took_from_absent_driver");
     return take_over(stream, record);
   }
@@ -158,9 +164,9 @@ void Driving::lose(Stream& stream, uint64_t number) {
   MOEHUB_PROBE("driving.outranked");
   meter_.count_up_to(stream, stream.saved);
   stream.drive.number = 0;
+  stream.losses = recent_losses(stream, clock_.now()) + 1;
   stream.lost_at = clock_.now();
   stream.lost_to = std::max(stream.lost_to, number);
-  ++stream.losses;
 }
 
 void Driving::stop(Stream& stream) {

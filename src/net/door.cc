@@ -6,6 +6,7 @@
 #include <map>
 #include <random>
 #include <thread>
+#include <vector>
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
@@ -61,6 +62,12 @@ struct Attempt {
 };
 using AttemptPtr = std::shared_ptr<Attempt>;
 
+using HostAndPort = std::pair<std::string, uint16_t>;
+struct LookUp {
+  std::vector<AttemptPtr> waiting;
+  std::jthread thread;
+};
+
 class AsioDoor final : public Door {
  public:
   AsioDoor(const NetworkOptions& options, Handler handler)
@@ -75,7 +82,7 @@ class AsioDoor final : public Door {
     if (options_.gateway) return {};
     try {
       const auto found =
-          resolver_.resolve(options_.host, std::to_string(options_.port), tcp::resolver::passive);
+          tcp::resolver(io_).resolve(options_.host, std::to_string(options_.port), tcp::resolver::passive);
       acceptor_ = tcp::acceptor(io_, found->endpoint());
       port_ = acceptor_.local_endpoint().port();
       return {};
@@ -144,14 +151,29 @@ class AsioDoor final : public Door {
 
     error_code not_numeric;
     const auto address = asio::ip::make_address(entry->host, not_numeric);
-    // The resolver starts a thread, which numeric addresses can do without.
+    // A name takes a thread, which numeric addresses can do without.
     if (!not_numeric) return connect(attempt, std::array{tcp::endpoint(address, entry->port)});
     limit(attempt, kHandshakeLimit);
-    resolver_.async_resolve(entry->host, std::to_string(entry->port),
-                            [this, attempt](error_code error, const tcp::resolver::results_type& found) {
-                              if (error) return give_up(*attempt, "its name is unknown: " + error.message());
-                              if (!attempt->over) connect(attempt, found);
-                            });
+    resolve({entry->host, entry->port}, attempt);
+  }
+
+  // Asio's own look-ups share one thread, so a name that hangs would hold up all others.
+  void resolve(const HostAndPort& name, const AttemptPtr& attempt) {
+    LookUp& look_up = look_ups_[name];
+    std::erase_if(look_up.waiting, [](const AttemptPtr& earlier) { return earlier->over; });
+    look_up.waiting.push_back(attempt);
+    if (look_up.thread.joinable()) return;
+    look_up.thread = std::jthread([this, name] {
+      error_code error;
+      const auto found = tcp::resolver(io_).resolve(name.first, std::to_string(name.second), error);
+      asio::post(io_, [this, name, error, found] {
+        const auto done = look_ups_.extract(name);
+        for (const AttemptPtr& waiting : done.mapped().waiting) {
+          if (error) give_up(*waiting, "its name is unknown: " + error.message());
+          if (!waiting->over) connect(waiting, found);
+        }
+      });
+    });
   }
 
   const DirectoryEntry* find(NodeId node) {
@@ -259,7 +281,7 @@ class AsioDoor final : public Door {
   const TlsContext tls_;
   asio::io_context io_{1};
   tcp::acceptor acceptor_{io_};
-  tcp::resolver resolver_{io_};
+  std::map<HostAndPort, LookUp> look_ups_;
   asio::steady_timer accept_pause_{io_};
   uint16_t port_ = 0;
   Directory directory_;

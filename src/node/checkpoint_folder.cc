@@ -8,6 +8,16 @@ namespace moehub {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+// A disk that is read-only refuses even to remove what it does not have.
+bool is_gone(const fs::path& file) {
+  std::error_code error;
+  return !fs::exists(file, error) && !error;
+}
+
+}  // namespace
+
 CheckpointFolder::CheckpointFolder(fs::path folder, uint64_t reserve_bytes)
     : folder_(std::move(folder)), reserve_bytes_(reserve_bytes) {
   std::error_code ignored;
@@ -32,9 +42,10 @@ void CheckpointFolder::write(const std::string& name, ByteView contents) {
   file.write(reinterpret_cast<const char*>(contents.data()), static_cast<std::streamsize>(contents.size()));
 }
 
-void CheckpointFolder::rename(const std::string& from, const std::string& to) {
-  std::error_code ignored;
-  fs::rename(folder_ / from, folder_ / to, ignored);
+bool CheckpointFolder::rename(const std::string& from, const std::string& to) {
+  std::error_code error;
+  fs::rename(folder_ / from, folder_ / to, error);
+  return !error || is_gone(folder_ / from);
 }
 
 Bytes CheckpointFolder::read(const std::string& name, uint64_t bytes) {
@@ -42,9 +53,10 @@ Bytes CheckpointFolder::read(const std::string& name, uint64_t bytes) {
   return read_file_range(folder_ / name, 0, contents) ? contents : Bytes();
 }
 
-void CheckpointFolder::erase(const std::string& name) {
-  std::error_code ignored;
-  fs::remove(folder_ / name, ignored);
+bool CheckpointFolder::erase(const std::string& name) {
+  std::error_code error;
+  fs::remove(folder_ / name, error);
+  return !error || is_gone(folder_ / name);
 }
 
 }  // namespace moehub

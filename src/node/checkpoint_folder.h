@@ -6,7 +6,7 @@
 
 namespace moehub {
 
-// A folder of files. Failures are not reported, since checkpoints can be computed again.
+// A folder of files. Failed writes are not reported, since checkpoints can be computed again.
 class CheckpointFolder final : public CheckpointDisk {
  public:
   // It writes nothing while the disk has less than `reserve_bytes` free.
@@ -14,9 +14,9 @@ class CheckpointFolder final : public CheckpointDisk {
 
   std::map<std::string, uint64_t> list() override;
   void write(const std::string& name, ByteView contents) override;
-  void rename(const std::string& from, const std::string& to) override;
+  bool rename(const std::string& from, const std::string& to) override;
   Bytes read(const std::string& name, uint64_t bytes) override;
-  void erase(const std::string& name) override;
+  bool erase(const std::string& name) override;
 
  private:
   std::filesystem::path folder_;

@@ -16,6 +16,8 @@ constexpr uint32_t kComfortableCopies = 3;
 // Measured loads wander; estimated ones do not.
 constexpr double kMeasuredMargin = 1.25;
 constexpr double kEstimatedMargin = 1.05;
+// A few milliseconds, on a lane that also saves tokens.
+constexpr size_t kMostSearchSteps = 200'000;
 
 enum class Prefer : uint8_t { kLeastBusy, kMostRoom };
 
@@ -217,7 +219,7 @@ bool make_room(Board& board, PartId part, Moves moves, std::vector<bool>& moved)
       std::vector<size_t> involved{seat};
       const auto give_up = [&](PartId other, std::optional<size_t>& new_seat) {
         if (board.is_extra(seat, other)) return true;
-        if (!hand_on || (moves != Moves::kAny && board.copies(other) < kCopiesLeftByAMove)) return false;
+        if (!hand_on || (moves < Moves::kAnyQuick && board.copies(other) < kCopiesLeftByAMove)) return false;
         new_seat =
             board.best_seat(other, [&](size_t to) { return !moved[to] && board.adds_a_domain(to, other); });
         if (new_seat) involved.push_back(*new_seat);
@@ -231,20 +233,25 @@ bool make_room(Board& board, PartId part, Moves moves, std::vector<bool>& moved)
   return false;
 }
 
+std::vector<PartId> largest_first(const std::vector<PartNeed>& needs) {
+  std::vector<PartId> parts(needs.size());
+  std::iota(parts.begin(), parts.end(), 0);
+  std::ranges::stable_sort(parts, std::greater(),
+                           [&](PartId part) { return std::pair(needs[part].experts, needs[part].bytes()); });
+  return parts;
+}
+
 std::vector<uint32_t> try_required_copies(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats,
                                           Moves moves, Prefer prefer) {
   Board board(needs, seats, prefer);
   if (prefer == Prefer::kLeastBusy) board.form_teams();
-  std::vector<PartId> largest_first(needs.size());
-  std::iota(largest_first.begin(), largest_first.end(), 0);
-  std::ranges::stable_sort(largest_first, std::greater(),
-                           [&](PartId part) { return std::pair(needs[part].experts, needs[part].bytes()); });
+  const std::vector<PartId> parts = largest_first(needs);
   std::vector<bool> moved(seats.size());
   std::vector<uint32_t> missing(needs.size());
   // Every part's first copy comes before any part's second.
   for (uint32_t level = 1, more = 1; more != 0; ++level) {
     more = 0;
-    for (const PartId part : largest_first) {
+    for (const PartId part : parts) {
       more += board.required(part) > level;
       if (board.required(part) < level || board.copies(part) >= level) continue;
       if (const auto seat = board.best_seat(part, [&](size_t to) { return board.adds_a_domain(to, part); })) {
@@ -255,6 +262,34 @@ std::vector<uint32_t> try_required_copies(const std::vector<PartNeed>& needs, st
     }
   }
   return missing;
+}
+
+// Tries the placements one by one, which a small group allows. Changes nothing unless it succeeds.
+bool search_for_required_copies(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats) {
+  std::vector<WorkerSeat> tried = seats;
+  for (WorkerSeat& seat : tried) seat.parts.clear();
+  Board board(needs, tried);
+  std::vector<PartId> copies;
+  for (const PartId part : largest_first(needs)) copies.insert(copies.end(), board.required(part), part);
+  std::vector<size_t> chosen;  // the seats of the first copies
+  for (size_t seat = 0, step = 0; chosen.size() < copies.size();) {
+    if (++step > kMostSearchSteps || (seat == tried.size() && chosen.empty())) return false;
+    const PartId part = copies[chosen.size()];
+    if (seat == tried.size()) {
+      seat = chosen.back();
+      chosen.pop_back();
+      board.remove(seat++, copies[chosen.size()]);
+    } else if (board.fits(seat, part) && board.adds_a_domain(seat, part)) {
+      board.add(seat, part);
+      chosen.push_back(seat);
+      // One part's copies take ascending seats, so that no placement is tried twice.
+      seat = board.copies(part) == board.required(part) ? 0 : seat + 1;
+    } else {
+      ++seat;
+    }
+  }
+  seats = std::move(tried);
+  return true;
 }
 
 }  // namespace
@@ -275,9 +310,11 @@ std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs,
   };
   std::vector<WorkerSeat> packed = seats;
   std::vector<uint32_t> missing = try_required_copies(needs, seats, moves, Prefer::kLeastBusy);
-  if (total(missing) == 0 || moves != Moves::kAny) return missing;
+  if (total(missing) == 0 || moves < Moves::kAnyQuick) return missing;
   // Spreading the load can strand room on a large worker, which may hold each part only once.
   std::vector<uint32_t> still_missing = try_required_copies(needs, packed, moves, Prefer::kMostRoom);
+  if (total(still_missing) > 0 && moves == Moves::kAny && search_for_required_copies(needs, seats))
+    return std::vector<uint32_t>(needs.size());
   if (total(still_missing) >= total(missing)) return missing;
   seats = std::move(packed);
   return still_missing;

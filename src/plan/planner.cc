@@ -106,9 +106,9 @@ Shortfall coordinators_shortfall(const ClusterConfig& config, GroupId group, con
 
 // Places the required copies in `seats`.
 Shortfall find_shortfall(const ClusterConfig& config, GroupId group, const ModelConfig& model,
-                         const Layout& layout, std::vector<WorkerSeat>& seats) {
+                         const Layout& layout, Moves moves, std::vector<WorkerSeat>& seats) {
   const std::vector<PartNeed> needs = part_needs(layout, model, config.settings);
-  const std::vector<uint32_t> missing = place_required_copies(needs, seats, Moves::kAny);
+  const std::vector<uint32_t> missing = place_required_copies(needs, seats, moves);
   uint64_t bytes = 0;
   for (PartId part = 0; part < needs.size(); ++part) bytes += missing[part] * needs[part].bytes();
   if (bytes == 0) return coordinators_shortfall(config, group, model, layout);
@@ -133,7 +133,7 @@ double badness_of(const ClusterConfig& config, const ModelConfig& model, const L
 }
 
 // The predicted fastest cut that fits every group, or else the smallest shortfall.
-Result<Cut> choose_cut(const ClusterConfig& config, const ModelConfig& model) {
+Result<Cut> choose_cut(const ClusterConfig& config, const ModelConfig& model, Moves moves) {
   const std::vector<GroupId> groups = config.groups();
   std::optional<Cut> best;
   double best_us = std::numeric_limits<double>::infinity();
@@ -148,7 +148,7 @@ Result<Cut> choose_cut(const ClusterConfig& config, const ModelConfig& model) {
       Shortfall shortfall;
       for (size_t i = 0; i < groups.size() && shortfall.bytes == 0; ++i) {
         std::vector<WorkerSeat> seats = empty_seats(config, groups[i], model);
-        shortfall = find_shortfall(config, groups[i], model, layout, seats);
+        shortfall = find_shortfall(config, groups[i], model, layout, moves, seats);
       }
       if (shortfall.bytes > 0) {
         if (shortfall.bytes < least.bytes) least = shortfall;
@@ -192,7 +192,10 @@ Result<Layout> settle_layout(ClusterConfig& config, const ModelConfig& model) {
   if (config.groups().empty() || std::ranges::any_of(config.groups(), without_workers)) {
     return fail("every group needs a worker");
   }
-  return choose_cut(config, model).map([&](const Cut& cut) { return adopt_cut(cut, config, model); });
+  // A cut that only just fits is the last resort, since lost copies are hard to restore in it.
+  Result<Cut> chosen = choose_cut(config, model, Moves::kAnyQuick);
+  if (!chosen) chosen = choose_cut(config, model, Moves::kAny);
+  return chosen.map([&](const Cut& cut) { return adopt_cut(cut, config, model); });
 }
 
 std::optional<Layout> settle_fixed_layout(ClusterConfig& config, const ModelConfig& model) {
@@ -269,7 +272,7 @@ uint64_t coordinator_bytes(const Layout& layout, const ModelConfig& model, const
 Result<std::vector<WorkerSeat>> place_group(const ClusterConfig& config, GroupId group,
                                             const ModelConfig& model, const Layout& layout) {
   std::vector<WorkerSeat> seats = empty_seats(config, group, model);
-  const Shortfall shortfall = find_shortfall(config, group, model, layout, seats);
+  const Shortfall shortfall = find_shortfall(config, group, model, layout, Moves::kAny, seats);
   if (shortfall.bytes > 0) return fail(shortfall.message);
   place_extra_copies(part_needs(layout, model, config.settings), seats);
   return seats;

@@ -61,14 +61,18 @@ struct MemoryCheckpointDisk final : CheckpointDisk {
   void write(const std::string& name, ByteView contents) override {
     files[name].assign(contents.begin(), contents.end());
   }
-  void rename(const std::string& from, const std::string& to) override {
+  bool rename(const std::string& from, const std::string& to) override {
     if (auto file = files.extract(from)) files[to] = std::move(file.mapped());
+    return true;
   }
   Bytes read(const std::string& name, uint64_t bytes) override {
     if (!files.contains(name) || files[name].size() < bytes) return {};
     return {files[name].data(), files[name].data() + bytes};
   }
-  void erase(const std::string& name) override { files.erase(name); }
+  bool erase(const std::string& name) override {
+    files.erase(name);
+    return true;
+  }
 
   std::map<std::string, Bytes> files;
 };

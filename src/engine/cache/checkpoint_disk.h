@@ -17,10 +17,12 @@ class CheckpointDisk {
   virtual std::map<std::string, uint64_t> list() = 0;
   // `contents` are no shorter than those of any file that has the name already.
   virtual void write(const std::string& name, ByteView contents) = 0;
-  virtual void rename(const std::string& from, const std::string& to) = 0;
+  // False if `from` may still be there.
+  virtual bool rename(const std::string& from, const std::string& to) = 0;
   // Its first `bytes`, or nothing if they cannot be read.
   virtual Bytes read(const std::string& name, uint64_t bytes) = 0;
-  virtual void erase(const std::string& name) = 0;
+  // False if it may still be there.
+  virtual bool erase(const std::string& name) = 0;
 };
 
 }  // namespace moehub

@@ -26,6 +26,9 @@ constexpr uint32_t kLightFileRows = 512;
 constexpr uint64_t kMostUnwrittenBytes = 64 << 20;
 // A file passes through memory whole, beside its cache.
 constexpr uint64_t kLargeFileBytes = 16 << 20;
+// A file is deleted only after those that are queued before it, and its text must go within five minutes.
+constexpr Micros kLongestWriteWait = 15 * kSecond;
+constexpr Micros kEraseRetry = 5 * kSecond;
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
 
 size_t bytes_of(RowBlock block, const CacheRows& rows) {
@@ -87,7 +90,7 @@ void Checkpoints::adopt_files() {
                            file.from == (kept == kept_.end() ? 0 : kept->second.files.back().to);
     file.has_windows = continues && size == file_for(name.second, file.from, file.to, true).bytes;
     if (!continues || size != file_for(name.second, file.from, file.to, file.has_windows).bytes) {
-      on_disk_thread([this, text = text] { disk_->erase(text); });
+      erase_files({text});
       continue;
     }
     kept_[name].files.push_back(file);
@@ -137,8 +140,11 @@ void Checkpoints::save(const StreamCache& cache, uint32_t to, Micros now) {
 void Checkpoints::write(const StreamCache& cache, const File& last, const File& file, Micros now) {
   const Name name{cache.id(), cache.span()};
   const bool grows = file.from < last.to;
-  Bytes contents(kChecksumBytes);
+  Unwritten& unwritten = unwritten_.emplace_back();
+  unwritten.give_up_at = now + kLongestWriteWait;
+  Bytes& contents = unwritten.contents;
   contents.reserve(file.bytes);
+  contents.resize(kChecksumBytes);
   for (const RowBlock block : blocks_of(file)) {
     if (block.from < block.to) cache.rows().export_block(block, contents);
   }
@@ -147,13 +153,22 @@ void Checkpoints::write(const StreamCache& cache, const File& last, const File& 
   grown.last_used = now;
   unwritten_bytes_ += file.bytes;
   on_disk_thread(
-      [this, name, file, last, grows, contents = std::move(contents)]() mutable {
+      [this, name, file, last, grows, &unwritten, &contents] {
+        unwritten.left_old_file = grows && !disk_->rename(file_name(name, last), file_name(name, file));
+        std::unique_lock lock(unwritten.mutex);
+        if (contents.empty()) return;
         const uint64_t sum = checksum(name, file, ByteView(contents).subspan(kChecksumBytes));
         std::memcpy(contents.data(), &sum, kChecksumBytes);
-        if (grows) disk_->rename(file_name(name, last), file_name(name, file));
+        unwritten.is_with_the_disk = true;
+        lock.unlock();
         disk_->write(file_name(name, file), contents);
       },
-      [this, file] { unwritten_bytes_ -= file.bytes; });
+      [this, name, file, last] {
+        unwritten_bytes_ -= file.bytes;
+        if (unwritten_.front().left_old_file) undeleted_.push_back(file_name(name, last));
+        unwritten_.pop_front();
+        given_up_writes_ -= given_up_writes_ > 0;
+      });
 }
 
 std::vector<uint32_t> Checkpoints::positions(const StreamId& id, PartId span, Micros now) {
@@ -167,8 +182,7 @@ std::vector<uint32_t> Checkpoints::positions(const StreamId& id, PartId span, Mi
   return ends;
 }
 
-bool Checkpoints::load(const Name& name, const File& file, CacheRows& rows) const {
-  const Bytes contents = disk_->read(file_name(name, file), file.bytes);
+bool Checkpoints::import(const Name& name, const File& file, ByteView contents, CacheRows& rows) const {
   ByteView body = contents;
   uint64_t sum = 0;
   if (!wire::decode_prefix(body, sum) || sum != checksum(name, file, body)) return false;
@@ -177,27 +191,33 @@ bool Checkpoints::load(const Name& name, const File& file, CacheRows& rows) cons
   return rows.import_block(old, body.first(split)) && rows.import_block(recent, body.subspan(split));
 }
 
+void Checkpoints::load(const Name& name, const File& file, Restored& restored) const {
+  std::unique_lock lock(restored.mutex);
+  if (restored.is_given_up || restored.sound_to != file.from) return;
+  lock.unlock();
+  const Bytes contents = disk_->read(file_name(name, file), file.bytes);
+  lock.lock();
+  if (!restored.is_given_up && import(name, file, contents, restored.rows)) restored.sound_to = file.to;
+}
+
 // A job for each file, so that a long chain is not taken for a disk that hangs.
 void Checkpoints::restore(const CachePtr& cache, uint32_t position, std::function<void()> then) {
-  struct Restored {
-    CacheRows rows;
-    uint32_t sound_to = 0;
-  };
   const Name name{cache->id(), cache->span()};
   const Span layers = context_.layout.spans[name.second];
   const uint32_t capacity = cache->rows().capacity();
   // Rows that were never written take no memory, so the stream is never here twice.
   cache->replace_rows({context_.config, layers, capacity});
   const auto restored = std::make_shared<Restored>();
-  on_disk_thread([=, this] { restored->rows = CacheRows(context_.config, layers, capacity); });
+  on_disk_thread([=, this] {
+    const std::lock_guard lock(restored->mutex);
+    restored->rows = CacheRows(context_.config, layers, capacity);
+  });
   for (const File& file : kept_.at(name).files) {
     if (file.to > position) break;
-    on_disk_thread([=, this] {
-      if (restored->sound_to == file.from && load(name, file, restored->rows)) restored->sound_to = file.to;
-    });
+    on_disk_thread([=, this] { load(name, file, *restored); });
   }
   const uint64_t number = ++restores_begun_;
-  restores_[number] = {name, cache, std::move(then),
+  restores_[number] = {name, restored, cache, std::move(then),
                        context_.clock.now() + waits::longest_restore(context_.settings.stall_timeout)};
   const auto finish = [=, this] {
     const auto awaited = restores_.extract(number);
@@ -224,9 +244,14 @@ void Checkpoints::drop_after(const Name& name, uint32_t position) {
     dropped.push_back(file_name(name, files.back()));
   }
   if (files.empty()) kept_.erase(kept);
-  on_disk_thread([this, dropped = std::move(dropped)] {
-    for (const std::string& file : dropped) disk_->erase(file);
-  });
+  erase_files(std::move(dropped));
+}
+
+void Checkpoints::erase_files(std::vector<std::string> names) {
+  const auto left = std::make_shared<std::vector<std::string>>(std::move(names));
+  on_disk_thread(
+      [this, left] { std::erase_if(*left, [this](const auto& name) { return disk_->erase(name); }); },
+      [this, left] { undeleted_.insert(undeleted_.end(), left->begin(), left->end()); });
 }
 
 void Checkpoints::sweep(const std::function<bool(const StreamId&, PartId)>& has_cache, Micros now) {
@@ -250,21 +275,53 @@ Micros Checkpoints::hangs_at() const {
 }
 
 Micros Checkpoints::poll() {
-  if (jobs_.empty()) return kNever;
+  if (jobs_.empty() && undeleted_.empty()) return kNever;
   const Micros now = context_.clock.now();
   for (; !jobs_.empty() && jobs_.front().is_done; jobs_.pop_front()) {
     first_job_since_ = now;
     if (jobs_.front().then) jobs_.front().then();
   }
+  return std::min({give_up_late_restores(now), give_up_late_writes(now), erase_files_again(now)});
+}
+
+Micros Checkpoints::give_up_late_restores(Micros now) {
   while (!restores_.empty()) {
     const Micros give_up_at = std::min(hangs_at(), restores_.begin()->second.give_up_at);
     if (now < give_up_at) return give_up_at;
     MOEHUB_PROBE("engine.restore_given_up");
     const auto late = restores_.extract(restores_.begin());
+    {
+      Restored& restored = *late.mapped().restored;
+      const std::lock_guard lock(restored.mutex);
+      restored.is_given_up = true;
+      restored.rows = {};
+    }
     // Or the hub would ask for them again.
     drop_after(late.mapped().name, 0);
     late.mapped().then();
   }
+  return kNever;
+}
+
+// The file then counts as damaged, if it is ever read.
+Micros Checkpoints::give_up_late_writes(Micros now) {
+  for (; given_up_writes_ < unwritten_.size(); ++given_up_writes_) {
+    Unwritten& late = unwritten_[given_up_writes_];
+    if (now < late.give_up_at) return late.give_up_at;
+    MOEHUB_PROBE("engine.checkpoint_given_up");
+    const std::lock_guard lock(late.mutex);
+    late.is_with_the_disk ? explicit_bzero(late.contents.data(), late.contents.size())
+                          : Bytes().swap(late.contents);
+  }
+  return kNever;
+}
+
+Micros Checkpoints::erase_files_again(Micros now) {
+  if (undeleted_.empty()) return kNever;
+  if (now < erase_again_at_) return erase_again_at_;
+  MOEHUB_PROBE("engine.checkpoint_erased_again");
+  erase_files(std::exchange(undeleted_, {}));
+  erase_again_at_ = now + kEraseRetry;
   return kNever;
 }
 

@@ -4,6 +4,8 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -52,8 +54,23 @@ class Checkpoints {
     std::vector<File> files;  // without gaps, from position 0
     Micros last_used = 0;
   };
+  // The lane can take the rows out of these two, so that a disk that hangs keeps no user's text in memory.
+  struct Unwritten {
+    std::mutex mutex;
+    Bytes contents;
+    bool is_with_the_disk = false;
+    bool left_old_file = false;
+    Micros give_up_at = 0;
+  };
+  struct Restored {
+    std::mutex mutex;
+    CacheRows rows;
+    uint32_t sound_to = 0;
+    bool is_given_up = false;
+  };
   struct Restore {
     Name name;
+    std::shared_ptr<Restored> restored;
     CachePtr cache;
     std::function<void()> then;
     Micros give_up_at = 0;
@@ -75,10 +92,16 @@ class Checkpoints {
   void write(const StreamCache& cache, const File& last, const File& file, Micros now);
   void save(const StreamCache& cache, uint32_t to, Micros now);
   uint64_t checksum(const Name& name, const File& file, ByteView body) const;
-  bool load(const Name& name, const File& file, CacheRows& rows) const;
+  bool import(const Name& name, const File& file, ByteView contents, CacheRows& rows) const;
+  void load(const Name& name, const File& file, Restored& restored) const;
   Micros hangs_at() const;
   void adopt_files();
   void drop_after(const Name& name, uint32_t position);
+  void erase_files(std::vector<std::string> names);
+  // Each returns when to be called again.
+  Micros give_up_late_restores(Micros now);
+  Micros give_up_late_writes(Micros now);
+  Micros erase_files_again(Micros now);
   void on_disk_thread(std::function<void()> work, std::function<void()> then = {});
 
   EngineContext context_;
@@ -89,6 +112,10 @@ class Checkpoints {
   std::map<Name, Kept> kept_;
   uint64_t bytes_ = 0;
   uint64_t unwritten_bytes_ = 0;
+  std::deque<Unwritten> unwritten_;  // oldest first
+  size_t given_up_writes_ = 0;       // the first of those
+  std::vector<std::string> undeleted_;
+  Micros erase_again_at_ = 0;
   std::deque<DiskJob> jobs_;
   Micros first_job_since_ = 0;
   std::map<uint64_t, Restore> restores_;  // that steps wait for, oldest first

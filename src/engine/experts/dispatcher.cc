@@ -165,17 +165,17 @@ void Dispatcher::on_reply(Address from, const ExpertReply& reply, Address via) {
   // The longer it was away, the longer before we lean on it again.
   const bool was_silent = std::exchange(server.silent, false);
   if (was_silent) server.shunned_until = now + std::min(2 * silence, lost_call_us_);
-  if (via != server.via && (was_silent || !via)) set_way(from, via, now);
+  if (!via && !was_silent) server.via = {};
+  if (was_silent && std::exchange(server.via, via) != via) resend_to(from, now);
   if (call != calls_.end() && !answered) {
     MOEHUB_PROBE("engine.expert_refused");
     shun(from, now);
   }
 }
 
-void Dispatcher::set_way(Address server, Address via, Micros now) {
-  holders_.servers[server].via = via;
-  if (!via) return;
-  MOEHUB_PROBE("engine.expert_calls_diverted");
+// It answers by another way, so what was sent on the old one may be lost.
+void Dispatcher::resend_to(Address server, Micros now) {
+  if (holders_.servers[server].via) MOEHUB_PROBE("engine.expert_calls_diverted");
   for (Call& call : calls_) {
     if (call.combiner && call.server && (call.server == server || holders_.servers[call.server].silent) &&
         std::ranges::count(holders_.of(call.slice.shard), server) > 0) {
@@ -200,20 +200,32 @@ void Dispatcher::combine(Call& call, const ExpertReply& reply, Micros now) {
 
 void Dispatcher::on_link_down(Address peer) {
   for (const auto& [address, server] : holders_.servers) {
-    if (peer == (server.via ? server.via : address)) shun(address, context_.clock.now());
+    if (peer != (server.via ? server.via : address)) continue;
+    for (Call& call : calls_) call.link_broke |= call.server == address;
+    shun(address, context_.clock.now());
   }
+}
+
+// Large experts are waited for long, but only while the call may be with the best holder that there is.
+Micros Dispatcher::repeat_at(const Call& call) {
+  const auto after = [&](Micros wait) { return call.sent_at + (wait << std::min(call.tries - 1, 3U)); };
+  if (lost_call_us_ == waits::kLeastUntilLost || call.link_broke) return after(waits::kLeastUntilLost);
+  const Server& server = holders_.servers[call.server];
+  const auto is_silent = [&](Address it) { return holders_.servers[it].silent; };
+  if (!server.silent || std::ranges::all_of(holders_.of(call.slice.shard), is_silent))
+    return after(lost_call_us_);
+  return std::max(server.silent_since, call.sent_at) + waits::kLeastUntilLost;
 }
 
 Micros Dispatcher::poll(Micros now) {
   Micros next = std::min(watch_servers(now), in_step_ ? promises_.poll(now) : kNever);
   for (Call& call : calls_) {
     if (!call.combiner || !call.server) continue;
-    const auto lost_at = [&] { return call.sent_at + (lost_call_us_ << std::min(call.tries - 1, 3U)); };
-    if (now >= lost_at()) {
+    if (now >= repeat_at(call)) {
       MOEHUB_PROBE("engine.expert_call_lost");
       send_elsewhere(call, now);
     }
-    next = std::min(next, lost_at());
+    next = std::min(next, repeat_at(call));
   }
   return next;
 }
@@ -231,6 +243,7 @@ void Dispatcher::send(Call& call, Address server, Micros now) {
   ++state.calls;
   state.silence.expect(now);
   call.sent_at = now;
+  call.link_broke = false;
   ++call.tries;
   send_via(context_.transport, state.via, server, call.message);
 }

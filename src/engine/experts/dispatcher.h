@@ -42,6 +42,7 @@ class Dispatcher {
     Address server;                // nobody while the shard has no holder
     Micros sent_at = 0;
     uint32_t tries = 0;
+    bool link_broke = false;  // since it was sent
   };
 
   bool can_go_alone(PartId span);
@@ -52,7 +53,8 @@ class Dispatcher {
   void combine(Call& call, const ExpertReply& reply, Micros now);
   void send(Call& call, Address server, Micros now);
   void send_elsewhere(Call& call, Micros now);
-  void set_way(Address server, Address via, Micros now);
+  Micros repeat_at(const Call& call);
+  void resend_to(Address server, Micros now);
   void shun(Address address, Micros now);
   Micros watch_servers(Micros now);
 

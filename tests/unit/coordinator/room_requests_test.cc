@@ -22,6 +22,10 @@ TEST(RoomRequests, AnOwnersTurnsKeepTheirOrderAsItsStreamsEndAndALightOwnerGoesF
     network.run_for(kSecond);
     return hub.all<FindRoom>().back().turn;
   };
+  const uint64_t while_idle = ask(4, kLight);
+  EXPECT_EQ(while_idle, SimNetwork::kWallAtStart + network.now() - kSecond)
+      << "a busy peer's must not go first";
+  requests.remove({{}, 4});
   for (int stream = 0; stream < 10; ++stream) admission.add_running(kHeavy);
   const uint64_t first = ask(1, kHeavy);
   for (int stream = 0; stream < 5; ++stream) admission.remove_running(kHeavy);

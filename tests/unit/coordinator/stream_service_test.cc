@@ -376,6 +376,30 @@ TEST_F(StreamServiceTest, ClaimsAboveANumberThatOnlyARunnerRemembers) {
   EXPECT_GT(first.hub.starts.back().driver, remembered);
 }
 
+TEST_F(StreamServiceTest, DrivesLostLongAgoDoNotDelayATakeover) {
+  begin_stream();
+  first.hub.stuck = true;
+  const auto lose_drive = [&] {
+    const size_t starts = first.hub.starts.size();
+    const Superseded superseded{kStream, first.hub.starts.back().driver + 1};
+    const Micros began = network.now();
+    network.lane(Address::of(1, kFirstHubLane)).send(first.control.self(), superseded);
+    EXPECT_TRUE(network.run_until([&] { return first.hub.starts.size() > starts; }));
+    return network.now() - began;
+  };
+  for (int loss = 0; loss < 4; ++loss) lose_drive();
+  EXPECT_GT(lose_drive(), 3 * kSecond);
+  for (int turn = 0; turn < 4; ++turn) {
+    first.hub.stuck = false;
+    network.run_for(100 * kMillisecond);
+    first.hub.stuck = true;
+    network.run_for(10 * kSecond);
+  }
+  EXPECT_LT(lose_drive(), 300 * kMillisecond);
+  first.hub.stuck = false;
+  expect_whole_answer(first);
+}
+
 TEST_F(StreamServiceTest, ParksAStreamWithoutReadersAndResumesIt) {
   begin_stream();
   first.ask(Detach{1});

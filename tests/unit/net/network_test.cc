@@ -1,5 +1,8 @@
 #include "net/network.h"
 
+#include <dlfcn.h>
+#include <netdb.h>
+
 #include <condition_variable>
 #include <future>
 #include <mutex>
@@ -16,6 +19,23 @@
 
 #include "net/tls.h"
 #include "protocol/groups.h"
+
+namespace {
+
+constexpr std::string_view kHangingName = "hangs.invalid";
+// Looking up that name waits for this, and then fails. No name server is asked.
+std::mutex name_server_is_down;
+
+}  // namespace
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo* hints, addrinfo** found) {
+  if (host == nullptr || host != kHangingName)
+    return reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"))(host, service, hints,
+                                                                                     found);
+  const std::lock_guard wait(name_server_is_down);
+  return EAI_AGAIN;
+}
 
 namespace moehub {
 namespace {
@@ -156,6 +176,17 @@ TEST_F(NetworkTest, DialsOnFirstSendAndAnswersOnTheSameSocket) {
   EXPECT_EQ(a.recorders[0].after(1).last_from, b.address(1));
   EXPECT_EQ(a.network->traffic().writes, 1);
   EXPECT_EQ(a.network->traffic().links, 1);
+}
+
+TEST_F(NetworkTest, ANameThatHangsHoldsUpNoOther) {
+  TestNode a(options_for("a"));
+  TestNode b(options_for("b"));
+  a.network->set_directory({{node_id_of("b"), {"b", "localhost", b.network->port()}},
+                            {node_id_of("c"), {"c", std::string(kHangingName), b.network->port()}}});
+  const std::lock_guard outage(name_server_is_down);
+  a.send(Address::of(node_id_of("c")));
+  a.send(b.address());
+  EXPECT_EQ(b.recorders[0].after(1).numbers, counting(1));
 }
 
 TEST_F(NetworkTest, CrossedDialsLoseNothing) {

@@ -1,0 +1,62 @@
+// A group that has room for its copies is never refused, however tightly they fit.
+
+#include <numeric>
+#include <random>
+
+#include <gtest/gtest.h>
+
+#include "plan/placement.h"
+
+namespace moehub {
+namespace {
+
+// Tries every pair of workers for each part from `part` on.
+bool two_copies_fit(const std::vector<PartNeed>& needs, size_t part, std::vector<WorkerSeat>& seats) {
+  if (part == needs.size()) return true;
+  const uint64_t bytes = needs[part].bytes();
+  for (size_t first = 0; first < seats.size(); ++first) {
+    for (size_t second = first + 1; second < seats.size(); ++second) {
+      if (seats[first].memory < bytes || seats[second].memory < bytes) continue;
+      for (const size_t seat : {first, second}) seats[seat].memory -= bytes;
+      const bool fits = two_copies_fit(needs, part + 1, seats);
+      for (const size_t seat : {first, second}) seats[seat].memory += bytes;
+      if (fits) return true;
+    }
+  }
+  return false;
+}
+
+TEST(TightGroups, AreRefusedOnlyIfNoPlacementFits) {
+  std::mt19937 random(1);
+  int fitting = 0;
+  int refused = 0;
+  for (int round = 0; round < 5000; ++round) {
+    std::vector<PartNeed> needs(3 + random() % 4);
+    for (PartNeed& need : needs) need = {9 + random() % 2, 0, 1, 1.0 + random() % 9, 2, 100};
+    std::vector<WorkerSeat> seats(3 + random() % 3);
+    const uint64_t mean = 20 * needs.size() / seats.size();
+    for (uint32_t i = 0; i < seats.size(); ++i) seats[i] = {i + 1, i, mean * 2 / 3 + random() % mean, 100};
+    const bool fits = two_copies_fit(needs, 0, seats);
+    const std::vector<uint32_t> missing = place_required_copies(needs, seats, Moves::kAny);
+    const bool placed = std::reduce(missing.begin(), missing.end()) == 0;
+    fitting += fits;
+    refused += fits && !placed;
+
+    std::vector<uint32_t> copies = missing;
+    for (const WorkerSeat& seat : seats) {
+      uint64_t bytes = 0;
+      for (const PartId part : seat.parts) {
+        bytes += needs[part].bytes();
+        ++copies[part];
+      }
+      ASSERT_LE(bytes, seat.memory);
+      ASSERT_EQ(std::ranges::adjacent_find(seat.parts), seat.parts.end());
+    }
+    ASSERT_GE(std::ranges::min(copies), 2);
+  }
+  EXPECT_GT(fitting, 2000);
+  EXPECT_EQ(refused, 0) << "of " << fitting;
+}
+
+}  // namespace
+}  // namespace moehub
