@@ -1,6 +1,6 @@
 # After a restart of every node, a retry skipped a former key holder that was not back yet
 
-Rank 2, partly fixed.
+Rank 2, fixed.
 
 Found by a tester of the fixes, a model, as a gap in [the search for a key's stream](bug-keyed-retry-after-model-change-gets-another-answer.md).
 
@@ -8,8 +8,10 @@ Found by a tester of the fixes, a model, as a gap in [the search for a key's str
 
 **Cause.** A group that had not been heard was asked only if it holds keys now.
 
-**Fix.** It is also asked while any other group shows keys of an earlier epoch.
+**Fix.** Each coordinator saves the list of groups that have ever been given keys, and passes it on by gossip. An unheard group on that list is asked. The list only grows, so it needs no clock.
 
-**Left.** If the groups that are up hold no such key, nothing shows that there was a change. Asking every unheard group always would mend that, but after any full restart one missing group would then refuse all keyed requests, also where `key_groups` never changed. A sound fix saves the list of former holders.
+**First try.** It asked unheard groups while any other showed keys of an earlier epoch. That missed a change when the groups that were up held no keys, and [waited for groups that never had any](bug-keyed-requests-wait-for-group-that-never-held-keys.md).
 
-**Test.** `RelayTest.AnUnheardGroupThatHoldsNoKeysNowIsSearchedOnlyAfterAChange`. What is left fails in `test_a_former_holder_that_starts_late_is_waited_for`.
+**Cost.** A former holder that stays down after a restart of every node refuses keyed requests, as a present one does. 0.7.0 kept no list, so `key_groups` must not be lowered in the restart that upgrades.
+
+**Test.** `test_a_former_holder_that_starts_late_is_waited_for`, and `GossiperTest.AnUnheardGroupMayHoldKeysOnlyIfSomeCoordinatorKnowsThatItWasGivenAny`.

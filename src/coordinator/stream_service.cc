@@ -58,7 +58,8 @@ void StreamService::on_reader_message(const Envelope& envelope) {
 
 void StreamService::on_find_keyed(Address from, FindKeyed& find) {
   const auto answer = [this, from, reader = find.reader](FindOutcome outcome) {
-    if (outcome.answered) return transport_.send(from, KeyedFound{reader, outcome.id});
+    if (outcome.answered)
+      return transport_.send(from, KeyedFound{reader, outcome.id, outcome.may_be_unmarked});
     const std::string why =
         condition_.health.serving
             ? "no majority of coordinators can say whether this Idempotency-Key has a stream"

@@ -104,20 +104,17 @@ uint32_t Chooser::key_epoch(uint64_t model_fingerprint) const {
 }
 
 std::vector<GroupId> Chooser::groups_to_search(const StreamId& id, uint32_t epoch) const {
-  // A group that has not been heard may have held keys before the last change, if there was one.
-  const bool changed = std::ranges::any_of(table_.groups, [epoch](const GroupNews& group) {
-    return group.keys && group.keys->any_digest && group.keys->epoch != epoch;
-  });
+  constexpr KeysHeld kAny{KeyMark::kUnknownEpoch, true};
   std::vector<GroupId> groups{id.group()};
   for (const GroupNews& group : table_.groups) {
-    const KeysHeld keys = former_holders_.contains(group.group)
-                              ? KeysHeld{KeyMark::kUnknownEpoch, true}
-                              : group.keys.value_or(KeysHeld{KeyMark::kUnknownEpoch, changed});
+    const KeysHeld keys = former_holders_.contains(group.group) ? kAny : group.keys.value_or(kAny);
     if (group.group == id.group() || group.coordinators.empty() || keys.epoch == 0 || keys.epoch == epoch)
       continue;
     if (keys.any_digest || std::ranges::count(table_.key_holders, group.group) > 0)
       groups.push_back(group.group);
   }
+  // A group that is away ends the search, so a stream in any other is looked for first.
+  std::stable_partition(groups.begin() + 1, groups.end(), [this](GroupId one) { return find(one)->fresh(); });
   return groups;
 }
 

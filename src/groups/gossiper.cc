@@ -16,12 +16,17 @@ constexpr Micros kForgetAfter = 60 * kSecond;
 
 }  // namespace
 
+std::vector<GroupId> key_holders_of(const ClusterConfig& config) {
+  const auto groups = config.groups();
+  return {groups.begin(), std::ranges::next(groups.begin(), config.settings.key_groups, groups.end())};
+}
+
 GroupTable table_of(const ClusterConfig& config, GroupId home) {
   GroupTable table{.home = home,
                    .silence_timeout = config.settings.silence_timeout,
-                   .stall_timeout = config.settings.stall_timeout};
+                   .stall_timeout = config.settings.stall_timeout,
+                   .key_holders = key_holders_of(config)};
   for (const GroupId group : config.groups()) {
-    if (table.key_holders.size() < config.settings.key_groups) table.key_holders.push_back(group);
     GroupNews& row = table.groups.emplace_back(GroupNews{.group = group});
     for (const NodeConfig* node : config.coordinators(group)) row.coordinators.push_back({node->id()});
   }
@@ -42,6 +47,7 @@ Gossiper::Gossiper(const ClusterConfig& config, const Clock& clock, Transport& t
 void Gossiper::reconfigure(const ClusterConfig& config) {
   const bool had_strangers = !strangers_.empty();
   listed_ = table_of(config, home_);
+  past_key_holders_.insert(listed_.key_holders.begin(), listed_.key_holders.end());
   longest_life_ = std::max(longest_life_, config.settings.deadline + config.settings.retention);
   peers_.clear();
   strangers_.clear();
@@ -81,7 +87,9 @@ std::optional<KeysHeld> Gossiper::keys_of_silent(GroupId group) const {
   const auto last = last_keys_.find(group);
   const bool heard = last != last_keys_.end();
   if (clock_.now() - (heard ? last->second.seen_at : started_at_) > longest_life_) return KeysHeld{};
-  return heard ? std::optional(last->second.keys) : std::nullopt;
+  if (heard) return last->second.keys;
+  if (knows_past_key_holders_ && !past_key_holders_.contains(group)) return KeysHeld{};
+  return std::nullopt;
 }
 
 void Gossiper::on_message(const Envelope& envelope) {
@@ -90,6 +98,11 @@ void Gossiper::on_message(const Envelope& envelope) {
   });
   if (envelope.kind == AskForNews::kKind)
     return transport_.send(envelope.from, NewsForGateway{observe_().health, table()});
+  envelope.handle<PastKeyHolders>([&](const PastKeyHolders& noted) {
+    past_key_holders_.insert(noted.groups.begin(), noted.groups.end());
+    knows_past_key_holders_ = true;
+    tell_api_lanes();
+  });
   envelope.handle<Gossip>([&](Gossip& told) {
     merge(told);
     if (told.wants_answer) return transport_.send(envelope.from, gossip(false));
@@ -120,6 +133,7 @@ void Gossiper::merge(Gossip& gossip) {
     const auto [last, added] = last_keys_.try_emplace(group);
     if (added || now - age > last->second.seen_at + kNewsLife) last->second = {keys, now - age};
   }
+  past_key_holders_.insert(gossip.past_key_holders.begin(), gossip.past_key_holders.end());
   // Otherwise new streams would follow the old news for a round after the status has changed.
   if (any_began_or_ceased_to_serve) tell_api_lanes();
 }
@@ -133,6 +147,7 @@ Gossip Gossiper::gossip(bool wants_answer) const {
   }
   for (const auto& [group, last] : last_keys_)
     gossip.last_keys.push_back({group, last.keys, clock_.now() - last.seen_at});
+  gossip.past_key_holders.assign(past_key_holders_.begin(), past_key_holders_.end());
   return gossip;
 }
 

@@ -3,12 +3,16 @@
 #include <functional>
 #include <map>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "plan/cluster_config.h"
 #include "protocol/groups.h"
 
 namespace moehub {
+
+// The groups that share the Idempotency-Keys.
+std::vector<GroupId> key_holders_of(const ClusterConfig& config);
 
 // The table before any news has come.
 GroupTable table_of(const ClusterConfig& config, GroupId home);
@@ -67,6 +71,8 @@ class Gossiper final : public Actor {
   std::vector<Partner> partners_;
   std::map<GroupId, Heard> heard_;
   std::map<GroupId, LastKeys> last_keys_;
+  std::set<GroupId> past_key_holders_;
+  bool knows_past_key_holders_ = false;  // those that its own disk has
   const Micros started_at_ = clock_.now();
   Micros longest_life_ = 0;  // of a stream
   OwnNews own_;

@@ -19,6 +19,9 @@ constexpr Micros kHoldTime = 3 * kSecond;
 constexpr Micros kPromptRefusal = kSecond;
 constexpr size_t kMostMoves = 2;
 constexpr uint8_t kMostTimesLate = 8;
+constexpr const char* kMayBeUnmarked =
+    "this Idempotency-Key may have a stream that an earlier release began with another model; send a new "
+    "request with a new version 7 UUID as its key, or with none";
 
 }  // namespace
 
@@ -47,7 +50,7 @@ std::optional<GroupId> Relay::group_with_room(const std::vector<GroupId>& left) 
   return reachable ? reachable : chooser_.group_with_room(left);
 }
 
-void Relay::begin(std::variant<Submit, Attach, Cancel, Erase> request, std::vector<StreamId> unmarked_ids) {
+void Relay::begin(std::variant<Submit, Attach, Cancel, Erase> request, UnmarkedClues unmarked) {
   Trip made = std::visit([](const auto& one) { return Trip{.reader = one.reader, .id = one.id}; }, request);
   if (Submit* submit = std::get_if<Submit>(&request)) {
     made.owner = submit->request.owner;
@@ -55,7 +58,7 @@ void Relay::begin(std::variant<Submit, Attach, Cancel, Erase> request, std::vect
     if (submit->key.digest != 0) {
       submit->key.epoch = chooser_.key_epoch(submit->request.model_fingerprint);
       made.to_search = chooser_.groups_to_search(made.id, submit->key.epoch);
-      made.unmarked_ids = std::move(unmarked_ids);
+      made.unmarked = std::move(unmarked);
     }
     made.submit = std::move(*submit);
   } else if (const Attach* attach = std::get_if<Attach>(&request)) {
@@ -162,16 +165,20 @@ void Relay::on_too_late(Trip& trip, const TooLate& late) {
 
 FindKeyed Relay::search_of(const Trip& trip) {
   MOEHUB_CHECK(trip.submit.has_value());
-  KeyQuery query{trip.owner, trip.id.in_group(trip.group()), trip.submit->key.digest};
-  for (const StreamId& id : trip.unmarked_ids) query.unmarked_ids.push_back(id.in_group(trip.group()));
+  KeyQuery query{trip.owner, trip.id.in_group(trip.group()), trip.submit->key.digest, trip.unmarked};
+  for (StreamId& id : query.unmarked.ids) id = id.in_group(trip.group());
   return {trip.wire_id(), std::move(query)};
 }
 
-void Relay::on_searched(Trip& trip, const std::optional<StreamId>& found) {
+void Relay::on_searched(Trip& trip, const KeyedFound& answer) {
   MOEHUB_CHECK(trip.submit.has_value());
+  const std::optional<StreamId>& found = answer.id;
   leave_control(trip);
   trip.tried.clear();
   trip.to_search.erase(trip.to_search.begin(), found ? trip.to_search.end() : trip.to_search.begin() + 1);
+  trip.may_be_unmarked |= answer.may_be_unmarked;
+  if (!found && trip.to_search.empty() && trip.may_be_unmarked)
+    return give_up(trip, {.why = Refusal::kWrongModel, .message = kMayBeUnmarked});
   const bool renamed = found && *found != trip.id;
   if (renamed) {
     MOEHUB_PROBE("groups.key_found_under_another_id");
@@ -215,7 +222,7 @@ void Relay::on_message(const Envelope& envelope) {
   envelope.handle<GroupTable>([&](GroupTable& table) { chooser_.update(std::move(table)); });
   envelope.handle<KeyedFound>([&](const KeyedFound& found) {
     Trip* trip = find_trip(from, found.reader);
-    if (trip && !trip->to_search.empty()) on_searched(*trip, found.id);
+    if (trip && !trip->to_search.empty()) on_searched(*trip, found);
   });
   envelope.handle<TooLate>([&](const TooLate& late) {
     if (Trip* trip = find_trip(from, late.reader)) on_too_late(*trip, late);
@@ -309,9 +316,11 @@ bool Relay::move_to_another_group(Trip& trip) {
       chooser_.table().draining) {
     return false;
   }
-  trip.left.push_back(trip.id.group());
-  const std::optional<GroupId> group = group_with_room(trip.left);
+  std::vector<GroupId> left = trip.left;
+  left.push_back(trip.id.group());
+  const std::optional<GroupId> group = group_with_room(left);
   if (!group) return false;
+  trip.left = std::move(left);
   MOEHUB_PROBE("groups.moved_new_stream");
   trip.id = trip.id.in_group(*group);
   trip.tried.clear();

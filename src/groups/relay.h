@@ -42,8 +42,8 @@ class Relay final : public Actor {
   StreamId place(const StreamId& drawn, bool keyed);
   const GroupTable& table() const { return chooser_.table(); }
   // The listener is not called from these. A Submit whose key has a digest first looks for an earlier
-  // attempt's stream, and joins that. `unmarked_ids` are as in KeyQuery.
-  void begin(std::variant<Submit, Attach, Cancel, Erase> request, std::vector<StreamId> unmarked_ids = {});
+  // attempt's stream, and joins that.
+  void begin(std::variant<Submit, Attach, Cancel, Erase> request, UnmarkedClues unmarked = {});
   void detach(ReaderId reader);
 
   void on_message(const Envelope& envelope) override;
@@ -59,7 +59,8 @@ class Relay final : public Actor {
     std::optional<Submit> submit;  // until Opened
     bool keyed = false;
     std::vector<GroupId> to_search;  // before it is submitted
-    std::vector<StreamId> unmarked_ids;
+    UnmarkedClues unmarked;
+    bool may_be_unmarked = false;  // as in KeyedFound
     bool cancels = false;
     std::optional<Erase> erase;  // counts as a cancel too
     bool up_to_date = false;
@@ -95,7 +96,7 @@ class Relay final : public Actor {
   void leave_control(Trip& trip);
   Trip* find_trip(NodeId from, ReaderId wire_id);
   static FindKeyed search_of(const Trip& trip);
-  void on_searched(Trip& trip, const std::optional<StreamId>& found);
+  void on_searched(Trip& trip, const KeyedFound& answer);
   void on_delivered(NodeId from, Micros now);
   void on_refused(Trip& trip, Refused refused);
   bool move_to_another_group(Trip& trip);

@@ -18,6 +18,7 @@
 #include "model/self_test.h"
 #include "model/span_cache.h"
 #include "node/config_watch.h"
+#include "node/key_holders.h"
 #include "node/link_setup.h"
 #include "node/process.h"
 #include "node/roles.h"
@@ -66,6 +67,7 @@ class Node {
     const std::jthread cache_memory([](const std::stop_token& stop) { cache_pool().stay_ahead(stop); });
     config_watch_.read_keys_again(spec_);
     tell_control_lane(config_watch_.facts(spec_));
+    tell_key_holders(spec_.config);
     network_->start();
     role_->open_to_clients();
     malloc_trim(0);  // what parsing a long cluster file left behind
@@ -149,6 +151,11 @@ class Node {
     control.post([&control, message] { control.send(control.self(), message); });
   }
 
+  void tell_key_holders(const ClusterConfig& config) {
+    const NodeConfig& self = spec_.self();
+    if (self.role == Role::kCoordinator) tell_control_lane(note_key_holders(self.data_dir, config));
+  }
+
   // On the door's thread.
   void on_dialled(NodeId node, const std::string& refusal) {
     if (std::exchange(refusals_[node], refusal) != refusal) tell_control_lane(LinkVerdict{node, refusal});
@@ -163,6 +170,7 @@ class Node {
     std::optional<ClusterConfig> config = config_watch_.read_again(spec_);
     tell_control_lane(config_watch_.facts(spec_));
     if (!config) return;
+    tell_key_holders(*config);
     network_->set_directory(directory_of(*config));
     network_->lane(kControlLane).post([this, config = std::move(*config)] { role_->reconfigure(config); });
   }

@@ -56,6 +56,13 @@ struct Gossip {
   std::vector<GroupNews> groups;
   // Of silent groups too, so that a node that starts need not wait for them.
   std::vector<GroupKeys> last_keys;
+  std::vector<GroupId> past_key_holders;
+};
+
+// From a coordinator's main thread to its control lane: every group that has been given keys, now included.
+struct PastKeyHolders {
+  static constexpr MessageKind kKind = 0x0607;
+  std::vector<GroupId> groups;
 };
 
 // Pushed to the API lanes after each round of gossip. A row's coordinators are those of this node's cluster

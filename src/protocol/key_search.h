@@ -11,12 +11,18 @@
 
 namespace moehub {
 
+// What a retry can tell of a stream that a release without key marks saved.
+struct UnmarkedClues {
+  std::vector<StreamId> ids;  // that those releases may have given it under this model
+  int64_t key_seconds = 0;    // the time in the key, or 0
+  uint64_t model_fingerprint = 0;
+};
+
 struct KeyQuery {
   OwnerId owner = 0;
   StreamId id;  // the one that it would get now, in the group that is asked
   uint64_t digest = 0;
-  // What releases without key marks may have called it. Only their streams count.
-  std::vector<StreamId> unmarked_ids;
+  UnmarkedClues unmarked;
 };
 
 // From an API lane to a control lane. Answered by KeyedFound or Refused.
@@ -31,6 +37,7 @@ struct KeyedFound {
   static constexpr MessageKind kKind = 0x0441;
   ReaderId reader = 0;
   std::optional<StreamId> id;
+  bool may_be_unmarked = false;  // it may have a stream of another model, which nothing can identify
 };
 
 // These two pass between a group's members, as the messages in protocol/records.h do.
@@ -45,6 +52,7 @@ struct KeyAnswer {
   static constexpr MessageKind kKind = 0x0341;
   uint64_t search = 0;
   std::optional<StreamId> id;
+  bool may_be_unmarked = false;
 };
 
 }  // namespace moehub

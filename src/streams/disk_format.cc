@@ -1,5 +1,7 @@
 #include "streams/disk_format.h"
 
+#include "streams/old_keys.h"
+
 namespace moehub {
 namespace {
 
@@ -117,7 +119,9 @@ bool decode_entry(const Store::Entry& entry, RecordOrigin& origin, Micros old_re
     return false;
   }
   const Micros retention = std::min(old_retention, old.request.retention);
-  origin = {std::move(old.request), std::move(old.boots), old.keyed, retention, kUnknownKey};
+  KeyMark key = kUnknownKey;
+  if (old.keyed) key.old_key = old_key_of(old.request, /*dated=*/mark == kOriginMarkOfFormat2);
+  origin = {std::move(old.request), std::move(old.boots), old.keyed, retention, key};
   return true;
 }
 
@@ -127,11 +131,13 @@ bool decode_entry(const Store::Entry& entry, EndedEntry& ended, Micros old_reten
   ByteView rest = *entry.value;
   EndedOfFormat1 old;
   if (!wire::decode_prefix(rest, old)) return false;
-  // Format 2 has the owner, and an upgrade adds both.
+  // Format 2 has the owner, and an upgrade adds all three.
   OwnerId owner = 0;
   Micros created_wall = 0;
+  KeyMark key = kUnknownKey;
   if (!rest.empty() && !wire::decode_prefix(rest, owner)) return false;
-  if (!rest.empty() && !wire::decode(rest, created_wall)) return false;
+  if (!rest.empty() && !(wire::decode_prefix(rest, created_wall) && wire::decode(rest, key.old_key)))
+    return false;
   // The reason matters only if the ending cut the answer short.
   const Finish reason = old.ended_wall < old.deadline_wall ? Finish::kCancelled : Finish::kDeadline;
   ended = {.created_wall = created_wall,
@@ -140,17 +146,18 @@ bool decode_entry(const Store::Entry& entry, EndedEntry& ended, Micros old_reten
            .length = old.length,
            .reason = old.tombstone ? Finish::kNone : reason,
            .owner = owner,
-           .key = kUnknownKey};
+           .key = key};
   return true;
 }
 
-std::optional<Bytes> with_origin_noted(ByteView ended, const Request& request) {
+std::optional<Bytes> with_origin_noted(ByteView ended, const RecordOrigin& origin) {
   EndedOfFormat1 old;
   if (!wire::decode_prefix(ended, old) || ended.size() > sizeof(OwnerId)) return std::nullopt;
   Bytes noted;
   wire::encode(old, noted);
-  wire::encode(request.owner, noted);
-  wire::encode(request.created_wall, noted);
+  wire::encode(origin.request.owner, noted);
+  wire::encode(origin.request.created_wall, noted);
+  wire::encode(origin.key.old_key, noted);
   return noted;
 }
 

@@ -102,7 +102,7 @@ bool decode_entry(const Store::Entry& entry, RecordOrigin& origin, Micros old_re
 // A tombstone of an older format is read as an entry with no reason.
 bool decode_entry(const Store::Entry& entry, EndedEntry& ended, Micros old_retention);
 // An entry of an older format, with what only its origin has. Empty if nothing is missing.
-std::optional<Bytes> with_origin_noted(ByteView ended, const Request& request);
+std::optional<Bytes> with_origin_noted(ByteView ended, const RecordOrigin& origin);
 bool decode_entry(const Store::Entry& entry, Erasure& erasure, Micros old_retention);
 
 }  // namespace moehub

@@ -11,9 +11,10 @@ constexpr Micros kAskForKeyAgain = 40 * kMillisecond;
 
 // Two streams mean that one was never acknowledged. If the present id is among them, it was saved because no
 // majority had the other.
-void KeyFinder::Search::note(Seat from, const std::optional<StreamId>& id) {
+void KeyFinder::Search::note(Seat from, const KeyAnswer& answer) {
   answered |= only(from);
-  if (id && (!found || *id == query.id)) found = id;
+  if (answer.id && (!found || *answer.id == query.id)) found = answer.id;
+  may_be_unmarked |= answer.may_be_unmarked;
 }
 
 void KeyFinder::find(KeyQuery query, FindDone done) {
@@ -33,19 +34,25 @@ std::optional<StreamId> KeyFinder::look_up(const KeyQuery& query) const {
   for (const StreamId& id : table_.keys().ids_with(query.digest)) {
     if (table_.mark_of(id, query.owner)) return id;
   }
-  for (const StreamId& id : query.unmarked_ids) {
-    if (table_.mark_of(id, query.owner) == KeyMark{.epoch = KeyMark::kUnknownEpoch}) return id;
+  for (const StreamId& id : query.unmarked.ids) {
+    if (is_of_old_format(table_.mark_of(id, query.owner).value_or(KeyMark{}))) return id;
   }
   return std::nullopt;
 }
 
+KeyAnswer KeyFinder::answer(uint64_t search, const KeyQuery& query) const {
+  return {search, look_up(query),
+          table_.keys().old_keys().may_have_other_model(query.owner, query.unmarked.key_seconds,
+                                                        query.unmarked.model_fingerprint)};
+}
+
 void KeyFinder::on_message(Seat from, const Envelope& envelope) {
   envelope.handle<AskForKey>([&](const AskForKey& ask) {
-    if (remembers_every_key()) group_.send(only(from), KeyAnswer{ask.search, look_up(ask.query)});
+    if (remembers_every_key()) group_.send(only(from), answer(ask.search, ask.query));
   });
   envelope.handle<KeyAnswer>([&](const KeyAnswer& answer) {
     const auto found = searches_.find(answer.search);
-    if (found != searches_.end()) found->second.note(from, answer.id);
+    if (found != searches_.end()) found->second.note(from, answer);
   });
 }
 
@@ -57,13 +64,13 @@ Micros KeyFinder::poll() {
     auto& [number, search] = *entry;
     if (now >= search.ask_at) {
       search.ask_at = now + kAskForKeyAgain;
-      if (remembers_every_key()) search.note(group_.self(), look_up(search.query));
+      if (remembers_every_key()) search.note(group_.self(), answer(number, search.query));
       group_.send(group_.peers() & ~search.answered, AskForKey{number, search.query});
     }
     const bool answered = group_.is_majority(search.answered);
     if (answered || now >= search.fail_at) {
       const Search over = std::move(searches_.extract(entry++).mapped());
-      over.done({answered, over.found});
+      over.done({answered, over.found, over.may_be_unmarked});
       continue;
     }
     next = std::min({next, search.ask_at, search.fail_at});

@@ -31,12 +31,14 @@ class KeyFinder {
     Micros ask_at = 0;
     MemberSet answered = 0;
     std::optional<StreamId> found;
+    bool may_be_unmarked = false;
 
-    void note(Seat from, const std::optional<StreamId>& id);
+    void note(Seat from, const KeyAnswer& answer);
   };
 
   bool remembers_every_key() const;
   std::optional<StreamId> look_up(const KeyQuery& query) const;
+  KeyAnswer answer(uint64_t search, const KeyQuery& query) const;
 
   ReplicaGroup& group_;
   RecordTable& table_;

@@ -143,7 +143,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
       case KeyKind::kOrigin:
         if (!decode_into(entry, found.origin, old_retention())) return false;
         found.has_origin = true;
-        if (found.ended) note_origin(id, *found.ended, found.stored_ended, found.origin->request);
+        if (found.ended) note_origin(id, *found.ended, found.stored_ended, *found.origin);
         if (!found.unfinished) found.origin.reset();
         return true;
       default:
@@ -162,11 +162,12 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     recovered_.erasures.push_back(erasure_from(id, tombstone, Erasure::Cause::kExpired, 0));
   }
 
-  void note_origin(const StreamId& id, EndedEntry& ended, ByteView stored, const Request& request) {
-    std::optional<Bytes> noted = with_origin_noted(stored, request);
+  void note_origin(const StreamId& id, EndedEntry& ended, ByteView stored, const RecordOrigin& origin) {
+    std::optional<Bytes> noted = with_origin_noted(stored, origin);
     if (!noted) return;
-    ended.owner = request.owner;
-    ended.created_wall = request.created_wall;
+    ended.owner = origin.request.owner;
+    ended.created_wall = origin.request.created_wall;
+    ended.key.old_key = origin.key.old_key;
     recovered_.corrections.push_back({key_of(KeyKind::kEnded, id), std::move(noted)});
   }
 

@@ -7,6 +7,7 @@ from harness import Response, completion, moehub, wait_until
 from test_edits import edit, without_node
 
 KEYS = range(12)
+KEY_OF_SECOND_GROUP = 1
 
 
 def send(node, key, **fields):
@@ -22,6 +23,15 @@ def with_key_groups(text, count):
     return others.replace("[settings]\n", f"[settings]\nkey_groups = {count}\n")
 
 
+def change_model(cluster, tmp_path, returning):
+    moehub("synth", "--preset", "tiny", "--seed", 99, "--out", tmp_path / "new")
+    for node in cluster.nodes:
+        node.kill()
+    edit(cluster, lambda text: re.sub(r"(?m)^model = .*", f'model = "{tmp_path / "new"}"', text))
+    for node in returning:
+        node.restart()
+
+
 @pytest.mark.parametrize("groups", [1, 2])
 def test_after_a_change_of_model(start_cluster, tmp_path, groups):
     cluster = start_cluster(groups=groups, workers=4 * groups, rtt_ms=2, set="reader_grace_s=0")
@@ -31,17 +41,13 @@ def test_after_a_change_of_model(start_cluster, tmp_path, groups):
     unfinished.close()
     assert node.request("DELETE", f"/v1/streams/{send(node, 'erased').read().stream_id}").status == 200
 
-    moehub("synth", "--preset", "tiny", "--seed", 99, "--out", tmp_path / "new")
-    for one in cluster.nodes:
-        one.kill()
-    edit(cluster, lambda text: re.sub(r"(?m)^model = .*", f'model = "{tmp_path / "new"}"', text))
-    for one in cluster.nodes:
-        one.restart()
+    change_model(cluster, tmp_path, cluster.nodes)
     cluster.wait_calm()
 
     assert ids_and_tokens(node) == before
     reordered = dict(reversed((completion(1, max_tokens=5) | {"model": cluster.model_id}).items()))
     assert node.post("/v1/completions", reordered, headers={"Idempotency-Key": "0"}).stream_id == before[0][0]
+    assert send(node, 0, max_tokens=5.0, stop=None).read().stream_id == before[0][0]
     retried = send(node, "unfinished", max_tokens=30_000).read()
     assert (retried.stream_id, retried.tokens[:3]) == (unfinished.stream_id, unfinished.tokens)
     assert retried.error["code"] == "wrong_model"
@@ -98,17 +104,28 @@ def test_a_key_that_is_used_again_with_another_body_starts_another_stream(shared
     assert send(node, "reused").read().stream_id != send(node, "reused", store=False).read().stream_id
 
 
-@pytest.mark.xfail(
-    strict=True, reason="with no older key in the groups that are up, nothing shows the change"
-)
 def test_a_former_holder_that_starts_late_is_waited_for(start_cluster):
     cluster = start_cluster(groups=2, workers=8, coordinators=1)
-    first = cluster.coordinators[0]
-    key = next(key for key in range(100) if send(first, key).read().stream_id.startswith("0001"))
+    first, second = cluster.coordinators
+    # The first group has no key, so nothing in its store shows the change.
+    sent = ids_and_tokens(first, [KEY_OF_SECOND_GROUP])
+    assert sent[KEY_OF_SECOND_GROUP][0].startswith("0001")
     for node in cluster.coordinators:
         node.kill()
-    first.wipe()
     edit(cluster, lambda text: with_key_groups(text, 1))
     first.restart()
-    cluster.wait_healthy()
-    assert send(first, key).status == 503
+    wait_until(first.healthy, "the first group")
+    assert send(first, KEY_OF_SECOND_GROUP).status == 503
+    second.restart()
+    wait_until(lambda: send(first, KEY_OF_SECOND_GROUP).status != 503, "the second group")
+    assert ids_and_tokens(first, sent) == sent
+
+
+def test_a_group_that_was_never_given_keys_is_not_waited_for(start_cluster, tmp_path):
+    cluster = start_cluster(groups=2, workers=8, coordinators=1, set="key_groups=1")
+    first, second = cluster.coordinators
+    before = ids_and_tokens(first, ["old"])
+    change_model(cluster, tmp_path, [node for node in cluster.nodes if node is not second])
+    wait_until(first.healthy, "the first group")
+    assert ids_and_tokens(first, before) == before
+    assert send(first, "new").read().done

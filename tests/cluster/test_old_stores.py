@@ -71,18 +71,45 @@ def test_a_retry_of_each_saved_key_joins_its_stream(cluster, release):
     assert list(map(retry, requests)) == [(request["key"], request["id"]) for request in requests]
 
 
-@pytest.mark.xfail(strict=True, reason="0.7.0 saved nothing of a key but an id that depends on the model")
-def test_a_retry_of_a_released_key_survives_a_change_of_model(start_cluster, tmp_path):
+@pytest.mark.parametrize("release", ["86386fb", "7f1c8bc"])
+def test_a_retry_of_a_released_key_is_refused_after_a_change_of_model(start_cluster, tmp_path, release):
     moehub("synth", "--preset", "tiny", "--seed", 99, "--out", tmp_path / "new")
     cluster = start_cluster(model=tmp_path / "new", workers=2)
-    stop_and_replace_stores(cluster, "7f1c8bc-keyed")
+    stop_and_replace_stores(cluster, f"{release}-keyed")
+    requests = json.loads((cluster.dir / "requests.json").read_text())
+
+    def retry(request):
+        headers = {"Idempotency-Key": request["key"]}
+        return cluster.coordinators[0].post(request["path"], request["body"], headers=headers)
+
+    for _ in ("upgraded", "started again"):
+        for node in cluster.coordinators:
+            node.restart()
+        cluster.wait_calm()
+        for answer in map(retry, requests):
+            assert (answer.status, answer.json()["error"]["code"]) == (409, "wrong_model")
+        if release == "7f1c8bc":
+            assert retry(requests[0] | {"key": "0191aaaa-bbbb-7ccc-8ddd-000000000000"}).read().done
+
+
+UNKNOWN_MODEL = pytest.mark.xfail(strict=True, reason="0.7.0 kept only an id, which depends on the model")
+
+
+@pytest.mark.parametrize("changed", [False, pytest.param(True, marks=UNKNOWN_MODEL)])
+def test_a_key_whose_stream_a_release_erased_is_refused(start_cluster, tmp_path, changed):
+    if changed:
+        moehub("synth", "--preset", "tiny", "--seed", 99, "--out", tmp_path / "new")
+    cluster = start_cluster(workers=2, **({"model": tmp_path / "new"} if changed else {}))
+    stop_and_replace_stores(cluster, "7f1c8bc-erased")
     for node in cluster.coordinators:
         node.restart()
     cluster.wait_calm()
     request = json.loads((cluster.dir / "requests.json").read_text())[0]
     headers = {"Idempotency-Key": request["key"]}
-    answer = cluster.coordinators[0].post(request["path"], request["body"], headers=headers)
-    assert answer.status == 409 or answer.stream_id == request["id"]
+    assert cluster.coordinators[0].post(request["path"], request["body"], headers=headers).status in (
+        404,
+        409,
+    )
 
 
 def test_a_medium_folder_with_one_busy_copy_gets_even_threads_and_keeps_its_streams(tmp_path):

@@ -10,6 +10,7 @@
 #include "api/shapes/conversation.h"
 #include "api/shapes/presentation.h"
 #include "base/request.h"
+#include "protocol/key_search.h"
 #include "text/tokenizer.h"
 
 namespace moehub {
@@ -21,7 +22,7 @@ struct Submission {
   bool streamed = false;
   // With an Idempotency-Key, these two are as in KeyQuery.
   uint64_t digest = 0;
-  std::vector<StreamId> unmarked_ids;
+  UnmarkedClues unmarked_ids;
 };
 
 // What one POST asks for.

@@ -10,6 +10,7 @@
 
 #include "base/secrets.h"
 #include "base/wire.h"
+#include "text/request_fields.h"
 
 namespace moehub {
 namespace {
@@ -28,6 +29,19 @@ Words hash_of_values(const auto&... values) {
   Bytes bytes;
   (wire::encode(values, bytes), ...);
   return hash_of(bytes);
+}
+
+// Clients' libraries differ in whether they send unset fields, and in how they write whole numbers.
+nlohmann::json in_one_spelling(nlohmann::json value) {
+  if (value.is_number_float()) {
+    if (const std::optional<int64_t> whole = whole_number(value)) return *whole;
+  }
+  if (!value.is_structured()) return value;
+  for (auto part = value.begin(); part != value.end();) {
+    *part = in_one_spelling(std::move(*part));
+    part = value.is_object() && part->is_null() ? value.erase(part) : std::next(part);
+  }
+  return value;
 }
 
 StreamId take_id_and_seed(const Words& words, bool seed_given, Request& request) {
@@ -73,12 +87,12 @@ StreamId name_duplicate(const StreamId& id, uint64_t choice) {
 
 uint64_t digest_of_attempt(OwnerId owner, std::string_view key, Shape shape, const nlohmann::json& body) {
   // As with ids, neither the fields' order nor the way in which the answer is delivered makes another
-  // request.
+  // request. `model` can only name the one that is served.
   Bytes hashed;
   for (const auto& field : body.items()) {
-    if (field.key() == "stream") continue;
+    if (field.key() == "stream" || field.key() == "model" || field.value().is_null()) continue;
     wire::encode(field.key(), hashed);
-    wire::encode(field.value().dump(), hashed);
+    wire::encode(in_one_spelling(field.value()).dump(), hashed);
   }
   return hash_of_values(owner, key, shape, hash_of(hashed))[0];
 }

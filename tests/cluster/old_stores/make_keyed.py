@@ -1,6 +1,7 @@
-"""Makes a fixture for test_old_stores.py:  MOEHUB=RELEASED_BINARY PYTHONPATH=.. python3 make_keyed.py NAME
+"""Makes a fixture for test_old_stores.py:  MOEHUB=RELEASED_BINARY PYTHONPATH=.. python3 make_keyed.py NAME [erased]
 
-It holds a stream for each kind of request with an Idempotency-Key that the release accepted.
+It holds a stream for each kind of request with an Idempotency-Key that the release accepted. With
+`erased`, it holds only the erasure of the first.
 """
 
 import json
@@ -47,22 +48,26 @@ REQUESTS = [
 
 def main() -> None:
     saved = []
+    erased = sys.argv[2:] == ["erased"]
     with tempfile.TemporaryDirectory() as scratch:
         with Cluster(scratch, env=far_future()) as cluster:
-            for number, (path, body) in enumerate(REQUESTS):
+            for number, (path, body) in enumerate(REQUESTS[:1] if erased else REQUESTS):
                 for key in (f"key-{number}", f"0190aaaa-bbbb-7ccc-8ddd-{number:012}"):
                     sent = body | {"stream": True}
                     answer = cluster.coordinators[0].post(path, sent, headers={"Idempotency-Key": key})
                     if answer.status == 200:
                         assert not answer.read().error
                         saved.append({"path": path, "body": sent, "key": key, "id": answer.stream_id})
+            for request in saved if erased else []:
+                assert cluster.coordinators[0].request("DELETE", f"/v1/streams/{request['id']}").status == 200
             for node in cluster.coordinators:
                 node.kill()
         (cluster.dir / "requests.json").write_text(json.dumps(saved))
-        with tarfile.open(Path(__file__).with_name(f"{sys.argv[1]}-keyed.tar.xz"), "w:xz") as archive:
+        fixture = f"{sys.argv[1]}-{'erased' if erased else 'keyed'}.tar.xz"
+        with tarfile.open(Path(__file__).with_name(fixture), "w:xz") as archive:
             for name in ["requests.json", *(f"{node.name}/records" for node in cluster.coordinators)]:
                 archive.add(cluster.dir / name, name)
-    print(f"{len(saved)} of {2 * len(REQUESTS)} were accepted", file=sys.stderr)
+    print(f"{len(saved)} requests were accepted", file=sys.stderr)
 
 
 if __name__ == "__main__":

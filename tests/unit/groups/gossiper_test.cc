@@ -69,6 +69,20 @@ TEST(SilentGroups, CountAsHoldingKeysOnlyWhileAStreamOfTheirsCanLast) {
   EXPECT_EQ(first.table().groups[2].keys, KeysHeld{});
 }
 
+TEST_F(GossiperTest, AnUnheardGroupMayHoldKeysOnlyIfSomeCoordinatorKnowsThatItWasGivenAny) {
+  start(3);
+  for (uint32_t i = 3; i < 9; ++i) network_.crash(coordinator(i));
+  for (uint32_t i = 0; i < 3; ++i) {
+    SimLane& lane = network_.lane(Address::of(coordinator(i)));
+    lane.send(lane.self(), i == 0 ? PastKeyHolders{{0, 1}} : PastKeyHolders{{0}});
+  }
+  network_.run_for(2 * kSecond);
+  for (uint32_t i = 0; i < 3; ++i) {
+    EXPECT_EQ(gossipers_[i].table().groups[1].keys, std::nullopt);
+    EXPECT_EQ(gossipers_[i].table().groups[2].keys, KeysHeld{});
+  }
+}
+
 TEST_F(GossiperTest, NewsCrossesSixtyGroupsInTwoSecondsOverAFewLinksEach) {
   start(60);
   network_.run_for(kSecond);

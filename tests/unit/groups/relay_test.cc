@@ -191,14 +191,26 @@ TEST_F(RelayTest, ANewStreamIsNotLeftInDoubtOnALinkThatHasLongBeenSilent) {
   EXPECT_EQ(relay_.place(kAtHome, false).group(), 2);
 }
 
-TEST_F(RelayTest, AnUnheardGroupThatHoldsNoKeysNowIsSearchedOnlyAfterAChange) {
+TEST_F(RelayTest, AGroupWhoseKeysAreUnknownIsSearchedAfterThoseThatAreUp) {
   GroupTable table = relay_.table();
   const uint32_t epoch = Chooser(table, lane_.self(), 1).key_epoch(0);
-  table.groups[0].keys = KeysHeld{};
-  table.groups[1].keys = KeysHeld{epoch, true};
-  EXPECT_EQ(Chooser(table, lane_.self(), 1).groups_to_search(kAway, epoch), std::vector<GroupId>{1});
-  table.groups[1].keys = KeysHeld{KeyMark::kUnknownEpoch, true};
-  EXPECT_EQ(Chooser(table, lane_.self(), 1).groups_to_search(kAway, epoch), (std::vector<GroupId>{1, 2}));
+  table.groups[0].age = kNever;
+  table.groups[2].keys = KeysHeld{KeyMark::kUnknownEpoch, true};
+  EXPECT_EQ(Chooser(table, lane_.self(), 1).groups_to_search(kAway, epoch), (std::vector<GroupId>{1, 2, 0}));
+}
+
+TEST_F(RelayTest, AKeyThatMayHaveAnUnmarkedStreamIsRefusedUnlessItsStreamIsFound) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{KeyMark::kUnknownEpoch}});
+  submit_keyed();
+  answer(KeyedFound{.may_be_unmarked = true});
+  answer(KeyedFound{});
+  EXPECT_EQ(std::exchange(refusal_, std::nullopt), Refusal::kWrongModel);
+
+  submit_keyed();
+  answer(KeyedFound{.may_be_unmarked = true});
+  answer(KeyedFound{.id = kAway.in_group(2)});
+  expect_asked(Attach::kKind, kAway.in_group(2));
+  EXPECT_EQ(refusal_, std::nullopt);
 }
 
 TEST_F(RelayTest, AReaderOutlivesItsCoordinatorAndSeesEachTokenOnce) {
@@ -276,6 +288,20 @@ TEST_F(RelayTest, ANewStreamLeavesADeadGroup) {
     EXPECT_EQ(refusal_, std::nullopt);
     relay_.detach(kReader);
   }
+}
+
+TEST_F(RelayTest, ANewStreamThatAGatewayHoldsMovesWhenAnotherGroupGetsRoom) {
+  GroupTable table = relay_.table();
+  table.gateway = table.groups[0].full = table.groups[2].full = true;
+  network_.lane(Address::of(coordinator(0))).send(lane_.self(), table);
+  crash_group_one();
+  begin(Submit{kReader, kAway});
+  network_.run_for(2 * kSecond);
+  table.groups[2].full = false;
+  network_.lane(Address::of(coordinator(0))).send(lane_.self(), table);
+  network_.run_for(2 * kSecond);
+  EXPECT_EQ(moved_to_, kAway.in_group(2));
+  EXPECT_EQ(refusal_, std::nullopt);
 }
 
 TEST_F(RelayTest, ANewStreamStaysInAGroupThatMayHaveSavedIt) {
