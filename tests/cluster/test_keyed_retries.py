@@ -128,4 +128,5 @@ def test_a_group_that_was_never_given_keys_is_not_waited_for(start_cluster, tmp_
     change_model(cluster, tmp_path, [node for node in cluster.nodes if node is not second])
     wait_until(first.healthy, "the first group")
     assert ids_and_tokens(first, before) == before
-    assert send(first, "new").read().done
+    # So many outlast a round of gossip, after which the first group is known to have older keys.
+    assert all(send(first, key).read().done for key in range(60))

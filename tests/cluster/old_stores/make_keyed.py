@@ -1,7 +1,7 @@
-"""Makes a fixture for test_old_stores.py:  MOEHUB=RELEASED_BINARY PYTHONPATH=.. python3 make_keyed.py NAME [erased]
+"""Makes a fixture for test_old_stores.py:  MOEHUB=RELEASED_BINARY PYTHONPATH=.. python3 make_keyed.py NAME
 
 It holds a stream for each kind of request with an Idempotency-Key that the release accepted. With
-`erased`, it holds only the erasure of the first.
+`erased` after NAME, it holds only the erasure of the first.
 """
 
 import json
