@@ -68,14 +68,18 @@ std::string_view text_in(const Buffer& buffer) {
   return {data, size};
 }
 
+// Two files cannot be replaced at once, so a new certificate waits here while its key is written.
+fs::path pending_file(const fs::path& certificate_file) { return certificate_file.string() + ".pending"; }
+
 Result<> save(const Signed& made, const fs::path& certificate_file, const fs::path& key_file) {
   const Buffer certificate(BIO_new(BIO_s_mem()));
   const Buffer key(BIO_new(BIO_s_mem()));
   PEM_write_bio_X509(certificate.get(), made.certificate.get());
   PEM_write_bio_PrivateKey(key.get(), made.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  return rewrite_file(key_file, text_in(key), 0600).and_then([&] {
-    return rewrite_file(certificate_file, text_in(certificate));
-  });
+  return write_file_atomically(pending_file(certificate_file), text_in(certificate))
+      .and_then([&] { return rewrite_file(key_file, text_in(key), 0600); })
+      .and_then([&] { return rewrite_file(certificate_file, text_in(certificate)); })
+      .map([&] { fs::remove(pending_file(certificate_file)); });
 }
 
 Result<Signed> load_authority(const ClusterConfig& config) {
@@ -98,17 +102,30 @@ Certificate read_certificate(const std::string& path) {
   return Certificate(file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr);
 }
 
+// True if the authority signed that file's certificate, and the key, if there is one, belongs to it.
+bool is_own_pair(const std::string& certificate_file, const std::string& key_file, const Signed& authority) {
+  const Certificate present = read_certificate(certificate_file);
+  const Buffer key_text(BIO_new_file(key_file.c_str(), "r"));
+  char no_password[] = "";
+  const PrivateKey key(key_text ? PEM_read_bio_PrivateKey(key_text.get(), nullptr, nullptr, no_password)
+                                : nullptr);
+  return present && X509_verify(present.get(), authority.key.get()) == 1 &&
+         (!fs::exists(key_file) || (key && X509_check_private_key(present.get(), key.get()) == 1));
+}
+
+Result<> finish_interrupted_save(const ClusterConfig& config, const Signed& authority) {
+  const fs::path pending = pending_file(config.tls_certificate);
+  const bool may_replace =
+      !fs::exists(config.tls_certificate) || is_own_pair(config.tls_certificate, "", authority);
+  if (!may_replace || !is_own_pair(pending, config.tls_key, authority)) return {};
+  return read_file(pending).and_then(
+      [&](const std::string& text) { return rewrite_file(config.tls_certificate, text); });
+}
+
 // A certificate from elsewhere, and above all its key, may exist only here.
 Result<> check_replaceable(const ClusterConfig& config, const Signed& authority) {
   if (!fs::exists(config.tls_certificate) && !fs::exists(config.tls_key)) return {};
-  const Certificate present = read_certificate(config.tls_certificate);
-  const Buffer key_file(BIO_new_file(config.tls_key.c_str(), "r"));
-  char no_password[] = "";
-  const PrivateKey key(key_file ? PEM_read_bio_PrivateKey(key_file.get(), nullptr, nullptr, no_password)
-                                : nullptr);
-  if (present && X509_verify(present.get(), authority.key.get()) == 1 &&
-      (!fs::exists(config.tls_key) || (key && X509_check_private_key(present.get(), key.get()) == 1)))
-    return {};
+  if (is_own_pair(config.tls_certificate, config.tls_key, authority)) return {};
   return fail(fmt::format(
       "{} and {} are not a pair from this cluster's authority, so they are left as they are. Get a new "
       "certificate from whoever issued them, or move both away and run this again",
@@ -151,8 +168,10 @@ Result<> issue_certificate(const ClusterConfig& config, const std::vector<std::s
   if (!lock) return fail("only the cluster's own authority can do this: " + lock.error().message);
   return load_authority(config)
       .and_then([&](const Signed& authority) -> Result<Signed> {
-        if (const Result<> ours = check_replaceable(config, authority); !ours)
-          return tl::unexpected(ours.error());
+        const Result<> ours = finish_interrupted_save(config, authority).and_then([&] {
+          return check_replaceable(config, authority);
+        });
+        if (!ours) return tl::unexpected(ours.error());
         return sign("moehub", days,
                     {{NID_basic_constraints, "critical,CA:FALSE"},
                      {NID_key_usage, "critical,digitalSignature"},

@@ -100,28 +100,33 @@ Result<std::unique_ptr<Keyring>> Keyring::open(const std::filesystem::path& file
     return keyring;
   }
   keyring->loaded_ = file_version(file);
-  return read_keys(file).map([&](const std::vector<KeyEntry>& entries) {
-    keyring->admit(entries);
+  return read_keys_file(file).map([&](const KeysFile& keys) {
+    keyring->admit(keys.entries, 0);
+    keyring->revocations_.set_own(keys.revoked_hashes);
     return std::move(keyring);
   });
 }
 
 // Looking up a hash, not the key, leaves nothing to learn from timing.
-std::shared_ptr<Caller> Keyring::find(std::string_view key) {
+ApiResult<std::shared_ptr<Caller>> Keyring::identify(std::string_view key) {
   if (keyless()) return everyone_;
-  refresh();
   const std::string hash = hash_key(key);
   const std::lock_guard lock(mutex_);
+  catch_up();
   const auto found = by_hash_.find(hash);
-  if (found != by_hash_.end()) return found->second;
-  if (const auto revoked = revoked_names_.find(hash); revoked != revoked_names_.end()) {
+  if (found != by_hash_.end() && !found->second->revoked()) return found->second;
+  if (stale_ && by_hash_.empty()) return refuse(503, "unavailable", kKeysUnusable);
+  if (unlisted_.contains(hash)) return refuse(503, "unavailable", "this node's keys file is being changed");
+  if (found != by_hash_.end()) {
+    log_refused_key(found->second->holder().name, "revoked");
+  } else if (const auto revoked = revoked_names_.find(hash); revoked != revoked_names_.end()) {
     log_refused_key(revoked->second, "revoked");
   } else if (key.empty()) {
     log_refused_key("", "missing");
   } else {
     log_refused_key("sha256:" + hash.substr(0, kLoggedHashDigits), "unknown");
   }
-  return nullptr;
+  return refuse(401, "invalid_api_key", "send a valid API key as `Authorization: Bearer KEY`");
 }
 
 std::optional<std::string> Keyring::name_of(OwnerId owner) {
@@ -142,7 +147,16 @@ std::vector<OwnerId> Keyring::owners() {
 void Keyring::refresh() {
   if (keyless()) return;
   const std::lock_guard lock(mutex_);
-  if (file_version(file_) != loaded_ || (stale_ && SystemClock().now() >= read_again_at_)) load();
+  catch_up();
+}
+
+void Keyring::catch_up() {
+  const Micros now = SystemClock().now();
+  const bool loads = file_version(file_) != loaded_ || now >= read_again_at_;
+  if (loads) load(now);
+  const std::optional<ShortHashes> news = revocations_.take_news();
+  if (news) revoked_elsewhere_ = *news;
+  if (loads || news) apply_others_revocations();
 }
 
 bool Keyring::unusable() {
@@ -151,51 +165,64 @@ bool Keyring::unusable() {
   return stale_ && by_hash_.empty();
 }
 
-void Keyring::load() {
-  const Micros now = SystemClock().now();
+void Keyring::load(Micros now) {
   loaded_ = file_version(file_);
-  Result<std::vector<KeyEntry>> entries = read_keys(file_);
-  const std::string mistake = entries ? "" : entries.error().message;
-  if (std::exchange(mistake_, mistake) != mistake && !entries)
+  Result<KeysFile> keys = read_keys_file(file_);
+  const std::string mistake = keys ? "" : keys.error().message;
+  if (std::exchange(mistake_, mistake) != mistake && !keys)
     spdlog::error("only the keys that can still be read in the keys file work: {}", mistake);
-  stale_ = !entries;
+  stale_ = !keys;
   if (stale_) {
     std::vector<KeyEntry> earlier;
-    for (const auto* callers : {&by_hash_, &unlisted_}) {
-      for (const auto& [hash, caller] : *callers) earlier.push_back({caller->holder(), hash});
-    }
-    entries = salvage_keys(read_file(file_).value_or(""), earlier);
+    earlier.reserve(by_hash_.size() + unlisted_.size());
+    for (const auto& [hash, caller] : by_hash_) earlier.push_back({caller->holder(), hash});
+    for (const auto& [hash, unlisted] : unlisted_) earlier.push_back({unlisted.caller->holder(), hash});
+    keys = KeysFile{salvage_keys(read_file(file_).value_or(""), earlier)};
+  } else {
+    revocations_.set_own(keys->revoked_hashes);
   }
-  log_changes(*entries);
-  admit(*entries);
-  if (!stale_ || now >= read_again_at_) {
-    revoke_unlisted();
-    read_again_at_ = kNever;
-  }
-  if (stale_) read_again_at_ = std::min(read_again_at_, now + kSecondLook);
+  log_changes(keys->entries);
+  admit(keys->entries, now);
+  revoke_unlisted(now);
+  read_again_at_ = stale_ ? now + kSecondLook : kNever;
+  for (const auto& [hash, unlisted] : unlisted_) read_again_at_ = std::min(read_again_at_, unlisted.until);
 }
 
-void Keyring::admit(const std::vector<KeyEntry>& entries) {
-  unlisted_.merge(by_hash_);
+void Keyring::admit(const std::vector<KeyEntry>& entries, Micros now) {
+  for (auto& [hash, caller] : std::exchange(by_hash_, {}))
+    unlisted_[hash] = {std::move(caller), now + kSecondLook};
   for (const auto& [holder, hash] : entries) {
     if (by_hash_.contains(hash)) continue;
     names_[holder.owner()] = holder.name;
-    const auto known = unlisted_.find(hash);
-    if (known != unlisted_.end() && known->second->owner() == holder.owner()) {
-      Caller& caller = *by_hash_.insert(unlisted_.extract(known)).position->second;
+    const auto known = unlisted_.extract(hash);
+    if (known && known.mapped().caller->owner() == holder.owner()) {
+      Caller& caller = *(by_hash_[hash] = known.mapped().caller);
       const std::lock_guard lock(caller.mutex_);
       caller.holder_ = holder;
       continue;
     }
-    if (known != unlisted_.end()) unlisted_.extract(known).mapped()->revoked_ = true;
+    if (known) known.mapped().caller->revoked_ = true;
     by_hash_[hash] = std::make_shared<Caller>(holder, holder.owner());
   }
 }
 
-void Keyring::revoke_unlisted() {
-  for (const auto& [hash, caller] : std::exchange(unlisted_, {})) {
-    caller->revoked_ = true;
-    revoked_names_[hash] = caller->holder().name;
+void Keyring::revoke_unlisted(Micros now) {
+  const ShortHashes recorded = revocations_.own();
+  std::erase_if(unlisted_, [&](const auto& entry) {
+    const auto& [hash, unlisted] = entry;
+    if (now < unlisted.until && !recorded.contains(short_hash(hash))) return false;
+    unlisted.caller->revoked_ = true;
+    revoked_names_[hash] = unlisted.caller->holder().name;
+    return true;
+  });
+}
+
+void Keyring::apply_others_revocations() {
+  for (const auto& [hash, caller] : by_hash_) {
+    const bool revoked = revoked_elsewhere_.contains(short_hash(hash));
+    if (caller->revoked_.exchange(revoked) || !revoked) continue;
+    spdlog::warn("key={:?} is in this node's keys file, but a coordinator has revoked it",
+                 caller->holder().name);
   }
 }
 

@@ -12,6 +12,7 @@
 
 #include "api/http/error.h"
 #include "api/keys.h"
+#include "api/revocations.h"
 #include "base/clock.h"
 #include "base/files.h"
 
@@ -62,8 +63,12 @@ class Keyring {
   static Result<std::unique_ptr<Keyring>> open(const std::filesystem::path& file);
 
   bool keyless() const { return file_.empty(); }
-  // Null for a key that is not in the file.
-  std::shared_ptr<Caller> find(std::string_view key);
+  // 401 for a key that is not in the file or that another node has revoked, but 503 if the file may be at
+  // fault.
+  ApiResult<std::shared_ptr<Caller>> identify(std::string_view key);
+  // The same, but null.
+  std::shared_ptr<Caller> find(std::string_view key) { return identify(key).value_or(nullptr); }
+  Revocations& revocations() { return revocations_; }
   // Also of a key that has been revoked since the start.
   std::optional<std::string> name_of(OwnerId owner);
   std::vector<OwnerId> owners();
@@ -76,9 +81,16 @@ class Keyring {
   bool unusable();
 
  private:
-  void load();
-  void admit(const std::vector<KeyEntry>& entries);
-  void revoke_unlisted();
+  struct Unlisted {
+    std::shared_ptr<Caller> caller;
+    Micros until = 0;
+  };
+
+  void catch_up();
+  void load(Micros now);
+  void admit(const std::vector<KeyEntry>& entries, Micros now);
+  void revoke_unlisted(Micros now);
+  void apply_others_revocations();
   void log_changes(const std::vector<KeyEntry>& entries) const;
 
   std::filesystem::path file_;
@@ -88,7 +100,9 @@ class Keyring {
   std::atomic<bool> stale_ = false;
   std::map<std::string, std::shared_ptr<Caller>> by_hash_;
   // Refused, but their readers stay for a moment, in case the file is only half written.
-  std::map<std::string, std::shared_ptr<Caller>> unlisted_;
+  std::map<std::string, Unlisted> unlisted_;
+  Revocations revocations_;
+  ShortHashes revoked_elsewhere_;
   Micros read_again_at_ = kNever;
   std::string mistake_;
   std::map<OwnerId, std::string> names_;

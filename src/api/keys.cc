@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <cstring>
 #include <functional>
 #include <set>
@@ -24,11 +25,7 @@ namespace fs = std::filesystem;
 constexpr int64_t kKeysFileVersion = 1;
 constexpr size_t kMaxNameBytes = 64;
 constexpr size_t kHashDigits = 2 * SHA256_DIGEST_LENGTH;
-
-struct KeysFile {
-  std::vector<KeyEntry> entries;
-  std::set<std::string> revoked;
-};
+constexpr size_t kShortHashDigits = 16;
 
 bool is_valid_name(std::string_view name) {
   if (name == kKeylessName) return true;
@@ -89,11 +86,12 @@ Result<KeysFile> parse_keys(const fs::path& file, std::string_view text) {
   if (const toml::array* revoked = root["revoked"].as_array()) {
     for (const toml::node& name : *revoked) parsed.revoked.insert(name.value_or(std::string()));
   }
+  if (const toml::array* hashes = root["revoked_hashes"].as_array()) {
+    for (const toml::node& hash : *hashes)
+      parsed.revoked_hashes.insert(short_hash(hash.value_or(std::string())));
+  }
+  for (const KeyEntry& entry : parsed.entries) parsed.revoked_hashes.erase(short_hash(entry.sha256));
   return parsed;
-}
-
-Result<KeysFile> read_keys_file(const fs::path& file) {
-  return read_file(file).and_then([&](const std::string& text) { return parse_keys(file, text); });
 }
 
 // Cut before each line that opens a table, and without comments.
@@ -121,6 +119,10 @@ std::string render(const KeysFile& file) {
   toml::array revoked;
   revoked.insert(revoked.end(), file.revoked.begin(), file.revoked.end());
   if (!revoked.empty()) root.insert("revoked", std::move(revoked));
+  toml::array hashes;
+  for (const uint64_t hash : file.revoked_hashes)
+    hashes.push_back(fmt::format("{:0{}x}", hash, kShortHashDigits));
+  if (!hashes.empty()) root.insert("revoked_hashes", std::move(hashes));
   std::ostringstream text;
   text << root << '\n';
   return text.str();
@@ -156,6 +158,17 @@ OwnerId KeyHolder::owner() const {
 }
 
 std::string hash_key(std::string_view key) { return fmt::format("{:02x}", fmt::join(sha256_of(key), "")); }
+
+uint64_t short_hash(std::string_view sha256) {
+  uint64_t hash = 0;
+  const std::string digits(sha256.substr(0, kShortHashDigits));
+  std::from_chars(digits.data(), digits.data() + digits.size(), hash, 16);
+  return hash;
+}
+
+Result<KeysFile> read_keys_file(const fs::path& file) {
+  return read_file(file).and_then([&](const std::string& text) { return parse_keys(file, text); });
+}
 
 Result<std::vector<KeyEntry>> read_keys(const fs::path& file) {
   return read_keys_file(file).map([](KeysFile keys) { return std::move(keys.entries); });
@@ -212,6 +225,7 @@ Result<> revoke_key(const fs::path& file, std::string_view name) {
   return edit_keys(file, IfMissing::kFail, [&](KeysFile& keys) -> Result<> {
     const auto found = std::ranges::find(keys.entries, name, name_in);
     if (found == keys.entries.end()) return no_such_key(file, name);
+    keys.revoked_hashes.insert(short_hash(found->sha256));
     keys.entries.erase(found);
     keys.revoked.emplace(name);
     return {};

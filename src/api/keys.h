@@ -1,12 +1,13 @@
 #pragma once
 
 // The keys file: TOML, one table for each user, holding the SHA-256 of the user's key and never the key.
-// It also lists the names that have been revoked. Changes replace it atomically, and keep its owner and
-// group.
+// It also lists the names and keys that have been revoked. Changes replace it atomically, and keep its owner
+// and group.
 
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -39,8 +40,19 @@ struct KeyEntry {
   std::string sha256;  // in hexadecimal
 };
 
-std::string hash_key(std::string_view key);
+// A revoked key is known by the first 64 bits of its hash.
+using ShortHashes = std::set<uint64_t>;
 
+struct KeysFile {
+  std::vector<KeyEntry> entries;
+  std::set<std::string> revoked;  // names
+  ShortHashes revoked_hashes;     // never of an entry
+};
+
+std::string hash_key(std::string_view key);
+uint64_t short_hash(std::string_view sha256);
+
+Result<KeysFile> read_keys_file(const std::filesystem::path& file);
 Result<std::vector<KeyEntry>> read_keys(const std::filesystem::path& file);
 
 // What a file with a mistake still says: each table that is right by itself, and those of `earlier` whose

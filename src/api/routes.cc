@@ -101,10 +101,9 @@ ApiResult<const ApiServer::Route*> ApiServer::admit(Call& call) {
   }
   if (route != nullptr && route->access == Access::kAnyone) return route;
   call.key = bearer_key(request);
-  call.caller = front_->keyring->find(call.key);
-  if (!call.caller && front_->keyring->unusable()) return refuse(503, "unavailable", kKeysUnusable);
-  if (!call.caller)
-    return refuse(401, "invalid_api_key", "send a valid API key as `Authorization: Bearer KEY`");
+  const auto caller = front_->keyring->identify(call.key);
+  if (!caller) return tl::unexpected(caller.error());
+  call.caller = *caller;
   if (methods.empty()) return refuse(404, "not_found", "there is no such route; /openapi.json lists them");
   if (route == nullptr) {
     auto refusal = refuse(405, "method_not_allowed", "this route does not take that method");

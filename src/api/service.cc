@@ -1,6 +1,8 @@
 #include "api/service.h"
 
+#include <condition_variable>
 #include <future>
+#include <thread>
 #include <vector>
 
 #include <fmt/core.h>
@@ -16,6 +18,17 @@ namespace moehub {
 namespace {
 
 namespace asio = boost::asio;
+
+constexpr std::chrono::milliseconds kKeysWatchPeriod(250);
+
+// So that a node that no client calls also learns of a revocation, and can tell the others.
+void watch_keys(const std::stop_token& stop, Keyring& keyring) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopping;
+  while (!stopping.wait_for(lock, stop, kKeysWatchPeriod, [&] { return stop.stop_requested(); }))
+    keyring.refresh();
+}
 
 class Service final : public ApiService {
  public:
@@ -36,6 +49,11 @@ class Service final : public ApiService {
 
   std::unique_ptr<Actor> make_gatekeeper(Transport& control, std::vector<Actor*> actors) override {
     return std::make_unique<Gatekeeper>(*front_->keyring, control, std::move(actors));
+  }
+
+  std::unique_ptr<Actor> make_revocation_exchange(const Clock& clock, Transport& control) override {
+    if (!front_->keyring->keyless()) keys_watcher_ = std::jthread(watch_keys, std::ref(*front_->keyring));
+    return std::make_unique<RevocationExchange>(front_->keyring->revocations(), clock, control);
   }
 
   void start() override { listener_->start(); }
@@ -63,6 +81,7 @@ class Service final : public ApiService {
   std::shared_ptr<Listener> listener_;
   std::shared_ptr<WorkQueues> queues_ = std::make_shared<WorkQueues>();
   std::vector<ServedLane> lanes_;
+  std::jthread keys_watcher_;
 };
 
 }  // namespace

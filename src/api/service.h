@@ -37,6 +37,8 @@ class ApiService {
   // The actor by which gateways' requests reach the `actors` of a coordinator's control lane. It must not be
   // called once the service is destroyed.
   virtual std::unique_ptr<Actor> make_gatekeeper(Transport& control, std::vector<Actor*> actors) = 0;
+  // Likewise for the control lane of a coordinator or a gateway: the actor that passes on revoked keys.
+  virtual std::unique_ptr<Actor> make_revocation_exchange(const Clock& clock, Transport& control) = 0;
 
   // The rest may be called from any thread.
   virtual void start() = 0;

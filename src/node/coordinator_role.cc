@@ -61,6 +61,7 @@ class CoordinatorRole final : public NodeRole {
     LaneHost& control = network.lane(kControlLane);
     for (Actor* actor : control_.emplace(spec_, clock_, control, *store_).actors()) control.add(*actor);
     control.add(*api_actors_.emplace_back(api_->make_gatekeeper(control, control_->actors())));
+    control.add(*api_actors_.emplace_back(api_->make_revocation_exchange(clock_, control)));
     ThreadPool* pool = pool_.threads() > 1 ? &pool_ : nullptr;
     for (uint32_t index = 0; index < spec_.config.settings.hub_lanes; ++index) {
       LaneHost& lane = network.lane(kFirstHubLane + index);

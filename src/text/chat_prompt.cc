@@ -86,6 +86,30 @@ Parsed<Pieces> template_pieces(const Chat& chat, const json& body, const ChatTem
                       "does not suit the model's chat template, which " + pieces.error().message);
 }
 
+// An older folder must keep its ids, so there a user's text could end a turn and forge another. The newest
+// rules tell the template's own control tokens from the rest of its text.
+Parsed<> refuse_forged_control_tokens(const Chat& chat, const json& body, const Tokenizer& tokenizer,
+                                      const TokenLimits& limits) {
+  const Tokenizer* newest = tokenizer.with_newest_rules();
+  if (newest == nullptr) return {};
+  const Parsed<Pieces> pieces = template_pieces(chat, body, newest->chat_template());
+  if (!pieces) return tl::unexpected(pieces.error());
+  for (const ChatTemplate::Piece& piece : *pieces) {
+    const Parsed<std::vector<Token>> tokens = encode_prompt(piece.text, chat.field, tokenizer, limits);
+    if (!tokens) return tl::unexpected(tokens.error());
+    for (const Token token : *tokens) {
+      const auto control = newest->control_tokens().find(token);
+      if (control == newest->control_tokens().end()) continue;
+      return refuse_field(
+          chat.field, "invalid_value",
+          fmt::format("contains {}, which this model would take for a control token until it is "
+                      "imported again",
+                      control->second));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Parsed<std::vector<Turn>> parse_turns(const json& messages, std::string_view field) {
@@ -146,6 +170,8 @@ std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, const Tokeni
 
 Parsed<std::vector<Token>> encode_chat(const Chat& chat, const json& body, const Tokenizer& tokenizer,
                                        const TokenLimits& limits) {
+  if (const Parsed<> genuine = refuse_forged_control_tokens(chat, body, tokenizer, limits); !genuine)
+    return tl::unexpected(genuine.error());
   const Parsed<Pieces> pieces = tokenizer.is_from_checkpoint()
                                     ? template_pieces(chat, body, tokenizer.chat_template())
                                     : synthetic_pieces(chat.turns, limits.eos_token);

@@ -164,6 +164,11 @@ Result<std::shared_ptr<const Tokenizer>> Tokenizer::from_checkpoint(const TextFi
   tokenizer.eos_token_ = limits.eos_token;
   if (vocabulary->depends_on_version || files.contains(kSpecialTokensFile))
     tokenizer.version_needed_ = TokenizerVersion::kSecond;
+  if (version < tokenizer.version_needed_) {
+    const auto newest = from_checkpoint(files, limits);
+    if (newest && (*newest)->control_tokens_ != tokenizer.control_tokens_)
+      tokenizer.with_newest_rules_ = *newest;
+  }
   tokenizer.chat_template_ = *chat;
   tokenizer.default_settings_ = std::make_shared<const json>(*settings);
   return std::make_shared<const Tokenizer>(std::move(tokenizer));

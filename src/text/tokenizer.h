@@ -63,6 +63,9 @@ class Tokenizer {
   bool is_from_checkpoint() const { return default_settings_ != nullptr; }
   // The oldest version that reads its files as the newest does.
   TokenizerVersion version_needed() const { return version_needed_; }
+  // Null, unless the newest version has control tokens that this one finds in text. Then the same files, read
+  // by that.
+  const Tokenizer* with_newest_rules() const { return with_newest_rules_.get(); }
   // Null unless it is from a checkpoint that has one.
   const ChatTemplate* chat_template() const { return chat_template_.get(); }
   // An object with the sampling fields that stand in for those that a request leaves out.
@@ -78,6 +81,7 @@ class Tokenizer {
   size_t longest_token_bytes_ = 1;
   Token eos_token_ = 0;
   TokenizerVersion version_needed_ = TokenizerVersion::kFirst;
+  std::shared_ptr<const Tokenizer> with_newest_rules_;
   std::shared_ptr<const ChatTemplate> chat_template_;
   std::shared_ptr<const nlohmann::json> default_settings_;
 };

@@ -74,3 +74,13 @@ def test_a_node_starts_after_a_unit_that_waits_for_the_clock():
     assert name in (REPOSITORY / "cmake/package.cmake").read_text()
     waiter = unit(name)["Service"]
     assert waiter["Type"] == "oneshot" and "systemd-time-wait-sync" in waiter["ExecStart"]
+
+
+@pytest.mark.xfail(reason="a host with no time server would never serve", raises=AssertionError, strict=True)
+def test_a_node_does_not_start_on_a_clock_that_was_never_set():
+    """systemd holds a unit back only if one that it requires fails."""
+    wait = unit("moehub-clock.service")["Service"]["ExecStart"]
+    failure_counts = not wait.startswith("-") and "moehub-clock" in unit("moehub@.service")["Unit"].get(
+        "Requires", ""
+    )
+    assert failure_counts or "timeout" not in wait

@@ -1,4 +1,5 @@
 #include <fstream>
+#include <thread>
 
 #include <gmock/gmock.h>
 
@@ -82,6 +83,8 @@ TEST_F(AccessTest, AMistakeInTheFileKeepsNoKeyThatWasTakenOut) {
   std::ofstream(file_) << "version = 1\n"
                        << table("mistyped") << "max_streams = \n# sha256 = '" << hash_key("hidden") << "'\n"
                        << table("whole") << table("added");
+  for (const char* key : {"gone", "hidden"}) EXPECT_THAT(status_of(key), testing::AnyOf(401, 503)) << key;
+  std::this_thread::sleep_for(std::chrono::milliseconds(350));  // until the file cannot be half written
   for (const char* key : {"gone", "hidden"}) EXPECT_EQ(status_of(key), 401) << key;
   for (const char* key : {"mistyped", "whole", "added"}) EXPECT_EQ(status_of(key), 200) << key;
 
@@ -102,6 +105,34 @@ TEST_F(AccessTest, SavingTheFileInPlaceSendsNoReaderAway) {
   file << text << std::flush;
   EXPECT_EQ(keyring->find(key), caller);
   EXPECT_FALSE(caller->revoked());
+}
+
+TEST_F(AccessTest, AFileThatIsHalfWrittenCallsNoKeyInvalid) {
+  add_key(file_, {.name = "ana"}).value();
+  const std::string key = add_key(file_, {.name = "bob"}).value();
+  const auto keyring = Keyring::open(file_).value();
+  const std::shared_ptr<Caller> caller = keyring->find(key);
+  const std::string text = read_file(file_).value();
+  for (const size_t written : {text.find("[keys.bob]"), text.size() - 20}) {
+    std::ofstream(file_) << text.substr(0, written);
+    EXPECT_EQ(keyring->identify(key).error().status, 503);
+    std::ofstream(file_) << text;
+    EXPECT_EQ(keyring->find(key), caller);
+    EXPECT_FALSE(caller->revoked());
+  }
+}
+
+TEST_F(AccessTest, RefusesWhatAnotherNodeHasRevokedUntilThatTakesItBack) {
+  const std::string key = add_key(file_, {.name = "ana"}).value();
+  const auto keyring = Keyring::open(file_).value();
+  const std::shared_ptr<Caller> caller = keyring->find(key);
+  keyring->revocations().hear(1, {short_hash(hash_key(key))});
+  keyring->revocations().hear(2, {});
+  EXPECT_EQ(keyring->identify(key).error().status, 401);
+  EXPECT_TRUE(caller->revoked());
+  EXPECT_TRUE(keyring->revocations().own().empty());
+  keyring->revocations().hear(1, {});
+  EXPECT_EQ(keyring->find(key), caller);
 }
 
 TEST_F(AccessTest, RefusesKeysInTheWrongKindOfTable) {
