@@ -7,7 +7,8 @@ A tester, a model, found it, with two batch keys that kept the caches full throu
 
 **Cause.** A key goes first if it runs less than its share of its coordinator's streams. At an idle one that share is 0.
 
-**Fix.** A key that runs nothing there goes first too.
+**Fix.** A key that runs nothing there goes ahead of all others. Ranking it with those below their share was not enough: one of the two
+batch keys always is, and had ten seconds of older requests waiting.
 
 **Cost.** None. Shares are still each coordinator's own, so a key that is alone at one goes first only with its first stream.
 

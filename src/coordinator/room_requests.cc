@@ -11,11 +11,12 @@ void RoomRequests::add(const Reader& reader, Micros arrived_wall) {
   const Generation& generation = reader.unsaved->generation;
   const auto prompt = static_cast<uint32_t>(generation.prompt.size());
   remove(reader.key);
-  // The oldest goes first, but an owner that runs little goes ahead of all that wait, here or at a busier
-  // peer.
-  const bool runs_little =
-      admission_.runs_nothing(reader.owner) || admission_.runs_less_than_its_share(reader.owner);
-  const Micros turn = arrived_wall + (runs_little ? 0 : options_.settings.queue_timeout);
+  // The oldest goes first. But an owner that runs little goes ahead of all that wait, here or at a peer, and
+  // one that runs nothing ahead of those too.
+  const Micros handicaps = admission_.runs_nothing(reader.owner)               ? 0
+                           : admission_.runs_less_than_its_share(reader.owner) ? 1
+                                                                               : 2;
+  const Micros turn = arrived_wall + handicaps * options_.settings.queue_timeout;
   const Entry& entry = entries_[reader.key] = {reader.stream, reader.owner, options_.prompt_weight(prompt)};
   by_stream_.emplace(reader.stream, reader.key);
   admission_.add_running(entry.owner);

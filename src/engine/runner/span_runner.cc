@@ -2,6 +2,7 @@
 
 #include "engine/actors.h"
 #include "engine/cache/mirror.h"
+#include "engine/experts/merged_rosters.h"
 #include "engine/experts/pace_meter.h"
 #include "engine/runner/gathering.h"
 #include "engine/runner/pass_choice.h"
@@ -63,7 +64,8 @@ class SpanRunner final : public Actor {
       for (const StreamId& id : renewal.ids) caches_.renew(id, now());
     });
     envelope.handle<Release>([&](const Release& release) { caches_.release(release, now()); });
-    envelope.handle<Roster>([&](const Roster& roster) { dispatcher_.on_roster(roster); });
+    envelope.handle<Roster>(
+        [&](const Roster& roster) { dispatcher_.on_roster(rosters_.add(from.node(), roster, now())); });
   }
 
   void on_link_down(Address peer) override {
@@ -241,6 +243,7 @@ class SpanRunner final : public Actor {
   CacheTable caches_;
   StepQueue queue_;
   Mirror mirror_;
+  MergedRosters rosters_;
   Dispatcher dispatcher_;
   Gathering gathering_;
   PaceMeter pace_;

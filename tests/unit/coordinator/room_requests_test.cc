@@ -30,7 +30,10 @@ TEST(RoomRequests, AnOwnersTurnsKeepTheirOrderAsItsStreamsEndAndALightOwnerGoesF
   const uint64_t first = ask(1, kHeavy);
   for (int stream = 0; stream < 5; ++stream) admission.remove_running(kHeavy);
   EXPECT_GT(ask(2, kHeavy), first);
-  EXPECT_LT(ask(3, kLight), first);
+  const uint64_t running_nothing = ask(3, kLight);
+  const uint64_t running_little = ask(5, kLight);
+  EXPECT_LT(running_little, first);
+  EXPECT_LT(running_nothing + options.settings.queue_timeout, running_little);
 }
 
 }  // namespace

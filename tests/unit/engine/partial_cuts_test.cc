@@ -1,4 +1,5 @@
 #include "base/probe.h"
+#include "engine/experts/merged_rosters.h"
 #include "protocol/experts.h"
 #include "unit/engine/engine_cluster.h"
 
@@ -57,6 +58,26 @@ TEST(PartialCuts, ExpertCallsOutliveTheHubThatPassedThemOnAndGoDirectOnceTheCutH
     EXPECT_FALSE(is_about_experts && to.node() == kOtherHub);
   };
   cluster.expect_reference_answers(kOtherHub);
+}
+
+TEST(PartialCuts, ACoordinatorThatHearsNoHoldersDoesNotHoldUpTheOthersStreams) {
+  EngineCluster cluster(EngineCluster::mixed_layout(), kWorkers, 2);
+  cluster.start_many(3, 10, 40);
+  ASSERT_TRUE(cluster.run_to_token(10));
+  for (NodeId worker = kWorker; worker < kWorker + kWorkers; ++worker)
+    cluster.network.lane(Address::of(kOtherHub)).send(Address::of(worker), Roster{});
+  cluster.expect_reference_answers();
+}
+
+TEST(MergedRosters, ListAHolderUntilNoCoordinatorHasForASecond) {
+  const Holder first{kWorker, 1, {0}};
+  const Holder second{kWorker + 1, 2, {0}};
+  const Holder second_leaving{kWorker + 1, 2, {}, {0}};
+  using Holders = std::vector<Holder>;
+  MergedRosters rosters;
+  EXPECT_EQ(rosters.add(kOtherHub, {{first, second}}, 0).holders, (Holders{first, second}));
+  EXPECT_EQ(rosters.add(kHub, {{second_leaving}}, kSecond).holders, (Holders{first, second_leaving}));
+  EXPECT_EQ(rosters.add(kHub, {{second}}, kSecond + 1).holders, Holders{second});
 }
 
 TEST(PartialCuts, StreamsLeaveARunnerThatHasTheirOnlyCacheButCannotReachTheExperts) {
