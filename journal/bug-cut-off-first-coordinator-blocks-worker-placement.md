@@ -8,6 +8,6 @@ Found by the gateway tester, a model.
 
 **Cause.** The proposer was the first coordinator by name that saw a majority of coordinators. Workers played no part in that.
 
-**Fix.** Each reports how many workers it reaches. One that has reached fewer than an able peer for a second stops proposing. The second keeps the role from changing hands at every worker's start. If every coordinator misses a different worker, the one that the proposer misses gets no parts, and the others take them.
+**Fix.** Each reports how many workers it reaches. One that has reached fewer than an able peer for a second stops proposing. The second keeps the role from changing hands at every worker's start. This missed [ties and spares](bug-first-coordinator-cut-from-a-worker-blocks-its-use.md).
 
 **Test.** `ACoordinatorThatIsCutOffFromTheWorkersLeavesThePlacementToAnother`, and the seeded `ServiceReturnsAfterRandomEditsRestartsAndCuts`, in `tests/unit/membership/recovery_test.cc`.

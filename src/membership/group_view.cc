@@ -206,15 +206,33 @@ bool GroupView::sees_majority() const {
 }
 
 uint32_t GroupView::workers_reached() const {
-  return std::ranges::count_if(members_, [](const Member& member) {
-    return member.is_worker() && !member.config.spare && member.live;
-  });
+  return std::ranges::count_if(members_, [](const Member& member) { return member.is_worker() && member.live; });
+}
+
+std::vector<NodeId> GroupView::unplaced_workers() const {
+  std::vector<NodeId> unplaced;
+  for (const Member& member : members_) {
+    if (member.is_worker() && member.staying() && member.report.worker.plan == 0) unplaced.push_back(member.id);
+  }
+  return unplaced;
+}
+
+std::vector<NodeId> GroupView::coordinators_unheard_since(Micros time) const {
+  std::vector<NodeId> unheard;
+  for (const Member& member : members_) {
+    if (!member.is_worker() && !member.live && std::max(member.last_answer, member.last_available) < time)
+      unheard.push_back(member.id);
+  }
+  return unheard;
 }
 
 bool GroupView::is_outreached() const {
   const uint32_t reached = workers_reached();
+  const auto is_out_of_reach = [&](NodeId node) { return find(node) == nullptr || !find(node)->live; };
   return std::ranges::any_of(members_, [&](const Member& peer) {
-    return peer.id != self_ && peer.live && peer.report.can_propose && peer.report.workers_reached > reached;
+    const NodeReport& report = peer.report;
+    return peer.id != self_ && peer.live && report.can_propose &&
+           report.workers_reached + std::ranges::any_of(report.unplaced, is_out_of_reach) > reached;
   });
 }
 
@@ -227,24 +245,38 @@ const Member* GroupView::proposer() const {
   return first;
 }
 
-std::string GroupView::why_needed(const Member& member, const std::vector<NodeId>& about_to_drain) const {
-  const auto remains = [&](NodeId node) { return node != member.id && !holds(about_to_drain, node); };
-  if (!member.live) return {};
-  if (!member.is_worker()) {
-    const auto is_unhindered = [](const Member& one) {
-      return one.live && !one.is_worker() && one.report.coordinator.hindrance.empty();
-    };
-    // A group that takes no new streams as it is must still be able to restart its coordinators.
-    const bool admits = std::ranges::count_if(members_, is_unhindered) >= majority();
-    const auto others = std::ranges::count_if(members_, [&](const Member& other) {
-      const CoordinatorState& state = other.report.coordinator;
-      return other.available() && state.caught_up && !state.disk_suspect && remains(other.id) &&
-             (is_unhindered(other) || !admits);
-    });
-    if (others >= majority()) return {};
+std::string GroupView::why_coordinator_is_needed(const Member& member,
+                                                 const std::vector<NodeId>& about_to_drain) const {
+  const auto is_unhindered = [](const Member& one) {
+    return one.live && !one.is_worker() && one.report.coordinator.hindrance.empty();
+  };
+  // A group that takes no new streams as it is must still be able to restart its coordinators.
+  const bool admits = std::ranges::count_if(members_, is_unhindered) >= majority();
+  const auto goes_on = [&](const Member& other) {
+    const CoordinatorState& state = other.report.coordinator;
+    return other.available() && state.caught_up && !state.disk_suspect && other.id != member.id &&
+           !holds(about_to_drain, other.id) && (is_unhindered(other) || !admits);
+  };
+  if (const auto others = std::ranges::count_if(members_, goes_on); others < majority()) {
     return fmt::format("{} is needed for a majority: {} other coordinators are in service, and {} must be",
                        member.config.name, others, majority());
   }
+  const auto keeps_a_majority = [&](const Member& one) {
+    // One report alone may date from before the other's restart.
+    const auto is_reached = [&](const Member& other) {
+      return goes_on(other) && !(holds(one.report.cut_from, other.id) && holds(other.report.cut_from, one.id));
+    };
+    return goes_on(one) && std::ranges::count_if(members_, is_reached) >= majority();
+  };
+  if (std::ranges::any_of(members_, keeps_a_majority)) return {};
+  return fmt::format("{} is needed for a majority: the other coordinators cannot reach each other",
+                     member.config.name);
+}
+
+std::string GroupView::why_needed(const Member& member, const std::vector<NodeId>& about_to_drain) const {
+  const auto remains = [&](NodeId node) { return node != member.id && !holds(about_to_drain, node); };
+  if (!member.live) return {};
+  if (!member.is_worker()) return why_coordinator_is_needed(member, about_to_drain);
   std::vector<PartId> last_copies = member.report.worker.loaded;
   for (const Holder& other : roster_.holders) {
     if (remains(other.node))

@@ -84,7 +84,9 @@ class GroupView {
   const std::string& missing_coverage() const { return missing_coverage_; }
   bool sees_majority() const;
   uint32_t workers_reached() const;
-  // Whether a peer that is able to propose reaches more workers.
+  std::vector<NodeId> unplaced_workers() const;
+  std::vector<NodeId> coordinators_unheard_since(Micros time) const;
+  // Whether a peer that is able to propose reaches more workers, or as many and one that waits for parts.
   bool is_outreached() const;
   // The first live coordinator, by name, that is able to; null if there is none.
   const Member* proposer() const;
@@ -96,6 +98,7 @@ class GroupView {
   void index_members();
   Holder holder_of(const Member& member) const;
   uint32_t majority() const;
+  std::string why_coordinator_is_needed(const Member& member, const std::vector<NodeId>& about_to_drain) const;
 
   ClusterConfig config_;
   const ModelConfig model_;

@@ -22,6 +22,8 @@ constexpr Micros kListenBeforeProposing = 3 * kRollCallInterval;
 // Coordinators hear of a worker's start or death at slightly different times, which must not change the
 // proposer.
 constexpr Micros kOutreachedPatience = 5 * kRollCallInterval;
+// Time for a coordinator that has just started to hear its peers.
+constexpr Micros kCutPatience = 5 * kRollCallInterval;
 // Writing the status takes the thread that saves tokens, so many askers share one.
 constexpr Micros kStatusLife = 100 * kMillisecond;
 // Of each roll call in the group's token rate, which so covers about a second.
@@ -116,7 +118,10 @@ class Membership::Impl {
                       .facts = facts_,
                       .coordinator = state,
                       .can_propose = can_propose(),
-                      .workers_reached = view.workers_reached()};
+                      .workers_reached = view.workers_reached(),
+                      .unplaced = view.unplaced_workers(),
+                      .cut_from = view.coordinators_unheard_since(clock.now() - kCutPatience),
+                      .seeks_spare = proposer_.seeks_spare()};
     for (const auto& [lane, totals] : lane_reports_) add_hub_report(totals, report.hubs);
     return report;
   }

@@ -54,7 +54,8 @@ void Proposer::step(bool resend) {
     plan_ = 0;
     targets_.clear();
     improved_.clear();
-    return;
+    claims_when_content_ = claims_made_;
+    return claim_for_the_proposer();
   }
   // Two proposers that cannot hear each other take turns at the pace of roll calls, not of messages.
   const auto overruled = [&](const Member& member) {
@@ -64,7 +65,7 @@ void Proposer::step(bool resend) {
 
   std::erase_if(targets_, [&](const auto& entry) {
     const Member* member = view_.find(entry.first);
-    return !member || !counts(*member);
+    return !member || !counts(*member) || (entry.second.dismissed && !member->config.spare);
   });
   // Parts move only when every earlier change is complete, and every copy that is counted is really there.
   const bool settled = std::ranges::all_of(view_.members(), [&](const Member& member) {
@@ -74,6 +75,7 @@ void Proposer::step(bool resend) {
             std::ranges::includes(worker.assigned, worker.loaded));
   });
   const int wanted = spares_wanted();
+  if (wanted <= 0) claims_when_content_ = claims_made_;
   if (wanted > 0 && clock_.now() >= next_claim_) claim_next_spare();
   if (wanted < 0 && settled) dismiss_a_spare();
 
@@ -122,7 +124,7 @@ bool Proposer::will_keep(const Member& member, PartId part) const {
 }
 
 template <typename Keeps>
-bool Proposer::two_others(const Member& member, Keeps keeps) const {
+size_t Proposer::others_that(const Member& member, Keeps keeps) const {
   std::set<uint32_t> machines;
   uint32_t keepers = 0;
   bool one_machine = true;
@@ -133,7 +135,7 @@ bool Proposer::two_others(const Member& member, Keeps keeps) const {
     machines.insert(other.machine);
     ++keepers;
   }
-  return (one_machine ? keepers : machines.size()) >= 2;
+  return one_machine ? keepers : machines.size();
 }
 
 std::vector<WorkerSeat> Proposer::current_seats() {
@@ -147,7 +149,7 @@ std::vector<WorkerSeat> Proposer::current_seats() {
     std::erase_if(seat.parts, [&](PartId part) { return holds(seat.barred, part); });
     const auto stranded = [&](PartId part) {
       return !holds(seat.parts, part) &&
-             !two_others(member, [&](const Member& other) { return will_keep(other, part); });
+             others_that(member, [&](const Member& other) { return will_keep(other, part); }) < 2;
     };
     if (member.staying() && std::ranges::any_of(member.report.worker.loaded, stranded)) {
       MOEHUB_PROBE("membership.move_undone");
@@ -254,7 +256,7 @@ void Proposer::send_assignments(bool resend) {
         const WorkerState& worker = other.report.worker;
         return worker.plan == plan_ && holds(worker.assigned, part) && holds(worker.loaded, part);
       };
-      if (!holds(target.parts, part) && two_others(member, confirms)) released.push_back(part);
+      if (!holds(target.parts, part) && others_that(member, confirms) >= 2) released.push_back(part);
     }
     const uint64_t has = member.report.worker.plan;
     const bool news = target.plan != plan_ || released != target.released;
@@ -292,6 +294,20 @@ void Proposer::claim_next_spare() {
   }
 }
 
+bool Proposer::seeks_spare() const {
+  const size_t in_vain = claims_made_ - claims_when_content_;
+  return plan_ != 0 && in_vain > 0 && in_vain >= view_.config().spares().size();
+}
+
+// A spare that joins and does not reach the proposer makes it give up its turn.
+void Proposer::claim_for_the_proposer() {
+  const Member* proposer = view_.proposer();
+  if (proposer != nullptr && proposer->report.seeks_spare && view_.self().report.can_propose &&
+      clock_.now() >= next_claim_ && spares_wanted() > 0) {
+    claim_next_spare();
+  }
+}
+
 void Proposer::on_claim_refused() {
   if (next_claim_ <= clock_.now() + kClaimTimeout) next_claim_ = 0;
   step(false);
@@ -300,7 +316,11 @@ void Proposer::on_claim_refused() {
 void Proposer::dismiss_a_spare() {
   const uint32_t enough = std::max(2U, view_.config().settings.min_copies);
   for (const Member& member : view_.members()) {
-    const auto has_enough_others = [&](PartId part) { return view_.copies()[part] > enough; };
+    const auto has_enough_others = [&](PartId part) {
+      return others_that(member, [&](const Member& other) {
+               return holds(other.report.worker.loaded, part) && holds(other.report.worker.assigned, part);
+             }) >= enough;
+    };
     if (!member.config.spare || !targets_.contains(member.id) || dismissed(member) ||
         !std::ranges::all_of(member.report.worker.loaded, has_enough_others)) {
       continue;

@@ -20,6 +20,8 @@ class Proposer {
   // After each change of the view, and with `resend` at each roll call.
   void step(bool resend);
   void on_claim_refused();
+  // It needs a spare and has asked them all, so its peers should try those that it may not reach.
+  bool seeks_spare() const;
 
  private:
   // Absent workers keep their place for restore_after, so that a restart moves nothing.
@@ -31,9 +33,9 @@ class Proposer {
   bool dismissed(const Member& member) const;
   std::vector<PartId> intended_parts(const Member& member) const;
   bool will_keep(const Member& member, PartId part) const;
-  // Whether two staying workers besides `member`, on different machines, satisfy `keeps`.
+  // On how many machines the staying workers besides `member` satisfy `keeps`.
   template <typename Keeps>
-  bool two_others(const Member& member, Keeps keeps) const;
+  size_t others_that(const Member& member, Keeps keeps) const;
 
   std::vector<WorkerSeat> current_seats();
   // Takes out the seats that the group must learn to do without.
@@ -44,6 +46,7 @@ class Proposer {
   void send_assignments(bool resend);
   int spares_wanted() const;
   void claim_next_spare();
+  void claim_for_the_proposer();
   void dismiss_a_spare();
 
   const GroupView& view_;
@@ -60,6 +63,7 @@ class Proposer {
   Micros measured_at_ = 0;
   Micros next_rebalance_ = 0;
   size_t claims_made_ = 0;
+  size_t claims_when_content_ = 0;
   Micros next_claim_ = 0;
 };
 

@@ -97,6 +97,9 @@ struct NodeReport {
   CoordinatorState coordinator;
   bool can_propose = false;
   uint32_t workers_reached = 0;
+  std::vector<NodeId> unplaced;  // those of them that have had no assignment since they started
+  std::vector<NodeId> cut_from;  // coordinators that it has not heard for a while
+  bool seeks_spare = false;      // it proposes, and has asked every spare in vain
   HubReport hubs;  // summed over its lanes
 };
 

@@ -160,6 +160,76 @@ TEST(Recovery, AReturningWorkerTakesOverFromItsSpare) {
   }
 }
 
+TEST(Recovery, AWorkerThatWasDismissedAsASpareGetsPartsOnceItIsNone) {
+  SimulatedGroup group(cluster_with_room(6, 2, 1));
+  group.start_all();
+  node_named(group.config, "w0").spare = true;
+  group.reconfigure();
+  group.network.run_for(2 * kSecond);
+  ASSERT_TRUE(group.host("w0").parts.empty());
+  node_named(group.config, "w0").spare = false;
+  group.reconfigure();
+  restart(group, "w0");
+  group.network.run_for(5 * kSecond);
+  EXPECT_EQ(group.host("w0").parts.size(), 1);
+}
+
+TEST(Recovery, ASpareInAHoldersRackIsGivenBack) {
+  for (const char* rack : {"left", "right"}) {
+    ClusterConfig config = with_a_spare(cluster_with_room(4, 2, 1));
+    for (const char* name : {"w0", "w1"}) node_named(config, name).machine = "left";
+    for (const char* name : {"w2", "w3"}) node_named(config, name).machine = "right";
+    node_named(config, "spare").machine = rack;
+    SimulatedGroup group(config);
+    group.start_all();
+    group.crash("w0");
+    group.network.run_for(10 * kSecond);
+    ASSERT_EQ(group.agent("spare").group(), 0);
+    group.start("w0");
+    group.network.run_for(10 * kSecond);
+    EXPECT_EQ(group.agent("spare").group(), std::nullopt) << rack;
+    EXPECT_THAT(group.copies(), Each(2)) << rack;
+  }
+}
+
+TEST(Recovery, ASpareThatTheProposerCannotReachStandsInAndIsGivenBack) {
+  SimulatedGroup group(with_a_spare(cluster_with_room(4, 2, 1)));
+  group.start_all();
+  group.network.cut(node_id_of("c0"), node_id_of("spare"));
+  const std::vector<std::string> holders = group.holders_of(0);
+  for (const std::string& name : holders) group.crash(name);
+  group.network.run_for(15 * kSecond);
+  EXPECT_EQ(group.membership("c1").missing_coverage(), "");
+  for (const std::string& name : holders) group.start(name);
+  group.network.run_for(15 * kSecond);
+  EXPECT_EQ(group.agent("spare").group(), std::nullopt);
+  EXPECT_THAT(group.copies(), Each(2));
+}
+
+TEST(Recovery, AWorkerThatTheProposerCannotReachGetsPartsThoughEachCoordinatorMissesOne) {
+  SimulatedGroup group(cluster_with_room(4, 2, 1));
+  group.start_all();
+  const std::vector<std::string> holders = group.holders_of(0);
+  group.network.cut(node_id_of("c0"), node_id_of(holders[0]));
+  for (const char* name : {"c1", "c2"}) group.network.cut(node_id_of(name), node_id_of(holders[1]));
+  restart(group, holders[0]);
+  group.network.run_for(15 * kSecond);
+  for (const char* name : {"c0", "c1", "c2"}) EXPECT_EQ(group.membership(name).missing_coverage(), "") << name;
+}
+
+TEST(Recovery, ACoordinatorThatJoinsTwoOthersIsNotSafeToStop) {
+  SimulatedGroup group(cluster_with_room(4, 2, 1));
+  group.start_all();
+  group.network.cut(node_id_of("c1"), node_id_of("c2"));
+  group.network.run_for(3 * kSecond);
+  EXPECT_EQ(group.status_of("c0")["safe_to_stop"], false);
+  EXPECT_EQ(group.status_of("c1")["safe_to_stop"], true);
+  EXPECT_EQ(group.command(AdminAction::kDrain, "c0").outcome, AdminOutcome::kRefused);
+  group.network.heal();
+  group.network.run_for(kSecond);
+  EXPECT_EQ(group.command(AdminAction::kDrain, "c0").outcome, AdminOutcome::kDone);
+}
+
 // The group's own check makes sure that no drop leaves fewer than two copies.
 TEST(Recovery, ServiceReturnsAfterRandomEditsRestartsAndCuts) {
   for (uint64_t seed = 1; seed <= 40; ++seed) {
