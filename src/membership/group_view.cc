@@ -206,13 +206,15 @@ bool GroupView::sees_majority() const {
 }
 
 uint32_t GroupView::workers_reached() const {
-  return std::ranges::count_if(members_, [](const Member& member) { return member.is_worker() && member.live; });
+  return std::ranges::count_if(members_,
+                               [](const Member& member) { return member.is_worker() && member.live; });
 }
 
 std::vector<NodeId> GroupView::unplaced_workers() const {
   std::vector<NodeId> unplaced;
   for (const Member& member : members_) {
-    if (member.is_worker() && member.staying() && member.report.worker.plan == 0) unplaced.push_back(member.id);
+    if (member.is_worker() && member.staying() && member.report.worker.plan == 0)
+      unplaced.push_back(member.id);
   }
   return unplaced;
 }
@@ -264,7 +266,8 @@ std::string GroupView::why_coordinator_is_needed(const Member& member,
   const auto keeps_a_majority = [&](const Member& one) {
     // One report alone may date from before the other's restart.
     const auto is_reached = [&](const Member& other) {
-      return goes_on(other) && !(holds(one.report.cut_from, other.id) && holds(other.report.cut_from, one.id));
+      return goes_on(other) &&
+             !(holds(one.report.cut_from, other.id) && holds(other.report.cut_from, one.id));
     };
     return goes_on(one) && std::ranges::count_if(members_, is_reached) >= majority();
   };

@@ -98,7 +98,8 @@ class GroupView {
   void index_members();
   Holder holder_of(const Member& member) const;
   uint32_t majority() const;
-  std::string why_coordinator_is_needed(const Member& member, const std::vector<NodeId>& about_to_drain) const;
+  std::string why_coordinator_is_needed(const Member& member,
+                                        const std::vector<NodeId>& about_to_drain) const;
 
   ClusterConfig config_;
   const ModelConfig model_;

@@ -100,7 +100,7 @@ struct NodeReport {
   std::vector<NodeId> unplaced;  // those of them that have had no assignment since they started
   std::vector<NodeId> cut_from;  // coordinators that it has not heard for a while
   bool seeks_spare = false;      // it proposes, and has asked every spare in vain
-  HubReport hubs;  // summed over its lanes
+  HubReport hubs;                // summed over its lanes
 };
 
 // A worker refuses numbers below the highest that it has seen. One number always means the same `parts`.

@@ -13,6 +13,9 @@ constexpr Micros kReadingLife = 2 * kSecond;
 constexpr Micros kLeastJump = kSecond;
 // Two clocks that were wrong one after the other can seem to agree for a reading's life.
 constexpr Micros kTimeToBelieveAJump = kReadingLife + kSecond / 2;
+// A longer time between two updates is a pause or a jump of the monotonic clock, and only peers can say
+// which.
+constexpr Micros kLongestStep = kSecond;
 
 }  // namespace
 
@@ -21,6 +24,7 @@ GroupClock::GroupClock(Seat size, Micros max_skew, const Clock& clock)
       max_skew_(max_skew),
       clock_(clock),
       peers_(size),
+      updated_at_(clock.now()),
       latest_(own_offset()),
       own_(latest_) {
   update(0);
@@ -56,21 +60,28 @@ void GroupClock::update(MemberSet live_peers) {
   const Micros read_since = std::max(now - kReadingLife, own_set_at_);
   std::vector<Micros> clocks{own_};
   std::vector<AgreedTime> remembered;
+  std::vector<Micros> peer_times;
   for (Seat seat = 0; seat < peers_.size(); ++seat) {
     const Peer& peer = peers_[seat];
     if ((live_peers & only(seat)) == 0 || !peer.offset || peer.read_at < read_since) continue;
     clocks.push_back(*peer.offset);
-    if (peer.agreed) remembered.push_back(peer.agreed->plus(*peer.offset));
+    if (!peer.agreed) continue;
+    remembered.push_back(peer.agreed->plus(*peer.offset));
+    peer_times.push_back(std::max(*peer.offset, remembered.back().reached));
   }
   std::ranges::sort(clocks);
   latest_ = std::max(latest_, own_);
+  unconfirmed_ = unconfirmed_after(now - std::exchange(updated_at_, now), std::move(peer_times));
 
   if (has_agreement(clocks)) {
     const AgreedTime agreement{clocks[clocks.size() - majority_], clocks[majority_ - 1]};
     // In a larger group, two peers' clocks may have been wrong one after the other.
     const bool is_plain =
         majority_ <= 2 || (clocks.size() == peers_.size() && clocks.back() - clocks.front() <= max_skew_);
-    if (believes(agreement, remembered, is_plain)) agreed_ = agreement;
+    if (believes(agreement, remembered, is_plain)) {
+      agreed_ = agreement;
+      unconfirmed_ = 0;
+    }
     if (agreed_) remembered = {agreement};
   } else {
     jump_.reset();
@@ -84,7 +95,22 @@ void GroupClock::update(MemberSet live_peers) {
   const auto [earliest, latest] = std::ranges::minmax(remembered, {}, &AgreedTime::not_passed);
   if (latest.not_passed - earliest.not_passed > max_skew_) return;
   known_ = latest_ = latest.not_passed;
-  if (!agreed_) reached_ = std::min(own_, std::ranges::min(remembered, {}, &AgreedTime::reached).reached);
+  if (agreed_) return;
+  reached_ = std::min(own_, std::ranges::min(remembered, {}, &AgreedTime::reached).reached);
+  unconfirmed_ = 0;
+}
+
+// The confirmed time stands still while it is ahead of what enough peers have reached, but does not go back.
+Micros GroupClock::unconfirmed_after(Micros elapsed, std::vector<Micros> peer_times) const {
+  const size_t witnesses = majority_ - 1;
+  if (!reached_ || witnesses == 0) return 0;
+  if (peer_times.size() < witnesses) return unconfirmed_ + std::max<Micros>(0, elapsed - kLongestStep);
+  std::ranges::sort(peer_times, std::greater());
+  return std::clamp<Micros>(*reached_ - peer_times[witnesses - 1], 0, unconfirmed_ + elapsed);
+}
+
+Micros GroupClock::confirmed_wall() const {
+  return reached_ ? std::min(clock_.now(), updated_at_ + kLongestStep) + *reached_ - unconfirmed_ : 0;
 }
 
 bool GroupClock::has_agreement(const std::vector<Micros>& sorted) const {

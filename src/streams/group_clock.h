@@ -30,6 +30,10 @@ class GroupClock {
   Micros wall() const { return clock_.now() + known_.value_or(latest_); }
   // A time that a majority's clocks have reached, or 0 if none has been known yet.
   Micros majority_wall() const { return reached_ ? clock_.now() + *reached_ : 0; }
+  // The same, less any jump for which only this member's clock speaks. What cannot be undone waits for this.
+  Micros confirmed_wall() const;
+  // Whether a majority may have found this time passed, even if this member cannot confirm it.
+  bool may_have_passed(Micros time) const { return time <= (is_known() ? majority_wall() : wall()); }
   bool own_is_far_off() const;
 
  private:
@@ -45,6 +49,7 @@ class GroupClock {
   Micros own_offset() const { return clock_.wall() - clock_.now(); }
   bool has_agreement(const std::vector<Micros>& sorted) const;
   bool believes(const AgreedTime& agreement, const std::vector<AgreedTime>& remembered, bool is_plain);
+  Micros unconfirmed_after(Micros elapsed, std::vector<Micros> peer_times) const;
 
   const Seat majority_;
   const Micros max_skew_;
@@ -55,6 +60,8 @@ class GroupClock {
   Micros jumped_at_ = 0;
   std::optional<Micros> known_;
   std::optional<Micros> reached_;
+  Micros unconfirmed_ = 0;  // of reached_
+  Micros updated_at_;
   Micros latest_;
   Micros own_;
   Micros own_set_at_ = 0;

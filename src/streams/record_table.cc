@@ -98,7 +98,7 @@ Micros RecordTable::poll() {
   releasing_.clear();
   if (old_retention_ && !old_retention_->agreed && group_.settled())
     store_old_retention({old_retention_->retention, true});
-  const bool knew_time = std::exchange(majority_wall_, group_.majority_wall()) != 0;
+  const bool knew_time = std::exchange(majority_wall_, group_.time().confirmed_wall()) != 0;
   if (const Micros now = clock_.now(); now >= expire_at_ || !knew_time) {
     const bool more = expire_ended() || expire_erasures(kExpiriesPerTurn);
     if (!more && majority_wall_ != 0) expire_unfinished();
@@ -277,7 +277,7 @@ void RecordTable::expire_unfinished() {
 
 bool RecordTable::expire_ended() {
   for (size_t count = 0; count < kExpiriesPerTurn; ++count) {
-    if (!expired_elsewhere_.empty() && has_passed(expired_elsewhere_.begin()->first)) {
+    if (!expired_elsewhere_.empty() && is_due(expired_elsewhere_.begin()->first)) {
       erase_if_covered(expired_elsewhere_.extract(expired_elsewhere_.begin()).value().second);
       continue;
     }

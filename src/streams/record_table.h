@@ -63,6 +63,8 @@ class RecordTable {
   size_t ended_count() const { return ended_.size(); }
   bool has_passed(Micros wall) const { return wall <= majority_wall_; }
   bool is_expired(const Record& record) const;
+  // Whether others may have found that it expired, so that this member must not say that it is kept.
+  bool may_have_expired(const StreamId& id, Micros created_wall, Micros expires_wall) const;
   // A copy that has expired or been dropped is still in memory, and no other can be merged until it has left.
   bool is_leaving(const StreamId& id) const { return records_.contains(id) && !holds(id); }
   // Whether it has an unexpired copy.
@@ -137,6 +139,7 @@ class RecordTable {
   // In record_table_erasing.cc.
   const Erasure* find_erasure(const Erasure& like) const;
   Erasure erasure_from(const StreamId& id, const EndedEntry& entry, Erasure::Cause cause) const;
+  bool is_due(Micros expired_wall) const;
   bool covers(const Erasure& erasure, Micros created_wall, bool ended) const;
   void date_after_cut_off(OwnerId owner);
   uint64_t store(const Erasure& erasure);

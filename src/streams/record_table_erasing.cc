@@ -40,9 +40,20 @@ Erasure RecordTable::erasure_from(const StreamId& id, const EndedEntry& entry, C
   return moehub::erasure_from(id, entry, cause, erasure_margin_);
 }
 
+// A majority with a slower clock in it has reached less than an earlier one, but has not passed less.
+bool RecordTable::is_due(Micros expired_wall) const {
+  return has_passed(expired_wall) || (group_.time().is_known() && expired_wall <= group_.wall());
+}
+
+bool RecordTable::may_have_expired(const StreamId& id, Micros created_wall, Micros expires_wall) const {
+  const Erasure* erasure = find_erasure({id});
+  if (erasure != nullptr && erasure->is_about(created_wall))
+    expires_wall = std::min(expires_wall, erasure->expired_wall);
+  return group_.time().may_have_passed(expires_wall);
+}
+
 bool RecordTable::covers(const Erasure& erasure, Micros created_wall, bool ended) const {
-  return erasure.is_about(created_wall) &&
-         (has_passed(erasure.expired_wall) || (erasure.had_ended && !ended));
+  return erasure.is_about(created_wall) && (is_due(erasure.expired_wall) || (erasure.had_ended && !ended));
 }
 
 // An unfinished record is described as if it had an entry too.
@@ -54,7 +65,7 @@ std::optional<EndedEntry> RecordTable::entry_held(const StreamId& id) const {
 }
 
 std::optional<Erasure> RecordTable::erasure_of(const StreamId& id) const {
-  if (const Erasure* erasure = find_erasure({id}); erasure != nullptr && has_passed(erasure->expired_wall))
+  if (const Erasure* erasure = find_erasure({id}); erasure != nullptr && is_due(erasure->expired_wall))
     return *erasure;
   // Many may expire at once, and then wait their turn.
   const EndedIndex::Item* item = ended_.find(id);

@@ -198,7 +198,7 @@ class Replica::Parts final : private RecordTable::Observer {
   void answer(Seat to, AskIfKept ask) {
     if (const auto erasure = table.erasure_over(ask.question.id, ask.owner, ask.created_wall, ask.ended)) {
       group.send(only(to), Erasures{.erasures = {*erasure}});
-    } else if (!table.has_passed(ask.expires_wall) &&
+    } else if (!table.may_have_expired(ask.question.id, ask.created_wall, ask.expires_wall) &&
                group.trust_for({.boots = std::move(ask.boots), .keyed = ask.keyed}) != Trust::kNone) {
       group.send(only(to), StillKept{ask.question});
     }
@@ -232,8 +232,10 @@ class Replica::Parts final : private RecordTable::Observer {
 
   bool is_kept_by_majority(const Record& record) const {
     const Opening& opening = openings_.at(record.id);
-    const MemberSet own = group.trust_for(record.origin) == Trust::kNone ? 0 : only(group.self());
-    return is_new(record, opening) || group.is_majority(opening.keeping | own);
+    const bool keeps = group.trust_for(record.origin) != Trust::kNone &&
+                       !table.may_have_expired(record.id, record.origin.request.created_wall,
+                                               expiry_of(record.origin, record.progress));
+    return is_new(record, opening) || group.is_majority(opening.keeping | (keeps ? only(group.self()) : 0));
   }
 
   void advance_openings() {
@@ -484,7 +486,7 @@ bool Replica::has_room_for(OwnerId owner) const { return parts_->table.budget().
 Micros Replica::wall() const { return parts_->group.wall(); }
 
 bool Replica::has_passed(Micros wall_time) const {
-  const Micros reached = parts_->group.majority_wall();
+  const Micros reached = parts_->group.time().confirmed_wall();
   return reached != 0 && reached >= wall_time;
 }
 

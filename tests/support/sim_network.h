@@ -78,6 +78,7 @@ class SimLane final : public Transport, public Clock {
   Micros next_turn_ = kNever;
   Micros last_turn_ = 0;
   Micros wall_skew_ = 0;
+  Micros jumped_ = 0;
   bool paused_ = false;
 };
 
@@ -193,6 +194,13 @@ class SimNetwork {
   void set_wall_skew(NodeId node, Micros skew) {
     for_lanes_of(node, [skew](SimLane& lane) { lane.wall_skew_ = skew; });
   }
+  // Both of its clocks go ahead at once, which to the node is like a pause.
+  void jump_clocks(NodeId node, Micros by) {
+    for_lanes_of(node, [by](SimLane& lane) {
+      lane.jumped_ += by;
+      lane.wake();
+    });
+  }
 
  private:
   friend class SimLane;
@@ -256,7 +264,7 @@ class SimNetwork {
     turn_inbox_.clear();
     Micros wake = kNever;
     for (Actor* actor : lane.actors_) wake = std::min(wake, actor->poll());
-    schedule_turn(lane, wake);
+    schedule_turn(lane, wake == kNever ? kNever : wake - lane.jumped_);
   }
 
   // Links are made in pairs.
@@ -374,8 +382,8 @@ inline void SimLane::wake() { network_.schedule_turn(*this, network_.now_); }
 inline void SimLane::send_bytes(Address to, MessageKind kind, ByteView body) {
   network_.send(*this, to, kind, body);
 }
-inline Micros SimLane::now() const { return network_.now_; }
-inline Micros SimLane::wall() const { return SimNetwork::kWallAtStart + network_.now_ + wall_skew_; }
+inline Micros SimLane::now() const { return network_.now_ + jumped_; }
+inline Micros SimLane::wall() const { return SimNetwork::kWallAtStart + now() + wall_skew_; }
 
 // Stands in for the far end of a protocol: keeps every message that its lane receives.
 class Mailbox final : public Actor {

@@ -214,7 +214,8 @@ TEST(Recovery, AWorkerThatTheProposerCannotReachGetsPartsThoughEachCoordinatorMi
   for (const char* name : {"c1", "c2"}) group.network.cut(node_id_of(name), node_id_of(holders[1]));
   restart(group, holders[0]);
   group.network.run_for(15 * kSecond);
-  for (const char* name : {"c0", "c1", "c2"}) EXPECT_EQ(group.membership(name).missing_coverage(), "") << name;
+  for (const char* name : {"c0", "c1", "c2"})
+    EXPECT_EQ(group.membership(name).missing_coverage(), "") << name;
 }
 
 TEST(Recovery, ACoordinatorThatJoinsTwoOthersIsNotSafeToStop) {

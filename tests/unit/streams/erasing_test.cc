@@ -339,9 +339,9 @@ TEST_F(Erasing, ADenialAndAnAcknowledgementNeverBothSucceed) {
 TEST_F(Erasing, HoldsEvenIfTheMemberAskedThinksThatItHasExpired) {
   finish();
   wait();
-  // c sees only one of the two fast clocks, so its time stays behind.
-  network_.set_wall_skew(a_.node, 20 * kSecond);
-  network_.set_wall_skew(b_.node, 20 * kSecond);
+  // c sees only one of the two fast clocks, which is too far off to agree with, so its time stays behind.
+  network_.set_wall_skew(a_.node, 40 * kSecond);
+  network_.set_wall_skew(b_.node, 40 * kSecond);
   network_.cut(a_.node, c_.node);
   wait(kRetention - 15 * kSecond);
   ASSERT_TRUE(c_->holds(kId));

@@ -1,0 +1,117 @@
+#include "unit/streams/group_fixture.h"
+
+namespace moehub {
+namespace {
+
+// The group's time is unknown, falls back, or rests on one member's clock.
+class DoubtedTime : public GroupFixture {
+ protected:
+  static constexpr Micros kRetention = 5 * kSecond;
+  static constexpr Micros kHour = 3600 * kSecond;
+
+  DoubtedTime() : GroupFixture({.retention = kRetention}) {}
+
+  void finish_a_stream() {
+    create(a_);
+    drive(a_, kMaxTokens);
+    a_->close(kId);
+    wait(kSecond / 2);
+  }
+  Micros true_wall() const { return SimNetwork::kWallAtStart + network_.now(); }
+  void expect_c_to_stay_on_time() {
+    for (int turn = 0; turn < 300; ++turn) {
+      ASSERT_FALSE(c_->has_passed(true_wall() + 3 * kSecond));
+      wait(10 * kMillisecond);
+    }
+  }
+  // It expires at the others while c_, whose clock is slow, is down.
+  void expire_without_c(Micros slow_by) {
+    network_.set_wall_skew(c_.node, -slow_by);
+    finish_a_stream();
+    c_.crash();
+    wait(kRetention + kSecond);
+    ASSERT_EQ(open(a_), OpenFailure::kNoSuchStream);
+    b_.crash();
+  }
+};
+
+TEST_F(DoubtedTime, ClocksThatJumpAtOneMemberPassNoDeadlineThere) {
+  network_.jump_clocks(c_.node, 2 * kHour);
+  expect_c_to_stay_on_time();
+  wait();
+  EXPECT_TRUE(c_->has_passed(true_wall() - kSecond));
+}
+
+TEST_F(DoubtedTime, NorWhileItIsCutOffOrAPeerIsDown) {
+  network_.isolate(c_.node);
+  b_.crash();
+  network_.jump_clocks(c_.node, 2 * kHour);
+  expect_c_to_stay_on_time();
+  network_.heal();
+  expect_c_to_stay_on_time();
+}
+
+TEST_F(DoubtedTime, AMemberWhoseClocksJumpKeepsItsCopies) {
+  b_.crash();
+  finish_a_stream();
+  network_.jump_clocks(c_.node, 2 * kHour);
+  wait(kSecond);
+  EXPECT_EQ(stored_lengths(c_.disk)[kId], kMaxTokens);
+}
+
+TEST_F(DoubtedTime, APauseCountsOnceAPeerRemembersTheSameTime) {
+  network_.set_wall_skew(b_.node, -kHour);
+  wait();
+  a_.crash();
+  network_.pause(c_.node);
+  wait(60 * kSecond);
+  network_.resume(c_.node);
+  wait(kSecond);
+  EXPECT_TRUE(c_->has_passed(true_wall() - kSecond));
+}
+
+TEST_F(DoubtedTime, AnExpiredStreamStaysGoneWhenTheTimeFallsBack) {
+  expire_without_c(25 * kSecond);
+  c_.start();
+  wait(4 * kSecond);
+  EXPECT_EQ(open(a_), OpenFailure::kNoSuchStream);
+  EXPECT_NE(open(c_), std::nullopt);
+}
+
+TEST_F(DoubtedTime, AnExpiredStreamIsNotServedWhileTheTimeIsUnknown) {
+  expire_without_c(3 * kHour);
+  restart(a_);
+  c_.start();
+  wait();
+  ASSERT_TRUE(a_->health().time_unknown);
+  EXPECT_NE(open(a_), std::nullopt);
+  EXPECT_NE(open(c_), std::nullopt);
+}
+
+TEST_F(DoubtedTime, NorIsOneWhoseErasureHasLapsed) {
+  network_.set_wall_skew(c_.node, -3 * kHour);
+  finish_a_stream();
+  c_.crash();
+  wait(kHour + 100 * kSecond);
+  b_.crash();
+  restart(a_);
+  c_.start();
+  wait();
+  ASSERT_TRUE(a_->health().time_unknown);
+  EXPECT_NE(open(a_), std::nullopt);
+  EXPECT_NE(open(c_), std::nullopt);
+}
+
+TEST_F(DoubtedTime, AStreamThatNoClockHasOutlivedIsServedWhileTheTimeIsUnknown) {
+  network_.set_wall_skew(c_.node, -3 * kHour);
+  finish_a_stream();
+  for (const auto& member : members_) member->crash();
+  a_.start();
+  c_.start();
+  wait();
+  ASSERT_TRUE(a_->health().time_unknown);
+  EXPECT_EQ(open(a_), std::nullopt);
+}
+
+}  // namespace
+}  // namespace moehub
