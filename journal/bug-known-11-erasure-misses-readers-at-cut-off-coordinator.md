@@ -1,15 +1,20 @@
-# An erasure does not stop a reader that is behind at a cut-off coordinator
+# An erasure did not stop a reader that was behind at a cut-off coordinator
 
-Rank 2, open.
+Rank 2, fixed.
 
-It was a known limit. A reader that opened a stream before its `DELETE`, and has not yet taken all that its coordinator
-holds, still gets the rest if that coordinator is cut off from the others.
+It was a known limit. A reader that opened a stream before its `DELETE`, and had not yet taken all that its coordinator
+held, still got the rest if that coordinator was cut off from the others.
 
-An erasure needs only a majority, and cannot reach the member that is outside it. New reads there are refused, and a
-reader at a connected coordinator [is cut off](bug-slow-reader-keeps-erased-stream.md).
+**Cause.** The API lane asked only its own coordinator which streams were erased, and took silence for "none".
 
-The only sound cure is a lease: a coordinator would send nothing without fresh word from a majority, and each `DELETE`
-would wait out the lease of any absent member. That would break off whole, saved answers whenever a majority is away,
-for a reader who was entitled to them when it asked. It was not tried.
+**Fix.** It asks every coordinator of the group, and sends a reader that is behind nothing more unless a majority has said
+within 1.5 s that the stream is kept. The connection pauses even in the middle of a large piece. A 404 takes a majority
+too. This covers a gateway that is cut off as well.
 
-Test: `test_a_reader_that_is_behind_at_a_cut_off_coordinator_gets_no_more`, which is expected to fail.
+It was thought that each `DELETE` would have to wait out this lease. It need not, since a reader at a connected
+coordinator [is also cut off a moment later](bug-slow-reader-keeps-erased-stream.md), and not at once.
+
+**Cost.** Without a majority, a reader that is behind pauses like any other, and gets a resumable `stalled` after 30 s.
+
+**Tests.** `test_a_reader_that_is_behind_at_a_cut_off_coordinator_gets_no_more` and
+`test_a_reader_that_is_behind_gets_the_rest_when_the_majority_is_back`.

@@ -120,6 +120,7 @@ class Merger {
     return began_ ? index > speaking_ || client_->backed_up() : !parts_[index].stream_id.empty();
   }
   bool closed() const { return ended_ || client_->closed(); }
+  HttpExchange& client() const { return *client_; }
   void abort() {
     client_->abort();
     end();
@@ -251,6 +252,12 @@ class ChoiceExchange final : public HttpExchange {
   void begin_events(const HttpHeaders& headers) override { merger_->begin_events(index_, headers); }
   void write(std::string_view events, bool last) override { merger_->write(index_, events, last); }
   void abort() override { merger_->abort(); }
+  // Otherwise this choice is only waiting for the others, whose errors must get through.
+  std::shared_ptr<void> pause() override {
+    return merger_->client().backed_up() ? merger_->client().pause() : nullptr;
+  }
+  Micros waited() const override { return merger_->client().waited(); }
+  bool may_have_left() const override { return closed() || merger_->client().may_have_left(); }
   bool backed_up() const override { return merger_->backed_up(index_); }
   bool closed() const override { return merger_->closed(); }
   void watch(std::function<void()> on_change) override { merger_->watch(index_, std::move(on_change)); }

@@ -7,6 +7,11 @@
 #include "api/server.h"
 
 namespace moehub {
+namespace {
+
+constexpr Micros kLongestWaitOfADeclaration = 5 * kSecond;
+
+}  // namespace
 
 nlohmann::json ApiServer::model_object() const {
   return {{"id", front_->options.model.name},
@@ -95,6 +100,9 @@ template <AdminAction action>
 ApiResult<> ApiServer::administer(Call& call) {
   spdlog::info("admin request {} from key {}", json_text(call.request.path),
                json_text(call.caller->holder().name));
+  // Other commands are harmless when late, or must have a ticket.
+  if (action == AdminAction::kDeclareLost && call.exchange->waited() > kLongestWaitOfADeclaration)
+    return refuse(503, "unavailable", "this node was frozen while it held the command; give it again");
   admin_queries_[++last_query_] = call.exchange;
   transport_.send(control_lane(), AdminCommand{last_query_, action, call.name, call.key,
                                                std::string(call.request.parameter("ticket").value_or(""))});

@@ -27,7 +27,8 @@ struct HttpLimits {
             .keep_alive_period = settings.keep_alive,
             .longest_hold = settings.smoothing,
             .stall_timeout = settings.stall_timeout,
-            .reader_grace = settings.reader_grace};
+            .reader_grace = settings.reader_grace,
+            .deadline = settings.deadline};
   }
 
   size_t body_bytes = size_t{Settings().max_body_kib}
@@ -43,6 +44,7 @@ struct HttpLimits {
   Micros longest_hold = Settings().smoothing;
   Micros stall_timeout = Settings().stall_timeout;
   Micros reader_grace = Settings().reader_grace;
+  Micros deadline = Settings().deadline;
 };
 
 struct ListenOptions {

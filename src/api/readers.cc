@@ -4,7 +4,6 @@
 
 #include "base/probe.h"
 #include "protocol/backlog.h"
-#include "protocol/erasure_watch.h"
 
 namespace moehub {
 namespace {
@@ -13,6 +12,11 @@ namespace {
 constexpr uint8_t kMostTimesAskedAgain = 3;
 // A revocation or an erasure reaches every reader within a second.
 constexpr Micros kLongestSweepPeriod = 250 * kMillisecond;
+// So long after an erasure, even a lane that cannot hear of it has stopped sending.
+constexpr Micros kLease = 6 * kLongestSweepPeriod;
+constexpr Micros kShortestFreeze = 4 * kLongestSweepPeriod;
+// An erasure outlasts its stream's copies by more than this.
+constexpr Micros kLongestHoldUp = 9 * kSecond;
 constexpr size_t kBytesThatASocketTakes = 64 << 10;
 
 bool shows_a_stream(const Reading& reading) {
@@ -69,15 +73,49 @@ Readers::Readers(Front& front, const Clock& clock, Transport& transport, Offload
       relay_(front.options.groups, clock, outbox_, *this, clock.wall() ^ transport.self().bits) {}
 
 std::pair<ReaderId, Readers::Entry&> Readers::add(Reading&& reading) {
+  note_freeze();
   const ReaderId id = ++last_id_;
+  const Micros held_up =
+      reading.exchange->waited() + (reading.submitted_at == 0 ? 0 : awake_at_ - reading.submitted_at);
   reading.exchange->watch([this, id] { update(id, [](Entry&) {}); });
   Entry& entry = *entries_.emplace(id, std::make_unique<Entry>(std::move(reading), front_)).first->second;
+  entry.held_up = held_up;
+  entry.vouched_at = awake_at_;
   make_due(id, entry);
   return {id, entry};
 }
 
+// Call before anything is sent, since each message is dated as it leaves.
+void Readers::note_freeze() {
+  const Micros now = clock_.now();
+  const Micros frozen = now - std::exchange(awake_at_, now);
+  if (frozen < kShortestFreeze) return;
+  for (auto& [id, entry] : entries_) {
+    entry->held_up += frozen;
+    refuse_if_stale(id, *entry);
+  }
+}
+
+// Its client may have tried again elsewhere, and that stream may since have ended and been forgotten. One
+// that began meanwhile is remembered until after its deadline.
+bool Readers::refuse_if_stale(ReaderId id, Entry& entry) {
+  if (!entry.may_go_stale || entry.held_up <= kLongestHoldUp) return false;
+  const Reading& reading = entry.reader.reading();
+  const bool is_wanted = reading.submitted_at == 0 || !reading.exchange->may_have_left();
+  if (is_wanted && entry.held_up <= front_.options.listen.limits.deadline + kLongestHoldUp) return false;
+  MOEHUB_PROBE("api.held_up_for_too_long");
+  relay_.detach(id);
+  entry.attached = entry.may_go_stale = false;
+  entry.choice.reset();
+  entry.reader.fail(interruption(entry.reader, "this node was frozen while it held the request"));
+  make_due(id, entry);
+  return true;
+}
+
 void Readers::submit(Reading reading, Submission submission, std::shared_ptr<Siblings> siblings) {
   const auto [id, entry] = add(std::move(reading));
+  entry.may_go_stale = submission.idempotent;
+  if (refuse_if_stale(id, entry)) return;
   if (!siblings) return send_submission(id, entry, std::move(submission));
   entry.siblings = std::move(siblings);
   entry.siblings->all.push_back(id);
@@ -179,13 +217,14 @@ void Readers::attach(Reading reading, bool after_cancel) {
 void Readers::cancel(Reading reading) {
   const auto [id, entry] = add(std::move(reading));
   const Reading& added = entry.reader.reading();
-  entry.cancelling = true;
-  relay_.begin(Cancel{id, added.id, added.caller->owner()});
+  entry.cancelling = entry.may_go_stale = true;
+  if (!refuse_if_stale(id, entry)) relay_.begin(Cancel{id, added.id, added.caller->owner()});
 }
 
 void Readers::erase(Reading reading, OwnerId owner, bool all) {
   const auto [id, entry] = add(std::move(reading));
-  relay_.begin(Erase{id, entry.reader.reading().id, owner, all});
+  entry.may_go_stale = true;
+  if (!refuse_if_stale(id, entry)) relay_.begin(Erase{id, entry.reader.reading().id, owner, all});
 }
 
 void Readers::respond(Reading reading, const HttpResponse& response) {
@@ -209,18 +248,20 @@ void Readers::fail_all(const std::string& message) {
 }
 
 void Readers::on_message(const Envelope& envelope) {
+  if (envelope.kind != Delivered::kKind) note_freeze();
   relay_.on_message(envelope);
-  envelope.handle<FoundErased>([this](const FoundErased& found) {
-    const std::set<StreamId> erased(found.ids.begin(), found.ids.end());
+  envelope.handle<FoundErased>([&](const FoundErased& found) {
+    const std::set<StreamId> erased = erasure_watch_.on_answer(envelope.from.node(), found);
+    if (erased.empty()) return;
     for (auto& [id, entry] : entries_) {
       if (!shows_a_stream(entry->reader.reading()) || !erased.contains(entry->reader.reading().id)) continue;
-      entry->reader.cut_off(unknown_stream());
-      make_due(id, *entry);
+      cut_off(id, *entry, unknown_stream());
     }
   });
 }
 
 void Readers::on_link_down(Address peer) {
+  note_freeze();
   outbox_.on_link_down(peer);
   relay_.on_link_down(peer);
 }
@@ -252,6 +293,8 @@ void Readers::on_opened(Opened opened) {
   update(opened.reader, [&](Entry& entry) {
     entry.unconfirmed.reset();
     entry.may_be_saved = true;
+    entry.may_go_stale = false;
+    entry.vouched_at = awake_at_;
     const ReaderId id = opened.reader;
     const bool has_begun = opened.saved_tokens > 0 || opened.ended;
     entry.reader.on_opened(std::move(opened), clock_.now());
@@ -260,12 +303,17 @@ void Readers::on_opened(Opened opened) {
 }
 
 void Readers::on_delivered(const Delivered& delivered) {
-  update(delivered.reader, [&](Entry& entry) { entry.reader.on_delivered(delivered, clock_.now()); });
+  update(delivered.reader, [&](Entry& entry) {
+    entry.vouched_at = clock_.now();
+    entry.reader.on_delivered(delivered, entry.vouched_at);
+  });
 }
 
 void Readers::on_ended(const Ended& ended) {
   update(ended.reader, [&](Entry& entry) {
-    entry.attached = false;
+    entry.attached = entry.may_go_stale = false;
+    entry.has_ending = true;
+    entry.vouched_at = awake_at_;
     Reading& reading = entry.reader.reading();
     if (entry.siblings && is_complete(ended.finish)) on_choice_ended(ended.reader, entry);
     if (!is_complete(ended.finish)) fail_unopened_choices(entry, error_of(ended.finish, reading.id));
@@ -293,12 +341,12 @@ void Readers::on_refused(const Refused& refused) {
     const bool may_lack_room = refused.why == Refusal::kOverloaded || refused.why == Refusal::kOutcomeUnknown;
     entry.may_be_saved |= refused.why == Refusal::kOutcomeUnknown;
     if (entry.choice && may_lack_room && wait_for_siblings(refused.reader, entry)) return;
-    entry.attached = false;
+    entry.attached = entry.may_go_stale = false;
     entry.interrupted = entry.may_be_saved && refused.why != Refusal::kNotFound &&
                         refused.why != Refusal::kWrongModel && !entry.unconfirmed;
     fail_unopened_choices(entry, error_of(refused, entry.reader));
     if (refused.why == Refusal::kNotFound && entry.reader.opened())
-      return entry.reader.cut_off(unknown_stream());
+      return cut_off(refused.reader, entry, unknown_stream());
     fail(entry, error_of(refused, entry.reader));
   });
 }
@@ -320,6 +368,7 @@ void Readers::fail(Entry& entry, ApiError error) {
 
 // The relay goes last, because advancing may give it a reader to watch over.
 Micros Readers::poll() {
+  note_freeze();
   const Micros readers_due = advance_readers();
   const Micros relay_due = relay_.poll();
   const Micros outbox_due = outbox_.send_waiting() ? clock_.now() + kLookForRoomInterval : kNever;
@@ -368,6 +417,7 @@ void Readers::advance(ReaderId id, Entry& entry, Micros now) {
   const bool needs_slot = reading.slot_outlasts_client && (entry.attached || entry.interrupted) &&
                           !poll_is_over && !reading.caller->revoked();
   const bool flushed = !reading.exchange->backed_up();
+  if (flushed) entry.pause.reset();
   keeping_slots_ -= std::exchange(entry.keeps_slot, needs_slot && flushed);
   keeping_slots_ += entry.keeps_slot;
   if (needs_slot) return;
@@ -424,37 +474,50 @@ void Readers::sweep(Micros now) {
   const Micros period = std::min(keep_alive / 10, kLongestSweepPeriod);
   next_sweep_ = now + period;
   front_.keyring->refresh();
-  std::set<StreamId> unwatched;
+  std::set<StreamId> held;
   for (auto& [id, entry] : entries_) {
     ClientReader& reader = entry->reader;
     reader.send_comment_if_quiet_since(now - keep_alive + period, now);
     // Only the last reader of an exchange hears when that has been sent.
     if (reader.answered()) make_due(id, *entry);
     if (entry->keeps_slot && std::exchange(entry->interrupted, false)) watch_for_end(id, *entry);
-    if (shows_a_stream(reader.reading()) && !entry->attached) unwatched.insert(reader.reading().id);
+    if (shows_a_stream(reader.reading()) &&
+        (!entry->attached || entry->pause || reader.reading().exchange->backed_up())) {
+      held.insert(reader.reading().id);
+      pause_unless_kept(id, *entry, now);
+    }
     if (!reader.reading().caller->revoked()) continue;
-    reader.cut_off({.status = 401,
-                    .code = "invalid_api_key",
-                    .message = "the API key has been revoked",
-                    .resumable = true});
-    make_due(id, *entry);
+    cut_off(id, *entry,
+            {.status = 401,
+             .code = "invalid_api_key",
+             .message = "the API key has been revoked",
+             .resumable = true});
   }
-  if (!unwatched.empty()) ask_which_erased(unwatched);
+  erasure_watch_.ask_about(held, relay_.table(), now);
 }
 
-void Readers::ask_which_erased(const std::set<StreamId>& ids) {
-  const GroupTable& table = relay_.table();
-  std::map<GroupId, AskWhichErased> asks;
-  for (const StreamId& id : ids) asks[id.group()].ids.push_back(id);
-  for (const auto& [group, ask] : asks) {
-    if (group == table.home && !table.gateway) {
-      transport_.send(Address::of(transport_.self().node()), ask);
-    } else if (const auto news = std::ranges::find(table.groups, group, &GroupNews::group);
-               news != table.groups.end()) {
-      for (const CoordinatorLoad& coordinator : news->coordinators)
-        transport_.send(Address::of(coordinator.node), ask);
-    }
+void Readers::pause_unless_kept(ReaderId id, Entry& entry, Micros now) {
+  const Reading& reading = entry.reader.reading();
+  if (entry.is_cut_off || now - std::max(entry.vouched_at, erasure_watch_.kept_at(reading.id)) <= kLease)
+    return entry.pause.reset();
+  if (entry.pause) {
+    if (!entry.interrupted && now - entry.paused_at < front_.options.listen.limits.stall_timeout) return;
+    return cut_off(id, entry,
+                   resumable_error(entry.interrupted ? "unavailable" : "stalled",
+                                   "no majority of coordinators can say that this stream is still kept"));
   }
+  // A client that has had every token is waiting only for an error.
+  if (!entry.has_ending && !reading.exchange->backed_up()) return;
+  entry.pause = reading.exchange->pause();
+  entry.paused_at = now;
+  if (entry.pause) MOEHUB_PROBE("api.reader_paused");
+}
+
+void Readers::cut_off(ReaderId id, Entry& entry, ApiError error) {
+  entry.reader.cut_off(std::move(error));
+  entry.is_cut_off = true;
+  entry.pause.reset();
+  make_due(id, entry);
 }
 
 }  // namespace moehub

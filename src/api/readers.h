@@ -12,6 +12,7 @@
 
 #include "api/choice_line.h"
 #include "api/choice_turns.h"
+#include "api/erasure_watch.h"
 #include "api/offload.h"
 #include "api/outbox.h"
 #include "api/reader.h"
@@ -75,6 +76,15 @@ class Readers final : public Actor, private RelayListener {
     std::unique_ptr<Submission> choice;
     uint32_t steps_when_asked = 0;
     bool for_later = false;  // as in Submit
+    // Its order is for an id that can be used again, and has not been carried out.
+    bool may_go_stale = false;
+    Micros held_up = 0;  // by this node, which was frozen
+    // When a coordinator last gave it some of the stream. Longer ago, sending more takes a majority's word.
+    Micros vouched_at = 0;
+    bool has_ending = false;
+    std::shared_ptr<void> pause;
+    Micros paused_at = kNever;
+    bool is_cut_off = false;
     bool due = false;
     Micros alarm_at = kNever;
   };
@@ -106,7 +116,10 @@ class Readers final : public Actor, private RelayListener {
   void set_alarm(ReaderId id, Entry& entry);
   void ring_alarms(Micros now);
   void sweep(Micros now);
-  void ask_which_erased(const std::set<StreamId>& ids);
+  void pause_unless_kept(ReaderId id, Entry& entry, Micros now);
+  void cut_off(ReaderId id, Entry& entry, ApiError error);
+  void note_freeze();
+  bool refuse_if_stale(ReaderId id, Entry& entry);
   void report_open_answers();
 
   Front& front_;
@@ -115,6 +128,7 @@ class Readers final : public Actor, private RelayListener {
   const Offload offload_;
   Outbox outbox_;
   Relay relay_;
+  ErasureWatch erasure_watch_{transport_};
   // An entry stays until the kernel has taken its whole answer.
   // Flat, because every token looks here. Entries stay in place, since advancing one may add another.
   boost::unordered_flat_map<ReaderId, std::unique_ptr<Entry>> entries_;
@@ -128,6 +142,7 @@ class Readers final : public Actor, private RelayListener {
   size_t keeping_slots_ = 0;
   bool answers_open_ = false;
   Micros next_sweep_ = 0;
+  Micros awake_at_ = 0;
   std::string scratch_;
 };
 

@@ -45,9 +45,15 @@ Coordinator::Coordinator(const ClusterConfig& config, const ModelConfig& model, 
 
 void Coordinator::on_message(const Envelope& envelope) {
   streams_.on_message(envelope);
-  envelope.handle<AskWhichErased>([&](AskWhichErased& ask) {
-    std::erase_if(ask.ids, [this](const StreamId& id) { return !streams_.replica().is_erased(id); });
-    if (!ask.ids.empty()) transport_.send(envelope.from, FoundErased{std::move(ask.ids)});
+  envelope.handle<AskWhichErased>([&](const AskWhichErased& ask) {
+    const Replica& replica = streams_.replica();
+    if (replica.health().catching_up) return;
+    FoundErased answer{.asked_at = ask.asked_at};
+    for (const StreamId& id : ask.ids) {
+      if (replica.is_erased_on_disk(id)) answer.ids.push_back(id);
+      if (!replica.is_erased(id)) answer.kept.push_back(id);
+    }
+    transport_.send(envelope.from, answer);
   });
   envelope.handle<AdminCommand>([&](const AdminCommand& command) {
     if (const auto reply = answer_about_loss(command, streams_.options().members, streams_.replica()))

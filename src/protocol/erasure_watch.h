@@ -1,7 +1,7 @@
 #pragma once
 
-// A client can be far behind its API lane, which then holds an ended stream that the control lane has let go
-// of. The lane asks about such streams a few times a second.
+// A client can be far behind its API lane, which then holds tokens that the control lane has let go of. The
+// lane asks the group's coordinators about such streams a few times a second.
 
 #include <vector>
 
@@ -12,12 +12,15 @@ namespace moehub {
 struct AskWhichErased {
   static constexpr MessageKind kKind = 0x0430;
   std::vector<StreamId> ids;
+  Micros asked_at = 0;
 };
 
-// Sent only if there are any.
+// An id whose erasure is still on its way to the sender's disk is in neither list.
 struct FoundErased {
   static constexpr MessageKind kKind = 0x0431;
   std::vector<StreamId> ids;
+  std::vector<StreamId> kept;
+  Micros asked_at = 0;
 };
 
 }  // namespace moehub

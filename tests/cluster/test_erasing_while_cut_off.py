@@ -1,14 +1,13 @@
-"""An erasure cannot reach a coordinator that is cut off."""
+"""An erasure cannot reach a coordinator that is cut off, so that holds back what it has."""
 
 import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from harness import wait_until
 from test_bounds import SCORED, rest_of, send, status_of
 
 
-@pytest.mark.xfail(reason="a coordinator without a majority goes on sending what it already has", strict=True)
 def test_a_reader_that_is_behind_at_a_cut_off_coordinator_gets_no_more(start_cluster):
     cluster = start_cluster("--keys", workers=2)
     cut_off, *others = cluster.coordinators
@@ -27,3 +26,22 @@ def test_a_reader_that_is_behind_at_a_cut_off_coordinator_gets_no_more(start_clu
         cut_off.wake()
         wait_until(lambda: not cut_off.healthy(), "it to notice")
         assert len(rest_of(client)) < 1 << 20
+
+
+def test_a_reader_that_is_behind_gets_the_rest_when_the_majority_is_back(start_cluster):
+    cluster = start_cluster("--keys", workers=2)
+    node, *others = cluster.coordinators
+    path = f"/v1/streams/{node.post('/v1/responses', SCORED).stream_id}"
+    with contextlib.ExitStack() as sockets:
+        whole, paused = (send(sockets, node, cluster.api_key, "GET", path) for _ in range(2))
+        assert status_of(whole) == status_of(paused) == 200
+        expected = len(rest_of(whole))
+        for peer in others:
+            peer.freeze()
+        time.sleep(2)
+        with ThreadPoolExecutor(1) as pool:
+            rest = pool.submit(rest_of, paused)
+            time.sleep(0.5)
+            for peer in others:
+                peer.wake()
+            assert len(rest.result()) > 0.99 * expected > 1 << 20

@@ -1,5 +1,7 @@
 """A frozen coordinator wakes to requests and commands that others have long since carried out."""
 
+import http.client
+import json
 import socket
 import time
 import urllib.parse
@@ -87,3 +89,33 @@ def test_an_unknown_id_gives_404_while_a_coordinator_is_away(start_cluster):
     cluster.coordinators[0].kill()
     for node in cluster.serving():
         assert node.resume("0" * 31 + "1").status == node.cancel("0" * 31 + "2").status == 404
+
+
+def send_unread(node, path, body="", headers=""):
+    address = urllib.parse.urlsplit(node.url)
+    client = socket.create_connection((address.hostname, address.port))
+    head = f"Host: {address.netloc}\r\nContent-Type: application/json\r\nContent-Length: {len(body)}"
+    client.sendall(f"POST {path} HTTP/1.1\r\n{head}\r\n{headers}\r\n{body}".encode())
+    return client
+
+
+def test_requests_that_waited_in_a_frozen_coordinators_sockets_do_nothing(start_cluster):
+    settings = ["deadline_s=1", "retention_s=0.5", "queue_timeout_s=1", "max_clock_skew_s=2"]
+    cluster = start_cluster(workers=2, set=settings)
+    frozen, other, _ = cluster.coordinators
+    cluster.wait_calm()
+    body = completion(1, max_tokens=2)
+    frozen.freeze()
+    with (
+        send_unread(frozen, "/v1/completions", json.dumps(body), "Idempotency-Key: k\r\n") as request,
+        send_unread(frozen, f"/admin/nodes/{other.name}/lost") as declaration,
+    ):
+        other.stream(body, headers={"Idempotency-Key": "k"}).read()
+        # The key is forgotten after the sum of those settings, and 9 s more.
+        time.sleep(14)
+        frozen.wake()
+        for client in (request, declaration):
+            answer = http.client.HTTPResponse(client)
+            answer.begin()
+            assert answer.status == 503
+            assert "was frozen" in answer.read().decode()

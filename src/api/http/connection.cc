@@ -1,5 +1,7 @@
 #include "api/http/connection.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -32,6 +34,8 @@ using boost::system::error_code;
 constexpr size_t kReadBytes = 8 << 10;
 // Longer bodies leave some of the room, so that uploads cannot shut out ordinary prompts.
 constexpr size_t kShortBody = 64 << 10;
+// Asio's own choice.
+constexpr size_t kWriteBytes = 64 << 10;
 // Twice a turn of events.
 constexpr size_t kKeptBufferBytes = 64 << 10;
 // Closing with unread input resets the connection, and the client would lose our last response.
@@ -81,7 +85,9 @@ class Connection final : public std::enable_shared_from_this<Connection> {
   class Exchange final : public HttpExchange {
    public:
     explicit Exchange(std::shared_ptr<Connection> connection)
-        : connection_(std::move(connection)), number_(connection_->answers_sent_) {}
+        : connection_(std::move(connection)),
+          number_(connection_->answers_sent_),
+          waited_(connection_->waited_) {}
 
     void respond(const HttpResponse& response) override {
       if (is_open()) connection_->respond(response);
@@ -97,6 +103,12 @@ class Connection final : public std::enable_shared_from_this<Connection> {
       connection_->on_change_ = nullptr;
       connection_->close();
     }
+    std::shared_ptr<void> pause() override {
+      if (closed()) return nullptr;
+      ++connection_->pauses_;
+      return {connection_.get(), [connection = connection_](void*) { connection->resume(); }};
+    }
+    Micros waited() const override { return waited_; }
     bool backed_up() const override { return !closed() && connection_->backed_up(); }
     bool closed() const override { return connection_->answers_sent_ != number_ || connection_->closed(); }
     bool may_have_left() const override {
@@ -113,6 +125,7 @@ class Connection final : public std::enable_shared_from_this<Connection> {
 
     const std::shared_ptr<Connection> connection_;
     const uint64_t number_;
+    const Micros waited_;
   };
 
   void respond(const HttpResponse& response) {
@@ -228,7 +241,16 @@ class Connection final : public std::enable_shared_from_this<Connection> {
     return bytes <= kShortBody ? body_room_->try_resize(bytes) : body_room_->try_resize_large(bytes);
   }
 
+  // Call at both ends of a request, since the rest of a long one arrives only once its start has been read.
+  void note_wait() {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    if (getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0)
+      waited_ = std::max(waited_, Micros{info.tcpi_last_data_recv} * kMillisecond);
+  }
+
   void hand_over() {
+    note_wait();
     keep_alive_ = keep_alive_ && parser_->is_done();
     request_.body = std::move(parser_->get().body());
     request_.body_room = std::move(body_room_);
@@ -242,6 +264,8 @@ class Connection final : public std::enable_shared_from_this<Connection> {
     parser_->body_limit(site_->limits.body_bytes);
     request_ = {};
     head_only_ = in_events_ = false;
+    waited_ = 0;
+    note_wait();
     expire_in(site_->limits.request_timeout);
   }
 
@@ -354,18 +378,36 @@ class Connection final : public std::enable_shared_from_this<Connection> {
   void send() {
     if (closed()) unsent_.clear();
     if (backed_up() || unsent_.empty()) return;
-    if (!tls_ && unsent_.size() <= kKeptBufferBytes) {
+    if (!tls_ && pauses_ == 0 && unsent_.size() <= kKeptBufferBytes) {
       error_code ignored;
       unsent_.erase(0, socket_.write_some(asio::buffer(unsent_), ignored));
       if (unsent_.empty()) return;
     }
     sending_.swap(unsent_);
-    auto on_sent = [self = shared_from_this()](error_code error, size_t) {
-      if (error) self->close();
-      self->on_sent();
+    send_from(0);
+  }
+
+  void send_from(size_t offset) {
+    if (pauses_ > 0) {
+      paused_at_ = offset;
+      return;
+    }
+    const auto next_bytes = [this](error_code error, size_t) {
+      return error || pauses_ > 0 ? 0 : kWriteBytes;
     };
-    if (tls_) return asio::async_write(*tls_, asio::buffer(sending_), std::move(on_sent));
-    asio::async_write(socket_, asio::buffer(sending_), std::move(on_sent));
+    auto on_sent = [self = shared_from_this(), offset](error_code error, size_t size) {
+      if (error) self->close();
+      if (self->closed() || offset + size == self->sending_.size()) return self->on_sent();
+      self->send_from(offset + size);
+    };
+    const auto rest = asio::buffer(sending_) + offset;
+    if (tls_) return asio::async_write(*tls_, rest, next_bytes, std::move(on_sent));
+    asio::async_write(socket_, rest, next_bytes, std::move(on_sent));
+  }
+
+  void resume() {
+    if (--pauses_ > 0) return;
+    if (const auto offset = std::exchange(paused_at_, std::nullopt); offset && !closed()) send_from(*offset);
   }
 
   void on_sent() {
@@ -437,6 +479,7 @@ class Connection final : public std::enable_shared_from_this<Connection> {
   std::optional<http::request_parser<GrowingBody>> parser_;  // while a request is arriving
   std::shared_ptr<RoomShare> body_room_;                     // likewise
   HttpRequest request_;
+  Micros waited_ = 0;
   HttpHeaders cors_;
   bool keep_alive_ = false;
   bool chunked_ = true;
@@ -445,6 +488,8 @@ class Connection final : public std::enable_shared_from_this<Connection> {
 
   std::string unsent_;
   std::string sending_;  // in an asynchronous write
+  uint32_t pauses_ = 0;
+  std::optional<size_t> paused_at_;  // where that write has stopped
   std::function<void()> on_change_;
   uint64_t answers_sent_ = 0;
 };

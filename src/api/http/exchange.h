@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/ids.h"
 
 namespace moehub {
@@ -52,6 +53,8 @@ class HttpExchange {
   virtual void write(std::string_view events, bool last) = 0;
   // Breaks the connection, and drops what the kernel has not yet taken.
   virtual void abort() = 0;
+  // The kernel is given no more for as long as the result is kept. Null if the answer cannot be paused now.
+  virtual std::shared_ptr<void> pause() { return nullptr; }
 
   // Earlier bytes are still waiting for the client, so more would only pile up.
   virtual bool backed_up() const = 0;
@@ -59,6 +62,8 @@ class HttpExchange {
   virtual bool closed() const = 0;
   // Or it has closed its sending half, as one that gives up does, even if that has not been read yet.
   virtual bool may_have_left() const { return closed(); }
+  // How long the request lay in the socket before it was read, as it does while this process is frozen.
+  virtual Micros waited() const { return 0; }
   // Called when backed_up() clears or the client goes, until the whole response has been sent.
   virtual void watch(std::function<void()> on_change) = 0;
 };

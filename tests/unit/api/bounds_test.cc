@@ -163,6 +163,22 @@ TEST_F(ApiBounds, AnErasureDropsTheTokensThatAClientHasNotTaken) {
   }
 }
 
+TEST_F(ApiBounds, AKeyedRequestIsNotSentAgainAfterALongFreeze) {
+  start({}, {.deadline = 60 * kSecond});
+  for (const Micros frozen : {30 * kSecond, 90 * kSecond}) {
+    const ClientPtr client = ask({{"idempotency-key", std::to_string(frozen)}});
+    const size_t sent = control_.count<Submit>();
+    network_.pause(lane_.self().node());
+    control_lane_.send(lane_.self(), TooLate{last<Submit>().reader});
+    network_.run_for(frozen);
+    network_.resume(lane_.self().node());
+    settle();
+    EXPECT_EQ(control_.count<Submit>() - sent, frozen < 60 * kSecond);
+    EXPECT_EQ(client->response.status, frozen < 60 * kSecond ? 0 : 503);
+    if (frozen < 60 * kSecond) accept();
+  }
+}
+
 TEST_F(ApiBounds, RefusesToWordASavedRequestThatNoParserMade) {
   const std::function<void(Request&)> spoilers[] = {
       [](Request& request) { request.generation.prompt = {UINT32_MAX}; },

@@ -1,0 +1,53 @@
+#include "api/erasure_watch.h"
+
+#include <algorithm>
+
+namespace moehub {
+
+// An id of no known group is looked up at home.
+std::vector<NodeId> ErasureWatch::coordinators_of(GroupId group, const GroupTable& table) const {
+  auto news = std::ranges::find(table.groups, group, &GroupNews::group);
+  if (news == table.groups.end()) news = std::ranges::find(table.groups, table.home, &GroupNews::group);
+  if (news == table.groups.end()) return {transport_.self().node()};
+  std::vector<NodeId> nodes(news->coordinators.size());
+  std::ranges::transform(news->coordinators, nodes.begin(), &CoordinatorLoad::node);
+  return nodes;
+}
+
+void ErasureWatch::ask_about(const std::set<StreamId>& ids, const GroupTable& table, Micros now) {
+  std::erase_if(streams_, [&](const auto& entry) { return !ids.contains(entry.first); });
+  std::map<GroupId, std::vector<StreamId>> by_group;
+  for (const StreamId& id : ids) by_group[id.group()].push_back(id);
+  for (auto& [group, its_ids] : by_group) {
+    const std::vector<NodeId> coordinators = coordinators_of(group, table);
+    for (const StreamId& id : its_ids) streams_[id].majority = coordinators.size() / 2 + 1;
+    const AskWhichErased ask{std::move(its_ids), now};
+    for (const NodeId node : coordinators) transport_.send(Address::of(node), ask);
+  }
+}
+
+std::set<StreamId> ErasureWatch::on_answer(NodeId from, const FoundErased& answer) {
+  for (const StreamId& id : answer.kept) {
+    if (const auto found = streams_.find(id); found != streams_.end())
+      found->second.kept_at[from] = answer.asked_at;
+  }
+  std::set<StreamId> erased;
+  for (const StreamId& id : answer.ids) {
+    const auto found = streams_.find(id);
+    if (found == streams_.end()) continue;
+    found->second.erased_by.insert(from);
+    if (found->second.erased_by.size() >= found->second.majority) erased.insert(id);
+  }
+  return erased;
+}
+
+Micros ErasureWatch::kept_at(const StreamId& id) const {
+  const auto found = streams_.find(id);
+  if (found == streams_.end() || found->second.kept_at.size() < found->second.majority) return 0;
+  std::vector<Micros> times;
+  for (const auto& [node, time] : found->second.kept_at) times.push_back(time);
+  std::ranges::sort(times, std::greater());
+  return times[found->second.majority - 1];
+}
+
+}  // namespace moehub
