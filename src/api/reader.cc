@@ -34,6 +34,10 @@ ApiError lost_message() {
   return {.status = 503, .code = "unavailable", .message = "a message was lost", .resumable = true};
 }
 
+ApiError other_tokenizer() {
+  return {409, "wrong_model", "this stream was made with another model, whose tokenizer may differ"};
+}
+
 // Its coordinator saved it without looking inside.
 bool is_sound(const Presentation& presentation) {
   const auto is_text = [](const Turn& turn) {
@@ -112,9 +116,14 @@ void ClientReader::on_opened(Opened opened, Micros now) {
                      front_.options.models_with_this_tokenizer.contains(model))) {
     made_with = front_.parser.made_with();
   }
-  if (!made_with || made_with->vocabulary != front_.parser.made_with().vocabulary) {
-    return fail({409, "wrong_model", "this stream was made with another model, whose tokenizer may differ"});
-  }
+  if (!made_with || made_with->vocabulary != front_.parser.made_with().vocabulary)
+    return fail(other_tokenizer());
+  made_with_ = std::move(*made_with);
+  other_controls_ = made_with_.control_edges != front_.parser.made_with().control_edges;
+  // A follow-up turn reads the conversation from the prompt, unless the turns are saved.
+  const auto& extras = opened.request.generation.extras;
+  const bool words_prompt = (extras && extras->echo) || !front_.tokenizer.is_from_checkpoint();
+  if (words_prompt && !can_word(opened.request.generation.prompt)) return fail(other_tokenizer());
   const TokenLimits wordable{front_.tokenizer.size(), kLongestContext};
   if (!check_generation(opened.request.generation, wordable) || !is_sound(*presentation))
     return fail({409, "cancelled", "the stream cannot be read, because its saved request is not valid"});
@@ -134,7 +143,6 @@ void ClientReader::on_opened(Opened opened, Micros now) {
   if (reading_.as_response) presentation->shape = Shape::kResponse;
   worded_as_response_ = presentation->shape == Shape::kResponse;
   request_ = std::move(opened.request);
-  made_with_ = std::move(*made_with);
   shows_prompt_ = presentation->token_ids || (request_.generation.extras && request_.generation.extras->echo);
   const AnswerLayout layout(request_.generation);
   if (layout.has_scores()) logprobs_ = std::make_unique<Logprobs>(front_.tokenizer, request_.generation);
@@ -152,9 +160,18 @@ void ClientReader::on_opened(Opened opened, Micros now) {
 
 void ClientReader::on_delivered(const Delivered& delivered, Micros now) {
   if (away_) return put_off([=, this] { on_delivered(delivered, now); });
-  if (answered_ || error_ || take_words(delivered, now)) return;
+  if (answered_ || error_) return;
+  if (!can_word(delivered.tokens)) return fail(other_tokenizer());
+  if (take_words(delivered, now)) return;
   MOEHUB_PROBE("api.tokens_out_of_order");
   fail(lost_message());
+}
+
+// A score that looks like such a token is refused too, which is rare and safe.
+bool ClientReader::can_word(std::span<const Token> tokens) const {
+  return !other_controls_ || std::ranges::all_of(tokens, [this](Token token) {
+    return made_with_.is_control(token) == front_.parser.made_with().is_control(token);
+  });
 }
 
 bool ClientReader::take_words(const Delivered& delivered, Micros now) {
@@ -213,6 +230,7 @@ void ClientReader::fail(ApiError error) {
   if (away_) return put_off([=, this] { fail(error); });
   if (ended_ || error_) return;
   if (error.resumable) error.stream = reading_.id;
+  if (error.resumable && reading_.retry_runs_twice) error.headers = {{"X-Should-Retry", "false"}};
   error_ = std::move(error);
 }
 

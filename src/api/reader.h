@@ -40,7 +40,8 @@ struct Reading {
   bool slot_outlasts_client = false;     // the stream goes on, and counts against its key
   std::shared_ptr<RoomShare> paid_room;  // for a submitted request, until it is acknowledged
   std::shared_ptr<WholeChoices> whole_choices;
-  Micros submitted_at = 0;  // 0 unless this request made the stream
+  Micros submitted_at = 0;        // 0 unless this request made the stream
+  bool retry_runs_twice = false;  // it has no key, and its stream goes on unread
   // If set, the snapshot or the refusal goes here, not to the client.
   std::function<void(ApiResult<EarlierStream>)> take_snapshot;
   // If set, this answers the client, given how many streams are erased.
@@ -97,6 +98,7 @@ class ClientReader {
   };
 
   void put_off(std::function<void()> call) { came_meanwhile_.push_back(std::move(call)); }
+  bool can_word(std::span<const Token> tokens) const;
   bool take_words(const Delivered& delivered, Micros now);
   bool take_tokens(const Delivered& delivered, Micros now);
   Progress advance_unanswered(Micros now, std::string& scratch);
@@ -129,6 +131,7 @@ class ClientReader {
   bool needs_a_reader_ = false;
   Request request_;
   MadeWith made_with_;
+  bool other_controls_ = false;  // its model had, so some tokens cannot be worded
   std::unique_ptr<Logprobs> logprobs_;
   std::unique_ptr<Wording> wording_;
   std::optional<AnswerText> text_;

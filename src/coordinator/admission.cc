@@ -33,7 +33,8 @@ bool Admission::runs_less_than_its_share(OwnerId owner) const {
 }
 
 void Admission::enqueue(OwnerId owner, ReaderKey request, Micros now) {
-  owners_[owner].waiting.push_back({request, now});
+  std::deque<Waiting>& waiting = owners_[owner].waiting;
+  waiting.insert(std::ranges::upper_bound(waiting, now, {}, &Waiting::since), {request, now});
   ++queued_;
 }
 

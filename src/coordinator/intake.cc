@@ -12,6 +12,8 @@ namespace moehub {
 namespace {
 
 constexpr Micros kUsualRoomSearch = 100 * kMillisecond;
+// A request that has queued before keeps its turn and its timeout, but has this long to be given room.
+constexpr Micros kShortestWait = kSecond;
 constexpr Micros kLongestRetryAfter = 10 * kSecond;
 // Each goes whole to every peer, whose link breaks at four times this.
 constexpr size_t kMostBytesBeingSaved = 8 << 20;
@@ -50,6 +52,9 @@ void Intake::on_submit(Address from, Submit& submit) {
   reader.idempotent = submit.idempotent;
   reader.up_to_date = submit.up_to_date && submit.idempotent;
   reader.unsaved = std::move(submit.request);
+  if (const Micros queued = std::min(submit.queued_for, options_.settings.queue_timeout - kShortestWait);
+      queued > 0)
+    reader.first_queued_at = clock_.now() - queued;
   const bool starts_now =
       condition_.health.serving && admission_.has_room(reader.owner) && replica_.has_room_for(reader.owner);
   // A retry of a request that was accepted is a resume, and is owed a place however full this node is.

@@ -198,7 +198,9 @@ void StreamReaders::note_rows_computed(Reader& reader) {
   if (reader.stage != Reader::Stage::kReading || reader.owed) return;
   const Micros now = clock_.now();
   reader.untold_progress += now - std::exchange(reader.progress_at, now);
-  if (reader.untold_progress < options_.settings.keep_alive / 2) return;
+  // A relay that has changed coordinators times a stall by these.
+  if (reader.untold_progress < std::min(options_.settings.keep_alive, options_.settings.stall_timeout) / 2)
+    return;
   reader.untold_progress = 0;
   transport_.send(reader.key.lane, Delivered{reader.key.reader, reader.delivered});
 }

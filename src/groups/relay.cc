@@ -134,6 +134,7 @@ void Relay::send_to_control(Trip& trip, NodeId failed) {
     trip.submit->only_copy = !trip.keyed && !is_own(trip.control) && !trip.in_doubt;
     if (trip.submit->only_copy) trip.submit->boots_mark = boots_marks_[trip.control];
     trip.submit->sent_wall = wall_at(trip.control);
+    trip.submitted_at = clock_.now();
     transport_.send(to, *trip.submit);
   } else if (trip.erase) {
     trip.erase->reader = trip.wire_id();
@@ -154,10 +155,15 @@ Micros Relay::wall_at(NodeId coordinator) const {
   return is_own(coordinator) ? clock_.wall() : 0;
 }
 
+void Relay::count_time_queued(Trip& trip) const {
+  if (trip.submit && trip.to_search.empty()) trip.submit->queued_for += clock_.now() - trip.submitted_at;
+}
+
 void Relay::on_too_late(Trip& trip, const TooLate& late) {
   MOEHUB_PROBE("groups.dated_again");
   wall_offsets_[trip.control] = late.wall - clock_.now();
   boots_marks_[trip.control] = late.boots_mark;
+  count_time_queued(trip);
   if (++trip.times_late <= kMostTimesLate) return send_to_control(trip);
   on_refused(
       trip, {.why = Refusal::kUnavailable, .message = "the request keeps reaching its coordinator too late"});
@@ -288,6 +294,7 @@ void Relay::on_refused(Trip& trip, Refused refused) {
   trip.in_doubt |= refused.why == Refusal::kOutcomeUnknown;
   const bool failed = refused.why == Refusal::kUnavailable || refused.why == Refusal::kOutcomeUnknown;
   const bool overloaded = refused.why == Refusal::kOverloaded;
+  if (overloaded) count_time_queued(trip);
   const bool room_may_be_near = overloaded && chooser_.table().gateway &&
                                 clock_.now() - trip.progress_at < kPromptRefusal &&
                                 !watch_.doubts(next_control(trip));

@@ -72,7 +72,8 @@ class Relay final : public Actor {
     bool moved = false;       // since the last new token
     bool went_round = false;  // likewise
     uint32_t delivered = 0;
-    Micros progress_at = 0;  // of the beginning, the opening or the last new token
+    Micros progress_at = 0;   // of the beginning, the opening or the last new token
+    Micros submitted_at = 0;  // to `control`
     uint8_t attempt = 0;
     uint8_t times_late = 0;
     NodeId control = 0;
@@ -91,6 +92,7 @@ class Relay final : public Actor {
   bool send_on(Trip& trip, NodeId failed = 0);
   void send_to_control(Trip& trip, NodeId failed = 0);
   Micros wall_at(NodeId coordinator) const;
+  void count_time_queued(Trip& trip) const;
   void on_too_late(Trip& trip, const TooLate& late);
   void send_held(NodeId control);
   void leave_control(Trip& trip);

@@ -32,6 +32,7 @@ struct Submit {
   bool only_copy = false;  // so a mark that is out of date can still be replaced, after TooLate
   // A choice that will run in the room of another. It is saved without queueing, and its reader is passive.
   bool for_later = false;
+  Micros queued_for = 0;  // before it was sent back or refused, here or elsewhere
 };
 
 // Reads an existing stream, always from index 0, because a token's text depends on those before it.

@@ -2,7 +2,6 @@
 
 import json
 
-import pytest
 from harness import Cluster, moehub, wait_until
 from random_checkpoints import byte_tokenizer, write_checkpoint
 
@@ -61,7 +60,6 @@ def test_finished_streams_read_the_same_everywhere_or_are_refused(tmp_path):
             assert front.resume(streams[0].stream_id).json()["error"]["code"] == "wrong_model"
 
 
-@pytest.mark.xfail(strict=True, reason="an end token spells nothing, so the vocabulary counts as another")
 def test_a_finished_stream_outlasts_a_plain_added_token_becoming_an_end_token(tmp_path):
     tokenizer = byte_tokenizer()
     next(token for token in tokenizer["added_tokens"] if token["id"] == END_OF_TURN)["special"] = False
@@ -69,8 +67,14 @@ def test_a_finished_stream_outlasts_a_plain_added_token_becoming_an_end_token(tm
         tmp_path, "--gateway", model=imported(tmp_path, "old", [END], tokenizer), workers=2
     ) as cluster:
         stream = cluster.gateway.stream(favouring(LETTER)).read()
+        bodies = [favouring(END_OF_TURN), favouring() | {"prompt": [END_OF_TURN], "echo": True}]
+        with_that_token = [cluster.gateway.stream(body).read() for body in bodies]
         change_model(cluster, imported(tmp_path, "new", [END, END_OF_TURN], tokenizer))
-        assert cluster.gateway.resume(stream.stream_id).status == 200
+        assert cluster.gateway.resume(stream.stream_id).read().chunks == stream.chunks
+        for one in with_that_token:
+            resumed = cluster.gateway.resume(one.stream_id)
+            error = resumed.read().error if resumed.status == 200 else resumed.json()["error"]
+            assert error["code"] == "wrong_model" and resumed.chunks == one.chunks[: len(resumed.chunks)]
 
 
 def test_an_unfinished_stream_gives_its_saved_tokens_and_then_an_error(tmp_path):

@@ -214,6 +214,15 @@ TEST_F(StreamingTest, AsksAgainForABackgroundStreamSoThatTheClientDoesNotMakeASe
   }
 }
 
+TEST_F(StreamingTest, TellsAnSdkNotToRepeatABackgroundChatWhoseStreamGoesOn) {
+  for (const bool background : {false, true}) {
+    const ClientPtr client = ask("chat/completions", {{"background", background}, {"stream", false}});
+    reply(Refused{accept().reader, Refusal::kStalled, "no progress"});
+    EXPECT_EQ(client->response.status, 503);
+    EXPECT_EQ(client->header("X-Should-Retry"), background ? "false" : "");
+  }
+}
+
 TEST_F(StreamingTest, ARefusedFollowUpDoesNotNameThePreviousTurn) {
   const json follow_up{{"previous_response_id", "resp_" + StreamId{1, 2}.to_string()}};
   for (const auto& [why, status] : {std::pair{Refusal::kUnavailable, 503}, {Refusal::kNotFound, 404}}) {

@@ -251,6 +251,42 @@ TEST_F(StreamServiceTest, AReaderAtAnotherMemberHearsOfThePromptsProgressAndLeav
   EXPECT_THAT(second.hub.starts, IsEmpty());
 }
 
+TEST_F(StreamServiceTest, ARequestThatHasQueuedBeforeKeepsItsTurnAndItsTimeout) {
+  const auto submit = [&](ReaderId reader, Micros queued_for) {
+    first.ask(Submit{.reader = reader,
+                     .id = {reader, reader},
+                     .request = {{.prompt = {1}, .max_tokens = kLength}, kOwner},
+                     .queued_for = queued_for});
+  };
+  begin_stream();
+  submit(2, 0);
+  network.run_for(kSecond);
+  // The queue has one place, which the later of the two loses.
+  submit(3, options.settings.queue_timeout - 3 * kSecond);
+  network.run_for(2 * kSecond);
+  EXPECT_THAT(first.mail.all<Refused>(), ElementsAre(testing::Field(&Refused::reader, 2)));
+  network.run_for(2 * kSecond);
+  EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kOverloaded, Refusal::kOverloaded));
+}
+
+TEST(RareKeepAlives, StillTellOfAPromptsProgressWithinTheStallTimeout) {
+  StreamOptions options = StreamServiceTest::make_options();
+  options.members = {1};
+  options.settings.keep_alive = 10 * options.settings.stall_timeout;
+  SimNetwork network;
+  Member only{network, 1, options};
+  only.hub.stuck = true;
+  network.run_for(2 * kSecond);
+  only.submit(1);
+  for (uint32_t end = 1; end <= 3; ++end) {
+    network.run_for(options.settings.stall_timeout / 4);
+    network.lane(Address::of(1, kFirstHubLane)).send(only.control.self(), RowsComputed{kStream, end});
+  }
+  network.run_for(kSecond);
+  EXPECT_EQ(only.mail.count<Opened>(), 1);
+  EXPECT_EQ(only.mail.count<Delivered>(), 1);
+}
+
 TEST_F(StreamServiceTest, ARequestWithoutCacheRoomWaitsUnsavedAndIsThenTurnedAway) {
   first.room.is_full = true;
   first.submit(1);

@@ -279,6 +279,19 @@ TEST_F(RelayTest, ARefusedNewStreamMovesTwiceAtMost) {
   EXPECT_EQ(refusal_, Refusal::kOverloaded);
 }
 
+TEST_F(RelayTest, ARequestThatIsSentAgainTellsHowLongItHasQueued) {
+  std::vector<int64_t> seconds;
+  network_.on_send = [&](Address /*to*/, const Envelope& envelope) {
+    envelope.handle<Submit>([&](const Submit& submit) { seconds.push_back(submit.queued_for / kSecond); });
+  };
+  begin(Submit{kReader, kAtHome});
+  network_.run_for(4 * kSecond);
+  answer(TooLate{.wall = lane_.wall()});
+  network_.run_for(6 * kSecond);
+  answer(Refused{.why = Refusal::kOverloaded});
+  EXPECT_EQ(seconds, (std::vector<int64_t>{0, 4, 10}));
+}
+
 TEST_F(RelayTest, ANewStreamLeavesADeadGroup) {
   crash_group_one();
   for (const bool background : {false, true}) {
