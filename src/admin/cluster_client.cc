@@ -130,8 +130,10 @@ Result<> ClusterClient::check_up(const std::string& node) const {
     if (const std::string detail = row->at("detail"); row->at("state") != "up")
       return fail(
           fmt::format("{} is {}{}{}", node, row->value("state", ""), detail.empty() ? "" : ": ", detail));
-    if (row->at("role") == "coordinator" && !row->value("caught_up", false))
-      return fail(node + " has not caught up with every other coordinator");
+    if (row->at("role") != "coordinator") return {};
+    if (!row->contains("caught_up"))
+      return fail("a version before 0.8.0 cannot tell whether " + node + " has caught up");
+    if (row->at("caught_up") != true) return fail(node + " has not caught up with every other coordinator");
     return {};
   });
 }

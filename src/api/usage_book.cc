@@ -11,6 +11,8 @@
 namespace moehub {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr auto kSaveInterval = std::chrono::seconds(5);
 constexpr uint32_t kUsageFileVersion = 1;
 
@@ -34,7 +36,7 @@ uint64_t checksum_of(UsageFile file) {
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 
-std::optional<UsageFile> read_usage(const std::filesystem::path& path) {
+std::optional<UsageFile> read_usage(const fs::path& path) {
   const std::string text = read_file(path).value_or("");
   UsageFile file;
   const bool whole = wire::decode(Bytes(text.begin(), text.end()), file) &&
@@ -42,16 +44,29 @@ std::optional<UsageFile> read_usage(const std::filesystem::path& path) {
   return whole ? std::optional(file) : std::nullopt;
 }
 
-Result<> write_usage(const std::filesystem::path& path, UsageFile file) {
+// A coordinator that gets another name keeps its folder, where the counts are still under the former one.
+fs::path under_any_name(const fs::path& file) {
+  std::error_code unreadable;
+  if (fs::exists(file, unreadable)) return file;
+  std::optional<fs::directory_entry> newest;
+  for (const fs::directory_entry& entry : fs::directory_iterator(file.parent_path(), unreadable)) {
+    if (entry.path().extension() != file.extension() || !read_usage(entry.path())) continue;
+    if (!newest || entry.last_write_time() > newest->last_write_time()) newest = entry;
+  }
+  return newest ? newest->path() : file;
+}
+
+Result<> write_usage(const fs::path& path, UsageFile file) {
   file.checksum = checksum_of(file);
   return write_file_atomically(path, encoding_of(file), 0600);
 }
 
 }  // namespace
 
-Result<> restore_usage(const std::filesystem::path& backup, const std::filesystem::path& file) {
-  std::optional<UsageFile> sum = read_usage(backup);
-  const std::optional<UsageFile> present = read_usage(file);
+Result<> restore_usage(const fs::path& backup, const fs::path& file) {
+  std::optional<UsageFile> sum = read_usage(under_any_name(backup));
+  const fs::path target = under_any_name(file);
+  const std::optional<UsageFile> present = read_usage(target);
   if (!sum || (present && present->since_wall <= sum->since_wall)) return {};
   for (const UsageBook::Account& later : present.value_or(UsageFile()).accounts) {
     const auto account = std::ranges::find(sum->accounts, later.owner, &UsageBook::Account::owner);
@@ -63,19 +78,22 @@ Result<> restore_usage(const std::filesystem::path& backup, const std::filesyste
     account->prompt_tokens += later.prompt_tokens;
     account->completion_tokens += later.completion_tokens;
   }
-  return write_usage(file, *sum);
+  return write_usage(target, *sum);
 }
 
-UsageBook::UsageBook(Keyring& keyring, std::filesystem::path file)
-    : keyring_(keyring), file_(std::move(file)) {
+UsageBook::UsageBook(Keyring& keyring, fs::path file) : keyring_(keyring), file_(std::move(file)) {
   if (file_.empty()) return;
   load();
   saver_ = std::jthread([this](const std::stop_token& stop) { keep_saving(stop); });
 }
 
 void UsageBook::load() {
-  if (file_version(file_) == FileVersion{}) return;
-  const std::optional<UsageFile> file = read_usage(file_);
+  const fs::path found = under_any_name(file_);
+  if (file_version(found) == FileVersion{}) return;
+  const std::optional<UsageFile> file = read_usage(found);
+  // If this fails, the next save makes a file that takes its place.
+  std::error_code ignored;
+  fs::rename(found, file_, ignored);
   if (!file) {
     unsaved_ = true;
     return spdlog::error("{} is damaged, so usage is counted from zero", file_.string());
