@@ -12,12 +12,15 @@ cut-off only once it held the erasure itself.
 dates the owner's new records after it, and keeps out a new one that is dated before. So no such record is acknowledged.
 A member that missed the notice [dates its request again](bug-confirmed-erase-refuses-later-request.md).
 
-**Cost.** One more commit for each `moehub erase`. A request that was acknowledged just before the order, and has not
-begun to run, cannot be copied to a further member for 49 s.
+**Cost.** One more commit for each `moehub erase`.
 
-**Limit.** The notice lapses after those 49 s, since two members cannot tell an acknowledged request from a stranded one,
-and must take it in the end. A request that got no acknowledgement, because its coordinator missed the notice and then
-failed, keeps its early date.
+**On the way.** At first the notice kept out every such copy that nobody had acted on. The simulator found an acknowledged
+request that could then not be read while one of its two holders was down. Now only a copy that its maker has yet to
+acknowledge is kept out.
 
-**Tests.** `AnUnconfirmedOrder.*`. The simulator no longer excuses any stream that begins after a cut-off, and begins some
+**Limit.** A request that got no acknowledgement, because its coordinator missed the notice and then failed, keeps its early
+date. Two members cannot tell it from one that was acknowledged before the order.
+
+**Tests.** `AnUnconfirmedOrder.*` and `Erasing.ACutOffThatIsNeverUsedKeepsNoAcknowledgedRequestOut`.
+The simulator no longer excuses any stream that begins after a cut-off, and begins some
 just before a late copy of the order, which catches the planted bug `erase-past-the-cut-off`.

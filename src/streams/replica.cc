@@ -210,7 +210,10 @@ class Replica::Parts final : private RecordTable::Observer {
     for (RecordQuestion question : asks.questions) {
       if (question.number == 0 || table.holds(question.id)) continue;
       if (question.erased && !table.has_saved_erasure_of(question.id)) continue;
-      question.cut_off_wall = table.last_cut_off(question.owner);
+      // A request that was sent before a denial must not be dated past it.
+      question.cut_off_wall = question.sent_wall < table.denied_before(question.id, question.owner)
+                                  ? table.last_cut_off(question.owner)
+                                  : table.earliest_date_for(question.id, question.owner);
       if (const std::optional<Erasure> erasure = table.erasure_of(question.id)) {
         gone.erasures.push_back(*erasure);
       } else if (question.sent_wall < denials.wall_of(question.id, clock_.now())) {

@@ -259,6 +259,15 @@ TEST_F(Erasing, AMemberWithASlowClockTakesARequestJustAfterAnOrder) {
   EXPECT_EQ(open(a_), std::nullopt);
 }
 
+TEST_F(Erasing, ADeniedKeyCanBeSentAgainAtOnceBesideASlowClock) {
+  network_.set_wall_skew(c_.node, -kSecond);
+  strand_a_request(true);
+  wait(3 * kSecond);
+  // The peer promises after the member that asks it to.
+  ASSERT_TRUE(deny(b_));
+  create(b_, kId, true);
+}
+
 TEST_F(Erasing, OneThatNoMajorityHasSavedIsNoAnswer) {
   finish();
   wait();
