@@ -198,7 +198,7 @@ void Readers::send_submission(ReaderId id, Entry& entry, Submission submission) 
   submit.for_later = entry.for_later;
   submit.idempotent |= entry.may_be_saved;
   if (submit.request.background && !submit.idempotent) entry.unconfirmed = std::make_unique<Submit>(submit);
-  relay_.begin(std::move(submit), std::move(submission.unmarked_ids));
+  relay_.begin(std::move(submit), std::move(submission.unmarked));
 }
 
 void Readers::attach(Reading reading, bool after_cancel) {
@@ -362,7 +362,6 @@ void Readers::fail(Entry& entry, ApiError error) {
   if (entry.unconfirmed && entry.times_asked_again > 0 && error.code != "outcome_unknown") {
     error = interruption(entry.reader, error.message);
   }
-  if (entry.unconfirmed && error.code == "outcome_unknown") error.headers = {{"X-Should-Retry", "false"}};
   entry.reader.fail(std::move(error));
 }
 

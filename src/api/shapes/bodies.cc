@@ -169,7 +169,7 @@ void mark_choices(std::vector<Submission>& choices, uint64_t attempt) {
     Submission& choice = choices[i];
     choice.digest = digest_of_choice(attempt, i);
     if (ids.insert(choice.id).second) continue;
-    choice.unmarked_ids.ids.push_back(choice.id);
+    choice.unmarked.ids.push_back(choice.id);
     choice.id = name_duplicate(choice.id, i);
   }
 }
@@ -197,14 +197,13 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
   ApiResult<Order> order = order_of(std::move(*body), shape, key, owner, wall, recalled, answer_room);
   if (!order) return order;
   for (Submission& choice : order->choices)
-    choice.unmarked_ids = {.key_seconds = seconds_in_key(key),
-                           .model_fingerprint = options_.model_fingerprint};
+    choice.unmarked = {.key_seconds = seconds_in_key(key), .model_fingerprint = options_.model_fingerprint};
   mark_choices(order->choices, digest);
   for (json& earlier_body : earlier_bodies) {
     const ApiResult<Order> earlier =
         order_of(std::move(earlier_body), shape, key, owner, wall, recalled, kEarlierAnswerRoom);
     for (size_t i = 0; earlier && i < earlier->choices.size(); ++i)
-      order->choices.at(i).unmarked_ids.ids.push_back(earlier->choices[i].id);
+      order->choices.at(i).unmarked.ids.push_back(earlier->choices[i].id);
   }
   return order;
 }

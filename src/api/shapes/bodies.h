@@ -22,7 +22,7 @@ struct Submission {
   bool streamed = false;
   // With an Idempotency-Key, these two are as in KeyQuery.
   uint64_t digest = 0;
-  UnmarkedClues unmarked_ids;
+  UnmarkedClues unmarked;
 };
 
 // What one POST asks for.
