@@ -10,4 +10,4 @@ Rank 1, fixed.
 
 **Cost.** None.
 
-**Test.** `RocksFolder.ASalvageThatFailsCostsTheNextOneNothing`.
+**Test.** `RocksFolder.ASalvageThatFailsCostsTheNextOneNothing`. The tester's script passes with `--full` and `--restore`. Its plain form kills the node once the old table has gone, which is now after the salvage, and then waits in vain for damage to be reported.

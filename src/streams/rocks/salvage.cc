@@ -70,8 +70,72 @@ Status put_if_absent(rocksdb::DB& db, const rocksdb::Slice& key, const rocksdb::
   return found.IsNotFound() ? db.Put(unlogged, key, value) : found;
 }
 
-// Reads from both ends, so one bad block costs only the keys in its range. Fails if it cannot open the
-// folder.
+// By the tables' indexes, so no block is read.
+uint64_t bytes_between(rocksdb::DB& db, const std::string& from, const std::string& to) {
+  const rocksdb::Range range(from, to);
+  uint64_t bytes = 0;
+  if (from < to) db.GetApproximateSizes(&range, 1, &bytes).PermitUncheckedError();
+  return bytes;
+}
+
+// The first place that is more than so many bytes after `from`, found bit by bit.
+std::optional<std::string> place_after(rocksdb::DB& db, const std::string& from, uint64_t bytes) {
+  constexpr size_t kLongestKey = 32;
+  std::optional<std::string> after;
+  std::string within(kLongestKey, '\0');
+  for (size_t bit = 0; bit < 8 * kLongestKey; ++bit) {
+    std::string tried = within;
+    tried[bit / 8] = static_cast<char>(tried[bit / 8] | 0x80 >> bit % 8);
+    if (bytes_between(db, from, tried) > bytes) {
+      after = std::move(tried);
+    } else {
+      within = std::move(tried);
+    }
+  }
+  return after;
+}
+
+// Sends entries from where `it` stands, until damage or until a key is not above `floor`. Returns the last.
+std::string walk(rocksdb::Iterator& it, bool forward, const std::string& floor,
+                 const IsolatedJob::Send& send) {
+  std::string last;
+  for (; it.Valid(); forward ? it.Next() : it.Prev()) {
+    const Salvaged found{it.key().ToString(), it.value().ToString()};
+    // Among misplaced blocks it could go round in circles.
+    if (found.key <= floor || (!last.empty() && (forward ? found.key <= last : found.key >= last))) break;
+    last = found.key;
+    Bytes encoded;
+    wire::encode(found, encoded);
+    if (found.key != Stamp::kKey) send(encoded);
+  }
+  return last;
+}
+
+// Goes on after each bad block, in steps that grow with the length of the damage, and reads back from there.
+Status read_around_damage(rocksdb::DB& db, const IsolatedJob::Send& send) {
+  constexpr uint64_t kStepsPerDamagedLength = 8;
+  using Iterator = std::unique_ptr<rocksdb::Iterator>;
+  const Iterator from_end(db.NewIterator({}));
+  from_end->SeekToLast();
+  walk(*from_end, false, "", send);
+  if (!unless_damage(from_end->status()).ok()) return from_end->status();
+  std::string last_read;
+  for (std::optional<std::string> start = ""; start;) {
+    const Iterator back(db.NewIterator({}));
+    back->SeekForPrev(*start);
+    walk(*back, false, last_read, send);
+    if (!unless_damage(back->status()).ok()) return back->status();
+    const Iterator ahead(db.NewIterator({}));
+    ahead->Seek(*start);
+    last_read = std::max(last_read, walk(*ahead, true, last_read, send));
+    if (!ahead->Valid() && !is_damage(ahead->status())) return ahead->status();
+    const std::string from = std::max(*start, last_read);
+    start = place_after(db, from, bytes_between(db, last_read, from) / kStepsPerDamagedLength);
+  }
+  return Status::OK();
+}
+
+// Fails if it cannot open the folder.
 template <rocksdb::WALRecoveryMode kMode>
 Status read_entries(const fs::path& folder, const rocksdb::Options& strict, const IsolatedJob::Send& send) {
   rocksdb::Options options = strict;
@@ -79,21 +143,7 @@ Status read_entries(const fs::path& folder, const rocksdb::Options& strict, cons
   options.wal_recovery_mode = kMode;
   Database from;
   if (Status opened = open_read_only(options, folder, from); !opened.ok()) return opened;
-  for (const bool forward : {true, false}) {
-    const std::unique_ptr<rocksdb::Iterator> it(from->NewIterator({}));
-    std::optional<std::string> last;
-    for (forward ? it->SeekToFirst() : it->SeekToLast(); it->Valid(); forward ? it->Next() : it->Prev()) {
-      const Salvaged found{it->key().ToString(), it->value().ToString()};
-      // Among misplaced blocks it could go round in circles.
-      if (last && (forward ? found.key <= *last : found.key >= *last)) break;
-      last = found.key;
-      Bytes encoded;
-      wire::encode(found, encoded);
-      if (found.key != Stamp::kKey) send(encoded);
-    }
-    if (!it->Valid() && !is_damage(it->status())) return it->status();
-  }
-  return Status::OK();
+  return read_around_damage(*from, send);
 }
 
 Status rebuild_manifest(const fs::path& folder, const rocksdb::Options& strict,

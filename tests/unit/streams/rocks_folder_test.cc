@@ -199,6 +199,21 @@ TEST_F(RocksFolder, ASalvageThatFailsCostsTheNextOneNothing) {
   EXPECT_GT(count_keys(folder), 90);
 }
 
+TEST_F(RocksFolder, EachBadBlockCostsOnlyItsOwnKeys) {
+  {
+    Folder folder(path_);
+    put(folder, 200, 4096);
+    ASSERT_TRUE(folder.compact().ok());
+  }
+  const fs::path table = path_ / names_ending_in(path_, ".sst").at(0);
+  for (const size_t percent : {10, 11, 50, 90})
+    std::fstream(table).seekp(static_cast<std::streamoff>(fs::file_size(table) * percent / 100)) << 'x';
+  Folder folder(path_);
+  ASSERT_EQ(count_keys(folder), 0);
+  folder.ask_for_salvage();
+  EXPECT_GE(count_keys(folder), 190);
+}
+
 TEST_F(RocksFolder, AnOperatorsNumberedLogsAreNeitherReadNorRemoved) {
   write_and_close(10);
   for (const char* name : {"1.log", "2027.log"}) std::ofstream(path_ / name) << "notes";
