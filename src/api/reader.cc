@@ -429,8 +429,9 @@ ClientReader::Progress ClientReader::end_at_once(const ApiError& error) {
 }
 
 void ClientReader::append_end(std::string& out) {
-  if (ended_) error_ = cursor_past(tokens_.size());
-  if (ended_ && !error_ && !is_complete(finish_)) {
+  if (ended_ && is_complete(finish_)) {
+    error_ = cursor_past(tokens_.size());
+  } else if (ended_) {
     error_ = error_of(finish_, reading_.id);
     // In an event of its own, a client that resumed just after it would get it twice.
     error_->held_text = text_->held();

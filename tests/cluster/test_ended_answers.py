@@ -33,6 +33,14 @@ def test_a_draining_coordinator_shows_the_response_that_it_cancelled(start_clust
     assert node.get(f"/v1/responses/{other.stream_id}?stream=true").status == 503
 
 
+def test_a_reader_that_waits_for_later_tokens_is_told_of_the_cancel(shared_cluster):
+    node = shared_cluster.coordinators[0]
+    stream = node.post("/v1/responses", ENDLESS).read(2)
+    waiting = node.resume(stream.stream_id, ENDLESS["max_output_tokens"] - 1)
+    assert node.cancel(stream.stream_id).json()["finish_reason"] == "cancelled"
+    assert waiting.read().error["code"] == "cancelled"
+
+
 def test_a_cursor_past_a_cancelled_stream_is_treated_as_past_a_finished_one(shared_cluster):
     node = shared_cluster.coordinators[0]
     stream = node.post("/v1/responses", ENDLESS).read(2)

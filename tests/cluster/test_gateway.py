@@ -57,6 +57,8 @@ def streams_on(node):
 def every_kind_of_answer(cluster, entrance):
     """They are open when the block begins, and must then end as undisturbed ones do."""
     with sdk(cluster, entrance) as client, concurrent.futures.ThreadPoolExecutor(len(KINDS)) as pool:
+        # The SDK imports each API at its first use, and on a busy machine that can outlast another's answer.
+        assert client.completions and client.chat.completions and client.responses
         answers = [pool.submit(ask, client, *kind) for kind in KINDS]
         wait_until(lambda: sum(map(streams_on, cluster.serving())) >= len(KINDS), "the answers to begin")
         yield

@@ -18,10 +18,15 @@ SHORT = Trial(
 )
 
 
+def assert_no_violation(record):
+    found = violations(History(record))
+    assert not found, "\n".join(f"{rule}: {line}" for rule, lines in found.items() for line in lines)
+
+
 def test_the_promises_hold_under_faults(tmp_path):
     faults = ("no_layer", "no_majority", "lonely_disk", "bare_majority", "storm")
     record = replace(SHORT, faults=faults).run(PROGRAM, tmp_path, seed=1)
-    assert violations(History(record)) == {}
+    assert_no_violation(record)
     assert record.answers
     assert all(period.streams for period in record.periods_of("recall"))
 
@@ -29,5 +34,5 @@ def test_the_promises_hold_under_faults(tmp_path):
 def test_the_sdk_loses_nothing_behind_a_gateway_or_to_an_upgrade(tmp_path):
     faults = ("one_coordinator", "cut_coordinator", "upgrade_coordinators", "damaged_store")
     record = replace(SHORT, users=2, sdk_users=6, faults=faults).run(PROGRAM, tmp_path, seed=1)
-    assert violations(History(record)) == {}
+    assert_no_violation(record)
     assert {e.node == "gateway" for e in record.exchanges if e.returned} == {True, False}
