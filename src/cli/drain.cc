@@ -1,4 +1,4 @@
-// The three commands that change a node's standing.
+// The two commands that take a node out of service and put it back.
 
 #include <fmt/core.h>
 
@@ -35,25 +35,9 @@ CommandAction declare_undrain(CLI::App& app) {
       app, [](const auto& group, const auto& node) { return run_command(group, node, "undrain"); });
 }
 
-CommandAction declare_lost(CLI::App& app) {
-  app.footer("Only for a disk that is gone for good.");
-  const auto accept_loss = std::make_shared<bool>(false);
-  app.add_flag("--accept-loss", *accept_loss,
-               "Go on even if its disk may hold the only copy of delivered tokens");
-  // Only a running coordinator itself can give up what its own disk lacks.
-  return add_node_command(app, [=](const ClusterClient& group, const std::string& node) {
-    const ClusterClient asked = group.preferring(node);
-    return asked.command(node, "ticket").and_then([&](const std::string& ticket) {
-      return run_command(asked, node,
-                         fmt::format("{}?ticket={}", *accept_loss ? "accept-loss" : "lost", ticket));
-    });
-  });
-}
-
 const Command kDrain("drain", "Let a node's streams finish or move, so that it can be stopped",
                      declare_drain);
 const Command kUndrain("undrain", "Put a drained node back in service", declare_undrain);
-const Command kLost("declare-lost", "Stop waiting for a coordinator whose disk is gone", declare_lost);
 
 }  // namespace
 }  // namespace moehub

@@ -5,6 +5,7 @@
 
 #include "admin/deployment.h"
 #include "cli/command.h"
+#include "node/takeovers.h"
 
 namespace moehub {
 namespace {
@@ -23,7 +24,14 @@ CommandAction declare(CLI::App& app) {
   return [=] {
     return read_cluster_config(arguments->config)
         .and_then([&](const ClusterConfig& config) {
-          return files_for_host(config, arguments->host, arguments->gateway);
+          return files_for_host(config, arguments->host, arguments->gateway)
+              .map([&](std::vector<std::string> files) {
+                for (const GroupId group : config.groups()) {
+                  const std::filesystem::path note = takeover_file(arguments->config, group);
+                  if (!arguments->gateway && std::filesystem::exists(note)) files.push_back(note);
+                }
+                return files;
+              });
         })
         .map([&](const std::vector<std::string>& files) {
           fmt::print("{}\n{}\n", fmt::join(files, "\n"), arguments->config);

@@ -26,14 +26,19 @@ inline std::shared_ptr<ClusterAddress> add_cluster_options(CLI::App& app) {
 
 // A command that takes a node's name, and runs `action` with a client for that node's group.
 template <typename Action>
-auto add_node_command(CLI::App& app, Action action) {
+auto add_node_command(CLI::App& app, const std::shared_ptr<ClusterAddress>& address, Action action) {
   const auto node = std::make_shared<std::string>();
   app.add_option("node", *node, "Its name in the cluster file")->required();
-  return [=, address = add_cluster_options(app)] {
+  return [=] {
     return ClusterClient::connect(*address)
         .and_then([&](const ClusterClient& client) { return client.for_node(*node); })
         .and_then([&](const ClusterClient& group) { return action(group, *node); });
   };
+}
+
+template <typename Action>
+auto add_node_command(CLI::App& app, Action action) {
+  return add_node_command(app, add_cluster_options(app), action);
 }
 
 }  // namespace moehub

@@ -19,8 +19,9 @@ constexpr Micros kAssessmentInterval = 100 * kMillisecond;
 constexpr int kPromptTurnsInAStall = 8;
 
 StreamOptions stream_options(const ClusterConfig& config, const ModelConfig& model, NodeId self,
-                             uint64_t model_fingerprint) {
-  StreamOptions options{.settings = config.settings, .model_fingerprint = model_fingerprint};
+                             uint64_t model_fingerprint, uint64_t takeover) {
+  StreamOptions options{
+      .settings = config.settings, .model_fingerprint = model_fingerprint, .takeover = takeover};
   const GroupId group = config.find(self)->group;
   for (const NodeConfig* member : config.coordinators(group)) options.members.push_back(member->id());
   options.limits = model;
@@ -35,13 +36,13 @@ StreamOptions stream_options(const ClusterConfig& config, const ModelConfig& mod
 
 Coordinator::Coordinator(const ClusterConfig& config, const ModelConfig& model, uint64_t model_fingerprint,
                          const Clock& clock, Transport& transport, Store& store, Membership& membership,
-                         uint64_t seed)
+                         uint64_t seed, uint64_t takeover)
     : clock_(clock),
       transport_(transport),
       membership_(membership),
       api_lanes_(config.settings.api_lanes),
-      streams_(stream_options(config, model, transport.self().node(), model_fingerprint), clock, transport,
-               store, seed) {}
+      streams_(stream_options(config, model, transport.self().node(), model_fingerprint, takeover), clock,
+               transport, store, seed) {}
 
 void Coordinator::on_message(const Envelope& envelope) {
   streams_.on_message(envelope);

@@ -15,9 +15,10 @@ namespace moehub {
 class Coordinator final : public Actor {
  public:
   // `config` has been through settle_layout and lists transport.self(). `seed` differs at each start. The
-  // other references must outlive this object.
+  // other references must outlive this object. `takeover` is as in ReplicaOptions.
   Coordinator(const ClusterConfig& config, const ModelConfig& model, uint64_t model_fingerprint,
-              const Clock& clock, Transport& transport, Store& store, Membership& membership, uint64_t seed);
+              const Clock& clock, Transport& transport, Store& store, Membership& membership, uint64_t seed,
+              uint64_t takeover = 0);
 
   void on_message(const Envelope& envelope) override;
   void on_link_down(Address peer) override;

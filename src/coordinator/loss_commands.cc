@@ -49,8 +49,7 @@ std::optional<AdminReply> answer_about_loss(const AdminCommand& command, const s
                  fmt::format("{} cannot be declared lost: {}", command.node, declared.error().message));
   }
   if (replica.is_alive(node_id_of(command.node)))
-    return reply(AdminOutcome::kDone,
-                 command.node + " goes on with the streams that are left, and gives up the rest");
+    return reply(AdminOutcome::kDone, command.node + kGoesOnWithWhatIsLeft);
   return reply(
       AdminOutcome::kDone,
       fmt::format("{} is declared lost; nobody waits for its disk any more{}", command.node,

@@ -7,7 +7,8 @@
 
 namespace moehub {
 
-inline ReplicaOptions replica_options(const Settings& settings, std::vector<NodeId> members) {
+inline ReplicaOptions replica_options(const Settings& settings, std::vector<NodeId> members,
+                                      uint64_t takeover = 0) {
   return {.members = std::move(members),
           .retention = settings.retention,
           .longest_deadline = settings.deadline,
@@ -16,7 +17,8 @@ inline ReplicaOptions replica_options(const Settings& settings, std::vector<Node
           .max_clock_skew = settings.max_clock_skew,
           .log_slots = settings.token_log_commits,
           .most_request_bytes = uint64_t{settings.max_unfinished_mib} << 20,
-          .save_period = save_period_of(settings.smoothing)};
+          .save_period = save_period_of(settings.smoothing),
+          .takeover = takeover};
 }
 
 }  // namespace moehub

@@ -18,6 +18,7 @@ struct StreamOptions {
   Settings settings;
   uint64_t model_fingerprint = 0;
   std::vector<NodeId> members;  // the group's coordinators, in the same order on each
+  uint64_t takeover = 0;        // as in ReplicaOptions
   uint64_t max_prompt_positions = std::numeric_limits<uint64_t>::max();
   uint32_t prompt_turn_rows = UINT32_MAX;  // that a prompt computes before it is the next one's turn
   TokenLimits limits{.vocabulary = UINT32_MAX, .context_limit = UINT32_MAX};

@@ -24,7 +24,8 @@ struct NodeSpec {
   ModelConfig model;
   uint64_t model_fingerprint = 0;
   std::string name;
-  uint64_t seed = 0;  // differs at each start
+  uint64_t seed = 0;      // differs at each start
+  uint64_t takeover = 0;  // of a coordinator's group, from read_takeover()
   // Written to other nodes so far.
   std::function<uint64_t()> link_bytes = [] { return uint64_t{0}; };
 

@@ -22,6 +22,7 @@
 #include "node/link_setup.h"
 #include "node/process.h"
 #include "node/roles.h"
+#include "node/takeovers.h"
 #include "plan/planner.h"
 
 namespace moehub {
@@ -121,6 +122,10 @@ class Node {
         })
         .and_then([&](Descriptor lock) {
           lock_ = std::move(lock);
+          return self.role == Role::kCoordinator ? read_takeover(cluster_file_, self.group) : uint64_t{0};
+        })
+        .and_then([&](uint64_t takeover) {
+          spec_.takeover = takeover;
           return read_secret(spec_.config.secret_file);
         })
         .and_then([&](const std::string& secret) {

@@ -105,7 +105,8 @@ struct Erasure {
 // Store formats 1 and 2 saved no lifetimes, so their records get the retention that was set at the upgrade.
 struct OldRetention {
   Micros retention = 0;
-  bool agreed = false;  // by a majority, and so for good
+  bool agreed = false;   // by a majority, and so for good
+  bool guessed = false;  // by a restore, so a peer that has not been heard may know better
 };
 
 // A place in a member's changes, meaningful for one of its boots.

@@ -50,17 +50,32 @@ class StoppedMember final : private Transport, private RecordTable::Observer {
 
   // Commits raise the write counter, which could otherwise hide from the peers that this disk is old.
   Result<> distrust() {
+    return write_entries({{Store::kSalvagedKey, Bytes()}}).and_then([&] { return read_again(); });
+  }
+
+  Result<Store::Entries> read_entries(std::vector<std::string> keys) {
+    std::optional<Result<Store::Entries>> entries;
+    store_->read(std::move(keys), [&](Result<Store::Entries> read) { entries = std::move(read); });
+    wait_until([&] { return entries.has_value(); });
+    return std::move(*entries);
+  }
+
+  // The table knows nothing of these until read_again().
+  Result<> write_entries(Store::Entries entries) {
     std::optional<Result<>> written;
-    store_->write({{Store::kSalvagedKey, Bytes()}},
-                  [&](Result<> outcome, const auto&) { written = std::move(outcome); });
+    store_->write(std::move(entries), [&](Result<> outcome, const auto&) { written = std::move(outcome); });
     wait_until([&] { return written.has_value(); });
-    return written->map([&] { read_disk(); }).and_then([&] { return condition(); });
+    return std::move(*written);
+  }
+
+  Result<> read_again() {
+    read_disk();
+    return condition();
   }
 
   Result<> salvage() {
     store_->salvage();
-    read_disk();
-    return condition();
+    return read_again();
   }
 
  private:
@@ -92,13 +107,15 @@ class StoppedMember final : private Transport, private RecordTable::Observer {
 
 using TakeRecords = std::function<Result<>(const std::vector<Erasure>&, std::vector<RecordCopy>)>;
 
-Result<> read_backup(const fs::path& backup, const ReplicaOptions& options, NodeId self,
-                     const TakeRecords& take) {
+Result<> open_backup(StoppedMember& source, const fs::path& backup) {
   const auto holds_nothing = [&] { return fail(fmt::format("{} holds no stream store", backup.string())); };
   if (!fs::is_directory(backup)) return holds_nothing();
-  StoppedMember source(options, self);
   if (auto opened = source.open(backup).and_then([&] { return source.condition(); }); !opened) return opened;
   if (source.is_new()) return holds_nothing();
+  return {};
+}
+
+Result<> read_records(StoppedMember& source, const TakeRecords& take) {
   for (RecordChanges page{.more = true}; page.more;) {
     page = source.table().changes_after(page.through);
     Result<> taken = take(page.erasures, {});
@@ -114,6 +131,68 @@ Result<> read_backup(const fs::path& backup, const ReplicaOptions& options, Node
   return {};
 }
 
+Result<> merge_records(StoppedMember& target, const std::vector<Erasure>& erasures,
+                       std::vector<RecordCopy> copies) {
+  for (const Erasure& erasure : erasures) target.table().erase(erasure);
+  for (const RecordCopy& copy : copies) target.table().absorb(copy);
+  // An earlier stream of the same key makes way only with a commit.
+  std::erase_if(copies, [&](const RecordCopy& copy) { return !target.table().is_leaving(copy.id); });
+  return target.commit().and_then([&] {
+    for (RecordCopy& copy : copies) target.table().absorb(std::move(copy));
+    return target.commit();
+  });
+}
+
+// Copies the entries, as they are stored, of those ids of which the target has none.
+Result<> copy_unknown(StoppedMember& source, StoppedMember& target, const std::set<StreamId>& ids) {
+  std::vector<std::string> keys;
+  for (const StreamId& id : ids) {
+    for (const KeyKind kind :
+         {KeyKind::kErased, KeyKind::kEnded, KeyKind::kUnfinished, KeyKind::kFinished, KeyKind::kOrigin})
+      keys.push_back(key_of(kind, id));
+  }
+  std::set<std::optional<StreamId>> known;
+  return target.read_entries(keys)
+      .and_then([&](const Store::Entries& entries) {
+        for (const Store::Entry& entry : entries) {
+          if (entry.value) known.insert(id_in(entry.key));
+        }
+        return source.read_entries(std::move(keys));
+      })
+      .and_then([&](Store::Entries entries) {
+        std::erase_if(entries,
+                      [&](const Store::Entry& one) { return !one.value || known.contains(id_in(one.key)); });
+        return entries.empty() ? Result<>() : target.write_entries(std::move(entries));
+      });
+}
+
+// A merged record is stored with its lifetime. While that is not agreed, the records of older formats must
+// stay as they are, so that the peers can still correct it.
+Result<> share_old_retention(StoppedMember& source, StoppedMember& target) {
+  if (!source.table().old_retention()) return {};
+  if (const std::optional<OldRetention> known = target.table().old_retention())
+    source.table().reconcile(*known);
+  const OldRetention old = *source.table().old_retention();
+  target.table().reconcile(old);
+  if (old.agreed || target.table().old_retention().value_or(old).agreed) return target.commit();
+
+  const auto copy = [&](const std::vector<Erasure>& erasures, const std::vector<RecordCopy>& copies) {
+    std::set<StreamId> ids;
+    for (const Erasure& erasure : erasures) ids.insert(erasure.id);
+    for (const RecordCopy& one : copies) ids.insert(one.id);
+    return copy_unknown(source, target, ids);
+  };
+  const OldRetention guess{.retention = old.retention, .guessed = true};
+  return target.commit()
+      .and_then([&] { return source.commit(); })  // which folds its log into the records
+      .and_then([&] {
+        if (target.table().old_retention()) return Result<>();
+        return target.write_entries({entry_of(key_of(KeyKind::kOldRetention), guess)});
+      })
+      .and_then([&] { return read_records(source, copy); })
+      .and_then([&] { return target.read_again(); });
+}
+
 }  // namespace
 
 Result<uint64_t> check_backup(const fs::path& backup, const ReplicaOptions& options, NodeId self,
@@ -126,7 +205,10 @@ Result<uint64_t> check_backup(const fs::path& backup, const ReplicaOptions& opti
     records += copies.size();
     return {};
   };
-  return read_backup(backup, options, self, count).map([&] { return records; });
+  StoppedMember source(options, self);
+  return open_backup(source, backup).and_then([&] { return read_records(source, count); }).map([&] {
+    return records;
+  });
 }
 
 Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::path& aside,
@@ -134,19 +216,22 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
   // Until the salvage is done the folder is as it was, so each try may replace the last one's copy.
   const fs::path unfinished_aside = aside.parent_path() / "damaged-unfinished";
   StoppedMember target(options, self);
-  const auto take = [&](const std::vector<Erasure>& erasures, std::vector<RecordCopy> copies) {
-    for (const Erasure& erasure : erasures) target.table().erase(erasure);
-    for (RecordCopy& copy : copies) target.table().absorb(std::move(copy));
-    return target.commit();
-  };
+  ReplicaOptions source_options = options;
+  StoppedMember source(source_options, self);
+  const auto take = std::bind_front(merge_records, std::ref(target));
   return target.open(folder)
       .and_then([&] {
         if (target.table().damage().empty())
           return target.condition().and_then([&] { return target.distrust(); });
         return copy_store_files(folder, unfinished_aside).and_then([&] { return target.salvage(); });
       })
-      .and_then([&] { return take(logged, {}); })
-      .and_then([&] { return read_backup(backup, options, self, take); })
+      .and_then([&] { return merge_records(target, logged, {}); })
+      .and_then([&] {
+        if (const auto& old = target.table().old_retention()) source_options.retention = old->retention;
+        return open_backup(source, backup);
+      })
+      .and_then([&] { return share_old_retention(source, target); })
+      .and_then([&] { return read_records(source, take); })
       .map([&] {
         if (fs::exists(unfinished_aside)) fs::rename(unfinished_aside, aside);
       });

@@ -17,6 +17,8 @@ constexpr Micros kSilence = 500 * kMillisecond;
 constexpr Micros kAbsence = kSecond;
 constexpr size_t kBootsKept = 64;
 
+bool is_guess(const std::optional<OldRetention>& old) { return old && old->guessed; }
+
 }  // namespace
 
 ReplicaGroup::ReplicaGroup(std::vector<NodeId> members, Micros max_clock_skew, const Clock& clock,
@@ -37,8 +39,9 @@ ReplicaGroup::ReplicaGroup(std::vector<NodeId> members, Micros max_clock_skew, c
   peers_[self_].status.boot = boot_;
 }
 
-Result<> ReplicaGroup::start(std::optional<Standing> stored, bool salvaged, uint64_t place) {
-  Result<Standing> resumed = resume_standing(standing_, std::move(stored), salvaged, place);
+Result<> ReplicaGroup::start(std::optional<Standing> stored, bool salvaged, uint64_t place,
+                             uint64_t takeover) {
+  Result<Standing> resumed = resume_standing(standing_, std::move(stored), salvaged, place, takeover);
   if (!resumed) return tl::unexpected(resumed.error());
   former_standing_ = std::move(*resumed);
   standing_ = former_standing_.members == standing_.members ? former_standing_
@@ -96,7 +99,8 @@ void ReplicaGroup::on_status(Seat from, MemberStatus status) {
   peer.heard_at = now;
   peer.status = std::move(status);
   look_for_former_group();
-  const bool waiting = awaits_former_group() || (peer.status.former && peer.status.former->awaited);
+  const bool waiting = awaits_former_group() || (peer.status.former && peer.status.former->awaited) ||
+                       is_guess(condition_.old_retention) || is_guess(peer.status.old_retention);
   const bool alive = knows_me && peer.status.hears_you && !waiting;
   peer.owed_status |= alive && (alive_ & only(from)) == 0;
   alive_ = alive ? alive_ | only(from) : alive_ & ~only(from);
@@ -122,6 +126,11 @@ void ReplicaGroup::stop_awaiting_former_group() {
 }
 
 std::string ReplicaGroup::why_disk_waits() const {
+  if (is_guess(condition_.old_retention) && !may_keep_guessed_retention()) {
+    return "the restored backup does not say how long its streams are kept, and a coordinator that is away "
+           "may know; start the others, or take today's retention_s by `moehub declare-lost --accept-loss` "
+           "with this coordinator's name";
+  }
   if (!awaits_former_group()) return {};
   return fmt::format(
       "the data folder was written by a group of {} with other coordinators, and too few of that group's "
@@ -233,9 +242,10 @@ MemberSet ReplicaGroup::lost() const {
 Result<> ReplicaGroup::declare_lost(NodeId node, bool accept_loss) {
   const auto member = member_of(node);
   if (!member) return fail("it is not a coordinator of this group");
-  if (*member == self_ && awaits_former_group()) {
+  if (*member == self_ && !why_disk_waits().empty()) {
     if (!accept_loss) return fail(why_disk_waits());
-    stop_awaiting_former_group();
+    guess_accepted_ = true;
+    if (awaits_former_group()) stop_awaiting_former_group();
     return {};
   }
   if ((alive_ & only(*member)) != 0) return fail("it is running; stop it before declaring it lost");

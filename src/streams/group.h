@@ -32,7 +32,7 @@ class ReplicaGroup {
                uint64_t seed);
 
   // Starts greeting, given what the disk held and Store::place(). Refuses a peer's disk.
-  Result<> start(std::optional<Standing> stored, bool salvaged, uint64_t place);
+  Result<> start(std::optional<Standing> stored, bool salvaged, uint64_t place, uint64_t takeover);
   // Handles a status itself, and returns any other message that came in the sender's present session.
   std::optional<Incoming> receive(const Envelope& envelope);
   void on_link_down(Address peer);
@@ -98,7 +98,9 @@ class ReplicaGroup {
   DiskState disk() const { return standing_.disk; }
   // The disk was written by a group with other members, and too few of that group's disks have been seen.
   bool awaits_former_group() const { return former() && former()->awaited; }
-  // That in words, or empty.
+  // Every peer has said what it knows of the old streams' retention, or an operator has given up on them.
+  bool may_keep_guessed_retention() const { return greeted_ == peers() || guess_accepted_; }
+  // Which of those two it waits for, in words, or empty.
   std::string why_disk_waits() const;
 
   bool standing_changed() const { return standing_changed_; }
@@ -148,6 +150,7 @@ class ReplicaGroup {
   bool settled_ = false;
   bool current_ = false;
   bool standing_changed_ = false;
+  bool guess_accepted_ = false;
   uint64_t counter_at_start_ = 0;
   uint64_t counter_when_current_ = 0;
   uint64_t committing_counter_ = 0;

@@ -30,6 +30,7 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
       observer_(observer),
       retention_(options.retention),
       longest_deadline_(options.longest_deadline),
+      takeover_(options.takeover),
       erasure_margin_(options.max_clock_skew + options.longest_delay),
       promises_(2 * options.open_timeout),
       committer_(records_, group, store, clock, options.log_slots, options.save_period,
@@ -50,7 +51,7 @@ void RecordTable::read_disk() {
     if (!recovered) read_disk_at_ = clock_.now() + kStartRetry;
     const Result<> started = recovered.and_then([this](const Recovered& found) {
       return group_.start(found.header ? std::optional(found.header->standing) : std::nullopt, found.salvaged,
-                          store_.place());
+                          store_.place(), takeover_);
     });
     if (started) return on_recovered(std::move(*recovered));
     if (start_error_.empty()) spdlog::error("cannot use the stream store: {}", started.error().message);
@@ -96,6 +97,8 @@ Micros RecordTable::poll() {
     }
   }
   releasing_.clear();
+  if (old_retention_ && old_retention_->guessed && group_.may_keep_guessed_retention())
+    store_old_retention({old_retention_->retention});
   if (old_retention_ && !old_retention_->agreed && group_.settled())
     store_old_retention({old_retention_->retention, true});
   const bool knew_time = std::exchange(majority_wall_, group_.time().confirmed_wall()) != 0;
@@ -180,7 +183,7 @@ bool RecordTable::make_way_for(const RecordCopy& copy) {
     MOEHUB_PROBE("records.dated_before_a_cut_off");
     return false;
   }
-  if (own && ended && is_later_stream(own->created_wall, theirs)) return false;
+  if (own && is_later_stream(own->created_wall, theirs)) return false;
   if (const ErasureIndex::Item* known = erasures_.find({copy.id})) {
     if (known->erasure.is_about(theirs.created_wall)) {
       expired_elsewhere_.emplace(known->erasure.expired_wall, copy.id);

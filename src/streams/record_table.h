@@ -161,6 +161,7 @@ class RecordTable {
   Observer& observer_;
   const Micros retention_;
   const Micros longest_deadline_;
+  const uint64_t takeover_;
   // An erasure outlasts the copies by this, for clocks that step back and for attempts that come late.
   const Micros erasure_margin_;
   std::optional<OldRetention> old_retention_;

@@ -18,13 +18,16 @@ bool RecordTable::reconcile(const OldRetention& theirs) {
     return true;
   }
   const OldRetention own = *old_retention_;
-  if (own.retention == theirs.retention) return true;
+  if (own.retention == theirs.retention) {
+    if (own.guessed && theirs.agreed) store_old_retention(theirs);
+    return true;
+  }
   if (own.agreed) return theirs.agreed;
   if (!theirs.agreed && theirs.retention < own.retention) return false;
   spdlog::info("streams from before the upgrade keep the retention of {} s that a peer had then",
                theirs.retention / kSecond);
   change_old_retention(own.retention, theirs.retention);
-  store_old_retention(theirs);
+  store_old_retention({theirs.retention, theirs.agreed, !theirs.agreed && (own.guessed || theirs.guessed)});
   return true;
 }
 

@@ -34,6 +34,9 @@ struct ReplicaOptions {
   uint64_t most_request_bytes = uint64_t{2} << 30;
   // Commits that hold only tokens in mid-answer are this far apart. Nothing else waits.
   Micros save_period = 0;
+  // Names the last time that some of the group went on without most of its folders, or is 0. A disk that was
+  // last used under another may be one of those.
+  uint64_t takeover = 0;
 };
 
 // Valid until the next call to the replica that is not const.

@@ -30,7 +30,7 @@ Standing blank_standing(std::vector<NodeId> members, NodeId self) {
 }
 
 Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> stored, bool salvaged,
-                                 uint64_t place) {
+                                 uint64_t place, uint64_t takeover) {
   if (stored && stored->members == blank.members && stored->self != blank.self) {
     // A damaged store may have held a peer's file.
     if (!salvaged) return fail("the data folder belongs to another coordinator");
@@ -43,7 +43,15 @@ Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> 
     MOEHUB_PROBE("records.disk_copied");
     spdlog::warn("the stream store's files have been copied or replaced; older streams wait for every peer");
   }
-  if (salvaged || copied) suspect(standing);
+  const bool may_be_left_out =
+      stored && takeover != 0 && standing.provenance->takeover.value_or(0) != takeover;
+  if (may_be_left_out) {
+    spdlog::warn(
+        "the group may have gone on without this stream store since it was last used; older streams wait for "
+        "every peer");
+  }
+  if (takeover != 0) standing.provenance->takeover = takeover;
+  if (salvaged || copied || may_be_left_out) suspect(standing);
   return standing;
 }
 
@@ -56,8 +64,8 @@ Standing regrouped(Standing blank, const Standing& stored) {
       blank.write_counters[seat] = stored.write_counters[old - stored.members.begin()];
   }
   blank.disk = DiskState::kBehind;
-  blank.provenance = Provenance{stored.provenance->place,
-                                FormerGroup{stored.members, stored.self, stored.disk == DiskState::kIntact}};
+  blank.provenance = stored.provenance;
+  blank.provenance->former = FormerGroup{stored.members, stored.self, stored.disk == DiskState::kIntact};
   spdlog::warn("the stream store was written by a group with other coordinators, and is being taken over");
   return blank;
 }

@@ -17,6 +17,7 @@ enum class DiskState : uint8_t { kIntact, kEmpty, kBehind };
 struct Provenance {
   uint64_t place = 0;  // the store's, when it was written
   std::optional<FormerGroup> former;
+  wire::Added<uint64_t> takeover;  // as in ReplicaOptions
 };
 
 struct Standing {
@@ -31,10 +32,10 @@ struct Standing {
 
 Standing blank_standing(std::vector<NodeId> members, NodeId self);
 
-// What the disk of `blank`'s member held, which may name other members. One that was salvaged or copied
-// counts as an older copy. Refuses a peer's disk.
+// What the disk of `blank`'s member held, which may name other members. One that was salvaged or copied,
+// or has not been used since `takeover`, counts as an older copy. Refuses a peer's disk.
 Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> stored, bool salvaged,
-                                 uint64_t place);
+                                 uint64_t place, uint64_t takeover);
 // The standing of a disk that other members wrote, which counts as an older copy too.
 Standing regrouped(Standing blank, const Standing& stored);
 

@@ -1,6 +1,7 @@
 // Stores of formats 1 and 2, put together here value by value. tests/cluster/old_stores has real ones.
 
 #include "unit/streams/group_fixture.h"
+#include "unit/streams/restored_disk.h"
 
 namespace moehub {
 namespace {
@@ -193,6 +194,85 @@ TEST_P(Upgrade, AMemberThatKnowsOnlyAKeysFirstStreamLeavesTheSecond) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, Upgrade, testing::Values(1, 2));
+
+// A backup from before the upgrade, restored after the setting has been changed.
+class OldBackup : public Upgrade {
+ protected:
+  OldBackup() : backup_(a_.disk.contents) {
+    start_all(kRetention);
+    wait();
+  }
+
+  void restore_a(Micros retention, std::initializer_list<SimMember*> lost) {
+    for (const auto& member : members_) {
+      member->crash();
+      member->options().retention = retention;
+    }
+    for (SimMember* member : lost) member->disk.contents.clear();
+    restore(a_, backup_);
+  }
+
+  const DiskContents backup_;
+};
+
+TEST_P(OldBackup, TakesTheRetentionThatThePeersAgreedOn) {
+  restore_a(kSecond, {&a_});
+  restore(a_, backup_);  // as after an interruption
+  for (int starts = 0; starts < 2; ++starts) {
+    start_all(kSecond);
+    wait();
+    expect_readable({kRunning, kFinished, kUnstored});
+  }
+  wait(kRetention);
+  expect_readable({kRunning});
+}
+
+TEST_P(OldBackup, BringsNoExpiredStreamBackToItsOwnDisk) {
+  wait(13 * kRetention);
+  restore_a(100 * kRetention, {});
+  start_all(100 * kRetention);
+  wait();
+  expect_readable({});
+}
+
+TEST_P(OldBackup, BringsNoExpiredStreamBackToAnEmptyDisk) {
+  wait(13 * kRetention);
+  restore_a(100 * kRetention, {&a_});
+  start_all(100 * kRetention);
+  wait();
+  expect_readable({});
+}
+
+TEST_P(OldBackup, WaitsForThePeerThatMayKnowTheRetention) {
+  restore_a(kSecond, {&a_, &b_});
+  a_.start();
+  b_.start();
+  wait(5 * kSecond);
+  EXPECT_THAT(a_->health().store_error, testing::HasSubstr("--accept-loss"));
+  c_.start();
+  wait();
+  expect_readable({kRunning, kFinished, kUnstored});
+}
+
+TEST_P(OldBackup, TakesTodaysRetentionIfNoDiskIsLeft) {
+  restore_a(10 * kRetention, {&a_, &b_, &c_});
+  start_all(10 * kRetention);
+  wait(2 * kRetention);
+  expect_readable({kRunning, kFinished, kUnstored});
+}
+
+TEST_P(OldBackup, GoesOnWithoutAPeerWhenTold) {
+  restore_a(kRetention, {&a_, &b_});
+  a_.start();
+  b_.start();
+  wait();
+  EXPECT_FALSE(a_->declare_lost(a_.node, false));
+  EXPECT_TRUE(a_->declare_lost(a_.node, true));
+  wait();
+  EXPECT_TRUE(a_->health().has_majority);
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, OldBackup, testing::Values(1, 2));
 
 }  // namespace
 }  // namespace moehub

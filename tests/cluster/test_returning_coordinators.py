@@ -1,0 +1,51 @@
+"""Three coordinators become one, and then three again with the folders that the other two still have."""
+
+import re
+
+import pytest
+from harness import completion, moehub, wait_until
+from test_damage import health
+
+NO_NOTE = pytest.mark.xfail(strict=True, reason="the two hold the same bytes as after an ordinary stop")
+
+
+@pytest.mark.parametrize("has_note", [True, pytest.param(False, marks=NO_NOTE)])
+def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(start_cluster, has_note):
+    cluster = start_cluster(workers=2, rtt_ms=2)
+    cluster.wait_calm()
+    alone, *left_out = cluster.coordinators
+    workers = [node for node in cluster.nodes if node not in cluster.coordinators]
+    config, note = cluster.dir / "cluster.toml", cluster.dir / "group-0.takeover"
+    whole = config.read_text()
+    kept, erased = (alone.stream(completion(seed)).read() for seed in (1, 2))
+    wait_until(lambda: all(node.resume(erased.stream_id).read().done for node in left_out), "every copy")
+
+    def start_again(text, nodes):
+        for node in cluster.nodes:
+            if node.expected_alive:
+                node.kill()
+        config.write_text(text)
+        for node in nodes:
+            node.restart()
+
+    tables = re.split(r"(?=\[\[node\]\])", whole)
+    start_again("".join(one for one in tables if not re.search('name = "c[12]"', one)), [alone, *workers])
+    wait_until(lambda: "other coordinators" in health(alone), "it to ask")
+    moehub("declare-lost", "--accept-loss", "--config", config, alone.name)
+    wait_until(alone.healthy, "it to serve")
+    assert alone.request("DELETE", f"/v1/streams/{erased.stream_id}").status == 200
+    if has_note:
+        assert str(note) in moehub("files", "--config", config, "127.0.0.1").stdout.split()
+    else:
+        note.unlink()
+
+    start_again(whole, [*left_out, *workers])
+    for node in left_out:
+        wait_until(node.healthy, f"{node} to serve")
+    assert left_out[0].resume(erased.stream_id).status == 503
+    assert "--accept-loss" in moehub("declare-lost", "--config", config, alone.name, check=False).stderr
+    alone.restart()
+    cluster.wait_calm()
+    for node in cluster.coordinators:
+        assert node.resume(erased.stream_id).status == 404
+        assert node.resume(kept.stream_id).read().chunks == kept.chunks
