@@ -38,7 +38,7 @@ auto add_node_command(CLI::App& app, const std::shared_ptr<ClusterAddress>& addr
 
 template <typename Action>
 auto add_node_command(CLI::App& app, Action action) {
-  return add_node_command(app, add_cluster_options(app), action);
+  return add_node_command(app, add_cluster_options(app), std::move(action));
 }
 
 }  // namespace moehub
