@@ -7,6 +7,23 @@
 #include "api/server.h"
 
 namespace moehub {
+namespace {
+
+struct GroupsErasing {
+  size_t left = 0;
+  uint64_t erased = 0;
+  std::optional<ApiError> error;
+};
+
+HttpResponse report_of(const std::string& name, uint64_t erased) {
+  // A revoked key is in no file, so a misspelt name cannot be refused.
+  const std::string message =
+      erased == 0 ? fmt::format("{} has no streams to erase; check that this is the key's name", name)
+                  : fmt::format("every stream of {} is erased ({} in all)", name, erased);
+  return {.body = json_text({{"message", message}, {"erased", erased}})};
+}
+
+}  // namespace
 
 ApiResult<> ApiServer::erase_stream(Call& call) {
   return reading_of(call, Reading::Form::kEnding).map([&](Reading reading) {
@@ -18,32 +35,33 @@ ApiResult<> ApiServer::erase_stream(Call& call) {
   });
 }
 
+// In all groups at once, so that one that is down holds up no other. The answer waits for them all.
 ApiResult<> ApiServer::erase_streams_of_key(Call& call) {
   spdlog::info("admin request {} from key {}", json_text(call.request.path),
                json_text(call.caller->holder().name));
-  erase_in_groups(std::make_shared<const Call>(std::move(call)), readers_.groups(), 0);
-  return {};
-}
-
-// One group after another, so that the first failure is the answer.
-void ApiServer::erase_in_groups(const std::shared_ptr<const Call>& call, std::vector<GroupId> groups,
-                                uint64_t erased) {
-  if (groups.empty()) {
-    // A revoked key is in no file, so a misspelt name cannot be refused.
-    const std::string message =
-        erased == 0 ? fmt::format("{} has no streams to erase; check that this is the key's name", call->name)
-                    : fmt::format("every stream of {} is erased ({} in all)", call->name, erased);
-    return call->exchange->respond({.body = json_text({{"message", message}, {"erased", erased}})});
+  const std::vector<GroupId> groups = readers_.groups();
+  const auto erasing = std::make_shared<GroupsErasing>(GroupsErasing{groups.size()});
+  const auto on_erased = [this, erasing, exchange = call.exchange, name = call.name](uint32_t count) {
+    erasing->erased += count;
+    if (--erasing->left > 0) return;
+    if (erasing->error) return front_->send_error(*exchange, *erasing->error);
+    exchange->respond(report_of(name, erasing->erased));
+  };
+  const auto on_refused = [erasing, on_erased](const ApiResult<EarlierStream>& refusal) {
+    erasing->error = refusal.error();
+    on_erased(0);
+  };
+  for (const GroupId group : groups) {
+    readers_.erase({.id = StreamId{}.in_group(group),
+                    .form = Reading::Form::kEnding,
+                    .exchange = call.exchange,
+                    .caller = call.caller,
+                    .key = call.key,
+                    .take_snapshot = on_refused,
+                    .on_erased = on_erased},
+                   KeyHolder{.name = call.name}.owner(), true);
   }
-  const GroupId group = groups.back();
-  groups.pop_back();
-  readers_.erase({.id = StreamId{}.in_group(group),
-                  .form = Reading::Form::kEnding,
-                  .exchange = call->exchange,
-                  .caller = call->caller,
-                  .key = call->key,
-                  .on_erased = [=, this](uint32_t count) { erase_in_groups(call, groups, erased + count); }},
-                 KeyHolder{.name = call->name}.owner(), true);
+  return {};
 }
 
 }  // namespace moehub

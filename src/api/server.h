@@ -82,7 +82,6 @@ class ApiServer final : public Actor, public HttpHandler {
 
   ApiResult<> erase_stream(Call& call);
   ApiResult<> erase_streams_of_key(Call& call);
-  void erase_in_groups(const std::shared_ptr<const Call>& call, std::vector<GroupId> groups, uint64_t erased);
 
   ApiResult<> list_models(Call& call);
   ApiResult<> get_model(Call& call);

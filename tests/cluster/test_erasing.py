@@ -69,6 +69,18 @@ def test_it_stays_deleted_through_an_absence_a_wipe_and_a_restored_disk(cluster,
     assert {node.resume(stream.stream_id).status for node in cluster.coordinators} == {404}
 
 
+def test_erasing_a_key_reaches_the_groups_that_are_up(start_cluster):
+    cluster = start_cluster(groups=2, workers=2, coordinators=1)
+    first, second = cluster.coordinators
+    # A key fixes the group, whatever the loads.
+    stream_id = first.stream(completion(1, max_tokens=5), headers={"Idempotency-Key": "0"}).read().stream_id
+    assert stream_id.startswith("0000")
+    second.kill()
+    done = moehub("erase", "--dir", cluster.dir, "(keyless)", check=False)
+    assert done.returncode != 0 and "group 1" in done.stderr
+    assert first.resume(stream_id).status == 404
+
+
 def test_an_admin_erases_all_of_one_key_in_every_group(start_cluster):
     cluster = start_cluster("--keys", groups=2, workers=2)
     leaving, staying = add_key(cluster, "leaving"), add_key(cluster, "staying")
