@@ -18,6 +18,7 @@ constexpr double kMeasuredMargin = 1.25;
 constexpr double kEstimatedMargin = 1.05;
 // A few milliseconds, on a lane that also saves tokens.
 constexpr size_t kMostSearchSteps = 200'000;
+constexpr size_t kMostSeatsToClear = 16;
 
 enum class Prefer : uint8_t { kLeastBusy, kMostRoom };
 
@@ -264,6 +265,28 @@ std::vector<uint32_t> try_required_copies(const std::vector<PartNeed>& needs, st
   return missing;
 }
 
+// For a part that make_room() cannot place. Copies one seat's parts to others in place of their extra copies,
+// so that this seat can give them up once those are loaded.
+void prepare_room(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats, PartId part) {
+  for (size_t seat = 0; seat < std::min(seats.size(), kMostSeatsToClear); ++seat) {
+    std::vector<WorkerSeat> tried = seats;
+    Board board(needs, tried);
+    const auto copy_elsewhere = [&](PartId other, std::optional<size_t>&) {
+      for (size_t to = 0; to < seats.size() && !board.is_extra(seat, other); ++to) {
+        const auto is_spare = [&](PartId third, std::optional<size_t>&) {
+          return !holds(seats[seat].parts, third) && board.is_extra(to, third);
+        };
+        if (to != seat && board.adds_a_domain(to, other)) board.swap_in(to, other, is_spare);
+      }
+      return board.is_extra(seat, other);
+    };
+    if (!board.adds_a_domain(seat, part) || !board.swap_in(seat, part, copy_elsewhere)) continue;
+    tried[seat] = seats[seat];
+    seats = std::move(tried);
+    return;
+  }
+}
+
 // Tries the placements one by one, which a small group allows. Changes nothing unless it succeeds.
 bool search_for_required_copies(const std::vector<PartNeed>& needs, std::vector<WorkerSeat>& seats) {
   std::vector<WorkerSeat> tried = seats;
@@ -310,6 +333,8 @@ std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs,
   };
   std::vector<WorkerSeat> packed = seats;
   std::vector<uint32_t> missing = try_required_copies(needs, seats, moves, Prefer::kLeastBusy);
+  if (total(missing) > 0 && moves == Moves::kOneEach && seats == packed)
+    prepare_room(needs, seats, std::ranges::max_element(missing) - missing.begin());
   if (total(missing) == 0 || moves < Moves::kAnyQuick) return missing;
   // Spreading the load can strand room on a large worker, which may hold each part only once.
   std::vector<uint32_t> still_missing = try_required_copies(needs, packed, moves, Prefer::kMostRoom);

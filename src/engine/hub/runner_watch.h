@@ -17,6 +17,7 @@ class RunnerWatch {
   void on_state(Address runner, bool is_stuck, Micros now);
   // How long any question to a runner took to be answered.
   void note_round_trip(Micros took);
+  Micros round_trip_us() const { return round_trip_us_; }
   void on_link_down(Address runner, Micros now);
   // When it last answered a check, or 0.
   Micros answered_at(Address runner) const;

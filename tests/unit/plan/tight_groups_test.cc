@@ -2,6 +2,7 @@
 
 #include <numeric>
 #include <random>
+#include <utility>
 
 #include <gtest/gtest.h>
 
@@ -56,6 +57,42 @@ TEST(TightGroups, AreRefusedOnlyIfNoPlacementFits) {
   }
   EXPECT_GT(fitting, 2000);
   EXPECT_EQ(refused, 0) << "of " << fitting;
+}
+
+TEST(TightGroups, ExtraCopiesOnSmallWorkersMakeWayForALargePartsSecond) {
+  std::vector<PartNeed> needs(4, PartNeed{1, 0, 1, 1.0, 2, 100});
+  needs[0].weight_bytes = 2;
+  std::vector<WorkerSeat> seats{{1, 1, 2, 9, 100, {0}}, {2, 2, 2, 9, 100, {1, 2}}, {3, 3, 2, 9, 100, {1, 2}}};
+  for (uint32_t node = 4; node < 8; ++node) seats.push_back({node, node, 1, 9, 100, {3}});
+  for (int round = 0; round < 2; ++round) {
+    const std::vector<WorkerSeat> before = seats;
+    place_required_copies(needs, seats, Moves::kOneEach);
+    for (PartId part = 1; part < needs.size(); ++part) {
+      int kept = 0;
+      for (size_t i = 0; i < seats.size(); ++i)
+        kept += holds(before[i].parts, part) && holds(seats[i].parts, part);
+      EXPECT_GE(kept, 2) << part;
+    }
+  }
+  EXPECT_EQ(std::ranges::count_if(seats, [](const WorkerSeat& seat) { return holds(seat.parts, 0); }), 2);
+}
+
+TEST(TightGroups, MovesComeToAnEndAsWorkersStartOneByOne) {
+  std::mt19937 random(2);
+  for (int round = 0; round < 3000; ++round) {
+    std::vector<PartNeed> needs(2 + random() % 8);
+    for (PartNeed& need : needs) need = {1 + random() % 5, 0, 1, 1.0 + random() % 9, 2, 100};
+    std::vector<WorkerSeat> seats;
+    for (uint32_t node = 1; node <= 6; ++node) {
+      seats.push_back({node, node, 2 + random() % 12, 100});
+      std::vector<WorkerSeat> before;
+      for (int step = 0; std::exchange(before, seats) != seats; ++step) {
+        ASSERT_LT(step, 50) << round;
+        place_required_copies(needs, seats, Moves::kOneEach);
+        place_extra_copies(needs, seats);
+      }
+    }
+  }
 }
 
 }  // namespace
