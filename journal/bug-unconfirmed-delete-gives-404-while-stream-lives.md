@@ -7,8 +7,9 @@ A tester, a model, sent a `DELETE` to a coordinator that was cut off, got 503, a
 **Cause.** The erasure went into that member's table at once, and any erasure by a user counted as an answer.
 
 **Fix.** A member says 404 of an erased stream only once a majority has said that its disk holds the erasure. It sends the
-erasure with the question, so asking completes a `DELETE` that got half way.
+erasure with the question, so asking completes a `DELETE` that got half way. Readers that are open wait for the same.
 
 **Cost.** That 404 takes a round trip between coordinators, and is a 503 without a majority.
 
-**Test.** `Erasing.OneThatNoMajorityHasSavedIsNoAnswer`.
+**Tests.** `Erasing.OneThatNoMajorityHasSavedIsNoAnswer` and
+`StreamServiceTest.AReaderIsNotToldOfAnErasureThatNoMajorityHasSaved`.

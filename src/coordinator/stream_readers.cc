@@ -68,11 +68,7 @@ std::vector<ReaderKey> StreamReaders::on_open_failed(Stream& stream, OpenFailure
       refuse(*reader, Refusal::kNotFound, kUnknownStream);
     } else if (why == OpenFailure::kNotInReach) {
       MOEHUB_PROBE("readers.denial_needed");
-      replica_.deny(reader->owner, stream.id, [this, key = reader->key](EraseOutcome outcome) {
-        transport_.send(key.lane, outcome.saved ? Refused{key.reader, Refusal::kNotFound, kUnknownStream}
-                                                : Refused{key.reader, Refusal::kUnavailable, kTooFewKnow});
-      });
-      remove(*reader);
+      replica_.deny(reader->owner, stream.id, not_found_once_saved({reader}));
     } else if (why == OpenFailure::kOutcomeUnknown && reader->submits) {
       MOEHUB_PROBE("readers.submit_outcome_unknown");
       refuse(*reader, Refusal::kOutcomeUnknown,
@@ -87,8 +83,8 @@ std::vector<ReaderKey> StreamReaders::on_open_failed(Stream& stream, OpenFailure
 void StreamReaders::welcome(Stream& stream, Reader& reader) {
   const std::optional<RecordView> record = replica_.view(stream.id);
   MOEHUB_CHECK(record.has_value());
-  if (record->request.owner != reader.owner || record->expired)
-    return refuse(reader, Refusal::kNotFound, kUnknownStream);
+  if (record->request.owner != reader.owner) return refuse(reader, Refusal::kNotFound, kUnknownStream);
+  if (record->expired) return tell_it_is_gone(stream, {&reader});
   reader.unsaved.reset();
   reader.progress_at = clock_.now();
   if (reader.cancels) {
@@ -232,7 +228,27 @@ std::vector<ReaderKey> StreamReaders::on_ended(Stream& stream) {
 
 void StreamReaders::on_expired(Stream& stream) {
   MOEHUB_PROBE("readers.record_expired");
-  while (!stream.readers.empty()) refuse(*stream.readers.back(), Refusal::kNotFound, kUnknownStream);
+  if (!stream.readers.empty()) tell_it_is_gone(stream, std::vector(stream.readers));
+}
+
+// An erasure may have got no further than this member.
+void StreamReaders::tell_it_is_gone(Stream& stream, const std::vector<Reader*>& readers) {
+  if (replica_.is_erased(stream.id)) return replica_.erase(stream.owner, stream.id, not_found_once_saved(readers));
+  for (Reader* reader : readers) refuse(*reader, Refusal::kNotFound, kUnknownStream);
+}
+
+EraseDone StreamReaders::not_found_once_saved(const std::vector<Reader*>& readers) {
+  std::vector<ReaderKey> keys;
+  for (Reader* reader : readers) {
+    keys.push_back(reader->key);
+    remove(*reader);
+  }
+  return [this, keys](EraseOutcome outcome) {
+    for (const ReaderKey& key : keys) {
+      transport_.send(key.lane, outcome.saved ? Refused{key.reader, Refusal::kNotFound, kUnknownStream}
+                                              : Refused{key.reader, Refusal::kUnavailable, kTooFewKnow});
+    }
+  };
 }
 
 void StreamReaders::send_away(Stream& stream) {

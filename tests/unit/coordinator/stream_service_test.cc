@@ -317,6 +317,24 @@ TEST_F(StreamServiceTest, ARetryOfASavedRequestNeedsNoCacheRoom) {
   EXPECT_THAT(second.room.waiting, IsEmpty());
 }
 
+TEST_F(StreamServiceTest, AReaderIsNotToldOfAnErasureThatNoMajorityHasSaved) {
+  begin_stream();
+  network.isolate(first.control.self().node());
+  first.ask(Erase{.reader = 2, .id = kStream, .owner = kOwner});
+  network.run_for(5 * kSecond);
+  EXPECT_THAT(first.refusals(), testing::UnorderedElementsAre(Refusal::kOutcomeUnknown, Refusal::kUnavailable));
+}
+
+TEST_F(StreamServiceTest, ARetryOfAnExpiredRequestNeedsNoCacheRoomToBeToldSo) {
+  first.submit(1, kStream, false, true);
+  expect_whole_answer(first);
+  network.run_for(options.settings.retention + kSecond);
+  second.room.is_full = true;
+  second.submit(1, kStream, false, true);
+  network.run_for(kSecond);
+  EXPECT_THAT(second.refusals(), ElementsAre(Refusal::kNotFound));
+}
+
 TEST_F(StreamServiceTest, ARetryOfAnErasedRequestNeedsNoCacheRoomToBeToldSo) {
   first.submit(1, kStream, false, true);
   expect_whole_answer(first);
