@@ -233,7 +233,8 @@ void StreamReaders::on_expired(Stream& stream) {
 
 // An erasure may have got no further than this member.
 void StreamReaders::tell_it_is_gone(Stream& stream, const std::vector<Reader*>& readers) {
-  if (replica_.is_erased(stream.id)) return replica_.erase(stream.owner, stream.id, not_found_once_saved(readers));
+  if (replica_.is_erased(stream.id))
+    return replica_.erase(stream.owner, stream.id, not_found_once_saved(readers));
   for (Reader* reader : readers) refuse(*reader, Refusal::kNotFound, kUnknownStream);
 }
 

@@ -177,12 +177,6 @@ bool RecordTable::make_way_for(const RecordCopy& copy) {
   }
   if (is_untouched(copy.progress) && theirs.created_wall < denied_before(copy.id, theirs.owner)) return false;
   const std::optional<EndedEntry> own = entry_held(copy.id);
-  // A disk that is being refilled may have helped to acknowledge it.
-  if (!own && is_untouched(copy.progress) && group_.disk() == DiskState::kIntact &&
-      theirs.created_wall < last_cut_off(theirs.owner)) {
-    MOEHUB_PROBE("records.dated_before_a_cut_off");
-    return false;
-  }
   if (own && is_later_stream(own->created_wall, theirs)) return false;
   if (const ErasureIndex::Item* known = erasures_.find({copy.id})) {
     if (known->erasure.is_about(theirs.created_wall)) {

@@ -322,7 +322,8 @@ TEST_F(StreamServiceTest, AReaderIsNotToldOfAnErasureThatNoMajorityHasSaved) {
   network.isolate(first.control.self().node());
   first.ask(Erase{.reader = 2, .id = kStream, .owner = kOwner});
   network.run_for(5 * kSecond);
-  EXPECT_THAT(first.refusals(), testing::UnorderedElementsAre(Refusal::kOutcomeUnknown, Refusal::kUnavailable));
+  EXPECT_THAT(first.refusals(),
+              testing::UnorderedElementsAre(Refusal::kOutcomeUnknown, Refusal::kUnavailable));
 }
 
 TEST_F(StreamServiceTest, ARetryOfAnExpiredRequestNeedsNoCacheRoomToBeToldSo) {

@@ -259,6 +259,16 @@ TEST_F(Erasing, AMemberWithASlowClockTakesARequestJustAfterAnOrder) {
   EXPECT_EQ(open(a_), std::nullopt);
 }
 
+TEST_F(Erasing, ACutOffThatIsNeverUsedKeepsNoAcknowledgedRequestOut) {
+  c_.crash();
+  create(a_);
+  ASSERT_TRUE(erase_before(a_, 0, 0).saved);
+  a_.crash();
+  c_.start();
+  wait(3 * kSecond);
+  EXPECT_EQ(open(c_), std::nullopt);
+}
+
 TEST_F(Erasing, ADeniedKeyCanBeSentAgainAtOnceBesideASlowClock) {
   network_.set_wall_skew(c_.node, -kSecond);
   strand_a_request(true);
