@@ -1,5 +1,6 @@
 #include "admin/certificates.h"
 
+#include <algorithm>
 #include <memory>
 #include <set>
 
@@ -7,6 +8,7 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
+#include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/ip/address.hpp>
 
 #include "base/edit_lock.h"
@@ -88,11 +90,12 @@ Result<Signed> load_authority(const ClusterConfig& config) {
   if (!key) return fail_to("read the authority's key", key_file);
   const Buffer certificate(BIO_new_file(config.tls_ca.c_str(), "r"));
   if (!certificate) return fail_to("read", config.tls_ca);
-  Signed authority{PrivateKey(PEM_read_bio_PrivateKey(key.get(), nullptr, nullptr, nullptr)),
-                   Certificate(PEM_read_bio_X509(certificate.get(), nullptr, nullptr, nullptr))};
-  if (authority.key && authority.certificate &&
-      X509_check_private_key(authority.certificate.get(), authority.key.get()))
-    return authority;
+  Signed authority{PrivateKey(PEM_read_bio_PrivateKey(key.get(), nullptr, nullptr, nullptr)), nullptr};
+  // The file holds two while one authority replaces another.
+  while (X509* listed = PEM_read_bio_X509(certificate.get(), nullptr, nullptr, nullptr)) {
+    authority.certificate.reset(listed);
+    if (authority.key && X509_check_private_key(listed, authority.key.get()) == 1) return authority;
+  }
   return fail(fmt::format("{} is not the key of {}", key_file.string(), config.tls_ca));
 }
 
@@ -138,6 +141,31 @@ std::string alternative_name(const std::string& host) {
   return (not_an_address ? "DNS:" : "IP:") + host;
 }
 
+// Without the line end and the byte order mark that an editor may leave in a list of hosts.
+std::string bare_name(std::string_view word) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (word.starts_with(kByteOrderMark)) word.remove_prefix(kByteOrderMark.size());
+  return boost::trim_copy(std::string(word));
+}
+
+// In OpenSSL's syntax, where a comma begins another name and a line end swallows all that follow.
+Result<std::string> list_of_names(const ClusterConfig& config, const std::vector<std::string>& more_names) {
+  std::set<std::string> hosts{kCoordinatorName};
+  for (const std::string& name : more_names) hosts.insert(bare_name(name));
+  for (const NodeConfig& node : config.nodes) {
+    // An API that listens on 0.0.0.0 is reached at the link's host.
+    if (node.role == Role::kCoordinator) hosts.insert({node.api.host, node.link.host});
+  }
+  hosts.erase("");
+  std::set<std::string> names;
+  for (const std::string& host : hosts) {
+    if (std::ranges::any_of(host, [](unsigned char c) { return !std::isgraph(c) || c == ','; }))
+      return fail(fmt::format("{:?} is not one host name or address", host));
+    names.insert(alternative_name(host));
+  }
+  return fmt::to_string(fmt::join(names, ","));
+}
+
 }  // namespace
 
 fs::path authority_key_file(const ClusterConfig& config) {
@@ -157,13 +185,8 @@ Result<> issue_certificate(const ClusterConfig& config, const std::vector<std::s
                            int days) {
   if (config.tls_ca.empty() || config.tls_key.empty())
     return fail("the cluster file must set tls_ca, tls_certificate and tls_key");
-  std::set<std::string> names{alternative_name(kCoordinatorName)};
-  for (const std::string& name : more_names) names.insert(alternative_name(name));
-  for (const NodeConfig& node : config.nodes) {
-    if (node.role != Role::kCoordinator) continue;
-    // An API that listens on 0.0.0.0 is reached at the link's host.
-    names.insert({alternative_name(node.api.host), alternative_name(node.link.host)});
-  }
+  const Result<std::string> names = list_of_names(config, more_names);
+  if (!names) return tl::unexpected(names.error());
   const Result<Descriptor> lock = lock_for_editing(authority_key_file(config));
   if (!lock) return fail("only the cluster's own authority can do this: " + lock.error().message);
   return load_authority(config)
@@ -176,7 +199,7 @@ Result<> issue_certificate(const ClusterConfig& config, const std::vector<std::s
                     {{NID_basic_constraints, "critical,CA:FALSE"},
                      {NID_key_usage, "critical,digitalSignature"},
                      {NID_ext_key_usage, "serverAuth"},
-                     {NID_subject_alt_name, fmt::to_string(fmt::join(names, ","))}},
+                     {NID_subject_alt_name, *names}},
                     &authority);
       })
       .and_then([&](const Signed& made) { return save(made, config.tls_certificate, config.tls_key); });

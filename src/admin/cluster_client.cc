@@ -82,7 +82,10 @@ Result<ClusterClient> ClusterClient::connect(const ClusterAddress& address) {
     if (!config) return tl::unexpected(config.error());
     if (address.ca_file.empty()) client.credentials_.ca_file = config->tls_ca;
     for (const NodeConfig& node : config->nodes) {
-      if (node.role == Role::kCoordinator) client.urls_.push_back(config->url_of(node));
+      if (node.role != Role::kCoordinator) continue;
+      client.urls_.push_back(config->url_of(node));
+      const bool only_on_its_host = node.api.is_loopback() && !node.link.is_loopback();
+      if (!only_on_its_host) client.own_urls_[node.name] = client.urls_.back();
     }
   }
   if (client.urls_.empty()) client.urls_ = {kDefaultUrl};
@@ -134,8 +137,18 @@ Result<> ClusterClient::check_up(const std::string& node) const {
     if (!row->contains("caught_up"))
       return fail("a version before 0.8.0 cannot tell whether " + node + " has caught up");
     if (row->at("caught_up") != true) return fail(node + " has not caught up with every other coordinator");
-    return {};
+    return check_answers(node);
   });
+}
+
+// Its peers see only its link, and not a certificate or a keys file that shuts clients out.
+Result<> ClusterClient::check_answers(const std::string& coordinator) const {
+  const auto url = own_urls_.find(coordinator);
+  if (url == own_urls_.end()) return {};
+  const Result<json> reply = fetch(url->second, "/status");
+  if (!reply)
+    return fail(fmt::format("{} runs, but cannot be called: {}", coordinator, reply.error().message));
+  return {};
 }
 
 ClusterClient ClusterClient::for_group(const json& group) const {

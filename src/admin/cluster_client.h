@@ -2,6 +2,7 @@
 
 // An operator's blocking calls to a running cluster.
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -27,7 +28,8 @@ class ClusterClient {
 
   // From the first coordinator that serves, or else the one that sees the most nodes.
   Result<nlohmann::json> status() const;
-  // Nothing, or why the node is not up. A coordinator must also have merged from every peer.
+  // Nothing, or why the node is not up. A coordinator must also have merged from every peer, and answer
+  // at the address that the cluster file gives it.
   Result<> check_up(const std::string& node) const;
   // For each group that `status` lists: a status, or {"group", "error"}.
   std::vector<nlohmann::json> group_statuses(const nlohmann::json& status) const;
@@ -47,12 +49,14 @@ class ClusterClient {
  private:
   // The status, and the address that gave it.
   Result<std::pair<nlohmann::json, std::string>> best_status() const;
+  Result<> check_answers(const std::string& coordinator) const;
   Result<std::string> administer(const std::string& path, Micros timeout) const;
   ClusterClient for_group(const nlohmann::json& group) const;
   Result<nlohmann::json> fetch(const std::string& url, const std::string& path,
                                ClientMethod method = ClientMethod::kGet, Micros timeout = 2 * kSecond) const;
 
   std::vector<std::string> urls_;
+  std::map<std::string, std::string> own_urls_;  // by coordinator, if a cluster file was given
   Target credentials_;
 };
 

@@ -126,6 +126,10 @@ std::string render_node_metrics(std::vector<MetricSample> samples) {
     samples.push_back(
         {"moehub_probe_total", "Times that a rare path ran.", static_cast<double>(count), {{"name", name}}});
   }
+  return render_samples(samples);
+}
+
+std::string render_samples(const std::vector<MetricSample>& samples) {
   std::vector<prometheus::MetricFamily> families;
   for (const MetricSample& sample : samples) {
     auto family = std::ranges::find(families, sample.name, &prometheus::MetricFamily::name);

@@ -37,6 +37,8 @@ class ApiMetrics {
 
 // `samples`, the probe counts and the process's use of memory, CPU and descriptors, as Prometheus text.
 std::string render_node_metrics(std::vector<MetricSample> samples);
+// `samples` alone.
+std::string render_samples(const std::vector<MetricSample>& samples);
 
 // The group as a StatusReply shows it.
 std::vector<MetricSample> samples_from_status(const std::string& status_json);

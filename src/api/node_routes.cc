@@ -9,6 +9,13 @@
 namespace moehub {
 namespace {
 
+MetricSample keys_sample(bool stale) {
+  return {"moehub_keys_stale", "1 while the keys file cannot be read.", stale ? 1.0 : 0.0};
+}
+
+}  // namespace
+namespace {
+
 constexpr Micros kLongestWaitOfADeclaration = 5 * kSecond;
 
 }  // namespace
@@ -77,12 +84,13 @@ ApiResult<> ApiServer::get_usage(Call& call) {
 
 // Rendering takes a millisecond or more, so it is done off the lane.
 ApiResult<> ApiServer::get_metrics(Call& call) {
+  if (!call.caller)
+    return call.respond(metrics_response(render_samples({serving_sample(kKeysUnusable), keys_sample(true)})));
   query_status([this, exchange = call.exchange, caller = call.caller](const std::string& status) {
-    const std::vector<MetricSample> own{
-        serving_sample(problem_),
-        {"moehub_api_connections", "Open HTTP connections.",
-         static_cast<double>(surroundings_.count_connections())},
-        {"moehub_keys_stale", "1 while the keys file cannot be read.", front_->keyring->stale() ? 1.0 : 0.0}};
+    const std::vector<MetricSample> own{serving_sample(problem_),
+                                        {"moehub_api_connections", "Open HTTP connections.",
+                                         static_cast<double>(surroundings_.count_connections())},
+                                        keys_sample(front_->keyring->stale())};
     const auto render = [status, own, caller, front = front_]() -> ApiResult<std::string> {
       std::vector<MetricSample> samples = samples_from_status(status);
       samples.insert(samples.end(), own.begin(), own.end());

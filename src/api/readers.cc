@@ -206,7 +206,9 @@ void Readers::attach(Reading reading, bool after_cancel) {
   const Reading& added = entry.reader.reading();
   const bool snapshot = added.form == Reading::Form::kSnapshot;
   entry.after_cancel = after_cancel;
-  entry.polls = snapshot && !added.take_snapshot && added.caller->holder().max_streams != 0;
+  const bool limited = !added.take_snapshot && added.caller->holder().max_streams != 0;
+  entry.polls = limited && snapshot;
+  entry.resumes = limited && added.form == Reading::Form::kEvents;
   relay_.begin(Attach{.reader = id,
                       .id = added.id,
                       .owner = added.caller->owner(),
@@ -297,6 +299,8 @@ void Readers::on_opened(Opened opened) {
     entry.vouched_at = awake_at_;
     const ReaderId id = opened.reader;
     const bool has_begun = opened.saved_tokens > 0 || opened.ended;
+    // A retry with an Idempotency-Key reads a stream as a resume does.
+    entry.resumes |= has_begun && !entry.siblings && entry.reader.reading().slot && !entry.reader.answered();
     entry.reader.on_opened(std::move(opened), clock_.now());
     if (entry.choice) on_choice_opened(id, entry, has_begun);
   });
@@ -411,7 +415,11 @@ void Readers::advance(ReaderId id, Entry& entry, Micros now) {
   }
   if (progress != Progress::kDone) return;
   Reading& reading = reader.reading();
-  if (std::exchange(entry.polls, false) && reader.needs_a_reader()) keep_polled_stream_going(id, entry, now);
+  const bool polled = std::exchange(entry.polls, false) && reader.needs_a_reader();
+  // Also before it has heard of the stream, which has counted it as a reader all the same.
+  const bool left_early = std::exchange(entry.resumes, false) && entry.attached &&
+                          (reader.needs_a_reader() || !entry.may_be_saved);
+  if (polled || left_early) keep_polled_stream_going(id, entry, now);
   const bool poll_is_over = entry.polled_at < now - front_.options.listen.limits.reader_grace;
   const bool needs_slot = reading.slot_outlasts_client && (entry.attached || entry.interrupted) &&
                           !poll_is_over && !reading.caller->revoked();

@@ -100,6 +100,9 @@ ApiResult<const ApiServer::Route*> ApiServer::admit(Call& call) {
     break;
   }
   if (route != nullptr && route->access == Access::kAnyone) return route;
+  // No key could be checked, so the scrape is told only that, as /health tells anyone.
+  if (route != nullptr && route->action == &ApiServer::get_metrics && front_->keyring->unusable())
+    return route;
   call.key = bearer_key(request);
   const auto caller = front_->keyring->identify(call.key);
   if (!caller) return tl::unexpected(caller.error());

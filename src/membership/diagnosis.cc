@@ -200,6 +200,8 @@ std::vector<std::string> find_risks(const GroupView& view) {
     }
     if (const std::string& hindrance = member.report.coordinator.hindrance; !hindrance.empty())
       risks.push_back(fmt::format("{} takes no new streams: {}", name, hindrance));
+    if (member.report.facts.keys_unusable)
+      risks.push_back(name + " cannot read its keys file, and refuses every client");
     if (worker.load.cache_bytes > kFullCache * worker.load.cache_capacity_bytes) {
       risks.push_back(name + " has little room left for caches");
     }

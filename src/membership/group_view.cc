@@ -279,7 +279,17 @@ std::string GroupView::why_coordinator_is_needed(const Member& member,
 std::string GroupView::why_needed(const Member& member, const std::vector<NodeId>& about_to_drain) const {
   const auto remains = [&](NodeId node) { return node != member.id && !holds(about_to_drain, node); };
   if (!member.live) return {};
-  if (!member.is_worker()) return why_coordinator_is_needed(member, about_to_drain);
+  if (!member.is_worker()) {
+    std::string why = why_coordinator_is_needed(member, about_to_drain);
+    // One that cannot read its keys still saves the others' streams, but takes no request.
+    const auto takes_requests = [&](const Member& other) {
+      return other.available() && !other.is_worker() && remains(other.id) &&
+             !other.report.facts.keys_unusable;
+    };
+    if (!why.empty() || member.report.facts.keys_unusable || std::ranges::any_of(members_, takes_requests))
+      return why;
+    return member.config.name + " is the only coordinator in service that can read its keys file";
+  }
   std::vector<PartId> last_copies = member.report.worker.loaded;
   for (const Holder& other : roster_.holders) {
     if (remains(other.node))

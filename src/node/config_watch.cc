@@ -63,12 +63,16 @@ std::optional<ClusterConfig> ConfigWatch::read_again(const NodeSpec& spec) {
 }
 
 bool ConfigWatch::read_keys_again(const NodeSpec& spec) {
-  if (spec.self().role != Role::kCoordinator) return false;
+  if (spec.self().role != Role::kCoordinator || at_start_.keys_file.empty()) return false;
   const FileVersion version = file_version(at_start_.keys_file);
-  if (std::exchange(keys_version_, version) == version) return false;
+  if (std::exchange(keys_version_, version) == version && !keys_unusable_) return false;
+  const std::pair before(keys_digest_, keys_unusable_);
   const std::string text = read_file(at_start_.keys_file).value_or("");
   keys_digest_ = XXH3_64bits(text.data(), text.size());
-  return true;
+  const Result<std::vector<KeyEntry>> keys = read_keys(at_start_.keys_file);
+  keys_ = keys ? *keys : salvage_keys(text, keys_);
+  keys_unusable_ = !keys && keys_.empty();
+  return before != std::pair(keys_digest_, keys_unusable_);
 }
 
 NodeFacts ConfigWatch::facts(const NodeSpec& spec) const {
@@ -76,6 +80,7 @@ NodeFacts ConfigWatch::facts(const NodeSpec& spec) const {
           .model_fingerprint = spec.model_fingerprint,
           .file_digest = digest_of(latest_),
           .keys_digest = keys_digest_,
+          .keys_unusable = keys_unusable_,
           .awaits_restart = keys_awaiting_restart(at_start_, latest_, spec.name),
           .config_error = error_};
 }

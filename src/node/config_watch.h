@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "api/keys.h"
 #include "base/files.h"
 #include "node/assembly.h"
 
@@ -31,6 +32,8 @@ class ConfigWatch {
   std::string error_;
   FileVersion keys_version_{};
   uint64_t keys_digest_ = 0;
+  std::vector<KeyEntry> keys_;  // that still work
+  bool keys_unusable_ = false;
 };
 
 }  // namespace moehub

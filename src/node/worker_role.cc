@@ -5,6 +5,7 @@
 #include "base/wiping.h"
 #include "node/background_loader.h"
 #include "node/checkpoint_folder.h"
+#include "node/exit_deadline.h"
 #include "node/roles.h"
 #include "node/thread_executor.h"
 
@@ -68,6 +69,7 @@ class WorkerRole final : public NodeRole, private Actor {
 
   // Their jobs belong to the actors.
   ~WorkerRole() override {
+    exit_deadline_.start();
     compute_.reset();
     disk_thread_.reset();
   }
@@ -99,6 +101,7 @@ class WorkerRole final : public NodeRole, private Actor {
     return {"the lane has not answered for 5 s"};
   }
 
+  ExitDeadline exit_deadline_;  // first, so that it covers the destruction of the rest
   Network& network_;
   LaneHost& lane_;
   SystemClock clock_;

@@ -69,6 +69,7 @@ struct NodeFacts {
   uint64_t model_fingerprint = 0;
   uint64_t file_digest = 0;                 // of its copy of the cluster file
   uint64_t keys_digest = 0;                 // of a coordinator's copy of the keys file
+  bool keys_unusable = false;               // no key can be read in that copy
   std::vector<std::string> awaits_restart;  // keys edited there that are not in force
   std::string config_error;                 // why it ignores that file
 };

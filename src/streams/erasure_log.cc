@@ -7,7 +7,20 @@
 
 namespace moehub {
 
+namespace {
+
 using Cause = Erasure::Cause;
+
+// A restore needs these lines, so only the level `off` leaves them out.
+void log_at_any_level(const std::string& line) {
+  spdlog::logger& usual = *spdlog::default_logger_raw();
+  if (usual.should_log(spdlog::level::info) || usual.level() == spdlog::level::off) return usual.info(line);
+  const std::shared_ptr<spdlog::logger> louder = usual.clone(usual.name());
+  louder->set_level(spdlog::level::info);
+  louder->info(line);
+}
+
+}  // namespace
 
 void log_erasure(const Erasure& erasure) {
   // No user asked for these.
@@ -15,22 +28,29 @@ void log_erasure(const Erasure& erasure) {
     return;
   const char* found = erasure.cause == Cause::kErased ? "yes" : "no";
   if (erasure.cause == Cause::kOwnerErased) {
-    spdlog::info("erased stream=all owner={:016x} before={}", erasure.owner, erasure.wall);
+    log_at_any_level(fmt::format("erased stream=all owner={:016x} before={}", erasure.owner, erasure.wall));
   } else {
-    spdlog::info("erased stream={} owner={:016x} before={} found={}", erasure.id.to_string(), erasure.owner,
-                 erasure.wall, found);
+    log_at_any_level(fmt::format("erased stream={} owner={:016x} before={} found={}", erasure.id.to_string(),
+                                 erasure.owner, erasure.wall, found));
   }
 }
 
 std::vector<Erasure> erasures_in_log(std::istream& log) {
-  // The whole line must match, since other lines quote what users have sent.
+  // A collector may put its own fields first, or wrap the line in JSON. Only the first message in a line
+  // counts, and only all of it, since messages quote what users have sent.
+  const std::regex head(
+      R"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\.\d{3} \S+ (?:trace|debug|info|warning|error|critical): )");
   const std::regex form(
-      R"([-\d]+ [.:\d]+ \S+ info: erased stream=(all|[\da-f]{32}) owner=([\da-f]{16}) before=(\d{1,18})(?: found=(yes|no))?)");
-  constexpr size_t kLongestLine = 512;
+      R"(erased stream=(all|[\da-f]{32}) owner=([\da-f]{16}) before=(\d{1,18})(?: found=(yes|no))?(?:\s*$|(?:\\r)?(?:\\n)?"\s*[,}]))");
+  constexpr size_t kLongestLine = 4096;
   std::vector<Erasure> erasures;
+  std::smatch first;
   std::smatch parts;
   for (std::string line; std::getline(log, line);) {
-    if (line.size() > kLongestLine || !std::regex_match(line, parts, form)) continue;
+    if (line.size() > kLongestLine || line.find("erased stream=") == std::string::npos ||
+        !std::regex_search(line, first, head) ||
+        !std::regex_search(first[0].second, line.cend(), parts, form, std::regex_constants::match_continuous))
+      continue;
     const std::optional<StreamId> id = StreamId::parse(parts.str(1));
     const Cause cause = !id ? Cause::kOwnerErased : parts[4] == "yes" ? Cause::kErased : Cause::kErasedUnseen;
     erasures.push_back(

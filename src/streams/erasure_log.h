@@ -11,7 +11,7 @@ namespace moehub {
 
 void log_erasure(const Erasure& erasure);
 
-// From coordinators' logs as they wrote them. All other lines are skipped.
+// From coordinators' logs, with or without what a collector adds to each line. All other lines are skipped.
 std::vector<Erasure> erasures_in_log(std::istream& log);
 
 }  // namespace moehub

@@ -379,6 +379,49 @@ TEST_F(ApiBounds, APollKeepsAStreamComputingOnlyWithASlot) {
   EXPECT_TRUE(poll_wakes({0, 2}));
 }
 
+TEST_F(ApiBounds, AReaderThatComesBackAndHangsUpKeepsItsSlotAsAPollDoes) {
+  const HttpHeaders key = new_key({.name = "ann", .max_streams = 1});
+  start(file_);
+  const auto hang_up = [&](const ClientPtr& client) {
+    client->gone = true;
+    client->on_change();
+    network_.run_for(kMillisecond);
+  };
+  const auto resume = [&](const StreamId& id) {
+    return call("GET", "/v1/streams/" + id.to_string(), {}, key);
+  };
+  const auto expect_held_for_the_grace = [&] {
+    EXPECT_EQ(resume({0, 2})->response.status, 429);
+    network_.run_for(Settings().reader_grace + kSecond);
+  };
+  const ClientPtr first = ask(key);
+  const Request request = accept().request;
+  hang_up(first);
+
+  const ClientPtr unanswered = resume({0, 1});
+  ASSERT_EQ(control_.count<Attach>(), 1);
+  hang_up(unanswered);
+  expect_held_for_the_grace();
+
+  const ClientPtr answered = resume({0, 1});
+  reply(Opened{last<Attach>().reader, {0, 1}, request});
+  hang_up(answered);
+  expect_held_for_the_grace();
+
+  const ClientPtr retry = ask(key);
+  ASSERT_EQ(control_.count<Submit>(), 2);
+  const Submit submit = last<Submit>();
+  Opened begun{submit.reader, submit.id, request};
+  begun.saved_tokens = 1;
+  reply(begun);
+  hang_up(retry);
+  begun.reader = last<Attach>().reader;
+  reply(begun);
+  expect_held_for_the_grace();
+  ask(key);
+  EXPECT_EQ(control_.count<Submit>(), 3);
+}
+
 TEST_F(ApiBounds, ABackgroundStreamKeepsItsSlotThroughAStallAndIsNoOpenAnswer) {
   const HttpHeaders key = new_key({.name = "ann", .max_streams = 1});
   start(file_);

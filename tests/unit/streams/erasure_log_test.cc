@@ -1,5 +1,6 @@
 #include "streams/erasure_log.h"
 
+#include <algorithm>
 #include <sstream>
 
 #include <gtest/gtest.h>
@@ -19,6 +20,22 @@ TEST(ErasureLog, TakesNoErasureThatALineOnlyQuotes) {
   EXPECT_EQ(erasures[0].cause, Erasure::Cause::kOwnerErased);
   EXPECT_EQ(erasures[0].owner, 255);
   EXPECT_EQ(erasures[0].wall, 123);
+}
+
+TEST(ErasureLog, IsReadWithWhatACollectorAdds) {
+  const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
+  const std::string line = start + "erased stream=all owner=00000000000000ff before=123";
+  const auto count_in = [](const std::string& text) {
+    std::istringstream log(text + "\n");
+    return std::ranges::count(erasures_in_log(log), 123, &Erasure::wall);
+  };
+  const std::string syslog = "Jan 02 03:04:05 host moehub[12]: ";
+  EXPECT_EQ(count_in(line + "\r"), 1);
+  EXPECT_EQ(count_in(syslog + line), 1);
+  EXPECT_EQ(count_in("c0.log:" + line), 1);
+  EXPECT_EQ(count_in(R"({"log":")" + line + R"(\n","stream":"stderr"})"), 1);
+  EXPECT_EQ(count_in(syslog + start + "admin request \"" + line), 0);
+  EXPECT_EQ(count_in("2026-01-02 03:04:05.678 c0 warning: refused key=\"" + line + "\", and"), 0);
 }
 
 TEST(ErasureLog, HasOnlyWhatAUserAskedToErase) {
