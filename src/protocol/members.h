@@ -54,6 +54,7 @@ struct MemberStatus {
   std::optional<FormerGroup> former;
   ChangeCursor head;
   std::optional<OldRetention> old_retention;
+  Micros life = 0;  // the longest deadline plus the retention that it gives new records
 };
 
 }  // namespace moehub

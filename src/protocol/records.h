@@ -277,8 +277,9 @@ struct Erasable {
   uint64_t job = 0;
   StreamId after;
   std::vector<Erasure> erasures;
-  bool trusted = false;     // to have left none out
-  Micros cut_off_wall = 0;  // every record that it holds, or that it now keeps out, was created before
+  bool trusted = false;         // to have left none out
+  Micros cut_off_wall = 0;      // every record that it holds, or that it now keeps out, was created before
+  Micros last_expiry_wall = 0;  // of any record that a member may have made until now
 };
 
 // Answered by ErasuresStored once they are on disk, unless `job` is 0.

@@ -43,7 +43,8 @@ Erasable Eraser::list(const AskErasable& ask) {
   Erasable listed{.job = ask.job,
                   .after = ask.after,
                   .trusted = group_.current(),
-                  .cut_off_wall = table_.cut_off_now(ask.owner)};
+                  .cut_off_wall = table_.cut_off_now(ask.owner),
+                  .last_expiry_wall = group_.last_expiry_wall()};
   if (ask.id && ask.denies) {
     listed.trusted &= !table_.holds(*ask.id) && group_.time().is_known();
     if (listed.trusted) listed.cut_off_wall = table_.promise_denial(*ask.id, ask.owner);
@@ -71,6 +72,7 @@ void Eraser::on_listed(Seat from, const Erasable& listed) {
     if (job.found.insert(erasure.id).second) add(job, erasure);
   }
   job.outcome.cut_off_wall = std::max(job.outcome.cut_off_wall, listed.cut_off_wall);
+  job.last_expiry_wall = std::max(job.last_expiry_wall, listed.last_expiry_wall);
   // What an untrusted member lists later may come before its last page.
   if (!listed.trusted) return;
   if (job.denies) job.before_wall = std::min(job.before_wall, listed.cut_off_wall);
@@ -97,7 +99,8 @@ bool Eraser::begin_storing(Job& job) {
                                   : Erasure{{}, job.owner, job.before_wall, Erasure::Cause::kOwnerErased});
   } else if (job.erasures.empty()) {
     std::optional<Erasure> unseen = table_.erasure_for_unseen(
-        *job.id, job.owner, job.denies ? Erasure::Cause::kDenied : Erasure::Cause::kErasedUnseen);
+        *job.id, job.owner, job.denies ? Erasure::Cause::kDenied : Erasure::Cause::kErasedUnseen,
+        job.last_expiry_wall);
     if (!unseen) return false;
     if (job.denies) unseen->before_wall = job.before_wall;
     add(job, *unseen);

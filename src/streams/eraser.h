@@ -42,6 +42,7 @@ class Eraser {
     std::vector<Erasure> erasures;
     std::set<StreamId> found;
     EraseOutcome outcome{.saved = true};
+    Micros last_expiry_wall = 0;  // the latest that a member has listed
     uint64_t own_commit = 0;
     bool storing = false;
     std::array<Share, kMaxMembers> shares;

@@ -98,6 +98,7 @@ void ReplicaGroup::on_status(Seat from, MemberStatus status) {
   time_.read(from, status.clock, knows_me);
   peer.heard_at = now;
   peer.status = std::move(status);
+  standing_changed_ |= standing_.provenance->longest_life.raise_to(peer.status.life);
   look_for_former_group();
   const bool waiting = awaits_former_group() || (peer.status.former && peer.status.former->awaited) ||
                        is_guess(condition_.old_retention) || is_guess(peer.status.old_retention);
@@ -181,6 +182,7 @@ Micros ReplicaGroup::poll(const Condition& condition) {
     time_.update(live_peers());
   }
   condition_ = condition;
+  if (to_all) update_longest_life();
   for (Seat member = 0; member < size(); ++member) {
     if (member != self_ && (to_all || peers_[member].owed_status)) send_status(member, now);
   }
@@ -197,6 +199,14 @@ void ReplicaGroup::update_alive(Micros now) {
     if (now - peer.heard_at > kSilence) alive_ &= ~only(member);
     peer.alive_at = (alive_ & only(member)) != 0 ? now : peer.alive_at + paused;
   }
+}
+
+void ReplicaGroup::update_longest_life() {
+  Micros life = condition_.life;
+  for (const Peer& peer : peers_) life = std::max(life, peer.status.life);
+  LongestLife& longest = standing_.provenance->longest_life;
+  standing_changed_ |= longest.raise_to(life);
+  if (live_peers() == peers() && time_.is_known()) standing_changed_ |= longest.lower_to(life, wall());
 }
 
 void ReplicaGroup::send_status(Seat to, Micros now) {
@@ -219,7 +229,8 @@ void ReplicaGroup::send_status(Seat to, Micros now) {
                                .loss_accepted_by = loss_accepted_by_,
                                .former = former(),
                                .head = condition_.head,
-                               .old_retention = condition_.old_retention});
+                               .old_retention = condition_.old_retention,
+                               .life = condition_.life});
 }
 
 void ReplicaGroup::send_scratch(MemberSet to, MessageKind kind) {

@@ -22,6 +22,7 @@ class ReplicaGroup {
     bool disk_low = false;
     ChangeCursor head;
     std::optional<OldRetention> old_retention;
+    Micros life = 0;
   };
   struct Incoming {
     Seat from;
@@ -110,6 +111,8 @@ class ReplicaGroup {
 
   const GroupClock& time() const { return time_; }
   Micros wall() const { return time_.wall(); }
+  // By then every record that any member has made so far has expired.
+  Micros last_expiry_wall() const { return standing_.provenance->longest_life.last_expiry(wall()); }
   Micros majority_wall() const { return time_.majority_wall(); }
 
   uint64_t random() { return random_(); }
@@ -130,6 +133,7 @@ class ReplicaGroup {
   void compare_write_counter(uint64_t remembered);
   void merge_lost_versions(Seat from, const std::vector<uint32_t>& versions);
   void update_alive(Micros now);
+  void update_longest_life();
   void send_status(Seat to, Micros now);
   void send_scratch(MemberSet to, MessageKind kind);
 

@@ -29,7 +29,6 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
       clock_(clock),
       observer_(observer),
       retention_(options.retention),
-      longest_deadline_(options.longest_deadline),
       takeover_(options.takeover),
       erasure_margin_(options.max_clock_skew + options.longest_delay),
       promises_(2 * options.open_timeout),
@@ -105,6 +104,7 @@ Micros RecordTable::poll() {
   if (const Micros now = clock_.now(); now >= expire_at_ || !knew_time) {
     const bool more = expire_ended() || expire_erasures(kExpiriesPerTurn);
     if (!more && majority_wall_ != 0) expire_unfinished();
+    if (majority_wall_ != 0) expire_misdated();
     expire_at_ = now + (more ? kMillisecond : kExpiryPeriod);
   }
   return std::min(expire_at_, committer_.poll());
@@ -153,6 +153,10 @@ void RecordTable::touch(Record& record, Rewrite rewrite) {
 
 void RecordTable::end(Record& record, RecordEnding ending) {
   record.end(ending, group_.wall());
+  if (!group_.time().is_known()) {
+    misdated_.emplace(later_by(clock_.now(), record.origin.retention),
+                      std::pair(record.id, ended_entry_of(record.origin, record.progress)));
+  }
   store_ending(record);
   touch(record, Rewrite::kProgress);
 }
@@ -175,7 +179,9 @@ bool RecordTable::make_way_for(const RecordCopy& copy) {
     if (ended) erase(erasure_from(copy.id, theirs, Erasure::Cause::kExpired));
     return false;
   }
-  if (is_untouched(copy.progress) && theirs.created_wall < denied_before(copy.id, theirs.owner)) return false;
+  // A cut-off may have dated it ahead, but nobody sends a random id again.
+  const Micros sent_wall = copy.origin.keyed ? theirs.created_wall : 0;
+  if (is_untouched(copy.progress) && sent_wall < denied_before(copy.id, theirs.owner)) return false;
   const std::optional<EndedEntry> own = entry_held(copy.id);
   if (own && is_later_stream(own->created_wall, theirs)) return false;
   if (const ErasureIndex::Item* known = erasures_.find({copy.id})) {

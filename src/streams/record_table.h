@@ -104,7 +104,8 @@ class RecordTable {
   // The same for the owner's first records after that id, of those that were created before that time.
   std::vector<Erasure> erasures_for(OwnerId owner, Micros before_wall, const StreamId& after, size_t limit);
   // For a record that nobody within reach holds. Empty if the owner has too many of these.
-  std::optional<Erasure> erasure_for_unseen(const StreamId& id, OwnerId owner, Erasure::Cause cause) const;
+  std::optional<Erasure> erasure_for_unseen(const StreamId& id, OwnerId owner, Erasure::Cause cause,
+                                            Micros last_expiry_wall) const;
   // Keeps out untouched copies for long enough to store a denial, and returns the time before which it does.
   Micros promise_denial(const StreamId& id, OwnerId owner);
   Micros denied_before(const StreamId& id, OwnerId owner) const;
@@ -134,6 +135,7 @@ class RecordTable {
   void drop(Record& record);
   void expire_unfinished();
   bool expire_ended();
+  void expire_misdated();
   bool make_way_for(const RecordCopy& copy);
 
   // In record_table_erasing.cc.
@@ -160,7 +162,6 @@ class RecordTable {
   const Clock& clock_;
   Observer& observer_;
   const Micros retention_;
-  const Micros longest_deadline_;
   const uint64_t takeover_;
   // An erasure outlasts the copies by this, for clocks that step back and for attempts that come late.
   const Micros erasure_margin_;
@@ -171,6 +172,8 @@ class RecordTable {
   EndedIndex ended_;
   ErasureIndex erasures_;
   std::set<std::pair<Micros, StreamId>> expired_elsewhere_;  // copies whose erasures will count from then
+  // Endings that were dated while the time was unknown, by the Clock::now() at which their retention is over.
+  std::multimap<Micros, std::pair<StreamId, EndedEntry>> misdated_;
   Denials promises_;
   KeyIndex keys_;
   // Once for a record in memory, an ending, and an erasure that a user asked for.

@@ -212,7 +212,8 @@ void RecordTable::erase_if_covered(const StreamId& id) {
   Record* record = find(id);
   if (!erasure) {
     const Erasure* denial = find_erasure({id, held->owner, 0, Cause::kDenied});
-    if (denial == nullptr || held->created_wall >= denial->before_wall) return;
+    const bool is_random = record != nullptr && !record->origin.keyed;
+    if (denial == nullptr || (!is_random && held->created_wall >= denial->before_wall)) return;
     MOEHUB_PROBE("records.denied_copy_found");
     if (record != nullptr && is_untouched(record->progress)) drop(*record);
     return;
@@ -234,6 +235,9 @@ std::optional<Erasure> RecordTable::erasure_for(const StreamId& id) {
   Erasure erasure = erasure_from(id, *held, Cause::kErased);
   // Its key is refused for a while, however soon it would have expired.
   erasure.wall = std::max(erasure.wall, group_.majority_wall() + retention_ + erasure_margin_);
+  // A member that is away may hold a later attempt with that key.
+  if (held->key.digest != 0)
+    erasure.wall = std::max(erasure.wall, later_by(group_.last_expiry_wall(), erasure_margin_));
   return erasure;
 }
 
@@ -252,8 +256,10 @@ std::vector<Erasure> RecordTable::erasures_for(OwnerId owner, Micros before_wall
   return erasures;
 }
 
-std::optional<Erasure> RecordTable::erasure_for_unseen(const StreamId& id, OwnerId owner, Cause cause) const {
-  const Erasure erasure{id, owner, group_.wall() + longest_deadline_ + retention_ + erasure_margin_, cause};
+std::optional<Erasure> RecordTable::erasure_for_unseen(const StreamId& id, OwnerId owner, Cause cause,
+                                                       Micros last_expiry_wall) const {
+  const Erasure erasure{
+      id, owner, later_by(std::max(last_expiry_wall, group_.last_expiry_wall()), erasure_margin_), cause};
   const bool has_room =
       erasures_.unseen_of(owner) < kMostUnseenOfAnOwner || erasures_.find(erasure) != nullptr;
   return has_room ? std::optional(erasure) : std::nullopt;
@@ -279,6 +285,17 @@ void RecordTable::forget(Erasure erasure) {
   if (is_of_old_format(erasure.key) && ended_.find(erasure.id) == nullptr)
     committer_.add({key_of(KeyKind::kEnded, erasure.id)});
   unindex(erasure);
+}
+
+// The fastest clock dated these, but the monotonic one shows when they have had their retention.
+void RecordTable::expire_misdated() {
+  while (!misdated_.empty() && misdated_.begin()->first <= clock_.now()) {
+    auto [id, entry] = misdated_.extract(misdated_.begin()).mapped();
+    const EndedEntry* held = find_ended(id);
+    if (held == nullptr || held->expires_wall != entry.expires_wall || held->length != entry.length) continue;
+    entry.expires_wall = majority_wall_;
+    erase(erasure_from(id, entry, Cause::kExpired));
+  }
 }
 
 bool RecordTable::expire_erasures(size_t limit) {

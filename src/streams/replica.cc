@@ -36,7 +36,8 @@ class Replica::Parts final : private RecordTable::Observer {
         clock_(clock),
         store_(store),
         listener_(listener),
-        open_timeout_(options.open_timeout) {}
+        open_timeout_(options.open_timeout),
+        life_(later_by(options.longest_deadline, options.retention)) {}
 
   void watch(const StreamId& id, std::optional<RecordOrigin> to_create, bool for_client,
              std::optional<uint64_t> boots_mark = {}, Micros sent_wall = kNever) {
@@ -122,7 +123,7 @@ class Replica::Parts final : private RecordTable::Observer {
   Micros poll() {
     store_.poll();
     const bool can_write = table.ready() && table.error().empty();
-    Micros next = group.poll({can_write, store_.low_on_space(), table.head(), table.old_retention()});
+    Micros next = group.poll({can_write, store_.low_on_space(), table.head(), table.old_retention(), life_});
     exchange.retry();
     next = std::min(next, key_finder.poll());
     advance_openings();
@@ -361,6 +362,7 @@ class Replica::Parts final : private RecordTable::Observer {
   Store& store_;
   RecordListener& listener_;
   const Micros open_timeout_;
+  const Micros life_;
   std::map<StreamId, Opening> openings_;
   Micros advance_at_ = kNever;
   uint32_t questions_ = 0;

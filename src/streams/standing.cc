@@ -43,8 +43,7 @@ Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> 
     MOEHUB_PROBE("records.disk_copied");
     spdlog::warn("the stream store's files have been copied or replaced; older streams wait for every peer");
   }
-  const bool may_be_left_out =
-      stored && takeover != 0 && standing.provenance->takeover.value_or(0) != takeover;
+  const bool may_be_left_out = stored && takeover != 0 && standing.provenance->takeover != takeover;
   if (may_be_left_out) {
     spdlog::warn(
         "the group may have gone on without this stream store since it was last used; older streams wait for "

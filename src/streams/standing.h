@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "base/wire.h"
 #include "protocol/members.h"
+#include "streams/longest_life.h"
 
 namespace moehub {
 
@@ -17,7 +18,8 @@ enum class DiskState : uint8_t { kIntact, kEmpty, kBehind };
 struct Provenance {
   uint64_t place = 0;  // the store's, when it was written
   std::optional<FormerGroup> former;
-  wire::Added<uint64_t> takeover;  // as in ReplicaOptions
+  uint64_t takeover = 0;  // as in ReplicaOptions
+  LongestLife longest_life;
 };
 
 struct Standing {

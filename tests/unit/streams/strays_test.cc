@@ -1,0 +1,125 @@
+// Requests that reached only one disk, and what was said of them while that member was away.
+
+#include <gtest/gtest-spi.h>
+
+#include "unit/streams/group_fixture.h"
+
+namespace moehub {
+namespace {
+
+class Strays : public GroupFixture {
+ protected:
+  static constexpr Micros kDeadline = 200 * kSecond;
+  static constexpr Micros kRetention = 100 * kSecond;
+
+  Strays() : GroupFixture({.retention = kRetention, .longest_deadline = kDeadline}) {}
+
+  void strand_at(SimMember& member, bool keyed = false) {
+    for (const auto& peer : members_) member.muted.emplace(peer->node, RecordCopies::kKind);
+    Request request = make_request(member->wall(), kMaxTokens);
+    request.deadline_wall = request.created_wall + kDeadline;
+    member->create(kId, request, keyed, {.digest = keyed ? 1U : 0U});
+    wait(100 * kMillisecond);
+    member.crash();
+    member.muted.clear();
+    wait();
+    ASSERT_TRUE(stored_lengths(member.disk).contains(kId));
+  }
+
+  bool is_saved(const std::function<void(EraseDone)>& begin) {
+    std::optional<EraseOutcome> outcome;
+    begin([&](EraseOutcome done) { outcome = done; });
+    return network_.run_until([&] { return outcome.has_value(); }) && outcome->saved;
+  }
+  bool erase(SimMember& member) {
+    return is_saved([&](EraseDone done) { member->erase(0, kId, std::move(done)); });
+  }
+  bool deny(SimMember& member) {
+    return is_saved([&](EraseDone done) { member->deny(0, kId, std::move(done)); });
+  }
+
+  void lower_the_settings_without_a() {
+    for (const auto& member : members_)
+      member->options().longest_deadline = member->options().retention = kSecond;
+    restart(b_);
+    restart(c_);
+    wait();
+    ASSERT_TRUE(b_->declare_lost(a_.node, false));
+    wait();
+  }
+
+  void expect_gone_when_back(SimMember& member) {
+    member.start();
+    wait();
+    EXPECT_EQ(open(member), OpenFailure::kNoSuchStream);
+  }
+};
+
+TEST_F(Strays, ADenialOutlastsOneThatWasMadeUnderLongerSettings) {
+  strand_at(a_);
+  lower_the_settings_without_a();
+  ASSERT_TRUE(deny(b_));
+  wait(kDeadline);
+  expect_gone_when_back(a_);
+}
+
+TEST_F(Strays, SoDoesAnErasure) {
+  strand_at(a_);
+  lower_the_settings_without_a();
+  ASSERT_TRUE(erase(b_));
+  wait(kDeadline);
+  expect_gone_when_back(a_);
+}
+
+TEST_F(Strays, LongerSettingsAreForgottenOnceNoneCanBeLeft) {
+  a_.crash();
+  lower_the_settings_without_a();
+  a_.start();
+  wait(kDeadline + kRetention + 10 * kSecond);
+  ASSERT_TRUE(erase(b_));
+  wait(60 * kSecond);
+  EXPECT_FALSE(b_->is_gone(kId, 0));
+}
+
+TEST_F(Strays, AnErasureOfOneAttemptOutlastsALaterOne) {
+  strand_at(a_, true);
+  wait(100 * kSecond);
+  strand_at(c_, true);
+  a_.start();
+  wait();
+  ASSERT_TRUE(erase(b_));
+  wait(kDeadline + kRetention - 30 * kSecond);
+  expect_gone_when_back(c_);
+}
+
+// The cut-off is by a's fast clock, and only a saves it.
+class StraysAfterAFailedOrder : public Strays {
+ protected:
+  void deny_one(bool keyed) {
+    network_.set_wall_skew(a_.node, 28 * kSecond);
+    network_.isolate(c_.node);
+    wait(5 * kSecond);
+    for (const MessageKind kind : {Erasures::kKind, RecordChanges::kKind}) {
+      for (const auto& peer : members_) a_.muted.emplace(peer->node, kind);
+    }
+    ASSERT_FALSE(is_saved([&](EraseDone done) { a_->erase_before(0, 0, std::move(done)); }));
+    strand_at(a_, keyed);
+    network_.heal();
+    wait(5 * kSecond);
+    ASSERT_TRUE(deny(b_));
+  }
+};
+
+TEST_F(StraysAfterAFailedOrder, ADenialHoldsForARandomId) {
+  deny_one(false);
+  expect_gone_when_back(a_);
+}
+
+// Expected to fail: by its date it is a retry, which a denial must let in.
+TEST_F(StraysAfterAFailedOrder, ADenialShouldHoldForAKey) {
+  deny_one(true);
+  EXPECT_NONFATAL_FAILURE(expect_gone_when_back(a_), "kNoSuchStream");
+}
+
+}  // namespace
+}  // namespace moehub

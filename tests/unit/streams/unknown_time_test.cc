@@ -1,0 +1,47 @@
+#include <gtest/gtest-spi.h>
+
+#include "unit/streams/group_fixture.h"
+
+namespace moehub {
+namespace {
+
+// Two members have started again with clocks that disagree, and a stream has ended at them.
+class AnEndingAtAnUnknownTime : public GroupFixture {
+ protected:
+  static constexpr Micros kRetention = 60 * kSecond;
+
+  AnEndingAtAnUnknownTime() : GroupFixture({.retention = kRetention}) {
+    create(a_);
+    wait();
+    for (const auto& member : members_) member->crash();
+    network_.set_wall_skew(b_.node, 1800 * kSecond);
+    a_.start();
+    b_.start();
+    wait(5 * kSecond);
+    EXPECT_TRUE(a_->health().time_unknown);
+    EXPECT_EQ(open(a_), std::nullopt);
+    drive(a_, kMaxTokens);
+    wait();
+    EXPECT_EQ(ending(a_), Finish::kLength);
+  }
+
+  void expect_the_usual_life() {
+    c_.start();
+    wait(kRetention - 10 * kSecond);
+    EXPECT_EQ(open(c_), std::nullopt);
+    wait(20 * kSecond);
+    EXPECT_EQ(open(c_), OpenFailure::kNoSuchStream);
+  }
+};
+
+TEST_F(AnEndingAtAnUnknownTime, HasTheUsualLife) { expect_the_usual_life(); }
+
+// Expected to fail: only a running member knows how long ago the ending was.
+TEST_F(AnEndingAtAnUnknownTime, ShouldHaveTheUsualLifeAfterARestart) {
+  restart(a_);
+  restart(b_);
+  EXPECT_NONFATAL_FAILURE(expect_the_usual_life(), "kNoSuchStream");
+}
+
+}  // namespace
+}  // namespace moehub
