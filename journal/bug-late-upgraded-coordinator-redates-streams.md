@@ -9,7 +9,6 @@ back.
 Each member fixed the old records' retention from its own setting at its own first start.
 
 Heartbeats now carry that value. The first majority takes the longest among them, and a later member takes theirs before
-they count it as alive. A restore of a 0.7.0 backup still reads it with the setting of that day, since the backup does
-not say.
+they count it as alive. A restore had [the same mistake](bug-restore-redates-streams-of-old-backup.md).
 
 Test: `Formats/Upgrade.AMemberThatComesLate*` and `Formats/Upgrade.MembersThatStartTogetherTakeTheLongestRetention`.
