@@ -13,7 +13,8 @@ namespace moehub {
 
 // The choices of one streamed request. Its answer begins only once all are saved, so they cannot wait
 // unsaved for each other's room. If any has found room, those that find none are saved for later. They are
-// not computed until they are read, and each is read when another has ended.
+// not computed until they are read, and each is read when another has ended. One at a time also queues for
+// room of its own, so that more run as the cluster has room.
 class ChoiceTurns {
  public:
   void add() { ++unsaved_; }
@@ -43,6 +44,18 @@ class ChoiceTurns {
     return next;
   }
 
+  // One that is now to queue for room. It is the last, so that no turn waits for it.
+  std::optional<ReaderId> take_one_to_queue() {
+    if (unsaved_ > 0 || for_later_.empty() || queued_) return std::nullopt;
+    return queued_ = for_later_.extract(*for_later_.rbegin()).value();
+  }
+  bool is_queued(ReaderId choice) const { return queued_ == choice; }
+  void on_left_queue(ReaderId choice, bool runs) {
+    queued_.reset();
+    add();
+    on_saved(choice, runs);
+  }
+
  private:
   size_t unsaved_ = 0;
   size_t most_running_ = 0;  // as many as there was room for
@@ -50,6 +63,7 @@ class ChoiceTurns {
   // Ids ascend with the choices' indexes.
   std::set<ReaderId> running_;
   std::set<ReaderId> for_later_;
+  std::optional<ReaderId> queued_;
 };
 
 }  // namespace moehub

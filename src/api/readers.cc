@@ -119,6 +119,7 @@ void Readers::submit(Reading reading, Submission submission, std::shared_ptr<Sib
   if (!siblings) return send_submission(id, entry, std::move(submission));
   entry.siblings = std::move(siblings);
   entry.siblings->all.push_back(id);
+  entry.room_wanted = RoomWanted::by(submission.request.generation);
   if (submission.streamed) entry.siblings->turns.add();
   entry.choice = std::make_unique<Submission>(std::move(submission));
   ask_for_choice(id);
@@ -140,7 +141,7 @@ void Readers::on_choice_opened(ReaderId id, Entry& entry, bool has_begun) {
     relay_.detach(id);
     entry.attached = false;
     // Another attempt at the same request is ahead of this one.
-    if (has_begun) watch_for_end(id, entry);
+    if (has_begun) read_choice(id);
   }
   entry.siblings->turns.on_saved(id, entry.attached);
   take_turns(entry.siblings->turns);
@@ -172,8 +173,24 @@ void Readers::take_turns(ChoiceTurns& turns) {
     update(id, [](Entry& entry) { entry.for_later = true; });
     ask_for_choice(id);
   }
-  while (const std::optional<ReaderId> id = turns.take_next())
-    update(*id, [&](Entry& entry) { watch_for_end(*id, entry); });
+  while (const std::optional<ReaderId> id = turns.take_next()) read_choice(*id);
+}
+
+void Readers::queue_a_choice(ChoiceTurns& turns) {
+  if (const std::optional<ReaderId> id = turns.take_one_to_queue())
+    update(*id, [&](const Entry& entry) { read_choice(*id, entry.room_wanted); });
+}
+
+void Readers::read_choice(ReaderId id, std::optional<RoomWanted> queues_for) {
+  update(id, [&](Entry& entry) {
+    const Reading& reading = entry.reader.reading();
+    entry.attached = true;
+    relay_.begin(Attach{.reader = id,
+                        .id = reading.id,
+                        .owner = reading.caller->owner(),
+                        .takes_a_turn = !queues_for,
+                        .queues_for = queues_for});
+  });
 }
 
 // An answer begins only once all its choices have. Until then only those can tell the client of an error.
@@ -302,7 +319,13 @@ void Readers::on_opened(Opened opened) {
     // A retry with an Idempotency-Key reads a stream as a resume does.
     entry.resumes |= has_begun && !entry.siblings && entry.reader.reading().slot && !entry.reader.answered();
     entry.reader.on_opened(std::move(opened), clock_.now());
-    if (entry.choice) on_choice_opened(id, entry, has_begun);
+    if (entry.choice) return on_choice_opened(id, entry, has_begun);
+    if (entry.siblings && entry.siblings->turns.is_queued(id)) {
+      MOEHUB_PROBE("api.choice_found_room_later");
+      entry.siblings->turns.on_left_queue(id, true);
+      take_turns(entry.siblings->turns);
+      queue_a_choice(entry.siblings->turns);
+    }
   });
 }
 
@@ -340,6 +363,12 @@ void Readers::on_refused(const Refused& refused) {
       entry.unconfirmed->id = entry.reader.reading().id;
       entry.unconfirmed->idempotent = true;
       return relay_.begin(*entry.unconfirmed);
+    }
+    if (entry.siblings && entry.siblings->turns.is_queued(refused.reader) &&
+        (refused.why == Refusal::kOverloaded || refused.why == Refusal::kUnavailable)) {
+      entry.attached = false;
+      entry.siblings->turns.on_left_queue(refused.reader, false);
+      return take_turns(entry.siblings->turns);
     }
     // A choice that left a silent coordinator for a full one has an unknown outcome.
     const bool may_lack_room = refused.why == Refusal::kOverloaded || refused.why == Refusal::kOutcomeUnknown;
@@ -487,7 +516,14 @@ void Readers::sweep(Micros now) {
     reader.send_comment_if_quiet_since(now - keep_alive + period, now);
     // Only the last reader of an exchange hears when that has been sent.
     if (reader.answered()) make_due(id, *entry);
-    if (entry->keeps_slot && std::exchange(entry->interrupted, false)) watch_for_end(id, *entry);
+    if (entry->siblings && !reader.answered()) queue_a_choice(entry->siblings->turns);
+    if (entry->keeps_slot && relay_.table().draining) {
+      // As a reader it would keep the stream here, and the drain waiting.
+      entry->interrupted |= entry->attached;
+      if (std::exchange(entry->attached, false)) relay_.detach(id);
+    } else if (entry->keeps_slot && std::exchange(entry->interrupted, false)) {
+      watch_for_end(id, *entry);
+    }
     if (shows_a_stream(reader.reading()) &&
         (!entry->attached || entry->pause || reader.reading().exchange->backed_up())) {
       held.insert(reader.reading().id);

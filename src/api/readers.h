@@ -76,6 +76,7 @@ class Readers final : public Actor, private RelayListener {
     std::shared_ptr<Siblings> siblings;
     std::unique_ptr<Submission> choice;
     uint32_t steps_when_asked = 0;
+    RoomWanted room_wanted;
     bool for_later = false;  // as in Submit
     // Its order is for an id that can be used again, and has not been carried out.
     bool may_go_stale = false;
@@ -98,6 +99,9 @@ class Readers final : public Actor, private RelayListener {
   // False if the request must be refused.
   bool wait_for_siblings(ReaderId id, Entry& entry);
   void take_turns(ChoiceTurns& turns);
+  void queue_a_choice(ChoiceTurns& turns);
+  // Without `queues_for` it takes a turn.
+  void read_choice(ReaderId id, std::optional<RoomWanted> queues_for = {});
   void fail_unopened_choices(const Entry& failed, const ApiError& error);
   // Calls `change` on the reader if it is still here, and has it advanced in the next poll.
   template <typename Change>

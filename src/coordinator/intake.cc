@@ -73,8 +73,10 @@ void Intake::on_attach(Address from, const Attach& attach, bool cancels) {
   reader.failed = attach.failed;
   reader.passive = attach.passive;
   // A passive reader computes nothing and is over at once. A cancelled response is shown by one.
-  if (condition_.broken || (condition_.draining && !cancels && !attach.passive)) return turn_away(reader);
-  readers_.join(reader);
+  if (condition_.broken || (condition_.draining && !cancels && !attach.passive && !attach.takes_a_turn))
+    return turn_away(reader);
+  reader.queues_for = attach.queues_for;
+  reader.queues_for ? enqueue(reader) : readers_.join(reader);
 }
 
 void Intake::on_hub_report(Lane hub, const HubReport& report) {
@@ -212,8 +214,9 @@ void Intake::admit_waiting() {
 void Intake::find_room(Reader& reader) {
   reader.stage = Reader::Stage::kFindingRoom;
   const Stream* twin = streams_.find(reader.stream);
-  if ((twin != nullptr && (twin->opened || twin->creating)) ||
-      replica_.is_gone(reader.stream, reader.owner) || !replica_.has_room_for(reader.owner)) {
+  if (reader.unsaved &&
+      ((twin != nullptr && (twin->opened || twin->creating)) ||
+       replica_.is_gone(reader.stream, reader.owner) || !replica_.has_room_for(reader.owner))) {
     save(reader);
   } else {
     room_.add(reader, replica_.wall() - (clock_.now() - reader.first_queued_at));
@@ -221,6 +224,12 @@ void Intake::find_room(Reader& reader) {
 }
 
 bool Intake::save(Reader& reader) {
+  if (reader.queues_for) {
+    const StreamId id = reader.stream;
+    readers_.join(reader);
+    streams_.at(id).has_reserved_room = true;
+    return true;
+  }
   // Dated before the check, so that no pause can come between the two.
   const Micros wall = replica_.wall();
   if (readers_.send_back_if_late(reader.key, reader.stream, reader.sent_wall)) return false;

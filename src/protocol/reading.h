@@ -35,6 +35,17 @@ struct Submit {
   Micros queued_for = 0;  // before it was sent back or refused, here or elsewhere
 };
 
+// In positions.
+struct RoomWanted {
+  static RoomWanted by(const Generation& generation) {
+    const auto prompt = static_cast<uint32_t>(generation.prompt.size());
+    return {prompt, prompt + generation.max_tokens};
+  }
+
+  uint32_t prompt = 0;
+  uint32_t capacity = 0;
+};
+
 // Reads an existing stream, always from index 0, because a token's text depends on those before it.
 struct Attach {
   static constexpr MessageKind kKind = 0x0402;
@@ -47,6 +58,10 @@ struct Attach {
   // asked.
   NodeId failed = 0;
   bool passive = false;  // a poll, which does not keep the stream computing
+  // These two are for a choice that was saved for later. Either it takes the room of one that has ended, and
+  // a draining coordinator finishes that answer, or it queues for room like a new request.
+  bool takes_a_turn = false;
+  std::optional<RoomWanted> queues_for;
 };
 
 // The reader has gone. Not needed after Ended or Refused.

@@ -1,7 +1,10 @@
 """A streamed request is served although its choices do not all find room at once."""
 
+import os
+import signal
+
 import pytest
-from harness import completion
+from harness import completion, wait_until
 
 SMALL_CACHES = {"workers": 2, "worker_memory": "12MiB"}
 SMALL_PLAN = ["spans=1", "planned_streams=40", "queue_timeout_s=1"]
@@ -37,3 +40,28 @@ def test_choices_past_the_cache_room_are_saved_before_the_answer_begins(start_cl
     response.close()
     for stream_id in ids:
         assert cluster.coordinators[1].cancel(stream_id).status == 200
+
+
+def test_a_draining_coordinator_runs_the_choices_that_were_saved_for_later(start_cluster):
+    cluster = start_cluster(workers=2, rtt_ms=20, set=["max_running_streams=1", "max_queued_streams=0"])
+    node = cluster.coordinators[0]
+    response = node.stream(completion(1, max_tokens=25, n=4)).read(1)
+    node.expected_alive = False
+    os.kill(node.pid, signal.SIGTERM)
+    assert response.read().done, response.error
+    assert [len(tokens) for tokens in tokens_by_choice(response)] == [25] * 4
+
+
+def test_choices_that_were_saved_for_later_take_room_that_comes_free(start_cluster):
+    settings = ["max_running_streams=3", "queue_timeout_s=1", "kept_tokens_per_s=0"]
+    cluster = start_cluster(workers=2, rtt_ms=20, set=settings)
+    node = cluster.coordinators[0]
+    others = [node.stream(completion(seed, max_tokens=30_000)).read(1) for seed in (1, 2)]
+    response = node.stream(completion(3, max_tokens=30_000, n=3)).read(1)
+    for other in others:
+        assert node.cancel(other.stream_id).status == 200
+        other.close()
+    wait_until(
+        lambda: len(tokens_by_choice(response.read(len(response.indexes) + 20))) == 3, "all three to run"
+    )
+    response.close()

@@ -216,6 +216,21 @@ TEST_F(ApiBounds, ARefusedBackgroundRequestKeepsItsSlotOnlyIfItMayBeSaved) {
   EXPECT_EQ(ask({key.front()})->response.status, 429);
 }
 
+TEST_F(ApiBounds, ADrainingCoordinatorKeepsABackgroundStreamsSlotWithoutReadingIt) {
+  const HttpHeaders key = new_key({.name = "ann", .max_streams = 1});
+  start(file_);
+  const ClientPtr client = ask(key, {{"background", true}, {"stream", false}});
+  accept();
+  ASSERT_TRUE(client->complete);
+  for (const bool draining : {true, false}) {
+    reply(GroupTable{.draining = draining});
+    network_.run_for(kSecond);
+    EXPECT_EQ(control_.count<Detach>(), 1);
+    EXPECT_EQ(control_.count<Attach>(), !draining);
+    EXPECT_EQ(ask(key)->response.status, 429);
+  }
+}
+
 TEST_F(ApiBounds, AListIsRefusedOnlyIfNoneOfItsChoicesGetsOn) {
   start();
   const auto ask_for_two = [this] {
