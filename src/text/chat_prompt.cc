@@ -86,20 +86,43 @@ Parsed<Pieces> template_pieces(const Chat& chat, const json& body, const ChatTem
                       "does not suit the model's chat template, which " + pieces.error().message);
 }
 
+// All that a template could show of the request, for when it cannot be asked.
+Pieces everything_given(const Chat& chat, const json& body) {
+  Pieces pieces;
+  const auto add = [&](const json& object, const char* field) {
+    if (const json* value = find_field(object, field)) pieces.push_back({value->dump()});
+  };
+  for (size_t turn = 0; turn < chat.turns.size(); ++turn) {
+    pieces.push_back({chat.turns[turn].content});
+    if (chat.messages == nullptr) continue;
+    for (const char* detail : kMessageDetails) add(chat.messages->at(turn), detail);
+  }
+  add(body, "chat_template_kwargs");
+  add(body, "documents");
+  return pieces;
+}
+
 // An older folder must keep its ids, so there a user's text could end a turn and forge another. The newest
 // rules tell the template's own control tokens from the rest of its text.
 Parsed<> refuse_forged_control_tokens(const Chat& chat, const json& body, const Tokenizer& tokenizer,
                                       const TokenLimits& limits) {
-  const Tokenizer* newest = tokenizer.with_newest_rules();
-  if (newest == nullptr) return {};
-  const Parsed<Pieces> pieces = template_pieces(chat, body, newest->chat_template());
+  const auto& newest = tokenizer.newest_rules();
+  if (!newest) return {};
+  // The model's own such tokens are shown as text, and must be able to come back in a later turn.
+  Chat checked = chat;
+  for (Turn& turn : checked.turns) {
+    if (turn.role == "assistant") turn.content.clear();
+  }
+  const Parsed<Pieces> pieces = newest->chat_template
+                                    ? template_pieces(checked, body, newest->chat_template.get())
+                                    : everything_given(checked, body);
   if (!pieces) return tl::unexpected(pieces.error());
   for (const ChatTemplate::Piece& piece : *pieces) {
     const Parsed<std::vector<Token>> tokens = encode_prompt(piece.text, chat.field, tokenizer, limits);
     if (!tokens) return tl::unexpected(tokens.error());
     for (const Token token : *tokens) {
-      const auto control = newest->control_tokens().find(token);
-      if (control == newest->control_tokens().end()) continue;
+      const auto control = newest->control_tokens.find(token);
+      if (control == newest->control_tokens.end()) continue;
       return refuse_field(
           chat.field, "invalid_value",
           fmt::format("contains {}, which this model would take for a control token until it is "

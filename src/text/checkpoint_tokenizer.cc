@@ -143,13 +143,18 @@ Result<std::shared_ptr<const Tokenizer>> Tokenizer::from_checkpoint(const TextFi
   if (!files.contains("tokenizer.json")) return fail("tokenizer.json is missing");
   const Result<json> config = read_config(files);
   if (!config) return tl::unexpected(config.error());
-  Result<BytePairVocabulary> vocabulary = with_file(files, "tokenizer.json", [&](const json& file) {
-    return read_tokenizer_json(file, *config, limits, version);
-  });
+  const auto read_vocabulary = [&](TokenizerVersion rules) {
+    return with_file(files, "tokenizer.json",
+                     [&](const json& file) { return read_tokenizer_json(file, *config, limits, rules); });
+  };
+  const auto read_template = [&](const BytePairVocabulary& vocabulary) {
+    return with_file(files, "tokenizer_config.json", [&](const json& /*file*/) {
+      return read_chat_template(files, *config, vocabulary.control_tokens);
+    });
+  };
+  Result<BytePairVocabulary> vocabulary = read_vocabulary(version);
   if (!vocabulary) return tl::unexpected(vocabulary.error());
-  const auto chat = with_file(files, "tokenizer_config.json", [&](const json& /*file*/) {
-    return read_chat_template(files, *config, vocabulary->control_tokens);
-  });
+  const auto chat = read_template(*vocabulary);
   if (!chat) return tl::unexpected(chat.error());
   const Result<json> settings = with_file(
       files, "generation_config.json", [&](const json& file) { return read_default_settings(file, limits); });
@@ -165,9 +170,9 @@ Result<std::shared_ptr<const Tokenizer>> Tokenizer::from_checkpoint(const TextFi
   if (vocabulary->depends_on_version || files.contains(kSpecialTokensFile))
     tokenizer.version_needed_ = TokenizerVersion::kSecond;
   if (version < tokenizer.version_needed_) {
-    const auto newest = from_checkpoint(files, limits);
-    if (newest && (*newest)->control_tokens_ != tokenizer.control_tokens_)
-      tokenizer.with_newest_rules_ = *newest;
+    const Result<BytePairVocabulary> newest = read_vocabulary(TokenizerVersion::kNewest);
+    if (newest && newest->control_tokens != tokenizer.control_tokens_)
+      tokenizer.newest_rules_ = {newest->control_tokens, read_template(*newest).value_or(nullptr)};
   }
   tokenizer.chat_template_ = *chat;
   tokenizer.default_settings_ = std::make_shared<const json>(*settings);
