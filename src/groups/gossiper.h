@@ -4,6 +4,7 @@
 #include <map>
 #include <random>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "plan/cluster_config.h"
@@ -34,6 +35,10 @@ class Gossiper final : public Actor {
   void reconfigure(const ClusterConfig& config);
   // As of now.
   GroupTable table() const;
+  // The API lanes hear of a change at once, even in a lone group, which has no rounds.
+  void set_draining(bool draining) {
+    if (std::exchange(own_.draining, draining) != draining) tell_api_lanes();
+  }
 
   void on_message(const Envelope& envelope) override;
   Micros poll() override;

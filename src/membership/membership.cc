@@ -88,6 +88,7 @@ class Membership::Impl {
     publish(due);
     if (!queries_.empty()) answer_queries(now);
     commands_.answer(now);
+    gossiper.set_draining(drain.is_on());
     return std::min({last_tick_ + kRollCallInterval, call_the_roll(now), gossiper.poll()});
   }
 
