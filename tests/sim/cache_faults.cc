@@ -33,13 +33,26 @@ void Faults::restart_all_workers() {
 // Until the worker restarts or the cluster is healed. The others' restart makes streams want its checkpoints.
 void Faults::hang_checkpoint_disk() {
   SimNode* worker = dice_.pick(cluster_.workers);
-  if (!worker->process) return;
-  MOEHUB_PROBE("fault.hung_checkpoint_disk");
-  cluster_.note("hang the disk of {}", worker->name);
-  worker->process->disk_executor->set_hung(true);
+  hang_disk_of(*worker);
   std::vector<SimNode*> others = cluster_.workers;
   std::erase(others, worker);
   if (dice_.one_in(2)) restart_together(others);
+}
+
+// It offers its checkpoints before it can know that they will not come.
+void Faults::restart_onto_a_hung_disk() {
+  for (SimNode* worker : cluster_.workers) cluster_.crash(*worker);
+  for (SimNode* worker : cluster_.workers) {
+    cluster_.start(*worker);
+    if (dice_.one_in(2)) hang_disk_of(*worker);
+  }
+}
+
+void Faults::hang_disk_of(SimNode& worker) {
+  if (!worker.process) return;
+  MOEHUB_PROBE("fault.hung_checkpoint_disk");
+  cluster_.note("hang the disk of {}", worker.name);
+  worker.process->disk_executor->set_hung(true);
 }
 
 // Only a restart makes a worker read its files. Those that run on meanwhile still believe in what they wrote.

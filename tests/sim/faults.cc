@@ -55,6 +55,8 @@ Faults::Faults(SimCluster& cluster, Clients& clients)
                             &Faults::crash_two_holders,
                             &Faults::restart_all_workers,
                             &Faults::hang_checkpoint_disk,
+                            &Faults::restart_onto_a_hung_disk,
+                            &Faults::split_workers,
                             &Faults::harm_checkpoints,
                             &Faults::harm_checkpoints}) {
       if (dice_.one_in(3)) kinds_.push_back(kind);
@@ -100,7 +102,8 @@ void Faults::heal() {
   network_.heal();
   network_.set_delay(cluster_.scenario.delay);
   size_t may_stay_down = dice_.one_in(3) ? cluster_.minority() - cluster_.damaged_disks() : 0;
-  bool worker_may_stay_down = dice_.one_in(3) && !cluster_.scenario.tight_memory;
+  bool worker_may_stay_down =
+      dice_.one_in(3) && !cluster_.scenario.tight_memory && !cluster_.scenario.small_workers;
   for (SimNode& node : cluster_.nodes) {
     node.disk.full = node.disk.low = node.disk.hung = false;
     if (node.process && node.process->disk_executor) node.process->disk_executor->set_hung(false);

@@ -23,6 +23,9 @@ class Faults {
   void lay_ambush();
   // Undoes everything, except that a minority of coordinators and one worker may stay down for good.
   void heal();
+  // After heal(): a cut between workers or a worker's hung disk, which streams must get round by themselves.
+  void hinder_workers();
+  void stop_hindering_workers();
 
  private:
   void crash();
@@ -52,6 +55,8 @@ class Faults {
   void restart_all_workers();
   void harm_checkpoints();
   void hang_checkpoint_disk();
+  void restart_onto_a_hung_disk();
+  void split_workers();
 
   void on_send(Address to, const Envelope& envelope);
   SimNode& any_node();
@@ -59,6 +64,8 @@ class Faults {
   void crash_for_a_while(SimNode& node);
   // Sets another right first, if that is needed to keep a majority right.
   void set_clock(SimNode& node, Micros skew);
+  void cut_between_workers();
+  void hang_disk_of(SimNode& worker);
   void restart_together(const std::vector<SimNode*>& workers);
   void roll_back_checkpoints(SimNode& worker);
   void harm_checkpoint(SimNode& worker, const std::string& name);

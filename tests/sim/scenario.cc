@@ -25,6 +25,15 @@ void tighten_memory(ClusterConfig& config, const ModelConfig& model) {
   for (give(bytes); !settle_layout(config, model); give(bytes)) bytes += bytes / 8;
 }
 
+// So that runners must call each other. False if the cut then does not fit.
+bool cap_experts(ClusterConfig& config, const ModelConfig& model) {
+  ClusterConfig capped = config;
+  for (NodeConfig& node : capped.nodes) node.max_expert_share = {2, 3};
+  if (!settle_layout(capped, model)) return false;
+  config = capped;
+  return true;
+}
+
 }  // namespace
 
 Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
@@ -74,9 +83,11 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   if (scenario.short_retention) settings.retention = kShortRetention;
 
   if (scenario.tight_memory) tighten_memory(config, model);
+  scenario.small_workers = !scenario.tight_memory && dice.one_in(2) && cap_experts(config, model);
   scenario.layout = settle_layout(config, model).value();
   // As for large experts, whose placement takes other room than the planner has checked.
-  scenario.layout.in_step = !scenario.layout.shards.empty() && !scenario.tight_memory && dice.one_in(2);
+  scenario.layout.in_step =
+      !scenario.layout.shards.empty() && !scenario.tight_memory && !scenario.small_workers && dice.one_in(2);
   return scenario;
 }
 

@@ -25,6 +25,7 @@ struct Scenario {
   uint32_t erase_one_in = 0;
   uint32_t most_users_in_a_burst = 0;
   bool tight_memory = false;
+  bool small_workers = false;  // none can hold every expert
   bool short_deadline = false;
   bool short_retention = false;
   bool changing_settings = false;  // a coordinator may start with a longer deadline or retention

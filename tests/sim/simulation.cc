@@ -28,8 +28,10 @@ class Simulation {
     const Scenario& scenario = cluster_.scenario;
     if (scenario.short_retention) network_.run_for(dice_.duration(kSecond, 16 * kShortRetention));
     faults_.heal();
+    if (dice_.one_in(4)) faults_.hinder_workers();
     clients_.audit();
     demand_progress();
+    faults_.stop_hindering_workers();
     // Before a key is reused, since that excuses its stream's first life too.
     clients_.check();
     if (scenario.short_retention && cluster_.violations.empty()) {
