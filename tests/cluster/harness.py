@@ -38,12 +38,12 @@ def assert_no_crash_in_logs(folder):
         assert not any(mark in text for mark in CRASH_MARKS), f"{path}:\n{text[-20000:]}"
 
 
-def wait_until(condition, what="the condition", timeout=PATIENCE):
+def wait_until(condition, what="the condition", timeout=PATIENCE, interval=0.05):
     """Returns the first true value of condition()."""
     deadline = time.monotonic() + timeout
     while not (value := condition()):
         assert time.monotonic() < deadline, f"waited {timeout} s for {what}"
-        time.sleep(0.05)
+        time.sleep(interval)
     return value
 
 
@@ -162,14 +162,15 @@ class Node:
     def __repr__(self):
         return self.name
 
+    def _state(self):
+        return Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()[0]
+
     def alive(self):
         if self._process:
             return self._process.poll() is None
         # A zombie leader can have threads that still hold its sockets and locks.
         try:
-            process = Path(f"/proc/{self.pid}")
-            state = (process / "stat").read_text().rpartition(")")[2].split()[0]
-            return state != "Z" or len(list((process / "task").iterdir())) > 1
+            return self._state() != "Z" or len(list(Path(f"/proc/{self.pid}/task").iterdir())) > 1
         except (FileNotFoundError, ProcessLookupError):
             return False
 
@@ -185,8 +186,10 @@ class Node:
         wait_until(lambda: not self.alive(), f"{self} to end")
 
     def freeze(self):
+        """Returns once it has stopped: the other threads run on until one has taken the signal."""
         os.kill(self.pid, signal.SIGSTOP)
         self.frozen = True
+        wait_until(lambda: self._state() in "TtZ", f"{self} to stop", interval=0.001)
 
     def wake(self):
         os.kill(self.pid, signal.SIGCONT)

@@ -1,6 +1,7 @@
 """Killing, freezing and wiping real processes may cost time, but never a right answer."""
 
 import os
+import signal
 import time
 from pathlib import Path
 
@@ -195,7 +196,7 @@ def test_work_leaves_a_slow_worker_and_comes_back(start_cluster):
 
     def slowed_until_named():
         for _ in range(10):
-            victim.freeze()
+            os.kill(victim.pid, signal.SIGSTOP)
             time.sleep(0.02)
             victim.wake()
             time.sleep(0.002)
