@@ -63,7 +63,7 @@ def rest_of(client):
     """The body, as far as it comes."""
     response = http.client.HTTPResponse(client)
     response.begin()
-    body = b""
+    body = bytearray()
     with contextlib.suppress(ConnectionError, http.client.IncompleteRead):
         while more := response.read1():
             body += more

@@ -236,9 +236,13 @@ def test_the_proxys_own_errors_have_the_documented_fields(tmp_path):
             response.begin()
             return response.status, set(json.loads(response.read())["error"])
 
+    def keeping_sessions(text):
+        """Or a failed check may cut off the second request while that is being tried."""
+        return text.replace("on-marked-down shutdown-sessions", "")
+
     fields = {"message", "type", "code", "param", "resumable"}
     post = b"POST /v1/completions HTTP/1.1\r\nHost: a\r\nContent-Length: 0\r\n\r\n"
-    with fake_coordinator() as (server, addresses), haproxy(tmp_path, addresses) as port:
+    with fake_coordinator() as (server, addresses), haproxy(tmp_path, addresses, keeping_sessions) as port:
         server.RequestHandlerClass = FailingCoordinator
         assert error_of(port, post) == (502, fields)
         server.shutdown()
