@@ -61,8 +61,9 @@ void Clients::on_cut_off(const CutOff& cut_off) {
               Erase{cut_off.reader, {}, kLeavingOwner, true, cut_off.wall});
   };
   if (!dice_.one_in(4)) send();
-  if (dice_.one_in(2)) return;
-  const Micros delay = dice_.duration(10 * kMillisecond, 15 * kSecond);
+  if (dice_.one_in(4)) return;
+  const Micros delay =
+      dice_.one_in(3) ? dice_.duration(10 * kMillisecond, kSecond) : dice_.duration(kSecond, 15 * kSecond);
   cluster_.network.after(dice_.duration(1, delay), [this] {
     if (!history_.audited) add_user(/*of_leaving_owner=*/true);
   });
