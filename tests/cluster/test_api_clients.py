@@ -224,6 +224,8 @@ def test_failed_responses_fit_the_schema_and_are_counted(start_cluster):
 def test_an_outage_does_not_double_a_background_response(cluster):
     node, *others = cluster.coordinators
     with openai.OpenAI(base_url=f"{node.url}/v1", api_key="none") as retrying, ThreadPoolExecutor() as pool:
+        # The SDK's first call is slow, and the request must come before the outage is noticed.
+        retrying.responses.create(model="tiny", input="a", max_output_tokens=1)
         for other in others:
             other.freeze()
         created = pool.submit(
