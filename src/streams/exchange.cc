@@ -60,9 +60,12 @@ void ReportExchange::append(Record& record, uint32_t index, Token token, Finish 
 }
 
 uint64_t ReportExchange::claim(Record& record, uint64_t above) {
+  const bool is_first_of_a_key = record.may_be_stray();
   // The clock keeps numbers rising past claims that this member never heard of, or has forgotten.
   const uint64_t count = (std::max(record.progress.driver, above) >> kMemberBits) + 1;
   record.progress.driver = std::max<uint64_t>(count, clock_.wall()) << kMemberBits | group_.self();
+  // Unlike a run this has the record's times, so it spares the peers a fetch.
+  if (is_first_of_a_key) group_.send(group_.peers(), Ballots{{record.ballot()}});
   queue_run(record, record.length());
   runs_at_ = 0;
   note_growth(record, Growth::kGrew, clock_.now());
@@ -281,6 +284,8 @@ void ReportExchange::on_run(Seat from, const TokenRun& run, std::span<const Toke
   }
   if (record->ended() || record->dropped) return;
   record->listeners |= only(from);
+  // The run may be of a later attempt, which would then be erased or expire by this one's times.
+  if (record->may_be_stray()) return repair_.want(from, run.id);
   Growth growth = record->extend(run, tokens);
   if (growth == Growth::kGap) {
     MOEHUB_PROBE("records.gap");

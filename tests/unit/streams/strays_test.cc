@@ -92,6 +92,60 @@ TEST_F(Strays, AnErasureOfOneAttemptOutlastsALaterOne) {
   expect_gone_when_back(c_);
 }
 
+// c comes back with a first attempt while a drives the second, and hears of tokens before anything else.
+class AStrayBesideARunningRetry : public Strays {
+ protected:
+  void expect_the_retry_to_survive(Micros pause) {
+    create(a_, kId, true);
+    a_->claim(kId, 0);
+    drive(a_, 5);
+    for (SimMember* peer : {&a_, &b_}) {
+      mute(*peer, c_);
+      peer->muted.erase({c_.node, TokenRuns::kKind});
+    }
+    c_.start();
+    wait();
+    drive(a_, 10);
+    wait(pause);
+    for (SimMember* peer : {&a_, &b_}) peer->muted.clear();
+    wait();
+    for (const auto& member : members_) {
+      ASSERT_EQ(open(*member), std::nullopt);
+      EXPECT_EQ(saved(*member), 10);
+    }
+  }
+};
+
+TEST_F(AStrayBesideARunningRetry, IsErasedAlone) {
+  strand_at(c_, true);
+  Micros cut_off = 0;
+  for (int step = 0; step < 2; ++step) {
+    ASSERT_TRUE(is_saved([&](const EraseDone& done) {
+      a_->erase_before(0, cut_off, [&, done](EraseOutcome outcome) {
+        cut_off = outcome.cut_off_wall;
+        done(outcome);
+      });
+    }));
+  }
+  wait();
+  expect_the_retry_to_survive(0);
+}
+
+TEST_F(AStrayBesideARunningRetry, ExpiresAlone) {
+  strand_at(c_, true);
+  wait(kDeadline + kRetention - 10 * kSecond);
+  expect_the_retry_to_survive(10 * kSecond);
+}
+
+TEST_F(Strays, AKeyedStreamsFirstTokensNeedNoFetch) {
+  create(a_, kId, true);
+  for (SimMember* peer : {&b_, &c_}) peer->muted.emplace(a_.node, FetchRecords::kKind);
+  b_.muted.emplace(c_.node, FetchRecords::kKind);
+  a_->claim(kId, 0);
+  drive(a_, 5);
+  EXPECT_EQ(saved(a_), 5);
+}
+
 // The cut-off is by a's fast clock, and only a saves it.
 class StraysAfterAFailedOrder : public Strays {
  protected:
