@@ -16,6 +16,11 @@ constexpr Micros kStatusLimit = 1500 * kMillisecond;
 constexpr Micros kCommandLimit = 4 * kSecond;
 constexpr const char* kNobodyAnswers = "no coordinator answers this gateway";
 
+// Without one it would take effect however long it had waited for a frozen coordinator.
+bool needs_ticket(const std::optional<AdminCommand>& command) {
+  return command && command->action == AdminAction::kDeclareLost && command->ticket.empty();
+}
+
 }  // namespace
 
 GroupTable gateway_table_of(const ClusterConfig& config) {
@@ -76,7 +81,14 @@ void Lookout::on_message(const Envelope& envelope) {
     errands_[++last_errand_] = {from, command.query, clock_.now() + kCommandLimit, command};
   });
   envelope.handle<StatusReply>([&](StatusReply& reply) { pass_back(reply); });
-  envelope.handle<AdminReply>([&](AdminReply& reply) { pass_back(reply); });
+  envelope.handle<AdminReply>([&](AdminReply& reply) {
+    const auto found = errands_.find(reply.query);
+    if (found == errands_.end() || !needs_ticket(found->second.command) ||
+        reply.outcome != AdminOutcome::kDone)
+      return pass_back(reply);
+    found->second.command->ticket = std::move(reply.message);
+    found->second.sent_to = 0;
+  });
 }
 
 void Lookout::on_news(NodeId from, NewsForGateway& news) {
@@ -146,9 +158,11 @@ void Lookout::run_errands(const Informant* informant) {
     const NodeId to = coordinator_for(errand, informant);
     if (std::exchange(errand.sent_to, to) == to || to == 0) continue;
     if (errand.command) {
-      errand.command->query = number;
+      AdminCommand step = *errand.command;
+      step.query = number;
+      if (needs_ticket(errand.command)) step.action = AdminAction::kGiveTicket;
       Bytes command;
-      wire::encode(*errand.command, command);
+      wire::encode(step, command);
       transport_.send(Address::of(to), OnBehalf{errand.command->key, AdminCommand::kKind, command});
     } else {
       transport_.send(Address::of(to), StatusQuery{number});

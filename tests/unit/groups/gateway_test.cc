@@ -45,7 +45,10 @@ class Control final : public Actor {
     envelope.handle<OnBehalf>(
         [&](const OnBehalf& wrapped) { on_message({envelope.from, wrapped.kind, wrapped.body}); });
     envelope.handle<AdminCommand>([&](const AdminCommand& command) {
+      if (command.action == AdminAction::kGiveTicket)
+        return lane_.send(envelope.from, AdminReply{command.query, AdminOutcome::kDone, "its ticket"});
       ++commands;
+      ticket = command.ticket;
       lane_.send(envelope.from, AdminReply{command.query});
     });
   }
@@ -68,6 +71,7 @@ class Control final : public Actor {
   std::map<ReaderId, std::pair<Address, uint32_t>> readers;
   NodeId told_failed = 0;
   int commands = 0;
+  std::string ticket;  // of the last one
 
  private:
   SimLane& lane_;
@@ -242,6 +246,22 @@ TEST_F(GatewayTest, ACommandIsNotSentAgainWhileItsFirstCopyMayBeCarriedOut) {
     network_.run_for(3 * kSecond);
     EXPECT_EQ(controls_[0].commands + controls_[1].commands + controls_[2].commands, frozen + 1);
   }
+}
+
+TEST_F(GatewayTest, ADeclarationThatAFrozenCoordinatorHeldDoesNothing) {
+  const auto declare = [this] {
+    lane_.send(Address::of(kGateway), AdminCommand{1, AdminAction::kDeclareLost, "c1"});
+    network_.run_for(10 * kSecond);
+  };
+  for (const uint32_t number : {0, 1, 2}) network_.pause(coordinator(number));
+  declare();
+  EXPECT_EQ(outcome_, AdminOutcome::kUnavailable);
+  for (const uint32_t number : {0, 1, 2}) network_.resume(coordinator(number));
+  network_.run_for(3 * kSecond);
+  EXPECT_EQ(controls_[0].commands + controls_[1].commands + controls_[2].commands, 0);
+  declare();
+  EXPECT_EQ(outcome_, AdminOutcome::kDone);
+  EXPECT_EQ(controls_[0].ticket + controls_[1].ticket + controls_[2].ticket, "its ticket");
 }
 
 class GatewayToGroupsTest : public GatewayTest {
