@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace moehub {
+namespace {
+
+// Then the lane's own links get another try.
+constexpr Micros kPassOnFor = 5 * kSecond;
+
+}  // namespace
 
 // An id of no known group is looked up at home.
 std::vector<NodeId> ErasureWatch::coordinators_of(GroupId group, const GroupTable& table) const {
@@ -20,22 +26,31 @@ void ErasureWatch::ask_about(const std::set<StreamId>& ids, const GroupTable& ta
   for (const StreamId& id : ids) by_group[id.group()].push_back(id);
   for (auto& [group, its_ids] : by_group) {
     const std::vector<NodeId> coordinators = coordinators_of(group, table);
-    for (const StreamId& id : its_ids) streams_[id].majority = coordinators.size() / 2 + 1;
-    const AskWhichErased ask{std::move(its_ids), now};
+    bool unanswered = false;
+    for (const StreamId& id : its_ids) {
+      unanswered |= streams_.contains(id) && kept_at(id) < asked_at_;
+      streams_[id].majority = coordinators.size() / 2 + 1;
+    }
+    if (unanswered) pass_on_until_[group] = now + kPassOnFor;
+    const AskWhichErased ask{std::move(its_ids), now, now < pass_on_until_[group]};
     for (const NodeId node : coordinators) transport_.send(Address::of(node), ask);
   }
+  asked_at_ = now;
 }
 
-std::set<StreamId> ErasureWatch::on_answer(NodeId from, const FoundErased& answer) {
+std::set<StreamId> ErasureWatch::on_answer(const FoundErased& answer) {
   for (const StreamId& id : answer.kept) {
-    if (const auto found = streams_.find(id); found != streams_.end())
-      found->second.kept_at[from] = answer.asked_at;
+    const auto found = streams_.find(id);
+    if (found == streams_.end()) continue;
+    // Answers that come by different ways can overtake each other.
+    Micros& latest = found->second.kept_at[answer.speaker];
+    latest = std::max(latest, answer.asked_at);
   }
   std::set<StreamId> erased;
   for (const StreamId& id : answer.ids) {
     const auto found = streams_.find(id);
     if (found == streams_.end()) continue;
-    found->second.erased_by.insert(from);
+    found->second.erased_by.insert(answer.speaker);
     if (found->second.erased_by.size() >= found->second.majority) erased.insert(id);
   }
   return erased;

@@ -18,7 +18,7 @@ class ErasureWatch {
   // Forgets every other stream.
   void ask_about(const std::set<StreamId>& ids, const GroupTable& table, Micros now);
   // Returns those that a majority has erased.
-  std::set<StreamId> on_answer(NodeId from, const FoundErased& answer);
+  std::set<StreamId> on_answer(const FoundErased& answer);
   // The latest time at which a majority had no erasure of it, or 0.
   Micros kept_at(const StreamId& id) const;
 
@@ -33,6 +33,8 @@ class ErasureWatch {
 
   Transport& transport_;
   std::map<StreamId, Answers> streams_;
+  std::map<GroupId, Micros> pass_on_until_;
+  Micros asked_at_ = 0;
 };
 
 }  // namespace moehub

@@ -107,7 +107,7 @@ bool Readers::refuse_if_stale(ReaderId id, Entry& entry) {
   relay_.detach(id);
   entry.attached = entry.may_go_stale = false;
   entry.choice.reset();
-  entry.reader.fail(interruption(entry.reader, "this node was frozen while it held the request"));
+  entry.reader.fail(interruption(entry.reader, "this node was frozen or too busy while it held the request"));
   make_due(id, entry);
   return true;
 }
@@ -270,11 +270,15 @@ void Readers::on_message(const Envelope& envelope) {
   if (envelope.kind != Delivered::kKind) note_freeze();
   relay_.on_message(envelope);
   envelope.handle<FoundErased>([&](const FoundErased& found) {
-    const std::set<StreamId> erased = erasure_watch_.on_answer(envelope.from.node(), found);
-    if (erased.empty()) return;
+    const std::set<StreamId> erased = erasure_watch_.on_answer(found);
+    if (erased.empty() && !any_paused_) return;
     for (auto& [id, entry] : entries_) {
-      if (!shows_a_stream(entry->reader.reading()) || !erased.contains(entry->reader.reading().id)) continue;
-      cut_off(id, *entry, unknown_stream());
+      if (shows_a_stream(entry->reader.reading()) && erased.contains(entry->reader.reading().id)) {
+        cut_off(id, *entry, unknown_stream());
+      } else if (entry->pause && is_vouched_for(*entry, clock_.now())) {
+        // On a busy lane this word may be too old by the next sweep.
+        entry->pause.reset();
+      }
     }
   });
 }
@@ -511,6 +515,7 @@ void Readers::sweep(Micros now) {
   next_sweep_ = now + period;
   front_.keyring->refresh();
   std::set<StreamId> held;
+  any_paused_ = false;
   for (auto& [id, entry] : entries_) {
     ClientReader& reader = entry->reader;
     reader.send_comment_if_quiet_since(now - keep_alive + period, now);
@@ -528,6 +533,7 @@ void Readers::sweep(Micros now) {
         (!entry->attached || entry->pause || reader.reading().exchange->backed_up())) {
       held.insert(reader.reading().id);
       pause_unless_kept(id, *entry, now);
+      any_paused_ |= entry->pause != nullptr;
     }
     if (!reader.reading().caller->revoked()) continue;
     cut_off(id, *entry,
@@ -539,12 +545,17 @@ void Readers::sweep(Micros now) {
   erasure_watch_.ask_about(held, relay_.table(), now);
 }
 
+bool Readers::is_vouched_for(Entry& entry, Micros now) const {
+  return now - std::max(entry.vouched_at, erasure_watch_.kept_at(entry.reader.reading().id)) <= kLease;
+}
+
 void Readers::pause_unless_kept(ReaderId id, Entry& entry, Micros now) {
   const Reading& reading = entry.reader.reading();
-  if (entry.is_cut_off || now - std::max(entry.vouched_at, erasure_watch_.kept_at(reading.id)) <= kLease)
-    return entry.pause.reset();
+  if (entry.is_cut_off || is_vouched_for(entry, now)) return entry.pause.reset();
   if (entry.pause) {
-    if (!entry.interrupted && now - entry.paused_at < front_.options.listen.limits.stall_timeout) return;
+    // A majority that answers too late is only busy.
+    const Micros silent_since = std::max(entry.paused_at, erasure_watch_.kept_at(reading.id));
+    if (!entry.interrupted && now - silent_since < front_.options.listen.limits.stall_timeout) return;
     return cut_off(id, entry,
                    resumable_error(entry.interrupted ? "unavailable" : "stalled",
                                    "no majority of coordinators can say that this stream is still kept"));

@@ -80,7 +80,7 @@ class Readers final : public Actor, private RelayListener {
     bool for_later = false;  // as in Submit
     // Its order is for an id that can be used again, and has not been carried out.
     bool may_go_stale = false;
-    Micros held_up = 0;  // by this node, which was frozen
+    Micros held_up = 0;  // by this node, whether frozen or busy: either makes an order as old
     // When a coordinator last gave it some of the stream. Longer ago, sending more takes a majority's word.
     Micros vouched_at = 0;
     bool has_ending = false;
@@ -121,6 +121,7 @@ class Readers final : public Actor, private RelayListener {
   void set_alarm(ReaderId id, Entry& entry);
   void ring_alarms(Micros now);
   void sweep(Micros now);
+  bool is_vouched_for(Entry& entry, Micros now) const;
   void pause_unless_kept(ReaderId id, Entry& entry, Micros now);
   void cut_off(ReaderId id, Entry& entry, ApiError error);
   void note_freeze();
@@ -148,6 +149,7 @@ class Readers final : public Actor, private RelayListener {
   bool answers_open_ = false;
   Micros next_sweep_ = 0;
   Micros awake_at_ = 0;
+  bool any_paused_ = false;  // at the last sweep
   std::string scratch_;
 };
 

@@ -7,8 +7,8 @@
 
 #include "model/span_cache.h"
 #include "plan/cost_model.h"
-#include "protocol/erasure_watch.h"
 
+#include "coordinator/erasure_questions.h"
 #include "coordinator/loss_commands.h"
 
 namespace moehub {
@@ -46,16 +46,7 @@ Coordinator::Coordinator(const ClusterConfig& config, const ModelConfig& model, 
 
 void Coordinator::on_message(const Envelope& envelope) {
   streams_.on_message(envelope);
-  envelope.handle<AskWhichErased>([&](const AskWhichErased& ask) {
-    const Replica& replica = streams_.replica();
-    if (replica.health().catching_up) return;
-    FoundErased answer{.asked_at = ask.asked_at};
-    for (const StreamId& id : ask.ids) {
-      if (replica.is_erased_on_disk(id)) answer.ids.push_back(id);
-      if (!replica.is_erased(id)) answer.kept.push_back(id);
-    }
-    transport_.send(envelope.from, answer);
-  });
+  answer_about_erasures(envelope, streams_.options().members, streams_.replica(), transport_);
   envelope.handle<AdminCommand>([&](const AdminCommand& command) {
     if (const auto reply = answer_about_loss(command, streams_.options().members, streams_.replica()))
       transport_.send(envelope.from, *reply);

@@ -13,6 +13,7 @@ struct AskWhichErased {
   static constexpr MessageKind kKind = 0x0430;
   std::vector<StreamId> ids;
   Micros asked_at = 0;
+  bool pass_on = false;  // to the receiver's peers, which the lane may be unable to reach
 };
 
 // An id whose erasure is still on its way to the sender's disk is in neither list.
@@ -21,6 +22,20 @@ struct FoundErased {
   std::vector<StreamId> ids;
   std::vector<StreamId> kept;
   Micros asked_at = 0;
+  NodeId speaker = 0;  // the sender, or the peer whose answer it passes back
+};
+
+// These two go between the coordinators of a group.
+struct PassedQuestion {
+  static constexpr MessageKind kKind = 0x0433;
+  Address lane;
+  AskWhichErased question;
+};
+
+struct PassedAnswer {
+  static constexpr MessageKind kKind = 0x0434;
+  Address lane;
+  FoundErased answer;
 };
 
 }  // namespace moehub

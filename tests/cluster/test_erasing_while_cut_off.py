@@ -2,9 +2,10 @@
 
 import contextlib
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import wait_until
+from harness import free_port, wait_until
 from test_bounds import SCORED, rest_of, send, status_of
 
 
@@ -45,3 +46,24 @@ def test_a_reader_that_is_behind_gets_the_rest_when_the_majority_is_back(start_c
             for peer in others:
                 peer.wake()
             assert len(rest.result()) > 0.99 * expected > 1 << 20
+
+
+def test_a_gateway_that_reaches_one_coordinator_serves_a_reader_that_is_behind(start_cluster):
+    cluster = start_cluster("--keys", "--gateway", workers=2)
+    gateway = cluster.gateway
+    path = f"/v1/streams/{cluster.coordinators[0].post('/v1/responses', SCORED).stream_id}"
+    text = (cluster.dir / "cluster.toml").read_text()
+    with contextlib.ExitStack() as sockets:
+        for node in tomllib.loads(text)["node"]:
+            if node["name"] in ("c1", "c2"):
+                text = text.replace(node["link"], f"127.0.0.1:{free_port()}")
+        gateway.kill()
+        (cluster.dir / "one-link.toml").write_text(text)
+        gateway.argv[gateway.argv.index("--config") + 1] = str(cluster.dir / "one-link.toml")
+        gateway.restart()
+        wait_until(gateway.healthy, "the gateway")
+        expected = len(rest_of(send(sockets, cluster.coordinators[0], cluster.api_key, "GET", path)))
+        slow = send(sockets, gateway, cluster.api_key, "GET", path)
+        assert status_of(slow) == 200
+        time.sleep(2.5)
+        assert len(rest_of(slow)) > 0.99 * expected > 1 << 20

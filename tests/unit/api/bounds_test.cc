@@ -163,6 +163,28 @@ TEST_F(ApiBounds, AnErasureDropsTheTokensThatAClientHasNotTaken) {
   }
 }
 
+TEST_F(ApiBounds, AReaderThatIsBehindOutlastsAMajorityThatAnswersLate) {
+  start({}, {.stall_timeout = 3 * kSecond});
+  const ClientPtr client = ask({});
+  const Submit submit = accept();
+  client->stalled = client->can_pause = true;
+  finish_with(submit.reader, tokens_, Finish::kLength);
+  const auto answer_what_was_asked = [&](Micros ago) {
+    reply(FoundErased{.kept = {submit.id}, .asked_at = lane_.now() - ago});
+  };
+  network_.run_for(2 * kSecond);
+  for (int times = 0; times < 20; ++times) {
+    answer_what_was_asked(2 * kSecond);
+    network_.run_for(kSecond / 4);
+  }
+  EXPECT_FALSE(client->paused.expired());
+  answer_what_was_asked(0);
+  EXPECT_TRUE(client->paused.expired());
+  resume_taking(*client);
+  network_.run_for(kSecond);
+  EXPECT_EQ(client->events().back(), "[DONE]");
+}
+
 TEST_F(ApiBounds, AKeyedRequestIsNotSentAgainAfterALongFreeze) {
   start({}, {.deadline = 60 * kSecond});
   for (const Micros frozen : {30 * kSecond, 90 * kSecond}) {

@@ -28,6 +28,12 @@ class FakeClient final : public HttpExchange {
     ++writes;
   }
   void abort() override { gone = true; }
+  std::shared_ptr<void> pause() override {
+    if (!can_pause) return nullptr;
+    const auto held = std::make_shared<bool>();
+    paused = held;
+    return held;
+  }
   bool backed_up() const override { return stalled && !gone; }
   bool closed() const override { return gone; }
   void watch(std::function<void()> callback) override { on_change = std::move(callback); }
@@ -51,6 +57,8 @@ class FakeClient final : public HttpExchange {
   bool complete = false;
   bool stalled = false;
   bool gone = false;
+  bool can_pause = false;  // for tests that answer AskWhichErased
+  std::weak_ptr<void> paused;
   int writes = 0;
   std::function<void()> on_change;
   std::function<void()> on_complete;
