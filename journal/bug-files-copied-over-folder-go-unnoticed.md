@@ -15,7 +15,8 @@ since tools that read the folder would then keep finding a file gone.
 **Cost.** A second sync for those commits.
 
 **Limit.** If a peer falls silent and this member too stops within that half second, a copy from before can hide the last
-tokens, as a snapshot can. They are computed again.
+tokens, as a snapshot can. They are computed again. Only guarding every commit would close this, at a second sync for
+every token. `CopiedDisks.ShouldHideNoTokensFromJustAfterAPeerFellSilent` shows it, and is expected to fail.
 
 **Tests.** `Erasing.IsGuardedAgainstACopyOfTheFolder`, `CopiedDisks.AVoteIsAlwaysGuarded`,
 `CopiedDisks.WhatWasWrittenJustAsAPeerFellSilentIsGuardedOnceThatShows` and `CopiedDisks.APeerThatCannotWriteIsNoWitness`.

@@ -20,6 +20,7 @@ acknowledge is kept out.
 
 **Limit.** A request that got no acknowledgement, because its coordinator missed the notice and then failed, keeps its early
 date. Two members cannot tell it from one that was acknowledged before the order.
+`AnUnconfirmedOrder.ShouldSpareARequestWhoseMakerMissedItAndFailed` shows it, and is expected to fail.
 
 **Tests.** `AnUnconfirmedOrder.*` and `Erasing.ACutOffThatIsNeverUsedKeepsNoAcknowledgedRequestOut`.
 The simulator no longer excuses any stream that begins after a cut-off, and begins some

@@ -326,6 +326,18 @@ TEST_F(StreamServiceTest, AReaderIsNotToldOfAnErasureThatNoMajorityHasSaved) {
               testing::UnorderedElementsAre(Refusal::kOutcomeUnknown, Refusal::kUnavailable));
 }
 
+TEST_F(StreamServiceTest, NorOfOneThatCameFromAPeer) {
+  begin_stream();
+  network.isolate(third.control.self().node());
+  first.disk.hung = true;
+  first.ask(Cancel{.reader = 3, .id = kStream, .owner = kOwner});
+  second.ask(Erase{.reader = 2, .id = kStream, .owner = kOwner});
+  network.run_for(kSecond);
+  ASSERT_TRUE(first.service.replica().is_erased(kStream));
+  network.run_for(10 * kSecond);
+  EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kUnavailable, Refusal::kUnavailable));
+}
+
 TEST_F(StreamServiceTest, ARetryOfAnExpiredRequestNeedsNoCacheRoomToBeToldSo) {
   first.submit(1, kStream, false, true);
   expect_whole_answer(first);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -245,6 +247,21 @@ TEST_F(AnUnconfirmedOrder, SparesTheStreamsOfAMemberThatMissedIt) {
   for (const auto& member : members_) {
     for (const StreamId& id : {kId, StreamId{2, 2}}) EXPECT_EQ(open(*member, id), std::nullopt);
   }
+}
+
+// Expected to fail: by its date it may have been acknowledged before the order.
+TEST_F(AnUnconfirmedOrder, ShouldSpareARequestWhoseMakerMissedItAndFailed) {
+  c_->create(kId, make_request(c_->wall(), kMaxTokens), false);
+  for (SimMember* peer : {&a_, &b_}) peer->muted.emplace(c_.node, RecordChanges::kKind);
+  network_.heal();
+  wait();
+  ASSERT_TRUE(stored_lengths(c_.disk).contains(kId));
+  restart(c_);
+  for (SimMember* peer : {&a_, &b_}) peer->muted.clear();
+  wait();
+  ASSERT_EQ(open(b_), std::nullopt);
+  ASSERT_TRUE(erase_before(a_, 0, cut_off_).saved);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(open(b_), std::nullopt), "open(b_)");
 }
 
 TEST_F(Erasing, AMemberWithASlowClockTakesARequestJustAfterAnOrder) {

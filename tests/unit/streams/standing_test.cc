@@ -1,5 +1,7 @@
 // When a disk may be relied on: after a declaration of loss, a copy, or a change of the group's members.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -163,6 +165,25 @@ TEST_F(CopiedDisks, WhatWasWrittenJustAsAPeerFellSilentIsGuardedOnceThatShows) {
   drive(a_, 1);
   wait();
   EXPECT_TRUE(a_.disk.end_of_log_guarded);
+}
+
+// Expected to fail: only a guarded commit makes an earlier copy of the files show.
+TEST_F(CopiedDisks, ShouldHideNoTokensFromJustAfterAPeerFellSilent) {
+  create(a_);
+  wait();
+  network_.isolate(c_.node);
+  const auto old_disk = b_.disk.contents;
+  drive(a_, 10);
+  ASSERT_EQ(saved(a_), 10);
+  a_.crash();
+  c_.crash();
+  b_.disk.place += b_.disk.end_of_log_guarded;
+  restart(b_, old_disk);
+  network_.heal();
+  c_.start();
+  wait(5 * kSecond);
+  const bool hides_tokens = open(c_) == std::nullopt && saved(c_) < 10;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hides_tokens), "hides_tokens");
 }
 
 TEST_F(CopiedDisks, APeerThatCannotWriteIsNoWitness) {
