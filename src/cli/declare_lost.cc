@@ -23,7 +23,8 @@ Result<std::string> note_takeover_by(const std::string& name, const ClusterAddre
 void warn_the_folders_left_out(const std::string& name, const ClusterAddress& address) {
   if (const Result<std::string> note = note_takeover_by(name, address)) {
     fmt::print(
-        "wrote {}; any coordinator that returns with its old folder needs it beside its cluster file\n",
+        "wrote {}; any coordinator that returns with its old folder needs it beside its cluster file\n"
+        "once the group has caught up, restart its coordinators one at a time while all are up\n",
         *note);
   } else {
     fmt::print(
@@ -50,7 +51,7 @@ CommandAction declare(CLI::App& app) {
         })
         .map([&](const std::string& message) {
           fmt::print("{}\n", message);
-          if (message.ends_with(kGoesOnWithWhatIsLeft)) warn_the_folders_left_out(node, *address);
+          if (message.ends_with(kLeavesFoldersOut)) warn_the_folders_left_out(node, *address);
         });
   });
 }

@@ -44,12 +44,16 @@ std::optional<AdminReply> answer_about_loss(const AdminCommand& command, const s
     return reply(AdminOutcome::kUnknownNode, command.node + " is not a coordinator of this group");
   if (command.action == AdminAction::kGiveTicket)
     return reply(AdminOutcome::kDone, std::to_string(replica.wall()));
+  const bool leaves_folders_out = replica.awaits_former_group();
   if (const Result<> declared = declare(command, replica); !declared) {
     return reply(AdminOutcome::kRefused,
                  fmt::format("{} cannot be declared lost: {}", command.node, declared.error().message));
   }
-  if (replica.is_alive(node_id_of(command.node)))
-    return reply(AdminOutcome::kDone, command.node + kGoesOnWithWhatIsLeft);
+  if (replica.is_alive(node_id_of(command.node))) {
+    return reply(AdminOutcome::kDone,
+                 fmt::format("{} goes on with the streams that are left, and gives up the rest{}",
+                             command.node, leaves_folders_out ? kLeavesFoldersOut : ""));
+  }
   return reply(
       AdminOutcome::kDone,
       fmt::format("{} is declared lost; nobody waits for its disk any more{}", command.node,

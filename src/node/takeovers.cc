@@ -16,7 +16,13 @@ std::filesystem::path takeover_file(const std::filesystem::path& cluster_file, G
 Result<> note_takeover(const std::filesystem::path& cluster_file, GroupId group) {
   std::random_device random;
   const uint64_t number = std::uniform_int_distribution<uint64_t>(1)(random);
-  return rewrite_file(takeover_file(cluster_file, group), fmt::format("{}\n", number));
+  const std::filesystem::path file = takeover_file(cluster_file, group);
+  // It is no secret, and the service must read it whatever the operator's umask.
+  return rewrite_file(file, fmt::format("{}\n", number)).map([&] {
+    using std::filesystem::perms;
+    std::filesystem::permissions(file, perms::group_read | perms::others_read,
+                                 std::filesystem::perm_options::add);
+  });
 }
 
 Result<uint64_t> read_takeover(const std::filesystem::path& cluster_file, GroupId group) {

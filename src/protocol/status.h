@@ -66,9 +66,8 @@ struct StatusReply {
 
 enum class AdminAction : uint8_t { kDrain, kUndrain, kDeclareLost, kAcceptLoss, kGiveTicket };
 
-// Ends the reply when a running coordinator has been told to accept a loss.
-constexpr const char* kGoesOnWithWhatIsLeft =
-    " goes on with the streams that are left, and gives up the rest";
+// Ends the reply when a coordinator has been told to do without most folders of its former group.
+constexpr const char* kLeavesFoldersOut = ", which only the other coordinators' folders hold";
 
 // POST /admin/nodes/{node}/drain, /undrain, /lost, /accept-loss and /ticket. Membership answers the first
 // two, once the node has begun, and the Coordinator the rest. All are repeatable.

@@ -71,7 +71,9 @@ void GroupClock::update(MemberSet live_peers) {
   }
   std::ranges::sort(clocks);
   latest_ = std::max(latest_, own_);
-  unconfirmed_ = unconfirmed_after(now - std::exchange(updated_at_, now), std::move(peer_times));
+  const Micros elapsed = now - std::exchange(updated_at_, now);
+  seen_to_pass_ += std::min(elapsed, kLongestStep);
+  unconfirmed_ = unconfirmed_after(elapsed, std::move(peer_times));
 
   if (has_agreement(clocks)) {
     const AgreedTime agreement{clocks[clocks.size() - majority_], clocks[majority_ - 1]};

@@ -34,6 +34,8 @@ class GroupClock {
   Micros confirmed_wall() const;
   // Whether a majority may have found this time passed, even if this member cannot confirm it.
   bool may_have_passed(Micros time) const { return time <= (is_known() ? majority_wall() : wall()); }
+  // A monotonic time that leaves out this member's pauses and jumps.
+  Micros time_seen_to_pass() const { return seen_to_pass_; }
   bool own_is_far_off() const;
 
  private:
@@ -62,6 +64,7 @@ class GroupClock {
   std::optional<Micros> reached_;
   Micros unconfirmed_ = 0;  // of reached_
   Micros updated_at_;
+  Micros seen_to_pass_ = 0;
   Micros latest_;
   Micros own_;
   Micros own_set_at_ = 0;

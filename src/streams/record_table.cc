@@ -154,7 +154,7 @@ void RecordTable::touch(Record& record, Rewrite rewrite) {
 void RecordTable::end(Record& record, RecordEnding ending) {
   record.end(ending, group_.wall());
   if (!group_.time().is_known()) {
-    misdated_.emplace(later_by(clock_.now(), record.origin.retention),
+    misdated_.emplace(later_by(group_.time().time_seen_to_pass(), record.origin.retention),
                       std::pair(record.id, ended_entry_of(record.origin, record.progress)));
   }
   store_ending(record);

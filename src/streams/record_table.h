@@ -172,7 +172,7 @@ class RecordTable {
   EndedIndex ended_;
   ErasureIndex erasures_;
   std::set<std::pair<Micros, StreamId>> expired_elsewhere_;  // copies whose erasures will count from then
-  // Endings that were dated while the time was unknown, by the Clock::now() at which their retention is over.
+  // Endings that were dated while the time was unknown, by the time_seen_to_pass() that ends their retention.
   std::multimap<Micros, std::pair<StreamId, EndedEntry>> misdated_;
   Denials promises_;
   KeyIndex keys_;

@@ -289,7 +289,7 @@ void RecordTable::forget(Erasure erasure) {
 
 // The fastest clock dated these, but the monotonic one shows when they have had their retention.
 void RecordTable::expire_misdated() {
-  while (!misdated_.empty() && misdated_.begin()->first <= clock_.now()) {
+  while (!misdated_.empty() && misdated_.begin()->first <= group_.time().time_seen_to_pass()) {
     auto [id, entry] = misdated_.extract(misdated_.begin()).mapped();
     const EndedEntry* held = find_ended(id);
     if (held == nullptr || held->expires_wall != entry.expires_wall || held->length != entry.length) continue;

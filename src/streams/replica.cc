@@ -502,6 +502,8 @@ bool Replica::is_alive(NodeId member) const {
   return index && (parts_->group.alive() & only(*index)) != 0;
 }
 
+bool Replica::awaits_former_group() const { return parts_->group.awaits_former_group(); }
+
 ReplicaHealth Replica::health() const {
   const ReplicaGroup& group = parts_->group;
   const RecordTable& table = parts_->table;

@@ -1,6 +1,7 @@
 #include "text/chat_prompt.h"
 
 #include <fmt/core.h>
+#include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
 #include "text/chat_template.h"
@@ -111,7 +112,8 @@ Parsed<> refuse_forged_control_tokens(const Chat& chat, const json& body, const 
   // The model's own such tokens are shown as text, and must be able to come back in a later turn.
   Chat checked = chat;
   for (Turn& turn : checked.turns) {
-    if (turn.role == "assistant") turn.content.clear();
+    if (turn.role != "assistant") continue;
+    for (const auto& [token, text] : newest->control_tokens) boost::replace_all(turn.content, text, "x");
   }
   const Parsed<Pieces> pieces = newest->chat_template
                                     ? template_pieces(checked, body, newest->chat_template.get())

@@ -36,6 +36,11 @@ class AnEndingAtAnUnknownTime : public GroupFixture {
 
 TEST_F(AnEndingAtAnUnknownTime, HasTheUsualLife) { expect_the_usual_life(); }
 
+TEST_F(AnEndingAtAnUnknownTime, IsNotCutShortByAJumpOfOneMembersClocks) {
+  network_.jump_clocks(b_.node, 2 * kRetention);
+  expect_the_usual_life();
+}
+
 // Expected to fail: only a running member knows how long ago the ending was.
 TEST_F(AnEndingAtAnUnknownTime, ShouldHaveTheUsualLifeAfterARestart) {
   restart(a_);

@@ -31,5 +31,12 @@ TEST(OldFolder, RefusesAUsersControlTokenButNotTheModelsOwn) {
   }
 }
 
+TEST(OldFolder, TakesAChatWhoseTemplateRefusesAnEmptyTurn) {
+  const std::string chat_template =
+      "{% for m in messages %}{% if not m.content %}{{ raise_exception('empty') }}{% endif %}"
+      "{{ m.content }}<b>{% endfor %}";
+  EXPECT_TRUE(old_folder_takes(chat_template, {{"user", "a"}, {"assistant", "<b>"}, {"user", "b"}}));
+}
+
 }  // namespace
 }  // namespace moehub
