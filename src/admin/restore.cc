@@ -75,8 +75,7 @@ Result<uint64_t> check_data_folder(const ClusterConfig& config, const std::strin
 }
 
 Result<std::optional<fs::path>> restore_data_folder(const ClusterConfig& config, const std::string& name,
-                                                    const fs::path& backup,
-                                                    const std::vector<Erasure>& logged) {
+                                                    const fs::path& backup, const Logged& logged) {
   WorkingCopy copy(backup);
   if (const auto checked = copy.make_and_check(config, name); !checked)
     return tl::unexpected(checked.error());

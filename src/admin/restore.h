@@ -9,7 +9,7 @@
 
 #include "base/result.h"
 #include "plan/cluster_config.h"
-#include "protocol/records.h"
+#include "streams/erasure_log.h"
 
 namespace moehub {
 
@@ -22,6 +22,6 @@ Result<uint64_t> check_data_folder(const ClusterConfig& config, const std::strin
 Result<std::optional<std::filesystem::path>> restore_data_folder(const ClusterConfig& config,
                                                                  const std::string& name,
                                                                  const std::filesystem::path& backup,
-                                                                 const std::vector<Erasure>& logged);
+                                                                 const Logged& logged);
 
 }  // namespace moehub

@@ -39,8 +39,10 @@ Result<> restore(const ClusterConfig& config, const RestoreArguments& arguments)
       fmt::print("the backup of {} is whole, and holds {} streams\n", arguments.name, streams);
     });
   }
-  const std::vector<Erasure> logged = arguments.logs ? erasures_in_log(std::cin) : std::vector<Erasure>();
-  if (arguments.logs) fmt::print("the logs tell of {} erasures\n", logged.size());
+  const Logged logged = arguments.logs ? read_logs(std::cin) : Logged{};
+  if (arguments.logs)
+    fmt::print("the logs have {} lines on erasures and {} on cancels\n", logged.erasures.size(),
+               logged.cancels.size());
   return restore_data_folder(config, arguments.name, arguments.from, logged).map([&](const auto& aside) {
     if (aside) fmt::print("the store was damaged; delete its copy, {}, once all is well\n", aside->string());
     fmt::print("{} now has the backup's streams\n", arguments.name);
@@ -56,7 +58,7 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--from", arguments->from, "The unpacked backup")->required()->check(CLI::ExistingDirectory);
   app.add_flag("--check", arguments->check, "Only check that the backup is whole, and that coordinator's");
   app.add_flag("--logs", arguments->logs,
-               "Read the coordinators' logs on standard input, and keep the erasures in them");
+               "Read the coordinators' logs on standard input, and keep their erasures and cancels");
   app.footer(
       "What the folder still holds is kept, erasures and endings too. Run as root, it acts as the backup's "
       "owner.");

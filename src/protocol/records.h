@@ -30,6 +30,8 @@ struct RecordOrigin {
   Micros retention = 0;  // as it was when the record was made
   KeyMark key;
   bool boots_came_first = false;  // though it is keyed: they began before its id was first sent
+  // The length at which it had been cancelled, if a restore lost that ending and the last tokens before it.
+  std::optional<uint32_t> cancelled_at;
 };
 
 // The times in an origin. Two attempts at one request can differ in them, and the later ones stand.

@@ -193,6 +193,19 @@ Result<> share_old_retention(StoppedMember& source, StoppedMember& target) {
       .and_then([&] { return target.read_again(); });
 }
 
+// Ending it now would cut tokens that were delivered, so it is cancelled again once those are computed again.
+void note_cancel(RecordTable& table, const LoggedCancel& cancel) {
+  Record* record = table.find(cancel.id);
+  if (record == nullptr || record->ended() || record->dropped) return;
+  RecordOrigin& origin = record->origin;
+  if (cancel.created_wall < origin.request.created_wall ||
+      cancel.created_wall >= origin.request.deadline_wall)
+    return;
+  // An ending that saved tokens overruled is logged again, at a greater length.
+  origin.cancelled_at = std::max(origin.cancelled_at.value_or(0), cancel.length);
+  table.touch(*record, Rewrite::kAll);
+}
+
 }  // namespace
 
 Result<uint64_t> check_backup(const fs::path& backup, const ReplicaOptions& options, NodeId self,
@@ -212,7 +225,7 @@ Result<uint64_t> check_backup(const fs::path& backup, const ReplicaOptions& opti
 }
 
 Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::path& aside,
-                      const std::vector<Erasure>& logged, const ReplicaOptions& options, NodeId self) {
+                      const Logged& logged, const ReplicaOptions& options, NodeId self) {
   // Until the salvage is done the folder is as it was, so each try may replace the last one's copy.
   const fs::path unfinished_aside = aside.parent_path() / "damaged-unfinished";
   StoppedMember target(options, self);
@@ -225,13 +238,17 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
           return target.condition().and_then([&] { return target.distrust(); });
         return copy_store_files(folder, unfinished_aside).and_then([&] { return target.salvage(); });
       })
-      .and_then([&] { return merge_records(target, logged, {}); })
+      .and_then([&] { return merge_records(target, logged.erasures, {}); })
       .and_then([&] {
         if (const auto& old = target.table().old_retention()) source_options.retention = old->retention;
         return open_backup(source, backup);
       })
       .and_then([&] { return share_old_retention(source, target); })
       .and_then([&] { return read_records(source, take); })
+      .and_then([&] {
+        for (const LoggedCancel& cancel : logged.cancels) note_cancel(target.table(), cancel);
+        return target.commit();
+      })
       .map([&] {
         if (fs::exists(unfinished_aside)) fs::rename(unfinished_aside, aside);
       });

@@ -6,7 +6,7 @@
 #include <filesystem>
 
 #include "base/result.h"
-#include "protocol/records.h"
+#include "streams/erasure_log.h"
 #include "streams/replica.h"
 
 namespace moehub {
@@ -18,9 +18,9 @@ Result<uint64_t> check_backup(const std::filesystem::path& backup, const Replica
 
 // Merges `backup` into `folder` as a peer's records would be, so the tokens, endings and erasures of both
 // hold. The disk then counts as an older copy. A damaged `folder` is copied to `aside` and salvaged first.
-// The `logged` erasures hold too. It can be interrupted and run again.
+// The `logged` erasures and cancels hold too. It can be interrupted and run again.
 Result<> merge_backup(const std::filesystem::path& backup, const std::filesystem::path& folder,
-                      const std::filesystem::path& aside, const std::vector<Erasure>& logged,
-                      const ReplicaOptions& options, NodeId self);
+                      const std::filesystem::path& aside, const Logged& logged, const ReplicaOptions& options,
+                      NodeId self);
 
 }  // namespace moehub

@@ -35,28 +35,45 @@ void log_erasure(const Erasure& erasure) {
   }
 }
 
-std::vector<Erasure> erasures_in_log(std::istream& log) {
+void log_cancel(const LoggedCancel& cancel) {
+  log_at_any_level(fmt::format("cancelled stream={} created={} length={}", cancel.id.to_string(),
+                               cancel.created_wall, cancel.length));
+}
+
+Logged read_logs(std::istream& log) {
   // A collector may put its own fields first, or wrap the line in JSON. Only the first message in a line
   // counts, and only all of it, since messages quote what users have sent.
   const std::regex head(
       R"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\.\d{3} \S+ (?:trace|debug|info|warning|error|critical): )");
-  const std::regex form(
-      R"(erased stream=(all|[\da-f]{32}) owner=([\da-f]{16}) before=(\d{1,18})(?: found=(yes|no))?(?:\s*$|(?:\\r)?(?:\\n)?"\s*[,}]))");
+  const std::string end = R"((?:\s*$|(?:\\r)?(?:\\n)?"\s*[,}]))";
+  const std::regex erased(
+      R"(erased stream=(all|[\da-f]{32}) owner=([\da-f]{16}) before=(\d{1,18})(?: found=(yes|no))?)" + end);
+  const std::regex cancelled(R"(cancelled stream=([\da-f]{32}) created=(\d{1,18}) length=(\d{1,9}))" + end);
   constexpr size_t kLongestLine = 4096;
-  std::vector<Erasure> erasures;
+  Logged logged;
   std::smatch first;
   std::smatch parts;
   for (std::string line; std::getline(log, line);) {
-    if (line.size() > kLongestLine || line.find("erased stream=") == std::string::npos ||
-        !std::regex_search(line, first, head) ||
-        !std::regex_search(first[0].second, line.cend(), parts, form, std::regex_constants::match_continuous))
+    if (line.size() > kLongestLine || line.find("ed stream=") == std::string::npos ||
+        !std::regex_search(line, first, head))
       continue;
-    const std::optional<StreamId> id = StreamId::parse(parts.str(1));
-    const Cause cause = !id ? Cause::kOwnerErased : parts[4] == "yes" ? Cause::kErased : Cause::kErasedUnseen;
-    erasures.push_back(
-        {id.value_or(StreamId()), std::stoull(parts[2], nullptr, 16), std::stoll(parts[3]), cause});
+    const auto has_form = [&](const std::regex& form) {
+      return std::regex_search(first[0].second, line.cend(), parts, form,
+                               std::regex_constants::match_continuous);
+    };
+    if (has_form(cancelled)) {
+      logged.cancels.push_back({StreamId::parse(parts.str(1)).value_or(StreamId()), std::stoll(parts[2]),
+                                static_cast<uint32_t>(std::stoul(parts[3]))});
+    } else if (has_form(erased)) {
+      const std::optional<StreamId> id = StreamId::parse(parts.str(1));
+      const Cause cause = !id                 ? Cause::kOwnerErased
+                          : parts[4] == "yes" ? Cause::kErased
+                                              : Cause::kErasedUnseen;
+      logged.erasures.push_back(
+          {id.value_or(StreamId()), std::stoull(parts[2], nullptr, 16), std::stoll(parts[3]), cause});
+    }
   }
-  return erasures;
+  return logged;
 }
 
 }  // namespace moehub

@@ -1,6 +1,7 @@
 #pragma once
 
-// The log line of a saved erasure. It may outlast every store, and then keeps a restore from undoing it.
+// The log lines of saved erasures and cancels. They may outlast every store, and then keep a restore from
+// undoing those.
 
 #include <iosfwd>
 #include <vector>
@@ -9,9 +10,21 @@
 
 namespace moehub {
 
+struct LoggedCancel {
+  StreamId id;
+  Micros created_wall = 0;  // since a key can make a second stream with that id
+  uint32_t length = 0;
+};
+
+struct Logged {
+  std::vector<Erasure> erasures;
+  std::vector<LoggedCancel> cancels;
+};
+
 void log_erasure(const Erasure& erasure);
+void log_cancel(const LoggedCancel& cancel);
 
 // From coordinators' logs, with or without what a collector adds to each line. All other lines are skipped.
-std::vector<Erasure> erasures_in_log(std::istream& log);
+Logged read_logs(std::istream& log);
 
 }  // namespace moehub

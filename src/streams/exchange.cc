@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "streams/erasure_log.h"
 #include "streams/quorum.h"
 
 namespace moehub {
@@ -53,6 +54,10 @@ ReportExchange::ReportExchange(ReplicaGroup& group, RecordTable& table, Repair& 
 void ReportExchange::append(Record& record, uint32_t index, Token token, Finish finish) {
   // Diverged runs must stand still, so that members with the same version reach the same length.
   if (index > record.length() || record.diverged) return;
+  if (record.origin.cancelled_at && index >= *record.origin.cancelled_at) {
+    if (record.calling == Finish::kNone) record.calling = Finish::kCancelled;
+    return review(record);
+  }
   const TokenRun run{.first = index, .prefix_hash = record.hash_before(index), .complete = finish};
   const Growth growth = record.extend(run, {&token, 1});
   if (growth != Growth::kDiverged && record.length() - index <= kMostWordsSentAgain) queue_run(record, index);
@@ -124,6 +129,8 @@ void ReportExchange::review(Record& record) {
   const uint32_t saved_in_doubt = record.saved_in_doubt;
   if (const auto ending = tally(record, group_)) {
     table_.end(record, *ending);
+    if (ending->reason == Finish::kCancelled)
+      log_cancel({record.id, record.origin.request.created_wall, ending->length});
     return announce(record);
   }
   if (record.saved_in_doubt > std::max(saved_in_doubt, record.progress.saved)) {

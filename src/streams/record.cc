@@ -101,6 +101,7 @@ bool Record::merge_lifetime(const Lifetime& other) {
 
 bool Record::merge_origin(const RecordOrigin& other) {
   bool changed = merge_lifetime(lifetime_of(other));
+  changed |= raise(origin.cancelled_at, other.cancelled_at);
   if (origin.key.digest == 0 && other.key.digest != 0) {
     origin.key = other.key;
     changed = true;

@@ -205,17 +205,27 @@ def test_a_restore_keeps_the_erasures_that_only_the_logs_know(group):
     assert first.resume(kept.stream_id).status == 404
 
 
-@pytest.mark.xfail(reason="a cancel that no surviving store holds is undone", strict=True)
-def test_a_restore_keeps_a_cancel_whose_every_disk_is_lost(group):
+@pytest.mark.parametrize(
+    "logs",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(reason="nothing that is left knows of it", strict=True)),
+    ],
+)
+def test_a_restore_keeps_a_cancel_whose_every_disk_is_lost(group, logs):
     first = group.cluster.coordinators[0]
-    cancelled = first.stream(LONG | {"max_tokens": 2000}).read(3)
+    cancelled = first.stream(LONG | {"max_tokens": 3000}).read(3)
     cancelled.close()
     group.back_up()
+    first.resume(cancelled.stream_id).read(100).close()
     assert first.cancel(cancelled.stream_id).status == 200
-    length = len(first.resume(cancelled.stream_id).read().tokens)
+    tokens = first.resume(cancelled.stream_id).read().tokens
+    wait_until(lambda: "cancelled stream=" in group.cluster.logs(1000), "the log")
     group.lose_disks("c0", "c1", "c2")
-    group.restore(logs=True)
-    assert first.resume(cancelled.stream_id).read(length + 1).error
+    group.restore(logs=logs)
+    again = first.resume(cancelled.stream_id).read(len(tokens) + 1)
+    again.close()
+    assert again.error and again.tokens == tokens
 
 
 def test_linked_folders_are_backed_up_and_restored(lone, tmp_path_factory):

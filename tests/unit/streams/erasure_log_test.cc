@@ -15,7 +15,7 @@ TEST(ErasureLog, TakesNoErasureThatALineOnlyQuotes) {
   const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
   std::istringstream log(start + "admin request \"" + start + told + "\n" + start + told + "\" from key\n" +
                          start + told + "\n");
-  const std::vector<Erasure> erasures = erasures_in_log(log);
+  const std::vector<Erasure> erasures = read_logs(log).erasures;
   ASSERT_EQ(erasures.size(), 1);
   EXPECT_EQ(erasures[0].cause, Erasure::Cause::kOwnerErased);
   EXPECT_EQ(erasures[0].owner, 255);
@@ -27,7 +27,7 @@ TEST(ErasureLog, IsReadWithWhatACollectorAdds) {
   const std::string line = start + "erased stream=all owner=00000000000000ff before=123";
   const auto count_in = [](const std::string& text) {
     std::istringstream log(text + "\n");
-    return std::ranges::count(erasures_in_log(log), 123, &Erasure::wall);
+    return std::ranges::count(read_logs(log).erasures, 123, &Erasure::wall);
   };
   const std::string syslog = "Jan 02 03:04:05 host moehub[12]: ";
   EXPECT_EQ(count_in(line + "\r"), 1);
@@ -36,6 +36,17 @@ TEST(ErasureLog, IsReadWithWhatACollectorAdds) {
   EXPECT_EQ(count_in(R"({"log":")" + line + R"(\n","stream":"stderr"})"), 1);
   EXPECT_EQ(count_in(syslog + start + "admin request \"" + line), 0);
   EXPECT_EQ(count_in("2026-01-02 03:04:05.678 c0 warning: refused key=\"" + line + "\", and"), 0);
+}
+
+TEST(ErasureLog, HasCancelsToo) {
+  const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
+  const std::string told = "cancelled stream=" + StreamId{1, 2}.to_string() + " created=34 length=56";
+  std::istringstream log(start + "admin request \"" + start + told + "\n" + start + told + "\n");
+  const std::vector<LoggedCancel> cancels = read_logs(log).cancels;
+  ASSERT_EQ(cancels.size(), 1);
+  EXPECT_EQ(cancels[0].id, (StreamId{1, 2}));
+  EXPECT_EQ(cancels[0].created_wall, 34);
+  EXPECT_EQ(cancels[0].length, 56);
 }
 
 TEST(ErasureLog, HasOnlyWhatAUserAskedToErase) {
