@@ -266,9 +266,11 @@ Result<> copy_store_files(const fs::path& folder, const fs::path& to) {
   for (const std::string& name : rocks::names_ending_in(folder, "")) {
     std::error_code error;
     // Closing the lock file would give up the lock.
-    if (name != "LOCK" && fs::is_regular_file(folder / name, error)) fs::copy_file(folder / name, to / name, error);
+    if (name != "LOCK" && fs::is_regular_file(folder / name, error))
+      fs::copy_file(folder / name, to / name, error);
     if (error && !rocks::is_damage(Status::IOError(error.message())))
-      return fail(fmt::format("cannot copy {} to {}: {}", (folder / name).string(), to.string(), error.message()));
+      return fail(
+          fmt::format("cannot copy {} to {}: {}", (folder / name).string(), to.string(), error.message()));
   }
   return sync_folder(to);
 }
