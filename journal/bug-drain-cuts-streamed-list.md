@@ -2,13 +2,14 @@
 
 Rank 2, fixed.
 
-A tester, a model, found it, with six choices, room for two and a SIGTERM. [Serving such lists](bug-idle-cluster-never-serves-a-long-list.md) caused it,
-and it was never released.
+A tester, a model, found it, with six choices, room for two and a SIGTERM.
+Running a streamed list's choices by turns caused it, and it was never released.
 
 **Cause.** A waiting choice's turn began with an ordinary resume, which a draining coordinator refuses.
 
-**Fix.** The resume says that it takes a turn in an open answer, and that coordinator accepts it from its own API lanes.
+**Fix.** The turns [were undone](bug-idle-cluster-never-serves-a-long-list.md). The first cure, letting a turn through the drain,
+[missed gateways](bug-drain-cuts-streamed-list-behind-gateway.md).
 
-**Cost.** The drain waits for the whole list, up to `drain_time_s`.
+**Cost.** A streamed list whose choices do not all find room gets 429, before anything is acknowledged.
 
-**Test.** `test_a_draining_coordinator_runs_the_choices_that_were_saved_for_later`.
+**Test.** `ApiBounds.AStreamedListDoesNotWaitInSilenceForItsOwnChoicesToEnd` expects that 429.

@@ -3,12 +3,13 @@
 Rank 2, fixed.
 
 A tester, a model, found it, with ten choices that found one place, and failed at their deadline.
-[Serving such lists](bug-idle-cluster-never-serves-a-long-list.md) caused it, and it was never released.
+Running a streamed list's choices by turns caused it, and it was never released.
 
 **Cause.** As many choices ran at once as had found room at first. Nothing asked again.
 
-**Fix.** One waiting choice at a time queues for a place and for cache room, as a new request does. When it gets them, the next follows.
+**Fix.** The turns [were undone](bug-idle-cluster-never-serves-a-long-list.md). The first cure, queueing one waiting choice at a time,
+caused two more bugs.
 
-**Cost.** Such a list keeps one place in the queue. Its choices' deadlines still run while they wait.
+**Cost.** A streamed list whose choices do not all find room gets 429, before anything is acknowledged.
 
-**Test.** `test_choices_that_were_saved_for_later_take_room_that_comes_free`.
+**Test.** `ApiBounds.AStreamedListDoesNotWaitInSilenceForItsOwnChoicesToEnd` expects that 429.

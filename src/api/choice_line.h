@@ -3,17 +3,20 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "protocol/reading.h"
 
 namespace moehub {
 
-// The choices of one unstreamed request, which may be more than a coordinator takes at once. One that is
-// refused for lack of room waits here for as long as the others get on. So a list is not failed by its own
-// length.
+// The choices of one request, which may be more than a coordinator takes at once. One that is refused for
+// lack of room waits here for as long as the others get on. So a list is not failed by its own length.
 class ChoiceLine {
  public:
   enum class Next : uint8_t { kWait, kAskAgain, kGiveUp };
+
+  void add(ReaderId choice) { all_.push_back(choice); }
+  const std::vector<ReaderId>& all() const { return all_; }
 
   // Returns the value for on_overloaded().
   uint32_t on_asked() {
@@ -43,6 +46,7 @@ class ChoiceLine {
     return next;
   }
 
+  std::vector<ReaderId> all_;
   uint32_t active_ = 0;  // queued or running at a coordinator
   uint32_t steps_ = 0;
   std::deque<ReaderId> waiting_;

@@ -161,9 +161,9 @@ ApiResult<> ApiServer::submit(Shape shape, const Reading& reading, Order order) 
       readings[i].whole_choices = whole;
     }
   }
-  const auto siblings = readings.size() > 1 ? std::make_shared<Siblings>() : nullptr;
+  const auto line = readings.size() > 1 ? std::make_shared<ChoiceLine>() : nullptr;
   for (size_t i = 0; i < readings.size(); ++i)
-    readers_.submit(std::move(readings[i]), std::move(order.choices[i]), siblings);
+    readers_.submit(std::move(readings[i]), std::move(order.choices[i]), line);
   return {};
 }
 

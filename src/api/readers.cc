@@ -112,15 +112,13 @@ bool Readers::refuse_if_stale(ReaderId id, Entry& entry) {
   return true;
 }
 
-void Readers::submit(Reading reading, Submission submission, std::shared_ptr<Siblings> siblings) {
+void Readers::submit(Reading reading, Submission submission, std::shared_ptr<ChoiceLine> line) {
   const auto [id, entry] = add(std::move(reading));
   entry.may_go_stale = submission.idempotent;
   if (refuse_if_stale(id, entry)) return;
-  if (!siblings) return send_submission(id, entry, std::move(submission));
-  entry.siblings = std::move(siblings);
-  entry.siblings->all.push_back(id);
-  entry.room_wanted = RoomWanted::by(submission.request.generation);
-  if (submission.streamed) entry.siblings->turns.add();
+  if (!line) return send_submission(id, entry, std::move(submission));
+  entry.line = std::move(line);
+  entry.line->add(id);
   entry.choice = std::make_unique<Submission>(std::move(submission));
   ask_for_choice(id);
 }
@@ -129,74 +127,15 @@ void Readers::ask_for_choice(std::optional<ReaderId> id) {
   if (!id) return;
   update(*id, [&](Entry& entry) {
     if (!entry.choice) return;
-    entry.steps_when_asked = entry.siblings->line.on_asked();
+    entry.steps_when_asked = entry.line->on_asked();
     send_submission(*id, entry, *entry.choice);
-  });
-}
-
-void Readers::on_choice_opened(ReaderId id, Entry& entry, bool has_begun) {
-  if (!std::exchange(entry.choice, nullptr)->streamed)
-    return ask_for_choice(entry.siblings->line.on_opened());
-  if (entry.for_later) {
-    relay_.detach(id);
-    entry.attached = false;
-    // Another attempt at the same request is ahead of this one.
-    if (has_begun) read_choice(id);
-  }
-  entry.siblings->turns.on_saved(id, entry.attached);
-  take_turns(entry.siblings->turns);
-}
-
-void Readers::on_choice_ended(ReaderId id, Entry& entry) {
-  if (entry.reader.reading().whole_choices) return ask_for_choice(entry.siblings->line.on_ended());
-  entry.siblings->turns.on_ended(id);
-  take_turns(entry.siblings->turns);
-}
-
-bool Readers::wait_for_siblings(ReaderId id, Entry& entry) {
-  if (!entry.choice->streamed) {
-    const ChoiceLine::Next next = entry.siblings->line.on_overloaded(id, entry.steps_when_asked);
-    if (next == ChoiceLine::Next::kAskAgain) ask_for_choice(id);
-    return next != ChoiceLine::Next::kGiveUp;
-  }
-  if (entry.for_later) return false;
-  ChoiceTurns& turns = entry.siblings->turns;
-  turns.on_overloaded(id);
-  if (turns.none_has_room()) return false;
-  take_turns(turns);
-  return true;
-}
-
-void Readers::take_turns(ChoiceTurns& turns) {
-  for (const ReaderId id : turns.take_refused()) {
-    MOEHUB_PROBE("api.choice_saved_for_later");
-    update(id, [](Entry& entry) { entry.for_later = true; });
-    ask_for_choice(id);
-  }
-  while (const std::optional<ReaderId> id = turns.take_next()) read_choice(*id);
-}
-
-void Readers::queue_a_choice(ChoiceTurns& turns) {
-  if (const std::optional<ReaderId> id = turns.take_one_to_queue())
-    update(*id, [&](const Entry& entry) { read_choice(*id, entry.room_wanted); });
-}
-
-void Readers::read_choice(ReaderId id, std::optional<RoomWanted> queues_for) {
-  update(id, [&](Entry& entry) {
-    const Reading& reading = entry.reader.reading();
-    entry.attached = true;
-    relay_.begin(Attach{.reader = id,
-                        .id = reading.id,
-                        .owner = reading.caller->owner(),
-                        .takes_a_turn = !queues_for,
-                        .queues_for = queues_for});
   });
 }
 
 // An answer begins only once all its choices have. Until then only those can tell the client of an error.
 void Readers::fail_unopened_choices(const Entry& failed, const ApiError& error) {
-  if (!failed.siblings || failed.choice) return;
-  for (const ReaderId id : failed.siblings->all) {
+  if (!failed.line || failed.choice) return;
+  for (const ReaderId id : failed.line->all()) {
     update(id, [&](Entry& entry) {
       if (entry.choice) entry.reader.fail(error);
     });
@@ -212,7 +151,6 @@ void Readers::send_submission(ReaderId id, Entry& entry, Submission submission) 
   const bool snapshot = entry.reader.reading().form == Reading::Form::kSnapshot;
   Submit submit{id,       submission.id,      std::move(submission.request), submission.idempotent,
                 snapshot, {submission.digest}};
-  submit.for_later = entry.for_later;
   submit.idempotent |= entry.may_be_saved;
   if (submit.request.background && !submit.idempotent) entry.unconfirmed = std::make_unique<Submit>(submit);
   relay_.begin(std::move(submit), std::move(submission.unmarked));
@@ -318,18 +256,12 @@ void Readers::on_opened(Opened opened) {
     entry.may_be_saved = true;
     entry.may_go_stale = false;
     entry.vouched_at = awake_at_;
-    const ReaderId id = opened.reader;
+    entry.choice.reset();
     const bool has_begun = opened.saved_tokens > 0 || opened.ended;
     // A retry with an Idempotency-Key reads a stream as a resume does.
-    entry.resumes |= has_begun && !entry.siblings && entry.reader.reading().slot && !entry.reader.answered();
+    entry.resumes |= has_begun && !entry.line && entry.reader.reading().slot && !entry.reader.answered();
     entry.reader.on_opened(std::move(opened), clock_.now());
-    if (entry.choice) return on_choice_opened(id, entry, has_begun);
-    if (entry.siblings && entry.siblings->turns.is_queued(id)) {
-      MOEHUB_PROBE("api.choice_found_room_later");
-      entry.siblings->turns.on_left_queue(id, true);
-      take_turns(entry.siblings->turns);
-      queue_a_choice(entry.siblings->turns);
-    }
+    if (entry.line) ask_for_choice(entry.line->on_opened());
   });
 }
 
@@ -346,10 +278,10 @@ void Readers::on_ended(const Ended& ended) {
     entry.has_ending = true;
     entry.vouched_at = awake_at_;
     Reading& reading = entry.reader.reading();
-    if (entry.siblings && is_complete(ended.finish)) on_choice_ended(ended.reader, entry);
+    if (entry.line && is_complete(ended.finish)) ask_for_choice(entry.line->on_ended());
     if (!is_complete(ended.finish)) fail_unopened_choices(entry, error_of(ended.finish, reading.id));
     if (reading.whole_choices && reading.whole_choices->unfinished == 1) {
-      for (const ReaderId id : entry.siblings->all) update(id, [](Entry&) {});
+      for (const ReaderId id : entry.line->all()) update(id, [](Entry&) {});
     }
     if (!entry.cancelling || reading.form == Reading::Form::kEnding)
       return entry.reader.on_ended(ended, clock_.now());
@@ -368,16 +300,15 @@ void Readers::on_refused(const Refused& refused) {
       entry.unconfirmed->idempotent = true;
       return relay_.begin(*entry.unconfirmed);
     }
-    if (entry.siblings && entry.siblings->turns.is_queued(refused.reader) &&
-        (refused.why == Refusal::kOverloaded || refused.why == Refusal::kUnavailable)) {
-      entry.attached = false;
-      entry.siblings->turns.on_left_queue(refused.reader, false);
-      return take_turns(entry.siblings->turns);
-    }
     // A choice that left a silent coordinator for a full one has an unknown outcome.
     const bool may_lack_room = refused.why == Refusal::kOverloaded || refused.why == Refusal::kOutcomeUnknown;
     entry.may_be_saved |= refused.why == Refusal::kOutcomeUnknown;
-    if (entry.choice && may_lack_room && wait_for_siblings(refused.reader, entry)) return;
+    // A streamed answer begins only once all its choices have, so waiting would leave its client in silence.
+    if (entry.choice && !entry.choice->streamed && may_lack_room) {
+      const ChoiceLine::Next next = entry.line->on_overloaded(refused.reader, entry.steps_when_asked);
+      if (next == ChoiceLine::Next::kAskAgain) ask_for_choice(refused.reader);
+      if (next != ChoiceLine::Next::kGiveUp) return;
+    }
     entry.attached = entry.may_go_stale = false;
     entry.interrupted = entry.may_be_saved && refused.why != Refusal::kNotFound &&
                         refused.why != Refusal::kWrongModel && !entry.unconfirmed;
@@ -521,7 +452,6 @@ void Readers::sweep(Micros now) {
     reader.send_comment_if_quiet_since(now - keep_alive + period, now);
     // Only the last reader of an exchange hears when that has been sent.
     if (reader.answered()) make_due(id, *entry);
-    if (entry->siblings && !reader.answered()) queue_a_choice(entry->siblings->turns);
     if (entry->keeps_slot && relay_.table().draining) {
       // As a reader it would keep the stream here, and the drain waiting.
       entry->interrupted |= entry->attached;

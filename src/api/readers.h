@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "api/choice_line.h"
-#include "api/choice_turns.h"
 #include "api/erasure_watch.h"
 #include "api/offload.h"
 #include "api/outbox.h"
@@ -23,13 +22,6 @@ namespace moehub {
 // The same for another owner's stream, so that ids cannot be probed.
 inline ApiError unknown_stream() { return {404, "stream_not_found", "the stream is expired or unknown"}; }
 
-// What the choices of a request that has several share.
-struct Siblings {
-  std::vector<ReaderId> all;
-  ChoiceLine line;    // if it is not streamed
-  ChoiceTurns turns;  // if it is
-};
-
 // One API lane's side of protocol/reading.h: every request of its clients that concerns a stream.
 class Readers final : public Actor, private RelayListener {
  public:
@@ -37,7 +29,8 @@ class Readers final : public Actor, private RelayListener {
 
   // The id to submit it under, which names its group.
   StreamId place(const Submission& submission) { return relay_.place(submission.id, submission.idempotent); }
-  void submit(Reading reading, Submission submission, std::shared_ptr<Siblings> siblings);
+  // `line` is shared by the choices of a request that has several.
+  void submit(Reading reading, Submission submission, std::shared_ptr<ChoiceLine> line);
   void attach(Reading reading, bool after_cancel = false);
   // Cancels, then reads the stream unless the form is kEnding.
   void cancel(Reading reading);
@@ -73,11 +66,9 @@ class Readers final : public Actor, private RelayListener {
     std::unique_ptr<Submit> unconfirmed;
     uint8_t times_asked_again = 0;
     // For one of several choices. The submission is kept until it is acknowledged.
-    std::shared_ptr<Siblings> siblings;
+    std::shared_ptr<ChoiceLine> line;
     std::unique_ptr<Submission> choice;
     uint32_t steps_when_asked = 0;
-    RoomWanted room_wanted;
-    bool for_later = false;  // as in Submit
     // Its order is for an id that can be used again, and has not been carried out.
     bool may_go_stale = false;
     Micros held_up = 0;  // by this node, whether frozen or busy: either makes an order as old
@@ -94,14 +85,6 @@ class Readers final : public Actor, private RelayListener {
   std::pair<ReaderId, Entry&> add(Reading&& reading);
   void send_submission(ReaderId id, Entry& entry, Submission submission);
   void ask_for_choice(std::optional<ReaderId> id);
-  void on_choice_opened(ReaderId id, Entry& entry, bool has_begun);
-  void on_choice_ended(ReaderId id, Entry& entry);
-  // False if the request must be refused.
-  bool wait_for_siblings(ReaderId id, Entry& entry);
-  void take_turns(ChoiceTurns& turns);
-  void queue_a_choice(ChoiceTurns& turns);
-  // Without `queues_for` it takes a turn.
-  void read_choice(ReaderId id, std::optional<RoomWanted> queues_for = {});
   void fail_unopened_choices(const Entry& failed, const ApiError& error);
   // Calls `change` on the reader if it is still here, and has it advanced in the next poll.
   template <typename Change>

@@ -46,7 +46,6 @@ void Intake::on_submit(Address from, Submit& submit) {
     return readers_.send_back(reader.key);
   reader.boots_mark = submit.boots_mark;
   reader.submits = true;
-  reader.passive = submit.for_later;
   reader.key_mark = submit.key;
   reader.sent_wall = submit.sent_wall;
   reader.idempotent = submit.idempotent;
@@ -73,10 +72,8 @@ void Intake::on_attach(Address from, const Attach& attach, bool cancels) {
   reader.failed = attach.failed;
   reader.passive = attach.passive;
   // A passive reader computes nothing and is over at once. A cancelled response is shown by one.
-  if (condition_.broken || (condition_.draining && !cancels && !attach.passive && !attach.takes_a_turn))
-    return turn_away(reader);
-  reader.queues_for = attach.queues_for;
-  reader.queues_for ? enqueue(reader) : readers_.join(reader);
+  if (condition_.broken || (condition_.draining && !cancels && !attach.passive)) return turn_away(reader);
+  readers_.join(reader);
 }
 
 void Intake::on_hub_report(Lane hub, const HubReport& report) {
@@ -163,11 +160,7 @@ void Intake::enqueue(Reader& reader) {
   if (!condition_.health.serving && !condition_.in_outage()) return turn_away(reader);
   reader.stage = Reader::Stage::kQueued;
   reader.first_queued_at = std::min(reader.first_queued_at, clock_.now());
-  if (reader.passive && condition_.health.serving) {
-    find_room(reader);
-  } else {
-    admission_.enqueue(reader.owner, reader.key, reader.first_queued_at);
-  }
+  admission_.enqueue(reader.owner, reader.key, reader.first_queued_at);
   admit_waiting();
   while (const auto excess = admission_.pop_excess()) turn_away(readers_.at(*excess));
 }
@@ -214,9 +207,8 @@ void Intake::admit_waiting() {
 void Intake::find_room(Reader& reader) {
   reader.stage = Reader::Stage::kFindingRoom;
   const Stream* twin = streams_.find(reader.stream);
-  if (reader.unsaved &&
-      ((twin != nullptr && (twin->opened || twin->creating)) ||
-       replica_.is_gone(reader.stream, reader.owner) || !replica_.has_room_for(reader.owner))) {
+  if ((twin != nullptr && (twin->opened || twin->creating)) ||
+      replica_.is_gone(reader.stream, reader.owner) || !replica_.has_room_for(reader.owner)) {
     save(reader);
   } else {
     room_.add(reader, replica_.wall() - (clock_.now() - reader.first_queued_at));
@@ -224,12 +216,6 @@ void Intake::find_room(Reader& reader) {
 }
 
 bool Intake::save(Reader& reader) {
-  if (reader.queues_for) {
-    const StreamId id = reader.stream;
-    readers_.join(reader);
-    streams_.at(id).has_reserved_room = true;
-    return true;
-  }
   // Dated before the check, so that no pause can come between the two.
   const Micros wall = replica_.wall();
   if (readers_.send_back_if_late(reader.key, reader.stream, reader.sent_wall)) return false;

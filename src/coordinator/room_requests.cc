@@ -7,9 +7,9 @@
 namespace moehub {
 
 void RoomRequests::add(const Reader& reader, Micros arrived_wall) {
-  MOEHUB_CHECK(reader.unsaved || reader.queues_for);
-  const auto [prompt, capacity] =
-      reader.unsaved ? RoomWanted::by(reader.unsaved->generation) : reader.queues_for.value_or(RoomWanted{});
+  MOEHUB_CHECK(reader.unsaved.has_value());
+  const Generation& generation = reader.unsaved->generation;
+  const auto prompt = static_cast<uint32_t>(generation.prompt.size());
   remove(reader.key);
   // The oldest goes first. But an owner that runs little goes ahead of all that wait, here or at a peer, and
   // one that runs nothing ahead of those too.
@@ -22,7 +22,7 @@ void RoomRequests::add(const Reader& reader, Micros arrived_wall) {
   admission_.add_running(entry.owner);
   admission_.add_prompt(entry.prompt_positions);
   transport_.send(hub_of(reader.stream),
-                  FindRoom{reader.stream, capacity, static_cast<uint64_t>(turn), reader.passive});
+                  FindRoom{reader.stream, prompt + generation.max_tokens, static_cast<uint64_t>(turn)});
 }
 
 void RoomRequests::remove(ReaderKey key, bool takes_it) {

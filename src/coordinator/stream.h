@@ -60,8 +60,7 @@ struct Reader {
   Micros first_queued_at = kNever;
   bool looked_for_twin = false;
   bool left_queue_for_twin = false;
-  std::optional<Request> unsaved;        // until admitted
-  std::optional<RoomWanted> queues_for;  // as in Attach
+  std::optional<Request> unsaved;  // until admitted
   KeyMark key_mark;
   std::optional<Micros> sent_wall;
   bool told_opened = false;

@@ -65,8 +65,6 @@ void Relay::begin(std::variant<Submit, Attach, Cancel, Erase> request, UnmarkedC
     made.owner = attach->owner;
     made.up_to_date = attach->up_to_date;
     made.passive = attach->passive;
-    made.takes_a_turn = attach->takes_a_turn;
-    made.queues_for = attach->queues_for;
   } else if (const Erase* erase = std::get_if<Erase>(&request)) {
     made.erase = *erase;
     made.cancels = true;
@@ -145,9 +143,7 @@ void Relay::send_to_control(Trip& trip, NodeId failed) {
   } else if (trip.cancels) {
     transport_.send(to, Cancel{trip.wire_id(), trip.id, trip.owner, wall_at(trip.control)});
   } else {
-    transport_.send(
-        to, Attach{trip.wire_id(), trip.id, trip.owner, trip.up_to_date, failed, trip.passive,
-                   trip.takes_a_turn && is_own(trip.control), trip.opened ? std::nullopt : trip.queues_for});
+    transport_.send(to, Attach{trip.wire_id(), trip.id, trip.owner, trip.up_to_date, failed, trip.passive});
   }
 }
 

@@ -65,8 +65,6 @@ class Relay final : public Actor {
     std::optional<Erase> erase;  // counts as a cancel too
     bool up_to_date = false;
     bool passive = false;
-    bool takes_a_turn = false;
-    std::optional<RoomWanted> queues_for;
     bool held = false;  // until `control` shows that it can be reached
     bool opened = false;
     bool in_doubt = false;    // an earlier attempt may have saved the request or the cancel

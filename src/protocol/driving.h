@@ -21,9 +21,8 @@ inline Lane hub_lane_of(const StreamId& id, uint32_t hub_lanes) { return kFirstH
 struct FindRoom {
   static constexpr MessageKind kKind = 0x0220;
   StreamId id;
-  uint32_t capacity = 0;   // the positions of its prompt and its longest answer
-  uint64_t turn = 0;       // above 0; of the requests that have long waited, the lowest goes first
-  bool for_later = false;  // it asks only whether it could ever fit, and no room is kept
+  uint32_t capacity = 0;  // the positions of its prompt and its longest answer
+  uint64_t turn = 0;      // above 0; of the requests that have long waited, the lowest goes first
 };
 
 struct RoomFound {

@@ -30,20 +30,7 @@ struct Submit {
   // before any copy of this could be saved.
   std::optional<uint64_t> boots_mark;
   bool only_copy = false;  // so a mark that is out of date can still be replaced, after TooLate
-  // A choice that will run in the room of another. It is saved without queueing, and its reader is passive.
-  bool for_later = false;
   Micros queued_for = 0;  // before it was sent back or refused, here or elsewhere
-};
-
-// In positions.
-struct RoomWanted {
-  static RoomWanted by(const Generation& generation) {
-    const auto prompt = static_cast<uint32_t>(generation.prompt.size());
-    return {prompt, prompt + generation.max_tokens};
-  }
-
-  uint32_t prompt = 0;
-  uint32_t capacity = 0;
 };
 
 // Reads an existing stream, always from index 0, because a token's text depends on those before it.
@@ -58,10 +45,6 @@ struct Attach {
   // asked.
   NodeId failed = 0;
   bool passive = false;  // a poll, which does not keep the stream computing
-  // These two are for a choice that was saved for later. Either it takes the room of one that has ended, and
-  // a draining coordinator finishes that answer, or it queues for room like a new request.
-  bool takes_a_turn = false;
-  std::optional<RoomWanted> queues_for;
 };
 
 // The reader has gone. Not needed after Ended or Refused.

@@ -49,14 +49,12 @@ void RoomFinder::on_reserved(Address from, const Reserved& answer, Micros now) {
 void RoomFinder::advance(Search& search, Micros now) {
   const StreamId id = search.request.id;
   Outlook outlook = routes_.runners().empty() ? Outlook::kLacking : Outlook::kReserved;
-  for (PartId span = 0; span < context_.layout.spans.size() && outlook < Outlook::kLacking; ++span) {
-    const Outlook here = advance_span(search, span);
-    if (here != Outlook::kLacking || !search.request.for_later) outlook = std::max(outlook, here);
-  }
+  for (PartId span = 0; span < context_.layout.spans.size() && outlook < Outlook::kLacking; ++span)
+    outlook = std::max(outlook, advance_span(search, span));
   if (outlook == Outlook::kLacking) return wait(search, now);
   if (outlook == Outlook::kOpen) return;
   tell(id, outlook == Outlook::kReserved);
-  if (outlook == Outlook::kNever || search.request.for_later) return give_up(id);
+  if (outlook == Outlook::kNever) return give_up(id);
   search.phase = Search::Phase::kFound;
   set_due(search, now + waits::kPromiseLife);
 }

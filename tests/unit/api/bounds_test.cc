@@ -276,73 +276,22 @@ TEST_F(ApiBounds, AListIsRefusedOnlyIfNoneOfItsChoicesGetsOn) {
 
 TEST_F(ApiBounds, AStreamedListDoesNotWaitInSilenceForItsOwnChoicesToEnd) {
   start();
-  const ClientPtr client = call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 3}, {"stream", true}});
+  const ClientPtr client = call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}, {"stream", true}});
+  const Submit first = control_.all<Submit>().front();
+  reply(Opened{first.reader, first.id, first.request});
+  reply(Refused{last<Submit>().reader, Refusal::kOverloaded, "full"});
+  EXPECT_EQ(client->response.status, 429);
+}
+
+TEST_F(ApiBounds, AChoiceOfAnUnstreamedListThatMayBeSavedIsAskedForAgainUnderItsId) {
+  start();
+  call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}, {"stream", false}});
   const std::vector<Submit> first = control_.all<Submit>();
-  reply(Refused{first[2].reader, Refusal::kOverloaded, "full"});
+  reply(Refused{first[1].reader, Refusal::kOutcomeUnknown, "full"});
   reply(Opened{first[0].reader, first[0].id, first[0].request});
-  reply(Refused{first[1].reader, Refusal::kOverloaded, "full"});
-  const std::vector<Submit> all = control_.all<Submit>();
-  ASSERT_EQ(all.size(), 5);
-  for (const Submit& again : {all[3], all[4]}) {
-    EXPECT_TRUE(again.for_later);
-    EXPECT_TRUE(client->response.headers.empty()) << "the head says that every choice is saved";
-    reply(Opened{again.reader, again.id, again.request});
-  }
-  EXPECT_FALSE(client->response.headers.empty());
-  EXPECT_EQ(control_.count<Detach>(), 2);
-
-  ReaderId running = first[0].reader;
-  for (const size_t next : {1, 2}) {
-    EXPECT_EQ(control_.count<Attach>(), next - 1);
-    finish_with(running, {2}, Finish::kStop);
-    ASSERT_EQ(last<Attach>().id, first[next].id);
-    running = last<Attach>().reader;
-    reply(Opened{running, first[next].id, first[next].request});
-  }
-  EXPECT_FALSE(client->complete);
-  finish_with(running, {2}, Finish::kStop);
-  EXPECT_TRUE(client->complete);
-}
-
-TEST_F(ApiBounds, TheFirstChoiceOfAStreamedListDoesNotWaitForLaterOnes) {
-  start();
-  call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}, {"stream", true}});
-  const std::vector<Submit> first = control_.all<Submit>();
-  reply(Opened{first[1].reader, first[1].id, first[1].request});
-  reply(Refused{first[0].reader, Refusal::kOverloaded, "full"});
-  accept();
-  ASSERT_EQ(control_.count<Attach>(), 1);
-  EXPECT_EQ(last<Attach>().id, first[0].id);
-}
-
-TEST_F(ApiBounds, AChoiceOfAListThatMayBeSavedIsAskedForAgainUnderItsId) {
-  start();
-  for (const bool streamed : {false, true}) {
-    control_.clear();
-    call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}, {"stream", streamed}});
-    const std::vector<Submit> first = control_.all<Submit>();
-    reply(Refused{first[1].reader, Refusal::kOutcomeUnknown, "full"});
-    reply(Opened{first[0].reader, first[0].id, first[0].request});
-    ASSERT_EQ(control_.count<Submit>(), 3);
-    EXPECT_EQ(last<Submit>().id, first[1].id);
-    EXPECT_TRUE(last<Submit>().idempotent);
-  }
-}
-
-TEST_F(ApiBounds, AStreamedListIsRefusedIfNoChoiceHasRoomOrOneCannotBeSaved) {
-  start();
-  for (const bool one_has_room : {false, true}) {
-    control_.clear();
-    const ClientPtr client =
-        call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}, {"stream", true}});
-    const std::vector<Submit> first = control_.all<Submit>();
-    one_has_room ? reply(Opened{first[0].reader, first[0].id, first[0].request})
-                 : reply(Refused{first[0].reader, Refusal::kOverloaded, "full"});
-    reply(Refused{first[1].reader, Refusal::kOverloaded, "full"});
-    if (one_has_room) reply(Refused{last<Submit>().reader, Refusal::kOverloaded, "too large"});
-    EXPECT_EQ(client->response.status, 429);
-    EXPECT_EQ(control_.count<Submit>(), one_has_room ? 3 : 2);
-  }
+  ASSERT_EQ(control_.count<Submit>(), 3);
+  EXPECT_EQ(last<Submit>().id, first[1].id);
+  EXPECT_TRUE(last<Submit>().idempotent);
 }
 
 TEST_F(ApiBounds, AStreamedListThatHasNotBegunTellsOfAChoiceThatFails) {

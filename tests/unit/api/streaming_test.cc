@@ -188,8 +188,7 @@ TEST_F(StreamingTest, NamesTheStreamOnlyIfItMayExist) {
 
 TEST_F(StreamingTest, SeveralChoicesOfUnknownOutcomeAreToBeAskedForAgain) {
   const ClientPtr client = ask("completions", {{"n", 2}});
-  for (const Submit& submit : control_.all<Submit>())
-    reply(Refused{submit.reader, Refusal::kOutcomeUnknown, "no majority"});
+  reply(Refused{last<Submit>().reader, Refusal::kOutcomeUnknown, "no majority"});
   EXPECT_EQ(client->json()["error"]["code"], "unavailable");
   EXPECT_EQ(client->json()["error"]["resumable"], false);
   EXPECT_EQ(client->header("X-Stream-Id"), "");

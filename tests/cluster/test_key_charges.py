@@ -1,0 +1,37 @@
+"""A key is charged for, and has computed, only what it is served."""
+
+import time
+
+import pytest
+from harness import completion, moehub
+
+
+def new_key(cluster, name, *options):
+    return moehub("key", "add", "--file", cluster.dir / "keys.toml", name, *options).stdout.strip()
+
+
+@pytest.mark.xfail(reason="a streamed list's choices are charged and saved one by one", strict=True)
+def test_a_streamed_list_that_is_refused_is_not_charged(start_cluster):
+    settings = ["max_running_streams=2", "max_queued_streams=2"]
+    cluster = start_cluster("--keys", workers=2, coordinators=1, rtt_ms=20, set=settings)
+    node = cluster.coordinators[0]
+    key = new_key(cluster, "ann", "--requests-per-minute", 20)
+    body = completion(1, max_tokens=1000, n=20)
+    codes = [node.stream(body, key=key).json()["error"]["code"] for _ in range(2)]
+    assert codes == ["overloaded", "overloaded"]
+
+
+@pytest.mark.xfail(reason="the reader that holds the slot is given a grace of its own", strict=False)
+def test_a_limited_keys_resumed_stream_computes_no_longer_than_anothers(start_cluster):
+    cluster = start_cluster("--keys", workers=2, coordinators=1, rtt_ms=20, set="reader_grace_s=1")
+    node = cluster.coordinators[0]
+    keys = [new_key(cluster, "free"), new_key(cluster, "limited", "--max-streams", 1)]
+    ids = []
+    for key in keys:
+        first = node.stream(completion(1, max_tokens=1000), key=key).read(1)
+        first.close()
+        node.resume(first.stream_id, key=key).read(2).close()
+        ids.append(first.stream_id)
+    time.sleep(3)
+    free, limited = (node.cancel(id, key=key).json()["length"] for id, key in zip(ids, keys, strict=True))
+    assert limited < 1.5 * free
