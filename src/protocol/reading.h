@@ -30,7 +30,7 @@ struct Submit {
   // before any copy of this could be saved.
   std::optional<uint64_t> boots_mark;
   bool only_copy = false;  // so a mark that is out of date can still be replaced, after TooLate
-  Micros queued_for = 0;  // before it was sent back or refused, here or elsewhere
+  Micros queued_for = 0;   // before it was sent back or refused, here or elsewhere
 };
 
 // Reads an existing stream, always from index 0, because a token's text depends on those before it.

@@ -4,6 +4,7 @@
 #include <random>
 #include <utility>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "plan/placement.h"
@@ -75,6 +76,18 @@ TEST(TightGroups, ExtraCopiesOnSmallWorkersMakeWayForALargePartsSecond) {
     }
   }
   EXPECT_EQ(std::ranges::count_if(seats, [](const WorkerSeat& seat) { return holds(seat.parts, 0); }), 2);
+}
+
+// Expected to fail: a worker gives up a copy only where two others remain.
+TEST(TightGroups, ASecondCopyMakesWayForAPartThatHasNone) {
+  const std::vector<PartNeed> needs(2, PartNeed{1, 0, 1, 1.0, 2, 100});
+  std::vector<WorkerSeat> seats{{1, 1, 1, 9, 100, {0}}, {2, 2, 1, 9, 100, {0}}};
+  for (int round = 0; round < 3; ++round) place_required_copies(needs, seats, Moves::kOneEach);
+  const auto is_held = [&](PartId part) {
+    return holds(seats[0].parts, part) || holds(seats[1].parts, part);
+  };
+  EXPECT_TRUE(is_held(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_held(1)), "is_held(1)");
 }
 
 TEST(TightGroups, MovesComeToAnEndAsWorkersStartOneByOne) {
