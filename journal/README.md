@@ -80,14 +80,17 @@ The testers who found them are models, and the ranks are model-labelled.
 
 | Rank | State | Bug |
 |---|---|---|
+| 1 | Partly fixed | [Files that were copied back over a data folder went unnoticed, and undid a `DELETE`](bug-files-copied-over-folder-go-unnoticed.md) |
 | 1 | Partly fixed | [A disk that was put back while its witness was away lost delivered tokens](bug-known-2-disk-put-back-unseen.md) |
 | 1 | Partly fixed | [A restore made an erased stream readable, and undid a cancel](bug-known-6-restore-undoes-erasure-and-cancel.md) |
+| 1 | Partly fixed | [An unconfirmed `moehub erase` that took effect late erased streams begun after it](bug-late-erase-covers-later-streams.md) |
 | 1 | Partly fixed | [After three coordinators became one and then three again, the two old folders passed for an intact majority](bug-removed-coordinators-return-as-intact-majority.md) |
 | 1 | Fixed | [declare-lost had its --accept-loss flag before the server had the route](bug-accept-loss-is-not-wired-up.md) |
 | 1 | Fixed | [With a linked folder, the backup held no streams, or the restore restored nothing](bug-backup-of-linked-records-holds-no-streams.md) |
 | 1 | Fixed | [A backup succeeded on a coordinator that lacked streams](bug-backup-taken-from-coordinator-that-lacks-streams.md) |
 | 1 | Fixed | [`moehub certify` overwrote a private key that it had not issued](bug-certify-overwrites-operators-own-key.md) |
 | 1 | Fixed | [A checkpoint whose size was damaged aborted its worker](bug-checkpoint-with-damaged-size-aborts-worker.md) |
+| 1 | Fixed | [A clock jump at one coordinator could expire everywhere a stream that had ended while the time was unknown](bug-clock-jump-expires-an-ending-of-unknown-time.md) |
 | 1 | Fixed | [A copied `up` folder joined its running original](bug-copied-up-folder-joins-the-running-original.md) |
 | 1 | Fixed | [A damaged `config.json` in a model folder was served without an error](bug-damaged-model-config-is-served-silently.md) |
 | 1 | Fixed | [A member that dropped a denied attempt caught up without the acknowledged one](bug-dropped-attempt-keeps-out-acknowledged-stream.md) |
@@ -96,7 +99,6 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [An expired stream came back when the group's time fell back](bug-expired-stream-returns-when-time-falls-back.md) |
 | 1 | Fixed | [A backup that failed destroyed the last good backup](bug-failed-backup-destroys-the-last-good-one.md) |
 | 1 | Fixed | [With a gateway's clock ahead, a stream appeared after its 404](bug-fast-gateway-clock-makes-404-not-final.md) |
-| 1 | Fixed | [Files that were copied back over a data folder went unnoticed, and undid a `DELETE`](bug-files-copied-over-folder-go-unnoticed.md) |
 | 1 | Fixed | [In a group of five, clocks that were wrong one after another made a running stream expire](bug-five-clocks-agree-one-after-another.md) |
 | 1 | Fixed | [A gateway could act as any user or admin, and have a request saved that aborts nodes](bug-gateway-is-trusted.md) |
 | 1 | Fixed | [A paused coordinator ran a gateway's abandoned request after its stream had expired](bug-gateway-request-replayed-after-expiry.md) |
@@ -116,7 +118,6 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [A lapsed declare-lost came back, and delivered tokens were lost](bug-lapsed-declare-lost-returns-and-cuts-delivered-tokens.md) |
 | 1 | Fixed | [One saved request aborted every coordinator, again after each restart](bug-large-request-aborts-node.md) |
 | 1 | Fixed | [After a crash during a large write, an intact store counted as damaged](bug-large-write-makes-intact-store-count-as-damaged.md) |
-| 1 | Fixed | [An unconfirmed `moehub erase` that took effect late erased streams begun after it](bug-late-erase-covers-later-streams.md) |
 | 1 | Fixed | [A coordinator that was upgraded late gave old streams other lifetimes](bug-late-upgraded-coordinator-redates-streams.md) |
 | 1 | Fixed | [One long prompt took a worker to nearly twice its `memory`](bug-long-prompt-doubles-worker-memory.md) |
 | 1 | Fixed | [Six megabytes of requests took four gigabytes, and stopped other users](bug-many-choices-exhaust-memory.md) |
@@ -125,6 +126,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [A finished `moehub erase` later erased the key's new streams](bug-old-erase-command-erases-later-streams.md) |
 | 1 | Fixed | [One coordinator's clock jump deleted finished streams on all three](bug-one-jumping-clock-deletes-streams-everywhere.md) |
 | 1 | Fixed | [One coordinator's clock jump ended every running stream](bug-one-jumping-clock-ends-every-running-stream.md) |
+| 1 | Fixed | [A `DELETE` that no majority saved gave open readers `stream_not_found`, and the stream lived on](bug-open-reader-told-404-by-unconfirmed-delete.md) |
 | 1 | Fixed | [A paused coordinator brought an expired stream back](bug-paused-coordinator-revives-expired-stream.md) |
 | 1 | Fixed | [Saved streams did not survive a change of the coordinators' names](bug-renaming-coordinators-loses-saved-streams.md) |
 | 1 | Fixed | [A restore replaced a key's second stream with its expired first one](bug-restore-deletes-second-stream-of-a-key.md) |
@@ -136,6 +138,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [With one clock 20 s ahead, a request outlived its 404 and `moehub erase`](bug-skew-within-the-limit-undoes-404-and-erase.md) |
 | 1 | Fixed | [A stopped coordinator's wrong clock kept its vote, so one more jump expired every stream](bug-stopped-coordinators-wrong-clock-expires-every-stream.md) |
 | 1 | Fixed | [Changing `retention_s` lost `"store": false` streams at once, or kept them for hours](bug-store-false-expiry-moves-with-retention.md) |
+| 1 | Fixed | [A coordinator that returned with a stray first attempt deleted the running retry everywhere](bug-stray-attempt-deletes-running-retry.md) |
 | 1 | Fixed | [A revoked key's finished answer wrote into its connection's next answer](bug-stray-comment-corrupts-next-answer.md) |
 | 1 | Fixed | [After `outcome_unknown`, GET and DELETE said 404, and the stream then appeared](bug-stream-appears-after-404-for-unknown-outcome.md) |
 | 1 | Fixed | [`text_offset` was wrong after a byte that is no character](bug-text-offset-drifts-after-stray-byte.md) |
@@ -191,6 +194,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [A gateway kept placing new requests in a group that it could not reach](bug-gateway-keeps-choosing-unreachable-group.md) |
 | 2 | Fixed | [Moving readers overflowed a gateway's links, again and again](bug-gateway-link-overflow-livelock.md) |
 | 2 | Fixed | [Through a gateway, every stream was treated as if it had an Idempotency-Key](bug-gateway-streams-uncancellable-after-restart.md) |
+| 2 | Fixed | [A gateway that reached only one coordinator could not give a slow client a large answer](bug-gateway-with-one-link-cuts-slow-readers.md) |
 | 2 | Fixed | [A keys file that was being written in place gave valid keys a 401](bug-half-written-keys-file-gives-401.md) |
 | 2 | Fixed | [Checkpoints that waited for a worker's hung disk kept an erased stream's rows in memory](bug-hung-disk-keeps-erased-rows-in-memory.md) |
 | 2 | Fixed | [One worker's hung disk stalled recovering streams for as long as it hung](bug-hung-worker-disk-stalls-recovering-streams.md) |
@@ -219,6 +223,8 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [One user's answer with logprobs stopped other users' streams](bug-one-scored-answer-freezes-other-streams.md) |
 | 2 | Fixed | [In `per-layer`, streams stalled at a healthy coordinator while another was cut off from the workers](bug-per-layer-streams-stick-to-cut-off-coordinator.md) |
 | 2 | Fixed | [A worker that had been dismissed as a spare was never given parts](bug-promoted-spare-is-never-given-parts.md) |
+| 2 | Fixed | [Two choices of a streamed list took the room of one that had ended, and the list stalled](bug-queued-choice-and-turn-take-the-same-room.md) |
+| 2 | Fixed | [A streamed list that was larger than the caches held up small requests for up to 9 s, again and again](bug-queued-choice-holds-up-small-requests.md) |
 | 2 | Fixed | [Rolling a higher `planned_streams` wedged the placement](bug-raising-planned-streams-wedges-placement.md) |
 | 2 | Fixed | [Raising the workers' `memory` in the cluster file stopped all service](bug-raising-worker-memory-stops-all-service.md) |
 | 2 | Fixed | [Keyed background requests that were refused kept their key's slots, and locked its user out](bug-refused-background-requests-keep-slots.md) |
@@ -232,8 +238,10 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [`restore --check` upgraded the folder that it checked](bug-restore-check-changes-the-backup.md) |
 | 2 | Fixed | [A restore failed for ever on a disk with a bad sector](bug-restore-fails-on-disk-that-cannot-be-copied.md) |
 | 2 | Fixed | [A restore missed the erasures in quiet or collected logs, so erased text came back](bug-restore-misses-erasures-in-quiet-or-collected-logs.md) |
+| 2 | Fixed | [After an old backup was restored with one host dead, the next restart made every saved stream 503](bug-restore-note-blocks-streams-at-next-restart.md) |
 | 2 | Fixed | [The restore failed on new disks](bug-restore-script-fails-on-new-disks.md) |
 | 2 | Fixed | [A response's resumable error could have too low a `sequence_number`](bug-resumable-error-numbered-before-cursor.md) |
+| 2 | Fixed | [A streamed list of unequal prompts overfilled an idle cluster's caches, and stalled](bug-resumed-choices-overfill-caches-and-stall.md) |
 | 2 | Fixed | [After a restart of every node, a retry skipped a former key holder that was not back yet](bug-retry-misses-former-key-holder-that-starts-late.md) |
 | 2 | Fixed | [A revoked key's readers stayed for a tenth of `keep_alive_s`](bug-revocation-waits-for-keep-alive.md) |
 | 2 | Fixed | [The rolling loop gave every coordinator a certificate that nobody accepted](bug-rolling-loop-spreads-certificate-that-nobody-accepts.md) |
@@ -259,10 +267,14 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [A worker did not start on a read-only or full disk](bug-worker-will-not-start-on-read-only-disk.md) |
 | 2 | Fixed | [Workers that could not load one part stayed stuck](bug-workers-with-only-their-own-files-never-come-back.md) |
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](bug-zero-max-tokens-counts-a-hidden-token.md) |
+| 3 | Open | [Workers with room for exactly two copies do not restore a part that has lost its last](bug-full-workers-do-not-restore-a-lost-part.md) |
+| 3 | Open | [An idle cluster refuses a long streamed list on every try](bug-idle-cluster-never-serves-a-long-list.md) |
 | 3 | Open | [A key's limits hold on each node, not in the cluster](bug-key-limits-are-for-each-node.md) |
 | 3 | Open | [After an upgrade and a change of model, the key of a stream that 0.7.0 erased starts a new one](bug-key-that-0-7-0-erased-runs-again-under-another-model.md) |
+| 3 | Open | [One start of 200 workers hung, with the old engine](bug-known-21-start-of-200-workers-hung.md) |
+| 3 | Open | [A limited key's resumed stream computes for twice `reader_grace_s` after its reader has left](bug-limited-keys-resumed-stream-computes-twice-the-grace.md) |
+| 3 | Open | [A streamed list that gets 429 is charged in full, and leaves saved streams whose ids nobody knows](bug-refused-streamed-list-is-charged.md) |
 | 3 | Open | [Usage counts can be missed, doubled or lost](bug-usage-is-lost-in-a-crash.md) |
-| 3 | Partly fixed | [A declaration without a ticket took effect however long it had waited](bug-declaration-without-ticket-has-no-time-limit.md) |
 | 3 | Partly fixed | [A stream that ended while the time was unknown was kept until its deadline plus the retention](bug-ending-at-unknown-time-extends-a-streams-life.md) |
 | 3 | Partly fixed | [A worker whose checkpoint disk hung did not stop](bug-worker-with-hung-disk-never-exits.md) |
 | 3 | Fixed | [A group added as documented could not be reached by the operator's commands](bug-added-group-unreachable-for-operator-commands.md) |
@@ -275,6 +287,8 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [After `moehub erase`, a new request at a coordinator with a slow clock got 404](bug-confirmed-erase-refuses-later-request.md) |
 | 3 | Fixed | [No spare stood in for a worker that kept dying while it loaded](bug-crash-looping-worker-gets-no-spare.md) |
 | 3 | Fixed | [A cursor past the end of a cancelled stream was ignored](bug-cursor-past-cancelled-stream-ignored.md) |
+| 3 | Fixed | [A declaration without a ticket took effect however long it had waited](bug-declaration-without-ticket-has-no-time-limit.md) |
+| 3 | Fixed | [Behind a gateway, a drain still cut off a streamed list](bug-drain-cuts-streamed-list-behind-gateway.md) |
 | 3 | Fixed | [A coordinator was called safe to stop while the other two could not reach each other](bug-drain-ignores-cut-between-other-coordinators.md) |
 | 3 | Fixed | [Choices that had ended counted against `--max-streams` until their slowest sibling did](bug-ended-choices-keep-their-slots.md) |
 | 3 | Fixed | [After a group was removed, `moehub erase` failed for a minute](bug-erase-fails-after-group-is-removed.md) |
@@ -288,7 +302,6 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [Behind the example HAProxy file, nothing could be read or erased while new requests were refused](bug-haproxy-blocks-erase-and-read-without-workers.md) |
 | 3 | Fixed | [The example HAProxy file's errors lacked the documented fields](bug-haproxy-errors-lack-documented-fields.md) |
 | 3 | Fixed | [A request that a gateway held got 503 although another group had found room](bug-held-request-uses-up-its-moves.md) |
-| 3 | Fixed | [An idle cluster computed most of a long list, threw it away, and said "try again"](bug-idle-cluster-never-serves-a-long-list.md) |
 | 3 | Fixed | [`import` refused a template for a macro that no chat calls](bug-import-refuses-template-for-a-macro-it-never-calls.md) |
 | 3 | Fixed | [Commands reported success when their output was lost](bug-key-is-lost-when-output-fails.md) |
 | 3 | Fixed | [After a change of model, keyed requests got 503 for a missing group that never held a key](bug-keyed-requests-wait-for-group-that-never-held-keys.md) |
@@ -312,6 +325,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [Making a plain added token an end token makes finished streams `wrong_model`](bug-new-end-token-makes-same-tokenizer-wrong-model.md) |
 | 3 | Fixed | [New keys got 409 for longer than the manual said, after an upgrade and a change of model](bug-new-keys-get-409-after-the-advised-wait.md) |
 | 3 | Fixed | [An operator's numbered log file in the records folder made a coordinator repair its store for ever](bug-numbered-log-file-makes-repair-loop-for-ever.md) |
+| 3 | Fixed | [An old model folder refused harmless chats if its template refuses an empty turn](bug-old-folder-check-empties-assistant-turns.md) |
 | 3 | Fixed | [Drives that a coordinator had lost long ago delayed its takeover by seconds](bug-old-losses-delay-a-takeover.md) |
 | 3 | Fixed | [One slow disk of three delayed cancels by seconds](bug-one-slow-disk-delays-cancels.md) |
 | 3 | Fixed | [`moehub erase` and `drain` failed while the first coordinator was cut off](bug-operator-commands-fail-while-first-coordinator-is-cut-off.md) |
@@ -323,7 +337,6 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [A spare's preflight failed good links if it began a little late](bug-preflight-fails-late-spare.md) |
 | 3 | Fixed | [Preflight passed a worker with no weights, and a certificate that clients refuse](bug-preflight-passes-missing-weights-and-wrong-certificate.md) |
 | 3 | Fixed | [A prompt that filled the context could not be scored](bug-prompt-that-fills-the-context-cannot-be-scored.md) |
-| 3 | Fixed | [A streamed list that got 429 was charged in full, and left saved streams whose ids nobody knew](bug-refused-streamed-list-is-charged.md) |
 | 3 | Fixed | [A repair deleted everything else on the disk that `records` linked to](bug-repair-deletes-operators-files-beside-records.md) |
 | 3 | Fixed | [A request that was sent back or moved lost its turn, and could queue for 10 s again](bug-request-that-is-sent-again-queues-anew.md) |
 | 3 | Fixed | [With `instructions`, a response dropped a `name` that would have changed the prompt](bug-response-drops-name-after-instructions.md) |
@@ -343,6 +356,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [Turning on TLS could not be rolled as the manual said](bug-turning-on-tls-cannot-be-rolled.md) |
 | 3 | Fixed | [Two local clusters could keep the same port](bug-two-ups-keep-the-same-port.md) |
 | 3 | Fixed | [A coordinator that could not read its keys file raised no alert for it, and counted as in service](bug-unreadable-keys-file-raises-no-alert.md) |
+| 3 | Fixed | [An interrupted `moehub erase` made an acknowledged stream unreadable for 49 s](bug-unused-cut-off-keeps-acknowledged-request-out.md) |
 | 3 | Fixed | [`moehub up --keys` failed once `api-key` had been deleted](bug-up-keys-fails-once-key-is-deleted.md) |
 | 3 | Fixed | [`up --model` refused some layouts instead of planning fewer streams](bug-up-refuses-layout-instead-of-planning-fewer-streams.md) |
 | 3 | Fixed | [`moehub up` saved an option with which the folder could not start](bug-up-saves-option-that-cannot-start.md) |

@@ -1,6 +1,6 @@
 # Files that were copied back over a data folder went unnoticed, and undid a `DELETE`
 
-Rank 1, fixed.
+Rank 1, partly fixed.
 
 A tester, a model, copied a running coordinator's folder, erased a stream just as a peer fell silent, and later put the
 copy back. No release had this code.

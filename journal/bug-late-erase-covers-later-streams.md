@@ -1,6 +1,6 @@
 # An unconfirmed `moehub erase` that took effect late erased streams begun after it
 
-Rank 1, fixed.
+Rank 1, partly fixed.
 
 A model read it in the code, and a unit test then showed it. With one clock 20 s ahead and the third coordinator away, a
 stream that began after the cut-off was given was erased when the order's second step arrived.

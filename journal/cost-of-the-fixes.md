@@ -10,7 +10,9 @@ Each [bug's entry](README.md#bugs) gives its own cost in availability and format
 | With the fixes, but for [the wiping of workers](bug-erased-prompt-stays-in-worker-memory.md) | 40,933 to 42,695 | 13.6 to 13.9 | 107 to 108 |
 | 0.7.0, on a noisier host | 35,074 to 43,155 | 13.4 to 17.5 | 105 to 123 |
 | With the wiping too, on that host | 39,115 to 41,771 | 14.3 to 15.4 | 110 to 122 |
+| 0.7.0, on a third host | 37,990 to 40,866 | 14.5 to 15.6 | 111 to 121 |
+| With the later fixes too, but for logged cancels, on that host | 39,251 to 41,008 | 14.1 to 14.8 | 109 to 119 |
 
-The rate fell by under 2% in the first pair, which is inside the spread of the runs. The first token is about 4 ms later, probably for the round trip that reserves cache room. The second pair is too noisy to show a cost of a few percent.
+The rate fell by under 2% in the first pair, which is inside the spread of the runs. The first token is about 4 ms later, probably for the round trip that reserves cache room. The other pairs show no cost, but are too noisy for one of a few percent. In the third, the p99 of the first token was 221 to 289 ms, against 183 to 229.
 
-Not measured: keyed requests, a lone coordinator's second sync, imported models' attention, and wiping with large models.
+Not measured: keyed requests, the second sync of cancels and erasures, calls to large experts, a lone coordinator's second sync, imported models' attention, and wiping with large models.
