@@ -81,6 +81,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | Rank | State | Bug |
 |---|---|---|
 | 1 | Partly fixed | [Files that were copied back over a data folder went unnoticed, and undid a `DELETE`](bug-files-copied-over-folder-go-unnoticed.md) |
+| 1 | Partly fixed | [A keyed request's first attempt could delete its running retry in two more ways](bug-first-attempt-of-a-key-deletes-its-retry-in-two-more-ways.md) |
 | 1 | Partly fixed | [A disk that was put back while its witness was away lost delivered tokens](bug-known-2-disk-put-back-unseen.md) |
 | 1 | Partly fixed | [A restore made an erased stream readable, and undid a cancel](bug-known-6-restore-undoes-erasure-and-cancel.md) |
 | 1 | Partly fixed | [An unconfirmed `moehub erase` that took effect late erased streams begun after it](bug-late-erase-covers-later-streams.md) |

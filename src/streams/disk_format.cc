@@ -85,8 +85,9 @@ Erasure erasure_from(const StreamId& id, const EndedEntry& entry, Erasure::Cause
   if (cause != Erasure::Cause::kExpired) return erasure;
   erasure.expired_wall = entry.expires_wall;
   erasure.had_ended = entry.reason != Finish::kNone;
-  // Those versions let a key begin a second stream as soon as its first had expired.
-  if (is_of_old_format(entry.key)) erasure.before_wall = entry.expires_wall;
+  // Those versions let a key begin a second stream as soon as its first had expired. So do members that took
+  // an unfinished copy for a stray.
+  if (is_of_old_format(entry.key) || !erasure.had_ended) erasure.before_wall = entry.expires_wall;
   return erasure;
 }
 

@@ -170,7 +170,9 @@ uint64_t RecordTable::erase(Erasure erasure) {
   if (held) {
     if (!erasure.is_about(held->created_wall)) return 0;
     // The copy here may be of a later attempt, which would outlast it.
-    merge_into(erasure, erasure_from(id, *held, erasure.cause));
+    Erasure own = erasure_from(id, *held, erasure.cause);
+    if (erasure.cause == Cause::kErased) own.before_wall = erasure.before_wall;
+    merge_into(erasure, own);
     erasure.owner = held->owner;
   }
   const uint64_t commit = store(erasure);
@@ -250,8 +252,12 @@ std::vector<Erasure> RecordTable::erasures_for(OwnerId owner, Micros before_wall
     const std::optional<EndedEntry> held = entry_held(next->second);
     if (held && held->created_wall >= before_wall) continue;
     // Those erased before are listed too, since an earlier attempt may have got them onto too few disks.
-    const std::optional<Erasure> erasure = erasure_for(next->second);
-    if (erasure && erasure->cause == Cause::kErased) erasures.push_back(*erasure);
+    std::optional<Erasure> erasure = erasure_for(next->second);
+    if (!erasure || erasure->cause != Cause::kErased) continue;
+    // Its retry may have begun elsewhere since the cut-off.
+    const Record* record = find(next->second);
+    if (held && record != nullptr && record->may_be_stray()) erasure->before_wall = before_wall;
+    erasures.push_back(*erasure);
   }
   return erasures;
 }

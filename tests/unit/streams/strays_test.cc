@@ -137,6 +137,39 @@ TEST_F(AStrayBesideARunningRetry, ExpiresAlone) {
   expect_the_retry_to_survive(10 * kSecond);
 }
 
+TEST_F(AStrayBesideARunningRetry, ExpiresAloneThoughItsMakerHadClaimedIt) {
+  Request request = make_request(c_->wall(), kMaxTokens);
+  request.deadline_wall = request.created_wall + kDeadline;
+  c_->create(kId, request, true, {.digest = 1});
+  wait();
+  network_.isolate(c_.node);
+  c_->claim(kId, 0);
+  wait(100 * kMillisecond);
+  c_.crash();
+  network_.reset_links(c_.node, a_.node);
+  network_.reset_links(c_.node, b_.node);
+  network_.heal();
+  wait(kDeadline + kRetention);
+  expect_the_retry_to_survive(0);
+}
+
+TEST_F(AStrayBesideARunningRetry, IsErasedAloneByALateSecondStep) {
+  strand_at(c_, true);
+  Micros cut_off = 0;
+  a_->erase_before(0, 0, [&](EraseOutcome outcome) { cut_off = outcome.cut_off_wall; });
+  wait();
+  create(a_, kId, true);
+  a_->claim(kId, 0);
+  drive(a_, 5);
+  for (SimMember* peer : {&a_, &b_}) mute(*peer, c_);
+  c_.start();
+  wait();
+  ASSERT_TRUE(is_saved([&](EraseDone done) { c_->erase_before(0, cut_off, std::move(done)); }));
+  for (SimMember* peer : {&a_, &b_}) peer->muted.clear();
+  wait();
+  for (const auto& member : members_) EXPECT_EQ(open(*member), std::nullopt);
+}
+
 TEST_F(Strays, AKeyedStreamsFirstTokensNeedNoFetch) {
   create(a_, kId, true);
   for (SimMember* peer : {&b_, &c_}) peer->muted.emplace(a_.node, FetchRecords::kKind);
