@@ -94,6 +94,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [A clock jump at one coordinator could expire everywhere a stream that had ended while the time was unknown](bug-clock-jump-expires-an-ending-of-unknown-time.md) |
 | 1 | Fixed | [A copied `up` folder joined its running original](bug-copied-up-folder-joins-the-running-original.md) |
 | 1 | Fixed | [A damaged `config.json` in a model folder was served without an error](bug-damaged-model-config-is-served-silently.md) |
+| 1 | Fixed | [A 404 while a coordinator was away read freed memory](bug-denial-reads-a-freed-reader.md) |
 | 1 | Fixed | [A member that dropped a denied attempt caught up without the acknowledged one](bug-dropped-attempt-keeps-out-acknowledged-stream.md) |
 | 1 | Fixed | [An erased stream was readable again after `retention_s` was raised](bug-erased-stream-returns-after-retention-raised.md) |
 | 1 | Fixed | [A group that did not know the time served erased and expired streams](bug-erased-stream-served-while-time-is-unknown.md) |
@@ -157,7 +158,9 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Open | [An erased response stays readable in its follow-up turns](bug-known-11-erasure-misses-follow-up-turns.md) |
 | 2 | Open | [A client gets silence when the process that holds its connection freezes](bug-known-15-frozen-or-dead-coordinator-gives-silence.md) |
 | 2 | Open | [`created` is 0 when the `Idempotency-Key` is not a version 7 UUID](bug-known-24-created-is-zero-for-other-keys.md) |
+| 2 | Open | [A restore undoes a logged cancel at a coordinator whose disk survived](bug-logged-cancel-misses-surviving-coordinator.md) |
 | 2 | Open | [A name that 0.7.0 revoked can be given to another user, who then reads the former one's streams](bug-name-revoked-by-an-older-version-is-reused.md) |
+| 2 | Open | [After a restore, a logged cancel loses to the deadline or to a repeated cancel](bug-restored-cancel-loses-to-deadline-or-second-cancel.md) |
 | 2 | Open | [A template's date depends on the day and on the kind of `Idempotency-Key`](bug-template-date-depends-on-key.md) |
 | 2 | Partly fixed | [A failed `moehub erase` on a fast clock could date a stray request past a later 404](bug-cut-off-dates-a-stray-request-past-its-404.md) |
 | 2 | Partly fixed | [A revoked key worked wherever the keys file had not been sent, and nothing showed it](bug-known-10-keys-files-differ-unseen.md) |
@@ -247,6 +250,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [A revoked key's readers stayed for a tenth of `keep_alive_s`](bug-revocation-waits-for-keep-alive.md) |
 | 2 | Fixed | [The rolling loop gave every coordinator a certificate that nobody accepted](bug-rolling-loop-spreads-certificate-that-nobody-accepts.md) |
 | 2 | Fixed | ["Safe to stop" and `moehub drain` ignored a coordinator that was low on disk](bug-safe-to-stop-ignores-low-disk.md) |
+| 2 | Fixed | [Going from three coordinators to one whose store was salvaged wrote no takeover note](bug-salvaged-takeover-writes-no-note.md) |
 | 2 | Fixed | [A second reader of a long prompt made a healthy cluster say `stalled`](bug-second-reader-of-long-prompt-causes-stall.md) |
 | 2 | Fixed | [With a slow disk in the majority, a cancel was never decided](bug-slow-disk-makes-cancel-vote-livelock.md) |
 | 2 | Fixed | [A reader that was behind got an erased stream to its end](bug-slow-reader-keeps-erased-stream.md) |
@@ -273,6 +277,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Open | [A key's limits hold on each node, not in the cluster](bug-key-limits-are-for-each-node.md) |
 | 3 | Open | [After an upgrade and a change of model, the key of a stream that 0.7.0 erased starts a new one](bug-key-that-0-7-0-erased-runs-again-under-another-model.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](bug-known-21-start-of-200-workers-hung.md) |
+| 3 | Open | [A reader that is behind gets no byte and no error while a majority answers late](bug-late-majority-pauses-reader-for-ever.md) |
 | 3 | Open | [A limited key's resumed stream computes for twice `reader_grace_s` after its reader has left](bug-limited-keys-resumed-stream-computes-twice-the-grace.md) |
 | 3 | Open | [A streamed list that gets 429 is charged in full, and leaves saved streams whose ids nobody knows](bug-refused-streamed-list-is-charged.md) |
 | 3 | Open | [Usage counts can be missed, doubled or lost](bug-usage-is-lost-in-a-crash.md) |

@@ -44,7 +44,7 @@ std::optional<AdminReply> answer_about_loss(const AdminCommand& command, const s
     return reply(AdminOutcome::kUnknownNode, command.node + " is not a coordinator of this group");
   if (command.action == AdminAction::kGiveTicket)
     return reply(AdminOutcome::kDone, std::to_string(replica.wall()));
-  const bool leaves_folders_out = replica.awaits_former_group();
+  const bool leaves_folders_out = replica.may_leave_disks_out();
   if (const Result<> declared = declare(command, replica); !declared) {
     return reply(AdminOutcome::kRefused,
                  fmt::format("{} cannot be declared lost: {}", command.node, declared.error().message));

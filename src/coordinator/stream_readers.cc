@@ -68,7 +68,8 @@ std::vector<ReaderKey> StreamReaders::on_open_failed(Stream& stream, OpenFailure
       refuse(*reader, Refusal::kNotFound, kUnknownStream);
     } else if (why == OpenFailure::kNotInReach) {
       MOEHUB_PROBE("readers.denial_needed");
-      replica_.deny(reader->owner, stream.id, not_found_once_saved({reader}));
+      const OwnerId owner = reader->owner;  // the next line removes the reader
+      replica_.deny(owner, stream.id, not_found_once_saved({reader}));
     } else if (why == OpenFailure::kOutcomeUnknown && reader->submits) {
       MOEHUB_PROBE("readers.submit_outcome_unknown");
       refuse(*reader, Refusal::kOutcomeUnknown,

@@ -66,8 +66,8 @@ struct StatusReply {
 
 enum class AdminAction : uint8_t { kDrain, kUndrain, kDeclareLost, kAcceptLoss, kGiveTicket };
 
-// Ends the reply when a coordinator has been told to do without most folders of its former group.
-constexpr const char* kLeavesFoldersOut = ", which only the other coordinators' folders hold";
+// Ends the reply when a coordinator may be going on without most folders of a former group.
+constexpr const char* kLeavesFoldersOut = ", even if former coordinators' folders hold it";
 
 // POST /admin/nodes/{node}/drain, /undrain, /lost, /accept-loss and /ticket. Membership answers the first
 // two, once the node has begun, and the Coordinator the rest. All are repeatable.

@@ -502,7 +502,10 @@ bool Replica::is_alive(NodeId member) const {
   return index && (parts_->group.alive() & only(*index)) != 0;
 }
 
-bool Replica::awaits_former_group() const { return parts_->group.awaits_former_group(); }
+// A lone member's damage may hide which group wrote its disk.
+bool Replica::may_leave_disks_out() const {
+  return parts_->group.awaits_former_group() || parts_->group.size() == 1;
+}
 
 ReplicaHealth Replica::health() const {
   const ReplicaGroup& group = parts_->group;

@@ -205,8 +205,8 @@ class Replica : public Actor {
   // This member, or a peer in two-way contact. A broken link shows at once, and silence after half a second.
   bool is_alive(NodeId member) const;
   ReplicaHealth health() const;
-  // Its disk was written by a group with other members, and too few of their disks are here.
-  bool awaits_former_group() const;
+  // Whether going on with what is here may leave out most disks of a former group.
+  bool may_leave_disks_out() const;
   // The operator's word that an absent member's disk is gone, so that nobody waits to merge from it. It is
   // saved, spreads to the others, and lapses when that member is heard again. Unless a majority has intact
   // disks it needs `accept_loss`, which holds only for the members' present boots. Said of a member that

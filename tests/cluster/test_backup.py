@@ -37,7 +37,7 @@ class Operator:
 
     def lose_disks(self, *names):
         """Stops every coordinator first, so that none is refilled."""
-        for node in self.cluster.coordinators:
+        for node in self.cluster.serving():
             node.kill()
         for name in names:
             shutil.rmtree(self.cluster.node(name).data_dir)
@@ -224,6 +224,39 @@ def test_a_restore_keeps_a_cancel_whose_every_disk_is_lost(group, logs):
     group.lose_disks("c0", "c1", "c2")
     group.restore(logs=logs)
     again = first.resume(cancelled.stream_id).read(len(tokens) + 1)
+    again.close()
+    assert again.error and again.tokens == tokens
+
+
+def cancelled_after_the_backup(group, while_down=()):
+    """The stream's id and tokens."""
+    first = group.cluster.coordinators[0]
+    stream = first.stream(LONG | {"max_tokens": 3000}).read(3)
+    stream.close()
+    group.back_up()
+    for node in while_down:
+        node.kill()
+    first.resume(stream.stream_id).read(100).close()
+    assert first.cancel(stream.stream_id).status == 200
+    wait_until(lambda: "cancelled stream=" in group.cluster.logs(1000), "the log")
+    return stream.stream_id, first.resume(stream.stream_id).read().tokens
+
+
+@pytest.mark.xfail(reason="a logged cancel acts only once the stream is computed that far", strict=False)
+def test_a_logged_cancel_stands_when_it_is_repeated_after_a_restore(group):
+    stream_id, tokens = cancelled_after_the_backup(group)
+    group.lose_disks("c0", "c1", "c2")
+    group.restore(logs=True)
+    assert group.cluster.coordinators[0].cancel(stream_id).json()["length"] == len(tokens)
+
+
+@pytest.mark.xfail(reason="only the restored folder learns of a logged cancel", strict=False)
+def test_a_logged_cancel_reaches_a_coordinator_whose_disk_survived(group):
+    last = group.cluster.coordinators[2]
+    stream_id, tokens = cancelled_after_the_backup(group, while_down=[last])
+    group.lose_disks("c0", "c1")
+    group.restore(logs=True)
+    again = last.resume(stream_id).read(len(tokens) + 1)
     again.close()
     assert again.error and again.tokens == tokens
 

@@ -51,7 +51,7 @@ def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(start_clus
         assert node.resume(kept.stream_id).read().chunks == kept.chunks
 
 
-def test_no_note_is_written_when_no_folder_is_left_out(start_cluster):
+def test_a_lone_salvage_writes_the_note_since_damage_may_hide_a_former_group(start_cluster):
     cluster = start_cluster(workers=2, coordinators=1)
     [alone] = cluster.coordinators
     alone.kill()
@@ -60,4 +60,4 @@ def test_no_note_is_written_when_no_folder_is_left_out(start_cluster):
     wait_until(lambda: "damaged" in health(alone), "it to ask")
     moehub("declare-lost", "--accept-loss", "--config", cluster.dir / "cluster.toml", alone.name)
     wait_until(alone.healthy, "it to serve")
-    assert not (cluster.dir / "group-0.takeover").exists()
+    assert (cluster.dir / "group-0.takeover").exists()

@@ -266,6 +266,7 @@ TEST_P(OldBackup, GoesOnWithoutAPeerWhenTold) {
   a_.start();
   b_.start();
   wait();
+  EXPECT_FALSE(a_->may_leave_disks_out());
   EXPECT_FALSE(a_->declare_lost(a_.node, false));
   EXPECT_TRUE(a_->declare_lost(a_.node, true));
   wait();
