@@ -27,7 +27,7 @@ def stop_and_replace_stores(cluster, fixture):
         archive.extractall(cluster.dir)
 
 
-@pytest.mark.parametrize("release", ["a245ac9", "86386fb", "7f1c8bc"])
+@pytest.mark.parametrize("release", ["a245ac9", "86386fb", "7f1c8bc", "952662b"])
 def test_every_stream_is_there(start_cluster, release):
     cluster = start_cluster(rtt_ms=2)
     stop_and_replace_stores(cluster, release)
@@ -53,7 +53,7 @@ def test_every_stream_is_there(start_cluster, release):
     assert repeated.stream_id == streams[0]["id"]
 
 
-@pytest.mark.parametrize("release", ["86386fb", "7f1c8bc"])
+@pytest.mark.parametrize("release", ["86386fb", "7f1c8bc", "952662b"])
 def test_a_retry_of_each_saved_key_joins_its_stream(cluster, release):
     stop_and_replace_stores(cluster, f"{release}-keyed")
     for node in cluster.coordinators:
@@ -95,12 +95,15 @@ def test_a_retry_of_a_released_key_is_refused_after_a_change_of_model(start_clus
 UNKNOWN_MODEL = pytest.mark.xfail(strict=True, reason="0.7.0 kept only an id, which depends on the model")
 
 
-@pytest.mark.parametrize("changed", [False, pytest.param(True, marks=UNKNOWN_MODEL)])
-def test_a_key_whose_stream_a_release_erased_is_refused(start_cluster, tmp_path, changed):
+@pytest.mark.parametrize(
+    ("release", "changed"),
+    [("7f1c8bc", False), pytest.param("7f1c8bc", True, marks=UNKNOWN_MODEL), ("952662b", True)],
+)
+def test_a_key_whose_stream_a_release_erased_is_refused(start_cluster, tmp_path, release, changed):
     if changed:
         moehub("synth", "--preset", "tiny", "--seed", 99, "--out", tmp_path / "new")
     cluster = start_cluster(workers=2, **({"model": tmp_path / "new"} if changed else {}))
-    stop_and_replace_stores(cluster, "7f1c8bc-erased")
+    stop_and_replace_stores(cluster, f"{release}-erased")
     for node in cluster.coordinators:
         node.restart()
     cluster.wait_calm()
