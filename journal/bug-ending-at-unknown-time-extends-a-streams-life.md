@@ -1,15 +1,18 @@
 # A stream that ended while the time was unknown was kept until its deadline plus the retention
 
-Rank 3, partly fixed.
+Rank 3, fixed.
 
 A tester, a model, saw it in the code, and a unit test showed it. Two coordinators restart with clocks that disagree while
 the third is away. An ending is then dated by the faster one, so that no life is cut short. A stream with
 `"store": false` could stay for an hour instead of a minute.
 
 The member that dates such an ending now also times the retention by its monotonic clock. Once that is over and the time
-is known, it expires the stream, and its peers follow. That costs nothing.
+is known, it expires the stream, and its peers follow.
 
-It is open if every member that dated the ending restarts before then, since no disk says how long ago it was. The stream
-still goes by its deadline plus the retention. Holding endings back until the time is known would stall finished answers.
+The first fix kept that timer only in memory. Now the stored ending says that it needs one, and a start begins it again,
+since no disk can say how long the member was down. So the stream goes at most one retention after that start.
+Holding endings back until the time is known would have stalled finished answers.
 
-Test: `AnEndingAtAnUnknownTime.*`, of which `ShouldHaveTheUsualLifeAfterARestart` is expected to fail.
+**Cost.** Store format 4, and 8 bytes for each finished stream.
+
+Test: `AnEndingAtAnUnknownTime.*`.

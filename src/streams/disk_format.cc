@@ -11,6 +11,16 @@ constexpr uint32_t kOriginMark = UINT32_MAX - 1;
 
 constexpr KeyMark kUnknownKey{.epoch = KeyMark::kUnknownEpoch};
 
+struct EndedOfFormat3 {
+  Micros created_wall = 0;
+  Micros expires_wall = 0;
+  Micros last_expiry_wall = 0;
+  uint32_t length = 0;
+  Finish reason = Finish::kNone;
+  OwnerId owner = 0;
+  KeyMark key;
+};
+
 struct OriginOfFormat2 {
   Request request;
   std::vector<uint64_t> boots;
@@ -128,6 +138,11 @@ bool decode_entry(const Store::Entry& entry, RecordOrigin& origin, Micros old_re
 
 bool decode_entry(const Store::Entry& entry, EndedEntry& ended, Micros old_retention) {
   if (decode_entry(entry, ended)) return true;
+  if (EndedOfFormat3 old; decode_entry(entry, old)) {
+    ended = {old.created_wall, old.expires_wall, old.last_expiry_wall, old.length, old.reason,
+             old.owner,        old.key};
+    return true;
+  }
   if (!entry.value) return false;
   ByteView rest = *entry.value;
   EndedOfFormat1 old;

@@ -14,7 +14,8 @@
 namespace moehub {
 
 // Raise it with any change to a released key or value, Request included, and go on reading the older form.
-constexpr uint32_t kStoreVersion = 3;
+constexpr uint32_t kStoreVersion = 4;
+constexpr uint32_t kFirstVersionWithLifetimes = 3;
 
 // The first byte of a key. A start reads all but the last two kinds, in this order.
 enum class KeyKind : char {
@@ -58,6 +59,8 @@ struct EndedEntry {
   Finish reason = Finish::kNone;
   OwnerId owner = 0;
   KeyMark key;
+  // The record's retention if this member dated the ending while the time was unknown, and otherwise 0.
+  Micros retention_to_time = 0;
 };
 
 EndedEntry ended_entry_of(const RecordOrigin& origin, const RecordProgress& progress);

@@ -153,11 +153,7 @@ void RecordTable::touch(Record& record, Rewrite rewrite) {
 
 void RecordTable::end(Record& record, RecordEnding ending) {
   record.end(ending, group_.wall());
-  if (!group_.time().is_known()) {
-    misdated_.emplace(later_by(group_.time().time_seen_to_pass(), record.origin.retention),
-                      std::pair(record.id, ended_entry_of(record.origin, record.progress)));
-  }
-  store_ending(record);
+  store_ending(record, /*may_be_misdated=*/!group_.time().is_known());
   touch(record, Rewrite::kProgress);
 }
 
@@ -234,10 +230,15 @@ void RecordTable::index(const StreamId& id, const EndedEntry& entry) {
   keys_.add(id, entry.key);
   by_owner_.emplace(entry.owner, id);
   note_created(entry.owner, entry.created_wall);
+  // A start begins this again, since no disk says how long ago the ending was.
+  if (entry.retention_to_time != 0)
+    misdated_.emplace(later_by(group_.time().time_seen_to_pass(), entry.retention_to_time),
+                      std::pair(id, entry));
 }
 
-void RecordTable::store_ending(const Record& record) {
-  const EndedEntry entry = ended_entry_of(record.origin, record.progress);
+void RecordTable::store_ending(const Record& record, bool may_be_misdated) {
+  EndedEntry entry = ended_entry_of(record.origin, record.progress);
+  if (may_be_misdated) entry.retention_to_time = record.origin.retention;
   index(record.id, entry);
   committer_.add(entry_of(key_of(KeyKind::kEnded, record.id), entry));
 }

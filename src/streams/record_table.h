@@ -129,7 +129,7 @@ class RecordTable {
   Record& insert(Record record);
   void note_created(OwnerId owner, Micros wall);
   void index(const StreamId& id, const EndedEntry& entry);
-  void store_ending(const Record& record);
+  void store_ending(const Record& record, bool may_be_misdated = false);
   void unindex(const StreamId& id);
   void forget_ending(const StreamId& id);
   void drop(Record& record);

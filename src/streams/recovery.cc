@@ -50,7 +50,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
       }
     }
     if (entries.size() == kEntriesPerScan) return scan_from(entries.back().key + '\0');
-    const bool upgrading = version_ != 0 && version_ < kStoreVersion;
+    const bool upgrading = version_ != 0 && version_ < kFirstVersionWithLifetimes;
     if (upgrading && !recovered_.old_retention) {
       recovered_.old_retention = {retention_};
       recovered_.corrections.push_back(entry_of(key_of(KeyKind::kOldRetention), *recovered_.old_retention));

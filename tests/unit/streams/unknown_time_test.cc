@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -41,11 +39,10 @@ TEST_F(AnEndingAtAnUnknownTime, IsNotCutShortByAJumpOfOneMembersClocks) {
   expect_the_usual_life();
 }
 
-// Expected to fail: only a running member knows how long ago the ending was.
-TEST_F(AnEndingAtAnUnknownTime, ShouldHaveTheUsualLifeAfterARestart) {
+TEST_F(AnEndingAtAnUnknownTime, HasTheUsualLifeAfterARestart) {
   restart(a_);
   restart(b_);
-  EXPECT_NONFATAL_FAILURE(expect_the_usual_life(), "kNoSuchStream");
+  expect_the_usual_life();
 }
 
 }  // namespace
