@@ -12,10 +12,10 @@ majority's word that its stream is kept, and the API lane asked for that only ov
 and their answers back. The same holds for a coordinator that serves another group's stream.
 
 A busy cluster could have cut off such a reader too, if every answer took over 1.25 s. Now the reader goes on as soon as a
-fresh answer arrives, and is cut off only once a majority has been silent for `stall_timeout_s`.
+fresh answer arrives, and is cut off only [after `stall_timeout_s`](bug-late-majority-pauses-reader-for-ever.md).
 
 **Cost.** While answers take over 1.5 s, a reader that is behind waits. Sending on older word would break the promise that
 it gets nothing 2 s after an erasure.
 
 **Tests.** `test_a_gateway_that_reaches_one_coordinator_serves_a_reader_that_is_behind` and
-`ApiBounds.AReaderThatIsBehindOutlastsAMajorityThatAnswersLate`.
+`ApiBounds.AReaderThatIsBehindWaitsForAMajorityThatAnswersLateOnlyUntilItStalls`.

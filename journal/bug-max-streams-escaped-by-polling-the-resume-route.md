@@ -9,8 +9,8 @@ A tester, a model, found it. A key with one stream kept twelve computing, by pol
 
 **Fix.** A limited key's resume that leaves before the end is a poll, even if it left before the first byte, and so is a
 retry that finds its stream begun. It keeps its slot for `reader_grace_s`. Hanging up on a new request still frees the slot
-at once, since clients do that before their next prompt. So does a keyed retry that has several choices or leaves before it
-is acknowledged; `--requests-per-minute` bounds those.
+at once, since clients do that before their next prompt.
+[Two kinds of keyed retry](bug-keyed-list-retry-escapes-max-streams.md) were mended later.
 
 **Cost.** After a client leaves a resumed stream without cancelling it, its next prompt can get 429 for 5 s.
 

@@ -115,6 +115,7 @@ bool Readers::refuse_if_stale(ReaderId id, Entry& entry) {
 void Readers::submit(Reading reading, Submission submission, std::shared_ptr<ChoiceLine> line) {
   const auto [id, entry] = add(std::move(reading));
   entry.may_go_stale = submission.idempotent;
+  entry.may_retry = submission.idempotent && entry.reader.reading().slot;
   if (refuse_if_stale(id, entry)) return;
   if (!line) return send_submission(id, entry, std::move(submission));
   entry.line = std::move(line);
@@ -259,7 +260,7 @@ void Readers::on_opened(Opened opened) {
     entry.choice.reset();
     const bool has_begun = opened.saved_tokens > 0 || opened.ended;
     // A retry with an Idempotency-Key reads a stream as a resume does.
-    entry.resumes |= has_begun && !entry.line && entry.reader.reading().slot && !entry.reader.answered();
+    entry.resumes |= has_begun && entry.reader.reading().slot && !entry.reader.answered();
     entry.reader.on_opened(std::move(opened), clock_.now());
     if (entry.line) ask_for_choice(entry.line->on_opened());
   });
@@ -392,8 +393,11 @@ void Readers::advance(ReaderId id, Entry& entry, Micros now) {
   keeping_slots_ -= std::exchange(entry.keeps_slot, needs_slot && flushed);
   keeping_slots_ += entry.keeps_slot;
   if (needs_slot) return;
-  if (std::exchange(entry.attached, false)) relay_.detach(id);
-  if (std::exchange(entry.polled_at, kNever) != kNever) polled_.erase(reading.id);
+  const bool was_the_grace = std::exchange(entry.polled_at, kNever) != kNever;
+  if (was_the_grace) polled_.erase(reading.id);
+  // A retry that leaves before it is acknowledged keeps no slot, so it must keep nothing computing.
+  const bool left_unseen = entry.may_retry && !entry.may_be_saved;
+  if (std::exchange(entry.attached, false)) relay_.detach(id, !was_the_grace && !left_unseen);
   entry.choice.reset();
   reading.slot.reset();
   reading.slot_outlasts_client = false;
@@ -483,12 +487,11 @@ void Readers::pause_unless_kept(ReaderId id, Entry& entry, Micros now) {
   const Reading& reading = entry.reader.reading();
   if (entry.is_cut_off || is_vouched_for(entry, now)) return entry.pause.reset();
   if (entry.pause) {
-    // A majority that answers too late is only busy.
-    const Micros silent_since = std::max(entry.paused_at, erasure_watch_.kept_at(reading.id));
-    if (!entry.interrupted && now - silent_since < front_.options.listen.limits.stall_timeout) return;
-    return cut_off(id, entry,
-                   resumable_error(entry.interrupted ? "unavailable" : "stalled",
-                                   "no majority of coordinators can say that this stream is still kept"));
+    if (!entry.interrupted && now - entry.paused_at < front_.options.listen.limits.stall_timeout) return;
+    return cut_off(
+        id, entry,
+        resumable_error(entry.interrupted ? "unavailable" : "stalled",
+                        "no majority of coordinators says in time that this stream is still kept"));
   }
   // A client that has had every token is waiting only for an error.
   if (!entry.has_ending && !reading.exchange->backed_up()) return;

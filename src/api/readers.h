@@ -60,6 +60,7 @@ class Readers final : public Actor, private RelayListener {
     bool may_be_saved = false;  // it was opened, or its outcome is unknown
     bool polls = false;         // a snapshot for a key with a limit
     bool resumes = false;       // for a key with a limit; if it leaves before the end, that is a poll too
+    bool may_retry = false;     // for a key with a limit, with an Idempotency-Key
     Micros polled_at = kNever;
     // A background request with no Idempotency-Key, until it is acknowledged. A client's retry would make a
     // second stream and leave the first running unread, so if the outcome is unknown we ask again for it.

@@ -20,9 +20,9 @@ RoomShare::~RoomShare() {
 
 bool RoomShare::fits_within(size_t bytes, size_t limit) const {
   const size_t own_beside = use_->bytes - bytes_;
-  const size_t all_beside = room_->total_ - bytes_;
-  return bytes <= bytes_ || all_beside + own_beside + 2 * bytes <= limit ||
-         (own_beside == 0 && all_beside < limit / 2);
+  const size_t others = room_->total_ - room_->counted(*use_);
+  return bytes <= bytes_ || others + 2 * (own_beside + bytes) <= limit ||
+         (own_beside == 0 && others < limit / 2);
 }
 
 bool RoomShare::try_resize_within(size_t bytes, size_t limit) {
@@ -38,9 +38,9 @@ void RoomShare::resize(size_t bytes) {
 }
 
 void RoomShare::count(size_t bytes) {
-  const size_t before = std::exchange(bytes_, bytes);
-  use_->bytes += bytes - before;
-  room_->total_ += bytes - before;
+  room_->total_ -= room_->counted(*use_);
+  use_->bytes += bytes - std::exchange(bytes_, bytes);
+  room_->total_ += room_->counted(*use_);
 }
 
 bool RoomShare::try_take_for_answer(size_t bytes, Micros now) {

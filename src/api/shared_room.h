@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <map>
 #include <memory>
@@ -11,7 +12,8 @@
 namespace moehub {
 
 // Memory that clients can make a node hold, shared out by key. An owner may hold only as much as is left. So
-// one alone gets half, and there is always room for the next. Thread-safe.
+// one alone gets half, and there is always room for the next: what an owner holds past half, as it may for
+// one large request or answer, does not count against the others. Thread-safe.
 class SharedRoom {
  public:
   explicit SharedRoom(size_t capacity) : capacity_(capacity) {}
@@ -27,9 +29,11 @@ class SharedRoom {
     Micros served_at = 0;
   };
 
+  size_t counted(const Use& use) const { return std::min(use.bytes, capacity_ / 2); }
+
   const size_t capacity_;
   std::mutex mutex_;
-  size_t total_ = 0;
+  size_t total_ = 0;  // as counted()
   std::map<OwnerId, Use> owners_;
 };
 

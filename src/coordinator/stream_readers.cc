@@ -315,8 +315,8 @@ void StreamReaders::send_back(ReaderKey key) {
   detach(key);
 }
 
-void StreamReaders::detach(ReaderKey key) {
-  if (const auto found = readers_.find(key); found != readers_.end()) remove(found->second);
+void StreamReaders::detach(ReaderKey key, bool with_grace) {
+  if (const auto found = readers_.find(key); found != readers_.end()) remove(found->second, with_grace);
 }
 
 void StreamReaders::detach_lane(Address lane) {
@@ -326,20 +326,20 @@ void StreamReaders::detach_lane(Address lane) {
   }
 }
 
-void StreamReaders::leave_stream(Reader& reader) {
+void StreamReaders::leave_stream(Reader& reader, bool with_grace) {
   Stream* stream = streams_.find(reader.stream);
   if (stream == nullptr || std::erase(stream->readers, &reader) == 0) return;
   if (reader.stage == Reader::Stage::kReading && !reader.passive) {
     --stream->reading;
-    stream->last_read_at = clock_.now();
+    if (with_grace) stream->last_read_at = clock_.now();
   }
   if (stream->opened) streams_.review_soon(*stream);
 }
 
-void StreamReaders::remove(Reader& reader) {
+void StreamReaders::remove(Reader& reader, bool with_grace) {
   const ReaderKey key = reader.key;
   if (reader.stage == Reader::Stage::kQueued) admission_.withdraw(reader.owner, key);
-  leave_stream(reader);
+  leave_stream(reader, with_grace);
   readers_.erase(key);
 }
 

@@ -29,7 +29,7 @@ class StreamReaders {
   // True if it was, and then any reader with that key is gone.
   bool send_back_if_late(ReaderKey key, const StreamId& id, std::optional<Micros> sent_wall);
   void send_back(ReaderKey key);
-  void detach(ReaderKey key);
+  void detach(ReaderKey key, bool with_grace = true);
   void detach_lane(Address lane);
 
   void on_opened(Stream& stream);
@@ -63,8 +63,8 @@ class StreamReaders {
   void send_due(Reader& reader, const RecordView& record);
   void note_rows_computed(Reader& reader);
   void time_out(Reader& reader, bool drain_over);
-  void leave_stream(Reader& reader);
-  void remove(Reader& reader);
+  void leave_stream(Reader& reader, bool with_grace = true);
+  void remove(Reader& reader, bool with_grace = true);
 
   const StreamOptions& options_;
   const Condition& condition_;

@@ -54,7 +54,8 @@ void StreamService::on_reader_message(const Envelope& envelope) {
   envelope.handle<AnswersOpen>([&](const AnswersOpen& open) { lanes_with_answers_[from.lane()] = open.any; });
   envelope.handle<FindKeyed>([&](FindKeyed& find) { on_find_keyed(from, find); });
   envelope.handle<Erase>([&](const Erase& erase) { on_erase(from, erase); });
-  envelope.handle<Detach>([&](const Detach& detach) { readers_.detach({from, detach.reader}); });
+  envelope.handle<Detach>(
+      [&](const Detach& detach) { readers_.detach({from, detach.reader}, detach.with_grace); });
 }
 
 void StreamService::on_find_keyed(Address from, FindKeyed& find) {

@@ -201,11 +201,11 @@ void Relay::leave_control(Trip& trip) {
   trip.moved = true;
 }
 
-void Relay::detach(ReaderId reader) {
+void Relay::detach(ReaderId reader, bool with_grace) {
   const auto found = trips_.find(reader);
   if (found == trips_.end()) return;
   Trip& trip = found->second;
-  if (trip.control != 0) transport_.send(Address::of(trip.control), Detach{trip.wire_id()});
+  if (trip.control != 0) transport_.send(Address::of(trip.control), Detach{trip.wire_id(), with_grace});
   leave_control(trip);
   trips_.erase(found);
 }

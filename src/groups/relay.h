@@ -44,7 +44,7 @@ class Relay final : public Actor {
   // The listener is not called from these. A Submit whose key has a digest first looks for an earlier
   // attempt's stream, and joins that.
   void begin(std::variant<Submit, Attach, Cancel, Erase> request, UnmarkedClues unmarked = {});
-  void detach(ReaderId reader);
+  void detach(ReaderId reader, bool with_grace = true);
 
   void on_message(const Envelope& envelope) override;
   void on_link_down(Address peer) override;

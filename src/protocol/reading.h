@@ -51,6 +51,7 @@ struct Attach {
 struct Detach {
   static constexpr MessageKind kKind = 0x0403;
   ReaderId reader = 0;
+  bool with_grace = true;  // the stream is computed for `reader_grace` more, in case the client returns
 };
 
 // Answered by Ended once the ending is saved (which may be an earlier ending), or by Refused.

@@ -21,7 +21,6 @@ def test_a_streamed_list_that_is_refused_is_not_charged(start_cluster):
     assert codes == ["overloaded", "overloaded"]
 
 
-@pytest.mark.xfail(reason="the reader that holds the slot is given a grace of its own", strict=False)
 def test_a_limited_keys_resumed_stream_computes_no_longer_than_anothers(start_cluster):
     cluster = start_cluster("--keys", workers=2, coordinators=1, rtt_ms=20, set="reader_grace_s=1")
     node = cluster.coordinators[0]

@@ -28,6 +28,19 @@ TEST(SharedRoom, GivesOneOwnerHalfAndTheNextHalfOfTheRest) {
   EXPECT_TRUE(first.try_resize(5000)) << "what is alone must fit some day";
 }
 
+TEST(SharedRoom, OneLargeRequestLeavesRoomForOthersSmallOnes) {
+  const auto room = std::make_shared<SharedRoom>(1000);
+  RoomShare earlier(room, 1);
+  ASSERT_TRUE(earlier.try_resize(100));
+  RoomShare large(room, 2);
+  ASSERT_TRUE(large.try_resize(900));
+  RoomShare small(room, 1);
+  EXPECT_TRUE(small.try_resize(150));
+  EXPECT_FALSE(small.try_resize(151));
+  EXPECT_FALSE(RoomShare(room, 2).try_resize(1));
+  EXPECT_FALSE(RoomShare(room, 3).try_resize(900)) << "only one at a time may overdraw the room";
+}
+
 class ApiBounds : public ServerFixture {
  protected:
   static constexpr uint32_t kTokens = 10'000;
@@ -163,26 +176,32 @@ TEST_F(ApiBounds, AnErasureDropsTheTokensThatAClientHasNotTaken) {
   }
 }
 
-TEST_F(ApiBounds, AReaderThatIsBehindOutlastsAMajorityThatAnswersLate) {
-  start({}, {.stall_timeout = 3 * kSecond});
-  const ClientPtr client = ask({});
-  const Submit submit = accept();
-  client->stalled = client->can_pause = true;
-  finish_with(submit.reader, tokens_, Finish::kLength);
-  const auto answer_what_was_asked = [&](Micros ago) {
-    reply(FoundErased{.kept = {submit.id}, .asked_at = lane_.now() - ago});
-  };
-  network_.run_for(2 * kSecond);
-  for (int times = 0; times < 20; ++times) {
-    answer_what_was_asked(2 * kSecond);
-    network_.run_for(kSecond / 4);
+TEST_F(ApiBounds, AReaderThatIsBehindWaitsForAMajorityThatAnswersLateOnlyUntilItStalls) {
+  start({}, {.stall_timeout = 6 * kSecond});
+  for (const bool recovers : {true, false}) {
+    const ClientPtr client = ask({});
+    const Submit submit = accept();
+    client->stalled = client->can_pause = true;
+    finish_with(submit.reader, tokens_, Finish::kLength);
+    const auto answer_what_was_asked = [&](Micros ago) {
+      reply(FoundErased{.kept = {submit.id}, .asked_at = lane_.now() - ago});
+    };
+    const auto answer_late = [&](int times) {
+      for (; times > 0; --times) {
+        answer_what_was_asked(2 * kSecond);
+        network_.run_for(kSecond / 4);
+      }
+    };
+    network_.run_for(2 * kSecond);
+    answer_late(20);
+    EXPECT_FALSE(client->paused.expired());
+    recovers ? answer_what_was_asked(0) : answer_late(8);
+    ASSERT_TRUE(client->paused.expired());
+    resume_taking(*client);
+    network_.run_for(kSecond);
+    const json end = client->events().back();
+    EXPECT_EQ(recovers ? end : end["code"], recovers ? "[DONE]" : "stalled");
   }
-  EXPECT_FALSE(client->paused.expired());
-  answer_what_was_asked(0);
-  EXPECT_TRUE(client->paused.expired());
-  resume_taking(*client);
-  network_.run_for(kSecond);
-  EXPECT_EQ(client->events().back(), "[DONE]");
 }
 
 TEST_F(ApiBounds, AKeyedRequestIsNotSentAgainAfterALongFreeze) {
@@ -362,6 +381,7 @@ TEST_F(ApiBounds, APollKeepsAStreamComputingOnlyWithASlot) {
   EXPECT_FALSE(poll_wakes({0, 2}));
   EXPECT_EQ(ask(key)->response.status, 429);
   network_.run_for(Settings().reader_grace + kSecond);
+  EXPECT_FALSE(last<Detach>().with_grace) << "the stream has had its grace";
   EXPECT_TRUE(poll_wakes({0, 2}));
 }
 
@@ -406,6 +426,28 @@ TEST_F(ApiBounds, AReaderThatComesBackAndHangsUpKeepsItsSlotAsAPollDoes) {
   expect_held_for_the_grace();
   ask(key);
   EXPECT_EQ(control_.count<Submit>(), 3);
+}
+
+TEST_F(ApiBounds, AKeyedRetryOfSeveralChoicesKeepsThemComputingOnlyWithSlots) {
+  HttpHeaders key = new_key({.name = "ann", .max_streams = 2});
+  start(file_);
+  key.emplace_back("idempotency-key", "again");
+  for (const bool acknowledged : {false, true}) {
+    control_.clear();
+    const ClientPtr retry =
+        call("POST", "/v1/completions", {{"prompt", "a"}, {"n", 2}, {"stream", true}}, key);
+    ASSERT_EQ(control_.count<Submit>(), 2);
+    for (const Submit& submit : control_.all<Submit>()) {
+      if (acknowledged) reply(Opened{submit.reader, submit.id, submit.request, /*saved_tokens=*/1});
+    }
+    retry->gone = true;
+    retry->on_change();
+    settle();
+    EXPECT_EQ(last<Detach>().with_grace, acknowledged);
+  }
+  EXPECT_EQ(ask({key.front()})->response.status, 429);
+  network_.run_for(Settings().reader_grace + kSecond);
+  EXPECT_FALSE(ask({key.front()})->complete);
 }
 
 TEST_F(ApiBounds, ABackgroundStreamKeepsItsSlotThroughAStallAndIsNoOpenAnswer) {
