@@ -3,6 +3,7 @@
 #include <istream>
 #include <regex>
 
+#include <spdlog/async.h>
 #include <spdlog/spdlog.h>
 
 namespace moehub {
@@ -11,13 +12,22 @@ namespace {
 
 using Cause = Erasure::Cause;
 
-// A restore needs these lines, so only the level `off` leaves them out.
-void log_at_any_level(const std::string& line) {
+// Each takes 400 bytes from the first use.
+constexpr size_t kQueuedLines = 16384;
+
+// A restore needs these lines. So only the level `off` leaves them out, and no other line pushes them out of
+// a log that is held up. A line is dropped if `most_ahead` are still waiting.
+void log_for_a_restore(const std::string& line, size_t most_ahead = kQueuedLines) {
   spdlog::logger& usual = *spdlog::default_logger_raw();
-  if (usual.should_log(spdlog::level::info) || usual.level() == spdlog::level::off) return usual.info(line);
-  const std::shared_ptr<spdlog::logger> louder = usual.clone(usual.name());
-  louder->set_level(spdlog::level::info);
-  louder->info(line);
+  if (usual.level() == spdlog::level::off) return;
+  const std::vector<spdlog::sink_ptr>& sinks = usual.sinks();
+  if (dynamic_cast<spdlog::async_logger*>(&usual) == nullptr)
+    return spdlog::logger(usual.name(), sinks.begin(), sinks.end()).info(line);
+  static const auto queue = std::make_shared<spdlog::details::thread_pool>(kQueuedLines, 1);
+  if (queue->queue_size() >= most_ahead) return;
+  std::make_shared<spdlog::async_logger>(usual.name(), sinks.begin(), sinks.end(), queue,
+                                         spdlog::async_overflow_policy::overrun_oldest)
+      ->info(line);
 }
 
 }  // namespace
@@ -28,24 +38,25 @@ void log_erasure(const Erasure& erasure) {
     return;
   const char* found = erasure.cause == Cause::kErased ? "yes" : "no";
   if (erasure.cause == Cause::kOwnerErased) {
-    log_at_any_level(fmt::format("erased stream=all owner={:016x} before={}", erasure.owner, erasure.wall));
+    log_for_a_restore(fmt::format("erased stream=all owner={:016x} before={}", erasure.owner, erasure.wall));
   } else {
-    log_at_any_level(fmt::format("erased stream={} owner={:016x} before={} found={}", erasure.id.to_string(),
-                                 erasure.owner, erasure.wall, found));
+    log_for_a_restore(fmt::format("erased stream={} owner={:016x} before={} found={}", erasure.id.to_string(),
+                                  erasure.owner, erasure.wall, found));
   }
 }
 
 void log_cancel(const LoggedCancel& cancel) {
-  log_at_any_level(fmt::format("cancelled stream={} created={} length={}", cancel.id.to_string(),
-                               cancel.created_wall, cancel.length));
+  log_for_a_restore(fmt::format("cancelled stream={} created={} length={}", cancel.id.to_string(),
+                                cancel.created_wall, cancel.length),
+                    kQueuedLines / 2);
 }
 
 Logged read_logs(std::istream& log) {
-  // A collector may put its own fields first, or wrap the line in JSON. Only the first message in a line
-  // counts, and only all of it, since messages quote what users have sent.
+  // A collector may put its own fields first, or wrap the line in JSON or logfmt. Only the first message in a
+  // line counts, and only all of it, since messages quote what users have sent.
   const std::regex head(
       R"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\.\d{3} \S+ (?:trace|debug|info|warning|error|critical): )");
-  const std::string end = R"((?:\s*$|(?:\\r)?(?:\\n)?"\s*[,}]))";
+  const std::string end = R"((?:\s*$|(?:\\r)?(?:\\n)?"(?:\s*(?:[,}]|$)|\s+[\w.-]+=)))";
   const std::regex erased(
       R"(erased stream=(all|[\da-f]{32}) owner=([\da-f]{16}) before=(\d{1,18})(?: found=(yes|no))?)" + end);
   const std::regex cancelled(R"(cancelled stream=([\da-f]{32}) created=(\d{1,18}) length=(\d{1,9}))" + end);

@@ -1,9 +1,12 @@
 #include "streams/erasure_log.h"
 
 #include <algorithm>
+#include <future>
 #include <sstream>
 
 #include <gtest/gtest.h>
+#include <spdlog/async.h>
+#include <spdlog/sinks/base_sink.h>
 #include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
 
@@ -34,6 +37,8 @@ TEST(ErasureLog, IsReadWithWhatACollectorAdds) {
   EXPECT_EQ(count_in(syslog + line), 1);
   EXPECT_EQ(count_in("c0.log:" + line), 1);
   EXPECT_EQ(count_in(R"({"log":")" + line + R"(\n","stream":"stderr"})"), 1);
+  EXPECT_EQ(count_in("ts=1 msg=\"" + line + "\""), 1);
+  EXPECT_EQ(count_in("ts=1 msg=\"" + line + R"(\n" host.name=a)"), 1);
   EXPECT_EQ(count_in(syslog + start + "admin request \"" + line), 0);
   EXPECT_EQ(count_in("2026-01-02 03:04:05.678 c0 warning: refused key=\"" + line + "\", and"), 0);
 }
@@ -59,6 +64,40 @@ TEST(ErasureLog, HasOnlyWhatAUserAskedToErase) {
   EXPECT_EQ(log.str(), "");
   log_erasure({{1, 2}, 3, 4, kErasedUnseen});
   EXPECT_NE(log.str(), "");
+  spdlog::set_default_logger(usual);
+}
+
+// Takes no line until it is let go.
+struct HeldUpSink : spdlog::sinks::base_sink<std::mutex> {
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    going.wait();
+    const std::string_view line(message.payload.data(), message.payload.size());
+    if (line.starts_with("erased") && ++erasures == 3) has_three_erasures.set_value();
+  }
+  void flush_() override {}
+
+  std::promise<void> let_go;
+  std::future<void> going = let_go.get_future();
+  int erasures = 0;
+  std::promise<void> has_three_erasures;
+};
+
+TEST(ErasureLog, NoOtherLinePushesAnErasureOutOfALogThatIsHeldUp) {
+  const auto sink = std::make_shared<HeldUpSink>();
+  const auto queue = std::make_shared<spdlog::details::thread_pool>(8, 1);
+  const std::shared_ptr<spdlog::logger> usual = spdlog::default_logger();
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::async_logger>("", sink, queue, spdlog::async_overflow_policy::overrun_oldest));
+  for (int round = 0; round < 3; ++round) {
+    log_erasure({{1, 2}, 3, 4});
+    for (int line = 0; line < 10000; ++line) {
+      spdlog::info("finished");
+      log_cancel({});
+    }
+  }
+  sink->let_go.set_value();
+  EXPECT_EQ(sink->has_three_erasures.get_future().wait_for(std::chrono::seconds(20)),
+            std::future_status::ready);
   spdlog::set_default_logger(usual);
 }
 
