@@ -48,8 +48,8 @@ Three ways to close the last were set aside without being built. Acknowledging a
 dead coordinator stop all cancels. Waiting for every peer after any restart gives up resuming unaided. Having workers
 remember write counters fails in a power cut, which is when disks get restored.
 
-Refusing keyed requests on every empty disk was also set aside: a new group would refuse them until its last member
-started.
+Refusing keyed requests on every empty disk was set aside too, since a new group would refuse them until its last member
+started, but [proved necessary](bug-keyed-retry-at-two-empty-coordinators-undoes-cancel.md).
 
 ## What the simulation found
 

@@ -342,9 +342,8 @@ Trust ReplicaGroup::trust_for(const RecordOrigin& origin) const {
   if (saw_it_made(boot_) && !may_be_older) return Trust::kFull;
   if (!settled_) return Trust::kNone;
   // A repeated key makes a record that looks new, although this disk may have forgotten that it ended.
-  if (may_be_older && standing_.disk == DiskState::kBehind) return Trust::kNone;
-  // Nor can it be told from a new one if the disk is an old copy that no peer within reach knows to be old.
-  if (saw_it_made(boot_) && counter_at_start_ == 0) return Trust::kFull;
+  // Empty disks may be a new group's, but the absent member may also have been restored, or have run alone.
+  if (may_be_older && standing_.disk != DiskState::kIntact) return Trust::kNone;
   const bool kept = standing_.disk == DiskState::kIntact || std::ranges::any_of(standing_.boots, saw_it_made);
   return kept ? Trust::kSaves : Trust::kNone;
 }

@@ -139,6 +139,8 @@ TEST_F(CatchUp, ARepeatedKeyDoesNotReviveAStreamThatAWipeHid) {
   c_.crash();
   b_.disk.full = false;
   wait();
+  ASSERT_TRUE(a_->declare_lost(c_.node, true));
+  wait();
   create(a_, kId, true);
   cancel(a_);
   ASSERT_EQ(ending(a_), Finish::kCancelled);
@@ -169,10 +171,31 @@ TEST_F(CatchUp, ARepeatedKeyDoesNotCutTokensThatARollbackHid) {
   EXPECT_EQ(saved(c_), 10);
 }
 
-TEST_F(CatchUp, ANewGroupServesAndCancelsKeyedStreamsBeforeItsLastMemberStarts) {
+TEST_F(CatchUp, TwoEmptyDisksDoNotAnswerAKeyThatTheThirdMayHaveSeen) {
+  create(c_, kId, true);
+  drive(c_, 10);
+  cancel(c_);
   for (const auto& member : members_) member->crash();
   wipe(a_);
   wipe(b_);
+  wait();
+  create(a_, {2, 2});
+  a_->create(kId, make_request(a_->wall(), kMaxTokens), true);
+  wait(4 * kSecond);
+  EXPECT_TRUE(a_.failures.contains(kId));
+  c_.start();
+  wait();
+  ASSERT_EQ(open(a_), std::nullopt);
+  EXPECT_EQ(ending(a_), Finish::kCancelled);
+  EXPECT_EQ(saved(a_), 10);
+}
+
+TEST_F(CatchUp, ANewGroupServesAndCancelsKeyedStreamsOnceItsLastMemberIsGivenUp) {
+  for (const auto& member : members_) member->crash();
+  wipe(a_);
+  wipe(b_);
+  wait();
+  ASSERT_TRUE(a_->declare_lost(c_.node, true));
   wait();
   create(a_, kId, true);
   drive(a_, 10);
