@@ -13,11 +13,17 @@ to every host. Each folder stores the last number that it has seen. One that sta
 and its streams wait for every peer. The number is not in the cluster file, because going back usually means putting the
 old file back. Marking the removed folders themselves cannot work, since their hosts are often down by then.
 
-Cost: the coordinators that went on also count as older copies at their next start, until they have heard every peer.
+At first the note was read only at a start. But a returning host usually boots before it is sent anything, and its cluster
+file is already the one that the operator puts back, so nothing restarted it. A running coordinator now looks at the note
+every second, and starts again within its process if the number is new.
+
+Cost: several coordinators that went on also start again when they get the note, and count as older copies until they have
+heard every peer.
 
 What remains: without the note, the two have the same disks, files and messages as after an ordinary stop with the third
 still down, and there they must serve. No rule can tell those apart. That happens if the command is given no cluster file
 (it then warns), if the note is not copied, or if copies of the folders went on and the originals are started again. The
-manual says to empty such folders.
+manual says to empty such folders. Workers could carry the number too, but finished streams are served without workers, so
+the two would have to wait for a worker's disk after every ordinary stop.
 
 Test: `tests/cluster/test_returning_coordinators.py`. Its case without the note is expected to fail.

@@ -24,7 +24,7 @@ void warn_the_folders_left_out(const std::string& name, const ClusterAddress& ad
   if (const Result<std::string> note = note_takeover_by(name, address)) {
     fmt::print(
         "wrote {}; any coordinator that returns with its old folder needs it beside its cluster file\n"
-        "once the group has caught up, restart its coordinators one at a time while all are up\n",
+        "in a group of several, each coordinator starts again by itself when it gets the note\n",
         *note);
   } else {
     fmt::print(

@@ -61,7 +61,8 @@ class Node {
         .and_then([this](const ModelFolder& model) { return open_with(model); });
   }
 
-  void serve(const Signals& signals) {
+  // True if it must start again.
+  bool serve(const Signals& signals) {
     network_->set_directory(directory_of(spec_.config));
     if (has_lane_core())
       network_->lane(kControlLane).post([this] { std::ignore = run_on_cores(cores_.first(1)); });
@@ -73,11 +74,14 @@ class Node {
     role_->open_to_clients();
     malloc_trim(0);  // what parsing a long cluster file left behind
     int signal = 0;
-    while ((signal = signals.wait(kSecond)) != SIGINT && signal != SIGTERM) follow_files(signal);
+    while ((signal = signals.wait(kSecond)) != SIGINT && signal != SIGTERM && !has_missed_a_takeover())
+      follow_files(signal);
+    const bool starts_again = signal != SIGINT && signal != SIGTERM;
     if (signal == SIGTERM) drain(signals);
-    spdlog::info("stopping");
+    spdlog::info(starts_again ? "starting again, since the group has a new takeover number" : "stopping");
     role_->close_to_clients();
     network_->stop();
+    return starts_again;
   }
 
  private:
@@ -166,6 +170,15 @@ class Node {
     if (std::exchange(refusals_[node], refusal) != refusal) tell_control_lane(LinkVerdict{node, refusal});
   }
 
+  // A host that was left out may well boot before it is sent the note. Only a start doubts the disk, and a
+  // lone coordinator has nobody to check it against.
+  bool has_missed_a_takeover() const {
+    const NodeConfig& self = spec_.self();
+    if (self.role != Role::kCoordinator || spec_.config.coordinators(self.group).size() == 1) return false;
+    const uint64_t takeover = read_takeover(cluster_file_, self.group).value_or(0);
+    return takeover != 0 && takeover != spec_.takeover;
+  }
+
   void follow_files(int signal) {
     if (config_watch_.has_changed() || signal == SIGHUP) reload();
     if (config_watch_.read_keys_again(spec_)) tell_control_lane(config_watch_.facts(spec_));
@@ -214,8 +227,10 @@ Result<> run_node(const std::string& cluster_file, const std::string& name, std:
   const BackgroundLog log(name);
   umask(0077);
   raise_descriptor_limit();
-  Node node(cluster_file, name, cores);
-  return node.open().map([&] { node.serve(signals); });
+  while (true) {
+    Node node(cluster_file, name, cores);
+    if (Result<> opened = node.open(); !opened || !node.serve(signals)) return opened;
+  }
 }
 
 }  // namespace moehub

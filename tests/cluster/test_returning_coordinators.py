@@ -9,8 +9,8 @@ from test_damage import health
 NO_NOTE = pytest.mark.xfail(strict=True, reason="the two hold the same bytes as after an ordinary stop")
 
 
-@pytest.mark.parametrize("has_note", [True, pytest.param(False, marks=NO_NOTE)])
-def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(start_cluster, has_note):
+@pytest.mark.parametrize("note_comes", ["first", "late", pytest.param("never", marks=NO_NOTE)])
+def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(start_cluster, note_comes):
     cluster = start_cluster(workers=2, rtt_ms=2)
     cluster.wait_calm()
     alone, *left_out = cluster.coordinators
@@ -34,12 +34,16 @@ def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(start_clus
     moehub("declare-lost", "--accept-loss", "--config", config, alone.name)
     wait_until(alone.healthy, "it to serve")
     assert alone.request("DELETE", f"/v1/streams/{erased.stream_id}").status == 200
-    if has_note:
-        assert str(note) in moehub("files", "--config", config, "127.0.0.1").stdout.split()
-    else:
-        note.unlink()
+    assert str(note) in moehub("files", "--config", config, "127.0.0.1").stdout.split()
+    if note_comes != "first":
+        unsent = note.rename(cluster.dir / "unsent")
 
     start_again(whole, [*left_out, *workers])
+    if note_comes == "late":
+        for node in left_out:
+            wait_until(node.healthy, f"{node} to serve")
+        unsent.rename(note)
+        wait_until(lambda: cluster.logs(1000).count("may have gone on without") == 2, "both to start again")
     for node in left_out:
         wait_until(node.healthy, f"{node} to serve")
     assert left_out[0].resume(erased.stream_id).status == 503
