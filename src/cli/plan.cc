@@ -58,7 +58,7 @@ Result<> write_overrides(const PlanArguments& arguments, const ModelConfig& mode
       std::ranges::any_of(std::array{"layout", "spans", "shards_per_layer"},
                           [&](const char* key) { return overrides_key(arguments.overrides, key); });
   return read_cluster_config(arguments.config, Paths::kAsWritten).and_then([&](ClusterConfig config) {
-    return apply_overrides_to_settled(config, arguments.overrides)
+    return apply_overrides_to_settled(config, model, arguments.overrides)
         .and_then(
             [&] { return names_cut ? settle_layout(config, model).map([](const Layout&) {}) : Result<>(); })
         .and_then([&] { return parse_cluster_config(format_cluster_config(config), arguments.config); })
@@ -75,7 +75,7 @@ Result<> show_plan(const PlanArguments& arguments) {
   const Result<ModelConfig> model = model_for(arguments, config->model);
   if (!model) return tl::unexpected(model.error());
   if (arguments.config.empty()) config->nodes = stand_in_nodes(*model, arguments.workers);
-  return apply_overrides_to_settled(*config, arguments.overrides)
+  return apply_overrides_to_settled(*config, *model, arguments.overrides)
       .and_then([&] { return plan_report(*config, *model); })
       .and_then([&](const nlohmann::ordered_json& report) {
         fmt::print("{}", arguments.json ? report.dump(2) + "\n" : describe_plan(report));

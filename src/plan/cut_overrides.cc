@@ -2,14 +2,17 @@
 
 #include <algorithm>
 
+#include "plan/cost_model.h"
+
 namespace moehub {
 
-Result<> apply_overrides_to_settled(ClusterConfig& config, const std::vector<std::string>& assignments) {
+Result<> apply_overrides_to_settled(ClusterConfig& config, const ModelConfig& model,
+                                    const std::vector<std::string>& assignments) {
   const auto settled_kind = config.cut.kind;
   return apply_overrides(config, assignments).and_then([&]() -> Result<> {
     if (!settled_kind || config.cut.kind == settled_kind) return {};
     config.cut = {};
-    config.settings.hub_lanes = 0;
+    if (config.settings.hub_lanes == hub_lanes_for({}, *settled_kind, model)) config.settings.hub_lanes = 0;
     return apply_overrides(config, assignments);
   });
 }

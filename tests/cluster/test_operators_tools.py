@@ -41,6 +41,9 @@ def test_a_new_layout_is_written_with_its_whole_cut(tmp_path):
         moehub("plan", "--config", tmp_path / "cluster.toml", "--write", "--layout", layout)
         moehub("init", *options, "--set", f"layout={layout}", "--out", tmp_path / layout)
         assert cut_in(tmp_path) == cut_in(tmp_path / layout)
+    for change in ("hub_lanes=3", "layout=mixed"):
+        moehub("plan", "--config", tmp_path / "cluster.toml", "--write", "--set", change)
+    assert cut_in(tmp_path)[1]["hub_lanes"] == 3
 
 
 @pytest.mark.parametrize("stale", ["gateway-secret", "secret"])

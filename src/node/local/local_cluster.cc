@@ -193,7 +193,7 @@ Result<> apply_options(const LocalOptions& options, LocalCluster& cluster) {
   const bool chooses_streams = cluster.model.config.arithmetic == Arithmetic::kWide &&
                                !fs::exists(cluster.cluster_file()) &&
                                !overrides_key(options.overrides, "planned_streams");
-  return apply_overrides_to_settled(cluster.config, options.overrides).map([&] {
+  return apply_overrides_to_settled(cluster.config, cluster.model.config, options.overrides).map([&] {
     if (chooses_streams) plan_fewer_streams_until_they_fit(cluster.model.config, cluster.config);
   });
 }
