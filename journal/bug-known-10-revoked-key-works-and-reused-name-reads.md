@@ -11,8 +11,7 @@ get that long too, so saving the file in place does not send them away. `key rev
 `key add` refuses it without `--same-user`.
 
 It costs availability at a node whose keys file is unreadable: it answers 503 and fails its health check.
-Names that 0.7.0 revoked, or that are deleted by hand,
-are not listed.
+[Names that 0.7.0 revoked](bug-name-revoked-by-an-older-version-is-reused.md) are not listed.
 
 Tests, in `tests/unit/api/access_test.cc`: `AMistakeInTheFileKeepsNoKeyThatWasTakenOut` and
 `GivesARevokedNameOnlyToTheSameUser`.

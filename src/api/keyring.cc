@@ -119,7 +119,12 @@ ApiResult<std::shared_ptr<Caller>> Keyring::identify(std::string_view key) {
   if (unlisted_.contains(hash)) return refuse(503, "unavailable", "this node's keys file is being changed");
   if (found != by_hash_.end()) {
     log_refused_key(found->second->holder().name, "revoked");
-  } else if (const auto revoked = revoked_names_.find(hash); revoked != revoked_names_.end()) {
+    return refuse(
+        401, "invalid_api_key",
+        "this key is in this node's keys file, but another coordinator's copy has revoked it; if that "
+        "was undone, start that coordinator or restart this node");
+  }
+  if (const auto revoked = revoked_names_.find(hash); revoked != revoked_names_.end()) {
     log_refused_key(revoked->second, "revoked");
   } else if (key.empty()) {
     log_refused_key("", "missing");

@@ -90,7 +90,20 @@ Result<KeysFile> parse_keys(const fs::path& file, std::string_view text) {
     for (const toml::node& hash : *hashes)
       parsed.revoked_hashes.insert(short_hash(hash.value_or(std::string())));
   }
-  for (const KeyEntry& entry : parsed.entries) parsed.revoked_hashes.erase(short_hash(entry.sha256));
+  if (const toml::table* issued = root["issued"].as_table()) {
+    for (const auto& [name, hash] : *issued) {
+      if (!hash.is_string()) {
+        return fail(fmt::format("{}:{}: {} belongs in a key's table, not in [issued]", file.string(),
+                                hash.source().begin.line, name.str()));
+      }
+      parsed.revoked.emplace(name.str());
+      parsed.revoked_hashes.insert(short_hash(hash.as_string()->get()));
+    }
+  }
+  for (const KeyEntry& entry : parsed.entries) {
+    parsed.revoked.erase(entry.holder.name);
+    parsed.revoked_hashes.erase(short_hash(entry.sha256));
+  }
   return parsed;
 }
 
@@ -107,7 +120,9 @@ std::vector<std::string> tables_of(std::string_view text) {
 
 std::string render(const KeysFile& file) {
   toml::table keys;
+  toml::table issued;
   for (const auto& [holder, sha256] : file.entries) {
+    issued.insert(holder.name, sha256.substr(0, kShortHashDigits));
     keys.insert(holder.name, toml::table{{"sha256", sha256},
                                          {"admin", holder.admin},
                                          {"max_streams", holder.max_streams},
@@ -125,6 +140,11 @@ std::string render(const KeysFile& file) {
   if (!hashes.empty()) root.insert("revoked_hashes", std::move(hashes));
   std::ostringstream text;
   text << root << '\n';
+  // Last, so that a file which is cut short revokes nothing.
+  if (!issued.empty()) {
+    text << "\n# A key that is listed here and has no table above counts as revoked.\n"
+         << toml::table{{"issued", issued}} << '\n';
+  }
   return text.str();
 }
 
@@ -189,6 +209,13 @@ std::vector<KeyEntry> salvage_keys(std::string_view text, const std::vector<KeyE
   return entries;
 }
 
+Result<> refuse_former_name(std::string_view name) {
+  return fail(
+      fmt::format("{} had a key before, and a new one would read that key's streams. Choose another "
+                  "name, or add --same-user",
+                  name));
+}
+
 Result<std::string> add_key(const fs::path& file, const KeyHolder& holder, bool same_user) {
   if (!is_valid_name(holder.name)) {
     return fail(fmt::format("a key's name is 1 to {} letters, digits or any of . _ - @", kMaxNameBytes));
@@ -199,12 +226,7 @@ Result<std::string> add_key(const fs::path& file, const KeyHolder& holder, bool 
       return fail(fmt::format("{} already has a key; revoke it first, or change it with `moehub key set`",
                               holder.name));
     }
-    if (keys.revoked.erase(holder.name) > 0 && !same_user) {
-      return fail(
-          fmt::format("{} had a key before, and a new one would read that key's streams. Choose another "
-                      "name, or add --same-user",
-                      holder.name));
-    }
+    if (keys.revoked.erase(holder.name) > 0 && !same_user) return refuse_former_name(holder.name);
     keys.entries.push_back({holder, hash_key(key)});
     return {};
   };

@@ -1,8 +1,8 @@
 #pragma once
 
 // The keys file: TOML, one table for each user, holding the SHA-256 of the user's key and never the key.
-// It also lists the names and keys that have been revoked. Changes replace it atomically, and keep its owner
-// and group.
+// It also lists the names and keys that have been revoked, and those that it has issued, so that deleting a
+// table by hand revokes its key too. Changes replace it atomically, and keep its owner and group.
 
 #include <cstdint>
 #include <filesystem>
@@ -63,6 +63,8 @@ std::vector<KeyEntry> salvage_keys(std::string_view text, const std::vector<KeyE
 // revoked name is refused unless it is for the `same_user`, since the key gets that name's streams.
 Result<std::string> add_key(const std::filesystem::path& file, const KeyHolder& holder,
                             bool same_user = false);
+
+Result<> refuse_former_name(std::string_view name);
 
 // Changes a user's role or limits, and leaves the key as it is.
 Result<> change_key(const std::filesystem::path& file, std::string_view name,

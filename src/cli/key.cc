@@ -4,8 +4,10 @@
 #include <fmt/format.h>
 #include <CLI/CLI.hpp>
 
+#include "admin/former_names.h"
 #include "api/keys.h"
 #include "cli/command.h"
+#include "cli/operator_options.h"
 
 namespace moehub {
 namespace {
@@ -40,6 +42,17 @@ Result<> list_keys(const std::string& file) {
   });
 }
 
+// The file has no trace of a name that 0.7.0 revoked, or of one that is newer than this copy.
+Result<> check_name_is_new(const KeyArguments& arguments, const ClusterAddress& address) {
+  if (arguments.same_user) return {};
+  const Result<bool> used = has_been_used_unlisted(arguments.name, arguments.file, address);
+  if (!used) {
+    fmt::print(stderr, "warning: {} may have had a key that the file does not list: {}\n", arguments.name,
+               used.error().message);
+  }
+  return used.value_or(false) ? refuse_former_name(arguments.name) : Result<>();
+}
+
 CommandAction declare(CLI::App& app) {
   auto arguments = std::make_shared<KeyArguments>();
   app.require_subcommand(1);
@@ -65,6 +78,7 @@ CommandAction declare(CLI::App& app) {
                      "Prompts a minute on each coordinator; 0 is no limit");
   }
   add->add_flag("--same-user", arguments->same_user, "Replace a revoked key; the new one gets its streams");
+  const std::shared_ptr<ClusterAddress> address = add_cluster_options(*add);
   return [=]() -> Result<> {
     if (list->parsed()) return list_keys(arguments->file);
     if (revoke->parsed()) return revoke_key(arguments->file, arguments->name);
@@ -72,7 +86,11 @@ CommandAction declare(CLI::App& app) {
       return change_key(arguments->file, arguments->name,
                         [&](KeyHolder& holder) { holder = arguments->applied_to(holder); });
     }
-    return add_key(arguments->file, arguments->applied_to({.name = arguments->name}), arguments->same_user)
+    return check_name_is_new(*arguments, *address)
+        .and_then([&] {
+          return add_key(arguments->file, arguments->applied_to({.name = arguments->name}),
+                         arguments->same_user);
+        })
         .map([](const std::string& key) { fmt::print("{}\n", key); });
   };
 }

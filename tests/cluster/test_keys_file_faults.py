@@ -29,13 +29,22 @@ def test_a_file_that_cannot_be_read_shows_in_the_metrics_the_status_and_drain(st
     wait_until(lambda: "c0" in first.status()["safe_to_stop"], "c0 to be spared")
 
 
-@pytest.mark.xfail(reason="0.7.0 left no trace of the name", raises=AssertionError, strict=True)
-def test_a_name_that_an_older_version_revoked_is_not_given_to_another_user(start_cluster):
+UNASKED = pytest.mark.xfail(reason="only the coordinators know the name", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("running", [True, pytest.param(False, marks=UNASKED)])
+def test_a_name_that_an_older_version_revoked_is_not_given_to_another_user(start_cluster, running):
     cluster = start_cluster("--keys", coordinators=1, workers=2)
     node, file = cluster.coordinators[0], cluster.dir / "keys.toml"
     before = file.read_text()
     former = moehub("key", "add", "--file", file, "ana").stdout.strip()
     stream = node.stream(completion(1), key=former).read()
     file.write_text(before)  # as its `key revoke` left the file
+    if not running:
+        node.kill()
     added = moehub("key", "add", "--file", file, "ana", check=False)
+    assert "had a key" in added.stderr
+    if not running:
+        node.restart()
+        cluster.wait_healthy()
     assert added.returncode == 1 or node.resume(stream.stream_id, key=added.stdout.strip()).status == 404

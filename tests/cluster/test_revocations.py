@@ -2,7 +2,6 @@
 
 import re
 import shutil
-import time
 from pathlib import Path
 
 import pytest
@@ -69,13 +68,22 @@ def test_other_groups_refuse_it_too_and_no_other_key(start_cluster):
     assert [status_at(last, key) for key in (only_there, replacement, cluster.api_key)] == [200, 200, 200]
 
 
-@pytest.mark.xfail(reason="a key that a file lacks may be newer than it", raises=AssertionError, strict=True)
 def test_a_key_that_is_deleted_by_hand_at_one_coordinator_works_nowhere(start_cluster):
     cluster = start_cluster("--keys", workers=2)
     first, _, last = cluster.coordinators
     key = add_key(cluster.dir / "keys.toml", "ana")
     own = own_keys_for(cluster, last)
     own.write_text(re.sub(r"\[keys\.ana\][^\[]*", "", own.read_text()))
-    wait_for(401, [last], key)
-    time.sleep(2)  # a revocation is passed on within one
+    wait_for(401, [last, first], key)
+    assert "another coordinator" in first.get("/v1/models", key=key).json()["error"]["message"]
+
+
+@pytest.mark.xfail(reason="nothing that runs knows of it", raises=AssertionError, strict=True)
+def test_a_key_that_only_a_stopped_coordinators_file_revokes_works_nowhere(start_cluster):
+    cluster = start_cluster("--keys", workers=2)
+    first, _, last = cluster.coordinators
+    key = add_key(cluster.dir / "keys.toml", "ana")
+    own = own_keys_for(cluster, last)
+    last.kill()
+    moehub("key", "revoke", "--file", own, "ana")
     assert status_at(first, key) == 401

@@ -113,7 +113,7 @@ TEST_F(AccessTest, AFileThatIsHalfWrittenCallsNoKeyInvalid) {
   const auto keyring = Keyring::open(file_).value();
   const std::shared_ptr<Caller> caller = keyring->find(key);
   const std::string text = read_file(file_).value();
-  for (const size_t written : {text.find("[keys.bob]"), text.size() - 20}) {
+  for (const size_t written : {text.find("[keys.bob]"), text.find(hash_key(key)) + 20}) {
     std::ofstream(file_) << text.substr(0, written);
     EXPECT_EQ(keyring->identify(key).error().status, 503);
     std::ofstream(file_) << text;
@@ -133,6 +133,24 @@ TEST_F(AccessTest, RefusesWhatAnotherNodeHasRevokedUntilThatTakesItBack) {
   EXPECT_TRUE(keyring->revocations().own().empty());
   keyring->revocations().hear(1, {});
   EXPECT_EQ(keyring->find(key), caller);
+}
+
+TEST_F(AccessTest, ATableThatIsDeletedByHandIsRevokedButNoneThatIsCutOff) {
+  const std::string key = add_key(file_, {.name = "ana"}).value();
+  add_key(file_, {.name = "bob"}).value();
+  std::string text = read_file(file_).value();
+  for (size_t written = 0; written <= text.size(); ++written) {
+    std::ofstream(file_) << text.substr(0, written);
+    EXPECT_THAT(read_keys_file(file_).value_or(KeysFile()).revoked_hashes, testing::IsEmpty()) << written;
+  }
+  std::ofstream(file_) << text << "admin = true\n";
+  EXPECT_THAT(read_keys(file_).error().message, HasSubstr("admin belongs in a key's table"));
+
+  const size_t table = text.find("[keys.ana]");
+  std::ofstream(file_) << text.erase(table, text.find("[keys.bob]") - table);
+  add_key(file_, {.name = "cy"}).value();
+  EXPECT_EQ(read_keys_file(file_)->revoked_hashes, ShortHashes{short_hash(hash_key(key))});
+  EXPECT_FALSE(add_key(file_, {.name = "ana"}));
 }
 
 TEST_F(AccessTest, RefusesKeysInTheWrongKindOfTable) {
