@@ -14,7 +14,7 @@ A cancel is logged too, with its length. The backup lacks the tokens up to there
 length would cut tokens that were delivered. So the restore notes the length in the record, and the stream is cancelled
 again once it has been computed that far. That costs a log line for each cancel, and one more check for each token.
 
-That misses [a disk that survived](bug-logged-cancel-misses-surviving-coordinator.md), and [a deadline or a second cancel](bug-restored-cancel-loses-to-deadline-or-second-cancel.md) that comes first.
+That at first missed [a disk that survived](bug-logged-cancel-misses-surviving-coordinator.md), and [a deadline or a second cancel](bug-restored-cancel-loses-to-deadline-or-second-cancel.md) that comes first.
 
 One more case has no cure: an erasure or a cancel that is on no disk and in no log cannot be known.
 

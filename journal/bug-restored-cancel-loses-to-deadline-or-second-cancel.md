@@ -1,11 +1,13 @@
-# After a restore, a logged cancel loses to the deadline or to a repeated cancel
+# After a restore, a logged cancel lost to the deadline or to a repeated cancel
 
-Rank 2, open.
+Rank 2, fixed.
 
-**Found by** the tester of the last fixes, a model. With every disk lost, a stream that was cancelled at 110 tokens ends at the backup's 8, as `deadline_exceeded` or by a second cancel. 0.7.0 undid every such cancel.
+**Found by** the tester of the last fixes, a model. With every disk lost, a stream that was cancelled at 110 tokens ended at the backup's 8, as `deadline_exceeded` or by a second cancel. 0.7.0 undid every such cancel.
 
-**Cause.** The noted length acts only when the stream is computed past it. Other endings ignore it.
+**Cause.** The noted length acted only when the stream was computed past it. Other endings ignored it.
 
-**Left to try.** Put off any ending of such a record, and drive it to that length without a reader.
+**Fix.** No cancel or deadline is called for, proposed or counted below that length, and a seal that the backup holds is lifted. The stream is computed without a reader, and is voted `cancelled` as soon as it has its tokens. A logged length that the backup has passed is ignored: an earlier restore undid that cancel, and applying it would cut what was delivered after the backup.
 
-**Test.** `test_a_logged_cancel_stands_when_it_is_repeated_after_a_restore` is expected to fail.
+**Cost.** A restore computes those tokens at once, and until then a second cancel gets 503. Under another model such a stream gets no ending, and only expires.
+
+**Tests.** `LoggedCancelTest.*`, and `test_a_logged_cancel_stands_when_it_is_repeated_after_a_restore`.

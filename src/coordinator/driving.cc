@@ -53,7 +53,7 @@ Micros Driving::review(Stream& stream) {
     stop(stream);
     return kNever;
   }
-  const bool background = record->request.background;
+  const bool background = record->runs_unread();
   if (stream.drive.number != 0 && record->driver_number > stream.drive.number) {
     lose(stream, record->driver_number);
   }

@@ -289,7 +289,7 @@ void StreamService::adopt_and_expire() {
   replica_.for_each_unfinished([&](const RecordView& record) {
     const Request& request = record.request;
     const Micros delay = static_cast<Micros>((record.id.high + position) % members.size()) * kSweepInterval;
-    const bool orphaned = request.background && condition_.can_drive &&
+    const bool orphaned = record.runs_unread() && condition_.can_drive &&
                           request.model_fingerprint == options_.model_fingerprint &&
                           lane_clock_.now() - record.active_at >= kSweepInterval + delay;
     if ((orphaned || wall >= request.deadline_wall + delay) && neglected.size() < kMostOpensPerSweep &&

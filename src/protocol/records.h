@@ -145,6 +145,8 @@ struct DiskReport {
   bool ended = false;                // the sender knows the ending; this is news, not a vote
   std::optional<Stand> stand;        // absent at ballot 0
   std::optional<Lifetime> lifetime;  // of a keyed record, but for most reports in mid-answer
+  // As in RecordOrigin, so that whoever counts this report knows of it.
+  std::optional<uint32_t> cancelled_at;
 };
 
 struct DiskReports {
@@ -218,6 +220,7 @@ struct RecordSummary {
   std::optional<Stand> stand;
   Micros created_wall = 0;
   bool ended = false;
+  std::optional<uint32_t> cancelled_at;  // as in RecordOrigin
 };
 
 // Every unfinished record that changed after the cursor, then a page of the finished ones, and one of

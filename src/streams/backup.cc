@@ -1,5 +1,6 @@
 #include "streams/backup.h"
 
+#include <map>
 #include <semaphore>
 
 #include <fmt/core.h>
@@ -194,9 +195,11 @@ Result<> share_old_retention(StoppedMember& source, StoppedMember& target) {
 }
 
 // Ending it now would cut tokens that were delivered, so it is cancelled again once those are computed again.
-void note_cancel(RecordTable& table, const LoggedCancel& cancel) {
+void note_cancel(RecordTable& table, const LoggedCancel& cancel, size_t length_in_backup) {
   Record* record = table.find(cancel.id);
   if (record == nullptr || record->ended() || record->dropped) return;
+  // An earlier restore undid this one, and nobody knows how many tokens were delivered after the backup.
+  if (length_in_backup > cancel.length) return;
   RecordOrigin& origin = record->origin;
   if (cancel.created_wall < origin.request.created_wall ||
       cancel.created_wall >= origin.request.deadline_wall)
@@ -231,7 +234,14 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
   StoppedMember target(options, self);
   ReplicaOptions source_options = options;
   StoppedMember source(source_options, self);
-  const auto take = std::bind_front(merge_records, std::ref(target));
+  std::map<std::pair<StreamId, Micros>, size_t> lengths_in_backup;
+  const auto take = [&](const std::vector<Erasure>& erasures, std::vector<RecordCopy> copies) {
+    for (const RecordCopy& copy : copies) {
+      if (copy.progress.ending == Finish::kNone)
+        lengths_in_backup[{copy.id, copy.origin.request.created_wall}] = copy.progress.tokens.size();
+    }
+    return merge_records(target, erasures, std::move(copies));
+  };
   return target.open(folder)
       .and_then([&] {
         if (target.table().damage().empty())
@@ -246,7 +256,8 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
       .and_then([&] { return share_old_retention(source, target); })
       .and_then([&] { return read_records(source, take); })
       .and_then([&] {
-        for (const LoggedCancel& cancel : logged.cancels) note_cancel(target.table(), cancel);
+        for (const LoggedCancel& cancel : logged.cancels)
+          note_cancel(target.table(), cancel, lengths_in_backup[{cancel.id, cancel.created_wall}]);
         return target.commit();
       })
       .map([&] {

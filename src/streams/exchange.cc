@@ -29,8 +29,8 @@ constexpr uint32_t kMostDoublings = 4;
 constexpr size_t kBallotsPerMessage = 1024;
 
 bool wants_ending(const Record& record) {
-  return record.sealed() || record.diverged || record.calling != Finish::kNone ||
-         record.progress.wanted != Finish::kNone;
+  const bool called = record.calling != Finish::kNone || record.progress.wanted != Finish::kNone;
+  return record.sealed() || record.diverged || (called && !record.lacks_cancelled_tokens());
 }
 
 bool needs_answers(const Record& record) {
@@ -54,10 +54,7 @@ ReportExchange::ReportExchange(ReplicaGroup& group, RecordTable& table, Repair& 
 void ReportExchange::append(Record& record, uint32_t index, Token token, Finish finish) {
   // Diverged runs must stand still, so that members with the same version reach the same length.
   if (index > record.length() || record.diverged) return;
-  if (record.origin.cancelled_at && index >= *record.origin.cancelled_at) {
-    if (record.calling == Finish::kNone) record.calling = Finish::kCancelled;
-    return review(record);
-  }
+  if (record.origin.cancelled_at && index >= *record.origin.cancelled_at) return;
   const TokenRun run{.first = index, .prefix_hash = record.hash_before(index), .complete = finish};
   const Growth growth = record.extend(run, {&token, 1});
   if (growth != Growth::kDiverged && record.length() - index <= kMostWordsSentAgain) queue_run(record, index);
@@ -139,6 +136,7 @@ void ReportExchange::review(Record& record) {
   }
   const bool progressed = record.progress.saved > saved;
   if (progressed) announce(record);
+  if (record.origin.cancelled_at) record.calling = Finish::kCancelled;
   if (wants_ending(record)) vote(record);
   if (progressed || !record.attended) {
     record.retries = 0;
@@ -233,7 +231,7 @@ void ReportExchange::on_durable(Record& record, const DiskReport& report) {
   // The count that this very commit completed, unless that ended the record, which the next report will say.
   // After a divergence the commit may hold a version that the count is not about.
   if (!record.ended() && !record.diverged) sent.saved = std::min(record.progress.saved, report.length);
-  const bool routine = !record.ended() && !report.stand && !record.diverged &&
+  const bool routine = !record.ended() && !report.stand && !record.diverged && !report.cancelled_at &&
                        record.progress.complete == Finish::kNone && record.reported_to_all > 0 &&
                        report.length < record.reported_to_all + kTokensPerReportToAll;
   if (routine) {
@@ -315,7 +313,7 @@ void ReportExchange::on_report(Seat from, const DiskReport& report) {
   }
   if (record->dropped) return;
   if (report.ended) return repair_.want(from, report.id);
-  if (report.lifetime && !table_.is_expired(*record) && record->merge_lifetime(*report.lifetime))
+  if ((report.lifetime || report.cancelled_at) && !table_.is_expired(*record) && record->merge_origin(report))
     table_.touch(*record, Rewrite::kAll);
   take_answer(*record, from, report);
   // Running tokens reach this member from their driver, so being behind in them is no reason to fetch yet.

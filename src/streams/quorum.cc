@@ -29,6 +29,12 @@ uint32_t length_on_majority(const Record& record, const ReplicaGroup& group, Mem
   return lengths[group.majority() - 1];
 }
 
+// Otherwise the value was never chosen, or has been overruled.
+bool value_may_stand(const Record& record) {
+  const RecordProgress& progress = record.progress;
+  return progress.value.length >= progress.saved && !record.cuts_before_cancel(progress.value);
+}
+
 // A diverged stream cannot carry on, so there is nothing to gain by waiting for current members.
 Trust trust_to_cut_short(const Record& record) { return record.diverged ? Trust::kSaves : Trust::kFull; }
 
@@ -86,7 +92,7 @@ std::optional<RecordEnding> tally(Record& record, const ReplicaGroup& group) {
       progress.saved = std::max(progress.saved, length_on_majority(record, group, sure));
       if (sure != voters)
         record.saved_in_doubt = std::max(record.saved_in_doubt, length_on_majority(record, group, voters));
-    } else if (progress.value.length >= progress.saved) {
+    } else if (value_may_stand(record)) {
       return progress.value;
     }
   }
@@ -144,7 +150,7 @@ std::optional<RecordEnding> value_to_propose(const Record& record, const Replica
   if ((promised & only(group.self())) == 0) return std::nullopt;
   if (!group.is_majority(promised & answered(record, group, Trust::kSaves))) return std::nullopt;
 
-  if (progress.value.reason != Finish::kNone && progress.value.length >= progress.saved) {
+  if (progress.value.reason != Finish::kNone && value_may_stand(record)) {
     MOEHUB_PROBE("records.earlier_value_kept");
     return progress.value;
   }
@@ -164,12 +170,13 @@ std::optional<RecordEnding> value_to_propose(const Record& record, const Replica
     MOEHUB_PROBE("records.completion_beat_vote");
     return RecordEnding{progress.complete, record.length()};
   }
-  if (!may_cut_short(record, group)) {
+  if (!may_cut_short(record, group) || record.lacks_cancelled_tokens()) {
     MOEHUB_PROBE("records.seal_lifted");
     return RecordEnding{};
   }
   if (!group.is_majority(agreeing & answered(record, group, trust_to_cut_short(record)))) return std::nullopt;
-  return RecordEnding{record.diverged ? Finish::kDiverged : progress.wanted, record.length()};
+  const Finish wanted = record.origin.cancelled_at ? Finish::kCancelled : progress.wanted;
+  return RecordEnding{record.diverged ? Finish::kDiverged : wanted, record.length()};
 }
 
 }  // namespace moehub

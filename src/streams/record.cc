@@ -99,6 +99,14 @@ bool Record::merge_lifetime(const Lifetime& other) {
   return raise(origin.retention, other.retention) || created || deadline;
 }
 
+bool Record::merge_origin(const DiskReport& report) {
+  // The report may be of an earlier stream of the same key.
+  const bool same_stream =
+      report.lifetime ? report.lifetime->deadline_wall > origin.request.created_wall : !origin.keyed;
+  const bool cancelled = same_stream && raise(origin.cancelled_at, report.cancelled_at);
+  return (report.lifetime && merge_lifetime(*report.lifetime)) || cancelled;
+}
+
 bool Record::merge_origin(const RecordOrigin& other) {
   bool changed = merge_lifetime(lifetime_of(other));
   changed |= raise(origin.cancelled_at, other.cancelled_at);
@@ -196,7 +204,9 @@ RecordSummary Record::summary() const {
           progress.saved,
           progress.driver,
           unless_initial(progress.stand),
-          origin.request.created_wall};
+          origin.request.created_wall,
+          false,
+          origin.cancelled_at};
 }
 
 DiskReport Record::report(Trust trust) const {
@@ -207,7 +217,8 @@ DiskReport Record::report(Trust trust) const {
           trust,
           ended(),
           unless_initial(progress.stand),
-          origin.keyed ? std::optional(lifetime_of(origin)) : std::nullopt};
+          origin.keyed ? std::optional(lifetime_of(origin)) : std::nullopt,
+          origin.cancelled_at};
 }
 
 void prefetch(std::span<Record* const> records) {

@@ -54,6 +54,15 @@ struct Record {
   }
   // It may be an attempt that got nowhere, while a later one with later times was acknowledged.
   bool may_be_stray() const { return origin.keyed && is_untouched(progress); }
+  // A restore lost its cancel, and an ending at this length would cut tokens that came before that.
+  bool cuts_before_cancel(RecordEnding ending) const {
+    return (ending.reason == Finish::kCancelled || ending.reason == Finish::kDeadline) &&
+           ending.length < origin.cancelled_at.value_or(0);
+  }
+  // So it must be computed further before anything ends it.
+  bool lacks_cancelled_tokens() const {
+    return length() < origin.cancelled_at.value_or(0) && progress.complete == Finish::kNone && !diverged;
+  }
   // Whether the tokens from `first` on may wait for others to join them: no client is waiting for a first or
   // last one, and they are too few to hold up decoding.
   bool can_wait_from(uint32_t first) const {
@@ -65,6 +74,8 @@ struct Record {
   // Takes whatever `other` has that this lacks.
   Rewrite merge(RecordCopy other);
   bool merge_lifetime(const Lifetime& other);
+  // Takes what a peer's report says of the origin.
+  bool merge_origin(const DiskReport& report);
   // An ending that saved tokens have passed is voted on anew, at a greater length.
   void call_again_for(Finish overruled);
   void end(RecordEnding ending, Micros wall);

@@ -371,6 +371,7 @@ bool RecordTable::is_behind(const RecordSummary& summary) {
   const Record* record = find(summary.id);
   if (record == nullptr || summary.ended || summary.created_wall > record->origin.request.created_wall)
     return true;
+  if (summary.cancelled_at > record->origin.cancelled_at) return true;
   const RecordProgress& progress = record->progress;
   const Stand stand = summary.stand.value_or(Stand{});
   return summary.length > record->length() || summary.driver > progress.driver ||

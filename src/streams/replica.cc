@@ -75,9 +75,17 @@ class Replica::Parts final : private RecordTable::Observer {
   RecordView view_of(const Record& record) const {
     const RecordProgress& progress = record.progress;
     const NodeId driver = progress.driver == 0 ? 0 : group.node(progress.driver % (1 << kMemberBits));
-    return {record.id,        record.origin.request, std::span(progress.tokens).first(progress.saved),
-            progress.ending,  progress.driver,       driver,
-            record.active_at, record.dropped,        progress.wanted != Finish::kNone && !record.sealed()};
+    const bool lacking = record.lacks_cancelled_tokens();
+    return {record.id,
+            record.origin.request,
+            std::span(progress.tokens).first(progress.saved),
+            progress.ending,
+            progress.driver,
+            driver,
+            record.active_at,
+            record.dropped,
+            progress.wanted != Finish::kNone && !record.sealed() && !lacking,
+            lacking};
   }
 
   void on_message(const Envelope& envelope) {

@@ -57,6 +57,10 @@ struct RecordView {
   bool expired = false;
   // An ending has been called for, but its length cannot be fixed until an absent member returns.
   bool ending_put_off = false;
+  // A restore lost its cancel and the last tokens before that. Nothing ends it until they are computed again.
+  bool lacks_cancelled_tokens = false;
+
+  bool runs_unread() const { return request.background || lacks_cancelled_tokens; }
 };
 
 enum class OpenFailure : uint8_t {

@@ -242,15 +242,19 @@ def cancelled_after_the_backup(group, while_down=()):
     return stream.stream_id, first.resume(stream.stream_id).read().tokens
 
 
-@pytest.mark.xfail(reason="a logged cancel acts only once the stream is computed that far", strict=False)
 def test_a_logged_cancel_stands_when_it_is_repeated_after_a_restore(group):
     stream_id, tokens = cancelled_after_the_backup(group)
     group.lose_disks("c0", "c1", "c2")
     group.restore(logs=True)
-    assert group.cluster.coordinators[0].cancel(stream_id).json()["length"] == len(tokens)
+
+    def cancel():
+        """It gets 503 until the tokens have been computed again."""
+        answer = group.cluster.coordinators[0].cancel(stream_id)
+        return answer.status != 503 and answer.json()
+
+    assert wait_until(cancel, "the cancel")["length"] == len(tokens)
 
 
-@pytest.mark.xfail(reason="only the restored folder learns of a logged cancel", strict=False)
 def test_a_logged_cancel_reaches_a_coordinator_whose_disk_survived(group):
     last = group.cluster.coordinators[2]
     stream_id, tokens = cancelled_after_the_backup(group, while_down=[last])
