@@ -11,4 +11,4 @@ Running a streamed list's choices by turns caused it, and it was never released.
 
 **Cost.** A streamed list whose choices do not all find room gets 429, before anything is acknowledged.
 
-**Test.** `ApiBounds.AStreamedListDoesNotWaitInSilenceForItsOwnChoicesToEnd` expects that 429.
+**Test.** `ApiStreamedList.IsTakenBackAtTheStallTimeoutInABusyCluster` expects that 429.

@@ -1,6 +1,6 @@
-# An idle cluster refuses a long streamed list on every try
+# An idle cluster refused a long streamed list on every try
 
-Rank 3, open.
+Rank 3, fixed.
 
 The clients tester, a model, found it, with 100 prompts of 1,300 tokens on two cores. The cluster computed most of the list,
 threw it away, and said "try again".
@@ -11,11 +11,18 @@ threw it away, and said "try again".
 choice of its request opens or ends. So does one of unknown outcome, under the same id. The list is refused only when none of
 its choices is left at a coordinator, and none has got on since. It can so wait for longer than `queue_timeout_s`.
 
-**What remains.** A streamed answer begins only once all its choices are saved, so for it that wait
-[was silence](bug-streamed-choices-silent-until-cache-room.md). It gets 429 unless all its choices find room at once. Its client
-must ask for fewer, or not stream.
+**Fixed for streamed lists.** Such an answer begins only once all its choices are saved, so for it an endless wait
+[was silence](bug-streamed-choices-silent-until-cache-room.md). Its choices now wait in the same line for up to `stall_timeout_s`, which is as long as
+0.7.0 let a saved choice wait for cache room. Each is still saved only with room, by normal admission.
 
-**The attempt.** Once one choice had room, the others were saved with no room and no reader, so that the answer could begin. The
+The API lane compares the cluster's count of streams with the list's own. While the list is all that runs, a choice that asks again needs room for only one
+copy of its cache, and may take a mirror's, which is then a sibling's. So an idle cluster runs as many at once as 0.7.0 did. A list that was alone and still
+runs out of time gets a 400 that names the limit. So does any request that is larger than the caches, which used to get 429.
+
+**Cost.** A streamed list can wait 30 s for its status line, and its choices may run without mirrors. Beside other streams, a list that fits only without
+mirrors gets 429, where 0.7.0 took the others' mirrors for it. A list that never fits also gets 429 until it meets an idle cluster; the message says how many choices ran.
+
+**An earlier attempt.** Once one choice had room, the others were saved with no room and no reader, so that the answer could begin. The
 API lane resumed each when another had ended. A drain [cut such a list](bug-drain-cuts-streamed-list.md), and one that came at a
 busy moment [stayed serial](bug-streamed-list-stays-serial-until-its-deadline.md). So a turn was let through a drain, and one
 waiting choice at a time also queued for room. Testers then found four more:
@@ -28,10 +35,8 @@ waiting choice at a time also queued for room. Testers then found four more:
 **Why it was undone.** Five of those six were of rank 2. They broke off answers that had been acknowledged, or held up other
 requests, where this bug is an explicit refusal before anything is acknowledged. None was released.
 
-A cure must give each turn its room through normal admission. A resume asks for no room, so counting choices on the API lane
-cannot stand in for that. A waiting turn must also not have room kept for it that only its siblings can free, and must outlast a
-drain. Saving all choices with readers, as 0.7.0 did, was declined: they take other streams' mirrors' room, and stall after 30 s.
+Saving all choices with readers, as 0.7.0 did, was declined: they take other streams' mirrors' room, and stall after 30 s.
 
-**Tests.** `test_a_streamed_list_longer_than_the_queue_is_served` shows it, and is expected to fail. For unstreamed lists,
+**Tests.** `test_a_streamed_list_longer_than_the_queue_is_served`, `test_a_streamed_list_that_fits_only_without_mirrors_is_served_by_an_idle_cluster` and `ApiStreamedList.*`. For unstreamed lists,
 `test_a_list_longer_than_the_queue_is_served`, `ApiBounds.AListIsRefusedOnlyIfNoneOfItsChoicesGetsOn` and
 `ApiBounds.AChoiceOfAnUnstreamedListThatMayBeSavedIsAskedForAgainUnderItsId`.

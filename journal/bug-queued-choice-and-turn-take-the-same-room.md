@@ -12,4 +12,4 @@ asked for no room.
 
 **Cost.** A streamed list whose choices do not all find room gets 429, before anything is acknowledged.
 
-**Test.** `ApiBounds.AStreamedListDoesNotWaitInSilenceForItsOwnChoicesToEnd` expects that 429.
+**Test.** `ApiStreamedList.IsTakenBackAtTheStallTimeoutInABusyCluster` expects that 429.

@@ -1,14 +1,21 @@
-# A streamed list that gets 429 is charged in full, and leaves saved streams whose ids nobody knows
+# A streamed list that got 429 was charged in full, and left saved streams whose ids nobody knew
 
-Rank 3, open.
+Rank 3, partly fixed.
 
 A tester, a model, found it, with 64 choices and cache room for 56. The key's rate was charged 64 requests and its usage 56, so a
 smaller list was then refused too. The 56 computed for `reader_grace_s`, and stayed saved until they expired.
 
 **Cause.** All choices are charged to the rate before any is admitted. Those that find room are saved and computed, and then the
-first that finds none refuses the request. Nothing cancels, erases or refunds the others.
+first that finds none refuses the request. Nothing stopped, erased or refunded the others.
 
-**The attempt.** Serving such a list by turns cured it, but [was undone](bug-idle-cluster-never-serves-a-long-list.md). Erasing the
-saved choices is no small cure: with an `Idempotency-Key`, another attempt may be reading them. Erasing the key's streams removes them.
+**Fix.** When a list is refused before all its choices are acknowledged, the rate and the slots get all of them back, and they stop with no grace.
+The saved ones are erased, unless there is an `Idempotency-Key`: then another attempt may be reading them, and a retry joins them. A single
+request that a coordinator turns away is refunded too. And [fewer lists are refused](bug-idle-cluster-never-serves-a-long-list.md).
 
-**Test.** `test_a_streamed_list_that_is_refused_is_not_charged` shows the charge to the rate, and is expected to fail.
+**What remains.** Usage still counts what was computed before the refusal. A choice that is being saved at that very moment, or whose erasure
+fails, stays until it expires, but is not computed.
+
+**Cost.** One erasure for each saved choice.
+
+**Tests.** `test_a_streamed_list_that_is_refused_is_not_charged`, `ApiStreamedList.*` and
+`ApiBounds.ARequestWithoutRoomIsNotChargedAndOneThatNeverFitsIsNotToldToTryAgain`.

@@ -13,7 +13,7 @@ tokens that the lane held.
 registered at the coordinator was declined, since a gateway would have to move them at each failure.
 
 Expiry does not cut a reader off. It opened the stream in time, and with `"store": false` it would lose its answer for
-being slow.
+being slow. [A later erasure does](bug-erase-misses-slow-reader-of-expired-stream.md).
 
 **Cost.** None unless a reader is behind.
 

@@ -9,11 +9,10 @@ Two fixes caused it together, and it was never released.
 [waited for its siblings to end](bug-idle-cluster-never-serves-a-long-list.md). But a streamed answer's head waits for all
 its choices.
 
-**Fix.** The choices of a streamed request do not wait, so it gets 429 after `queue_timeout_s`. Sending the head early was
+**Fix.** The choices of a streamed request wait for at most `stall_timeout_s`. Sending the head early was
 declined: it is the acknowledgement that every choice is saved, and lists ids that can still change.
 
-**Cost.** A streamed request whose choices never fit at once gets 429 on every try, although 0.7.0 served one that only
-lacked cache room. Its client must ask for fewer choices, or not stream.
+**Cost.** At first they did not wait at all, which [refused lists that 0.7.0 had served](bug-idle-cluster-never-serves-a-long-list.md).
 
-**Tests.** `ApiBounds.AStreamedListDoesNotWaitInSilenceForItsOwnChoicesToEnd` and
+**Tests.** `ApiStreamedList.IsTakenBackAtTheStallTimeoutInABusyCluster` and
 `test_streamed_choices_past_the_cache_room_are_answered_within_the_stall_timeout`.

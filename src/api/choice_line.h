@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -15,6 +16,10 @@ class ChoiceLine {
  public:
   enum class Next : uint8_t { kWait, kAskAgain, kGiveUp };
 
+  ChoiceLine(bool streamed, bool keyed) : streamed_(streamed), keyed_(keyed) {}
+
+  bool streamed() const { return streamed_; }
+  bool keyed() const { return keyed_; }
   void add(ReaderId choice) { all_.push_back(choice); }
   const std::vector<ReaderId>& all() const { return all_; }
 
@@ -25,9 +30,13 @@ class ChoiceLine {
   }
 
   // Each of these two has made room, and returns the choice that is to ask again.
-  std::optional<ReaderId> on_opened() { return step(); }
+  std::optional<ReaderId> on_opened() {
+    most_running_ = std::max(most_running_, ++running_);
+    return step();
+  }
   std::optional<ReaderId> on_ended() {
     --active_;
+    --running_;
     return step();
   }
 
@@ -37,17 +46,41 @@ class ChoiceLine {
     return Next::kWait;
   }
 
+  // Call a few times a second for a streamed request. Returns the choice that is to ask again, since others'
+  // streams make room too.
+  std::optional<ReaderId> on_look(uint32_t streams_in_cluster) {
+    if (running_ == 0) return std::nullopt;
+    is_alone_ = streams_in_cluster <= most_running_;
+    ++(is_alone_ ? looks_alone_ : looks_shared_);
+    return next_waiting();
+  }
+  // Only its own choices keep the rest out. The count that tells so is late, and has passing look-ups in it.
+  bool is_alone() const { return is_alone_ && was_mostly_alone(); }
+  bool was_mostly_alone() const { return looks_alone_ > 2 * (looks_shared_ + 1); }
+  bool any_running() const { return running_ > 0; }
+  uint32_t most_running() const { return most_running_; }
+
  private:
   std::optional<ReaderId> step() {
     ++steps_;
+    return next_waiting();
+  }
+  std::optional<ReaderId> next_waiting() {
     if (waiting_.empty()) return std::nullopt;
     const ReaderId next = waiting_.front();
     waiting_.pop_front();
     return next;
   }
 
+  const bool streamed_;
+  const bool keyed_;
   std::vector<ReaderId> all_;
   uint32_t active_ = 0;  // queued or running at a coordinator
+  uint32_t running_ = 0;
+  uint32_t most_running_ = 0;
+  uint32_t looks_alone_ = 0;
+  uint32_t looks_shared_ = 0;
+  bool is_alone_ = false;
   uint32_t steps_ = 0;
   std::deque<ReaderId> waiting_;
 };

@@ -20,19 +20,20 @@ std::vector<NodeId> ErasureWatch::coordinators_of(GroupId group, const GroupTabl
   return nodes;
 }
 
-void ErasureWatch::ask_about(const std::set<StreamId>& ids, const GroupTable& table, Micros now) {
-  std::erase_if(streams_, [&](const auto& entry) { return !ids.contains(entry.first); });
-  std::map<GroupId, std::vector<StreamId>> by_group;
-  for (const StreamId& id : ids) by_group[id.group()].push_back(id);
-  for (auto& [group, its_ids] : by_group) {
+void ErasureWatch::ask_about(const std::map<StreamId, HeldStream>& held, const GroupTable& table,
+                             Micros now) {
+  std::erase_if(streams_, [&](const auto& entry) { return !held.contains(entry.first); });
+  std::map<GroupId, std::vector<HeldStream>> by_group;
+  for (const auto& [id, stream] : held) by_group[id.group()].push_back(stream);
+  for (auto& [group, its_streams] : by_group) {
     const std::vector<NodeId> coordinators = coordinators_of(group, table);
     bool unanswered = false;
-    for (const StreamId& id : its_ids) {
+    for (const auto& [id, owner, created_wall] : its_streams) {
       unanswered |= streams_.contains(id) && kept_at(id) < asked_at_;
       streams_[id].majority = coordinators.size() / 2 + 1;
     }
     if (unanswered) pass_on_until_[group] = now + kPassOnFor;
-    const AskWhichErased ask{std::move(its_ids), now, now < pass_on_until_[group]};
+    const AskWhichErased ask{std::move(its_streams), now, now < pass_on_until_[group]};
     for (const NodeId node : coordinators) transport_.send(Address::of(node), ask);
   }
   asked_at_ = now;

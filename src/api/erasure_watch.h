@@ -16,7 +16,7 @@ class ErasureWatch {
   explicit ErasureWatch(Transport& transport) : transport_(transport) {}
 
   // Forgets every other stream.
-  void ask_about(const std::set<StreamId>& ids, const GroupTable& table, Micros now);
+  void ask_about(const std::map<StreamId, HeldStream>& held, const GroupTable& table, Micros now);
   // Returns those that a majority has erased.
   std::set<StreamId> on_answer(const FoundErased& answer);
   // The latest time at which a majority had no erasure of it, or 0.

@@ -28,7 +28,8 @@ struct HttpLimits {
             .longest_hold = settings.smoothing,
             .stall_timeout = settings.stall_timeout,
             .reader_grace = settings.reader_grace,
-            .deadline = settings.deadline};
+            .deadline = settings.deadline,
+            .retention = settings.retention};
   }
 
   size_t body_bytes = size_t{Settings().max_body_kib}
@@ -45,6 +46,7 @@ struct HttpLimits {
   Micros stall_timeout = Settings().stall_timeout;
   Micros reader_grace = Settings().reader_grace;
   Micros deadline = Settings().deadline;
+  Micros retention = Settings().retention;
 };
 
 struct ListenOptions {

@@ -38,8 +38,7 @@ ApiResult<> check_against_limits(const Order& order, const KeyHolder& holder) {
   return {};
 }
 
-ApiResult<std::shared_ptr<RoomShare>> take_room(const Order& order, std::shared_ptr<SharedRoom> room,
-                                                OwnerId owner) {
+ApiResult<std::shared_ptr<RoomShare>> take_room(const Order& order, const Front& front, OwnerId owner) {
   size_t total = 0;
   for (const Submission& choice : order.choices) {
     const size_t bytes = encoded_bytes(choice.request);
@@ -48,9 +47,9 @@ ApiResult<std::shared_ptr<RoomShare>> take_room(const Order& order, std::shared_
                     fmt::format("the request would take {} bytes to save, which is over the limit of {}",
                                 bytes, kMaxRequestBytes));
     }
-    total += kCopiesOfANewRequest * bytes + bytes_to_read(choice.request);
+    total += kCopiesOfANewRequest * bytes + bytes_to_read(choice.request, front.tokenizer);
   }
-  auto share = std::make_shared<RoomShare>(std::move(room), owner);
+  auto share = std::make_shared<RoomShare>(front.room, owner);
   if (!share->try_resize(total)) return tl::unexpected(no_room());
   return share;
 }
@@ -137,7 +136,7 @@ ApiResult<> ApiServer::submit(Shape shape, const Reading& reading, Order order) 
   // It was counted as one prompt on arrival, and now counts as all of its choices or as none.
   reading.caller->uncount_request();
   if (auto fits = check_against_limits(order, reading.caller->holder()); !fits) return fits;
-  const auto room = take_room(order, front_->room, reading.caller->owner());
+  const auto room = take_room(order, *front_, reading.caller->owner());
   if (!room) return tl::unexpected(room.error());
   std::vector<Reading> readings(order.choices.size(), reading);
   for (size_t i = 0; i < readings.size(); ++i) {
@@ -161,7 +160,9 @@ ApiResult<> ApiServer::submit(Shape shape, const Reading& reading, Order order) 
       readings[i].whole_choices = whole;
     }
   }
-  const auto line = readings.size() > 1 ? std::make_shared<ChoiceLine>() : nullptr;
+  const auto line = readings.size() > 1
+                        ? std::make_shared<ChoiceLine>(order.choices[0].streamed, order.choices[0].idempotent)
+                        : nullptr;
   for (size_t i = 0; i < readings.size(); ++i)
     readers_.submit(std::move(readings[i]), std::move(order.choices[i]), line);
   return {};

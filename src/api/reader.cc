@@ -22,9 +22,8 @@ constexpr uint32_t kTokensPerTurn = 1024;
 constexpr size_t kLargePieceBytes = 64 << 10;
 // A token's event, which is not worth counting. Larger pieces add up, since a request can have 100 readers.
 constexpr size_t kUncountedBytes = 1 << 10;
-// Generous guesses at the text.
-constexpr size_t kBytesPerToken = 16;
-constexpr size_t kBytesPerScoreWord = 48;
+// In `token_ids`.
+constexpr size_t kBytesPerId = 8;
 constexpr size_t kClosingEventsOfAResponse = 4;
 constexpr Micros kAskForRoomInterval = 50 * kMillisecond;
 // A snapshot is easily asked for again, so it waits for room only while its key's answers are moving.
@@ -47,11 +46,24 @@ bool is_sound(const Presentation& presentation) {
          (!presentation.turns || std::ranges::all_of(*presentation.turns, is_text));
 }
 
+// One token of a real vocabulary can have hundreds of bytes.
+size_t most_bytes_of(std::span<const Token> tokens, const Tokenizer& tokenizer) {
+  size_t bytes = tokens.size() * kBytesPerId;
+  for (const Token token : tokens) bytes += most_json_bytes(tokenizer.bytes_of(token));
+  return bytes;
+}
+
+// 0 if it is not echoed.
+size_t most_bytes_of_echo(const Generation& generation, const Tokenizer& tokenizer) {
+  return generation.extras && generation.extras->echo ? most_bytes_of(generation.prompt, tokenizer) : 0;
+}
+
 }  // namespace
 
-size_t bytes_to_read(const Request& request) {
+size_t bytes_to_read(const Request& request, const Tokenizer& tokenizer) {
   const Generation& generation = request.generation;
   return sizeof(ClientReader) + kUncountedBytes + 2 * encoded_bytes(request) +
+         most_bytes_of_echo(generation, tokenizer) +
          (generation.max_tokens + score_words_of(generation)) * sizeof(Token);
 }
 
@@ -130,7 +142,7 @@ void ClientReader::on_opened(Opened opened, Micros now) {
   if (reading_.form == Form::kSnapshot && opened.request.retention != kNever) {
     return fail({404, "stream_not_found", "it was made with `store` false, so it can only be resumed"});
   }
-  own_bytes_ = bytes_to_read(opened.request);
+  own_bytes_ = bytes_to_read(opened.request, front_.tokenizer);
   if (paid) room_.resize(own_bytes_);
   if (!room_.try_resize(own_bytes_)) {
     MOEHUB_PROBE("api.no_room_for_reader");
@@ -143,7 +155,8 @@ void ClientReader::on_opened(Opened opened, Micros now) {
   if (reading_.as_response) presentation->shape = Shape::kResponse;
   worded_as_response_ = presentation->shape == Shape::kResponse;
   request_ = std::move(opened.request);
-  shows_prompt_ = presentation->token_ids || (request_.generation.extras && request_.generation.extras->echo);
+  prompt_bytes_ = std::max(most_bytes_of_echo(request_.generation, front_.tokenizer),
+                           presentation->token_ids ? request_.generation.prompt.size() * kBytesPerId : 0);
   const AnswerLayout layout(request_.generation);
   if (layout.has_scores()) logprobs_ = std::make_unique<Logprobs>(front_.tokenizer, request_.generation);
   const Subject subject{reading_.id,     request_,         made_with_.name, *presentation,
@@ -197,6 +210,7 @@ bool ClientReader::take_tokens(const Delivered& delivered, Micros now) {
     front_.metrics.add_running(1);
   }
   tokens_.insert(tokens_.end(), delivered.tokens.begin(), delivered.tokens.end());
+  tokens_bytes_ += most_bytes_of(delivered.tokens, front_.tokenizer);
   finish_ = delivered.finish;
 
   size_t fresh =
@@ -272,9 +286,7 @@ ClientReader::Progress ClientReader::advance_unanswered(Micros now, std::string&
   if (opened() && reading_.form == Form::kEvents) return advance_events(now, scratch);
   if (error_) return reading_.take_snapshot ? hand_over(tl::unexpected(*error_)) : refuse_request(*error_);
   if (reading_.form == Form::kSnapshot && opened() && tokens_.size() >= saved_at_opening_) {
-    if (!reading_.take_snapshot) return word_and_send(bytes_of_whole(), now, scratch);
-    // A follow-up's prompt decides its id, so it must stay as released versions made it.
-    return hand_over(EarlierStream{request_, answer(Held::kLeftOut).text, finish_ != Finish::kNone});
+    return word_and_send(reading_.take_snapshot ? tokens_bytes_ : bytes_of_whole(), now, scratch);
   }
   if (!ended_) return Progress::kWaiting;
   if (reading_.on_erased) {
@@ -313,7 +325,7 @@ ClientReader::Progress ClientReader::advance_events(Micros now, std::string& scr
   }
   if (ended_) {
     const size_t end_bytes =
-        worded_as_response_ ? kClosingEventsOfAResponse * bytes_of_whole() : tokens_.size() * kBytesPerToken;
+        worded_as_response_ ? kClosingEventsOfAResponse * bytes_of_whole() : tokens_bytes_;
     // A large end has a turn of its own.
     due_.end = end_bytes <= kLargePieceBytes || worded_ == tokens_.size();
     if (due_.end) bytes += end_bytes;
@@ -322,9 +334,8 @@ ClientReader::Progress ClientReader::advance_events(Micros now, std::string& scr
 }
 
 size_t ClientReader::bytes_of_whole() const {
-  const size_t tokens = tokens_.size() + (shows_prompt_ ? request_.generation.prompt.size() : 0);
-  return request_.presentation.size() + tokens * kBytesPerToken +
-         (logprobs_ ? logprobs_->words() * kBytesPerScoreWord : 0);
+  return request_.presentation.size() + prompt_bytes_ + tokens_bytes_ +
+         (logprobs_ ? logprobs_->most_bytes() : 0);
 }
 
 // A response's first two events repeat its instructions, and a completion's first token brings its echo.
@@ -333,9 +344,7 @@ size_t ClientReader::bytes_of_start() const {
   if (worded_as_response_) return began_ ? 0 : 2 * request_.presentation.size();
   const Generation& generation = request_.generation;
   if (due_.tokens == 0 || !generation.extras || !generation.extras->echo) return 0;
-  const AnswerLayout layout(generation);
-  return generation.prompt.size() * kBytesPerToken +
-         layout.words_before(layout.prompt_length()) * kBytesPerScoreWord;
+  return prompt_bytes_ + (logprobs_ ? logprobs_->most_prompt_bytes() : 0);
 }
 
 ClientReader::Progress ClientReader::word_and_send(size_t bytes, Micros now, std::string& scratch) {
@@ -384,6 +393,12 @@ void ClientReader::come_back() {
 }
 
 void ClientReader::word(std::string& out) {
+  if (reading_.take_snapshot) {
+    // A follow-up's prompt decides its id, so it must stay as released versions made it.
+    out = answer(Held::kLeftOut).text;
+    due_.end = finish_ != Finish::kNone;  // as of this text
+    return;
+  }
   if (reading_.form != Form::kEvents) {
     if (is_failure(finish_)) front_.metrics.count_error(std::string(name_of(finish_)));
     out = wording_->whole(answer());
@@ -391,9 +406,12 @@ void ClientReader::word(std::string& out) {
   }
   if (!began_) wording_->append_opening(out);
   const size_t turn_end = std::min<size_t>(due_.tokens, worded_ + kTokensPerTurn);
-  for (; worded_ < turn_end && out.size() < kBytesPerTurn; ++worded_) {
+  for (size_t skipped = 0; worded_ < turn_end && skipped + out.size() < kBytesPerTurn; ++worded_) {
     const TextPiece piece = text_->push(tokens_[worded_]);
-    if (worded_ < reading_.cursor.token) continue;
+    if (worded_ < reading_.cursor.token) {
+      skipped += piece.text.size();
+      continue;
+    }
     wording_->append_token(worded_, tokens_[worded_], piece, out);
     finish_sent_ = piece.finish != Finish::kNone;
   }
@@ -402,6 +420,7 @@ void ClientReader::word(std::string& out) {
 }
 
 ClientReader::Progress ClientReader::send(std::string& text, Micros now) {
+  if (reading_.take_snapshot) return hand_over(EarlierStream{request_, std::move(text), due_.end});
   if (reading_.form != Form::kEvents) return respond(std::move(text));
   const bool first = !std::exchange(began_, true);
   if (first) reading_.exchange->begin_events({{"X-Stream-Id", reading_.id.to_string()}});
@@ -438,7 +457,8 @@ void ClientReader::append_end(std::string& out) {
   }
   if (!error_) return wording_->append_closing(answer(), finish_sent_, out);
   front_.metrics.count_error(error_->code);
-  wording_->append_error(*error_, answer(), out);
+  // Only a saved ending shows the text.
+  wording_->append_error(*error_, ended_ ? answer() : AnswerSoFar{.tokens = tokens_, .finish = finish_}, out);
 }
 
 void ClientReader::send_comment_if_quiet_since(Micros since, Micros now) {

@@ -49,7 +49,7 @@ struct Reading {
 };
 
 // Roughly the most that a reader of this request holds, apart from a large piece of its answer.
-size_t bytes_to_read(const Request& request);
+size_t bytes_to_read(const Request& request, const Tokenizer& tokenizer);
 
 // One client's progress through one stream. It keeps the tokens, and words them only as fast as the client
 // takes them. A large piece, such as a whole answer, first waits for room and is then worded off the lane.
@@ -136,7 +136,9 @@ class ClientReader {
   std::unique_ptr<Wording> wording_;
   std::optional<AnswerText> text_;
   bool worded_as_response_ = false;
-  bool shows_prompt_ = false;
+  // The most that the prompt, if it is shown, and the tokens take in an answer, without their logprobs.
+  size_t prompt_bytes_ = 0;
+  size_t tokens_bytes_ = 0;
 
   std::vector<Token> tokens_;
   Pacer pacer_;

@@ -27,6 +27,11 @@ ApiError resumable_error(std::string code, std::string message) {
   return {.status = 503, .code = std::move(code), .message = std::move(message), .resumable = true};
 }
 
+ApiError no_word_of_stream(bool interrupted) {
+  return resumable_error(interrupted ? "unavailable" : "stalled",
+                         "no majority of coordinators says in time that this stream is still kept");
+}
+
 // Before the acknowledgement, a request that we give up on may or may not have been saved.
 ApiError interruption(ClientReader& reader, const std::string& cause) {
   if (reader.opened())
@@ -44,6 +49,7 @@ ApiError error_of(const Refused& refused, ClientReader& reader) {
     case Refusal::kWrongModel:
       return {409, "wrong_model", refused.message};
     case Refusal::kOverloaded:
+      if (refused.never_fits) return {400, "context_length_exceeded", refused.message, "max_tokens"};
       error.status = 429;
       error.code = "overloaded";
       [[fallthrough]];
@@ -92,7 +98,7 @@ void Readers::note_freeze() {
   if (frozen < kShortestFreeze) return;
   for (auto& [id, entry] : entries_) {
     entry->held_up += frozen;
-    refuse_if_stale(id, *entry);
+    if (!refuse_if_stale(id, *entry)) doubt_after_freeze(id, *entry, frozen);
   }
 }
 
@@ -121,26 +127,7 @@ void Readers::submit(Reading reading, Submission submission, std::shared_ptr<Cho
   entry.line = std::move(line);
   entry.line->add(id);
   entry.choice = std::make_unique<Submission>(std::move(submission));
-  ask_for_choice(id);
-}
-
-void Readers::ask_for_choice(std::optional<ReaderId> id) {
-  if (!id) return;
-  update(*id, [&](Entry& entry) {
-    if (!entry.choice) return;
-    entry.steps_when_asked = entry.line->on_asked();
-    send_submission(*id, entry, *entry.choice);
-  });
-}
-
-// An answer begins only once all its choices have. Until then only those can tell the client of an error.
-void Readers::fail_unopened_choices(const Entry& failed, const ApiError& error) {
-  if (!failed.line || failed.choice) return;
-  for (const ReaderId id : failed.line->all()) {
-    update(id, [&](Entry& entry) {
-      if (entry.choice) entry.reader.fail(error);
-    });
-  }
+  ask_for_choice(id, /*again=*/false);
 }
 
 void Readers::send_submission(ReaderId id, Entry& entry, Submission submission) {
@@ -153,6 +140,10 @@ void Readers::send_submission(ReaderId id, Entry& entry, Submission submission) 
   Submit submit{id,       submission.id,      std::move(submission.request), submission.idempotent,
                 snapshot, {submission.digest}};
   submit.idempotent |= entry.may_be_saved;
+  if (entry.is_asked_again && entry.line->streamed()) {
+    submit.queued_for = clock_.now() - entry.reader.reading().submitted_at;
+    submit.may_displace_mirrors = entry.line->is_alone();
+  }
   if (submit.request.background && !submit.idempotent) entry.unconfirmed = std::make_unique<Submit>(submit);
   relay_.begin(std::move(submit), std::move(submission.unmarked));
 }
@@ -185,10 +176,11 @@ void Readers::erase(Reading reading, OwnerId owner, bool all) {
   if (!refuse_if_stale(id, entry)) relay_.begin(Erase{id, entry.reader.reading().id, owner, all});
 }
 
-void Readers::respond(Reading reading, const HttpResponse& response) {
+void Readers::respond(Reading reading, const HttpResponse& response, Micros created_wall) {
   if (response.body.size() <= kBytesThatASocketTakes) return reading.exchange->respond(response);
   Entry& entry = add(std::move(reading)).second;
   entry.attached = false;
+  entry.created_wall = created_wall;
   entry.reader.give(response);
 }
 
@@ -201,6 +193,7 @@ std::vector<GroupId> Readers::groups() const {
 void Readers::fail_all(const std::string& message) {
   for (auto& [id, entry] : entries_) {
     fail(*entry, interruption(entry->reader, message));
+    if (entry->doubted_at != kNever) cut_off(id, *entry, interruption(entry->reader, message));
     make_due(id, *entry);
   }
 }
@@ -208,6 +201,8 @@ void Readers::fail_all(const std::string& message) {
 void Readers::on_message(const Envelope& envelope) {
   if (envelope.kind != Delivered::kKind) note_freeze();
   relay_.on_message(envelope);
+  if (envelope.kind == GroupTable::kKind) note_cluster(relay_.table());
+  envelope.handle<NewsForGateway>([&](const NewsForGateway& news) { note_cluster(news.table); });
   envelope.handle<FoundErased>([&](const FoundErased& found) {
     const std::set<StreamId> erased = erasure_watch_.on_answer(found);
     if (erased.empty() && !any_paused_) return;
@@ -218,6 +213,7 @@ void Readers::on_message(const Envelope& envelope) {
         // On a busy lane this word may be too old by the next sweep.
         entry->pause.reset();
       }
+      settle_doubt(id, *entry, clock_.now());
     }
   });
 }
@@ -226,14 +222,6 @@ void Readers::on_link_down(Address peer) {
   note_freeze();
   outbox_.on_link_down(peer);
   relay_.on_link_down(peer);
-}
-
-template <typename Change>
-void Readers::update(ReaderId id, Change&& change) {
-  const auto found = entries_.find(id);
-  if (found == entries_.end()) return;
-  make_due(id, *found->second);
-  std::forward<Change>(change)(*found->second);
 }
 
 void Readers::make_due(ReaderId id, Entry& entry) {
@@ -257,12 +245,13 @@ void Readers::on_opened(Opened opened) {
     entry.may_be_saved = true;
     entry.may_go_stale = false;
     entry.vouched_at = awake_at_;
-    entry.choice.reset();
+    const bool was_awaited = std::exchange(entry.choice, nullptr) != nullptr;
+    entry.created_wall = opened.request.created_wall;
     const bool has_begun = opened.saved_tokens > 0 || opened.ended;
     // A retry with an Idempotency-Key reads a stream as a resume does.
     entry.resumes |= has_begun && entry.reader.reading().slot && !entry.reader.answered();
     entry.reader.on_opened(std::move(opened), clock_.now());
-    if (entry.line) ask_for_choice(entry.line->on_opened());
+    if (was_awaited) ask_for_choice(entry.line->on_opened());
   });
 }
 
@@ -280,7 +269,7 @@ void Readers::on_ended(const Ended& ended) {
     entry.vouched_at = awake_at_;
     Reading& reading = entry.reader.reading();
     if (entry.line && is_complete(ended.finish)) ask_for_choice(entry.line->on_ended());
-    if (!is_complete(ended.finish)) fail_unopened_choices(entry, error_of(ended.finish, reading.id));
+    if (!is_complete(ended.finish)) refuse_list(entry, error_of(ended.finish, reading.id));
     if (reading.whole_choices && reading.whole_choices->unfinished == 1) {
       for (const ReaderId id : entry.line->all()) update(id, [](Entry&) {});
     }
@@ -301,19 +290,15 @@ void Readers::on_refused(const Refused& refused) {
       entry.unconfirmed->idempotent = true;
       return relay_.begin(*entry.unconfirmed);
     }
-    // A choice that left a silent coordinator for a full one has an unknown outcome.
-    const bool may_lack_room = refused.why == Refusal::kOverloaded || refused.why == Refusal::kOutcomeUnknown;
     entry.may_be_saved |= refused.why == Refusal::kOutcomeUnknown;
-    // A streamed answer begins only once all its choices have, so waiting would leave its client in silence.
-    if (entry.choice && !entry.choice->streamed && may_lack_room) {
-      const ChoiceLine::Next next = entry.line->on_overloaded(refused.reader, entry.steps_when_asked);
-      if (next == ChoiceLine::Next::kAskAgain) ask_for_choice(refused.reader);
-      if (next != ChoiceLine::Next::kGiveUp) return;
-    }
+    if (entry.choice && waits_in_line(entry, refused)) return;
     entry.attached = entry.may_go_stale = false;
     entry.interrupted = entry.may_be_saved && refused.why != Refusal::kNotFound &&
                         refused.why != Refusal::kWrongModel && !entry.unconfirmed;
-    fail_unopened_choices(entry, error_of(refused, entry.reader));
+    if (refuse_list(entry, error_of(refused, entry.reader))) return;
+    const bool found_no_place = refused.why == Refusal::kOverloaded || refused.why == Refusal::kUnavailable;
+    if (found_no_place && !entry.may_be_saved && entry.reader.reading().submitted_at != 0)
+      entry.reader.reading().caller->uncount_request();
     if (refused.why == Refusal::kNotFound && entry.reader.opened())
       return cut_off(refused.reader, entry, unknown_stream());
     fail(entry, error_of(refused, entry.reader));
@@ -369,6 +354,7 @@ void Readers::advance(ReaderId id, Entry& entry, Micros now) {
   using Progress = ClientReader::Progress;
   entry.due = false;
   ClientReader& reader = entry.reader;
+  if (entry.doubted_at != kNever && reader.opened() && !reader.reading().exchange->closed()) return;
   const Progress progress = reader.advance(now, scratch_);
   if (progress == Progress::kMoreToWrite) make_due(id, entry);
   if (progress == Progress::kHolding) set_alarm(id, entry);
@@ -379,6 +365,7 @@ void Readers::advance(ReaderId id, Entry& entry, Micros now) {
               .finish = [this, id] { update(id, [](Entry& back) { back.reader.come_back(); }); }});
   }
   if (progress != Progress::kDone) return;
+  entry.doubted_at = kNever;
   Reading& reading = reader.reading();
   const bool polled = std::exchange(entry.polls, false) && reader.needs_a_reader();
   // Also before it has heard of the stream, which has counted it as a reader all the same.
@@ -449,7 +436,7 @@ void Readers::sweep(Micros now) {
   const Micros period = std::min(keep_alive / 10, kLongestSweepPeriod);
   next_sweep_ = now + period;
   front_.keyring->refresh();
-  std::set<StreamId> held;
+  std::map<StreamId, HeldStream> held;
   any_paused_ = false;
   for (auto& [id, entry] : entries_) {
     ClientReader& reader = entry->reader;
@@ -463,11 +450,15 @@ void Readers::sweep(Micros now) {
     } else if (entry->keeps_slot && std::exchange(entry->interrupted, false)) {
       watch_for_end(id, *entry);
     }
-    if (shows_a_stream(reader.reading()) &&
-        (!entry->attached || entry->pause || reader.reading().exchange->backed_up())) {
-      held.insert(reader.reading().id);
+    settle_doubt(id, *entry, now);
+    if (shows_a_stream(reader.reading()) && (!entry->attached || entry->doubted_at != kNever ||
+                                             entry->pause || reader.reading().exchange->backed_up())) {
+      // Only a reader that was opened is known to be the owner's.
+      const HeldStream stream{reader.reading().id, reader.reading().caller->owner(), entry->created_wall};
+      HeldStream& asked = held.try_emplace(stream.id, stream).first->second;
+      if (stream.created_wall != kNever) asked = stream;
       pause_unless_kept(id, *entry, now);
-      any_paused_ |= entry->pause != nullptr;
+      any_paused_ |= entry->pause != nullptr || entry->doubted_at != kNever;
     }
     if (!reader.reading().caller->revoked()) continue;
     cut_off(id, *entry,
@@ -477,10 +468,33 @@ void Readers::sweep(Micros now) {
              .resumable = true});
   }
   erasure_watch_.ask_about(held, relay_.table(), now);
+  look_after_lists();
 }
 
 bool Readers::is_vouched_for(Entry& entry, Micros now) const {
   return now - std::max(entry.vouched_at, erasure_watch_.kept_at(entry.reader.reading().id)) <= kLease;
+}
+
+// What it is given next may have lain in a link since before an erasure.
+void Readers::doubt_after_freeze(ReaderId id, Entry& entry, Micros frozen) {
+  if (frozen <= kLease || !shows_a_stream(entry.reader.reading())) return;
+  if (frozen > front_.options.listen.limits.retention + kLongestHoldUp)
+    return cut_off(id, entry,
+                   interruption(entry.reader, "this node was frozen for longer than an erasure is kept"));
+  if (entry.reader.answered() || entry.is_cut_off) return;
+  MOEHUB_PROBE("api.reader_doubted_after_freeze");
+  entry.doubted_at = std::min(entry.doubted_at, awake_at_);
+}
+
+void Readers::settle_doubt(ReaderId id, Entry& entry, Micros now) {
+  if (entry.doubted_at == kNever) return;
+  if (now - erasure_watch_.kept_at(entry.reader.reading().id) <= kLease) {
+    entry.doubted_at = kNever;
+    return make_due(id, entry);
+  }
+  const Micros patience = entry.interrupted ? kLease : front_.options.listen.limits.stall_timeout;
+  if (entry.reader.opened() && now - entry.doubted_at >= patience)
+    cut_off(id, entry, no_word_of_stream(entry.interrupted));
 }
 
 void Readers::pause_unless_kept(ReaderId id, Entry& entry, Micros now) {
@@ -488,10 +502,7 @@ void Readers::pause_unless_kept(ReaderId id, Entry& entry, Micros now) {
   if (entry.is_cut_off || is_vouched_for(entry, now)) return entry.pause.reset();
   if (entry.pause) {
     if (!entry.interrupted && now - entry.paused_at < front_.options.listen.limits.stall_timeout) return;
-    return cut_off(
-        id, entry,
-        resumable_error(entry.interrupted ? "unavailable" : "stalled",
-                        "no majority of coordinators says in time that this stream is still kept"));
+    return cut_off(id, entry, no_word_of_stream(entry.interrupted));
   }
   // A client that has had every token is waiting only for an error.
   if (!entry.has_ending && !reading.exchange->backed_up()) return;
@@ -503,6 +514,7 @@ void Readers::pause_unless_kept(ReaderId id, Entry& entry, Micros now) {
 void Readers::cut_off(ReaderId id, Entry& entry, ApiError error) {
   entry.reader.cut_off(std::move(error));
   entry.is_cut_off = true;
+  entry.doubted_at = kNever;
   entry.pause.reset();
   make_due(id, entry);
 }

@@ -37,7 +37,8 @@ class Readers final : public Actor, private RelayListener {
   // That stream, or with `all` every stream of the owner in its group.
   void erase(Reading reading, OwnerId owner, bool all);
   // For an answer that may be large, and that the client can simply ask for again.
-  void respond(Reading reading, const HttpResponse& response);
+  // `created_wall` is that of the stream that it shows, if any.
+  void respond(Reading reading, const HttpResponse& response, Micros created_wall = kNever);
   std::vector<GroupId> groups() const;
   // Tells every client to resume elsewhere.
   void fail_all(const std::string& message);
@@ -70,11 +71,14 @@ class Readers final : public Actor, private RelayListener {
     std::shared_ptr<ChoiceLine> line;
     std::unique_ptr<Submission> choice;
     uint32_t steps_when_asked = 0;
+    bool is_asked_again = false;
     // Its order is for an id that can be used again, and has not been carried out.
     bool may_go_stale = false;
     Micros held_up = 0;  // by this node, whether frozen or busy: either makes an order as old
     // When a coordinator last gave it some of the stream. Longer ago, sending more takes a majority's word.
     Micros vouched_at = 0;
+    Micros created_wall = kNever;  // of its stream, once that is known
+    Micros doubted_at = kNever;    // after a freeze, nothing is worded until a majority says that it is kept
     bool has_ending = false;
     std::shared_ptr<void> pause;
     Micros paused_at = kNever;
@@ -85,11 +89,21 @@ class Readers final : public Actor, private RelayListener {
 
   std::pair<ReaderId, Entry&> add(Reading&& reading);
   void send_submission(ReaderId id, Entry& entry, Submission submission);
-  void ask_for_choice(std::optional<ReaderId> id);
-  void fail_unopened_choices(const Entry& failed, const ApiError& error);
+  // These are in readers_lists.cc.
+  void ask_for_choice(std::optional<ReaderId> id, bool again = true);
+  bool waits_in_line(Entry& entry, const Refused& refused);
+  void look_after_lists();
+  void note_cluster(const GroupTable& table);
+  ApiError refusal_of_list(const ChoiceLine& line, ApiError error) const;
+  bool refuse_list(const Entry& failed, const ApiError& error);
   // Calls `change` on the reader if it is still here, and has it advanced in the next poll.
   template <typename Change>
-  void update(ReaderId id, Change&& change);
+  void update(ReaderId id, Change&& change) {
+    const auto found = entries_.find(id);
+    if (found == entries_.end()) return;
+    make_due(id, *found->second);
+    std::forward<Change>(change)(*found->second);
+  }
   void on_moved(ReaderId reader, const StreamId& id) override;
   void on_opened(Opened opened) override;
   void on_delivered(const Delivered& delivered) override;
@@ -106,6 +120,8 @@ class Readers final : public Actor, private RelayListener {
   void ring_alarms(Micros now);
   void sweep(Micros now);
   bool is_vouched_for(Entry& entry, Micros now) const;
+  void doubt_after_freeze(ReaderId id, Entry& entry, Micros frozen);
+  void settle_doubt(ReaderId id, Entry& entry, Micros now);
   void pause_unless_kept(ReaderId id, Entry& entry, Micros now);
   void cut_off(ReaderId id, Entry& entry, ApiError error);
   void note_freeze();
@@ -129,6 +145,9 @@ class Readers final : public Actor, private RelayListener {
   std::vector<ReaderId> due_;
   std::vector<ReaderId> advancing_;
   std::map<StreamId, ReaderId> polled_;
+  // As last heard, which in a lone group is only while a streamed list waits.
+  uint32_t streams_in_cluster_ = UINT32_MAX;
+  bool all_nodes_up_ = false;
   size_t keeping_slots_ = 0;
   bool answers_open_ = false;
   Micros next_sweep_ = 0;

@@ -38,6 +38,7 @@ std::optional<ShortHashes> Revocations::take_news() {
 
 void RevocationExchange::on_message(const Envelope& envelope) {
   const NodeId from = envelope.from.node();
+  if (from == transport_.self().node()) return;
   if (envelope.kind == RollCall::kKind || envelope.kind == AskForNews::kKind) return tell(from);
   envelope.handle<Gossip>([&](const Gossip& gossip) {
     if (gossip.wants_answer) tell(from);

@@ -100,13 +100,15 @@ ApiResult<> ApiServer::get_input_items(Call& call) {
                              exchange = call.exchange](ApiResult<EarlierStream> saved) {
       if (!saved) return front_->send_error(*exchange, saved.error());
       const size_t bytes = encoded_bytes(saved->request);
+      const Micros created_wall = saved->request.created_wall;
       offload(
           exchange, caller->owner(), bytes,
           [page, id, front = front_, request = std::move(saved->request)] {
             return list_input_items(id, request, page, front->tokenizer);
           },
-          [this, id, exchange, caller](std::string body) {
-            readers_.respond({.id = id, .exchange = exchange, .caller = caller}, {.body = std::move(body)});
+          [this, id, exchange, caller, created_wall](std::string body) {
+            readers_.respond({.id = id, .exchange = exchange, .caller = caller}, {.body = std::move(body)},
+                             created_wall);
           });
     };
     readers_.attach(std::move(reading));

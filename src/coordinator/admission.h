@@ -38,6 +38,12 @@ class Admission {
   // Streams already running stay, whatever the new limit.
   void set_max_running(uint32_t streams) { max_running_ = streams; }
   bool has_room(OwnerId owner) const;
+  // For a request that has found no room.
+  enum class Limit : uint8_t { kStreams, kPrompts, kCaches };
+  Limit limit_reached() const {
+    if (running_ >= max_running_) return Limit::kStreams;
+    return prompt_positions_ > max_prompt_positions_ ? Limit::kPrompts : Limit::kCaches;
+  }
   bool runs_less_than_its_share(OwnerId owner) const;
   bool runs_nothing(OwnerId owner) const {
     return !owners_.contains(owner) || owners_.at(owner).running == 0;

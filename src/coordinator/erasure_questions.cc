@@ -10,9 +10,10 @@ namespace {
 std::optional<FoundErased> answer_to(const AskWhichErased& question, const Replica& replica, NodeId self) {
   if (replica.health().catching_up) return std::nullopt;
   FoundErased answer{.asked_at = question.asked_at, .speaker = self};
-  for (const StreamId& id : question.ids) {
-    if (replica.is_erased_on_disk(id)) answer.ids.push_back(id);
-    if (!replica.is_erased(id)) answer.kept.push_back(id);
+  for (const auto& [id, owner, created_wall] : question.streams) {
+    const Erased erased = replica.how_far_erased(id, owner, created_wall);
+    if (erased == Erased::kOnDisk) answer.ids.push_back(id);
+    if (erased == Erased::kNo) answer.kept.push_back(id);
   }
   return answer;
 }

@@ -18,6 +18,15 @@ constexpr Micros kLongestRetryAfter = 10 * kSecond;
 // Each goes whole to every peer, whose link breaks at four times this.
 constexpr size_t kMostBytesBeingSaved = 8 << 20;
 
+const char* message_of(Admission::Limit limit) {
+  if (limit == Admission::Limit::kStreams)
+    return "this coordinator is serving as many streams as `max_running_streams` and `kept_tokens_per_s` "
+           "allow";
+  if (limit == Admission::Limit::kPrompts)
+    return "this coordinator has as many prompts under way as its workers can take within `stall_timeout_s`";
+  return "the workers' cache memory is full";
+}
+
 }  // namespace
 
 Intake::Intake(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
@@ -50,6 +59,7 @@ void Intake::on_submit(Address from, Submit& submit) {
   reader.sent_wall = submit.sent_wall;
   reader.idempotent = submit.idempotent;
   reader.up_to_date = submit.up_to_date && submit.idempotent;
+  reader.may_displace_mirrors = submit.may_displace_mirrors;
   reader.unsaved = std::move(submit.request);
   if (const Micros queued = std::min(submit.queued_for, options_.settings.queue_timeout - kShortestWait);
       queued > 0)
@@ -95,7 +105,7 @@ void Intake::on_room_found(const RoomFound& found) {
     MOEHUB_PROBE("admission.too_large_for_caches");
     readers_.refuse(*reader, Refusal::kOverloaded,
                     "the prompt and max_tokens need more cache memory than the workers have; ask for less",
-                    kLongestRetryAfter / kSecond);
+                    kLongestRetryAfter / kSecond, /*never_fits=*/true);
   }
 }
 
@@ -249,7 +259,9 @@ void Intake::turn_away(Reader& reader) {
     MOEHUB_PROBE("admission.overloaded");
     // Each retry is read and tokenized again, and one sooner than the queue moves would only be refused.
     const Micros retry_after = std::clamp(admission_.longest_wait(clock_.now()), kSecond, kLongestRetryAfter);
-    readers_.refuse(reader, Refusal::kOverloaded, "this coordinator is serving as many streams as it can",
+    const bool was_let_in = reader.stage == Reader::Stage::kFindingRoom;
+    readers_.refuse(reader, Refusal::kOverloaded,
+                    message_of(was_let_in ? Admission::Limit::kCaches : admission_.limit_reached()),
                     retry_after / kSecond);
   } else {
     MOEHUB_PROBE("admission.not_serving");

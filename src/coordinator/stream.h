@@ -58,6 +58,7 @@ struct Reader {
   bool joined_late = false;  // after the look-up began, so "no such stream" may be older than this reader
   bool unchecked = false;    // for the same reason, the stream may have been erased before it came
   Micros first_queued_at = kNever;
+  bool may_displace_mirrors = false;
   bool looked_for_twin = false;
   bool left_queue_for_twin = false;
   std::optional<Request> unsaved;  // until admitted

@@ -295,11 +295,13 @@ void StreamReaders::time_out(Reader& reader, bool drain_over) {
                      condition_.can_drive ? "" : ": ", condition_.can_drive ? "" : condition_.health.reason));
 }
 
-void StreamReaders::refuse(Reader& reader, Refusal why, std::string message, uint32_t retry_after_s) {
+void StreamReaders::refuse(Reader& reader, Refusal why, std::string message, uint32_t retry_after_s,
+                           bool never_fits) {
   // Its request is saved, but it has not been told.
   if (reader.submits && reader.owed && !reader.told_opened && why != Refusal::kNotFound)
     why = Refusal::kOutcomeUnknown;
-  transport_.send(reader.key.lane, Refused{reader.key.reader, why, std::move(message), retry_after_s});
+  transport_.send(reader.key.lane,
+                  Refused{reader.key.reader, why, std::move(message), retry_after_s, never_fits});
   remove(reader);
 }
 

@@ -25,7 +25,8 @@ class StreamReaders {
   bool empty() const { return readers_.empty(); }
   // Watches its stream, and welcomes it once that is opened.
   void join(Reader& reader);
-  void refuse(Reader& reader, Refusal why, std::string message, uint32_t retry_after_s = 1);
+  void refuse(Reader& reader, Refusal why, std::string message, uint32_t retry_after_s = 1,
+              bool never_fits = false);
   // True if it was, and then any reader with that key is gone.
   bool send_back_if_late(ReaderKey key, const StreamId& id, std::optional<Micros> sent_wall);
   void send_back(ReaderKey key);

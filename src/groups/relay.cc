@@ -294,6 +294,7 @@ void Relay::on_refused(Trip& trip, Refused refused) {
   trip.in_doubt |= refused.why == Refusal::kOutcomeUnknown;
   const bool failed = refused.why == Refusal::kUnavailable || refused.why == Refusal::kOutcomeUnknown;
   const bool overloaded = refused.why == Refusal::kOverloaded;
+  trip.may_fit |= !refused.never_fits;
   if (overloaded) count_time_queued(trip);
   const bool room_may_be_near = overloaded && chooser_.table().gateway &&
                                 clock_.now() - trip.progress_at < kPromptRefusal &&
@@ -339,6 +340,7 @@ bool Relay::move_to_another_group(Trip& trip) {
 void Relay::give_up(Trip& trip, Refused refused) {
   const bool says_unsaved = refused.why == Refusal::kUnavailable || refused.why == Refusal::kOverloaded;
   if (says_unsaved && trip.in_doubt && (trip.submit || trip.cancels)) refused.why = Refusal::kOutcomeUnknown;
+  refused.never_fits &= !trip.may_fit && !trip.in_doubt;
   refused.reader = trip.reader;
   trips_.erase(refused.reader);
   listener_.on_refused(refused);

@@ -68,6 +68,7 @@ class Relay final : public Actor {
     bool held = false;  // until `control` shows that it can be reached
     bool opened = false;
     bool in_doubt = false;    // an earlier attempt may have saved the request or the cancel
+    bool may_fit = false;     // somewhere that has refused it
     bool flowing = false;     // `control` has sent a new token
     bool moved = false;       // since the last new token
     bool went_round = false;  // likewise

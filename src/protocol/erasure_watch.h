@@ -9,9 +9,16 @@
 
 namespace moehub {
 
+// The stream may have expired, so that the coordinators no longer know whose it was.
+struct HeldStream {
+  StreamId id;
+  OwnerId owner = 0;
+  Micros created_wall = kNever;  // if it is known
+};
+
 struct AskWhichErased {
   static constexpr MessageKind kKind = 0x0430;
-  std::vector<StreamId> ids;
+  std::vector<HeldStream> streams;
   Micros asked_at = 0;
   bool pass_on = false;  // to the receiver's peers, which the lane may be unable to reach
 };

@@ -90,7 +90,7 @@ struct StillHere {
   bool serving = true;
 };
 
-// From a gateway, which takes no part in gossip.
+// From a gateway, which takes no part in gossip, or from a coordinator's own API lane.
 struct AskForNews {
   static constexpr MessageKind kKind = 0x0605;
 };

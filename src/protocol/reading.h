@@ -31,6 +31,8 @@ struct Submit {
   std::optional<uint64_t> boots_mark;
   bool only_copy = false;  // so a mark that is out of date can still be replaced, after TooLate
   Micros queued_for = 0;   // before it was sent back or refused, here or elsewhere
+  // Room for one copy of its cache will do, even a mirror's. For a choice whose siblings are all that runs.
+  bool may_displace_mirrors = false;
 };
 
 // Reads an existing stream, always from index 0, because a token's text depends on those before it.
@@ -137,6 +139,7 @@ struct Refused {
   Refusal why = Refusal::kUnavailable;
   std::string message;
   uint32_t retry_after_s = 1;
+  bool never_fits = false;  // with kOverloaded: not even into empty caches
 };
 
 // From an API lane to its own control lane, on each change. A drain waits for these answers, which may come

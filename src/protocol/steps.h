@@ -123,6 +123,7 @@ struct Reserve {
   uint32_t capacity = 0;
   uint64_t turn = 0;                  // as in FindRoom
   std::vector<PartId> earlier_spans;  // that this attempt has asked this runner for
+  bool may_displace_mirrors = false;  // as in FindRoom
 };
 
 enum class Room : uint8_t { kReserved, kLacking, kNever };

@@ -90,14 +90,14 @@ void Eraser::add(Job& job, const Erasure& erasure) {
 }
 
 // A request may have reached only a member that is out of reach, so one more erasure covers what was not
-// found.
+// found. It also reaches the readers that still have an expired stream's tokens.
 bool Eraser::begin_storing(Job& job) {
   job.storing = true;
   for (Share& share : job.shares) share.ask_at = 0;
   if (!job.id) {
     add(job, job.before_wall == 0 ? table_.notice_of_cut_off(job.owner, job.outcome.cut_off_wall)
                                   : Erasure{{}, job.owner, job.before_wall, Erasure::Cause::kOwnerErased});
-  } else if (job.erasures.empty()) {
+  } else if (job.outcome.streams == 0) {
     std::optional<Erasure> unseen = table_.erasure_for_unseen(
         *job.id, job.owner, job.denies ? Erasure::Cause::kDenied : Erasure::Cause::kErasedUnseen,
         job.last_expiry_wall);

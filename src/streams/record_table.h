@@ -67,6 +67,8 @@ class RecordTable {
   bool may_have_expired(const StreamId& id, Micros created_wall, Micros expires_wall) const;
   // A copy that has expired or been dropped is still in memory, and no other can be merged until it has left.
   bool is_leaving(const StreamId& id) const { return records_.contains(id) && !holds(id); }
+  // By the erasures that need no copy: of an id that was not found, or of all of an owner's.
+  Erased how_far_erased_unseen(const StreamId& id, OwnerId owner, Micros created_wall) const;
   // Whether it has an unexpired copy.
   bool holds(const StreamId& id) const;
   const KeyIndex& keys() const { return keys_; }

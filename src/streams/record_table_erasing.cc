@@ -79,6 +79,18 @@ bool RecordTable::has_saved_erasure_of(const StreamId& id) const {
   return item != nullptr && item->commit <= committer_.commits() && erasure_of(id);
 }
 
+Erased RecordTable::how_far_erased_unseen(const StreamId& id, OwnerId owner, Micros created_wall) const {
+  Erased erased = Erased::kNo;
+  for (const Erasure& like :
+       {Erasure{id, owner, 0, Cause::kErasedUnseen}, Erasure{{}, owner, 0, Cause::kOwnerErased}}) {
+    const Erasure* erasure = find_erasure(like);
+    if (erasure == nullptr || !erasure->is_about(created_wall)) continue;
+    if (erasures_.find(like)->commit <= committer_.commits()) return Erased::kOnDisk;
+    erased = Erased::kInMemory;
+  }
+  return erased;
+}
+
 bool RecordTable::is_gone(const StreamId& id, OwnerId owner) const {
   return erasure_of(id) || find_erasure({id, owner, 0, Cause::kErasedUnseen}) != nullptr;
 }

@@ -416,8 +416,9 @@ bool Replica::is_erased(const StreamId& id) const {
   return erasure && erasure->cause == Erasure::Cause::kErased;
 }
 
-bool Replica::is_erased_on_disk(const StreamId& id) const {
-  return is_erased(id) && parts_->table.has_saved_erasure_of(id);
+Erased Replica::how_far_erased(const StreamId& id, OwnerId owner, Micros created_wall) const {
+  if (is_erased(id)) return parts_->table.has_saved_erasure_of(id) ? Erased::kOnDisk : Erased::kInMemory;
+  return holds(id) ? Erased::kNo : parts_->table.how_far_erased_unseen(id, owner, created_wall);
 }
 
 bool Replica::is_gone(const StreamId& id, OwnerId owner) const { return parts_->table.is_gone(id, owner); }

@@ -70,6 +70,8 @@ enum class OpenFailure : uint8_t {
   kOutcomeUnknown,  // only from create(): the request may or may not be saved
 };
 
+enum class Erased : uint8_t { kNo, kInMemory, kOnDisk };
+
 struct EraseOutcome {
   bool saved = false;       // on a majority; otherwise any of it may or may not last
   uint64_t streams = 0;     // counting those that were erased before
@@ -149,7 +151,8 @@ class Replica : public Actor {
   bool holds(const StreamId& id) const;
   // By a user, as far as this member knows. Expiry does not count.
   bool is_erased(const StreamId& id) const;
-  bool is_erased_on_disk(const StreamId& id) const;
+  // Likewise for a stream that was read earlier, even if it had expired before it was erased.
+  Erased how_far_erased(const StreamId& id, OwnerId owner, Micros created_wall) const;
   // Whether a request of the owner with this id would get kNoSuchStream, or no answer.
   bool is_gone(const StreamId& id, OwnerId owner) const;
   // Empty unless `id` is opened.

@@ -217,10 +217,9 @@ def test_a_list_longer_than_the_queue_is_served(start_cluster):
     ]
 
 
-@pytest.mark.xfail(reason="a streamed answer needs room for all its choices at once", strict=True)
 def test_a_streamed_list_longer_than_the_queue_is_served(start_cluster):
     cluster = start_cluster(workers=2, coordinators=1, set=["max_running_streams=2", "max_queued_streams=2"])
-    assert cluster.coordinators[0].stream(completion(1, n=20)).status == 200
+    assert cluster.coordinators[0].stream(completion(1, n=20)).read().done
 
 
 @pytest.mark.xfail(reason="each node enforces a key's limits by itself", strict=True)

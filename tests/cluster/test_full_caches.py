@@ -35,3 +35,12 @@ def test_streamed_choices_past_the_cache_room_are_answered_within_the_stall_time
     readable, _, _ = select.select([connection.sock], [], [], 6)
     connection.close()
     assert readable
+
+
+def test_a_streamed_list_that_fits_only_without_mirrors_is_served_by_an_idle_cluster(start_cluster):
+    settings = ["spans=1", "planned_streams=40", "queue_timeout_s=1"]
+    node = start_cluster(workers=2, worker_memory="12MiB", rtt_ms=20, set=settings).coordinators[0]
+    response = node.stream(completion(1, max_tokens=30_000, n=18))
+    assert not response.read(1000).error
+    assert {chunk["choices"][0]["index"] for chunk in response.chunks} == set(range(18))
+    response.close()

@@ -2,23 +2,22 @@
 
 import time
 
-import pytest
-from harness import completion, moehub
+from harness import completion, moehub, wait_until
 
 
 def new_key(cluster, name, *options):
     return moehub("key", "add", "--file", cluster.dir / "keys.toml", name, *options).stdout.strip()
 
 
-@pytest.mark.xfail(reason="a streamed list's choices are charged and saved one by one", strict=True)
 def test_a_streamed_list_that_is_refused_is_not_charged(start_cluster):
-    settings = ["max_running_streams=2", "max_queued_streams=2"]
+    settings = ["max_running_streams=2", "max_queued_streams=2", "queue_timeout_s=1", "stall_timeout_s=3"]
     cluster = start_cluster("--keys", workers=2, coordinators=1, rtt_ms=20, set=settings)
     node = cluster.coordinators[0]
     key = new_key(cluster, "ann", "--requests-per-minute", 20)
     body = completion(1, max_tokens=1000, n=20)
-    codes = [node.stream(body, key=key).json()["error"]["code"] for _ in range(2)]
-    assert codes == ["overloaded", "overloaded"]
+    assert "max_running_streams" in node.stream(body, key=key).json()["error"]["message"]
+    wait_until(lambda: cluster.logs(lines=1000).count("erased stream=") >= 2, "its two streams to be erased")
+    assert "max_running_streams" in node.stream(body, key=key).json()["error"]["message"]
 
 
 def test_a_limited_keys_resumed_stream_computes_no_longer_than_anothers(start_cluster):

@@ -42,7 +42,7 @@ CachePtr CacheTable::open(const StreamId& id, PartId span, uint32_t capacity, St
   promises_.end(id, span);
   if (!has_room(bytes, copy)) {
     if (copy == Copy::kMirror && bytes <= holdings_.cache_capacity_bytes)
-      promises_.make(id, span, bytes, context_.clock.now());
+      promises_.make(id, span, bytes, context_.clock.now(), /*for_waiting_mirror=*/true);
     return nullptr;
   }
   holdings_.cache_leased_bytes += bytes;
@@ -61,7 +61,7 @@ CachePtr CacheTable::open(const StreamId& id, PartId span, uint32_t capacity, St
 }
 
 Room CacheTable::reserve(const Reserve& request, Micros now) {
-  const auto& [id, attempt, span, capacity, turn, earlier_spans] = request;
+  const auto& [id, attempt, span, capacity, turn, earlier_spans, may_displace_mirrors] = request;
   if (!context_.layout.is_span(span) || !holdings_.holds(span)) return Room::kLacking;
   // An earlier attempt at the same request.
   if (find(id, span) || promises_.has(id, span)) return Room::kReserved;
@@ -75,8 +75,10 @@ Room CacheTable::reserve(const Reserve& request, Micros now) {
     request_queue_.leave(place);
     return Room::kNever;
   }
-  const bool fits = has_room(bytes + promises_.bytes_beside(id, span) + request_queue_.kept_from(place, now),
-                             Copy::kMirror);
+  const uint64_t needed = bytes + promises_.bytes_beside(id, span) + request_queue_.kept_from(place, now);
+  const bool fits = may_displace_mirrors
+                        ? has_room(needed - promises_.bytes_for_waiting_mirrors(), Copy::kPrimary)
+                        : has_room(needed, Copy::kMirror);
   request_queue_.note_question(place, all_bytes, !fits, now);
   if (fits) promises_.make(id, span, bytes, now);
   return fits ? Room::kReserved : Room::kLacking;

@@ -22,9 +22,13 @@ class RoomPromises {
     return bytes_ - (own == promises_.end() ? 0 : own->second.bytes);
   }
 
-  void make(const StreamId& id, PartId span, uint64_t bytes, Micros now) {
-    bytes_ = bytes_beside(id, span) + bytes;
-    promises_[{id, span}] = {bytes, now};
+  uint64_t bytes_for_waiting_mirrors() const { return mirrors_bytes_; }
+
+  void make(const StreamId& id, PartId span, uint64_t bytes, Micros now, bool for_waiting_mirror = false) {
+    end(id, span);
+    bytes_ += bytes;
+    mirrors_bytes_ += for_waiting_mirror ? bytes : 0;
+    promises_[{id, span}] = {bytes, now, for_waiting_mirror};
   }
   void renew(const StreamId& id, Micros now) {
     for (auto it = promises_.lower_bound({id, 0}); it != promises_.end() && it->first.first == id; ++it)
@@ -32,7 +36,10 @@ class RoomPromises {
   }
 
   void end(const StreamId& id, PartId span) {
-    if (const auto promise = promises_.extract({id, span})) bytes_ -= promise.mapped().bytes;
+    const auto ended = promises_.extract({id, span});
+    if (!ended) return;
+    bytes_ -= ended.mapped().bytes;
+    mirrors_bytes_ -= ended.mapped().for_waiting_mirror ? ended.mapped().bytes : 0;
   }
   void end_all(const StreamId& id) {
     for (auto it = promises_.lower_bound({id, 0}); it != promises_.end() && it->first.first == id;)
@@ -49,10 +56,12 @@ class RoomPromises {
   struct Promise {
     uint64_t bytes = 0;
     Micros renewed_at = 0;
+    bool for_waiting_mirror = false;
   };
 
   std::map<std::pair<StreamId, PartId>, Promise> promises_;
   uint64_t bytes_ = 0;
+  uint64_t mirrors_bytes_ = 0;
 };
 
 }  // namespace moehub

@@ -62,11 +62,12 @@ void RoomFinder::advance(Search& search, Micros now) {
 // Asks the span's holders in turn. One that has fallen silent is no longer among them.
 RoomFinder::Outlook RoomFinder::advance_span(Search& search, PartId span) {
   const std::vector<Address> holders = routes_.best_holders(search.track, span);
+  const size_t copies = search.request.may_displace_mirrors ? 1 : kReservedCopies;
   size_t reserved = 0;
   size_t open = 0;
   size_t too_small = 0;
   for (const Address runner : holders) {
-    if (reserved + open == kReservedCopies) break;
+    if (reserved + open == copies) break;
     const auto question = std::ranges::find_if(
         search.questions, [&](const Question& it) { return it.runner == runner && it.span == span; });
     const std::optional<Room> answer = question == search.questions.end() ? std::nullopt : question->answer;
@@ -81,13 +82,18 @@ RoomFinder::Outlook RoomFinder::advance_span(Search& search, PartId span) {
   if (open > 0) return Outlook::kOpen;
   if (holders.empty()) return Outlook::kLacking;
   if (too_small == holders.size()) return Outlook::kNever;
-  return reserved >= std::min(kReservedCopies, holders.size() - too_small) ? Outlook::kReserved
-                                                                           : Outlook::kLacking;
+  return reserved >= std::min(copies, holders.size() - too_small) ? Outlook::kReserved : Outlook::kLacking;
 }
 
 void RoomFinder::ask(const Search& search, const Question& question) {
   const FindRoom& request = search.request;
-  Reserve message{request.id, search.attempt, question.span, request.capacity, request.turn};
+  Reserve message{request.id,
+                  search.attempt,
+                  question.span,
+                  request.capacity,
+                  request.turn,
+                  {},
+                  request.may_displace_mirrors};
   for (const Question& earlier : search.questions) {
     if (&earlier == &question) break;
     if (earlier.runner == question.runner && earlier.answer != Room::kNever)

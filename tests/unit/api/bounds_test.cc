@@ -101,6 +101,12 @@ TEST_F(ApiBounds, WordsLargePiecesOffTheLaneAndNothingElse) {
   finish_with(accept().reader, tokens_, Finish::kLength);
   EXPECT_EQ(answers_worded_away_, 2);
   EXPECT_EQ(whole->json()["usage"]["output_tokens"], kTokens);
+
+  const Submit earlier = last<Submit>();
+  ask({}, {{"previous_response_id", whole->json()["id"]}, {"max_output_tokens", 1}});
+  replay(earlier, tokens_, Finish::kLength);
+  EXPECT_EQ(answers_worded_away_, 3);
+  EXPECT_GT(last<Submit>().request.generation.prompt.size(), kTokens / 2);
 }
 
 TEST_F(ApiBounds, AnAnswerWaitsForItsKeysRoomButNotForEver) {
@@ -123,6 +129,45 @@ TEST_F(ApiBounds, AnAnswerWaitsForItsKeysRoomButNotForEver) {
   EXPECT_EQ(last_client->response.status, 429);
   EXPECT_EQ(last_client->json()["error"]["resumable"], true);
   EXPECT_EQ(last_client->header("X-Stream-Id"), last<Submit>().id.to_string());
+}
+
+TEST_F(ApiBounds, AnswersTakeRoomByTheLengthOfTheirTokens) {
+  const json vocabulary{{"a", 0}, {std::string(256, 'a'), 1}, {"b", 2}};
+  const json file{{"pre_tokenizer", {{"type", "ByteLevel"}, {"add_prefix_space", false}}},
+                  {"decoder", {{"type", "ByteLevel"}}},
+                  {"model", {{"type", "BPE"}, {"merges", json::array()}, {"vocab", vocabulary}}}};
+  tokenizer_ =
+      Tokenizer::from_checkpoint({{"tokenizer.json", file.dump()}}, find_preset("tiny").value()).value();
+  constexpr size_t kRoom = 8 << 20;
+  start({}, {.readers_bytes = kRoom});
+  const std::vector<Token> long_tokens(2000, 1);
+  const auto held_by_stalled_clients = [&](const json& body, const std::vector<Token>& words,
+                                           uint32_t length) {
+    std::vector<ClientPtr> clients;
+    control_.clear();
+    for (int i = 0; i < 40; ++i) clients.emplace_back(call("POST", "/v1/completions", body))->stalled = true;
+    for (const Submit& submit : control_.all<Submit>()) {
+      reply(Opened{submit.reader, submit.id, submit.request});
+      reply(Delivered{submit.reader, 0, words, Finish::kLength});
+      reply(Ended{submit.reader, Finish::kLength, length});
+    }
+    size_t bytes = 0;
+    for (const ClientPtr& client : clients) {
+      bytes += client->response.body.size();
+      client->gone = true;
+    }
+    network_.run_for(kSecond);
+    return bytes;
+  };
+  const auto within_its_share = testing::AllOf(testing::Gt(long_tokens.size() * 256), testing::Lt(kRoom / 2));
+  EXPECT_THAT(held_by_stalled_clients({{"prompt", "a"}, {"max_tokens", 2000}}, long_tokens, 2000),
+              within_its_share);
+  EXPECT_THAT(held_by_stalled_clients({{"prompt", long_tokens}, {"max_tokens", 1}, {"echo", true}}, {0}, 1),
+              within_its_share);
+  // Each of these entries has 21 long tokens.
+  EXPECT_THAT(held_by_stalled_clients({{"prompt", "a"}, {"max_tokens", 300}, {"logprobs", 20}},
+                                      std::vector<Token>(300 * 42, 1), 300),
+              testing::Lt(kRoom / 2));
 }
 
 TEST_F(ApiBounds, ManyShortChoicesThatNobodyTakesCountToo) {
@@ -164,7 +209,7 @@ TEST_F(ApiBounds, AnErasureDropsTheTokensThatAClientHasNotTaken) {
     if (ended) {
       finish_with(submit.reader, tokens_, Finish::kLength);
       network_.run_for(kSecond);
-      reply(FoundErased{last<AskWhichErased>().ids});
+      reply(FoundErased{{last<AskWhichErased>().streams.at(0).id}});
     } else {
       reply(Delivered{submit.reader, 0, tokens_});
       reply(Refused{submit.reader, Refusal::kNotFound});
@@ -201,6 +246,47 @@ TEST_F(ApiBounds, AReaderThatIsBehindWaitsForAMajorityThatAnswersLateOnlyUntilIt
     network_.run_for(kSecond);
     const json end = client->events().back();
     EXPECT_EQ(recovers ? end : end["code"], recovers ? "[DONE]" : "stalled");
+  }
+}
+
+TEST_F(ApiBounds, AReaderThatIsBehindGetsNoMoreAfterAFreezeThatCouldOutlastAnErasure) {
+  start({}, {.retention = 10 * kSecond});
+  const ClientPtr client = ask({});
+  const Submit submit = accept();
+  client->stalled = client->can_pause = true;
+  finish_with(submit.reader, tokens_, Finish::kLength);
+  network_.pause(lane_.self().node());
+  network_.run_for(25 * kSecond);
+  network_.resume(lane_.self().node());
+  settle();
+  reply(FoundErased{.kept = {submit.id}, .asked_at = lane_.now()});
+  resume_taking(*client);
+  settle();
+  EXPECT_EQ(client->events().back()["code"], "unavailable");
+}
+
+TEST_F(ApiBounds, TokensThatWaitedOutAFreezeAreSentOnlyIfTheirStreamIsStillKept) {
+  start();
+  for (const std::string fate : {"kept", "stream_not_found", "stalled"}) {
+    const ClientPtr client = ask({});
+    const Submit submit = accept();
+    const size_t events = client->events().size();
+    network_.pause(lane_.self().node());
+    finish_with(submit.reader, {300, 301}, Finish::kLength);
+    network_.run_for(10 * kSecond);
+    network_.resume(lane_.self().node());
+    settle();
+    ASSERT_EQ(client->events().size(), events);
+    const Micros asked_at = last<AskWhichErased>().asked_at;
+    if (fate == "kept") {
+      reply(FoundErased{.kept = {submit.id}, .asked_at = asked_at});
+      EXPECT_EQ(client->events().back(), "[DONE]");
+      continue;
+    }
+    if (fate == "stream_not_found") reply(FoundErased{.ids = {submit.id}, .asked_at = asked_at});
+    network_.run_for(Settings().stall_timeout + kSecond);
+    ASSERT_EQ(client->events().size(), events + 1);
+    EXPECT_EQ(client->events().back()["code"], fate);
   }
 }
 
@@ -293,13 +379,92 @@ TEST_F(ApiBounds, AListIsRefusedOnlyIfNoneOfItsChoicesGetsOn) {
   EXPECT_EQ(served->json()["choices"].size(), 2);
 }
 
-TEST_F(ApiBounds, AStreamedListDoesNotWaitInSilenceForItsOwnChoicesToEnd) {
-  start();
-  const ClientPtr client = call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}, {"stream", true}});
-  const Submit first = control_.all<Submit>().front();
-  reply(Opened{first.reader, first.id, first.request});
-  reply(Refused{last<Submit>().reader, Refusal::kOverloaded, "full"});
+// The first of two choices runs, and the second is refused for as long as it asks.
+class ApiStreamedList : public ApiBounds {
+ protected:
+  static constexpr Micros kStallTimeout = 3 * kSecond;
+
+  void SetUp() override {
+    key_ = new_key({.name = "ann", .requests_per_minute = 2});
+    start(file_, {.stall_timeout = kStallTimeout});
+  }
+  ClientPtr ask_for_two() {
+    control_.clear();
+    return call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 2}, {"stream", true}}, key_);
+  }
+  ClientPtr begin() {
+    ClientPtr client = ask_for_two();
+    first_ = control_.all<Submit>().at(0);
+    reply(Opened{first_.reader, first_.id, first_.request});
+    return client;
+  }
+  void refuse_second_for(Micros time, uint32_t streams_in_cluster) {
+    const GroupNews group{.age = 0, .coordinators = {{.node = 1, .streams = streams_in_cluster}}};
+    for (const Micros end = lane_.now() + time; lane_.now() < end; network_.run_for(kSecond / 4)) {
+      reply(NewsForGateway{.table = {.groups = {group}}});
+      reply(Refused{last<Submit>().reader, Refusal::kOverloaded, "the caches are full"});
+    }
+  }
+  void expect_stopped_and_not_charged() {
+    EXPECT_FALSE(control_.all<Detach>().at(0).with_grace);
+    EXPECT_FALSE(ask_for_two()->complete);
+  }
+
+  HttpHeaders key_;
+  Submit first_;
+};
+
+TEST_F(ApiStreamedList, WaitsForItsOwnChoicesToEnd) {
+  const ClientPtr client = begin();
+  refuse_second_for(kStallTimeout / 2, 5);
+  finish_with(first_.reader, {2}, Finish::kStop);
+  finish_with(accept().reader, {2}, Finish::kStop);
+  EXPECT_EQ(client->events().back(), "[DONE]");
+  EXPECT_EQ(control_.count<Erase>(), 0);
+  EXPECT_EQ(ask_for_two()->json()["error"]["code"], "rate_limit_exceeded");
+}
+
+TEST_F(ApiStreamedList, IsTakenBackAtTheStallTimeoutInABusyCluster) {
+  const ClientPtr client = begin();
+  refuse_second_for(kStallTimeout + kSecond / 2, 5);
   EXPECT_EQ(client->response.status, 429);
+  EXPECT_FALSE(last<Submit>().may_displace_mirrors);
+  ASSERT_EQ(control_.count<Erase>(), 1);
+  EXPECT_EQ(last<Erase>().id, first_.id);
+  expect_stopped_and_not_charged();
+}
+
+TEST_F(ApiStreamedList, IsRefusedForGoodIfItHadTheClusterToItself) {
+  const ClientPtr client = begin();
+  refuse_second_for(kStallTimeout + kSecond / 2, 1);
+  EXPECT_TRUE(last<Submit>().may_displace_mirrors);
+  ASSERT_EQ(client->response.status, 400);
+  EXPECT_THAT(client->response.body, testing::HasSubstr("only 1 ran at once, because the caches are full"));
+  EXPECT_EQ(control_.count<Erase>(), 1);
+  expect_stopped_and_not_charged();
+}
+
+TEST_F(ApiStreamedList, KeepsItsChoicesForARetryWithItsKey) {
+  key_.emplace_back("idempotency-key", "again");
+  const ClientPtr client = begin();
+  for (const Micros end = lane_.now() + 2 * kStallTimeout; !client->complete && lane_.now() < end;) {
+    refuse_second_for(kSecond / 4, 1);
+    reply(KeyedFound{last<FindKeyed>().reader});
+  }
+  EXPECT_EQ(client->response.status, 429);
+  EXPECT_EQ(control_.count<Erase>(), 0);
+  expect_stopped_and_not_charged();
+}
+
+TEST_F(ApiBounds, ARequestWithoutRoomIsNotChargedAndOneThatNeverFitsIsNotToldToTryAgain) {
+  const HttpHeaders key = new_key({.name = "ann", .requests_per_minute = 1});
+  start(file_);
+  for (const bool never_fits : {false, true, false}) {
+    const ClientPtr client = ask(key);
+    ASSERT_FALSE(client->complete);
+    reply(Refused{last<Submit>().reader, Refusal::kOverloaded, "full", 1, never_fits});
+    EXPECT_EQ(client->response.status, never_fits ? 400 : 429);
+  }
 }
 
 TEST_F(ApiBounds, AChoiceOfAnUnstreamedListThatMayBeSavedIsAskedForAgainUnderItsId) {

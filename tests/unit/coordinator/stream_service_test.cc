@@ -348,6 +348,32 @@ TEST_F(StreamServiceTest, ARetryOfAnExpiredRequestNeedsNoCacheRoomToBeToldSo) {
   EXPECT_THAT(second.refusals(), ElementsAre(Refusal::kNotFound));
 }
 
+TEST_F(StreamServiceTest, AStreamThatHasExpiredCanStillBeErasedForItsSlowReaders) {
+  constexpr StreamId kOther{3, 3};
+  first.submit(1);
+  expect_whole_answer(first);
+  first.submit(2, kOther);
+  network.run_for(options.settings.retention + 20 * kSecond);
+  const auto erased = [&](const StreamId& id, size_t index) {
+    const Micros created_wall = first.mail.all<Opened>().at(index).request.created_wall;
+    return third.service.replica().how_far_erased(id, kOwner, created_wall) == Erased::kOnDisk;
+  };
+  EXPECT_FALSE(erased(kStream, 0));
+  second.ask(Erase{.reader = 1, .id = kStream, .owner = kOwner});
+  network.run_for(kSecond);
+  EXPECT_THAT(second.refusals(), ElementsAre(Refusal::kNotFound));
+  EXPECT_TRUE(erased(kStream, 0));
+  EXPECT_FALSE(erased(kOther, 1));
+
+  second.ask(Erase{.reader = 2, .owner = kOwner, .all = true});
+  network.run_for(kSecond);
+  const Micros cut_off = second.mail.all<CutOff>().at(0).wall;
+  second.ask(Erase{.reader = 2, .owner = kOwner, .all = true, .cut_off_wall = cut_off});
+  network.run_for(kSecond);
+  EXPECT_TRUE(erased(kOther, 1));
+  EXPECT_EQ(third.service.replica().how_far_erased({4, 4}, kOwner, cut_off), Erased::kNo);
+}
+
 TEST_F(StreamServiceTest, ARetryOfAnErasedRequestNeedsNoCacheRoomToBeToldSo) {
   first.submit(1, kStream, false, true);
   expect_whole_answer(first);

@@ -1,0 +1,118 @@
+// The part of Readers that gets all the choices of one request saved, or takes them all back.
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "api/readers.h"
+#include "base/probe.h"
+
+namespace moehub {
+namespace {
+
+// For an order that this lane gives by itself.
+class NoClient final : public HttpExchange {
+ public:
+  void respond(const HttpResponse& /*response*/) override {}
+  void begin_events(const HttpHeaders& /*headers*/) override {}
+  void write(std::string_view /*events*/, bool /*last*/) override {}
+  void abort() override {}
+  bool backed_up() const override { return false; }
+  bool closed() const override { return false; }
+  void watch(std::function<void()> /*on_change*/) override {}
+};
+
+}  // namespace
+
+void Readers::ask_for_choice(std::optional<ReaderId> id, bool again) {
+  if (!id) return;
+  update(*id, [&](Entry& entry) {
+    if (!entry.choice) return;
+    entry.is_asked_again = again;
+    entry.steps_when_asked = entry.line->on_asked();
+    send_submission(*id, entry, *entry.choice);
+  });
+}
+
+bool Readers::waits_in_line(Entry& entry, const Refused& refused) {
+  // A choice that left a silent coordinator for a full one has an unknown outcome.
+  const bool may_lack_room = refused.why == Refusal::kOverloaded || refused.why == Refusal::kOutcomeUnknown;
+  if (!may_lack_room || refused.never_fits) return false;
+  // A streamed answer begins only once all its choices have, so its client waits in silence.
+  const Micros waited = clock_.now() - entry.reader.reading().submitted_at;
+  if (entry.line->streamed() && waited >= front_.options.listen.limits.stall_timeout) return false;
+  if (entry.line->streamed() && refused.why == Refusal::kOutcomeUnknown && !entry.line->any_running())
+    return false;
+  const ChoiceLine::Next next = entry.line->on_overloaded(refused.reader, entry.steps_when_asked);
+  if (next == ChoiceLine::Next::kAskAgain) ask_for_choice(refused.reader);
+  return next != ChoiceLine::Next::kGiveUp;
+}
+
+void Readers::look_after_lists() {
+  std::vector<ChoiceLine*> lines;
+  for (const auto& [id, entry] : entries_) {
+    if (entry->choice && entry->line->streamed() && std::ranges::count(lines, entry->line.get()) == 0)
+      lines.push_back(entry->line.get());
+  }
+  for (ChoiceLine* line : lines) ask_for_choice(line->on_look(streams_in_cluster_));
+  if (!lines.empty() && !relay_.table().gateway)
+    transport_.send(Address::of(transport_.self().node()), AskForNews{});
+}
+
+void Readers::note_cluster(const GroupTable& table) {
+  streams_in_cluster_ = 0;
+  all_nodes_up_ = true;
+  for (const GroupNews& group : table.groups) {
+    streams_in_cluster_ += group.streams();
+    all_nodes_up_ &= group.fresh() && group.nodes_up == group.nodes;
+  }
+}
+
+// For lack of room. A retry with a key joins the choices that are saved, and so gets further each time.
+ApiError Readers::refusal_of_list(const ChoiceLine& line, ApiError error) const {
+  if (!line.streamed() || !line.any_running()) return error;
+  error.message = fmt::format(
+      "a streamed answer needs all its {} choices to begin within {:g} s, but only {} ran at once, because "
+      "{}; "
+      "ask for fewer choices or tokens, or do not stream",
+      line.all().size(), static_cast<double>(front_.options.listen.limits.stall_timeout) / kSecond,
+      line.most_running(), error.message);
+  if (line.keyed() || !line.was_mostly_alone() || !all_nodes_up_) return error;
+  MOEHUB_PROBE("api.list_never_fits");
+  return {400, "invalid_value", error.message, "stream"};
+}
+
+// True if a choice was not yet acknowledged, so that the answer had not begun and now never will. Its client
+// learns no id, so only a retry with its key could read what is saved.
+bool Readers::refuse_list(const Entry& failed, const ApiError& error) {
+  if (!failed.line) return false;
+  std::vector<std::pair<ReaderId, Entry*>> choices;
+  for (const ReaderId id : failed.line->all())
+    update(id, [&](Entry& entry) { choices.emplace_back(id, &entry); });
+  if (std::ranges::none_of(choices, [](const auto& one) { return one.second->choice != nullptr; }))
+    return false;
+  const ApiError refusal = error.code == "overloaded" ? refusal_of_list(*failed.line, error) : error;
+  // All leave first, or the room of those that are erased would go to those that still wait.
+  for (const auto& [id, entry] : choices) {
+    if (std::exchange(entry->attached, false)) relay_.detach(id, /*with_grace=*/false);
+    entry->may_go_stale = entry->resumes = false;
+    if (std::exchange(entry->choice, nullptr)) entry->reader.fail(refusal);
+    entry->reader.reading().slot.reset();
+    entry->reader.reading().caller->uncount_request();
+  }
+  for (const auto& [id, entry] : choices) {
+    if (failed.line->keyed() || !entry->may_be_saved) continue;
+    MOEHUB_PROBE("api.refused_choice_erased");
+    const Reading& reading = entry->reader.reading();
+    erase({.id = reading.id,
+           .form = Reading::Form::kEnding,
+           .exchange = std::make_shared<NoClient>(),
+           .caller = reading.caller,
+           .key = reading.key,
+           .on_erased = [](uint32_t) {}},
+          reading.caller->owner(), /*all=*/false);
+  }
+  return true;
+}
+
+}  // namespace moehub
