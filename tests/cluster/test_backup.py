@@ -89,6 +89,21 @@ def test_a_backup_has_the_streams_that_its_coordinator_had_missed(group):
         assert first.resume(stream.stream_id).read().chunks == stream.chunks
 
 
+def test_a_backup_is_of_the_folder_that_the_cluster_file_names(lone):
+    lone.node.kill()
+    config, old = lone.cluster.dir / "cluster.toml", lone.node.data_dir
+    lone.node.data_dir = old.with_name("new")
+    config.write_text(config.read_text().replace(str(old), str(lone.node.data_dir)))
+    lone.node.restart()
+    lone.cluster.wait_calm()
+    stream = lone.node.stream(completion(1)).read()
+    lone.back_up()
+    lone.lose_disks("c0")
+    assert (old / "records").exists()
+    lone.restore()
+    assert lone.node.resume(stream.stream_id).read().chunks == stream.chunks
+
+
 def test_a_coordinator_has_not_caught_up_while_a_peer_is_away(group):
     group.cluster.node("c2").kill()
     group.node.restart()
