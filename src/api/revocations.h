@@ -20,6 +20,10 @@ class Revocations {
   ShortHashes own() const;
   // Replaces what that node said before, and is kept when it goes away.
   void hear(NodeId from, ShortHashes hashes);
+  bool has_heard(NodeId from) const {
+    const std::lock_guard lock(mutex_);
+    return heard_.contains(from);
+  }
   // All that has been heard, if it has changed since the last call.
   std::optional<ShortHashes> take_news();
 

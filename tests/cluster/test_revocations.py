@@ -1,5 +1,6 @@
 """A revocation that has reached only one coordinator's copy of the keys file."""
 
+import contextlib
 import re
 import shutil
 from pathlib import Path
@@ -53,6 +54,23 @@ def test_a_key_that_one_coordinator_has_revoked_works_nowhere(start_cluster):
 
     own.write_text(before)
     wait_for(200, everywhere, key)
+
+
+def test_a_key_that_was_revoked_while_a_coordinator_was_down_does_not_work_as_it_starts(start_cluster):
+    cluster = start_cluster("--keys", workers=2, rtt_ms=20)
+    *informed, stale = cluster.coordinators
+    key = add_key(cluster.dir / "keys.toml", "ana")
+    own_keys_for(cluster, stale)
+    stale.kill()
+    moehub("key", "revoke", "--file", cluster.dir / "keys.toml", "ana")
+    wait_for(401, informed, key)
+    stale.restart()
+
+    def first_answer():
+        with contextlib.suppress(ConnectionRefusedError):
+            return status_at(stale, key)
+
+    assert wait_until(first_answer, "its port", interval=0.002) == 401
 
 
 def test_other_groups_refuse_it_too_and_no_other_key(start_cluster):
