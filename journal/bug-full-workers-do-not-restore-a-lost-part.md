@@ -1,15 +1,19 @@
-# Workers with room for exactly two copies do not restore a part that has lost its last
+# Workers with room for exactly two copies did not restore a part that had lost its last
 
-Rank 3, open.
+Rank 3, fixed.
 
 A developer, a model, found it in one run of the simulator. A part's last holder died for good, and the group could not serve, though
-another part had two copies and one of each would have fitted. Saved tokens are safe. The group serves again once a holder returns or a
-worker is added.
+another part had two copies and one of each would have fitted. Saved tokens were safe.
 
-**Cause.** A worker gives up a copy only where two others remain (`kCopiesLeftByAMove` in `src/plan/placement.cc`), even for a part
-that has none.
+**Cause.** A worker gave up a copy only where two others remained, even for a part that had none.
 
-**Why it is open.** No cure has been tried. One would let a part with no copy take another's second. That leaves the other with one
-while it loads, and the move must be undone when the lost holder returns.
+**Fix.** If no extra copy can make way, a part that has had no copy for 25 s or more takes the place of another's second. The proposer
+then releases a copy once one other worker has confirmed keeping it. When the lost holders return, they bring both parts back to two.
 
-**Test.** `TightGroups.ASecondCopyMakesWayForAPartThatHasNone` is expected to fail.
+**On the way.** At first that began as soon as a part was missing. Five fault tests then saw second copies dropped during ragged starts,
+and while a spare was on its way.
+
+**Cost.** The part that made way has one copy meanwhile, in a group that would otherwise serve nothing.
+
+**Tests.** `TightGroups.ASecondCopyMakesWayForAPartThatHasNone`, `Recovery.APartWithNoCopyTakesAnothersSecondUntilItsHoldersReturn` and
+`Recovery.NoLastCopyMakesWayAsAFullGroupLosesItsWorkers`.

@@ -11,4 +11,4 @@ cut fits without it, so every cluster file that was accepted keeps its cut.
 
 **Cost.** A few milliseconds for each cut that does not fit. Packing is NP-hard, so a large group that only just fits can still be refused, with its shortfall.
 
-**Test.** `TightGroups.AreRefusedOnlyIfNoPlacementFits`.
+**Test.** `TightGroups.AreRefusedOnlyIfNoPlacementFits`. `ALargeOneThatOnlyJustFitsShouldBePlaced` shows the limit, and is expected to fail.

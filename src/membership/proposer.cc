@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include <spdlog/spdlog.h>
 
@@ -54,6 +55,7 @@ void Proposer::step(bool resend) {
     plan_ = 0;
     targets_.clear();
     improved_.clear();
+    part_missing_since_ = kNever;
     claims_when_content_ = claims_made_;
     return claim_for_the_proposer();
   }
@@ -79,6 +81,7 @@ void Proposer::step(bool resend) {
   if (wanted > 0 && clock_.now() >= next_claim_) claim_next_spare();
   if (wanted < 0 && settled) dismiss_a_spare();
 
+  time_the_outage();
   std::vector<WorkerSeat> seats = current_seats();
   const std::vector<WorkerSeat> aside = set_aside(seats, -spares_wanted());
   improve(seats, settled && !renumber_);
@@ -138,6 +141,15 @@ size_t Proposer::others_that(const Member& member, Keeps keeps) const {
   return one_machine ? keepers : machines.size();
 }
 
+// A second copy is worth nothing while another part has none. But first a late worker or a spare gets its
+// time.
+void Proposer::time_the_outage() {
+  const Micros now = clock_.now();
+  part_missing_since_ = view_.missing_parts().empty() ? kNever : std::min(part_missing_since_, now);
+  const bool is_long = part_missing_since_ < now - view_.config().settings.restore_after - load_patience_;
+  if (std::exchange(is_last_resort_, is_long) != is_long) improved_.clear();
+}
+
 std::vector<WorkerSeat> Proposer::current_seats() {
   std::vector<WorkerSeat> seats;
   for (const Member& member : view_.members()) {
@@ -148,8 +160,9 @@ std::vector<WorkerSeat> Proposer::current_seats() {
     seat.parts = intended_parts(member);
     std::erase_if(seat.parts, [&](PartId part) { return holds(seat.barred, part); });
     const auto stranded = [&](PartId part) {
-      return !holds(seat.parts, part) &&
-             others_that(member, [&](const Member& other) { return will_keep(other, part); }) < 2;
+      return !holds(seat.parts, part) && others_that(member, [&](const Member& other) {
+                                           return will_keep(other, part);
+                                         }) < keepers_needed();
     };
     if (member.staying() && std::ranges::any_of(member.report.worker.loaded, stranded)) {
       MOEHUB_PROBE("membership.move_undone");
@@ -181,11 +194,10 @@ void Proposer::complete(std::vector<WorkerSeat>& seats, const std::vector<Worker
     seats.back() = std::move(filled.back());
   }
   for (WorkerSeat& seat : seats) {
-    // A seat that is too full gives up only what two others can take, since it would wait for ever.
+    // A seat that is too full gives up only what others can take, since it would wait for ever.
     const auto is_stranded = [&](PartId part) {
-      return !holds(seat.parts, part) && std::ranges::count_if(seats, [&](const WorkerSeat& other) {
-                                           return holds(other.parts, part);
-                                         }) < 2;
+      const auto has_it = [&](const WorkerSeat& other) { return holds(other.parts, part); };
+      return !has_it(seat) && std::cmp_less(std::ranges::count_if(seats, has_it), keepers_needed());
     };
     const Member& member = *view_.find(seat.node);
     if (member.staying() && std::ranges::any_of(member.report.worker.loaded, is_stranded))
@@ -216,7 +228,8 @@ void Proposer::improve(std::vector<WorkerSeat>& seats, bool settled) {
   const bool all_empty =
       std::ranges::all_of(seats, [](const WorkerSeat& seat) { return seat.parts.empty(); });
   if (plan_ == 0 && !all_empty) complete_first_plan(needs, seats);
-  place_required_copies(needs, seats, all_empty ? Moves::kAny : settled ? Moves::kOneEach : Moves::kNone);
+  const Moves when_settled = is_last_resort_ ? Moves::kLastResort : Moves::kOneEach;
+  place_required_copies(needs, seats, all_empty ? Moves::kAny : settled ? when_settled : Moves::kNone);
   place_extra_copies(needs, seats);
   if (!settled || seats != before) {
     next_rebalance_ = now + settings.rebalance_interval;
@@ -256,7 +269,8 @@ void Proposer::send_assignments(bool resend) {
         const WorkerState& worker = other.report.worker;
         return worker.plan == plan_ && holds(worker.assigned, part) && holds(worker.loaded, part);
       };
-      if (!holds(target.parts, part) && others_that(member, confirms) >= 2) released.push_back(part);
+      if (!holds(target.parts, part) && others_that(member, confirms) >= keepers_needed())
+        released.push_back(part);
     }
     const uint64_t has = member.report.worker.plan;
     const bool news = target.plan != plan_ || released != target.released;

@@ -12,7 +12,7 @@ namespace moehub {
 
 // Decides who holds what, while it is this coordinator's turn. It saves nothing: a new proposer starts from
 // the workers' reports. Two at once are safe, because a worker follows the higher number, and drops a part
-// only when two others keep it under that same number.
+// only when others keep it under that same number.
 class Proposer {
  public:
   Proposer(const GroupView& view, const Ledger& ledger, Clock& clock, Transport& transport);
@@ -33,10 +33,13 @@ class Proposer {
   bool dismissed(const Member& member) const;
   std::vector<PartId> intended_parts(const Member& member) const;
   bool will_keep(const Member& member, PartId part) const;
+  // On how many other machines a part must stay, before a worker may drop it.
+  size_t keepers_needed() const { return is_last_resort_ ? 1 : 2; }
   // On how many machines the staying workers besides `member` satisfy `keeps`.
   template <typename Keeps>
   size_t others_that(const Member& member, Keeps keeps) const;
 
+  void time_the_outage();
   std::vector<WorkerSeat> current_seats();
   // Takes out the seats that the group must learn to do without.
   std::vector<WorkerSeat> set_aside(std::vector<WorkerSeat>& seats, int surplus_spares) const;
@@ -57,6 +60,8 @@ class Proposer {
 
   uint64_t plan_ = 0;  // 0 while another coordinator proposes
   bool renumber_ = false;
+  Micros part_missing_since_ = kNever;
+  bool is_last_resort_ = false;
   std::map<NodeId, Assignment> targets_;  // `plan` is the number last sent, or 0
   std::vector<WorkerSeat> improved_;      // the last result of improve(), if it was free to move parts
   std::vector<double> measured_loads_;

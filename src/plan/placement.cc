@@ -116,10 +116,12 @@ class Board {
     count(seat, part, -1);
   }
 
+  uint32_t copies_without(size_t seat, PartId part) const {
+    return copies(part) - (holders_[part].domains.at(domain(seat)) == 1);
+  }
   // Whether `part` has copies enough without the one on `seat`.
   bool is_extra(size_t seat, PartId part) const {
-    const bool alone = holders_[part].domains.at(domain(seat)) == 1;
-    return copies(part) - alone >= std::max(required(part), kCopiesLeftByAMove);
+    return copies_without(seat, part) >= std::max(required(part), kCopiesLeftByAMove);
   }
 
   // Frees room for `part` on `seat`, coolest parts first, by giving up those that `give_up` can do without.
@@ -211,23 +213,28 @@ class Board {
   size_t domain_count_ = 0;
 };
 
+enum class Cost : uint8_t { kExtraCopies, kHandingOn, kSecondCopies };
+
 // Makes room at the cost of extra copies, or failing that by handing parts on to workers that have room.
 // A worker loads only after it has dropped, so one that gives up parts (`moved`) is never handed any.
 bool make_room(Board& board, PartId part, Moves moves, std::vector<bool>& moved) {
-  for (const bool hand_on : {false, true}) {
+  for (const Cost cost : {Cost::kExtraCopies, Cost::kHandingOn, Cost::kSecondCopies}) {
+    if (cost == Cost::kSecondCopies && (moves != Moves::kLastResort || board.copies(part) > 0)) break;
     for (size_t seat = 0; seat < moved.size(); ++seat) {
       if (moved[seat] || !board.adds_a_domain(seat, part)) continue;
       std::vector<size_t> involved{seat};
       const auto give_up = [&](PartId other, std::optional<size_t>& new_seat) {
         if (board.is_extra(seat, other)) return true;
-        if (!hand_on || (moves < Moves::kAnyQuick && board.copies(other) < kCopiesLeftByAMove)) return false;
+        if (cost == Cost::kSecondCopies) return board.copies_without(seat, other) > 0;
+        if (cost == Cost::kExtraCopies) return false;
+        if (moves < Moves::kAnyQuick && board.copies(other) < kCopiesLeftByAMove) return false;
         new_seat =
             board.best_seat(other, [&](size_t to) { return !moved[to] && board.adds_a_domain(to, other); });
         if (new_seat) involved.push_back(*new_seat);
         return new_seat.has_value();
       };
       if (!board.swap_in(seat, part, give_up)) continue;
-      for (const size_t each : involved) moved[each] = moves == Moves::kOneEach;
+      for (const size_t each : involved) moved[each] = moves < Moves::kAnyQuick;
       return true;
     }
   }
@@ -333,7 +340,7 @@ std::vector<uint32_t> place_required_copies(const std::vector<PartNeed>& needs,
   };
   std::vector<WorkerSeat> packed = seats;
   std::vector<uint32_t> missing = try_required_copies(needs, seats, moves, Prefer::kLeastBusy);
-  if (total(missing) > 0 && moves == Moves::kOneEach && seats == packed)
+  if (total(missing) > 0 && moves != Moves::kNone && moves < Moves::kAnyQuick && seats == packed)
     prepare_room(needs, seats, std::ranges::max_element(missing) - missing.begin());
   if (total(missing) == 0 || moves < Moves::kAnyQuick) return missing;
   // Spreading the load can strand room on a large worker, which may hold each part only once.

@@ -44,10 +44,11 @@ struct WorkerSeat {
 WorkerSeat seat_for(const NodeConfig& worker, uint32_t total_experts);
 
 enum class Moves : uint8_t {
-  kNone,      // only add copies
-  kOneEach,   // a worker may give up parts once, where two other copies remain
-  kAnyQuick,  // as kAny, but it may miss a placement that only just fits
-  kAny,       // nothing is loaded yet
+  kNone,        // only add copies
+  kOneEach,     // a worker may give up parts once, where two other copies remain
+  kLastResort,  // or where one remains, for a part that has none
+  kAnyQuick,    // as kAny, but it may miss a placement that only just fits
+  kAny,         // nothing is loaded yet
 };
 
 // Gives each part min_copies before anything else, if need be in place of another part's extra copy. Returns

@@ -109,7 +109,7 @@ struct Assignment {
   static constexpr MessageKind kKind = 0x0504;
   uint64_t plan = 0;
   std::vector<PartId> parts;
-  std::vector<PartId> released;  // two others have confirmed keeping these under `plan`
+  std::vector<PartId> released;  // enough others have confirmed keeping these under `plan`
   bool urgent = false;           // a part has no holder, so streams are paused and cannot move off
   bool dismissed = false;        // a spare leaves the group once it holds nothing
 };

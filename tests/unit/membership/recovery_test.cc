@@ -231,6 +231,49 @@ TEST(Recovery, ACoordinatorThatJoinsTwoOthersIsNotSafeToStop) {
   EXPECT_EQ(group.command(AdminAction::kDrain, "c0").outcome, AdminOutcome::kDone);
 }
 
+TEST(Recovery, APartWithNoCopyTakesAnothersSecondUntilItsHoldersReturn) {
+  SimulatedGroup group(cluster_with_room(6, 3, 1));
+  group.copies_left_by_a_drop = 1;
+  group.start_all();
+  const std::vector<std::string> lost = group.holders_of(1);
+  group.crash(lost[0]);
+  group.network.run_for(60 * kSecond);
+  EXPECT_EQ(group.drops, 0);
+
+  group.crash(lost[1]);
+  group.network.run_for(20 * kSecond);
+  EXPECT_EQ(group.drops, 0) << "a restart moves nothing";
+  group.network.run_for(60 * kSecond);
+  EXPECT_EQ(group.membership("c1").missing_coverage(), "");
+  EXPECT_EQ(group.drops, 1);
+
+  for (const std::string& name : lost) group.start(name);
+  group.network.run_for(60 * kSecond);
+  EXPECT_THAT(group.copies(), Each(2));
+}
+
+TEST(Recovery, NoLastCopyMakesWayAsAFullGroupLosesItsWorkers) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedGroup group(cluster_with_room(12, 6, 1), seed);
+    group.copies_left_by_a_drop = 1;
+    group.start_all();
+    std::vector<std::string> names = worker_names(group);
+    std::ranges::shuffle(names, group.network.random());
+    for (; names.size() > 5; names.pop_back()) {
+      group.network.run_for(group.network.random()() % (8 * kSecond));
+      if (names.size() == 6) {
+        group.network.run_for(60 * kSecond);
+        EXPECT_THAT(group.copies(), Each(1));
+      }
+      group.crash(names.back());
+    }
+    const uint32_t drops = group.drops;
+    group.network.run_for(60 * kSecond);
+    EXPECT_EQ(group.drops, drops);
+  }
+}
+
 // The group's own check makes sure that no drop leaves fewer than two copies.
 TEST(Recovery, ServiceReturnsAfterRandomEditsRestartsAndCuts) {
   for (uint64_t seed = 1; seed <= 40; ++seed) {

@@ -78,7 +78,7 @@ class SimulatedGroup {
     process.host = std::make_unique<FakeHost>(lane);
     process.host->on_drop = [this](PartId part) {
       ++drops;
-      EXPECT_GE(copies_of(part) + crashed_copies_[part], 2) << "part " << part;
+      EXPECT_GE(copies_of(part) + crashed_copies_[part], copies_left_by_a_drop) << "part " << part;
     };
     process.agent =
         std::make_unique<WorkerAgent>(config, layout, *process.host, lane, lane, network.random()());
@@ -151,6 +151,7 @@ class SimulatedGroup {
   const Layout layout;
   SimNetwork network;
   uint32_t drops = 0;
+  size_t copies_left_by_a_drop = 2;
 
  private:
   struct Process {

@@ -78,16 +78,33 @@ TEST(TightGroups, ExtraCopiesOnSmallWorkersMakeWayForALargePartsSecond) {
   EXPECT_EQ(std::ranges::count_if(seats, [](const WorkerSeat& seat) { return holds(seat.parts, 0); }), 2);
 }
 
-// Expected to fail: a worker gives up a copy only where two others remain.
 TEST(TightGroups, ASecondCopyMakesWayForAPartThatHasNone) {
   const std::vector<PartNeed> needs(2, PartNeed{1, 0, 1, 1.0, 2, 100});
   std::vector<WorkerSeat> seats{{1, 1, 1, 9, 100, {0}}, {2, 2, 1, 9, 100, {0}}};
-  for (int round = 0; round < 3; ++round) place_required_copies(needs, seats, Moves::kOneEach);
+  for (int round = 0; round < 3; ++round) place_required_copies(needs, seats, Moves::kLastResort);
   const auto is_held = [&](PartId part) {
     return holds(seats[0].parts, part) || holds(seats[1].parts, part);
   };
   EXPECT_TRUE(is_held(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_held(1)), "is_held(1)");
+  EXPECT_TRUE(is_held(1));
+}
+
+// Expected to fail: packing is NP-hard, and the search gives up after a fixed number of steps.
+TEST(TightGroups, ALargeOneThatOnlyJustFitsShouldBePlaced) {
+  std::mt19937 random(3);
+  std::vector<PartNeed> needs;
+  std::vector<WorkerSeat> seats;
+  // Each pair of workers has exactly the room for three parts.
+  for (uint32_t node = 0; node < 40; node += 2) {
+    uint64_t memory = 0;
+    for (int part = 0; part < 3; ++part) {
+      needs.push_back({1000 + random() % 1000, 0, 1, 1.0, 2, 100});
+      memory += needs.back().bytes();
+    }
+    for (const uint32_t each : {node, node + 1}) seats.push_back({each + 1, each, memory, 100});
+  }
+  const std::vector<uint32_t> missing = place_required_copies(needs, seats, Moves::kAny);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::max(missing), 0), "missing");
 }
 
 TEST(TightGroups, MovesComeToAnEndAsWorkersStartOneByOne) {
