@@ -1,5 +1,7 @@
 #include "text/chat_prompt.h"
 
+#include <set>
+
 #include <fmt/core.h>
 #include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
@@ -63,11 +65,14 @@ Parsed<Pieces> template_pieces(const Chat& chat, const json& body, const ChatTem
   json variables = given != nullptr ? *given : json::object();
   if (!variables.is_object())
     return refuse_field("chat_template_kwargs", "invalid_type", "must be an object");
-  for (const char* ours : {"messages", "add_generation_prompt", "continue_final_message", "bos_token",
-                           "eos_token", "pad_token", "unk_token"}) {
-    const json* value = find_field(variables, ours);
-    if (value == nullptr || *value == (ours == std::string_view("add_generation_prompt"))) continue;
-    return refuse_field(fmt::format("chat_template_kwargs.{}", ours), "unsupported_parameter",
+  static const std::set<std::string> kOurs{
+      "messages", "add_generation_prompt", "continue_final_message", "bos_token", "eos_token", "pad_token",
+      "unk_token"};
+  for (const auto& item : variables.items()) {
+    const std::string& name = item.key();
+    if (!kOurs.contains(name) && !chat_template->has_token_named(name)) continue;
+    if (item.value().is_null() || item.value() == (name == "add_generation_prompt")) continue;
+    return refuse_field(fmt::format("chat_template_kwargs.{}", name), "unsupported_parameter",
                         "cannot be changed");
   }
   if (const json* documents = find_field(body, "documents")) variables["documents"] = *documents;
@@ -111,9 +116,18 @@ Parsed<> refuse_forged_control_tokens(const Chat& chat, const json& body, const 
   if (!newest) return {};
   // The model's own such tokens are shown as text, and must be able to come back in a later turn.
   Chat checked = chat;
-  for (Turn& turn : checked.turns) {
-    if (turn.role != "assistant") continue;
-    for (const auto& [token, text] : newest->control_tokens) boost::replace_all(turn.content, text, "x");
+  json messages = chat.messages != nullptr ? *chat.messages : json();
+  if (chat.messages != nullptr) checked.messages = &messages;
+  const auto spare = [&](std::string& own) {
+    for (const auto& [token, text] : newest->control_tokens) boost::replace_all(own, text, "x");
+  };
+  for (size_t turn = 0; turn < checked.turns.size(); ++turn) {
+    if (checked.turns[turn].role != "assistant") continue;
+    spare(checked.turns[turn].content);
+    if (chat.messages == nullptr) continue;
+    for (json& detail : messages.at(turn)) {
+      if (detail.is_string()) spare(detail.get_ref<std::string&>());
+    }
   }
   const Parsed<Pieces> pieces = newest->chat_template
                                     ? template_pieces(checked, body, newest->chat_template.get())

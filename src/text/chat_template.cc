@@ -1,10 +1,11 @@
 #include "text/chat_template.h"
 
-#include <charconv>
+#include <regex>
 
 #include <fmt/chrono.h>
 #include <boost/algorithm/string.hpp>
 
+#include "text/jinja/control_marks.h"
 #include "text/utf8.h"
 
 namespace moehub {
@@ -12,8 +13,6 @@ namespace {
 
 using nlohmann::json;
 
-// A control token travels through the template as its id between two of these, which no UTF-8 contains.
-constexpr char kMark = '\xff';
 constexpr size_t kMaxTemplateBytes = 64 << 10;
 
 // The template's own refusal of a chat, as opposed to our failure to run it.
@@ -24,8 +23,10 @@ struct RaisedByTemplate : jinja::TemplateError {
 std::string format_time(const std::string& format, int64_t seconds) {
   if (seconds == 0) return "unknown";
   const std::tm time = fmt::gmtime(std::time_t{seconds});
+  // `transformers` formats a time that has no zone.
+  const std::string zoneless = std::regex_replace(format, std::regex("(%%)|%[zZ]"), "$1");
   std::string text(256, '\0');
-  text.resize(std::strftime(text.data(), text.size(), format.c_str(), &time));
+  text.resize(std::strftime(text.data(), text.size(), zoneless.c_str(), &time));
   return text;
 }
 
@@ -37,7 +38,7 @@ Result<ChatTemplate> ChatTemplate::compile(const std::string& source,
   if (source.size() > kMaxTemplateBytes) return fail(fmt::format("is over {} bytes", kMaxTemplateBytes));
   if (valid_utf8(source) != source) return fail("is not UTF-8");
   ChatTemplate chat;
-  chat.control_tokens_ = control_tokens;
+  for (const auto& [token, text] : control_tokens) chat.control_tokens_.emplace(text, token);
   for (const auto& [name, text] : token_variables)
     chat.token_variables_[name] = chat.with_controls_marked(text);
   try {
@@ -59,9 +60,9 @@ std::string ChatTemplate::with_controls_marked(std::string_view text) const {
   while (!text.empty()) {
     std::string piece(1, text[0]);
     size_t length = 0;
-    for (const auto& [token, name] : control_tokens_) {
+    for (const auto& [name, token] : control_tokens_) {
       if (name.size() <= length || !text.starts_with(name)) continue;
-      piece = kMark + std::to_string(token) + kMark;
+      piece = jinja::kControlBegins + name + jinja::kControlEnds;
       length = name.size();
     }
     marked += piece;
@@ -77,8 +78,9 @@ Result<> ChatTemplate::try_chats() const {
   for (const json& chat :
        {json::array({user}), json::array({system, user, assistant, user}), json::array({user, assistant})}) {
     try {
-      const std::string text = run({{"messages", chat}}, 1);
-      if (with_controls_marked(text) != text) return fail("builds a control token from parts");
+      for (const Piece& piece : pieces_of(run({{"messages", chat}}, 1))) {
+        if (with_controls_marked(piece.text) != piece.text) return fail("builds a control token from parts");
+      }
     } catch (const RaisedByTemplate&) {
       if (chat.size() == 1) throw;
     }
@@ -87,7 +89,8 @@ Result<> ChatTemplate::try_chats() const {
 }
 
 std::string ChatTemplate::run(const json& variables, int64_t now_s) const {
-  json all{{"tools", nullptr}, {"documents", nullptr}, {"strftime_now", true}};
+  json all{{"tools", nullptr},        {"documents", nullptr}, {"strftime_now", true},
+           {"raise_exception", true}, {"range", true},        {"namespace", true}};
   all.update(variables);
   all.update(token_variables_);
   all["add_generation_prompt"] = true;
@@ -102,25 +105,25 @@ std::string ChatTemplate::run(const json& variables, int64_t now_s) const {
   return text;
 }
 
-Result<std::vector<ChatTemplate::Piece>> ChatTemplate::render(const json& variables, int64_t now_s) const {
+std::vector<ChatTemplate::Piece> ChatTemplate::pieces_of(const std::string& marked) const {
   std::vector<std::string> parts;
+  boost::split(parts, marked, jinja::is_mark);
+  std::vector<Piece> pieces;
+  for (size_t i = 0; i + 1 < parts.size(); i += 2) {
+    const auto control = control_tokens_.find(parts[i + 1]);
+    if (control == control_tokens_.end()) throw jinja::TemplateError("cuts a control token in two");
+    pieces.push_back({std::move(parts[i]), control->second});
+  }
+  pieces.push_back({std::move(parts.back())});
+  return pieces;
+}
+
+Result<std::vector<ChatTemplate::Piece>> ChatTemplate::render(const json& variables, int64_t now_s) const {
   try {
-    boost::split(parts, run(variables, now_s), [](char byte) { return byte == kMark; });
+    return pieces_of(run(variables, now_s));
   } catch (const jinja::TemplateError& error) {
     return fail(valid_utf8(error.what()));
   }
-  std::vector<Piece> pieces;
-  for (size_t i = 0; i < parts.size(); i += 2) {
-    pieces.push_back({std::move(parts[i])});
-    if (i + 1 == parts.size()) return pieces;
-    const std::string& id = parts[i + 1];
-    Token token = 0;
-    const auto read = std::from_chars(id.data(), id.data() + id.size(), token);
-    if (read.ec != std::errc() || read.ptr != id.data() + id.size() || !control_tokens_.contains(token))
-      break;
-    pieces.back().control = token;
-  }
-  return fail("cuts a control token in two");
 }
 
 }  // namespace moehub

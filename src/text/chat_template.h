@@ -32,15 +32,17 @@ class ChatTemplate {
   // Up to the start of the assistant's answer. `variables` is an object with `messages`, all valid UTF-8.
   // `now_s` is what strftime_now() formats, in UTC; for 0 it gives "unknown".
   Result<std::vector<Piece>> render(const nlohmann::json& variables, int64_t now_s) const;
+  bool has_token_named(const std::string& name) const { return token_variables_.contains(name); }
 
  private:
   ChatTemplate() = default;
   std::string with_controls_marked(std::string_view text) const;
   std::string run(const nlohmann::json& variables, int64_t now_s) const;
+  std::vector<Piece> pieces_of(const std::string& marked) const;
   Result<> try_chats() const;
 
   jinja::Program program_;
-  std::map<Token, std::string> control_tokens_;
+  std::map<std::string, Token> control_tokens_;
   nlohmann::json token_variables_ = nlohmann::json::object();
 };
 

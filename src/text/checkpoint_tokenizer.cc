@@ -1,5 +1,6 @@
 // Tokenizer::from_checkpoint(): what each of a checkpoint's text files contributes.
 
+#include <algorithm>
 #include <set>
 
 #include <fmt/core.h>
@@ -17,6 +18,7 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxValuesInFile = 1 << 22;
+constexpr const char* kTemplateFile = "chat_template.jinja";
 constexpr const char* kSpecialTokensFile = "special_tokens_map.json";
 
 // Gives `read` the file as an object, empty if there is no such file, and names the file in any error.
@@ -106,23 +108,47 @@ Result<json> read_default_settings(const json& file, const TokenLimits& limits) 
   return settings;
 }
 
+// The text of each token that has a name, such as eos_token.
+std::map<std::string, std::string> named_tokens(const json& config, TokenizerVersion version) {
+  static const std::set<std::string> kNamesOfEveryVersion{"bos_token", "eos_token", "pad_token", "unk_token"};
+  std::map<std::string, std::string> texts;
+  const auto add = [&](const std::string& name, const json& token) {
+    const json text = token.is_object() ? token.value("content", json()) : token;
+    if (text.is_string() && (version >= TokenizerVersion::kThird || kNamesOfEveryVersion.contains(name)))
+      texts[name] = text;
+  };
+  for (const auto& item : config.items()) {
+    if (item.key().ends_with("_token")) add(item.key(), item.value());
+    if (!item.key().ends_with("_special_tokens") || !item.value().is_object()) continue;
+    for (const auto& extra : item.value().items()) add(extra.key(), extra.value());
+  }
+  return texts;
+}
+
+json template_source(const TextFiles& files, const json& config) {
+  return files.contains(kTemplateFile) ? json(files.at(kTemplateFile))
+                                       : config.value("chat_template", json());
+}
+
+bool template_needs_third_version(const TextFiles& files, const json& config) {
+  const std::string source = template_source(files, config).dump();
+  const auto older = named_tokens(config, TokenizerVersion::kSecond);
+  return std::ranges::any_of(named_tokens(config, TokenizerVersion::kThird), [&](const auto& token) {
+    return !older.contains(token.first) && source.find(token.first) != std::string::npos;
+  });
+}
+
 // Null if the checkpoint has none.
 Result<std::shared_ptr<const ChatTemplate>> read_chat_template(const TextFiles& files, const json& config,
-                                                               const std::map<Token, std::string>& controls) {
-  const auto own_file = files.find("chat_template.jinja");
-  const json source =
-      own_file != files.end() ? json(own_file->second) : config.value("chat_template", json());
+                                                               const std::map<Token, std::string>& controls,
+                                                               TokenizerVersion version) {
+  const json source = template_source(files, config);
   if (source.is_null()) return nullptr;
   if (!source.is_string()) return fail("`chat_template` must be one template, not a list");
-  std::map<std::string, std::string> variables;
-  for (const char* name : {"bos_token", "eos_token", "pad_token", "unk_token"}) {
-    if (const json* token = find_field(config, name)) {
-      variables[name] = token->is_object() ? token->at("content") : *token;
-    }
-  }
-  Result<ChatTemplate> chat = ChatTemplate::compile(source, controls, variables);
+  Result<ChatTemplate> chat = ChatTemplate::compile(source, controls, named_tokens(config, version));
   if (chat) return std::make_shared<const ChatTemplate>(std::move(*chat));
-  return fail(fmt::format("{} {}", own_file != files.end() ? "its chat_template.jinja" : "`chat_template`",
+  return fail(fmt::format("{} {}",
+                          files.contains(kTemplateFile) ? "its chat_template.jinja" : "`chat_template`",
                           chat.error().message));
 }
 
@@ -149,7 +175,7 @@ Result<std::shared_ptr<const Tokenizer>> Tokenizer::from_checkpoint(const TextFi
   };
   const auto read_template = [&](const BytePairVocabulary& vocabulary) {
     return with_file(files, "tokenizer_config.json", [&](const json& /*file*/) {
-      return read_chat_template(files, *config, vocabulary.control_tokens);
+      return read_chat_template(files, *config, vocabulary.control_tokens, version);
     });
   };
   Result<BytePairVocabulary> vocabulary = read_vocabulary(version);
@@ -169,6 +195,7 @@ Result<std::shared_ptr<const Tokenizer>> Tokenizer::from_checkpoint(const TextFi
   tokenizer.eos_token_ = limits.eos_token;
   if (vocabulary->depends_on_version || files.contains(kSpecialTokensFile))
     tokenizer.version_needed_ = TokenizerVersion::kSecond;
+  if (template_needs_third_version(files, *config)) tokenizer.version_needed_ = TokenizerVersion::kThird;
   if (version < tokenizer.version_needed_) {
     const Result<BytePairVocabulary> newest = read_vocabulary(TokenizerVersion::kNewest);
     if (newest && newest->control_tokens != tokenizer.control_tokens_)

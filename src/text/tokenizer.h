@@ -26,9 +26,10 @@ constexpr const char* kTextFileNames[] = {"tokenizer.json", "tokenizer_config.js
 
 // The rules by which a checkpoint's files are read. A model folder keeps those that it was imported with.
 enum class TokenizerVersion : uint8_t {
-  kFirst = 1,  // only a token's own flag makes it a control token, and NFC is Unicode 15's
-  kSecond = 2,
-  kNewest = kSecond,
+  kFirst = 1,   // only a token's own flag makes it a control token, and NFC is Unicode 15's
+  kSecond = 2,  // a template gets only the start, end, padding and unknown tokens
+  kThird = 3,
+  kNewest = kThird,
 };
 
 // Those of a checkpoint's files that `transformers` reads. Refuses a generation setting that would be

@@ -193,7 +193,7 @@ Expression ExpressionParser::known_primary() {
   if (accept("[")) {
     return [items = arguments_until("]")](Scope& scope) {
       json list = json::array();
-      for (const Value& item : evaluate(items, scope)) list.push_back(defined(item));
+      for (const Value& item : evaluate(items, scope)) list.push_back(copyable(item));
       return value_of(std::move(list));
     };
   }
@@ -208,9 +208,12 @@ Expression ExpressionParser::known_primary() {
 Expression ExpressionParser::call(const std::string& function) {
   return [function, arguments = arguments_until(")")](Scope& scope) {
     if (function == "namespace") {
-      json fields = json::object();
-      for (const auto& [field, value] : arguments) fields[field] = defined(value(scope));
-      return value_of(std::move(fields));
+      Value space = new_namespace();
+      for (const auto& [field, value] : arguments) {
+        if (field.empty()) unsupported("`namespace` with an unnamed argument");
+        set_field(space, field, value(scope));
+      }
+      return space;
     }
     const std::vector<Value> values = evaluate(arguments, scope);
     if (function == "range") return range_of(values);

@@ -12,8 +12,6 @@ namespace {
 
 using Kind = Lexeme::Kind;
 
-constexpr std::string_view kSpaces = " \t\n\v\f";
-
 class Lexer {
  public:
   explicit Lexer(std::string_view source) : rest_(source) {}
@@ -31,16 +29,17 @@ class Lexer {
     return taken;
   }
   bool accept(std::string_view prefix) { return rest_.starts_with(prefix) && !take(prefix.size()).empty(); }
-  void skip_spaces() { take(rest_.find_first_not_of(kSpaces)); }
+  void skip_spaces() { rest_ = without_spaces(rest_, true, false); }
 
   // False if no tag follows.
   bool read_text() {
     std::string_view text = take(std::min({rest_.find("{{"), rest_.find("{%"), rest_.find("{#")}));
     if (rest_.size() > 2 && rest_[2] == '-') {
-      text = text.substr(0, text.find_last_not_of(kSpaces) + 1);
+      text = without_spaces(text, false, true);
     } else if (!rest_.empty() && rest_[1] != '{') {
-      const size_t indent = text.find_last_not_of(" \t") + 1;
-      if (indent == 0 ? at_line_start_ : text[indent - 1] == '\n') text = text.substr(0, indent);
+      const size_t line = text.rfind('\n') + 1;
+      if ((line > 0 || at_line_start_) && without_spaces(text.substr(line), true, false).empty())
+        text = text.substr(0, line);
     }
     if (!text.empty()) lexemes_.push_back({Kind::kText, std::string(text)});
     return !rest_.empty();

@@ -23,6 +23,8 @@ void run_loop(const std::string& variable, const Value& list, const Program& bod
               {"index", i + 1},
               {"revindex0", length - i - 1},
               {"length", length},
+              {"depth", 1},
+              {"depth0", 0},
               {"revindex", length - i},
               {"first", i == 0},
               {"last", i + 1 == length}};
@@ -98,10 +100,13 @@ class StatementParser {
     if (in_.accept("if")) return branches();
     if (in_.accept("for")) return loop();
     if (in_.accept("set")) return assignment();
-    if (!in_.at("macro")) in_.reject_next();
-    // A call to one is refused.
+    const size_t start = in_.position();
+    in_.expect("macro");
+    const std::string macro = in_.name();
+    in_.move_to(start);
+    // It counts as defined, but a call to it is refused.
     skip_statement();
-    return [](Scope&, std::string&) {};
+    return [macro](Scope& scope, std::string&) { scope.variables[macro] = value_of(true); };
   }
 
   Program body_until(std::string_view ending) {
@@ -150,11 +155,8 @@ class StatementParser {
         scope.variables[variable] = std::move(assigned);
         return;
       }
-      Value* space = scope.find(variable);
-      if (space == nullptr || !defined(*space).is_object()) unsupported("an assignment outside a namespace");
-      json fields = **space;
-      fields[field] = defined(assigned);
-      *space = value_of(std::move(fields));
+      const Value* space = scope.find(variable);
+      set_field(space != nullptr ? *space : nullptr, field, assigned);
     };
   }
 

@@ -23,6 +23,12 @@ using Value = std::shared_ptr<const nlohmann::json>;
 
 inline Value value_of(nlohmann::json value) { return std::make_shared<nlohmann::json>(std::move(value)); }
 const nlohmann::json& defined(const Value& value);
+// Refuses a namespace, which must stay one thing under all its names.
+const nlohmann::json& copyable(const Value& value);
+Value new_namespace();
+void set_field(const Value& space, const std::string& field, const Value& value);
+// By Python's idea of a space.
+std::string_view without_spaces(std::string_view text, bool left, bool right);
 bool is_true(const Value& value);
 std::string printed(const Value& value);
 

@@ -31,11 +31,11 @@ class Checkpoint : public testing::Test {
     kUnused
   };
 
-  Result<std::shared_ptr<const Tokenizer>> load() const {
+  Result<std::shared_ptr<const Tokenizer>> load(TokenizerVersion version = TokenizerVersion::kNewest) const {
     TextFiles files;
     for (const auto& file : files_.items()) files[file.key()] = file.value().dump();
     return text_files_to_import(files).and_then(
-        [&](const TextFiles& read) { return Tokenizer::from_checkpoint(read, limits_); });
+        [&](const TextFiles& read) { return Tokenizer::from_checkpoint(read, limits_, version); });
   }
   std::vector<Token> encode(std::string_view text) const { return load().value()->encode(text); }
   json& setting(const std::string& path) { return files_[json::json_pointer(path)]; }
@@ -105,6 +105,23 @@ TEST_F(Checkpoint, OnlyTheTemplateWritesControlTokens) {
               ElementsAre(kAa, kOpen, kA, kClose, kEnd, kOpen, kA, kClose, kEnd));
 }
 
+TEST_F(Checkpoint, TheTemplateGetsEveryTokenThatHasAName) {
+  const Chat chat{{{"user", "b"}}, "messages"};
+  setting("/tokenizer_config.json") = {{"sep_token", "<a>"},
+                                       {"extra_special_tokens", {{"turn_end", "<a>"}}},
+                                       {"chat_template", "a{{ sep_token }}{{ turn_end }}"}};
+  const auto tokenizer = load().value();
+  EXPECT_THAT(encode_chat(chat, json::object(), *tokenizer, limits_).value(), ElementsAre(kA, kEnd, kEnd));
+  EXPECT_EQ(tokenizer->version_needed(), TokenizerVersion::kThird);
+  const json body{{"chat_template_kwargs", {{"sep_token", "b"}}}};
+  EXPECT_THAT(encode_chat(chat, body, *tokenizer, limits_).error().message, HasSubstr("cannot be changed"));
+
+  const auto older = load(TokenizerVersion::kSecond).value();
+  EXPECT_THAT(encode_chat(chat, json::object(), *older, limits_).value(), ElementsAre(kA));
+  setting("/tokenizer_config.json/chat_template") = "a";
+  EXPECT_LT(load().value()->version_needed(), TokenizerVersion::kThird);
+}
+
 TEST_F(Checkpoint, RefusesByNameWhatItWouldGetWrong) {
   const char* chat = "/tokenizer_config.json/chat_template";
   const std::tuple<std::string, json, std::string> cases[] = {
@@ -160,8 +177,33 @@ TEST(ChatTemplate, FollowsJinja) {
        "FalseTrueTrue"},
       {"{% macro m(a, b=1) %}{{ a | tojson }}{% endmacro %}{% if 0 %}a{% elif '' %}b{% else %}c{% endif %}",
        "c"},
+      {"{{ 1 == true }}{{ 0 != false }}{{ 1 in [true] }}{{ [0] == [false] }}{{ 2 == true }}{{ 1 is true }}",
+       "TrueFalseTrueTrueFalseFalse"},
+      {"{% set a = namespace(n=1) %}{% set b = a %}{% set old = a.n %}{% set b.n = 2 %}{{ old }}{{ a.n }}"
+       "{{ not namespace() }}{{ a is mapping }}",
+       "12FalseFalse"},
+      {"{% macro m() %}{% endmacro %}{% for n in [1] %}{{ loop.depth }}{% endfor %}"
+       "{{ m is defined and raise_exception is defined and range is defined }}",
+       "1True"},
+      {"a\u00a0{%- if true -%}\u3000b\n\u00a0{% endif %}c", "ab\nc"},
   };
   for (const auto& [source, expected] : cases) EXPECT_EQ(rendered(source), expected) << source;
+}
+
+TEST(ChatTemplate, LooksAtAControlTokensTextButNeverCutsIt) {
+  const auto compile = [](const std::string& source) {
+    return ChatTemplate::compile(source, {{12, "<|end|>"}}, {{"eos_token", "<|end|>"}});
+  };
+  const auto render = [&](const std::string& source) {
+    return compile(source).value().render({{"text", "<|end|>"}}, 0).value();
+  };
+  using Pieces = std::vector<ChatTemplate::Piece>;
+  EXPECT_EQ(render("{{ 'end' in eos_token }}{{ '1' in eos_token }}{{ eos_token.startswith('<') }}"),
+            Pieces{{"TrueFalseTrue"}});
+  EXPECT_EQ(render("{{ (' a' ~ eos_token ~ '1,b').strip().split(',')[0].rstrip('1') }}{{ text }}"),
+            (Pieces{{"a", 12}, {"<|end|>"}}));
+  for (const char* cut : {"{{ eos_token.split('|') }}", "{{ eos_token.strip('<') }}"})
+    EXPECT_THAT(compile(cut).error().message, HasSubstr("control token")) << cut;
 }
 
 TEST(ChatTemplate, UnknownSyntaxFailsOnlyWhereItIsReached) {
@@ -188,6 +230,7 @@ TEST(ChatTemplate, UnknownSyntaxFailsOnlyWhereItIsReached) {
 
 TEST(ChatTemplate, TellsOnlyTheTimeThatItIsGiven) {
   EXPECT_EQ(rendered("{{ strftime_now('%B %d, %Y') }}", 1'799'193'599), "January 05, 2027");
+  EXPECT_EQ(rendered("{{ strftime_now('%Y%Z%z%%z') }}", 1'799'193'599), "2027%z");
   EXPECT_EQ(rendered("{{ strftime_now('%B %d, %Y') }}"), "unknown");
 }
 
