@@ -126,19 +126,37 @@ bool Proposer::will_keep(const Member& member, PartId part) const {
   return holds(intended, part) && (holds(worker.loaded, part) || will_load);
 }
 
+size_t Proposer::most_own_copies() const {
+  std::set<uint32_t> machines;
+  size_t workers = 0;
+  for (const Member& member : view_.members()) {
+    if (!member.is_worker() || member.config.spare) continue;
+    machines.insert(member.machine);
+    ++workers;
+  }
+  return std::max<size_t>(machines.size() == 1 ? workers : machines.size(), 1);
+}
+
+size_t Proposer::keepers_needed(const Member& member) const {
+  if (is_last_resort_) return 1;
+  return member.config.spare ? std::min<size_t>(2, most_own_copies()) : 2;
+}
+
 template <typename Keeps>
 size_t Proposer::others_that(const Member& member, Keeps keeps) const {
   std::set<uint32_t> machines;
   uint32_t keepers = 0;
-  bool one_machine = true;
+  // A spare's own machine does not count, since the group must do without it.
+  std::set<uint32_t> all_machines;
+  if (!member.config.spare) all_machines.insert(member.machine);
   for (const Member& other : view_.members()) {
     if (other.id == member.id || !other.is_worker() || !other.staying()) continue;
-    one_machine &= other.machine == member.machine;
+    if (!member.config.spare || !other.config.spare) all_machines.insert(other.machine);
     if (!keeps(other)) continue;
     machines.insert(other.machine);
     ++keepers;
   }
-  return one_machine ? keepers : machines.size();
+  return all_machines.size() == 1 ? keepers : machines.size();
 }
 
 // A second copy is worth nothing while another part has none. But first a late worker or a spare gets its
@@ -162,7 +180,7 @@ std::vector<WorkerSeat> Proposer::current_seats() {
     const auto stranded = [&](PartId part) {
       return !holds(seat.parts, part) && others_that(member, [&](const Member& other) {
                                            return will_keep(other, part);
-                                         }) < keepers_needed();
+                                         }) < keepers_needed(member);
     };
     if (member.staying() && std::ranges::any_of(member.report.worker.loaded, stranded)) {
       MOEHUB_PROBE("membership.move_undone");
@@ -194,12 +212,12 @@ void Proposer::complete(std::vector<WorkerSeat>& seats, const std::vector<Worker
     seats.back() = std::move(filled.back());
   }
   for (WorkerSeat& seat : seats) {
+    const Member& member = *view_.find(seat.node);
     // A seat that is too full gives up only what others can take, since it would wait for ever.
     const auto is_stranded = [&](PartId part) {
       const auto has_it = [&](const WorkerSeat& other) { return holds(other.parts, part); };
-      return !has_it(seat) && std::cmp_less(std::ranges::count_if(seats, has_it), keepers_needed());
+      return !has_it(seat) && std::cmp_less(std::ranges::count_if(seats, has_it), keepers_needed(member));
     };
-    const Member& member = *view_.find(seat.node);
     if (member.staying() && std::ranges::any_of(member.report.worker.loaded, is_stranded))
       seat.parts = member.report.worker.loaded;
   }
@@ -269,7 +287,7 @@ void Proposer::send_assignments(bool resend) {
         const WorkerState& worker = other.report.worker;
         return worker.plan == plan_ && holds(worker.assigned, part) && holds(worker.loaded, part);
       };
-      if (!holds(target.parts, part) && others_that(member, confirms) >= keepers_needed())
+      if (!holds(target.parts, part) && others_that(member, confirms) >= keepers_needed(member))
         released.push_back(part);
     }
     const uint64_t has = member.report.worker.plan;
@@ -328,7 +346,7 @@ void Proposer::on_claim_refused() {
 }
 
 void Proposer::dismiss_a_spare() {
-  const uint32_t enough = std::max(2U, view_.config().settings.min_copies);
+  const size_t enough = std::min<size_t>(std::max(2U, view_.config().settings.min_copies), most_own_copies());
   for (const Member& member : view_.members()) {
     const auto has_enough_others = [&](PartId part) {
       return others_that(member, [&](const Member& other) {

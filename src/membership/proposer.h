@@ -33,8 +33,10 @@ class Proposer {
   bool dismissed(const Member& member) const;
   std::vector<PartId> intended_parts(const Member& member) const;
   bool will_keep(const Member& member, PartId part) const;
-  // On how many other machines a part must stay, before a worker may drop it.
-  size_t keepers_needed() const { return is_last_resort_ ? 1 : 2; }
+  // The most copies that a part can have without a spare. On a single machine, each worker counts.
+  size_t most_own_copies() const;
+  // On how many other machines a part must stay, before `member` may drop it.
+  size_t keepers_needed(const Member& member) const;
   // On how many machines the staying workers besides `member` satisfy `keeps`.
   template <typename Keeps>
   size_t others_that(const Member& member, Keeps keeps) const;

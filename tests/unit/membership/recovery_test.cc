@@ -206,6 +206,26 @@ TEST(Recovery, ASpareThatTheProposerCannotReachStandsInAndIsGivenBack) {
   EXPECT_THAT(group.copies(), Each(2));
 }
 
+TEST(Recovery, AGroupWithFewMachinesGivesASpareBack) {
+  for (const auto& [workers, racks] : {std::pair(4U, 2U), std::pair(4U, 1U), std::pair(1U, 1U)}) {
+    SCOPED_TRACE(testing::Message() << workers << " workers in " << racks);
+    ClusterConfig config = cluster_with_room(workers, 2, 2);
+    config.settings.min_copies = 3;
+    for (size_t i = 0; i < config.nodes.size(); ++i)
+      config.nodes[i].machine = "rack" + std::to_string(i % racks);
+    SimulatedGroup group(with_a_spare(config));
+    group.copies_left_by_a_drop = std::min(workers, 2U);
+    group.start_all();
+    group.crash("w0");
+    group.network.run_for(15 * kSecond);
+    EXPECT_EQ(group.agent("spare").group(), 0);
+    group.start("w0");
+    group.network.run_for(15 * kSecond);
+    EXPECT_EQ(group.agent("spare").group(), std::nullopt);
+    EXPECT_THAT(group.copies(), Each(workers));
+  }
+}
+
 TEST(Recovery, AWorkerThatTheProposerCannotReachGetsPartsThoughEachCoordinatorMissesOne) {
   SimulatedGroup group(cluster_with_room(4, 2, 1));
   group.start_all();
