@@ -1,6 +1,6 @@
 # A worker whose checkpoint disk hung did not stop
 
-Rank 3, partly fixed.
+Rank 3, fixed.
 
 The workers tester, a model, found it. The worker logged `stopping` and stayed, whatever signal followed but SIGKILL.
 
@@ -8,10 +8,12 @@ The workers tester, a model, found it. The worker logged `stopping` and stayed, 
 
 **Fix.** A worker has nothing to save by then, so it exits after 5 s without them.
 
+**At its start.** A worker whose disk was already hung never linked, since it locked `data_dir` and listed its checkpoints first.
+Starting without the folder for good was declined: if the disk came back, the checkpoints of erased streams would stay on it.
+Now other threads do both. The worker waits 5 s for the lock and 2 s for the list, serves without checkpoints, and takes up the folder when the disk answers.
+
+With no wait for the list, a restarted worker was asked for its checkpoints before it knew of them.
+
 **Cost.** None.
 
-**What is left.** A worker whose disk is already hung when it starts never links, and only SIGKILL stops it. The status
-shows it as down. Starting without the folder after a timeout was declined: if the disk then came back, the checkpoints of
-streams that had been erased would stay on it. A fix must list the folder in the background and adopt its files late.
-
-**Tests.** `tests/cluster/test_hung_disk.py`, in which `test_it_starts` is expected to fail.
+**Tests.** `tests/cluster/test_hung_disk.py`.

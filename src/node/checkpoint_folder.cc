@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "base/files.h"
+#include "node/detached.h"
 
 namespace moehub {
 
@@ -10,27 +11,41 @@ namespace fs = std::filesystem;
 
 namespace {
 
+constexpr std::chrono::seconds kWaitAtTheStart{2};
+
 // A disk that is read-only refuses even to remove what it does not have.
 bool is_gone(const fs::path& file) {
   std::error_code error;
   return !fs::exists(file, error) && !error;
 }
 
-}  // namespace
-
-CheckpointFolder::CheckpointFolder(fs::path folder, uint64_t reserve_bytes)
-    : folder_(std::move(folder)), reserve_bytes_(reserve_bytes) {
-  std::error_code ignored;
-  fs::create_directory(folder_, ignored);
-}
-
-std::map<std::string, uint64_t> CheckpointFolder::list() {
+std::map<std::string, uint64_t> make_and_list(const fs::path& folder) {
   std::map<std::string, uint64_t> sizes;
   std::error_code error;
-  for (fs::directory_iterator file(folder_, error); file != fs::directory_iterator(); file.increment(error)) {
+  fs::create_directory(folder, error);
+  for (fs::directory_iterator file(folder, error); file != fs::directory_iterator(); file.increment(error)) {
     if (const uint64_t size = file->file_size(error); !error) sizes[file->path().filename()] = size;
   }
   return sizes;
+}
+
+}  // namespace
+
+CheckpointFolder::CheckpointFolder(fs::path folder, uint64_t reserve_bytes, std::function<bool()> is_ours)
+    : folder_(std::move(folder)),
+      reserve_bytes_(reserve_bytes),
+      first_files_(start_detached([folder = folder_, is_ours = std::move(is_ours)] {
+        return is_ours() ? std::optional(make_and_list(folder)) : std::nullopt;
+      })) {
+  first_files_.wait_for(kWaitAtTheStart);
+}
+
+bool CheckpointFolder::is_ready() {
+  return first_files_.wait_for(std::chrono::seconds(0)) == std::future_status::ready && first_files_.get();
+}
+
+std::map<std::string, uint64_t> CheckpointFolder::list() {
+  return first_files_.get().value_or(std::map<std::string, uint64_t>());
 }
 
 void CheckpointFolder::write(const std::string& name, ByteView contents) {

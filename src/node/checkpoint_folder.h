@@ -1,6 +1,9 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
+#include <future>
+#include <optional>
 
 #include "engine/cache/checkpoint_disk.h"
 
@@ -9,9 +12,11 @@ namespace moehub {
 // A folder of files. Failed writes are not reported, since checkpoints can be computed again.
 class CheckpointFolder final : public CheckpointDisk {
  public:
-  // It writes nothing while the disk has less than `reserve_bytes` free.
-  CheckpointFolder(std::filesystem::path folder, uint64_t reserve_bytes);
+  // It writes nothing while the disk has less than `reserve_bytes` free. It waits only briefly for a
+  // disk that hangs, or for `is_ours`, which may block.
+  CheckpointFolder(std::filesystem::path folder, uint64_t reserve_bytes, std::function<bool()> is_ours);
 
+  bool is_ready() override;
   std::map<std::string, uint64_t> list() override;
   void write(const std::string& name, ByteView contents) override;
   bool rename(const std::string& from, const std::string& to) override;
@@ -21,6 +26,7 @@ class CheckpointFolder final : public CheckpointDisk {
  private:
   std::filesystem::path folder_;
   uint64_t reserve_bytes_;
+  std::shared_future<std::optional<std::map<std::string, uint64_t>>> first_files_;  // none unless it is ours
 };
 
 }  // namespace moehub

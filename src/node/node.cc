@@ -98,21 +98,15 @@ class Node {
   // Only a new coordinator refuses, which is enough to stop a new cluster.
   Result<Layout> choose_layout() {
     Result<Layout> layout = settle_layout(spec_.config, spec_.model);
-    std::error_code missing;
-    const bool is_new = std::filesystem::is_empty(spec_.self().data_dir, missing) || missing;
-    if (layout || (is_new && spec_.self().role == Role::kCoordinator)) return layout;
+    const auto is_new = [this] {
+      std::error_code missing;
+      return std::filesystem::is_empty(spec_.self().data_dir, missing) || missing;
+    };
+    if (layout || (spec_.self().role == Role::kCoordinator && is_new())) return layout;
     const std::optional<Layout> fixed = settle_fixed_layout(spec_.config, spec_.model);
     if (!fixed) return layout;
     spdlog::error("starting although {}", layout.error().message);
     return *fixed;
-  }
-
-  Result<Descriptor> take_data_dir() const {
-    const NodeConfig& self = spec_.self();
-    const Result<> usable = make_private_folder(self.data_dir);
-    if (usable || self.role == Role::kCoordinator) return lock_folder(self.data_dir);
-    spdlog::warn("keeping no checkpoints: {}", usable.error().message);
-    return Descriptor();
   }
 
   Result<> open_with(const ModelFolder& model) {
@@ -122,9 +116,9 @@ class Node {
     return choose_layout()
         .and_then([&](Layout layout) {
           spec_.layout = std::move(layout);
-          return take_data_dir();
+          return DataDirLock::take(self);
         })
-        .and_then([&](Descriptor lock) {
+        .and_then([&](DataDirLock lock) {
           lock_ = std::move(lock);
           return self.role == Role::kCoordinator ? read_takeover(cluster_file_, self.group) : uint64_t{0};
         })
@@ -147,9 +141,8 @@ class Node {
         })
         .and_then([&](std::unique_ptr<Network> network) {
           network_ = std::move(network);
-          return self.role == Role::kCoordinator
-                     ? open_coordinator(spec_, model, *network_)
-                     : open_worker(spec_, model, *network_, static_cast<bool>(lock_));
+          return self.role == Role::kCoordinator ? open_coordinator(spec_, model, *network_)
+                                                 : open_worker(spec_, model, *network_, lock_);
         })
         .map([this](std::unique_ptr<NodeRole> role) { role_ = std::move(role); });
   }
@@ -214,7 +207,7 @@ class Node {
   ConfigWatch config_watch_{cluster_file_};
   std::map<NodeId, std::string> refusals_;
   NodeSpec spec_;
-  Descriptor lock_;
+  DataDirLock lock_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<NodeRole> role_;
   std::atomic<bool> drained_ = false;

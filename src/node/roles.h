@@ -5,6 +5,7 @@
 #include "model/model_folder.h"
 #include "net/network.h"
 #include "node/assembly.h"
+#include "node/data_dir_lock.h"
 
 namespace moehub {
 
@@ -28,6 +29,6 @@ class NodeRole {
 Result<std::unique_ptr<NodeRole>> open_coordinator(const NodeSpec& spec, const ModelFolder& model,
                                                    Network& network);
 Result<std::unique_ptr<NodeRole>> open_worker(const NodeSpec& spec, const ModelFolder& model,
-                                              Network& network, bool has_data_dir);
+                                              Network& network, const DataDirLock& data_dir);
 
 }  // namespace moehub

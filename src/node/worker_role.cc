@@ -51,17 +51,16 @@ uint64_t disk_reserve(const Settings& settings) {
 
 class WorkerRole final : public NodeRole, private Actor {
  public:
-  WorkerRole(const NodeSpec& spec, const ModelFolder& model, Network& network, bool has_data_dir)
+  WorkerRole(const NodeSpec& spec, const ModelFolder& model, Network& network, const DataDirLock& data_dir)
       : network_(network),
         lane_(network.lane(kControlLane)),
         loader_(model.weights, spec.layout, spec.self().threads),
-        disk_(std::filesystem::path(spec.self().data_dir) / "checkpoints",
-              disk_reserve(spec.config.settings)),
+        disk_(std::filesystem::path(spec.self().data_dir) / "checkpoints", disk_reserve(spec.config.settings),
+              [data_dir] { return data_dir.is_held(); }),
         compute_(std::in_place, lane_, "compute", spec.self().threads),
         disk_thread_(std::in_place, lane_, "checkpoints", 1),
         worker_(spec, clock_, lane_, loader_,
-                {compute_->threads() > 1 ? &compute_->pool() : nullptr, &*compute_,
-                 has_data_dir ? &disk_ : nullptr, &*disk_thread_}) {
+                {compute_->threads() > 1 ? &compute_->pool() : nullptr, &*compute_, &disk_, &*disk_thread_}) {
     for (Actor* actor : worker_.actors()) lane_.add(*actor);
     lane_.add(*this);
     begin_wiping();
@@ -116,8 +115,8 @@ class WorkerRole final : public NodeRole, private Actor {
 }  // namespace
 
 Result<std::unique_ptr<NodeRole>> open_worker(const NodeSpec& spec, const ModelFolder& model,
-                                              Network& network, bool has_data_dir) {
-  auto role = std::make_unique<WorkerRole>(spec, model, network, has_data_dir);
+                                              Network& network, const DataDirLock& data_dir) {
+  auto role = std::make_unique<WorkerRole>(spec, model, network, data_dir);
   return role->open_monitor(spec.self().api).map([&] { return std::unique_ptr<NodeRole>(std::move(role)); });
 }
 

@@ -7,7 +7,9 @@ import subprocess
 import pytest
 from harness import completion, wait_until
 
-# A worker asks for the free space before each checkpoint, and makes the folder when it starts.
+# A worker asks for the free space before each checkpoint. When it starts, it makes its data_dir private, and
+# makes the folder inside.
+HOLDS = {"": "chmod", "checkpoints": "mkdir"}
 HANG = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -15,18 +17,20 @@ HANG = r"""
 #include <string.h>
 #include <unistd.h>
 int CALL(const char* path, void* argument) {
-  if (!strstr(path, "/checkpoints"))
-    return ((int (*)(const char*, void*))dlsym(RTLD_NEXT, NAME))(path, argument);
-  creat(MARK, 0600);
-  for (;;) pause();
+  static int calls;
+  if (!strcmp(path, PLACE) && !calls++) {
+    close(creat(MARK, 0600));
+    while (!access(MARK, F_OK)) usleep(10000);
+  }
+  return ((int (*)(const char*, void*))dlsym(RTLD_NEXT, NAME))(path, argument);
 }
 """
 
 
-def restart_to_hang_in(call, worker, folder):
-    """Returns a file that exists once it hangs."""
+def restart_to_hang_in(call, worker, folder, place):
+    """Returns a file that exists once it hangs. The hang ends when that file is removed."""
     library, mark = folder / "hang.so", folder / "hung"
-    names = [f"-DCALL={call}", f'-DNAME="{call}"', f'-DMARK="{mark}"']
+    names = [f"-DCALL={call}", f'-DNAME="{call}"', f'-DMARK="{mark}"', f'-DPLACE="{place}"']
     argv = ["cc", "-shared", "-fPIC", *names, "-o", library, "-xc", "-"]
     subprocess.run(argv, input=HANG, text=True, check=True)
     # A sanitizer's runtime would otherwise insist on coming first.
@@ -39,7 +43,7 @@ def restart_to_hang_in(call, worker, folder):
 def test_it_stops_when_told_to(start_cluster, tmp_path):
     cluster = start_cluster(coordinators=1, workers=1, set="workers.max_expert_share=1/1")
     [worker] = cluster.workers
-    hung = restart_to_hang_in("statvfs", worker, tmp_path)
+    hung = restart_to_hang_in("statvfs", worker, tmp_path, worker.data_dir / "checkpoints")
     node, body = cluster.coordinators[0], completion(1, prompt_tokens=1100, max_tokens=30_000)
     wait_until(lambda: (stream := node.stream(body)).status == 200 and stream.read(1).tokens, "a token")
     wait_until(hung.exists, "a checkpoint")
@@ -47,15 +51,20 @@ def test_it_stops_when_told_to(start_cluster, tmp_path):
     assert not worker.alive()
 
 
-@pytest.mark.xfail(reason="it reads the folder before it links", raises=AssertionError, strict=True)
-def test_it_starts(start_cluster, tmp_path):
-    cluster = start_cluster(coordinators=1, workers=2)
-    worker, node = cluster.workers[0], cluster.coordinators[0]
+@pytest.mark.parametrize("inside", ["", "checkpoints"])
+def test_it_serves_from_its_start_and_takes_up_a_disk_that_answers_late(start_cluster, tmp_path, inside):
+    cluster = start_cluster(coordinators=1, workers=1, set="workers.max_expert_share=1/1")
+    [worker], [node] = cluster.workers, cluster.coordinators
     worker.kill()
     wait_until(lambda: node.states()[worker.name] == "down", "it to be missed")
-    hung = restart_to_hang_in("mkdir", worker, tmp_path)
-    try:
-        wait_until(hung.exists, "the disk to hang")
-        wait_until(lambda: node.states()[worker.name] != "down", "it to link", timeout=5)
-    finally:
-        worker.kill()
+    useless = worker.data_dir / "checkpoints" / ("f" * 32 + "-0-00000256-00000512")
+    useless.parent.mkdir(exist_ok=True)
+    useless.touch()
+    hung = restart_to_hang_in(HOLDS[inside], worker, tmp_path, worker.data_dir / inside)
+    wait_until(hung.exists, "the disk to hang")
+    cluster.wait_calm()
+    body = completion(1, max_tokens=300)
+    assert cluster.finish(node.stream(body)) == cluster.expected(body)
+    assert useless.exists()
+    hung.unlink()
+    wait_until(lambda: not useless.exists(), "the folder to be taken up")

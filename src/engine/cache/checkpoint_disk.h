@@ -13,7 +13,9 @@ namespace moehub {
 class CheckpointDisk {
  public:
   virtual ~CheckpointDisk() = default;
-  // Each name, with its size.
+  // Never blocks. No other call is made until this is true.
+  virtual bool is_ready() { return true; }
+  // Each name that it began with, and its size. Never blocks.
   virtual std::map<std::string, uint64_t> list() = 0;
   // `contents` are no shorter than those of any file that has the name already.
   virtual void write(const std::string& name, ByteView contents) = 0;

@@ -29,6 +29,7 @@ constexpr uint64_t kLargeFileBytes = 16 << 20;
 // A file is deleted only after those that are queued before it, and its text must go within five minutes.
 constexpr Micros kLongestWriteWait = 15 * kSecond;
 constexpr Micros kEraseRetry = 5 * kSecond;
+constexpr Micros kReadyRetry = kSecond;
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
 
 size_t bytes_of(RowBlock block, const CacheRows& rows) {
@@ -39,12 +40,11 @@ size_t bytes_of(RowBlock block, const CacheRows& rows) {
 
 Checkpoints::Checkpoints(const EngineContext& context)
     : context_(context),
-      disk_(context.machine.disk),
       stride_(is_heavy(context.config) ? kHeavyStride : kLightStride),
       file_rows_(is_heavy(context.config) ? kHeavyStride : kLightFileRows) {
-  if (!disk_) return;
+  if (!context.machine.disk) return;
   for (const Span span : context.layout.spans) shapes_.emplace_back(context.config, span, 1);
-  adopt_files();
+  take_up_disk();
 }
 
 // First the full layers alone, then all layers for the window before its end.
@@ -75,7 +75,9 @@ uint64_t Checkpoints::checksum(const Name& name, const File& file, ByteView body
 
 // Names sort by their first position. Whatever does not continue a chain from position 0 is of no use, nor
 // is a file that a power cut has left short. A file with another kind of name is not ours to delete.
-void Checkpoints::adopt_files() {
+void Checkpoints::take_up_disk() {
+  if (!context_.machine.disk->is_ready()) return;
+  disk_ = context_.machine.disk;
   for (const auto& [text, size] : disk_->list()) {
     std::istringstream fields(text);
     std::string id;
@@ -275,6 +277,10 @@ Micros Checkpoints::hangs_at() const {
 }
 
 Micros Checkpoints::poll() {
+  if (disk_ != context_.machine.disk) {
+    take_up_disk();
+    return context_.clock.now() + kReadyRetry;
+  }
   if (jobs_.empty() && undeleted_.empty()) return kNever;
   const Micros now = context_.clock.now();
   for (; !jobs_.empty() && jobs_.front().is_done; jobs_.pop_front()) {

@@ -22,7 +22,7 @@ namespace moehub {
 // nothing.
 class Checkpoints {
  public:
-  // Blocks while it lists what an earlier process left.
+  // Takes up what an earlier process left, now or as soon as the disk is ready.
   explicit Checkpoints(const EngineContext& context);
 
   // A step has added `rows` rows. If that passed a checkpoint it gets a file, unless the disk is full.
@@ -95,7 +95,7 @@ class Checkpoints {
   bool import(const Name& name, const File& file, ByteView contents, CacheRows& rows) const;
   void load(const Name& name, const File& file, Restored& restored) const;
   Micros hangs_at() const;
-  void adopt_files();
+  void take_up_disk();
   void drop_after(const Name& name, uint32_t position);
   void erase_files(std::vector<std::string> names);
   // Each returns when to be called again.
@@ -105,7 +105,7 @@ class Checkpoints {
   void on_disk_thread(std::function<void()> work, std::function<void()> then = {});
 
   EngineContext context_;
-  CheckpointDisk* disk_;
+  CheckpointDisk* disk_ = nullptr;  // until it is ready
   uint32_t stride_;
   uint32_t file_rows_;
   std::vector<CacheRows> shapes_;  // by span, for the sizes of rows

@@ -9,7 +9,7 @@ namespace {
 
 TEST(CheckpointFolder, ReadsNoMoreThanIsAskedForWhateverSizeAFileClaims) {
   const TempDir dir;
-  CheckpointFolder folder(dir.path(), 0);
+  CheckpointFolder folder(dir.path(), 0, [] { return true; });
   const Bytes contents{1, 2, 3};
   folder.write("file", contents);
   std::filesystem::resize_file(dir.path() / "file", uint64_t{1} << 40);
