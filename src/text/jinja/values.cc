@@ -85,7 +85,7 @@ json strip_of(const Value& text, const std::string& characters, bool left, bool 
   const auto strip = [&](std::string_view whole) {
     return std::string(stripped(whole, without_marks(characters), left, right));
   };
-  const std::string rest = strip(text_of(text));
+  std::string rest = strip(text_of(text));
   if (without_marks(rest) != strip(without_marks(text_of(text)))) unsupported("`strip` on a control token");
   return rest;
 }
