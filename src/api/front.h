@@ -8,6 +8,7 @@
 #include "api/options.h"
 #include "api/shapes/bodies.h"
 #include "api/shared_room.h"
+#include "api/token_sizes.h"
 #include "api/usage_book.h"
 #include "text/tokenizer.h"
 
@@ -27,6 +28,7 @@ struct Front {
   const Tokenizer& tokenizer;
   const std::unique_ptr<Keyring> keyring;
   const BodyParser parser{options, tokenizer};
+  const TokenSizes token_sizes{tokenizer};
   ApiMetrics metrics{options.model.name};
   UsageBook usage{*keyring, options.usage_file};
   // For whatever a request makes this node hold, from its parsing until its client has taken the answer.

@@ -47,7 +47,7 @@ ApiResult<std::shared_ptr<RoomShare>> take_room(const Order& order, const Front&
                     fmt::format("the request would take {} bytes to save, which is over the limit of {}",
                                 bytes, kMaxRequestBytes));
     }
-    total += kCopiesOfANewRequest * bytes + bytes_to_read(choice.request, front.tokenizer);
+    total += kCopiesOfANewRequest * bytes + bytes_to_read(choice.request);
   }
   auto share = std::make_shared<RoomShare>(front.room, owner);
   if (!share->try_resize(total)) return tl::unexpected(no_room());

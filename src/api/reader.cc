@@ -22,8 +22,6 @@ constexpr uint32_t kTokensPerTurn = 1024;
 constexpr size_t kLargePieceBytes = 64 << 10;
 // A token's event, which is not worth counting. Larger pieces add up, since a request can have 100 readers.
 constexpr size_t kUncountedBytes = 1 << 10;
-// In `token_ids`.
-constexpr size_t kBytesPerId = 8;
 constexpr size_t kClosingEventsOfAResponse = 4;
 constexpr Micros kAskForRoomInterval = 50 * kMillisecond;
 // A snapshot is easily asked for again, so it waits for room only while its key's answers are moving.
@@ -46,24 +44,14 @@ bool is_sound(const Presentation& presentation) {
          (!presentation.turns || std::ranges::all_of(*presentation.turns, is_text));
 }
 
-// One token of a real vocabulary can have hundreds of bytes.
-size_t most_bytes_of(std::span<const Token> tokens, const Tokenizer& tokenizer) {
-  size_t bytes = tokens.size() * kBytesPerId;
-  for (const Token token : tokens) bytes += most_json_bytes(tokenizer.bytes_of(token));
-  return bytes;
-}
-
-// 0 if it is not echoed.
-size_t most_bytes_of_echo(const Generation& generation, const Tokenizer& tokenizer) {
-  return generation.extras && generation.extras->echo ? most_bytes_of(generation.prompt, tokenizer) : 0;
-}
+bool echoes(const Generation& generation) { return generation.extras && generation.extras->echo; }
 
 }  // namespace
 
-size_t bytes_to_read(const Request& request, const Tokenizer& tokenizer) {
+size_t bytes_to_read(const Request& request) {
   const Generation& generation = request.generation;
   return sizeof(ClientReader) + kUncountedBytes + 2 * encoded_bytes(request) +
-         most_bytes_of_echo(generation, tokenizer) +
+
          (generation.max_tokens + score_words_of(generation)) * sizeof(Token);
 }
 
@@ -133,8 +121,7 @@ void ClientReader::on_opened(Opened opened, Micros now) {
   made_with_ = std::move(*made_with);
   other_controls_ = made_with_.control_edges != front_.parser.made_with().control_edges;
   // A follow-up turn reads the conversation from the prompt, unless the turns are saved.
-  const auto& extras = opened.request.generation.extras;
-  const bool words_prompt = (extras && extras->echo) || !front_.tokenizer.is_from_checkpoint();
+  const bool words_prompt = echoes(opened.request.generation) || !front_.tokenizer.is_from_checkpoint();
   if (words_prompt && !can_word(opened.request.generation.prompt)) return fail(other_tokenizer());
   const TokenLimits wordable{front_.tokenizer.size(), kLongestContext};
   if (!check_generation(opened.request.generation, wordable) || !is_sound(*presentation))
@@ -142,7 +129,7 @@ void ClientReader::on_opened(Opened opened, Micros now) {
   if (reading_.form == Form::kSnapshot && opened.request.retention != kNever) {
     return fail({404, "stream_not_found", "it was made with `store` false, so it can only be resumed"});
   }
-  own_bytes_ = bytes_to_read(opened.request, front_.tokenizer);
+  own_bytes_ = bytes_to_read(opened.request);
   if (paid) room_.resize(own_bytes_);
   if (!room_.try_resize(own_bytes_)) {
     MOEHUB_PROBE("api.no_room_for_reader");
@@ -155,8 +142,9 @@ void ClientReader::on_opened(Opened opened, Micros now) {
   if (reading_.as_response) presentation->shape = Shape::kResponse;
   worded_as_response_ = presentation->shape == Shape::kResponse;
   request_ = std::move(opened.request);
-  prompt_bytes_ = std::max(most_bytes_of_echo(request_.generation, front_.tokenizer),
-                           presentation->token_ids ? request_.generation.prompt.size() * kBytesPerId : 0);
+  const std::vector<Token>& prompt = request_.generation.prompt;
+  if (presentation->token_ids) prompt_bytes_ = prompt.size() * TokenSizes::kIdBytes;
+  if (echoes(request_.generation)) prompt_bytes_ = front_.token_sizes.of_text(prompt);
   const AnswerLayout layout(request_.generation);
   if (layout.has_scores()) logprobs_ = std::make_unique<Logprobs>(front_.tokenizer, request_.generation);
   const Subject subject{reading_.id,     request_,         made_with_.name, *presentation,
@@ -190,10 +178,21 @@ bool ClientReader::can_word(std::span<const Token> tokens) const {
 bool ClientReader::take_words(const Delivered& delivered, Micros now) {
   if (!logprobs_) return take_tokens(delivered, now);
   if (delivered.first_index != logprobs_->words()) return false;
+  measure_scores(delivered);
   const auto first = static_cast<uint32_t>(tokens_.size());
   const Delivered whole{delivered.reader, first, logprobs_->add(delivered.tokens), delivered.finish};
   // Only scores have come, which is no news to the client.
   return (whole.tokens.empty() && !delivered.tokens.empty()) || take_tokens(whole, now);
+}
+
+// Every other word of an entry is a token.
+void ClientReader::measure_scores(const Delivered& delivered) {
+  const AnswerLayout layout(request_.generation);
+  const uint64_t prompt_words = layout.words_before(layout.prompt_length());
+  for (size_t i = 1 - delivered.first_index % 2; i < delivered.tokens.size(); i += 2) {
+    scores_bytes_ += front_.token_sizes.of_score(delivered.tokens[i]);
+    if (delivered.first_index + i < prompt_words) prompt_scores_bytes_ = scores_bytes_;
+  }
 }
 
 bool ClientReader::take_tokens(const Delivered& delivered, Micros now) {
@@ -210,7 +209,7 @@ bool ClientReader::take_tokens(const Delivered& delivered, Micros now) {
     front_.metrics.add_running(1);
   }
   tokens_.insert(tokens_.end(), delivered.tokens.begin(), delivered.tokens.end());
-  tokens_bytes_ += most_bytes_of(delivered.tokens, front_.tokenizer);
+  tokens_bytes_ += front_.token_sizes.of_text(delivered.tokens);
   finish_ = delivered.finish;
 
   size_t fresh =
@@ -334,17 +333,17 @@ ClientReader::Progress ClientReader::advance_events(Micros now, std::string& scr
 }
 
 size_t ClientReader::bytes_of_whole() const {
-  return request_.presentation.size() + prompt_bytes_ + tokens_bytes_ +
-         (logprobs_ ? logprobs_->most_bytes() : 0);
+  return request_.presentation.size() + prompt_bytes_ + tokens_bytes_ + scores_bytes_;
 }
 
 // A response's first two events repeat its instructions, and a completion's first token brings its echo.
 size_t ClientReader::bytes_of_start() const {
-  if (reading_.cursor.token > 0) return 0;
-  if (worded_as_response_) return began_ ? 0 : 2 * request_.presentation.size();
-  const Generation& generation = request_.generation;
-  if (due_.tokens == 0 || !generation.extras || !generation.extras->echo) return 0;
-  return prompt_bytes_ + (logprobs_ ? logprobs_->most_prompt_bytes() : 0);
+  const bool skips = reading_.cursor.token > 0;
+  if (worded_as_response_ && !skips) return began_ ? 0 : 2 * request_.presentation.size();
+  if (due_.tokens == 0 || !echoes(request_.generation)) return 0;
+  // Scores have offsets, for which even an echo that is skipped must be gone through.
+  if (skips) return logprobs_ ? prompt_bytes_ : 0;
+  return prompt_bytes_ + prompt_scores_bytes_;
 }
 
 ClientReader::Progress ClientReader::word_and_send(size_t bytes, Micros now, std::string& scratch) {
@@ -410,6 +409,7 @@ void ClientReader::word(std::string& out) {
     const TextPiece piece = text_->push(tokens_[worded_]);
     if (worded_ < reading_.cursor.token) {
       skipped += piece.text.size();
+      if (logprobs_) logprobs_->count_characters(worded_ + 1);
       continue;
     }
     wording_->append_token(worded_, tokens_[worded_], piece, out);

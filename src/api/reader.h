@@ -49,7 +49,7 @@ struct Reading {
 };
 
 // Roughly the most that a reader of this request holds, apart from a large piece of its answer.
-size_t bytes_to_read(const Request& request, const Tokenizer& tokenizer);
+size_t bytes_to_read(const Request& request);
 
 // One client's progress through one stream. It keeps the tokens, and words them only as fast as the client
 // takes them. A large piece, such as a whole answer, first waits for room and is then worded off the lane.
@@ -100,6 +100,7 @@ class ClientReader {
   void put_off(std::function<void()> call) { came_meanwhile_.push_back(std::move(call)); }
   bool can_word(std::span<const Token> tokens) const;
   bool take_words(const Delivered& delivered, Micros now);
+  void measure_scores(const Delivered& delivered);
   bool take_tokens(const Delivered& delivered, Micros now);
   Progress advance_unanswered(Micros now, std::string& scratch);
   Progress advance_events(Micros now, std::string& scratch);
@@ -136,9 +137,11 @@ class ClientReader {
   std::unique_ptr<Wording> wording_;
   std::optional<AnswerText> text_;
   bool worded_as_response_ = false;
-  // The most that the prompt, if it is shown, and the tokens take in an answer, without their logprobs.
+  // The most that these take in an answer. The scores' bytes include those of the prompt's.
   size_t prompt_bytes_ = 0;
   size_t tokens_bytes_ = 0;
+  size_t scores_bytes_ = 0;
+  size_t prompt_scores_bytes_ = 0;
 
   std::vector<Token> tokens_;
   Pacer pacer_;

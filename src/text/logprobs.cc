@@ -10,9 +10,6 @@
 namespace moehub {
 namespace {
 
-// The fields around a token's name, with its logprob.
-constexpr size_t kBytesPerScore = 80;
-
 // A double holds it exactly.
 void append_logprob(uint32_t word, std::string& out) {
   if (word == 0) return void(out += "0.0");
@@ -30,49 +27,28 @@ void append_each(uint32_t first, uint32_t end, std::string& out, const auto& app
 
 }  // namespace
 
-size_t most_json_bytes(std::string_view text) {
-  size_t bytes = 0;
-  for (const uint8_t byte : text)
-    bytes += byte == '"' || byte == '\\' || byte == '\n' ? 2
-             : byte >= ' ' && byte < 0x7f                ? 1
-                                                         : sizeof "\\uXXXX" - 1;
-  return bytes;
-}
-
 Logprobs::Logprobs(const Tokenizer& tokenizer, const Generation& generation)
     : tokenizer_(tokenizer),
       generation_(generation),
       layout_(generation),
-      first_shown_(generation.extras && generation.extras->echo ? 0 : layout_.prompt_length()) {
-  for (const Token token : std::span(generation.prompt).subspan(first_shown_)) note_offset_of(token);
-  characters_.end_text();
-}
+      first_shown_(generation.extras && generation.extras->echo ? 0 : layout_.prompt_length()) {}
 
 std::vector<Token> Logprobs::add(std::span<const uint32_t> words) {
   const uint32_t known = layout_.answer_tokens_in(words_.size());
-  uint32_t position = layout_.position_after(words_.size());
   words_.insert(words_.end(), words.begin(), words.end());
-  for (; position < layout_.position_after(words_.size()); ++position) {
-    most_bytes_ += most_bytes_of(entry_at(position));
-    if (position < layout_.prompt_length()) most_prompt_bytes_ = most_bytes_;
+  return layout_.answer_in(words_, known);
+}
+
+void Logprobs::count_characters(uint32_t end) const {
+  for (uint32_t at = first_shown_ + offsets_.size(); at < layout_.prompt_length() + end; ++at) {
+    if (at == layout_.prompt_length()) characters_.end_text();
+    offsets_.push_back(
+        characters_.add(bytes_of(at < layout_.prompt_length() ? generation_.prompt[at] : token_at(at))));
   }
-  std::vector<Token> tokens = layout_.answer_in(words_, known);
-  for (const Token token : tokens) note_offset_of(token);
-  return tokens;
 }
 
 std::span<const uint32_t> Logprobs::entry_at(uint32_t position) const {
   return std::span(words_).subspan(layout_.words_before(position), layout_.entry_words());
-}
-
-// A list has each token's name and its bytes as numbers, and an object can have a name twice.
-size_t Logprobs::most_bytes_of(std::span<const uint32_t> entry) const {
-  size_t total = 0;
-  for (size_t i = 1; i < entry.size(); i += 2) {
-    const std::string_view bytes = bytes_of(entry[i]);
-    total += kBytesPerScore + 2 * most_json_bytes(bytes) + 3 * bytes.size();
-  }
-  return total;
 }
 
 Token Logprobs::token_at(uint32_t position) const {
@@ -90,6 +66,7 @@ std::string Logprobs::name_of(Token token) const {
 }
 
 void Logprobs::append_object(uint32_t first, uint32_t end, std::string& out) const {
+  count_characters(end);
   const auto column = [&](std::string_view start, const auto& append) {
     out += start;
     append_each(first == 0 ? first_shown_ : layout_.prompt_length() + first, layout_.prompt_length() + end,

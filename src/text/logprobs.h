@@ -10,9 +10,6 @@
 
 namespace moehub {
 
-// The most that `text` takes inside a JSON string, even one in ASCII.
-size_t most_json_bytes(std::string_view text);
-
 // Collects the words of a stream that has scores, and writes them as OpenAI's APIs do. The arguments of the
 // constructor must outlive it.
 class Logprobs {
@@ -22,10 +19,10 @@ class Logprobs {
   // Takes the record's next words, and returns the answer's tokens that they complete.
   std::vector<Token> add(std::span<const uint32_t> words);
   size_t words() const { return words_.size(); }
-  // The most text that those make, and that those of an echoed prompt do.
-  size_t most_bytes() const { return most_bytes_; }
-  size_t most_prompt_bytes() const { return most_prompt_bytes_; }
 
+  // Goes through the text up to that token of the answer, which append_object() would otherwise do all at
+  // once.
+  void count_characters(uint32_t end) const;
   // For the answer's tokens [first, end). A completion's object, which from 0 also has an echoed prompt.
   void append_object(uint32_t first, uint32_t end, std::string& out) const;
   // The list of a chat or a response.
@@ -38,8 +35,6 @@ class Logprobs {
   std::string_view bytes_of(Token token) const {
     return token < tokenizer_.size() ? tokenizer_.bytes_of(token) : "";
   }
-  void note_offset_of(Token token) { offsets_.push_back(characters_.add(bytes_of(token))); }
-  size_t most_bytes_of(std::span<const uint32_t> entry) const;
   std::string name_of(Token token) const;
   void append_top_object(std::span<const uint32_t> entry, std::string& out) const;
   void append_fields(Token token, uint32_t logprob, std::string& out) const;
@@ -49,10 +44,8 @@ class Logprobs {
   AnswerLayout layout_;
   uint32_t first_shown_;
   std::vector<uint32_t> words_;
-  size_t most_bytes_ = 0;
-  size_t most_prompt_bytes_ = 0;
-  CharacterCounter characters_;
-  std::vector<uint32_t> offsets_;  // in characters, for each position from first_shown_
+  mutable CharacterCounter characters_;
+  mutable std::vector<uint32_t> offsets_;  // in characters, for each position from first_shown_
 };
 
 }  // namespace moehub

@@ -14,7 +14,7 @@ class CompletionWording final : public Wording {
         chat_(subject.presentation.shape == Shape::kChat),
         chunk_start_("data: " + object_start(chat_ ? "chat.completion.chunk" : "text_completion")) {
     if (const auto& extras = subject.request.generation.extras; extras && extras->echo) {
-      echo_ = subject.tokenizer.decode(subject.request.generation.prompt);
+      echoes_ = true;
       prompt_only_ = extras->prompt_only;
     }
   }
@@ -100,10 +100,12 @@ class CompletionWording final : public Wording {
 
   size_t shown(size_t tokens) const { return prompt_only_ ? 0 : tokens; }
 
-  // An echoed prompt comes with the first token.
+  // An echoed prompt comes with the first token. Its text can be many megabytes, so it is not kept.
   void append_text(uint32_t first, const std::string& text, std::string& out) const {
-    if (first > 0 || !echo_) return append_json_string(text, out);
-    append_json_string(prompt_only_ ? *echo_ : *echo_ + text, out);
+    if (first > 0 || !echoes_) return append_json_string(text, out);
+    std::string echo = subject_.tokenizer.decode(subject_.request.generation.prompt);
+    if (!prompt_only_) echo += text;
+    append_json_string(echo, out);
   }
 
   void append_logprobs(uint32_t first, uint32_t end, std::string& out) const {
@@ -145,7 +147,7 @@ class CompletionWording final : public Wording {
   const Subject subject_;
   const bool chat_;
   const std::string chunk_start_;
-  std::optional<std::string> echo_;
+  bool echoes_ = false;
   bool prompt_only_ = false;
 };
 

@@ -1,6 +1,7 @@
 // What a client can make an API lane hold or do.
 
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include "api/gatekeeper.h"
 #include "support/temp_dir.h"
@@ -131,13 +132,40 @@ TEST_F(ApiBounds, AnAnswerWaitsForItsKeysRoomButNotForEver) {
   EXPECT_EQ(last_client->header("X-Stream-Id"), last<Submit>().id.to_string());
 }
 
-TEST_F(ApiBounds, AnswersTakeRoomByTheLengthOfTheirTokens) {
+// Token 1 has 256 bytes.
+std::shared_ptr<const Tokenizer> tokenizer_with_a_long_token() {
   const json vocabulary{{"a", 0}, {std::string(256, 'a'), 1}, {"b", 2}};
   const json file{{"pre_tokenizer", {{"type", "ByteLevel"}, {"add_prefix_space", false}}},
                   {"decoder", {{"type", "ByteLevel"}}},
                   {"model", {{"type", "BPE"}, {"merges", json::array()}, {"vocab", vocabulary}}}};
-  tokenizer_ =
-      Tokenizer::from_checkpoint({{"tokenizer.json", file.dump()}}, find_preset("tiny").value()).value();
+  return Tokenizer::from_checkpoint({{"tokenizer.json", file.dump()}}, find_preset("tiny").value()).value();
+}
+
+TEST_F(ApiBounds, AReaderNeitherDecodesNorKeepsAnEchoedPromptBeforeItIsDue) {
+  tokenizer_ = tokenizer_with_a_long_token();
+  start();
+  constexpr size_t kPromptTokens = 8000;
+  call("POST", "/v1/completions",
+       {{"prompt", std::vector<Token>(kPromptTokens, 1)},
+        {"max_tokens", 1},
+        {"echo", true},
+        {"stream", true}});
+  const Submit submit = accept();
+  const auto heap = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  const size_t before = heap();
+  std::vector<ClientPtr> readers;
+  for (int i = 0; i < 20; ++i) {
+    readers.push_back(call("GET", "/v1/streams/" + submit.id.to_string()));
+    reply(Opened{last<Attach>().reader, submit.id, submit.request});
+  }
+  EXPECT_LT(heap(), before + readers.size() * kPromptTokens * 256 / 4);
+  finish_with(last<Attach>().reader, {0}, Finish::kLength);
+  EXPECT_EQ(answers_worded_away_, 1);
+  EXPECT_EQ(readers.back()->events().at(0)["choices"][0]["text"], std::string(kPromptTokens * 256 + 1, 'a'));
+}
+
+TEST_F(ApiBounds, AnswersTakeRoomByTheLengthOfTheirTokens) {
+  tokenizer_ = tokenizer_with_a_long_token();
   constexpr size_t kRoom = 8 << 20;
   start({}, {.readers_bytes = kRoom});
   const std::vector<Token> long_tokens(2000, 1);
