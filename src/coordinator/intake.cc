@@ -248,7 +248,7 @@ bool Intake::save(Reader& reader) {
     request->created_wall = wall;
     request->deadline_wall = request->created_wall + options_.settings.deadline;
     replica_.create(stream.id, std::move(*request), reader.idempotent, reader.key_mark, reader.boots_mark,
-                    reader.sent_wall.value_or(kNever));
+                    reader.sent_wall.value_or(kNever), /*may_differ=*/reader.key_mark.digest != 0);
   }
   readers_.join(reader);
   return true;

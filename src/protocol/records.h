@@ -41,7 +41,8 @@ struct Lifetime {
   Micros retention = 0;
 };
 
-// A member's place in the vote on one ending. Everyone starts at ballot 0, whose value is "carry on".
+// A member's place in the vote on one ending. Everyone starts at ballot 0, whose value is "carry on". Each
+// value includes the request, so the same vote chooses between attempts that differ.
 struct Stand {
   uint64_t promised = 0;
   uint64_t accepted = 0;
@@ -198,6 +199,7 @@ struct Ballot {
   RecordCopy rest;
   uint32_t first = 0;
   uint32_t prefix_hash = 0;
+  uint64_t attempt_hash = 0;  // of what attempts at its request can differ in
 };
 
 struct Ballots {

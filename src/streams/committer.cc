@@ -42,7 +42,7 @@ void Committer::mark(Record& record, Rewrite rewrite) {
   if (record.rewrite < Rewrite::kProgress && rewrite >= Rewrite::kProgress) ++backlog_;
   if (record.rewrite < Rewrite::kAll && rewrite == Rewrite::kAll && !record.dropped)
     request_bytes_ += bytes_of(record.origin.request);
-  guards_next_ |= rewrite >= Rewrite::kProgress && record.progress.stand != Stand{};
+  guards_next_ |= rewrite >= Rewrite::kProgress && has_vote_on_ending(record.progress);
   record.rewrite = std::max(record.rewrite, rewrite);
   can_wait_ = can_wait_ && rewrite == Rewrite::kTokens && record.can_wait_from(record.written);
 }

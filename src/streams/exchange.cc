@@ -27,15 +27,25 @@ constexpr Micros kBallotTime = 100 * kMillisecond;
 constexpr Micros kSlowestCommit = 5 * kSecond;
 constexpr uint32_t kMostDoublings = 4;
 constexpr size_t kBallotsPerMessage = 1024;
+// Leaves room for later rounds in 32 bits.
+constexpr Micros kHighestFirstRound = 0xF000'0000;
 
-bool wants_ending(const Record& record) {
+bool wants_vote(const Record& record) {
   const bool called = record.calling != Finish::kNone || record.progress.wanted != Finish::kNone;
   return record.sealed() || record.diverged || (called && !record.lacks_cancelled_tokens());
 }
 
+// A cancel must not wait for the vote between attempts, which is over.
+void forget_pace_of_voting(Record& record) {
+  record.seen_ballot = record.progress.stand.promised;
+  record.ballots_seen = 0;
+  record.writing_vote_since = kNever;
+  record.vote_at = 0;
+}
+
 bool needs_answers(const Record& record) {
   if (record.ended() || record.dropped) return false;
-  return wants_ending(record) || record.progress.complete != Finish::kNone ||
+  return wants_vote(record) || record.progress.complete != Finish::kNone ||
          record.watch == WatchState::kOpening ||
          (record.watch == WatchState::kOpened && record.progress.saved < record.length());
 }
@@ -95,6 +105,19 @@ void ReportExchange::note_growth(Record& record, Growth growth, Micros now) {
   review(record);
 }
 
+// A stray that others have dropped, and whose ballots they have forgotten, is then below a later attempt.
+void ReportExchange::nominate(Record& record) {
+  call_ballot(record,
+              std::clamp<Micros>(record.origin.request.created_wall / kSecond, 1, kHighestFirstRound));
+  review(record);
+}
+
+void ReportExchange::call_ballot(Record& record, uint64_t round) {
+  // The random part keeps a member that lost its disk from using a ballot twice.
+  record.own_ballot = round << 32 | static_cast<uint32_t>(group_.random() << kMemberBits) | group_.self();
+  record.progress.stand.promised = record.own_ballot;
+}
+
 void ReportExchange::push(const Record& record) {
   group_.send(group_.peers(), RecordCopies{0, {record.copy()}});
 }
@@ -137,7 +160,11 @@ void ReportExchange::review(Record& record) {
   const bool progressed = record.progress.saved > saved;
   if (progressed) announce(record);
   if (record.origin.cancelled_at) record.calling = Finish::kCancelled;
-  if (wants_ending(record)) vote(record);
+  if (wants_vote(record)) {
+    vote(record);
+  } else if (record.progress.stand.accepted != 0) {
+    forget_pace_of_voting(record);
+  }
   if (progressed || !record.attended) {
     record.retries = 0;
     record.retry_at = 0;
@@ -164,10 +191,7 @@ void ReportExchange::vote(Record& record) {
     send_ballot(record);
   } else if (is_time_for_a_ballot(record, now) && may_call_ballot(record, group_)) {
     if (record.sealed()) MOEHUB_PROBE("records.ballot_taken_over");
-    // The random part keeps a member that lost its disk from using a ballot twice.
-    const uint64_t round = (progress.stand.promised >> 32) + 1;
-    record.own_ballot = round << 32 | static_cast<uint32_t>(group_.random() << kMemberBits) | group_.self();
-    progress.stand.promised = record.own_ballot;
+    call_ballot(record, (progress.stand.promised >> 32) + 1);
     if (record.calling != Finish::kNone) progress.wanted = record.calling;
     if (record.diverged) progress.wanted = Finish::kDiverged;
     send_ballot(record);
@@ -208,7 +232,7 @@ void ReportExchange::on_ballot(Seat from, Ballot& ballot) {
     MOEHUB_PROBE("records.ballot_needs_fetch");
     return repair_.want(from, id);
   }
-  // Merging takes nothing else from the request of an unfinished copy.
+  // Merging needs nothing else of a request that is the same as this copy's.
   table_.absorb(std::move(ballot.rest));
 }
 
@@ -231,8 +255,9 @@ void ReportExchange::on_durable(Record& record, const DiskReport& report) {
   // The count that this very commit completed, unless that ended the record, which the next report will say.
   // After a divergence the commit may hold a version that the count is not about.
   if (!record.ended() && !record.diverged) sent.saved = std::min(record.progress.saved, report.length);
-  const bool routine = !record.ended() && !report.stand && !record.diverged && !report.cancelled_at &&
-                       record.progress.complete == Finish::kNone && record.reported_to_all > 0 &&
+  const bool routine = !record.ended() && !record.sealed() && !has_vote_on_ending(record.progress) &&
+                       !record.diverged && !report.cancelled_at && record.progress.complete == Finish::kNone &&
+                       record.reported_to_all > 0 &&
                        report.length < record.reported_to_all + kTokensPerReportToAll;
   if (routine) {
     sent.lifetime.reset();
@@ -350,7 +375,7 @@ void ReportExchange::retry() {
       MOEHUB_PROBE("records.asked_again");
       ++record->retries;
       retry(*record, now);
-    } else if (wants_ending(*record)) {
+    } else if (wants_vote(*record)) {
       vote(*record);
     }
   }

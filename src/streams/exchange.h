@@ -18,6 +18,8 @@ class ReportExchange {
 
   void append(Record& record, uint32_t index, Token token, Finish finish);
   uint64_t claim(Record& record, uint64_t above);
+  // Begins the vote between attempts, on a record that has just been made and is still to be pushed.
+  void nominate(Record& record);
   // Sends the whole record to every peer now.
   void push(const Record& record);
   // Asks every peer for its report, or with a number also whether it lacks the record.
@@ -52,6 +54,7 @@ class ReportExchange {
   void send_runs();
   void queue_report(MemberSet to, const DiskReport& report);
   void vote(Record& record);
+  void call_ballot(Record& record, uint64_t round);
   bool is_time_for_a_ballot(Record& record, Micros now) const;
   void send_ballot(Record& record);
   void on_ballot(Seat from, Ballot& ballot);

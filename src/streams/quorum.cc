@@ -109,6 +109,14 @@ bool is_read_from_majority(const Record& record, const ReplicaGroup& group) {
   return group.is_majority(merged & answered(record, group, Trust::kSaves));
 }
 
+bool is_attempt_chosen(const Record& record, const ReplicaGroup& group) {
+  if (!is_untouched(record.progress)) return true;
+  if (is_only_a_candidate(record.progress)) return false;
+  const Stand voting{record.progress.stand.accepted, record.progress.stand.accepted};
+  return group.is_majority(answered(record, group, Trust::kSaves) &
+                           group.select([&](Seat member) { return record.answers[member].stand == voting; }));
+}
+
 bool is_surely_running(const Record& record, const ReplicaGroup& group) {
   return !record.ended() && !record.dropped && record.progress.complete == Finish::kNone &&
          record.progress.value.reason == Finish::kNone && group.trust_for(record.origin) != Trust::kNone;
@@ -170,6 +178,7 @@ std::optional<RecordEnding> value_to_propose(const Record& record, const Replica
     MOEHUB_PROBE("records.completion_beat_vote");
     return RecordEnding{progress.complete, record.length()};
   }
+  if (progress.wanted == Finish::kNone && !record.diverged) return RecordEnding{};
   if (!may_cut_short(record, group) || record.lacks_cancelled_tokens()) {
     MOEHUB_PROBE("records.seal_lifted");
     return RecordEnding{};

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <xxhash.h>
+
 #include "base/check.h"
 #include "base/probe.h"
 
@@ -10,6 +12,8 @@ namespace {
 
 // A peer is seldom further behind.
 constexpr uint32_t kTokensInABallot = 64;
+// Stands for ballot 0 where that must outrank a candidate. Every real ballot is higher.
+constexpr uint64_t kLowestBallot = 1;
 
 // One-to-one in each argument, so runs that differ in a single token never hash alike.
 uint32_t next_hash(uint32_t hash, Token token) {
@@ -25,6 +29,14 @@ Lifetime lifetime_of(const RecordOrigin& origin) {
   return {origin.request.created_wall, origin.request.deadline_wall, origin.retention};
 }
 
+uint64_t attempt_hash_of(const RecordOrigin& origin) {
+  if (!origin.keyed) return 0;
+  const std::vector<Token>& prompt = origin.request.generation.prompt;
+  const std::string& presentation = origin.request.presentation;
+  return XXH3_64bits_withSeed(prompt.data(), prompt.size() * sizeof(Token),
+                              XXH3_64bits(presentation.data(), presentation.size()));
+}
+
 template <typename T>
 bool raise(T& value, T other) {
   if (other <= value) return false;
@@ -35,7 +47,10 @@ bool raise(T& value, T other) {
 }  // namespace
 
 Record::Record(RecordCopy copy)
-    : id(copy.id), progress(std::move(copy.progress)), origin(std::move(copy.origin)) {
+    : id(copy.id),
+      progress(std::move(copy.progress)),
+      origin(std::move(copy.origin)),
+      attempt_hash_(attempt_hash_of(origin)) {
   hash_new_tokens();
   diverged = progress.wanted == Finish::kDiverged;
 }
@@ -68,11 +83,13 @@ Rewrite Record::merge(RecordCopy other) {
     if (theirs.saved <= length()) return Rewrite::kNothing;
     MOEHUB_PROBE("records.ending_overruled");
   } else if (theirs.ending == Finish::kNone) {
+    const Stand stand = progress.stand;
     const bool origin_changed = merge_origin(other.origin);
+    const bool attempt_changed = merge_attempt(other);
     const bool tokens_changed = merge_tokens(theirs);
-    const bool vote_changed = merge_vote(theirs);
+    const bool vote_changed = merge_vote(theirs) || progress.stand != stand;
     const bool driver_changed = raise(progress.driver, theirs.driver);
-    if (origin_changed) return Rewrite::kAll;
+    if (origin_changed || attempt_changed) return Rewrite::kAll;
     return tokens_changed || vote_changed || driver_changed ? Rewrite::kProgress : Rewrite::kNothing;
   } else if (theirs.tokens.size() < progress.saved) {
     // Saved tokens win. Rewriting lists this copy again, so that the other member finds out.
@@ -83,6 +100,7 @@ Rewrite Record::merge(RecordCopy other) {
   replace_tokens(theirs);
   progress = std::move(other.progress);
   origin = std::move(other.origin);
+  attempt_hash_ = attempt_hash_of(origin);
   call_again_for(own_ending);
   return Rewrite::kAll;
 }
@@ -105,6 +123,26 @@ bool Record::merge_origin(const DiskReport& report) {
       report.lifetime ? report.lifetime->deadline_wall > origin.request.created_wall : !origin.keyed;
   const bool cancelled = same_stream && raise(origin.cancelled_at, report.cancelled_at);
   return (report.lifetime && merge_lifetime(*report.lifetime)) || cancelled;
+}
+
+// The request goes with the highest acceptance, as the rest of a ballot's value does.
+bool Record::merge_attempt(RecordCopy& other) {
+  // An earlier release took no vote, so its attempt may have been shown as it is.
+  if (is_only_a_candidate(progress) != is_only_a_candidate(other.progress))
+    raise((is_only_a_candidate(progress) ? other.progress : progress).stand.accepted, kLowestBallot);
+  Request& theirs = other.origin.request;
+  const bool is_ballot = theirs.generation.prompt.empty();
+  if (is_ballot || !origin.keyed || attempt_hash_of(other.origin) == attempt_hash_) return false;
+  const bool outvoted = other.progress.stand.accepted > progress.stand.accepted;
+  // Only disks that forgot a vote can lead to this, and then two answers must not be joined.
+  diverged |= !(outvoted ? progress : other.progress).tokens.empty() &&
+              theirs.generation.prompt != origin.request.generation.prompt;
+  if (!outvoted) return false;
+  MOEHUB_PROBE("records.attempt_outvoted");
+  origin.request.generation = std::move(theirs.generation);
+  origin.request.presentation = std::move(theirs.presentation);
+  attempt_hash_ = attempt_hash_of(origin);
+  return true;
 }
 
 bool Record::merge_origin(const RecordOrigin& other) {
@@ -144,7 +182,9 @@ bool Record::merge_tokens(const RecordProgress& other) {
 
 bool Record::merge_vote(const RecordProgress& other) {
   const bool promised = raise(progress.stand.promised, other.stand.promised);
-  if (promised) progress.wanted = other.wanted;
+  // A ballot that only chooses between attempts withdraws no call.
+  const bool called = has_vote_on_ending(other) && (promised || progress.wanted == Finish::kNone);
+  if (called) progress.wanted = other.wanted;
   diverged |= other.wanted == Finish::kDiverged;
   // A value is only ever held together with its tokens.
   const bool held =
@@ -152,7 +192,7 @@ bool Record::merge_vote(const RecordProgress& other) {
       std::equal(other.tokens.begin(), other.tokens.begin() + other.value.length, progress.tokens.begin());
   const bool accepted = held && raise(progress.stand.accepted, other.stand.accepted);
   if (accepted) progress.value = other.value;
-  return promised || accepted;
+  return promised || called || accepted;
 }
 
 void Record::replace_tokens(const RecordProgress& other) {
@@ -186,13 +226,15 @@ Ballot Record::ballot() const {
       .owner = request.owner, .created_wall = request.created_wall, .deadline_wall = request.deadline_wall};
   Ballot ballot{{id, {times, origin.boots, origin.keyed, origin.retention, origin.key}, progress},
                 first,
-                hashes_[first]};
+                hashes_[first],
+                attempt_hash_};
   ballot.rest.progress.tokens = std::vector(progress.tokens.begin() + first, progress.tokens.end());
   return ballot;
 }
 
 bool Record::fill_in(Ballot& ballot) const {
   if (ballot.first > length() || hashes_[ballot.first] != ballot.prefix_hash) return false;
+  if (origin.keyed && ballot.rest.origin.keyed && ballot.attempt_hash != attempt_hash_) return false;
   std::vector<Token>& tokens = ballot.rest.progress.tokens;
   tokens.insert(tokens.begin(), progress.tokens.begin(), progress.tokens.begin() + ballot.first);
   return true;

@@ -34,10 +34,20 @@ enum class WatchState : uint8_t { kNone, kOpening, kOpened };
 enum class Rewrite : uint8_t { kNothing, kTokens, kProgress, kAll };
 enum class Growth : uint8_t { kSame, kGrew, kGap, kDiverged };
 
-// Nothing in it shows that the record was ever on a majority.
+// Ballots that only choose between attempts do not count.
+inline bool has_vote_on_ending(const RecordProgress& progress) {
+  return progress.stand != Stand{} && progress.wanted != Finish::kNone;
+}
+
+// Nothing in it shows that the record was ever opened.
 inline bool is_untouched(const RecordProgress& progress) {
-  return progress.tokens.empty() && progress.driver == 0 && progress.stand == Stand{} &&
+  return progress.tokens.empty() && progress.driver == 0 && !has_vote_on_ending(progress) &&
          progress.ending == Finish::kNone;
+}
+
+// Its request is an attempt that no ballot has proposed yet.
+inline bool is_only_a_candidate(const RecordProgress& progress) {
+  return progress.stand.promised != 0 && progress.stand.accepted == 0 && is_untouched(progress);
 }
 
 struct Record {
@@ -83,7 +93,7 @@ struct Record {
   void add_run_to(TokenRuns& runs, uint32_t first) const;
   RecordCopy copy() const { return {id, origin, progress}; }
   Ballot ballot() const;
-  // Puts the missing tokens back. False if this copy does not have them.
+  // Puts the missing tokens back. False if this copy does not have them, or has another attempt's request.
   bool fill_in(Ballot& ballot) const;
   RecordSummary summary() const;
   DiskReport report(Trust trust) const;
@@ -131,12 +141,14 @@ struct Record {
   friend void prefetch(std::span<Record* const> records);
 
   void hash_new_tokens();
+  bool merge_attempt(RecordCopy& other);
   bool merge_origin(const RecordOrigin& other);
   bool merge_tokens(const RecordProgress& other);
   bool merge_vote(const RecordProgress& other);
   void replace_tokens(const RecordProgress& other);
 
   std::vector<uint32_t> hashes_{0};  // of each prefix, the empty one first
+  uint64_t attempt_hash_;
 };
 
 // Starts loading all that a token touches of these records. Thousands of them do not stay in a core's caches,

@@ -204,7 +204,9 @@ void RecordTable::absorb(RecordCopy copy) {
     if (is_expired(*record) || record->origin.request.owner != copy.origin.request.owner) return;
     const auto before = std::pair(record->length(), record->progress.driver);
     keys_.remove(id, record->origin.key);
+    budget_.remove(record->origin.request);
     rewrite = record->merge(std::move(copy));
+    budget_.add(record->origin.request);
     keys_.add(id, record->origin.key);
     if (before != std::pair(record->length(), record->progress.driver)) record->active_at = clock_.now();
   } else {
@@ -373,6 +375,7 @@ bool RecordTable::is_behind(const RecordSummary& summary) {
     return true;
   if (summary.cancelled_at > record->origin.cancelled_at) return true;
   const RecordProgress& progress = record->progress;
+  if (is_only_a_candidate(progress) && !summary.stand) return true;
   const Stand stand = summary.stand.value_or(Stand{});
   return summary.length > record->length() || summary.driver > progress.driver ||
          stand.promised > progress.stand.promised || stand.accepted > progress.stand.accepted;

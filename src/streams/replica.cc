@@ -40,7 +40,7 @@ class Replica::Parts final : private RecordTable::Observer {
         life_(later_by(options.longest_deadline, options.retention)) {}
 
   void watch(const StreamId& id, std::optional<RecordOrigin> to_create, bool for_client,
-             std::optional<uint64_t> boots_mark = {}, Micros sent_wall = kNever) {
+             std::optional<uint64_t> boots_mark = {}, Micros sent_wall = kNever, bool may_differ = false) {
     Record* record = table.find(id);
     if (record != nullptr && record->watch == WatchState::kOpened) return;
     const auto [place, added] = openings_.try_emplace(id);
@@ -52,7 +52,8 @@ class Replica::Parts final : private RecordTable::Observer {
                .for_client = for_client,
                .to_create = std::move(to_create),
                .boots_mark = boots_mark,
-               .sent_wall = sent_wall};
+               .sent_wall = sent_wall,
+               .may_differ = may_differ};
     advance_at_ = 0;
   }
 
@@ -167,6 +168,7 @@ class Replica::Parts final : private RecordTable::Observer {
     std::optional<RecordOrigin> to_create;
     std::optional<uint64_t> boots_mark;
     Micros sent_wall = kNever;
+    bool may_differ = false;
   };
 
   void on_record_changed(Record& record) override {
@@ -345,6 +347,7 @@ class Replica::Parts final : private RecordTable::Observer {
     if (record == nullptr) return;
     record->unannounced = !record->origin.keyed;
     opening.sent = true;
+    if (opening.may_differ) exchange.nominate(*record);
     exchange.push(*record);
   }
 
@@ -357,7 +360,9 @@ class Replica::Parts final : private RecordTable::Observer {
       if (record->watch == WatchState::kOpened) {
         listener_.on_changed(id);
       } else if (record->watch == WatchState::kOpening && !table.is_expired(*record) &&
-                 (record->ended() || is_read_from_majority(*record, group)) && is_kept_by_majority(*record)) {
+                 (record->ended() ||
+                  (is_read_from_majority(*record, group) && is_attempt_chosen(*record, group))) &&
+                 is_kept_by_majority(*record)) {
         record->watch = WatchState::kOpened;
         record->unannounced = false;
         openings_.erase(id);
@@ -389,14 +394,14 @@ Replica::Replica(const ReplicaOptions& options, const Clock& clock, Transport& t
 Replica::~Replica() = default;
 
 void Replica::create(const StreamId& id, Request request, bool may_exist, KeyMark key,
-                     std::optional<uint64_t> boots_mark, Micros sent_wall) {
+                     std::optional<uint64_t> boots_mark, Micros sent_wall, bool may_differ) {
   // wall() can fall back as far as this, and a later cut-off or denial must still come after the request.
   if (const Micros reached = parts_->group.majority_wall(); reached != 0)
     request.created_wall -= std::max<Micros>(0, wall() - reached);
   const Micros retention = std::min(request.retention, options_.retention);
   parts_->watch(
       id, RecordOrigin{.request = std::move(request), .keyed = may_exist, .retention = retention, .key = key},
-      false, boots_mark, sent_wall);
+      false, boots_mark, sent_wall, may_differ);
 }
 
 void Replica::open(const StreamId& id, bool for_client) { parts_->watch(id, std::nullopt, for_client); }

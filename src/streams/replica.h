@@ -136,9 +136,10 @@ class Replica : public Actor {
   // create() takes over an open() that is still waiting.
   //
   // create() saves the request or joins the record with that id. `may_exist` is false only for a random id.
-  // `boots_mark` is one that was known before any attempt with that id could be saved.
+  // `boots_mark` is one that was known before any attempt with that id could be saved. With
+  // `may_differ`, another attempt may have another prompt or presentation, and a vote chooses one.
   void create(const StreamId& id, Request request, bool may_exist, KeyMark key = {},
-              std::optional<uint64_t> boots_mark = {}, Micros sent_wall = kNever);
+              std::optional<uint64_t> boots_mark = {}, Micros sent_wall = kNever, bool may_differ = false);
   // Only `for_client` is kNoSuchStream final, and so needs the word of every member, or deny().
   void open(const StreamId& id, bool for_client = true);
   // Whether a message that was sent at this time, by wall(), must not be acted on: it is too old or misdated,

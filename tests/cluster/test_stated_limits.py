@@ -1,8 +1,5 @@
 """What the manual says of the API's limits, and what users would rather have."""
 
-import time
-import uuid
-
 import pytest
 from harness import completion
 
@@ -35,21 +32,34 @@ def test_a_follow_up_keeps_its_copy_until_it_is_erased_too(shared_cluster):
         assert coordinator.get(f"{follow_up}/input_items").status == 404
 
 
+def test_a_running_follow_up_needs_the_erased_turn_to_finish(start_cluster):
+    cluster = start_cluster(rtt_ms=4, set="checkpoint_disk_mib=0")
+    node = cluster.coordinators[0]
+    first = node.post("/v1/responses", SHORT | {"input": "The salary is 91000."}).json()["id"]
+    alone = {"input": "So?", "seed": 1, "max_output_tokens": 200, "ignore_eos": True}
+    follow_up = alone | {"previous_response_id": first}
+
+    def text_of(response):
+        return response["output"][0]["content"][0]["text"]
+
+    without_it, with_it = (text_of(node.post("/v1/responses", body).json()) for body in (alone, follow_up))
+    running = node.post("/v1/responses", follow_up | {"stream": True}).read(1)
+    for worker in cluster.workers:
+        worker.kill()
+    assert node.request("DELETE", f"/v1/responses/{first}").status == 200
+    running.close()
+    for worker in cluster.workers:
+        worker.restart()
+    cluster.wait_calm()
+    assert text_of(node.resume(running.stream_id).read().chunks[-1]["response"]) == with_it != without_it
+
+
 @pytest.mark.xfail(
     reason="a follow-up has its own copy of the conversation", raises=AssertionError, strict=True
 )
 def test_erasing_a_turn_takes_it_out_of_its_follow_ups(shared_cluster):
     node = shared_cluster.coordinators[0]
     assert "91000" not in node.get(f"{follow_up_of_an_erased_turn(node)}/input_items").text()
-
-
-@pytest.mark.xfail(reason="attempts that race must state one time", raises=AssertionError, strict=True)
-def test_created_is_the_real_time_with_any_key(shared_cluster):
-    headers = {"Idempotency-Key": str(uuid.uuid4())}
-    answer = shared_cluster.coordinators[0].post(
-        "/v1/completions", completion(1, max_tokens=1), headers=headers
-    )
-    assert abs(answer.json()["created"] - time.time()) < 3600
 
 
 @pytest.mark.xfail(reason="a frozen process cannot write", raises=TimeoutError, strict=True)

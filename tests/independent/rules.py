@@ -223,13 +223,15 @@ def idempotency(history: History):
 
 
 def created(history: History):
-    """A stream has one `created`. With a key it is the time in a version 7 UUID, or else 0."""
+    """A stream has one `created`. It is never 0, and with a version 7 UUID as the key it is that key's time."""
     for stream, readings in history.streams.items():
         times = {time for r in readings for time in r.created}
         key = readings[0].exchange.idempotency_key
         if len(times) > 1:
             yield f"{stream} was created at several times: {times}"
-        if key and times - {seconds_in(key)}:
+        if 0 in times:
+            yield f"{stream} was created in 1970"
+        if key and seconds_in(key) and times - {seconds_in(key)}:
             yield f"{stream} was created at {times}, despite its key {key}"
 
 

@@ -16,7 +16,7 @@ def data(value: dict) -> str:
     return f"data: {json.dumps(value)}"
 
 
-def chunk(index: int, created: int = 0, **changes) -> str:
+def chunk(index: int, created: int = 1, **changes) -> str:
     choice = {
         "text": TEXTS[index],
         "token_ids": [IDS[index]],
@@ -186,6 +186,7 @@ DOCTORINGS = [
         lambda s: s.add("POST", "/v1/completions", 20, body={}, idempotency_key="k"),
     ),
     ("created", "several times", lambda s: s.reread(chunk(0, created=2))),
+    ("created", "in 1970", lambda s: s.reread(chunk(0, created=0))),
     ("created", "despite its key", lambda s: setattr(s.post, "idempotency_key", TIMED_KEY)),
     ("experts", "a new stream", lambda s: s.during("no-experts", 0, 2)),
     ("experts", "healthy", health_without_experts),

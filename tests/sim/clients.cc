@@ -55,6 +55,7 @@ void Clients::add_user(bool of_leaving_owner) {
   if (dice_.one_in(cluster_.scenario.long_prompt_one_in))
     user.sample = dice_.between(Workload::kFirstLongSample, samples.size() - 1);
   user.idempotent = dice_.one_in(2);
+  user.dated = user.idempotent && !dice_.one_in(4);
   user.unstored = cluster_.scenario.short_retention && dice_.one_in(2);
   user.background = dice_.one_in(4);
   user.owner = dice_.pick({1U, 1U, 1U, 2U});
@@ -74,6 +75,8 @@ void Clients::add_user(bool of_leaving_owner) {
   Task task{.user = &user, .tries_left = dice_.between(0, 6)};
   if (dice_.one_in(3)) task.leave_at_token = dice_.between(0, length);
   connect(task);
+  while (user.dated && dice_.one_in(2))
+    later(dice_.duration(1, 4 * cluster_.scenario.delay.least), {.user = &user, .tries_left = 2});
   if (user.idempotent && dice_.one_in(3)) later(soon(), {.user = &user, .tries_left = 2});
   while (dice_.one_in(3)) later(soon(), {.user = &user, .verb = Verb::kResume, .tries_left = 3});
   while (dice_.one_in(cluster_.scenario.cancel_one_in))
@@ -106,6 +109,7 @@ void Clients::reuse_a_forgotten_key() {
     user.idempotent = user.may_end_twice = true;
     user.acknowledged = user.denied = false;
     user.began = cluster_.network.now();
+    user.shown.reset();
     told_.erase(id);
     return insist(user, Verb::kSubmit, nullptr);
   }
@@ -184,13 +188,13 @@ void Clients::connect(Task task) {
     Request request{generation, owner, 1, user.background,
                     std::string(user.large ? kLargeRequestBytes : 0, 'x')};
     if (user.unstored) request.retention = kShortRetention;
-    send(Submit{reader,
-                user.id,
-                request,
-                user.idempotent,
-                false,
-                {},
-                SimNetwork::kWallAtStart + now - 5 * kSmallSkew});
+    if (user.dated) request.presentation += std::to_string(reader);
+    send(Submit{.reader = reader,
+                .id = user.id,
+                .request = request,
+                .idempotent = user.idempotent,
+                .key = {.digest = user.dated ? user.id.low : 0},
+                .sent_wall = SimNetwork::kWallAtStart + now - 5 * kSmallSkew});
     // A gateway's attempts are like those with a key, and only such users are excused what that can bring.
     user.idempotent |= by_gateway;
   } else if (task.verb == Verb::kCancel) {
@@ -346,6 +350,7 @@ void Clients::on_opened(Connection& connection, const Opened& opened) {
   if (opened.request.generation != cluster_.workload.samples()[user.sample].generation) {
     cluster_.violation("saved: a stream's request changed");
   }
+  check_presentation(user, opened.request.presentation);
   if (connection.must_open_ended && !opened.ended && !user.may_be_forgotten &&
       !is_excused(user, Rule::kOneEnding))
     cluster_.violation(
@@ -354,6 +359,11 @@ void Clients::on_opened(Connection& connection, const Opened& opened) {
   user.acknowledged = true;
   told_.try_emplace(user.id);
   maybe_drill(20);
+}
+
+void Clients::check_presentation(User& user, const std::string& presentation) {
+  if (std::exchange(user.shown, presentation).value_or(presentation) == presentation) return;
+  cluster_.violation(fmt::format("created: stream {} showed two attempts' times", user.id.to_string()));
 }
 
 void Clients::on_delivered(Connection& connection, const Delivered& delivered) {

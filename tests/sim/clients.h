@@ -40,6 +40,8 @@ class Clients {
     uint32_t sample = 0;
     OwnerId owner = 0;
     bool idempotent = false;
+    bool dated = false;                // each attempt tells its own time, and has a key mark
+    std::optional<std::string> shown;  // the presentation that a reader got
     bool background = false;
     bool large = false;
     bool unstored = false;
@@ -107,6 +109,7 @@ class Clients {
 
   void on_message(const Envelope& envelope);
   void on_opened(Connection& connection, const Opened& opened);
+  void check_presentation(User& user, const std::string& presentation);
   void on_delivered(Connection& connection, const Delivered& delivered);
   void on_ended(Connection& connection, const Ended& ended);
   void on_refused(const Refused& refused);

@@ -12,6 +12,7 @@
 #include "api/shapes/unsupported.h"
 #include "base/answer_layout.h"
 #include "text/chat_prompt.h"
+#include "text/chat_template.h"
 
 namespace moehub {
 namespace {
@@ -194,16 +195,45 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
   if (key.empty()) return order_of(std::move(*body), shape, key, owner, wall, recalled, answer_room);
   const uint64_t digest = digest_of_attempt(owner, key, shape, *body);
   std::vector<json> earlier_bodies = as_earlier_releases_read(*body, shape);
-  ApiResult<Order> order = order_of(std::move(*body), shape, key, owner, wall, recalled, answer_room);
+  if (respelt_for_naming(*body, shape)) earlier_bodies.push_back(*body);
+  ApiResult<Order> order = keyed_order_of(*body, shape, key, owner, wall, recalled, answer_room);
   if (!order) return order;
   for (Submission& choice : order->choices)
     choice.unmarked = {.key_seconds = seconds_in_key(key), .model_fingerprint = options_.model_fingerprint};
   mark_choices(order->choices, digest);
   for (json& earlier_body : earlier_bodies) {
-    const ApiResult<Order> earlier =
-        order_of(std::move(earlier_body), shape, key, owner, wall, recalled, kEarlierAnswerRoom);
+    const ApiResult<Order> earlier = order_of(std::move(earlier_body), shape, key, owner,
+                                              seconds_in_key(key) * kSecond, recalled, kEarlierAnswerRoom);
     for (size_t i = 0; earlier && i < earlier->choices.size(); ++i)
       order->choices.at(i).unmarked.ids.push_back(earlier->choices[i].id);
+  }
+  return order;
+}
+
+// Attempts with one key must have one id and seed, on whatever day they arrive and however they are spelt. In
+// all else the coordinators choose one of them.
+ApiResult<Order> BodyParser::keyed_order_of(const json& body, Shape shape, const std::string& key,
+                                            OwnerId owner, Micros wall, const Recalled& recalled,
+                                            uint32_t answer_room) const {
+  const auto order_at = [&](const json& spelt, Micros time) {
+    return order_of(spelt, shape, key, owner, time, recalled, answer_room);
+  };
+  const Micros key_wall = seconds_in_key(key) * kSecond;
+  ApiResult<Order> order = order_at(body, key_wall != 0 ? key_wall : wall);
+  const std::optional<json> respelt = respelt_for_naming(body, shape);
+  const ChatTemplate* chat_template = shape == Shape::kCompletion ? nullptr : tokenizer_.chat_template();
+  if (!respelt && (key_wall != 0 || chat_template == nullptr || !chat_template->may_tell_time()))
+    return order;
+  ApiResult<Order> named = order_at(respelt ? *respelt : body, key_wall);
+  if (!named && respelt) named = order_at(body, key_wall);
+  if (!named) return named;
+  if (!order) {
+    for (Submission& choice : named->choices) choice.unless_begun = order.error();
+    return named;
+  }
+  for (size_t i = 0; i < order->choices.size(); ++i) {
+    order->choices[i].id = named->choices.at(i).id;
+    order->choices[i].request.generation.sampling.seed = named->choices[i].request.generation.sampling.seed;
   }
   return order;
 }
@@ -218,9 +248,7 @@ ApiResult<Order> BodyParser::order_of(json body, Shape shape, const std::string&
     if (!mentions) return tl::unexpected(bad_request(mentions.error()));
     if (!mentions->empty()) return Order{.mentions = std::move(*mentions)};
   }
-  // Attempts with one key must make one prompt, on whatever day they arrive.
-  const Served served{tokenizer_, options_.model, key.empty() ? wall / kSecond : seconds_in_key(key),
-                      answer_room};
+  const Served served{tokenizer_, options_.model, wall / kSecond, answer_room};
   Order order{.choices_per_prompt = choices->per_prompt};
   uint64_t score_words = 0;
   for (size_t i = 0; i < std::max<size_t>(choices->prompts.size(), 1); ++i) {
@@ -247,7 +275,7 @@ ApiResult<Order> BodyParser::order_of(json body, Shape shape, const std::string&
       // one.
       choice.request.generation.sampling.seed += parsed->seed_given ? sample : order.choices.size() - 1;
       choice.id = key.empty() ? name_at_random(choice.request, presentation, parsed->seed_given, wall)
-                              : name_by_key(choice.request, presentation, parsed->seed_given, key);
+                              : name_by_key(choice.request, presentation, parsed->seed_given, key, wall);
       add_made_with(made_with_, choice.request.presentation);
     }
   }

@@ -67,7 +67,8 @@ StreamId name_at_random(Request& request, Presentation presentation, bool seed_g
   return take_id_and_seed(std::bit_cast<Words>(draw), seed_given, request);
 }
 
-StreamId name_by_key(Request& request, Presentation presentation, bool seed_given, std::string_view key) {
+StreamId name_by_key(Request& request, Presentation presentation, bool seed_given, std::string_view key,
+                     Micros wall) {
   // The hash leaves out the time, so that a retry finds a stream that version 0.1.0 saved.
   request.presentation = presentation.encode();
   Bytes hashed{seed_given};
@@ -75,9 +76,25 @@ StreamId name_by_key(Request& request, Presentation presentation, bool seed_give
   wire::encode(request, hashed);
   // Earlier releases had no such field at the end.
   if (request.retention == kNever) hashed.resize(hashed.size() - sizeof request.retention);
-  presentation.created = seconds_in_key(key);
-  if (presentation.created != 0) request.presentation = presentation.encode();
+  presentation.created = wall / kSecond;
+  request.presentation = presentation.encode();
   return take_id_and_seed(hash_of(hashed), seed_given, request);
+}
+
+std::optional<nlohmann::json> respelt_for_naming(const nlohmann::json& body, Shape shape) {
+  std::vector<const char*> fields;
+  if (shape != Shape::kCompletion) fields = {"chat_template_kwargs", "documents"};
+  if (shape == Shape::kResponse) fields.insert(fields.end(), {"temperature", "top_p", "metadata"});
+  std::optional<nlohmann::json> respelt;
+  for (const char* field : fields) {
+    const nlohmann::json* given = find_field(body, field);
+    if (given == nullptr) continue;
+    nlohmann::json plain = in_one_spelling(*given);
+    if (plain.dump() == given->dump()) continue;
+    if (!respelt) respelt = body;
+    (*respelt)[field] = std::move(plain);
+  }
+  return respelt;
 }
 
 StreamId name_duplicate(const StreamId& id, uint64_t choice) {

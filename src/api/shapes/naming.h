@@ -3,6 +3,7 @@
 // How a new stream gets its id. The first two complete the request: they save the presentation in it with
 // its time, and choose a seed unless one was given.
 
+#include <optional>
 #include <string_view>
 
 #include <nlohmann/json_fwd.hpp>
@@ -17,8 +18,14 @@ int64_t seconds_in_key(std::string_view key);
 
 StreamId name_at_random(Request& request, Presentation presentation, bool seed_given, Micros wall);
 
-// From a hash of the Idempotency-Key and all that will be saved, so that racing retries make the same record.
-StreamId name_by_key(Request& request, Presentation presentation, bool seed_given, std::string_view key);
+// From a hash of the Idempotency-Key and all that will be saved but `created`, so that racing retries make
+// the same record.
+StreamId name_by_key(Request& request, Presentation presentation, bool seed_given, std::string_view key,
+                     Micros wall);
+
+// The body with one spelling for the fields whose spelling reaches a prompt or a presentation. Empty if it
+// has that already.
+std::optional<nlohmann::json> respelt_for_naming(const nlohmann::json& body, Shape shape);
 
 // For a choice that asks for the same as an earlier one of its request, and so hashes alike.
 StreamId name_duplicate(const StreamId& id, uint64_t choice);

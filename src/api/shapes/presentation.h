@@ -23,8 +23,9 @@ struct Presentation {
   // back, so a checkpoint's are saved.
   wire::Added<std::vector<Turn>> turns{};
   std::string echoed;  // a JSON object: the request's fields that a Response object repeats
-  // Seconds since 1970. With an Idempotency-Key it is the key's own time, or 0. Request::created_wall will
-  // not do: racing attempts stamp it differently, and it changes when their copies merge.
+  // Seconds since 1970. With an Idempotency-Key it is the key's own time, or else that of the attempt that
+  // was chosen (0 up to 0.8.0). Request::created_wall will not do: it changes when the copies of racing
+  // attempts merge.
   int64_t created = 0;
 
   std::string encode() const;

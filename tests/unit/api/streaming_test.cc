@@ -259,10 +259,11 @@ TEST_F(StreamingTest, ASnapshotIsUpToDateAndWaitsForAnEndingThatIsOnItsWay) {
 
 TEST_F(StreamingTest, ReplaysAlikeAfterRacingAttemptsHaveChangedTheRecordsTime) {
   for (const char* route : {"completions", "responses"}) {
+    const int64_t now_s = lane_.wall() / kSecond;
     const std::map<std::string, int64_t> created_by_key{
-        {"", lane_.wall() / kSecond},
-        {"key", 0},
-        {"017f22e2-79b0-4cc3-98c4-dc0c0c07398f", 0},
+        {"", now_s},
+        {"key", now_s},
+        {"017f22e2-79b0-4cc3-98c4-dc0c0c07398f", now_s},
         {"017F22E2-79B0-7CC3-98C4-DC0C0C07398F", 1'645'557'742},
         {R"("017f22e2-79b0-7cc3-98c4-dc0c0c07398f")", 1'645'557'742}};
     for (const auto& [key, seconds] : created_by_key) {
@@ -292,6 +293,18 @@ TEST_F(StreamingTest, DerivesIdAndSeedFromTheIdempotencyKeyAndTheBody) {
   EXPECT_NE(identity("a").first, identity("a", {{"seed", 0}}).first);
   EXPECT_NE(identity("a").first, identity("a", {{"return_token_ids", true}}).first);
   EXPECT_NE(identity("").second, identity("").second);
+}
+
+TEST_F(StreamingTest, GivesAResponseOneIdAndSeedHoweverItsEchoedFieldsAreSpelt) {
+  const auto submit_of = [this](const char* extra) {
+    ask("responses", json::parse(extra), {{"idempotency-key", "a"}});
+    return last<Submit>();
+  };
+  const Submit plain = submit_of(R"({"temperature": 1, "top_p": 1, "metadata": {"a": 2}})");
+  const Submit respelt = submit_of(R"({"temperature": 1.0, "top_p": 1.0, "metadata": {"a": 2.0}})");
+  EXPECT_EQ(respelt.id, plain.id);
+  EXPECT_EQ(respelt.request.generation, plain.request.generation);
+  EXPECT_NE(respelt.request.presentation.find(R"({"a":2.0})"), std::string::npos);
 }
 
 // A retry must find the stream that an earlier release saved.
