@@ -1,13 +1,22 @@
-# `created` is 0 when the `Idempotency-Key` is not a version 7 UUID
+# `created` was 0 when the `Idempotency-Key` was not a version 7 UUID
 
-Rank 2, open.
+Rank 2, fixed.
 
 The history tester, a model, got 1970 from all three APIs with a version 4 UUID, the usual kind of key.
 
-A stream must have one `created` on every read. Attempts with one key can be saved by two coordinators at once, with no
-vote, and each is acknowledged before the copies meet. Any time that a coordinator stamps can therefore be shown and
-later replaced, whether copies merge by the earliest or the latest. That would trade a documented 0 for an answer that
-changes. A sound fix needs a vote before each such acknowledgement, and was not tried. The example client now sends a
-version 7 UUID.
+**Cause.** Two coordinators could save attempts with one key at once, and acknowledge each before the copies met. So every attempt
+had to make the same request, which could tell no time but the key's.
 
-Test, expected to fail: `test_created_is_the_real_time_with_any_key` in `tests/cluster/test_stated_limits.py`.
+**Fix.** Each attempt tells its own time, and the coordinators [choose one attempt](../docs/records.md#idempotency-keys) before any is shown or computed.
+The id and the seed still leave the time out. The vote is the one that a record already has for its ending: an attempt is saved together with a first
+promise, and the request goes with the highest acceptance. Nothing new is stored. A stream of an earlier release keeps its 0, since its
+request outranks an attempt that no ballot has proposed.
+
+Two other designs were dropped on paper. The round that asks a majority for the key saves nothing, so a coordinator that restarts would forget a time
+that it had agreed to. A saved time for each key, apart from the record, would need its own expiry, repair and bound, and a second parse after the vote.
+
+**Cost.** A new request with a key takes a second round trip and commit before it is acknowledged, within the same 3 s. Its stream's reports are 16 bytes longer.
+The choices of one request are streams of their own, so they can differ in `created` if different attempts began them.
+
+**Tests.** `tests/cluster/test_created.py`, and `Attempts` in `tests/unit/streams/attempts_test.cc`. In the simulator most keyed users now race attempts that
+differ, and every reader must get the same one; the planted bug `show-an-attempt-before-it-is-chosen` shows that this can fail.

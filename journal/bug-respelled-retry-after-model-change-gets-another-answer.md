@@ -4,7 +4,7 @@ Rank 2, fixed.
 
 Suspected by a tester of the fixes, a model, as a gap in [the search for a key's stream](bug-keyed-retry-after-model-change-gets-another-answer.md).
 
-**Cause.** The digest took each value as it was written. Under one model the id hid that, since it is of the parsed request.
+**Cause.** The digest took each value as it was written. Under one model the id, which is of the parsed request, [mostly](bug-respelt-keyed-twin-starts-second-response.md) hid that.
 
 **Fix.** The digest leaves out null fields and `model`, and writes whole numbers one way, at every depth.
 

@@ -30,3 +30,15 @@ def test_attempts_that_race_and_a_later_retry_show_one_real_time(shared_cluster,
     assert began <= first[field] <= time.time()
     wait_until(lambda: time.time() >= first[field] + 1)
     assert [*others, attempt(shared_cluster.coordinators[1])] == [first] * 3
+
+
+def test_attempts_that_race_with_another_spelling_make_one_response(shared_cluster):
+    headers = {"Idempotency-Key": str(uuid.uuid4())}
+
+    def attempt(node, temperature):
+        body = {"input": HELLO, "max_output_tokens": 8, "temperature": temperature}
+        return node.post("/v1/responses", body, headers=headers).text()
+
+    with ThreadPoolExecutor() as pool:
+        (only,) = set(pool.map(attempt, shared_cluster.coordinators, [1, 1.0, 1]))
+    assert "output_text" in only

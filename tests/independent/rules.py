@@ -223,7 +223,7 @@ def idempotency(history: History):
 
 
 def created(history: History):
-    """A stream has one `created`. It is never 0, and with a version 7 UUID as the key it is that key's time."""
+    """A stream has one `created`. It is never 0, and with a version 7 UUID it is that key's time."""
     for stream, readings in history.streams.items():
         times = {time for r in readings for time in r.created}
         key = readings[0].exchange.idempotency_key
