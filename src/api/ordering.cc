@@ -83,7 +83,7 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
   // `ordering`.
   offload(
       reading.exchange, reading.caller->owner(), ordering->request.body.size() + ordering->recalled_bytes,
-      [&given = *ordering, front = front_, owner = reading.caller->owner(), wall = clock_.wall()] {
+      [&given = *ordering, front = front_, owner = reading.caller->owner(), wall = readers_.wall()] {
         return front->parser.order(given.shape, given.request, owner, wall, given.recalled);
       },
       [this, ordering](Order order) {

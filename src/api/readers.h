@@ -40,6 +40,7 @@ class Readers final : public Actor, private RelayListener {
   // `created_wall` is that of the stream that it shows, if any.
   void respond(Reading reading, const HttpResponse& response, Micros created_wall = kNever);
   std::vector<GroupId> groups() const;
+  Micros wall() const { return relay_.wall(); }
   // Tells every client to resume elsewhere.
   void fail_all(const std::string& message);
 

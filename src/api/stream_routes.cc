@@ -32,7 +32,7 @@ ApiResult<> ApiServer::convert_text(Call& call) {
   return call.caller->count_requests(1, clock_.now()).map([&] {
     offload(
         call.exchange, call.caller->owner(), bytes,
-        [front = front_, body = std::move(call.request.body), wall = clock_.wall()] {
+        [front = front_, body = std::move(call.request.body), wall = readers_.wall()] {
           return (front->parser.*convert)(body, wall);
         },
         [this, exchange = call.exchange, caller = call.caller](std::string body) {

@@ -10,6 +10,7 @@
 
 #include "coordinator/erasure_questions.h"
 #include "coordinator/loss_commands.h"
+#include "protocol/groups.h"
 
 namespace moehub {
 namespace {
@@ -63,6 +64,19 @@ Micros Coordinator::poll() {
   return std::min(streams_.poll(), next_assessment_);
 }
 
+template <typename Message>
+void Coordinator::tell_api_lanes(const Message& message) {
+  for (uint32_t lane = 0; lane < api_lanes_; ++lane)
+    transport_.send(Address::of(transport_.self().node(), kFirstApiLane + lane), message);
+}
+
+// With a wrong clock it serves nothing itself, but they still pass requests on to other groups.
+void Coordinator::correct_api_lanes_clocks(bool far_off) {
+  if (!std::exchange(clock_corrected_, far_off) && !far_off) return;
+  tell_api_lanes(
+      ClockCorrection{far_off ? std::optional(streams_.replica().wall() - clock_.now()) : std::nullopt});
+}
+
 void Coordinator::assess() {
   next_assessment_ = clock_.now() + kAssessmentInterval;
   covered_ = membership_.missing_coverage().empty();
@@ -71,6 +85,7 @@ void Coordinator::assess() {
   const Condition condition = assess_condition(records, membership_.missing_coverage(), draining_,
                                                membership_.workers_hear_a_peer_serve());
   streams_.set_condition(condition);
+  correct_api_lanes_clocks(records.clock_far_off);
 
   CoordinatorState state = streams_.state();
   state.caught_up = !records.catching_up && records.store_error.empty();
@@ -90,9 +105,7 @@ void Coordinator::assess() {
     spdlog::warn("not serving: {}", announced_.reason);
   }
   membership_.set_health(announced_);
-  for (uint32_t lane = 0; lane < api_lanes_; ++lane) {
-    transport_.send(Address::of(transport_.self().node(), kFirstApiLane + lane), announced_);
-  }
+  tell_api_lanes(announced_);
 }
 
 }  // namespace moehub

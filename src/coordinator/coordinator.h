@@ -28,6 +28,9 @@ class Coordinator final : public Actor {
 
  private:
   void assess();
+  void correct_api_lanes_clocks(bool far_off);
+  template <typename Message>
+  void tell_api_lanes(const Message& message);
 
   const Clock& clock_;
   Transport& transport_;
@@ -37,6 +40,7 @@ class Coordinator final : public Actor {
   Micros next_assessment_ = 0;
   bool covered_ = false;
   bool draining_ = false;
+  bool clock_corrected_ = false;
   Health announced_;
 };
 

@@ -96,8 +96,9 @@ void Gossiper::on_message(const Envelope& envelope) {
   envelope.handle<AreYouThere>([&](const AreYouThere& question) {
     transport_.send(envelope.from, StillHere{question.asked_at, observe_().health.serving});
   });
-  if (envelope.kind == AskForNews::kKind)
-    return transport_.send(envelope.from, NewsForGateway{observe_().health, table()});
+  envelope.handle<AskForNews>([&](const AskForNews& ask) {
+    transport_.send(envelope.from, NewsForGateway{observe_().health, table(), ask.asked_at, clock_.wall()});
+  });
   envelope.handle<PastKeyHolders>([&](const PastKeyHolders& noted) {
     past_key_holders_.insert(noted.groups.begin(), noted.groups.end());
     knows_past_key_holders_ = true;

@@ -97,6 +97,11 @@ void Lookout::on_news(NodeId from, NewsForGateway& news) {
   *informant = {from, clock_.now(), news.health};
   if (news.health.serving) served_at_ = clock_.now();
   if (best_informant() != &*informant) return;
+  // News that was held up tells an old time.
+  if (const Micros delay = clock_.now() - news.asked_at; news.health.serving && delay < kInformantSilence) {
+    const bool far_off = std::abs(clock_.wall() - news.wall) > config_.settings.max_clock_skew + delay;
+    tell_api_lanes(ClockCorrection{far_off ? std::optional(news.wall - clock_.now()) : std::nullopt});
+  }
   table_ = std::move(news.table);
   table_at_ = clock_.now();
   table_.gateway = true;
@@ -178,7 +183,8 @@ Micros Lookout::poll() {
       cursor_ += kInformants;
       choose_informants();
     }
-    for (const Informant& informant : informants_) transport_.send(Address::of(informant.node), AskForNews{});
+    for (const Informant& informant : informants_)
+      transport_.send(Address::of(informant.node), AskForNews{now});
   }
   const Informant* informant = best_informant();
   if (const Health health = health_from(informant); std::exchange(announced_, health) != health)

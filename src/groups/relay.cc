@@ -229,6 +229,7 @@ void Relay::on_message(const Envelope& envelope) {
     watch_.on_answer(from, answer);
     send_held(from);
   });
+  envelope.read(correction_);
   envelope.handle<GroupTable>([&](GroupTable& table) { chooser_.update(std::move(table)); });
   envelope.handle<KeyedFound>([&](const KeyedFound& found) {
     Trip* trip = find_trip(from, found.reader);

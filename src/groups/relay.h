@@ -40,6 +40,10 @@ class Relay final : public Actor {
 
   // The id that a new stream is to have.
   StreamId place(const StreamId& drawn, bool keyed);
+  // This machine's time, or the coordinators' if that is far from it.
+  Micros wall() const {
+    return correction_.wall_offset ? clock_.now() + *correction_.wall_offset : clock_.wall();
+  }
   const GroupTable& table() const { return chooser_.table(); }
   // The listener is not called from these. A Submit whose key has a digest first looks for an earlier
   // attempt's stream, and joins that. With `only_joins` it is refused if there is none.
@@ -123,6 +127,7 @@ class Relay final : public Actor {
   std::vector<ReaderId> waiting_;          // to try every coordinator again in the next round
   std::map<NodeId, Micros> wall_offsets_;  // from this lane's monotonic clock, of those that have told theirs
   std::map<NodeId, uint64_t> boots_marks_;
+  ClockCorrection correction_;
   Delivered delivered_;
   Micros next_round_ = 0;
 };

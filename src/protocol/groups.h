@@ -93,12 +93,22 @@ struct StillHere {
 // From a gateway, which takes no part in gossip, or from a coordinator's own API lane.
 struct AskForNews {
   static constexpr MessageKind kKind = 0x0605;
+  Micros asked_at = 0;
 };
 
 struct NewsForGateway {
   static constexpr MessageKind kKind = 0x0606;
   Health health;
   GroupTable table;
+  Micros asked_at = 0;
+  Micros wall = 0;  // roughly right if it serves
+};
+
+// From a control lane to its API lanes, which tell the time to new streams.
+struct ClockCorrection {
+  static constexpr MessageKind kKind = 0x0608;
+  // While this machine's clock is far off: the coordinators' time less its monotonic one.
+  std::optional<Micros> wall_offset;
 };
 
 }  // namespace moehub

@@ -1,4 +1,4 @@
-"""With any Idempotency-Key a stream has one `created`, which is a real time."""
+"""With any Idempotency-Key, and through any node, a stream has one `created`, which is a real time."""
 
 import time
 import uuid
@@ -6,6 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import completion, wait_until
+from test_damage import health
+from test_old_disks import restart_with_a_fast_clock
 
 HELLO = [{"role": "user", "content": "Hello"}]
 
@@ -42,3 +44,18 @@ def test_attempts_that_race_with_another_spelling_make_one_response(shared_clust
     with ThreadPoolExecutor() as pool:
         (only,) = set(pool.map(attempt, shared_cluster.coordinators, [1, 1.0, 1]))
     assert "output_text" in only
+
+
+def test_a_wrong_clock_dates_no_stream(start_cluster):
+    cluster = start_cluster("--gateway", groups=2, workers=4)
+    gateway, coordinator = cluster.gateway, cluster.coordinators[0]
+    restart_with_a_fast_clock(gateway)
+    restart_with_a_fast_clock(coordinator)
+    wait_until(gateway.healthy)
+    wait_until(lambda: "clock is far" in health(coordinator))
+
+    def created_through(node):
+        return node.post("/v1/completions", completion(1, max_tokens=1)).json().get("created")
+
+    for node in (gateway, coordinator):
+        assert abs(wait_until(lambda node=node: created_through(node)) - time.time()) < 3600

@@ -191,17 +191,21 @@ def test_streams_outlast_a_change_of_the_coordinators_names(group):
         assert_serves(node, streams)
 
 
-def test_two_clocks_that_are_wrong_in_turn_expire_nothing(group, tmp_path):
-    right, second, first = group.coordinators
+def restart_with_a_fast_clock(node):
     library = subprocess.check_output(["faketime", "-m", "now", "printenv", "LD_PRELOAD"], text=True).strip()
     fake = [f"LD_PRELOAD={library}", "FAKETIME=+3h", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
     # A sanitizer's runtime would otherwise insist on coming first.
     fake.append(f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0")
+    usual, node.argv = node.argv, ["env", *fake, *node.argv]
+    node.restart()
+    node.argv = usual
+
+
+def test_two_clocks_that_are_wrong_in_turn_expire_nothing(group, tmp_path):
+    right, second, first = group.coordinators
 
     def run_with_a_wrong_clock(node):
-        usual, node.argv = node.argv, ["env", *fake, *node.argv]
-        node.restart()
-        node.argv = usual
+        restart_with_a_fast_clock(node)
         wait_until(lambda: "clock is far" in health(node), f"{node} to stop serving", timeout=30)
 
     run_with_a_wrong_clock(first)

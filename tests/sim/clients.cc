@@ -363,6 +363,7 @@ void Clients::on_opened(Connection& connection, const Opened& opened) {
 
 void Clients::check_presentation(User& user, const std::string& presentation) {
   if (std::exchange(user.shown, presentation).value_or(presentation) == presentation) return;
+  if (user.may_be_forgotten) return;
   cluster_.violation(fmt::format("created: stream {} showed two attempts' times", user.id.to_string()));
 }
 

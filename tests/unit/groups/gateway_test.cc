@@ -140,6 +140,15 @@ class GatewayTest : public testing::Test, public RelayListener, public Actor {
   std::optional<AdminOutcome> outcome_;
 };
 
+TEST_F(GatewayTest, TellsTheCoordinatorsTimeWhileItsClockIsFarOff) {
+  const SimLane& coordinators_lane = network_.lane(Address::of(coordinator(0)));
+  for (const Micros skew : {-3 * 86'400 * kSecond, 3600 * kSecond, Micros{0}}) {
+    network_.set_wall_skew(kGateway, skew);
+    network_.run_for(kSecond);
+    EXPECT_LT(std::abs(relay_.wall() - coordinators_lane.wall()), 100 * kMillisecond);
+  }
+}
+
 TEST_F(GatewayTest, LeavesAKilledCoordinatorAtOnce) {
   begin_answers();
   network_.crash(coordinator(0));
