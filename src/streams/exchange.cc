@@ -256,8 +256,8 @@ void ReportExchange::on_durable(Record& record, const DiskReport& report) {
   // After a divergence the commit may hold a version that the count is not about.
   if (!record.ended() && !record.diverged) sent.saved = std::min(record.progress.saved, report.length);
   const bool routine = !record.ended() && !record.sealed() && !has_vote_on_ending(record.progress) &&
-                       !record.diverged && !report.cancelled_at && record.progress.complete == Finish::kNone &&
-                       record.reported_to_all > 0 &&
+                       !record.diverged && !report.cancelled_at &&
+                       record.progress.complete == Finish::kNone && record.reported_to_all > 0 &&
                        report.length < record.reported_to_all + kTokensPerReportToAll;
   if (routine) {
     sent.lifetime.reset();
