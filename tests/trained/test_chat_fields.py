@@ -8,12 +8,10 @@ from harness import Cluster, moehub, wait_until
 from random_checkpoints import write_checkpoint
 
 CONTEXT = 256
-STAMP = "%Y%m%d%H%M%S"
 TEMPLATE = (
     "{% if dated %}{{ strftime_now('%Y') }};{% endif %}"
     "{% if timed %}{{ strftime_now('%H:%M:%S') }};{% endif %}"
-    "{% if until and strftime_now(stamp) != 'unknown' and strftime_now(stamp) > until %}"
-    "{{ padding }}{% endif %}"
+    "{% if fitting and strftime_now('%H:%M:%S') not in fitting %}{{ padding }}{% endif %}"
     "{% for m in messages %}{{ m.role }}"
     "{% if m.name and not (loop.first and m.role == 'system') %}({{ m.name }}){% endif %}:"
     "{% if m.reasoning_content %}[{{ m.reasoning_content }}]{% endif %}{{ m.content }};{% endfor %}"
@@ -119,11 +117,11 @@ def test_a_later_retry_has_the_prompt_of_the_first_attempt(node):
 
 def test_a_date_that_does_not_fit_refuses_a_new_request_but_not_a_retry(node):
     for margin_s in range(10):
-        last_second = int(time.time()) + margin_s
-        until = time.strftime(STAMP, time.gmtime(last_second))
-        variables = {"stamp": STAMP, "until": until, "padding": "x" * CONTEXT}
+        now = int(time.time())
+        seconds = [time.strftime("%H:%M:%S", time.gmtime(now + ahead)) for ahead in range(margin_s + 1)]
+        variables = {"fitting": ["unknown", *seconds], "padding": "x" * CONTEXT}
         if (first := chat_with_key(node, "early", **variables)).status != 400:
             break
-    wait_until(lambda: time.time() >= last_second + 1)
+    wait_until(lambda: time.time() >= now + margin_s + 1)
     assert chat_with_key(node, "late", **variables).json()["error"]["code"] == "context_length_exceeded"
     assert (first.status, first.json()) == (200, chat_with_key(node, "early", **variables).json())
