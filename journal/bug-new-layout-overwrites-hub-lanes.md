@@ -5,4 +5,6 @@ Rank 3, fixed.
 A lead from the testers, who are models. The cluster file does not say whether `hub_lanes` was chosen or settled, so a new
 layout always reset it, in `moehub up` too. It is now reset only if it is the old layout's default.
 
-Test: the end of the test of `plan --write --layout` in `tests/cluster/test_operators_tools.py`.
+Another lead: `--set settings.model=PATH` was written without that folder being opened, since only `model=` was looked for.
+
+Test: `test_a_new_layout_is_written_with_its_whole_cut`.

@@ -17,12 +17,15 @@ At first the note was read only at a start. But a returning host usually boots b
 file is already the one that the operator puts back, so nothing restarted it. A running coordinator now looks at the note
 every second, and starts again within its process if the number is new.
 
+A restore onto an empty folder under fewer names asked for no such command, and so wrote no note. The folder now takes the
+names of the backup's group, and waits as the original would.
+
 Cost: several coordinators that went on also start again when they get the note, and count as older copies until they have
 heard every peer.
 
 What remains: without the note, the two have the same disks, files and messages as after an ordinary stop with the third
 still down, and there they must serve. No rule can tell those apart. That happens if the command is given no cluster file
-(it then warns), if the note is not copied, or if copies of the folders went on and the originals are started again. The
+(it then warns), if no folder that goes on has a readable header, if the note is not copied, or if copies of the folders went on and the originals are started again. The
 manual says to empty such folders. Workers could carry the number too, but finished streams are served without workers, so
 the two would have to wait for a worker's disk after every ordinary stop.
 

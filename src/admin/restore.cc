@@ -7,6 +7,7 @@
 
 #include "api/usage_book.h"
 #include "coordinator/replica_options.h"
+#include "node/key_holders.h"
 #include "node/process.h"
 #include "streams/backup.h"
 
@@ -87,6 +88,7 @@ Result<std::optional<fs::path>> restore_data_folder(const ClusterConfig& config,
   const std::string usage_file = name + ".usage";
   return merge_backup(copy.records(), folder / kRecords, aside, logged, options_of(config, node), node.id())
       .and_then([&] { return restore_usage(backup / usage_file, folder / usage_file); })
+      .and_then([&] { return restore_key_holders(backup, folder); })
       .map([&] {
         if (fs::exists(backup / kTokenizerNotes)) {
           fs::copy(backup / kTokenizerNotes, folder / kTokenizerNotes,

@@ -30,10 +30,10 @@ struct PlanArguments {
 
 // `listed` is the cluster file's. The other overrides come later, since stand-in nodes depend on the model.
 Result<ModelConfig> model_for(const PlanArguments& arguments, std::string listed) {
-  constexpr std::string_view kModelOverride = "model=";
   for (const std::string& assignment : arguments.overrides) {
-    if (!assignment.starts_with(kModelOverride)) continue;
-    listed = std::filesystem::path(arguments.config).parent_path() / assignment.substr(kModelOverride.size());
+    if (!overrides_key({assignment}, "model")) continue;
+    listed =
+        std::filesystem::path(arguments.config).parent_path() / assignment.substr(assignment.find('=') + 1);
   }
   const std::string& folder = arguments.model.empty() ? listed : arguments.model;
   if (!arguments.preset.empty()) return find_preset(arguments.preset);

@@ -2,10 +2,14 @@
 
 #include <filesystem>
 
+#include "base/result.h"
 #include "plan/cluster_config.h"
 #include "protocol/groups.h"
 
 namespace moehub {
+
+// Adds those that are noted in a backup of a data folder.
+Result<> restore_key_holders(const std::filesystem::path& backup, const std::filesystem::path& data_dir);
 
 // Notes in `data_dir` which groups share the Idempotency-Keys under `config`, and returns all that have ever
 // been noted there. Blocks.

@@ -194,6 +194,25 @@ Result<> share_old_retention(StoppedMember& source, StoppedMember& target) {
       .and_then([&] { return target.read_again(); });
 }
 
+// An empty folder takes the names of the backup's group, as if it had been that member's. So under other
+// names it waits for the rest of that group's folders, or for an operator to leave them out.
+Result<> take_names(const fs::path& backup, StoppedMember& target, const ReplicaOptions& options,
+                    NodeId self) {
+  if (!target.is_new()) return {};
+  StoppedMember source(options, self);
+  return open_backup(source, backup)
+      .and_then([&] { return source.read_entries({key_of(KeyKind::kHeader)}); })
+      .and_then([&](const Store::Entries& found) -> Result<> {
+        StoredHeader header;
+        if (found.empty() || !decode_entry(found[0], header) ||
+            std::ranges::is_permutation(header.standing.members, options.members))
+          return {};
+        const StoredHeader names{blank_standing(header.standing.members, header.standing.self)};
+        return target.write_entries(
+            {entry_of(key_of(KeyKind::kVersion), kStoreVersion), entry_of(key_of(KeyKind::kHeader), names)});
+      });
+}
+
 // Ending it now would cut tokens that were delivered, so it is cancelled again once those are computed again.
 void note_cancel(RecordTable& table, const LoggedCancel& cancel, size_t length_in_backup) {
   Record* record = table.find(cancel.id);
@@ -245,7 +264,9 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
   return target.open(folder)
       .and_then([&] {
         if (target.table().damage().empty())
-          return target.condition().and_then([&] { return target.distrust(); });
+          return target.condition()
+              .and_then([&] { return take_names(backup, target, options, self); })
+              .and_then([&] { return target.distrust(); });
         return copy_store_files(folder, unfinished_aside).and_then([&] { return target.salvage(); });
       })
       .and_then([&] { return merge_records(target, logged.erasures, {}); })

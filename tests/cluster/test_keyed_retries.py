@@ -104,7 +104,8 @@ def test_a_key_that_is_used_again_with_another_body_starts_another_stream(shared
     assert send(node, "reused").read().stream_id != send(node, "reused", store=False).read().stream_id
 
 
-def test_a_former_holder_that_starts_late_is_waited_for(start_cluster):
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_former_holder_that_starts_late_is_waited_for(start_cluster, restored):
     cluster = start_cluster(groups=2, workers=8, coordinators=1)
     first, second = cluster.coordinators
     # The first group has no key, so nothing in its store shows the change.
@@ -113,6 +114,9 @@ def test_a_former_holder_that_starts_late_is_waited_for(start_cluster):
     for node in cluster.coordinators:
         node.kill()
     edit(cluster, lambda text: with_key_groups(text, 1))
+    if restored:
+        backup = first.data_dir.rename(cluster.dir / "backup")
+        moehub("restore", "--config", cluster.dir / "cluster.toml", "--name", first.name, "--from", backup)
     first.restart()
     wait_until(first.healthy, "the first group")
     assert send(first, KEY_OF_SECOND_GROUP).status == 503

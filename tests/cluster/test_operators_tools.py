@@ -44,6 +44,8 @@ def test_a_new_layout_is_written_with_its_whole_cut(tmp_path):
     for change in ("hub_lanes=3", "layout=mixed"):
         moehub("plan", "--config", tmp_path / "cluster.toml", "--write", "--set", change)
     assert cut_in(tmp_path)[1]["hub_lanes"] == 3
+    change = ("--write", "--set", "settings.model=nope")
+    assert moehub("plan", "--config", tmp_path / "cluster.toml", *change, check=False).returncode == 1
 
 
 @pytest.mark.parametrize("stale", ["gateway-secret", "secret"])

@@ -9,8 +9,11 @@ from test_damage import health
 NO_NOTE = pytest.mark.xfail(strict=True, reason="the two hold the same bytes as after an ordinary stop")
 
 
-@pytest.mark.parametrize("note_comes", ["first", "late", pytest.param("never", marks=NO_NOTE)])
-def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(start_cluster, note_comes):
+@pytest.mark.parametrize(
+    ("note_comes", "restored"),
+    [("first", False), ("first", True), ("late", False), pytest.param("never", False, marks=NO_NOTE)],
+)
+def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(start_cluster, note_comes, restored):
     cluster = start_cluster(workers=2, rtt_ms=2)
     cluster.wait_calm()
     alone, *left_out = cluster.coordinators
@@ -20,16 +23,20 @@ def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(start_clus
     kept, erased = (alone.stream(completion(seed)).read() for seed in (1, 2))
     wait_until(lambda: all(node.resume(erased.stream_id).read().done for node in left_out), "every copy")
 
-    def start_again(text, nodes):
+    def start_again(text, nodes, restore=False):
         for node in cluster.nodes:
             if node.expected_alive:
                 node.kill()
         config.write_text(text)
+        if restore:
+            backup = alone.data_dir.rename(cluster.dir / "backup")
+            moehub("restore", "--config", config, "--name", alone.name, "--from", backup)
         for node in nodes:
             node.restart()
 
     tables = re.split(r"(?=\[\[node\]\])", whole)
-    start_again("".join(one for one in tables if not re.search('name = "c[12]"', one)), [alone, *workers])
+    smaller = "".join(one for one in tables if not re.search('name = "c[12]"', one))
+    start_again(smaller, [alone, *workers], restored)
     wait_until(lambda: "other coordinators" in health(alone), "it to ask")
     moehub("declare-lost", "--accept-loss", "--config", config, alone.name)
     wait_until(alone.healthy, "it to serve")
