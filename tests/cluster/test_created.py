@@ -1,5 +1,6 @@
 """With any Idempotency-Key, and through any node, a stream has one `created`, which is a real time."""
 
+import json
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,7 @@ import pytest
 from harness import completion, wait_until
 from test_damage import health
 from test_old_disks import restart_with_a_fast_clock
+from test_old_stores import stop_and_replace_stores
 
 HELLO = [{"role": "user", "content": "Hello"}]
 
@@ -59,3 +61,18 @@ def test_a_wrong_clock_dates_no_stream(start_cluster):
 
     for node in (gateway, coordinator):
         assert abs(wait_until(lambda node=node: created_through(node)) - time.time()) < 3600
+
+
+@pytest.mark.parametrize("release", ["7f1c8bc", "952662b"])
+def test_a_released_stream_keeps_the_time_that_it_showed(cluster, release):
+    stop_and_replace_stores(cluster, f"{release}-keyed")
+    for node in cluster.coordinators:
+        node.restart()
+    cluster.wait_calm()
+    for request in json.loads((cluster.dir / "requests.json").read_text()):
+        headers = {"Idempotency-Key": request["key"]}
+        first = (
+            cluster.coordinators[1].post(request["path"], request["body"], headers=headers).read().chunks[0]
+        )
+        created = first["response"]["created_at"] if "response" in first else first["created"]
+        assert created == (0 if request["key"].startswith("key-") else 0x0190AAAABBBB // 1000)
