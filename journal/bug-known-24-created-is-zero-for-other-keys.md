@@ -23,4 +23,4 @@ found that (1 seed in 13,000), and excuses it as it does that disk's endings. It
 there, and now gets another if a template's date has changed. Those that are left cannot tell it from a new request, so only a time in the key avoids it.
 
 **Tests.** `tests/cluster/test_created.py`, and `Attempts` in `tests/unit/streams/attempts_test.cc`. In the simulator most keyed users now race attempts that
-differ, and every reader must get the same one; the planted bug `show-an-attempt-before-it-is-chosen` shows that this can fail.
+differ, and every reader must get the same one, unless the first stream has expired unclaimed and left its key free; the planted bug `show-an-attempt-before-it-is-chosen` shows that this can fail.

@@ -339,6 +339,7 @@ void Clients::on_message(const Envelope& envelope) {
 void Clients::on_opened(Connection& connection, const Opened& opened) {
   User& user = *connection.task.user;
   if (connection.task.stranger) return cluster_.violation("ownership: a stranger read a stream");
+  check_presentation(user, opened.request.presentation);
   if (connection.must_be_refused && must_be_erased(user))
     cluster_.violation(fmt::format("erased: stream {} was read after its erasure", user.id.to_string()));
   if (connection.follows_denial && !may_return(user))
@@ -350,7 +351,6 @@ void Clients::on_opened(Connection& connection, const Opened& opened) {
   if (opened.request.generation != cluster_.workload.samples()[user.sample].generation) {
     cluster_.violation("saved: a stream's request changed");
   }
-  check_presentation(user, opened.request.presentation);
   if (connection.must_open_ended && !opened.ended && !user.may_be_forgotten &&
       !is_excused(user, Rule::kOneEnding))
     cluster_.violation(
@@ -363,7 +363,7 @@ void Clients::on_opened(Connection& connection, const Opened& opened) {
 
 void Clients::check_presentation(User& user, const std::string& presentation) {
   if (std::exchange(user.shown, presentation).value_or(presentation) == presentation) return;
-  if (user.may_be_forgotten) return;
+  if (user.may_be_forgotten || excuse_second_stream(user)) return;
   cluster_.violation(fmt::format("created: stream {} showed two attempts' times", user.id.to_string()));
 }
 

@@ -131,6 +131,7 @@ class Clients {
   void miscompute(TokenMade& made);
   void note_reports(const Envelope& envelope);
   bool is_excused(const User& user, Rule rule) const;
+  bool excuse_second_stream(User& user);
   bool may_return(const User& user) const;
   Micros longest_silence() const;
 

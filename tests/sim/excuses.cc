@@ -65,6 +65,18 @@ bool Clients::is_excused(const User& user, Rule rule) const {
   }
 }
 
+// The first has expired, and an erasure that was ordered for it need not cover the second.
+bool Clients::excuse_second_stream(User& user) {
+  const Micros shortest_life = cluster_.scenario.config.settings.deadline + kShortRetention - 2 * kSmallSkew;
+  if (!cluster_.scenario.short_retention || !may_begin_again(user) ||
+      cluster_.network.now() - user.began < shortest_life)
+    return false;
+  MOEHUB_PROBE("sim.expired_key_began_again");
+  user.erased_at = kNever;
+  for (auto& [reader, owed] : erasing_) std::erase(owed, &user);
+  return true;
+}
+
 // The only disk that held a request may have been given up, or a disk may have forgotten an ending unnoticed.
 bool Clients::may_return(const User& user) const {
   return user.may_be_forgotten || user.waited_for_a_lost_disk ||
