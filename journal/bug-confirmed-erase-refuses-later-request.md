@@ -7,8 +7,7 @@ A tester, a model, found it with one clock 2 s slow and one link cut.
 **Cause.** That coordinator heard of the cut-off up to 250 ms after the order was confirmed. A request that came meanwhile
 was dated before it, and so erased.
 
-**Fix.** A request with a random id is dated again when the cut-off arrives, as long as no client has been told its id.
-Any other first asks a majority whether its stream exists, and the answers now carry the cut-off.
+**Fix.** A request [first asks a majority](bug-late-erase-covers-later-streams.md), and the answers carry the cut-off.
 
 **Cost.** 17 bytes in each such question.
 

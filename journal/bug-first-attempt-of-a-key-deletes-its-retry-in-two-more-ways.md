@@ -1,6 +1,6 @@
 # A keyed request's first attempt could delete its running retry in two more ways
 
-Rank 1, partly fixed.
+Rank 1, fixed.
 
 **Found by** the developer of [the first fix](bug-stray-attempt-deletes-running-retry.md), a model, who read both in the code. Unit tests then showed them; they were not run on real processes. No release had them.
 
@@ -12,6 +12,6 @@ Rank 1, partly fixed.
 
 Leaving strays out of the list was the first idea. But an acknowledged request can look like a stray, and then its key would begin a stream that the returning driver erases.
 
-**What remains.** Until the coordinator that listed the stray has fetched the retry, it can take the id for erased.
+**A gap in that fix.** The coordinator that holds such an erasure took it for one of the whole id. The suspected 404 for an acknowledged retry did not show, since a holder never says that it lacks a record. But a `DELETE` there [was confirmed and erased nothing](bug-delete-at-returning-coordinator-misses-reused-key.md), and a read got a 404 that a retry on an absent disk later undid. Now such an erasure answers neither, and both go on as for an unknown id.
 
-**Tests.** `AStrayBesideARunningRetry.ExpiresAloneThoughItsMakerHadClaimedIt` and `IsErasedAloneByALateSecondStep`.
+**Tests.** `AStrayBesideARunningRetry.ExpiresAloneThoughItsMakerHadClaimedIt` and `AStrayErasedByALateSecondStep.*`.

@@ -8,6 +8,6 @@ After the first step of an erase, the third refused to copy it, so reads got 503
 **Cause.** [The notice of a cut-off](bug-late-erase-covers-later-streams.md) kept out every earlier copy that nobody had
 acted on. A narrower check had been added to replace that one, but the wide one was left in.
 
-**Fix.** The wide check is gone. Only a copy that its maker has yet to acknowledge is kept out.
+**Fix.** The wide check is gone. The narrow one has since gone too, because every request asks for the cut-off first.
 
 **Test.** `Erasing.ACutOffThatIsNeverUsedKeepsNoAcknowledgedRequestOut`.

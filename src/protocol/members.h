@@ -32,6 +32,8 @@ struct ClockReading {
   Micros sent_at = 0;                // on the sender's monotonic clock
   // On the receiver's, a time before `wall` was read: its last `sent_at`, plus how long ago that arrived.
   Micros read_after = 0;
+  // The receiver's monotonic clock, which outlasts a restart but no reboot, bears `agreed` out.
+  bool kept_pace = false;
 };
 
 // The greeting and the heartbeat.

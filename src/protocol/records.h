@@ -86,8 +86,8 @@ struct Erasure {
     kDenied,
     // This covers all of the owner's ids, and is kept for good.
     kOwnerErased,
-    // The last may follow at any time, up to `before_wall`. So the owner's new records are dated no earlier,
-    // and one that a member made without knowing that is kept out. It lasts until `wall`, and drops nothing.
+    // The last may follow at any time, up to `before_wall`. So the owner's new records are dated no earlier.
+    // It lasts until `wall`, and drops nothing.
     kCutOff,
   };
 
@@ -103,6 +103,8 @@ struct Erasure {
   bool had_ended = false;
 
   bool is_about(Micros created_wall) const { return created_wall < std::min(wall, before_wall); }
+  // Otherwise its key may have been sent again elsewhere, and it says nothing of that attempt.
+  bool is_about_every_attempt() const { return before_wall == kNever || key.digest == 0; }
 };
 
 // Store formats 1 and 2 saved no lifetimes, so their records get the retention that was set at the upgrade.
@@ -161,7 +163,7 @@ struct RecordQuestion {
   bool for_client = false;    // who may be told that there is no such stream
   Micros sent_wall = kNever;  // of the request that would be saved
   OwnerId owner = 0;          // likewise
-  Micros cut_off_wall = 0;    // in the answer: that request must be dated no earlier
+  Micros created_wall = 0;    // its date, which the answer may make later
   bool erased = false;        // the receiver answers only once its disk has an erasure of the record
 };
 
@@ -277,6 +279,7 @@ struct AskErasable {
   StreamId after;
   Micros before_wall = 0;
   bool denies = false;  // a receiver that lacks the record is to keep it out for a while, and list nothing
+  Micros latest_date_wall = 0;  // which that must cover
 };
 
 struct Erasable {
@@ -287,6 +290,8 @@ struct Erasable {
   bool trusted = false;         // to have left none out
   Micros cut_off_wall = 0;      // every record that it holds, or that it now keeps out, was created before
   Micros last_expiry_wall = 0;  // of any record that a member may have made until now
+  Micros latest_date_wall = 0;  // for a denial: that a request with this id may have got, if that was ahead
+  Micros created_wall = 0;      // of the one record that was asked for, if it is held
 };
 
 // Answered by ErasuresStored once they are on disk, unless `job` is 0.

@@ -47,7 +47,8 @@ Erasable Eraser::list(const AskErasable& ask) {
                   .last_expiry_wall = group_.last_expiry_wall()};
   if (ask.id && ask.denies) {
     listed.trusted &= !table_.holds(*ask.id) && group_.time().is_known();
-    if (listed.trusted) listed.cut_off_wall = table_.promise_denial(*ask.id, ask.owner);
+    if (listed.trusted) listed.cut_off_wall = table_.promise_denial(*ask.id, ask.owner, ask.latest_date_wall);
+    listed.latest_date_wall = table_.latest_date_of(*ask.id);
     return listed;
   }
   if (!ask.id) {
@@ -56,9 +57,15 @@ Erasable Eraser::list(const AskErasable& ask) {
     return listed;
   }
   const std::optional<Erasure> erasure = table_.erasure_for(*ask.id);
-  if (erasure && erasure->owner == ask.owner) listed.erasures.push_back(*erasure);
+  // What is left of an earlier attempt says nothing of a later one.
+  if (!erasure || !erasure->is_about_every_attempt() ||
+      !(table_.holds(*ask.id) || group_.wall() < erasure->wall))
+    return listed;
+  if (const std::optional<EndedEntry> held = table_.entry_held(*ask.id))
+    listed.created_wall = held->created_wall;
+  if (erasure->owner == ask.owner) listed.erasures.push_back(*erasure);
   // Whoever holds another owner's record knows that there is nothing to erase.
-  listed.trusted |= erasure.has_value();
+  listed.trusted = true;
   return listed;
 }
 
@@ -69,13 +76,17 @@ void Eraser::on_listed(Seat from, const Erasable& listed) {
   Share& share = job.shares[from];
   if (job.storing || listed.after != share.listed_to) return;
   for (const Erasure& erasure : listed.erasures) {
-    if (job.found.insert(erasure.id).second) add(job, erasure);
+    // Members may know of different streams of one key.
+    const bool is_news = job.id ? job.erasures.empty() || listed.created_wall == 0 ||
+                                      !job.erasures.front().is_about(listed.created_wall)
+                                : job.found.insert(erasure.id).second;
+    if (is_news) add(job, erasure);
   }
   job.outcome.cut_off_wall = std::max(job.outcome.cut_off_wall, listed.cut_off_wall);
   job.last_expiry_wall = std::max(job.last_expiry_wall, listed.last_expiry_wall);
   // What an untrusted member lists later may come before its last page.
   if (!listed.trusted) return;
-  if (job.denies) job.before_wall = std::min(job.before_wall, listed.cut_off_wall);
+  if (job.denies && !take_promise(job, listed)) return;
   share.listed = listed.erasures.size() < kErasuresPerPage;
   if (share.listed) return;
   share.listed_to = listed.erasures.back().id;
@@ -83,9 +94,26 @@ void Eraser::on_listed(Seat from, const Erasable& listed) {
   job.fail_at = clock_.now() + timeout_;
 }
 
+// False if it does not cover a request that some member has heard of. Then each must promise anew.
+bool Eraser::take_promise(Job& job, const Erasable& listed) {
+  if (listed.latest_date_wall > job.latest_date_wall) {
+    job.latest_date_wall = listed.latest_date_wall;
+    job.before_wall = kNever;
+    job.shares = {};
+  }
+  if (listed.cut_off_wall <= job.latest_date_wall) return false;
+  job.before_wall = std::min(job.before_wall, listed.cut_off_wall);
+  return true;
+}
+
 void Eraser::add(Job& job, const Erasure& erasure) {
-  job.erasures.push_back(erasure);
-  job.outcome.streams += erasure.cause == Erasure::Cause::kErased;
+  if (job.id && !job.erasures.empty()) {
+    merge_into(job.erasures.front(), erasure);
+    job.outcome.streams = job.erasures.front().cause == Erasure::Cause::kErased;
+  } else {
+    job.erasures.push_back(erasure);
+    job.outcome.streams += erasure.cause == Erasure::Cause::kErased;
+  }
   job.own_commit = std::max(job.own_commit, table_.erase(erasure));
 }
 
@@ -137,7 +165,8 @@ void Eraser::ask(uint64_t number, Job& job, Seat member) {
   const Share& share = job.shares[member];
   if (!job.storing) {
     if (share.listed) return;
-    const AskErasable question{number, job.owner, job.id, share.listed_to, job.before_wall, job.denies};
+    const AskErasable question{number,     job.owner,           job.id, share.listed_to, job.before_wall,
+                               job.denies, job.latest_date_wall};
     return member == group_.self() ? on_listed(member, list(question)) : group_.send(only(member), question);
   }
   const size_t end = std::min(job.erasures.size(), share.stored + kErasuresPerPage);
@@ -153,10 +182,8 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
     job.shares[member].ask_at = now + kAskAgain;
     ask(number, job, member);
   }
-  const bool all_found =
-      (job.id && !job.erasures.empty()) ||
-      group_.is_majority(group_.select([&](Seat member) { return job.shares[member].listed; }));
-  if (!all_found) return std::nullopt;
+  if (!group_.is_majority(group_.select([&](Seat member) { return job.shares[member].listed; })))
+    return std::nullopt;
   if (!job.storing && !begin_storing(job)) return EraseOutcome{};
   // With the erasures in this member's memory since before any peer stored them, a peer that has lost its
   // disk since then has got them back by merging.

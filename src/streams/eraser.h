@@ -37,6 +37,7 @@ class Eraser {
     std::optional<StreamId> id;
     Micros before_wall = 0;  // for a denial, the earliest that a member has promised
     bool denies = false;
+    Micros latest_date_wall = 0;  // which the denial must cover
     EraseDone done;
     Micros fail_at = 0;
     std::vector<Erasure> erasures;
@@ -56,6 +57,7 @@ class Eraser {
 
   Erasable list(const AskErasable& ask);
   void on_listed(Seat from, const Erasable& listed);
+  static bool take_promise(Job& job, const Erasable& listed);
   void add(Job& job, const Erasure& erasure);
   bool begin_storing(Job& job);
   void on_erasures(Seat from, const Erasures& erasures);

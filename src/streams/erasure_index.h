@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <vector>
@@ -7,6 +8,21 @@
 #include "protocol/records.h"
 
 namespace moehub {
+
+// Whether `known` has gained from `other`, which covers the same ids.
+inline bool merge_into(Erasure& known, const Erasure& other) {
+  const bool gains_key = known.key.digest == 0 && other.key.digest != 0;
+  const bool gains = gains_key || other.wall > known.wall || other.cause < known.cause ||
+                     other.before_wall > known.before_wall || other.expired_wall < known.expired_wall ||
+                     other.had_ended > known.had_ended;
+  known.wall = std::max(known.wall, other.wall);
+  known.cause = std::min(known.cause, other.cause);
+  known.before_wall = std::max(known.before_wall, other.before_wall);
+  known.expired_wall = std::min(known.expired_wall, other.expired_wall);
+  known.had_ended |= other.had_ended;
+  if (gains_key) known.key = other.key;
+  return gains;
+}
 
 // A member's erasures, by what they cover, in order of arrival, and in order of lapsing.
 class ErasureIndex {

@@ -36,6 +36,7 @@ ClockReading GroupClock::reading_for(Seat peer) const {
                        .sent_at = now,
                        .read_after = peers_[peer].sent_at + now - peers_[peer].arrived_at};
   if (agreed_) reading.agreed = agreed_->plus(now - reading.wall);
+  reading.kept_pace = has_kept_pace(peers_[peer]);
   return reading;
 }
 
@@ -50,7 +51,14 @@ void GroupClock::read(Seat peer, const ClockReading& reading, bool is_answer) {
   const Micros least = reading.wall - now;
   from.offset = std::clamp(from.offset.value_or(least), least, reading.wall - from.read_at);
   from.agreed = reading.agreed;
+  from.says_we_kept_pace = reading.kept_pace;
+  if (agreed_ && from.agreed && std::abs(from.agreed->reached + least - agreed_->reached) <= max_skew_)
+    from.pace = reading.sent_at - now;
   latest_ = std::max(latest_, least);
+}
+
+bool GroupClock::has_kept_pace(const Peer& peer) const {
+  return peer.pace && std::abs(peer.sent_at - peer.arrived_at - *peer.pace) <= max_skew_;
 }
 
 void GroupClock::update(MemberSet live_peers) {
@@ -61,11 +69,17 @@ void GroupClock::update(MemberSet live_peers) {
   std::vector<Micros> clocks{own_};
   std::vector<AgreedTime> remembered;
   std::vector<Micros> peer_times;
+  std::vector<Micros> without_memory;
+  bool own_kept_pace = false;
   for (Seat seat = 0; seat < peers_.size(); ++seat) {
     const Peer& peer = peers_[seat];
     if ((live_peers & only(seat)) == 0 || !peer.offset || peer.read_at < read_since) continue;
     clocks.push_back(*peer.offset);
-    if (!peer.agreed) continue;
+    if (!peer.agreed) {
+      if (!has_kept_pace(peer)) without_memory.push_back(*peer.offset);
+      continue;
+    }
+    own_kept_pace |= peer.says_we_kept_pace;
     remembered.push_back(peer.agreed->plus(*peer.offset));
     peer_times.push_back(std::max(*peer.offset, remembered.back().reached));
   }
@@ -91,11 +105,17 @@ void GroupClock::update(MemberSet live_peers) {
   if (agreed_) {
     remembered.push_back(*agreed_);
     reached_ = agreed_->reached;
+  } else if (!own_kept_pace) {
+    without_memory.push_back(own_);
   }
   known_.reset();
   if (remembered.empty()) return;
   const auto [earliest, latest] = std::ranges::minmax(remembered, {}, &AgreedTime::not_passed);
   if (latest.not_passed - earliest.not_passed > max_skew_) return;
+  // A memory stands still while its machine is suspended, so only a majority outweighs a later clock.
+  const size_t later = std::ranges::count_if(
+      without_memory, [&](Micros clock) { return clock - latest.not_passed > max_skew_; });
+  if (later > 0 && clocks.size() - later < majority_) return;
   known_ = latest_ = latest.not_passed;
   if (agreed_) return;
   reached_ = std::min(own_, std::ranges::min(remembered, {}, &AgreedTime::reached).reached);

@@ -46,9 +46,12 @@ class GroupClock {
     Micros read_at = 0;
     std::optional<Micros> offset;
     std::optional<AgreedTime> agreed;  // from its clock
+    std::optional<Micros> pace;        // its monotonic clock, when both last remembered one time
+    bool says_we_kept_pace = false;
   };
 
   Micros own_offset() const { return clock_.wall() - clock_.now(); }
+  bool has_kept_pace(const Peer& peer) const;
   bool has_agreement(const std::vector<Micros>& sorted) const;
   bool believes(const AgreedTime& agreement, const std::vector<AgreedTime>& remembered, bool is_plain);
   Micros unconfirmed_after(Micros elapsed, std::vector<Micros> peer_times) const;

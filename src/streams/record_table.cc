@@ -30,8 +30,10 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
       observer_(observer),
       retention_(options.retention),
       takeover_(options.takeover),
+      max_clock_skew_(options.max_clock_skew),
       erasure_margin_(options.max_clock_skew + options.longest_delay),
       promises_(2 * options.open_timeout),
+      dates_ahead_(erasure_margin_),
       committer_(records_, group, store, clock, options.log_slots, options.save_period,
                  [this](Record& record, const DiskReport& report) {
                    observer_.on_record_durable(record, report);
@@ -101,6 +103,7 @@ Micros RecordTable::poll() {
   if (old_retention_ && !old_retention_->agreed && group_.settled())
     store_old_retention({old_retention_->retention, true});
   const bool knew_time = std::exchange(majority_wall_, group_.time().confirmed_wall()) != 0;
+  if (!knew_time && majority_wall_ != 0) latest_date_at_start_ = later_by(group_.wall(), max_clock_skew_);
   if (const Micros now = clock_.now(); now >= expire_at_ || !knew_time) {
     const bool more = expire_ended() || expire_erasures(kExpiriesPerTurn);
     if (!more && majority_wall_ != 0) expire_unfinished();
@@ -168,6 +171,11 @@ bool RecordTable::make_way_for(const RecordCopy& copy) {
       erase(erasure_from(copy.id, theirs, erasure->cause));
     } else if (erasure->cause != Erasure::Cause::kOwnerErased || ended) {
       erase(erasure_from(copy.id, theirs, Erasure::Cause::kErased));
+    } else if (!is_untouched(copy.progress)) {
+      // Its key is refused, but a retry that has begun since the cut-off goes on.
+      Erasure own = erasure_from(copy.id, theirs, Erasure::Cause::kErased);
+      own.before_wall = erasure->wall;
+      erase(own);
     }
     return false;
   }

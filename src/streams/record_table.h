@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "streams/committer.h"
-#include "streams/denials.h"
 #include "streams/ended_index.h"
 #include "streams/erasure_index.h"
 #include "streams/key_index.h"
+#include "streams/recent_walls.h"
 #include "streams/recovery.h"
 #include "streams/replica.h"
 #include "streams/request_budget.h"
@@ -71,6 +71,7 @@ class RecordTable {
   Erased how_far_erased_unseen(const StreamId& id, OwnerId owner, Micros created_wall) const;
   // Whether it has an unexpired copy.
   bool holds(const StreamId& id) const;
+  std::optional<EndedEntry> entry_held(const StreamId& id) const;
   const KeyIndex& keys() const { return keys_; }
   // That of the owner's record, ending or erasure with this id, if there is one.
   std::optional<KeyMark> mark_of(const StreamId& id, OwnerId owner) const;
@@ -108,8 +109,11 @@ class RecordTable {
   // For a record that nobody within reach holds. Empty if the owner has too many of these.
   std::optional<Erasure> erasure_for_unseen(const StreamId& id, OwnerId owner, Erasure::Cause cause,
                                             Micros last_expiry_wall) const;
+  // A peer is about to save a request, which a cut-off or a denial may have dated ahead of the group's time.
+  void note_date(const StreamId& id, Micros created_wall);
+  Micros latest_date_of(const StreamId& id) const;
   // Keeps out untouched copies for long enough to store a denial, and returns the time before which it does.
-  Micros promise_denial(const StreamId& id, OwnerId owner);
+  Micros promise_denial(const StreamId& id, OwnerId owner, Micros latest_date_wall);
   Micros denied_before(const StreamId& id, OwnerId owner) const;
   // The owner's records here were created before this, as was any that a member out of reach made before it
   // left.
@@ -118,7 +122,7 @@ class RecordTable {
   Erasure notice_of_cut_off(OwnerId owner, Micros wall) const;
   Micros last_cut_off(OwnerId owner) const;
   // A new record of the owner with this id must be dated no earlier, or it would be kept out.
-  Micros earliest_date_for(const StreamId& id, OwnerId owner) const;
+  Micros earliest_date_for(const StreamId& id, OwnerId owner, Micros sent_wall) const;
 
   const std::optional<OldRetention>& old_retention() const { return old_retention_; }
   // Takes a peer's in place of its own if that comes first. False if the peer must do so, and until then be
@@ -145,10 +149,8 @@ class RecordTable {
   Erasure erasure_from(const StreamId& id, const EndedEntry& entry, Erasure::Cause cause) const;
   bool is_due(Micros expired_wall) const;
   bool covers(const Erasure& erasure, Micros created_wall, bool ended) const;
-  void date_after_cut_off(OwnerId owner);
   uint64_t store(const Erasure& erasure);
   void drop_copy(const StreamId& id);
-  std::optional<EndedEntry> entry_held(const StreamId& id) const;
   void index(const Erasure& erasure, uint64_t commit);
   void unindex(const Erasure& like);
   void forget(Erasure erasure);
@@ -165,6 +167,7 @@ class RecordTable {
   Observer& observer_;
   const Micros retention_;
   const uint64_t takeover_;
+  const Micros max_clock_skew_;
   // An erasure outlasts the copies by this, for clocks that step back and for attempts that come late.
   const Micros erasure_margin_;
   std::optional<OldRetention> old_retention_;
@@ -176,7 +179,9 @@ class RecordTable {
   std::set<std::pair<Micros, StreamId>> expired_elsewhere_;  // copies whose erasures will count from then
   // Endings that were dated while the time was unknown, by the time_seen_to_pass() that ends their retention.
   std::multimap<Micros, std::pair<StreamId, EndedEntry>> misdated_;
-  Denials promises_;
+  RecentWalls promises_;
+  RecentWalls dates_ahead_;
+  Micros latest_date_at_start_ = 0;
   KeyIndex keys_;
   // Once for a record in memory, an ending, and an erasure that a user asked for.
   std::multiset<std::pair<OwnerId, StreamId>> by_owner_;

@@ -13,21 +13,6 @@ using Cause = Erasure::Cause;
 // Anyone may name ids that do not exist. So many take about 2 MB.
 constexpr size_t kMostUnseenOfAnOwner = 10'000;
 
-// Whether `known` has gained from `other`, which covers the same ids.
-bool merge_into(Erasure& known, const Erasure& other) {
-  const bool gains_key = known.key.digest == 0 && other.key.digest != 0;
-  const bool gains = gains_key || other.wall > known.wall || other.cause < known.cause ||
-                     other.before_wall > known.before_wall || other.expired_wall < known.expired_wall ||
-                     other.had_ended > known.had_ended;
-  known.wall = std::max(known.wall, other.wall);
-  known.cause = std::min(known.cause, other.cause);
-  known.before_wall = std::max(known.before_wall, other.before_wall);
-  known.expired_wall = std::min(known.expired_wall, other.expired_wall);
-  known.had_ended |= other.had_ended;
-  if (gains_key) known.key = other.key;
-  return gains;
-}
-
 }  // namespace
 
 const Erasure* RecordTable::find_erasure(const Erasure& like) const {
@@ -125,20 +110,17 @@ Micros RecordTable::last_cut_off(OwnerId owner) const {
   return std::max(used == nullptr ? 0 : used->wall, given == nullptr ? 0 : given->before_wall);
 }
 
-// A request that no client knows of yet may as well have come after the cut-off.
-void RecordTable::date_after_cut_off(OwnerId owner) {
-  const Micros wall = last_cut_off(owner);
-  for (auto& [id, record] : records_) {
-    if (record->unannounced && record->origin.request.owner == owner && !record->dropped &&
-        is_untouched(record->progress) && record->merge_lifetime({.created_wall = wall})) {
-      MOEHUB_PROBE("records.dated_after_a_cut_off");
-      touch(*record, Rewrite::kAll);
-    }
-  }
+void RecordTable::note_date(const StreamId& id, Micros created_wall) {
+  if (created_wall >= majority_wall_) dates_ahead_.add(id, clock_.now(), created_wall);
 }
 
-Micros RecordTable::promise_denial(const StreamId& id, OwnerId owner) {
-  const Micros wall = std::max(group_.wall(), later_by(last_cut_off(owner), 1));
+// A member that has done without a peer's records may have forgotten the date of one of them.
+Micros RecordTable::latest_date_of(const StreamId& id) const {
+  return std::max(dates_ahead_.wall_of(id, clock_.now()), group_.lost() == 0 ? 0 : latest_date_at_start_);
+}
+
+Micros RecordTable::promise_denial(const StreamId& id, OwnerId owner, Micros latest_date_wall) {
+  const Micros wall = std::max(group_.wall(), later_by(std::max(last_cut_off(owner), latest_date_wall), 1));
   promises_.add(id, clock_.now(), wall);
   return wall;
 }
@@ -148,8 +130,10 @@ Micros RecordTable::denied_before(const StreamId& id, OwnerId owner) const {
   return std::max(denial == nullptr ? 0 : denial->before_wall, promises_.wall_of(id, clock_.now()));
 }
 
-Micros RecordTable::earliest_date_for(const StreamId& id, OwnerId owner) const {
-  return std::max(last_cut_off(owner), denied_before(id, owner));
+// A request that was sent before a denial must not be dated past it.
+Micros RecordTable::earliest_date_for(const StreamId& id, OwnerId owner, Micros sent_wall) const {
+  const Micros denied = denied_before(id, owner);
+  return std::max(last_cut_off(owner), sent_wall < denied ? 0 : denied);
 }
 
 std::optional<KeyMark> RecordTable::mark_of(const StreamId& id, OwnerId owner) const {
@@ -188,7 +172,6 @@ uint64_t RecordTable::erase(Erasure erasure) {
     erasure.owner = held->owner;
   }
   const uint64_t commit = store(erasure);
-  if (erasure.cause >= Cause::kOwnerErased) date_after_cut_off(erasure.owner);
   if (erasure.cause == Cause::kCutOff) return commit;
   if (by_id) {
     if (!held) return commit;

@@ -82,13 +82,6 @@ void Repair::on_fetch(Seat from, const FetchRecords& fetch) {
   if (fetch.ids.size() > kRecordsPerFetch) return;
   table_.read_copies(fetch.ids, [this, from, session = group_.session(from), fetch](auto copies) {
     if (!copies || group_.session(from) != session) return;
-    // One that is still to be acknowledged goes as it did at first, so that a cut-off can keep it out.
-    std::erase_if(*copies, [&](const RecordCopy& copy) {
-      const Record* record = table_.find(copy.id);
-      if (record == nullptr || !record->unannounced || !is_untouched(record->progress)) return false;
-      group_.send(only(from), RecordCopies{0, {record->copy()}});
-      return true;
-    });
     RecordCopies reply = reply_of(fetch.number, std::move(*copies));
     // They may have gone since they were listed, and a member must not catch up with neither.
     for (const StreamId& id : fetch.ids) {
@@ -104,16 +97,7 @@ void Repair::on_copies(Seat from, RecordCopies& copies) {
     MOEHUB_PROBE("records.left_for_a_later_commit");
     return;
   }
-  for (RecordCopy& copy : copies.copies) {
-    const Request& request = copy.origin.request;
-    // Its maker dates it again once it hears of the cut-off. One with any other id has asked for that.
-    if (copies.number == 0 && !copy.origin.keyed &&
-        request.created_wall < table_.last_cut_off(request.owner)) {
-      MOEHUB_PROBE("records.dated_before_a_cut_off");
-      continue;
-    }
-    table_.absorb(std::move(copy));
-  }
+  for (RecordCopy& copy : copies.copies) table_.absorb(std::move(copy));
   Source& source = source_of(from);
   // A table that cannot write turns copies away, so that fetch is left to time out.
   if (source.fetch == 0 || copies.number != source.fetch || !table_.error().empty()) return;

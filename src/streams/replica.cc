@@ -7,11 +7,11 @@
 
 #include "base/check.h"
 #include "base/probe.h"
-#include "streams/denials.h"
 #include "streams/eraser.h"
 #include "streams/exchange.h"
 #include "streams/key_finder.h"
 #include "streams/quorum.h"
+#include "streams/recent_walls.h"
 
 namespace moehub {
 namespace {
@@ -37,6 +37,7 @@ class Replica::Parts final : private RecordTable::Observer {
         store_(store),
         listener_(listener),
         open_timeout_(options.open_timeout),
+        oldest_date_(2 * options.max_clock_skew + options.longest_delay),
         life_(later_by(options.longest_deadline, options.retention)) {}
 
   void watch(const StreamId& id, std::optional<RecordOrigin> to_create, bool for_client,
@@ -61,7 +62,6 @@ class Replica::Parts final : private RecordTable::Observer {
     openings_.erase(id);
     if (Record* record = table.find(id)) {
       record->watch = WatchState::kNone;
-      record->unannounced = false;
       record->calling = Finish::kNone;
       table.release(*record);
     }
@@ -115,13 +115,13 @@ class Replica::Parts final : private RecordTable::Observer {
         const auto found = openings_.find(question.id);
         if (found == openings_.end() || found->second.number != question.number) continue;
         Opening& opening = found->second;
+        if (opening.creating && question.created_wall != 0) {
+          date_no_earlier(opening, question.created_wall);
+          if (question.created_wall < opening.to_create->request.created_wall) continue;
+        }
         const bool awaited = !is_lacked_by_majority(opening);
         opening.lacking |= only(incoming->from);
         if (question.erased) opening.erasing |= only(incoming->from);
-        if (opening.to_create) {
-          Micros& created_wall = opening.to_create->request.created_wall;
-          created_wall = std::max(created_wall, question.cut_off_wall);
-        }
         if (lacked.current) opening.surely_lacking |= only(incoming->from);
         if (opening.creating && awaited && is_lacked_by_majority(opening)) opening.retry_at = 0;
         advance_at_ = 0;
@@ -151,7 +151,8 @@ class Replica::Parts final : private RecordTable::Observer {
   ReportExchange exchange;
   Eraser eraser;
   KeyFinder key_finder;
-  Denials denials;
+  // When this member said that there is no such stream. What is still on its way must not make that untrue.
+  RecentWalls denials;
 
  private:
   struct Opening {
@@ -221,10 +222,13 @@ class Replica::Parts final : private RecordTable::Observer {
     for (RecordQuestion question : asks.questions) {
       if (question.number == 0 || table.holds(question.id)) continue;
       if (question.erased && !table.has_saved_erasure_of(question.id)) continue;
-      // A request that was sent before a denial must not be dated past it.
-      question.cut_off_wall = question.sent_wall < table.denied_before(question.id, question.owner)
-                                  ? table.last_cut_off(question.owner)
-                                  : table.earliest_date_for(question.id, question.owner);
+      if (question.created_wall != 0) {
+        // Its maker's machine may have been suspended, and would give it a life that is partly over.
+        if (question.created_wall < group.wall() - oldest_date_) continue;
+        question.created_wall = std::max(
+            question.created_wall, table.earliest_date_for(question.id, question.owner, question.sent_wall));
+        table.note_date(question.id, question.created_wall);
+      }
       if (const std::optional<Erasure> erasure = table.erasure_of(question.id)) {
         gone.erasures.push_back(*erasure);
       } else if (question.sent_wall < denials.wall_of(question.id, clock_.now())) {
@@ -238,6 +242,16 @@ class Replica::Parts final : private RecordTable::Observer {
     }
     if (!gone.erasures.empty()) group.send(only(to), gone);
     if (!lacked.questions.empty()) group.send(only(to), lacked);
+  }
+
+  // A majority must hear the date that a request is saved with, so that a later denial can cover it.
+  void date_no_earlier(Opening& opening, Micros wall) {
+    Micros& created_wall = opening.to_create->request.created_wall;
+    if (wall <= created_wall || opening.sent) return;
+    MOEHUB_PROBE("records.dated_later");
+    created_wall = wall;
+    opening.lacking = 0;
+    opening.retry_at = advance_at_ = 0;
   }
 
   bool is_lacked_by_majority(const Opening& opening) const {
@@ -290,11 +304,12 @@ class Replica::Parts final : private RecordTable::Observer {
       const MemberSet own = table.has_saved_erasure_of(id) ? only(group.self()) : 0;
       const bool stands = erasure->cause == Erasure::Cause::kErased ? group.is_majority(opening.erasing | own)
                                                                     : is_lacked_by_majority(opening);
-      return stands ? std::optional(OpenFailure::kNoSuchStream) : std::nullopt;
-    }
-    if (opening.creating || opening.retry_at == 0 || table.holds(id)) return std::nullopt;
-    if (!group.is_majority(opening.surely_lacking | (group.current() ? only(group.self()) : 0)))
+      if (!stands) return std::nullopt;
+      if (erasure->is_about_every_attempt()) return OpenFailure::kNoSuchStream;
+    } else if (opening.creating || opening.retry_at == 0 || table.holds(id) ||
+               !group.is_majority(opening.surely_lacking | (group.current() ? only(group.self()) : 0))) {
       return std::nullopt;
+    }
     if (!opening.for_client) return OpenFailure::kNoSuchStream;
     // Any one member may hold a request whose outcome was unknown, and would pass it on.
     const MemberSet unheard = group.peers() & ~opening.lacking;
@@ -309,43 +324,44 @@ class Replica::Parts final : private RecordTable::Observer {
       if (!is_new(*record, opening)) ask_if_kept(*record, opening);
       const bool unwatched = std::exchange(record->watch, WatchState::kOpening) == WatchState::kNone;
       if (record->ended()) return exchange.announce(*record);
-      if (const Micros dated = record->origin.request.created_wall;
-          record->unannounced && std::exchange(opening.to_create->request.created_wall, dated) != dated) {
-        exchange.push(*record);
-      }
       if (unwatched) exchange.reread(*record);
     } else if (table.find_ended(id) != nullptr) {
       table.load(id);
     } else if (const std::optional<Erasure> erasure = table.erasure_of(id)) {
       group.send(group.peers(), Erasures{.erasures = {*erasure}});
       exchange.ask({.id = id, .number = opening.number, .erased = erasure->cause == Erasure::Cause::kErased});
-    } else if (opening.creating && (!opening.to_create->keyed || is_lacked_by_majority(opening))) {
+    } else if (opening.creating) {
       try_creating(id, opening);
     } else {
-      // A request asks too, since saving it beside an earlier attempt would move that one's deadline.
-      exchange.ask({id, opening.number, opening.for_client, opening.sent_wall,
-                    opening.to_create ? opening.to_create->request.owner : 0});
+      exchange.ask({id, opening.number, opening.for_client});
       if (group.size() == 1) advance_at_ = 0;
     }
   }
 
   void try_creating(const StreamId& id, Opening& opening) {
+    const Request& request = opening.to_create->request;
+    date_no_earlier(opening, table.earliest_date_for(id, request.owner, opening.sent_wall));
+    // This member may have missed a cut-off, or an earlier attempt, whose deadline saving this would move.
+    if (!is_lacked_by_majority(opening)) {
+      return exchange.ask({.id = id,
+                           .number = opening.number,
+                           .sent_wall = opening.sent_wall,
+                           .owner = request.owner,
+                           .created_wall = request.created_wall});
+    }
     if (Record* expired = table.find(id)) {
       expired->watch = WatchState::kNone;
       return table.release(*expired);
     }
     if (table.committer().is_full()) return;
-    if (!group.has_majority() || !table.budget().has_room_for(opening.to_create->request.owner)) return;
+    if (!group.has_majority() || !table.budget().has_room_for(request.owner)) return;
     // Dating it anew would take it past a denial.
-    if (opening.sent || opening.sent_wall < table.denied_before(id, opening.to_create->request.owner)) return;
+    if (opening.sent || opening.sent_wall < table.denied_before(id, request.owner)) return;
     opening.to_create->boots = group.boots();
     opening.to_create->boots_came_first = opening.boots_mark == group.boots_mark();
-    Request& request = opening.to_create->request;
-    request.created_wall = std::max(request.created_wall, table.earliest_date_for(id, request.owner));
     table.absorb({id, *opening.to_create});
     Record* record = table.find(id);
     if (record == nullptr) return;
-    record->unannounced = !record->origin.keyed;
     opening.sent = true;
     if (opening.may_differ) exchange.nominate(*record);
     exchange.push(*record);
@@ -364,7 +380,6 @@ class Replica::Parts final : private RecordTable::Observer {
                   (is_read_from_majority(*record, group) && is_attempt_chosen(*record, group))) &&
                  is_kept_by_majority(*record)) {
         record->watch = WatchState::kOpened;
-        record->unannounced = false;
         openings_.erase(id);
         listener_.on_opened(id);
       }
@@ -375,6 +390,7 @@ class Replica::Parts final : private RecordTable::Observer {
   Store& store_;
   RecordListener& listener_;
   const Micros open_timeout_;
+  const Micros oldest_date_;  // that an honest clock gives a request, before now
   const Micros life_;
   std::map<StreamId, Opening> openings_;
   Micros advance_at_ = kNever;

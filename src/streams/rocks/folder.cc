@@ -40,6 +40,7 @@ Status Folder::write(uint64_t life, rocksdb::WriteBatch& batch, const std::funct
     if (status.ok() && guarded) status = witness_->note_synced(stamp_);
     if (status.ok() && guarded) status = witness_->sync();
     if (status.ok()) {
+      place_.note_commit(stamp_.commits);
       on_synced();
       if (!guarded) witness_->note_synced(stamp_).PermitUncheckedError();
       return status;
@@ -156,7 +157,7 @@ Status Folder::open_if_whole() {
   db_.reset(opened);
   if (status.ok()) status = read_stamp(*db_, stamp_);
   if (status.ok()) witness_->note_opened(*db_, stamp_);
-  if (status.ok()) status = place_.read();
+  if (status.ok()) status = place_.read(stamp_.commits);
   return status.IsCorruption() ? status : not_damage(status);
 }
 

@@ -64,6 +64,24 @@ TEST_F(Clocks, AMemberThatRestartsWithAWrongClockLearnsTheTimeFromItsOnlyPeer) {
   }
 }
 
+// To both, this looks just as if a's machine had been suspended.
+TEST_F(Clocks, AfterARebootWithAFastClockNoRequestIsDatedUntilAMajorityRemembers) {
+  c_.crash();
+  b_.crash();
+  network_.jump_clocks(b_.node, kHours);
+  b_.start();
+  wait(10 * kSecond);
+  for (SimMember* member : {&a_, &b_}) {
+    EXPECT_TRUE((*member)->health().time_unknown);
+    EXPECT_FALSE((*member)->has_passed(true_time() + kSecond / 10));
+  }
+  EXPECT_TRUE(a_->has_passed(true_time() - kSecond / 10));
+  c_.start();
+  wait(4 * kSecond);
+  expect_right_time(a_);
+  EXPECT_TRUE(b_->health().clock_far_off);
+}
+
 TEST_F(Clocks, AMemberThatRestartsBesideAWrongClockLearnsTheTimeThatItRemembers) {
   c_.crash();
   set_clock(b_, kHours);

@@ -24,6 +24,14 @@ class DoubtedTime : public GroupFixture {
       wait(10 * kMillisecond);
     }
   }
+  // To c_, no time passes.
+  void suspend_c_for(Micros time) {
+    network_.isolate(c_.node);
+    network_.pause(c_.node);
+    for (SimMember* member : {&a_, &b_}) network_.jump_clocks(member->node, time);
+    wait(kRetention);
+    network_.resume(c_.node);
+  }
   // It expires at the others while c_, whose clock is slow, is down.
   void expire_without_c(Micros slow_by) {
     network_.set_wall_skew(c_.node, -slow_by);
@@ -100,6 +108,29 @@ TEST_F(DoubtedTime, NorIsOneWhoseErasureHasLapsed) {
   ASSERT_TRUE(a_->health().time_unknown);
   EXPECT_NE(open(a_), std::nullopt);
   EXPECT_NE(open(c_), std::nullopt);
+}
+
+TEST_F(DoubtedTime, AMemberThatRestartsDoesNotTakeTheTimeOfOneThatWasSuspended) {
+  create(a_);
+  wait();
+  suspend_c_for(3 * kHour);
+  ASSERT_FALSE(a_->holds(kId));
+  b_.crash();
+  restart(a_);
+  network_.heal();
+  wait();
+  for (SimMember* member : {&a_, &c_}) {
+    EXPECT_TRUE((*member)->health().time_unknown);
+    EXPECT_NE(open(*member), std::nullopt);
+  }
+}
+
+TEST_F(DoubtedTime, ARequestThatWasDatedBeforeASuspensionShowedIsNotSaved) {
+  suspend_c_for(kHour / 2);
+  c_->create(kId, make_request(c_->wall(), kMaxTokens), false);
+  network_.heal();
+  wait(4 * kSecond);
+  EXPECT_FALSE(c_->holds(kId));
 }
 
 TEST_F(DoubtedTime, AStreamThatNoClockHasOutlivedIsServedWhileTheTimeIsUnknown) {

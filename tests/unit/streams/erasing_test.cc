@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -238,10 +236,8 @@ TEST_F(AnUnconfirmedOrder, SparesTheStreamsOfAMemberThatMissedIt) {
   create(c_, {2, 2}, true);
   c_->create(kId, make_request(c_->wall(), kMaxTokens), false);
   wait(kSecond);
-  EXPECT_FALSE(c_->view(kId).has_value());
-  for (SimMember* peer : {&a_, &b_}) peer->muted.clear();
-  wait(kSecond);
   ASSERT_TRUE(c_->view(kId).has_value());
+  for (SimMember* peer : {&a_, &b_}) peer->muted.clear();
   ASSERT_TRUE(erase_before(a_, 0, cut_off_).saved);
   wait();
   for (const auto& member : members_) {
@@ -249,8 +245,7 @@ TEST_F(AnUnconfirmedOrder, SparesTheStreamsOfAMemberThatMissedIt) {
   }
 }
 
-// Expected to fail: by its date it may have been acknowledged before the order.
-TEST_F(AnUnconfirmedOrder, ShouldSpareARequestWhoseMakerMissedItAndFailed) {
+TEST_F(AnUnconfirmedOrder, SparesARequestWhoseMakerMissedItAndFailed) {
   c_->create(kId, make_request(c_->wall(), kMaxTokens), false);
   for (SimMember* peer : {&a_, &b_}) peer->muted.emplace(c_.node, RecordChanges::kKind);
   network_.heal();
@@ -261,7 +256,7 @@ TEST_F(AnUnconfirmedOrder, ShouldSpareARequestWhoseMakerMissedItAndFailed) {
   wait();
   ASSERT_EQ(open(b_), std::nullopt);
   ASSERT_TRUE(erase_before(a_, 0, cut_off_).saved);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(open(b_), std::nullopt), "open(b_)");
+  EXPECT_EQ(open(b_), std::nullopt);
 }
 
 TEST_F(Erasing, AMemberWithASlowClockTakesARequestJustAfterAnOrder) {

@@ -54,5 +54,25 @@ TEST_F(TwoStreamsOfAKey, ABackupOfTheSecondReplacesTheFirst) {
   expect_the_second_after_restoring(DiskContents(a_.disk.contents), with_the_first_, Finish::kCancelled);
 }
 
+using RestoringAfterAnOrder = GroupFixture;
+
+TEST_F(RestoringAfterAnOrder, RefusesTheKeyOfAStreamThatWasRunningInTheBackup) {
+  create(a_, kId, true);
+  drive(a_, 5);
+  const DiskContents backup = a_.disk.contents;
+  const Erasure order{.wall = a_->wall(), .cause = Erasure::Cause::kOwnerErased};
+  for (const auto& member : members_) {
+    member->crash();
+    member->disk.contents.clear();
+  }
+  wire::encode(order, a_.disk.contents[key_of(order)]);
+  restore(a_, backup);
+  for (const auto& member : members_) member->start();
+  wait();
+  b_->create(kId, make_request(b_->wall(), kMaxTokens), true);
+  wait();
+  EXPECT_EQ(b_.failures.at(kId), OpenFailure::kNoSuchStream);
+}
+
 }  // namespace
 }  // namespace moehub

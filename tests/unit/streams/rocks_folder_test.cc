@@ -148,6 +148,25 @@ TEST_F(RocksFolder, ACopyHasAnotherPlaceEvenIfItOverwritesTheFiles) {
   EXPECT_NE(place_of(path_), place);
 }
 
+TEST_F(RocksFolder, ACopyThatIsPutBackShowsAfterAnyCommit) {
+  write_and_close(1);
+  for (const char* copy : {"cp -rT", "cp -aT"}) {
+    const uint64_t place = place_of(path_);
+    {
+      Folder folder(path_);
+      put(folder, 1);
+      fs::remove_all(other_);
+      ASSERT_EQ(std::system(fmt::format("{} {} {}", copy, path_.string(), other_.string()).c_str()), 0);
+      std::this_thread::sleep_for(20ms);  // for a file system without extended attributes
+      put(folder, 1);
+    }
+    ASSERT_EQ(std::system(fmt::format("{} {} {}", copy, other_.string(), path_.string()).c_str()), 0);
+    const uint64_t new_place = place_of(path_);
+    EXPECT_NE(new_place, place) << copy;
+    EXPECT_EQ(place_of(path_), new_place) << copy;
+  }
+}
+
 TEST_F(RocksFolder, AWriteThatTakesSecondsToReplayIsNoDamage) {
   constexpr size_t kKeys = 1'000'000;
   {

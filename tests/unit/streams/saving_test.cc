@@ -47,10 +47,18 @@ TEST_F(Saving, PausesWithoutAMajorityAndSaysSo) {
 }
 
 TEST_F(Saving, ARequestThatOnlyItsMakerHoldsHasAnUnknownOutcome) {
-  network_.isolate(a_.node);
+  for (SimMember* peer : {&b_, &c_}) a_.muted.emplace(peer->node, RecordCopies::kKind);
   a_->create(kId, make_request(a_->wall(), 1), false);
   wait(4 * kSecond);
   EXPECT_EQ(a_.failures.at(kId), OpenFailure::kOutcomeUnknown);
+}
+
+TEST_F(Saving, ARequestThatNoPeerHearsOfIsNotSaved) {
+  network_.isolate(a_.node);
+  a_->create(kId, make_request(a_->wall(), 1), false);
+  wait(4 * kSecond);
+  EXPECT_EQ(a_.failures.at(kId), OpenFailure::kUnavailable);
+  EXPECT_FALSE(a_->holds(kId));
 }
 
 TEST_F(Saving, DiskIsLowOnceNoMajorityHasRoom) {

@@ -1,7 +1,5 @@
 // When a disk may be relied on: after a declaration of loss, a copy, or a change of the group's members.
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -167,8 +165,8 @@ TEST_F(CopiedDisks, WhatWasWrittenJustAsAPeerFellSilentIsGuardedOnceThatShows) {
   EXPECT_TRUE(a_.disk.end_of_log_guarded);
 }
 
-// Expected to fail: only a guarded commit makes an earlier copy of the files show.
-TEST_F(CopiedDisks, ShouldHideNoTokensFromJustAfterAPeerFellSilent) {
+// RocksFolder.ACopyThatIsPutBackShowsAfterAnyCommit shows that a real store's place changes.
+TEST_F(CopiedDisks, HideNoTokensFromJustAfterAPeerFellSilent) {
   create(a_);
   wait();
   network_.isolate(c_.node);
@@ -177,13 +175,16 @@ TEST_F(CopiedDisks, ShouldHideNoTokensFromJustAfterAPeerFellSilent) {
   ASSERT_EQ(saved(a_), 10);
   a_.crash();
   c_.crash();
-  b_.disk.place += b_.disk.end_of_log_guarded;
+  ++b_.disk.place;
   restart(b_, old_disk);
   network_.heal();
   c_.start();
   wait(5 * kSecond);
-  const bool hides_tokens = open(c_) == std::nullopt && saved(c_) < 10;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(hides_tokens), "hides_tokens");
+  EXPECT_EQ(open(c_), OpenFailure::kUnavailable);
+  a_.start();
+  wait();
+  ASSERT_EQ(open(c_), std::nullopt);
+  EXPECT_EQ(saved(c_), 10);
 }
 
 TEST_F(CopiedDisks, APeerThatCannotWriteIsNoWitness) {

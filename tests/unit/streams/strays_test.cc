@@ -1,7 +1,5 @@
 // Requests that reached only one disk, and what was said of them while that member was away.
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -153,21 +151,71 @@ TEST_F(AStrayBesideARunningRetry, ExpiresAloneThoughItsMakerHadClaimedIt) {
   expect_the_retry_to_survive(0);
 }
 
-TEST_F(AStrayBesideARunningRetry, IsErasedAloneByALateSecondStep) {
-  strand_at(c_, true);
-  Micros cut_off = 0;
-  a_->erase_before(0, 0, [&](EraseOutcome outcome) { cut_off = outcome.cut_off_wall; });
-  wait();
-  create(a_, kId, true);
-  a_->claim(kId, 0);
-  drive(a_, 5);
-  for (SimMember* peer : {&a_, &b_}) mute(*peer, c_);
-  c_.start();
-  wait();
-  ASSERT_TRUE(is_saved([&](EraseDone done) { c_->erase_before(0, cut_off, std::move(done)); }));
-  for (SimMember* peer : {&a_, &b_}) peer->muted.clear();
-  wait();
+// c came back between the two steps of an order, erased its first attempt, and has not fetched the second.
+class AStrayErasedByALateSecondStep : public Strays {
+ protected:
+  void erase_it(bool retry_is_acknowledged) {
+    strand_at(c_, true);
+    Micros cut_off = 0;
+    a_->erase_before(0, 0, [&](EraseOutcome outcome) { cut_off = outcome.cut_off_wall; });
+    wait();
+    if (retry_is_acknowledged) {
+      create(a_, kId, true);
+      a_->claim(kId, 0);
+      drive(a_, 5);
+      for (SimMember* peer : {&a_, &b_}) mute(*peer, c_);
+      c_.start();
+    } else {
+      for (const auto& peer : members_) {
+        for (const MessageKind kind : {DiskReports::kKind, RecordChanges::kKind})
+          c_.muted.emplace(peer->node, kind);
+      }
+      c_.start();
+      wait();
+      a_.muted.emplace(c_.node, DiskReports::kKind);
+      strand_at(a_, true);
+    }
+    wait();
+    ASSERT_TRUE(is_saved([&](EraseDone done) { c_->erase_before(0, cut_off, std::move(done)); }));
+  }
+  void unmute() {
+    for (const auto& member : members_) member->muted.clear();
+    wait();
+  }
+};
+
+TEST_F(AStrayErasedByALateSecondStep, GoesAlone) {
+  erase_it(true);
+  unmute();
   for (const auto& member : members_) EXPECT_EQ(open(*member), std::nullopt);
+}
+
+TEST_F(AStrayErasedByALateSecondStep, IsNoGroundForSayingThatTheRetryIsGone) {
+  erase_it(true);
+  for (SimMember* peer : {&a_, &b_}) peer->muted = {{c_.node, RecordCopies::kKind}};
+  EXPECT_EQ(open(c_), OpenFailure::kUnavailable);
+}
+
+TEST_F(AStrayErasedByALateSecondStep, DoesNotStandInForADeleteOfTheRetry) {
+  erase_it(true);
+  ASSERT_TRUE(erase(c_));
+  unmute();
+  for (const auto& member : members_) EXPECT_EQ(open(*member), OpenFailure::kNoSuchStream);
+}
+
+TEST_F(AStrayErasedByALateSecondStep, NorForADeleteOfARetryThatIsOutOfReach) {
+  erase_it(false);
+  ASSERT_TRUE(erase(c_));
+  unmute();
+  expect_gone_when_back(a_);
+}
+
+TEST_F(AStrayErasedByALateSecondStep, NorForADenialOfThatRetry) {
+  erase_it(false);
+  unmute();
+  ASSERT_EQ(open(c_), OpenFailure::kNotInReach);
+  ASSERT_TRUE(deny(c_));
+  expect_gone_when_back(a_);
 }
 
 TEST_F(Strays, AKeyedStreamsFirstTokensNeedNoFetch) {
@@ -182,7 +230,7 @@ TEST_F(Strays, AKeyedStreamsFirstTokensNeedNoFetch) {
 // The cut-off is by a's fast clock, and only a saves it.
 class StraysAfterAFailedOrder : public Strays {
  protected:
-  void deny_one(bool keyed) {
+  void strand_one(bool keyed) {
     network_.set_wall_skew(a_.node, 28 * kSecond);
     network_.isolate(c_.node);
     wait(5 * kSecond);
@@ -193,6 +241,9 @@ class StraysAfterAFailedOrder : public Strays {
     strand_at(a_, keyed);
     network_.heal();
     wait(5 * kSecond);
+  }
+  void deny_one(bool keyed) {
+    strand_one(keyed);
     ASSERT_TRUE(deny(b_));
   }
 };
@@ -202,10 +253,53 @@ TEST_F(StraysAfterAFailedOrder, ADenialHoldsForARandomId) {
   expect_gone_when_back(a_);
 }
 
-// Expected to fail: by its date it is a retry, which a denial must let in.
-TEST_F(StraysAfterAFailedOrder, ADenialShouldHoldForAKey) {
+TEST_F(StraysAfterAFailedOrder, ADenialHoldsForAKey) {
   deny_one(true);
-  EXPECT_NONFATAL_FAILURE(expect_gone_when_back(a_), "kNoSuchStream");
+  expect_gone_when_back(a_);
+}
+
+TEST_F(StraysAfterAFailedOrder, ItHoldsIfOnlyAPeerHadHeardOfTheRequest) {
+  strand_one(true);
+  ASSERT_TRUE(deny(c_));
+  expect_gone_when_back(a_);
+}
+
+TEST_F(StraysAfterAFailedOrder, ItHoldsIfThatPeerHasRestarted) {
+  strand_one(true);
+  restart(b_);
+  wait();
+  ASSERT_TRUE(b_->declare_lost(a_.node, false));
+  wait();
+  ASSERT_TRUE(deny(b_));
+  expect_gone_when_back(a_);
+}
+
+TEST_F(Strays, ASecondDenialHoldsForARetryThatTheFirstDatedAhead) {
+  network_.set_wall_skew(a_.node, 28 * kSecond);
+  network_.isolate(c_.node);
+  wait(5 * kSecond);
+  ASSERT_TRUE(deny(b_));
+  strand_at(a_, true);
+  network_.heal();
+  wait(5 * kSecond);
+  ASSERT_TRUE(deny(b_));
+  expect_gone_when_back(a_);
+}
+
+// c was down while the first stream's erasure lapsed and its key began a second one.
+TEST_F(Strays, ADeleteAtAMemberWithALapsedErasureReachesTheKeysNextStream) {
+  strand_at(a_, true);
+  a_.start();
+  wait();
+  ASSERT_TRUE(erase(b_));
+  wait();
+  c_.crash();
+  wait(2 * (kDeadline + kRetention));
+  create(a_, kId, true);
+  network_.set_wall_skew(c_.node, -2 * (kDeadline + kRetention));
+  c_.start();
+  ASSERT_TRUE(erase(c_));
+  EXPECT_EQ(open(a_), OpenFailure::kNoSuchStream);
 }
 
 }  // namespace

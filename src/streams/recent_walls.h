@@ -9,11 +9,10 @@
 
 namespace moehub {
 
-// The ids of which a member has lately said that there is no such stream, and when. What is still on its way
-// must not make that untrue.
-class Denials {
+// For each id, the latest wall time that has lately been noted for it.
+class RecentWalls {
  public:
-  explicit Denials(Micros lasts) : lasts_(lasts) {}
+  explicit RecentWalls(Micros lasts) : lasts_(lasts) {}
 
   void add(const StreamId& id, Micros now, Micros wall) {
     for (; !by_age_.empty() && now - by_age_.front().first > lasts_; by_age_.pop_front()) {
@@ -31,13 +30,13 @@ class Denials {
   }
 
  private:
-  struct Denial {
+  struct Noted {
     Micros at = 0;
     Micros wall = 0;
   };
 
   const Micros lasts_;
-  std::map<StreamId, Denial> latest_;
+  std::map<StreamId, Noted> latest_;
   std::deque<std::pair<Micros, StreamId>> by_age_;
 };
 
