@@ -7,6 +7,7 @@
 #include "kernels/thread_pool.h"
 #include "node/api_options.h"
 #include "node/earlier_models.h"
+#include "node/key_holders.h"
 #include "node/roles.h"
 #include "streams/rocks_store.h"
 
@@ -62,6 +63,7 @@ class CoordinatorRole final : public NodeRole {
     for (Actor* actor : control_.emplace(spec_, clock_, control, *store_).actors()) control.add(*actor);
     control.add(*api_actors_.emplace_back(api_->make_gatekeeper(control, control_->actors())));
     control.add(*api_actors_.emplace_back(api_->make_revocation_exchange(clock_, control)));
+    control.add(*(key_holder_listener_ = make_key_holder_listener(spec_.self().data_dir)));
     ThreadPool* pool = pool_.threads() > 1 ? &pool_ : nullptr;
     for (uint32_t index = 0; index < spec_.config.settings.hub_lanes; ++index) {
       LaneHost& lane = network.lane(kFirstHubLane + index);
@@ -83,6 +85,7 @@ class CoordinatorRole final : public NodeRole {
   std::unique_ptr<Store> store_;
   std::unique_ptr<ApiService> api_;
   std::optional<ControlActors> control_;
+  std::unique_ptr<Actor> key_holder_listener_;
   std::deque<HubActors> hubs_;
   std::vector<std::unique_ptr<Actor>> api_actors_;
 };

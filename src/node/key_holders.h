@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 
 #include "base/result.h"
 #include "plan/cluster_config.h"
@@ -14,5 +15,8 @@ Result<> restore_key_holders(const std::filesystem::path& backup, const std::fil
 // Notes in `data_dir` which groups share the Idempotency-Keys under `config`, and returns all that have ever
 // been noted there. Blocks.
 PastKeyHolders note_key_holders(const std::filesystem::path& data_dir, const ClusterConfig& config);
+
+// For the control lane: notes there those that gossip names too, without blocking.
+std::unique_ptr<Actor> make_key_holder_listener(std::filesystem::path data_dir);
 
 }  // namespace moehub

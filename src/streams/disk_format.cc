@@ -179,9 +179,13 @@ std::optional<Bytes> with_origin_noted(ByteView ended, const RecordOrigin& origi
 
 bool decode_entry(const Store::Entry& entry, Erasure& erasure, Micros old_retention) {
   if (decode_entry(entry, erasure)) return true;
+  if (!entry.value) return false;
+  ByteView rest = *entry.value;
   ErasureOfFormat2 old;
-  if (!decode_entry(entry, old)) return false;
-  erasure = {old.id, old.owner, later_by(old.wall, old_retention), Erasure::Cause::kErased, kUnknownKey};
+  KeyMark key = kUnknownKey;
+  // An upgrade adds the old key.
+  if (!wire::decode_prefix(rest, old) || (!rest.empty() && !wire::decode(rest, key.old_key))) return false;
+  erasure = {old.id, old.owner, later_by(old.wall, old_retention), Erasure::Cause::kErased, key};
   return true;
 }
 

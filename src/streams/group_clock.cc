@@ -76,7 +76,11 @@ void GroupClock::update(MemberSet live_peers) {
     if ((live_peers & only(seat)) == 0 || !peer.offset || peer.read_at < read_since) continue;
     clocks.push_back(*peer.offset);
     if (!peer.agreed) {
-      if (!has_kept_pace(peer)) without_memory.push_back(*peer.offset);
+      if (!has_kept_pace(peer)) {
+        without_memory.push_back(*peer.offset);
+      } else if (agreed_) {
+        peer_times.push_back(agreed_->reached + peer.sent_at - peer.arrived_at - *peer.pace);
+      }
       continue;
     }
     own_kept_pace |= peer.says_we_kept_pace;
@@ -109,7 +113,8 @@ void GroupClock::update(MemberSet live_peers) {
     without_memory.push_back(own_);
   }
   known_.reset();
-  if (remembered.empty()) return;
+  // A member without a memory has only its own clock to add to its peers'.
+  if (remembered.empty() || (!agreed_ && remembered.size() + 1 < majority_)) return;
   const auto [earliest, latest] = std::ranges::minmax(remembered, {}, &AgreedTime::not_passed);
   if (latest.not_passed - earliest.not_passed > max_skew_) return;
   // A memory stands still while its machine is suspended, so only a majority outweighs a later clock.

@@ -28,6 +28,10 @@ uint64_t old_key_of(const Request& request, bool dated) {
   return old_key(request.owner, known ? seconds : kAnyTime, request.model_fingerprint);
 }
 
+uint64_t any_old_key_of(OwnerId owner, uint64_t model_fingerprint) {
+  return old_key(owner, kAnyTime, model_fingerprint);
+}
+
 bool OldKeys::may_have_other_model(OwnerId owner, int64_t key_seconds, uint64_t model_fingerprint) const {
   for (const int64_t seconds : {key_seconds, kAnyTime}) {
     const uint64_t same_model = old_key(owner, seconds, model_fingerprint);

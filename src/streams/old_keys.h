@@ -14,6 +14,9 @@ namespace moehub {
 // left out a key's time.
 uint64_t old_key_of(const Request& request, bool dated);
 
+// For an erasure by 0.7.0, which does not show whether there was a key.
+uint64_t any_old_key_of(OwnerId owner, uint64_t model_fingerprint);
+
 // The old keys of a member's records, endings and erasures.
 class OldKeys {
  public:

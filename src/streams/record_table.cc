@@ -30,6 +30,7 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
       observer_(observer),
       retention_(options.retention),
       takeover_(options.takeover),
+      model_fingerprint_(options.model_fingerprint),
       max_clock_skew_(options.max_clock_skew),
       erasure_margin_(options.max_clock_skew + options.longest_delay),
       promises_(2 * options.open_timeout),
@@ -45,7 +46,7 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
 
 void RecordTable::read_disk() {
   read_disk_at_ = kNever;
-  recover(store_, retention_, [this](Result<Recovered> recovered) {
+  recover(store_, retention_, model_fingerprint_, [this](Result<Recovered> recovered) {
     if (recovered) damage_ = recovered->damage;
     if (!damage().empty()) return;
     // A full disk may get room.

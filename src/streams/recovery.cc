@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "base/probe.h"
+#include "streams/old_keys.h"
 
 namespace moehub {
 namespace {
@@ -15,8 +16,9 @@ constexpr size_t kBodiesPerScan = 256;
 
 class DiskReader : public std::enable_shared_from_this<DiskReader> {
  public:
-  DiskReader(Store& store, Micros retention, std::function<void(Result<Recovered>)> done)
-      : store_(store), done_(std::move(done)), retention_(retention) {}
+  DiskReader(Store& store, Micros retention, uint64_t model_fingerprint,
+             std::function<void(Result<Recovered>)> done)
+      : store_(store), done_(std::move(done)), retention_(retention), last_model_(0, model_fingerprint) {}
 
   void scan_from(std::string first) {
     store_.scan(std::move(first), key_of(KeyKind::kFinished), kEntriesPerScan, then(&DiskReader::on_page));
@@ -79,6 +81,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     if (all_bodies_read_ && entries.size() == kBodiesPerScan)
       return scan_bodies_from(entries.back().key + '\0');
     for (auto& [id, found] : found_) assemble(id, found);
+    note_model_of_old_erasures();
     std::ranges::sort(log_, {}, &LogEntry::position);
     for (const LogEntry& entry : log_) {
       for_each_run(entry.runs,
@@ -93,6 +96,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     if (kind == KeyKind::kErased) {
       Erasure erasure;
       if (!decode_entry(entry, erasure, old_retention())) return false;
+      if (version_ == 2) erasures_of_format_2_.emplace_back(recovered_.erasures.size(), entry);
       recovered_.erasures.push_back(erasure);
       return true;
     }
@@ -143,6 +147,8 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
       case KeyKind::kOrigin:
         if (!decode_into(entry, found.origin, old_retention())) return false;
         found.has_origin = true;
+        last_model_ = std::max(last_model_,
+                               {found.origin->request.created_wall, found.origin->request.model_fingerprint});
         if (found.ended) note_origin(id, *found.ended, found.stored_ended, *found.origin);
         if (!found.unfinished) found.origin.reset();
         return true;
@@ -169,6 +175,17 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     ended.created_wall = origin.request.created_wall;
     ended.key.old_key = origin.key.old_key;
     recovered_.corrections.push_back({key_of(KeyKind::kEnded, id), std::move(noted)});
+  }
+
+  // Their ids depend on a model that they do not name, so a retry under any other must be refused.
+  void note_model_of_old_erasures() {
+    for (auto& [index, entry] : erasures_of_format_2_) {
+      Erasure& erasure = recovered_.erasures[index];
+      if (last_model_.second == 0 || !is_of_old_format(erasure.key) || erasure.key.old_key != 0) continue;
+      erasure.key.old_key = any_old_key_of(erasure.owner, last_model_.second);
+      wire::encode(erasure.key.old_key, *entry.value);
+      recovered_.corrections.push_back(std::move(entry));
+    }
   }
 
   void lose_ending(const StreamId& id, Found& found) {
@@ -223,6 +240,8 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
   Store& store_;
   std::function<void(Result<Recovered>)> done_;
   const Micros retention_;
+  std::pair<Micros, uint64_t> last_model_;  // of the latest request that has been read, or else today's
+  std::vector<std::pair<size_t, Store::Entry>> erasures_of_format_2_;  // by their places in `recovered_`
   uint32_t version_ = 0;
   bool all_bodies_read_ = false;
   Recovered recovered_;
@@ -232,8 +251,10 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
 
 }  // namespace
 
-void recover(Store& store, Micros retention, std::function<void(Result<Recovered>)> done) {
-  std::make_shared<DiskReader>(store, retention, std::move(done))->scan_from(key_of(KeyKind::kSalvaged));
+void recover(Store& store, Micros retention, uint64_t model_fingerprint,
+             std::function<void(Result<Recovered>)> done) {
+  std::make_shared<DiskReader>(store, retention, model_fingerprint, std::move(done))
+      ->scan_from(key_of(KeyKind::kSalvaged));
 }
 
 }  // namespace moehub

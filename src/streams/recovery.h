@@ -29,7 +29,8 @@ struct Recovered {
 
 // Reads everything but the bodies of finished records, and after a salvage or an upgrade those too. `done`
 // runs inside the store's poll(). `retention` is the present setting, which an upgrade proposes as
-// OldRetention.
-void recover(Store& store, Micros retention, std::function<void(Result<Recovered>)> done);
+// OldRetention. `model_fingerprint` is as in ReplicaOptions.
+void recover(Store& store, Micros retention, uint64_t model_fingerprint,
+             std::function<void(Result<Recovered>)> done);
 
 }  // namespace moehub

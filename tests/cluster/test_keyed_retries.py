@@ -125,6 +125,24 @@ def test_a_former_holder_that_starts_late_is_waited_for(start_cluster, restored)
     assert ids_and_tokens(first, sent) == sent
 
 
+def test_so_is_one_that_a_new_disk_has_only_heard_of(start_cluster):
+    cluster = start_cluster(groups=2, workers=8, coordinators=1)
+    first, second = cluster.coordinators
+    sent = ids_and_tokens(first, [KEY_OF_SECOND_GROUP])
+    first.kill()
+    first.wipe()
+    edit(cluster, lambda text: with_key_groups(text, 1))
+    first.restart()
+    cluster.wait_calm()
+    assert ids_and_tokens(first, sent) == sent
+    wait_until(lambda: "1" in (first.data_dir / "key-holders").read_text(), "it to be noted")
+    for node in cluster.coordinators:
+        node.kill()
+    first.restart()
+    wait_until(first.healthy, "the first group")
+    assert send(first, KEY_OF_SECOND_GROUP).status == 503
+
+
 def test_a_group_that_was_never_given_keys_is_not_waited_for(start_cluster, tmp_path):
     cluster = start_cluster(groups=2, workers=8, coordinators=1, set="key_groups=1")
     first, second = cluster.coordinators

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import tarfile
 import tomllib
 from pathlib import Path
@@ -92,7 +93,7 @@ def test_a_retry_of_a_released_key_is_refused_after_a_change_of_model(start_clus
             assert retry(requests[0] | {"key": "0191aaaa-bbbb-7ccc-8ddd-000000000000"}).read().done
 
 
-UNKNOWN_MODEL = pytest.mark.xfail(strict=True, reason="0.7.0 kept only an id, which depends on the model")
+UNKNOWN_MODEL = pytest.mark.xfail(strict=True, reason="nothing in that store shows which model 0.7.0 ran")
 
 
 @pytest.mark.parametrize(
@@ -113,6 +114,25 @@ def test_a_key_whose_stream_a_release_erased_is_refused(start_cluster, tmp_path,
         404,
         409,
     )
+
+
+def test_so_is_one_that_0_7_0_erased_if_the_model_changes_after_the_upgrade(start_cluster, tmp_path):
+    cluster = start_cluster(workers=2)
+    stop_and_replace_stores(cluster, "7f1c8bc-erased")
+    for node in cluster.coordinators:
+        node.restart()
+    cluster.wait_calm()
+    for node in cluster.nodes:
+        node.kill()
+    moehub("synth", "--preset", "tiny", "--seed", 99, "--out", tmp_path / "new")
+    file = cluster.dir / "cluster.toml"
+    file.write_text(re.sub(r"(?m)^model = .*", f'model = "{tmp_path / "new"}"', file.read_text()))
+    for node in cluster.nodes:
+        node.restart()
+    cluster.wait_calm()
+    request = json.loads((cluster.dir / "requests.json").read_text())[0]
+    headers = {"Idempotency-Key": request["key"]}
+    assert cluster.coordinators[0].post(request["path"], request["body"], headers=headers).status == 409
 
 
 def test_a_medium_folder_with_one_busy_copy_gets_even_threads_and_keeps_its_streams(tmp_path):

@@ -78,6 +78,20 @@ TEST_F(DoubtedTime, APauseCountsOnceAPeerRemembersTheSameTime) {
   EXPECT_TRUE(c_->has_passed(true_wall() - kSecond));
 }
 
+TEST_F(DoubtedTime, OrOnceAPeerThatRemembersNoneHasKeptPace) {
+  a_.crash();
+  network_.set_wall_skew(b_.node, -kHour);
+  restart(b_);
+  wait();
+  network_.pause(c_.node);
+  wait(60 * kSecond);
+  network_.resume(c_.node);
+  wait(kSecond);
+  EXPECT_TRUE(c_->has_passed(true_wall() - kSecond));
+  network_.jump_clocks(c_.node, 20 * kSecond);
+  expect_c_to_stay_on_time();
+}
+
 TEST_F(DoubtedTime, AnExpiredStreamStaysGoneWhenTheTimeFallsBack) {
   expire_without_c(25 * kSecond);
   c_.start();

@@ -23,5 +23,24 @@ TEST(FiveClocks, TwoPeersThatAreWrongOneAfterTheOtherMakeNoAgreement) {
   }
 }
 
+TEST(FiveClocks, OneThatJumpedAndOneThatStartsFastDropNoCopy) {
+  constexpr Micros kHours = 10'000 * kSecond;
+  constexpr StreamId kId{1, 1};
+  SimNetwork network;
+  const auto members = make_members(network, 5, {});
+  for (const auto& member : members) member->start();
+  network.run_for(2 * kSecond);
+  SimMember& jumped = *members[0];
+  SimMember& fast = *members[1];
+  jumped->create(kId, make_request(jumped->wall(), 1), false);
+  network.run_for(kSecond);
+  for (size_t index = 1; index < members.size(); ++index) members[index]->crash();
+  network.jump_clocks(jumped.node, kHours);
+  network.set_wall_skew(fast.node, kHours);
+  fast.start();
+  network.run_for(4 * kSecond);
+  for (SimMember* member : {&jumped, &fast}) EXPECT_TRUE(stored_lengths(member->disk).contains(kId));
+}
+
 }  // namespace
 }  // namespace moehub

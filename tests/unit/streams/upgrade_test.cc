@@ -8,6 +8,7 @@ namespace {
 
 constexpr Micros kRetention = 100 * kSecond;
 constexpr OwnerId kOwner = 7;
+constexpr uint64_t kOldModel = 70;
 constexpr StreamId kRunning{2, 1};
 constexpr StreamId kFinished{2, 2};
 constexpr StreamId kUnstored{2, 3};
@@ -43,6 +44,7 @@ class Upgrade : public GroupFixture, public testing::WithParamInterface<uint32_t
   void put_origin(SimMember& member, const StreamId& id, Micros age = 3 * kRetention) {
     const Request request{.generation = {.prompt = {1, 2, 3}, .max_tokens = kMaxTokens},
                           .owner = kOwner,
+                          .model_fingerprint = kOldModel,
                           .created_wall = began_ - age,
                           .deadline_wall = deadline_};
     const std::vector<uint64_t> boots(3);
@@ -134,6 +136,24 @@ TEST_P(Upgrade, CanBeInterruptedAtAnyMoment) {
     expect_readable({kRunning, kFinished, kUnstored});
   }
   EXPECT_THAT(versions_left, testing::ElementsAre(bytes_in_turn(GetParam()), bytes_in_turn(kStoreVersion)));
+}
+
+TEST_P(Upgrade, SuspectsTheKeysOfAnOwnerWhoErasedOnlyUnderAnotherModelThanItsRecordsHave) {
+  const auto suspects = [&](OwnerId owner, uint64_t model) {
+    FindOutcome found;
+    a_->find_keyed({.owner = owner, .unmarked = {.model_fingerprint = model}},
+                   [&](FindOutcome done) { found = done; });
+    wait();
+    EXPECT_TRUE(found.answered);
+    return found.may_be_unmarked;
+  };
+  for (const auto& member : members_) member->options().model_fingerprint = kOldModel + 1;
+  for (int start = 0; start < 2; ++start) {
+    start_all(kRetention);
+    EXPECT_EQ(suspects(kOwner, kOldModel + 1), GetParam() == 2);
+    EXPECT_FALSE(suspects(kOwner, kOldModel));
+    EXPECT_FALSE(suspects(kOwner + 1, kOldModel + 1));
+  }
 }
 
 TEST_P(Upgrade, LeavesAnOwnersStreamsErasable) {
