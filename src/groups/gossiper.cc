@@ -88,7 +88,7 @@ std::optional<KeysHeld> Gossiper::keys_of_silent(GroupId group) const {
   const bool heard = last != last_keys_.end();
   if (clock_.now() - (heard ? last->second.seen_at : started_at_) > longest_life_) return KeysHeld{};
   if (heard) return last->second.keys;
-  if (knows_past_key_holders_ && !past_key_holders_.contains(group)) return KeysHeld{};
+  if (clock_.now() >= knows_past_key_holders_at_ && !past_key_holders_.contains(group)) return KeysHeld{};
   return std::nullopt;
 }
 
@@ -101,7 +101,8 @@ void Gossiper::on_message(const Envelope& envelope) {
   });
   envelope.handle<PastKeyHolders>([&](const PastKeyHolders& noted) {
     past_key_holders_.insert(noted.groups.begin(), noted.groups.end());
-    knows_past_key_holders_ = true;
+    if (knows_past_key_holders_at_ == kNever)
+      knows_past_key_holders_at_ = clock_.now() + (noted.disk_had_none ? kNewsLife : 0);
     tell_api_lanes();
   });
   envelope.handle<Gossip>([&](Gossip& told) {

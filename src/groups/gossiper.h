@@ -77,7 +77,7 @@ class Gossiper final : public Actor {
   std::map<GroupId, Heard> heard_;
   std::map<GroupId, LastKeys> last_keys_;
   std::set<GroupId> past_key_holders_;
-  bool knows_past_key_holders_ = false;  // those that its own disk has
+  Micros knows_past_key_holders_at_ = kNever;  // from its own disk, or else from gossip
   const Micros started_at_ = clock_.now();
   Micros longest_life_ = 0;  // of a stream
   OwnNews own_;

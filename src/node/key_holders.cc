@@ -36,10 +36,11 @@ Result<> add_to_note(const std::filesystem::path& data_dir, std::set<GroupId>& g
 }
 
 PastKeyHolders note(const std::filesystem::path& data_dir, const std::vector<GroupId>& holders) {
+  const bool had_none = noted_in(data_dir).empty();
   std::set<GroupId> groups(holders.begin(), holders.end());
   if (const Result<> saved = add_to_note(data_dir, groups); !saved)
     spdlog::warn("a restart may forget which groups have held keys: {}", saved.error().message);
-  return {{groups.begin(), groups.end()}};
+  return {{groups.begin(), groups.end()}, had_none};
 }
 
 class KeyHolderListener final : public Actor {

@@ -63,6 +63,7 @@ struct Gossip {
 struct PastKeyHolders {
   static constexpr MessageKind kKind = 0x0607;
   std::vector<GroupId> groups;
+  bool disk_had_none = false;  // so only gossip can tell of earlier ones
 };
 
 // Pushed to the API lanes after each round of gossip. A row's coordinators are those of this node's cluster
