@@ -107,7 +107,7 @@ bool Eraser::take_promise(Job& job, const Erasable& listed) {
 }
 
 void Eraser::add(Job& job, const Erasure& erasure) {
-  if (job.id && !job.erasures.empty()) {
+  if (job.id && !job.storing && !job.erasures.empty()) {
     merge_into(job.erasures.front(), erasure);
     job.outcome.streams = job.erasures.front().cause == Erasure::Cause::kErased;
   } else {
