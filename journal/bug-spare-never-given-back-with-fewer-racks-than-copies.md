@@ -6,7 +6,7 @@ Rank 3, fixed.
 
 **Cause.** A spare left only once its parts were on `min_copies` other machines, and on at least two, whether or not the group had that many.
 
-**Fix.** It needs no more than the group's own workers can give. If those share one machine, each worker counts, wherever the spare is.
+**Fix.** It needs `min_copies`, but no more than the group's own workers can give. If those share one machine, each worker counts, wherever the spare is.
 
 **Cost.** None.
 

@@ -126,7 +126,7 @@ bool Proposer::will_keep(const Member& member, PartId part) const {
   return holds(intended, part) && (holds(worker.loaded, part) || will_load);
 }
 
-size_t Proposer::most_own_copies() const {
+size_t Proposer::own_copies_required() const {
   std::set<uint32_t> machines;
   size_t workers = 0;
   for (const Member& member : view_.members()) {
@@ -134,12 +134,13 @@ size_t Proposer::most_own_copies() const {
     machines.insert(member.machine);
     ++workers;
   }
-  return std::max<size_t>(machines.size() == 1 ? workers : machines.size(), 1);
+  return std::clamp<size_t>(machines.size() == 1 ? workers : machines.size(), 1,
+                            view_.config().settings.min_copies);
 }
 
 size_t Proposer::keepers_needed(const Member& member) const {
   if (is_last_resort_) return 1;
-  return member.config.spare ? std::min<size_t>(2, most_own_copies()) : 2;
+  return member.config.spare ? std::min<size_t>(2, own_copies_required()) : 2;
 }
 
 template <typename Keeps>
@@ -346,7 +347,7 @@ void Proposer::on_claim_refused() {
 }
 
 void Proposer::dismiss_a_spare() {
-  const size_t enough = std::min<size_t>(std::max(2U, view_.config().settings.min_copies), most_own_copies());
+  const size_t enough = own_copies_required();
   for (const Member& member : view_.members()) {
     const auto has_enough_others = [&](PartId part) {
       return others_that(member, [&](const Member& other) {

@@ -33,8 +33,8 @@ class Proposer {
   bool dismissed(const Member& member) const;
   std::vector<PartId> intended_parts(const Member& member) const;
   bool will_keep(const Member& member, PartId part) const;
-  // The most copies that a part can have without a spare. On a single machine, each worker counts.
-  size_t most_own_copies() const;
+  // The copies of a part that the group must have without a spare. On a single machine, each worker counts.
+  size_t own_copies_required() const;
   // On how many other machines a part must stay, before `member` may drop it.
   size_t keepers_needed(const Member& member) const;
   // On how many machines the staying workers besides `member` satisfy `keeps`.

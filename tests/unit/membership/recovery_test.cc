@@ -226,6 +226,21 @@ TEST(Recovery, AGroupWithFewMachinesGivesASpareBack) {
   }
 }
 
+TEST(Recovery, AGroupWithRoomForOneCopyGivesASpareBack) {
+  ClusterConfig config = with_a_spare(cluster_with_room(2, 2, 1));
+  config.settings.min_copies = 1;
+  SimulatedGroup group(config);
+  group.copies_left_by_a_drop = 1;
+  group.start_all();
+  group.crash("w0");
+  group.network.run_for(15 * kSecond);
+  EXPECT_EQ(group.agent("spare").group(), 0);
+  group.start("w0");
+  group.network.run_for(15 * kSecond);
+  EXPECT_EQ(group.agent("spare").group(), std::nullopt);
+  EXPECT_THAT(group.copies(), Each(1));
+}
+
 TEST(Recovery, AWorkerThatTheProposerCannotReachGetsPartsThoughEachCoordinatorMissesOne) {
   SimulatedGroup group(cluster_with_room(4, 2, 1));
   group.start_all();

@@ -107,6 +107,20 @@ TEST(TightGroups, ALargeOneThatOnlyJustFitsShouldBePlaced) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::max(missing), 0), "missing");
 }
 
+// Expected to fail: the only repair leaves another part with one copy while a worker loads.
+TEST(TightGroups, CopiesInOneRackShouldMoveApart) {
+  const std::vector<PartNeed> needs(4, PartNeed{1, 0, 1, 1.0, 2, 100});
+  std::vector<WorkerSeat> seats{{1, 1, 3, 9, 100, {0, 1, 2}},
+                                {2, 2, 1, 9, 100, {3}},
+                                {3, 3, 3, 9, 100, {0, 1, 3}},
+                                {4, 1, 1, 9, 100, {2}}};
+  std::vector<WorkerSeat> afresh = seats;
+  ASSERT_EQ(std::ranges::max(place_required_copies(needs, afresh, Moves::kAny)), 0);
+  std::vector<uint32_t> missing;
+  for (int round = 0; round < 5; ++round) missing = place_required_copies(needs, seats, Moves::kOneEach);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::max(missing), 0), "missing");
+}
+
 TEST(TightGroups, MovesComeToAnEndAsWorkersStartOneByOne) {
   std::mt19937 random(2);
   for (int round = 0; round < 3000; ++round) {
