@@ -12,7 +12,9 @@ first that finds none refuses the request. Nothing stopped, erased or refunded t
 The saved ones are erased, unless there is an `Idempotency-Key`: then another attempt may be reading them, and a retry joins them. A single
 request that a coordinator turns away is refunded too. And [fewer lists are refused](bug-idle-cluster-never-serves-a-long-list.md).
 
-**What remains.** Usage still counts what was computed before the refusal. A choice that is being saved at that very moment, or whose erasure
+**What remains.** Usage still counts what was computed before the refusal; `test_a_streamed_list_that_is_refused_adds_nothing_to_the_usage` is expected to fail.
+The counters cannot go down, so each driver would have to hold its counts back until the answer began. That was not tried: a crash would lose more of them, and a key
+could keep the cluster busy with refused lists and leave no trace. A choice that is being saved at that very moment, or whose erasure
 fails, stays until it expires, but is not computed.
 
 **Cost.** One erasure for each saved choice.

@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from harness import completion, moehub, wait_until
 
 
@@ -18,6 +19,14 @@ def test_a_streamed_list_that_is_refused_is_not_charged(start_cluster):
     assert "max_running_streams" in node.stream(body, key=key).json()["error"]["message"]
     wait_until(lambda: cluster.logs(lines=1000).count("erased stream=") >= 2, "its two streams to be erased")
     assert "max_running_streams" in node.stream(body, key=key).json()["error"]["message"]
+
+
+@pytest.mark.xfail(reason="usage counts what is computed, whether or not it is served", strict=True)
+def test_a_streamed_list_that_is_refused_adds_nothing_to_the_usage(start_cluster):
+    settings = ["max_running_streams=2", "queue_timeout_s=1", "stall_timeout_s=1"]
+    node = start_cluster(workers=2, coordinators=1, rtt_ms=20, set=settings).coordinators[0]
+    assert node.stream(completion(1, max_tokens=1000, n=20)).status != 200
+    assert not any(counts["requests"] for counts in node.get("/usage").json()["keys"].values())
 
 
 def test_a_limited_keys_resumed_stream_computes_no_longer_than_anothers(start_cluster):
