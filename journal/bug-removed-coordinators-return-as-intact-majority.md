@@ -15,7 +15,8 @@ old file back. Marking the removed folders themselves cannot work, since their h
 
 At first the note was read only at a start. But a returning host usually boots before it is sent anything, and its cluster
 file is already the one that the operator puts back, so nothing restarted it. A running coordinator now looks at the note
-every second, and starts again within its process if the number is new.
+every second, and starts again within its process if the number is new. It puts that off while a start would
+[fail or differ](bug-takeover-note-stops-every-coordinator-if-file-has-mistake.md).
 
 A restore onto an empty folder under fewer names asked for no such command, and so wrote no note. The folder now takes the
 names of the backup's group, and waits as the original would.

@@ -6,7 +6,7 @@ Rank 2, fixed.
 
 **Cause.** The noted length acted only when the stream was computed past it. Other endings ignored it.
 
-**Fix.** No cancel or deadline is called for, proposed or counted below that length, and a seal that the backup holds is lifted. The stream is computed without a reader, and is voted `cancelled` as soon as it has its tokens. A logged length that the backup has passed is ignored: an earlier restore undid that cancel, and applying it would cut what was delivered after the backup.
+**Fix.** No cancel or deadline is called for, proposed or counted below that length, and a seal that the backup holds is lifted. The stream is computed without a reader, and is voted `cancelled` as soon as it has its tokens. A logged length that the backup has passed by more than a driver can run ahead is ignored: an earlier restore undid that cancel, and applying it would cut what was delivered after the backup.
 
 **Cost.** A restore computes those tokens at once, and until then a second cancel gets 503. Under another model such a stream gets no ending, and only expires.
 

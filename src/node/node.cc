@@ -74,7 +74,7 @@ class Node {
     role_->open_to_clients();
     malloc_trim(0);  // what parsing a long cluster file left behind
     int signal = 0;
-    while ((signal = signals.wait(kSecond)) != SIGINT && signal != SIGTERM && !has_missed_a_takeover())
+    while ((signal = signals.wait(kSecond)) != SIGINT && signal != SIGTERM && !must_start_again())
       follow_files(signal);
     const bool starts_again = signal != SIGINT && signal != SIGTERM;
     if (signal == SIGTERM) drain(signals);
@@ -124,6 +124,9 @@ class Node {
         })
         .and_then([&](uint64_t takeover) {
           spec_.takeover = takeover;
+          const ClusterConfig& config = spec_.config;
+          for (const std::string& file : {config.secret_file, config.tls_certificate, config.tls_key})
+            read_only_at_start_[file] = file_version(file);
           return read_secret(spec_.config.secret_file);
         })
         .and_then([&](const std::string& secret) {
@@ -172,6 +175,30 @@ class Node {
     return takeover != 0 && takeover != spec_.takeover;
   }
 
+  // Empty if a start would succeed, and put no staged edit in force.
+  std::string why_a_start_would_differ() const {
+    const NodeFacts facts = config_watch_.facts(spec_);
+    if (config_watch_.has_changed()) return "the cluster file has just changed";
+    if (!facts.config_error.empty()) return facts.config_error;
+    if (!facts.awaits_restart.empty()) return "an edit of the cluster file awaits a restart";
+    if (const std::string& file = spec_.config.keys_file; !file.empty() && !read_keys(file))
+      return "the keys file has a mistake";
+    for (const auto& [file, version] : read_only_at_start_) {
+      if (file_version(file) != version) return file + " has changed";
+    }
+    const Result<ModelFolder> model = open_model(spec_.config.model);
+    return model && model->fingerprint == spec_.model_fingerprint ? "" : "the model folder has changed";
+  }
+
+  bool must_start_again() {
+    if (!has_missed_a_takeover()) return false;
+    const std::string obstacle = why_a_start_would_differ();
+    if (std::exchange(obstacle_, obstacle) != obstacle && !obstacle.empty())
+      spdlog::error("restart this coordinator for the takeover note; it does not by itself, since {}",
+                    obstacle);
+    return obstacle.empty();
+  }
+
   void follow_files(int signal) {
     if (config_watch_.has_changed() || signal == SIGHUP) reload();
     if (config_watch_.read_keys_again(spec_)) tell_control_lane(config_watch_.facts(spec_));
@@ -206,6 +233,8 @@ class Node {
   const std::span<const unsigned> cores_;
   ConfigWatch config_watch_{cluster_file_};
   std::map<NodeId, std::string> refusals_;
+  std::map<std::string, FileVersion> read_only_at_start_;
+  std::string obstacle_;  // to starting again, as last logged
   NodeSpec spec_;
   DataDirLock lock_;
   std::unique_ptr<Network> network_;

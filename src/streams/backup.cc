@@ -5,6 +5,8 @@
 
 #include <fmt/core.h>
 
+#include "base/answer_layout.h"
+#include "protocol/driving.h"
 #include "streams/record_table.h"
 #include "streams/rocks_store.h"
 
@@ -217,8 +219,10 @@ Result<> take_names(const fs::path& backup, StoppedMember& target, const Replica
 void note_cancel(RecordTable& table, const LoggedCancel& cancel, size_t length_in_backup) {
   Record* record = table.find(cancel.id);
   if (record == nullptr || record->ended() || record->dropped) return;
-  // An earlier restore undid this one, and nobody knows how many tokens were delivered after the backup.
-  if (length_in_backup > cancel.length) return;
+  // No driver gets this far past what is saved. So an earlier restore undid this cancel, and nobody knows how
+  // many tokens were delivered after the backup.
+  const AnswerLayout layout(record->origin.request.generation);
+  if (layout.shown_tokens_in(length_in_backup) > layout.shown_tokens_in(cancel.length) + kRunAhead) return;
   RecordOrigin& origin = record->origin;
   if (cancel.created_wall < origin.request.created_wall ||
       cancel.created_wall >= origin.request.deadline_wall)

@@ -49,7 +49,11 @@ def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(start_clus
     if note_comes == "late":
         for node in left_out:
             wait_until(node.healthy, f"{node} to serve")
+        config.write_text("mistake\n" + whole)
         unsent.rename(note)
+        wait_until(lambda: cluster.logs(1000).count("restart this coordinator") >= 2, "them to put it off")
+        assert all(node.healthy() for node in left_out)
+        config.write_text(whole)
         wait_until(lambda: cluster.logs(1000).count("may have gone on without") == 2, "both to start again")
     for node in left_out:
         wait_until(node.healthy, f"{node} to serve")

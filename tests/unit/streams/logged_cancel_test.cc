@@ -105,8 +105,15 @@ TEST_F(LoggedCancelTest, CutsNoTokenOfAStreamThatRanOnAfterAnEarlierRestore) {
   expect_cancelled_at(kCancelledAt + 5, b_);
 }
 
-TEST_F(LoggedCancelTest, IsVoidIfTheStreamHadRunOnBeforeTheBackup) {
+TEST_F(LoggedCancelTest, StandsIfTheBackupsFurtherTokensMayBeUnsaved) {
   drive(a_, kCancelledAt + 5);
+  backup_ = a_.disk.contents;
+  restore_group({&a_, &b_, &c_});
+  expect_cancelled_at(kCancelledAt + 5, b_);
+}
+
+TEST_F(LoggedCancelTest, IsVoidIfTheStreamHadRunOnBeforeTheBackup) {
+  drive(a_, kCancelledAt + kRunAhead + 1);
   backup_ = a_.disk.contents;
   restore_group({&a_, &b_, &c_});
   ASSERT_EQ(open(b_), std::nullopt);
