@@ -1,6 +1,6 @@
 # Files that were copied back over a data folder went unnoticed, and undid a `DELETE`
 
-Rank 1, fixed.
+Rank 1, partly fixed.
 
 A tester, a model, copied a running coordinator's folder, erased a stream just as a peer fell silent, and later put the
 copy back. No release had this code.
@@ -22,7 +22,9 @@ medians of 600 on a busy ext4 disk.
 
 **Limit.** The attribute is not synced, so a power cut can take the last ones: on ext4, that of the last commit. A copy that
 is no older than that, or a tool that also removes attributes and keeps inodes, acts as
-[a snapshot](bug-known-2-disk-put-back-unseen.md) does, and only within that half second.
+[a snapshot](bug-known-2-disk-put-back-unseen.md) does, and only within that half second. Setting the attribute before
+the write would make every crash in between look like a copy, so only a second sync for every token is left.
+`RocksFolder.ACopyFromJustBeforeAPowerCutShouldShow` is expected to fail.
 
 **Tests.** `RocksFolder.ACopyThatIsPutBackShowsAfterAnyCommit`, `CopiedDisks.HideNoTokensFromJustAfterAPeerFellSilent`,
 `Erasing.IsGuardedAgainstACopyOfTheFolder`, `CopiedDisks.AVoteIsAlwaysGuarded`,

@@ -1,6 +1,7 @@
 // The store's folder as operators place, copy and fill it.
 
 #include <sys/mount.h>
+#include <sys/xattr.h>
 
 #include <fstream>
 #include <future>
@@ -9,6 +10,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
@@ -165,6 +167,21 @@ TEST_F(RocksFolder, ACopyThatIsPutBackShowsAfterAnyCommit) {
     EXPECT_NE(new_place, place) << copy;
     EXPECT_EQ(place_of(path_), new_place) << copy;
   }
+}
+
+// Expected to fail: only a second sync would keep the last commit's count through a power cut.
+TEST_F(RocksFolder, ACopyFromJustBeforeAPowerCutShouldShow) {
+  uint64_t place = 0;
+  {
+    Folder folder(path_);
+    put(folder, 1);
+    place = folder.place();
+    fs::copy(path_, other_);
+    put(folder, 1);
+  }
+  if (removexattr(path_.c_str(), "user.moehub.commits.2") != 0) GTEST_SKIP() << "no extended attributes";
+  fs::copy(other_, path_, fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(place_of(path_), place), "place_of");
 }
 
 TEST_F(RocksFolder, AWriteThatTakesSecondsToReplayIsNoDamage) {
