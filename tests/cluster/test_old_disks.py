@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from harness import completion, moehub, wait_until
@@ -192,7 +193,8 @@ def test_streams_outlast_a_change_of_the_coordinators_names(group):
 
 
 def restart_with_a_fast_clock(node):
-    library = subprocess.check_output(["faketime", "-m", "now", "printenv", "LD_PRELOAD"], text=True).strip()
+    # The `faketime` command fails if a killed process with its id has left a semaphore behind.
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
     fake = [f"LD_PRELOAD={library}", "FAKETIME=+3h", "FAKETIME_DONT_FAKE_MONOTONIC=1"]
     # A sanitizer's runtime would otherwise insist on coming first.
     fake.append(f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0")
