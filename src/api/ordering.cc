@@ -143,7 +143,6 @@ ApiResult<> ApiServer::submit(Shape shape, const Reading& reading, Order order) 
     Submission& choice = order.choices[i];
     readings[i].paid_room = *room;
     readings[i].retry_runs_twice = choice.request.background && !choice.idempotent;
-    readings[i].unless_begun = choice.unless_begun;
     readings[i].id = choice.id = readers_.place(choice);
     auto slot = reading.caller->take_slot(choice.id);
     if (!slot) return tl::unexpected(slot.error());

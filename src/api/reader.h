@@ -40,9 +40,8 @@ struct Reading {
   bool slot_outlasts_client = false;     // the stream goes on, and counts against its key
   std::shared_ptr<RoomShare> paid_room;  // for a submitted request, until it is acknowledged
   std::shared_ptr<WholeChoices> whole_choices;
-  Micros submitted_at = 0;               // 0 unless this request made the stream
-  bool retry_runs_twice = false;         // it has no key, and its stream goes on unread
-  std::optional<ApiError> unless_begun;  // as in Submission
+  Micros submitted_at = 0;        // 0 unless this request made the stream
+  bool retry_runs_twice = false;  // it has no key, and its stream goes on unread
   // If set, the snapshot or the refusal goes here, not to the client.
   std::function<void(ApiResult<EarlierStream>)> take_snapshot;
   // If set, this answers the client, given how many streams are erased.

@@ -48,8 +48,6 @@ ApiError error_of(const Refused& refused, ClientReader& reader) {
       return unknown_stream();
     case Refusal::kWrongModel:
       return {409, "wrong_model", refused.message};
-    case Refusal::kNeverBegun:
-      return reader.reading().unless_begun.value_or(unknown_stream());
     case Refusal::kOverloaded:
       if (refused.never_fits) return {400, "context_length_exceeded", refused.message, "max_tokens"};
       error.status = 429;
@@ -147,7 +145,7 @@ void Readers::send_submission(ReaderId id, Entry& entry, Submission submission) 
     submit.may_displace_mirrors = entry.line->is_alone();
   }
   if (submit.request.background && !submit.idempotent) entry.unconfirmed = std::make_unique<Submit>(submit);
-  relay_.begin(std::move(submit), std::move(submission.unmarked), submission.unless_begun.has_value());
+  relay_.begin(std::move(submit), std::move(submission.unmarked));
 }
 
 void Readers::attach(Reading reading, bool after_cancel) {

@@ -50,8 +50,7 @@ std::optional<GroupId> Relay::group_with_room(const std::vector<GroupId>& left) 
   return reachable ? reachable : chooser_.group_with_room(left);
 }
 
-void Relay::begin(std::variant<Submit, Attach, Cancel, Erase> request, UnmarkedClues unmarked,
-                  bool only_joins) {
+void Relay::begin(std::variant<Submit, Attach, Cancel, Erase> request, UnmarkedClues unmarked) {
   Trip made = std::visit([](const auto& one) { return Trip{.reader = one.reader, .id = one.id}; }, request);
   if (Submit* submit = std::get_if<Submit>(&request)) {
     made.owner = submit->request.owner;
@@ -60,7 +59,6 @@ void Relay::begin(std::variant<Submit, Attach, Cancel, Erase> request, UnmarkedC
       submit->key.epoch = chooser_.key_epoch(submit->request.model_fingerprint);
       made.to_search = chooser_.groups_to_search(made.id, submit->key.epoch);
       made.unmarked = std::move(unmarked);
-      made.only_joins = only_joins;
     }
     made.submit = std::move(*submit);
   } else if (const Attach* attach = std::get_if<Attach>(&request)) {
@@ -187,11 +185,9 @@ void Relay::on_searched(Trip& trip, const KeyedFound& answer) {
   trip.may_be_unmarked |= answer.may_be_unmarked;
   if (!found && trip.to_search.empty() && trip.may_be_unmarked)
     return give_up(trip, {.why = Refusal::kWrongModel, .message = kMayBeUnmarked});
-  if (!found && trip.to_search.empty() && trip.only_joins)
-    return give_up(trip, {.why = Refusal::kNeverBegun});
   const bool renamed = found && *found != trip.id;
-  if (renamed) MOEHUB_PROBE("groups.key_found_under_another_id");
-  if (renamed || (found && trip.only_joins)) {
+  if (renamed) {
+    MOEHUB_PROBE("groups.key_found_under_another_id");
     trip.id = *found;
     trip.up_to_date = trip.submit->up_to_date;
     trip.submit.reset();

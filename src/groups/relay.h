@@ -46,9 +46,8 @@ class Relay final : public Actor {
   }
   const GroupTable& table() const { return chooser_.table(); }
   // The listener is not called from these. A Submit whose key has a digest first looks for an earlier
-  // attempt's stream, and joins that. With `only_joins` it is refused if there is none.
-  void begin(std::variant<Submit, Attach, Cancel, Erase> request, UnmarkedClues unmarked = {},
-             bool only_joins = false);
+  // attempt's stream, and joins that.
+  void begin(std::variant<Submit, Attach, Cancel, Erase> request, UnmarkedClues unmarked = {});
   void detach(ReaderId reader, bool with_grace = true);
 
   void on_message(const Envelope& envelope) override;
@@ -66,7 +65,6 @@ class Relay final : public Actor {
     std::vector<GroupId> to_search;  // before it is submitted
     UnmarkedClues unmarked;
     bool may_be_unmarked = false;  // as in KeyedFound
-    bool only_joins = false;
     bool cancels = false;
     std::optional<Erase> erase;  // counts as a cancel too
     bool up_to_date = false;

@@ -130,7 +130,6 @@ enum class Refusal : uint8_t {
   kOutcomeUnknown,  // the request or the cancel may or may not have been saved
   kStalled,         // no progress for stall_timeout; the stream lives
   kWrongModel,      // the unfinished stream was made with another model
-  kNeverBegun,      // from a Relay, for a request that could only join an earlier attempt
 };
 
 // The reader's last message, before or after Opened. It never ends the stream itself.

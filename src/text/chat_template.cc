@@ -39,7 +39,6 @@ Result<ChatTemplate> ChatTemplate::compile(const std::string& source,
   if (valid_utf8(source) != source) return fail("is not UTF-8");
   ChatTemplate chat;
   for (const auto& [token, text] : control_tokens) chat.control_tokens_.emplace(text, token);
-  chat.may_tell_time_ = source.find("strftime_now") != std::string::npos;
   for (const auto& [name, text] : token_variables)
     chat.token_variables_[name] = chat.with_controls_marked(text);
   try {

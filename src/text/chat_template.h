@@ -33,7 +33,6 @@ class ChatTemplate {
   // `now_s` is what strftime_now() formats, in UTC; for 0 it gives "unknown".
   Result<std::vector<Piece>> render(const nlohmann::json& variables, int64_t now_s) const;
   bool has_token_named(const std::string& name) const { return token_variables_.contains(name); }
-  bool may_tell_time() const { return may_tell_time_; }
 
  private:
   ChatTemplate() = default;
@@ -44,7 +43,6 @@ class ChatTemplate {
 
   jinja::Program program_;
   std::map<std::string, Token> control_tokens_;
-  bool may_tell_time_ = false;
   nlohmann::json token_variables_ = nlohmann::json::object();
 };
 

@@ -4,14 +4,12 @@ import time
 import uuid
 
 import pytest
-from harness import Cluster, moehub, wait_until
+from harness import Cluster, moehub
 from random_checkpoints import write_checkpoint
 
 CONTEXT = 256
 TEMPLATE = (
     "{% if dated %}{{ strftime_now('%Y') }};{% endif %}"
-    "{% if timed %}{{ strftime_now('%H:%M:%S') }};{% endif %}"
-    "{% if fitting and strftime_now('%H:%M:%S') not in fitting %}{{ padding }}{% endif %}"
     "{% for m in messages %}{{ m.role }}"
     "{% if m.name and not (loop.first and m.role == 'system') %}({{ m.name }}){% endif %}:"
     "{% if m.reasoning_content %}[{{ m.reasoning_content }}]{% endif %}{{ m.content }};{% endfor %}"
@@ -94,34 +92,8 @@ def test_truncation_keeps_a_last_turn_that_leaves_less_room(node):
     assert truncated(node, [user("a" * 20), user("b" * 200)]) == (216, CONTEXT - 216)
 
 
+@pytest.mark.xfail(reason="attempts that race must make one prompt, and such a key has no time", strict=True)
 def test_a_template_gets_the_date_whatever_the_kind_of_key(node):
     body = {"messages": [user("hi")], "chat_template_kwargs": {"dated": True}}
     prompt = prompt_of(node, body, headers={"Idempotency-Key": str(uuid.uuid4())})
     assert prompt.startswith(time.strftime("%Y", time.gmtime()))
-
-
-def chat_with_key(node, key, **variables):
-    body = {"messages": [user("hi")], "chat_template_kwargs": variables, "max_tokens": 4}
-    return node.post(
-        "/v1/chat/completions", body | {"return_token_ids": True}, headers={"Idempotency-Key": key}
-    )
-
-
-def test_a_later_retry_has_the_prompt_of_the_first_attempt(node):
-    first = chat_with_key(node, "k", timed=True).json()
-    prompt = node.post("/detokenize", {"tokens": first["prompt_token_ids"]}).json()["prompt"]
-    assert prompt.startswith(time.strftime("%H:%M:%S;", time.gmtime(first["created"])))
-    wait_until(lambda: time.time() >= first["created"] + 1)
-    assert chat_with_key(node, "k", timed=True).json() == first
-
-
-def test_a_date_that_does_not_fit_refuses_a_new_request_but_not_a_retry(node):
-    for margin_s in range(10):
-        now = int(time.time())
-        seconds = [time.strftime("%H:%M:%S", time.gmtime(now + ahead)) for ahead in range(margin_s + 1)]
-        variables = {"fitting": ["unknown", *seconds], "padding": "x" * CONTEXT}
-        if (first := chat_with_key(node, "early", **variables)).status != 400:
-            break
-    wait_until(lambda: time.time() >= now + margin_s + 1)
-    assert chat_with_key(node, "late", **variables).json()["error"]["code"] == "context_length_exceeded"
-    assert (first.status, first.json()) == (200, chat_with_key(node, "early", **variables).json())

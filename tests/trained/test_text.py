@@ -60,10 +60,8 @@ def test_the_date_is_todays_or_the_keys(cluster):
     node = cluster.coordinators[0]
     answer = chat(node, ("user", "Hi"))
     assert time.strftime("Today is %Y-%m-%d.", time.gmtime(answer["created"])) in prompt_of(node, answer)
-    for key, created in [(KEY_OF_2022_02_22, 1645557742), ("any other key", answer["created"])]:
+    for key, date in [(KEY_OF_2022_02_22, "2022-02-22"), ("any other key", "unknown")]:
         answer = chat(node, ("user", "Hi"), headers={"Idempotency-Key": key})
-        assert abs(answer["created"] - created) < 3600
-        date = time.strftime("%Y-%m-%d", time.gmtime(answer["created"]))
         assert prompt_of(node, answer) == f"Today is {date}.\nuser: Hi\nassistant:"
 
 

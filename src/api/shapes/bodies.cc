@@ -12,7 +12,6 @@
 #include "api/shapes/unsupported.h"
 #include "base/answer_layout.h"
 #include "text/chat_prompt.h"
-#include "text/chat_template.h"
 
 namespace moehub {
 namespace {
@@ -164,6 +163,16 @@ Parsed<> parse_delivery(const json& body, const Served& served, Submission& subm
   });
 }
 
+// Attempts that differ only in spelling share an id and a seed, unless a template tells them apart.
+void take_names(std::vector<Submission>& choices, const std::vector<Submission>& respelt) {
+  for (size_t i = 0; i < choices.size(); ++i) {
+    Generation& generation = choices[i].request.generation;
+    if (generation.prompt != respelt.at(i).request.generation.prompt) continue;
+    choices[i].id = respelt[i].id;
+    generation.sampling.seed = respelt[i].request.generation.sampling.seed;
+  }
+}
+
 void mark_choices(std::vector<Submission>& choices, uint64_t attempt) {
   std::set<StreamId> ids;
   for (size_t i = 0; i < choices.size(); ++i) {
@@ -195,45 +204,23 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
   if (key.empty()) return order_of(std::move(*body), shape, key, owner, wall, recalled, answer_room);
   const uint64_t digest = digest_of_attempt(owner, key, shape, *body);
   std::vector<json> earlier_bodies = as_earlier_releases_read(*body, shape);
-  if (respelt_for_naming(*body, shape)) earlier_bodies.push_back(*body);
-  ApiResult<Order> order = keyed_order_of(*body, shape, key, owner, wall, recalled, answer_room);
+  std::optional<json> respelt = respelt_for_naming(*body, shape);
+  if (respelt) earlier_bodies.push_back(*body);
+  ApiResult<Order> order = order_of(std::move(*body), shape, key, owner, wall, recalled, answer_room);
   if (!order) return order;
+  if (respelt) {
+    const ApiResult<Order> named =
+        order_of(std::move(*respelt), shape, key, owner, wall, recalled, answer_room);
+    if (named) take_names(order->choices, named->choices);
+  }
   for (Submission& choice : order->choices)
     choice.unmarked = {.key_seconds = seconds_in_key(key), .model_fingerprint = options_.model_fingerprint};
   mark_choices(order->choices, digest);
   for (json& earlier_body : earlier_bodies) {
-    const ApiResult<Order> earlier = order_of(std::move(earlier_body), shape, key, owner,
-                                              seconds_in_key(key) * kSecond, recalled, kEarlierAnswerRoom);
+    const ApiResult<Order> earlier =
+        order_of(std::move(earlier_body), shape, key, owner, wall, recalled, kEarlierAnswerRoom);
     for (size_t i = 0; earlier && i < earlier->choices.size(); ++i)
       order->choices.at(i).unmarked.ids.push_back(earlier->choices[i].id);
-  }
-  return order;
-}
-
-// Attempts with one key must have one id and seed, on whatever day they arrive and however they are spelt. In
-// all else the coordinators choose one of them.
-ApiResult<Order> BodyParser::keyed_order_of(const json& body, Shape shape, const std::string& key,
-                                            OwnerId owner, Micros wall, const Recalled& recalled,
-                                            uint32_t answer_room) const {
-  const auto order_at = [&](const json& spelt, Micros time) {
-    return order_of(spelt, shape, key, owner, time, recalled, answer_room);
-  };
-  const Micros key_wall = seconds_in_key(key) * kSecond;
-  ApiResult<Order> order = order_at(body, key_wall != 0 ? key_wall : wall);
-  const std::optional<json> respelt = respelt_for_naming(body, shape);
-  const ChatTemplate* chat_template = shape == Shape::kCompletion ? nullptr : tokenizer_.chat_template();
-  if (!respelt && (key_wall != 0 || chat_template == nullptr || !chat_template->may_tell_time()))
-    return order;
-  ApiResult<Order> named = order_at(respelt ? *respelt : body, key_wall);
-  if (!named && respelt) named = order_at(body, key_wall);
-  if (!named) return named;
-  if (!order) {
-    for (Submission& choice : named->choices) choice.unless_begun = order.error();
-    return named;
-  }
-  for (size_t i = 0; i < order->choices.size(); ++i) {
-    order->choices[i].id = named->choices.at(i).id;
-    order->choices[i].request.generation.sampling.seed = named->choices[i].request.generation.sampling.seed;
   }
   return order;
 }
@@ -248,7 +235,9 @@ ApiResult<Order> BodyParser::order_of(json body, Shape shape, const std::string&
     if (!mentions) return tl::unexpected(bad_request(mentions.error()));
     if (!mentions->empty()) return Order{.mentions = std::move(*mentions)};
   }
-  const Served served{tokenizer_, options_.model, wall / kSecond, answer_room};
+  // An id fixes its tokens, so attempts with one key must make one prompt, on whatever day they arrive.
+  const Served served{tokenizer_, options_.model, key.empty() ? wall / kSecond : seconds_in_key(key),
+                      answer_room};
   Order order{.choices_per_prompt = choices->per_prompt};
   uint64_t score_words = 0;
   for (size_t i = 0; i < std::max<size_t>(choices->prompts.size(), 1); ++i) {

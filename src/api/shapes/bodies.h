@@ -23,9 +23,6 @@ struct Submission {
   // With an Idempotency-Key, these two are as in KeyQuery.
   uint64_t digest = 0;
   UnmarkedClues unmarked;
-  // It is not valid with today's date or as it is spelt, but an earlier attempt may have been. It can only
-  // join that.
-  std::optional<ApiError> unless_begun;
 };
 
 // What one POST asks for.
@@ -54,9 +51,6 @@ class BodyParser {
 
  private:
   ApiResult<nlohmann::json> parse_for_our_model(const std::string& text) const;
-  ApiResult<Order> keyed_order_of(const nlohmann::json& body, Shape shape, const std::string& key,
-                                  OwnerId owner, Micros wall, const Recalled& recalled,
-                                  uint32_t answer_room) const;
   // Truncation leaves `answer_room` tokens for an answer that has no limit of its own.
   ApiResult<Order> order_of(nlohmann::json body, Shape shape, const std::string& key, OwnerId owner,
                             Micros wall, const Recalled& recalled, uint32_t answer_room) const;

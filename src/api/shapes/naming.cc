@@ -76,7 +76,8 @@ StreamId name_by_key(Request& request, Presentation presentation, bool seed_give
   wire::encode(request, hashed);
   // Earlier releases had no such field at the end.
   if (request.retention == kNever) hashed.resize(hashed.size() - sizeof request.retention);
-  presentation.created = wall / kSecond;
+  const int64_t key_seconds = seconds_in_key(key);
+  presentation.created = key_seconds != 0 ? key_seconds : wall / kSecond;
   request.presentation = presentation.encode();
   return take_id_and_seed(hash_of(hashed), seed_given, request);
 }
