@@ -96,12 +96,14 @@ class Driver final : public Actor, private RecordListener {
   std::vector<StreamId> sample_of_finished(size_t count) {
     std::promise<std::vector<StreamId>> sample;
     on_lane([&] {
-      recover(*store_, ReplicaOptions{}.retention, [&](const Result<Recovered>& found) {
-        const auto& ended = found.value().ended;
-        std::vector<StreamId> ids;
-        while (ids.size() < count && !ended.empty()) ids.push_back(ended[random_() % ended.size()].first);
-        sample.set_value(std::move(ids));
-      });
+      recover(*store_, ReplicaOptions{}.retention, /*model_fingerprint=*/0,
+              [&](const Result<Recovered>& found) {
+                const auto& ended = found.value().ended;
+                std::vector<StreamId> ids;
+                while (ids.size() < count && !ended.empty())
+                  ids.push_back(ended[random_() % ended.size()].first);
+                sample.set_value(std::move(ids));
+              });
     });
     return sample.get_future().get();
   }
