@@ -33,9 +33,8 @@ void log_for_a_restore(const std::string& line, size_t most_ahead = kQueuedLines
 }  // namespace
 
 void log_erasure(const Erasure& erasure) {
-  // No user asked for these.
-  if (erasure.cause == Cause::kExpired || erasure.cause == Cause::kDenied || erasure.cause == Cause::kCutOff)
-    return;
+  // No user asked for these. What expiry left does come here from a DELETE, and a backup's copy may outlast it.
+  if (erasure.cause == Cause::kDenied || erasure.cause == Cause::kCutOff) return;
   const char* found = erasure.cause == Cause::kErased ? "yes" : "no";
   if (erasure.cause == Cause::kOwnerErased) {
     log_for_a_restore(fmt::format("erased stream=all owner={:016x} before={}", erasure.owner, erasure.wall));

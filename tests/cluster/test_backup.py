@@ -220,6 +220,21 @@ def test_a_restore_keeps_the_erasures_that_only_the_logs_know(group):
     assert first.resume(kept.stream_id).status == 404
 
 
+def test_a_restore_keeps_a_delete_of_an_expired_stream(start_cluster, tmp_path):
+    group = Operator(start_cluster(rtt_ms=2, set=["reader_grace_s=0", "retention_s=5"]), tmp_path, "c1")
+    first = group.cluster.coordinators[0]
+    stream = first.stream(LONG).read(3)
+    stream.close()
+    group.back_up()
+    first.resume(stream.stream_id).read()
+    wait_until(lambda: first.resume(stream.stream_id).status == 404, "the expiry")
+    assert first.request("DELETE", f"/v1/streams/{stream.stream_id}").status == 404
+    wait_until(lambda: "erased stream=" in group.cluster.logs(1000), "the log")
+    group.lose_disks("c0", "c1", "c2")
+    group.restore(logs=True)
+    assert first.resume(stream.stream_id).status == 404
+
+
 @pytest.mark.parametrize(
     "logs",
     [
