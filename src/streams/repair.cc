@@ -10,7 +10,12 @@ namespace moehub {
 namespace {
 
 constexpr Micros kPullPeriod = 250 * kMillisecond;
+// Then the question is sent again, but a late answer still counts.
 constexpr Micros kReplyTimeout = 500 * kMillisecond;
+// For a round trip of half a minute.
+constexpr size_t kMostOverdueFetches = 64;
+// Once a majority is merged. A slow peer must not stop more than a dead one does.
+constexpr Micros kWaitForSlowPeers = 3 * kSecond;
 // A peer is often ahead only by tokens that are already on their way here.
 constexpr Micros kInFlightAllowance = 50 * kMillisecond;
 // About 200 KB of typical records, which holds up the tokens behind it on the link by well under a
@@ -100,7 +105,8 @@ void Repair::on_copies(Seat from, RecordCopies& copies) {
   for (RecordCopy& copy : copies.copies) table_.absorb(std::move(copy));
   Source& source = source_of(from);
   // A table that cannot write turns copies away, so that fetch is left to time out.
-  if (source.fetch == 0 || copies.number != source.fetch || !table_.error().empty()) return;
+  if (copies.number == 0 || !table_.error().empty()) return;
+  if (copies.number != source.fetch) return take_late_answer(source, copies);
   source.fetch = 0;
   source.fetch_at = clock_.now() + kFetchGap;
   for (const StreamId& id : copies.left_out) {
@@ -117,6 +123,19 @@ void Repair::on_copies(Seat from, RecordCopies& copies) {
   }
   source.fetching.clear();
   source.fetching_listed.clear();
+}
+
+// A copy that was turned away would otherwise stay listed for as long as the peer is slow.
+void Repair::take_late_answer(Source& source, const RecordCopies& copies) {
+  const auto asked = source.overdue.extract(copies.number);
+  if (!asked) return;
+  MOEHUB_PROBE("records.fetch_answered_late");
+  const auto is_answered = [&](const RecordSummary& summary) {
+    return std::ranges::count(asked.mapped(), summary.id, &RecordSummary::id) > 0 &&
+           std::ranges::count(copies.left_out, summary.id) == 0 && !table_.is_leaving(summary.id);
+  };
+  std::erase_if(source.listed, is_answered);
+  std::erase_if(source.fetching_listed, is_answered);
 }
 
 Micros Repair::poll() {
@@ -143,11 +162,13 @@ Micros Repair::fetch_from(Seat member, Micros now) {
   Source& source = sources_[member];
   if (source.fetch == 0 && source.wanted.empty() && source.listed.empty()) return kNever;
   if (now < source.fetch_at) return source.fetch_at;
-  if (std::exchange(source.fetch, 0) != 0) {
+  if (const uint64_t number = std::exchange(source.fetch, 0); number != 0) {
     MOEHUB_PROBE("records.fetch_timed_out");
-    source.listed.insert(source.listed.begin(), source.fetching_listed.begin(), source.fetching_listed.end());
+    // Last, since the answer may be on its way.
+    source.listed.insert(source.listed.end(), source.fetching_listed.begin(), source.fetching_listed.end());
     source.fetching.clear();
-    source.fetching_listed.clear();
+    source.overdue[number] = std::exchange(source.fetching_listed, {});
+    if (source.overdue.size() > kMostOverdueFetches) source.overdue.erase(source.overdue.begin());
     // Another peer gets the first try at those, since this one may be unable to read them.
     return source.fetch_at = now + kTurnForOthers;
   }
@@ -191,6 +212,7 @@ Micros Repair::pull_from(Seat member, Micros now) {
   if (source.page_open) {
     if (!source.listed.empty() || !source.fetching_listed.empty()) return kNever;
     source.page_open = false;
+    source.overdue.clear();
     if (!source.more) {
       source.merged_with_greeted = source.greeted_at_pull;
       source.merged_intact = source.intact_at_pull;
@@ -200,9 +222,11 @@ Micros Repair::pull_from(Seat member, Micros now) {
   const bool unmerged = needs_merge(member);
   if (source.pull == 0 && !unmerged && !source.more && source.cursor == group_.head_of(member)) return kNever;
   if (now < source.pull_at && (source.pull != 0 || !unmerged)) return source.pull_at;
-  source.pull = ++numbers_;
-  source.greeted_at_pull = group_.greeted();
-  source.intact_at_pull = (group_.intact() & only(member)) != 0;
+  if (source.pull == 0) {
+    source.pull = ++numbers_;
+    source.greeted_at_pull = group_.greeted();
+    source.intact_at_pull = (group_.intact() & only(member)) != 0;
+  }
   group_.send(only(member), PullChanges{source.pull, source.cursor});
   return source.pull_at = now + kReplyTimeout;
 }
@@ -233,18 +257,23 @@ void Repair::advance_standing() {
   const MemberSet unmerged = group_.peers() & ~merged();
   const MemberSet read = group_.everyone() & ~unmerged;
   if (!group_.is_majority(read) || group_.awaits_former_group()) return;
+  waiting_since_ = (unmerged & ~group_.absent()) == 0 ? kNever : std::min(waiting_since_, clock_.now());
   if (unmerged == 0 || may_do_without_the_lost(read)) {
     spdlog::info("stream records are current");
     group_.become_current();
-  } else if (!group_.settled() && (unmerged & ~group_.absent()) == 0) {
+  } else if (!group_.settled() && (awaited() & ~group_.absent()) == 0) {
     MOEHUB_PROBE("records.settled_without_a_peer");
-    spdlog::warn("stream records have caught up with a coordinator absent");
+    spdlog::warn("stream records have caught up with a coordinator absent or slow");
     group_.settle();
   }
 }
 
+MemberSet Repair::awaited() const {
+  return clock_.now() >= later_by(waiting_since_, kWaitForSlowPeers) ? 0 : group_.peers() & ~merged();
+}
+
 bool Repair::catching_up() const {
-  return !group_.current() && (!group_.settled() || (group_.live_peers() & ~merged()) != 0);
+  return !group_.current() && (!group_.settled() || (group_.live_peers() & awaited()) != 0);
 }
 
 }  // namespace moehub

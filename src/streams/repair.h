@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -26,7 +27,7 @@ class Repair {
   struct Source {
     uint64_t session = 0;
     ChangeCursor cursor;
-    uint64_t pull = 0;  // the number of the one in flight
+    uint64_t pull = 0;  // the number of the one in flight, which its repeats keep
     Micros pull_at = 0;
     MemberSet greeted_at_pull = 0;
     bool intact_at_pull = false;
@@ -42,6 +43,7 @@ class Repair {
     Micros fetch_at = 0;
     std::vector<StreamId> fetching;
     std::vector<RecordSummary> fetching_listed;
+    std::map<uint64_t, std::vector<RecordSummary>> overdue;  // what of this page each such fetch asked for
 
     MemberSet merged_with_greeted = 0;  // who had been greeted before the last whole pass began
     bool merged_intact = false;         // its disk was intact by then
@@ -52,6 +54,7 @@ class Repair {
   void on_changes(Seat from, const RecordChanges& changes);
   void on_fetch(Seat from, const FetchRecords& fetch);
   void on_copies(Seat from, RecordCopies& copies);
+  void take_late_answer(Source& source, const RecordCopies& copies);
   Micros pull_from(Seat member, Micros now);
   Micros fetch_from(Seat member, Micros now);
   void choose_listed(Source& source);
@@ -60,12 +63,14 @@ class Repair {
   bool needs_merge(Seat member) const;
   bool may_do_without_the_lost(MemberSet read) const;
   void advance_standing();
+  MemberSet awaited() const;
 
   ReplicaGroup& group_;
   RecordTable& table_;
   const Clock& clock_;
   std::vector<Source> sources_;
   uint64_t numbers_ = 0;
+  Micros waiting_since_ = kNever;  // for the rest, with a majority merged
 };
 
 }  // namespace moehub

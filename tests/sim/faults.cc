@@ -247,10 +247,29 @@ void Faults::slow_link() {
   MOEHUB_PROBE("fault.slow_link");
   const SimNode& from = any_node();
   const SimNode& to = any_node();
+  if (&from == &to && from.is_coordinator) return slow_down_for_good(from);
   const Micros delay = dice_.duration(kMillisecond, kSecond / 2);
   cluster_.note("delay {} -> {} by {} us", from.name, to.name, delay);
   network_.set_delay(from.id, to.id, {delay, delay});
   undo_later([this, &from, &to] { network_.set_delay(from.id, to.id, cluster_.scenario.delay); });
+}
+
+void Faults::slow_down_for_good(const SimNode& coordinator) {
+  MOEHUB_PROBE("fault.slow_peer");
+  const Micros delay = dice_.duration(kSecond / 5, kSecond);
+  cluster_.note("delay {} to and from its peers by {} us", coordinator.name, delay);
+  for (const SimNode* peer : cluster_.coordinators) {
+    network_.set_delay(coordinator.id, peer->id, {delay});
+    network_.set_delay(peer->id, coordinator.id, {delay});
+  }
+}
+
+void Faults::restart_beside_a_slow_peer() {
+  slow_down_for_good(any_coordinator());
+  for (SimNode* node : cluster_.coordinators) {
+    if (dice_.one_in(2)) cluster_.crash(*node);
+    cluster_.start(*node);
+  }
 }
 
 void Faults::damage_disk() {

@@ -26,6 +26,8 @@ class Faults {
   // After heal(): a cut between workers or a worker's hung disk, which streams must get round by themselves.
   void hinder_workers();
   void stop_hindering_workers();
+  // After heal(): one coordinator's links to its peers stay slow, and coordinators start again.
+  void restart_beside_a_slow_peer();
 
  private:
   void crash();
@@ -64,6 +66,7 @@ class Faults {
   void crash_for_a_while(SimNode& node);
   // Sets another right first, if that is needed to keep a majority right.
   void set_clock(SimNode& node, Micros skew);
+  void slow_down_for_good(const SimNode& coordinator);
   void cut_between_workers();
   void hang_disk_of(SimNode& worker);
   void restart_together(const std::vector<SimNode*>& workers);

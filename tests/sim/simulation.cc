@@ -50,6 +50,7 @@ class Simulation {
     if (cluster_.violations.empty()) clients_.demand_erased_bytes_gone();
     cluster_.refresh_disk_states();
     if (cluster_.violations.empty()) demand_rest();
+    if (cluster_.violations.empty() && dice_.one_in(8)) demand_catching_up_with_a_slow_peer();
     return {cluster_.violations, network_.trace_hash()};
   }
 
@@ -111,6 +112,19 @@ class Simulation {
     const std::string busy = first_busy_node();
     if (!busy.empty()) cluster_.violation(fmt::format("leak: {} still holds a stream", busy));
     demand_checkpoints_gone();
+  }
+
+  // Audits would pass without this, since the slow one may serve them all.
+  void demand_catching_up_with_a_slow_peer() {
+    faults_.restart_beside_a_slow_peer();
+    const auto is_current = [](const SimNode* node) {
+      return node->process->control->coordinator().streams().replica().health().current;
+    };
+    for (Micros waited = 0; !std::ranges::all_of(cluster_.coordinators, is_current); waited += kSecond) {
+      if (waited >= kRecoveryLimit)
+        return cluster_.violation("progress: a coordinator did not catch up beside a slow peer");
+      network_.run_for(kSecond);
+    }
   }
 
   void demand_checkpoints_gone() {
