@@ -7,11 +7,11 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "streams/denials.h"
 #include "streams/eraser.h"
 #include "streams/exchange.h"
 #include "streams/key_finder.h"
 #include "streams/quorum.h"
-#include "streams/recent_walls.h"
 
 namespace moehub {
 namespace {
@@ -32,7 +32,7 @@ class Replica::Parts final : private RecordTable::Observer {
         exchange(group, table, repair, clock, options.save_period),
         eraser(group, table, clock, options.open_timeout),
         key_finder(group, table, clock, options.open_timeout),
-        denials(options.longest_delay),
+        denials(options.longest_delay, options.max_clock_skew, clock, group.time()),
         clock_(clock),
         store_(store),
         listener_(listener),
@@ -152,7 +152,7 @@ class Replica::Parts final : private RecordTable::Observer {
   Eraser eraser;
   KeyFinder key_finder;
   // When this member said that there is no such stream. What is still on its way must not make that untrue.
-  RecentWalls denials;
+  Denials denials;
 
  private:
   struct Opening {
@@ -231,12 +231,12 @@ class Replica::Parts final : private RecordTable::Observer {
       }
       if (const std::optional<Erasure> erasure = table.erasure_of(question.id)) {
         gone.erasures.push_back(*erasure);
-      } else if (question.sent_wall < denials.wall_of(question.id, clock_.now())) {
+      } else if (question.sent_wall < denials.wall_of(question.id)) {
         continue;
       } else if (question.for_client) {
         const auto own = openings_.find(question.id);
         if (own != openings_.end() && own->second.creating) continue;
-        denials.add(question.id, clock_.now(), group.wall());
+        denials.add(question.id);
       }
       lacked.questions.push_back(question);
     }
@@ -314,7 +314,7 @@ class Replica::Parts final : private RecordTable::Observer {
     // Any one member may hold a request whose outcome was unknown, and would pass it on.
     const MemberSet unheard = group.peers() & ~opening.lacking;
     if ((unheard & group.alive()) != 0) return std::nullopt;
-    denials.add(id, clock_.now(), group.wall());
+    denials.add(id);
     return unheard == 0 ? OpenFailure::kNoSuchStream : OpenFailure::kNotInReach;
   }
 
@@ -424,7 +424,7 @@ void Replica::open(const StreamId& id, bool for_client) { parts_->watch(id, std:
 
 bool Replica::is_late(const StreamId& id, Micros sent_wall) const {
   const Micros now = wall();
-  return sent_wall < std::max(now - options_.longest_delay, parts_->denials.wall_of(id, clock_.now())) ||
+  return sent_wall < std::max(now - options_.longest_delay, parts_->denials.wall_of(id)) ||
          sent_wall > now + kClockJitter;
 }
 
