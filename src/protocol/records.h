@@ -131,11 +131,17 @@ struct TokenRun {
   uint64_t driver = 0;
 };
 
-// New tokens and claims of many streams, from their driver. The token log stores the same form.
-struct TokenRuns {
-  static constexpr MessageKind kKind = 0x0302;
+// New tokens and claims of many streams, as the token log stores them.
+struct RunsOfTokens {
   std::vector<TokenRun> runs;
   std::vector<Token> tokens;  // of each run in turn
+};
+
+// The same, from their driver.
+struct TokenRuns {
+  static constexpr MessageKind kKind = 0x0302;
+  RunsOfTokens all;
+  std::vector<std::optional<Lifetime>> lifetimes;  // for each run, as in DiskReport
 };
 
 // What the sender has on disk. It is the acknowledgement of a save, a promise and an acceptance alike.
@@ -147,7 +153,7 @@ struct DiskReport {
   Trust trust = Trust::kNone;
   bool ended = false;                // the sender knows the ending; this is news, not a vote
   std::optional<Stand> stand;        // absent at ballot 0
-  std::optional<Lifetime> lifetime;  // of a keyed record, but for most reports in mid-answer
+  std::optional<Lifetime> lifetime;  // of a keyed record, since its key may have been used again
   // As in RecordOrigin, so that whoever counts this report knows of it.
   std::optional<uint32_t> cancelled_at;
 };

@@ -47,7 +47,7 @@ struct SavedPrefix {
 struct LogEntry {
   uint64_t position = 0;
   wire::Added<std::vector<SavedPrefix>> saved;  // those that were in doubt
-  TokenRuns runs;
+  RunsOfTokens runs;
 };
 
 // All that stays in memory of a finished record.

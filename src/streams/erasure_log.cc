@@ -33,7 +33,8 @@ void log_for_a_restore(const std::string& line, size_t most_ahead = kQueuedLines
 }  // namespace
 
 void log_erasure(const Erasure& erasure) {
-  // No user asked for these. What expiry left does come here from a DELETE, and a backup's copy may outlast it.
+  // No user asked for these. What expiry left does come here from a DELETE, and a backup's copy may outlast
+  // it.
   if (erasure.cause == Cause::kDenied || erasure.cause == Cause::kCutOff) return;
   const char* found = erasure.cause == Cause::kErased ? "yes" : "no";
   if (erasure.cause == Cause::kOwnerErased) {

@@ -259,11 +259,7 @@ void ReportExchange::on_durable(Record& record, const DiskReport& report) {
                        !record.diverged && !report.cancelled_at &&
                        record.progress.complete == Finish::kNone && record.reported_to_all > 0 &&
                        report.length < record.reported_to_all + kTokensPerReportToAll;
-  if (routine) {
-    sent.lifetime.reset();
-  } else {
-    record.reported_to_all = report.length;
-  }
+  if (!routine) record.reported_to_all = report.length;
   queue_report(routine ? record.listeners : group_.peers(), sent);
 }
 
@@ -276,10 +272,13 @@ std::optional<DiskReport> ReportExchange::report_of_clean(Record& record) {
 
 void ReportExchange::on_message(Seat from, const Envelope& envelope) {
   envelope.handle<TokenRuns>([&](const TokenRuns& runs) {
-    table_.prefetch_for(runs.runs);
+    if (runs.lifetimes.size() != runs.all.runs.size()) return;
+    table_.prefetch_for(runs.all.runs);
     const Micros now = clock_.now();
-    for_each_run(runs,
-                 [&](const TokenRun& run, std::span<const Token> tokens) { on_run(from, run, tokens, now); });
+    auto lifetime = runs.lifetimes.begin();
+    for_each_run(runs.all, [&](const TokenRun& run, std::span<const Token> tokens) {
+      on_run(from, run, tokens, *lifetime++, now);
+    });
   });
   envelope.handle<DiskReports>([&](const DiskReports& reports) {
     table_.prefetch_for(reports.reports);
@@ -306,13 +305,22 @@ void ReportExchange::on_message(Seat from, const Envelope& envelope) {
   });
 }
 
-void ReportExchange::on_run(Seat from, const TokenRun& run, std::span<const Token> tokens, Micros now) {
+// Two streams of one key share only their id. A member whose time stood still may have kept the first.
+bool ReportExchange::passes_over(Seat from, const Record& record, const std::optional<Lifetime>& lifetime) {
+  if (!record.is_other_stream(lifetime)) return false;
+  MOEHUB_PROBE("records.other_stream_of_the_key");
+  if (lifetime->created_wall > record.origin.request.created_wall) repair_.want(from, record.id);
+  return true;
+}
+
+void ReportExchange::on_run(Seat from, const TokenRun& run, std::span<const Token> tokens,
+                            const std::optional<Lifetime>& lifetime, Micros now) {
   Record* record = table_.find(run.id);
   if (record == nullptr) {
     if (table_.find_ended(run.id) == nullptr) repair_.want(from, run.id);
     return;
   }
-  if (record->ended() || record->dropped) return;
+  if (record->ended() || record->dropped || passes_over(from, *record, lifetime)) return;
   record->listeners |= only(from);
   // The run may be of a later attempt, which would then be erased or expire by this one's times.
   if (record->may_be_stray()) return repair_.want(from, run.id);
@@ -336,7 +344,7 @@ void ReportExchange::on_report(Seat from, const DiskReport& report) {
     if (ended == nullptr || report.saved > ended->length) repair_.want(from, report.id);
     return;
   }
-  if (record->dropped) return;
+  if (record->dropped || passes_over(from, *record, report.lifetime)) return;
   if (report.ended) return repair_.want(from, report.id);
   if ((report.lifetime || report.cancelled_at) && !table_.is_expired(*record) && record->merge_origin(report))
     table_.touch(*record, Rewrite::kAll);
@@ -396,8 +404,9 @@ void ReportExchange::retry(Record& record, Micros now) {
 
 void ReportExchange::send_runs() {
   group_.send(group_.peers(), runs_);
-  runs_.runs.clear();
-  runs_.tokens.clear();
+  runs_.all.runs.clear();
+  runs_.all.tokens.clear();
+  runs_.lifetimes.clear();
 }
 
 Micros ReportExchange::flush() {
@@ -409,8 +418,10 @@ Micros ReportExchange::flush() {
       Record* record = table_.find(id);
       if (record == nullptr) continue;
       const uint32_t first = std::exchange(record->unsent, Record::kAllSent);
-      if (first <= record->length()) record->add_run_to(runs_, first);
-      if (runs_.tokens.size() >= kWordsPerMessage) send_runs();
+      if (first > record->length()) continue;
+      record->add_run_to(runs_.all, first);
+      runs_.lifetimes.push_back(record->keyed_lifetime());
+      if (runs_.all.tokens.size() >= kWordsPerMessage) send_runs();
     }
     send_runs();
     unsent_.clear();

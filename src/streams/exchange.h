@@ -43,8 +43,10 @@ class ReportExchange {
   Micros flush();
 
  private:
-  void on_run(Seat from, const TokenRun& run, std::span<const Token> tokens, Micros now);
+  void on_run(Seat from, const TokenRun& run, std::span<const Token> tokens,
+              const std::optional<Lifetime>& lifetime, Micros now);
   void on_report(Seat from, const DiskReport& report);
+  bool passes_over(Seat from, const Record& record, const std::optional<Lifetime>& lifetime);
   void on_question(Seat from, const RecordQuestion& question);
   void note_growth(Record& record, Growth growth, Micros now);
   void take_answer(Record& record, Seat from, const DiskReport& report);

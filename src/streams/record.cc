@@ -111,6 +111,18 @@ void Record::call_again_for(Finish overruled) {
   diverged |= overruled == Finish::kDiverged;
 }
 
+std::optional<Lifetime> Record::keyed_lifetime() const {
+  return origin.keyed ? std::optional(lifetime_of(origin)) : std::nullopt;
+}
+
+bool Record::is_other_stream(const std::optional<Lifetime>& other) const {
+  const auto follows = [](const Lifetime& second, const Lifetime& first) {
+    return is_later_stream(second.created_wall, first.created_wall,
+                           later_by(first.deadline_wall, std::max<Micros>(0, first.retention)));
+  };
+  return other && (follows(*other, lifetime_of(origin)) || follows(lifetime_of(origin), *other));
+}
+
 bool Record::merge_lifetime(const Lifetime& other) {
   const bool created = raise(origin.request.created_wall, other.created_wall);
   const bool deadline = raise(origin.request.deadline_wall, other.deadline_wall);
@@ -214,7 +226,7 @@ void Record::end(RecordEnding ending, Micros wall) {
   progress.expires_wall = later_by(std::min(wall, origin.request.deadline_wall), origin.retention);
 }
 
-void Record::add_run_to(TokenRuns& runs, uint32_t first) const {
+void Record::add_run_to(RunsOfTokens& runs, uint32_t first) const {
   runs.runs.push_back({id, first, length() - first, hashes_[first], progress.complete, progress.driver});
   runs.tokens.insert(runs.tokens.end(), progress.tokens.begin() + first, progress.tokens.end());
 }
@@ -259,7 +271,7 @@ DiskReport Record::report(Trust trust) const {
           trust,
           ended(),
           unless_initial(progress.stand),
-          origin.keyed ? std::optional(lifetime_of(origin)) : std::nullopt,
+          keyed_lifetime(),
           origin.cancelled_at};
 }
 

@@ -83,6 +83,10 @@ struct Record {
   Growth extend(const TokenRun& run, std::span<const Token> tokens);
   // Takes whatever `other` has that this lacks.
   Rewrite merge(RecordCopy other);
+  // Empty unless it is keyed.
+  std::optional<Lifetime> keyed_lifetime() const;
+  // Whether those are the times of an earlier or a later stream of the same key.
+  bool is_other_stream(const std::optional<Lifetime>& other) const;
   bool merge_lifetime(const Lifetime& other);
   // Takes what a peer's report says of the origin.
   bool merge_origin(const DiskReport& report);
@@ -90,7 +94,7 @@ struct Record {
   void call_again_for(Finish overruled);
   void end(RecordEnding ending, Micros wall);
   // Appends the tokens from `first` on.
-  void add_run_to(TokenRuns& runs, uint32_t first) const;
+  void add_run_to(RunsOfTokens& runs, uint32_t first) const;
   RecordCopy copy() const { return {id, origin, progress}; }
   Ballot ballot() const;
   // Puts the missing tokens back. False if this copy does not have them, or has another attempt's request.
@@ -134,7 +138,7 @@ struct Record {
   std::array<uint64_t, kMaxMembers> running_as_of{};   // the latest question answered with StillRunning
   std::array<uint32_t, kMaxMembers> running_length{};  // in that answer
 
-  RecordOrigin origin;  // last, because no token touches it
+  RecordOrigin origin;  // last, because only a keyed stream's tokens touch it
 
  private:
   friend void prefetch(std::span<Record* const> records);
@@ -157,6 +161,11 @@ void prefetch(std::span<Record* const> records);
 // Adds a span that is not negative, and stops at kNever.
 constexpr Micros later_by(Micros wall, Micros span) { return std::min(wall, kNever - span) + span; }
 
+// A key that is sent again after its stream has gone makes a second one with the same id.
+constexpr bool is_later_stream(Micros created_wall, Micros first_created_wall, Micros first_expires_wall) {
+  return created_wall > first_created_wall && created_wall >= first_expires_wall;
+}
+
 // A retention after the ending, or after the deadline if that comes first.
 Micros expiry_of(const RecordOrigin& origin, const RecordProgress& progress);
 // By then every copy has expired, whenever its member learns of an ending.
@@ -170,7 +179,7 @@ bool is_well_formed(const RecordProgress& progress);
 
 // Calls `visit` with each run and its tokens, and stops at a run that claims more than there are.
 template <typename Visit>
-void for_each_run(const TokenRuns& runs, Visit visit) {
+void for_each_run(const RunsOfTokens& runs, Visit visit) {
   std::span<const Token> tokens = runs.tokens;
   for (const TokenRun& run : runs.runs) {
     if (run.count > tokens.size()) return;

@@ -15,9 +15,8 @@ constexpr Micros kStartRetry = 500 * kMillisecond;
 constexpr size_t kExpiriesPerTurn = 64;
 constexpr size_t kEndedPerPage = 512;
 
-// A key that is sent again after its stream has gone makes a second one with the same id.
 bool is_later_stream(Micros created_wall, const EndedEntry& than) {
-  return created_wall > than.created_wall && created_wall >= than.expires_wall;
+  return moehub::is_later_stream(created_wall, than.created_wall, than.expires_wall);
 }
 
 }  // namespace
