@@ -22,3 +22,6 @@ Cost: a member whose last peer takes over 3 s longer to merge serves meanwhile w
 
 Tests: `tests/unit/streams/slow_peer_test.cc`. The simulator's slow links were one way, at most 0.5 s, and healed before it demanded
 progress. It now slows a coordinator both ways for good, and demands that restarted ones catch up. Without the fix, 10 of its first 168 seeds failed.
+
+The new fault showed, in one seed of 10,000, that a coordinator whose every link is slow reads its peers' clocks late by that delay. A deadline that it sets then
+comes that much early, 0.67 s here, which is far within `max_clock_skew_s`. In runs with this fault, the simulator adds the delay to the clock error that it allows.

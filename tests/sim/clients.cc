@@ -20,7 +20,6 @@ Address api_lane_of(NodeId node) { return Address::of(node, kFirstApiLane); }
 }  // namespace
 
 Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
-  history_.retention = cluster_.scenario.config.settings.retention - 2 * kSmallSkew;
   const auto open_front = [this](NodeId node) {
     const Address address = api_lane_of(node);
     cluster_.network.lane(address).add(fronts_.try_emplace(address, *this, address).first->second);
@@ -403,7 +402,7 @@ void Clients::on_ended(Connection& connection, const Ended& ended) {
   const Micros age = cluster_.network.now() - user.began;
   if ((ended.finish == Finish::kCancelled && !user.cancel_sent && !is_excused(user, Rule::kUnchanged)) ||
       (ended.finish == Finish::kDeadline &&
-       age < cluster_.scenario.config.settings.deadline - 2 * kSmallSkew)) {
+       age < cluster_.scenario.config.settings.deadline - time_error(cluster_))) {
     cluster_.violation(fmt::format("one-ending: stream {} was ended without cause", user.id.to_string()));
   }
   Told& told = told_[user.id];
@@ -470,6 +469,7 @@ void Clients::maybe_drill(uint32_t one_in) {
 
 void Clients::check() {
   while (!connections_.empty()) hang_up(connections_.begin()->first, Outcome::kLeft);
+  history_.retention = cluster_.scenario.config.settings.retention - time_error(cluster_);
   history_.outages = cluster_.outages;
   const auto reference = [this](uint32_t sample) { return &cluster_.workload.samples()[sample].answer; };
   for (const Violation& violation : check_history(history_, reference)) {

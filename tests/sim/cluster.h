@@ -124,6 +124,7 @@ class SimCluster {
   std::function<void(TokenMade&)> miscompute;  // sees each token of a broken machine
   std::vector<std::function<void(Address to, const Envelope&)>> observers;  // of every message sent
   bool disk_was_damaged = false;
+  Micros slow_peer_delay = 0;  // the longest so far; by that much its peers' clocks look slow to it
   std::vector<Outage> outages;
   std::vector<std::string> violations;
 

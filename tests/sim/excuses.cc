@@ -38,7 +38,7 @@ void Clients::note_reports(const Envelope& envelope) {
     if (!vouches || user.began >= node.damaged_unseen_at) continue;
     const Micros age = cluster_.network.now() - user.began;
     const bool may_be_cut =
-        user.cancel_sent || age >= cluster_.scenario.config.settings.deadline - 2 * kSmallSkew;
+        user.cancel_sent || age >= cluster_.scenario.config.settings.deadline - time_error(cluster_);
     user.may_be_forgotten = true;
     user.may_end_twice |= may_be_cut;
   }
@@ -67,7 +67,8 @@ bool Clients::is_excused(const User& user, Rule rule) const {
 
 // The first has expired, and an erasure that was ordered for it need not cover the second.
 bool Clients::excuse_second_stream(User& user) {
-  const Micros shortest_life = cluster_.scenario.config.settings.deadline + kShortRetention - 2 * kSmallSkew;
+  const Micros shortest_life =
+      cluster_.scenario.config.settings.deadline + kShortRetention - time_error(cluster_);
   if (!cluster_.scenario.short_retention || !may_begin_again(user) ||
       cluster_.network.now() - user.began < shortest_life)
     return false;

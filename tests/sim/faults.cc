@@ -257,6 +257,7 @@ void Faults::slow_link() {
 void Faults::slow_down_for_good(const SimNode& coordinator) {
   MOEHUB_PROBE("fault.slow_peer");
   const Micros delay = dice_.duration(kSecond / 5, kSecond);
+  cluster_.slow_peer_delay = std::max(cluster_.slow_peer_delay, delay);
   cluster_.note("delay {} to and from its peers by {} us", coordinator.name, delay);
   for (const SimNode* peer : cluster_.coordinators) {
     network_.set_delay(coordinator.id, peer->id, {delay});

@@ -8,6 +8,8 @@ namespace moehub {
 
 // Any clock may be this far off. A minority of coordinators' clocks may be off by hours.
 constexpr Micros kSmallSkew = 200 * kMillisecond;
+// How much sooner than by the true time a deadline or an expiry may come.
+inline Micros time_error(const SimCluster& cluster) { return 2 * kSmallSkew + cluster.slow_peer_delay; }
 // A node whose API lane passes requests on to the cluster's coordinators.
 constexpr NodeId kRemoteFrontNode = 1;
 
