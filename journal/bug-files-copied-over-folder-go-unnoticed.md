@@ -26,6 +26,7 @@ is no older than that, or a tool that also removes attributes and keeps inodes, 
 the write would make every crash in between look like a copy, so only a second sync for every token is left.
 `RocksFolder.ACopyFromJustBeforeAPowerCutShouldShow` is expected to fail.
 
-**Tests.** `RocksFolder.ACopyThatIsPutBackShowsAfterAnyCommit`, `CopiedDisks.HideNoTokensFromJustAfterAPeerFellSilent`,
+**Tests.** `test_files_that_are_copied_back_are_noticed_though_no_commit_since_was_guarded`,
+`RocksFolder.ACopyThatIsPutBackShowsAfterAnyCommit`, `CopiedDisks.HideNoTokensFromJustAfterAPeerFellSilent`,
 `Erasing.IsGuardedAgainstACopyOfTheFolder`, `CopiedDisks.AVoteIsAlwaysGuarded`,
 `CopiedDisks.WhatWasWrittenJustAsAPeerFellSilentIsGuardedOnceThatShows` and `CopiedDisks.APeerThatCannotWriteIsNoWitness`.

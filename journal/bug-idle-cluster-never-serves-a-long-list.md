@@ -22,6 +22,10 @@ runs out of time gets a 400 that names the limit. So does any request that is la
 **Cost.** A streamed list can wait 30 s for its status line, and its choices may run without mirrors. Beside other streams, a list that fits only without
 mirrors gets 429, where 0.7.0 took the others' mirrors for it. A list that never fits also gets 429 until it meets an idle cluster; the message says how many choices ran.
 
+A test that wanted that 400 twice running failed once. In 400 tries on busy cores, one got a 429 at once, with no choice begun. That needs a full queue, and only the previous
+try's choices can have filled it: a refusal does not wait for them to leave. A worker that seems down, or a coordinator that is frozen for most of the wait, also gives 429.
+Each is right, so the test now tries again after a 429.
+
 **An earlier attempt.** Once one choice had room, the others were saved with no room and no reader, so that the answer could begin. The
 API lane resumed each when another had ended. A drain [cut such a list](bug-drain-cuts-streamed-list.md), and one that came at a
 busy moment [stayed serial](bug-streamed-list-stays-serial-until-its-deadline.md). So a turn was let through a drain, and one

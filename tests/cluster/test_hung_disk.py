@@ -18,8 +18,8 @@ HANG = r"""
 #include <unistd.h>
 int CALL(const char* path, void* argument) {
   static int calls;
-  if (!strcmp(path, PLACE) && !calls++) {
-    close(creat(MARK, 0600));
+  if (strstr(path, PLACE)) {
+    if (!calls++) close(creat(MARK, 0600));
     while (!access(MARK, F_OK)) usleep(10000);
   }
   return ((int (*)(const char*, void*))dlsym(RTLD_NEXT, NAME))(path, argument);

@@ -105,6 +105,23 @@ def test_a_folder_that_is_put_back_undoes_no_cancel(group, tmp_path, in_place):
     assert len(unaware.resume(stream_id).read().tokens) == length
 
 
+def test_files_that_are_copied_back_are_noticed_though_no_commit_since_was_guarded(group, tmp_path):
+    witness, rolled_back, unaware = group.coordinators
+    stream = witness.stream(ENDLESS).read(40)
+    rolled_back.freeze()
+    shutil.copytree(rolled_back.data_dir, tmp_path / "old")
+    rolled_back.wake()
+    unaware.freeze()
+    finish_streams(rolled_back, 1, first_seed=2)
+    kill(rolled_back, witness, unaware)
+    shutil.copytree(tmp_path / "old", rolled_back.data_dir, dirs_exist_ok=True)
+    restart(rolled_back, unaware)
+    assert unaware.resume(stream.stream_id).status == 503
+    restart(witness)
+    group.wait_calm()
+    assert unaware.resume(stream.stream_id).read(40).tokens == stream.tokens
+
+
 @pytest.fixture
 def behind_a_snapshot(group, tmp_path, spare_disk):  # noqa: F811
     """A cancel that a copy of a whole file system hides, which no program on it can tell."""

@@ -121,6 +121,22 @@ TEST_F(LoggedCancelTest, IsVoidIfTheStreamHadRunOnBeforeTheBackup) {
   EXPECT_EQ(ending(b_), Finish::kLength);
 }
 
+// Expected to fail: the same backup and lines are left as if the stream had never run on.
+TEST_F(LoggedCancelTest, ShouldCutNoTokenOfAStreamThatRanOnAfterTheOnlyBackup) {
+  const Logged lines = std::exchange(logged_, {});
+  restore_group({&a_, &b_, &c_});
+  ASSERT_EQ(open(b_), std::nullopt);
+  drive(b_, kCancelledAt + 5);
+  ASSERT_EQ(saved(b_), kCancelledAt + 5);
+
+  logged_ = lines;
+  restore_group({&a_, &b_, &c_});
+  ASSERT_EQ(open(b_), std::nullopt);
+  drive(b_, kMaxTokens);
+  wait();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(saved(b_), kCancelledAt + 5), "saved(b_)");
+}
+
 // Expected to fail: such tokens look like those of a stream that ran on, which may have been delivered.
 TEST_F(LoggedCancelTest, LeavesOutTokensThatOnlyASurvivorEverHad) {
   ASSERT_EQ(open(c_), std::nullopt);

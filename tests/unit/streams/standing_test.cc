@@ -1,5 +1,7 @@
 // When a disk may be relied on: after a declaration of loss, a copy, or a change of the group's members.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -165,7 +167,7 @@ TEST_F(CopiedDisks, WhatWasWrittenJustAsAPeerFellSilentIsGuardedOnceThatShows) {
   EXPECT_TRUE(a_.disk.end_of_log_guarded);
 }
 
-// RocksFolder.ACopyThatIsPutBackShowsAfterAnyCommit shows that a real store's place changes.
+// That a real store's place changes is for RocksFolder's tests and test_old_disks.py to show.
 TEST_F(CopiedDisks, HideNoTokensFromJustAfterAPeerFellSilent) {
   create(a_);
   wait();
@@ -260,6 +262,16 @@ TEST_F(Regrouping, AMinorityOfTheFormerDisksWaitsForTheOperator) {
   ASSERT_TRUE(former->declare_lost(former.node, true));
   wait();
   EXPECT_EQ(open(*group[1]), OpenFailure::kNoSuchStream);
+}
+
+// Expected to fail: only the header names the former group.
+TEST_F(Regrouping, AMinorityWhoseHeadersAreDamagedShouldWaitToo) {
+  c_.crash();
+  c_.disk.bad_keys = {key_of(KeyKind::kHeader)};
+  const auto group = regroup({{3, &c_}, {8, nullptr}, {9, nullptr}});
+  wait();
+  const bool calls_it_unknown = open(*group[1], kFinished) == OpenFailure::kNoSuchStream;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(calls_it_unknown), "calls_it_unknown");
 }
 
 TEST_F(Regrouping, OneOfThreeGoesOnAloneOnlyWhenToldAndMayThenGrow) {
