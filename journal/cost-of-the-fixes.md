@@ -1,8 +1,8 @@
-# What the fixes of 0.8.0 cost
+# What the fixes of 0.8.0 and 0.9.0 cost
 
 Each [bug's entry](README.md#bugs) gives its own cost in availability and formats. This is the speed of all together, on the main job.
 
-`bench/demo.py build/moehub --seconds 15` ran three times with each build in turn, on an otherwise idle machine of 32 AMD EPYC cores. No request failed or was refused, and every answer that was checked matched the reference.
+`bench/demo.py build/moehub --seconds 15` ran three or four times with each build in turn, on an otherwise idle machine of 32 AMD EPYC cores. No request failed or was refused, and every answer that was checked matched the reference.
 
 | Build | Tokens/s | p99 gap, ms | Median first token, ms |
 |---|---|---|---|
@@ -12,7 +12,9 @@ Each [bug's entry](README.md#bugs) gives its own cost in availability and format
 | With the wiping too, on that host | 39,115 to 41,771 | 14.3 to 15.4 | 110 to 122 |
 | 0.7.0, on a third host | 37,990 to 40,866 | 14.5 to 15.6 | 111 to 121 |
 | With the later fixes too, but for logged cancels, on that host | 39,251 to 41,008 | 14.1 to 14.8 | 109 to 119 |
+| 0.7.0, on a fourth host | 32,271 to 39,379 | 14.4 to 18.3 | 114 to 127 |
+| With most of 0.9.0's fixes, on that host | 35,522 to 38,577 | 14.7 to 16.5 | 119 to 137 |
 
-The rate fell by under 2% in the first pair, which is inside the spread of the runs. The first token is about 4 ms later, probably for the round trip that reserves cache room. The other pairs show no cost, but are too noisy for one of a few percent. In the third, the p99 of the first token was 221 to 289 ms, against 183 to 229.
+The rate fell by under 2% in the first pair, which is inside the spread of the runs. The first token is about 4 ms later, probably for the round trip that reserves cache room. The other pairs show no cost, but are too noisy for one of a few percent. In the third, the p99 of the first token was 221 to 289 ms, against 183 to 229, and in the fourth 223 to 258 against 207 to 238.
 
 Not measured: keyed requests, the second sync of cancels and erasures, calls to large experts, a lone coordinator's second sync, imported models' attention, and wiping with large models.
