@@ -46,6 +46,8 @@ Result<bool> has_been_used_unlisted(const std::string& name, const fs::path& key
         if (counts.value("requests", 0.0) + counts.value("completion_tokens", 0.0) > 0) return true;
         const std::vector<std::string> missing = usage.at("missing");
         if (!missing.empty()) return fail(fmt::to_string(fmt::join(missing, "; ")));
+        const auto is_partial = [](const nlohmann::json& one) { return one.value("only_own_key", false); };
+        if (std::ranges::any_of(answers, is_partial)) return fail("MOEHUB_API_KEY is not an admin's key");
         return false;
       });
 }

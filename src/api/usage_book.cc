@@ -166,7 +166,10 @@ std::string UsageBook::json_for(const Caller& caller) const {
                           {"prompt_tokens", account.prompt_tokens},
                           {"completion_tokens", account.completion_tokens}};
   }
-  return json_text({{"coordinator", file_.stem()}, {"since", since_wall_ / kSecond}, {"keys", keys}});
+  return json_text({{"coordinator", file_.stem()},
+                    {"since", since_wall_ / kSecond},
+                    {"keys", keys},
+                    {"only_own_key", !caller.holder().sees_all_usage()}});
 }
 
 std::vector<MetricSample> UsageBook::samples_for(const Caller& caller) const {

@@ -1,5 +1,7 @@
 """Keys files that cannot be read, or that do not tell who had a key."""
 
+import os
+
 import pytest
 from harness import completion, moehub, wait_until
 from test_revocations import own_keys_for
@@ -27,6 +29,16 @@ def test_a_file_that_cannot_be_read_shows_in_the_metrics_the_status_and_drain(st
     theirs.write_text((cluster.dir / "keys.toml").read_text())
     assert others[0].get("/metrics", key=None).status == 401
     wait_until(lambda: "c0" in first.status()["safe_to_stop"], "c0 to be spared")
+
+
+def test_key_add_warns_if_its_key_cannot_see_who_had_the_name(start_cluster):
+    cluster = start_cluster("--keys", coordinators=1, workers=2)
+    add = ("key", "add", "--file", cluster.dir / "keys.toml")
+    by_admin = moehub(*add, "ana")
+    assert "may have had a key" not in by_admin.stderr
+    by_user = moehub(*add, "bob", env=os.environ | {"MOEHUB_API_KEY": by_admin.stdout.strip()})
+    assert "may have had a key" in by_user.stderr
+    assert "admin" in by_user.stderr
 
 
 UNASKED = pytest.mark.xfail(reason="only the coordinators know the name", raises=AssertionError, strict=True)
