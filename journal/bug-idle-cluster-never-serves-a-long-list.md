@@ -17,14 +17,10 @@ its choices is left at a coordinator, and none has got on since. It can so wait 
 
 The API lane compares the cluster's count of streams with the list's own. While the list is all that runs, a choice that asks again needs room for only one
 copy of its cache, and may take a mirror's, which is then a sibling's. So an idle cluster runs as many at once as 0.7.0 did. A list that was alone and still
-runs out of time gets a 400 that names the limit. So does any request that is larger than the caches, which used to get 429.
+runs out of time gets a 429 that names the limit; a 400 there [was undone](bug-servable-streamed-list-gets-final-400.md). A request that is larger than the caches gets 400.
 
 **Cost.** A streamed list can wait 30 s for its status line, and its choices may run without mirrors. Beside other streams, a list that fits only without
-mirrors gets 429, where 0.7.0 took the others' mirrors for it. A list that never fits also gets 429 until it meets an idle cluster; the message says how many choices ran.
-
-A test that wanted that 400 twice running failed once. In 400 tries on busy cores, one got a 429 at once, with no choice begun. That needs a full queue, and only the previous
-try's choices can have filled it: a refusal does not wait for them to leave. A worker that seems down, or a coordinator that is frozen for most of the wait, also gives 429.
-Each is right, so the test now tries again after a 429.
+mirrors gets 429, where 0.7.0 took the others' mirrors for it. A list that never fits gets 429 every time; the message says how many choices ran.
 
 **An earlier attempt.** Once one choice had room, the others were saved with no room and no reader, so that the answer could begin. The
 API lane resumed each when another had ended. A drain [cut such a list](bug-drain-cuts-streamed-list.md), and one that came at a

@@ -31,6 +31,8 @@ class ChoiceLine {
 
   // Each of these two has made room, and returns the choice that is to ask again.
   std::optional<ReaderId> on_opened() {
+    // A late count would let this choice hide another's stream.
+    if (looks_alone_ < kLooksToBeAlone) looks_alone_ = 0;
     most_running_ = std::max(most_running_, ++running_);
     return step();
   }
@@ -49,18 +51,19 @@ class ChoiceLine {
   // Call a few times a second for a streamed request. Returns the choice that is to ask again, since others'
   // streams make room too.
   std::optional<ReaderId> on_look(uint32_t streams_in_cluster) {
-    if (running_ == 0) return std::nullopt;
-    is_alone_ = streams_in_cluster <= most_running_;
-    ++(is_alone_ ? looks_alone_ : looks_shared_);
-    return next_waiting();
+    looks_alone_ = running_ > 0 && streams_in_cluster <= running_ ? looks_alone_ + 1 : 0;
+    return running_ > 0 ? next_waiting() : std::nullopt;
   }
-  // Only its own choices keep the rest out. The count that tells so is late, and has passing look-ups in it.
-  bool is_alone() const { return is_alone_ && was_mostly_alone(); }
-  bool was_mostly_alone() const { return looks_alone_ > 2 * (looks_shared_ + 1); }
+  // Only its own choices keep the rest out. The count is late, so it must have said so for a while.
+  bool is_alone(uint32_t streams_in_cluster) const {
+    return looks_alone_ >= kLooksToBeAlone && streams_in_cluster <= running_;
+  }
   bool any_running() const { return running_ > 0; }
   uint32_t most_running() const { return most_running_; }
 
  private:
+  static constexpr uint32_t kLooksToBeAlone = 4;
+
   std::optional<ReaderId> step() {
     ++steps_;
     return next_waiting();
@@ -78,9 +81,7 @@ class ChoiceLine {
   uint32_t active_ = 0;  // queued or running at a coordinator
   uint32_t running_ = 0;
   uint32_t most_running_ = 0;
-  uint32_t looks_alone_ = 0;
-  uint32_t looks_shared_ = 0;
-  bool is_alone_ = false;
+  uint32_t looks_alone_ = 0;  // in a row
   uint32_t steps_ = 0;
   std::deque<ReaderId> waiting_;
 };

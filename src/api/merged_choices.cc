@@ -100,17 +100,19 @@ class Merger {
 
   void write(size_t index, std::string_view events, bool last) {
     if (closed()) return;
-    if (index < speaking_) return pass_on(index, events, last);
-    parts_[index].held += events;
-    parts_[index].held_last = last;
-    if (!began_ && std::ranges::any_of(parts_, [](const Part& part) { return part.stream_id.empty(); }))
-      return;
-    if (!std::exchange(began_, true)) client_->begin_events(id_header());
-    // The Python SDK needs each choice's first chunk to come after that of the one before.
-    for (bool spoke = true; spoke && speaking_ < parts_.size() && !ended_; speaking_ += spoke) {
-      Part& part = parts_[speaking_];
-      spoke = part.held.find(kData) != std::string::npos;
-      pass_on(speaking_, std::exchange(part.held, {}), part.held_last);
+    if (began_) {
+      // The Python SDK needs each choice's first chunk to come after that of the one before. Out of turn, a
+      // part is backed up, and so writes only the error that cuts it off.
+      const bool passes_turn = index == speaking_ && events.find(kData) != std::string_view::npos;
+      pass_on(index, events, last);
+      if (!passes_turn) return;
+      ++speaking_;
+    } else {
+      if (early_error_.empty()) early_error_ = events;
+      if (std::ranges::any_of(parts_, [](const Part& part) { return part.stream_id.empty(); })) return;
+      began_ = true;
+      client_->begin_events(id_header());
+      pass_on(index, early_error_, /*last=*/false);
     }
     wake_parts();
   }
@@ -138,8 +140,7 @@ class Merger {
  private:
   struct Part {
     std::string stream_id;  // empty until it has begun
-    std::string held;       // until its turn
-    bool held_last = false;
+    std::string held;       // an unstreamed answer, until all have come
     std::function<void()> on_change;
   };
 
@@ -238,6 +239,7 @@ class Merger {
   size_t speaking_ = 0;  // the parts before this one have sent a chunk
   size_t complete_ = 0;
   bool began_ = false;
+  std::string early_error_;  // of a part that was cut off before all had begun
   bool ended_ = false;
   uint64_t prompt_tokens_ = 0;
   uint64_t completion_tokens_ = 0;

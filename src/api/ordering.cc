@@ -158,6 +158,7 @@ ApiResult<> ApiServer::submit(Shape shape, const Reading& reading, Order order) 
     for (size_t i = 0; i < readings.size(); ++i) {
       readings[i].exchange = exchanges[i];
       readings[i].whole_choices = whole;
+      readings[i].is_one_of_several = true;
     }
   }
   const auto line = readings.size() > 1

@@ -315,8 +315,8 @@ ClientReader::Progress ClientReader::advance_events(Micros now, std::string& scr
   }
   due_ = {tokens_.size() - (ended_ || error_ ? 0 : pacer_.release(now)), ended_ || error_};
   size_t bytes = worded_ == 0 ? bytes_of_start() : 0;
-  // A choice's first piece is held until all have begun, so it must not be one that takes room.
-  if (!began_ && !worded_as_response_ && bytes > kLargePieceBytes) {
+  // The head goes alone if the text must wait for room or for its turn. Here an erasure still reaches it.
+  if (!began_ && !worded_as_response_ && (reading_.is_one_of_several || bytes > kLargePieceBytes)) {
     due_ = {};
     scratch.clear();
     send(scratch, now);

@@ -40,6 +40,7 @@ struct Reading {
   bool slot_outlasts_client = false;     // the stream goes on, and counts against its key
   std::shared_ptr<RoomShare> paid_room;  // for a submitted request, until it is acknowledged
   std::shared_ptr<WholeChoices> whole_choices;
+  bool is_one_of_several = false;
   Micros submitted_at = 0;        // 0 unless this request made the stream
   bool retry_runs_twice = false;  // it has no key, and its stream goes on unread
   // If set, the snapshot or the refusal goes here, not to the client.

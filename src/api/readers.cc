@@ -96,6 +96,7 @@ void Readers::note_freeze() {
   const Micros now = clock_.now();
   const Micros frozen = now - std::exchange(awake_at_, now);
   if (frozen < kShortestFreeze) return;
+  streams_in_cluster_ = kUncounted;
   for (auto& [id, entry] : entries_) {
     entry->held_up += frozen;
     if (!refuse_if_stale(id, *entry)) doubt_after_freeze(id, *entry, frozen);
@@ -142,7 +143,7 @@ void Readers::send_submission(ReaderId id, Entry& entry, Submission submission) 
   submit.idempotent |= entry.may_be_saved;
   if (entry.is_asked_again && entry.line->streamed()) {
     submit.queued_for = clock_.now() - entry.reader.reading().submitted_at;
-    submit.may_displace_mirrors = entry.line->is_alone();
+    submit.may_displace_mirrors = entry.line->is_alone(streams_in_cluster_);
   }
   if (submit.request.background && !submit.idempotent) entry.unconfirmed = std::make_unique<Submit>(submit);
   relay_.begin(std::move(submit), std::move(submission.unmarked));

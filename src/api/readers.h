@@ -146,9 +146,9 @@ class Readers final : public Actor, private RelayListener {
   std::vector<ReaderId> due_;
   std::vector<ReaderId> advancing_;
   std::map<StreamId, ReaderId> polled_;
+  static constexpr uint32_t kUncounted = UINT32_MAX;
   // As last heard, which in a lone group is only while a streamed list waits.
-  uint32_t streams_in_cluster_ = UINT32_MAX;
-  bool all_nodes_up_ = false;
+  uint32_t streams_in_cluster_ = kUncounted;
   size_t keeping_slots_ = 0;
   bool answers_open_ = false;
   Micros next_sweep_ = 0;

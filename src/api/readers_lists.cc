@@ -61,14 +61,11 @@ void Readers::look_after_lists() {
 
 void Readers::note_cluster(const GroupTable& table) {
   streams_in_cluster_ = 0;
-  all_nodes_up_ = true;
-  for (const GroupNews& group : table.groups) {
-    streams_in_cluster_ += group.streams();
-    all_nodes_up_ &= group.fresh() && group.nodes_up == group.nodes;
-  }
+  for (const GroupNews& group : table.groups) streams_in_cluster_ += group.streams();
+  if (!std::ranges::all_of(table.groups, &GroupNews::fresh)) streams_in_cluster_ = kUncounted;
 }
 
-// For lack of room. A retry with a key joins the choices that are saved, and so gets further each time.
+// For lack of room. It stays a 429: others' streams or a passing fault may be what made the choices slow.
 ApiError Readers::refusal_of_list(const ChoiceLine& line, ApiError error) const {
   if (!line.streamed() || !line.any_running()) return error;
   error.message = fmt::format(
@@ -77,9 +74,7 @@ ApiError Readers::refusal_of_list(const ChoiceLine& line, ApiError error) const 
       "ask for fewer choices or tokens, or do not stream",
       line.all().size(), static_cast<double>(front_.options.listen.limits.stall_timeout) / kSecond,
       line.most_running(), error.message);
-  if (line.keyed() || !line.was_mostly_alone() || !all_nodes_up_) return error;
-  MOEHUB_PROBE("api.list_never_fits");
-  return {400, "invalid_value", error.message, "stream"};
+  return error;
 }
 
 // True if a choice was not yet acknowledged, so that the answer had not begun and now never will. Its client

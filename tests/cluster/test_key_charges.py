@@ -17,17 +17,17 @@ def test_a_streamed_list_that_is_refused_is_not_charged(start_cluster):
     key = new_key(cluster, "ann", "--requests-per-minute", 20)
     body = completion(1, max_tokens=1000, n=20)
 
-    def is_refused_for_good():
-        """It gets 429 if a node seems down, or the last try's choices have yet to leave the queue."""
+    def is_refused_with_choices_begun():
+        """None begins while the last try's choices have yet to leave the queue."""
         answer = node.stream(body, key=key)
         error = answer.json()["error"]
-        assert (answer.status, error["code"]) in [(400, "invalid_value"), (429, "overloaded")]
+        assert (answer.status, error["code"]) == (429, "overloaded")
         assert "max_running_streams" in error["message"]
-        return answer.status == 400
+        return "ran at once" in error["message"]
 
-    wait_until(is_refused_for_good, "a 400")
+    wait_until(is_refused_with_choices_begun, "a refusal")
     wait_until(lambda: cluster.logs(lines=1000).count("erased stream=") >= 2, "its two streams to be erased")
-    wait_until(is_refused_for_good, "a second 400")
+    wait_until(is_refused_with_choices_begun, "a second refusal")
 
 
 @pytest.mark.xfail(reason="usage counts what is computed, whether or not it is served", strict=True)

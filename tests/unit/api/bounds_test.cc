@@ -199,10 +199,10 @@ TEST_F(ApiBounds, AnswersTakeRoomByTheLengthOfTheirTokens) {
               testing::Lt(kRoom / 2));
 }
 
-TEST_F(ApiBounds, ManyShortChoicesThatNobodyTakesCountToo) {
+TEST_F(ApiBounds, ManyShortChoicesThatNobodyTakesCountTooAndAreNotWorded) {
   const std::vector<Token> tokens(100, 300);
   start({}, {.readers_bytes = 8 << 20});
-  size_t unread_bytes = 0;
+  std::vector<ClientPtr> clients;
   for (int round = 0; round < 100; ++round) {
     control_.clear();
     const ClientPtr client =
@@ -214,9 +214,13 @@ TEST_F(ApiBounds, ManyShortChoicesThatNobodyTakesCountToo) {
       reply(Opened{submit.reader, submit.id, submit.request, 100, true});
       finish_with(submit.reader, tokens, Finish::kLength);
     }
-    unread_bytes += client->response.body.size();
+    EXPECT_EQ(client->response.body, "");
+    clients.push_back(client);
   }
-  EXPECT_THAT(unread_bytes, testing::AllOf(testing::Gt(2 << 20), testing::Lt(5 << 20)));
+  ASSERT_THAT(clients.size(), testing::AllOf(testing::Gt(10), testing::Lt(100)));
+  resume_taking(*clients.back());
+  settle();
+  EXPECT_EQ(clients.back()->events().size(), 20 * tokens.size() + 1);
 }
 
 TEST_F(ApiBounds, ClientsThatWaitForTheStatusShareOneQuery) {
@@ -478,14 +482,27 @@ TEST_F(ApiStreamedList, IsTakenBackAtTheStallTimeoutInABusyCluster) {
   expect_stopped_and_not_charged();
 }
 
-TEST_F(ApiStreamedList, IsRefusedForGoodIfItHadTheClusterToItself) {
+TEST_F(ApiStreamedList, MayBeTriedAgainEvenIfItHadTheClusterToItself) {
   const ClientPtr client = begin();
   refuse_second_for(kStallTimeout + kSecond / 2, 1);
   EXPECT_TRUE(last<Submit>().may_displace_mirrors);
-  ASSERT_EQ(client->response.status, 400);
+  ASSERT_EQ(client->response.status, 429);
   EXPECT_THAT(client->response.body, testing::HasSubstr("only 1 ran at once, because the caches are full"));
   EXPECT_EQ(control_.count<Erase>(), 1);
   expect_stopped_and_not_charged();
+}
+
+TEST_F(ApiStreamedList, TakesNoMirrorsRoomOnceAnotherHasThePlaceOfAChoice) {
+  const HttpHeaders key = new_key({.name = "bob"});
+  network_.run_for(kSecond);
+  call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 3}, {"stream", true}}, key);
+  const std::vector<Submit> submits = control_.all<Submit>();
+  for (const Submit& one : {submits.at(0), submits.at(1)}) reply(Opened{one.reader, one.id, one.request});
+  refuse_second_for(2 * kSecond, 2);
+  ASSERT_TRUE(last<Submit>().may_displace_mirrors);
+  finish_with(submits[0].reader, {2}, Finish::kStop);
+  refuse_second_for(kSecond / 2, 2);
+  EXPECT_FALSE(last<Submit>().may_displace_mirrors);
 }
 
 TEST_F(ApiStreamedList, KeepsItsChoicesForARetryWithItsKey) {
@@ -520,6 +537,33 @@ TEST_F(ApiBounds, AChoiceOfAnUnstreamedListThatMayBeSavedIsAskedForAgainUnderIts
   ASSERT_EQ(control_.count<Submit>(), 3);
   EXPECT_EQ(last<Submit>().id, first[1].id);
   EXPECT_TRUE(last<Submit>().idempotent);
+}
+
+TEST_F(ApiBounds, AnErasureCutsOffAChoiceThatWaitsForItsTurn) {
+  start();
+  for (const bool ended : {false, true}) {
+    control_.clear();
+    const ClientPtr client =
+        call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", 3}, {"stream", true}});
+    const std::vector<Submit> submits = control_.all<Submit>();
+    const Submit& erased = submits.at(2);
+    for (const Submit& one : {submits[0], submits[1]}) reply(Opened{one.reader, one.id, one.request});
+    // As when a retry joins it: its tokens come in the same batch.
+    control_lane_.send(lane_.self(),
+                       Opened{erased.reader, erased.id, erased.request, /*saved_tokens=*/1, ended});
+    if (ended) {
+      finish_with(erased.reader, {300}, Finish::kLength);
+      network_.run_for(kSecond);
+      reply(FoundErased{{erased.id}});
+    } else {
+      reply(Delivered{erased.reader, 0, {300}});
+      reply(Refused{erased.reader, Refusal::kNotFound});
+    }
+    EXPECT_TRUE(client->complete);
+    for (const Submit& one : {submits[0], submits[1]}) finish_with(one.reader, {300}, Finish::kLength);
+    ASSERT_EQ(client->events().size(), 1);
+    EXPECT_EQ(client->events()[0]["error"]["code"], "stream_not_found");
+  }
 }
 
 TEST_F(ApiBounds, AStreamedListThatHasNotBegunTellsOfAChoiceThatFails) {
