@@ -55,6 +55,7 @@ struct Reader {
   NodeId failed = 0;                         // as in Attach
   std::optional<uint64_t> question;          // the first that was put to the peers in Stage::kConfirming
   std::optional<uint32_t> confirmed_length;  // what their answers say that another client may have
+  Micros ask_again_at = 0;
   bool joined_late = false;  // after the look-up began, so "no such stream" may be older than this reader
   bool unchecked = false;    // for the same reason, the stream may have been erased before it came
   Micros first_queued_at = kNever;

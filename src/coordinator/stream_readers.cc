@@ -15,6 +15,7 @@ constexpr const char* kUnknownStream = "this stream is expired or unknown";
 constexpr const char* kOtherModel = "this unfinished stream was begun with another model";
 // After a restart, it is the peers' reports that tell how many of a record's tokens are saved.
 constexpr Micros kWaitForSavedTokens = kSecond;
+constexpr Micros kLeastGapBetweenQuestions = 100 * kMillisecond;
 constexpr const char* kTooFewKnow = "too few coordinators that know this stream can be reached";
 
 bool needs_another_model(const RecordView& record, const StreamOptions& options) {
@@ -104,13 +105,14 @@ void StreamReaders::welcome(Stream& stream, Reader& reader) {
   }
 }
 
-// Asks at each review, since a peer that is unsure says nothing.
+// Asks again, since a peer that is unsure says nothing. But not at each review, which a question can cause.
 void StreamReaders::seek_confirmation(Reader& reader) {
   if (clock_.now() - reader.progress_at >= kHoldTime) {
     MOEHUB_PROBE("readers.not_confirmed");
     return refuse(reader, reader.submits ? Refusal::kOutcomeUnknown : Refusal::kUnavailable, kTooFewKnow);
   }
-  if (reader.confirmed_length) return;
+  if (reader.confirmed_length || clock_.now() < reader.ask_again_at) return;
+  reader.ask_again_at = clock_.now() + kLeastGapBetweenQuestions;
   const uint64_t question = replica_.ask_if_running(reader.stream);
   reader.question = reader.question.value_or(question);
 }
