@@ -272,7 +272,7 @@ class Replica::Parts final : private RecordTable::Observer {
     advance_at_ = kNever;
     std::vector<std::pair<StreamId, OpenFailure>> failures;
     for (auto& [id, opening] : openings_) {
-      if (const std::optional<OpenFailure> why = judge_absence(id, opening)) {
+      if (const std::optional<OpenFailure> why = judge_absence(id, opening, now)) {
         if (why == OpenFailure::kNoSuchStream) MOEHUB_PROBE("records.no_such_stream");
         failures.emplace_back(id, *why);
       } else if (now >= opening.fail_at) {
@@ -297,7 +297,7 @@ class Replica::Parts final : private RecordTable::Observer {
   }
 
   // Empty while the record may yet open.
-  std::optional<OpenFailure> judge_absence(const StreamId& id, const Opening& opening) {
+  std::optional<OpenFailure> judge_absence(const StreamId& id, const Opening& opening, Micros now) {
     if (const std::optional<Erasure> erasure = table.erasure_of(id)) {
       // Each member dates an ending itself, so the others must hear that it has expired here. And a user's
       // erasure may have got no further than this member.
@@ -313,7 +313,8 @@ class Replica::Parts final : private RecordTable::Observer {
     if (!opening.for_client) return OpenFailure::kNoSuchStream;
     // Any one member may hold a request whose outcome was unknown, and would pass it on.
     const MemberSet unheard = group.peers() & ~opening.lacking;
-    if ((unheard & group.alive()) != 0) return std::nullopt;
+    // A live peer may be too slow to answer, and then counts as away.
+    if ((unheard & group.alive()) != 0 && now < opening.fail_at) return std::nullopt;
     denials.add(id);
     return unheard == 0 ? OpenFailure::kNoSuchStream : OpenFailure::kNotInReach;
   }

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "protocol/records.h"
 #include "support/memory_store.h"
 #include "support/room_giver.h"
 #include "support/sim_network.h"
@@ -196,6 +197,39 @@ TEST_F(StreamServiceTest, OnlyAMajorityCanSayThatAStreamIsStillRunning) {
   network.run_for(4 * kSecond);
   EXPECT_EQ(first.mail.count<Opened>(), 2);
   EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kUnavailable));
+}
+
+TEST_F(StreamServiceTest, APollAtAMemberThatNeitherDrivesNorFollowsAsksEachPeerOnce) {
+  begin_stream();
+  network.set_delay({20 * kMillisecond, 0});
+  size_t questions = 0;
+  network.on_send = [&](Address, const Envelope& sent) { questions += sent.kind == AskIfRunning::kKind; };
+  second.ask(Attach{1, kStream, kOwner, true});
+  ASSERT_TRUE(network.run_until([&] { return second.mail.count<Opened>() == 1; }));
+  EXPECT_EQ(questions, 2);
+}
+
+TEST_F(StreamServiceTest, APollWhoseQuestionIsLostAsksAgain) {
+  begin_stream();
+  network.set_delay({20 * kMillisecond, 0});
+  bool asked = false;
+  network.on_send = [&](Address, const Envelope& sent) { asked |= sent.kind == AskIfRunning::kKind; };
+  second.ask(Attach{1, kStream, kOwner, true});
+  ASSERT_TRUE(network.run_until([&] { return asked; }));
+  for (const NodeId peer : {1, 3}) network.reset_links(2, peer);
+  EXPECT_TRUE(network.run_until([&] { return second.mail.count<Opened>() == 1; }, kSecond));
+}
+
+TEST_F(StreamServiceTest, AnUnknownStreamIsUnknownBesideAPeerThatIsTooSlowToSaySo) {
+  for (const NodeId peer : {1, 2}) {
+    network.set_delay(peer, 3, {kHoldTime * 2 / 3});
+    network.set_delay(3, peer, {kHoldTime * 2 / 3});
+  }
+  network.run_for(10 * kSecond);
+  ASSERT_TRUE(first.service.replica().is_alive(3));
+  first.ask(Attach{1, kStream, kOwner});
+  network.run_for(kHoldTime + kSecond);
+  EXPECT_THAT(first.refusals(), ElementsAre(Refusal::kNotFound));
 }
 
 TEST_F(StreamServiceTest, AnotherOwnersStreamIsUnknown) {

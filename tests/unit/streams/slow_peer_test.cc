@@ -63,6 +63,32 @@ TEST_F(ALivePeer, ThatCannotBeMergedFromIsAwaitedOnlyForAWhile) {
   EXPECT_TRUE(a_->health().current);
 }
 
+TEST_F(ALivePeer, ThatIsTooSlowToAnswerCannotBringBackADeniedRequest) {
+  for (const SimMember* peer : {&a_, &b_}) {
+    mute(c_, *peer);
+    c_.muted.erase({peer->node, AskRecords::kKind});
+  }
+  c_->create(kId, make_request(c_->wall(), kMaxTokens), false);
+  wait(100 * kMillisecond);
+  ASSERT_TRUE(c_->holds(kId));
+  for (const SimMember* peer : {&a_, &b_}) {
+    network_.set_delay(peer->node, c_.node, {2 * kSecond});
+    network_.set_delay(c_.node, peer->node, {2 * kSecond});
+  }
+  wait(5 * kSecond);
+  ASSERT_TRUE(b_->is_alive(c_.node));
+  ASSERT_EQ(open(b_), OpenFailure::kNotInReach);
+
+  c_.muted.clear();
+  bool denied = false;
+  b_->deny(0, kId, [&](const EraseOutcome& outcome) { denied = outcome.saved; });
+  wait(10 * kSecond);
+  ASSERT_TRUE(denied);
+  network_.set_delay({});
+  wait(5 * kSecond);
+  for (const auto& member : members_) EXPECT_EQ(open(*member), OpenFailure::kNoSuchStream);
+}
+
 // A copy that is turned away stays listed, so only the answer itself can tell that its fetch is over.
 TEST_F(ALivePeer, IsMergedFromThoughItsCopyComesLateAndIsTurnedAway) {
   for (const SimMember* peer : {&a_, &b_}) {
