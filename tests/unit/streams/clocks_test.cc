@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -166,6 +168,18 @@ TEST_F(Clocks, AMemberThatIsCutOffKeepsTimeWhateverItsClockDoes) {
   set_clock(a_, kHours);
   wait(20 * kSecond);
   expect_right_time(a_);
+}
+
+// Expected to fail: it counts the first second of each jump as time that it saw pass.
+TEST_F(Clocks, AMemberThatIsCutOffShouldGainNothingFromManyJumps) {
+  network_.isolate(a_.node);
+  wait();
+  for (int jumps = 0; jumps < 40; ++jumps) {
+    network_.jump_clocks(a_.node, 2 * kSecond);
+    wait(100 * kMillisecond);
+  }
+  const bool is_early = a_->has_passed(true_time() + ReplicaOptions{}.max_clock_skew);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_early), "is_early");
 }
 
 TEST_F(Clocks, AMajorityThatIsSetIsFollowed) {
