@@ -99,7 +99,14 @@ def test_one_keys_bodies_leave_room_for_anothers(keyed, sockets):
         for _ in range(count):
             send(sockets, node, hoarder, "POST", "/tokenize", "x" * size, missing=1)
     long_prompt = {"prompt": "hello " * 50_000}
-    wait_until(lambda: node.post("/tokenize", long_prompt, key=hoarder).status == 429)
+
+    def has_its_share():
+        # A large body that is read late, and refused, gives back what it had.
+        for _ in range(10):
+            send(sockets, node, hoarder, "POST", "/tokenize", "x" * 30_000, missing=1)
+        return node.post("/tokenize", long_prompt, key=hoarder).status == 429
+
+    wait_until(has_its_share)
     assert node.post("/tokenize", long_prompt).status == 200
 
 
