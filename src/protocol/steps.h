@@ -82,7 +82,7 @@ struct BatchDone {
 // From a hub whose batches are late. A runner answers at once.
 struct RunnerCheck {
   static constexpr MessageKind kKind = 0x010c;
-  uint8_t unused = 0;
+  Micros asked_at = 0;  // by the hub's clock
 };
 
 // Of a runner whose spans have large experts.
@@ -97,6 +97,7 @@ struct RunnerState {
   bool is_stuck = false;          // it has long been waiting for remote experts
   RunnerPace pace;
   bool pieces_move = false;  // it has lately finished a piece of any hub's prompt or replay
+  Micros asked_at = 0;       // of the check that it answers
 };
 
 // Counts as a use of the caches of streams that are waiting for something.

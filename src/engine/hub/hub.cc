@@ -75,7 +75,7 @@ class Hub final : public Actor {
       flights_.note_seen(state.serials, now_);
       if (state.pieces_move && !state.serials.empty()) piece_done_at_ = now_;
       routes_.set_pace(from, state.pace);
-      watch_.on_state(from, state.is_stuck, now_);
+      watch_.on_state(from, state, now_);
     });
     envelope.handle<Roster>([&](const Roster& roster) { routes_.on_roster(roster); });
     envelope.handle<PassOn>([&](const PassOn& letter) {

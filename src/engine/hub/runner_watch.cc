@@ -1,5 +1,7 @@
 #include "engine/hub/runner_watch.h"
 
+#include <algorithm>
+
 #include "base/probe.h"
 #include "engine/tuning.h"
 #include "engine/waits.h"
@@ -14,6 +16,8 @@ using Standing = RouteTable::Standing;
 // moving.
 constexpr Micros kBudgetPrice = kSecond;
 constexpr Micros kBudget = 3 * kBudgetPrice;
+// Well beyond what sets equally busy hosts apart.
+constexpr Micros kLagRatio = 4;
 
 }  // namespace
 
@@ -28,21 +32,47 @@ void RunnerWatch::doubt(Address runner, Micros period, Micros now) {
 }
 
 void RunnerWatch::check(Address runner, Watched& watched, Micros now) {
-  context_.transport.send(runner, RunnerCheck{});
+  context_.transport.send(runner, RunnerCheck{now});
   watched.checked_at = now;
   watched.owes_since = std::min(watched.owes_since, now);
   next_look_ = now;
 }
 
-void RunnerWatch::on_state(Address runner, bool is_stuck, Micros now) {
+void RunnerWatch::on_state(Address runner, const RunnerState& state, Micros now) {
+  const Micros took = now - state.asked_at;
+  const bool may_lag = routes_.standing(runner) == Standing::kSilent && took > waits::kLeastLag;
+  const bool lags = may_lag && is_outpaced(runner, state.asked_at, took);
   Watched& watched = runners_[runner];
-  if (watched.owes_since != kNever) note_round_trip(now - std::exchange(watched.owes_since, kNever));
+  const Micros owed_since = std::exchange(watched.owes_since, kNever);
+  if (owed_since != kNever && !lags) note_round_trip(now - owed_since);
   watched.answered_at = now;
-  if (is_stuck) MOEHUB_PROBE("engine.runner_stuck");
+  watched.asked_at = state.asked_at;
+  watched.took = took;
+  if (state.is_stuck) MOEHUB_PROBE("engine.runner_stuck");
   const Standing unless_stuck =
-      now >= watched.silent_at + watched.probation ? Standing::kSound : Standing::kSilent;
-  routes_.set_standing(runner, is_stuck ? Standing::kStuck : unless_stuck);
+      !lags && now >= watched.silent_at + watched.probation ? Standing::kSound : Standing::kSilent;
+  routes_.set_standing(runner, state.is_stuck ? Standing::kStuck : unless_stuck);
   next_look_ = now;
+  if (!may_lag) return;
+  // Its next answers need something recent to be compared with. Runners that are as slow are left alone.
+  for (const Address other : routes_.runners()) {
+    if (kLagRatio * runners_[other].took < took) doubt(other, waits::kUnsoundCheck, now);
+  }
+}
+
+// Whether each of its spans has another holder that was asked no earlier, and answered far more quickly.
+bool RunnerWatch::is_outpaced(Address runner, Micros asked_at, Micros took) const {
+  for (PartId span = 0; span < context_.layout.spans.size(); ++span) {
+    const auto is_quicker_holder = [&](const auto& entry) {
+      const auto& [other, watched] = entry;
+      // A moment's silence of the quick one must not bring the slow one back.
+      const bool can_run = routes_.is_fit(other, span) ||
+                           (routes_.standing(other) == Standing::kSilent && !routes_.is_gone(other, span));
+      return other != runner && can_run && watched.asked_at >= asked_at && kLagRatio * watched.took < took;
+    };
+    if (!routes_.is_gone(runner, span) && std::ranges::none_of(runners_, is_quicker_holder)) return false;
+  }
+  return true;
 }
 
 void RunnerWatch::note_round_trip(Micros took) {

@@ -14,7 +14,7 @@ class RunnerWatch {
 
   // Checks the runner, unless that has been done within `period`.
   void doubt(Address runner, Micros period, Micros now);
-  void on_state(Address runner, bool is_stuck, Micros now);
+  void on_state(Address runner, const RunnerState& state, Micros now);
   // How long any question to a runner took to be answered.
   void note_round_trip(Micros took);
   Micros round_trip_us() const { return round_trip_us_; }
@@ -29,12 +29,15 @@ class RunnerWatch {
   struct Watched {
     Micros checked_at = -kNever;
     Micros answered_at = 0;
+    Micros asked_at = -kNever;  // of the check that it answered then
+    Micros took = 0;
     Micros owes_since = kNever;
     Micros silent_at = -kNever;
     Micros probation = 0;  // after `silent_at`, before an answer makes it sound again
   };
 
   void check(Address runner, Watched& watched, Micros now);
+  bool is_outpaced(Address runner, Micros asked_at, Micros took) const;
 
   EngineContext context_;
   RouteTable& routes_;

@@ -55,9 +55,9 @@ class SpanRunner final : public Actor {
           from, Reserved{request.id, request.attempt, request.span, caches_.reserve(request, now())});
     });
     envelope.handle<Unreserve>([&](const Unreserve& order) { caches_.unreserve(order); });
-    envelope.handle<RunnerCheck>([&](const RunnerCheck&) {
-      context_.transport.send(
-          from, RunnerState{queue_.serials_of(from), is_stuck(now()), pace(), now() < pieces_move_until_});
+    envelope.handle<RunnerCheck>([&](const RunnerCheck& check) {
+      context_.transport.send(from, RunnerState{queue_.serials_of(from), is_stuck(now()), pace(),
+                                                now() < pieces_move_until_, check.asked_at});
       if (context_.layout.kind == LayoutKind::kMixed) dispatcher_.seek_through(from);
     });
     envelope.handle<RenewCaches>([&](const RenewCaches& renewal) {

@@ -23,5 +23,58 @@ TEST(SlowWorkers, APromptBehindAnotherHubsPromptsIsSaidToBeInLineWhileTheyGetDon
   EXPECT_LT(cluster.network.now() - told_at, 2 * kSecond);
 }
 
+constexpr NodeId kLaggard = EngineCluster::kFirstWorker;
+constexpr LinkDelay kUsualDelay{6 * kMillisecond, kMillisecond};
+
+void delay_links_of_laggard(EngineCluster& cluster, Micros lag) {
+  for (NodeId other = EngineCluster::kHub; other < kLaggard + 4; ++other) {
+    if (other == kLaggard) continue;
+    cluster.network.set_delay(kLaggard, other, {lag, kMillisecond});
+    cluster.network.set_delay(other, kLaggard, {lag, kMillisecond});
+  }
+}
+
+int batches_sent_to_laggard(EngineCluster& cluster, Micros duration) {
+  int batches = 0;
+  cluster.network.on_send = [&](Address to, const Envelope& envelope) {
+    batches += to.node() == kLaggard && envelope.kind == StepBatch::kKind;
+  };
+  cluster.network.run_for(duration);
+  cluster.network.on_send = nullptr;
+  return batches;
+}
+
+TEST(SlowWorkers, OneWhoseLinksLagGetsNoStreamsBackUntilTheyAreQuickAgain) {
+  for (const Micros lag : {300 * kMillisecond, 900 * kMillisecond}) {
+    SCOPED_TRACE(lag);
+    EngineCluster cluster(EngineCluster::spans_layout(), 4, 2);
+    cluster.network.set_delay(kUsualDelay);
+    cluster.start_many(12, 10, 350);
+    ASSERT_TRUE(cluster.run_to_token(20));
+    delay_links_of_laggard(cluster, lag);
+    cluster.network.run_for(3 * lag);
+
+    cluster.control().longest_pause = 0;
+    EXPECT_EQ(batches_sent_to_laggard(cluster, 3 * kSecond), 0);
+    EXPECT_LT(cluster.control().longest_pause, 100 * kMillisecond);
+
+    cluster.network.set_delay(kUsualDelay);
+    cluster.start_many(4, 10, 100);
+    EXPECT_GT(batches_sent_to_laggard(cluster, lag + kSecond), 0);
+    cluster.expect_reference_answers();
+  }
+}
+
+TEST(SlowWorkers, OneWhoseLinksLagTakesOverWhenTheQuickHolderFreezes) {
+  EngineCluster cluster(EngineCluster::spans_layout(), 4, 2);
+  cluster.network.set_delay(kUsualDelay);
+  cluster.start_many(4, 10, 120);
+  ASSERT_TRUE(cluster.run_to_token(20));
+  delay_links_of_laggard(cluster, 300 * kMillisecond);
+  ASSERT_TRUE(cluster.run_to_token(100));
+  cluster.network.pause(kLaggard + 1);
+  cluster.expect_reference_answers();
+}
+
 }  // namespace
 }  // namespace moehub
