@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/engine/engine_cluster.h"
 
 namespace moehub {
@@ -74,6 +76,20 @@ TEST(SlowWorkers, OneWhoseLinksLagTakesOverWhenTheQuickHolderFreezes) {
   ASSERT_TRUE(cluster.run_to_token(100));
   cluster.network.pause(kLaggard + 1);
   cluster.expect_reference_answers();
+}
+
+// Expected to fail: it runs no more steps, but runners still call its experts.
+TEST(SlowWorkers, OneWhoseLinksLagShouldHoldUpNoStreamWithItsExperts) {
+  EngineCluster cluster(EngineCluster::mixed_layout(), 4, 2);
+  cluster.network.set_delay(kUsualDelay);
+  cluster.start_many(12, 10, 300);
+  ASSERT_TRUE(cluster.run_to_token(10));
+  delay_links_of_laggard(cluster, 300 * kMillisecond);
+  cluster.network.run_for(3 * kSecond);
+
+  cluster.control().longest_pause = 0;
+  EXPECT_EQ(batches_sent_to_laggard(cluster, 15 * kSecond), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(cluster.control().longest_pause, 300 * kMillisecond), "longest_pause");
 }
 
 }  // namespace
