@@ -208,6 +208,15 @@ class Node:
         self.pid = self._process.pid
         self.expected_alive = True
 
+    def restart_with_library(self, source, library, *flags):
+        """Compiles the C `source` into `library`, whose functions replace the C library's."""
+        argv = ["cc", "-shared", "-fPIC", *flags, "-o", library, "-xc", "-"]
+        subprocess.run(argv, input=source, text=True, check=True)
+        # A sanitizer's runtime would otherwise insist on coming first.
+        order = f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"
+        self.argv = ["env", f"LD_PRELOAD={library}", order, *self.argv]
+        self.restart()
+
     def _send(self, method, path, body=None, headers=None, key=...):
         """`body` is bytes or a JSON value. `key` defaults to the cluster's; None sends none."""
         key = self._cluster.api_key if key is ... else key

@@ -221,13 +221,22 @@ def test_failed_responses_fit_the_schema_and_are_counted(start_cluster):
         pydantic.TypeAdapter(ResponseStreamEvent).validate_python(event)
 
 
-def test_an_outage_does_not_double_a_background_response(cluster):
-    node, *others = cluster.coordinators
-    with openai.OpenAI(base_url=f"{node.url}/v1", api_key="none") as retrying, ThreadPoolExecutor() as pool:
+HELD_SYNCS = """
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int file) {
+  while (!access(MARK, F_OK)) usleep(10000);
+  return syscall(SYS_fdatasync, file);
+}
+"""
+
+
+def ask_once_in_the_background(cluster, begin_outage, end_outage):
+    url = f"{cluster.coordinators[0].url}/v1"
+    with openai.OpenAI(base_url=url, api_key="none") as retrying, ThreadPoolExecutor() as pool:
         # The SDK's first call is slow, and the request must come before the outage is noticed.
         retrying.responses.create(model="tiny", input="a", max_output_tokens=1)
-        for other in others:
-            other.freeze()
+        begin_outage()
         created = pool.submit(
             retrying.responses.create,
             model="tiny",
@@ -236,15 +245,42 @@ def test_an_outage_does_not_double_a_background_response(cluster):
             max_output_tokens=30000,
             extra_body={"ignore_eos": True},
         )
-        time.sleep(3.6)
-        for other in others:
-            other.wake()
+        end_outage()
         response = created.result()
         cluster.wait_calm()
         assert retrying.responses.cancel(response.id).status == "cancelled"
     assert metric(cluster, 'moehub_api_errors_total{.*code="outcome_unknown"') == 0
-    assert metric(cluster, 'moehub_probe_total{name="api.asked_again"') >= 1
     wait_until(lambda: metric(cluster, "moehub_group_running_streams") == 0, "nothing else to run", 20)
+
+
+def test_an_outage_does_not_double_a_background_response(cluster):
+    others = cluster.coordinators[1:]
+
+    def freeze():
+        for other in others:
+            other.freeze()
+
+    def wake_later():
+        time.sleep(3.6)
+        for other in others:
+            other.wake()
+
+    ask_once_in_the_background(cluster, freeze, wake_later)
+
+
+def test_a_background_response_that_the_peers_save_late_is_not_doubled(cluster, tmp_path):
+    """Frozen peers do not answer the question before a save, so only these leave its outcome unknown."""
+    held = tmp_path / "held"
+    for other in cluster.coordinators[1:]:
+        other.restart_with_library(HELD_SYNCS, tmp_path / f"{other.name}.so", f'-DMARK="{held}"')
+    cluster.wait_calm()
+
+    def sync_once_it_asks_again():
+        series = 'moehub_probe_total{name="api.asked_again"} [1-9]'
+        wait_until(lambda: re.search(series, cluster.coordinators[0].get("/metrics").text()), "it to ask")
+        held.unlink()
+
+    ask_once_in_the_background(cluster, held.touch, sync_once_it_asks_again)
 
 
 def test_routes_in_the_corners_of_http(node, client):

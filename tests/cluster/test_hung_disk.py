@@ -1,8 +1,6 @@
 """A worker whose checkpoint disk never answers."""
 
-import os
 import signal
-import subprocess
 
 import pytest
 from harness import completion, wait_until
@@ -31,12 +29,7 @@ def restart_to_hang_in(call, worker, folder, place):
     """Returns a file that exists once it hangs. The hang ends when that file is removed."""
     library, mark = folder / "hang.so", folder / "hung"
     names = [f"-DCALL={call}", f'-DNAME="{call}"', f'-DMARK="{mark}"', f'-DPLACE="{place}"']
-    argv = ["cc", "-shared", "-fPIC", *names, "-o", library, "-xc", "-"]
-    subprocess.run(argv, input=HANG, text=True, check=True)
-    # A sanitizer's runtime would otherwise insist on coming first.
-    order = f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"
-    worker.argv = ["env", f"LD_PRELOAD={library}", order, *worker.argv]
-    worker.restart()
+    worker.restart_with_library(HANG, library, *names)
     return mark
 
 
