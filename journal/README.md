@@ -208,6 +208,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [Through a gateway, every stream was treated as if it had an Idempotency-Key](bug-gateway-streams-uncancellable-after-restart.md) |
 | 2 | Fixed | [A gateway that reached only one coordinator could not give a slow client a large answer](bug-gateway-with-one-link-cuts-slow-readers.md) |
 | 2 | Fixed | [A keys file that was being written in place gave valid keys a 401](bug-half-written-keys-file-gives-401.md) |
+| 2 | Fixed | [A choice that waited for its turn was sent after its erasure](bug-held-choice-is-sent-after-its-erasure.md) |
 | 2 | Fixed | [Checkpoints that waited for a worker's hung disk kept an erased stream's rows in memory](bug-hung-disk-keeps-erased-rows-in-memory.md) |
 | 2 | Fixed | [One worker's hung disk stalled recovering streams for as long as it hung](bug-hung-worker-disk-stalls-recovering-streams.md) |
 | 2 | Fixed | [`import` silently dropped generation settings that change the answer](bug-import-drops-generation-settings-silently.md) |
@@ -240,6 +241,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [One user's answer with logprobs stopped other users' streams](bug-one-scored-answer-freezes-other-streams.md) |
 | 2 | Fixed | [One slow peer kept restarted coordinators down](bug-one-slow-peer-keeps-restarted-coordinators-down.md) |
 | 2 | Fixed | [In `per-layer`, streams stalled at a healthy coordinator while another was cut off from the workers](bug-per-layer-streams-stick-to-cut-off-coordinator.md) |
+| 2 | Fixed | [Polls flooded the coordinators' links until the majority was lost](bug-polls-flood-coordinators-links-until-majority-is-lost.md) |
 | 2 | Fixed | [A worker that had been dismissed as a spare was never given parts](bug-promoted-spare-is-never-given-parts.md) |
 | 2 | Fixed | [Two choices of a streamed list took the room of one that had ended, and the list stalled](bug-queued-choice-and-turn-take-the-same-room.md) |
 | 2 | Fixed | [A streamed list that was larger than the caches held up small requests for up to 9 s, again and again](bug-queued-choice-holds-up-small-requests.md) |
@@ -269,6 +271,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | ["Safe to stop" and `moehub drain` ignored a coordinator that was low on disk](bug-safe-to-stop-ignores-low-disk.md) |
 | 2 | Fixed | [Going from three coordinators to one whose store was salvaged wrote no takeover note](bug-salvaged-takeover-writes-no-note.md) |
 | 2 | Fixed | [A second reader of a long prompt made a healthy cluster say `stalled`](bug-second-reader-of-long-prompt-causes-stall.md) |
+| 2 | Fixed | [A streamed list that could be served got a final 400](bug-servable-streamed-list-gets-final-400.md) |
 | 2 | Fixed | [With a slow disk in the majority, a cancel was never decided](bug-slow-disk-makes-cancel-vote-livelock.md) |
 | 2 | Fixed | [A reader that was behind got an erased stream to its end](bug-slow-reader-keeps-erased-stream.md) |
 | 2 | Fixed | [A reader that was behind kept getting text after its key was revoked](bug-slow-reader-outlives-revocation-and-erasure.md) |
@@ -291,12 +294,14 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [A worker did not start on a read-only or full disk](bug-worker-will-not-start-on-read-only-disk.md) |
 | 2 | Fixed | [Workers that could not load one part stayed stuck](bug-workers-with-only-their-own-files-never-come-back.md) |
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](bug-zero-max-tokens-counts-a-hidden-token.md) |
+| 3 | Open | [A coordinator that is cut off gains time from each jump of its monotonic clock](bug-cut-off-coordinator-gains-time-from-jumps.md) |
 | 3 | Open | [A key's limits hold on each node, not in the cluster](bug-key-limits-are-for-each-node.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](bug-known-21-start-of-200-workers-hung.md) |
 | 3 | Open | [In a full group, a ragged return of workers can leave both copies of a part in one rack](bug-restarted-workers-leave-both-copies-in-one-rack.md) |
 | 3 | Open | [Tokens that a slow link holds up reach a reader after their erasure](bug-slow-link-delivers-tokens-after-an-erasure.md) |
 | 3 | Open | [Usage counts can be missed, doubled or lost](bug-usage-is-lost-in-a-crash.md) |
 | 3 | Partly fixed | [After an upgrade and a change of model, the key of a stream that 0.7.0 erased starts a new one](bug-key-that-0-7-0-erased-runs-again-under-another-model.md) |
+| 3 | Partly fixed | [A worker with lagging links kept getting streams back](bug-lagging-worker-keeps-getting-streams-back.md) |
 | 3 | Partly fixed | [A streamed list that got 429 was charged in full, and left saved streams whose ids nobody knew](bug-refused-streamed-list-is-charged.md) |
 | 3 | Fixed | [A group added as documented could not be reached by the operator's commands](bug-added-group-unreachable-for-operator-commands.md) |
 | 3 | Fixed | [A list larger than a key's limit got "try again" for ever, and used up its rate](bug-batch-over-key-limit-gets-429-for-ever.md) |
@@ -329,6 +334,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [A log that was held up dropped the erasures that a restore needs](bug-held-up-log-drops-erasures.md) |
 | 3 | Fixed | [An idle cluster refused a long streamed list on every try](bug-idle-cluster-never-serves-a-long-list.md) |
 | 3 | Fixed | [`import` refused a template for a macro that no chat calls](bug-import-refuses-template-for-a-macro-it-never-calls.md) |
+| 3 | Fixed | [With a user's key, `key add` gave away a former name with no warning](bug-key-add-with-users-key-reuses-name-silently.md) |
 | 3 | Fixed | [Commands reported success when their output was lost](bug-key-is-lost-when-output-fails.md) |
 | 3 | Fixed | [A keyed retry with several choices kept streams computing past `--max-streams`](bug-keyed-list-retry-escapes-max-streams.md) |
 | 3 | Fixed | [After a change of model, keyed requests got 503 for a missing group that never held a key](bug-keyed-requests-wait-for-group-that-never-held-keys.md) |
@@ -384,6 +390,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [The rolling loop left out spares and all groups but one](bug-rolling-loop-skips-other-groups-and-spares.md) |
 | 3 | Fixed | [After a 503, the stock SDK sent an unstreamed background chat again, so two streams ran](bug-sdk-repeats-background-chat-after-503.md) |
 | 3 | Fixed | [Requests that piled up behind a slow write all went into one commit](bug-slow-disk-makes-commit-of-any-size.md) |
+| 3 | Fixed | [A slow peer turned 404 into 503](bug-slow-peer-turns-404-into-503.md) |
 | 3 | Fixed | [A spare in a holder's rack was never given back](bug-spare-in-a-holders-rack-is-never-given-back.md) |
 | 3 | Fixed | [A group with fewer machines than `min_copies` never gave a spare back](bug-spare-never-given-back-with-fewer-racks-than-copies.md) |
 | 3 | Fixed | [A full group with `min_copies = 1` never gave a spare back](bug-spare-never-given-back-with-min-copies-1.md) |
