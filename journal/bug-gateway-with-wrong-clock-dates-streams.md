@@ -10,6 +10,6 @@ the same clock, as did a coordinator with a wrong one that passed requests on to
 **Fix.** News for a gateway carries the clock of a coordinator that serves. While the gateway's own is over `max_clock_skew_s` from that, its lanes use that one,
 carried forward by their monotonic clock. News that took over 750 ms is not used for this. A coordinator whose clock is far off gives its lanes the group's time.
 
-**Limit.** A request that comes before a starting gateway has had any news is dated by its own clock. `/health` fails until then.
+**Limit.** A request that comes before [a majority has told](bug-gateway-with-right-clock-takes-a-coordinators-wrong-one.md) a starting gateway the time is dated by its own clock.
 
 **Tests.** `TellsTheCoordinatorsTimeWhileItsClockIsFarOff`, and `test_a_wrong_clock_dates_no_stream` in `tests/cluster/test_created.py`.

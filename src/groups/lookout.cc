@@ -92,21 +92,43 @@ void Lookout::on_message(const Envelope& envelope) {
 }
 
 void Lookout::on_news(NodeId from, NewsForGateway& news) {
+  check_clock(from, news);
   const auto informant = std::ranges::find(informants_, from, &Informant::node);
   if (informant == informants_.end()) return;
   *informant = {from, clock_.now(), news.health};
   if (news.health.serving) served_at_ = clock_.now();
   if (best_informant() != &*informant) return;
-  // News that was held up tells an old time.
-  if (const Micros delay = clock_.now() - news.asked_at; news.health.serving && delay < kInformantSilence) {
-    const bool far_off = std::abs(clock_.wall() - news.wall) > config_.settings.max_clock_skew + delay;
-    tell_api_lanes(ClockCorrection{far_off ? std::optional(news.wall - clock_.now()) : std::nullopt});
-  }
   table_ = std::move(news.table);
   table_at_ = clock_.now();
   table_.gateway = true;
   table_.draining = false;
   tell_api_lanes(table_);
+}
+
+// A coordinator goes on serving for a moment after its clock has jumped, so only a majority of a group can
+// overrule this machine's.
+void Lookout::check_clock(NodeId from, const NewsForGateway& news) {
+  objections_.erase(from);
+  const Micros now = clock_.now();
+  const Micros delay = now - news.asked_at;
+  const auto sender = std::ranges::find(config_.nodes, from, &NodeConfig::id);
+  // News that was held up tells an old time.
+  if (!news.health.serving || delay >= kInformantSilence || sender == config_.nodes.end()) return;
+  const Micros tolerance = config_.settings.max_clock_skew + delay;
+  if (std::abs(clock_.wall() - news.wall) <= tolerance) return tell_api_lanes(ClockCorrection{});
+
+  const Micros wall_offset = news.wall - now;
+  objections_[from] = {now, wall_offset};
+  const std::vector<const NodeConfig*> group = config_.coordinators(sender->group);
+  size_t agreeing = 0;
+  for (const NodeConfig* member : group) {
+    const auto objection = objections_.find(member->id());
+    agreeing += objection != objections_.end() && now - objection->second.heard_at < kInformantSilence &&
+                std::abs(objection->second.wall_offset - wall_offset) <= tolerance;
+    if (from == followed_ && std::ranges::count(informants_, member->id(), &Informant::node) == 0)
+      transport_.send(Address::of(member->id()), AskForNews{now});
+  }
+  if (agreeing > group.size() / 2) tell_api_lanes(ClockCorrection{wall_offset});
 }
 
 void Lookout::on_link_down(Address peer) {

@@ -35,6 +35,11 @@ class Lookout final : public Actor {
     Micros heard_at = kNever;  // kNever also after its link broke
     Health health;
   };
+  // A coordinator's word that this machine's clock is far off.
+  struct Objection {
+    Micros heard_at = 0;
+    Micros wall_offset = 0;  // as in ClockCorrection
+  };
   // A status query, or with `command` an admin's.
   struct Errand {
     Address asker;
@@ -46,6 +51,7 @@ class Lookout final : public Actor {
 
   void choose_informants();
   void on_news(NodeId from, NewsForGateway& news);
+  void check_clock(NodeId from, const NewsForGateway& news);
   bool is_fresh(const Informant& informant) const;
   const Informant* best_informant();
   Health health_from(const Informant* informant) const;
@@ -63,6 +69,7 @@ class Lookout final : public Actor {
   uint64_t cursor_;  // into the cluster file's coordinators
   std::vector<Informant> informants_;
   NodeId followed_ = 0;  // kept while it serves, since the counters in a status are one coordinator's
+  std::map<NodeId, Objection> objections_;
   GroupTable table_;
   Micros table_at_ = 0;
   Health announced_;

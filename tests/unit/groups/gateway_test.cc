@@ -149,6 +149,22 @@ TEST_F(GatewayTest, TellsTheCoordinatorsTimeWhileItsClockIsFarOff) {
   }
 }
 
+TEST_F(GatewayTest, KeepsARightClockThoughOneCoordinatorServesWithAWrongOne) {
+  for (uint32_t i = 0; i < 3; ++i) {
+    network_.set_wall_skew(coordinator(i), 86'400 * kSecond);
+    EXPECT_FALSE(network_.run_until([&] { return relay_.wall() != lane_.wall(); }, 2 * kSecond));
+    network_.set_wall_skew(coordinator(i), 0);
+    network_.run_for(kSecond);
+  }
+}
+
+TEST_F(GatewayTest, CorrectsAWrongClockByTheMajority) {
+  network_.set_wall_skew(kGateway, -3600 * kSecond);
+  network_.set_wall_skew(coordinator(0), 86'400 * kSecond);
+  network_.run_for(kSecond);
+  EXPECT_LT(std::abs(relay_.wall() - network_.lane(Address::of(coordinator(1))).wall()), 100 * kMillisecond);
+}
+
 TEST_F(GatewayTest, LeavesAKilledCoordinatorAtOnce) {
   begin_answers();
   network_.crash(coordinator(0));
@@ -277,6 +293,18 @@ class GatewayToGroupsTest : public GatewayTest {
  protected:
   GatewayToGroupsTest() : GatewayTest(3) { network_.run_for(3 * kSecond); }
 };
+
+TEST_F(GatewayToGroupsTest, CorrectsItsClockWhileOneOfEachGroupDoesNotServe) {
+  for (uint32_t away = 0; away < 3; ++away) {
+    for (uint32_t i = 0; i < controls_.size(); ++i) controls_[i].health.serving = i % 3 != away;
+    network_.set_wall_skew(kGateway, 0);
+    network_.run_for(kSecond);
+    network_.set_wall_skew(kGateway, 3600 * kSecond);
+    network_.run_for(kSecond);
+    EXPECT_LT(std::abs(relay_.wall() - network_.lane(Address::of(coordinator(0))).wall()),
+              100 * kMillisecond);
+  }
+}
 
 TEST_F(GatewayToGroupsTest, ACommandGoesToItsNodesGroup) {
   lane_.send(Address::of(kGateway), AdminCommand{1, AdminAction::kDrain, "c7"});
