@@ -35,8 +35,11 @@ bool wants_vote(const Record& record) {
   return record.sealed() || record.diverged || (called && !record.lacks_cancelled_tokens());
 }
 
-// A cancel must not wait for the vote between attempts, which is over.
-void forget_pace_of_voting(Record& record) {
+// A cancel must not wait for the vote between attempts. But until a majority has accepted, that vote may need
+// longer waits to end.
+void forget_pace_of_finished_vote(Record& record, const ReplicaGroup& group) {
+  const bool has_pace = record.ballots_seen != 0 || record.seen_ballot != record.progress.stand.promised;
+  if (!has_pace || !is_accepted_by_majority(record, group)) return;
   record.seen_ballot = record.progress.stand.promised;
   record.ballots_seen = 0;
   record.writing_vote_since = kNever;
@@ -163,7 +166,7 @@ void ReportExchange::review(Record& record) {
   if (wants_vote(record)) {
     vote(record);
   } else if (record.progress.stand.accepted != 0) {
-    forget_pace_of_voting(record);
+    forget_pace_of_finished_vote(record, group_);
   }
   if (progressed || !record.attended) {
     record.retries = 0;
@@ -214,7 +217,9 @@ bool ReportExchange::is_time_for_a_ballot(Record& record, Micros now) const {
   if (awaits_answers(record, group_)) record.vote_at = std::max(record.vote_at, now + kBallotTime);
   if (writing) return false;
   record.writing_vote_since = kNever;
-  return stand.promised == record.seen_ballot && now >= record.vote_at;
+  // The promises must reach the proposer, and its value come back. A ballot of its own would be no faster.
+  const Micros travel = record.sealed() ? group_.round_trip_to_majority() : 0;
+  return stand.promised == record.seen_ballot && now >= record.vote_at + travel;
 }
 
 void ReportExchange::send_ballot(Record& record) {

@@ -13,6 +13,8 @@ namespace {
 
 constexpr Micros kHeartbeat = 100 * kMillisecond;
 constexpr Micros kSilence = 500 * kMillisecond;
+// A heartbeat that took longer has waited out a pause.
+constexpr Micros kLongestRoundTrip = 2 * kSecond;
 // Longer than it takes the members of a restarted group to find each other.
 constexpr Micros kAbsence = kSecond;
 constexpr size_t kBootsKept = 64;
@@ -92,6 +94,7 @@ void ReplicaGroup::on_status(Seat from, MemberStatus status) {
   if (knows_me) {
     if ((greeted_ & only(from)) == 0) compare_write_counter(status.your_write_counter);
     greeted_ |= only(from);
+    peer.round_trip = std::clamp<Micros>(now - status.clock.read_after, 0, kLongestRoundTrip);
     standing_.write_counters[from] = std::max(standing_.write_counters[from], status.write_counter);
     merge_lost_versions(from, status.lost_versions);
   }
@@ -199,6 +202,15 @@ void ReplicaGroup::update_alive(Micros now) {
     if (now - peer.heard_at > kSilence) alive_ &= ~only(member);
     peer.alive_at = (alive_ & only(member)) != 0 ? now : peer.alive_at + paused;
   }
+}
+
+Micros ReplicaGroup::round_trip_to_majority() const {
+  std::vector<Micros> round_trips{0};
+  for (Seat member = 0; member < size(); ++member) {
+    if ((live_peers() & only(member)) != 0) round_trips.push_back(peers_[member].round_trip);
+  }
+  std::ranges::sort(round_trips);
+  return round_trips.size() < majority() ? 0 : round_trips[majority() - 1];
 }
 
 void ReplicaGroup::update_longest_life() {

@@ -77,6 +77,8 @@ class ReplicaGroup {
   // Whether an operator has told these members, as they run now, to give up what only the lost ones hold.
   bool is_loss_accepted_by(MemberSet members) const;
   bool has_majority() const;
+  // To the nearest live peers that make one with this member, by their last heartbeats. 0 without them.
+  Micros round_trip_to_majority() const;
   // There are peers, and each hears this member's write counter and can save it, so it would notice lost
   // writes.
   bool has_every_witness() const;
@@ -123,6 +125,7 @@ class ReplicaGroup {
     uint64_t session = 0;  // given to it
     Micros heard_at = 0;   // 0 after a broken link
     Micros alive_at = 0;
+    Micros round_trip = 0;
     bool owed_status = false;
   };
 

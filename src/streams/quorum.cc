@@ -109,12 +109,15 @@ bool is_read_from_majority(const Record& record, const ReplicaGroup& group) {
   return group.is_majority(merged & answered(record, group, Trust::kSaves));
 }
 
-bool is_attempt_chosen(const Record& record, const ReplicaGroup& group) {
-  if (!is_untouched(record.progress)) return true;
-  if (is_only_a_candidate(record.progress)) return false;
+bool is_accepted_by_majority(const Record& record, const ReplicaGroup& group) {
   const Stand voting{record.progress.stand.accepted, record.progress.stand.accepted};
   return group.is_majority(answered(record, group, Trust::kSaves) &
                            group.select([&](Seat member) { return record.answers[member].stand == voting; }));
+}
+
+bool is_attempt_chosen(const Record& record, const ReplicaGroup& group) {
+  if (!is_untouched(record.progress)) return true;
+  return !is_only_a_candidate(record.progress) && is_accepted_by_majority(record, group);
 }
 
 bool is_surely_running(const Record& record, const ReplicaGroup& group) {

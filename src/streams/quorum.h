@@ -20,6 +20,8 @@ std::optional<RecordEnding> tally(Record& record, const ReplicaGroup& group);
 
 // Whether a majority has answered, and this copy has all that they hold.
 bool is_read_from_majority(const Record& record, const ReplicaGroup& group);
+// Whether a majority stands at the ballot that this copy has accepted.
+bool is_accepted_by_majority(const Record& record, const ReplicaGroup& group);
 // Whether no other attempt's request can take the place of this copy's. Only then may it be shown or
 // computed.
 bool is_attempt_chosen(const Record& record, const ReplicaGroup& group);

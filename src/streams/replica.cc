@@ -170,6 +170,7 @@ class Replica::Parts final : private RecordTable::Observer {
     std::optional<uint64_t> boots_mark;
     Micros sent_wall = kNever;
     bool may_differ = false;
+    bool prolonged = false;
   };
 
   void on_record_changed(Record& record) override {
@@ -266,12 +267,21 @@ class Replica::Parts final : private RecordTable::Observer {
     return is_new(record, opening) || group.is_majority(opening.keeping | (keeps ? only(group.self()) : 0));
   }
 
+  // A majority has saved an attempt, and choosing one takes as long again.
+  bool awaits_vote(const StreamId& id) {
+    const Record* record = table.find(id);
+    return record != nullptr && !is_attempt_chosen(*record, group) &&
+           group.is_majority(answered(*record, group, Trust::kSaves) & group.alive());
+  }
+
   void advance_openings() {
     const Micros now = clock_.now();
     if (now < advance_at_) return;
     advance_at_ = kNever;
     std::vector<std::pair<StreamId, OpenFailure>> failures;
     for (auto& [id, opening] : openings_) {
+      if (now >= opening.fail_at && awaits_vote(id) && !std::exchange(opening.prolonged, true))
+        opening.fail_at += open_timeout_;
       if (const std::optional<OpenFailure> why = judge_absence(id, opening, now)) {
         if (why == OpenFailure::kNoSuchStream) MOEHUB_PROBE("records.no_such_stream");
         failures.emplace_back(id, *why);

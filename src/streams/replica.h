@@ -134,8 +134,9 @@ class Replica : public Actor {
   ~Replica() override;
 
   // Both start watching `id`, and lead to one on_opened or on_open_failed within open_timeout, which also
-  // bounds the wait for a majority. Watching is not counted: on a watched id they do nothing, except that
-  // create() takes over an open() that is still waiting.
+  // bounds the wait for a majority. A vote between attempts that is under way gets that time again. Watching
+  // is not counted: on a watched id they do nothing, except that create() takes over an open() that is still
+  // waiting.
   //
   // create() saves the request or joins the record with that id. `may_exist` is false only for a random id.
   // `boots_mark` is one that was known before any attempt with that id could be saved. With

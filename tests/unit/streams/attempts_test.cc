@@ -1,5 +1,7 @@
 // Attempts with one key that tell different times, of which every reader must get the same one.
 
+#include <ranges>
+
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -38,6 +40,24 @@ class Attempts : public GroupFixture {
     member.muted.clear();
     wait();
     ASSERT_TRUE(stored_lengths(member.disk).contains(kId));
+  }
+
+  void slow_down_links(Micros round_trip) {
+    for (const auto& from : members_) {
+      for (const auto& to : members_) network_.set_delay(from->node, to->node, {round_trip / 2});
+    }
+    wait(10 * kSecond);
+  }
+
+  // Lone attempts at one member, for so many keys that random waits cannot all be lucky.
+  void expect_all_served_within(Micros limit) {
+    const auto ids = std::views::iota(uint64_t{1}, uint64_t{21}) |
+                     std::views::transform([](uint64_t key) { return StreamId{key, key}; });
+    for (const StreamId id : ids)
+      a_->create(id, make_request(a_->wall(), kMaxTokens), true, {.digest = id.high}, {}, kNever, true);
+    wait(limit);
+    EXPECT_THAT(a_.failures, testing::IsEmpty());
+    for (const StreamId id : ids) EXPECT_TRUE(a_->view(id));
   }
 
   // The day that every member that runs shows now, and that any has ever shown.
@@ -135,6 +155,37 @@ TEST_F(Attempts, TheVoteDoesNotHoldUpACancel) {
   b_->end(kId, Finish::kCancelled);
   wait(50 * kMillisecond);
   EXPECT_EQ(ending(b_), Finish::kCancelled);
+}
+
+TEST_F(Attempts, NeedOneBallotOnASlowLinkWithAMemberAway) {
+  c_.crash();
+  slow_down_links(400 * kMillisecond);
+  expect_all_served_within(1300 * kMillisecond);
+}
+
+TEST_F(Attempts, NeedOneBallotIfEveryLinkIsSlow) {
+  slow_down_links(450 * kMillisecond);
+  expect_all_served_within(1450 * kMillisecond);
+}
+
+TEST_F(Attempts, ThatRaceOnASlowLinkAreServed) {
+  c_.crash();
+  slow_down_links(400 * kMillisecond);
+  attempt(a_, "Monday");
+  attempt(b_, "Tuesday");
+  EXPECT_TRUE(opens(a_) && opens(b_));
+  EXPECT_NE(only_day(), "");
+}
+
+TEST_F(Attempts, TheVoteHasTimeOfItsOwnOnSlowDisks) {
+  for (const auto& member : members_)
+    member->disk.min_latency = member->disk.max_latency = 1800 * kMillisecond;
+  expect_all_served_within(6 * kSecond);
+}
+
+TEST_F(Attempts, TheVoteHasTimeOfItsOwnOnSlowLinks) {
+  slow_down_links(1200 * kMillisecond);
+  expect_all_served_within(6 * kSecond);
 }
 
 }  // namespace
