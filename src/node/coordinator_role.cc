@@ -10,6 +10,7 @@
 #include "node/key_holders.h"
 #include "node/roles.h"
 #include "streams/rocks_store.h"
+#include "streams/spare_names.h"
 
 namespace moehub {
 namespace {
@@ -37,7 +38,8 @@ class CoordinatorRole final : public NodeRole {
               uint64_t{spec_.config.settings.min_free_disk_mib} << 20);
         })
         .and_then([&](std::unique_ptr<Store> store) {
-          store_ = std::move(store);
+          store_ =
+              with_spare_names(std::move(store), std::filesystem::path(spec_.self().data_dir) / "members");
           ApiOptions options = api_options(spec_, spec_.self(), *budget);
           options.models_with_this_tokenizer = models_with_this_tokenizer_;
           return ApiService::open(std::move(options), *tokenizer_);

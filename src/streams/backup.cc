@@ -215,6 +215,19 @@ Result<> take_names(const fs::path& backup, StoppedMember& target, const Replica
       });
 }
 
+// Leaves out those that their streams ran past, as after a restore that did not know of them.
+std::vector<LoggedCancel> cancels_that_stood(const Logged& logged) {
+  std::map<std::pair<StreamId, Micros>, uint32_t> longest;
+  for (const LoggedLength& saved : logged.lengths) {
+    uint32_t& length = longest[{saved.id, saved.created_wall}];
+    length = std::max(length, saved.length);
+  }
+  std::vector<LoggedCancel> cancels = logged.cancels;
+  std::erase_if(cancels,
+                [&](const LoggedCancel& one) { return one.length < longest[{one.id, one.created_wall}]; });
+  return cancels;
+}
+
 // Ending it now would cut tokens that were delivered, so it is cancelled again once those are computed again.
 void note_cancel(RecordTable& table, const LoggedCancel& cancel, size_t length_in_backup) {
   Record* record = table.find(cancel.id);
@@ -281,7 +294,7 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
       .and_then([&] { return share_old_retention(source, target); })
       .and_then([&] { return read_records(source, take); })
       .and_then([&] {
-        for (const LoggedCancel& cancel : logged.cancels)
+        for (const LoggedCancel& cancel : cancels_that_stood(logged))
           note_cancel(target.table(), cancel, lengths_in_backup[{cancel.id, cancel.created_wall}]);
         return target.commit();
       })

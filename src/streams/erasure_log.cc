@@ -51,6 +51,12 @@ void log_cancel(const LoggedCancel& cancel) {
                     kQueuedLines / 2);
 }
 
+void log_saved_length(const LoggedLength& saved) {
+  log_for_a_restore(fmt::format("saved stream={} created={} length={}", saved.id.to_string(),
+                                saved.created_wall, saved.length),
+                    kQueuedLines / 4);
+}
+
 Logged read_logs(std::istream& log) {
   // A collector may put its own fields first, or wrap the line in JSON or logfmt. Only the first message in a
   // line counts, and only all of it, since messages quote what users have sent.
@@ -59,7 +65,8 @@ Logged read_logs(std::istream& log) {
   const std::string end = R"((?:\s*$|(?:\\r)?(?:\\n)?"(?:\s*(?:[,}]|$)|\s+[\w.-]+=)))";
   const std::regex erased(
       R"(erased stream=(all|[\da-f]{32}) owner=([\da-f]{16}) before=(\d{1,18})(?: found=(yes|no))?)" + end);
-  const std::regex cancelled(R"(cancelled stream=([\da-f]{32}) created=(\d{1,18}) length=(\d{1,9}))" + end);
+  const std::regex with_length(
+      R"((cancelled|saved) stream=([\da-f]{32}) created=(\d{1,18}) length=(\d{1,9}))" + end);
   constexpr size_t kLongestLine = 4096;
   Logged logged;
   std::smatch first;
@@ -72,9 +79,10 @@ Logged read_logs(std::istream& log) {
       return std::regex_search(first[0].second, line.cend(), parts, form,
                                std::regex_constants::match_continuous);
     };
-    if (has_form(cancelled)) {
-      logged.cancels.push_back({StreamId::parse(parts.str(1)).value_or(StreamId()), std::stoll(parts[2]),
-                                static_cast<uint32_t>(std::stoul(parts[3]))});
+    if (has_form(with_length)) {
+      (parts[1] == "saved" ? logged.lengths : logged.cancels)
+          .push_back({StreamId::parse(parts.str(2)).value_or(StreamId()), std::stoll(parts[3]),
+                      static_cast<uint32_t>(std::stoul(parts[4]))});
     } else if (has_form(erased)) {
       const std::optional<StreamId> id = StreamId::parse(parts.str(1));
       const Cause cause = !id                 ? Cause::kOwnerErased

@@ -16,13 +16,18 @@ struct LoggedCancel {
   uint32_t length = 0;
 };
 
+// So many were saved. A cancel that is logged with fewer did not stand.
+using LoggedLength = LoggedCancel;
+
 struct Logged {
   std::vector<Erasure> erasures;
   std::vector<LoggedCancel> cancels;
+  std::vector<LoggedLength> lengths;
 };
 
 void log_erasure(const Erasure& erasure);
 void log_cancel(const LoggedCancel& cancel);
+void log_saved_length(const LoggedLength& saved);
 
 // From coordinators' logs, with or without what a collector adds to each line. All other lines are skipped.
 Logged read_logs(std::istream& log);

@@ -285,6 +285,21 @@ def test_a_logged_cancel_stands_when_it_is_repeated_after_a_restore(group):
     assert wait_until(cancel, "the cancel")["length"] == len(tokens)
 
 
+def test_an_old_cancel_cuts_no_stream_that_ran_on_after_an_earlier_restore(group):
+    stream_id, tokens = cancelled_after_the_backup(group)
+    first = group.cluster.coordinators[0]
+    group.lose_disks("c0", "c1", "c2")
+    group.restore(logs=False)
+    ran_on = first.resume(stream_id).read(len(tokens) + 100)
+    ran_on.close()
+    assert len(ran_on.tokens) > len(tokens)
+    group.lose_disks("c0", "c1", "c2")
+    group.restore(logs=True)
+    again = first.resume(stream_id).read(len(ran_on.tokens))
+    again.close()
+    assert again.tokens == ran_on.tokens
+
+
 def test_a_logged_cancel_reaches_a_coordinator_whose_disk_survived(group):
     last = group.cluster.coordinators[2]
     stream_id, tokens = cancelled_after_the_backup(group, while_down=[last])

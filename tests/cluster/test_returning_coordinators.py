@@ -1,6 +1,7 @@
 """Three coordinators become one, and then three again with the folders that the other two still have."""
 
 import re
+import shutil
 
 import pytest
 from harness import completion, moehub, wait_until
@@ -75,4 +76,38 @@ def test_a_lone_salvage_writes_the_note_since_damage_may_hide_a_former_group(sta
     wait_until(lambda: "damaged" in health(alone), "it to ask")
     moehub("declare-lost", "--accept-loss", "--config", cluster.dir / "cluster.toml", alone.name)
     wait_until(alone.healthy, "it to serve")
+    assert (cluster.dir / "group-0.takeover").exists()
+
+
+def test_a_folder_whose_whole_store_is_damaged_still_knows_its_former_group(start_cluster):
+    cluster = start_cluster(workers=2, rtt_ms=2)
+    cluster.wait_calm()
+    kept, *replaced = cluster.coordinators
+    stream = kept.stream(completion(1)).read()
+
+    def destroy_store():
+        for file in (kept.data_dir / "records").iterdir():
+            file.write_text("nonsense")
+
+    kept.kill()
+    destroy_store()
+    kept.restart()
+    cluster.wait_calm()
+    assert kept.resume(stream.stream_id).read().chunks == stream.chunks
+
+    for node in cluster.nodes:
+        node.kill()
+    destroy_store()
+    config = cluster.dir / "cluster.toml"
+    for node in replaced:
+        shutil.rmtree(node.data_dir)
+        config.write_text(config.read_text().replace(f'name = "{node.name}"', f'name = "new{node.name}"'))
+        node.argv = [f"new{word}" if word == node.name else word for word in node.argv]
+    for node in cluster.nodes:
+        node.restart()
+    wait_until(lambda: kept.healthy() or "other coordinators" in health(kept), "it to ask")
+    wait_until(lambda: health(replaced[0]), "a new one to listen")
+    assert replaced[0].resume(stream.stream_id).status == 503
+    moehub("declare-lost", "--accept-loss", "--config", config, kept.name)
+    wait_until(kept.healthy, "it to serve")
     assert (cluster.dir / "group-0.takeover").exists()

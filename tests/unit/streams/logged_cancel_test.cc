@@ -121,7 +121,22 @@ TEST_F(LoggedCancelTest, IsVoidIfTheStreamHadRunOnBeforeTheBackup) {
   EXPECT_EQ(ending(b_), Finish::kLength);
 }
 
-// Expected to fail: the same backup and lines are left as if the stream had never run on.
+TEST_F(LoggedCancelTest, IsVoidIfMoreTokensAreLoggedAsSaved) {
+  logged_.lengths = {{kId, logged_.cancels[0].created_wall, kCancelledAt + 1}};
+  restore_group({&a_, &b_, &c_});
+  ASSERT_EQ(open(b_), std::nullopt);
+  drive(b_, kMaxTokens);
+  EXPECT_EQ(ending(b_), Finish::kLength);
+}
+
+TEST_F(LoggedCancelTest, StandsAgainstItsOwnLengthAndThatOfAnotherStreamOfTheKey) {
+  const Micros created = logged_.cancels[0].created_wall;
+  logged_.lengths = {{kId, created, kCancelledAt}, {kId, created - 1, kMaxTokens}};
+  restore_group({&a_, &b_, &c_});
+  expect_cancelled_at(kCancelledAt, b_);
+}
+
+// Expected to fail: a stream that runs on for only a few tokens may log no length.
 TEST_F(LoggedCancelTest, ShouldCutNoTokenOfAStreamThatRanOnAfterTheOnlyBackup) {
   const Logged lines = std::exchange(logged_, {});
   restore_group({&a_, &b_, &c_});

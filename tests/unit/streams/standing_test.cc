@@ -264,7 +264,7 @@ TEST_F(Regrouping, AMinorityOfTheFormerDisksWaitsForTheOperator) {
   EXPECT_EQ(open(*group[1]), OpenFailure::kNoSuchStream);
 }
 
-// Expected to fail: only the header names the former group.
+// Expected to fail: this disk has no spare copy of the names, so nothing is left of the former group.
 TEST_F(Regrouping, AMinorityWhoseHeadersAreDamagedShouldWaitToo) {
   c_.crash();
   c_.disk.bad_keys = {key_of(KeyKind::kHeader)};
