@@ -39,7 +39,7 @@ class CoordinatorRole final : public NodeRole {
         })
         .and_then([&](std::unique_ptr<Store> store) {
           store_ =
-              with_spare_names(std::move(store), std::filesystem::path(spec_.self().data_dir) / "members");
+              with_spare_names(std::move(store), std::filesystem::path(spec_.self().data_dir) / "records");
           ApiOptions options = api_options(spec_, spec_.self(), *budget);
           options.models_with_this_tokenizer = models_with_this_tokenizer_;
           return ApiService::open(std::move(options), *tokenizer_);

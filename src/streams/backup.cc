@@ -9,6 +9,7 @@
 #include "protocol/driving.h"
 #include "streams/record_table.h"
 #include "streams/rocks_store.h"
+#include "streams/spare_names.h"
 
 namespace moehub {
 namespace {
@@ -76,7 +77,8 @@ class StoppedMember final : private Transport, private RecordTable::Observer {
     return condition();
   }
 
-  Result<> salvage() {
+  Result<> salvage(const fs::path& folder) {
+    store_ = with_spare_names(std::move(store_), folder);
     store_->salvage();
     return read_again();
   }
@@ -284,7 +286,7 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
           return target.condition()
               .and_then([&] { return take_names(backup, target, options, self); })
               .and_then([&] { return target.distrust(); });
-        return copy_store_files(folder, unfinished_aside).and_then([&] { return target.salvage(); });
+        return copy_store_files(folder, unfinished_aside).and_then([&] { return target.salvage(folder); });
       })
       .and_then([&] { return merge_records(target, logged.erasures, {}); })
       .and_then([&] {

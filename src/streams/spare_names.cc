@@ -99,8 +99,8 @@ class StoreWithSpareNames final : public Store {
 
 }  // namespace
 
-std::unique_ptr<Store> with_spare_names(std::unique_ptr<Store> store, std::filesystem::path file) {
-  return std::make_unique<StoreWithSpareNames>(std::move(store), std::move(file));
+std::unique_ptr<Store> with_spare_names(std::unique_ptr<Store> store, const std::filesystem::path& folder) {
+  return std::make_unique<StoreWithSpareNames>(std::move(store), folder.parent_path() / "members");
 }
 
 }  // namespace moehub

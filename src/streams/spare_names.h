@@ -10,8 +10,8 @@
 
 namespace moehub {
 
-// Copies the members' names from each header into `file`. If a salvage leaves no header, a scan finds one
-// with only those names.
-std::unique_ptr<Store> with_spare_names(std::unique_ptr<Store> store, std::filesystem::path file);
+// Copies the members' names from each header into a file beside `folder`. If a salvage leaves no header, a
+// scan finds one with only those names.
+std::unique_ptr<Store> with_spare_names(std::unique_ptr<Store> store, const std::filesystem::path& folder);
 
 }  // namespace moehub

@@ -79,7 +79,8 @@ def test_a_lone_salvage_writes_the_note_since_damage_may_hide_a_former_group(sta
     assert (cluster.dir / "group-0.takeover").exists()
 
 
-def test_a_folder_whose_whole_store_is_damaged_still_knows_its_former_group(start_cluster):
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_folder_whose_whole_store_is_damaged_still_knows_its_former_group(start_cluster, restored):
     cluster = start_cluster(workers=2, rtt_ms=2)
     cluster.wait_calm()
     kept, *replaced = cluster.coordinators
@@ -97,12 +98,15 @@ def test_a_folder_whose_whole_store_is_damaged_still_knows_its_former_group(star
 
     for node in cluster.nodes:
         node.kill()
+    backup = shutil.copytree(kept.data_dir, cluster.dir / "backup")
     destroy_store()
     config = cluster.dir / "cluster.toml"
     for node in replaced:
         shutil.rmtree(node.data_dir)
         config.write_text(config.read_text().replace(f'name = "{node.name}"', f'name = "new{node.name}"'))
         node.argv = [f"new{word}" if word == node.name else word for word in node.argv]
+    if restored:
+        moehub("restore", "--config", config, "--name", kept.name, "--from", backup)
     for node in cluster.nodes:
         node.restart()
     wait_until(lambda: kept.healthy() or "other coordinators" in health(kept), "it to ask")
