@@ -26,6 +26,7 @@ constexpr std::chrono::seconds kWaitForRevocations(2);
 std::vector<NodeId> peers_of(NodeId self, const GroupTable& table) {
   for (const GroupNews& group : table.groups) {
     std::vector<NodeId> peers;
+    peers.reserve(group.coordinators.size());
     for (const CoordinatorLoad& member : group.coordinators) peers.push_back(member.node);
     if (std::erase(peers, self) > 0) return peers;
   }
