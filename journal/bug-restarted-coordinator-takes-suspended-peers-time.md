@@ -12,8 +12,10 @@ suspension stops.
 would have undone [the fix for one fast clock](bug-one-fast-clock-stops-expiry-and-deadlines.md), which looks the same. But
 a monotonic clock outlasts a restart: if the peer finds that it has kept pace with its own, it was not suspended, and says so.
 
-Elsewhere, a request that a member dated just as it woke could be saved with that date. Peers now ignore one that is dated
-further back than twice `max_clock_skew_s` plus the longest delay.
+A simulation then showed that heartbeats which waited during a suspension hid up to `max_clock_skew_s` of it from that test. It
+now compares the two memories themselves (`DoubtedTime.NorOfOneThatWakesToTheHeartbeatsOfTheMeantime`).
+
+Elsewhere, a member could [date a request just as it woke](bug-request-at-waking-machine-is-dated-in-the-past.md).
 
 **Cost.** With one coordinator of three away, another that reboots with a fast clock makes new requests get 503, until that
 clock is mended or the third returns.

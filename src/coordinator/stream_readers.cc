@@ -86,7 +86,7 @@ void StreamReaders::welcome(Stream& stream, Reader& reader) {
   const std::optional<RecordView> record = replica_.view(stream.id);
   MOEHUB_CHECK(record.has_value());
   if (record->request.owner != reader.owner) return refuse(reader, Refusal::kNotFound, kUnknownStream);
-  if (record->expired) return tell_it_is_gone(stream, {&reader});
+  if (record->expired) return;  // the review that follows answers it
   reader.unsaved.reset();
   reader.progress_at = clock_.now();
   if (reader.cancels) {
@@ -229,9 +229,21 @@ std::vector<ReaderKey> StreamReaders::on_ended(Stream& stream) {
   return trying_again;
 }
 
-void StreamReaders::on_expired(Stream& stream) {
+std::vector<ReaderKey> StreamReaders::on_expired(Stream& stream) {
   MOEHUB_PROBE("readers.record_expired");
+  std::vector<ReaderKey> trying_again;
+  for (Reader* reader : std::vector(stream.readers)) {
+    // One that came late may mean its key's next stream. But a cancel may as well be from before a freeze.
+    if (!reader->joined_late || reader->told_opened) continue;
+    if (reader->cancels) {
+      refuse(*reader, Refusal::kUnavailable, kTooFewKnow);
+    } else {
+      trying_again.push_back(reader->key);
+      leave_stream(*reader);
+    }
+  }
   if (!stream.readers.empty()) tell_it_is_gone(stream, std::vector(stream.readers));
+  return trying_again;
 }
 
 // An erasure may have got no further than this member.

@@ -41,10 +41,10 @@ class StreamReaders {
   void let_confirmed_read(Stream& stream, const RecordView& record);
   // For a stream that has ended. False while a reader is still owed some of it; a review follows.
   bool finish_reading(Stream& stream, const RecordView& record);
-  // These three leave the stream without readers. The first follows finish_reading(), and returns those
-  // that must open it again.
+  // These three leave the stream without readers. The first follows finish_reading(). Those returned
+  // must open it again.
   std::vector<ReaderKey> on_ended(Stream& stream);
-  void on_expired(Stream& stream);
+  std::vector<ReaderKey> on_expired(Stream& stream);
   void send_away(Stream& stream);
   // Refuses those that have waited too long, or are better served elsewhere.
   void time_out(Stream& stream, bool drain_over);

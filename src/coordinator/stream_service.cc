@@ -235,20 +235,18 @@ void StreamService::on_restarted() {
 void StreamService::review(Stream& stream) {
   const std::optional<RecordView> record = replica_.view(stream.id);
   MOEHUB_CHECK(record.has_value());
-  if (record->expired) {
-    readers_.on_expired(stream);
-    return close(stream);
-  }
+  const auto close_and_retry = [&](const std::vector<ReaderKey>& trying_again) {
+    close(stream);
+    for (const ReaderKey& key : trying_again) intake_.try_again(readers_.at(key));
+  };
+  if (record->expired) return close_and_retry(readers_.on_expired(stream));
   if (record->ending != Finish::kNone) {
     if (!readers_.finish_reading(stream, *record))
       return streams_.schedule(stream, clock_.now() + kTickInterval);
     // For the alert, since a background stream may have no reader to be sent the error.
     if (record->ending == Finish::kDiverged) MOEHUB_PROBE("streams.ended_diverged");
     driving_.on_ended(stream, *record);
-    const std::vector<ReaderKey> trying_again = readers_.on_ended(stream);
-    close(stream);
-    for (const ReaderKey& key : trying_again) intake_.try_again(readers_.at(key));
-    return;
+    return close_and_retry(readers_.on_ended(stream));
   }
   if (!stream.overdue && replica_.has_passed(record->request.deadline_wall)) {
     MOEHUB_PROBE("readers.deadline_passed");

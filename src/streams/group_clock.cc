@@ -53,12 +53,12 @@ void GroupClock::read(Seat peer, const ClockReading& reading, bool is_answer) {
   from.agreed = reading.agreed;
   from.says_we_kept_pace = reading.kept_pace;
   if (agreed_ && from.agreed && std::abs(from.agreed->reached + least - agreed_->reached) <= max_skew_)
-    from.pace = reading.sent_at - now;
+    from.last_memory = from.agreed->reached + reading.wall - reading.sent_at;
   latest_ = std::max(latest_, least);
 }
 
 bool GroupClock::has_kept_pace(const Peer& peer) const {
-  return peer.pace && std::abs(peer.sent_at - peer.arrived_at - *peer.pace) <= max_skew_;
+  return agreed_ && peer.last_memory && std::abs(peer.carried_memory() - agreed_->reached) <= max_skew_;
 }
 
 void GroupClock::update(MemberSet live_peers) {
@@ -78,14 +78,16 @@ void GroupClock::update(MemberSet live_peers) {
     if (!peer.agreed) {
       if (!has_kept_pace(peer)) {
         without_memory.push_back(*peer.offset);
-      } else if (agreed_) {
-        peer_times.push_back(agreed_->reached + peer.sent_at - peer.arrived_at - *peer.pace);
+      } else {
+        peer_times.push_back(peer.carried_memory());
       }
       continue;
     }
     own_kept_pace |= peer.says_we_kept_pace;
     remembered.push_back(peer.agreed->plus(*peer.offset));
-    peer_times.push_back(std::max(*peer.offset, remembered.back().reached));
+    // A clock that is far from its own member's memory confirms nothing.
+    const Micros reached = remembered.back().reached;
+    peer_times.push_back(*peer.offset - reached > max_skew_ ? reached : std::max(*peer.offset, reached));
   }
   std::ranges::sort(clocks);
   latest_ = std::max(latest_, own_);
@@ -112,7 +114,9 @@ void GroupClock::update(MemberSet live_peers) {
   } else if (!own_kept_pace) {
     without_memory.push_back(own_);
   }
-  known_.reset();
+  const bool was_known = std::exchange(known_, std::nullopt).has_value();
+  // Losing the readings that disputed a memory does not make it right.
+  if (!was_known && clocks.size() < majority_) return;
   // A member without a memory has only its own clock to add to its peers'.
   if (remembered.empty() || (!agreed_ && remembered.size() + 1 < majority_)) return;
   const auto [earliest, latest] = std::ranges::minmax(remembered, {}, &AgreedTime::not_passed);

@@ -46,8 +46,11 @@ class GroupClock {
     Micros read_at = 0;
     std::optional<Micros> offset;
     std::optional<AgreedTime> agreed;  // from its clock
-    std::optional<Micros> pace;        // its monotonic clock, when both last remembered one time
+    // What it remembered when this member last did the same, from its own monotonic clock.
+    std::optional<Micros> last_memory;
     bool says_we_kept_pace = false;
+
+    Micros carried_memory() const { return last_memory.value_or(0) + sent_at - arrived_at; }
   };
 
   Micros own_offset() const { return clock_.wall() - clock_.now(); }

@@ -37,7 +37,7 @@ class Replica::Parts final : private RecordTable::Observer {
         store_(store),
         listener_(listener),
         open_timeout_(options.open_timeout),
-        oldest_date_(2 * options.max_clock_skew + options.longest_delay),
+        oldest_date_(options.max_clock_skew + options.open_timeout),
         life_(later_by(options.longest_deadline, options.retention)) {}
 
   void watch(const StreamId& id, std::optional<RecordOrigin> to_create, bool for_client,

@@ -124,8 +124,11 @@ bool Clients::only_votes_are_awaited() const {
   const Scenario& scenario = cluster_.scenario;
   return std::ranges::all_of(users_, [&](const auto& entry) {
     const User& user = entry.second;
+    // Its erasure says nothing of a retry since, so the 404 must be saved like that for an unknown id.
+    const bool erased_unclaimed =
+        user.idempotent && history_.erasures.contains(user.id) && was_told_nothing(user);
     return !user.audit_pending || user.cancel_sent || user.miscomputed || scenario.short_deadline ||
-           scenario.short_retention;
+           scenario.short_retention || erased_unclaimed;
   });
 }
 
@@ -211,9 +214,12 @@ void Clients::connect(Task task) {
 
 // A stream that got no further than being saved leaves no erasure, so its key is free as soon as it expires.
 bool Clients::may_begin_again(const User& user) const {
+  return user.idempotent && cluster_.scenario.short_deadline && was_told_nothing(user);
+}
+
+bool Clients::was_told_nothing(const User& user) const {
   const auto told = told_.find(user.id);
-  return user.idempotent && cluster_.scenario.short_deadline &&
-         (told == told_.end() || (told->second.tokens == 0 && told->second.ending == Finish::kNone));
+  return told == told_.end() || (told->second.tokens == 0 && told->second.ending == Finish::kNone);
 }
 
 // Looking for an earlier attempt, queueing and saving each take a few seconds at most.

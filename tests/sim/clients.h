@@ -101,6 +101,7 @@ class Clients {
   void later(Micros delay, const Task& task);
   void connect(Task task);
   bool may_begin_again(const User& user) const;
+  bool was_told_nothing(const User& user) const;
   void watch(ReaderId reader);
   void hang_up(ReaderId reader, Outcome outcome);
   void break_connections(Address front, NodeId coordinator);

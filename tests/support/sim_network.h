@@ -70,6 +70,8 @@ class SimLane final : public Transport, public Clock {
     uint64_t departures = 0;  // but for those that a lane without actors refuses
   };
 
+  void run_on();
+
   SimNetwork& network_;
   Address self_;
   std::vector<Actor*> actors_;
@@ -79,6 +81,7 @@ class SimLane final : public Transport, public Clock {
   Micros last_turn_ = 0;
   Micros wall_skew_ = 0;
   Micros jumped_ = 0;
+  Micros suspended_at_ = kNever;
   bool paused_ = false;
 };
 
@@ -144,7 +147,7 @@ class SimNetwork {
     for_lanes_of(node, [](SimLane& lane) {
       lane.actors_.clear();
       lane.inbox_.clear();
-      lane.paused_ = false;
+      lane.run_on();
     });
     for (Link& link : links_) {
       if (link.to->self_.node() == node) drop_after(link, 0);
@@ -158,9 +161,15 @@ class SimNetwork {
   void pause(NodeId node) {
     for_lanes_of(node, [](SimLane& lane) { lane.paused_ = true; });
   }
+  // Like a pause, but both of its clocks stand still, and stay behind.
+  void suspend(NodeId node) {
+    pause(node);
+    for_lanes_of(node, [this](SimLane& lane) { lane.suspended_at_ = std::min(lane.suspended_at_, now_); });
+  }
+  bool is_suspended(NodeId node) { return lane(Address::of(node)).suspended_at_ != kNever; }
   void resume(NodeId node) {
     for_lanes_of(node, [](SimLane& lane) {
-      lane.paused_ = false;
+      lane.run_on();
       lane.wake();
     });
   }
@@ -193,6 +202,10 @@ class SimNetwork {
 
   void set_wall_skew(NodeId node, Micros skew) {
     for_lanes_of(node, [skew](SimLane& lane) { lane.wall_skew_ = skew; });
+  }
+  // The same, but from the true time, whatever jumps and suspensions the node has had.
+  void set_wall_error(NodeId node, Micros error) {
+    for_lanes_of(node, [&](SimLane& lane) { lane.wall_skew_ = error + now_ - lane.now(); });
   }
   // Both of its clocks go ahead at once, which to the node is like a pause.
   void jump_clocks(NodeId node, Micros by) {
@@ -382,7 +395,12 @@ inline void SimLane::wake() { network_.schedule_turn(*this, network_.now_); }
 inline void SimLane::send_bytes(Address to, MessageKind kind, ByteView body) {
   network_.send(*this, to, kind, body);
 }
-inline Micros SimLane::now() const { return network_.now_ + jumped_; }
+inline void SimLane::run_on() {
+  jumped_ = now() - network_.now_;
+  suspended_at_ = kNever;
+  paused_ = false;
+}
+inline Micros SimLane::now() const { return std::min(network_.now_, suspended_at_) + jumped_; }
 inline Micros SimLane::wall() const { return SimNetwork::kWallAtStart + now() + wall_skew_; }
 
 // Stands in for the far end of a protocol: keeps every message that its lane receives.

@@ -382,6 +382,30 @@ TEST_F(StreamServiceTest, ARetryOfAnExpiredRequestNeedsNoCacheRoomToBeToldSo) {
   EXPECT_THAT(second.refusals(), ElementsAre(Refusal::kNotFound));
 }
 
+TEST_F(StreamServiceTest, AMemberThatWakesWithAKeysFirstStreamOpenDoesNotDenyItsSecond) {
+  first.submit(1, kStream, false, true);
+  network.run_for(kSecond);
+  network.isolate(1);
+  network.suspend(1);
+  for (const NodeId node : {2, 3}) network.jump_clocks(node, 3 * options.settings.retention);
+  network.run_for(10 * kSecond);
+  second.submit(1, kStream, false, true);
+  network.run_for(kSecond);
+  ASSERT_EQ(second.mail.count<Opened>(), 1);
+
+  first.mail.clear();
+  network.heal();
+  network.resume(1);
+  first.ask(Attach{2, kStream, kOwner});
+  first.ask(Cancel{3, kStream, kOwner});
+  network.run_for(5 * kSecond);
+  for (const Refused& refused : first.mail.all<Refused>())
+    EXPECT_TRUE(refused.reader == 1 || refused.why != Refusal::kNotFound) << refused.reader;
+  ASSERT_EQ(first.mail.count<Opened>(), 1);
+  EXPECT_EQ(first.mail.all<Opened>().at(0).request.created_wall,
+            second.mail.all<Opened>().at(0).request.created_wall);
+}
+
 TEST_F(StreamServiceTest, AStreamThatHasExpiredCanStillBeErasedForItsSlowReaders) {
   constexpr StreamId kOther{3, 3};
   first.submit(1);

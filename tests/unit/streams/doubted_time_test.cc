@@ -139,12 +139,44 @@ TEST_F(DoubtedTime, AMemberThatRestartsDoesNotTakeTheTimeOfOneThatWasSuspended) 
   }
 }
 
+TEST_F(DoubtedTime, NorOfOneThatWakesToTheHeartbeatsOfTheMeantime) {
+  network_.suspend(c_.node);
+  wait(50 * kSecond);
+  b_.crash();
+  a_.crash();
+  a_.start();
+  network_.resume(c_.node);
+  wait();
+  for (SimMember* member : {&a_, &c_}) EXPECT_TRUE((*member)->health().time_unknown);
+}
+
 TEST_F(DoubtedTime, ARequestThatWasDatedBeforeASuspensionShowedIsNotSaved) {
-  suspend_c_for(kHour / 2);
+  suspend_c_for(35 * kSecond);
   c_->create(kId, make_request(c_->wall(), kMaxTokens), false);
   network_.heal();
   wait(4 * kSecond);
   EXPECT_FALSE(c_->holds(kId));
+}
+
+TEST_F(DoubtedTime, AMemberThatWasSuspendedDoesNotGoBackToItsOwnTimeWhenItsClockIsMended) {
+  suspend_c_for(kHour);
+  network_.heal();
+  wait(kSecond);
+  network_.set_wall_skew(c_.node, kHour);
+  for (int turn = 0; turn < 400; ++turn) {
+    ASSERT_GT(c_->wall(), a_->wall() - kSecond);
+    wait(10 * kMillisecond);
+  }
+}
+
+TEST_F(DoubtedTime, APeerThatRestartsDoesNotConfirmAJumpWithinTheAllowedSkew) {
+  b_.crash();
+  network_.jump_clocks(c_.node, 20 * kSecond);
+  network_.set_wall_error(c_.node, 0);
+  wait(kSecond / 2);
+  network_.set_wall_skew(a_.node, -kHour);
+  restart(a_);
+  expect_c_to_stay_on_time();
 }
 
 TEST_F(DoubtedTime, AStreamThatNoClockHasOutlivedIsServedWhileTheTimeIsUnknown) {

@@ -23,6 +23,25 @@ TEST(FiveClocks, TwoPeersThatAreWrongOneAfterTheOtherMakeNoAgreement) {
   }
 }
 
+TEST(FiveClocks, NorDoTheyConfirmAThirdOnesJump) {
+  constexpr Micros kHours = 10'000 * kSecond;
+  SimNetwork network;
+  const auto members = make_members(network, 5, {});
+  for (const auto& member : members) member->start();
+  network.run_for(2 * kSecond);
+  network.jump_clocks(1, 20 * kSecond);
+  network.set_wall_error(1, 0);
+  network.set_wall_skew(2, kHours);
+  network.run_for(kSecond / 2);
+  network.pause(2);
+  network.set_wall_skew(2, 0);
+  network.set_wall_skew(3, kHours);
+  for (int turn = 0; turn < 300; ++turn) {
+    network.run_for(10 * kMillisecond);
+    ASSERT_FALSE(members[0]->replica().has_passed(SimNetwork::kWallAtStart + network.now() + 3 * kSecond));
+  }
+}
+
 TEST(FiveClocks, OneThatJumpedAndOneThatStartsFastDropNoCopy) {
   constexpr Micros kHours = 10'000 * kSecond;
   constexpr StreamId kId{1, 1};
