@@ -11,3 +11,4 @@ user's erasure ever reaches that code, so it is now logged like one that found n
 
 Test: `test_a_restore_keeps_a_delete_of_an_expired_stream` in `tests/cluster/test_backup.py`. A unit test had demanded that
 no such line is written, and no longer does.
+The cluster test fails on 0.8.0, but [another fix](bug-erase-misses-slow-reader-of-expired-stream.md), made at the same time, is enough to pass it.

@@ -217,7 +217,7 @@ TEST_F(ApiBounds, ManyShortChoicesThatNobodyTakesCountTooAndAreNotWorded) {
     EXPECT_EQ(client->response.body, "");
     clients.push_back(client);
   }
-  ASSERT_THAT(clients.size(), testing::AllOf(testing::Gt(10), testing::Lt(100)));
+  ASSERT_THAT(clients.size(), testing::AllOf(testing::Gt(32), testing::Lt(80)));
   resume_taking(*clients.back());
   settle();
   EXPECT_EQ(clients.back()->events().size(), 20 * tokens.size() + 1);
