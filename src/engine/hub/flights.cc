@@ -81,8 +81,11 @@ bool Flights::must_leave_its_route(const Flight& flight) {
 bool Flights::is_lost(const Flight& flight, Micros now) const {
   // A batch that is given up is never timed, so only the checks can tell that the links have become slow.
   const Micros by_checks = watch_.round_trip_us() * static_cast<Micros>(flight.route.size() + 1) / 2;
-  const Micros wait =
-      waits::until_lost(std::max(wire_us(), by_checks), flight.losses, context_.settings.stall_timeout);
+  // Those are averages, in which quick runners hide the ones that lag.
+  Micros lag_us = 0;
+  for (const Hop& hop : flight.route) lag_us += watch_.lag_us(hop.primary);
+  const Micros wait = waits::until_lost(std::max({wire_us(), by_checks, lag_us}), flight.losses,
+                                        context_.settings.stall_timeout);
   return now >= flight.seen_at + wait && std::ranges::all_of(flight.route, [&](const Hop& hop) {
            return watch_.answered_at(hop.primary) >= flight.seen_at + wait / 2;
          });

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "engine/hub/route_table.h"
+#include "engine/hub/usual_time.h"
 
 namespace moehub {
 
@@ -21,6 +22,8 @@ class RunnerWatch {
   void on_link_down(Address runner, Micros now);
   // When it last answered a check, or 0.
   Micros answered_at(Address runner) const;
+  // How long its latest answer took if that counts as lag, or 0.
+  Micros lag_us(Address runner) const;
   // A silence longer than `usual_silence_us` is unusual.
   void poll(Micros usual_silence_us, Micros now);
   Micros next_look() const { return next_look_; }
@@ -31,6 +34,7 @@ class RunnerWatch {
     Micros answered_at = 0;
     Micros asked_at = -kNever;  // of the check that it answered then
     Micros took = 0;
+    UsualTime usually_takes;
     Micros owes_since = kNever;
     Micros silent_at = -kNever;
     Micros probation = 0;  // after `silent_at`, before an answer makes it sound again

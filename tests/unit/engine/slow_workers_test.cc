@@ -28,11 +28,11 @@ TEST(SlowWorkers, APromptBehindAnotherHubsPromptsIsSaidToBeInLineWhileTheyGetDon
 constexpr NodeId kLaggard = EngineCluster::kFirstWorker;
 constexpr LinkDelay kUsualDelay{6 * kMillisecond, kMillisecond};
 
-void delay_links_of_laggard(EngineCluster& cluster, Micros lag) {
+void delay_links_of_laggard(EngineCluster& cluster, Micros lag, NodeId laggard = kLaggard) {
   for (NodeId other = EngineCluster::kHub; other < kLaggard + 4; ++other) {
-    if (other == kLaggard) continue;
-    cluster.network.set_delay(kLaggard, other, {lag, kMillisecond});
-    cluster.network.set_delay(other, kLaggard, {lag, kMillisecond});
+    if (other == laggard) continue;
+    cluster.network.set_delay(laggard, other, {lag, kMillisecond});
+    cluster.network.set_delay(other, laggard, {lag, kMillisecond});
   }
 }
 
@@ -76,6 +76,49 @@ TEST(SlowWorkers, OneWhoseLinksLagTakesOverWhenTheQuickHolderFreezes) {
   ASSERT_TRUE(cluster.run_to_token(100));
   cluster.network.pause(kLaggard + 1);
   cluster.expect_reference_answers();
+}
+
+void start_streams_then_delay_both_holders(EngineCluster& cluster, Micros lag) {
+  cluster.network.set_delay(kUsualDelay);
+  cluster.start_many(3, 10, 150);
+  ASSERT_TRUE(cluster.run_to_token(20));
+  for (const NodeId holder : {0, 1}) delay_links_of_laggard(cluster, lag, kLaggard + holder);
+}
+
+TEST(SlowWorkers, StreamsGoOnWhileEveryLiveHolderOfASpanLags) {
+  for (const Micros lag : {450 * kMillisecond, 900 * kMillisecond}) {
+    for (const bool one_dies : {false, true}) {
+      SCOPED_TRACE(testing::Message() << lag << " us, one dies: " << one_dies);
+      EngineCluster cluster(EngineCluster::spans_layout(), 4, 2);
+      start_streams_then_delay_both_holders(cluster, lag);
+      if (one_dies) cluster.kill(kLaggard + 1);
+      ASSERT_TRUE(cluster.run_to_token(40));
+      // A move and a step each cross the slow links twice.
+      EXPECT_LT(cluster.control().longest_pause, 5 * lag);
+      cluster.network.set_delay(kUsualDelay);
+      cluster.expect_reference_answers();
+    }
+  }
+}
+
+TEST(SlowWorkers, StreamsLeaveAHolderThatStillLagsOnceTheOtherIsQuickAgain) {
+  constexpr Micros kLag = 900 * kMillisecond;
+  EngineCluster cluster(EngineCluster::spans_layout(), 4, 2);
+  start_streams_then_delay_both_holders(cluster, kLag);
+  ASSERT_TRUE(cluster.run_to_token(40));
+  cluster.network.set_delay(kUsualDelay);
+  delay_links_of_laggard(cluster, kLag);
+  const Micros healed_at = cluster.network.now();
+  ASSERT_TRUE(cluster.run_to_token(150));
+  EXPECT_LT(cluster.network.now() - healed_at, 10 * kSecond);
+  cluster.expect_reference_answers();
+}
+
+// Expected to fail: a search for a stream's caches does not wait this long for its answers.
+TEST(SlowWorkers, StreamsShouldGoOnWhileEveryHolderOfASpanLagsBySeconds) {
+  EngineCluster cluster(EngineCluster::spans_layout(), 4, 2);
+  start_streams_then_delay_both_holders(cluster, 2500 * kMillisecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.run_to_token(25)), "run_to_token");
 }
 
 // Expected to fail: it runs no more steps, but runners still call its experts.
