@@ -157,16 +157,18 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [After the upgrade from 0.6.0, a keyed retry with `"store": false` got another answer](bug-upgrade-retry-with-store-false-starts-second-stream.md) |
 | 1 | Fixed | [The upgrade moved a copied `up` folder back to its stale data](bug-upgrade-switches-copied-up-folder-to-stale-data.md) |
 | 1 | Fixed | [A user's text became the end token when only `tokenizer_config.json` made it special](bug-users-text-becomes-end-token-named-in-tokenizer-config.md) |
+| 1 | Fixed | [Finished streams vanished when a woken coordinator's clock was set](bug-woken-coordinators-clock-is-set-and-finished-streams-vanish.md) |
 | 1 | Fixed | [A node deleted the operator's own files in `checkpoints/` and `records/`](bug-worker-deletes-operators-files-in-checkpoints.md) |
-| 2 | Open | [Damage to every header in a regrouping hides the former group](bug-damaged-headers-hide-a-regrouping.md) |
 | 2 | Open | [An erased response stays readable in its follow-up turns](bug-known-11-erasure-misses-follow-up-turns.md) |
 | 2 | Open | [A client gets silence when the process that holds its connection freezes](bug-known-15-frozen-or-dead-coordinator-gives-silence.md) |
-| 2 | Open | [A second restore applies an old cancel to a stream that ran on after the first](bug-old-cancel-line-cuts-a-stream-that-ran-on.md) |
 | 2 | Open | [A template's date is `unknown` with most kinds of `Idempotency-Key`](bug-template-date-depends-on-key.md) |
+| 2 | Partly fixed | [Damage to every header in a regrouping hides the former group](bug-damaged-headers-hide-a-regrouping.md) |
 | 2 | Partly fixed | [A revoked key worked wherever the keys file had not been sent, and nothing showed it](bug-known-10-keys-files-differ-unseen.md) |
 | 2 | Partly fixed | [After one restart with a peer away, streams could not be ended](bug-known-14-restart-with-peer-away.md) |
+| 2 | Partly fixed | [When every live holder of a span lagged, no stream got another token](bug-lagging-holders-of-one-span-stall-every-stream.md) |
 | 2 | Partly fixed | [A restore undid a logged cancel at a coordinator whose disk survived](bug-logged-cancel-misses-surviving-coordinator.md) |
 | 2 | Partly fixed | [A name that 0.7.0 revoked could be given to another user, who then read the former one's streams](bug-name-revoked-by-an-older-version-is-reused.md) |
+| 2 | Partly fixed | [A second restore applies an old cancel to a stream that ran on after the first](bug-old-cancel-line-cuts-a-stream-that-ran-on.md) |
 | 2 | Partly fixed | [A node could start before its host had set the clock](bug-time-sync-target-waits-for-nothing.md) |
 | 2 | Fixed | [In a long context, attention dropped every token under 2^-16 of the strongest](bug-attention-drops-the-tail-of-a-long-context.md) |
 | 2 | Fixed | [Closed connections stayed counted while their background streams ran](bug-background-stream-keeps-connection-counted.md) |
@@ -240,6 +242,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [One host name whose look-up hung kept a node from dialling any peer by name](bug-one-hanging-name-blocks-all-links.md) |
 | 2 | Fixed | [One user's answer with logprobs stopped other users' streams](bug-one-scored-answer-freezes-other-streams.md) |
 | 2 | Fixed | [One slow peer kept restarted coordinators down](bug-one-slow-peer-keeps-restarted-coordinators-down.md) |
+| 2 | Fixed | [Peers confirmed a jump of one member's monotonic clock](bug-peers-confirm-a-monotonic-jump.md) |
 | 2 | Fixed | [In `per-layer`, streams stalled at a healthy coordinator while another was cut off from the workers](bug-per-layer-streams-stick-to-cut-off-coordinator.md) |
 | 2 | Fixed | [Polls flooded the coordinators' links until the majority was lost](bug-polls-flood-coordinators-links-until-majority-is-lost.md) |
 | 2 | Fixed | [A worker that had been dismissed as a spare was never given parts](bug-promoted-spare-is-never-given-parts.md) |
@@ -251,6 +254,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [Removing a group moved the other groups' Idempotency-Keys](bug-removing-a-group-moves-other-groups-keys.md) |
 | 2 | Fixed | [Renaming a coordinator silently reset its usage counts](bug-renamed-coordinator-loses-usage-counts.md) |
 | 2 | Fixed | [Repair failed if the records folder was a mount point, and stranded erased text if it was a link](bug-repair-breaks-on-linked-or-mounted-records.md) |
+| 2 | Fixed | [A request at a waking machine was dated in the past](bug-request-at-waking-machine-is-dated-in-the-past.md) |
 | 2 | Fixed | [A request that only a stopped coordinator held survived `moehub erase`](bug-request-on-stopped-coordinator-survives-erase.md) |
 | 2 | Fixed | [After a change of model, a retry with its fields in another order got another answer](bug-respaced-retry-after-model-change-gets-another-answer.md) |
 | 2 | Fixed | [After a change of model, a retry that wrote 5.0 for 5, or null for nothing, got another answer](bug-respelled-retry-after-model-change-gets-another-answer.md) |
@@ -266,6 +270,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [A response's resumable error could have too low a `sequence_number`](bug-resumable-error-numbered-before-cursor.md) |
 | 2 | Fixed | [A streamed list of unequal prompts overfilled an idle cluster's caches, and stalled](bug-resumed-choices-overfill-caches-and-stall.md) |
 | 2 | Fixed | [After a restart of every node, a retry skipped a former key holder that was not back yet](bug-retry-misses-former-key-holder-that-starts-late.md) |
+| 2 | Fixed | [A returning coordinator gave 404 for a reused key's running stream](bug-returning-coordinator-denies-reused-keys-stream.md) |
 | 2 | Fixed | [A revoked key's readers stayed for a tenth of `keep_alive_s`](bug-revocation-waits-for-keep-alive.md) |
 | 2 | Fixed | [The rolling loop gave every coordinator a certificate that nobody accepted](bug-rolling-loop-spreads-certificate-that-nobody-accepts.md) |
 | 2 | Fixed | ["Safe to stop" and `moehub drain` ignored a coordinator that was low on disk](bug-safe-to-stop-ignores-low-disk.md) |
@@ -289,6 +294,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [0.7.0 refused cluster files that 0.6.0 had written and run](bug-upgrade-refuses-cluster-file-that-0-6-0-ran.md) |
 | 2 | Fixed | [The store's upkeep could wait for ever for a write stall, and so block reopening and stopping](bug-upkeep-waits-out-write-stalls.md) |
 | 2 | Fixed | [`moehub usage` counted one coordinator three times, and the others not at all](bug-usage-counts-one-coordinator-three-times.md) |
+| 2 | Fixed | [On a slow link the vote between a key's attempts never ended](bug-vote-between-attempts-never-ends-on-a-slow-link.md) |
 | 2 | Fixed | [A reader that waited for later tokens was not told of a cancel](bug-waiting-reader-is-not-told-of-cancel.md) |
 | 2 | Fixed | [One limited key froze other users' streams and `/health` for seconds](bug-whole-answers-freeze-other-streams.md) |
 | 2 | Fixed | [A worker did not start on a read-only or full disk](bug-worker-will-not-start-on-read-only-disk.md) |
@@ -327,6 +333,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [After its links were reset together, a gateway left readers behind](bug-forgotten-readers-after-links-reset.md) |
 | 3 | Fixed | [Workers with room for exactly two copies did not restore a part that had lost its last](bug-full-workers-do-not-restore-a-lost-part.md) |
 | 3 | Fixed | [A gateway preferred a stale `gateway-secret` to the cluster's new secret](bug-gateway-prefers-stale-secret.md) |
+| 3 | Fixed | [A gateway with a right clock took one coordinator's wrong one](bug-gateway-with-right-clock-takes-a-coordinators-wrong-one.md) |
 | 3 | Fixed | [A gateway with a wrong clock saved its own time as each stream's `created`](bug-gateway-with-wrong-clock-dates-streams.md) |
 | 3 | Fixed | [Behind the example HAProxy file, nothing could be read or erased while new requests were refused](bug-haproxy-blocks-erase-and-read-without-workers.md) |
 | 3 | Fixed | [The example HAProxy file's errors lacked the documented fields](bug-haproxy-errors-lack-documented-fields.md) |
