@@ -248,6 +248,7 @@ struct AskIfRunning {
   static constexpr MessageKind kKind = 0x030A;
   StreamId id;
   uint64_t question = 0;
+  std::optional<Lifetime> lifetime;  // tells a key's two streams apart
 };
 
 // The sender holds neither the last token nor a proposed ending. Otherwise there is no answer.

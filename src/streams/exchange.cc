@@ -141,7 +141,7 @@ void ReportExchange::reread(Record& record) {
 }
 
 uint64_t ReportExchange::ask_if_running(Record& record) {
-  group_.send(group_.peers(), AskIfRunning{record.id, ++running_questions_});
+  group_.send(group_.peers(), AskIfRunning{record.id, ++running_questions_, record.keyed_lifetime()});
   announce(record);  // a lone member is its own majority
   return running_questions_;
 }
@@ -313,7 +313,7 @@ void ReportExchange::on_message(Seat from, const Envelope& envelope) {
   });
   envelope.handle<AskIfRunning>([&](const AskIfRunning& ask) {
     const Record* record = table_.find(ask.id);
-    if (record != nullptr && is_surely_running(*record, group_))
+    if (record != nullptr && is_surely_running(*record, group_) && !record->is_other_stream(ask.lifetime))
       group_.send(only(from), StillRunning{ask.id, ask.question, record->length()});
   });
   envelope.handle<StillRunning>([&](const StillRunning& answer) {

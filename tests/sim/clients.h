@@ -22,6 +22,8 @@ class Clients {
   void audit();
   // Sends a request again once nothing is left of its stream, as part of the audit.
   void reuse_a_forgotten_key();
+  // Needs a short deadline and retention, and a coordinator to spare. Audit afterwards.
+  void use_a_key_twice();
   bool audits_done() const { return audits_left_ == 0; }
   // When a client last got a token or an ending that none had had before.
   Micros last_news_at() const { return last_news_at_; }
@@ -31,6 +33,7 @@ class Clients {
   void note_declared_loss();
   void send_admin_command(SimNode& coordinator, AdminAction action, const SimNode& subject);
   void demand_erased_bytes_gone();
+  void maybe_drill(uint32_t one_in);
   // Adds the violations in the history to the cluster's.
   void check();
 
@@ -117,7 +120,6 @@ class Clients {
   void note_rows(NodeId coordinator, const RowsComputed& rows);
   void note_token_made(const TokenMade& made);
   void check_hidden(const StreamId& id, uint32_t end, ByteView last_hidden);
-  void maybe_drill(uint32_t one_in);
   void insist(User& user, Verb verb, SimNode* coordinator);
 
   // In erasures.cc.
@@ -127,6 +129,10 @@ class Clients {
   void on_cut_off(const CutOff& cut_off);
   void on_erased(ReaderId reader);
   bool must_be_erased(const User& user) const;
+
+  // In reused_keys.cc.
+  void live_first_life(User& user, SimNode& away);
+  void forget(const StreamId& id);
 
   // What docs/guarantees.md allows beyond its assumptions, in excuses.cc.
   void miscompute(TokenMade& made);

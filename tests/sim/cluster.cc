@@ -110,6 +110,7 @@ void SimCluster::crash(SimNode& node) {
   network.crash(node.id);
   node.process.reset();
   node.paused = false;
+  end_suspension(node);
   const auto is_down = [](const SimNode* one) { return !one->process; };
   if (!node.is_coordinator)
     return track_outage(Outage::Kind::kNoLayer, std::ranges::all_of(workers, is_down));
@@ -124,11 +125,27 @@ void SimCluster::pause(SimNode& node) {
   network.pause(node.id);
 }
 
+void SimCluster::suspend(SimNode& node) {
+  if (!node.process) return;
+  note("suspend {}", node.name);
+  node.paused = true;
+  node.suspended_at = std::min(node.suspended_at, network.now());
+  network.suspend(node.id);
+}
+
 void SimCluster::resume(SimNode& node) {
   if (!std::exchange(node.paused, false)) return;
   note("resume {}", node.name);
   node.resumed_at = network.now();
+  end_suspension(node);
   network.resume(node.id);
+}
+
+// A clock that is only a little behind counts as right, and may date a request.
+void SimCluster::end_suspension(SimNode& node) {
+  const Micros lost = std::max<Micros>(0, network.now() - std::exchange(node.suspended_at, kNever));
+  if (node.is_coordinator && lost <= scenario.config.settings.max_clock_skew + kHoldTime)
+    unnoticed_shifts += lost;
 }
 
 void SimCluster::add_worker() {

@@ -82,6 +82,7 @@ struct SimNode {
   std::unique_ptr<SimProcess> process;  // null while it is down
   uint32_t starts = 0;
   bool paused = false;
+  Micros suspended_at = kNever;
   Micros resumed_at = 0;
 };
 
@@ -94,6 +95,7 @@ class SimCluster {
   void start(SimNode& node);
   void crash(SimNode& node);
   void pause(SimNode& node);
+  void suspend(SimNode& node);
   void resume(SimNode& node);
   void add_worker();
 
@@ -124,12 +126,14 @@ class SimCluster {
   std::function<void(TokenMade&)> miscompute;  // sees each token of a broken machine
   std::vector<std::function<void(Address to, const Envelope&)>> observers;  // of every message sent
   bool disk_was_damaged = false;
-  Micros slow_peer_delay = 0;  // the longest so far; by that much its peers' clocks look slow to it
+  Micros slow_peer_delay = 0;   // the longest so far; by that much its peers' clocks look slow to it
+  Micros unnoticed_shifts = 0;  // short suspensions, and the second of each jump that passes for a slow turn
   std::vector<Outage> outages;
   std::vector<std::string> violations;
 
  private:
   SimNode& add_node(const NodeConfig& config);
+  void end_suspension(SimNode& node);
   void track_outage(Outage::Kind kind, bool out);
 
   const bool verbose_;

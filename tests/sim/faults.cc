@@ -6,8 +6,6 @@
 namespace moehub {
 namespace {
 
-constexpr Micros kLargeSkew = 10'000 * kSecond;
-
 // How many of the member's commits this disk knows of.
 uint64_t write_counter_of(NodeId member, const std::map<std::string, Bytes>& disk) {
   const auto stored = disk.find(key_of(KeyKind::kHeader));
@@ -19,7 +17,7 @@ uint64_t write_counter_of(NodeId member, const std::map<std::string, Bytes>& dis
 
 }  // namespace
 
-Faults::Faults(SimCluster& cluster, Clients& clients)
+Faults::Faults(SimCluster& cluster, Clients& clients, bool long_faults)
     : cluster_(cluster),
       clients_(clients),
       dice_(cluster.dice),
@@ -62,6 +60,12 @@ Faults::Faults(SimCluster& cluster, Clients& clients)
       if (dice_.one_in(3)) kinds_.push_back(kind);
     }
   }
+  // These take long, so they are mostly for the seeds in which time shows.
+  const bool short_lives = cluster.scenario.short_deadline || cluster.scenario.short_retention;
+  for (const auto kind : {&Faults::suspend_machine, &Faults::restart_beside_a_waking_peer,
+                          &Faults::jump_clock, &Faults::leave_wrong_clocks_alone}) {
+    if (long_faults && dice_.one_in(short_lives ? 3 : 8)) kinds_.push_back(kind);
+  }
   if (declares_) kinds_.insert(kinds_.end(), {&Faults::declare_lost, &Faults::let_a_declaration_lapse});
 }
 
@@ -99,6 +103,7 @@ void Faults::on_send(Address to, const Envelope& envelope) {
 void Faults::heal() {
   cluster_.note("heal");
   healed_ = true;
+  network_.link_timeout = cluster_.scenario.link_timeout;
   network_.heal();
   network_.set_delay(cluster_.scenario.delay);
   size_t may_stay_down = dice_.one_in(3) ? cluster_.minority() - cluster_.damaged_disks() : 0;
@@ -108,8 +113,8 @@ void Faults::heal() {
     node.disk.full = node.disk.low = node.disk.hung = false;
     if (node.process && node.process->disk_executor) node.process->disk_executor->set_hung(false);
     node.disk.max_latency = cluster_.scenario.disk_latency;
-    network_.set_wall_skew(node.id, 0);
     cluster_.resume(node);
+    network_.set_wall_error(node.id, 0);
     let_the_scan_finish(node);
     if (node.is_coordinator && may_stay_down > 0 && (!node.process || dice_.one_in(4))) {
       MOEHUB_PROBE("sim.coordinator_stayed_down");
@@ -437,16 +442,6 @@ void Faults::pass_a_wrong_time_on() {
       set_clock(node, 0);
     });
   }
-}
-
-void Faults::set_clock(SimNode& node, Micros skew) {
-  std::erase(far_off_, &node);
-  if (std::abs(skew) > kSmallSkew) {
-    if (far_off_.size() == cluster_.minority()) set_clock(*far_off_.front(), 0);
-    far_off_.push_back(&node);
-  }
-  cluster_.note("skew the clock of {} by {} us", node.name, skew);
-  network_.set_wall_skew(node.id, skew);
 }
 
 // The operator is wrong, and the coordinator comes back.

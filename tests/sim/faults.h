@@ -8,8 +8,11 @@ namespace moehub {
 
 // Any clock may be this far off. A minority of coordinators' clocks may be off by hours.
 constexpr Micros kSmallSkew = 200 * kMillisecond;
+constexpr Micros kLargeSkew = 10'000 * kSecond;
 // How much sooner than by the true time a deadline or an expiry may come.
-inline Micros time_error(const SimCluster& cluster) { return 2 * kSmallSkew + cluster.slow_peer_delay; }
+inline Micros time_error(const SimCluster& cluster) {
+  return 2 * kSmallSkew + cluster.slow_peer_delay + cluster.unnoticed_shifts;
+}
 // A node whose API lane passes requests on to the cluster's coordinators.
 constexpr NodeId kRemoteFrontNode = 1;
 
@@ -17,12 +20,14 @@ constexpr NodeId kRemoteFrontNode = 1;
 // that rare combinations of a few are not drowned by all the others.
 class Faults {
  public:
-  Faults(SimCluster& cluster, Clients& clients);
+  Faults(SimCluster& cluster, Clients& clients, bool long_faults);
 
   void inflict_one();
   // Waits for a message of a kind drawn from those seen so far, then strikes its sender or receiver. Rare
   // messages mark the narrow windows that faults at random times would miss.
   void lay_ambush();
+  // Healing before then would cut a long fault short.
+  Micros busy_until() const { return busy_until_; }
   // Undoes everything, except that a minority of coordinators and one worker may stay down for good.
   void heal();
   // After heal(): a cut between workers or a worker's hung disk, which streams must get round by themselves.
@@ -50,6 +55,10 @@ class Faults {
   void hang_disk();
   void skew_clock();
   void pass_a_wrong_time_on();
+  void suspend_machine();
+  void restart_beside_a_waking_peer();
+  void jump_clock();
+  void leave_wrong_clocks_alone();
   void declare_lost();
   void let_a_declaration_lapse();
   void drain();
@@ -68,6 +77,12 @@ class Faults {
   void crash_for_a_while(SimNode& node);
   // Sets another right first, if that is needed to keep a majority right.
   void set_clock(SimNode& node, Micros skew);
+  // False if that cannot be done.
+  bool count_as_far_off(SimNode& node);
+  void suspend_for(SimNode& node, Micros time);
+  void keep_peers_from(const SimNode& node, Micros wakes_in);
+  void jump_for_a_while(SimNode& node, Micros by);
+  std::vector<SimNode*> shuffled_coordinators();
   void slow_down_for_good(const SimNode& coordinator);
   void cut_between_workers();
   void hang_disk_of(SimNode& worker);
@@ -96,11 +111,13 @@ class Faults {
   std::vector<MessageKind> kinds_seen_;
   std::map<MessageKind, uint32_t> ambushes_;  // messages left until the strike; 0 for none
   std::vector<SimNode*> far_off_;             // whose clocks are
+  std::set<NodeId> jumped_;  // nothing sets a monotonic clock right, so these count as far off for good
   // A declaration has the disks that are left taken at their word, so those seeds put back only copies of
   // files.
   bool declares_;
   SimNode* victim_ = nullptr;
   uint32_t faults_left_ = 100;  // faults beget faults, and could do so for ever
+  Micros busy_until_ = 0;
   bool healed_ = false;
 };
 

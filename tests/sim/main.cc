@@ -31,6 +31,7 @@ struct Options {
   unsigned jobs = available_cores();
   uint64_t seeds = 0;
   uint64_t max_failures = 10;
+  SimOptions sim;
 };
 
 // In memory that the children share.
@@ -56,9 +57,10 @@ T& shared_zeroed() {
   return *static_cast<T*>(memory);
 }
 
-void report_failure(Progress& progress, uint64_t seed, const std::string& what) {
+void report_failure(const Options& options, Progress& progress, uint64_t seed, const std::string& what) {
   ++progress.failures;
-  fmt::print("FAILED moehub_sim --replay {}: {}\n", seed, what);
+  fmt::print("FAILED moehub_sim {}--replay {}: {}\n", options.sim.long_faults ? "--long-faults " : "", seed,
+             what);
   MOEHUB_CHECK(std::fflush(stdout) == 0);
 }
 
@@ -68,12 +70,12 @@ void report_failure(Progress& progress, uint64_t seed, const std::string& what) 
        progress.failures < options.max_failures && (index = progress.taken++) < options.seeds;) {
     report.seed = options.first + index;
     MOEHUB_CHECK(setitimer(ITIMER_PROF, &kHangLimit, nullptr) == 0);
-    const Verdict verdict = simulate(workloads, report.seed, false);
+    const Verdict verdict = simulate(workloads, report.seed, options.sim);
     if (!verdict.violations.empty()) {
-      report_failure(progress, report.seed, verdict.violations.front());
+      report_failure(options, progress, report.seed, verdict.violations.front());
     } else if (index % kReplayedOneIn == 0 &&
-               simulate(workloads, report.seed, false).trace_hash != verdict.trace_hash) {
-      report_failure(progress, report.seed, "determinism: a second run differed");
+               simulate(workloads, report.seed, options.sim).trace_hash != verdict.trace_hash) {
+      report_failure(options, progress, report.seed, "determinism: a second run differed");
     }
     ++progress.finished;
   }
@@ -108,7 +110,7 @@ int run_seeds(const Options& options, Workloads& workloads) {
       for (const auto& [name, count] : probes) totals[name] += count;
       continue;
     }
-    report_failure(progress, report.seed, WTERMSIG(status) == SIGPROF ? "hang" : "crash");
+    report_failure(options, progress, report.seed, WTERMSIG(status) == SIGPROF ? "hang" : "crash");
     start_child(report);
   }
 
@@ -119,8 +121,8 @@ int run_seeds(const Options& options, Workloads& workloads) {
   return progress.failures == 0 ? 0 : 1;
 }
 
-int replay(uint64_t seed, Workloads& workloads) {
-  const Verdict verdict = simulate(workloads, seed, true);
+int replay(uint64_t seed, Workloads& workloads, SimOptions options) {
+  const Verdict verdict = simulate(workloads, seed, options);
   for (const auto& [name, count] : probe_counts()) fmt::print("{:>12} {}\n", count, name);
   fmt::print("trace {:016x}: {} violations\n", verdict.trace_hash, verdict.violations.size());
   return verdict.violations.empty() ? 0 : 1;
@@ -136,13 +138,16 @@ int run(int argc, char** argv) {
   app.add_option("--jobs", options.jobs, "Processes; default one a core")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", options.max_failures, "Stop after this many")->capture_default_str();
   app.add_option("--replay", replayed, "Run this one seed, and print what happens");
+  app.add_flag("--long-faults", options.sim.long_faults,
+               "Also suspend machines, jump monotonic clocks and use a key twice");
   CLI11_PARSE(app, argc, argv);
+  options.sim.verbose = replayed.has_value();
   if (options.seeds == 0) options.seeds = kSeedsPerCore * options.jobs;
 
   spdlog::set_pattern("            %v");
   spdlog::set_level(replayed ? spdlog::level::info : spdlog::level::off);
   Workloads workloads;
-  return replayed ? replay(*replayed, workloads) : run_seeds(options, workloads);
+  return replayed ? replay(*replayed, workloads, options.sim) : run_seeds(options, workloads);
 }
 
 }  // namespace

@@ -17,8 +17,11 @@ constexpr Micros kErasureLimit = 90 * kSecond;
 
 class Simulation {
  public:
-  Simulation(Workload& workload, uint64_t seed, bool verbose)
-      : cluster_(workload, seed, verbose), clients_(cluster_), faults_(cluster_, clients_) {}
+  Simulation(Workload& workload, uint64_t seed, SimOptions options)
+      : long_faults_(options.long_faults),
+        cluster_(workload, seed, options.verbose),
+        clients_(cluster_),
+        faults_(cluster_, clients_, long_faults_) {}
 
   Verdict run() {
     for (SimNode& node : cluster_.nodes) cluster_.start(node);
@@ -27,6 +30,8 @@ class Simulation {
     if (dice_.one_in(3)) network_.run_for(dice_.duration(kSecond, 12 * kSecond));
     const Scenario& scenario = cluster_.scenario;
     if (scenario.short_retention) network_.run_for(dice_.duration(kSecond, 16 * kShortRetention));
+    if (long_faults_ && !dice_.one_in(4))
+      network_.run_for(std::max<Micros>(0, faults_.busy_until() - network_.now()));
     faults_.heal();
     if (dice_.one_in(4)) faults_.hinder_workers();
     clients_.audit();
@@ -46,6 +51,7 @@ class Simulation {
       clients_.reuse_a_forgotten_key();
       demand_progress();
       clients_.check();
+      if (long_faults_) use_a_key_twice();
     }
     if (cluster_.violations.empty()) clients_.demand_erased_bytes_gone();
     cluster_.refresh_disk_states();
@@ -68,6 +74,17 @@ class Simulation {
     }
     while (!dice_.one_in(3)) faults_.lay_ambush();
     network_.run_for(span + dice_.duration(kMillisecond, 5 * kSecond));
+  }
+
+  void use_a_key_twice() {
+    const auto is_sound = [](const SimNode* node) { return node->process && !node->disk_new; };
+    if (cluster_.minority() == 0 || cluster_.damaged_disks() > 0 || !cluster_.violations.empty() ||
+        !std::ranges::all_of(cluster_.coordinators, is_sound))
+      return;
+    clients_.use_a_key_twice();
+    clients_.audit();
+    demand_progress();
+    clients_.check();
   }
 
   void demand_progress() {
@@ -148,6 +165,7 @@ class Simulation {
     return {};
   }
 
+  const bool long_faults_;
   SimCluster cluster_;
   Dice& dice_ = cluster_.dice;
   SimNetwork& network_ = cluster_.network;
@@ -157,8 +175,8 @@ class Simulation {
 
 }  // namespace
 
-Verdict simulate(Workloads& workloads, uint64_t seed, bool verbose) {
-  return Simulation(workloads.for_seed(seed), seed, verbose).run();
+Verdict simulate(Workloads& workloads, uint64_t seed, SimOptions options) {
+  return Simulation(workloads.for_seed(seed), seed, options).run();
 }
 
 }  // namespace moehub

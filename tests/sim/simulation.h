@@ -13,7 +13,12 @@ struct Verdict {
   uint64_t trace_hash = 0;  // equal whenever the seed is run
 };
 
+struct SimOptions {
+  bool verbose = false;
+  bool long_faults = false;  // suspensions, jumps of monotonic clocks, and a key that is used twice
+};
+
 // Starts a cluster, loads it while inflicting faults, heals it, demands progress and checks every promise.
-Verdict simulate(Workloads& workloads, uint64_t seed, bool verbose);
+Verdict simulate(Workloads& workloads, uint64_t seed, SimOptions options);
 
 }  // namespace moehub

@@ -1,5 +1,7 @@
 // Requests that reached only one disk, and what was said of them while that member was away.
 
+#include <gtest/gtest-spi.h>
+
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -300,6 +302,56 @@ TEST_F(Strays, ADeleteAtAMemberWithALapsedErasureReachesTheKeysNextStream) {
   c_.start();
   ASSERT_TRUE(erase(c_));
   EXPECT_EQ(open(a_), OpenFailure::kNoSuchStream);
+}
+
+// c missed the erasure, and wakes with the first stream still open while the key's second one runs.
+TEST_F(Strays, AKeysSecondStreamDoesNotVouchForItsFirst) {
+  Request request = make_request(c_->wall(), kMaxTokens);
+  request.deadline_wall = request.created_wall + kDeadline;
+  c_->create(kId, request, true, {.digest = 1});
+  wait();
+  network_.isolate(c_.node);
+  network_.suspend(c_.node);
+  ASSERT_TRUE(erase(b_));
+  wait(2 * (kDeadline + kRetention));
+  create(a_, kId, true);
+  wait();
+  for (SimMember* peer : {&a_, &b_}) {
+    mute(*peer, c_);
+    network_.reset_links(peer->node, c_.node);
+  }
+  network_.heal();
+  network_.resume(c_.node);
+  for (int round = 0; round < 20 && !c_->view(kId).value().expired; ++round) {
+    const uint64_t question = c_->ask_if_running(kId);
+    wait(50 * kMillisecond);
+    ASSERT_FALSE(c_->was_running_at(kId, question));
+  }
+}
+
+// Expected to fail: the order's listing misses the request, and its copies are then dropped as strays.
+TEST_F(Strays, AKeyThatWasReadDuringAnOrderShouldBeRefusedAfterIt) {
+  for (SimMember* peer : {&b_, &c_}) a_.muted.emplace(peer->node, RecordCopies::kKind);
+  a_.muted.emplace(b_.node, Erasable::kKind);
+  a_->create(kId, make_request(a_->wall(), kMaxTokens), true, {.digest = 1});
+  wait(100 * kMillisecond);
+  Micros cut_off = 0;
+  b_->erase_before(0, 0, [&](EraseOutcome outcome) { cut_off = outcome.cut_off_wall; });
+  wait(100 * kMillisecond);
+  for (SimMember* peer : {&a_, &c_}) mute(b_, *peer);
+  for (SimMember* peer : {&a_, &c_}) b_.muted.emplace(peer->node, Erasures::kKind);
+  bool erased = false;
+  b_->erase_before(0, cut_off, [&](EraseOutcome outcome) { erased = outcome.saved; });
+  wait(100 * kMillisecond);
+  a_.muted.clear();
+  ASSERT_TRUE(network_.run_until([&] { return a_->view(kId).has_value(); }));
+  b_.muted.clear();
+  ASSERT_TRUE(network_.run_until([&] { return erased; }));
+  wait();
+  a_->close(kId);
+  c_->create(kId, make_request(c_->wall(), kMaxTokens), true, {.digest = 1});
+  wait();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(c_->view(kId).has_value()), "view");
 }
 
 }  // namespace
