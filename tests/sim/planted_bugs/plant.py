@@ -53,6 +53,7 @@ def first_failure(copy: Path, bug: dict, options: argparse.Namespace) -> tuple[i
         str(options.seeds),
         "--jobs",
         jobs,
+        *bug.get("options", []),
     ]
     output = subprocess.run([*run, "--max-failures", "3"], capture_output=True, text=True).stdout
     failures = re.findall(rf"--replay (\d+): ((?:{'|'.join(rules)}):.*)", output)
