@@ -14,6 +14,6 @@ Leaving strays out of the list was the first idea. But an acknowledged request c
 
 **A gap in that fix.** The coordinator that holds such an erasure took it for one of the whole id. The suspected 404 for an acknowledged retry did not show, since a holder never says that it lacks a record. But a `DELETE` there [was confirmed and erased nothing](bug-delete-at-returning-coordinator-misses-reused-key.md), and a read got a 404 that a retry on an absent disk later undid. Now such an erasure answers neither, and both go on as for an unknown id.
 
-**Cost.** After a restart with a peer away, a keyed stream that `moehub erase` took before its first token gives 503 instead of 404, as an unknown id does. The simulator showed that in 4 seeds of 40,000.
+**Cost.** After a restart with a peer away, a keyed stream that `moehub erase` took before its first token gives 503 instead of 404, as an unknown id does. So does one that only the order's cut-off covers. The simulator showed each, in about one seed of 10,000, and now declares the absent peer lost there.
 
 **Tests.** `AStrayBesideARunningRetry.ExpiresAloneThoughItsMakerHadClaimedIt` and `AStrayErasedByALateSecondStep.*`.

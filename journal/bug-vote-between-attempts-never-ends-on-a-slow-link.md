@@ -14,3 +14,6 @@ It is not the round trip to the proposer, so that near members still take over a
 **Cost.** Taking over a dead member's ballot takes a round trip longer, also for endings. If the majority is lost during the vote, the 503 can come after 6 s.
 
 **Tests.** Five of `Attempts`: `NeedOneBallot...`, `ThatRaceOnASlowLinkAreServed` and `TheVoteHasTimeOfItsOwn...`.
+
+The vote's extra time could then add up with a twin's other waits, and the simulator found 10 s of silence in one seed of about 60,000. A reader now waits for a
+majority's word only until `queue_timeout_s` plus 6 s after it came.

@@ -68,6 +68,7 @@ struct Reader {
   bool told_opened = false;
   bool owed = false;  // what is due to it waits for room on the way to its lane
   uint32_t delivered = 0;
+  Micros came_at = 0;
   Micros progress_at = 0;
   Micros untold_progress = 0;  // the time in which rows were computed since it last heard of that
 };

@@ -39,7 +39,8 @@ StreamReaders::StreamReaders(const StreamOptions& options, const Condition& cond
 
 Reader& StreamReaders::add(ReaderKey key, const StreamId& id, OwnerId owner) {
   detach(key);
-  return readers_[key] = {.key = key, .stream = id, .owner = owner, .progress_at = clock_.now()};
+  return readers_[key] = {
+             .key = key, .stream = id, .owner = owner, .came_at = clock_.now(), .progress_at = clock_.now()};
 }
 
 void StreamReaders::join(Reader& reader) {
@@ -107,7 +108,9 @@ void StreamReaders::welcome(Stream& stream, Reader& reader) {
 
 // Asks again, since a peer that is unsure says nothing. But not at each review, which a question can cause.
 void StreamReaders::seek_confirmation(Reader& reader) {
-  if (clock_.now() - reader.progress_at >= kHoldTime) {
+  // Its waits for a vote between attempts must not add up with this one.
+  const Micros answer_by = reader.came_at + options_.settings.queue_timeout + 2 * kHoldTime;
+  if (clock_.now() >= std::min(reader.progress_at + kHoldTime, answer_by)) {
     MOEHUB_PROBE("readers.not_confirmed");
     return refuse(reader, reader.submits ? Refusal::kOutcomeUnknown : Refusal::kUnavailable, kTooFewKnow);
   }
@@ -345,6 +348,7 @@ void StreamReaders::detach_lane(Address lane) {
 void StreamReaders::leave_stream(Reader& reader, bool with_grace) {
   Stream* stream = streams_.find(reader.stream);
   if (stream == nullptr || std::erase(stream->readers, &reader) == 0) return;
+  reader.owed = false;
   if (reader.stage == Reader::Stage::kReading && !reader.passive) {
     --stream->reading;
     if (with_grace) stream->last_read_at = clock_.now();

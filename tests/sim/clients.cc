@@ -125,8 +125,9 @@ bool Clients::only_votes_are_awaited() const {
   return std::ranges::all_of(users_, [&](const auto& entry) {
     const User& user = entry.second;
     // Its erasure says nothing of a retry since, so the 404 must be saved like that for an unknown id.
-    const bool erased_unclaimed =
-        user.idempotent && history_.erasures.contains(user.id) && was_told_nothing(user);
+    // That holds too for one that an order's cut-off covers but that its list lacked.
+    const bool erased_unclaimed = user.idempotent && history_.erasures.contains(user.id) &&
+                                  (was_told_nothing(user) || user.owner == kLeavingOwner);
     return !user.audit_pending || user.cancel_sent || user.miscomputed || scenario.short_deadline ||
            scenario.short_retention || erased_unclaimed;
   });

@@ -8,8 +8,6 @@
 namespace moehub {
 namespace {
 
-// An admin erases all of this owner's streams at once.
-constexpr OwnerId kLeavingOwner = 3;
 constexpr Micros kSpreadLimit = 30 * kSecond;
 
 }  // namespace

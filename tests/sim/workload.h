@@ -10,6 +10,9 @@
 
 namespace moehub {
 
+// An admin erases all of this owner's streams at once.
+constexpr OwnerId kLeavingOwner = 3;
+
 // What many seeds share: a micro model, and requests with the reference's answers to them.
 class Workload {
  public:

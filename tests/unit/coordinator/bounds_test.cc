@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/probe.h"
 #include "coordinator/stream_service.h"
 #include "support/memory_store.h"
 #include "support/room_giver.h"
@@ -130,6 +131,23 @@ TEST_F(CoordinatorBounds, ReadersOfALargeRecordWaitForRoomAndOwnersTakeTurns) {
   EXPECT_THAT(103, testing::AnyOf(mail_.all<Opened>()[0].reader, mail_.all<Opened>()[1].reader));
   EXPECT_EQ(mail_.count<Ended>(), kReaders);
   EXPECT_EQ(mail_.count<Refused>(), 0);
+}
+
+TEST_F(CoordinatorBounds, AnErasureAnswersReadersThatWaitForRoom) {
+  start();
+  Request request = plain_request();
+  request.presentation.resize(2 << 20);
+  ask(Submit{100, kStream, request});
+  for (ReaderId reader = 0; reader < 3; ++reader) ask(Attach{reader, kStream, kOwner});
+  ASSERT_EQ(mail_.count<Opened>(), 1);
+  disk_.min_latency = disk_.max_latency = 300 * kMillisecond;
+  api_.send(control_.self(), Erase{101, kStream, kOwner});
+  const auto has_expired = [] { return probe_counts()["readers.record_expired"]; };
+  ASSERT_TRUE(network_.run_until([&, before = has_expired()] { return has_expired() > before; }));
+  on_its_way_ = 0;
+  network_.run_for(5 * kSecond);
+  EXPECT_EQ(mail_.count<Opened>(), 1);
+  EXPECT_EQ(mail_.count<Refused>(), 4);
 }
 
 TEST_F(CoordinatorBounds, SavesOnlySoManyBytesOfNewRequestsAtOnce) {
