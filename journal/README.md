@@ -92,6 +92,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [A clock jump at one coordinator could expire everywhere a stream that had ended while the time was unknown](bug-clock-jump-expires-an-ending-of-unknown-time.md) |
 | 1 | Fixed | [A copied `up` folder joined its running original](bug-copied-up-folder-joins-the-running-original.md) |
 | 1 | Fixed | [A damaged `config.json` in a model folder was served without an error](bug-damaged-model-config-is-served-silently.md) |
+| 1 | Fixed | [A `DELETE` of a stream whose readers waited for room aborted the coordinator](bug-delete-with-readers-waiting-for-room-crashes-coordinator.md) |
 | 1 | Fixed | [A 404 while a coordinator was away read freed memory](bug-denial-reads-a-freed-reader.md) |
 | 1 | Fixed | [A member that dropped a denied attempt caught up without the acknowledged one](bug-dropped-attempt-keeps-out-acknowledged-stream.md) |
 | 1 | Fixed | [Each reader of an echoed prompt kept its own uncounted copy, and one key took 16 GiB](bug-echoed-prompt-copied-for-each-reader-exhausts-memory.md) |
@@ -219,6 +220,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [`moehub key` hung if the keys file was in a running node's `data_dir`](bug-key-revoke-hangs-beside-running-node.md) |
 | 2 | Fixed | [`moehub key set` took away the admin and monitor roles](bug-key-set-strips-admin-and-monitor.md) |
 | 2 | Fixed | [A keyed retry at two empty coordinators undid a cancel, and read an erased stream](bug-keyed-retry-at-two-empty-coordinators-undoes-cancel.md) |
+| 2 | Fixed | [A key's second stream vouched for its erased first one](bug-keys-second-stream-vouches-for-its-first.md) |
 | 2 | Fixed | [An erasure did not stop a reader that was behind at a cut-off coordinator](bug-known-11-erasure-misses-readers-at-cut-off-coordinator.md) |
 | 2 | Fixed | [After a burst of long prompts, readers got only `: computing` until their deadline](bug-known-13-computing-holds-off-the-stall-error.md) |
 | 2 | Fixed | [On busy hosts, batches that were only late were given up again and again](bug-known-16-long-pauses-on-busy-hosts.md) |
@@ -301,9 +303,12 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [Workers that could not load one part stayed stuck](bug-workers-with-only-their-own-files-never-come-back.md) |
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](bug-zero-max-tokens-counts-a-hidden-token.md) |
 | 3 | Open | [A coordinator that is cut off gains time from each jump of its monotonic clock](bug-cut-off-coordinator-gains-time-from-jumps.md) |
+| 3 | Open | [`moehub erase` keeps asking a first coordinator whose links are slow](bug-erase-command-sticks-to-slow-first-coordinator.md) |
 | 3 | Open | [A key's limits hold on each node, not in the cluster](bug-key-limits-are-for-each-node.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](bug-known-21-start-of-200-workers-hung.md) |
+| 3 | Open | [A read beside a keyed request makes both get 503](bug-read-beside-keyed-post-gives-both-503.md) |
 | 3 | Open | [In a full group, a ragged return of workers can leave both copies of a part in one rack](bug-restarted-workers-leave-both-copies-in-one-rack.md) |
+| 3 | Open | [A keyed request runs again after it was read and erased](bug-retry-runs-after-its-shown-attempt-was-erased.md) |
 | 3 | Open | [Tokens that a slow link holds up reach a reader after their erasure](bug-slow-link-delivers-tokens-after-an-erasure.md) |
 | 3 | Open | [Usage counts can be missed, doubled or lost](bug-usage-is-lost-in-a-crash.md) |
 | 3 | Partly fixed | [After an upgrade and a change of model, the key of a stream that 0.7.0 erased starts a new one](bug-key-that-0-7-0-erased-runs-again-under-another-model.md) |

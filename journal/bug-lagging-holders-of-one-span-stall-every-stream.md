@@ -21,7 +21,7 @@ the other made runs with random delays of up to 1 s on all links 30% slower.
 **Still open.** With 1.3 s each way, simulated streams go on but pause for up to 10 s. With 2.5 s they still stall. The likely cause, read but not traced, is that a search
 for a stream's caches waits only 2 s for answers (`kLocateLimit`). No cure was tried, since every failover depends on that limit. `mixed` and `per-layer` were not tried.
 
-**Cost.** No behaviour changes while checks are answered within 200 ms. If a lagging runner freezes or loses a batch, that is noticed later. The mean time
+**Cost.** Just after a lag or a network outage, a tester saw a frozen worker noticed in up to 1.2 s, against 0.25 s before. No behaviour changes while checks are answered within 200 ms. If a lagging runner freezes or loses a batch, that is noticed later. The mean time
 of 30 simulated runs stayed the same to the microsecond with delays of 0.15 and 6 ms. It fell by 1 to 12% with steady or random delays of 0.15 to 1 s on all links.
 
 **Tests.** `SlowWorkers.StreamsGoOnWhileEveryLiveHolderOfASpanLags` and `StreamsLeaveAHolderThatStillLagsOnceTheOtherIsQuickAgain`.

@@ -7,8 +7,10 @@ import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
+import pytest
 from harness import PATIENCE, completion, moehub, wait_until
 from procedures import commands_of, follow
 
@@ -49,6 +51,34 @@ def test_commands_go_past_a_coordinator_that_is_cut_off(start_cluster, tmp_path)
     wait_until(lambda: answers(first), "its API")
     assert "(1 in all)" in command(cluster, "erase", "local-admin").stdout
     assert "w0 is safe to stop" in command(cluster, "drain", "w0").stdout
+
+
+@pytest.mark.xfail(reason="only the first that serves is asked", raises=AssertionError, strict=True)
+def test_an_erasure_goes_past_a_coordinator_that_cannot_confirm_it(shared_cluster):
+    node = shared_cluster.coordinators[0]
+    shared_cluster.wait_calm()
+
+    class TooSlow(BaseHTTPRequestHandler):
+        def answer(self, status, body):
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        def do_GET(self):
+            self.answer(200, node.get(self.path).text().encode())
+
+        def do_POST(self):
+            self.answer(503, b'{"error": {"code": "outcome_unknown", "message": "send it again"}}')
+
+    with HTTPServer(("127.0.0.1", 0), TooSlow) as slow, ThreadPoolExecutor() as pool:
+        pool.submit(slow.serve_forever)
+        try:
+            urls = ("--url", f"http://127.0.0.1:{slow.server_port}", "--url", node.url)
+            done = moehub("erase", "(keyless)", *urls, check=False)
+        finally:
+            slow.shutdown()
+    assert done.returncode == 0, done.stderr
 
 
 def test_a_worker_that_cannot_load_is_drained(cluster):

@@ -1,6 +1,7 @@
 #include "coordinator/stream_service.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -380,6 +381,21 @@ TEST_F(StreamServiceTest, ARetryOfAnExpiredRequestNeedsNoCacheRoomToBeToldSo) {
   second.submit(1, kStream, false, true);
   network.run_for(kSecond);
   EXPECT_THAT(second.refusals(), ElementsAre(Refusal::kNotFound));
+}
+
+// Expected to fail: the peers deny the id for the read, and then ignore the request, which was sent earlier.
+TEST_F(StreamServiceTest, AReadJustAheadOfAKeyedRequestShouldNotKeepItOut) {
+  network.set_delay({6 * kMillisecond, 6 * kMillisecond});
+  const Micros sent_wall = first.service.replica().wall() - 12 * kMillisecond;
+  first.ask(Attach{1, kStream, kOwner});
+  network.run_for(3 * kMillisecond);
+  first.ask(Submit{.reader = 2,
+                   .id = kStream,
+                   .request = {{.prompt = {1}, .max_tokens = kLength}, kOwner},
+                   .idempotent = true,
+                   .sent_wall = sent_wall});
+  network.run_for(kSecond);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(first.mail.count<Opened>() + first.mail.count<TooLate>(), 0), "Opened");
 }
 
 TEST_F(StreamServiceTest, AMemberThatWakesWithAKeysFirstStreamOpenDoesNotDenyItsSecond) {
