@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one decision: the problem, the options with their numbers, and what failed. Its figures are those of its time. The [manual](../README.md#documentation) describes today's product.
+Each entry records one decision: the problem, the options with their numbers, and what failed. Its figures are those of its time. The [manual](../README.md#documentation) describes today's product, and each bug has an entry in [bugs](bugs/README.md).
 
 ## Speed
 
@@ -72,353 +72,3 @@ These describe the engine that 0.7.0 replaced.
 | [Convoys](convoys.md) | Streams went round the busy copies in a few large groups |
 | [The full model](full-model.md) | The engine's waits were scaled to a large model's layers |
 | [Earlier trials](earlier-trials.md) | The measurements and fault trials of that engine |
-
-## Bugs
-
-Rank 1 loses data, answers wrongly, crashes or is a serious security hole. Rank 2 is a hang, an outage, a leak of erased text or a lesser wrong value. Rank 3 is any other broken promise.
-The testers who found them are models, and the ranks are model-labelled.
-
-| Rank | State | Bug |
-|---|---|---|
-| 1 | Partly fixed | [Files that were copied back over a data folder went unnoticed, and undid a `DELETE`](bug-files-copied-over-folder-go-unnoticed.md) |
-| 1 | Partly fixed | [A disk that was put back while its witness was away lost delivered tokens](bug-known-2-disk-put-back-unseen.md) |
-| 1 | Partly fixed | [A restore made an erased stream readable, and undid a cancel](bug-known-6-restore-undoes-erasure-and-cancel.md) |
-| 1 | Partly fixed | [After three coordinators became one and then three again, the two old folders passed for an intact majority](bug-removed-coordinators-return-as-intact-majority.md) |
-| 1 | Fixed | [declare-lost had its --accept-loss flag before the server had the route](bug-accept-loss-is-not-wired-up.md) |
-| 1 | Fixed | [With a linked folder, the backup held no streams, or the restore restored nothing](bug-backup-of-linked-records-holds-no-streams.md) |
-| 1 | Fixed | [A backup succeeded on a coordinator that lacked streams](bug-backup-taken-from-coordinator-that-lacks-streams.md) |
-| 1 | Fixed | [`moehub certify` overwrote a private key that it had not issued](bug-certify-overwrites-operators-own-key.md) |
-| 1 | Fixed | [A checkpoint whose size was damaged aborted its worker](bug-checkpoint-with-damaged-size-aborts-worker.md) |
-| 1 | Fixed | [A clock jump at one coordinator could expire everywhere a stream that had ended while the time was unknown](bug-clock-jump-expires-an-ending-of-unknown-time.md) |
-| 1 | Fixed | [A copied `up` folder joined its running original](bug-copied-up-folder-joins-the-running-original.md) |
-| 1 | Fixed | [A damaged `config.json` in a model folder was served without an error](bug-damaged-model-config-is-served-silently.md) |
-| 1 | Fixed | [A `DELETE` of a stream whose readers waited for room aborted the coordinator](bug-delete-with-readers-waiting-for-room-crashes-coordinator.md) |
-| 1 | Fixed | [A 404 while a coordinator was away read freed memory](bug-denial-reads-a-freed-reader.md) |
-| 1 | Fixed | [A member that dropped a denied attempt caught up without the acknowledged one](bug-dropped-attempt-keeps-out-acknowledged-stream.md) |
-| 1 | Fixed | [Each reader of an echoed prompt kept its own uncounted copy, and one key took 16 GiB](bug-echoed-prompt-copied-for-each-reader-exhausts-memory.md) |
-| 1 | Fixed | [An erased stream was readable again after `retention_s` was raised](bug-erased-stream-returns-after-retention-raised.md) |
-| 1 | Fixed | [A group that did not know the time served erased and expired streams](bug-erased-stream-served-while-time-is-unknown.md) |
-| 1 | Fixed | [An expired stream came back when the group's time fell back](bug-expired-stream-returns-when-time-falls-back.md) |
-| 1 | Fixed | [A backup that failed destroyed the last good backup](bug-failed-backup-destroys-the-last-good-one.md) |
-| 1 | Fixed | [With a gateway's clock ahead, a stream appeared after its 404](bug-fast-gateway-clock-makes-404-not-final.md) |
-| 1 | Fixed | [A keyed request's first attempt could delete its running retry in two more ways](bug-first-attempt-of-a-key-deletes-its-retry-in-two-more-ways.md) |
-| 1 | Fixed | [In a group of five, clocks that were wrong one after another made a running stream expire](bug-five-clocks-agree-one-after-another.md) |
-| 1 | Fixed | [A gateway could act as any user or admin, and have a request saved that aborts nodes](bug-gateway-is-trusted.md) |
-| 1 | Fixed | [A paused coordinator ran a gateway's abandoned request after its stream had expired](bug-gateway-request-replayed-after-expiry.md) |
-| 1 | Fixed | [`import` converted left-over shards and ignored `model.safetensors`](bug-import-takes-stale-shards-over-model-safetensors.md) |
-| 1 | Fixed | [`moehub import` wrote over another model whose manifest was newer or damaged](bug-import-writes-over-finished-folder.md) |
-| 1 | Fixed | [A salvage that was interrupted, or short of room, lost every stream in a table with one wrong bit](bug-interrupted-salvage-loses-readable-streams.md) |
-| 1 | Fixed | [Revoking a key as root made the keys file unreadable, so the key went on working](bug-key-revoke-as-root-locks-service-out-of-keys-file.md) |
-| 1 | Fixed | [A keyed request that waited in a frozen coordinator's socket started a second stream](bug-keyed-request-in-frozen-socket-starts-second-stream.md) |
-| 1 | Fixed | [After a change of model, a keyed retry got 200 and another answer](bug-keyed-retry-after-model-change-gets-another-answer.md) |
-| 1 | Fixed | [A client with no key could make every user's prompt fail with 429](bug-keyless-bodies-shut-out-all-prompts.md) |
-| 1 | Fixed | [A revoked key worked while the keys file had a mistake, and a reused name read the former user's streams](bug-known-10-revoked-key-works-and-reused-name-reads.md) |
-| 1 | Fixed | [A keyed retry ran a cancelled stream again once that had expired](bug-known-19-retry-starts-a-second-stream.md) |
-| 1 | Fixed | [A lone coordinator silently forgot acknowledged streams after a power cut](bug-known-3-lone-coordinator-forgets-after-power-cut.md) |
-| 1 | Fixed | [An expired stream ran again after one disk was put back](bug-known-7-expired-stream-comes-back.md) |
-| 1 | Fixed | [Lowering `deadline_s` let an ended stream run again](bug-known-8-lowered-deadline-shortens-tombstone.md) |
-| 1 | Fixed | [declare-lost gave up delivered tokens, and did not say so](bug-known-9-declare-lost-gives-up-tokens.md) |
-| 1 | Fixed | [A lapsed declare-lost came back, and delivered tokens were lost](bug-lapsed-declare-lost-returns-and-cuts-delivered-tokens.md) |
-| 1 | Fixed | [One saved request aborted every coordinator, again after each restart](bug-large-request-aborts-node.md) |
-| 1 | Fixed | [After a crash during a large write, an intact store counted as damaged](bug-large-write-makes-intact-store-count-as-damaged.md) |
-| 1 | Fixed | [An unconfirmed `moehub erase` that took effect late erased streams begun after it](bug-late-erase-covers-later-streams.md) |
-| 1 | Fixed | [A coordinator that was upgraded late gave old streams other lifetimes](bug-late-upgraded-coordinator-redates-streams.md) |
-| 1 | Fixed | [One long prompt took a worker to nearly twice its `memory`](bug-long-prompt-doubles-worker-memory.md) |
-| 1 | Fixed | [Six megabytes of requests took four gigabytes, and stopped other users](bug-many-choices-exhaust-memory.md) |
-| 1 | Fixed | [After a model gained an end token, finished streams read with other endings and other text](bug-new-end-token-changes-finished-streams.md) |
-| 1 | Fixed | [The parents of a new data folder were never synced, so a power cut could make a store look new](bug-new-folders-parents-not-synced.md) |
-| 1 | Fixed | [A finished `moehub erase` later erased the key's new streams](bug-old-erase-command-erases-later-streams.md) |
-| 1 | Fixed | [One coordinator's clock jump deleted finished streams on all three](bug-one-jumping-clock-deletes-streams-everywhere.md) |
-| 1 | Fixed | [One coordinator's clock jump ended every running stream](bug-one-jumping-clock-ends-every-running-stream.md) |
-| 1 | Fixed | [A `DELETE` that no majority saved gave open readers `stream_not_found`, and the stream lived on](bug-open-reader-told-404-by-unconfirmed-delete.md) |
-| 1 | Fixed | [A paused coordinator brought an expired stream back](bug-paused-coordinator-revives-expired-stream.md) |
-| 1 | Fixed | [Saved streams did not survive a change of the coordinators' names](bug-renaming-coordinators-loses-saved-streams.md) |
-| 1 | Fixed | [A restarted coordinator took the time of a peer whose machine had been suspended](bug-restarted-coordinator-takes-suspended-peers-time.md) |
-| 1 | Fixed | [A restore replaced a key's second stream with its expired first one](bug-restore-deletes-second-stream-of-a-key.md) |
-| 1 | Fixed | [`moehub restore --logs` deleted a stream whose id had once got a 404](bug-restore-deletes-stream-once-denied.md) |
-| 1 | Fixed | [Restoring a backup of 0.7.0 gave its streams the retention of the day of the restore](bug-restore-redates-streams-of-old-backup.md) |
-| 1 | Fixed | [Resuming scored prompts after a lost majority aborted the coordinator](bug-resumed-scored-prompts-abort-coordinator.md) |
-| 1 | Fixed | [A salvage that lost the retention of older streams made them expire early everywhere](bug-salvage-loses-old-retention.md) |
-| 1 | Fixed | [With `n`, the SDK's stream helper counted each later choice's first logprob twice](bug-sdk-helper-doubles-first-logprob-with-n.md) |
-| 1 | Fixed | [With one clock 20 s ahead, a request outlived its 404 and `moehub erase`](bug-skew-within-the-limit-undoes-404-and-erase.md) |
-| 1 | Fixed | [A stopped coordinator's wrong clock kept its vote, so one more jump expired every stream](bug-stopped-coordinators-wrong-clock-expires-every-stream.md) |
-| 1 | Fixed | [Changing `retention_s` lost `"store": false` streams at once, or kept them for hours](bug-store-false-expiry-moves-with-retention.md) |
-| 1 | Fixed | [A coordinator that returned with a stray first attempt deleted the running retry everywhere](bug-stray-attempt-deletes-running-retry.md) |
-| 1 | Fixed | [A revoked key's finished answer wrote into its connection's next answer](bug-stray-comment-corrupts-next-answer.md) |
-| 1 | Fixed | [After `outcome_unknown`, GET and DELETE said 404, and the stream then appeared](bug-stream-appears-after-404-for-unknown-outcome.md) |
-| 1 | Fixed | [`text_offset` was wrong after a byte that is no character](bug-text-offset-drifts-after-stray-byte.md) |
-| 1 | Fixed | [`truncation: auto` left no room for the answer](bug-truncation-auto-leaves-no-room-for-answer.md) |
-| 1 | Fixed | [A salvage never read what lay between two bad blocks](bug-two-wrong-bits-cost-every-stream-between.md) |
-| 1 | Fixed | [Two wrong clocks of five dropped unexpired streams](bug-two-wrong-clocks-of-five-drop-saved-streams.md) |
-| 1 | Fixed | [After a `DELETE` that failed, its coordinator said 404 while the others served the stream](bug-unconfirmed-delete-gives-404-while-stream-lives.md) |
-| 1 | Fixed | [One limited key could use up a node's memory with answers that it never read](bug-unread-answers-exhaust-memory.md) |
-| 1 | Fixed | [`moehub up` on a copied folder ran on the original's data](bug-up-on-copied-folder-uses-the-originals-data.md) |
-| 1 | Fixed | [After an upgrade, a coordinator that had been away deleted a live stream everywhere](bug-upgrade-deletes-stream-of-reused-key.md) |
-| 1 | Fixed | [The upgrade forgot every erasure, because GCC 12 dropped half of each id](bug-upgrade-forgets-every-erasure.md) |
-| 1 | Fixed | [After the upgrade from 0.6.0, a keyed retry with `"store": false` got another answer](bug-upgrade-retry-with-store-false-starts-second-stream.md) |
-| 1 | Fixed | [The upgrade moved a copied `up` folder back to its stale data](bug-upgrade-switches-copied-up-folder-to-stale-data.md) |
-| 1 | Fixed | [A user's text became the end token when only `tokenizer_config.json` made it special](bug-users-text-becomes-end-token-named-in-tokenizer-config.md) |
-| 1 | Fixed | [Finished streams vanished when a woken coordinator's clock was set](bug-woken-coordinators-clock-is-set-and-finished-streams-vanish.md) |
-| 1 | Fixed | [A node deleted the operator's own files in `checkpoints/` and `records/`](bug-worker-deletes-operators-files-in-checkpoints.md) |
-| 2 | Open | [An erased response stays readable in its follow-up turns](bug-known-11-erasure-misses-follow-up-turns.md) |
-| 2 | Open | [A client gets silence when the process that holds its connection freezes](bug-known-15-frozen-or-dead-coordinator-gives-silence.md) |
-| 2 | Open | [A template's date is `unknown` with most kinds of `Idempotency-Key`](bug-template-date-depends-on-key.md) |
-| 2 | Partly fixed | [Damage to every header in a regrouping hides the former group](bug-damaged-headers-hide-a-regrouping.md) |
-| 2 | Partly fixed | [A revoked key worked wherever the keys file had not been sent, and nothing showed it](bug-known-10-keys-files-differ-unseen.md) |
-| 2 | Partly fixed | [After one restart with a peer away, streams could not be ended](bug-known-14-restart-with-peer-away.md) |
-| 2 | Partly fixed | [When every live holder of a span lagged, no stream got another token](bug-lagging-holders-of-one-span-stall-every-stream.md) |
-| 2 | Partly fixed | [A restore undid a logged cancel at a coordinator whose disk survived](bug-logged-cancel-misses-surviving-coordinator.md) |
-| 2 | Partly fixed | [A name that 0.7.0 revoked could be given to another user, who then read the former one's streams](bug-name-revoked-by-an-older-version-is-reused.md) |
-| 2 | Partly fixed | [A second restore applies an old cancel to a stream that ran on after the first](bug-old-cancel-line-cuts-a-stream-that-ran-on.md) |
-| 2 | Partly fixed | [A node could start before its host had set the clock](bug-time-sync-target-waits-for-nothing.md) |
-| 2 | Fixed | [In a long context, attention dropped every token under 2^-16 of the strongest](bug-attention-drops-the-tail-of-a-long-context.md) |
-| 2 | Fixed | [Closed connections stayed counted while their background streams ran](bug-background-stream-keeps-connection-counted.md) |
-| 2 | Fixed | [The manual's backup packed an old folder if `data_dir` was not named after its node](bug-backup-packs-stale-folder-when-data-dir-differs.md) |
-| 2 | Fixed | [A cancelled answer never showed the text held back for a stop string](bug-cancelled-answer-hides-held-text.md) |
-| 2 | Fixed | [Changing the cluster's secret locked every gateway out](bug-changing-the-secret-locks-out-gateways.md) |
-| 2 | Fixed | [A message's `name` and `reasoning_content` never reached the chat template](bug-chat-fields-silently-dropped.md) |
-| 2 | Fixed | [Choices held room for answers while their siblings waited for some, until all got 429](bug-choices-deadlock-on-answer-room.md) |
-| 2 | Fixed | [A chown or chmod made an intact store count as copied](bug-chown-makes-intact-store-count-as-copied.md) |
-| 2 | Fixed | [In `mixed`, one partly cut-off coordinator slowed every other's streams up to 30 times](bug-cut-off-coordinators-roster-slows-everyones-streams.md) |
-| 2 | Fixed | [A failed `moehub erase` on a fast clock could date a stray request past a later 404](bug-cut-off-dates-a-stray-request-past-its-404.md) |
-| 2 | Fixed | [While the first coordinator was cut off from the workers, no restarted worker loaded](bug-cut-off-first-coordinator-blocks-worker-placement.md) |
-| 2 | Fixed | [A runner that was cut off from the experts trapped every request whose prefix it kept](bug-cut-off-runner-with-prefix-traps-requests.md) |
-| 2 | Fixed | [After a change of `key_groups`, one dead group stopped every keyed request for ever](bug-dead-group-refuses-every-keyed-request-for-ever.md) |
-| 2 | Fixed | [A coordinator that was declared lost and returned undid a 404](bug-declared-lost-coordinator-undoes-a-404.md) |
-| 2 | Fixed | [A `DELETE` at a returning coordinator was confirmed, and left a reused key's stream readable](bug-delete-at-returning-coordinator-misses-reused-key.md) |
-| 2 | Fixed | [DELETE by a completion's `id` said "deleted", but erased only its first choice](bug-delete-by-completion-id-leaves-other-choices.md) |
-| 2 | Fixed | [DELETE missed the copy that a moved request had left in its first group](bug-delete-misses-copy-left-in-first-group.md) |
-| 2 | Fixed | [A drain cut off a streamed list that had choices saved for later](bug-drain-cuts-streamed-list.md) |
-| 2 | Fixed | [`moehub drain` hung for an hour on a worker that could not load a part](bug-drain-hangs-on-failed-worker.md) |
-| 2 | Fixed | [Two choices of one request were the same stream](bug-equal-prompts-share-one-stream.md) |
-| 2 | Fixed | [`moehub erase` could erase another name than the one typed](bug-erase-does-not-escape-names.md) |
-| 2 | Fixed | [An erasure did not stop a slow reader whose stream had already expired](bug-erase-misses-slow-reader-of-expired-stream.md) |
-| 2 | Fixed | [`moehub erase` of many unfinished streams timed out, and stalled the group](bug-erase-of-many-unfinished-streams-stalls-group.md) |
-| 2 | Fixed | [With wide layers and several threads, an erased prompt stayed in a worker's memory](bug-erased-prompt-stays-in-team-scratch.md) |
-| 2 | Fixed | [An erased prompt could still be read from a worker's memory after five minutes](bug-erased-prompt-stays-in-worker-memory.md) |
-| 2 | Fixed | [Erased text stayed on disk, with no warning, when the store was larger than the free space](bug-erased-text-stays-when-store-exceeds-free-space.md) |
-| 2 | Fixed | [The example client died with its coordinator unless the SDK was recent](bug-example-client-dies-with-older-sdk.md) |
-| 2 | Fixed | [A checkpoint that could not be deleted once stayed until its worker restarted](bug-failed-unlink-keeps-erased-checkpoints-for-ever.md) |
-| 2 | Fixed | [One cut link kept a spare, or a restarted worker, from getting parts](bug-first-coordinator-cut-from-a-worker-blocks-its-use.md) |
-| 2 | Fixed | [A cancel of a key's first stream ended its second](bug-first-lifes-cancel-ends-reused-keys-stream.md) |
-| 2 | Fixed | [A gateway that woke from a freeze gave its readers the rest of an erased stream](bug-frozen-gateway-delivers-erased-stream.md) |
-| 2 | Fixed | [With full caches, a healthy cluster acknowledged requests and then reported a stall](bug-full-cache-acknowledges-then-stalls.md) |
-| 2 | Fixed | [A healthy cluster whose caches were full failed requests as `stalled` instead of giving 429](bug-full-cache-gives-stalled-not-429.md) |
-| 2 | Fixed | [With full caches, new prompts took the room of streams that were being replayed](bug-full-cache-new-prompts-displace-running-streams.md) |
-| 2 | Fixed | [With full caches, one worker's death stalled running streams although the rest had room for them](bug-full-cache-one-worker-death-stalls-streams.md) |
-| 2 | Fixed | [A gateway kept placing new requests in a group that it could not reach](bug-gateway-keeps-choosing-unreachable-group.md) |
-| 2 | Fixed | [Moving readers overflowed a gateway's links, again and again](bug-gateway-link-overflow-livelock.md) |
-| 2 | Fixed | [Through a gateway, every stream was treated as if it had an Idempotency-Key](bug-gateway-streams-uncancellable-after-restart.md) |
-| 2 | Fixed | [A gateway that reached only one coordinator could not give a slow client a large answer](bug-gateway-with-one-link-cuts-slow-readers.md) |
-| 2 | Fixed | [A keys file that was being written in place gave valid keys a 401](bug-half-written-keys-file-gives-401.md) |
-| 2 | Fixed | [A choice that waited for its turn was sent after its erasure](bug-held-choice-is-sent-after-its-erasure.md) |
-| 2 | Fixed | [Checkpoints that waited for a worker's hung disk kept an erased stream's rows in memory](bug-hung-disk-keeps-erased-rows-in-memory.md) |
-| 2 | Fixed | [One worker's hung disk stalled recovering streams for as long as it hung](bug-hung-worker-disk-stalls-recovering-streams.md) |
-| 2 | Fixed | [`import` silently dropped generation settings that change the answer](bug-import-drops-generation-settings-silently.md) |
-| 2 | Fixed | [Editing a keys file that root owned and everyone could read locked every user out](bug-key-add-on-world-readable-file-locks-everyone-out.md) |
-| 2 | Fixed | [A coordinator forgot a former key holder that it had only heard of](bug-key-holders-heard-by-gossip-are-forgotten.md) |
-| 2 | Fixed | [`moehub key` hung if the keys file was in a running node's `data_dir`](bug-key-revoke-hangs-beside-running-node.md) |
-| 2 | Fixed | [`moehub key set` took away the admin and monitor roles](bug-key-set-strips-admin-and-monitor.md) |
-| 2 | Fixed | [A keyed retry at two empty coordinators undid a cancel, and read an erased stream](bug-keyed-retry-at-two-empty-coordinators-undoes-cancel.md) |
-| 2 | Fixed | [A key's second stream vouched for its erased first one](bug-keys-second-stream-vouches-for-its-first.md) |
-| 2 | Fixed | [An erasure did not stop a reader that was behind at a cut-off coordinator](bug-known-11-erasure-misses-readers-at-cut-off-coordinator.md) |
-| 2 | Fixed | [After a burst of long prompts, readers got only `: computing` until their deadline](bug-known-13-computing-holds-off-the-stall-error.md) |
-| 2 | Fixed | [On busy hosts, batches that were only late were given up again and again](bug-known-16-long-pauses-on-busy-hosts.md) |
-| 2 | Fixed | [After a change of model, delivered tokens could not be read](bug-known-20-model-change-makes-saved-streams-unreadable.md) |
-| 2 | Fixed | [`created` was 0 when the `Idempotency-Key` was not a version 7 UUID](bug-known-24-created-is-zero-for-other-keys.md) |
-| 2 | Fixed | [Restarting a lone gateway closed its port until its old answers had finished](bug-known-27-gateway-restart-closes-port.md) |
-| 2 | Fixed | [With large experts, a call waited for seconds at a silent holder although another could answer](bug-large-expert-call-waits-at-silent-holder.md) |
-| 2 | Fixed | [A later attempt with the same key, on a coordinator that was away, could outlive a `DELETE`](bug-later-stray-attempt-outlives-a-delete.md) |
-| 2 | Fixed | [Running nodes accepted a cluster file from which no node could start](bug-live-edit-accepted-that-no-node-can-start-from.md) |
-| 2 | Fixed | [With a real vocabulary, one key froze other keys' streams for up to 15 s](bug-long-tokens-freeze-other-streams.md) |
-| 2 | Fixed | [With a real vocabulary, one key held 3 GiB of a coordinator and shut out the others](bug-long-tokens-overrun-readers-memory.md) |
-| 2 | Fixed | [A group whose records had filled its disks refused requests even after they had all expired](bug-low-disk-never-recovers-after-streams-expire.md) |
-| 2 | Fixed | [After `deadline_s` or `retention_s` was lowered, a stray request could outlive its 404 or `DELETE`](bug-lowered-settings-let-a-stray-request-outlive-its-404.md) |
-| 2 | Fixed | [Many long-prompt streams past their deadline kept a group down](bug-mass-deadline-keeps-group-down-on-slow-links.md) |
-| 2 | Fixed | [Cancelling many long-prompt streams broke the links between coordinators](bug-mass-ending-overflows-peer-links.md) |
-| 2 | Fixed | [In `mixed`, a cut between workers stalled every stream](bug-mixed-layout-stalls-on-cut-between-workers.md) |
-| 2 | Fixed | [NFC tokenizers gave other ids than `transformers` for 108 combining marks](bug-nfc-differs-from-transformers-for-newer-marks.md) |
-| 2 | Fixed | [A replaced file could come back after a power cut](bug-no-folder-sync-after-rename.md) |
-| 2 | Fixed | [The check for forged control tokens in old folders missed some templates, and refused the model's own words](bug-old-folder-check-misses-and-overreaches.md) |
-| 2 | Fixed | [One fast clock of three kept streams from expiring or meeting their deadline](bug-one-fast-clock-stops-expiry-and-deadlines.md) |
-| 2 | Fixed | [One host name whose look-up hung kept a node from dialling any peer by name](bug-one-hanging-name-blocks-all-links.md) |
-| 2 | Fixed | [One user's answer with logprobs stopped other users' streams](bug-one-scored-answer-freezes-other-streams.md) |
-| 2 | Fixed | [One slow peer kept restarted coordinators down](bug-one-slow-peer-keeps-restarted-coordinators-down.md) |
-| 2 | Fixed | [Peers confirmed a jump of one member's monotonic clock](bug-peers-confirm-a-monotonic-jump.md) |
-| 2 | Fixed | [In `per-layer`, streams stalled at a healthy coordinator while another was cut off from the workers](bug-per-layer-streams-stick-to-cut-off-coordinator.md) |
-| 2 | Fixed | [Polls flooded the coordinators' links until the majority was lost](bug-polls-flood-coordinators-links-until-majority-is-lost.md) |
-| 2 | Fixed | [A worker that had been dismissed as a spare was never given parts](bug-promoted-spare-is-never-given-parts.md) |
-| 2 | Fixed | [Two choices of a streamed list took the room of one that had ended, and the list stalled](bug-queued-choice-and-turn-take-the-same-room.md) |
-| 2 | Fixed | [A streamed list that was larger than the caches held up small requests for up to 9 s, again and again](bug-queued-choice-holds-up-small-requests.md) |
-| 2 | Fixed | [Rolling a higher `planned_streams` wedged the placement](bug-raising-planned-streams-wedges-placement.md) |
-| 2 | Fixed | [Raising the workers' `memory` in the cluster file stopped all service](bug-raising-worker-memory-stops-all-service.md) |
-| 2 | Fixed | [Keyed background requests that were refused kept their key's slots, and locked its user out](bug-refused-background-requests-keep-slots.md) |
-| 2 | Fixed | [Removing a group moved the other groups' Idempotency-Keys](bug-removing-a-group-moves-other-groups-keys.md) |
-| 2 | Fixed | [Renaming a coordinator silently reset its usage counts](bug-renamed-coordinator-loses-usage-counts.md) |
-| 2 | Fixed | [Repair failed if the records folder was a mount point, and stranded erased text if it was a link](bug-repair-breaks-on-linked-or-mounted-records.md) |
-| 2 | Fixed | [A request at a waking machine was dated in the past](bug-request-at-waking-machine-is-dated-in-the-past.md) |
-| 2 | Fixed | [A request that only a stopped coordinator held survived `moehub erase`](bug-request-on-stopped-coordinator-survives-erase.md) |
-| 2 | Fixed | [After a change of model, a retry with its fields in another order got another answer](bug-respaced-retry-after-model-change-gets-another-answer.md) |
-| 2 | Fixed | [After a change of model, a retry that wrote 5.0 for 5, or null for nothing, got another answer](bug-respelled-retry-after-model-change-gets-another-answer.md) |
-| 2 | Fixed | [A keyed retry that wrote 1.0 for 1 started a second response](bug-respelt-keyed-twin-starts-second-response.md) |
-| 2 | Fixed | [Cancelling a response at a draining coordinator gave 503, although the cancel was saved](bug-response-cancel-gives-503-while-draining.md) |
-| 2 | Fixed | [`restore --check` upgraded the folder that it checked](bug-restore-check-changes-the-backup.md) |
-| 2 | Fixed | [A restore forgot which groups had held keys, so a retry started a second stream](bug-restore-drops-key-holders-so-retry-starts-second-stream.md) |
-| 2 | Fixed | [A restore failed for ever on a disk with a bad sector](bug-restore-fails-on-disk-that-cannot-be-copied.md) |
-| 2 | Fixed | [A restore missed the erasures in quiet or collected logs, so erased text came back](bug-restore-misses-erasures-in-quiet-or-collected-logs.md) |
-| 2 | Fixed | [After an old backup was restored with one host dead, the next restart made every saved stream 503](bug-restore-note-blocks-streams-at-next-restart.md) |
-| 2 | Fixed | [The restore failed on new disks](bug-restore-script-fails-on-new-disks.md) |
-| 2 | Fixed | [After a restore, a logged cancel lost to the deadline or to a repeated cancel](bug-restored-cancel-loses-to-deadline-or-second-cancel.md) |
-| 2 | Fixed | [A response's resumable error could have too low a `sequence_number`](bug-resumable-error-numbered-before-cursor.md) |
-| 2 | Fixed | [A streamed list of unequal prompts overfilled an idle cluster's caches, and stalled](bug-resumed-choices-overfill-caches-and-stall.md) |
-| 2 | Fixed | [After a restart of every node, a retry skipped a former key holder that was not back yet](bug-retry-misses-former-key-holder-that-starts-late.md) |
-| 2 | Fixed | [A returning coordinator gave 404 for a reused key's running stream](bug-returning-coordinator-denies-reused-keys-stream.md) |
-| 2 | Fixed | [A revoked key's readers stayed for a tenth of `keep_alive_s`](bug-revocation-waits-for-keep-alive.md) |
-| 2 | Fixed | [The rolling loop gave every coordinator a certificate that nobody accepted](bug-rolling-loop-spreads-certificate-that-nobody-accepts.md) |
-| 2 | Fixed | ["Safe to stop" and `moehub drain` ignored a coordinator that was low on disk](bug-safe-to-stop-ignores-low-disk.md) |
-| 2 | Fixed | [Going from three coordinators to one whose store was salvaged wrote no takeover note](bug-salvaged-takeover-writes-no-note.md) |
-| 2 | Fixed | [A second reader of a long prompt made a healthy cluster say `stalled`](bug-second-reader-of-long-prompt-causes-stall.md) |
-| 2 | Fixed | [A streamed list that could be served got a final 400](bug-servable-streamed-list-gets-final-400.md) |
-| 2 | Fixed | [With a slow disk in the majority, a cancel was never decided](bug-slow-disk-makes-cancel-vote-livelock.md) |
-| 2 | Fixed | [A reader that was behind got an erased stream to its end](bug-slow-reader-keeps-erased-stream.md) |
-| 2 | Fixed | [A reader that was behind kept getting text after its key was revoked](bug-slow-reader-outlives-revocation-and-erasure.md) |
-| 2 | Fixed | [A worker's slow disk kept an erased stream's checkpoints for over five minutes](bug-slow-worker-disk-keeps-erased-checkpoints.md) |
-| 2 | Fixed | [A spare with another cut was accepted, and stalled a healthy group](bug-spare-with-another-cut-stalls-the-group.md) |
-| 2 | Fixed | [A frozen coordinator carried out an old `drain` when it woke](bug-stale-drain-carried-out-late.md) |
-| 2 | Fixed | [SIGTERM cut off an answer with several choices](bug-stop-cuts-answer-with-several-choices.md) |
-| 2 | Fixed | [A streamed request with more choices than cache room got silence until whole answers had been computed](bug-streamed-choices-silent-until-cache-room.md) |
-| 2 | Fixed | [A streamed list got silence for ever if an outage came while some of its choices waited](bug-streamed-list-hangs-for-ever-after-outage.md) |
-| 2 | Fixed | [A streamed list that came at a busy moment ran one choice at a time on an idle cluster](bug-streamed-list-stays-serial-until-its-deadline.md) |
-| 2 | Fixed | [A takeover note stopped every coordinator whose files had a mistake](bug-takeover-note-stops-every-coordinator-if-file-has-mistake.md) |
-| 2 | Fixed | [A chat template's `sep_token` or `eot_token` was printed as nothing](bug-template-loses-named-special-tokens.md) |
-| 2 | Fixed | [Turning keys on made every saved stream unreadable and unerasable](bug-up-keys-hides-saved-streams.md) |
-| 2 | Fixed | [`moehub up` stopped the whole cluster when one coordinator found damage](bug-up-refuses-folder-with-damaged-coordinator.md) |
-| 2 | Fixed | [0.7.0 refused cluster files that 0.6.0 had written and run](bug-upgrade-refuses-cluster-file-that-0-6-0-ran.md) |
-| 2 | Fixed | [The store's upkeep could wait for ever for a write stall, and so block reopening and stopping](bug-upkeep-waits-out-write-stalls.md) |
-| 2 | Fixed | [`moehub usage` counted one coordinator three times, and the others not at all](bug-usage-counts-one-coordinator-three-times.md) |
-| 2 | Fixed | [On a slow link the vote between a key's attempts never ended](bug-vote-between-attempts-never-ends-on-a-slow-link.md) |
-| 2 | Fixed | [A reader that waited for later tokens was not told of a cancel](bug-waiting-reader-is-not-told-of-cancel.md) |
-| 2 | Fixed | [One limited key froze other users' streams and `/health` for seconds](bug-whole-answers-freeze-other-streams.md) |
-| 2 | Fixed | [A worker did not start on a read-only or full disk](bug-worker-will-not-start-on-read-only-disk.md) |
-| 2 | Fixed | [Workers that could not load one part stayed stuck](bug-workers-with-only-their-own-files-never-come-back.md) |
-| 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](bug-zero-max-tokens-counts-a-hidden-token.md) |
-| 3 | Open | [A coordinator that is cut off gains time from each jump of its monotonic clock](bug-cut-off-coordinator-gains-time-from-jumps.md) |
-| 3 | Open | [`moehub erase` keeps asking a first coordinator whose links are slow](bug-erase-command-sticks-to-slow-first-coordinator.md) |
-| 3 | Open | [A key's limits hold on each node, not in the cluster](bug-key-limits-are-for-each-node.md) |
-| 3 | Open | [One start of 200 workers hung, with the old engine](bug-known-21-start-of-200-workers-hung.md) |
-| 3 | Open | [A read beside a keyed request makes both get 503](bug-read-beside-keyed-post-gives-both-503.md) |
-| 3 | Open | [In a full group, a ragged return of workers can leave both copies of a part in one rack](bug-restarted-workers-leave-both-copies-in-one-rack.md) |
-| 3 | Open | [A keyed request runs again after it was read and erased](bug-retry-runs-after-its-shown-attempt-was-erased.md) |
-| 3 | Open | [Tokens that a slow link holds up reach a reader after their erasure](bug-slow-link-delivers-tokens-after-an-erasure.md) |
-| 3 | Open | [Usage counts can be missed, doubled or lost](bug-usage-is-lost-in-a-crash.md) |
-| 3 | Partly fixed | [After an upgrade and a change of model, the key of a stream that 0.7.0 erased starts a new one](bug-key-that-0-7-0-erased-runs-again-under-another-model.md) |
-| 3 | Partly fixed | [A worker with lagging links kept getting streams back](bug-lagging-worker-keeps-getting-streams-back.md) |
-| 3 | Partly fixed | [A streamed list that got 429 was charged in full, and left saved streams whose ids nobody knew](bug-refused-streamed-list-is-charged.md) |
-| 3 | Fixed | [A group added as documented could not be reached by the operator's commands](bug-added-group-unreachable-for-operator-commands.md) |
-| 3 | Fixed | [A list larger than a key's limit got "try again" for ever, and used up its rate](bug-batch-over-key-limit-gets-429-for-ever.md) |
-| 3 | Fixed | [`moehub bench --workload` reported violations on a healthy cluster](bug-bench-reports-false-violations.md) |
-| 3 | Fixed | [Two `certify` at once broke the TLS pair, and two `plan --write` lost a change](bug-certify-and-plan-write-race.md) |
-| 3 | Fixed | [A new certificate authority could not be rolled in](bug-changing-the-authority-cannot-be-rolled.md) |
-| 3 | Fixed | [`make chat` died on input that was not UTF-8](bug-chat-dies-on-input-that-is-not-utf8.md) |
-| 3 | Fixed | [The manual said that choice `i` of a list of prompts uses `seed + i`](bug-choices-of-a-prompt-list-share-a-seed.md) |
-| 3 | Fixed | [After `moehub erase`, a new request at a coordinator with a slow clock got 404](bug-confirmed-erase-refuses-later-request.md) |
-| 3 | Fixed | [No spare stood in for a worker that kept dying while it loaded](bug-crash-looping-worker-gets-no-spare.md) |
-| 3 | Fixed | [A cursor past the end of a cancelled stream was ignored](bug-cursor-past-cancelled-stream-ignored.md) |
-| 3 | Fixed | [A declaration without a ticket took effect however long it had waited](bug-declaration-without-ticket-has-no-time-limit.md) |
-| 3 | Fixed | [Behind a gateway, a drain still cut off a streamed list](bug-drain-cuts-streamed-list-behind-gateway.md) |
-| 3 | Fixed | [A coordinator was called safe to stop while the other two could not reach each other](bug-drain-ignores-cut-between-other-coordinators.md) |
-| 3 | Fixed | [Choices that had ended counted against `--max-streams` until their slowest sibling did](bug-ended-choices-keep-their-slots.md) |
-| 3 | Fixed | [A stream that ended while the time was unknown was kept until its deadline plus the retention](bug-ending-at-unknown-time-extends-a-streams-life.md) |
-| 3 | Fixed | [After a group was removed, `moehub erase` failed for a minute](bug-erase-fails-after-group-is-removed.md) |
-| 3 | Fixed | [`moehub erase` erased nothing in healthy groups while a higher-numbered one was down](bug-erase-stops-at-first-group-that-is-down.md) |
-| 3 | Fixed | [With full caches, the keyed retry of an erased stream got 429 instead of 404](bug-erased-key-retry-gets-429-with-full-caches.md) |
-| 3 | Fixed | [With full caches, the keyed retry of an expired stream got 429 instead of 404](bug-expired-key-retry-gets-429-with-full-caches.md) |
-| 3 | Fixed | [With one coordinator down, an unknown id gave 503](bug-expired-stream-gives-503-while-one-is-down.md) |
-| 3 | Fixed | [A gateway's first keyed request waited its turn, and was sent to the back](bug-first-keyed-request-loses-its-turn.md) |
-| 3 | Fixed | [After its links were reset together, a gateway left readers behind](bug-forgotten-readers-after-links-reset.md) |
-| 3 | Fixed | [Workers with room for exactly two copies did not restore a part that had lost its last](bug-full-workers-do-not-restore-a-lost-part.md) |
-| 3 | Fixed | [A gateway preferred a stale `gateway-secret` to the cluster's new secret](bug-gateway-prefers-stale-secret.md) |
-| 3 | Fixed | [A gateway with a right clock took one coordinator's wrong one](bug-gateway-with-right-clock-takes-a-coordinators-wrong-one.md) |
-| 3 | Fixed | [A gateway with a wrong clock saved its own time as each stream's `created`](bug-gateway-with-wrong-clock-dates-streams.md) |
-| 3 | Fixed | [Behind the example HAProxy file, nothing could be read or erased while new requests were refused](bug-haproxy-blocks-erase-and-read-without-workers.md) |
-| 3 | Fixed | [The example HAProxy file's errors lacked the documented fields](bug-haproxy-errors-lack-documented-fields.md) |
-| 3 | Fixed | [A request that a gateway held got 503 although another group had found room](bug-held-request-uses-up-its-moves.md) |
-| 3 | Fixed | [A log that was held up dropped the erasures that a restore needs](bug-held-up-log-drops-erasures.md) |
-| 3 | Fixed | [An idle cluster refused a long streamed list on every try](bug-idle-cluster-never-serves-a-long-list.md) |
-| 3 | Fixed | [`import` refused a template for a macro that no chat calls](bug-import-refuses-template-for-a-macro-it-never-calls.md) |
-| 3 | Fixed | [With a user's key, `key add` gave away a former name with no warning](bug-key-add-with-users-key-reuses-name-silently.md) |
-| 3 | Fixed | [Commands reported success when their output was lost](bug-key-is-lost-when-output-fails.md) |
-| 3 | Fixed | [A keyed retry with several choices kept streams computing past `--max-streams`](bug-keyed-list-retry-escapes-max-streams.md) |
-| 3 | Fixed | [After a change of model, keyed requests got 503 for a missing group that never held a key](bug-keyed-requests-wait-for-group-that-never-held-keys.md) |
-| 3 | Fixed | [A keyed retry at a coordinator that lacked the stream moved its deadline](bug-keyed-retry-moves-deadline.md) |
-| 3 | Fixed | [A keys file with `[key.NAME]` or `[[keys]]` was read as having no keys](bug-keys-in-wrong-table-read-as-none.md) |
-| 3 | Fixed | [A `certify` that was killed between its two files refused to run again](bug-killed-certify-cannot-be-run-again.md) |
-| 3 | Fixed | [A healthy cluster could give `stalled` when `threads` or `speed` was overstated](bug-known-17-overstated-speed-gives-stalled.md) |
-| 3 | Fixed | [A coordinator that was cut off only from its peers kept its readers for 30 s](bug-known-18-cut-off-from-peers-keeps-readers.md) |
-| 3 | Fixed | [The planner refused a few tight clusters that would fit](bug-known-26-planner-refuses-tight-clusters.md) |
-| 3 | Fixed | [With a large `keep_alive_s`, a relayed reader could get `stalled` during a replay that was getting on](bug-large-keep-alive-gives-false-stalled.md) |
-| 3 | Fixed | [A worker with several spans kept too little room for the long request that was first in line](bug-large-request-starved-with-several-spans.md) |
-| 3 | Fixed | [A reader that was behind got no byte and no error while a majority answered late](bug-late-majority-pauses-reader-for-ever.md) |
-| 3 | Fixed | [Workers that started one by one could leave a span with one copy for good](bug-late-workers-leave-a-span-with-one-copy.md) |
-| 3 | Fixed | [With full caches, later requests overtook a long one until it got 429](bug-later-requests-overtake-one-waiting-for-room.md) |
-| 3 | Fixed | [With full caches, a key that ran nothing got 429 at an idle coordinator](bug-light-key-starves-at-idle-coordinator.md) |
-| 3 | Fixed | [A limited key's unread background stream held up its coordinator's drain](bug-limited-keys-background-stream-blocks-drain.md) |
-| 3 | Fixed | [A limited key's resumed stream computed for twice `reader_grace_s` after its reader had left](bug-limited-keys-resumed-stream-computes-twice-the-grace.md) |
-| 3 | Fixed | [A link never changed its AES-GCM key](bug-link-never-changes-its-key.md) |
-| 3 | Fixed | [`--max-streams` was escaped by hanging up and polling](bug-max-streams-bypassed-by-polling.md) |
-| 3 | Fixed | [`--max-streams` was still escaped by resuming and hanging up](bug-max-streams-escaped-by-polling-the-resume-route.md) |
-| 3 | Fixed | [`--max-streams` refused a client that was within its limit](bug-max-streams-refuses-sequential-client.md) |
-| 3 | Fixed | [The steps for changing the model called `machine` by ssh](bug-model-change-calls-racks-by-ssh.md) |
-| 3 | Fixed | [Making a plain added token an end token makes finished streams `wrong_model`](bug-new-end-token-makes-same-tokenizer-wrong-model.md) |
-| 3 | Fixed | [New keys got 409 for longer than the manual said, after an upgrade and a change of model](bug-new-keys-get-409-after-the-advised-wait.md) |
-| 3 | Fixed | [`plan --write` with a new layout overwrote the operator's `hub_lanes`](bug-new-layout-overwrites-hub-lanes.md) |
-| 3 | Fixed | [An operator's numbered log file in the records folder made a coordinator repair its store for ever](bug-numbered-log-file-makes-repair-loop-for-ever.md) |
-| 3 | Fixed | [An old model folder refused harmless chats if its template refuses an empty turn](bug-old-folder-check-empties-assistant-turns.md) |
-| 3 | Fixed | [An old model folder refused the model's own `reasoning_content`](bug-old-folder-refuses-assistants-reasoning-content.md) |
-| 3 | Fixed | [Drives that a coordinator had lost long ago delayed its takeover by seconds](bug-old-losses-delay-a-takeover.md) |
-| 3 | Fixed | [One key's large request kept other keys' small ones out of `max_readers_mib`](bug-one-large-request-takes-all-readers-room.md) |
-| 3 | Fixed | [One slow disk of three delayed cancels by seconds](bug-one-slow-disk-delays-cancels.md) |
-| 3 | Fixed | [`moehub erase` and `drain` failed while the first coordinator was cut off](bug-operator-commands-fail-while-first-coordinator-is-cut-off.md) |
-| 3 | Fixed | [A node's own look-up of a refused request sent the client's retry to the back of the queue](bug-own-lookup-sends-keyed-retry-to-back-of-queue.md) |
-| 3 | Fixed | [A coordinator that was paused beside a wrong clock stayed late for every deadline](bug-paused-coordinator-lags-beside-a-wrong-clock.md) |
-| 3 | Fixed | [A comment said that a paused peer's link is safe, but it breaks once the peer's socket is full](bug-paused-peers-link-breaks.md) |
-| 3 | Fixed | [`plan --write --layout` left the cut open](bug-plan-write-leaves-the-cut-open.md) |
-| 3 | Fixed | [Polls got 503 while they waited for tokens that only a dead coordinator had held](bug-poll-waits-for-tokens-that-are-gone.md) |
-| 3 | Fixed | [A polled response lacked tokens that a client already had](bug-polled-response-lacks-delivered-tokens.md) |
-| 3 | Fixed | [A spare's preflight failed good links if it began a little late](bug-preflight-fails-late-spare.md) |
-| 3 | Fixed | [Preflight passed a worker with no weights, and a certificate that clients refuse](bug-preflight-passes-missing-weights-and-wrong-certificate.md) |
-| 3 | Fixed | [A prompt that filled the context could not be scored](bug-prompt-that-fills-the-context-cannot-be-scored.md) |
-| 3 | Fixed | [A read while the clocks disagreed blocked a stream's retry and `DELETE`](bug-read-at-unknown-time-blocks-retry-and-delete.md) |
-| 3 | Fixed | [A repair deleted everything else on the disk that `records` linked to](bug-repair-deletes-operators-files-beside-records.md) |
-| 3 | Fixed | [A request that was sent back or moved lost its turn, and could queue for 10 s again](bug-request-that-is-sent-again-queues-anew.md) |
-| 3 | Fixed | [With `instructions`, a response dropped a `name` that would have changed the prompt](bug-response-drops-name-after-instructions.md) |
-| 3 | Fixed | [A response refused a message's `name` that its template never read](bug-response-refuses-name-that-template-never-reads.md) |
-| 3 | Fixed | [`moehub restore` took another group's backup as this coordinator's](bug-restore-check-passes-another-groups-backup.md) |
-| 3 | Fixed | [A restore undid a `DELETE` of a stream that had expired](bug-restore-undoes-delete-of-expired-stream.md) |
-| 3 | Fixed | [With one host dead, the manual's restore stopped the live coordinators and then gave up](bug-restore-with-a-dead-host-stops-the-others.md) |
-| 3 | Fixed | [After `moehub erase` and a restore, the key of an erased stream ran again](bug-restored-erase-command-lets-keyed-retry-run-again.md) |
-| 3 | Fixed | [After a 404, a keyed retry beside a slow clock got `outcome_unknown` for 6 s](bug-retry-after-404-refused-with-slow-clock.md) |
-| 3 | Fixed | [A revoked key worked for a moment at each start of a coordinator with an old keys file](bug-revoked-key-works-at-each-start-of-a-stale-coordinator.md) |
-| 3 | Fixed | [The rolling loop left out spares and all groups but one](bug-rolling-loop-skips-other-groups-and-spares.md) |
-| 3 | Fixed | [After a 503, the stock SDK sent an unstreamed background chat again, so two streams ran](bug-sdk-repeats-background-chat-after-503.md) |
-| 3 | Fixed | [Requests that piled up behind a slow write all went into one commit](bug-slow-disk-makes-commit-of-any-size.md) |
-| 3 | Fixed | [A slow peer turned 404 into 503](bug-slow-peer-turns-404-into-503.md) |
-| 3 | Fixed | [A spare in a holder's rack was never given back](bug-spare-in-a-holders-rack-is-never-given-back.md) |
-| 3 | Fixed | [A group with fewer machines than `min_copies` never gave a spare back](bug-spare-never-given-back-with-fewer-racks-than-copies.md) |
-| 3 | Fixed | [A full group with `min_copies = 1` never gave a spare back](bug-spare-never-given-back-with-min-copies-1.md) |
-| 3 | Fixed | [A group with full workers never gave a spare back](bug-spare-never-given-back.md) |
-| 3 | Fixed | [A spare stayed claimed by a group that had been removed](bug-spare-stays-with-removed-group.md) |
-| 3 | Fixed | [After a stall, a background stream no longer counted against `--max-streams`](bug-stall-frees-background-streams-slot.md) |
-| 3 | Fixed | [The status did not notice cluster files that differed in their nodes](bug-status-misses-cluster-files-with-other-nodes.md) |
-| 3 | Fixed | [A coordinator that drained after SIGTERM no longer read the cluster file](bug-stopping-coordinator-ignores-cluster-file.md) |
-| 3 | Fixed | [Turning on TLS could not be rolled as the manual said](bug-turning-on-tls-cannot-be-rolled.md) |
-| 3 | Fixed | [Two local clusters could keep the same port](bug-two-ups-keep-the-same-port.md) |
-| 3 | Fixed | [A coordinator that could not read its keys file raised no alert for it, and counted as in service](bug-unreadable-keys-file-raises-no-alert.md) |
-| 3 | Fixed | [An interrupted `moehub erase` made an acknowledged stream unreadable for 49 s](bug-unused-cut-off-keeps-acknowledged-request-out.md) |
-| 3 | Fixed | [`moehub up --keys` failed once `api-key` had been deleted](bug-up-keys-fails-once-key-is-deleted.md) |
-| 3 | Fixed | [`up --model` refused some layouts instead of planning fewer streams](bug-up-refuses-layout-instead-of-planning-fewer-streams.md) |
-| 3 | Fixed | [`moehub up` saved an option with which the folder could not start](bug-up-saves-option-that-cannot-start.md) |
-| 3 | Fixed | [`moehub up --set model=OTHER` changed a folder's model, and never became ready](bug-up-set-model-bypasses-refusal.md) |
-| 3 | Fixed | [The upgrade's first step linked to a backup that 0.7.0 cannot take](bug-upgrade-backup-step-cannot-be-followed.md) |
-| 3 | Fixed | [A gateway that had been frozen sent a whole answer 6 s after its `DELETE`](bug-woken-gateway-sends-erased-answer.md) |
-| 3 | Fixed | [A worker whose checkpoint disk hung did not stop](bug-worker-with-hung-disk-never-exits.md) |

@@ -7,7 +7,7 @@ Each [bug's entry](README.md#bugs) gives its own cost in availability and format
 | Build | Tokens/s | p99 gap, ms | Median first token, ms |
 |---|---|---|---|
 | 0.7.0 | 41,543 to 42,802 | 13.4 to 13.7 | 101 to 104 |
-| With the fixes, but for [the wiping of workers](bug-erased-prompt-stays-in-worker-memory.md) | 40,933 to 42,695 | 13.6 to 13.9 | 107 to 108 |
+| With the fixes, but for [the wiping of workers](bugs/erased-prompt-stays-in-worker-memory.md) | 40,933 to 42,695 | 13.6 to 13.9 | 107 to 108 |
 | 0.7.0, on a noisier host | 35,074 to 43,155 | 13.4 to 17.5 | 105 to 123 |
 | With the wiping too, on that host | 39,115 to 41,771 | 14.3 to 15.4 | 110 to 122 |
 | 0.7.0, on a third host | 37,990 to 40,866 | 14.5 to 15.6 | 111 to 121 |

@@ -65,7 +65,7 @@ memory, two copies), and an exhaustive search found that 11,080 fit.
 | If that fails, start again with the worker that has most room | 401 (3.6%) |
 
 We kept the last. An exact search is exponential, and when the cut is open a refusal only moves on to a finer cut. A
-[bounded search](bug-known-26-planner-refuses-tight-clusters.md) was added later.
+[bounded search](bugs/known-26-planner-refuses-tight-clusters.md) was added later.
 
 ## Wrong guesses
 

@@ -49,7 +49,7 @@ dead coordinator stop all cancels. Waiting for every peer after any restart give
 remember write counters fails in a power cut, which is when disks get restored.
 
 Refusing keyed requests on every empty disk was set aside too, since a new group would refuse them until its last member
-started, but [proved necessary](bug-keyed-retry-at-two-empty-coordinators-undoes-cancel.md).
+started, but [proved necessary](bugs/keyed-retry-at-two-empty-coordinators-undoes-cancel.md).
 
 ## What the simulation found
 

@@ -1,11 +1,0 @@
-# Choices that had ended counted against `--max-streams` until their slowest sibling did
-
-Rank 3, fixed.
-
-Found by a tester of the fixes, a model. No release had it: [another fix](bug-choices-deadlock-on-answer-room.md) brought it in.
-
-**Cause.** An ended choice of an unstreamed request now waits for its siblings, and freed its slot only when it was sent.
-
-**Fix.** It frees the slot before it waits.
-
-**Test.** `ApiBounds.AChoiceThatHasEndedFreesItsSlotBeforeItsSiblingsDo`.

@@ -1,24 +1,0 @@
-# A restore made an erased stream readable, and undid a cancel
-
-Rank 1, partly fixed.
-
-The manual admitted it, and the operator tester, a model, showed it. The restore emptied every coordinator's folder,
-intact ones too, and with them every later erasure and ending.
-
-Nothing is emptied now. `moehub restore` merges the backup into the folder as a peer's records would be merged, after
-salvaging the folder if it is damaged. Leaving only the other coordinators' folders alone would not have helped a lone
-coordinator, nor a group in which the backup's own disk is the one left. Each coordinator that saves an erasure before it is
-confirmed logs it, so a majority does, and the restore reads their logs. Streams begun after the backup now survive a restore if a disk has them.
-
-A cancel is logged too, with its length. The backup lacks the tokens up to there, and ending the stream at the backup's
-length would cut tokens that were delivered. So the restore notes the length in the record, and the stream is cancelled
-again once it has been computed that far. That costs a log line for each cancel, and one more check for each token.
-
-That at first missed [a disk that survived](bug-logged-cancel-misses-surviving-coordinator.md), and [a deadline or a second cancel](bug-restored-cancel-loses-to-deadline-or-second-cancel.md) that comes first.
-
-One more case has no cure: an erasure or a cancel that is on no disk and in no log cannot be known.
-
-Tests, in `tests/cluster/test_backup.py`: `test_a_restore_keeps_what_any_disk_that_is_left_knows`,
-`test_a_restore_keeps_the_erasures_on_a_damaged_lone_disk` and
-`test_a_restore_keeps_the_erasures_that_only_the_logs_know`. `test_a_restore_keeps_a_cancel_whose_every_disk_is_lost` passes
-with the logs, and is expected to fail without them. `test_an_erasure_is_logged_by_a_majority` has a file of its own.

@@ -1,11 +1,0 @@
-# An old model folder refused harmless chats if its template refuses an empty turn
-
-Rank 3, fixed.
-
-**Found by** the tester of the workers' and clients' fixes, a model. No release had this.
-
-**Cause.** To [spare the assistant's turns](bug-old-folder-check-misses-and-overreaches.md), the check for forged control tokens rendered the chat with those turns emptied.
-
-**Fix.** It replaces only the control tokens in them.
-
-**Test.** `OldFolder.TakesAChatWhoseTemplateRefusesAnEmptyTurn`.

@@ -1,5 +1,0 @@
-# A gateway that had been frozen sent a whole answer 6 s after its `DELETE`
-
-Rank 3, fixed.
-
-A tester, a model, found it. It is [the bug that another found with a history checker](bug-frozen-gateway-delivers-erased-stream.md), which has its cause, fix and tests.
