@@ -1,6 +1,6 @@
 # What the fixes of 0.8.0 and 0.9.0 cost
 
-Each [bug's entry](README.md#bugs) gives its own cost in availability and formats. This is the speed of all together, on the main job.
+Each [bug's entry](bugs/README.md) gives its own cost in availability and formats. This is the speed of all together, on the main job.
 
 `bench/demo.py build/moehub --seconds 15` ran three or four times with each build in turn, on an otherwise idle machine of 32 AMD EPYC cores. No request failed or was refused, and every answer that was checked matched the reference.
 
