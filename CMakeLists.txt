@@ -23,7 +23,7 @@ add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow>)
 # so a specs file passes it. The kernels decode nothing, and are tested against their plain twins.
 set(is_not_kernels $<NOT:$<STREQUAL:$<TARGET_PROPERTY:NAME>,moehub_kernels>>)
 add_compile_options($<$<AND:$<CXX_COMPILER_ID:GNU>,${is_not_kernels}>:-specs=${PROJECT_SOURCE_DIR}/cmake/gcc.specs>)
-add_compile_definitions(MOEHUB_VERSION="${PROJECT_VERSION}" FMT_HEADER_ONLY XXH_INLINE_ALL)
+add_compile_definitions(MOEHUB_VERSION="${PROJECT_VERSION}" XXH_INLINE_ALL)
 add_link_options(-fuse-ld=mold)
 if(MOEHUB_SANITIZE)
   add_compile_options(-fsanitize=${MOEHUB_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
@@ -33,6 +33,7 @@ include_directories(src)
 
 find_package(Threads REQUIRED)
 find_package(GTest REQUIRED)
+find_package(spdlog REQUIRED)
 # An older build folder remembers the static libraries, which the system's security updates never reach.
 unset(OPENSSL_SSL_LIBRARY CACHE)
 unset(OPENSSL_CRYPTO_LIBRARY CACHE)
@@ -60,7 +61,7 @@ function(moehub_folder name)
 endfunction()
 
 # Each folder depends only on those above it.
-moehub_folder(base Threads::Threads OpenSSL::Crypto)
+moehub_folder(base Threads::Threads OpenSSL::Crypto spdlog::spdlog)
 moehub_folder(kernels moehub_base)
 moehub_folder(text moehub_base sentencepiece onig utf8proc)
 moehub_folder(model moehub_kernels moehub_text)

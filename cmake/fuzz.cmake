@@ -15,6 +15,7 @@ if(MOEHUB_FUZZ)
   endforeach()
 else()
   add_library(fuzzers OBJECT ${fuzz_sources})
+  target_link_libraries(fuzzers moehub_base)
   target_include_directories(fuzzers PRIVATE tests ${CMAKE_BINARY_DIR}/generated)
 endif()
 

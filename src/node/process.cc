@@ -10,6 +10,7 @@
 #include <spdlog/async.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 #include "base/files.h"
 #include "base/folders.h"
 
@@ -50,7 +51,7 @@ int Signals::wait(Micros timeout) const {
 BackgroundLog::BackgroundLog(const std::string& name) {
   constexpr size_t kQueuedLines = 512;  // each slot takes 400 bytes from the start
   spdlog::init_thread_pool(kQueuedLines, 1, [] { pthread_setname_np(pthread_self(), "log"); });
-  spdlog::set_default_logger(spdlog::stderr_logger_mt<spdlog::async_factory_nonblock>(name));
+  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(name));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %n %l: %v");
   spdlog::cfg::load_env_levels();
 }

@@ -1,6 +1,8 @@
 // The vector operations for any processor, in the compiler's generic vectors. The .inc files build every
 // kernel from these, once for each instruction set.
 
+// Unrolled, this file takes GCC minutes (journal/quick-build.md).
+#define MOEHUB_UNROLL
 #include "kernels/vector/prelude.h"
 
 namespace moehub::portable {

@@ -19,4 +19,6 @@
 #define MOEHUB_INLINE inline __attribute__((always_inline))
 // A load spreads a value over the lanes for free, but GCC would rather take a register apart.
 #define MOEHUB_IN_MEMORY(array) asm("" : "+m"(array))
+#ifndef MOEHUB_UNROLL
 #define MOEHUB_UNROLL _Pragma("GCC unroll 16")
+#endif

@@ -1,5 +1,6 @@
 #include "streams/rocks/inspection.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include <fmt/format.h>
