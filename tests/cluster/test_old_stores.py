@@ -28,7 +28,7 @@ def stop_and_replace_stores(cluster, fixture):
         archive.extractall(cluster.dir)
 
 
-@pytest.mark.parametrize("release", ["a245ac9", "86386fb", "7f1c8bc", "952662b"])
+@pytest.mark.parametrize("release", ["a245ac9", "86386fb", "7f1c8bc", "952662b", "59caa6e"])
 def test_every_stream_is_there(start_cluster, release):
     cluster = start_cluster(rtt_ms=2)
     stop_and_replace_stores(cluster, release)
@@ -54,7 +54,7 @@ def test_every_stream_is_there(start_cluster, release):
     assert repeated.stream_id == streams[0]["id"]
 
 
-@pytest.mark.parametrize("release", ["86386fb", "7f1c8bc", "952662b"])
+@pytest.mark.parametrize("release", ["86386fb", "7f1c8bc", "952662b", "59caa6e"])
 def test_a_retry_of_each_saved_key_joins_its_stream(cluster, release):
     stop_and_replace_stores(cluster, f"{release}-keyed")
     for node in cluster.coordinators:
@@ -98,7 +98,12 @@ UNKNOWN_MODEL = pytest.mark.xfail(strict=True, reason="nothing in that store sho
 
 @pytest.mark.parametrize(
     ("release", "changed"),
-    [("7f1c8bc", False), pytest.param("7f1c8bc", True, marks=UNKNOWN_MODEL), ("952662b", True)],
+    [
+        ("7f1c8bc", False),
+        pytest.param("7f1c8bc", True, marks=UNKNOWN_MODEL),
+        ("952662b", True),
+        ("59caa6e", True),
+    ],
 )
 def test_a_key_whose_stream_a_release_erased_is_refused(start_cluster, tmp_path, release, changed):
     if changed:
