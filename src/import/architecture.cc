@@ -64,7 +64,8 @@ uint32_t read_rope_base(CheckpointSettings& settings) {
   for (const char* key : {"rope_parameters", "rope_scaling"}) {
     const json rope = settings.get(key, json::object());
     const auto is_plain = [](const auto& item) {
-      return item.key() == "rope_theta" || (item.key().ends_with("type") && item.value() == "default");
+      return item.key() == "rope_theta" || (item.key().ends_with("type") && item.value() == "default") ||
+             (item.key() == "partial_rotary_factor" && item.value() == 1);
     };
     if (!rope.is_object() || !std::all_of(rope.items().begin(), rope.items().end(), is_plain)) {
       settings.refuse(key, rope, "RoPE without scaling");

@@ -96,6 +96,7 @@ Result<> Checkpoint::add_shard(const fs::path& path) try {
   if (!index) return damaged("has a header that " + index.error().message);
 
   const uint64_t start = sizeof length + length;
+  std::vector<std::pair<uint64_t, uint64_t>> ranges;
   for (const auto& [name, entry] : index->items()) {
     if (name == "__metadata__") continue;
     const auto format = kFormats.find(entry.at("dtype"));
@@ -110,8 +111,18 @@ Result<> Checkpoint::add_shard(const fs::path& path) try {
     uint64_t bytes = bytes_of(tensor.format);
     for (const auto& extent : entry.at("shape")) bytes *= tensor.shape.emplace_back(json_count(extent));
     if (bytes != to - from) return damaged(fmt::format("gives {:.100} the wrong length", name));
+    ranges.emplace_back(from, to);
     if (!tensors_.emplace(name, std::move(tensor)).second)
       return fail(fmt::format("{} has {:.100}, and so does another shard", path.string(), name));
+  }
+  // The format has no checksum, so this is the only sign of bytes that were inserted or of a mangled header.
+  std::ranges::sort(ranges);
+  ranges.emplace_back(size - start, size - start);
+  uint64_t covered = 0;
+  for (const auto& [from, to] : ranges) {
+    if (from < covered) return damaged("has tensors that overlap");
+    if (from > covered) return damaged("has bytes that belong to no tensor");
+    covered = to;
   }
   return {};
 } catch (const nlohmann::json::exception& error) {

@@ -15,15 +15,6 @@
 namespace moehub {
 namespace {
 
-// A multiple of every head size.
-constexpr uint64_t kRowsAtOnce = 256;
-
-// Where the checkpoint has what moehub keeps at `index`, among heads that RoPE rotates.
-size_t paired_index(size_t index, size_t head_size) {
-  const size_t within = index % head_size;
-  return index - within + within / 2 + within % 2 * (head_size / 2);
-}
-
 // Gives the row's scale, or nothing if its weights are too large for any.
 std::optional<int16_t> quantize_row(std::span<const float> row, uint8_t* out) {
   constexpr int kMostShift = kWideRanges.scale_limit >> 8;
@@ -112,16 +103,19 @@ Result<std::vector<int16_t>> ConvertedWeights::convert_gains(const Recipe& recip
   if (recipe.ingredients.empty())
     return split_gains(recipe, config_.hidden).map([](const SplitGains& split) { return split.in_norm; });
   std::vector<int16_t> gains;
-  std::vector<float> head(config_.head_size);
   for (const Ingredient& ingredient : recipe.ingredients) {
-    if (const Result<> read = checkpoint_.read(ingredient.tensor, 0, head); !read)
-      return tl::unexpected(read.error());
-    for (size_t i = 0; i < head.size(); ++i) {
-      const float gain = std::rint(std::ldexp(head[paired_index(i, head.size())], kWideRanges.gain_bits));
-      if (std::abs(gain) > kWideRanges.gain_limit)
-        return fail(ingredient.tensor + " has a gain of 128 or more");
-      gains.push_back(static_cast<int16_t>(gain));
-    }
+    const Result<> converted =
+        balancer_.for_each_balanced_row(ingredient, [&](std::span<float> head) -> Result<> {
+          for (size_t i = 0; i < head.size(); ++i) {
+            const float gain =
+                std::rint(std::ldexp(head[paired_index(i, head.size())], kWideRanges.gain_bits));
+            if (std::abs(gain) > kWideRanges.gain_limit)
+              return fail(ingredient.tensor + " has a gain of 128 or more");
+            gains.push_back(static_cast<int16_t>(gain));
+          }
+          return {};
+        });
+    if (!converted) return tl::unexpected(converted.error());
   }
   return gains;
 }
@@ -132,27 +126,20 @@ Result<std::vector<int16_t>> ConvertedWeights::convert_matrix(const Recipe& reci
   if (!split) return tl::unexpected(split.error());
   const std::vector<float>& gains = split->in_matrix;
   std::vector<int16_t> scales;
-  std::vector<float> rows;
   for (const Ingredient& ingredient : recipe.ingredients) {
     // The input is mixed too, and the two together multiply by the block's length.
     const auto multiplier = static_cast<float>(ingredient.multiplier / recipe.mixed_length);
-    for (uint64_t first = 0; first < ingredient.rows; first += kRowsAtOnce) {
-      const size_t count = std::min(kRowsAtOnce, ingredient.rows - first);
-      rows.resize(count * inputs);
-      const Result<> read =
-          checkpoint_.read(ingredient.tensor, (ingredient.first_row + first) * inputs, rows);
-      if (!read) return tl::unexpected(read.error());
-      for (size_t index = 0; index < count; ++index) {
-        const size_t source = ingredient.rotated ? paired_index(index, config_.head_size) : index;
-        const std::span row = std::span(rows).subspan(source * inputs, inputs);
-        for (size_t i = 0; i < inputs; ++i) row[i] = row[i] * gains[i] * multiplier;
-        for (size_t start = 0; start < inputs; start += recipe.mixed_length)
-          plain::mix(row.subspan(start, recipe.mixed_length));
-        const std::optional<int16_t> scale = quantize_row(row, &out[scales.size() * inputs]);
-        if (!scale) return fail(fmt::format("{} has weights that are too large", ingredient.tensor));
-        scales.push_back(*scale);
-      }
-    }
+    const Result<> converted =
+        balancer_.for_each_balanced_row(ingredient, [&](std::span<float> row) -> Result<> {
+          for (size_t i = 0; i < inputs; ++i) row[i] = row[i] * gains[i] * multiplier;
+          for (size_t start = 0; start < inputs; start += recipe.mixed_length)
+            plain::mix(row.subspan(start, recipe.mixed_length));
+          const std::optional<int16_t> scale = quantize_row(row, &out[scales.size() * inputs]);
+          if (!scale) return fail(fmt::format("{} has weights that are too large", ingredient.tensor));
+          scales.push_back(*scale);
+          return {};
+        });
+    if (!converted) return tl::unexpected(converted.error());
   }
   return scales;
 }

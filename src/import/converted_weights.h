@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "import/balancer.h"
 #include "import/checkpoint.h"
 #include "import/recipes.h"
 #include "model/tensor_source.h"
@@ -45,6 +46,7 @@ class ConvertedWeights final : public TensorSource {
   ModelConfig config_;
   Checkpoint checkpoint_;
   Recipes recipes_;
+  Balancer balancer_{checkpoint_, recipes_};
   mutable std::mutex mutex_;
   mutable std::map<std::string, std::vector<int16_t>> unread_scales_;
 };

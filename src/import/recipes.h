@@ -8,21 +8,10 @@
 #include <vector>
 
 #include "import/architecture.h"
-#include "import/checkpoint.h"
+#include "import/ingredient.h"
 #include "kernels/fixed_point.h"
 
 namespace moehub {
-
-// Consecutive rows of one of the checkpoint's tensors.
-struct Ingredient {
-  std::string tensor;
-  std::vector<uint64_t> shape;  // that it must have
-  uint64_t first_row = 0;
-  uint64_t rows = 1;
-  double multiplier = 1;
-  // The checkpoint pairs dimension i of a head with i + size / 2 for RoPE, and moehub pairs neighbours.
-  bool rotated = false;
-};
 
 struct Recipe {
   std::vector<Ingredient> ingredients;  // none for a layer's norm or the final one

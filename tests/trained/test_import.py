@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from harness import MOEHUB, Cluster, completion, moehub
 from random_checkpoints import CONFIGS, PROMPT, RECORDED, random_tensors, recorded_part, write_checkpoint
+from safetensors import SafetensorError, safe_open
 from spec_model import ImportedStream
 
 FINGERPRINTS = {"granitemoe": "fa100e41653b61db", "qwen3_moe": "53147879ecf2dc05"}
@@ -90,6 +91,7 @@ def refusal(checkpoint):
         ("granitemoe", "hidden_size", "large"),
         ("qwen3_moe", "quantization_config", {"quant_method": "fp8"}),
         ("qwen3_moe", "rope_parameters", {"rope_type": "linear", "factor": 2}),
+        ("qwen3_moe", "rope_parameters", {"rope_type": "default", "partial_rotary_factor": 0.5}),
         ("qwen3_moe", "norm_topk_prob", False),
         ("qwen3_moe", "use_sliding_window", True),
         ("qwen3_moe", "decoder_sparse_step", 2),
@@ -127,6 +129,25 @@ def test_a_wrong_file_is_named(tmp_path):
     assert f"{shard} is not a safetensors file" in refusal(checkpoint)
     shard.unlink()
     assert f"cannot read {shard}" in refusal(checkpoint)
+
+
+@pytest.mark.parametrize("damage", ["shared", "appended", "inserted"])
+def test_a_file_that_the_safetensors_library_refuses_is_refused(tmp_path, damage):
+    checkpoint = write_checkpoint(tmp_path / "checkpoint", "granitemoe", shards=1)
+    shard = checkpoint / "model.safetensors"
+    contents = shard.read_bytes()
+    start = 8 + int.from_bytes(contents[:8], "little")
+    header, data = json.loads(contents[8:start]), contents[start:]
+    if damage == "shared":
+        header["model.layers.0.input_layernorm.weight"] = header["model.norm.weight"]
+    else:
+        data = data + bytes(4) if damage == "appended" else bytes(4) + data
+    text = json.dumps(header).encode()
+    shard.write_bytes(len(text).to_bytes(8, "little") + text + data)
+    with pytest.raises(SafetensorError):
+        safe_open(shard, "numpy")
+    complaint = "tensors that overlap" if damage == "shared" else "bytes that belong to no tensor"
+    assert f"{shard} has {complaint}" in refusal(checkpoint)
 
 
 def test_folders_are_not_mixed_up(tmp_path):
