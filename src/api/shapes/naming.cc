@@ -8,6 +8,7 @@
 #include <openssl/sha.h>
 #include <nlohmann/json.hpp>
 
+#include "base/request_identity.h"
 #include "base/secrets.h"
 #include "base/wire.h"
 #include "text/request_fields.h"
@@ -73,9 +74,7 @@ StreamId name_by_key(Request& request, Presentation presentation, bool seed_give
   request.presentation = presentation.encode();
   Bytes hashed{seed_given};
   wire::encode(key, hashed);
-  wire::encode(request, hashed);
-  // Earlier releases had no such field at the end.
-  if (request.retention == kNever) hashed.resize(hashed.size() - sizeof request.retention);
+  append_identity(request, hashed);
   const int64_t key_seconds = seconds_in_key(key);
   presentation.created = key_seconds != 0 ? key_seconds : wall / kSecond;
   request.presentation = presentation.encode();
