@@ -10,7 +10,7 @@ namespace {
 uint64_t write_counter_of(NodeId member, const std::map<std::string, Bytes>& disk) {
   const auto stored = disk.find(key_of(KeyKind::kHeader));
   StoredHeader header;
-  if (stored == disk.end() || !wire::decode(stored->second, header)) return 0;
+  if (stored == disk.end() || !decode_entry({stored->first, stored->second}, header)) return 0;
   const std::vector<NodeId>& members = header.standing.members;
   return header.standing.write_counters.at(std::ranges::find(members, member) - members.begin());
 }
