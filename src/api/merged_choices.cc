@@ -211,13 +211,18 @@ class Merger {
   }
 
   void count_usage(size_t index, const json& usage) {
-    if (index % choices_per_prompt_ == 0) prompt_tokens_ += usage["prompt_tokens"].get<uint64_t>();
     completion_tokens_ += usage["completion_tokens"].get<uint64_t>();
+    if (index % choices_per_prompt_ != 0) return;
+    prompt_tokens_ += usage["prompt_tokens"].get<uint64_t>();
+    if (const auto details = usage.find("prompt_tokens_details"); details != usage.end())
+      cached_tokens_ = cached_tokens_.value_or(0) + details->value("cached_tokens", uint64_t{0});
   }
 
   std::string usage_and_end() const {
-    return fmt::format(R"({}"prompt_tokens":{},"completion_tokens":{},"total_tokens":{}}}}})", kUsage,
-                       prompt_tokens_, completion_tokens_, prompt_tokens_ + completion_tokens_);
+    const std::string details =
+        cached_tokens_ ? fmt::format(R"(,"prompt_tokens_details":{{"cached_tokens":{}}})", *cached_tokens_) : "";
+    return fmt::format(R"({}"prompt_tokens":{},"completion_tokens":{},"total_tokens":{}{}}}}})", kUsage,
+                       prompt_tokens_, completion_tokens_, prompt_tokens_ + completion_tokens_, details);
   }
 
   HttpHeaders id_header() const {
@@ -243,6 +248,7 @@ class Merger {
   bool ended_ = false;
   uint64_t prompt_tokens_ = 0;
   uint64_t completion_tokens_ = 0;
+  std::optional<uint64_t> cached_tokens_;
   std::string usage_chunk_;  // up to its usage
 };
 
