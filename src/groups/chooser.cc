@@ -66,15 +66,16 @@ uint32_t slot_of(uint64_t hash, uint32_t slots) {
   return best;
 }
 
+uint32_t key_epoch_of(const std::vector<GroupId>& key_holders, uint64_t model_fingerprint) {
+  uint64_t hash = XXH3_64bits_withSeed(MOEHUB_VERSION, sizeof MOEHUB_VERSION, model_fingerprint);
+  for (const GroupId holder : key_holders) hash = scramble(hash + holder + 1);
+  return std::max<uint32_t>(hash, KeyMark::kUnknownEpoch + 1);
+}
+
 Chooser::Chooser(GroupTable table, Address self, uint64_t seed)
     : table_(std::move(table)), self_(self), seed_(scramble(seed ^ scramble(self.bits))) {}
 
 void Chooser::update(GroupTable table) {
-  for (auto& [group, tables] : former_holders_) --tables;
-  std::erase_if(former_holders_, [](const auto& entry) { return entry.second == 0; });
-  if (table.key_holders != table_.key_holders) {
-    for (const GroupId group : table_.key_holders) former_holders_[group] = kNewsLife / kGossipInterval;
-  }
   table_ = std::move(table);
   for (auto& [coordinator, count] : just_placed_) count *= kPlacedFade;
   std::erase_if(just_placed_, [](const auto& entry) { return entry.second < 0.1; });
@@ -97,17 +98,11 @@ GroupId Chooser::group_for_key(const StreamId& id) const {
   return holders.empty() ? table_.home : holders[slot_of(id.low, holders.size())];
 }
 
-uint32_t Chooser::key_epoch(uint64_t model_fingerprint) const {
-  uint64_t hash = XXH3_64bits_withSeed(MOEHUB_VERSION, sizeof MOEHUB_VERSION, model_fingerprint);
-  for (const GroupId holder : table_.key_holders) hash = scramble(hash + holder + 1);
-  return std::max<uint32_t>(hash, KeyMark::kUnknownEpoch + 1);
-}
-
 std::vector<GroupId> Chooser::groups_to_search(const StreamId& id, uint32_t epoch) const {
   constexpr KeysHeld kAny{KeyMark::kUnknownEpoch, true};
   std::vector<GroupId> groups{id.group()};
   for (const GroupNews& group : table_.groups) {
-    const KeysHeld keys = former_holders_.contains(group.group) ? kAny : group.keys.value_or(kAny);
+    const KeysHeld keys = group.keys.value_or(kAny);
     if (group.group == id.group() || group.coordinators.empty() || keys.epoch == 0 || keys.epoch == epoch)
       continue;
     if (keys.any_digest || std::ranges::count(table_.key_holders, group.group) > 0)

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
 #include <unordered_map>
 #include <vector>
@@ -12,6 +11,9 @@ namespace moehub {
 
 // Which of `slots` a key's hash belongs to. One more slot takes an equal share from each, and moves no other.
 uint32_t slot_of(uint64_t hash, uint32_t slots);
+
+// For a KeyMark. Under one epoch, one key and body always get the same id in the same group.
+uint32_t key_epoch_of(const std::vector<GroupId>& key_holders, uint64_t model_fingerprint);
 
 // One API lane's choice of a group for a new stream, and of a coordinator in another group.
 class Chooser {
@@ -26,8 +28,9 @@ class Chooser {
 
   // Depends on nothing but the id and the cluster file's key_groups.
   GroupId group_for_key(const StreamId& id) const;
-  // For a KeyMark. Under one epoch, one key and body always get the same id in the same group.
-  uint32_t key_epoch(uint64_t model_fingerprint) const;
+  uint32_t key_epoch(uint64_t model_fingerprint) const {
+    return key_epoch_of(table_.key_holders, model_fingerprint);
+  }
   // Where an earlier attempt at this id may be: its own group first, then those with keys of other epochs.
   std::vector<GroupId> groups_to_search(const StreamId& id, uint32_t epoch) const;
   // Home while it is about as busy as the others. Otherwise a group below its share. Each lane favours a few
@@ -51,9 +54,6 @@ class Chooser {
   const Address self_;
   const uint64_t seed_;
   std::unordered_map<NodeId, double> just_placed_;
-  // After an edit, the groups whose last keys of the old epoch may not be in the news yet, and for how many
-  // more tables.
-  std::map<GroupId, int64_t> former_holders_;
 };
 
 }  // namespace moehub

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "groups/chooser.h"
 
 namespace moehub {
 namespace {
@@ -47,6 +48,12 @@ Gossiper::Gossiper(const ClusterConfig& config, const Clock& clock, Transport& t
 void Gossiper::reconfigure(const ClusterConfig& config) {
   const bool had_strangers = !strangers_.empty();
   listed_ = table_of(config, home_);
+  // Nodes with different models have no links, so the model need not be compared.
+  const uint32_t placement = key_epoch_of(listed_.key_holders, /*model_fingerprint=*/0);
+  if (const uint32_t former = std::exchange(key_placement_, placement); former != 0 && former != placement)
+    other_placement_at_ = clock_.now();
+  // A request may queue before it is saved, and other_placement_at_ may lag by a few kNewsLife.
+  settling_time_ = config.settings.queue_timeout + 4 * kNewsLife;
   past_key_holders_.insert(listed_.key_holders.begin(), listed_.key_holders.end());
   longest_life_ = std::max(longest_life_, config.settings.deadline + config.settings.retention);
   peers_.clear();
@@ -78,16 +85,25 @@ GroupTable Gossiper::table() const {
   for (const auto& [group, heard] : heard_) fill(heard.news, clock_.now() - heard.seen_at);
   fill(observe_().news, 0);
   for (GroupNews& row : table.groups) {
-    if (!row.keys || !row.fresh()) row.keys = keys_of_silent(row.group);
+    row.keys = row.keys && row.fresh() ? unless_outdated(row.group, {*row.keys, clock_.now() - row.age})
+                                       : keys_of_silent(row.group);
   }
   return table;
+}
+
+// News tells what a group held, not what it has been given since. That is the same to a search only while all
+// place their keys alike.
+std::optional<KeysHeld> Gossiper::unless_outdated(GroupId group, const LastKeys& told) const {
+  const bool outdated = other_placement_at_ && told.seen_at < *other_placement_at_ + settling_time_ &&
+                        past_key_holders_.contains(group);
+  return outdated ? std::nullopt : std::optional(told.keys);
 }
 
 std::optional<KeysHeld> Gossiper::keys_of_silent(GroupId group) const {
   const auto last = last_keys_.find(group);
   const bool heard = last != last_keys_.end();
   if (clock_.now() - (heard ? last->second.seen_at : started_at_) > longest_life_) return KeysHeld{};
-  if (heard) return last->second.keys;
+  if (heard) return unless_outdated(group, last->second);
   if (clock_.now() >= knows_past_key_holders_at_ && !past_key_holders_.contains(group)) return KeysHeld{};
   return std::nullopt;
 }
@@ -136,12 +152,24 @@ void Gossiper::merge(Gossip& gossip) {
     if (added || now - age > last->second.seen_at + kNewsLife) last->second = {keys, now - age};
   }
   past_key_holders_.insert(gossip.past_key_holders.begin(), gossip.past_key_holders.end());
+  note_other_placement(gossip.key_placement == key_placement_ ? gossip.other_placement_age : 0);
   // Otherwise new streams would follow the old news for a round after the status has changed.
   if (any_began_or_ceased_to_serve) tell_api_lanes();
 }
 
+void Gossiper::note_other_placement(Micros age) {
+  if (age == kNever || age < 0) return;
+  const Micros at = clock_.now() - age;
+  // Only what is clearly newer, or time on the wire would keep it young.
+  if (other_placement_at_ && at <= *other_placement_at_ + kNewsLife) return;
+  MOEHUB_PROBE("groups.other_key_placement");
+  other_placement_at_ = at;
+  next_round_ = 0;
+}
+
 Gossip Gossiper::gossip(bool wants_answer) const {
-  Gossip gossip{wants_answer};
+  Gossip gossip{.wants_answer = wants_answer, .key_placement = key_placement_};
+  if (other_placement_at_) gossip.other_placement_age = clock_.now() - *other_placement_at_;
   if (own_.speaks_for_group) gossip.groups.emplace_back(own_.news).age = 0;
   for (const auto& [group, heard] : heard_) {
     const Micros age = clock_.now() - heard.seen_at;

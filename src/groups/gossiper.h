@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <random>
 #include <set>
 #include <utility>
@@ -58,8 +59,10 @@ class Gossiper final : public Actor {
     Micros until = 0;
   };
 
+  std::optional<KeysHeld> unless_outdated(GroupId group, const LastKeys& told) const;
   std::optional<KeysHeld> keys_of_silent(GroupId group) const;
   void merge(Gossip& gossip);
+  void note_other_placement(Micros age);
   Gossip gossip(bool wants_answer) const;
   void renew_partners(Micros now);
   void tell_api_lanes();
@@ -80,6 +83,9 @@ class Gossiper final : public Actor {
   Micros knows_past_key_holders_at_ = kNever;  // from its own disk, or else from gossip
   const Micros started_at_ = clock_.now();
   Micros longest_life_ = 0;  // of a stream
+  uint32_t key_placement_ = 0;  // these two are as in Gossip
+  std::optional<Micros> other_placement_at_;
+  Micros settling_time_ = 0;  // after that, until news of keys counts again
   OwnNews own_;
   uint64_t rounds_ = 0;
   Micros next_round_ = 0;

@@ -57,6 +57,8 @@ struct Gossip {
   // Of silent groups too, so that a node that starts need not wait for them.
   std::vector<GroupKeys> last_keys;
   std::vector<GroupId> past_key_holders;
+  uint32_t key_placement = 0;           // stands for all that decides where the sender sends a key
+  Micros other_placement_age = kNever;  // since two placements were last known to be in use
 };
 
 // From a coordinator's main thread to its control lane: every group that has been given keys, now included.

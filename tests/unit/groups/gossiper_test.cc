@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "groups/chooser.h"
 #include "many_groups.h"
 
 namespace moehub {
@@ -67,6 +68,68 @@ TEST(SilentGroups, CountAsHoldingKeysOnlyWhileAStreamOfTheirsCanLast) {
   network.run_for(20 * kSecond);
   EXPECT_EQ(late.table().groups[1].keys, KeysHeld{});
   EXPECT_EQ(first.table().groups[2].keys, KeysHeld{});
+}
+
+// Group 1 has just been given its first key, so its news still says that it has none.
+class LoweredKeyGroups : public testing::Test {
+ protected:
+  LoweredKeyGroups() {
+    before_.settings.key_groups = 2;
+    for (const uint32_t number : {0, 3, 6}) start(number, before_);
+    network_.run_for(kSecond);
+  }
+
+  void start(uint32_t number, const ClusterConfig& config) {
+    network_.crash(coordinator(number));
+    gossipers_.erase(number);
+    SimLane& lane = network_.lane(Address::of(coordinator(number)));
+    const auto observe = [number] {
+      Gossiper::OwnNews own{serving_group(number / 3), true};
+      own.news.keys = KeysHeld{};
+      return own;
+    };
+    lane.add(gossipers_.try_emplace(number, config, lane, lane, number, observe).first->second);
+  }
+
+  std::vector<GroupId> searched_by_first() const {
+    const Chooser chooser(gossipers_.at(0).table(), Address::of(coordinator(0)), 1);
+    return chooser.groups_to_search(StreamId{1, 2}.in_group(0), chooser.key_epoch(0));
+  }
+  bool first_has_news() {
+    return network_.run_until([this] {
+      return std::ranges::all_of(gossipers_.at(0).table().groups, &GroupNews::fresh);
+    });
+  }
+
+  const std::vector<GroupId> both_holders_{0, 1};
+  const ClusterConfig after_ = groups_of_three(3);
+  ClusterConfig before_ = after_;
+  SimNetwork network_;
+  std::map<uint32_t, Gossiper> gossipers_;
+};
+
+TEST_F(LoweredKeyGroups, ACoordinatorThatStartsWithTheEditSearchesAHolderThatLacksIt) {
+  start(0, after_);
+  ASSERT_TRUE(first_has_news());
+  EXPECT_EQ(searched_by_first(), both_holders_);
+  network_.run_for(600 * kSecond);
+  EXPECT_EQ(searched_by_first(), both_holders_);
+}
+
+TEST_F(LoweredKeyGroups, SoDoesOneThatNeverSawTheOldFileUntilTheNewsHasSettled) {
+  for (const uint32_t number : {3, 6}) gossipers_.at(number).reconfigure(after_);
+  start(0, after_);
+  ASSERT_TRUE(first_has_news());
+  EXPECT_EQ(searched_by_first(), both_holders_);
+  network_.run_for(40 * kSecond);
+  EXPECT_EQ(searched_by_first(), std::vector<GroupId>{0});
+}
+
+TEST_F(LoweredKeyGroups, AHolderThatDiedBeforeItCouldTellOfItsKeyIsStillSearched) {
+  network_.crash(coordinator(3));
+  for (const uint32_t number : {0, 6}) gossipers_.at(number).reconfigure(after_);
+  network_.run_for(600 * kSecond);
+  EXPECT_EQ(searched_by_first(), both_holders_);
 }
 
 TEST_F(GossiperTest, AnUnheardGroupMayHoldKeysOnlyIfSomeCoordinatorKnowsThatItWasGivenAny) {
