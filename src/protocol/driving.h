@@ -7,6 +7,7 @@
 
 #include "base/request.h"
 #include "protocol/actor.h"
+#include "protocol/cache_name.h"
 
 namespace moehub {
 
@@ -21,7 +22,7 @@ inline Lane hub_lane_of(const StreamId& id, uint32_t hub_lanes) { return kFirstH
 struct FindRoom {
   static constexpr MessageKind kKind = 0x0220;
   StreamId id;
-  uint32_t capacity = 0;              // the positions of its prompt and its longest answer
+  Generation generation;
   uint64_t turn = 0;                  // above 0; of the requests that have long waited, the lowest goes first
   bool may_displace_mirrors = false;  // as in Submit
 };

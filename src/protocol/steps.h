@@ -11,6 +11,7 @@
 #include "model/hidden.h"
 #include "plan/layout.h"
 #include "protocol/actor.h"
+#include "protocol/cache_name.h"
 
 namespace moehub {
 
@@ -40,6 +41,7 @@ using Route = std::vector<Hop>;
 // Consecutive positions of one stream.
 struct Step {
   StreamId id;
+  uint64_t generation_hash = 0;
   Stamp stamp;
   uint32_t position = 0;
   uint32_t count = 0;
@@ -47,6 +49,8 @@ struct Step {
   // Names the rows before `position`: a runner that lacks them looks them up, and one that has them keeps
   // them.
   std::optional<PrefixKey> prefix;
+
+  CacheName name() const { return {id, generation_hash}; }
 };
 
 struct HopTime {
@@ -103,22 +107,23 @@ struct RunnerState {
 // Counts as a use of the caches of streams that are waiting for something.
 struct RenewCaches {
   static constexpr MessageKind kKind = 0x0103;
-  std::vector<StreamId> ids;
+  std::vector<CacheName> names;
 };
 
 // Frees a stream's caches and erases their checkpoints, unless something with a later stamp has used them.
 struct Release {
   static constexpr MessageKind kKind = 0x0104;
-  StreamId id;
+  CacheName name;
   Stamp stamp;
   std::optional<PrefixKey> keep_as;  // names the first `keep_length` rows, for a follow-up turn
   uint32_t keep_length = 0;
 };
 
-// Asks a runner to keep one span's room for a request that is not saved yet.
+// Asks a runner to keep one span's room for a request that is not saved yet. The room is its id's, since
+// another attempt may be saved instead.
 struct Reserve {
   static constexpr MessageKind kKind = 0x0109;
-  StreamId id;
+  CacheName name;
   uint64_t attempt = 0;
   PartId span = 0;
   uint32_t capacity = 0;
@@ -146,7 +151,7 @@ struct Unreserve {
 // Asks a runner what it has for a stream.
 struct Locate {
   static constexpr MessageKind kKind = 0x0105;
-  StreamId id;
+  CacheName name;
   Stamp stamp;
   uint32_t capacity = 0;
   std::vector<PrefixKey> prefixes;  // element i names the first i + 1 blocks
@@ -168,7 +173,7 @@ struct SpanOffer {
 
 struct Located {
   static constexpr MessageKind kKind = 0x0106;
-  StreamId id;
+  CacheName name;
   Stamp stamp;
   uint64_t newest_driver = 0;
   std::vector<SpanOffer> offers;
@@ -189,7 +194,7 @@ struct KeptPrefix {
 };
 
 struct MirrorEntry {
-  StreamId id;
+  CacheName name;
   PartId span = 0;
   Stamp stamp;  // of a step that named the receiver as a mirror
   uint32_t capacity = 0;
@@ -210,7 +215,7 @@ struct MirrorRows {
 // Sent when asked for, and when rows would leave a gap.
 struct MirrorLength {
   static constexpr MessageKind kKind = 0x0108;
-  StreamId id;
+  CacheName name;
   PartId span = 0;
   Stamp stamp;  // the entry's, as is `is_spare`
   bool is_spare = false;

@@ -20,16 +20,16 @@ void erase_leases_if(Leases& leases, Predicate predicate) {
 CacheTable::CacheTable(const EngineContext& context, Holdings& holdings, Checkpoints& checkpoints)
     : context_(context), holdings_(holdings), checkpoints_(checkpoints) {}
 
-CachePtr CacheTable::find(const StreamId& id, PartId span) const {
-  const auto stream = streams_.find(id);
+CachePtr CacheTable::find(const CacheName& name, PartId span) const {
+  const auto stream = streams_.find(name);
   if (stream == streams_.end()) return nullptr;
   const auto found = std::ranges::find(stream->second.leases, span, &Lease::span);
   return found == stream->second.leases.end() ? nullptr : found->cache;
 }
 
-CachePtr CacheTable::open(const StreamId& id, PartId span, uint32_t capacity, Stamp stamp, Copy copy) {
+CachePtr CacheTable::open(const CacheName& name, PartId span, uint32_t capacity, Stamp stamp, Copy copy) {
   if (!context_.layout.is_span(span) || !holdings_.holds(span)) return nullptr;
-  if (const auto stream = streams_.find(id); stream != streams_.end()) {
+  if (const auto stream = streams_.find(name); stream != streams_.end()) {
     const auto lease = std::ranges::find(stream->second.leases, span, &Lease::span);
     if (lease != stream->second.leases.end()) {
       if (stamp >= lease->cache->newest()) set_copy(*lease, copy);
@@ -39,10 +39,10 @@ CachePtr CacheTable::open(const StreamId& id, PartId span, uint32_t capacity, St
   }
   if (capacity > context_.config.context_limit) return nullptr;
   const uint64_t bytes = bytes_for(span, capacity);
-  promises_.end(id, span);
+  promises_.end(name.stream, span);
   if (!has_room(bytes, copy)) {
     if (copy == Copy::kMirror && bytes <= holdings_.cache_capacity_bytes)
-      promises_.make(id, span, bytes, context_.clock.now(), /*for_waiting_mirror=*/true);
+      promises_.make(name.stream, span, bytes, context_.clock.now(), /*for_waiting_mirror=*/true);
     return nullptr;
   }
   holdings_.cache_leased_bytes += bytes;
@@ -51,20 +51,21 @@ CachePtr CacheTable::open(const StreamId& id, PartId span, uint32_t capacity, St
   evict_spares();
   evict_mirrors();
   trim_prefixes();
-  room_queue_.leave({stamp.driver, id});
-  Stream& stream = streams_[id];
-  Lease& lease = stream.leases.emplace_back(
-      Lease{boost::make_local_shared<StreamCache>(
-                id, span, CacheRows(context_.config, context_.layout.spans[span], capacity), stream.released),
-            span, copy});
+  room_queue_.leave({stamp.driver, name.stream});
+  Stream& stream = streams_[name];
+  Lease& lease = stream.leases.emplace_back(Lease{
+      boost::make_local_shared<StreamCache>(
+          name, span, CacheRows(context_.config, context_.layout.spans[span], capacity), stream.released),
+      span, copy});
   return lease.cache;
 }
 
 Room CacheTable::reserve(const Reserve& request, Micros now) {
-  const auto& [id, attempt, span, capacity, turn, earlier_spans, may_displace_mirrors] = request;
+  const auto& [name, attempt, span, capacity, turn, earlier_spans, may_displace_mirrors] = request;
+  const StreamId& id = name.stream;
   if (!context_.layout.is_span(span) || !holdings_.holds(span)) return Room::kLacking;
   // An earlier attempt at the same request.
-  if (find(id, span) || promises_.has(id, span)) return Room::kReserved;
+  if (find(name, span) || promises_.has(id, span)) return Room::kReserved;
   const uint64_t bytes = bytes_for(span, capacity);
   uint64_t all_bytes = bytes;
   for (const PartId earlier : earlier_spans)
@@ -89,27 +90,27 @@ void CacheTable::unreserve(const Unreserve& order) {
   if (!order.keeps_turn) request_queue_.leave({UINT64_MAX, order.id});
 }
 
-uint64_t CacheTable::newest_driver(const StreamId& id) const {
-  const auto stream = streams_.find(id);
+uint64_t CacheTable::newest_driver(const CacheName& name) const {
+  const auto stream = streams_.find(name);
   if (stream == streams_.end()) return 0;
   Stamp newest = stream->second.released;
   for (const Lease& lease : stream->second.leases) newest = std::max(newest, lease.cache->newest());
   return newest.driver;
 }
 
-void CacheTable::renew(const StreamId& id, Micros now) {
-  promises_.renew(id, now);
-  const auto stream = streams_.find(id);
+void CacheTable::renew(const CacheName& name, Micros now) {
+  promises_.renew(name.stream, now);
+  const auto stream = streams_.find(name);
   if (stream == streams_.end()) return;
   for (const Lease& lease : stream->second.leases) lease.cache->note_use({}, now);
 }
 
 void CacheTable::release(const Release& release, Micros now) {
-  Stream& stream = streams_[release.id];
+  Stream& stream = streams_[release.name];
   stream.released = std::max(stream.released, release.stamp);
   stream.released_at = now;
-  promises_.end_all(release.id);
-  room_queue_.leave({release.stamp.driver, release.id});
+  promises_.end_all(release.name.stream);
+  room_queue_.leave({release.stamp.driver, release.name.stream});
   erase_leases_if(stream.leases, [&](Lease& lease) {
     if (lease.cache->newest() > release.stamp) {
       MOEHUB_PROBE("engine.stale_release");
@@ -128,14 +129,15 @@ void CacheTable::release(const Release& release, Micros now) {
     return true;
   });
   for (PartId span = 0; span < context_.layout.spans.size() && stream.leases.empty(); ++span)
-    checkpoints_.erase(release.id, span);
+    checkpoints_.erase(release.name, span);
   trim_prefixes();
 }
 
 Located CacheTable::locate(const Locate& question, Micros now) {
-  Located answer{question.id, question.stamp, newest_driver(question.id)};
-  request_queue_.leave({UINT64_MAX, question.id});
-  const RoomQueue::Place place{question.stamp.driver, question.id};
+  const StreamId& id = question.name.stream;
+  Located answer{question.name, question.stamp, newest_driver(question.name)};
+  request_queue_.leave({UINT64_MAX, id});
+  const RoomQueue::Place place{question.stamp.driver, id};
   const uint64_t kept = room_queue_.kept_from(place, now);
   if (kept > 0) MOEHUB_PROBE("engine.room_kept");
   uint64_t wanted = 0;
@@ -143,15 +145,14 @@ Located CacheTable::locate(const Locate& question, Micros now) {
   for (PartId span = 0; span < context_.layout.spans.size(); ++span) {
     if (!holdings_.holds(span)) continue;
     SpanOffer& offer = answer.offers.emplace_back(SpanOffer{.span = span});
-    const CachePtr cache = find(question.id, span);
+    const CachePtr cache = find(question.name, span);
     const uint64_t bytes = cache ? 0 : bytes_for(span, question.capacity);
-    offer.has_room =
-        cache || has_room(bytes + kept + promises_.bytes_beside(question.id, span), Copy::kMirror);
+    offer.has_room = cache || has_room(bytes + kept + promises_.bytes_beside(id, span), Copy::kMirror);
     offer.can_make_room = cache || has_room(bytes + kept, Copy::kPrimary);
     if (bytes <= holdings_.cache_capacity_bytes) {
       wanted += bytes;
       refused |= !offer.can_make_room;
-      if (question.has_waited && !cache) promises_.make(question.id, span, bytes, now);
+      if (question.has_waited && !cache) promises_.make(id, span, bytes, now);
     }
     if (cache) {
       offer.is_busy = cache->is_busy();
@@ -162,7 +163,7 @@ Located CacheTable::locate(const Locate& question, Micros now) {
       if (prefixes_.find(span, question.prefixes[block]))
         offer.prefix_lengths.push_back((block + 1) * kPrefixBlock);
     }
-    offer.checkpoints = checkpoints_.positions(question.id, span, now);
+    offer.checkpoints = checkpoints_.positions(question.name, span, now);
   }
   room_queue_.note_question(place, wanted, refused, now);
   return answer;
@@ -209,7 +210,7 @@ Micros CacheTable::sweep(Micros now) {
   promises_.end_lapsed(now);
   prefixes_.drop_added_before(now - waits::kLeftoverLife);
   trim_prefixes();
-  checkpoints_.sweep([this](const StreamId& id, PartId span) { return find(id, span) != nullptr; }, now);
+  checkpoints_.sweep([this](const CacheName& name, PartId span) { return find(name, span) != nullptr; }, now);
   holdings_.checkpoint_bytes = checkpoints_.bytes();
   return next_sweep_ = now + kSweepPeriod;
 }
@@ -245,7 +246,7 @@ void CacheTable::evict_mirrors() {
   while (holdings_.cache_leased_bytes > holdings_.cache_capacity_bytes) {
     Stream* owner = nullptr;
     Lease* victim = nullptr;
-    for (auto& [id, stream] : streams_) {
+    for (auto& [name, stream] : streams_) {
       for (Lease& lease : stream.leases) {
         if (lease.copy == Copy::kMirror && (!victim || lease.cache->last_used() > victim->cache->last_used()))
           std::tie(owner, victim) = std::pair(&stream, &lease);

@@ -23,13 +23,14 @@ class CacheTable {
 
   CacheTable(const EngineContext& context, Holdings& holdings, Checkpoints& checkpoints);
 
-  CachePtr find(const StreamId& id, PartId span) const;
+  CachePtr find(const CacheName& name, PartId span) const;
   // Finds the cache or leases it. Null if the span is not held, there is no room, or `stamp` was released.
   // The caller notes the use.
-  CachePtr open(const StreamId& id, PartId span, uint32_t capacity, Stamp stamp, Copy copy = Copy::kPrimary);
+  CachePtr open(const CacheName& name, PartId span, uint32_t capacity, Stamp stamp,
+                Copy copy = Copy::kPrimary);
   Room reserve(const Reserve& request, Micros now);
   void unreserve(const Unreserve& order);
-  void renew(const StreamId& id, Micros now);
+  void renew(const CacheName& name, Micros now);
   void release(const Release& release, Micros now);
   Located locate(const Locate& question, Micros now);
 
@@ -55,7 +56,7 @@ class CacheTable {
   };
 
   uint64_t bytes_for(PartId span, uint32_t capacity) const;
-  uint64_t newest_driver(const StreamId& id) const;
+  uint64_t newest_driver(const CacheName& name) const;
   // Counts as room what lesser copies have.
   bool has_room(uint64_t bytes, Copy copy);
   void evict_spares();
@@ -74,7 +75,7 @@ class CacheTable {
   Holdings& holdings_;
   Checkpoints& checkpoints_;
   // Flat, because every step looks here with cold caches: chasing nodes took 5% of a worker.
-  boost::unordered_flat_map<StreamId, Stream, std::hash<StreamId>> streams_;
+  boost::unordered_flat_map<CacheName, Stream, std::hash<CacheName>> streams_;
   PrefixStore prefixes_;
   RoomQueue room_queue_;
   RoomQueue request_queue_;  // the same for requests that are not saved yet, by their turns

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <memory>
+#include <regex>
 #include <sstream>
 
 #include <fmt/format.h>
@@ -61,7 +62,8 @@ Checkpoints::File Checkpoints::file_for(PartId span, uint32_t from, uint32_t to,
 }
 
 std::string Checkpoints::file_name(const Name& name, const File& file) {
-  return fmt::format("{}-{}-{:08}-{:08}", name.first.to_string(), name.second, file.from, file.to);
+  return fmt::format("{}-{:016x}-{}-{:08}-{:08}", name.first.stream.to_string(), name.first.generation_hash,
+                     name.second, file.from, file.to);
 }
 
 // It covers everything that decides the rows, so a file of another stream, span or model cannot pass.
@@ -76,16 +78,23 @@ uint64_t Checkpoints::checksum(const Name& name, const File& file, ByteView body
 // Names sort by their first position. Whatever does not continue a chain from position 0 is of no use, nor
 // is a file that a power cut has left short. A file with another kind of name is not ours to delete.
 void Checkpoints::take_up_disk() {
+  // As up to 0.9.0, which does not say whose rows they are.
+  static const std::regex kNamedByIdAlone(R"([0-9a-f]{32}-\d+-\d{8}-\d{8})");
   if (!context_.machine.disk->is_ready()) return;
   disk_ = context_.machine.disk;
   for (const auto& [text, size] : disk_->list()) {
+    if (std::regex_match(text, kNamedByIdAlone)) {
+      erase_files({text});
+      continue;
+    }
     std::istringstream fields(text);
     std::string id;
     Name name;
     File file{.bytes = size};
     char dash = 0;
-    std::getline(fields, id, '-') >> name.second >> dash >> file.from >> dash >> file.to;
-    name.first = StreamId::parse(id).value_or(StreamId{});
+    std::getline(fields, id, '-') >> std::hex >> name.first.generation_hash >> std::dec >> dash >>
+        name.second >> dash >> file.from >> dash >> file.to;
+    name.first.stream = StreamId::parse(id).value_or(StreamId{});
     if (text != file_name(name, file)) continue;
     const auto kept = kept_.find(name);
     const bool continues = context_.layout.is_span(name.second) && file.to > file.from &&
@@ -128,7 +137,7 @@ std::optional<Checkpoints::File> Checkpoints::next_file(const StreamCache& cache
 void Checkpoints::save(const StreamCache& cache, uint32_t to, Micros now) {
   if (!disk_ || !cache.rows().can_step(to)) return;
   while (unwritten_bytes_ <= kMostUnwrittenBytes) {
-    const auto kept = kept_.find({cache.id(), cache.span()});
+    const auto kept = kept_.find({cache.name(), cache.span()});
     const File last = kept == kept_.end() ? File{} : kept->second.files.back();
     const std::optional<File> file = next_file(cache, last, to);
     if (!file) return;
@@ -140,7 +149,7 @@ void Checkpoints::save(const StreamCache& cache, uint32_t to, Micros now) {
 }
 
 void Checkpoints::write(const StreamCache& cache, const File& last, const File& file, Micros now) {
-  const Name name{cache.id(), cache.span()};
+  const Name name{cache.name(), cache.span()};
   const bool grows = file.from < last.to;
   Unwritten& unwritten = unwritten_.emplace_back();
   unwritten.give_up_at = now + kLongestWriteWait;
@@ -173,9 +182,9 @@ void Checkpoints::write(const StreamCache& cache, const File& last, const File& 
       });
 }
 
-std::vector<uint32_t> Checkpoints::positions(const StreamId& id, PartId span, Micros now) {
+std::vector<uint32_t> Checkpoints::positions(const CacheName& cache, PartId span, Micros now) {
   std::vector<uint32_t> ends;
-  if (const auto kept = kept_.find({id, span}); kept != kept_.end()) {
+  if (const auto kept = kept_.find({cache, span}); kept != kept_.end()) {
     kept->second.last_used = now;
     for (const File& file : kept->second.files) {
       if (file.has_windows && now < hangs_at()) ends.push_back(file.to);
@@ -204,7 +213,7 @@ void Checkpoints::load(const Name& name, const File& file, Restored& restored) c
 
 // A job for each file, so that a long chain is not taken for a disk that hangs.
 void Checkpoints::restore(const CachePtr& cache, uint32_t position, std::function<void()> then) {
-  const Name name{cache->id(), cache->span()};
+  const Name name{cache->name(), cache->span()};
   const Span layers = context_.layout.spans[name.second];
   const uint32_t capacity = cache->rows().capacity();
   // Rows that were never written take no memory, so the stream is never here twice.
@@ -256,7 +265,7 @@ void Checkpoints::erase_files(std::vector<std::string> names) {
       [this, left] { undeleted_.insert(undeleted_.end(), left->begin(), left->end()); });
 }
 
-void Checkpoints::sweep(const std::function<bool(const StreamId&, PartId)>& has_cache, Micros now) {
+void Checkpoints::sweep(const std::function<bool(const CacheName&, PartId)>& has_cache, Micros now) {
   for (auto next = kept_.begin(); next != kept_.end();) {
     const auto& [name, kept] = *next++;
     if (now - kept.last_used > waits::kLeftoverLife && !has_cache(name.first, name.second))

@@ -28,14 +28,14 @@ class Checkpoints {
   // A step has added `rows` rows. If that passed a checkpoint it gets a file, unless the disk is full.
   void note_step(const StreamCache& cache, uint32_t rows, bool is_inside_prompt, Micros now);
   // Where the cache could be restored, ascending, or nowhere while the disk hangs. Counts as a use.
-  std::vector<uint32_t> positions(const StreamId& id, PartId span, Micros now);
+  std::vector<uint32_t> positions(const CacheName& cache, PartId span, Micros now);
   // Replaces the cache's rows with those before `position`, which is one of positions(), or with none if a
   // file is damaged or the disk is too slow. Either way a later poll() calls `then`. The cache must be busy
   // until then.
   void restore(const CachePtr& cache, uint32_t position, std::function<void()> then);
-  void erase(const StreamId& id, PartId span) { drop_after({id, span}, 0); }
+  void erase(const CacheName& cache, PartId span) { drop_after({cache, span}, 0); }
   // Erases those that have no cache and have not been used for a long time.
-  void sweep(const std::function<bool(const StreamId&, PartId)>& has_cache, Micros now);
+  void sweep(const std::function<bool(const CacheName&, PartId)>& has_cache, Micros now);
   // Returns when to be called again.
   Micros poll();
 
@@ -43,7 +43,7 @@ class Checkpoints {
   uint64_t bytes() const { return bytes_; }
 
  private:
-  using Name = std::pair<StreamId, PartId>;
+  using Name = std::pair<CacheName, PartId>;
   struct File {
     uint32_t from = 0;
     uint32_t to = 0;

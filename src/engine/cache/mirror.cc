@@ -21,7 +21,7 @@ constexpr size_t kMostGatheredBytes = kMaxMessageBytes / 2;
 constexpr uint32_t kMarkPeriod = kMostRepeatedRows / 4;
 
 MirrorEntry entry_for(const StreamCache& cache, Stamp stamp, RowBlock block, bool is_spare) {
-  return {.id = cache.id(),
+  return {.name = cache.name(),
           .span = cache.span(),
           .stamp = stamp,
           .capacity = cache.rows().capacity(),
@@ -58,7 +58,7 @@ void Mirror::on_rows(Address from, const MirrorRows& message, Micros now) {
   // In a loop of its own, so that its cache misses overlap.
   for (const MirrorEntry& entry : message.entries) {
     CachePtr& cache = opened_.emplace_back(
-        caches_.open(entry.id, entry.span, entry.capacity, entry.stamp,
+        caches_.open(entry.name, entry.span, entry.capacity, entry.stamp,
                      entry.is_spare ? CacheTable::Copy::kSpare : CacheTable::Copy::kMirror));
     // An older driver's rows could carry the rings past where the new one is.
     if (cache && entry.stamp.driver < cache->newest().driver) cache = nullptr;
@@ -75,14 +75,14 @@ void Mirror::on_rows(Address from, const MirrorRows& message, Micros now) {
     // A cache that has a step here is taken to have no room: one of the two routes is out of date.
     const bool can_copy = cache && (kept || !cache->is_busy());
     context_.transport.send(
-        from, MirrorLength{entry.id, entry.span, entry.stamp, entry.is_spare, entry.wants_answer,
+        from, MirrorLength{entry.name, entry.span, entry.stamp, entry.is_spare, entry.wants_answer,
                            can_copy ? std::optional(cache->rows().length()) : std::nullopt});
   }
   opened_.clear();
 }
 
 void Mirror::on_length(Address from, const MirrorLength& answer, Micros now) {
-  const CachePtr cache = caches_.find(answer.id, answer.span);
+  const CachePtr cache = caches_.find(answer.name, answer.span);
   if (!cache) return;
   Peer& peer = peers_[from];
   const auto [found, is_new] = peer.lags.try_emplace(cache.get(), Lag{cache, answer.stamp, answer.is_spare});

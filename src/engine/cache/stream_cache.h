@@ -16,10 +16,10 @@ namespace moehub {
 // last, and between the last two only the pass's thread touches them.
 class StreamCache {
  public:
-  StreamCache(const StreamId& id, PartId span, CacheRows rows, Stamp newest)
-      : id_(id), span_(span), rows_(std::move(rows)), newest_(newest) {}
+  StreamCache(const CacheName& name, PartId span, CacheRows rows, Stamp newest)
+      : name_(name), span_(span), rows_(std::move(rows)), newest_(newest) {}
 
-  const StreamId& id() const { return id_; }
+  const CacheName& name() const { return name_; }
   PartId span() const { return span_; }
   const CacheRows& rows() const { return rows_; }
   bool is_retired() const { return is_retired_; }
@@ -58,7 +58,7 @@ class StreamCache {
  private:
   enum class Stage : uint8_t { kIdle, kBusy, kLent };
 
-  StreamId id_;
+  CacheName name_;
   PartId span_;
   Stage stage_ = Stage::kIdle;
   bool is_retired_ = false;

@@ -59,9 +59,8 @@ class Hub final : public Actor {
     now_ = context_.clock.now();
     if (envelope.read(done_)) return on_batch_done();
     envelope.handle<TokensSaved>([&](const TokensSaved& saved) { on_saved(saved); });
-    envelope.handle<FindRoom>([&](FindRoom& request) {
+    envelope.handle<FindRoom>([&](const FindRoom& request) {
       if (streams_.find(request.id)) return context_.transport.send(control_, RoomFound{request.id});
-      request.capacity = within_context(request.capacity);
       room_finder_.find(request, now_);
     });
     envelope.handle<Reserved>([&](const Reserved& answer) { room_finder_.on_reserved(from, answer, now_); });
@@ -108,10 +107,13 @@ class Hub final : public Actor {
     // The new start finds the earlier one's caches again.
     if (HubStream* earlier = streams_.find(start.id)) forget(*earlier);
     Generation& generation = start.generation;
+    const CacheName name = CacheName::of(start.id, generation);
+    const uint32_t capacity = capacity_for(generation, context_.config);
     AnswerText answer(tokenizer_, context_.config, generation);
     const AnswerLayout layout(generation);
     std::optional<RoomFinder::Found> room = room_finder_.take(start.id);
     HubStream& stream = streams_.add({.id = start.id,
+                                      .generation_hash = name.generation_hash,
                                       .stamp = {start.driver},
                                       .has_reader = start.has_reader,
                                       .track = room ? room->track : routes_.join(),
@@ -124,7 +126,7 @@ class Hub final : public Actor {
                                       .search = {.may_have_rows = !start.fresh}});
     if (room) stream.search.reserved_at = std::move(room->runners);
     stream.prompt_length = stream.tokens.size();
-    stream.capacity = within_context(stream.prompt_length + generation.max_tokens);
+    stream.capacity = capacity;
     stream.words = start.tokens.size();
     stream.saved = layout.answer_tokens_in(stream.words);
     if (generation.extras) stream.extras = std::make_unique<Extras>(std::move(*generation.extras));
@@ -201,11 +203,6 @@ class Hub final : public Actor {
     return next;
   }
 
-  // A scored prompt may fill the context. The token after it is never fed.
-  uint32_t within_context(uint32_t positions) const {
-    return std::min(positions, context_.config.context_limit);
-  }
-
   void send_decoding(const Route& route, std::span<const Ticket> tickets) {
     while (!tickets.empty()) {
       Flight flight{.route = route, .decoding = true};
@@ -224,8 +221,8 @@ class Hub final : public Actor {
   void add_step(Flight& flight, HubStream& stream, uint32_t count) {
     batch_.steps.resize(flight.streams.size());
     ++stream.stamp.serial;
-    batch_.steps.push_back({stream.id, stream.stamp, stream.sent, count, stream.capacity,
-                            prefix_at(stream, stream.sent, tuning_.pass_prompt_rows)});
+    batch_.steps.push_back({stream.id, stream.generation_hash, stream.stamp, stream.sent, count,
+                            stream.capacity, prefix_at(stream, stream.sent, tuning_.pass_prompt_rows)});
     batch_.hidden.resize((flight.rows + count) * row_bytes_);
     for (uint32_t row = 0; row < count; ++row)
       head_.embed(stream.tokens[stream.sent++], &batch_.hidden[flight.rows++ * row_bytes_]);
@@ -383,7 +380,7 @@ class Hub final : public Actor {
       if (now_ - stream.progress_at < waits::kCacheRenewal || stream.phase != Phase::kRunning ||
           stream.awaits_saving)
         return;
-      for (const Address runner : runners_of(stream.route)) renewals[runner].ids.push_back(stream.id);
+      for (const Address runner : runners_of(stream.route)) renewals[runner].names.push_back(stream.name());
       if (!stream.decoding && stream.setbacks <= kMostExcusedSetbacks) in_line.ids.push_back(stream.id);
     });
     for (const auto& [runner, renewal] : renewals) context_.transport.send(runner, renewal);

@@ -36,6 +36,7 @@ struct HubStream {
   };
 
   StreamId id;
+  uint64_t generation_hash = 0;
   Stamp stamp;
   Phase phase = Phase::kWaiting;
   bool decoding = false;       // else its rows go in pieces
@@ -67,6 +68,7 @@ struct HubStream {
   uint32_t shared_prefix = 0;  // the length that other prompts have too
   Search search;
 
+  CacheName name() const { return {id, generation_hash}; }
   uint32_t made() const { return tokens.size() - prompt_length; }
   // The first row whose hidden state is still wanted: the last, unless the prompt is being scored.
   uint32_t wanted_row() const { return layout.position_after(words) - 1; }

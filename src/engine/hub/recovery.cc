@@ -69,7 +69,7 @@ void Recovery::set_route(HubStream& stream, Route route, Micros now) {
     if (stream.confirmed > 0 && routes_.standing(runner) == Standing::kUnlinked) {
       stream.search.absent.insert(runner);
     } else {
-      context_.transport.send(runner, Release{stream.id, stream.stamp});
+      context_.transport.send(runner, Release{stream.name(), stream.stamp});
     }
   }
   stream.route = std::move(route);
@@ -93,7 +93,7 @@ std::set<Address> Recovery::room_holders(const HubStream& stream) const {
 }
 
 void Recovery::release(HubStream& stream) {
-  Release release{stream.id, stream.stamp};
+  Release release{stream.name(), stream.stamp};
   if (stream.confirmed > stream.prompt_length) {
     // Mirrors lack the last few rows, and then keep nothing.
     extend_prefix_keys(stream.owner, std::span(stream.tokens).first(stream.confirmed), stream.prefix_keys);
@@ -121,7 +121,7 @@ void Recovery::ask_everyone(HubStream& stream, Micros now) {
 }
 
 void Recovery::ask_unanswered(HubStream& stream, Micros now) {
-  const Locate question{stream.id, stream.stamp, stream.capacity, stream.prefix_keys,
+  const Locate question{stream.name(), stream.stamp, stream.capacity, stream.prefix_keys,
                         stream.search.has_waited};
   for (const Address runner : stream.search.unanswered) context_.transport.send(runner, question);
   set_due(stream, now + std::max(waits::kLocateRepeat, now - stream.search.since));
@@ -130,9 +130,9 @@ void Recovery::ask_unanswered(HubStream& stream, Micros now) {
 void Recovery::on_located(Address from, const Located& located, Micros now) {
   if (routes_.standing(from) == Standing::kUnlinked) routes_.set_standing(from, Standing::kSound);
   routes_.set_pace(from, located.pace);
-  HubStream* stream = streams_.find(located.id);
-  if (!stream || stream->phase != Phase::kLocating || located.stamp != stream->stamp ||
-      std::erase(stream->search.unanswered, from) == 0) {
+  HubStream* stream = streams_.find(located.name.stream);
+  if (!stream || located.name != stream->name() || stream->phase != Phase::kLocating ||
+      located.stamp != stream->stamp || std::erase(stream->search.unanswered, from) == 0) {
     return;
   }
   if (from != context_.transport.self()) watch_.note_round_trip(now - stream->search.since);

@@ -17,10 +17,14 @@ RoomFinder::RoomFinder(const EngineContext& context, RouteTable& routes, RunnerW
     : context_(context), routes_(routes), watch_(watch), random_(context.seed) {}
 
 void RoomFinder::find(const FindRoom& request, Micros now) {
-  const auto [entry, is_new] = searches_.try_emplace(request.id, Search{request});
+  const auto [entry, is_new] = searches_.try_emplace(request.id);
   Search& search = entry->second;
   if (search.phase == Search::Phase::kFound) tell(request.id, true);
   if (!is_new) return;
+  search.request = {.name = CacheName::of(request.id, request.generation),
+                    .capacity = capacity_for(request.generation, context_.config),
+                    .turn = request.turn,
+                    .may_displace_mirrors = request.may_displace_mirrors};
   search.track = routes_.join();
   set_due(search, now);
 }
@@ -28,7 +32,7 @@ void RoomFinder::find(const FindRoom& request, Micros now) {
 void RoomFinder::begin_attempt(Search& search, Micros now) {
   if (now < held_until_) return set_due(search, held_until_);
   search.phase = Search::Phase::kAsking;
-  search.attempt = ++last_attempt_;
+  search.request.attempt = ++last_attempt_;
   search.since = now;
   set_due(search, now + waits::kLocateRepeat);
   advance(search, now);
@@ -38,7 +42,7 @@ void RoomFinder::on_reserved(Address from, const Reserved& answer, Micros now) {
   const auto found = searches_.find(answer.id);
   if (found == searches_.end()) return;
   Search& search = found->second;
-  if (search.phase != Search::Phase::kAsking || search.attempt != answer.attempt) return;
+  if (search.phase != Search::Phase::kAsking || search.request.attempt != answer.attempt) return;
   for (Question& question : search.questions) {
     if (question.runner == from && question.span == answer.span) question.answer = answer.room;
   }
@@ -47,7 +51,7 @@ void RoomFinder::on_reserved(Address from, const Reserved& answer, Micros now) {
 
 // May erase the search.
 void RoomFinder::advance(Search& search, Micros now) {
-  const StreamId id = search.request.id;
+  const StreamId id = search.id();
   Outlook outlook = routes_.runners().empty() ? Outlook::kLacking : Outlook::kReserved;
   for (PartId span = 0; span < context_.layout.spans.size() && outlook < Outlook::kLacking; ++span)
     outlook = std::max(outlook, advance_span(search, span));
@@ -86,14 +90,8 @@ RoomFinder::Outlook RoomFinder::advance_span(Search& search, PartId span) {
 }
 
 void RoomFinder::ask(const Search& search, const Question& question) {
-  const FindRoom& request = search.request;
-  Reserve message{request.id,
-                  search.attempt,
-                  question.span,
-                  request.capacity,
-                  request.turn,
-                  {},
-                  request.may_displace_mirrors};
+  Reserve message = search.request;
+  message.span = question.span;
   for (const Question& earlier : search.questions) {
     if (&earlier == &question) break;
     if (earlier.runner == question.runner && earlier.answer != Room::kNever)
@@ -106,7 +104,7 @@ void RoomFinder::wait(Search& search, Micros now) {
   MOEHUB_PROBE("engine.request_waiting");
   for (const Question& question : std::exchange(search.questions, {})) {
     if (question.answer.value_or(Room::kReserved) == Room::kReserved)
-      context_.transport.send(question.runner, Unreserve{.id = search.request.id, .keeps_turn = true});
+      context_.transport.send(question.runner, Unreserve{.id = search.id(), .keeps_turn = true});
   }
   search.phase = Search::Phase::kWaiting;
   search.was_refused = true;
@@ -168,8 +166,8 @@ uint32_t RoomFinder::waiting() const {
 }
 
 void RoomFinder::set_due(Search& search, Micros due) {
-  due_.erase({std::exchange(search.due, due), search.request.id});
-  due_.emplace(due, search.request.id);
+  due_.erase({std::exchange(search.due, due), search.id()});
+  due_.emplace(due, search.id());
 }
 
 void RoomFinder::tell(const StreamId& id, bool fits) {

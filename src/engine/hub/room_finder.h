@@ -10,6 +10,11 @@
 
 namespace moehub {
 
+// The positions to lease. A scored prompt may fill the context: the token after it is never fed.
+inline uint32_t capacity_for(const Generation& generation, const ModelConfig& config) {
+  return std::min<uint32_t>(generation.prompt.size() + generation.max_tokens, config.context_limit);
+}
+
 // Reserves cache room for requests that are not saved yet: in every span at two holders, if there are two, so
 // that a stream that is acknowledged can run and has a mirror. A request gets all of its room or none, and
 // asks again until its coordinator gives up.
@@ -43,15 +48,16 @@ class RoomFinder {
   struct Search {
     enum class Phase : uint8_t { kAsking, kWaiting, kFound };
 
-    FindRoom request;
+    Reserve request;  // what all of its questions share
     uint32_t track = 0;
     Phase phase = Phase::kWaiting;
-    uint64_t attempt = 0;
     Micros since = 0;
     Micros due = kNever;
     std::vector<Question> questions;
     std::set<Address> asked;  // in any attempt
     bool was_refused = false;
+
+    const StreamId& id() const { return request.name.stream; }
   };
   // Worst last.
   enum class Outlook : uint8_t { kReserved, kOpen, kLacking, kNever };

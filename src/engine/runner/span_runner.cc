@@ -51,8 +51,8 @@ class SpanRunner final : public Actor {
       context_.transport.send(from, answer);
     });
     envelope.handle<Reserve>([&](const Reserve& request) {
-      context_.transport.send(
-          from, Reserved{request.id, request.attempt, request.span, caches_.reserve(request, now())});
+      context_.transport.send(from, Reserved{request.name.stream, request.attempt, request.span,
+                                             caches_.reserve(request, now())});
     });
     envelope.handle<Unreserve>([&](const Unreserve& order) { caches_.unreserve(order); });
     envelope.handle<RunnerCheck>([&](const RunnerCheck& check) {
@@ -61,7 +61,7 @@ class SpanRunner final : public Actor {
       if (context_.layout.kind == LayoutKind::kMixed) dispatcher_.seek_through(from);
     });
     envelope.handle<RenewCaches>([&](const RenewCaches& renewal) {
-      for (const StreamId& id : renewal.ids) caches_.renew(id, now());
+      for (const CacheName& name : renewal.names) caches_.renew(name, now());
     });
     envelope.handle<Release>([&](const Release& release) { caches_.release(release, now()); });
     envelope.handle<Roster>(

@@ -62,7 +62,7 @@ void StepQueue::receive(const Envelope& envelope, Micros now) {
 
   // In a loop of its own, so that its cache misses overlap.
   for (const Step& step : batch.steps)
-    opened_.push_back(caches_.open(step.id, batch.span, step.capacity, step.stamp));
+    opened_.push_back(caches_.open(step.name(), batch.span, step.capacity, step.stamp));
   std::span<uint8_t> rest = batch.hidden;
   for (uint32_t index = 0; index < opened_.size(); ++index) {
     const Step& step = batch.steps[index];
@@ -93,7 +93,7 @@ void StepQueue::begin(QueuedStep queued, Micros now) {
   if (cache.is_retired()) return refuse(queued, now);
   if (step.prefix) caches_.take_prefix(cache, {*step.prefix, step.position});
   if (cache.can_step(step.position) ||
-      !std::ranges::binary_search(checkpoints_.positions(step.id, cache.span(), now), step.position)) {
+      !std::ranges::binary_search(checkpoints_.positions(step.name(), cache.span(), now), step.position)) {
     return line_up(std::move(queued), now);
   }
   checkpoints_.restore(queued.cache, step.position,

@@ -26,7 +26,7 @@ class CacheMemory : public testing::Test {
   CacheMemory() { holdings_.parts[0].weights = std::make_shared<PartWeights>(); }
 
   CachePtr filled(const StreamId& id, uint32_t length, uint32_t capacity) {
-    const CachePtr cache = table_.open(id, 0, capacity, {1});
+    const CachePtr cache = table_.open({id}, 0, capacity, {1});
     const Bytes rows(kPrefixBlock * cache->rows().row_bytes(true), 1);
     for (uint32_t from = 0; from < length; from += kPrefixBlock)
       EXPECT_TRUE(cache->import_block({from, from + kPrefixBlock, true}, rows));
@@ -34,7 +34,7 @@ class CacheMemory : public testing::Test {
   }
 
   bool keeps(const PrefixKey& key) {
-    return !table_.locate({.id = {9, 9}, .capacity = 1, .prefixes = {key}}, 0)
+    return !table_.locate({.name = {{9, 9}}, .capacity = 1, .prefixes = {key}}, 0)
                 .offers[0]
                 .prefix_lengths.empty();
   }
@@ -68,7 +68,7 @@ TEST_F(CacheMemory, APrefixThatCannotFitIsNotCopiedAndDisplacesNone) {
   constexpr uint32_t kUsed = kLongPrompt / 2 - kPrefixBlock;
   table_.keep_prefix(*filled({2, 2}, kUsed, kLongPrompt), {{2}, kUsed}, 0);
   EXPECT_TRUE(keeps(small));
-  table_.release({.id = {2, 2}, .stamp = {1}, .keep_as = PrefixKey{2}, .keep_length = kUsed}, 0);
+  table_.release({.name = {{2, 2}}, .stamp = {1}, .keep_as = PrefixKey{2}, .keep_length = kUsed}, 0);
   EXPECT_TRUE(keeps(small));
 }
 
@@ -87,7 +87,7 @@ TEST_F(CacheMemory, AWholeCacheIsCheckpointedInSmallFilesAndComesBack) {
   for (const auto& [name, bytes] : disk_.list()) EXPECT_LT(bytes, long_cache_bytes_ / 4) << name;
 
   Checkpoints restarted(context_);
-  ASSERT_EQ(restarted.positions(id, 0, 0), std::vector<uint32_t>{kLongPrompt});
+  ASSERT_EQ(restarted.positions({id}, 0, 0), std::vector<uint32_t>{kLongPrompt});
   restarted.restore(cache, kLongPrompt, [] {});
   EXPECT_EQ(cache->rows().length(), 0) << "the old rows stay beside the new";
   let_the_disk_work();

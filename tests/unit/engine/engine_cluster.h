@@ -159,9 +159,15 @@ class EngineCluster {
 
   StreamId start(const Generation& generation, OwnerId owner = 0, NodeId hub = kHub) {
     const StreamId id{random_(), random_()};
+    start_as(id, generation, owner, hub);
+    return id;
+  }
+
+  // Whatever had that id before is forgotten here, but not by the workers.
+  void start_as(const StreamId& id, const Generation& generation, OwnerId owner = 0, NodeId hub = kHub) {
+    std::erase_if(checksums_, [&](const auto& entry) { return entry.first.first == id; });
     generations_[id] = generation;
     send_start(hub, {id, ++last_driver_, owner, generation, {}, true});
-    return id;
   }
 
   // As a coordinator does: it starts, and counts among the streams, only once it has its room.
@@ -174,9 +180,8 @@ class EngineCluster {
       generations_[found.id] = waiting.mapped();
       send_start(hub, {found.id, ++last_driver_, 0, waiting.mapped(), {}, true});
     };
-    const auto capacity = static_cast<uint32_t>(generation.prompt.size() + generation.max_tokens);
     network.lane(Address::of(hub))
-        .send(Address::of(hub, kFirstHubLane), FindRoom{id, capacity, ++last_driver_});
+        .send(Address::of(hub, kFirstHubLane), FindRoom{id, generation, ++last_driver_});
     return id;
   }
   size_t started() const { return generations_.size(); }

@@ -11,8 +11,8 @@
 namespace moehub {
 namespace {
 
-constexpr StreamId kErased{1, 1};
-constexpr StreamId kOther{2, 2};
+constexpr CacheName kErased{{1, 1}};
+constexpr CacheName kOther{{2, 2}};
 constexpr uint32_t kLength = 1024;
 
 // Calls `meanwhile` where a real disk would hang.
@@ -44,8 +44,8 @@ int64_t allocated_bytes() {
 class ErasedCheckpoints : public testing::Test {
  protected:
   // In two files, the first of which grows once.
-  CachePtr save(const StreamId& id) {
-    const CachePtr cache(new StreamCache(id, 0, CacheRows(config_, layout_.spans[0], kLength), {}));
+  CachePtr save(const CacheName& name) {
+    const CachePtr cache(new StreamCache(name, 0, CacheRows(config_, layout_.spans[0], kLength), {}));
     const Bytes rows(256 * cache->rows().row_bytes(true), 1);
     for (uint32_t from = 0; from < kLength; from += 256) {
       EXPECT_TRUE(cache->import_block({from, from + 256, true}, rows));
@@ -140,7 +140,7 @@ TEST_F(ErasedCheckpoints, ASlowDiskSkipsItsBacklogAndSoDeletesInTime) {
     disk_thread_.set_hung(false);
     let_the_disk_work();
   }
-  for (const auto& [name, size] : disk_.list()) EXPECT_FALSE(name.starts_with(kErased.to_string()));
+  for (const auto& [name, size] : disk_.list()) EXPECT_FALSE(name.starts_with(kErased.stream.to_string()));
 }
 
 TEST_F(ErasedCheckpoints, FilesThatCouldNotBeDeletedOrRenamedGoLater) {

@@ -165,7 +165,8 @@ TEST(LostCaches, CheckpointsAndPrefixesThatNobodyClaimsAreGoneInFiveMinutes) {
   cluster.start(generation);
   ASSERT_TRUE(cluster.run_to_token(5));
   cluster.kill(EngineCluster::kHub);
-  cluster.checkpoints(kWorker)[StreamId{1, 2}.to_string() + "-0-00000512-00001024"] = {1};
+  for (const char* rest : {"-0-00000512-00001024", "-000000000000000f-0-00000512-00001024"})
+    cluster.checkpoints(kWorker)[StreamId{1, 2}.to_string() + rest] = {1};
   cluster.kill(kWorker);
   cluster.boot(kWorker);
   cluster.network.run_for(kSecond);
