@@ -36,14 +36,15 @@ void RecordTable::store_old_retention(OldRetention old) {
   committer_.add(entry_of(key_of(KeyKind::kOldRetention), old));
 }
 
-// The stored values have no retention in them, so only what was read from them changes.
+// All in one commit. The origins of finished records are corrected when they are read.
 void RecordTable::change_old_retention(Micros from, Micros to) {
   const auto move = [&](Micros& wall) {
     if (wall != 0 && wall != kNever) wall += to - from;
   };
   for (auto& [id, record] : records_) {
-    if (is_of_old_format(record->origin.key))
-      record->origin.retention = std::min(to, record->origin.request.retention);
+    if (!is_of_old_format(record->origin.key) || record->dropped) continue;
+    record->origin.retention = std::min(to, record->origin.request.retention);
+    committer_.add(entry_of(key_of(KeyKind::kOrigin, id), record->origin));
   }
   for (auto [id, item] : std::map(ended_.items())) {
     if (!is_of_old_format(item.entry.key)) continue;
@@ -51,12 +52,14 @@ void RecordTable::change_old_retention(Micros from, Micros to) {
     move(item.entry.last_expiry_wall);
     forget_ending(id);
     index(id, item.entry);
+    committer_.add(entry_of(key_of(KeyKind::kEnded, id), item.entry));
   }
   for (Erasure& erasure : erasures_.all()) {
     if (!is_of_old_format(erasure.key)) continue;
     for (Micros* wall : {&erasure.wall, &erasure.before_wall, &erasure.expired_wall}) move(*wall);
     unindex(erasure);
     index(erasure, 0);
+    committer_.add(entry_of(key_of(erasure), erasure));
   }
 }
 
