@@ -93,7 +93,8 @@ void GroupClock::update(MemberSet live_peers) {
   latest_ = std::max(latest_, own_);
   const Micros elapsed = now - std::exchange(updated_at_, now);
   seen_to_pass_ += std::min(elapsed, kLongestStep);
-  unconfirmed_ = unconfirmed_after(elapsed, std::move(peer_times));
+  note_peers_time(std::move(peer_times));
+  unconfirmed_ = unconfirmed_after(elapsed);
 
   if (has_agreement(clocks)) {
     const AgreedTime agreement{clocks[clocks.size() - majority_], clocks[majority_ - 1]};
@@ -131,17 +132,30 @@ void GroupClock::update(MemberSet live_peers) {
   unconfirmed_ = 0;
 }
 
-// The confirmed time stands still while it is ahead of what enough peers have reached, but does not go back.
-Micros GroupClock::unconfirmed_after(Micros elapsed, std::vector<Micros> peer_times) const {
+void GroupClock::note_peers_time(std::vector<Micros> peer_times) {
   const size_t witnesses = majority_ - 1;
-  if (!reached_ || witnesses == 0) return 0;
-  if (peer_times.size() < witnesses) return unconfirmed_ + std::max<Micros>(0, elapsed - kLongestStep);
+  peers_time_.reset();
+  if (witnesses == 0 || peer_times.size() < witnesses) return;
   std::ranges::sort(peer_times, std::greater());
-  return std::clamp<Micros>(*reached_ - peer_times[witnesses - 1], 0, unconfirmed_ + elapsed);
+  peers_time_ = peer_times[witnesses - 1];
+  witnessed_wall_ = updated_at_ + *peers_time_;
+}
+
+// The confirmed time stands still while it is ahead of what enough peers have reached, but does not go back.
+Micros GroupClock::unconfirmed_after(Micros elapsed) const {
+  if (!reached_ || majority_ == 1) return 0;
+  if (!peers_time_) return unconfirmed_ + std::max<Micros>(0, elapsed - kLongestStep);
+  return std::clamp<Micros>(*reached_ - *peers_time_, 0, unconfirmed_ + elapsed);
 }
 
 Micros GroupClock::confirmed_wall() const {
   return reached_ ? std::min(clock_.now(), updated_at_ + kLongestStep) + *reached_ - unconfirmed_ : 0;
+}
+
+Micros GroupClock::witnessed_wall() const {
+  if (majority_ == 1) return confirmed_wall();
+  const Micros since = peers_time_ ? std::min(clock_.now() - updated_at_, kLongestStep) : 0;
+  return std::min(confirmed_wall(), witnessed_wall_ + since);
 }
 
 bool GroupClock::has_agreement(const std::vector<Micros>& sorted) const {

@@ -32,6 +32,9 @@ class GroupClock {
   Micros majority_wall() const { return reached_ ? clock_.now() + *reached_ : 0; }
   // The same, less any jump for which only this member's clock speaks. What cannot be undone waits for this.
   Micros confirmed_wall() const;
+  // The same, but it stands still without a majority's fresh readings. A member that is alone cannot tell
+  // small jumps from time passing. That may cost it its own copies, but must end no stream.
+  Micros witnessed_wall() const;
   // Whether a majority may have found this time passed, even if this member cannot confirm it.
   bool may_have_passed(Micros time) const { return time <= (is_known() ? majority_wall() : wall()); }
   // A monotonic time that leaves out this member's pauses and jumps.
@@ -57,7 +60,8 @@ class GroupClock {
   bool has_kept_pace(const Peer& peer) const;
   bool has_agreement(const std::vector<Micros>& sorted) const;
   bool believes(const AgreedTime& agreement, const std::vector<AgreedTime>& remembered, bool is_plain);
-  Micros unconfirmed_after(Micros elapsed, std::vector<Micros> peer_times) const;
+  void note_peers_time(std::vector<Micros> peer_times);
+  Micros unconfirmed_after(Micros elapsed) const;
 
   const Seat majority_;
   const Micros max_skew_;
@@ -69,6 +73,9 @@ class GroupClock {
   std::optional<Micros> known_;
   std::optional<Micros> reached_;
   Micros unconfirmed_ = 0;  // of reached_
+  std::optional<Micros>
+      peers_time_;             // reached by enough peers, just now, to make a majority with this member
+  Micros witnessed_wall_ = 0;  // when that was last so
   Micros updated_at_;
   Micros seen_to_pass_ = 0;
   Micros latest_;

@@ -45,6 +45,11 @@ inline bool is_untouched(const RecordProgress& progress) {
          progress.ending == Finish::kNone;
 }
 
+// A client may have been told of it, since a vote has got as far as an acceptance, or further.
+inline bool may_have_been_shown(const RecordProgress& progress) {
+  return !is_untouched(progress) || progress.stand.accepted != 0;
+}
+
 // Its request is an attempt that no ballot has proposed yet.
 inline bool is_only_a_candidate(const RecordProgress& progress) {
   return progress.stand.promised != 0 && progress.stand.accepted == 0 && is_untouched(progress);

@@ -171,11 +171,8 @@ bool RecordTable::make_way_for(const RecordCopy& copy) {
       erase(erasure_from(copy.id, theirs, erasure->cause));
     } else if (erasure->cause != Erasure::Cause::kOwnerErased || ended) {
       erase(erasure_from(copy.id, theirs, Erasure::Cause::kErased));
-    } else if (!is_untouched(copy.progress)) {
-      // Its key is refused, but a retry that has begun since the cut-off goes on.
-      Erasure own = erasure_from(copy.id, theirs, Erasure::Cause::kErased);
-      own.before_wall = erasure->wall;
-      erase(own);
+    } else if (may_have_been_shown(copy.progress)) {
+      erase_attempt(copy.id, theirs, erasure->wall);
     }
     return false;
   }

@@ -155,6 +155,7 @@ class RecordTable {
   void unindex(const Erasure& like);
   void forget(Erasure erasure);
   void erase_if_covered(const StreamId& id);
+  void erase_attempt(const StreamId& id, const EndedEntry& entry, Micros cut_off_wall);
   bool expire_erasures(size_t limit);
 
   // In record_table_upgrade.cc.

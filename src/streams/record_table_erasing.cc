@@ -217,8 +217,15 @@ void RecordTable::erase_if_covered(const StreamId& id) {
   }
   MOEHUB_PROBE("records.erased_unseen");
   if (record != nullptr && record->may_be_stray() && erasure->cause == Cause::kOwnerErased)
-    return drop(*record);
+    return may_have_been_shown(record->progress) ? erase_attempt(id, *held, erasure->wall) : drop(*record);
   erase(erasure_from(id, *held, erasure->cause == Cause::kExpired ? Cause::kExpired : Cause::kErased));
+}
+
+// Its key is refused, but a retry that has begun since the cut-off goes on.
+void RecordTable::erase_attempt(const StreamId& id, const EndedEntry& entry, Micros cut_off_wall) {
+  Erasure own = erasure_from(id, entry, Cause::kErased);
+  own.before_wall = cut_off_wall;
+  erase(own);
 }
 
 std::optional<Erasure> RecordTable::erasure_for(const StreamId& id) {

@@ -532,7 +532,7 @@ bool Replica::has_room_for(OwnerId owner) const { return parts_->table.budget().
 Micros Replica::wall() const { return parts_->group.wall(); }
 
 bool Replica::has_passed(Micros wall_time) const {
-  const Micros reached = parts_->group.time().confirmed_wall();
+  const Micros reached = parts_->group.time().witnessed_wall();
   return reached != 0 && reached >= wall_time;
 }
 

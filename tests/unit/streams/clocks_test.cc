@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -77,7 +75,7 @@ TEST_F(Clocks, AfterARebootWithAFastClockNoRequestIsDatedUntilAMajorityRemembers
     EXPECT_TRUE((*member)->health().time_unknown);
     EXPECT_FALSE((*member)->has_passed(true_time() + kSecond / 10));
   }
-  EXPECT_TRUE(a_->has_passed(true_time() - kSecond / 10));
+  EXPECT_FALSE(a_->has_passed(true_time() - 5 * kSecond)) << "no peer confirms a's memory";
   c_.start();
   wait(4 * kSecond);
   expect_right_time(a_);
@@ -167,19 +165,29 @@ TEST_F(Clocks, AMemberThatIsCutOffKeepsTimeWhateverItsClockDoes) {
   network_.isolate(a_.node);
   set_clock(a_, kHours);
   wait(20 * kSecond);
+  EXPECT_FALSE(a_->health().time_unknown);
+  EXPECT_LT(std::abs(a_->wall() - true_time()), kSecond / 10);
+  EXPECT_FALSE(a_->has_passed(true_time() - 15 * kSecond)) << "a deadline needs a majority";
+  network_.heal();
+  wait();
   expect_right_time(a_);
 }
 
-// Expected to fail: it counts the first second of each jump as time that it saw pass.
-TEST_F(Clocks, AMemberThatIsCutOffShouldGainNothingFromManyJumps) {
+TEST_F(Clocks, AMemberThatWasCutOffCallsNoDeadlineEarlyAfterManyJumps) {
   network_.isolate(a_.node);
   wait();
   for (int jumps = 0; jumps < 40; ++jumps) {
     network_.jump_clocks(a_.node, 2 * kSecond);
     wait(100 * kMillisecond);
   }
-  const bool is_early = a_->has_passed(true_time() + ReplicaOptions{}.max_clock_skew);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_early), "is_early");
+  b_.crash();
+  EXPECT_FALSE(a_->has_passed(true_time() + kSecond));
+  network_.heal();
+  for (int look = 0; look < 100; ++look) {
+    wait(50 * kMillisecond);
+    ASSERT_FALSE(a_->has_passed(true_time() + kSecond));
+  }
+  EXPECT_TRUE(a_->has_passed(true_time() - kSecond));
 }
 
 TEST_F(Clocks, AMajorityThatIsSetIsFollowed) {

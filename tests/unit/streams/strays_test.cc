@@ -1,7 +1,5 @@
 // Requests that reached only one disk, and what was said of them while that member was away.
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -329,29 +327,93 @@ TEST_F(Strays, AKeysSecondStreamDoesNotVouchForItsFirst) {
   }
 }
 
-// Expected to fail: the order's listing misses the request, and its copies are then dropped as strays.
-TEST_F(Strays, AKeyThatWasReadDuringAnOrderShouldBeRefusedAfterIt) {
-  for (SimMember* peer : {&b_, &c_}) a_.muted.emplace(peer->node, RecordCopies::kKind);
-  a_.muted.emplace(b_.node, Erasable::kKind);
-  a_->create(kId, make_request(a_->wall(), kMaxTokens), true, {.digest = 1});
-  wait(100 * kMillisecond);
-  Micros cut_off = 0;
-  b_->erase_before(0, 0, [&](EraseOutcome outcome) { cut_off = outcome.cut_off_wall; });
-  wait(100 * kMillisecond);
-  for (SimMember* peer : {&a_, &c_}) mute(b_, *peer);
-  for (SimMember* peer : {&a_, &c_}) b_.muted.emplace(peer->node, Erasures::kKind);
-  bool erased = false;
-  b_->erase_before(0, cut_off, [&](EraseOutcome outcome) { erased = outcome.saved; });
-  wait(100 * kMillisecond);
-  a_.muted.clear();
-  ASSERT_TRUE(network_.run_until([&] { return a_->view(kId).has_value(); }));
-  b_.muted.clear();
-  ASSERT_TRUE(network_.run_until([&] { return erased; }));
+// a saves a keyed request between the two steps of b's order, whose listing misses it.
+class AKeySavedDuringAnOrder : public Strays {
+ protected:
+  AKeySavedDuringAnOrder() {
+    for (SimMember* peer : {&b_, &c_}) a_.muted.emplace(peer->node, RecordCopies::kKind);
+    a_.muted.emplace(b_.node, Erasable::kKind);
+    attempt(a_);
+    wait(100 * kMillisecond);
+    Micros cut_off = 0;
+    b_->erase_before(0, 0, [&](EraseOutcome outcome) { cut_off = outcome.cut_off_wall; });
+    wait(100 * kMillisecond);
+    for (SimMember* peer : {&a_, &c_}) mute(b_, *peer);
+    for (SimMember* peer : {&a_, &c_}) b_.muted.emplace(peer->node, Erasures::kKind);
+    b_->erase_before(0, cut_off, [this](EraseOutcome outcome) { erased_ = outcome.saved; });
+    wait(100 * kMillisecond);
+  }
+
+  void attempt(SimMember& member) {
+    member->create(kId, make_request(member->wall(), kMaxTokens), true, {.digest = 1}, {}, kNever,
+                   /*may_differ=*/true);
+  }
+
+  void show_it_at_a() {
+    a_.muted.clear();
+    ASSERT_TRUE(network_.run_until([&] { return a_->view(kId).has_value(); }));
+  }
+
+  void finish_the_order() {
+    b_.muted.clear();
+    ASSERT_TRUE(network_.run_until([&] { return erased_; }));
+  }
+
+  bool erased_ = false;
+};
+
+TEST_F(AKeySavedDuringAnOrder, IsRefusedAfterItIfItWasShown) {
+  show_it_at_a();
+  finish_the_order();
   wait();
   a_->close(kId);
-  c_->create(kId, make_request(c_->wall(), kMaxTokens), true, {.digest = 1});
+  attempt(c_);
   wait();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(c_->view(kId).has_value()), "view");
+  EXPECT_EQ(c_.failures[kId], OpenFailure::kNoSuchStream);
+  EXPECT_FALSE(c_->view(kId).has_value());
+}
+
+// Its member sends a DELETE when it hears of the order, so no retry may have been acknowledged by then.
+TEST_F(AKeySavedDuringAnOrder, IsRefusedAlsoWhileTheMemberThatShowsItIsCutOff) {
+  show_it_at_a();
+  network_.isolate(a_.node);
+  finish_the_order();
+  for (SimMember* member : {&b_, &c_}) {
+    attempt(*member);
+    wait();
+    EXPECT_FALSE(member->replica().view(kId).has_value());
+    ASSERT_TRUE(member->failures.contains(kId));
+    EXPECT_EQ(member->failures[kId], OpenFailure::kNoSuchStream);
+  }
+}
+
+TEST_F(AKeySavedDuringAnOrder, SparesItsRetryIfOnlyItsMakerHadAcceptedIt) {
+  a_.muted = {{b_.node, RecordCopies::kKind}};
+  a_.muted.emplace(c_.node, Ballots::kKind);
+  a_.muted.emplace(b_.node, Ballots::kKind);
+  ASSERT_TRUE(network_.run_until([&] { return c_->holds(kId); }));
+  a_.muted.emplace(c_.node, RecordCopies::kKind);
+  wait(50 * kMillisecond);  // for c's promise, and so a's own acceptance
+  for (SimMember* peer : {&b_, &c_}) {
+    mute(a_, *peer);
+    a_.muted.emplace(peer->node, Erasures::kKind);
+  }
+  finish_the_order();
+  ASSERT_TRUE(network_.run_until([&] { return a_->is_erased(kId); }));
+  network_.isolate(a_.node);
+  wait();
+  attempt(c_);
+  ASSERT_TRUE(network_.run_until([&] { return c_->view(kId).has_value(); }));
+  c_->claim(kId, 0);
+  drive(c_, 5);
+  a_.muted.clear();
+  a_.on_view = [](const RecordView& view) { EXPECT_FALSE(view.expired) << "it would send a DELETE"; };
+  network_.heal();
+  wait();
+  for (const auto& member : members_) {
+    ASSERT_EQ(open(*member), std::nullopt);
+    EXPECT_EQ(saved(*member), 5);
+  }
 }
 
 }  // namespace
