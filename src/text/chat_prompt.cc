@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "text/chat_template.h"
+#include "text/jinja/conversions.h"
 
 namespace moehub {
 namespace {
@@ -86,8 +87,9 @@ Parsed<Pieces> template_pieces(const Chat& chat, const json& body, const ChatTem
     }
     messages.push_back(std::move(message));
   }
-  Result<Pieces> pieces = chat_template->render(variables, chat.now_s);
-  if (pieces) return std::move(*pieces);
+  auto pieces =
+      chat_template->render(jinja::from_json(variables.dump()).as<jinja::Dictionary>()->fields, chat.now_s);
+  if (pieces) return std::move(pieces->pieces);
   return refuse_field(chat.field, "invalid_value",
                       "does not suit the model's chat template, which " + pieces.error().message);
 }

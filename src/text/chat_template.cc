@@ -1,19 +1,19 @@
 #include "text/chat_template.h"
 
-#include <regex>
-
 #include <fmt/chrono.h>
 #include <boost/algorithm/string.hpp>
 
 #include "text/jinja/control_marks.h"
+#include "text/jinja/conversions.h"
 #include "text/utf8.h"
 
 namespace moehub {
 namespace {
 
-using nlohmann::json;
+using jinja::Value;
 
 constexpr size_t kMaxTemplateBytes = 64 << 10;
+constexpr size_t kStepsOfATrial = 1 << 20;
 
 // The template's own refusal of a chat, as opposed to our failure to run it.
 struct RaisedByTemplate : jinja::TemplateError {
@@ -24,7 +24,12 @@ std::string format_time(const std::string& format, int64_t seconds) {
   if (seconds == 0) return "unknown";
   const std::tm time = fmt::gmtime(std::time_t{seconds});
   // `transformers` formats a time that has no zone.
-  const std::string zoneless = std::regex_replace(format, std::regex("(%%)|%[zZ]"), "$1");
+  std::string zoneless;
+  for (size_t at = 0; at < format.size();) {
+    const std::string part = format.substr(at, format[at] == '%' ? 2 : 1);
+    if (part != "%z" && part != "%Z") jinja::append(zoneless, part);
+    at += part.size();
+  }
   std::string text(256, '\0');
   text.resize(std::strftime(text.data(), text.size(), zoneless.c_str(), &time));
   return text;
@@ -40,11 +45,13 @@ Result<ChatTemplate> ChatTemplate::compile(const std::string& source,
   ChatTemplate chat;
   for (const auto& [token, text] : control_tokens) chat.control_tokens_.emplace(text, token);
   for (const auto& [name, text] : token_variables)
-    chat.token_variables_[name] = chat.with_controls_marked(text);
+    chat.token_variables_.emplace_back(name, chat.with_controls_marked(text));
   try {
     std::vector<jinja::Lexeme> lexemes = jinja::lexemes_of(source);
     for (auto& [kind, text] : lexemes) {
+      if (kind != jinja::Lexeme::Kind::kText) chat.names_.insert(text);
       if (kind == jinja::Lexeme::Kind::kText || kind == jinja::Lexeme::Kind::kString) {
+        chat.own_text_ += text + '\n';
         text = chat.with_controls_marked(text);
       }
     }
@@ -72,13 +79,12 @@ std::string ChatTemplate::with_controls_marked(std::string_view text) const {
 }
 
 Result<> ChatTemplate::try_chats() const {
-  const json system{{"role", "system"}, {"content", "Be brief."}};
-  const json user{{"role", "user"}, {"content", "Hello"}};
-  const json assistant{{"role", "assistant"}, {"content", "<think>\nHm.\n</think>\n\nHi."}};
-  for (const json& chat :
-       {json::array({user}), json::array({system, user, assistant, user}), json::array({user, assistant})}) {
+  const Value system = jinja::Fields{{"role", "system"}, {"content", "Be brief."}};
+  const Value user = jinja::Fields{{"role", "user"}, {"content", "Hello"}};
+  const Value assistant = jinja::Fields{{"role", "assistant"}, {"content", "<think>\nHm.\n</think>\n\nHi."}};
+  for (const auto& chat : {std::vector{user}, {system, user, assistant, user}, {user, assistant}}) {
     try {
-      for (const Piece& piece : pieces_of(run({{"messages", chat}}, 1))) {
+      for (const Piece& piece : run({{"messages", chat}}, 1, kStepsOfATrial).pieces) {
         if (with_controls_marked(piece.text) != piece.text) return fail("builds a control token from parts");
       }
     } catch (const RaisedByTemplate&) {
@@ -88,21 +94,26 @@ Result<> ChatTemplate::try_chats() const {
   return {};
 }
 
-std::string ChatTemplate::run(const json& variables, int64_t now_s) const {
-  json all{{"tools", nullptr},        {"documents", nullptr}, {"strftime_now", true},
-           {"raise_exception", true}, {"range", true},        {"namespace", true}};
-  all.update(variables);
-  all.update(token_variables_);
-  all["add_generation_prompt"] = true;
-  jinja::Scope scope;
-  for (const auto& item : all.items()) scope.variables[item.key()] = jinja::value_of(std::move(item.value()));
-  scope.functions["strftime_now"] = [now_s](const std::string& format) { return format_time(format, now_s); };
-  scope.functions["raise_exception"] = [](const std::string& message) -> std::string {
-    throw RaisedByTemplate("says: " + message);
+ChatTemplate::Rendered ChatTemplate::run(jinja::Fields variables, int64_t now_s, size_t steps) const {
+  const jinja::Budget budget(steps);
+  Rendered rendered;
+  const auto tell_time = [&](const jinja::Arguments& given) {
+    rendered.tells_date = true;
+    return format_time(given.bind("strftime_now", {"format"})[0].text(), now_s);
   };
-  std::string text;
-  program_(scope, text);
-  return text;
+  const auto raise = [](const jinja::Arguments& given) -> Value {
+    throw RaisedByTemplate(
+        "says: " + jinja::without_marks(jinja::printed(given.bind("raise_exception", {"message"})[0])));
+  };
+  for (const auto& [name, text] : token_variables_) jinja::set_in(variables, name, text);
+  // The first of a name counts.
+  variables.insert(variables.end(), {{"add_generation_prompt", true},
+                                     {"tools", nullptr},
+                                     {"documents", nullptr},
+                                     {"strftime_now", Value::of_function(tell_time)},
+                                     {"raise_exception", Value::of_function(raise)}});
+  rendered.pieces = pieces_of(program_(std::move(variables)));
+  return rendered;
 }
 
 std::vector<ChatTemplate::Piece> ChatTemplate::pieces_of(const std::string& marked) const {
@@ -118,9 +129,10 @@ std::vector<ChatTemplate::Piece> ChatTemplate::pieces_of(const std::string& mark
   return pieces;
 }
 
-Result<std::vector<ChatTemplate::Piece>> ChatTemplate::render(const json& variables, int64_t now_s) const {
+Result<ChatTemplate::Rendered> ChatTemplate::render(jinja::Fields variables, int64_t now_s,
+                                                    size_t steps) const {
   try {
-    return pieces_of(run(variables, now_s));
+    return run(std::move(variables), now_s, steps);
   } catch (const jinja::TemplateError& error) {
     return fail(valid_utf8(error.what()));
   }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,10 @@ class ChatTemplate {
 
     bool operator==(const Piece&) const = default;
   };
+  struct Rendered {
+    std::vector<Piece> pieces;
+    bool tells_date = false;
+  };
 
   // Tries some chats, and refuses by name whatever they need and we lack. `token_variables` are such as
   // eos_token. The error reads on from the template's name.
@@ -29,21 +34,33 @@ class ChatTemplate {
                                       const std::map<Token, std::string>& control_tokens,
                                       const std::map<std::string, std::string>& token_variables);
 
-  // Up to the start of the assistant's answer. `variables` is an object with `messages`, all valid UTF-8.
+  // Tenths of a second. A template whose time is quadratic in the turns reaches it with thousands of them.
+  static constexpr size_t kMaxSteps = 1 << 24;
+
+  // `variables` has `messages`, all valid UTF-8. `add_generation_prompt` is true unless it says otherwise.
   // `now_s` is what strftime_now() formats, in UTC; for 0 it gives "unknown".
-  Result<std::vector<Piece>> render(const nlohmann::json& variables, int64_t now_s) const;
-  bool has_token_named(const std::string& name) const { return token_variables_.contains(name); }
+  Result<Rendered> render(jinja::Fields variables, int64_t now_s, size_t steps = kMaxSteps) const;
+
+  // Whether it has this as a name or as a whole string, and so may read such a variable or field.
+  bool reads(const std::string& name) const { return names_.contains(name); }
+  // Whether this is in any text that it may write.
+  bool writes(std::string_view text) const { return own_text_.find(text) != std::string::npos; }
+  bool has_token_named(std::string_view name) const {
+    return jinja::find_in(token_variables_, name) != nullptr;
+  }
 
  private:
   ChatTemplate() = default;
   std::string with_controls_marked(std::string_view text) const;
-  std::string run(const nlohmann::json& variables, int64_t now_s) const;
+  Rendered run(jinja::Fields variables, int64_t now_s, size_t steps) const;
   std::vector<Piece> pieces_of(const std::string& marked) const;
   Result<> try_chats() const;
 
   jinja::Program program_;
   std::map<std::string, Token> control_tokens_;
-  nlohmann::json token_variables_ = nlohmann::json::object();
+  jinja::Fields token_variables_;
+  std::set<std::string> names_;
+  std::string own_text_;
 };
 
 }  // namespace moehub

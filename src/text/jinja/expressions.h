@@ -15,6 +15,8 @@ class ExpressionParser {
   explicit ExpressionParser(std::vector<Lexeme> lexemes) : lexemes_(std::move(lexemes)) {}
 
   Expression expression();
+  // Several with commas between them are a tuple.
+  Expression expression_or_tuple();
   // Stops before an `if`, which in a `for` tag would filter the items.
   Expression unconditional_expression() { return logical(true); }
 
@@ -46,21 +48,26 @@ class ExpressionParser {
   }
 
  private:
-  using Arguments = std::vector<std::pair<std::string, Expression>>;  // the name is empty if positional
+  // What follows a value: an index, a call, a filter and the like.
+  using Suffix = std::function<Value(const Value& value, Scope& scope)>;
+  using ArgumentList = std::function<Arguments(Scope& scope)>;
 
   Expression logical(bool is_or);
   Expression negation();
-  Expression binary(size_t level);
-  Expression filtered();
-  Expression postfixed();
-  Expression subscript(const Expression& container);
+  Expression comparison();
+  Expression arithmetic(size_t level);
+  Expression unary(bool with_filters);
   Expression primary();
-  Expression known_primary();
-  // From an opening bracket to just past the one that closes it. False if none does within the tag.
-  bool skip_brackets();
-  Expression call(const std::string& function);
-  Arguments arguments_until(std::string_view closing);
-  static std::vector<Value> evaluate(const Arguments& arguments, Scope& scope);
+  Expression dictionary();
+  // Up to and past `closing`, with commas between them.
+  std::vector<Expression> expressions_until(std::string_view closing);
+  // Each is null if the next lexeme begins no such thing.
+  Suffix postfix();
+  Suffix filter_or_test();
+  Suffix subscript();
+  // After the opening bracket.
+  ArgumentList arguments();
+  Expression with_suffixes(Expression value, Suffix (ExpressionParser::*read_suffix)());
 
   std::vector<Lexeme> lexemes_;
   size_t next_ = 0;

@@ -1,11 +1,13 @@
 #include "text/jinja/lexer.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include <fmt/core.h>
-#include <boost/algorithm/string.hpp>
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/locale/utf.hpp>
 
-#include "text/jinja/values.h"
+#include "text/jinja/strings.h"
 
 namespace moehub::jinja {
 namespace {
@@ -33,10 +35,13 @@ class Lexer {
 
   // False if no tag follows.
   bool read_text() {
-    std::string_view text = take(std::min({rest_.find("{{"), rest_.find("{%"), rest_.find("{#")}));
+    size_t tag = rest_.find('{');
+    while (tag < rest_.size() && rest_.substr(tag + 1, 1).find_first_of("{%#") != 0)
+      tag = rest_.find('{', tag + 1);
+    std::string_view text = take(tag);
     if (rest_.size() > 2 && rest_[2] == '-') {
       text = without_spaces(text, false, true);
-    } else if (!rest_.empty() && rest_[1] != '{') {
+    } else if (!rest_.empty() && rest_[1] != '{' && !rest_.substr(2).starts_with('+')) {
       const size_t line = text.rfind('\n') + 1;
       if ((line > 0 || at_line_start_) && without_spaces(text.substr(line), true, false).empty())
         text = text.substr(0, line);
@@ -47,57 +52,94 @@ class Lexer {
 
   void read_tag() {
     const std::string opening(take(2));
-    const std::string closing = opening == "{{" ? "}}" : opening.substr(1) + "}";
-    accept("-");
+    const bool prints = opening == "{{";
+    const std::string closing = prints ? "}}" : opening.substr(1) + "}";
+    const auto at_closing = [&] {
+      return rest_.starts_with(closing) || rest_.starts_with("-" + closing) ||
+             (!prints && rest_.starts_with("+" + closing));
+    };
+    if (!accept("-")) accept("+");
     if (opening == "{#") {
-      take(std::min(rest_.find("-#}"), rest_.find("#}")));
+      while (!rest_.empty() && !at_closing()) take(1);
     } else {
       lexemes_.push_back({Kind::kWord, opening});
-      for (skip_spaces(); !rest_.empty() && !rest_.starts_with(closing) && !rest_.starts_with("-" + closing);
-           skip_spaces()) {
+      int open_braces = 0;
+      for (skip_spaces(); !rest_.empty() && ((prints && open_braces > 0) || !at_closing()); skip_spaces()) {
+        open_braces += static_cast<int>(rest_[0] == '{') - static_cast<int>(rest_[0] == '}');
         lexemes_.push_back(next_lexeme());
       }
       lexemes_.push_back({Kind::kWord, closing});
     }
     const bool strips = accept("-");
+    const bool keeps_line = !strips && accept("+");
     if (!accept(closing)) throw TemplateError(fmt::format("has a `{}` that is never closed", opening));
     if (strips) skip_spaces();
-    at_line_start_ = opening != "{{" && accept("\n");
+    at_line_start_ = !prints && !keeps_line && accept("\n");
   }
 
   Lexeme next_lexeme() {
     if (rest_[0] == '\'' || rest_[0] == '"') return read_string();
+    if (std::isdigit(static_cast<uint8_t>(rest_[0])) != 0) return read_number();
     const auto in_name = [](unsigned char letter) { return std::isalnum(letter) || letter == '_'; };
-    if (const size_t length = std::ranges::find_if_not(rest_, in_name) - rest_.begin(); length > 0) {
-      const std::string word(take(length));
-      return {boost::all(word, boost::is_digit()) && length < 10 ? Kind::kNumber : Kind::kWord, word};
-    }
+    if (const size_t length = std::ranges::find_if_not(rest_, in_name) - rest_.begin(); length > 0)
+      return {Kind::kWord, std::string(take(length))};
     if (static_cast<uint8_t>(rest_[0]) >= 0x80) unsupported("a name that is not ASCII");
-    const bool compares = std::string_view("=!<>").find(rest_[0]) != std::string_view::npos;
-    return {Kind::kWord, std::string(take(compares && rest_.substr(1).starts_with('=') ? 2 : 1))};
+    for (const char* pair : {"==", "!=", "<=", ">=", "//", "**"}) {
+      if (accept(pair)) return {Kind::kWord, pair};
+    }
+    return {Kind::kWord, std::string(take(1))};
   }
 
-  // One with an unknown escape is a word that the parser rejects.
+  Lexeme read_number() {
+    const auto take_digits_after = [this](std::string_view prefix) {
+      const size_t end = std::min(rest_.find_first_not_of("0123456789", prefix.size()), rest_.size());
+      return rest_.starts_with(prefix) && end > prefix.size() ? take(end) : "";
+    };
+    std::string number(take_digits_after(""));
+    // In `a.0.1` both are indexes.
+    if (lexemes_.back().kind != Kind::kWord || lexemes_.back().text != ".") {
+      for (const char* prefix : {".", "e", "E", "e-", "E-", "e+", "E+"}) number += take_digits_after(prefix);
+    }
+    return {Kind::kNumber, number};
+  }
+
+  // One with an escape that we lack is a word that the parser rejects.
   Lexeme read_string() {
-    constexpr std::string_view kEscapes = "ntr\\'\"";
-    constexpr std::string_view kMeanings = "\n\t\r\\'\"";
     const std::string_view quote = take(1);
     std::string text;
-    std::string unknown_escape;
+    bool understood = true;
     while (!accept(quote)) {
       if (rest_.size() < 2) throw TemplateError("has a string that is never closed");
-      if (!accept("\\")) {
-        text += take(1);
-        continue;
-      }
-      const std::string_view letter = take(1);
-      if (const size_t escape = kEscapes.find(letter); escape != std::string_view::npos) {
-        text += kMeanings[escape];
+      if (accept("\\")) {
+        understood &= read_escape(text);
       } else {
-        unknown_escape = fmt::format("\\{}", letter);
+        text += take(1);
       }
     }
-    return unknown_escape.empty() ? Lexeme{Kind::kString, text} : Lexeme{Kind::kWord, unknown_escape};
+    return understood ? Lexeme{Kind::kString, text} : Lexeme{Kind::kWord, "\\"};
+  }
+
+  bool read_escape(std::string& text) {
+    constexpr std::string_view kEscapes = "abfnrtv\\'\"";
+    constexpr std::string_view kMeanings = "\a\b\f\n\r\t\v\\'\"";
+    const char letter = take(1)[0];
+    if (const size_t escape = kEscapes.find(letter); escape != std::string_view::npos) {
+      text += kMeanings[escape];
+    } else if (const size_t width = std::string_view("xuU").find(letter); width != std::string_view::npos) {
+      const std::string_view digits = rest_.substr(0, 2 << width);
+      uint32_t point = 0;
+      if (digits.empty() || std::from_chars(digits.begin(), digits.end(), point, 16).ptr != digits.end() ||
+          !boost::locale::utf::is_valid_codepoint(point)) {
+        return false;
+      }
+      take(digits.size());
+      boost::locale::utf::utf_traits<char>::encode(point, std::back_inserter(text));
+    } else if (letter == 'N' || (letter >= '0' && letter <= '7') || static_cast<uint8_t>(letter) >= 0x80) {
+      return false;
+    } else if (letter != '\n') {
+      text += {'\\', letter};
+    }
+    return true;
   }
 
   std::string_view rest_;

@@ -2,52 +2,113 @@
 
 #include <algorithm>
 
+#include <fmt/core.h>
+
+#include "text/jinja/builtins.h"
+#include "text/jinja/conversions.h"
 #include "text/jinja/expressions.h"
 
 namespace moehub::jinja {
 namespace {
 
-using nlohmann::json;
 using Kind = Lexeme::Kind;
 
-constexpr std::string_view kBlockKeywords[] = {"if",     "for",  "set", "macro", "call",
-                                               "filter", "with", "raw", "block", "generation"};
+// How a statement ends.
+enum class Flow : uint8_t { kOnward, kBreak, kContinue };
+using Statement = std::function<Flow(Scope& scope, std::string& out)>;
 
-void run_loop(const std::string& variable, const Value& list, const Program& body, Scope& scope,
-              std::string& out) {
-  if (!list) return;
-  if (!list->is_array()) unsupported("a loop over something other than a list");
-  const size_t length = list->size();
-  for (size_t i = 0; i < length; ++i) {
-    json loop{{"index0", i},
-              {"index", i + 1},
-              {"revindex0", length - i - 1},
-              {"length", length},
-              {"depth", 1},
-              {"depth0", 0},
-              {"revindex", length - i},
-              {"first", i == 0},
-              {"last", i + 1 == length}};
-    if (i > 0) loop["previtem"] = (*list)[i - 1];
-    if (i + 1 < length) loop["nextitem"] = (*list)[i + 1];
-    Scope inner{{{variable, Value(list, &(*list)[i])}, {"loop", value_of(std::move(loop))}}, &scope};
-    body(inner, out);
-  }
+constexpr std::string_view kBlockKeywords[] = {"if",   "for", "set",   "macro",      "call",      "filter",
+                                               "with", "raw", "block", "generation", "autoescape"};
+
+void assign(const std::vector<std::string>& variables, const Value& value, Scope& scope) {
+  if (variables.size() == 1) return set_in(scope.variables, variables[0], value);
+  const std::vector<Value> parts = items_in(value);
+  if (parts.size() != variables.size())
+    throw TemplateError(fmt::format("assigns {} values to {} variables", parts.size(), variables.size()));
+  for (size_t i = 0; i < parts.size(); ++i) set_in(scope.variables, variables[i], parts[i]);
 }
+
+// What `body` writes, in a scope of its own.
+Expression captured(Statement body) {
+  return [body = std::move(body)](Scope& scope) {
+    Scope inner{.outer = &scope};
+    std::string text;
+    if (body(inner, text) != Flow::kOnward) unsupported("`break` or `continue` outside a loop's own body");
+    return Value(std::move(text));
+  };
+}
+
+Statement printing(Expression value) {
+  return [value = std::move(value)](Scope& scope, std::string& out) {
+    append(out, printed(value(scope)));
+    return Flow::kOnward;
+  };
+}
+
+struct ForLoop {
+  Flow operator()(Scope& scope, std::string& out) const {
+    const auto items = std::make_shared<std::vector<Value>>(items_to_go_through(list(scope)));
+    const auto is_left_out = [&](const Value& item) {
+      Scope inner{.outer = &scope};
+      assign(variables, item, inner);
+      return !is_true(condition(inner));
+    };
+    if (condition) std::erase_if(*items, is_left_out);
+    // Jinja takes a loop for empty unless a pass reached the body's end.
+    bool passed_through = false;
+    for (size_t i = 0; i < items->size(); ++i) {
+      Scope inner{{{"loop", Loop{items, i}}}, &scope};
+      assign(variables, (*items)[i], inner);
+      const Flow flow = body(inner, out);
+      passed_through |= flow == Flow::kOnward;
+      if (flow == Flow::kBreak) break;
+    }
+    Scope inner{.outer = &scope};
+    return otherwise && !passed_through ? otherwise(inner, out) : Flow::kOnward;
+  }
+
+  std::vector<std::string> variables;
+  Expression list;
+  Expression condition;  // may be null
+  Statement body;
+  Statement otherwise;  // may be null
+};
+
+struct Macro {
+  Value call(const Arguments& arguments, Scope& home) const {
+    const std::vector<Value> values =
+        arguments.bind(name, std::vector<std::string_view>(parameters.begin(), parameters.end()));
+    Scope scope{.outer = &home};
+    for (size_t i = 0; i < values.size(); ++i) {
+      const bool is_given =
+          i < arguments.positional.size() || find_in(arguments.named, parameters[i]) != nullptr;
+      set_in(scope.variables, parameters[i], is_given || !defaults[i] ? values[i] : defaults[i](scope));
+    }
+    return body(scope);
+  }
+
+  std::string name;
+  std::vector<std::string> parameters;
+  std::vector<Expression> defaults;  // null where there is none
+  Expression body;
+};
 
 class StatementParser {
  public:
   explicit StatementParser(std::vector<Lexeme> lexemes) : in_(std::move(lexemes)) {}
 
   // Stops just before the keyword of a tag that is one of `endings`, or at the end if there are none.
-  Program block(std::initializer_list<std::string_view> endings) {
-    std::vector<Program> steps;
+  Statement block(std::initializer_list<std::string_view> endings) {
+    std::vector<Statement> steps;
     while (endings.size() > 0 || !in_.accept(Kind::kEnd)) {
       if (const auto text = in_.accept(Kind::kText)) {
-        steps.emplace_back([text = *text](Scope&, std::string& out) { out += text; });
+        steps.emplace_back([text = *text](Scope&, std::string& out) {
+          append(out, text);
+          return Flow::kOnward;
+        });
       } else if (in_.accept("{{")) {
-        steps.push_back(
-            or_failing_when_reached([this] { return output(); }, [this] { in_.skip_past("}}"); }));
+        steps.push_back(or_failing_when_reached([this] { return printing(in_.expression_or_tuple()); },
+                                                [this] { in_.skip_past("}}"); }));
       } else {
         in_.expect("{%");
         if (std::ranges::any_of(endings, [this](auto ending) { return in_.at(ending); })) break;
@@ -59,22 +120,26 @@ class StatementParser {
       }
     }
     return [steps = std::move(steps)](Scope& scope, std::string& out) {
-      for (const Program& step : steps) step(scope, out);
+      const Budget::Level level;
+      for (const Statement& step : steps) {
+        if (const Flow flow = step(scope, out); flow != Flow::kOnward) return flow;
+      }
+      return Flow::kOnward;
     };
   }
 
  private:
-  // Templates keep much for tools, which no chat reaches. If `parse` fails, `skip` passes the same lexemes.
-  Program or_failing_when_reached(auto parse, auto skip) {
+  // A template may have parts that no chat reaches. If `parse` fails, `skip` passes the same lexemes.
+  Statement or_failing_when_reached(auto parse, auto skip) {
     const size_t start = in_.position();
     try {
-      Program program = parse();
+      Statement parsed = parse();
       if (!in_.at("%}")) in_.expect("}}");
-      return program;
+      return parsed;
     } catch (const TemplateError& error) {
       in_.move_to(start);
       skip();
-      return [error](Scope&, std::string&) { throw error; };
+      return [error](Scope&, std::string&) -> Flow { throw error; };
     }
   }
 
@@ -92,32 +157,35 @@ class StatementParser {
     }
   }
 
-  Program output() {
-    return [value = in_.expression()](Scope& scope, std::string& out) { out += printed(value(scope)); };
-  }
-
-  Program statement() {
+  Statement statement() {
     if (in_.accept("if")) return branches();
     if (in_.accept("for")) return loop();
     if (in_.accept("set")) return assignment();
-    const size_t start = in_.position();
-    in_.expect("macro");
-    const std::string macro = in_.name();
-    in_.move_to(start);
-    // It counts as defined, but a call to it is refused.
-    skip_statement();
-    return [macro](Scope& scope, std::string&) { scope.variables[macro] = value_of(true); };
+    if (in_.accept("macro")) return macro();
+    // It marks the assistant's words for training.
+    if (in_.accept("generation")) return printing(captured(body_until("endgeneration")));
+    const Flow flow = in_.at("break") ? Flow::kBreak : Flow::kContinue;
+    if (!in_.accept("break")) in_.expect("continue");
+    return [flow](Scope&, std::string&) { return flow; };
   }
 
-  Program body_until(std::string_view ending) {
+  Statement body_until(std::string_view ending) {
     in_.expect("%}");
-    Program body = block({ending});
+    Statement body = block({ending});
     in_.expect(ending);
     return body;
   }
 
-  Program branches() {
-    std::vector<std::pair<Expression, Program>> cases;
+  std::vector<std::string> variables() {
+    const bool in_brackets = in_.accept("(");
+    std::vector<std::string> names{in_.name()};
+    while (in_.accept(",")) names.push_back(in_.name());
+    if (in_brackets) in_.expect(")");
+    return names;
+  }
+
+  Statement branches() {
+    std::vector<std::pair<Expression, Statement>> cases;
     do {
       Expression condition = in_.expression();
       in_.expect("%}");
@@ -131,32 +199,55 @@ class StatementParser {
       for (const auto& [condition, body] : cases) {
         if (!condition || is_true(condition(scope))) return body(scope, out);
       }
+      return Flow::kOnward;
     };
   }
 
-  Program loop() {
-    std::vector<std::string> variables{in_.name()};
-    while (in_.accept(",")) variables.push_back(in_.name());
+  Statement loop() {
+    ForLoop loop{.variables = variables()};
     in_.expect("in");
-    Expression list = in_.unconditional_expression();
-    return [variables, list, body = body_until("endfor")](Scope& scope, std::string& out) {
-      if (variables.size() > 1) unsupported("a loop with several variables");
-      run_loop(variables[0], list(scope), body, scope, out);
+    loop.list = in_.unconditional_expression();
+    if (in_.accept("if")) loop.condition = in_.expression();
+    in_.expect("%}");
+    loop.body = block({"else", "endfor"});
+    if (in_.accept("else")) {
+      loop.otherwise = body_until("endfor");
+    } else {
+      in_.expect("endfor");
+    }
+    return loop;
+  }
+
+  Statement assignment() {
+    std::vector<std::string> names = variables();
+    const std::string field = names.size() == 1 && in_.accept(".") ? in_.name() : "";
+    Expression value = in_.accept("=") ? in_.expression_or_tuple() : captured(body_until("endset"));
+    return [names = std::move(names), field, value = std::move(value)](Scope& scope, std::string&) {
+      if (field.empty()) {
+        assign(names, value(scope), scope);
+      } else {
+        const Value space = scope.find(names[0]);
+        if (!space.is<Namespace>()) wrong_kind(space, "a namespace");
+        set_in(space.as<Namespace>()->fields, field, storable(value(scope)));
+      }
+      return Flow::kOnward;
     };
   }
 
-  Program assignment() {
-    const std::string variable = in_.name();
-    const std::string field = in_.accept(".") ? in_.name() : "";
-    in_.expect("=");
-    return [variable, field, value = in_.expression()](Scope& scope, std::string&) {
-      Value assigned = value(scope);
-      if (field.empty()) {
-        scope.variables[variable] = std::move(assigned);
-        return;
-      }
-      const Value* space = scope.find(variable);
-      set_field(space != nullptr ? *space : nullptr, field, assigned);
+  Statement macro() {
+    Macro macro{.name = in_.name()};
+    in_.expect("(");
+    while (!in_.accept(")")) {
+      macro.parameters.push_back(in_.name());
+      macro.defaults.push_back(in_.accept("=") ? in_.expression() : nullptr);
+      if (!in_.at(")")) in_.expect(",");
+    }
+    macro.body = captured(body_until("endmacro"));
+    return [macro = std::move(macro)](Scope& scope, std::string&) {
+      set_in(scope.variables, macro.name, Value::of_function([&macro, &scope](const Arguments& given) {
+               return macro.call(given, scope);
+             }));
+      return Flow::kOnward;
     };
   }
 
@@ -165,12 +256,19 @@ class StatementParser {
 
 }  // namespace
 
-Value* Scope::find(const std::string& name) {
-  const auto found = variables.find(name);
-  if (found != variables.end()) return &found->second;
-  return outer != nullptr ? outer->find(name) : nullptr;
+Value Scope::find(const std::string& name) const {
+  for (const Scope* scope = this; scope != nullptr; scope = scope->outer) {
+    if (const Value* found = find_in(scope->variables, name)) return *found;
+  }
+  const Value* global = find_in(global_functions(), name);
+  return global != nullptr ? *global : Value();
 }
 
-Program compile(std::vector<Lexeme> lexemes) { return StatementParser(std::move(lexemes)).block({}); }
+Program compile(std::vector<Lexeme> lexemes) {
+  return [whole = captured(StatementParser(std::move(lexemes)).block({}))](Fields variables) {
+    Scope scope{std::move(variables)};
+    return whole(scope).text();
+  };
+}
 
 }  // namespace moehub::jinja

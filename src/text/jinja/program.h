@@ -1,10 +1,9 @@
 #pragma once
 
-// The part of Jinja that chat templates need for chats of text; docs/text.md lists it. Anything else throws a
-// TemplateError that names it: syntax when it is compiled, and a filter or function when it is reached.
+// The part of Jinja that chat templates need; docs/text.md lists it. Anything else throws a TemplateError
+// that names it, when it is reached.
 
 #include <functional>
-#include <map>
 #include <string>
 #include <vector>
 
@@ -14,17 +13,14 @@
 namespace moehub::jinja {
 
 struct Scope {
-  // Where `name` is defined, or null.
-  Value* find(const std::string& name);
+  Value find(const std::string& name) const;
 
-  std::map<std::string, Value> variables;
-  Scope* outer = nullptr;
-  // Functions of one string. Only the outermost scope's are looked at.
-  std::map<std::string, std::function<std::string(const std::string&)>> functions;
+  Fields variables;
+  const Scope* outer = nullptr;
 };
 
-// Appends to `out`. Thread-safe.
-using Program = std::function<void(Scope& scope, std::string& out)>;
+// Gives what the template writes. Thread-safe. The caller holds a Budget.
+using Program = std::function<std::string(Fields variables)>;
 
 Program compile(std::vector<Lexeme> lexemes);
 

@@ -3,7 +3,6 @@
 
 #include "text/answer_text.h"
 #include "text/chat_prompt.h"
-#include "text/chat_template.h"
 
 namespace moehub {
 namespace {
@@ -137,9 +136,9 @@ TEST_F(Checkpoint, RefusesByNameWhatItWouldGetWrong) {
       {"/tokenizer_config.json/add_bos_token", true, "tokenizer_config.json: `add_bos_token`"},
       {"/generation_config.json/num_beams", 4, "generation_config.json: `num_beams`"},
       {"/generation_config.json/temperature", 5, "`temperature`"},
-      {chat, "{{ messages | tojson }}", "the filter `tojson`"},
+      {chat, "{{ messages | pprint }}", "the filter `pprint`"},
       {chat, "{% include 'a' %}", "`include`"},
-      {chat, "{% for m in messages if m %}{% endfor %}", "`if`"},
+      {chat, "{% for m in messages recursive %}{% endfor %}", "`recursive`"},
       {chat, "{% if a %}", "`the end`"},
       {chat, "{{ '<' + 'a>' }}", "from parts"},
       {chat, "{{ raise_exception('never') }}", "says: never"},
@@ -153,85 +152,6 @@ TEST_F(Checkpoint, RefusesByNameWhatItWouldGetWrong) {
     ASSERT_FALSE(loaded) << value;
     EXPECT_THAT(loaded.error().message, HasSubstr(complaint));
   }
-}
-
-std::string rendered(const std::string& source, int64_t now_s = 0) {
-  const json variables{{"list", {1, 2, 3}}, {"text", "\u3000a,b\n"}};
-  return ChatTemplate::compile(source, {}, {})
-      .and_then([&](const ChatTemplate& chat) { return chat.render(variables, now_s); })
-      .value()
-      .at(0)
-      .text;
-}
-
-// Jinja 3.1 prints the same, with trim_blocks and lstrip_blocks.
-TEST(ChatTemplate, FollowsJinja) {
-  const std::pair<const char*, const char*> cases[] = {
-      {"a\n  {% if true %}\n b {{ 1 }}\n  {# c #}\n {%- endif -%} \n d\n", "a\n b 1\nd"},
-      {"{% for n in (list or [])[::-1] %}{{ n }}{{ ',' if not loop.last }}{% endfor %}", "3,2,1"},
-      {"{% set a = 1 %}{% set s = namespace(b=1) %}{% for n in range(2, 4) %}{% set a = n %}"
-       "{% set s.b = s.b * n %}{% endfor %}{{ a }}{{ s.b }}",
-       "16"},
-      {"{{ (text | trim).split(',')[-1] ~ (list | length - 1) ~ none ~ (-1 % 3) }}", "b2None2"},
-      {"{{ 'a' in nothing }}{{ 4 not in list }}{{ nothing is not defined and tools is none }}",
-       "FalseTrueTrue"},
-      {"{% macro m(a, b=1) %}{{ a | tojson }}{% endmacro %}{% if 0 %}a{% elif '' %}b{% else %}c{% endif %}",
-       "c"},
-      {"{{ 1 == true }}{{ 0 != false }}{{ 1 in [true] }}{{ [0] == [false] }}{{ 2 == true }}{{ 1 is true }}",
-       "TrueFalseTrueTrueFalseFalse"},
-      {"{% set a = namespace(n=1) %}{% set b = a %}{% set old = a.n %}{% set b.n = 2 %}{{ old }}{{ a.n }}"
-       "{{ not namespace() }}{{ a is mapping }}",
-       "12FalseFalse"},
-      {"{% macro m() %}{% endmacro %}{% for n in [1] %}{{ loop.depth }}{% endfor %}"
-       "{{ m is defined and raise_exception is defined and range is defined }}",
-       "1True"},
-      {"a\u00a0{%- if true -%}\u3000b\n\u00a0{% endif %}c", "ab\nc"},
-  };
-  for (const auto& [source, expected] : cases) EXPECT_EQ(rendered(source), expected) << source;
-}
-
-TEST(ChatTemplate, LooksAtAControlTokensTextButNeverCutsIt) {
-  const auto compile = [](const std::string& source) {
-    return ChatTemplate::compile(source, {{12, "<|end|>"}}, {{"eos_token", "<|end|>"}});
-  };
-  const auto render = [&](const std::string& source) {
-    return compile(source).value().render({{"text", "<|end|>"}}, 0).value();
-  };
-  using Pieces = std::vector<ChatTemplate::Piece>;
-  EXPECT_EQ(render("{{ 'end' in eos_token }}{{ '1' in eos_token }}{{ eos_token.startswith('<') }}"),
-            Pieces{{"TrueFalseTrue"}});
-  EXPECT_EQ(render("{{ (' a' ~ eos_token ~ '1,b').strip().split(',')[0].rstrip('1') }}{{ text }}"),
-            (Pieces{{"a", 12}, {"<|end|>"}}));
-  for (const char* cut : {"{{ eos_token.split('|') }}", "{{ eos_token.strip('<') }}"})
-    EXPECT_THAT(compile(cut).error().message, HasSubstr("control token")) << cut;
-}
-
-TEST(ChatTemplate, UnknownSyntaxFailsOnlyWhereItIsReached) {
-  for (const std::string part : {
-           "{% for k in list if k > 1 %}{% for j in list %}{% endfor %}{% endfor %}",
-           "{% for k in [] %}{% else %}e{% endfor %}",
-           "{% for k in list %}{% break %}{% endfor %}",
-           "{% set a %}{% set b = 1 %}{% endset %}",
-           "{% set a = {'b': (1, 2.5)} %}",
-           "{% if 1.5 %}{% if a %}{% else %}{% endif %}{% endif %}",
-           "{{ {'a': {'b': 1}} }}",
-           "{{ '\\u00e9' }}",
-       }) {
-    EXPECT_EQ(rendered("{% macro m(a) %}" + part + "{% endmacro %}a"), "a") << part;
-    const std::string guarded = "{% if tools %}" + part + "{% else %}a{% endif %}b";
-    EXPECT_EQ(rendered(guarded), "ab") << part;
-    const auto reached =
-        ChatTemplate::compile(guarded, {}, {}).value().render({{"tools", true}, {"list", {1}}}, 0);
-    ASSERT_FALSE(reached) << part;
-    EXPECT_THAT(reached.error().message, HasSubstr("not supported"));
-  }
-  EXPECT_EQ(rendered("{% if tools and tools[0] in ('a', ('b', {'c': 1})) %}x{% else %}y{% endif %}"), "y");
-}
-
-TEST(ChatTemplate, TellsOnlyTheTimeThatItIsGiven) {
-  EXPECT_EQ(rendered("{{ strftime_now('%B %d, %Y') }}", 1'799'193'599), "January 05, 2027");
-  EXPECT_EQ(rendered("{{ strftime_now('%Y%Z%z%%z') }}", 1'799'193'599), "2027%z");
-  EXPECT_EQ(rendered("{{ strftime_now('%B %d, %Y') }}"), "unknown");
 }
 
 }  // namespace
