@@ -220,7 +220,8 @@ class Merger {
 
   std::string usage_and_end() const {
     const std::string details =
-        cached_tokens_ ? fmt::format(R"(,"prompt_tokens_details":{{"cached_tokens":{}}})", *cached_tokens_) : "";
+        cached_tokens_ ? fmt::format(R"(,"prompt_tokens_details":{{"cached_tokens":{}}})", *cached_tokens_)
+                       : "";
     return fmt::format(R"({}"prompt_tokens":{},"completion_tokens":{},"total_tokens":{}{}}}}})", kUsage,
                        prompt_tokens_, completion_tokens_, prompt_tokens_ + completion_tokens_, details);
   }

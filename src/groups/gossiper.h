@@ -82,7 +82,7 @@ class Gossiper final : public Actor {
   std::set<GroupId> past_key_holders_;
   Micros knows_past_key_holders_at_ = kNever;  // from its own disk, or else from gossip
   const Micros started_at_ = clock_.now();
-  Micros longest_life_ = 0;  // of a stream
+  Micros longest_life_ = 0;     // of a stream
   uint32_t key_placement_ = 0;  // these two are as in Gossip
   std::optional<Micros> other_placement_at_;
   Micros settling_time_ = 0;  // after that, until news of keys counts again

@@ -96,9 +96,8 @@ class LoweredKeyGroups : public testing::Test {
     return chooser.groups_to_search(StreamId{1, 2}.in_group(0), chooser.key_epoch(0));
   }
   bool first_has_news() {
-    return network_.run_until([this] {
-      return std::ranges::all_of(gossipers_.at(0).table().groups, &GroupNews::fresh);
-    });
+    return network_.run_until(
+        [this] { return std::ranges::all_of(gossipers_.at(0).table().groups, &GroupNews::fresh); });
   }
 
   const std::vector<GroupId> both_holders_{0, 1};
