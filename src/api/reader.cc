@@ -239,9 +239,13 @@ void ClientReader::on_ended(const Ended& ended, Micros now) {
   if (reading_.submitted_at != 0) front_.metrics.count_ending(finish_, now - reading_.submitted_at);
 }
 
+void ClientReader::on_erased(EraseAnswer answer) {
+  if (!error_) erased_ = std::move(answer);
+}
+
 void ClientReader::fail(ApiError error) {
   if (away_) return put_off([=, this] { fail(error); });
-  if (ended_ || error_) return;
+  if (ended_ || erased_ || error_) return;
   if (error.resumable) error.stream = reading_.id;
   if (error.resumable && reading_.retry_runs_twice) error.headers = {{"X-Should-Retry", "false"}};
   error_ = std::move(error);
@@ -283,16 +287,15 @@ ClientReader::Progress ClientReader::advance_unanswered(Micros now, std::string&
   // So that the answer about an ended stream does not depend on how its messages were batched.
   if (ended_at_opening_ && !ended_ && !error_) return Progress::kWaiting;
   if (opened() && reading_.form == Form::kEvents) return advance_events(now, scratch);
-  if (error_) return reading_.take_snapshot ? hand_over(tl::unexpected(*error_)) : refuse_request(*error_);
+  if (error_) return refuse_request(*error_);
   if (reading_.form == Form::kSnapshot && opened() && tokens_.size() >= saved_at_opening_) {
     return word_and_send(reading_.take_snapshot ? tokens_bytes_ : bytes_of_whole(), now, scratch);
   }
-  if (!ended_) return Progress::kWaiting;
-  if (reading_.on_erased) {
-    free_slot();
-    reading_.on_erased(ended_length_);
+  if (erased_) {
+    reading_.take_erasure(std::move(*erased_));
     return Progress::kDone;
   }
+  if (!ended_) return Progress::kWaiting;
   if (reading_.form == Form::kEnding) {
     return respond(json_text(
         {{"id", reading_.id.to_string()}, {"finish_reason", name_of(finish_)}, {"length", ended_length_}}));
@@ -436,7 +439,6 @@ ClientReader::Progress ClientReader::send(std::string& text, Micros now) {
 }
 
 ClientReader::Progress ClientReader::end_at_once(const ApiError& error) {
-  if (reading_.take_snapshot) return hand_over(tl::unexpected(error));
   if (!began_) return refuse_request(error);
   front_.metrics.count_error(error.code);
   const size_t client_has = std::min<size_t>(std::max(sent_, reading_.cursor.token), tokens_.size());
@@ -472,8 +474,10 @@ void ClientReader::send_comment(std::string_view comment, Micros now) {
 }
 
 ClientReader::Progress ClientReader::refuse_request(const ApiError& error) {
+  if (reading_.take_snapshot) return hand_over(tl::unexpected(error));
   free_slot();
-  front_.send_error(*reading_.exchange, error);
+  reading_.take_erasure ? reading_.take_erasure(tl::unexpected(error))
+                        : front_.send_error(*reading_.exchange, error);
   return Progress::kDone;
 }
 

@@ -45,7 +45,8 @@ struct Reading {
   bool retry_runs_twice = false;  // it has no key, and its stream goes on unread
   // If set, the snapshot or the refusal goes here, not to the client.
   std::function<void(ApiResult<EarlierStream>)> take_snapshot;
-  // If set, this answers the client, given how many streams are erased.
+  // Likewise for the answer to an erasure.
+  std::function<void(ApiResult<EraseAnswer>)> take_erasure;
   std::function<void(uint32_t)> on_erased;
 };
 
@@ -66,6 +67,7 @@ class ClientReader {
   void on_opened(Opened opened, Micros now);
   void on_delivered(const Delivered& delivered, Micros now);
   void on_ended(const Ended& ended, Micros now);
+  void on_erased(EraseAnswer answer);
   // The client still gets the tokens that came before.
   void fail(ApiError error);
   // The client gets no more of the answer, even if all of it has come.
@@ -153,6 +155,7 @@ class ClientReader {
   Finish finish_ = Finish::kNone;
   bool ended_ = false;
   uint32_t ended_length_ = 0;
+  std::optional<EraseAnswer> erased_;
   std::optional<ApiError> error_;
   std::optional<ApiError> cut_by_;
 

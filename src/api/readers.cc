@@ -171,10 +171,23 @@ void Readers::cancel(Reading reading) {
   if (!refuse_if_stale(id, entry)) relay_.begin(Cancel{id, added.id, added.caller->owner()});
 }
 
-void Readers::erase(Reading reading, OwnerId owner, bool all) {
+void Readers::erase(Reading reading, Erase order) {
+  reading.form = Reading::Form::kEnding;
   const auto [id, entry] = add(std::move(reading));
+  order.reader = id;
   entry.may_go_stale = true;
-  if (!refuse_if_stale(id, entry)) relay_.begin(Erase{id, entry.reader.reading().id, owner, all});
+  if (!refuse_if_stale(id, entry)) relay_.begin(std::move(order));
+}
+
+void Readers::erase(Reading reading, OwnerId owner, bool all) {
+  reading.take_erasure = [this, exchange = reading.exchange, on_erased = std::move(reading.on_erased),
+                          on_refused =
+                              std::exchange(reading.take_snapshot, {})](ApiResult<EraseAnswer> answer) {
+    if (answer) return on_erased(answer->erased);
+    on_refused ? on_refused(tl::unexpected(answer.error())) : front_.send_error(*exchange, answer.error());
+  };
+  Erase order{.id = reading.id, .owner = owner, .all = all};
+  erase(std::move(reading), std::move(order));
 }
 
 void Readers::respond(Reading reading, const HttpResponse& response, Micros created_wall) {
@@ -279,6 +292,13 @@ void Readers::on_ended(const Ended& ended) {
     Reading next = std::move(reading);
     entries_.erase(ended.reader);
     attach(std::move(next), /*after_cancel=*/true);
+  });
+}
+
+void Readers::on_erased(EraseAnswer answer) {
+  update(answer.reader, [&](Entry& entry) {
+    entry.attached = entry.may_go_stale = false;
+    entry.reader.on_erased(std::move(answer));
   });
 }
 

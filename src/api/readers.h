@@ -34,7 +34,8 @@ class Readers final : public Actor, private RelayListener {
   void attach(Reading reading, bool after_cancel = false);
   // Cancels, then reads the stream unless the form is kEnding.
   void cancel(Reading reading);
-  // That stream, or with `all` every stream of the owner in its group.
+  // Its answer or refusal goes to `reading.take_erasure`, unless the client has left.
+  void erase(Reading reading, Erase order);
   void erase(Reading reading, OwnerId owner, bool all);
   // For an answer that may be large, and that the client can simply ask for again.
   // `created_wall` is that of the stream that it shows, if any.
@@ -109,6 +110,7 @@ class Readers final : public Actor, private RelayListener {
   void on_opened(Opened opened) override;
   void on_delivered(const Delivered& delivered) override;
   void on_ended(const Ended& ended) override;
+  void on_erased(EraseAnswer answer) override;
   void on_refused(const Refused& refused) override;
   bool is_awaited(ReaderId reader) override;
   static void fail(Entry& entry, ApiError error);

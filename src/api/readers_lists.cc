@@ -100,12 +100,11 @@ bool Readers::refuse_list(const Entry& failed, const ApiError& error) {
     MOEHUB_PROBE("api.refused_choice_erased");
     const Reading& reading = entry->reader.reading();
     erase({.id = reading.id,
-           .form = Reading::Form::kEnding,
            .exchange = std::make_shared<NoClient>(),
            .caller = reading.caller,
            .key = reading.key,
-           .on_erased = [](uint32_t) {}},
-          reading.caller->owner(), /*all=*/false);
+           .take_erasure = [](const ApiResult<EraseAnswer>&) {}},
+          {.id = reading.id, .owner = reading.caller->owner()});
   }
   return true;
 }

@@ -201,13 +201,19 @@ void Relay::leave_control(Trip& trip) {
   trip.moved = true;
 }
 
+ReaderId Relay::finish(Trip& trip) {
+  const ReaderId reader = trip.reader;
+  leave_control(trip);
+  trips_.erase(reader);
+  return reader;
+}
+
 void Relay::detach(ReaderId reader, bool with_grace) {
   const auto found = trips_.find(reader);
   if (found == trips_.end()) return;
   Trip& trip = found->second;
   if (trip.control != 0) transport_.send(Address::of(trip.control), Detach{trip.wire_id(), with_grace});
-  leave_control(trip);
-  trips_.erase(found);
+  finish(trip);
 }
 
 Relay::Trip* Relay::find_trip(NodeId from, ReaderId wire_id) {
@@ -256,10 +262,15 @@ void Relay::on_message(const Envelope& envelope) {
   envelope.handle<Ended>([&](Ended& ended) {
     Trip* trip = find_trip(from, ended.reader);
     if (!trip) return;
-    ended.reader = trip->reader;
-    leave_control(*trip);
-    trips_.erase(ended.reader);
-    listener_.on_ended(ended);
+    const bool erases = trip->erase.has_value();
+    ended.reader = finish(*trip);
+    erases ? listener_.on_erased({ended.reader, ended.length}) : listener_.on_ended(ended);
+  });
+  envelope.handle<EraseAnswer>([&](EraseAnswer& answer) {
+    Trip* trip = find_trip(from, answer.reader);
+    if (!trip) return;
+    answer.reader = finish(*trip);
+    listener_.on_erased(std::move(answer));
   });
   envelope.handle<Refused>([&](Refused& refused) {
     if (Trip* trip = find_trip(from, refused.reader)) on_refused(*trip, std::move(refused));

@@ -24,6 +24,7 @@ class RelayListener {
   virtual void on_opened(Opened opened) = 0;
   virtual void on_delivered(const Delivered& delivered) = 0;
   virtual void on_ended(const Ended& ended) = 0;
+  virtual void on_erased(EraseAnswer /*answer*/) {}
   virtual void on_refused(const Refused& refused) = 0;
   // False if the order may have waited in a socket until its client gave up.
   virtual bool is_awaited(ReaderId /*reader*/) { return true; }
@@ -101,6 +102,7 @@ class Relay final : public Actor {
   void on_too_late(Trip& trip, const TooLate& late);
   void send_held(NodeId control);
   void leave_control(Trip& trip);
+  ReaderId finish(Trip& trip);
   Trip* find_trip(NodeId from, ReaderId wire_id);
   static FindKeyed search_of(const Trip& trip);
   void on_searched(Trip& trip, const KeyedFound& answer);

@@ -65,9 +65,11 @@ struct Cancel {
   std::optional<Micros> sent_wall;
 };
 
-// Ends and erases a stream, or with `all` every stream of the owner in that id's group. Answered by Ended,
-// whose length is their number, once a majority has saved that; or by Refused.
+// Ends and erases a stream, or with `all` every stream of the owner in that id's group. Answered by
+// EraseAnswer once a majority has saved that, or by Refused.
 struct Erase {
+  enum class Step : uint8_t { kErase, kFindFollowUps, kBarFollowUps, kEraseFollowUps };
+
   static constexpr MessageKind kKind = 0x0409;
   ReaderId reader = 0;
   StreamId id;
@@ -77,6 +79,16 @@ struct Erase {
   // that is read late erases nothing new.
   Micros cut_off_wall = 0;
   std::optional<Micros> sent_wall;
+  Step step = Step::kErase;
+  std::vector<StreamId>
+      sources;  // whose follow-ups the other steps are about; `id` then only names the group
+};
+
+struct EraseAnswer {
+  static constexpr MessageKind kKind = 0x0412;
+  ReaderId reader = 0;
+  uint32_t erased = 0;
+  std::vector<StreamId> follow_ups;
 };
 
 struct CutOff {

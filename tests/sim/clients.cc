@@ -333,6 +333,7 @@ void Clients::on_message(const Envelope& envelope) {
     on_erased(ended.reader);
     if (Connection* connection = heard(ended.reader)) on_ended(*connection, ended);
   });
+  envelope.handle<EraseAnswer>([&](const EraseAnswer& answer) { on_erased(answer.reader); });
   envelope.handle<CutOff>([&](const CutOff& cut_off) { on_cut_off(cut_off); });
   envelope.handle<TooLate>([&](const TooLate& late) {
     if (heard(late.reader) != nullptr) on_refused({late.reader, Refusal::kUnavailable, "too late"});
