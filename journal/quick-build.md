@@ -1,0 +1,41 @@
+# A quick build
+
+## The problem
+
+A clean `make` of 0.9.0 took 103 s on 32 cores of an AMD EPYC (Zen 5), and `kernels/vector/portable.cc` alone took 99 s of that (133 to 199 s on other
+machines). It also took 2,330 s of processor time, which is what a small machine waits for: spdlog and fmt were compiled into nearly every file.
+
+## The portable kernels
+
+Each line is one compilation, with other builds running beside it.
+
+| `portable.cc` | Seconds |
+|---|---|
+| As it was: `-O3`, forced inlining, unrolled | 99 |
+| Without forced inlining | over 70, when it was stopped |
+| The same at `-O2` | 67 |
+| Without forced inlining or unrolling | 25 |
+| The same at `-O2` | 10 |
+
+The guess was that forced inlining was the cost. It was the `unroll` pragma: each of these vector operations is itself a loop over lanes, so the unrolled bodies are huge.
+Only that pragma was taken out. `-O2` was not chosen, since GCC 12 vectorises those loops over lanes only at `-O3`.
+
+The fear was that the rolled kernels would be slower. Microseconds a token on one thread, by `MOEHUB_ISA=portable kernel_bench --streams 32 --context 500`, three runs of each in turn on a busy machine:
+
+| | Unrolled | Rolled |
+|---|---|---|
+| `fernhollow`, decoding 32 rows | 923 to 964 | 656 to 774 |
+| `fernhollow`, a prompt's 128 rows | 797 to 838 | 650 to 703 |
+| A layer of `full`, decoding | 10,489 to 12,280 | 10,021 to 11,120 |
+| A layer of `full`, a prompt | 9,735 to 11,094 | 9,615 to 10,389 |
+
+## spdlog and fmt
+
+Both now come from Debian's shared libraries, which the package copies like its others. Two files had relied on headers that spdlog's sources include, and Debian's build lacks
+`stderr_logger_mt` for the non-blocking factory, so the log is made by `create_async_nb`.
+
+## Result
+
+With both changes and an empty compiler cache, `make` took 53 s, and 1,330 s of user time against 2,150. Each is one run. By itself the first change can have saved at most 75 s of processor time, so the rest is the second's.
+
+Precompiled headers were not tried: clang-tidy reads the same compile commands, and cannot read GCC's.
