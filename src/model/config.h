@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -47,6 +48,11 @@ struct ModelConfig {
   }
   bool dithers_attention_over(uint32_t positions) const {
     return dithers_long_attention && positions > kLongestRoundedAttention;
+  }
+  // Version 2 of the arithmetic drops the weak tokens of a longer attention.
+  uint32_t sound_context_limit() const {
+    const bool rounds = arithmetic == Arithmetic::kWide && !dithers_long_attention;
+    return rounds ? std::min(context_limit, kLongestRoundedAttention) : context_limit;
   }
   const Ranges& ranges() const { return ranges_of(arithmetic); }
   // In one expert: a byte each, and a multiply-add each for a row.
