@@ -1,6 +1,7 @@
 #include "api/gatekeeper.h"
 
 #include "base/probe.h"
+#include "protocol/key_limits.h"
 
 namespace moehub {
 namespace {
@@ -15,6 +16,7 @@ bool may_make(const Caller& caller, const Envelope& request) {
   request.handle<FindKeyed>([&](const FindKeyed& find) { allowed = own(find.query.owner); });
   request.handle<Attach>([&](const Attach& attach) { allowed = own(attach.owner); });
   request.handle<Cancel>([&](const Cancel& cancel) { allowed = own(cancel.owner); });
+  request.handle<KeyUse>([&](const KeyUse& use) { allowed = own(use.owner); });
   request.handle<Erase>(
       [&](const Erase& erase) { allowed = erase.all ? caller.holder().admin : own(erase.owner); });
   request.handle<AdminCommand>([&](const AdminCommand&) { allowed = caller.holder().admin; });
@@ -31,7 +33,9 @@ void Gatekeeper::on_message(const Envelope& envelope) {
       return;
     }
     MOEHUB_PROBE("api.gateways_request_refused");
-    if (request.kind == AdminCommand::kKind) {
+    if (KeyUse use; request.read(use)) {
+      transport_.send(envelope.from, UseCounted{use.owner, use.want ? use.want->number : 0});
+    } else if (request.kind == AdminCommand::kKind) {
       transport_.send(envelope.from,
                       AdminReply{reader_in(request.body), AdminOutcome::kUnavailable, kNotAllowed});
     } else {

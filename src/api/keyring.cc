@@ -7,7 +7,8 @@
 namespace moehub {
 namespace {
 
-constexpr Micros kMinute = 60 * kSecond;
+// Beyond one for each slot, since a look at a finished stream notes its ending too.
+constexpr size_t kSpareEndings = 32;
 constexpr uint32_t kRefusalsLoggedASecond = 10;
 // Enough of an unknown key's hash to tell one client from another, and to find it in a keys file.
 constexpr size_t kLoggedHashDigits = 8;
@@ -42,53 +43,21 @@ KeyHolder Caller::holder() const {
   return holder_;
 }
 
-ApiResult<> Caller::count_requests(uint32_t prompts, Micros now) {
-  const std::lock_guard lock(mutex_);
-  if (holder_.requests_per_minute == 0) return {};
-  const Micros paid_until = std::max(paid_until_, now) + kMinute / holder_.requests_per_minute * prompts;
-  if (const Micros wait = paid_until - now - kMinute; wait > 0) {
-    auto refusal = refuse(429, "rate_limit_exceeded",
-                          fmt::format("this key may send {} prompts a minute", holder_.requests_per_minute));
-    log_refused_key(holder_.name, "rate_limit_exceeded");
-    refusal.value().retry_after_s = wait / kSecond + 1;
-    return refusal;
-  }
-  paid_until_ = paid_until;
-  return {};
-}
-
-void Caller::uncount_request() {
-  const std::lock_guard lock(mutex_);
-  if (holder_.requests_per_minute != 0) paid_until_ -= kMinute / holder_.requests_per_minute;
-}
-
-ApiResult<Caller::Slot> Caller::take_slot(const StreamId& stream) {
-  if (Slot slot = try_slot(stream)) return slot;
-  const KeyHolder terms = holder();
-  if (terms.max_streams == 0) return nullptr;
-  log_refused_key(terms.name, "too_many_streams");
-  return refuse(429, "too_many_streams",
-                fmt::format("this key may have {} streams open at once", terms.max_streams));
-}
-
-Caller::Slot Caller::try_slot(const StreamId& stream) {
-  const std::lock_guard lock(mutex_);
-  const bool counted = slots_by_stream_.contains(stream);
-  if (holder_.max_streams == 0 || (!counted && slots_by_stream_.size() >= holder_.max_streams))
-    return nullptr;
-  if (Slot shared = slots_by_stream_[stream].lock()) return shared;
-  Slot slot(this, [self = shared_from_this(), stream](void*) {
-    const std::lock_guard release(self->mutex_);
-    const auto found = self->slots_by_stream_.find(stream);
-    if (found != self->slots_by_stream_.end() && found->second.expired()) self->slots_by_stream_.erase(found);
-  });
-  slots_by_stream_[stream] = slot;
-  return slot;
-}
-
 void Caller::note_ended(const StreamId& stream) {
   const std::lock_guard lock(mutex_);
-  slots_by_stream_.erase(stream);
+  if (holder_.max_streams == 0 || std::ranges::count(ended_, stream) > 0) return;
+  if (ended_.size() >= holder_.max_streams + kSpareEndings) ended_.erase(ended_.begin());
+  ended_.push_back(stream);
+}
+
+void Caller::note_begun(const StreamId& stream) {
+  const std::lock_guard lock(mutex_);
+  std::erase(ended_, stream);
+}
+
+std::vector<StreamId> Caller::lately_ended() const {
+  const std::lock_guard lock(mutex_);
+  return ended_;
 }
 
 Result<std::unique_ptr<Keyring>> Keyring::open(const std::filesystem::path& file) {

@@ -21,27 +21,20 @@ namespace moehub {
 // Logs that a key was refused, but only so often that other lines survive a flood. `who` holds no secret.
 void log_refused_key(std::string_view who, std::string_view code);
 
-// The holder of one key, and what they are using on this node. Thread-safe.
-class Caller : public std::enable_shared_from_this<Caller> {
+// The holder of one key. Thread-safe.
+class Caller {
  public:
-  // Counts a stream as open until every slot for it has been dropped.
-  using Slot = std::shared_ptr<void>;
-
   Caller(const KeyHolder& holder, OwnerId owner) : owner_(owner), holder_(holder) {}
 
   OwnerId owner() const { return owner_; }
   KeyHolder holder() const;
   bool revoked() const { return revoked_; }
 
-  // Each refuses with a 429 past the key's limit. With no limit the slot is null.
-  ApiResult<> count_requests(uint32_t prompts, Micros now);
-  ApiResult<Slot> take_slot(const StreamId& stream);
-  // The same, but null past the limit.
-  Slot try_slot(const StreamId& stream);
-  // Gives back what count_requests() took for one prompt.
-  void uncount_request();
-  // The stream counts no longer, although others may not have heard yet and still have slots for it.
+  // An ended stream counts against the key's limit no longer, although other lanes may still have slots for
+  // it.
   void note_ended(const StreamId& stream);
+  void note_begun(const StreamId& stream);
+  std::vector<StreamId> lately_ended() const;
 
  private:
   friend class Keyring;
@@ -50,8 +43,7 @@ class Caller : public std::enable_shared_from_this<Caller> {
   std::atomic<bool> revoked_ = false;
   mutable std::mutex mutex_;
   KeyHolder holder_;
-  std::map<StreamId, std::weak_ptr<void>> slots_by_stream_;
-  Micros paid_until_ = 0;  // each request costs a minute over the limit, and a minute's credit is allowed
+  std::vector<StreamId> ended_;  // oldest first
 };
 
 constexpr const char* kKeysUnusable = "this node cannot read its keys file";

@@ -20,7 +20,7 @@ namespace moehub {
 // The key of this name owns the streams that were begun while the cluster had no keys.
 constexpr std::string_view kKeylessName = "(keyless)";
 
-// Limits apply on each coordinator separately; 0 is no limit.
+// Limits hold for the whole cluster; 0 is no limit.
 struct KeyHolder {
   std::string name;
   bool admin = false;

@@ -27,6 +27,18 @@ void ApiServer::shut_down() {
   readers_.poll();
 }
 
+void ApiServer::within_limits(const Reading& reading, std::vector<StreamId> streams, uint32_t prompts,
+                              std::function<void(std::vector<KeyLimits::Slot>)> then) {
+  const bool names_stream = reading.id != StreamId{};
+  readers_.limits().take(reading.caller, reading.key, std::move(streams), prompts,
+                         [this, names_stream, exchange = reading.exchange,
+                          then = std::move(then)](ApiResult<std::vector<KeyLimits::Slot>> slots) {
+                           if (slots) return then(std::move(*slots));
+                           slots.error().resumable = names_stream;
+                           front_->send_error(*exchange, slots.error());
+                         });
+}
+
 void ApiServer::on_message(const Envelope& envelope) {
   readers_.on_message(envelope);
   front_->usage.on_message(envelope);

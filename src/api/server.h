@@ -63,6 +63,7 @@ class ApiServer final : public Actor, public HttpHandler {
 
   template <Shape shape>
   ApiResult<> generate(Call& call);
+  ApiResult<> count_input_tokens(Call& call);
   template <auto convert>
   ApiResult<> convert_text(Call& call);
   template <typename Work, typename Then>
@@ -70,7 +71,11 @@ class ApiServer final : public Actor, public HttpHandler {
                Then then);
   void parse_and_submit(const std::shared_ptr<Ordering>& ordering);
   void recall_next(const std::shared_ptr<Ordering>& ordering);
-  ApiResult<> submit(Shape shape, const Reading& reading, Order order);
+  ApiResult<> take_limits_and_submit(Shape shape, const Reading& reading, Order order);
+  void submit(Shape shape, std::vector<Reading> readings, Order order);
+  // Calls `then` with the slots if the key's limits allow that much, and otherwise refuses the request.
+  void within_limits(const Reading& reading, std::vector<StreamId> streams, uint32_t prompts,
+                     std::function<void(std::vector<KeyLimits::Slot>)> then);
 
   ApiResult<> resume_stream(Call& call);
   ApiResult<> get_response(Call& call);

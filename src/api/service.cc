@@ -63,7 +63,7 @@ class Service final : public ApiService {
     return std::make_unique<Gatekeeper>(*front_->keyring, control, std::move(actors));
   }
 
-  std::unique_ptr<Actor> make_revocation_exchange(const Clock& clock, Transport& control) override {
+  std::unique_ptr<Actor> make_key_watch(const Clock& clock, Transport& control) override {
     if (!front_->keyring->keyless()) {
       keys_watcher_ = std::jthread(watch_keys, std::ref(*front_->keyring));
       informants_ = peers_of(control.self().node(), front_->options.groups);

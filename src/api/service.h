@@ -38,7 +38,7 @@ class ApiService {
   // called once the service is destroyed.
   virtual std::unique_ptr<Actor> make_gatekeeper(Transport& control, std::vector<Actor*> actors) = 0;
   // Likewise for the control lane of a coordinator or a gateway: the actor that passes on revoked keys.
-  virtual std::unique_ptr<Actor> make_revocation_exchange(const Clock& clock, Transport& control) = 0;
+  virtual std::unique_ptr<Actor> make_key_watch(const Clock& clock, Transport& control) = 0;
 
   // The rest may be called from any thread.
   virtual void start() = 0;

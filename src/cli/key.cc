@@ -73,9 +73,9 @@ CommandAction declare(CLI::App& app) {
         "--monitor,!--no-monitor", [=](int64_t count) { arguments->monitor = count > 0; },
         "Allow seeing every key's usage");
     verb->add_option("--max-streams", arguments->max_streams,
-                     "Streams open at once on each coordinator; 0 is no limit");
+                     "Streams open at once in the whole cluster; 0 is no limit");
     verb->add_option("--requests-per-minute", arguments->requests_per_minute,
-                     "Prompts a minute on each coordinator; 0 is no limit");
+                     "Prompts a minute in the whole cluster; 0 is no limit");
   }
   add->add_flag("--same-user", arguments->same_user, "Replace a revoked key; the new one gets its streams");
   const std::shared_ptr<ClusterAddress> address = add_cluster_options(*add);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "api/keys/counter.h"
 #include "api/service.h"
 #include "base/parallel.h"
 #include "kernels/thread_pool.h"
@@ -63,8 +64,11 @@ class CoordinatorRole final : public NodeRole {
   void seat_actors(Network& network) {
     LaneHost& control = network.lane(kControlLane);
     for (Actor* actor : control_.emplace(spec_, clock_, control, *store_).actors()) control.add(*actor);
-    control.add(*api_actors_.emplace_back(api_->make_gatekeeper(control, control_->actors())));
-    control.add(*api_actors_.emplace_back(api_->make_revocation_exchange(clock_, control)));
+    std::vector<Actor*> behind_the_gate = control_->actors();
+    behind_the_gate.push_back(api_actors_.emplace_back(std::make_unique<UseCounter>(clock_, control)).get());
+    control.add(*behind_the_gate.back());
+    control.add(*api_actors_.emplace_back(api_->make_gatekeeper(control, std::move(behind_the_gate))));
+    control.add(*api_actors_.emplace_back(api_->make_key_watch(clock_, control)));
     control.add(*(key_holder_listener_ = make_key_holder_listener(spec_.self().data_dir)));
     ThreadPool* pool = pool_.threads() > 1 ? &pool_ : nullptr;
     for (uint32_t index = 0; index < spec_.config.settings.hub_lanes; ++index) {

@@ -229,7 +229,6 @@ def test_a_streamed_list_longer_than_the_queue_is_served(start_cluster):
     assert cluster.coordinators[0].stream(completion(1, n=20)).read().done
 
 
-@pytest.mark.xfail(reason="each node enforces a key's limits by itself", strict=True)
 def test_a_keys_limit_holds_across_coordinators(keyed):
     _, key = new_key(keyed, "--requests-per-minute", 1)
     statuses = [node.post("/v1/completions", completion(4), key=key).status for node in keyed.coordinators]

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
+#include "api/keys/counter.h"
 #include "api/server.h"
 #include "model/presets.h"
 #include "support/sim_network.h"
@@ -80,6 +81,7 @@ class ServerFixture : public testing::Test {
     };
     server_.emplace(front_, lane_, lane_, ApiServer::Surroundings{in_place, [] { return 0U; }});
     lane_.add(*server_);
+    if (!counter_) control_lane_.add(counter_.emplace(control_lane_, control_lane_));
   }
 
   void settle() { network_.run_for(10 * kMillisecond); }
@@ -134,6 +136,7 @@ class ServerFixture : public testing::Test {
   SimLane& control_lane_ = network_.lane(Address::of(1));
   Mailbox control_{control_lane_};
   std::shared_ptr<Front> front_;
+  std::optional<UseCounter> counter_;
   std::optional<ApiServer> server_;
   int answers_worded_away_ = 0;
 };

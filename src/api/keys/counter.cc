@@ -1,0 +1,137 @@
+#include "api/keys/counter.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kSlotLease = 5 * kUseRenewal;
+// By then every lane has dialled again and reported.
+constexpr Micros kWarmUp = 3 * kUseRenewal;
+
+}  // namespace
+
+bool UseCounter::is_warm() { return clock_.now() >= awake_.since() + kWarmUp; }
+
+void UseCounter::on_message(const Envelope& envelope) {
+  envelope.handle<KeyUse>([&](KeyUse& use) {
+    Account& account = note(envelope.from, use);
+    settle_waiting(use.owner, account);
+    if (use.want && (use.want->insists || is_warm()))
+      return consider(use.owner, account, envelope.from, std::move(*use.want));
+    if (use.want) MOEHUB_PROBE("api.cold_counter_passed");
+    if (use.want || use.wants_sign_of_life)
+      transport_.send(envelope.from, UseCounted{use.owner, use.want ? use.want->number : 0});
+  });
+}
+
+UseCounter::Account& UseCounter::note(Address from, const KeyUse& use) {
+  const Micros now = clock_.now();
+  const auto [found, is_new] = accounts_.try_emplace(use.owner);
+  Account& account = found->second;
+  account.max_streams = use.max_streams;
+  account.requests_per_minute = use.requests_per_minute;
+  account.paid_until = std::max(account.paid_until, now);
+  if (!is_new) account.paid_until += cost_of_prompts(use.prompts, use.requests_per_minute);
+  if (is_new || !is_warm()) account.paid_until = std::max(account.paid_until, now + use.debt);
+  account.paid_until = std::min(account.paid_until, now + kMostDebt);
+
+  Holder& holder = account.holders[from];
+  holder.held = use.held;
+  holder.recounted = std::max(holder.recounted, use.recount);
+  holder.lapses_at = now + kSlotLease;
+  const auto is_awaited = [&](uint64_t want) { return std::ranges::count(use.awaited, want) > 0; };
+  std::erase_if(holder.granted, [&](const auto& grant) { return !is_awaited(grant.first); });
+  account.waiting.remove_if(
+      [&](const Waiting& one) { return one.from == from && !is_awaited(one.want.number); });
+  return account;
+}
+
+// A client whose stream has just ended at one node may be asking at another before the first has said so.
+void UseCounter::consider(OwnerId owner, Account& account, Address from, KeyWant want) {
+  if (has_slots_for(account, want)) return decide(owner, account, from, want);
+  const Recount recount{owner, ++last_recount_};
+  for (auto& [lane, holder] : account.holders) {
+    if (lane == from || (holder.held.empty() && holder.granted.empty())) {
+      holder.recounted = recount.number;
+    } else {
+      transport_.send(lane, recount);
+    }
+  }
+  account.waiting.push_back({from, std::move(want), recount.number, clock_.now() + kRecountPatience});
+  next_sweep_ = std::min(next_sweep_, account.waiting.back().until);
+  settle_waiting(owner, account);
+}
+
+void UseCounter::settle_waiting(OwnerId owner, Account& account) {
+  account.waiting.remove_if([&](const Waiting& one) {
+    const auto has_answered = [&](const auto& holder) { return holder.second.recounted >= one.recount; };
+    if (clock_.now() < one.until && !std::ranges::all_of(account.holders, has_answered) &&
+        !has_slots_for(account, one.want)) {
+      return false;
+    }
+    decide(owner, account, one.from, one.want);
+    return true;
+  });
+}
+
+void UseCounter::decide(OwnerId owner, Account& account, Address from, const KeyWant& want) {
+  const Micros now = clock_.now();
+  const Micros debt = std::max<Micros>(account.paid_until - now, 0) +
+                      cost_of_prompts(want.prompts, account.requests_per_minute);
+  UseCounted answer{owner, want.number, UseVerdict::kGranted, debt};
+  if (!has_slots_for(account, want)) {
+    answer.verdict = UseVerdict::kTooManyStreams;
+  } else if (debt > kMostDebt) {
+    answer.verdict = UseVerdict::kTooManyPrompts;
+  } else {
+    account.paid_until = now + debt;
+    account.holders[from].granted[want.number] = want.streams;
+  }
+  transport_.send(from, answer);
+}
+
+// A stream counts once, however many read it, and one that counts already may be read past the limit.
+bool UseCounter::has_slots_for(const Account& account, const KeyWant& want) {
+  if (want.streams.empty()) return true;
+  std::set<StreamId> open;
+  for (const auto& [lane, holder] : account.holders) {
+    open.insert(holder.held.begin(), holder.held.end());
+    for (const auto& [number, streams] : holder.granted) open.insert(streams.begin(), streams.end());
+  }
+  for (const StreamId& id : want.ended) open.erase(id);
+  const size_t before = open.size();
+  open.insert(want.streams.begin(), want.streams.end());
+  return open.size() <= std::max<size_t>(before, account.max_streams);
+}
+
+// A lane that lives dials again within that time. The slots of one that has died are free for the first who
+// waits for a recount.
+void UseCounter::on_link_down(Address peer) {
+  for (auto& [owner, account] : accounts_) {
+    const auto holder = account.holders.find(peer);
+    if (holder != account.holders.end())
+      holder->second.lapses_at = std::min(holder->second.lapses_at, clock_.now() + kRecountPatience);
+  }
+}
+
+Micros UseCounter::poll() {
+  const Micros now = clock_.now();
+  if (now < next_sweep_) return next_sweep_;
+  next_sweep_ = now + Awake::kPeriod;
+  const bool has_listened = is_warm();
+  for (auto at = accounts_.begin(); at != accounts_.end();) {
+    auto& [owner, account] = *at;
+    if (has_listened)
+      std::erase_if(account.holders, [&](const auto& holder) { return now >= holder.second.lapses_at; });
+    settle_waiting(owner, account);
+    if (!account.waiting.empty()) next_sweep_ = std::min(next_sweep_, account.waiting.front().until);
+    const bool is_idle = account.holders.empty() && account.waiting.empty() && account.paid_until <= now;
+    at = is_idle ? accounts_.erase(at) : std::next(at);
+  }
+  return next_sweep_;
+}
+
+}  // namespace moehub

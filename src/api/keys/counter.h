@@ -1,0 +1,61 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "api/keys/awake.h"
+#include "protocol/key_limits.h"
+
+namespace moehub {
+
+// On a coordinator's control lane: adds up what the cluster's API lanes hold for each key that they tell it
+// of, and grants or refuses more. It saves nothing, since the lanes repeat all that it needs.
+class UseCounter final : public Actor {
+ public:
+  UseCounter(const Clock& clock, Transport& transport) : clock_(clock), transport_(transport) {}
+
+  void on_message(const Envelope& envelope) override;
+  void on_link_down(Address peer) override;
+  Micros poll() override;
+
+ private:
+  struct Holder {
+    std::vector<StreamId> held;
+    std::map<uint64_t, std::vector<StreamId>> granted;  // by want, until the lane has heard
+    uint64_t recounted = 0;
+    Micros lapses_at = 0;
+  };
+  // It would be refused, unless the other lanes hold less than they last said.
+  struct Waiting {
+    Address from;
+    KeyWant want;
+    uint64_t recount = 0;
+    Micros until = 0;
+  };
+  struct Account {
+    uint32_t max_streams = 0;
+    uint32_t requests_per_minute = 0;
+    Micros paid_until = 0;
+    std::map<Address, Holder> holders;
+    std::list<Waiting> waiting;
+  };
+
+  bool is_warm();
+  Account& note(Address from, const KeyUse& use);
+  void consider(OwnerId owner, Account& account, Address from, KeyWant want);
+  void settle_waiting(OwnerId owner, Account& account);
+  void decide(OwnerId owner, Account& account, Address from, const KeyWant& want);
+  static bool has_slots_for(const Account& account, const KeyWant& want);
+
+  const Clock& clock_;
+  Transport& transport_;
+  Awake awake_{clock_};
+  std::map<OwnerId, Account> accounts_;
+  // From the time, so that an answer to an earlier process is not taken for a fresh one.
+  uint64_t last_recount_ = static_cast<uint64_t>(clock_.wall());
+  Micros next_sweep_ = 0;
+};
+
+}  // namespace moehub

@@ -1,0 +1,234 @@
+#include "api/keys/limits.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include "base/probe.h"
+#include "protocol/gateway.h"
+
+namespace moehub {
+namespace {
+
+constexpr size_t kCounters = 3;
+constexpr Micros kCounterSilence = 2 * kRecountPatience;
+constexpr Micros kLongestWait = (kCounters + 1) * kCounterSilence;
+
+// A request that is passed to another group stays the same stream.
+StreamId counted_as(const StreamId& id) { return id.in_group(0); }
+
+ApiError refusal_of(const UseCounted& counted, const KeyHolder& holder) {
+  ApiError error{503, "unavailable", "the coordinator that counts this key's requests does not accept it"};
+  if (counted.verdict == UseVerdict::kTooManyStreams) {
+    error = {429, "too_many_streams",
+             fmt::format("this key may have {} streams open at once", holder.max_streams)};
+  } else if (counted.verdict == UseVerdict::kTooManyPrompts) {
+    error = {429, "rate_limit_exceeded",
+             fmt::format("this key may send {} prompts a minute", holder.requests_per_minute)};
+    error.retry_after_s = (counted.debt - kMostDebt) / kSecond + 1;
+  }
+  log_refused_key(holder.name, error.code);
+  return error;
+}
+
+}  // namespace
+
+KeyLimits::KeyLimits(const GroupTable& table, const Clock& clock, Transport& transport)
+    : clock_(clock), transport_(transport), gateway_(table.gateway) {
+  follow(table);
+}
+
+void KeyLimits::follow(const GroupTable& table) {
+  coordinators_.clear();
+  for (const GroupNews& group : table.groups) {
+    for (const CoordinatorLoad& coordinator : group.coordinators) coordinators_.push_back(coordinator.node);
+  }
+  if (coordinators_.empty()) coordinators_.push_back(transport_.self().node());
+}
+
+// Best first. Those that are silent are among them, so that their return is noticed, but take no place.
+std::vector<NodeId> KeyLimits::counters_of(OwnerId owner) const {
+  std::vector<NodeId> ranked = coordinators_;
+  std::ranges::sort(ranked, {},
+                    [owner](NodeId node) { return XXH3_64bits_withSeed(&node, sizeof node, owner); });
+  auto end = ranked.begin();
+  for (size_t live = 0; end != ranked.end() && live < kCounters; ++end) live += !silent_.contains(*end);
+  ranked.erase(end, ranked.end());
+  return ranked;
+}
+
+KeyLimits::Account& KeyLimits::account_of(const std::shared_ptr<Caller>& caller, const std::string& key) {
+  Account& account = accounts_[caller->owner()];
+  account.caller = caller;
+  account.key = key;
+  poll_by(account.renew_at);
+  return account;
+}
+
+void KeyLimits::take(const std::shared_ptr<Caller>& caller, const std::string& key,
+                     std::vector<StreamId> streams, uint32_t prompts, Then then) {
+  const KeyHolder terms = caller->holder();
+  if (terms.requests_per_minute == 0) prompts = 0;
+  if (prompts == 0 && (terms.max_streams == 0 || streams.empty()))
+    return then(std::vector<Slot>(streams.size()));
+  Account& account = account_of(caller, key);
+  Asking& asking = account.asking[++last_want_] = {std::move(streams), prompts, std::move(then),
+                                                   clock_.now() + kLongestWait};
+  ask(account, last_want_, asking);
+}
+
+void KeyLimits::give_back(const std::shared_ptr<Caller>& caller, const std::string& key, uint32_t prompts) {
+  const Micros cost = cost_of_prompts(prompts, caller->holder().requests_per_minute);
+  if (cost == 0) return;
+  Account& account = account_of(caller, key);
+  account.paid_until -= cost;
+  report(account, -static_cast<int32_t>(prompts));
+}
+
+void KeyLimits::refuse_all(const ApiError& error) {
+  for (auto& [owner, account] : std::exchange(accounts_, {})) {
+    for (auto& [number, asking] : account.asking) asking.then(tl::unexpected(error));
+  }
+}
+
+KeyUse KeyLimits::use_of(Account& account) const {
+  const KeyHolder terms = account.caller->holder();
+  KeyUse use{.owner = account.caller->owner(),
+             .max_streams = terms.max_streams,
+             .requests_per_minute = terms.requests_per_minute,
+             .debt = std::max<Micros>(account.paid_until - clock_.now(), 0)};
+  const std::vector<StreamId> ended = account.caller->lately_ended();
+  std::erase_if(account.slots, [&](const std::weak_ptr<StreamId>& weak) {
+    const Slot slot = weak.lock();
+    if (!slot || std::ranges::count(ended, *slot) > 0) return true;
+    use.held.push_back(counted_as(*slot));
+    return false;
+  });
+  for (const auto& [number, asking] : account.asking) use.awaited.push_back(number);
+  return use;
+}
+
+void KeyLimits::send(const Account& account, NodeId counter, const KeyUse& use) {
+  if (!gateway_) return transport_.send(Address::of(counter), use);
+  Bytes body;
+  wire::encode(use, body);
+  transport_.send(Address::of(counter), OnBehalf{account.key, KeyUse::kKind, body});
+}
+
+// `but` has counted the prompts itself.
+void KeyLimits::report(Account& account, int32_t prompts, NodeId but) {
+  KeyUse use = use_of(account);
+  for (const NodeId counter : counters_of(use.owner)) {
+    use.prompts = counter == but ? 0 : prompts;
+    use.wants_sign_of_life = silent_.contains(counter);
+    send(account, counter, use);
+  }
+  account.renew_at = clock_.now() + kUseRenewal;
+}
+
+void KeyLimits::ask(Account& account, uint64_t number, Asking& asking) {
+  KeyUse use = use_of(account);
+  std::vector<NodeId> counters = counters_of(use.owner);
+  std::erase_if(counters, [this](NodeId node) { return silent_.contains(node); });
+  const auto next =
+      std::ranges::find_if(counters, [&](NodeId node) { return !asking.passed.contains(node); });
+  asking.insisted = next == counters.end();
+  asking.asked = counters.empty() ? 0 : asking.insisted ? counters.front() : *next;
+  asking.asked_at = clock_.now();
+  if (asking.asked == 0) return;
+  KeyWant& want =
+      use.want.emplace(KeyWant{.number = number, .prompts = asking.prompts, .insists = asking.insisted});
+  if (use.max_streams != 0 && !asking.streams.empty()) {
+    std::ranges::transform(asking.streams, std::back_inserter(want.streams), counted_as);
+    std::ranges::transform(account.caller->lately_ended(), std::back_inserter(want.ended), counted_as);
+  }
+  send(account, asking.asked, use);
+}
+
+void KeyLimits::on_message(const Envelope& envelope) {
+  envelope.handle<GroupTable>([this](const GroupTable& table) { follow(table); });
+  envelope.handle<UseCounted>([&](const UseCounted& counted) { on_counted(envelope.from.node(), counted); });
+  envelope.handle<Recount>([&](const Recount& recount) {
+    const auto account = accounts_.find(recount.owner);
+    if (account == accounts_.end()) return;
+    account->second.recounts[envelope.from.node()] = recount.number;
+    poll_by(0);
+  });
+}
+
+void KeyLimits::on_counted(NodeId counter, const UseCounted& counted) {
+  if (silent_.erase(counter) > 0 && !accounts_.empty()) poll_by(0);
+  const auto found = accounts_.find(counted.owner);
+  if (found == accounts_.end()) return;
+  Account& account = found->second;
+  const auto awaited = account.asking.find(counted.want);
+  if (awaited == account.asking.end() || awaited->second.asked != counter) return;
+  if (counted.verdict == UseVerdict::kPass && !awaited->second.insisted) {
+    awaited->second.passed.insert(counter);
+    return ask(account, counted.want, awaited->second);
+  }
+  const Asking asking = std::move(account.asking.extract(awaited).mapped());
+  const KeyHolder terms = account.caller->holder();
+  if (counted.verdict != UseVerdict::kGranted) return asking.then(tl::unexpected(refusal_of(counted, terms)));
+  std::vector<Slot> slots(asking.streams.size());
+  for (size_t i = 0; i < slots.size() && terms.max_streams != 0; ++i) {
+    account.caller->note_begun(asking.streams[i]);
+    account.slots.emplace_back(slots[i] = std::make_shared<StreamId>(asking.streams[i]));
+  }
+  account.paid_until = clock_.now() + counted.debt;
+  report(account, static_cast<int32_t>(asking.prompts), counter);
+  asking.then(std::move(slots));
+}
+
+void KeyLimits::on_link_down(Address peer) {
+  if (peer.lane() != kControlLane || accounts_.empty()) return;
+  silent_.insert(peer.node());
+  poll_by(0);
+}
+
+void KeyLimits::look_after(Account& account, std::vector<Then>& given_up) {
+  const Micros now = clock_.now();
+  for (const auto& [counter, number] : std::exchange(account.recounts, {})) {
+    KeyUse use = use_of(account);
+    use.recount = number;
+    send(account, counter, use);
+  }
+  for (auto at = account.asking.begin(); at != account.asking.end();) {
+    auto& [number, asking] = *at;
+    if (now >= asking.give_up_at) {
+      given_up.push_back(std::move(asking.then));
+      at = account.asking.erase(at);
+      continue;
+    }
+    if (asking.asked != 0 && now >= asking.asked_at + kCounterSilence) {
+      MOEHUB_PROBE("api.counter_silent");
+      silent_.insert(asking.asked);
+    }
+    if (asking.asked == 0 || silent_.contains(asking.asked)) ask(account, number, asking);
+    poll_by(asking.asked_at + kCounterSilence);
+    ++at;
+  }
+}
+
+Micros KeyLimits::poll() {
+  const Micros now = clock_.now();
+  if (now < next_poll_) return next_poll_;
+  next_poll_ = kNever;
+  std::vector<Then> given_up;
+  for (auto at = accounts_.begin(); at != accounts_.end();) {
+    Account& account = at->second;
+    look_after(account, given_up);
+    const bool renews = now >= account.renew_at;
+    if (renews) report(account, 0);
+    poll_by(account.renew_at);
+    const bool is_idle =
+        renews && account.slots.empty() && account.asking.empty() && account.paid_until <= now;
+    at = is_idle ? accounts_.erase(at) : std::next(at);
+  }
+  for (const Then& then : given_up)
+    then(refuse(503, "unavailable", "no coordinator answers that could count this key's requests"));
+  return next_poll_;
+}
+
+}  // namespace moehub

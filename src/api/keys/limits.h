@@ -1,0 +1,86 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "api/keyring.h"
+#include "protocol/groups.h"
+#include "protocol/key_limits.h"
+
+namespace moehub {
+
+// One API lane's share of its keys' limits, which hold for the whole cluster. A key is counted by the first
+// three coordinators that answer, in an order that follows from its owner: the first decides, and the others
+// are ready to. A key with no limits costs nothing.
+class KeyLimits final : public Actor {
+ public:
+  // The stream counts for as long as a copy of this lives. Assign through it if the stream's id changes.
+  using Slot = std::shared_ptr<StreamId>;
+  // One for each stream, each null if the key may have any number.
+  using Then = std::function<void(ApiResult<std::vector<Slot>>)>;
+
+  // `table` is the one to go by until a GroupTable comes.
+  KeyLimits(const GroupTable& table, const Clock& clock, Transport& transport);
+
+  // Counts those streams and that many prompts, or refuses them all with a 429, or a 503 if no coordinator
+  // answers. `then` is called once: at once if no limit applies, and otherwise from this actor.
+  void take(const std::shared_ptr<Caller>& caller, const std::string& key, std::vector<StreamId> streams,
+            uint32_t prompts, Then then);
+  // For prompts that were taken, and then found no room.
+  void give_back(const std::shared_ptr<Caller>& caller, const std::string& key, uint32_t prompts);
+  // Answers every take() that still waits.
+  void refuse_all(const ApiError& error);
+
+  void on_message(const Envelope& envelope) override;
+  void on_link_down(Address peer) override;
+  // Call it after whatever else on the lane may drop slots.
+  Micros poll() override;
+
+ private:
+  struct Asking {
+    std::vector<StreamId> streams;
+    uint32_t prompts = 0;
+    Then then;
+    Micros give_up_at = 0;
+    NodeId asked = 0;  // 0 while there is nobody to ask
+    Micros asked_at = 0;
+    bool insisted = false;
+    std::set<NodeId> passed;
+  };
+  struct Account {
+    std::shared_ptr<Caller> caller;
+    std::string key;  // which a gateway must show
+    std::vector<std::weak_ptr<StreamId>> slots;
+    std::map<uint64_t, Asking> asking;  // by number
+    Micros paid_until = 0;
+    std::map<NodeId, uint64_t> recounts;  // to be answered
+    Micros renew_at = 0;
+  };
+
+  Account& account_of(const std::shared_ptr<Caller>& caller, const std::string& key);
+  void follow(const GroupTable& table);
+  std::vector<NodeId> counters_of(OwnerId owner) const;
+  KeyUse use_of(Account& account) const;
+  void send(const Account& account, NodeId counter, const KeyUse& use);
+  void report(Account& account, int32_t prompts, NodeId but = 0);
+  void ask(Account& account, uint64_t number, Asking& asking);
+  void on_counted(NodeId counter, const UseCounted& counted);
+  void look_after(Account& account, std::vector<Then>& given_up);
+  void poll_by(Micros time) { next_poll_ = std::min(next_poll_, time); }
+
+  const Clock& clock_;
+  Transport& transport_;
+  const bool gateway_;
+  std::vector<NodeId> coordinators_;
+  std::set<NodeId> silent_;
+  std::map<OwnerId, Account> accounts_;
+  // From the time, so that a counter cannot confuse these with an earlier process's.
+  uint64_t last_want_ = static_cast<uint64_t>(clock_.wall());
+  Micros next_poll_ = kNever;
+};
+
+}  // namespace moehub

@@ -1,0 +1,68 @@
+#pragma once
+
+// Between an API lane that serves a key with limits and the coordinators that count for that key. The reasons
+// are in journal/limits-of-a-key.md.
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/actor.h"
+
+namespace moehub {
+
+// A lane repeats its KeyUse this often for as long as it has anything to report.
+constexpr Micros kUseRenewal = 400 * kMillisecond;
+// How long a counter waits for other lanes to say what they still hold.
+constexpr Micros kRecountPatience = 500 * kMillisecond;
+
+// More for a key, to be granted whole or not at all.
+struct KeyWant {
+  uint64_t number = 0;
+  std::vector<StreamId> streams;
+  uint32_t prompts = 0;
+  std::vector<StreamId> ended;  // these count no longer, although other lanes may not have heard yet
+  bool insists = false;         // every counter has passed, so this one must decide on what it knows
+};
+
+// All that one lane holds for one key. It replaces the lane's last, and lapses unless it is repeated.
+struct KeyUse {
+  static constexpr MessageKind kKind = 0x0550;
+  OwnerId owner = 0;
+  uint32_t max_streams = 0;
+  uint32_t requests_per_minute = 0;
+  std::vector<StreamId> held;
+  std::vector<uint64_t> awaited;  // wants whose grant may be on its way
+  int32_t prompts = 0;            // granted by another counter or given back, since the last message
+  Micros debt = 0;                // as last heard, for a counter that knows nothing of this key
+  uint64_t recount = 0;           // the latest that this answers
+  bool wants_sign_of_life = false;
+  std::optional<KeyWant> want;
+};
+
+enum class UseVerdict : uint8_t { kPass, kGranted, kTooManyStreams, kTooManyPrompts };
+
+struct UseCounted {
+  static constexpr MessageKind kKind = 0x0551;
+  OwnerId owner = 0;
+  uint64_t want = 0;  // 0 is only a sign of life
+  UseVerdict verdict = UseVerdict::kPass;
+  // Each prompt costs a minute over the key's limit, and a minute's debt is allowed. With kTooManyPrompts,
+  // what the debt would have become.
+  Micros debt = 0;
+};
+
+// Answered by a KeyUse.
+struct Recount {
+  static constexpr MessageKind kKind = 0x0552;
+  OwnerId owner = 0;
+  uint64_t number = 0;
+};
+
+constexpr Micros kMostDebt = 60 * kSecond;
+
+constexpr Micros cost_of_prompts(int64_t prompts, uint32_t requests_per_minute) {
+  return requests_per_minute == 0 ? 0 : kMostDebt / requests_per_minute * prompts;
+}
+
+}  // namespace moehub
