@@ -69,12 +69,12 @@ struct ApiServer::Ordering {
 
 template <Shape shape>
 ApiResult<> ApiServer::generate(Call& call) {
-  return call.caller->count_requests(1, clock_.now()).map([&] {
-    parse_and_submit(std::make_shared<Ordering>(Ordering{
-        shape,
-        std::move(call.request),
-        {.exchange = call.exchange, .caller = call.caller, .key = call.key, .submitted_at = clock_.now()}}));
-  });
+  const auto ordering = std::make_shared<Ordering>(Ordering{
+      shape,
+      std::move(call.request),
+      {.exchange = call.exchange, .caller = call.caller, .key = call.key, .submitted_at = clock_.now()}});
+  within_limits(ordering->reading, {}, 1, [this, ordering](const auto&) { parse_and_submit(ordering); });
+  return {};
 }
 
 void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
@@ -89,7 +89,8 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
       [this, ordering](Order order) {
         ordering->mentions = std::move(order.mentions);
         if (!ordering->mentions.empty()) return recall_next(ordering);
-        const ApiResult<> submitted = submit(ordering->shape, ordering->reading, std::move(order));
+        const ApiResult<> submitted =
+            take_limits_and_submit(ordering->shape, ordering->reading, std::move(order));
         if (!submitted) front_->send_error(*ordering->reading.exchange, submitted.error());
       });
 }
@@ -132,27 +133,38 @@ void ApiServer::recall_next(const std::shared_ptr<Ordering>& ordering) {
 }
 
 // No choice is submitted unless the key's limits allow them all.
-ApiResult<> ApiServer::submit(Shape shape, const Reading& reading, Order order) {
+ApiResult<> ApiServer::take_limits_and_submit(Shape shape, const Reading& reading, Order order) {
   // It was counted as one prompt on arrival, and now counts as all of its choices or as none.
-  reading.caller->uncount_request();
+  readers_.limits().give_back(reading.caller, reading.key, 1);
   if (auto fits = check_against_limits(order, reading.caller->holder()); !fits) return fits;
   const auto room = take_room(order, *front_, reading.caller->owner());
   if (!room) return tl::unexpected(room.error());
-  std::vector<Reading> readings(order.choices.size(), reading);
+  std::vector<StreamId> ids;
+  ids.reserve(order.choices.size());
+  for (Submission& choice : order.choices) ids.push_back(choice.id = readers_.place(choice));
+  const auto then = [this, shape, reading, room = *room,
+                     order = std::make_shared<Order>(std::move(order))](std::vector<KeyLimits::Slot> slots) {
+    std::vector<Reading> readings(slots.size(), reading);
+    for (size_t i = 0; i < readings.size(); ++i) {
+      readings[i].paid_room = room;
+      readings[i].slot = std::move(slots[i]);
+    }
+    submit(shape, std::move(readings), std::move(*order));
+  };
+  within_limits(reading, ids, ids.size(), then);
+  return {};
+}
+
+void ApiServer::submit(Shape shape, std::vector<Reading> readings, Order order) {
   for (size_t i = 0; i < readings.size(); ++i) {
-    Submission& choice = order.choices[i];
-    readings[i].paid_room = *room;
+    const Submission& choice = order.choices[i];
     readings[i].retry_runs_twice = choice.request.background && !choice.idempotent;
-    readings[i].id = choice.id = readers_.place(choice);
-    auto slot = reading.caller->take_slot(choice.id);
-    if (!slot) return tl::unexpected(slot.error());
-    readings[i].slot = std::move(*slot);
+    readings[i].id = choice.id;
     const bool at_once = shape == Shape::kResponse && choice.request.background;
     if (!choice.streamed) readings[i].form = at_once ? Form::kSnapshot : Form::kWhole;
   }
-  if (auto counted = reading.caller->count_requests(readings.size(), clock_.now()); !counted) return counted;
   if (readings.size() > 1) {
-    const auto exchanges = merge_choices(reading.exchange, readings.size(), order.choices_per_prompt);
+    const auto exchanges = merge_choices(readings[0].exchange, readings.size(), order.choices_per_prompt);
     const auto whole =
         order.choices[0].streamed ? nullptr : std::make_shared<WholeChoices>(WholeChoices{readings.size()});
     for (size_t i = 0; i < readings.size(); ++i) {
@@ -166,7 +178,6 @@ ApiResult<> ApiServer::submit(Shape shape, const Reading& reading, Order order) 
                         : nullptr;
   for (size_t i = 0; i < readings.size(); ++i)
     readers_.submit(std::move(readings[i]), std::move(order.choices[i]), line);
-  return {};
 }
 
 template ApiResult<> ApiServer::generate<Shape::kCompletion>(Call&);
