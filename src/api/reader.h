@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "api/front.h"
+#include "api/keys/limits.h"
 #include "api/pacer.h"
 #include "api/shapes/wording.h"
 #include "protocol/reading.h"
@@ -36,7 +37,7 @@ struct Reading {
   std::shared_ptr<HttpExchange> exchange;
   std::shared_ptr<Caller> caller;
   std::string key;  // the caller's, which a gateway must show
-  Caller::Slot slot;
+  KeyLimits::Slot slot;
   bool slot_outlasts_client = false;     // the stream goes on, and counts against its key
   std::shared_ptr<RoomShare> paid_room;  // for a submitted request, until it is acknowledged
   std::shared_ptr<WholeChoices> whole_choices;

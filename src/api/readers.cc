@@ -205,6 +205,7 @@ std::vector<GroupId> Readers::groups() const {
 }
 
 void Readers::fail_all(const std::string& message) {
+  limits_.refuse_all({503, "unavailable", message});
   for (auto& [id, entry] : entries_) {
     fail(*entry, interruption(entry->reader, message));
     if (entry->doubted_at != kNever) cut_off(id, *entry, interruption(entry->reader, message));
@@ -215,6 +216,7 @@ void Readers::fail_all(const std::string& message) {
 void Readers::on_message(const Envelope& envelope) {
   if (envelope.kind != Delivered::kKind) note_freeze();
   relay_.on_message(envelope);
+  limits_.on_message(envelope);
   if (envelope.kind == GroupTable::kKind) note_cluster(relay_.table());
   envelope.handle<NewsForGateway>([&](const NewsForGateway& news) { note_cluster(news.table); });
   envelope.handle<FoundErased>([&](const FoundErased& found) {
@@ -236,6 +238,7 @@ void Readers::on_link_down(Address peer) {
   note_freeze();
   outbox_.on_link_down(peer);
   relay_.on_link_down(peer);
+  limits_.on_link_down(peer);
 }
 
 void Readers::make_due(ReaderId id, Entry& entry) {
@@ -246,10 +249,7 @@ void Readers::on_moved(ReaderId reader, const StreamId& id) {
   update(reader, [&](Entry& entry) {
     Reading& reading = entry.reader.reading();
     reading.id = id;
-    reading.slot.reset();
-    ApiResult<Caller::Slot> slot = reading.caller->take_slot(id);
-    if (!slot) return entry.reader.fail(slot.error());
-    reading.slot = std::move(*slot);
+    if (reading.slot) *reading.slot = id;
   });
 }
 
@@ -318,8 +318,10 @@ void Readers::on_refused(const Refused& refused) {
                         refused.why != Refusal::kWrongModel && !entry.unconfirmed;
     if (refuse_list(entry, error_of(refused, entry.reader))) return;
     const bool found_no_place = refused.why == Refusal::kOverloaded || refused.why == Refusal::kUnavailable;
-    if (found_no_place && !entry.may_be_saved && entry.reader.reading().submitted_at != 0)
-      entry.reader.reading().caller->uncount_request();
+    if (const Reading& reading = entry.reader.reading();
+        found_no_place && !entry.may_be_saved && reading.submitted_at != 0) {
+      limits_.give_back(reading.caller, reading.key, 1);
+    }
     if (refused.why == Refusal::kNotFound && entry.reader.opened())
       return cut_off(refused.reader, entry, unknown_stream());
     fail(entry, error_of(refused, entry.reader));
@@ -344,10 +346,11 @@ void Readers::fail(Entry& entry, ApiError error) {
 Micros Readers::poll() {
   note_freeze();
   const Micros readers_due = advance_readers();
+  const Micros limits_due = limits_.poll();
   const Micros relay_due = relay_.poll();
   const Micros outbox_due = outbox_.send_waiting() ? clock_.now() + kLookForRoomInterval : kNever;
   report_open_answers();
-  return due_.empty() ? std::min({readers_due, relay_due, outbox_due}) : clock_.now();
+  return due_.empty() ? std::min({readers_due, limits_due, relay_due, outbox_due}) : clock_.now();
 }
 
 void Readers::report_open_answers() {
@@ -392,7 +395,8 @@ void Readers::advance(ReaderId id, Entry& entry, Micros now) {
   // Also before it has heard of the stream, which has counted it as a reader all the same.
   const bool left_early = std::exchange(entry.resumes, false) && entry.attached &&
                           (reader.needs_a_reader() || !entry.may_be_saved);
-  if (polled || left_early) keep_polled_stream_going(id, entry, now);
+  if (polled || left_early) keep_polled_stream_going(id, entry);
+  if (entry.awaits_slot) return;
   const bool poll_is_over = entry.polled_at < now - front_.options.listen.limits.reader_grace;
   const bool needs_slot = reading.slot_outlasts_client && (entry.attached || entry.interrupted) &&
                           !poll_is_over && !reading.caller->revoked();
@@ -414,19 +418,29 @@ void Readers::advance(ReaderId id, Entry& entry, Micros now) {
 
 // A poll keeps a stream computing for a while, as any reader that leaves does, so it needs a slot for as
 // long.
-void Readers::keep_polled_stream_going(ReaderId id, Entry& entry, Micros now) {
-  Reading& reading = entry.reader.reading();
-  if (const auto earlier = polled_.find(reading.id); earlier != polled_.end()) {
-    entries_.at(earlier->second)->polled_at = now;
-    return;
-  }
-  reading.slot = reading.caller->try_slot(reading.id);
-  if (!reading.slot) return;
-  reading.slot_outlasts_client = true;
-  entry.polled_at = now;
-  polled_[reading.id] = id;
-  if (entry.attached) relay_.detach(id);
-  watch_for_end(id, entry);
+void Readers::keep_polled_stream_going(ReaderId id, Entry& entry) {
+  const Reading& reading = entry.reader.reading();
+  if (renew_earlier_poll(reading.id)) return;
+  entry.awaits_slot = true;
+  limits_.take(reading.caller, reading.key, {reading.id}, 0, [this, id](auto slots) {
+    update(id, [&](Entry& polled) {
+      polled.awaits_slot = false;
+      Reading& kept = polled.reader.reading();
+      if (!slots || !slots->front() || renew_earlier_poll(kept.id)) return;
+      kept.slot = std::move(slots->front());
+      kept.slot_outlasts_client = true;
+      polled.polled_at = clock_.now();
+      polled_[kept.id] = id;
+      if (polled.attached) relay_.detach(id);
+      watch_for_end(id, polled);
+    });
+  });
+}
+
+bool Readers::renew_earlier_poll(const StreamId& stream) {
+  const auto earlier = polled_.find(stream);
+  if (earlier != polled_.end()) entries_.at(earlier->second)->polled_at = clock_.now();
+  return earlier != polled_.end();
 }
 
 void Readers::watch_for_end(ReaderId id, Entry& entry) {

@@ -41,6 +41,7 @@ class Readers final : public Actor, private RelayListener {
   // `created_wall` is that of the stream that it shows, if any.
   void respond(Reading reading, const HttpResponse& response, Micros created_wall = kNever);
   std::vector<GroupId> groups() const;
+  KeyLimits& limits() { return limits_; }
   Micros wall() const { return relay_.wall(); }
   // Tells every client to resume elsewhere.
   void fail_all(const std::string& message);
@@ -64,6 +65,7 @@ class Readers final : public Actor, private RelayListener {
     bool polls = false;         // a snapshot for a key with a limit
     bool resumes = false;       // for a key with a limit; if it leaves before the end, that is a poll too
     bool may_retry = false;     // for a key with a limit, with an Idempotency-Key
+    bool awaits_slot = false;   // for such a poll
     Micros polled_at = kNever;
     // A background request with no Idempotency-Key, until it is acknowledged. A client's retry would make a
     // second stream and leave the first running unread, so if the outcome is unknown we ask again for it.
@@ -116,7 +118,8 @@ class Readers final : public Actor, private RelayListener {
   static void fail(Entry& entry, ApiError error);
   Micros advance_readers();
   void advance(ReaderId id, Entry& entry, Micros now);
-  void keep_polled_stream_going(ReaderId id, Entry& entry, Micros now);
+  void keep_polled_stream_going(ReaderId id, Entry& entry);
+  bool renew_earlier_poll(const StreamId& stream);
   void watch_for_end(ReaderId id, Entry& entry);
   void make_due(ReaderId id, Entry& entry);
   void set_alarm(ReaderId id, Entry& entry);
@@ -137,6 +140,7 @@ class Readers final : public Actor, private RelayListener {
   const Offload offload_;
   Outbox outbox_;
   Relay relay_;
+  KeyLimits limits_{front_.options.groups, clock_, transport_};
   ErasureWatch erasure_watch_{transport_};
   // An entry stays until the kernel has taken its whole answer.
   // Flat, because every token looks here. Entries stay in place, since advancing one may add another.

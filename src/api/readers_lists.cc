@@ -93,7 +93,7 @@ bool Readers::refuse_list(const Entry& failed, const ApiError& error) {
     entry->may_go_stale = entry->resumes = false;
     if (std::exchange(entry->choice, nullptr)) entry->reader.fail(refusal);
     entry->reader.reading().slot.reset();
-    entry->reader.reading().caller->uncount_request();
+    limits_.give_back(entry->reader.reading().caller, entry->reader.reading().key, 1);
   }
   for (const auto& [id, entry] : choices) {
     if (failed.line->keyed() || !entry->may_be_saved) continue;

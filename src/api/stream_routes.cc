@@ -28,17 +28,18 @@ ApiResult<int32_t> parse_parameter(const HttpRequest& request, const char* name,
 
 template <auto convert>
 ApiResult<> ApiServer::convert_text(Call& call) {
-  const size_t bytes = call.request.body.size();
-  return call.caller->count_requests(1, clock_.now()).map([&] {
+  const Reading reading{.exchange = call.exchange, .caller = call.caller, .key = call.key};
+  const auto request = std::make_shared<HttpRequest>(std::move(call.request));
+  within_limits(reading, {}, 1, [this, reading, request](const auto&) {
+    const size_t bytes = request->body.size();
     offload(
-        call.exchange, call.caller->owner(), bytes,
-        [front = front_, body = std::move(call.request.body), wall = readers_.wall()] {
+        reading.exchange, reading.caller->owner(), bytes,
+        [front = front_, body = std::move(request->body), wall = readers_.wall()] {
           return (front->parser.*convert)(body, wall);
         },
-        [this, exchange = call.exchange, caller = call.caller](std::string body) {
-          readers_.respond({.exchange = exchange, .caller = caller}, {.body = std::move(body)});
-        });
+        [this, reading](std::string body) { readers_.respond(reading, {.body = std::move(body)}); });
   });
+  return {};
 }
 
 ApiResult<Reading> ApiServer::reading_of(const Call& call, Form form) {
@@ -57,14 +58,14 @@ ApiResult<Reading> ApiServer::reading_of(const Call& call, Form form) {
 }
 
 ApiResult<> ApiServer::read(Call& call, Form form, Cursor cursor) {
-  return reading_of(call, form).and_then([&](Reading reading) {
+  return reading_of(call, form).map([&](Reading reading) {
+    reading.cursor = cursor;
     // A snapshot is over at once, and must work for a caller whose background streams use up the limit.
-    return (form == Form::kEvents ? call.caller->take_slot(reading.id) : Caller::Slot())
-        .map([&](Caller::Slot slot) {
-          reading.cursor = cursor;
-          reading.slot = std::move(slot);
-          readers_.attach(std::move(reading));
-        });
+    if (form != Form::kEvents) return readers_.attach(std::move(reading));
+    within_limits(reading, {reading.id}, 0, [this, reading](std::vector<KeyLimits::Slot> slots) mutable {
+      reading.slot = std::move(slots.front());
+      readers_.attach(std::move(reading));
+    });
   });
 }
 

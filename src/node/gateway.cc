@@ -125,7 +125,7 @@ class Gateway {
         .map([this](std::unique_ptr<ApiService> opened) {
           api_ = std::move(opened);
           control().add(lookout_.emplace(config_, clock_, control(), std::random_device()()));
-          control().add(*api_actors_.emplace_back(api_->make_revocation_exchange(clock_, control())));
+          control().add(*api_actors_.emplace_back(api_->make_key_watch(clock_, control())));
           for (uint32_t index = 0; index < config_.settings.api_lanes; ++index) {
             LaneHost& lane = network_->lane(kFirstApiLane + index);
             lane.add(*api_actors_.emplace_back(api_->add_lane(lane.io(), clock_, lane)));

@@ -6,6 +6,7 @@
 
 #include "protocol/erasure_watch.h"
 #include "protocol/groups.h"
+#include "protocol/key_facts.h"
 #include "protocol/key_search.h"
 #include "protocol/reading.h"
 #include "protocol/status.h"
@@ -35,7 +36,8 @@ inline ReaderId reader_in(ByteView body) {
 // Any other message breaks its link.
 constexpr bool gateway_may_send(MessageKind kind) {
   return kind == OnBehalf::kKind || kind == Detach::kKind || kind == AskWhichErased::kKind ||
-         kind == AreYouThere::kKind || kind == AskForNews::kKind || kind == StatusQuery::kKind;
+         kind == AreYouThere::kKind || kind == AskForNews::kKind || kind == StatusQuery::kKind ||
+         kind == AskKeyFacts::kKind;
 }
 
 }  // namespace moehub

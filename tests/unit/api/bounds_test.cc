@@ -723,7 +723,12 @@ TEST_F(ApiBounds, ASlotIsFreeBeforeTheClientHearsThatItsStreamHasEnded) {
   const HttpHeaders headers{{"authorization", "Bearer " + key}};
   start(file_);
   int times_free = 0;
-  const auto try_slot = [&] { times_free += front_->keyring->find(key)->take_slot({9, 9}).has_value(); };
+  SimLane& other_lane = network_.lane(Address::of(1, kFirstApiLane + 1));
+  KeyLimits others({}, other_lane, other_lane);
+  other_lane.add(others);
+  const auto try_slot = [&] {
+    others.take(front_->keyring->find(key), key, {{9, 9}}, 0, [&](const auto& got) { times_free += !!got; });
+  };
   for (const bool streamed : {false, true}) {
     ask(headers, {{"stream", streamed}})->on_complete = try_slot;
     finish_with(accept().reader, {2}, Finish::kStop);
