@@ -11,6 +11,8 @@
 
 namespace moehub {
 
+// These are stored, so a field may only be appended, with a default that is right for older streams.
+
 // Settings in fixed point, resolved once at admission.
 struct Sampling {
   static constexpr uint32_t kOne = 1U << 16;
@@ -66,6 +68,15 @@ struct Request {
   Micros created_wall = 0;
   Micros deadline_wall = 0;
   Micros retention = kNever;  // it is kept for the shorter of this and the cluster's retention
+  // The rest is no part of a keyed id or seed.
+  std::string cache_salt;  // only requests of one owner with the same salt share prefixes
+  // The prompt's positions that workers held for it when it was saved. 0.9.0 and earlier saved none.
+  std::optional<uint32_t> cached_tokens;
+  std::vector<StreamId> sources;  // the streams whose text it holds a copy of, nearest first
+  // Its prompt has a date that its Idempotency-Key lacks, so another attempt's may differ.
+  bool prompt_is_dated = false;
+  // It is a choice of a list that may be refused for this long after `created_wall`, and then costs nothing.
+  Micros refusable_for = 0;
 };
 
 // kStop (end token or stop string) and kLength follow from the tokens; the others need a majority's vote.

@@ -148,54 +148,21 @@ Result<> merge_records(StoppedMember& target, const std::vector<Erasure>& erasur
   });
 }
 
-// Copies the entries, as they are stored, of those ids of which the target has none.
-Result<> copy_unknown(StoppedMember& source, StoppedMember& target, const std::set<StreamId>& ids) {
-  std::vector<std::string> keys;
-  for (const StreamId& id : ids) {
-    for (const KeyKind kind :
-         {KeyKind::kErased, KeyKind::kEnded, KeyKind::kUnfinished, KeyKind::kFinished, KeyKind::kOrigin})
-      keys.push_back(key_of(kind, id));
-  }
-  std::set<std::optional<StreamId>> known;
-  return target.read_entries(keys)
-      .and_then([&](const Store::Entries& entries) {
-        for (const Store::Entry& entry : entries) {
-          if (entry.value) known.insert(id_in(entry.key));
-        }
-        return source.read_entries(std::move(keys));
-      })
-      .and_then([&](Store::Entries entries) {
-        std::erase_if(entries,
-                      [&](const Store::Entry& one) { return !one.value || known.contains(id_in(one.key)); });
-        return entries.empty() ? Result<>() : target.write_entries(std::move(entries));
-      });
-}
-
-// A merged record is stored with its lifetime. While that is not agreed, the records of older formats must
-// stay as they are, so that the peers can still correct it.
+// The records of formats 1 and 2 must have one retention in both, so that the peers can correct them
+// together.
 Result<> share_old_retention(StoppedMember& source, StoppedMember& target) {
   if (!source.table().old_retention()) return {};
   if (const std::optional<OldRetention> known = target.table().old_retention())
     source.table().reconcile(*known);
   const OldRetention old = *source.table().old_retention();
   target.table().reconcile(old);
-  if (old.agreed || target.table().old_retention().value_or(old).agreed) return target.commit();
-
-  const auto copy = [&](const std::vector<Erasure>& erasures, const std::vector<RecordCopy>& copies) {
-    std::set<StreamId> ids;
-    for (const Erasure& erasure : erasures) ids.insert(erasure.id);
-    for (const RecordCopy& one : copies) ids.insert(one.id);
-    return copy_unknown(source, target, ids);
-  };
   const OldRetention guess{.retention = old.retention, .guessed = true};
-  return target.commit()
-      .and_then([&] { return source.commit(); })  // which folds its log into the records
-      .and_then([&] {
-        if (target.table().old_retention()) return Result<>();
-        return target.write_entries({entry_of(key_of(KeyKind::kOldRetention), guess)});
-      })
-      .and_then([&] { return read_records(source, copy); })
-      .and_then([&] { return target.read_again(); });
+  return target.commit().and_then([&] { return source.commit(); }).and_then([&]() -> Result<> {
+    if (target.table().old_retention()) return {};
+    return target.write_entries({entry_of(key_of(KeyKind::kOldRetention), guess)}).and_then([&] {
+      return target.read_again();
+    });
+  });
 }
 
 // An empty folder takes the names of the backup's group, as if it had been that member's. So under other
@@ -212,8 +179,7 @@ Result<> take_names(const fs::path& backup, StoppedMember& target, const Replica
             std::ranges::is_permutation(header.standing.members, options.members))
           return {};
         const StoredHeader names{blank_standing(header.standing.members, header.standing.self)};
-        return target.write_entries(
-            {entry_of(key_of(KeyKind::kVersion), kStoreVersion), entry_of(key_of(KeyKind::kHeader), names)});
+        return target.write_entries({version_entry(), entry_of(key_of(KeyKind::kHeader), names)});
       });
 }
 

@@ -34,7 +34,7 @@ void Committer::start(uint64_t log_position, Store::Entries corrections) {
   oldest_slot_ = log_.position = log_position + 1;
   clear_at_ = clock_.now() + kClearingPeriod;
   batch_ = std::move(corrections);
-  add(entry_of(key_of(KeyKind::kVersion), kStoreVersion));
+  add(version_entry());
 }
 
 void Committer::mark(Record& record, Rewrite rewrite) {
@@ -87,7 +87,7 @@ Micros Committer::poll() {
     add(entry_of(key_of_slot(log_.position), log_));
     log_.runs.runs.clear();
     log_.runs.tokens.clear();
-    log_.saved.reset();
+    log_.saved.clear();
     ++log_.position;
   }
   add(entry_of(key_of(KeyKind::kHeader), StoredHeader{group_.begin_commit(), log_.position - 1}));
@@ -146,10 +146,7 @@ void Committer::add_record(Record& record) {
     erase_body(record.id);
   } else if (rewrite == Rewrite::kTokens) {
     record.add_run_to(log_.runs, record.written);
-    if (saved > record.progress.saved) {
-      if (!log_.saved) log_.saved.emplace();
-      log_.saved->push_back({record.id, saved, record.hash_before(saved)});
-    }
+    if (saved > record.progress.saved) log_.saved.push_back({record.id, saved, record.hash_before(saved)});
     if (record.logged_at == 0) logged_.emplace_back(record.logged_at = log_.position, record.id);
   } else {
     record.logged_at = 0;

@@ -1,34 +1,36 @@
 #pragma once
 
-// The keys and values of the stream store; docs/records.md lists them.
+// The keys and values of the stream store; docs/store.md lists them, and says how to add to them.
 
 #include <cstdint>
 #include <cstring>
 #include <string>
 
 #include "protocol/records.h"
+#include "streams/format/tagged.h"
 #include "streams/group.h"
 #include "streams/record.h"
 #include "streams/store.h"
 
 namespace moehub {
 
-// Raise it with any change to a released key or value, Request included, and go on reading the older form.
-constexpr uint32_t kStoreVersion = 4;
-constexpr uint32_t kFirstVersionWithLifetimes = 3;
+// Raise it only for a change that an earlier program must not ignore. A new field or kind of key needs none.
+constexpr uint32_t kStoreVersion = 5;
 
-// The first byte of a key. A start reads all but the last two kinds, in this order.
+// The first byte of a key. A start reads all but the last two kinds, in this order. The letters from 'n' to
+// 'u', less 'p', are free; the rest were those of earlier formats.
 enum class KeyKind : char {
   kSalvaged = Store::kSalvagedKey[0],
   kVersion = 'a',
-  kHeader = 'b',
-  kOldRetention = 'c',
-  kErased = 'd',      // + id, and for some causes the owner and the cause
-  kEnded = 'e',       // + id
-  kLog = 'l',         // + slot
-  kUnfinished = 'p',  // + id: RecordProgress, less what the log adds
-  kFinished = 'x',    // + id: RecordProgress
-  kOrigin = 'y',      // + id
+  kHeader = 'f',
+  kOldRetention = 'g',
+  kErased = 'h',      // + id, and for some causes the owner and the cause
+  kEnded = 'i',       // + id
+  kLog = 'j',         // + slot
+  kUnfinished = 'k',  // + id: RecordProgress, less what the log adds
+  kLedger = 'm',      // + the row's key
+  kFinished = 'v',    // + id: RecordProgress
+  kOrigin = 'w',      // + id
 };
 
 constexpr const char* kEndOfKeys = "z";
@@ -44,9 +46,13 @@ struct SavedPrefix {
   uint32_t hash = 0;  // of that many tokens
 };
 
+// Every token is written in one of these. More about a run would be another field of LogEntry.
+template <>
+inline constexpr bool tagged::kIsFlat<RunsOfTokens> = true;
+
 struct LogEntry {
   uint64_t position = 0;
-  wire::Added<std::vector<SavedPrefix>> saved;  // those that were in doubt
+  std::vector<SavedPrefix> saved;  // those that were in doubt
   RunsOfTokens runs;
 };
 
@@ -61,6 +67,7 @@ struct EndedEntry {
   KeyMark key;
   // The record's retention if this member dated the ending while the time was unknown, and otherwise 0.
   Micros retention_to_time = 0;
+  std::vector<StreamId> sources;  // as in Request
 };
 
 EndedEntry ended_entry_of(const RecordOrigin& origin, const RecordProgress& progress);
@@ -86,26 +93,18 @@ inline std::optional<StreamId> id_in(const std::string& key) {
 
 std::string key_of(const Erasure& erasure);
 
-template <typename Value>
-Store::Entry entry_of(std::string key, const Value& value) {
-  Store::Entry entry{std::move(key), Bytes{}};
-  wire::encode(value, *entry.value);
-  return entry;
+Store::Entry entry_of(std::string key, const auto& value) { return {std::move(key), tagged::encode(value)}; }
+
+bool decode_entry(const Store::Entry& entry, auto& value) {
+  return entry.value && tagged::decode(*entry.value, value);
 }
 
-template <typename Value>
-bool decode_entry(const Store::Entry& entry, Value& value) {
-  return entry.value && wire::decode(*entry.value, value);
+inline bool decode_entry(const Store::Entry& entry, RecordOrigin& origin, Micros /*old_retention*/) {
+  return decode_entry(entry, origin);
 }
 
-// An upgrade converts none of these, so each shows which format it has. `old_retention` is as in
-// OldRetention.
-Store::Entry entry_of(std::string key, const RecordOrigin& origin);
-bool decode_entry(const Store::Entry& entry, RecordOrigin& origin, Micros old_retention);
-// A tombstone of an older format is read as an entry with no reason.
-bool decode_entry(const Store::Entry& entry, EndedEntry& ended, Micros old_retention);
-// An entry of an older format, with what only its origin has. Empty if nothing is missing.
-std::optional<Bytes> with_origin_noted(ByteView ended, const RecordOrigin& origin);
-bool decode_entry(const Store::Entry& entry, Erasure& erasure, Micros old_retention);
+// Four bytes in every format, so that any release can refuse a later one.
+Store::Entry version_entry();
+std::optional<uint32_t> version_in(const Store::Entry& entry);
 
 }  // namespace moehub

@@ -6,7 +6,7 @@
 #include <fmt/format.h>
 
 #include "base/probe.h"
-#include "streams/old_keys.h"
+#include "streams/upgrade/upgrade.h"
 
 namespace moehub {
 namespace {
@@ -14,21 +14,21 @@ namespace {
 constexpr size_t kEntriesPerScan = 4096;
 constexpr size_t kBodiesPerScan = 256;
 
+std::string damage_at(const std::string& key) {
+  return fmt::format("the stream store has a damaged entry of kind '{}'", key[0]);
+}
+
 class DiskReader : public std::enable_shared_from_this<DiskReader> {
  public:
-  DiskReader(Store& store, Micros retention, uint64_t model_fingerprint,
-             std::function<void(Result<Recovered>)> done)
-      : store_(store), done_(std::move(done)), retention_(retention), last_model_(0, model_fingerprint) {}
+  DiskReader(Store& store, UpgradeOptions upgrade, std::function<void(Result<Recovered>)> done)
+      : store_(store), upgrade_(upgrade), done_(std::move(done)) {}
 
-  void scan_from(std::string first) {
-    store_.scan(std::move(first), key_of(KeyKind::kFinished), kEntriesPerScan, then(&DiskReader::on_page));
-  }
+  void start() { scan_from(key_of(KeyKind::kSalvaged)); }
 
  private:
   // The parts of one record that have been found.
   struct Found {
     std::optional<EndedEntry> ended;
-    Bytes stored_ended;  // if it may be of an older format
     std::optional<RecordProgress> unfinished;
     std::optional<RecordOrigin> origin;  // kept only if it is unfinished
     bool has_answer = false;
@@ -42,22 +42,14 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     };
   }
 
+  void scan_from(std::string first) {
+    store_.scan(std::move(first), key_of(KeyKind::kFinished), kEntriesPerScan, then(&DiskReader::on_page));
+  }
+
   void on_page(const Store::Entries& entries) {
-    for (const Store::Entry& entry : entries) {
-      if (!take(entry)) discard(entry.key);
-      if (version_ > kStoreVersion) {
-        return done_(
-            fail(fmt::format("the stream store has format version {}, but this program reads 1 to {}",
-                             version_, kStoreVersion)));
-      }
-    }
+    if (!take_all(entries)) return;
     if (entries.size() == kEntriesPerScan) return scan_from(entries.back().key + '\0');
-    const bool upgrading = version_ != 0 && version_ < kFirstVersionWithLifetimes;
-    if (upgrading && !recovered_.old_retention) {
-      recovered_.old_retention = {retention_};
-      recovered_.corrections.push_back(entry_of(key_of(KeyKind::kOldRetention), *recovered_.old_retention));
-    }
-    if (recovered_.salvaged || upgrading) return scan_bodies_from(key_of(KeyKind::kFinished));
+    if (recovered_.salvaged) return scan_bodies_from(key_of(KeyKind::kFinished));
     std::vector<std::string> keys;
     for (const auto& [id, found] : found_) {
       if (found.unfinished) keys.push_back(key_of(KeyKind::kOrigin, id));
@@ -65,62 +57,80 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     store_.read(std::move(keys), then(&DiskReader::on_bodies));
   }
 
-  Micros old_retention() const {
-    return recovered_.old_retention ? recovered_.old_retention->retention : retention_;
+  // False if the store has another format, and this reader is done.
+  bool take_all(const Store::Entries& entries) {
+    for (const Store::Entry& entry : entries) {
+      if (awaits_upgrade(entry)) {
+        upgrade_and_start_again();
+        return false;
+      }
+      if (!take(entry)) discard(entry.key);
+      if (version_ > kStoreVersion) {
+        done_(fail(fmt::format("the stream store has format version {}, but this program reads 1 to {}",
+                               version_, kStoreVersion)));
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void upgrade_and_start_again() {
+    upgrade_store(store_, upgrade_, [self = shared_from_this()](Result<std::string> unreadable_key) {
+      if (!unreadable_key) return self->done_(tl::unexpected(unreadable_key.error()));
+      if (!unreadable_key->empty()) return self->done_(Recovered{.damage = damage_at(*unreadable_key)});
+      std::make_shared<DiskReader>(self->store_, self->upgrade_, std::move(self->done_))->start();
+    });
   }
 
   void scan_bodies_from(std::string first) {
-    all_bodies_read_ = true;
     store_.scan(std::move(first), kEndOfKeys, kBodiesPerScan, then(&DiskReader::on_bodies));
   }
 
   void on_bodies(const Store::Entries& entries) {
-    for (const Store::Entry& entry : entries) {
-      if (!take(entry)) discard(entry.key);
-    }
-    if (all_bodies_read_ && entries.size() == kBodiesPerScan)
+    if (!take_all(entries)) return;
+    if (recovered_.salvaged && entries.size() == kBodiesPerScan)
       return scan_bodies_from(entries.back().key + '\0');
     for (auto& [id, found] : found_) assemble(id, found);
-    note_model_of_old_erasures();
     std::ranges::sort(log_, {}, &LogEntry::position);
     for (const LogEntry& entry : log_) {
       for_each_run(entry.runs,
                    [this](const TokenRun& run, std::span<const Token> tokens) { replay(run, tokens); });
-      for (const SavedPrefix& saved : entry.saved.value_or(std::vector<SavedPrefix>{})) replay(saved);
+      for (const SavedPrefix& saved : entry.saved) replay(saved);
     }
     done_(std::move(recovered_));
   }
 
   bool take(const Store::Entry& entry) {
     const auto kind = static_cast<KeyKind>(entry.key[0]);
-    if (kind == KeyKind::kErased) {
-      Erasure erasure;
-      if (!decode_entry(entry, erasure, old_retention())) return false;
-      if (version_ == 2) erasures_of_format_2_.emplace_back(recovered_.erasures.size(), entry);
-      recovered_.erasures.push_back(erasure);
-      return true;
-    }
-    if (const std::optional<StreamId> id = id_in(entry.key)) return take_part(kind, *id, entry);
     switch (kind) {
       case KeyKind::kSalvaged:
         recovered_.corrections.push_back({entry.key});
         return recovered_.salvaged = true;
       case KeyKind::kVersion:
-        return decode_entry(entry, version_);
+        version_ = version_in(entry).value_or(0);
+        return version_ != 0;
       case KeyKind::kHeader:
         return decode_into(entry, recovered_.header);
       case KeyKind::kOldRetention:
         return decode_into(entry, recovered_.old_retention);
-      case KeyKind::kLog: {
-        LogEntry logged;
-        if (!decode_entry(entry, logged)) return false;
-        log_.push_back(std::move(logged));
+      case KeyKind::kErased:
+        return decode_onto(entry, recovered_.erasures);
+      case KeyKind::kLog:
         recovered_.corrections.push_back({entry.key});
+        return decode_onto(entry, log_);
+      case KeyKind::kLedger:
+        recovered_.ledger.push_back(entry);
         return true;
+      case KeyKind::kEnded:
+      case KeyKind::kUnfinished:
+      case KeyKind::kFinished:
+      case KeyKind::kOrigin: {
+        const std::optional<StreamId> id = id_in(entry.key);
+        return id && take_part(kind, *id, entry);
       }
-      default:
-        return false;
     }
+    // A later release wrote it, and may come back to it.
+    return true;
   }
 
   bool take_part(KeyKind kind, const StreamId& id, const Store::Entry& entry) {
@@ -128,13 +138,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     RecordProgress progress;
     switch (kind) {
       case KeyKind::kEnded:
-        if (!decode_into(entry, found.ended, old_retention())) return false;
-        if (found.ended->reason == Finish::kNone) {
-          take_tombstone(id, *std::exchange(found.ended, {}));
-        } else if (is_of_old_format(found.ended->key)) {
-          found.stored_ended = *entry.value;
-        }
-        return true;
+        return decode_into(entry, found.ended);
       case KeyKind::kUnfinished:
         if (!decode_entry(entry, progress) || !is_well_formed(progress)) return false;
         found.unfinished = std::move(progress);
@@ -144,48 +148,24 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
         if (!decode_entry(entry, progress) || !found.ended || found.ended->length != progress.saved)
           lose_ending(id, found);
         return true;
-      case KeyKind::kOrigin:
-        if (!decode_into(entry, found.origin, old_retention())) return false;
-        found.has_origin = true;
-        last_model_ = std::max(last_model_,
-                               {found.origin->request.created_wall, found.origin->request.model_fingerprint});
-        if (found.ended) note_origin(id, *found.ended, found.stored_ended, *found.origin);
-        if (!found.unfinished) found.origin.reset();
-        return true;
       default:
-        return false;
+        found.has_origin = decode_into(entry, found.origin);
+        if (!found.unfinished) found.origin.reset();
+        return found.has_origin;
     }
   }
 
   template <typename Value>
-  static bool decode_into(const Store::Entry& entry, std::optional<Value>& value, auto... context) {
-    if (!decode_entry(entry, value.emplace(), context...)) value.reset();
+  static bool decode_into(const Store::Entry& entry, std::optional<Value>& value) {
+    if (!decode_entry(entry, value.emplace())) value.reset();
     return value.has_value();
   }
 
-  void take_tombstone(const StreamId& id, EndedEntry tombstone) {
-    tombstone.reason = Finish::kCancelled;
-    recovered_.erasures.push_back(erasure_from(id, tombstone, Erasure::Cause::kExpired, 0));
-  }
-
-  void note_origin(const StreamId& id, EndedEntry& ended, ByteView stored, const RecordOrigin& origin) {
-    std::optional<Bytes> noted = with_origin_noted(stored, origin);
-    if (!noted) return;
-    ended.owner = origin.request.owner;
-    ended.created_wall = origin.request.created_wall;
-    ended.key.old_key = origin.key.old_key;
-    recovered_.corrections.push_back({key_of(KeyKind::kEnded, id), std::move(noted)});
-  }
-
-  // Their ids depend on a model that they do not name, so a retry under any other must be refused.
-  void note_model_of_old_erasures() {
-    for (auto& [index, entry] : erasures_of_format_2_) {
-      Erasure& erasure = recovered_.erasures[index];
-      if (last_model_.second == 0 || !is_of_old_format(erasure.key) || erasure.key.old_key != 0) continue;
-      erasure.key.old_key = any_old_key_of(erasure.owner, last_model_.second);
-      wire::encode(erasure.key.old_key, *entry.value);
-      recovered_.corrections.push_back(std::move(entry));
-    }
+  template <typename Value>
+  static bool decode_onto(const Store::Entry& entry, std::vector<Value>& values) {
+    if (decode_entry(entry, values.emplace_back())) return true;
+    values.pop_back();
+    return false;
   }
 
   void lose_ending(const StreamId& id, Found& found) {
@@ -197,7 +177,8 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
 
   // A record is kept whole or not at all, since a member does not fetch what it seems to have.
   void assemble(const StreamId& id, Found& found) {
-    if (all_bodies_read_ && found.ended && (!found.has_answer || !found.has_origin)) lose_ending(id, found);
+    if (recovered_.salvaged && found.ended && (!found.has_answer || !found.has_origin))
+      lose_ending(id, found);
     if (found.ended) recovered_.ended.emplace_back(id, *found.ended);
     if (found.unfinished && found.origin && !found.ended) {
       recovered_.unfinished.emplace(id,
@@ -210,8 +191,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
 
   void discard(std::string key) {
     MOEHUB_PROBE("records.remains_discarded");
-    if (!recovered_.salvaged)
-      recovered_.damage = fmt::format("the stream store has a damaged entry of kind '{}'", key[0]);
+    if (!recovered_.salvaged) recovered_.damage = damage_at(key);
     recovered_.corrections.push_back({std::move(key)});
   }
 
@@ -238,12 +218,9 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
   }
 
   Store& store_;
+  const UpgradeOptions upgrade_;
   std::function<void(Result<Recovered>)> done_;
-  const Micros retention_;
-  std::pair<Micros, uint64_t> last_model_;  // of the latest request that has been read, or else today's
-  std::vector<std::pair<size_t, Store::Entry>> erasures_of_format_2_;  // by their places in `recovered_`
   uint32_t version_ = 0;
-  bool all_bodies_read_ = false;
   Recovered recovered_;
   std::map<StreamId, Found> found_;
   std::vector<LogEntry> log_;
@@ -253,8 +230,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
 
 void recover(Store& store, Micros retention, uint64_t model_fingerprint,
              std::function<void(Result<Recovered>)> done) {
-  std::make_shared<DiskReader>(store, retention, model_fingerprint, std::move(done))
-      ->scan_from(key_of(KeyKind::kSalvaged));
+  std::make_shared<DiskReader>(store, UpgradeOptions{retention, model_fingerprint}, std::move(done))->start();
 }
 
 }  // namespace moehub

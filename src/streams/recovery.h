@@ -16,9 +16,10 @@ struct Recovered {
   std::optional<StoredHeader> header;
   std::vector<std::pair<StreamId, EndedEntry>> ended;
   std::vector<Erasure> erasures;
+  Store::Entries ledger;
   // With the log replayed; `rewrite` is set on those that it extended.
   std::map<StreamId, Record> unfinished;
-  // For the first commit: it empties the log, upgrades old entries and erases the remains of lost records.
+  // For the first commit: it empties the log and erases the remains of lost records.
   Store::Entries corrections;
   std::optional<OldRetention> old_retention;
   // The store has been salvaged, so anything may be missing or out of date.
@@ -27,9 +28,9 @@ struct Recovered {
   std::string damage;
 };
 
-// Reads everything but the bodies of finished records, and after a salvage or an upgrade those too. `done`
-// runs inside the store's poll(). `retention` is the present setting, which an upgrade proposes as
-// OldRetention. `model_fingerprint` is as in ReplicaOptions.
+// Reads everything but the bodies of finished records, and after a salvage those too. A store of an earlier
+// format is upgraded first, with `retention` and `model_fingerprint` as in UpgradeOptions. `done` runs inside
+// the store's poll().
 void recover(Store& store, Micros retention, uint64_t model_fingerprint,
              std::function<void(Result<Recovered>)> done);
 

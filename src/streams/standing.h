@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/result.h"
-#include "base/wire.h"
 #include "protocol/members.h"
 #include "streams/longest_life.h"
 
@@ -28,7 +27,7 @@ struct Standing {
   std::vector<uint64_t> write_counters;  // its own, and the highest heard from each peer
   std::vector<uint32_t> lost_versions;   // odd while a member is declared lost
   DiskState disk = DiskState::kEmpty;    // until it is next current
-  wire::Added<Provenance> provenance;    // formats 1 and 2 have none
+  std::optional<Provenance> provenance;  // formats 1 and 2 have none
   std::vector<uint64_t> boots;           // since the disk became suspect; it has all that they saved
 };
 

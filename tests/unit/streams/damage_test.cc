@@ -86,7 +86,8 @@ TEST_F(Damage, SalvageLeavesNoPartOfALostRecord) {
   b_.disk.bad_keys = {key_of(KeyKind::kEnded, kId)};
   restart(b_);
   wait();
-  EXPECT_THAT(b_.disk.contents, testing::ElementsAre(testing::Key("a"), testing::Key("b")));
+  EXPECT_THAT(b_.disk.contents, testing::ElementsAre(testing::Key(key_of(KeyKind::kVersion)),
+                                                     testing::Key(key_of(KeyKind::kHeader))));
 }
 
 TEST(LoneMember, RefusesADamagedStoreUntilTheLossIsDeclared) {

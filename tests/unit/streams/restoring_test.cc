@@ -65,7 +65,7 @@ TEST_F(RestoringAfterAnOrder, RefusesTheKeyOfAStreamThatWasRunningInTheBackup) {
     member->crash();
     member->disk.contents.clear();
   }
-  wire::encode(order, a_.disk.contents[key_of(order)]);
+  a_.disk.contents[key_of(order)] = tagged::encode(order);
   restore(a_, backup);
   for (const auto& member : members_) member->start();
   wait();

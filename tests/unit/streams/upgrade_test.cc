@@ -1,5 +1,6 @@
 // Stores of formats 1 and 2, put together here value by value. tests/cluster/old_stores has real ones.
 
+#include "streams/upgrade/old_values.h"
 #include "unit/streams/group_fixture.h"
 #include "unit/streams/restored_disk.h"
 
@@ -21,6 +22,8 @@ Bytes bytes_in_turn(const auto&... values) {
   return bytes;
 }
 
+std::string key_at(old::KeyKind kind, const StreamId& id) { return key_of(static_cast<KeyKind>(kind), id); }
+
 class Upgrade : public GroupFixture, public testing::WithParamInterface<uint32_t> {
  protected:
   Upgrade() : GroupFixture({.retention = kRetention}) {
@@ -35,38 +38,44 @@ class Upgrade : public GroupFixture, public testing::WithParamInterface<uint32_t
     for (SimMember* member : {&a_, &b_}) {
       put_ended(*member, kExpired, began_ - 2 * kRetention, true);
       if (GetParam() == 2)
-        member->disk.contents[key_of(KeyKind::kErased, kErased)] = bytes_in_turn(kErased, kOwner, deadline_);
+        member->disk.contents[key_at(old::KeyKind::kErased, kErased)] =
+            bytes_in_turn(kErased, kOwner, deadline_);
     }
     put_unfinished(c_, kExpired);
     if (GetParam() == 2) put_finished(c_, kErased, began_);
   }
 
   void put_origin(SimMember& member, const StreamId& id, Micros age = 3 * kRetention) {
-    const Request request{.generation = {.prompt = {1, 2, 3}, .max_tokens = kMaxTokens},
-                          .owner = kOwner,
-                          .model_fingerprint = kOldModel,
-                          .created_wall = began_ - age,
-                          .deadline_wall = deadline_};
+    const old::Request request{.generation = {.prompt = {1, 2, 3}, .max_tokens = kMaxTokens},
+                               .owner = kOwner,
+                               .model_fingerprint = kOldModel,
+                               .created_wall = began_ - age,
+                               .deadline_wall = deadline_,
+                               .retention = kNever};
     const std::vector<uint64_t> boots(3);
-    member.disk.contents[key_of(KeyKind::kOrigin, id)] =
+    member.disk.contents[key_at(old::KeyKind::kOrigin, id)] =
         GetParam() == 2 ? bytes_in_turn(UINT32_MAX, request, boots, false)
                         : bytes_in_turn(request.generation, request.owner, request.model_fingerprint, false,
                                         request.presentation, request.created_wall, deadline_, boots, false);
   }
   void put_unfinished(SimMember& member, const StreamId& id) {
     put_origin(member, id);
-    member.disk.contents[key_of(KeyKind::kUnfinished, id)] = bytes_in_turn(RecordProgress{.tokens = {8, 9}});
+    member.disk.contents[key_at(old::KeyKind::kUnfinished, id)] =
+        bytes_in_turn(old::Progress{.tokens = {8, 9}});
   }
   void put_ended(SimMember& member, const StreamId& id, Micros ended_wall, bool tombstone) {
-    Bytes& entry = member.disk.contents[key_of(KeyKind::kEnded, id)];
+    Bytes& entry = member.disk.contents[key_at(old::KeyKind::kEnded, id)];
     entry = bytes_in_turn(ended_wall, deadline_, uint32_t{2}, tombstone);
     if (GetParam() == 2) wire::encode(kOwner, entry);
   }
   void put_finished(SimMember& member, const StreamId& id, Micros ended_wall) {
     put_origin(member, id);
     put_ended(member, id, ended_wall, false);
-    member.disk.contents[key_of(KeyKind::kFinished, id)] = bytes_in_turn(RecordProgress{
-        .tokens = {8, 9}, .saved = 2, .ending = Finish::kCancelled, .expires_wall = ended_wall});
+    member.disk.contents[key_at(old::KeyKind::kFinished, id)] =
+        bytes_in_turn(old::Progress{.tokens = {8, 9},
+                                    .saved = 2,
+                                    .ending = static_cast<uint8_t>(Finish::kCancelled),
+                                    .expires_wall = ended_wall});
   }
 
   void start_all(Micros retention) {
@@ -201,10 +210,10 @@ TEST_P(Upgrade, AMemberThatKnowsOnlyAKeysFirstStreamLeavesTheSecond) {
   for (SimMember* member : {&a_, &b_}) {
     for (const StreamId& id : {kRunning, kFinished, kUnstored}) put_origin(*member, id, kRetention / 2);
   }
-  c_.disk.contents.erase(key_of(KeyKind::kUnfinished, kRunning));
+  c_.disk.contents.erase(key_at(old::KeyKind::kUnfinished, kRunning));
   for (const StreamId& id : {kRunning, kFinished}) put_finished(c_, id, began_ - 2 * kRetention);
-  for (const KeyKind kind : {KeyKind::kFinished, KeyKind::kOrigin})
-    c_.disk.contents.erase(key_of(kind, kUnstored));
+  for (const old::KeyKind kind : {old::KeyKind::kFinished, old::KeyKind::kOrigin})
+    c_.disk.contents.erase(key_at(kind, kUnstored));
   put_ended(c_, kUnstored, began_ - 2 * kRetention, true);
   for (int starts = 0; starts < 2; ++starts) {
     start_all(kRetention);

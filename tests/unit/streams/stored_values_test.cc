@@ -1,0 +1,168 @@
+// The bytes of format 5, as released. They must read as these values for good: add cases, and change none.
+
+#include <fmt/ranges.h>
+#include <gtest/gtest.h>
+#include <boost/algorithm/hex.hpp>
+
+#include "streams/disk_format.h"
+
+namespace moehub {
+namespace {
+
+Bytes from_hex(const std::string& hex) {
+  Bytes bytes;
+  boost::algorithm::unhex(hex, std::back_inserter(bytes));
+  return bytes;
+}
+
+std::string hex_of(const auto& value) { return fmt::format("{:02x}", fmt::join(tagged::encode(value), "")); }
+
+// A field that has been appended since has its default in both.
+template <typename Value>
+void expect_stored_as(const Value& value, const std::string& released) {
+  Value read;
+  ASSERT_TRUE(tagged::decode(from_hex(released), read));
+  EXPECT_EQ(hex_of(read), hex_of(value));
+}
+
+constexpr StreamId kId{.high = 101, .low = 102};
+constexpr KeyMark kMark{.digest = 103, .epoch = 104, .old_key = 105};
+
+TEST(StoredValues, Origin) {
+  Generation generation{.prompt = {1, 2},
+                        .sampling = {.seed = 3, .temperature = 4, .top_p = 5, .top_k = 6},
+                        .max_tokens = 7,
+                        .ignore_eos = true,
+                        .stop = {"a", ""}};
+  generation.extras = Extras{.presence_penalty = -8,
+                             .frequency_penalty = 9,
+                             .repetition_penalty = 10,
+                             .min_p = 11,
+                             .biases = {{.token = 12, .amount = 13}},
+                             .top_logprobs = 0,
+                             .echo = true,
+                             .prompt_only = false};
+  const Request request{.generation = generation,
+                        .owner = 14,
+                        .model_fingerprint = 15,
+                        .background = true,
+                        .presentation = "b",
+                        .created_wall = 16,
+                        .deadline_wall = 17,
+                        .retention = 18};
+  expect_stored_as(RecordOrigin{.request = request,
+                                .boots = {19},
+                                .keyed = true,
+                                .retention = 20,
+                                .key = kMark,
+                                .boots_came_first = true,
+                                .cancelled_at = 21},
+                   "0a4d0a3c0a08010000000200000012080803100418052006180720012a1d08f8ffffffffffffffff011009"
+                   "180a200b2a04080c100d3000380140003201613200100e180f20012a016230103811401212081300000000"
+                   "000000180120142a0608671068186930013815");
+}
+
+TEST(StoredValues, Progress) {
+  expect_stored_as(RecordProgress{.tokens = {1, 2},
+                                  .complete = Finish::kStop,
+                                  .saved = 3,
+                                  .driver = 4,
+                                  .stand = {.promised = 5, .accepted = 6},
+                                  .wanted = Finish::kCancelled,
+                                  .value = {.reason = Finish::kDeadline, .length = 7},
+                                  .ending = Finish::kDiverged,
+                                  .expires_wall = 8},
+                   "0a0801000000020000001001180320042a040805100630033a040804100740054808");
+}
+
+TEST(StoredValues, Ending) {
+  expect_stored_as(EndedEntry{.created_wall = 1,
+                              .expires_wall = 3,
+                              .last_expiry_wall = 4,
+                              .length = 5,
+                              .reason = Finish::kLength,
+                              .owner = 6,
+                              .key = kMark,
+                              .retention_to_time = 7},
+                   "0801100318042005280230063a060867106818694007");
+}
+
+TEST(StoredValues, Erasure) {
+  expect_stored_as(Erasure{.id = kId,
+                           .owner = 2,
+                           .wall = 3,
+                           .cause = Erasure::Cause::kCutOff,
+                           .key = kMark,
+                           .before_wall = 4,
+                           .expired_wall = 6,
+                           .had_ended = true},
+                   "0a04086510661002180320052a06086710681869300438064001");
+}
+
+TEST(StoredValues, Header) {
+  const Provenance provenance{
+      .place = 7,
+      .former = FormerGroup{.members = {8}, .self = 9, .intact = true, .awaited = false},
+      .takeover = 10,
+      .longest_life = {.life = 11, .former_end_wall = 12}};
+  expect_stored_as(StoredHeader{.standing = {.members = {1},
+                                             .self = 3,
+                                             .write_counters = {4},
+                                             .lost_versions = {5},
+                                             .disk = DiskState::kBehind,
+                                             .provenance = provenance,
+                                             .boots = {13}},
+                                .log_position = 14},
+                   "0a3e0a040100000010031a080400000000000000220405000000280232180807120c0a0408000000100918"
+                   "012000180a2204080b100c3a080d00000000000000100e");
+}
+
+TEST(StoredValues, OldRetention) {
+  expect_stored_as(OldRetention{.retention = 2, .agreed = true, .guessed = false}, "080210011800");
+}
+
+TEST(StoredValues, LogEntry) {
+  const TokenRun run{
+      .id = kId, .first = 5, .count = 6, .prefix_hash = 7, .complete = Finish::kStop, .driver = 8};
+  expect_stored_as(LogEntry{.position = 2,
+                            .saved = {{.id = kId, .count = 3, .hash = 4}},
+                            .runs = {.runs = {run}, .tokens = {9}}},
+                   "0802120a0a0408651066100318041a31010000006500000000000000660000000000000005000000060000"
+                   "00070000000108000000000000000100000009000000");
+}
+
+struct Earlier {
+  uint32_t count = 0;
+  std::vector<LogitBias> biases;
+};
+
+struct Later {
+  uint32_t count = 0;
+  std::vector<LogitBias> biases;
+  Micros wall = kNever;
+  std::optional<uint32_t> absent;
+  std::vector<StreamId> ids;
+};
+
+TEST(Tagged, AFieldThatWasNotStoredHasItsDefault) {
+  Later read{.wall = 1, .absent = 2, .ids = {kId}};
+  ASSERT_TRUE(tagged::decode(tagged::encode(Earlier{3, {{4, -5}}}), read));
+  EXPECT_EQ(hex_of(read), hex_of(Later{3, {{4, -5}}}));
+}
+
+TEST(Tagged, AnUnknownFieldIsSkipped) {
+  Earlier read;
+  ASSERT_TRUE(tagged::decode(tagged::encode(Later{3, {{4, -5}}, 6, 7, {kId}}), read));
+  EXPECT_EQ(hex_of(read), hex_of(Earlier{3, {{4, -5}}}));
+}
+
+TEST(Tagged, BytesOfAnotherShapeAreRefused) {
+  Earlier earlier;
+  for (const char* hex : {"08", "0a00", "1001", "1205", "00", "1f"})
+    EXPECT_FALSE(tagged::decode(from_hex(hex), earlier)) << hex;
+  RecordProgress progress;
+  EXPECT_FALSE(tagged::decode(from_hex("0a03010203"), progress));
+}
+
+}  // namespace
+}  // namespace moehub
