@@ -239,8 +239,8 @@ void ClientReader::on_ended(const Ended& ended, Micros now) {
   if (reading_.submitted_at != 0) front_.metrics.count_ending(finish_, now - reading_.submitted_at);
 }
 
-void ClientReader::on_erased(EraseAnswer answer) {
-  if (!error_) erased_ = std::move(answer);
+void ClientReader::on_erased(const EraseAnswer& answer) {
+  if (!error_) erased_ = answer;
 }
 
 void ClientReader::fail(ApiError error) {

@@ -68,7 +68,7 @@ class ClientReader {
   void on_opened(Opened opened, Micros now);
   void on_delivered(const Delivered& delivered, Micros now);
   void on_ended(const Ended& ended, Micros now);
-  void on_erased(EraseAnswer answer);
+  void on_erased(const EraseAnswer& answer);
   // The client still gets the tokens that came before.
   void fail(ApiError error);
   // The client gets no more of the answer, even if all of it has come.

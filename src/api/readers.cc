@@ -295,10 +295,10 @@ void Readers::on_ended(const Ended& ended) {
   });
 }
 
-void Readers::on_erased(EraseAnswer answer) {
+void Readers::on_erased(const EraseAnswer& answer) {
   update(answer.reader, [&](Entry& entry) {
     entry.attached = entry.may_go_stale = false;
-    entry.reader.on_erased(std::move(answer));
+    entry.reader.on_erased(answer);
   });
 }
 

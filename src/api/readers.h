@@ -112,7 +112,7 @@ class Readers final : public Actor, private RelayListener {
   void on_opened(Opened opened) override;
   void on_delivered(const Delivered& delivered) override;
   void on_ended(const Ended& ended) override;
-  void on_erased(EraseAnswer answer) override;
+  void on_erased(const EraseAnswer& answer) override;
   void on_refused(const Refused& refused) override;
   bool is_awaited(ReaderId reader) override;
   static void fail(Entry& entry, ApiError error);

@@ -270,7 +270,7 @@ void Relay::on_message(const Envelope& envelope) {
     Trip* trip = find_trip(from, answer.reader);
     if (!trip) return;
     answer.reader = finish(*trip);
-    listener_.on_erased(std::move(answer));
+    listener_.on_erased(answer);
   });
   envelope.handle<Refused>([&](Refused& refused) {
     if (Trip* trip = find_trip(from, refused.reader)) on_refused(*trip, std::move(refused));

@@ -24,7 +24,7 @@ class RelayListener {
   virtual void on_opened(Opened opened) = 0;
   virtual void on_delivered(const Delivered& delivered) = 0;
   virtual void on_ended(const Ended& ended) = 0;
-  virtual void on_erased(EraseAnswer /*answer*/) {}
+  virtual void on_erased(const EraseAnswer& /*answer*/) {}
   virtual void on_refused(const Refused& refused) = 0;
   // False if the order may have waited in a socket until its client gave up.
   virtual bool is_awaited(ReaderId /*reader*/) { return true; }
