@@ -99,7 +99,7 @@ void Readers::note_freeze() {
   streams_in_cluster_ = kUncounted;
   for (auto& [id, entry] : entries_) {
     entry->held_up += frozen;
-    if (!refuse_if_stale(id, *entry)) doubt_after_freeze(id, *entry, frozen);
+    if (!refuse_if_stale(id, *entry)) doubt(id, *entry, frozen);
   }
 }
 
@@ -204,8 +204,18 @@ std::vector<GroupId> Readers::groups() const {
   return groups;
 }
 
+void Readers::with_time(const Reading& reading, std::function<void(Micros wall)> then) {
+  time_.when_known([this, reading, then = std::move(then)](std::optional<Micros> wall) {
+    if (wall) return then(*wall);
+    limits_.give_back(reading.caller, reading.key, 1);
+    front_.send_error(*reading.exchange,
+                      {503, "unavailable", "no coordinator has confirmed this gateway's clock"});
+  });
+}
+
 void Readers::fail_all(const std::string& message) {
   limits_.refuse_all({503, "unavailable", message});
+  time_.give_up_waiting();
   for (auto& [id, entry] : entries_) {
     fail(*entry, interruption(entry->reader, message));
     if (entry->doubted_at != kNever) cut_off(id, *entry, interruption(entry->reader, message));
@@ -215,6 +225,7 @@ void Readers::fail_all(const std::string& message) {
 
 void Readers::on_message(const Envelope& envelope) {
   if (envelope.kind != Delivered::kKind) note_freeze();
+  time_.on_message(envelope);
   relay_.on_message(envelope);
   limits_.on_message(envelope);
   if (envelope.kind == GroupTable::kKind) note_cluster(relay_.table());
@@ -253,12 +264,12 @@ void Readers::on_moved(ReaderId reader, const StreamId& id) {
   });
 }
 
-void Readers::on_opened(Opened opened) {
+void Readers::on_opened(Opened opened, Micros as_of) {
   update(opened.reader, [&](Entry& entry) {
     entry.unconfirmed.reset();
     entry.may_be_saved = true;
     entry.may_go_stale = false;
-    entry.vouched_at = awake_at_;
+    note_word(opened.reader, entry, as_of, clock_.now());
     const bool was_awaited = std::exchange(entry.choice, nullptr) != nullptr;
     entry.created_wall = opened.request.created_wall;
     const bool has_begun = opened.saved_tokens > 0 || opened.ended;
@@ -269,18 +280,19 @@ void Readers::on_opened(Opened opened) {
   });
 }
 
-void Readers::on_delivered(const Delivered& delivered) {
+void Readers::on_delivered(const Delivered& delivered, Micros as_of) {
   update(delivered.reader, [&](Entry& entry) {
-    entry.vouched_at = clock_.now();
-    entry.reader.on_delivered(delivered, entry.vouched_at);
+    const Micros now = clock_.now();
+    note_word(delivered.reader, entry, as_of, now);
+    entry.reader.on_delivered(delivered, now);
   });
 }
 
-void Readers::on_ended(const Ended& ended) {
+void Readers::on_ended(const Ended& ended, Micros as_of) {
   update(ended.reader, [&](Entry& entry) {
     entry.attached = entry.may_go_stale = false;
     entry.has_ending = true;
-    entry.vouched_at = awake_at_;
+    note_word(ended.reader, entry, as_of, clock_.now());
     Reading& reading = entry.reader.reading();
     if (entry.line && is_complete(ended.finish)) ask_for_choice(entry.line->on_ended());
     if (!is_complete(ended.finish)) refuse_list(entry, error_of(ended.finish, reading.id));
@@ -345,12 +357,13 @@ void Readers::fail(Entry& entry, ApiError error) {
 // The relay goes last, because advancing may give it a reader to watch over.
 Micros Readers::poll() {
   note_freeze();
+  const Micros time_due = time_.poll();
   const Micros readers_due = advance_readers();
   const Micros limits_due = limits_.poll();
   const Micros relay_due = relay_.poll();
   const Micros outbox_due = outbox_.send_waiting() ? clock_.now() + kLookForRoomInterval : kNever;
   report_open_answers();
-  return due_.empty() ? std::min({readers_due, limits_due, relay_due, outbox_due}) : clock_.now();
+  return due_.empty() ? std::min({time_due, readers_due, limits_due, relay_due, outbox_due}) : clock_.now();
 }
 
 void Readers::report_open_answers() {
@@ -510,15 +523,21 @@ bool Readers::is_vouched_for(Entry& entry, Micros now) const {
   return now - std::max(entry.vouched_at, erasure_watch_.kept_at(entry.reader.reading().id)) <= kLease;
 }
 
-// What it is given next may have lain in a link since before an erasure.
-void Readers::doubt_after_freeze(ReaderId id, Entry& entry, Micros frozen) {
-  if (frozen <= kLease || !shows_a_stream(entry.reader.reading())) return;
-  if (frozen > front_.options.listen.limits.retention + kLongestHoldUp)
+void Readers::note_word(ReaderId id, Entry& entry, Micros as_of, Micros now) {
+  entry.vouched_at = as_of;
+  if (now - as_of > kLease && !is_vouched_for(entry, now)) doubt(id, entry, now - as_of);
+}
+
+// What it is given may have lain in a link since before an erasure.
+void Readers::doubt(ReaderId id, Entry& entry, Micros held_up) {
+  if (held_up <= kLease || !shows_a_stream(entry.reader.reading())) return;
+  if (held_up > front_.options.listen.limits.retention + kLongestHoldUp) {
     return cut_off(id, entry,
-                   interruption(entry.reader, "this node was frozen for longer than an erasure is kept"));
+                   interruption(entry.reader, "the answer was held up for longer than an erasure is kept"));
+  }
   if (entry.reader.answered() || entry.is_cut_off) return;
-  MOEHUB_PROBE("api.reader_doubted_after_freeze");
-  entry.doubted_at = std::min(entry.doubted_at, awake_at_);
+  MOEHUB_PROBE("api.reader_doubted");
+  entry.doubted_at = std::min(entry.doubted_at, clock_.now());
 }
 
 void Readers::settle_doubt(ReaderId id, Entry& entry, Micros now) {

@@ -15,6 +15,7 @@
 #include "api/offload.h"
 #include "api/outbox.h"
 #include "api/reader.h"
+#include "groups/lane_time.h"
 #include "groups/relay.h"
 
 namespace moehub {
@@ -42,7 +43,9 @@ class Readers final : public Actor, private RelayListener {
   void respond(Reading reading, const HttpResponse& response, Micros created_wall = kNever);
   std::vector<GroupId> groups() const;
   KeyLimits& limits() { return limits_; }
-  Micros wall() const { return relay_.wall(); }
+  Micros wall() const { return time_.wall().value_or(clock_.wall()); }
+  // Calls `then` with the time by which to date a request, or gives back its one prompt and answers 503.
+  void with_time(const Reading& reading, std::function<void(Micros wall)> then);
   // Tells every client to resume elsewhere.
   void fail_all(const std::string& message);
 
@@ -82,7 +85,7 @@ class Readers final : public Actor, private RelayListener {
     // When a coordinator last gave it some of the stream. Longer ago, sending more takes a majority's word.
     Micros vouched_at = 0;
     Micros created_wall = kNever;  // of its stream, once that is known
-    Micros doubted_at = kNever;    // after a freeze, nothing is worded until a majority says that it is kept
+    Micros doubted_at = kNever;    // after a hold-up, nothing is worded until a majority says that it is kept
     bool has_ending = false;
     std::shared_ptr<void> pause;
     Micros paused_at = kNever;
@@ -109,9 +112,9 @@ class Readers final : public Actor, private RelayListener {
     std::forward<Change>(change)(*found->second);
   }
   void on_moved(ReaderId reader, const StreamId& id) override;
-  void on_opened(Opened opened) override;
-  void on_delivered(const Delivered& delivered) override;
-  void on_ended(const Ended& ended) override;
+  void on_opened(Opened opened, Micros as_of) override;
+  void on_delivered(const Delivered& delivered, Micros as_of) override;
+  void on_ended(const Ended& ended, Micros as_of) override;
   void on_erased(const EraseAnswer& answer) override;
   void on_refused(const Refused& refused) override;
   bool is_awaited(ReaderId reader) override;
@@ -126,7 +129,8 @@ class Readers final : public Actor, private RelayListener {
   void ring_alarms(Micros now);
   void sweep(Micros now);
   bool is_vouched_for(Entry& entry, Micros now) const;
-  void doubt_after_freeze(ReaderId id, Entry& entry, Micros frozen);
+  void note_word(ReaderId id, Entry& entry, Micros as_of, Micros now);
+  void doubt(ReaderId id, Entry& entry, Micros held_up);
   void settle_doubt(ReaderId id, Entry& entry, Micros now);
   void pause_unless_kept(ReaderId id, Entry& entry, Micros now);
   void cut_off(ReaderId id, Entry& entry, ApiError error);
@@ -138,6 +142,7 @@ class Readers final : public Actor, private RelayListener {
   const Clock& clock_;
   Transport& transport_;
   const Offload offload_;
+  LaneTime time_{clock_, front_.options.groups.gateway};
   Outbox outbox_;
   Relay relay_;
   KeyLimits limits_{front_.options.groups, clock_, transport_};

@@ -30,15 +30,16 @@ template <auto convert>
 ApiResult<> ApiServer::convert_text(Call& call) {
   const Reading reading{.exchange = call.exchange, .caller = call.caller, .key = call.key};
   const auto request = std::make_shared<HttpRequest>(std::move(call.request));
-  within_limits(reading, {}, 1, [this, reading, request](const auto&) {
+  const auto convert_at = [this, reading, request](Micros wall) {
     const size_t bytes = request->body.size();
     offload(
         reading.exchange, reading.caller->owner(), bytes,
-        [front = front_, body = std::move(request->body), wall = readers_.wall()] {
+        [front = front_, body = std::move(request->body), wall] {
           return (front->parser.*convert)(body, wall);
         },
         [this, reading](std::string body) { readers_.respond(reading, {.body = std::move(body)}); });
-  });
+  };
+  within_limits(reading, {}, 1, [=, this](const auto&) { readers_.with_time(reading, convert_at); });
   return {};
 }
 

@@ -10,6 +10,7 @@
 #include "coordinator/admission.h"
 #include "plan/settings.h"
 #include "protocol/key_mark.h"
+#include "protocol/time_limits.h"
 #include "text/token_limits.h"
 
 namespace moehub {
@@ -32,9 +33,6 @@ struct StreamOptions {
     return std::max<uint64_t>(std::min(length, prompt_turn_rows), std::min(whole, most));
   }
 };
-
-// How long a request waits out an outage, and a cancel its vote. The SDKs' own retries last 1.3 s.
-constexpr Micros kHoldTime = 3 * kSecond;
 
 // Times below are on the AwakeClock.
 

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "coordinator/erase_orders.h"
 #include "coordinator/replica_options.h"
 
 namespace moehub {
@@ -77,21 +78,7 @@ void StreamService::on_erase(Address from, const Erase& erase) {
   if (condition_.broken)
     return transport_.send(from, Refused{erase.reader, Refusal::kUnavailable, condition_.health.reason});
   if (readers_.send_back_if_late({from, erase.reader}, erase.id, erase.sent_wall)) return;
-  const auto answer = [=, this](EraseOutcome outcome) {
-    if (!outcome.saved) {
-      transport_.send(from,
-                      Refused{erase.reader, Refusal::kOutcomeUnknown,
-                              "no majority of coordinators confirmed the erasure in time; send it again"});
-    } else if (erase.all && erase.cut_off_wall == 0) {
-      transport_.send(from, CutOff{erase.reader, outcome.cut_off_wall});
-    } else if (outcome.streams == 0 && !erase.all) {
-      transport_.send(from, Refused{erase.reader, Refusal::kNotFound});
-    } else {
-      transport_.send(from, Ended{erase.reader, Finish::kCancelled, static_cast<uint32_t>(outcome.streams)});
-    }
-  };
-  erase.all ? replica_.erase_before(erase.owner, erase.cut_off_wall, answer)
-            : replica_.erase(erase.owner, erase.id, answer);
+  carry_out(erase, from, replica_, transport_);
 }
 
 void StreamService::on_driving_message(const Envelope& envelope) {

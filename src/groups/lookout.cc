@@ -4,6 +4,7 @@
 
 #include "groups/gossiper.h"
 #include "protocol/gateway.h"
+#include "protocol/time_limits.h"
 
 namespace moehub {
 namespace {
@@ -15,6 +16,9 @@ constexpr Micros kLookElsewhereAfter = kSecond;
 constexpr Micros kStatusLimit = 1500 * kMillisecond;
 constexpr Micros kCommandLimit = 4 * kSecond;
 constexpr const char* kNobodyAnswers = "no coordinator answers this gateway";
+constexpr const char* kTimeUnknown =
+    "this gateway's clock is far from a coordinator's, and it reaches no majority that could tell it the "
+    "time";
 
 // Without one it would take effect however long it had waited for a frozen coordinator.
 bool needs_ticket(const std::optional<AdminCommand>& command) {
@@ -112,13 +116,18 @@ void Lookout::check_clock(NodeId from, const NewsForGateway& news) {
   const Micros now = clock_.now();
   const Micros delay = now - news.asked_at;
   const auto sender = std::ranges::find(config_.nodes, from, &NodeConfig::id);
-  // News that was held up tells an old time.
-  if (!news.health.serving || delay >= kInformantSilence || sender == config_.nodes.end()) return;
-  const Micros tolerance = config_.settings.max_clock_skew + delay;
-  if (std::abs(clock_.wall() - news.wall) <= tolerance) return tell_api_lanes(ClockCorrection{});
+  if (!news.health.serving || sender == config_.nodes.end()) return;
+  // News that was held up tells an old time, which is good enough only to confirm this machine's.
+  const bool is_prompt = delay < kInformantSilence;
+  const Micros own_offset = clock_.wall() - now;
+  const Micros tolerance = config_.settings.max_clock_skew + (is_prompt ? delay : 0);
+  if (std::abs(now + own_offset - news.wall) <= tolerance && (is_prompt || delay < tolerance))
+    return tell_api_lanes(correction_ = {.checked_offset = own_offset});
+  if (!is_prompt) return;
 
   const Micros wall_offset = news.wall - now;
   objections_[from] = {now, wall_offset};
+  objected_since_ = std::min(objected_since_, now);
   const std::vector<const NodeConfig*> group = config_.coordinators(sender->group);
   size_t agreeing = 0;
   for (const NodeConfig* member : group) {
@@ -128,7 +137,7 @@ void Lookout::check_clock(NodeId from, const NewsForGateway& news) {
     if (from == followed_ && std::ranges::count(informants_, member->id(), &Informant::node) == 0)
       transport_.send(Address::of(member->id()), AskForNews{now});
   }
-  if (agreeing > group.size() / 2) tell_api_lanes(ClockCorrection{wall_offset});
+  if (agreeing > group.size() / 2) tell_api_lanes(correction_ = {wall_offset, own_offset});
 }
 
 void Lookout::on_link_down(Address peer) {
@@ -153,9 +162,11 @@ Health Lookout::health_from(const Informant* informant) const {
   const auto serves_elsewhere = [this](const GroupNews& group) {
     return group.group != table_.home && group.fresh() && group.serving;
   };
-  if (clock_.now() - table_at_ < kNewsLife && std::ranges::any_of(table_.groups, serves_elsewhere))
-    return {true};
-  return informant != nullptr ? informant->health : Health{false, kNobodyAnswers};
+  const bool any_serves =
+      (informant != nullptr && informant->health.serving) ||
+      (clock_.now() - table_at_ < kNewsLife && std::ranges::any_of(table_.groups, serves_elsewhere));
+  if (!any_serves) return informant != nullptr ? informant->health : Health{false, kNobodyAnswers};
+  return clock_.now() - objected_since_ < kHoldTime ? Health{true} : Health{false, kTimeUnknown};
 }
 
 // A command goes to its node's group.
@@ -208,6 +219,7 @@ Micros Lookout::poll() {
     for (const Informant& informant : informants_)
       transport_.send(Address::of(informant.node), AskForNews{now});
   }
+  if (correction_.holds_for(clock_)) objected_since_ = kNever;
   const Informant* informant = best_informant();
   if (const Health health = health_from(informant); std::exchange(announced_, health) != health)
     tell_api_lanes(health);

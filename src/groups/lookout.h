@@ -70,6 +70,8 @@ class Lookout final : public Actor {
   std::vector<Informant> informants_;
   NodeId followed_ = 0;  // kept while it serves, since the counters in a status are one coordinator's
   std::map<NodeId, Objection> objections_;
+  ClockCorrection correction_;      // as last told
+  Micros objected_since_ = kNever;  // while that does not hold
   GroupTable table_;
   Micros table_at_ = 0;
   Health announced_;

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "protocol/time_limits.h"
 
 namespace moehub {
 namespace {
@@ -13,8 +14,6 @@ namespace {
 using Trouble = CoordinatorWatch::Trouble;
 
 constexpr Micros kRoundInterval = 200 * kMillisecond;
-// How long a gateway holds a request that no coordinator takes. The SDKs' own retries last 1.3 s.
-constexpr Micros kHoldTime = 3 * kSecond;
 // A request that has waited in one coordinator's queue is not made to wait in the next.
 constexpr Micros kPromptRefusal = kSecond;
 constexpr size_t kMostMoves = 2;
@@ -123,6 +122,7 @@ void Relay::send_held(NodeId control) {
 
 void Relay::send_to_control(Trip& trip, NodeId failed) {
   ++trip.attempt;
+  trip.sent_at = clock_.now();
   const Address to = Address::of(trip.control);
   if (!trip.to_search.empty()) return transport_.send(to, search_of(trip));
   if (trip.submit || trip.opened) chooser_.count_placed(trip.control);
@@ -134,7 +134,6 @@ void Relay::send_to_control(Trip& trip, NodeId failed) {
     trip.submit->only_copy = !trip.keyed && !is_own(trip.control) && !trip.in_doubt;
     if (trip.submit->only_copy) trip.submit->boots_mark = boots_marks_[trip.control];
     trip.submit->sent_wall = wall_at(trip.control);
-    trip.submitted_at = clock_.now();
     transport_.send(to, *trip.submit);
   } else if (trip.erase) {
     trip.erase->reader = trip.wire_id();
@@ -156,7 +155,7 @@ Micros Relay::wall_at(NodeId coordinator) const {
 }
 
 void Relay::count_time_queued(Trip& trip) const {
-  if (trip.submit && trip.to_search.empty()) trip.submit->queued_for += clock_.now() - trip.submitted_at;
+  if (trip.submit && trip.to_search.empty()) trip.submit->queued_for += clock_.now() - trip.sent_at;
 }
 
 void Relay::on_too_late(Trip& trip, const TooLate& late) {
@@ -225,13 +224,12 @@ Relay::Trip* Relay::find_trip(NodeId from, ReaderId wire_id) {
 void Relay::on_message(const Envelope& envelope) {
   const NodeId from = envelope.from.node();
   const Micros now = clock_.now();
-  if (!is_own(from)) watch_.on_heard(from, now);
-  if (envelope.read(delivered_)) return on_delivered(from, now);
+  const Micros as_of = is_own(from) ? now : watch_.on_heard(from, now);
+  if (envelope.read(delivered_)) return on_delivered(from, now, as_of);
   envelope.handle<StillHere>([&](const StillHere& answer) {
     watch_.on_answer(from, answer);
     send_held(from);
   });
-  envelope.read(correction_);
   envelope.handle<GroupTable>([&](GroupTable& table) { chooser_.update(std::move(table)); });
   envelope.handle<KeyedFound>([&](const KeyedFound& found) {
     Trip* trip = find_trip(from, found.reader);
@@ -257,14 +255,16 @@ void Relay::on_message(const Envelope& envelope) {
     trip->submit.reset();
     trip->progress_at = now;
     opened.reader = trip->reader;
-    listener_.on_opened(std::move(opened));
+    listener_.on_opened(std::move(opened), std::max(as_of, trip->sent_at));
   });
   envelope.handle<Ended>([&](Ended& ended) {
     Trip* trip = find_trip(from, ended.reader);
     if (!trip) return;
     const bool erases = trip->erase.has_value();
+    const Micros sent_at = trip->sent_at;
     ended.reader = finish(*trip);
-    erases ? listener_.on_erased({ended.reader, ended.length}) : listener_.on_ended(ended);
+    erases ? listener_.on_erased({ended.reader, ended.length})
+           : listener_.on_ended(ended, std::max(as_of, sent_at));
   });
   envelope.handle<EraseAnswer>([&](EraseAnswer& answer) {
     Trip* trip = find_trip(from, answer.reader);
@@ -278,7 +278,7 @@ void Relay::on_message(const Envelope& envelope) {
 }
 
 // Every attempt reads from index 0.
-void Relay::on_delivered(NodeId from, Micros now) {
+void Relay::on_delivered(NodeId from, Micros now, Micros as_of) {
   Trip* trip = find_trip(from, delivered_.reader);
   if (!trip) return;
   std::vector<Token>& tokens = delivered_.tokens;
@@ -297,7 +297,7 @@ void Relay::on_delivered(NodeId from, Micros now) {
   }
   trip->progress_at = now;
   delivered_.reader = trip->reader;
-  listener_.on_delivered(delivered_);
+  listener_.on_delivered(delivered_, std::max(as_of, trip->sent_at));
 }
 
 void Relay::on_refused(Trip& trip, Refused refused) {

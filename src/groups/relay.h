@@ -21,9 +21,10 @@ class RelayListener {
   virtual ~RelayListener() = default;
   // Before Opened: the stream has another id, since it went to another group or an earlier attempt made it.
   virtual void on_moved(ReaderId reader, const StreamId& id) = 0;
-  virtual void on_opened(Opened opened) = 0;
-  virtual void on_delivered(const Delivered& delivered) = 0;
-  virtual void on_ended(const Ended& ended) = 0;
+  // A link may have held these three up, but they were sent after `as_of`, by this lane's clock.
+  virtual void on_opened(Opened opened, Micros as_of) = 0;
+  virtual void on_delivered(const Delivered& delivered, Micros as_of) = 0;
+  virtual void on_ended(const Ended& ended, Micros as_of) = 0;
   virtual void on_erased(const EraseAnswer& /*answer*/) {}
   virtual void on_refused(const Refused& refused) = 0;
   // False if the order may have waited in a socket until its client gave up.
@@ -41,10 +42,6 @@ class Relay final : public Actor {
 
   // The id that a new stream is to have.
   StreamId place(const StreamId& drawn, bool keyed);
-  // This machine's time, or the coordinators' if that is far from it.
-  Micros wall() const {
-    return correction_.wall_offset ? clock_.now() + *correction_.wall_offset : clock_.wall();
-  }
   const GroupTable& table() const { return chooser_.table(); }
   // The listener is not called from these. A Submit whose key has a digest first looks for an earlier
   // attempt's stream, and joins that.
@@ -78,8 +75,8 @@ class Relay final : public Actor {
     bool moved = false;       // since the last new token
     bool went_round = false;  // likewise
     uint32_t delivered = 0;
-    Micros progress_at = 0;   // of the beginning, the opening or the last new token
-    Micros submitted_at = 0;  // to `control`
+    Micros progress_at = 0;  // of the beginning, the opening or the last new token
+    Micros sent_at = 0;      // to `control`
     uint8_t attempt = 0;
     uint8_t times_late = 0;
     NodeId control = 0;
@@ -106,7 +103,7 @@ class Relay final : public Actor {
   Trip* find_trip(NodeId from, ReaderId wire_id);
   static FindKeyed search_of(const Trip& trip);
   void on_searched(Trip& trip, const KeyedFound& answer);
-  void on_delivered(NodeId from, Micros now);
+  void on_delivered(NodeId from, Micros now, Micros as_of);
   void on_refused(Trip& trip, Refused refused);
   bool move_to_another_group(Trip& trip);
   void give_up(Trip& trip, Refused refused);
@@ -127,7 +124,6 @@ class Relay final : public Actor {
   std::vector<ReaderId> waiting_;          // to try every coordinator again in the next round
   std::map<NodeId, Micros> wall_offsets_;  // from this lane's monotonic clock, of those that have told theirs
   std::map<NodeId, uint64_t> boots_marks_;
-  ClockCorrection correction_;
   Delivered delivered_;
   Micros next_round_ = 0;
 };

@@ -48,12 +48,13 @@ void CoordinatorWatch::remove_reader(NodeId node, bool flowing) {
 }
 
 // This may add a coordinator that has dialled back to answer late, so that its link is closed again.
-void CoordinatorWatch::on_heard(NodeId node, Micros now) {
+Micros CoordinatorWatch::on_heard(NodeId node, Micros now) {
   Remote& remote = remote_at(node, now);
   remote.in_touch_until = now + kInTouchTime;
   const Micros lull = now - std::exchange(remote.heard_at, now);
   if (remote.readers > 0 && lull < chooser_.table().silence_timeout)
     remote.longest_lull = std::max(remote.longest_lull, lull);
+  return remote.answered_as_of;
 }
 
 void CoordinatorWatch::on_tokens(NodeId node, std::optional<Micros> gap, Micros now) {
@@ -68,6 +69,7 @@ void CoordinatorWatch::on_tokens(NodeId node, std::optional<Micros> gap, Micros 
 
 void CoordinatorWatch::on_answer(NodeId node, const StillHere& answer) {
   Remote& remote = remote_at(node, clock_.now());
+  remote.answered_as_of = answer.asked_at;
   remote.serving_as_of = answer.serving ? answer.asked_at : 0;
   remote.not_serving_since = answer.serving ? kNever : std::min(remote.not_serving_since, clock_.now());
 }

@@ -29,7 +29,9 @@ class CoordinatorWatch {
   void add_reader(NodeId node);
   // `flowing`: on_tokens was called for this reader.
   void remove_reader(NodeId node, bool flowing);
-  void on_heard(NodeId node, Micros now);
+  // Returns a time before which the message was not sent. A link keeps its order, so that is when the last
+  // question to be answered was put.
+  Micros on_heard(NodeId node, Micros now);
   // `gap` is since the reader's previous tokens from there, and absent for its first.
   void on_tokens(NodeId node, std::optional<Micros> gap, Micros now);
   void on_answer(NodeId node, const StillHere& answer);
@@ -54,6 +56,7 @@ class CoordinatorWatch {
     Micros in_touch_until = 0;
     Micros token_at = 0;
     Micros asked_at = 0;
+    Micros answered_as_of = 0;
     Micros longest_lull = 0;  // of recent silences that ended; it fades
     Micros serving_as_of = 0;
     Micros not_serving_since = kNever;

@@ -3,6 +3,7 @@
 // Between groups, and from a control lane to its API lanes about the other groups.
 
 #include <cstdint>
+#include <cstdlib>
 #include <optional>
 #include <vector>
 
@@ -112,6 +113,13 @@ struct ClockCorrection {
   static constexpr MessageKind kKind = 0x0608;
   // While this machine's clock is far off: the coordinators' time less its monotonic one.
   std::optional<Micros> wall_offset;
+  // From a gateway's: its own time less its monotonic one, when that was checked.
+  std::optional<Micros> checked_offset;
+
+  // A clock that has been set since cannot be told from a machine that has been suspended.
+  bool holds_for(const Clock& clock) const {
+    return checked_offset && std::abs(clock.wall() - clock.now() - *checked_offset) < kSecond;
+  }
 };
 
 }  // namespace moehub

@@ -42,12 +42,12 @@ void SimGateway::on_moved(ReaderId /*reader*/, const StreamId& /*id*/) {
   cluster_.violation("gateway: a stream left the only group");
 }
 
-void SimGateway::on_opened(Opened opened) {
+void SimGateway::on_opened(Opened opened, Micros /*as_of*/) {
   if (!lengths_.emplace(opened.reader, 0).second) cluster_.violation("gateway: an answer began twice");
   pass_on(opened);
 }
 
-void SimGateway::on_delivered(const Delivered& delivered) {
+void SimGateway::on_delivered(const Delivered& delivered, Micros /*as_of*/) {
   const auto length = lengths_.find(delivered.reader);
   if (length == lengths_.end() || length->second != delivered.first_index)
     return cluster_.violation("gateway: tokens were repeated or left out");
@@ -55,7 +55,7 @@ void SimGateway::on_delivered(const Delivered& delivered) {
   pass_on(delivered);
 }
 
-void SimGateway::on_ended(const Ended& ended) {
+void SimGateway::on_ended(const Ended& ended, Micros /*as_of*/) {
   if (lengths_.erase(ended.reader) > 0) MOEHUB_PROBE("sim.answer_through_gateway");
   pass_on(ended);
 }

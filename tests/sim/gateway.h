@@ -22,9 +22,9 @@ class SimGateway final : private RelayListener {
 
  private:
   void on_moved(ReaderId reader, const StreamId& id) override;
-  void on_opened(Opened opened) override;
-  void on_delivered(const Delivered& delivered) override;
-  void on_ended(const Ended& ended) override;
+  void on_opened(Opened opened, Micros as_of) override;
+  void on_delivered(const Delivered& delivered, Micros as_of) override;
+  void on_ended(const Ended& ended, Micros as_of) override;
   void on_refused(const Refused& refused) override;
   template <typename Message>
   void pass_on(const Message& message);

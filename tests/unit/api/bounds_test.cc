@@ -1,7 +1,6 @@
 // What a client can make an API lane hold or do.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <malloc.h>
 
 #include "api/gatekeeper.h"
@@ -321,21 +320,6 @@ TEST_F(ApiBounds, TokensThatWaitedOutAFreezeAreSentOnlyIfTheirStreamIsStillKept)
     ASSERT_EQ(client->events().size(), events + 1);
     EXPECT_EQ(client->events().back()["code"], fate);
   }
-}
-
-// Expected to fail: tokens do not tell when they were sent, so they pass for word that their stream is kept.
-TEST_F(ApiBounds, TokensThatASlowLinkHeldUpShouldNotOutlastAnErasure) {
-  start();
-  const ClientPtr client = ask({});
-  const Submit submit = accept();
-  const size_t events = client->events().size();
-  network_.run_for(3 * kSecond);
-  // The link delivers in order, so the erasure's own word comes after them.
-  reply(Delivered{submit.reader, 0, {300, 301}});
-  network_.run_for(kSecond / 4);
-  reply(Refused{submit.reader, Refusal::kNotFound});
-  ASSERT_EQ(client->events().back()["code"], "stream_not_found");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(client->events().size(), events + 1), "events + 1");
 }
 
 TEST_F(ApiBounds, AKeyedRequestIsNotSentAgainAfterALongFreeze) {

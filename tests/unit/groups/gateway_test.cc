@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "groups/gossiper.h"
+#include "groups/lane_time.h"
 #include "groups/lookout.h"
 #include "groups/relay.h"
 #include "many_groups.h"
@@ -85,17 +86,18 @@ class GatewayTest : public testing::Test, public RelayListener, public Actor {
       controls_.emplace_back(config_, network_.lane(Address::of(coordinator(i))), i / 3);
     network_.lane(Address::of(kGateway)).add(lookout_);
     lane_.add(relay_);
+    lane_.add(time_);
     lane_.add(*this);
     network_.run_for(kSecond);
   }
 
   void on_moved(ReaderId /*reader*/, const StreamId& /*id*/) override {}
-  void on_opened(Opened /*opened*/) override {}
-  void on_delivered(const Delivered& delivered) override {
+  void on_opened(Opened /*opened*/, Micros /*as_of*/) override {}
+  void on_delivered(const Delivered& delivered, Micros /*as_of*/) override {
     Micros& last = token_at_.try_emplace(delivered.reader, lane_.now()).first->second;
     longest_pause_ = std::max(longest_pause_, lane_.now() - std::exchange(last, lane_.now()));
   }
-  void on_ended(const Ended& /*ended*/) override {}
+  void on_ended(const Ended& /*ended*/, Micros /*as_of*/) override {}
   void on_refused(const Refused& refused) override { refusals_.push_back(refused.why); }
 
   void on_message(const Envelope& envelope) override {
@@ -130,6 +132,7 @@ class GatewayTest : public testing::Test, public RelayListener, public Actor {
   SimNetwork network_;
   SimLane& lane_ = network_.lane(Address::of(kGateway, kFirstApiLane));
   Lookout lookout_{config_, lane_, network_.lane(Address::of(kGateway)), 0};
+  LaneTime time_{lane_, /*gateway=*/true};
   Relay relay_{gateway_table_of(config_), lane_, lane_, *this, 1};
   std::deque<Control> controls_;
   std::map<ReaderId, Micros> token_at_;
@@ -145,14 +148,14 @@ TEST_F(GatewayTest, TellsTheCoordinatorsTimeWhileItsClockIsFarOff) {
   for (const Micros skew : {-3 * 86'400 * kSecond, 3600 * kSecond, Micros{0}}) {
     network_.set_wall_skew(kGateway, skew);
     network_.run_for(kSecond);
-    EXPECT_LT(std::abs(relay_.wall() - coordinators_lane.wall()), 100 * kMillisecond);
+    EXPECT_LT(std::abs(time_.wall().value_or(0) - coordinators_lane.wall()), 100 * kMillisecond);
   }
 }
 
 TEST_F(GatewayTest, KeepsARightClockThoughOneCoordinatorServesWithAWrongOne) {
   for (uint32_t i = 0; i < 3; ++i) {
     network_.set_wall_skew(coordinator(i), 86'400 * kSecond);
-    EXPECT_FALSE(network_.run_until([&] { return relay_.wall() != lane_.wall(); }, 2 * kSecond));
+    EXPECT_FALSE(network_.run_until([&] { return time_.wall().value_or(0) != lane_.wall(); }, 2 * kSecond));
     network_.set_wall_skew(coordinator(i), 0);
     network_.run_for(kSecond);
   }
@@ -162,7 +165,8 @@ TEST_F(GatewayTest, CorrectsAWrongClockByTheMajority) {
   network_.set_wall_skew(kGateway, -3600 * kSecond);
   network_.set_wall_skew(coordinator(0), 86'400 * kSecond);
   network_.run_for(kSecond);
-  EXPECT_LT(std::abs(relay_.wall() - network_.lane(Address::of(coordinator(1))).wall()), 100 * kMillisecond);
+  EXPECT_LT(std::abs(time_.wall().value_or(0) - network_.lane(Address::of(coordinator(1))).wall()),
+            100 * kMillisecond);
 }
 
 TEST_F(GatewayTest, LeavesAKilledCoordinatorAtOnce) {
@@ -301,7 +305,7 @@ TEST_F(GatewayToGroupsTest, CorrectsItsClockWhileOneOfEachGroupDoesNotServe) {
     network_.run_for(kSecond);
     network_.set_wall_skew(kGateway, 3600 * kSecond);
     network_.run_for(kSecond);
-    EXPECT_LT(std::abs(relay_.wall() - network_.lane(Address::of(coordinator(0))).wall()),
+    EXPECT_LT(std::abs(time_.wall().value_or(0) - network_.lane(Address::of(coordinator(0))).wall()),
               100 * kMillisecond);
   }
 }

@@ -51,13 +51,13 @@ class RelayTest : public testing::Test, public RelayListener {
   }
 
   void on_moved(ReaderId /*reader*/, const StreamId& id) override { moved_to_ = id; }
-  void on_opened(Opened /*opened*/) override { ++openings_; }
-  void on_delivered(const Delivered& delivered) override {
+  void on_opened(Opened /*opened*/, Micros /*as_of*/) override { ++openings_; }
+  void on_delivered(const Delivered& delivered, Micros /*as_of*/) override {
     EXPECT_EQ(delivered.reader, kReader);
     EXPECT_EQ(delivered.first_index, tokens_.size());
     tokens_.insert(tokens_.end(), delivered.tokens.begin(), delivered.tokens.end());
   }
-  void on_ended(const Ended& ended) override { ending_ = ended.finish; }
+  void on_ended(const Ended& ended, Micros /*as_of*/) override { ending_ = ended.finish; }
   void on_refused(const Refused& refused) override { refusal_ = refused.why; }
 
   void settle() { network_.run_for(20 * kMillisecond); }
