@@ -45,6 +45,19 @@ struct CompletionText {
   std::string_view rest;
 };
 
+// A count that the merged usage has only if a choice's has it.
+struct UsageDetail {
+  void add_from(const json& usage) {
+    if (usage.contains(object) && usage[object].contains(name))
+      sum = sum.value_or(0) + usage[object][name].get<uint64_t>();
+  }
+  std::string text() const { return sum ? fmt::format(R"(,"{}":{{"{}":{}}})", object, name, *sum) : ""; }
+
+  const char* object = nullptr;
+  const char* name = nullptr;
+  std::optional<uint64_t> sum;
+};
+
 std::string stream_id_in(const HttpHeaders& headers) {
   return std::string(HttpRequest{.headers = headers}.header("X-Stream-Id"));
 }
@@ -212,16 +225,14 @@ class Merger {
 
   void count_usage(size_t index, const json& usage) {
     completion_tokens_ += usage["completion_tokens"].get<uint64_t>();
+    reasoning_tokens_.add_from(usage);
     if (index % choices_per_prompt_ != 0) return;
     prompt_tokens_ += usage["prompt_tokens"].get<uint64_t>();
-    if (const auto details = usage.find("prompt_tokens_details"); details != usage.end())
-      cached_tokens_ = cached_tokens_.value_or(0) + details->value("cached_tokens", uint64_t{0});
+    cached_tokens_.add_from(usage);
   }
 
   std::string usage_and_end() const {
-    const std::string details =
-        cached_tokens_ ? fmt::format(R"(,"prompt_tokens_details":{{"cached_tokens":{}}})", *cached_tokens_)
-                       : "";
+    const std::string details = cached_tokens_.text() + reasoning_tokens_.text();
     return fmt::format(R"({}"prompt_tokens":{},"completion_tokens":{},"total_tokens":{}{}}}}})", kUsage,
                        prompt_tokens_, completion_tokens_, prompt_tokens_ + completion_tokens_, details);
   }
@@ -249,7 +260,8 @@ class Merger {
   bool ended_ = false;
   uint64_t prompt_tokens_ = 0;
   uint64_t completion_tokens_ = 0;
-  std::optional<uint64_t> cached_tokens_;
+  UsageDetail cached_tokens_{"prompt_tokens_details", "cached_tokens"};
+  UsageDetail reasoning_tokens_{"completion_tokens_details", "reasoning_tokens"};
   std::string usage_chunk_;  // up to its usage
 };
 
