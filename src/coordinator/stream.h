@@ -47,6 +47,7 @@ struct Reader {
   bool cancels = false;
   bool submits = false;
   bool idempotent = false;
+  bool has_rivals = false;  // another copy of its request may be saved, with other `cached_tokens` or `created`
   std::optional<uint64_t> boots_mark;
   bool up_to_date = false;
   bool passive = false;
