@@ -9,7 +9,7 @@ A tester, a model, found it with a history checker. Ten seconds after a `DELETE`
 **Fix.** After a freeze of over 1.5 s, an API lane words nothing for any reader until a majority has said afresh that its stream is kept. That covers coordinators,
 unstreamed answers and snapshots too. Without that word the reader gets a resumable error. After a freeze longer than `retention_s` an erasure may have lapsed, so it gets one at once.
 
-Tokens that a slow link delivers late to a node that never froze are [still passed on](slow-link-delivers-tokens-after-an-erasure.md).
+Tokens that a slow link delivers late to a node that never froze are [treated alike](slow-link-delivers-tokens-after-an-erasure.md).
 
 **Cost.** One round trip after such a freeze.
 

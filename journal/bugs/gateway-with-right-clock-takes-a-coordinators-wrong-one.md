@@ -10,6 +10,6 @@ It came from [the fix for a gateway's wrong clock](gateway-with-wrong-clock-date
 **Fix.** It takes a majority of one group's coordinators, each of which finds the gateway's clock far off, and which agree with each other. While the one that it follows
 objects, the gateway asks the rest of that group too. One that agrees with the gateway's clock ends the correction.
 
-**Cost.** A gateway with a wrong clock is corrected up to a round trip after its `/health` passes, and not while it reaches only a minority.
+**Cost.** A gateway with a wrong clock is corrected up to a round trip after its `/health` passes, and not while it reaches only a minority. New requests wait for that.
 
 **Tests.** `KeepsARightClockThoughOneCoordinatorServesWithAWrongOne`, `CorrectsAWrongClockByTheMajority` and `CorrectsItsClockWhileOneOfEachGroupDoesNotServe`.

@@ -1,14 +1,23 @@
-# Tokens that a slow link holds up reach a reader after their erasure
+# Tokens that a slow link held up reached a reader after their erasure
 
-Rank 3, open.
+Rank 3, fixed.
 
 **Found by** a developer, a model, from the code, while fixing [the frozen gateway](frozen-gateway-delivers-erased-stream.md). A unit test shows it; it was not run on real processes.
 
-**How it shows.** A coordinator sends tokens to a gateway, and the link holds them while the stream is erased. The reader gets them, and only then `stream_not_found`.
-They were sent before the erasure, to their owner. A link that stops altogether is given up after 3 s.
+**Seen.** A coordinator sent tokens to a gateway, and the link held them while the stream was erased. The reader got them, and only then `stream_not_found`.
 
-**Cause.** Tokens do not tell when they were sent, so they count as word that their stream is kept as of when they arrive.
+**Cause.** Tokens counted as word that their stream was kept as of when they arrived.
 
-**Fix left to try.** Date each delivery by the receiver's clock, through an echo, and treat late ones as after a freeze. That is on the path of every token, and was not built.
+**Fix.** A link keeps its order, and a lane already asks each coordinator that it reads from `AreYouThere` every 100 ms. So whatever arrives was sent after the
+last answered question was put, and after the reader's own order. The relay passes that time on with each opening, token and ending. If it is over 1.5 s ago, the reader is
+treated as after a freeze: it gets no more until a majority says that the stream is kept.
 
-**Test.** `ApiBounds.TokensThatASlowLinkHeldUpShouldNotOutlastAnErasure` is expected to fail.
+| Option | Bytes a delivery | Weakness |
+|---|---|---|
+| The sender's monotonic time in each delivery, and the least offset for each link | 8 | Blind to a link that was slow from its start; the offset must be reset with the link, and clocks drift |
+| **The last answered question** | 0 | 100 ms and a round trip too cautious |
+
+**Cost.** Two comparisons a delivery. Readers pause while a link's round trip is over 1.4 s, and end with `stalled` if that lasts.
+
+**Tests.** `GatewayLane.TokensThatASlowLinkHeldUpDoNotOutlastAnErasure`, and the next, in which the link recovers. They replace a test that had no link: it
+only waited before sending the tokens within one process, which no design could tell from a stream that had paused.

@@ -116,7 +116,8 @@ def test_a_former_holder_that_starts_late_is_waited_for(start_cluster, restored)
     edit(cluster, lambda text: with_key_groups(text, 1))
     if restored:
         backup = first.data_dir.rename(cluster.dir / "backup")
-        moehub("restore", "--config", cluster.dir / "cluster.toml", "--name", first.name, "--from", backup)
+        options = ("--config", cluster.dir / "cluster.toml", "--name", first.name, "--from", backup)
+        moehub("restore", "--logs", *options, input="")
     first.restart()
     wait_until(first.healthy, "the first group")
     assert send(first, KEY_OF_SECOND_GROUP).status == 503

@@ -28,7 +28,8 @@ Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
   cluster.on_coordinator_start = [open_front](SimNode& node) { open_front(node.id); };
   cluster.on_coordinator_crash = [this](SimNode& node) { break_connections(api_lane_of(node.id), node.id); };
   cluster.miscompute = [this](TokenMade& made) { miscompute(made); };
-  cluster.observers.emplace_back([this](Address /*to*/, const Envelope& envelope) {
+  cluster.observers.emplace_back([this](Address to, const Envelope& envelope) {
+    envelope.handle<Submit>([&](const Submit& submit) { note_attempt(to.node(), submit); });
     if (envelope.kind == DiskReports::kKind) note_reports(envelope);
     envelope.handle<TokensMade>([this](const TokensMade& made) {
       for (const TokenMade& token : made.tokens) note_token_made(token);
@@ -109,6 +110,7 @@ void Clients::reuse_a_forgotten_key() {
     user.acknowledged = user.denied = false;
     user.began = cluster_.network.now();
     user.shown.reset();
+    user.key_taken_until = 0;
     told_.erase(id);
     return insist(user, Verb::kSubmit, nullptr);
   }
@@ -346,6 +348,7 @@ void Clients::on_message(const Envelope& envelope) {
 void Clients::on_opened(Connection& connection, const Opened& opened) {
   User& user = *connection.task.user;
   if (connection.task.stranger) return cluster_.violation("ownership: a stranger read a stream");
+  note_life(user, opened.request);
   check_presentation(user, opened.request.presentation);
   if (connection.must_be_refused && must_be_erased(user))
     cluster_.violation(fmt::format("erased: stream {} was read after its erasure", user.id.to_string()));
@@ -477,10 +480,14 @@ void Clients::maybe_drill(uint32_t one_in) {
 
 void Clients::check() {
   while (!connections_.empty()) hang_up(connections_.begin()->first, Outcome::kLeft);
-  history_.retention = cluster_.scenario.config.settings.retention - time_error(cluster_);
-  history_.outages = cluster_.outages;
+  report_violations(history_);
+}
+
+void Clients::report_violations(History& history) {
+  history.retention = cluster_.scenario.config.settings.retention - time_error(cluster_);
+  history.outages = cluster_.outages;
   const auto reference = [this](uint32_t sample) { return &cluster_.workload.samples()[sample].answer; };
-  for (const Violation& violation : check_history(history_, reference)) {
+  for (const Violation& violation : check_history(history, reference)) {
     const auto user = users_.find(violation.stream);
     if (user != users_.end() && is_excused(user->second, violation.rule)) {
       MOEHUB_PROBE("sim.violation_excused");

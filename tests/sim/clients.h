@@ -61,6 +61,10 @@ class Clients {
     bool may_end_twice = false;
     bool may_be_erased = false;
     Micros erased_at = kNever;
+    // By the hash of an attempt's presentation: the shortest that it can have been saved with.
+    std::map<size_t, Micros> retentions;
+    Micros key_taken_until =
+        0;  // the deadline plus the retention, as a wall time, once a reader was shown them
     uint32_t tokens_made = 0;
     uint32_t cancel_at_token = UINT32_MAX;
   };
@@ -120,6 +124,7 @@ class Clients {
   void note_rows(NodeId coordinator, const RowsComputed& rows);
   void note_token_made(const TokenMade& made);
   void check_hidden(const StreamId& id, uint32_t end, ByteView last_hidden);
+  void report_violations(History& history);
   void insist(User& user, Verb verb, SimNode* coordinator);
 
   // In erasures.cc.
@@ -139,6 +144,9 @@ class Clients {
   void note_reports(const Envelope& envelope);
   bool is_excused(const User& user, Rule rule) const;
   bool excuse_second_stream(User& user);
+  void note_attempt(NodeId coordinator, const Submit& submit);
+  void note_life(User& user, const Request& shown);
+  void end_first_life(User& user);
   bool may_return(const User& user) const;
   Micros longest_silence() const;
 

@@ -72,10 +72,40 @@ bool Clients::excuse_second_stream(User& user) {
   if (!cluster_.scenario.short_retention || !may_begin_again(user) ||
       cluster_.network.now() - user.began < shortest_life)
     return false;
+  end_first_life(user);
+  return true;
+}
+
+void Clients::note_attempt(NodeId coordinator, const Submit& submit) {
+  const SimNode& node = **std::ranges::find(cluster_.coordinators, coordinator, &SimNode::id);
+  const Settings& settings =
+      node.process ? node.process->spec.config.settings : cluster_.scenario.config.settings;
+  const size_t attempt = std::hash<std::string>()(submit.request.presentation);
+  Micros& retention = users_.at(submit.id).retentions.try_emplace(attempt, kNever).first->second;
+  retention = std::min({retention, settings.retention, submit.request.retention});
+}
+
+// The API refuses a key only until its stream's deadline plus its retention. The erasure that an expiry
+// leaves does so for longer, which is demanded too unless a disk may have lost it.
+void Clients::note_life(User& user, const Request& shown) {
+  const Micros retention = user.retentions.at(std::hash<std::string>()(shown.presentation));
+  const Micros taken_until =
+      std::exchange(user.key_taken_until, std::max(user.key_taken_until, shown.deadline_wall + retention));
+  if (taken_until == 0 || shown.created_wall < taken_until || !user.idempotent || !cluster_.disk_was_damaged)
+    return;
+  // The first is still held to every rule.
+  History first{.erasures = history_.erasures};
+  std::ranges::copy_if(history_.exchanges, std::back_inserter(first.exchanges),
+                       [&](const Exchange& exchange) { return exchange.stream == user.id; });
+  report_violations(first);
+  user.may_be_forgotten = user.may_end_twice = true;
+  end_first_life(user);
+}
+
+void Clients::end_first_life(User& user) {
   MOEHUB_PROBE("sim.expired_key_began_again");
   user.erased_at = kNever;
   for (auto& [reader, owed] : erasing_) std::erase(owed, &user);
-  return true;
 }
 
 // The only disk that held a request may have been given up, or a disk may have forgotten an ending unnoticed.
