@@ -96,7 +96,7 @@ void Intake::on_hub_report(Lane hub, const HubReport& report) {
 
 void Intake::on_room_found(const RoomFound& found) {
   if (found.fits) {
-    room_.on_found(found.id);
+    room_.on_found(found);
     return note_room();
   }
   for (const ReaderKey& key : room_.readers_of(found.id)) {

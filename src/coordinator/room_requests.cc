@@ -17,7 +17,8 @@ void RoomRequests::add(const Reader& reader, Micros arrived_wall) {
                            : admission_.runs_less_than_its_share(reader.owner) ? 1
                                                                                : 2;
   const Micros turn = arrived_wall + handicaps * options_.settings.queue_timeout;
-  const Entry& entry = entries_[reader.key] = {reader.stream, reader.owner, options_.prompt_weight(prompt)};
+  const Entry& entry = entries_[reader.key] = {reader.stream, reader.owner, options_.prompt_weight(prompt),
+                                               CacheName::of(reader.stream, generation).generation_hash};
   by_stream_.emplace(reader.stream, reader.key);
   admission_.add_running(entry.owner);
   admission_.add_prompt(entry.prompt_positions);
@@ -38,8 +39,13 @@ void RoomRequests::remove(ReaderKey key, bool takes_it) {
     transport_.send(hub_of(entry.stream), GiveUpRoom{entry.stream});
 }
 
-void RoomRequests::on_found(const StreamId& id) {
-  for (const ReaderKey& key : readers_of(id)) with_room_.push_back(key);
+void RoomRequests::on_found(const RoomFound& found) {
+  for (const ReaderKey& key : readers_of(found.id)) {
+    Entry& entry = entries_.at(key);
+    // Attempts with one id share their room, but may differ in their prompts.
+    if (entry.generation_hash == found.generation_hash) entry.cached_tokens = found.cached_tokens;
+    with_room_.push_back(key);
+  }
 }
 
 std::optional<ReaderKey> RoomRequests::next_with_room() const {

@@ -21,7 +21,9 @@ class RoomRequests {
   void add(const Reader& reader, Micros arrived_wall);
   // The room is given up, unless the stream `takes_it` or another reader waits for it.
   void remove(ReaderKey key, bool takes_it = false);
-  void on_found(const StreamId& id);
+  void on_found(const RoomFound& found);
+  // What the workers hold of the prompt of one that has its room.
+  uint32_t cached_tokens(ReaderKey key) const { return entries_.at(key).cached_tokens; }
   // One that has its room. Follow it with remove().
   std::optional<ReaderKey> next_with_room() const;
   size_t size() const { return entries_.size(); }
@@ -33,6 +35,8 @@ class RoomRequests {
     StreamId stream;
     OwnerId owner = 0;
     uint32_t prompt_positions = 0;
+    uint64_t generation_hash = 0;
+    uint32_t cached_tokens = 0;
   };
 
   Address hub_of(const StreamId& id) const;

@@ -88,6 +88,7 @@ constexpr Micros kCacheRenewal = kSecond;
 // Messages that a release has overtaken lease nothing for this long.
 constexpr Micros kReleaseMemory = 5 * kSecond;
 // Kept prefixes, and checkpoints without a cache, come from users' text, which must go within five minutes.
+// So they last this long after their last use.
 constexpr Micros kLeftoverLife = 240 * kSecond;
 
 }  // namespace moehub::waits

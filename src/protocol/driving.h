@@ -3,6 +3,8 @@
 // Between a coordinator's control lane, which owns streams, and its hub lanes, which compute them.
 
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "base/request.h"
@@ -17,20 +19,24 @@ constexpr uint32_t kRunAhead = 64;
 // Every coordinator uses the same lane for a stream, so that caches kept on coordinators can be found.
 inline Lane hub_lane_of(const StreamId& id, uint32_t hub_lanes) { return kFirstHubLane + id.low % hub_lanes; }
 
-// Reserves cache room for a request before it is saved. The hub tries until it has answered or gets a
-// GiveUpRoom, and keeps the room for a few seconds, for the StartStream.
+// Reserves cache room for a request before it is saved, and holds the prefix that it will start from. The hub
+// tries until it has answered or gets a GiveUpRoom, and keeps both for a few seconds, for the StartStream.
 struct FindRoom {
   static constexpr MessageKind kKind = 0x0220;
   StreamId id;
   Generation generation;
   uint64_t turn = 0;                  // above 0; of the requests that have long waited, the lowest goes first
   bool may_displace_mirrors = false;  // as in Submit
+  OwnerId owner = 0;
+  std::string cache_salt;
 };
 
 struct RoomFound {
   static constexpr MessageKind kKind = 0x0221;
   StreamId id;
   bool fits = true;  // else it is larger than the whole cache memory of some span's holders
+  uint32_t cached_tokens = 0;
+  uint64_t generation_hash = 0;  // of the attempt whose prefix that is, as in its CacheName
 };
 
 struct GiveUpRoom {
@@ -48,6 +54,9 @@ struct StartStream {
   std::vector<Token> tokens;
   bool fresh = false;      // probably never driven, so there are no caches to look for
   bool has_reader = true;  // else its prompt or replay gives way to others
+  std::string cache_salt;
+  // As its clients are told, so a fresh stream takes no longer prefix that has appeared since.
+  std::optional<uint32_t> cached_tokens;
 };
 
 struct SavedCount {

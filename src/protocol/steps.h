@@ -22,7 +22,7 @@ struct Stamp {
   auto operator<=>(const Stamp&) const = default;
 };
 
-// Names an owner and a run of tokens that starts at position 0 and fills whole blocks.
+// Names an owner, a `cache_salt`, and a run of tokens that starts at position 0 and fills whole blocks.
 using PrefixKey = std::array<uint8_t, 16>;
 constexpr uint32_t kPrefixBlock = 128;
 
@@ -179,6 +179,23 @@ struct Located {
   std::vector<SpanOffer> offers;
   bool has_long_prompt = false;  // whose pieces it is computing
   RunnerPace pace;
+};
+
+// For a request that has its room and is not saved yet. A runner that has prefixes of its prompt keeps them,
+// and room for its cache, for as long as a reservation lasts.
+struct HoldPrefixes {
+  static constexpr MessageKind kKind = 0x010e;
+  StreamId id;
+  uint64_t attempt = 0;
+  uint32_t capacity = 0;
+  std::vector<PrefixKey> prefixes;  // as in Locate
+};
+
+struct PrefixesHeld {
+  static constexpr MessageKind kKind = 0x010f;
+  StreamId id;
+  uint64_t attempt = 0;
+  std::vector<SpanOffer> offers;  // of the spans that have any
 };
 
 // Positions [from, to) of a cache, as SpanCache exports them.

@@ -40,8 +40,12 @@ class CacheRows {
   bool import_block(RowBlock block, ByteView rows);
   // `other` can step at `length`.
   void copy_from(const CacheRows& other, uint32_t length);
+  // Zeroes all that a step at `length`, which it can take and which ends a block, does not need.
+  void cut_to(uint32_t length);
 
  private:
+  bool has_rings() const { return row_bytes(true) != row_bytes(false); }
+
   std::unique_ptr<SpanCache> storage_;
   uint64_t bytes_ = 0;
   uint32_t capacity_ = 0;

@@ -39,8 +39,8 @@ CachePtr CacheTable::open(const CacheName& name, PartId span, uint32_t capacity,
   }
   if (capacity > context_.config.context_limit) return nullptr;
   const uint64_t bytes = bytes_for(span, capacity);
-  promises_.end(name.stream, span);
   if (!has_room(bytes, copy)) {
+    promises_.end(name.stream, span);
     if (copy == Copy::kMirror && bytes <= holdings_.cache_capacity_bytes)
       promises_.make(name.stream, span, bytes, context_.clock.now(), /*for_waiting_mirror=*/true);
     return nullptr;
@@ -51,6 +51,8 @@ CachePtr CacheTable::open(const CacheName& name, PartId span, uint32_t capacity,
   evict_spares();
   evict_mirrors();
   trim_prefixes();
+  // Only now, since its first step is about to take the prefix that this holds.
+  promises_.end(name.stream, span);
   room_queue_.leave({stamp.driver, name.stream});
   Stream& stream = streams_[name];
   Lease& lease = stream.leases.emplace_back(Lease{
@@ -83,6 +85,29 @@ Room CacheTable::reserve(const Reserve& request, Micros now) {
   request_queue_.note_question(place, all_bytes, !fits, now);
   if (fits) promises_.make(id, span, bytes, now);
   return fits ? Room::kReserved : Room::kLacking;
+}
+
+PrefixesHeld CacheTable::hold_prefixes(const HoldPrefixes& request, Micros now) {
+  PrefixesHeld answer{request.id, request.attempt};
+  for (PartId span = 0; span < context_.layout.spans.size(); ++span) {
+    if (!holdings_.holds(span)) continue;
+    const uint64_t bytes = bytes_for(span, request.capacity);
+    SpanOffer offer{.span = span, .has_room = true};
+    // The longest first, in case there is no room for all.
+    for (size_t blocks = request.prefixes.size(); blocks > 0; --blocks) {
+      const PrefixKey& key = request.prefixes[blocks - 1];
+      const CacheRows* rows = prefixes_.find(span, key, now);
+      if (!rows) continue;
+      const bool has_promise = promises_.has(request.id, span);
+      if (!can_promise((has_promise ? 0 : bytes) + (promises_.holds(span, key) ? 0 : rows->bytes())))
+        continue;
+      if (!has_promise) promises_.make(request.id, span, bytes, now);
+      promises_.hold(request.id, span, key, rows->bytes());
+      offer.prefix_lengths.insert(offer.prefix_lengths.begin(), blocks * kPrefixBlock);
+    }
+    if (!offer.prefix_lengths.empty()) answer.offers.push_back(std::move(offer));
+  }
+  return answer;
 }
 
 void CacheTable::unreserve(const Unreserve& order) {
@@ -124,7 +149,7 @@ void CacheTable::release(const Release& release, Micros now) {
       copy_as_prefix(lease.span, rows, {*release.keep_as, release.keep_length},
                      room_for_prefixes(rows.bytes()), now);
     } else if (keeps && rows.bytes() <= room_for_prefixes()) {
-      prefixes_.add(lease.span, *release.keep_as, std::move(rows), now);
+      prefixes_.add(lease.span, {*release.keep_as, release.keep_length}, std::move(rows), now);
     }
     return true;
   });
@@ -160,7 +185,7 @@ Located CacheTable::locate(const Locate& question, Micros now) {
       offer.length = cache->rows().length();
     }
     for (uint32_t block = offer.length / kPrefixBlock; block < question.prefixes.size(); ++block) {
-      if (prefixes_.find(span, question.prefixes[block]))
+      if (prefixes_.find(span, question.prefixes[block], now))
         offer.prefix_lengths.push_back((block + 1) * kPrefixBlock);
     }
     offer.checkpoints = checkpoints_.positions(question.name, span, now);
@@ -169,8 +194,8 @@ Located CacheTable::locate(const Locate& question, Micros now) {
   return answer;
 }
 
-void CacheTable::take_prefix(StreamCache& cache, const KeptPrefix& prefix) {
-  const CacheRows* kept = prefixes_.find(cache.span(), prefix.key);
+void CacheTable::take_prefix(StreamCache& cache, const KeptPrefix& prefix, Micros now) {
+  const CacheRows* kept = prefixes_.find(cache.span(), prefix.key, now);
   if (!kept || cache.rows().length() >= prefix.length || !kept->can_step(prefix.length)) return;
   MOEHUB_PROBE("engine.prefix_reused");
   cache.start_from_prefix(*kept, prefix);
@@ -184,11 +209,12 @@ void CacheTable::keep_prefix(const StreamCache& cache, const KeptPrefix& prefix,
 void CacheTable::copy_as_prefix(PartId span, const CacheRows& rows, const KeptPrefix& prefix, uint64_t room,
                                 Micros now) {
   const uint64_t bytes = bytes_for(span, prefix.length);
-  if (bytes > room || prefixes_.find(span, prefix.key)) return;
+  if (bytes > room || prefixes_.find(span, prefix.key, now)) return;
   prefixes_.shrink_to(room - bytes);
+  if (prefixes_.bytes() > room - bytes) return;
   CacheRows copy(context_.config, context_.layout.spans[span], prefix.length);
   copy.copy_from(rows, prefix.length);
-  prefixes_.add(span, prefix.key, std::move(copy), now);
+  prefixes_.add(span, prefix, std::move(copy), now);
 }
 
 Micros CacheTable::sweep(Micros now) {
@@ -208,7 +234,7 @@ Micros CacheTable::sweep(Micros now) {
     if (const auto current = entry++; forget) streams_.erase(current);
   }
   promises_.end_lapsed(now);
-  prefixes_.drop_added_before(now - waits::kLeftoverLife);
+  prefixes_.forget_before(now - waits::kLeftoverLife);
   trim_prefixes();
   checkpoints_.sweep([this](const CacheName& name, PartId span) { return find(name, span) != nullptr; }, now);
   holdings_.checkpoint_bytes = checkpoints_.bytes();
@@ -227,6 +253,11 @@ bool CacheTable::has_room(uint64_t bytes, Copy copy) {
   MOEHUB_PROBE("engine.no_cache_room");
   short_of_room_ = true;
   return false;
+}
+
+bool CacheTable::can_promise(uint64_t bytes) {
+  return bytes_of(Copy::kPrimary) + bytes_of(Copy::kMirror) + promises_.bytes() + bytes <=
+         holdings_.cache_capacity_bytes;
 }
 
 void CacheTable::evict_spares() {

@@ -29,13 +29,14 @@ class CacheTable {
   CachePtr open(const CacheName& name, PartId span, uint32_t capacity, Stamp stamp,
                 Copy copy = Copy::kPrimary);
   Room reserve(const Reserve& request, Micros now);
+  PrefixesHeld hold_prefixes(const HoldPrefixes& request, Micros now);
   void unreserve(const Unreserve& order);
   void renew(const CacheName& name, Micros now);
   void release(const Release& release, Micros now);
   Located locate(const Locate& question, Micros now);
 
   // Starts the cache from the prefix's rows if they are kept and it lacks them. It must not be lent.
-  void take_prefix(StreamCache& cache, const KeptPrefix& prefix);
+  void take_prefix(StreamCache& cache, const KeptPrefix& prefix, Micros now);
   // Keeps a copy of the prefix's rows if the cache has them. It must not be lent.
   void keep_prefix(const StreamCache& cache, const KeptPrefix& prefix, Micros now);
 
@@ -59,6 +60,7 @@ class CacheTable {
   uint64_t newest_driver(const CacheName& name) const;
   // Counts as room what lesser copies have.
   bool has_room(uint64_t bytes, Copy copy);
+  bool can_promise(uint64_t bytes);
   void evict_spares();
   void evict_mirrors();
   void set_copy(Lease& lease, Copy copy);
@@ -76,10 +78,10 @@ class CacheTable {
   Checkpoints& checkpoints_;
   // Flat, because every step looks here with cold caches: chasing nodes took 5% of a worker.
   boost::unordered_flat_map<CacheName, Stream, std::hash<CacheName>> streams_;
-  PrefixStore prefixes_;
   RoomQueue room_queue_;
   RoomQueue request_queue_;  // the same for requests that are not saved yet, by their turns
   RoomPromises promises_;
+  PrefixStore prefixes_{promises_};
   std::array<uint64_t, 3> bytes_by_copy_{};
   Micros next_sweep_ = 0;
   bool short_of_room_ = false;

@@ -64,6 +64,7 @@ class Hub final : public Actor {
       room_finder_.find(request, now_);
     });
     envelope.handle<Reserved>([&](const Reserved& answer) { room_finder_.on_reserved(from, answer, now_); });
+    envelope.handle<PrefixesHeld>([&](const PrefixesHeld& held) { room_finder_.on_held(from, held, now_); });
     envelope.handle<GiveUpRoom>([&](const GiveUpRoom& order) { room_finder_.give_up(order.id); });
     envelope.handle<StartStream>([&](StartStream& message) { start(message); });
     envelope.handle<StopStream>([&](const StopStream& stop) {
@@ -112,18 +113,20 @@ class Hub final : public Actor {
     AnswerText answer(tokenizer_, context_.config, generation);
     const AnswerLayout layout(generation);
     std::optional<RoomFinder::Found> room = room_finder_.take(start.id);
-    HubStream& stream = streams_.add({.id = start.id,
-                                      .generation_hash = name.generation_hash,
-                                      .stamp = {start.driver},
-                                      .has_reader = start.has_reader,
-                                      .track = room ? room->track : routes_.join(),
-                                      .progress_at = now_,
-                                      .sampling = generation.sampling,
-                                      .tokens = std::move(generation.prompt),
-                                      .answer = std::move(answer),
-                                      .layout = layout,
-                                      .owner = start.owner,
-                                      .search = {.may_have_rows = !start.fresh}});
+    HubStream& stream =
+        streams_.add({.id = start.id,
+                      .generation_hash = name.generation_hash,
+                      .stamp = {start.driver},
+                      .has_reader = start.has_reader,
+                      .track = room ? room->track : routes_.join(),
+                      .progress_at = now_,
+                      .sampling = generation.sampling,
+                      .tokens = std::move(generation.prompt),
+                      .answer = std::move(answer),
+                      .layout = layout,
+                      .first_prefix_key = first_prefix_key(start.owner, start.cache_salt),
+                      .search = {.may_have_rows = !start.fresh,
+                                 .longest_prefix = start.cached_tokens.value_or(UINT32_MAX)}});
     if (room) stream.search.reserved_at = std::move(room->runners);
     stream.prompt_length = stream.tokens.size();
     stream.capacity = capacity;
@@ -132,7 +135,7 @@ class Hub final : public Actor {
     if (generation.extras) stream.extras = std::make_unique<Extras>(std::move(*generation.extras));
     // Wanted rows are always computed, never taken from a kept prefix.
     const uint32_t reusable = std::min(stream.wanted_row(), stream.prompt_length - 1);
-    extend_prefix_keys(stream.owner, std::span(stream.tokens).first(reusable), stream.prefix_keys);
+    extend_prefix_keys(stream.first_prefix_key, std::span(stream.tokens).first(reusable), stream.prefix_keys);
     if (start.fresh) stream.shared_prefix = recent_prefixes_.longest_repeated(stream.prefix_keys);
     for (const Token token : layout.answer_in(start.tokens)) {
       stream.answer.push_for_finish(token);

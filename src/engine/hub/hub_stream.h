@@ -31,7 +31,8 @@ struct HubStream {
     uint32_t collisions = 0;  // times that it got part of its room and had to give that back
     bool has_waited = false;  // so any runner may be keeping room for it
     bool may_have_rows = false;
-    Micros move_at = kNever;  // while it is not on its track's route
+    uint32_t longest_prefix = UINT32_MAX;  // that it may start from, until it has rows
+    Micros move_at = kNever;               // while it is not on its track's route
     Micros move_retry = 0;
   };
 
@@ -63,7 +64,7 @@ struct HubStream {
   uint32_t words = 0;  // of its record, saved or sent to be
   std::unique_ptr<const Extras> extras;
 
-  OwnerId owner = 0;
+  PrefixKey first_prefix_key{};
   std::vector<PrefixKey> prefix_keys;
   uint32_t shared_prefix = 0;  // the length that other prompts have too
   Search search;

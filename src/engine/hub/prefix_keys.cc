@@ -7,18 +7,30 @@ namespace {
 
 constexpr size_t kMostRecentKeys = 8192;
 
+// So that no salt can be spelt like a key and a block.
+enum class Hashed : uint8_t { kScope, kBlock };
+
+PrefixKey key_of(Hashed kind, const auto&... values) {
+  Bytes input;
+  wire::encode(kind, input);
+  (wire::encode(values, input), ...);
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(input.data(), input.size(), digest.data());
+  PrefixKey key;
+  std::copy_n(digest.begin(), key.size(), key.begin());
+  return key;
+}
+
 }  // namespace
 
-void extend_prefix_keys(OwnerId owner, std::span<const Token> tokens, std::vector<PrefixKey>& keys) {
-  Bytes input;
+PrefixKey first_prefix_key(OwnerId owner, std::string_view cache_salt) {
+  return key_of(Hashed::kScope, owner, cache_salt);
+}
+
+void extend_prefix_keys(const PrefixKey& first, std::span<const Token> tokens, std::vector<PrefixKey>& keys) {
   while ((keys.size() + 1) * kPrefixBlock <= tokens.size()) {
-    input.clear();
-    wire::encode(owner, input);
-    if (!keys.empty()) wire::encode(keys.back(), input);
-    wire::encode(tokens.subspan(keys.size() * kPrefixBlock, kPrefixBlock), input);
-    std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
-    SHA256(input.data(), input.size(), digest.data());
-    std::copy_n(digest.begin(), sizeof(PrefixKey), keys.emplace_back().begin());
+    keys.push_back(key_of(Hashed::kBlock, keys.empty() ? first : keys.back(),
+                          tokens.subspan(keys.size() * kPrefixBlock, kPrefixBlock)));
   }
 }
 

@@ -3,15 +3,18 @@
 #include <deque>
 #include <set>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "protocol/steps.h"
 
 namespace moehub {
 
-// Extends `keys` to name every whole block of `tokens`. The hash is cryptographic and covers the owner, so no
-// prompt can be made to match another owner's rows.
-void extend_prefix_keys(OwnerId owner, std::span<const Token> tokens, std::vector<PrefixKey>& keys);
+// Names the empty prefix of those who share rows. Each later key is a cryptographic hash of the one before,
+// so no prompt or salt can be made to match the rows of another owner or salt.
+PrefixKey first_prefix_key(OwnerId owner, std::string_view cache_salt);
+// Extends `keys` to name every whole block of `tokens`.
+void extend_prefix_keys(const PrefixKey& first, std::span<const Token> tokens, std::vector<PrefixKey>& keys);
 
 // The prefixes that a hub lane has seen lately. One seen twice is worth a copy of its rows.
 class RecentPrefixes {

@@ -19,12 +19,6 @@ constexpr uint32_t kMostBackOffs = 4;
 // It is worth looking twice for a checkpoint that would save this many rows.
 constexpr uint32_t kLongReplay = 512;
 
-bool is_on(const Route& route, Address runner) {
-  return std::ranges::any_of(route, [&](const Hop& hop) {
-    return hop.primary == runner || std::ranges::count(hop.mirrors, runner) > 0;
-  });
-}
-
 bool has_same_primaries(const Route& route, const Route& other) {
   return std::ranges::equal(route, other, {}, &Hop::primary, &Hop::primary);
 }
@@ -96,7 +90,8 @@ void Recovery::release(HubStream& stream) {
   Release release{stream.name(), stream.stamp};
   if (stream.confirmed > stream.prompt_length) {
     // Mirrors lack the last few rows, and then keep nothing.
-    extend_prefix_keys(stream.owner, std::span(stream.tokens).first(stream.confirmed), stream.prefix_keys);
+    extend_prefix_keys(stream.first_prefix_key, std::span(stream.tokens).first(stream.confirmed),
+                       stream.prefix_keys);
     release.keep_length = stream.prefix_keys.size() * kPrefixBlock;
     if (release.keep_length >= stream.prompt_length) release.keep_as = stream.prefix_keys.back();
   }
@@ -161,7 +156,8 @@ bool Recovery::awaits_answers(const HubStream& stream, bool might_do_better, Mic
   return std::ranges::any_of(stream.search.unanswered, [&](Address runner) {
     if (might_do_better) return routes_.is_in_roster(runner);
     return routes_.standing(runner) == Standing::kSound &&
-           (waited < wait_for_all || is_on(routes_.wanted(stream.track), runner));
+           (waited < wait_for_all || is_on(routes_.wanted(stream.track), runner) ||
+            stream.search.reserved_at.contains(runner));
   });
 }
 
@@ -184,7 +180,7 @@ void Recovery::decide(HubStream& stream, Micros now) {
   const uint32_t piece = prompt_rows_in_a_pass(context_.config);
   std::optional<StartPoint> start = find_start_point(
       search.offers, is_lone_prompt(stream) ? routes_.quickest(stream.track) : routes_.wanted(stream.track),
-      afresh ? 0 : latest);
+      afresh ? 0 : std::min(latest, search.may_have_rows ? latest : search.longest_prefix));
   const bool is_far_back = !start || latest - start->position > piece;
   if (awaits_answers(stream, !start || (is_far_back && search.may_have_rows), now)) return;
   if (!start) return wait(stream, now);
@@ -225,6 +221,9 @@ void Recovery::run_from(HubStream& stream, StartPoint start, Micros now) {
   stream.phase = Phase::kRunning;
   stream.route_serial = stream.stamp.serial;
   stream.setbacks += start.position + prompt_rows_in_a_pass(context_.config) < stream.confirmed;
+  // The runners have finished pieces whose answers were lost, or are no longer awaited.
+  if (stream.made() == 0)
+    report_.prompt_tokens += std::clamp(start.position, stream.confirmed, stream.sent) - stream.confirmed;
   stream.start = stream.confirmed = stream.sent = start.position;
   stream.decoding = stream.made() > 0 && stream.tokens.size() - start.position <= kMostRepeatedRows;
   callbacks_.on_ready(stream);

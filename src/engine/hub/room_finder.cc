@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/answer_layout.h"
 #include "base/probe.h"
+#include "engine/hub/prefix_keys.h"
 #include "engine/waits.h"
 
 namespace moehub {
@@ -19,12 +21,16 @@ RoomFinder::RoomFinder(const EngineContext& context, RouteTable& routes, RunnerW
 void RoomFinder::find(const FindRoom& request, Micros now) {
   const auto [entry, is_new] = searches_.try_emplace(request.id);
   Search& search = entry->second;
-  if (search.phase == Search::Phase::kFound) tell(request.id, true);
+  if (search.phase == Search::Phase::kFound) tell(search, true);
   if (!is_new) return;
   search.request = {.name = CacheName::of(request.id, request.generation),
                     .capacity = capacity_for(request.generation, context_.config),
                     .turn = request.turn,
                     .may_displace_mirrors = request.may_displace_mirrors};
+  // The row that gives the first token or score is always computed.
+  const uint32_t reusable = std::max(AnswerLayout(request.generation).first_position(), 1U) - 1;
+  extend_prefix_keys(first_prefix_key(request.owner, request.cache_salt),
+                     std::span(request.generation.prompt).first(reusable), search.prefixes);
   search.track = routes_.join();
   set_due(search, now);
 }
@@ -57,10 +63,59 @@ void RoomFinder::advance(Search& search, Micros now) {
     outlook = std::max(outlook, advance_span(search, span));
   if (outlook == Outlook::kLacking) return wait(search, now);
   if (outlook == Outlook::kOpen) return;
-  tell(id, outlook == Outlook::kReserved);
-  if (outlook == Outlook::kNever) return give_up(id);
+  if (outlook == Outlook::kNever) {
+    tell(search, false);
+    return give_up(id);
+  }
+  search.phase = Search::Phase::kHolding;
+  search.since = now;
+  if (!search.prefixes.empty()) search.unanswered = routes_.runners();
+  ask_for_prefixes(search, now);
+  settle_prefix(search, now);
+}
+
+void RoomFinder::ask_for_prefixes(Search& search, Micros now) {
+  const HoldPrefixes question{search.id(), search.request.attempt, search.request.capacity, search.prefixes};
+  for (const Address runner : search.unanswered) context_.transport.send(runner, question);
+  set_due(search, now + std::clamp(now - search.since, waits::kLocateRepeat, waits::kRoomRetry));
+}
+
+void RoomFinder::on_held(Address from, const PrefixesHeld& held, Micros now) {
+  const auto found = searches_.find(held.id);
+  if (found == searches_.end()) return;
+  Search& search = found->second;
+  if (!held.offers.empty()) search.asked.insert(from);
+  if (search.phase != Search::Phase::kHolding || search.request.attempt != held.attempt ||
+      std::erase(search.unanswered, from) == 0) {
+    return;
+  }
+  for (const SpanOffer& offer : held.offers) {
+    if (context_.layout.is_span(offer.span)) search.held.push_back({from, offer});
+  }
+  settle_prefix(search, now);
+}
+
+// It waits at first for every sound runner, and then only for those of its route.
+bool RoomFinder::settle_prefix(Search& search, Micros now) {
+  if (!routes_.runners().empty()) {
+    const Route& wanted = routes_.wanted(search.track);
+    const Micros waited = now - search.since;
+    const auto is_awaited = [&](Address runner) {
+      return routes_.standing(runner) == RouteTable::Standing::kSound &&
+             (waited < waits::kLocateRepeat || is_on(wanted, runner));
+    };
+    if (waited < waits::kLocateLimit && std::ranges::any_of(search.unanswered, is_awaited)) return false;
+    std::erase_if(search.held, [&](const RunnerOffer& it) {
+      return routes_.is_gone(it.runner, it.offer.span) || routes_.is_dead_end(it.runner, it.offer.span);
+    });
+    search.cached_tokens = find_start_point(search.held, wanted, search.prefixes.size() * kPrefixBlock)
+                               .value_or(StartPoint{})
+                               .position;
+  }
   search.phase = Search::Phase::kFound;
+  tell(search, true);
   set_due(search, now + waits::kPromiseLife);
+  return true;
 }
 
 // Asks the span's holders in turn. One that has fallen silent is no longer among them.
@@ -128,7 +183,7 @@ std::optional<RoomFinder::Found> RoomFinder::take(const StreamId& id) {
   Search& search = entry.mapped();
   due_.erase({search.due, id});
   // Another attempt at the same request has been saved.
-  if (search.phase != Search::Phase::kFound) tell(id, true);
+  if (search.phase != Search::Phase::kFound) tell(search, true);
   return Found{search.track, std::move(search.asked)};
 }
 
@@ -138,7 +193,9 @@ void RoomFinder::poll(Micros now) {
     if (is_in_outage_.value_or(false) && !lacks_a_span) held_until_ = now + waits::kPausedStreamsFirst;
     if (is_in_outage_ || !lacks_a_span) is_in_outage_ = lacks_a_span;
     for (auto next = searches_.begin(); next != searches_.end();) {
-      if (Search& search = next++->second; search.phase == Search::Phase::kAsking) advance(search, now);
+      Search& search = next++->second;
+      if (search.phase == Search::Phase::kHolding) settle_prefix(search, now);
+      if (search.phase == Search::Phase::kAsking) advance(search, now);
     }
   }
   while (next_due() <= now) {
@@ -148,6 +205,10 @@ void RoomFinder::poll(Micros now) {
       give_up(id);
     } else if (search.phase == Search::Phase::kWaiting) {
       begin_attempt(search, now);
+    } else if (search.phase == Search::Phase::kHolding) {
+      if (settle_prefix(search, now)) continue;
+      for (const Address runner : search.unanswered) watch_.doubt(runner, waits::kLocateRepeat, now);
+      ask_for_prefixes(search, now);
     } else {
       for (const Question& question : search.questions) {
         if (question.answer) continue;
@@ -161,7 +222,7 @@ void RoomFinder::poll(Micros now) {
 
 uint32_t RoomFinder::waiting() const {
   return std::ranges::count_if(searches_, [](const auto& entry) {
-    return entry.second.was_refused && entry.second.phase != Search::Phase::kFound;
+    return entry.second.was_refused && entry.second.phase < Search::Phase::kHolding;
   });
 }
 
@@ -170,8 +231,10 @@ void RoomFinder::set_due(Search& search, Micros due) {
   due_.emplace(due, search.id());
 }
 
-void RoomFinder::tell(const StreamId& id, bool fits) {
-  context_.transport.send(Address::of(context_.transport.self().node()), RoomFound{id, fits});
+void RoomFinder::tell(const Search& search, bool fits) {
+  context_.transport.send(
+      Address::of(context_.transport.self().node()),
+      RoomFound{search.id(), fits, search.cached_tokens, search.request.name.generation_hash});
 }
 
 }  // namespace moehub

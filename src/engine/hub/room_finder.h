@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "engine/hub/runner_watch.h"
+#include "engine/hub/start_point.h"
 
 namespace moehub {
 
@@ -17,7 +18,8 @@ inline uint32_t capacity_for(const Generation& generation, const ModelConfig& co
 
 // Reserves cache room for requests that are not saved yet: in every span at two holders, if there are two, so
 // that a stream that is acknowledged can run and has a mirror. A request gets all of its room or none, and
-// asks again until its coordinator gives up.
+// asks again until its coordinator gives up. Then the runners hold what prefixes they have of its prompt, so
+// that `cached_tokens` can be saved with it.
 class RoomFinder {
  public:
   struct Found {
@@ -29,6 +31,7 @@ class RoomFinder {
 
   void find(const FindRoom& request, Micros now);
   void on_reserved(Address from, const Reserved& answer, Micros now);
+  void on_held(Address from, const PrefixesHeld& held, Micros now);
   void give_up(const StreamId& id);
   // Hands the room over to the stream that is starting.
   std::optional<Found> take(const StreamId& id);
@@ -46,7 +49,7 @@ class RoomFinder {
     std::optional<Room> answer;
   };
   struct Search {
-    enum class Phase : uint8_t { kAsking, kWaiting, kFound };
+    enum class Phase : uint8_t { kAsking, kWaiting, kHolding, kFound };
 
     Reserve request;  // what all of its questions share
     uint32_t track = 0;
@@ -56,6 +59,10 @@ class RoomFinder {
     std::vector<Question> questions;
     std::set<Address> asked;  // in any attempt
     bool was_refused = false;
+    std::vector<PrefixKey> prefixes;
+    std::vector<Address> unanswered;  // about those
+    std::vector<RunnerOffer> held;
+    uint32_t cached_tokens = 0;
 
     const StreamId& id() const { return request.name.stream; }
   };
@@ -66,9 +73,12 @@ class RoomFinder {
   void advance(Search& search, Micros now);
   Outlook advance_span(Search& search, PartId span);
   void ask(const Search& search, const Question& question);
+  void ask_for_prefixes(Search& search, Micros now);
+  // False while answers are worth waiting for.
+  bool settle_prefix(Search& search, Micros now);
   void wait(Search& search, Micros now);
   void set_due(Search& search, Micros due);
-  void tell(const StreamId& id, bool fits);
+  void tell(const Search& search, bool fits);
 
   EngineContext context_;
   RouteTable& routes_;

@@ -104,4 +104,10 @@ std::set<Address> runners_of(const Route& route) {
   return runners;
 }
 
+bool is_on(const Route& route, Address runner) {
+  return std::ranges::any_of(route, [&](const Hop& hop) {
+    return hop.primary == runner || std::ranges::count(hop.mirrors, runner) > 0;
+  });
+}
+
 }  // namespace moehub

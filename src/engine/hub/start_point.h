@@ -33,5 +33,6 @@ std::optional<StartPoint> find_start_point(const std::vector<RunnerOffer>& offer
 Hop hop_run_by(Address primary, const Hop& wanted);
 
 std::set<Address> runners_of(const Route& route);
+bool is_on(const Route& route, Address runner);
 
 }  // namespace moehub

@@ -54,6 +54,9 @@ class SpanRunner final : public Actor {
       context_.transport.send(from, Reserved{request.name.stream, request.attempt, request.span,
                                              caches_.reserve(request, now())});
     });
+    envelope.handle<HoldPrefixes>([&](const HoldPrefixes& request) {
+      context_.transport.send(from, caches_.hold_prefixes(request, now()));
+    });
     envelope.handle<Unreserve>([&](const Unreserve& order) { caches_.unreserve(order); });
     envelope.handle<RunnerCheck>([&](const RunnerCheck& check) {
       context_.transport.send(from, RunnerState{queue_.serials_of(from), is_stuck(now()), pace(),

@@ -91,7 +91,7 @@ void StepQueue::begin(QueuedStep queued, Micros now) {
   const Step& step = queued.step();
   cache.begin_step();
   if (cache.is_retired()) return refuse(queued, now);
-  if (step.prefix) caches_.take_prefix(cache, {*step.prefix, step.position});
+  if (step.prefix) caches_.take_prefix(cache, {*step.prefix, step.position}, now);
   if (cache.can_step(step.position) ||
       !std::ranges::binary_search(checkpoints_.positions(step.name(), cache.span(), now), step.position)) {
     return line_up(std::move(queued), now);

@@ -171,17 +171,23 @@ class EngineCluster {
   }
 
   // As a coordinator does: it starts, and counts among the streams, only once it has its room.
-  StreamId request(const Generation& generation, NodeId hub = kHub) {
+  StreamId request(const Generation& generation, NodeId hub = kHub, OwnerId owner = 0,
+                   const std::string& salt = {}) {
     const StreamId id{random_(), random_()};
-    unsaved_[id] = generation;
+    unsaved_[id] = {.id = id, .owner = owner, .generation = generation, .fresh = true, .cache_salt = salt};
     control(hub).on_room_found = [this, hub](const RoomFound& found) {
       const auto waiting = unsaved_.extract(found.id);
       if (!waiting || !found.fits) return;
-      generations_[found.id] = waiting.mapped();
-      send_start(hub, {found.id, ++last_driver_, 0, waiting.mapped(), {}, true});
+      StartStream& start = waiting.mapped();
+      while_saving(start);
+      generations_[found.id] = start.generation;
+      start.driver = ++last_driver_;
+      start.cached_tokens = cached_tokens[found.id] = found.cached_tokens;
+      if (saving_takes == 0) return send_start(hub, start);
+      network.after(saving_takes, [this, hub, start] { send_start(hub, start); });
     };
     network.lane(Address::of(hub))
-        .send(Address::of(hub, kFirstHubLane), FindRoom{id, generation, ++last_driver_});
+        .send(Address::of(hub, kFirstHubLane), FindRoom{id, generation, ++last_driver_, false, owner, salt});
     return id;
   }
   size_t started() const { return generations_.size(); }
@@ -243,6 +249,9 @@ class EngineCluster {
   const ModelConfig& config() const { return source_.config(); }
 
   SimNetwork network;
+  std::map<StreamId, uint32_t> cached_tokens;  // of each request()
+  Micros saving_takes = 0;
+  std::function<void(StartStream&)> while_saving = [](StartStream&) {};
 
  private:
   struct Node {
@@ -269,7 +278,7 @@ class EngineCluster {
   std::map<NodeId, std::vector<PartId>> parts_of_;
   std::map<NodeId, Node> nodes_;
   std::map<StreamId, Generation> generations_;
-  std::map<StreamId, Generation> unsaved_;
+  std::map<StreamId, StartStream> unsaved_;
   HiddenWatcher::Checksums checksums_;
   uint64_t last_driver_ = 0;
 };

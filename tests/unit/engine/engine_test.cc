@@ -315,11 +315,12 @@ TEST_P(EveryLayout, AFollowUpReusesItsOwnersRowsOnly) {
 }
 
 TEST(PrefixStore, KeepsABoundedNumberHoweverMuchRoomThereIs) {
-  PrefixStore store;
+  const RoomPromises promises;
+  PrefixStore store(promises);
   for (PartId span = 0; span <= PrefixStore::kMostEntries; ++span) store.add(span, {}, {}, 0);
   store.shrink_to(UINT64_MAX);
-  EXPECT_EQ(store.find(0, {}), nullptr);
-  EXPECT_NE(store.find(1, {}), nullptr);
+  EXPECT_EQ(store.find(0, {}, 0), nullptr);
+  EXPECT_NE(store.find(1, {}, 0), nullptr);
 }
 
 TEST(Engine, ASystemPromptSeenTwiceIsReused) {
