@@ -25,6 +25,13 @@ void copy_slots(const HeadCache& from, const HeadCache& to, uint32_t length) {
   std::memcpy(to.values(), from.values(), slots * to.head_size);
 }
 
+void zero_tile(const HeadCache& cache, uint32_t slot) {
+  std::memset(cache.exponents() + slot, 0, kTile);
+  std::memset(cache.value_exponents() + slot, 0, kTile);
+  std::memset(cache.keys() + size_t{slot} * cache.head_size, 0, cache.tile_bytes());
+  std::memset(cache.values() + size_t{slot} * cache.head_size, 0, cache.tile_bytes());
+}
+
 }  // namespace
 
 // Twice the usual where that gives each of many large experts too few rows to pay for reading it.
@@ -138,6 +145,17 @@ void SpanCache::copy_from(SpanCache& other, uint32_t length) {
   MOEHUB_CHECK(length <= capacity_ && length <= other.capacity_);
   // Rings differ in size only where the capacity cut one short, and then `length` has wrapped neither.
   for (size_t i = 0; i < heads_.size(); ++i) copy_slots(other.heads_[i].cache, heads_[i].cache, length);
+}
+
+void SpanCache::zero_all_but(uint32_t window_from, uint32_t length) {
+  MOEHUB_CHECK(window_from <= length && length <= capacity_ && length % kTile == 0);
+  place_imported();
+  std::memset(unplaced_, 0, kTile * row_bytes(true));
+  for (const auto& [cache, is_window] : heads_) {
+    const uint32_t first = is_window ? window_from / kTile * kTile : 0;
+    for (uint32_t position = length; position < first + cache.slots; position += kTile)
+      zero_tile(cache, position % cache.slots);
+  }
 }
 
 }  // namespace moehub

@@ -47,6 +47,9 @@ class SpanCache {
   // Takes positions [0, length) of the full layers, and what the rings of `other` hold of the
   // window + ring_slack() positions before `length`. Both are of the same layers and can hold `length`.
   void copy_from(SpanCache& other, uint32_t length);
+  // Keeps positions [0, length) of the full layers, and the tiles with [window_from, length) of the rings.
+  // `length` ends a tile.
+  void zero_all_but(uint32_t window_from, uint32_t length);
 
   // Imported single rows wait in a line until they fill a tile, since each alone would touch six cold lines
   // a head. This moves them to their slots, and must come before head() is used.
