@@ -22,8 +22,9 @@ void RoomRequests::add(const Reader& reader, Micros arrived_wall) {
   by_stream_.emplace(reader.stream, reader.key);
   admission_.add_running(entry.owner);
   admission_.add_prompt(entry.prompt_positions);
-  transport_.send(hub_of(reader.stream), FindRoom{reader.stream, generation, static_cast<uint64_t>(turn),
-                                                  reader.may_displace_mirrors, reader.owner, reader.unsaved->cache_salt});
+  transport_.send(hub_of(reader.stream),
+                  FindRoom{reader.stream, generation, static_cast<uint64_t>(turn),
+                           reader.may_displace_mirrors, reader.owner, reader.unsaved->cache_salt});
 }
 
 void RoomRequests::remove(ReaderKey key, bool takes_it) {
