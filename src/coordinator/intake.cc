@@ -58,6 +58,8 @@ void Intake::on_submit(Address from, Submit& submit) {
   reader.key_mark = submit.key;
   reader.sent_wall = submit.sent_wall;
   reader.idempotent = submit.idempotent;
+  // A random id's first copy needs no vote: it counts as accepted below the ballots of any that follow.
+  reader.has_rivals = submit.idempotent && !submit.only_copy;
   reader.up_to_date = submit.up_to_date && submit.idempotent;
   reader.may_displace_mirrors = submit.may_displace_mirrors;
   reader.unsaved = std::move(submit.request);
@@ -205,7 +207,7 @@ void Intake::admit_waiting() {
   while (condition_.health.serving && may_save_more()) {
     if (const std::optional<ReaderKey> key = room_.next_with_room()) {
       Reader* reader = finding_room(*key);
-      room_.remove(*key, reader != nullptr && save(*reader));
+      room_.remove(*key, reader != nullptr && save(*reader, room_.cached_tokens(*key)));
     } else if (const std::optional<ReaderKey> next = admission_.pop_next()) {
       find_room(readers_.at(*next));
     } else {
@@ -219,13 +221,13 @@ void Intake::find_room(Reader& reader) {
   const Stream* twin = streams_.find(reader.stream);
   if ((twin != nullptr && (twin->opened || twin->creating)) ||
       replica_.is_gone(reader.stream, reader.owner) || !replica_.has_room_for(reader.owner)) {
-    save(reader);
+    save(reader, 0);
   } else {
     room_.add(reader, replica_.wall() - (clock_.now() - reader.first_queued_at));
   }
 }
 
-bool Intake::save(Reader& reader) {
+bool Intake::save(Reader& reader, uint32_t cached_tokens) {
   // Dated before the check, so that no pause can come between the two.
   const Micros wall = replica_.wall();
   if (readers_.send_back_if_late(reader.key, reader.stream, reader.sent_wall)) return false;
@@ -245,10 +247,11 @@ bool Intake::save(Reader& reader) {
     stream.prompt_positions = options_.prompt_weight(request->generation.prompt.size());
     stream.has_reserved_room = true;
     driving_.hold_slot(stream, true);
+    request->cached_tokens = cached_tokens;
     request->created_wall = wall;
     request->deadline_wall = request->created_wall + options_.settings.deadline;
     replica_.create(stream.id, std::move(*request), reader.idempotent, reader.key_mark, reader.boots_mark,
-                    reader.sent_wall.value_or(kNever), /*may_differ=*/reader.key_mark.digest != 0);
+                    reader.sent_wall.value_or(kNever), /*may_differ=*/reader.has_rivals);
   }
   readers_.join(reader);
   return true;

@@ -47,7 +47,7 @@ class Intake {
   bool look_for_twin(Reader& reader);
   bool may_save_more();
   // Or joins an earlier attempt. False if it is refused instead.
-  bool save(Reader& reader);
+  bool save(Reader& reader, uint32_t cached_tokens);
   void turn_away(Reader& reader);
 
   const StreamOptions& options_;
