@@ -4,16 +4,11 @@
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
+#include "api/deletion.h"
 #include "api/server.h"
 
 namespace moehub {
 namespace {
-
-struct GroupsErasing {
-  size_t left = 0;
-  uint64_t erased = 0;
-  std::optional<ApiError> error;
-};
 
 HttpResponse report_of(const std::string& name, uint64_t erased) {
   // A revoked key is in no file, so a misspelt name cannot be refused.
@@ -23,44 +18,75 @@ HttpResponse report_of(const std::string& name, uint64_t erased) {
   return {.body = json_text({{"message", message}, {"erased", erased}})};
 }
 
+ApiResult<FollowUps> parse_follow_ups(const HttpRequest& request) {
+  const std::optional<std::string_view> given = request.parameter("follow_ups");
+  if (!given) return FollowUps::kRefuse;
+  if (*given == "erase") return FollowUps::kErase;
+  if (*given == "keep") return FollowUps::kKeep;
+  return refuse(400, "invalid_value", "`follow_ups` must be erase or keep", "follow_ups");
+}
+
+void refuse_for(const std::vector<StreamId>& follow_ups, Front& front, HttpExchange& exchange) {
+  std::vector<std::string> ids;
+  ids.reserve(follow_ups.size());
+  for (const StreamId& id : follow_ups) ids.push_back("resp_" + id.to_string());
+  const ApiError error{.status = 409,
+                       .code = "has_follow_ups",
+                       .message = fmt::format(
+                           "follow-up turns hold a copy of its text ({}{}); add `?follow_ups=erase` to erase "
+                           "them too, or `?follow_ups=keep` to leave them",
+                           ids.front(), ids.size() == 1 ? "" : fmt::format(" and {} more", ids.size() - 1)),
+                       .field = "follow_ups",
+                       .headers = {{"X-Should-Retry", "false"}}};  // OpenAI's SDKs retry a 409
+  nlohmann::json described = error.to_json();
+  described["follow_ups"] = ids;
+  HttpResponse response = error.to_response();
+  response.body = json_text({{"error", described}});
+  front.metrics.count_error(error.code);
+  exchange.respond(response);
+}
+
+// On behalf of the client of that reading.
+SendErase sender_for(Reading reading, Readers& readers) {
+  return [reading = std::move(reading), &readers](Erase order, TakeErasure take) {
+    Reading step = reading;
+    step.id = order.id;
+    step.take_erasure = std::move(take);
+    readers.erase(std::move(step), std::move(order));
+  };
+}
+
 }  // namespace
 
 ApiResult<> ApiServer::erase_stream(Call& call) {
-  return reading_of(call, Reading::Form::kEnding).map([&](Reading reading) {
-    const char* object = reading.as_response ? "response" : "stream";
-    reading.on_erased = [exchange = call.exchange, id = call.name, object](uint32_t /*count*/) {
+  const ApiResult<FollowUps> follow_ups = parse_follow_ups(call.request);
+  if (!follow_ups) return tl::unexpected(follow_ups.error());
+  return reading_of(call, Reading::Form::kEnding).map([&](const Reading& reading) {
+    const auto answer = [this, exchange = call.exchange, id = call.name,
+                         object = reading.as_response ? "response" : "stream"](const auto& in_the_way) {
+      if (!in_the_way) return front_->send_error(*exchange, in_the_way.error());
+      if (!in_the_way->empty()) return refuse_for(*in_the_way, *front_, *exchange);
       exchange->respond({.body = json_text({{"id", id}, {"object", object}, {"deleted", true}})});
     };
-    readers_.erase(std::move(reading), call.caller->owner(), false);
+    delete_stream({reading.id, call.caller->owner(), *follow_ups, readers_.groups()},
+                  sender_for(reading, readers_), answer);
   });
 }
 
-// In all groups at once, so that one that is down holds up no other. The answer waits for them all.
 ApiResult<> ApiServer::erase_streams_of_key(Call& call) {
   spdlog::info("admin request {} from key {}", json_text(call.request.path),
                json_text(call.caller->holder().name));
-  const std::vector<GroupId> groups = readers_.groups();
-  const auto erasing = std::make_shared<GroupsErasing>(GroupsErasing{groups.size()});
-  const auto on_erased = [this, erasing, exchange = call.exchange, name = call.name](uint32_t count) {
-    erasing->erased += count;
-    if (--erasing->left > 0) return;
-    if (erasing->error) return front_->send_error(*exchange, *erasing->error);
-    exchange->respond(report_of(name, erasing->erased));
-  };
-  const auto on_refused = [erasing, on_erased](const ApiResult<EarlierStream>& refusal) {
-    erasing->error = refusal.error();
-    on_erased(0);
-  };
-  for (const GroupId group : groups) {
-    readers_.erase({.id = StreamId{}.in_group(group),
-                    .form = Reading::Form::kEnding,
-                    .exchange = call.exchange,
-                    .caller = call.caller,
-                    .key = call.key,
-                    .take_snapshot = on_refused,
-                    .on_erased = on_erased},
-                   KeyHolder{.name = call.name}.owner(), true);
-  }
+  std::vector<Erase> orders;
+  for (const GroupId group : readers_.groups())
+    orders.push_back(
+        {.id = StreamId{}.in_group(group), .owner = KeyHolder{.name = call.name}.owner(), .all = true});
+  const Reading reading{
+      .form = Reading::Form::kEnding, .exchange = call.exchange, .caller = call.caller, .key = call.key};
+  send_all(orders, sender_for(reading, readers_),
+           [this, exchange = call.exchange, name = call.name](const ApiResult<EraseAnswer>& answer) {
+             if (!answer) return front_->send_error(*exchange, answer.error());
+             exchange->respond(report_of(name, answer->erased));
+           });
   return {};
 }
 

@@ -101,6 +101,8 @@ struct Erasure {
   // nothing elsewhere. But if the record had ended, it covers unfinished copies at once.
   Micros expired_wall = 0;
   bool had_ended = false;
+  // With kErasedUnseen: it also covers the owner's records that have `id` among their sources.
+  bool with_follow_ups = false;
 
   bool is_about(Micros created_wall) const { return created_wall < std::min(wall, before_wall); }
   // Otherwise its key may have been sent again elsewhere, and it says nothing of that attempt.
@@ -270,6 +272,7 @@ struct AskIfKept {
   Micros created_wall = 0;
   Micros expires_wall = 0;
   bool ended = false;
+  std::vector<StreamId> sources;
 };
 
 struct StillKept {

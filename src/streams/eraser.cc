@@ -11,6 +11,13 @@ namespace {
 constexpr Micros kAskAgain = 100 * kMillisecond;
 constexpr size_t kErasuresPerPage = 256;
 
+// The last of a job's erasures covers the rest, except that each source of follow-ups has its own.
+void log_for_a_restore(std::span<const Erasure> erasures, bool ends_the_job) {
+  for (const Erasure& erasure : erasures) {
+    if (erasure.with_follow_ups || (ends_the_job && &erasure == &erasures.back())) log_erasure(erasure);
+  }
+}
+
 }  // namespace
 
 Eraser::Eraser(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout)
@@ -22,6 +29,12 @@ void Eraser::erase(OwnerId owner, std::optional<StreamId> id, Micros before_wall
                        .before_wall = before_wall,
                        .done = std::move(done),
                        .fail_at = clock_.now() + timeout_};
+}
+
+// It lists nothing, since each member finds what these erasures cover.
+void Eraser::erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done) {
+  erase(owner, std::nullopt, 0, std::move(done));
+  jobs_.at(numbers_).sources = std::move(sources);
 }
 
 // A majority first promises to keep the record out, so that it cannot be acknowledged while the denial
@@ -85,7 +98,7 @@ void Eraser::on_listed(Seat from, const Erasable& listed) {
   job.outcome.cut_off_wall = std::max(job.outcome.cut_off_wall, listed.cut_off_wall);
   job.last_expiry_wall = std::max(job.last_expiry_wall, listed.last_expiry_wall);
   // What an untrusted member lists later may come before its last page.
-  if (!listed.trusted) return;
+  if (!listed.trusted && job.sources.empty()) return;
   if (job.denies && !take_promise(job, listed)) return;
   share.listed = listed.erasures.size() < kErasuresPerPage;
   if (share.listed) return;
@@ -122,7 +135,10 @@ void Eraser::add(Job& job, const Erasure& erasure) {
 bool Eraser::begin_storing(Job& job) {
   job.storing = true;
   for (Share& share : job.shares) share.ask_at = 0;
-  if (!job.id) {
+  if (!job.sources.empty()) {
+    for (const StreamId& source : job.sources)
+      add(job, table_.erasure_for_follow_ups(source, job.owner, job.last_expiry_wall));
+  } else if (!job.id) {
     add(job, job.before_wall == 0 ? table_.notice_of_cut_off(job.owner, job.outcome.cut_off_wall)
                                   : Erasure{{}, job.owner, job.before_wall, Erasure::Cause::kOwnerErased});
   } else if (job.outcome.streams == 0) {
@@ -145,8 +161,7 @@ void Eraser::on_erasures(Seat from, const Erasures& erasures) {
     return owed.to == from && owed.answer.job == erasures.job && owed.answer.end == erasures.end;
   };
   // The log of the member that runs the job may be lost with its disk.
-  if (erasures.sums_up && !erasures.erasures.empty() && std::ranges::none_of(owed_, is_repeat))
-    log_erasure(erasures.erasures.back());
+  if (std::ranges::none_of(owed_, is_repeat)) log_for_a_restore(erasures.erasures, erasures.sums_up);
   owed_.push_back({from, group_.session(from), commit, {erasures.job, erasures.end}});
 }
 
@@ -193,8 +208,7 @@ std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros no
   });
   if (!group_.is_majority(stored)) return std::nullopt;
   MOEHUB_PROBE("records.erasure_saved");
-  // For a whole owner, the last one covers the rest.
-  log_erasure(job.erasures.back());
+  log_for_a_restore(job.erasures, true);
   return job.outcome;
 }
 

@@ -18,6 +18,8 @@ class Eraser {
 
   // The owner's record with that id, or else those created before that time.
   void erase(OwnerId owner, std::optional<StreamId> id, Micros before_wall, EraseDone done);
+  // Every record of the owner that has one of these sources, now or later, and the sources themselves.
+  void erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done);
   // Fails if a member within reach holds the record.
   void deny(OwnerId owner, const StreamId& id, EraseDone done);
   void on_message(Seat from, const Envelope& envelope);
@@ -40,6 +42,7 @@ class Eraser {
     Micros latest_date_wall = 0;  // which the denial must cover
     EraseDone done;
     Micros fail_at = 0;
+    std::vector<StreamId> sources;
     std::vector<Erasure> erasures;
     std::set<StreamId> found;
     EraseOutcome outcome{.saved = true};

@@ -14,12 +14,13 @@ inline bool merge_into(Erasure& known, const Erasure& other) {
   const bool gains_key = known.key.digest == 0 && other.key.digest != 0;
   const bool gains = gains_key || other.wall > known.wall || other.cause < known.cause ||
                      other.before_wall > known.before_wall || other.expired_wall < known.expired_wall ||
-                     other.had_ended > known.had_ended;
+                     other.had_ended > known.had_ended || other.with_follow_ups > known.with_follow_ups;
   known.wall = std::max(known.wall, other.wall);
   known.cause = std::min(known.cause, other.cause);
   known.before_wall = std::max(known.before_wall, other.before_wall);
   known.expired_wall = std::min(known.expired_wall, other.expired_wall);
   known.had_ended |= other.had_ended;
+  known.with_follow_ups |= other.with_follow_ups;
   if (gains_key) known.key = other.key;
   return gains;
 }
@@ -81,8 +82,10 @@ class ErasureIndex {
   }
 
  private:
+  // One for follow-ups comes only after a stream or a follow-up has been found.
   static bool is_unseen(const Erasure& erasure) {
-    return erasure.cause == Cause::kErasedUnseen || erasure.cause == Cause::kDenied;
+    return (erasure.cause == Cause::kErasedUnseen && !erasure.with_follow_ups) ||
+           erasure.cause == Cause::kDenied;
   }
 
   struct Scope {

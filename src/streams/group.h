@@ -98,6 +98,8 @@ class ReplicaGroup {
   void settle() { settled_ = true; }
   void become_current();
   Trust trust_for(const RecordOrigin& origin) const;
+  // Whether its word counts on streams that it does not hold, however old.
+  bool remembers_every_stream() const { return trust_for({.keyed = true}) != Trust::kNone; }
   DiskState disk() const { return standing_.disk; }
   // The disk was written by a group with other members, and too few of that group's disks have been seen.
   bool awaits_former_group() const { return former() && former()->awaited; }

@@ -21,9 +21,7 @@ void KeyFinder::find(KeyQuery query, FindDone done) {
   searches_[++numbers_] = {std::move(query), std::move(done), clock_.now() + timeout_};
 }
 
-bool KeyFinder::remembers_every_key() const {
-  return table_.ready() && group_.trust_for({.boots = group_.boots(), .keyed = true}) != Trust::kNone;
-}
+bool KeyFinder::remembers_every_key() const { return table_.ready() && group_.remembers_every_stream(); }
 
 std::optional<KeysHeld> KeyFinder::keys_held() const {
   return remembers_every_key() ? std::optional(table_.keys().held()) : std::nullopt;

@@ -38,6 +38,12 @@ bool value_may_stand(const Record& record) {
 // A diverged stream cannot carry on, so there is nothing to gain by waiting for current members.
 Trust trust_to_cut_short(const Record& record) { return record.diverged ? Trust::kSaves : Trust::kFull; }
 
+// An old disk may have forgotten that another attempt was chosen, whose prompt gave other tokens.
+Trust trust_to_vote(const Record& record) {
+  return record.origin.request.prompt_is_dated && is_untouched(record.progress) ? Trust::kFull
+                                                                                : Trust::kSaves;
+}
+
 bool may_cut_short(const Record& record, const ReplicaGroup& group) {
   return group.is_majority(answered(record, group, trust_to_cut_short(record)) & group.alive());
 }
@@ -136,7 +142,7 @@ bool may_call_ballot(const Record& record, const ReplicaGroup& group) {
   const bool call_is_unsaved = record.calling != Finish::kNone && record.progress.wanted == Finish::kNone;
   if (!record.sealed() && !call_is_unsaved) return may_cut_short(record, group);
   if (record.sealed() && is_odd_one_out(record, group)) return false;
-  return group.is_majority(answered(record, group, Trust::kSaves) & group.alive());
+  return group.is_majority(answered(record, group, trust_to_vote(record)) & group.alive());
 }
 
 bool awaits_answers(const Record& record, const ReplicaGroup& group) {
@@ -159,7 +165,7 @@ std::optional<RecordEnding> value_to_propose(const Record& record, const Replica
   });
   // With the promise on the proposer's disk, a member that loses its own gets it back by merging.
   if ((promised & only(group.self())) == 0) return std::nullopt;
-  if (!group.is_majority(promised & answered(record, group, Trust::kSaves))) return std::nullopt;
+  if (!group.is_majority(promised & answered(record, group, trust_to_vote(record)))) return std::nullopt;
 
   if (progress.value.reason != Finish::kNone && value_may_stand(record)) {
     MOEHUB_PROBE("records.earlier_value_kept");

@@ -31,6 +31,8 @@ class RecentWalls {
     by_age_.emplace_back(now, id);
   }
 
+  bool is_empty(Micros now) const { return by_age_.empty() || now - by_age_.back().first > lasts_; }
+
   // 0 if there is none.
   Micros wall_of(const StreamId& id, Micros now) const { return find(id, now).value_or(Noted{0, 0}).wall; }
 

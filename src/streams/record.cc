@@ -30,11 +30,13 @@ Lifetime lifetime_of(const RecordOrigin& origin) {
 }
 
 uint64_t attempt_hash_of(const RecordOrigin& origin) {
-  if (!origin.keyed) return 0;
-  const std::vector<Token>& prompt = origin.request.generation.prompt;
-  const std::string& presentation = origin.request.presentation;
-  return XXH3_64bits_withSeed(prompt.data(), prompt.size() * sizeof(Token),
-                              XXH3_64bits(presentation.data(), presentation.size()));
+  const Request& request = origin.request;
+  uint64_t hash = uint64_t{request.generation.max_tokens} << 32 | request.cached_tokens.value_or(UINT32_MAX);
+  for (const auto bytes :
+       {std::as_bytes(std::span(request.generation.prompt)), std::as_bytes(std::span(request.presentation)),
+        std::as_bytes(std::span(request.cache_salt))})
+    hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash);
+  return hash;
 }
 
 template <typename T>
@@ -144,15 +146,21 @@ bool Record::merge_attempt(RecordCopy& other) {
     raise((is_only_a_candidate(progress) ? other.progress : progress).stand.accepted, kLowestBallot);
   Request& theirs = other.origin.request;
   const bool is_ballot = theirs.generation.prompt.empty();
-  if (is_ballot || !origin.keyed || attempt_hash_of(other.origin) == attempt_hash_) return false;
+  if (is_ballot || attempt_hash_of(other.origin) == attempt_hash_) return false;
   const bool outvoted = other.progress.stand.accepted > progress.stand.accepted;
   // Only disks that forgot a vote can lead to this, and then two answers must not be joined.
   diverged |= !(outvoted ? progress : other.progress).tokens.empty() &&
               theirs.generation.prompt != origin.request.generation.prompt;
   if (!outvoted) return false;
   MOEHUB_PROBE("records.attempt_outvoted");
-  origin.request.generation = std::move(theirs.generation);
-  origin.request.presentation = std::move(theirs.presentation);
+  // The times and sources have been merged.
+  theirs.created_wall = origin.request.created_wall;
+  theirs.deadline_wall = origin.request.deadline_wall;
+  theirs.sources = std::move(origin.request.sources);
+  origin.request = std::move(theirs);
+  // A random id's first copy is not keyed, and its runs would not say that there are other attempts.
+  origin.boots_came_first |= !origin.keyed && other.origin.boots_came_first;
+  origin.keyed = true;
   attempt_hash_ = attempt_hash_of(origin);
   return true;
 }
@@ -160,6 +168,10 @@ bool Record::merge_attempt(RecordCopy& other) {
 bool Record::merge_origin(const RecordOrigin& other) {
   bool changed = merge_lifetime(lifetime_of(other));
   changed |= raise(origin.cancelled_at, other.cancelled_at);
+  if (other.request.sources.size() > origin.request.sources.size()) {
+    origin.request.sources = other.request.sources;
+    changed = true;
+  }
   if (origin.key.digest == 0 && other.key.digest != 0) {
     origin.key = other.key;
     changed = true;
@@ -246,7 +258,7 @@ Ballot Record::ballot() const {
 
 bool Record::fill_in(Ballot& ballot) const {
   if (ballot.first > length() || hashes_[ballot.first] != ballot.prefix_hash) return false;
-  if (origin.keyed && ballot.rest.origin.keyed && ballot.attempt_hash != attempt_hash_) return false;
+  if (ballot.attempt_hash != attempt_hash_) return false;
   std::vector<Token>& tokens = ballot.rest.progress.tokens;
   tokens.insert(tokens.begin(), progress.tokens.begin(), progress.tokens.begin() + ballot.first);
   return true;
@@ -299,8 +311,9 @@ Micros last_expiry_of(const RecordOrigin& origin, const RecordProgress& progress
 }
 
 size_t bytes_of(const Request& request) {
-  size_t bytes =
-      sizeof request + request.generation.prompt.size() * sizeof(Token) + request.presentation.size();
+  size_t bytes = sizeof request + request.generation.prompt.size() * sizeof(Token) +
+                 request.presentation.size() + request.cache_salt.size() +
+                 request.sources.size() * sizeof(StreamId);
   for (const std::string& stop : request.generation.stop) bytes += stop.size();
   return bytes;
 }

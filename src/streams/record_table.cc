@@ -76,7 +76,6 @@ void RecordTable::on_recovered(Recovered recovered) {
   for (const Erasure& erasure : recovered.erasures) {
     if (erasures_.find(erasure) == nullptr) index(erasure, 0);
   }
-  old_retention_lost_ = !old_retention_ && ended_.size() + records_.size() > 0;
   // A salvage can bring back what had been erased.
   for (const auto& [id, entry] : recovered.ended) erase_if_covered(id);
   for (const auto& [id, stored] : recovered.unfinished) erase_if_covered(id);
@@ -91,9 +90,7 @@ Micros RecordTable::poll() {
     const Record* record = find(id);
     if (record != nullptr && (record->ended() || record->dropped) && record->watch == WatchState::kNone &&
         Committer::is_clean(*record)) {
-      budget_.remove(record->origin.request);
-      keys_.remove(id, record->origin.key);
-      by_owner_.erase(by_owner_.find({record->origin.request.owner, id}));
+      unindex(*record);
       records_.erase(id);
     }
   }
@@ -135,12 +132,26 @@ bool RecordTable::holds(const StreamId& id) const {
 Record& RecordTable::insert(Record record) {
   record.written = record.length();
   record.active_at = clock_.now();
-  budget_.add(record.origin.request);
-  keys_.add(record.id, record.origin.key);
-  by_owner_.emplace(record.origin.request.owner, record.id);
+  index(record);
   note_created(record.origin.request.owner, record.origin.request.created_wall);
   const StreamId id = record.id;
   return *records_.emplace(id, std::make_unique<Record>(std::move(record))).first->second;
+}
+
+void RecordTable::index(const Record& record) {
+  const Request& request = record.origin.request;
+  budget_.add(request);
+  keys_.add(record.id, record.origin.key);
+  by_owner_.emplace(request.owner, record.id);
+  follow_ups_.add(request.owner, record.id, request.sources);
+}
+
+void RecordTable::unindex(const Record& record) {
+  const Request& request = record.origin.request;
+  budget_.remove(request);
+  keys_.remove(record.id, record.origin.key);
+  by_owner_.erase(by_owner_.find({request.owner, record.id}));
+  follow_ups_.remove(request.owner, record.id, request.sources);
 }
 
 void RecordTable::note_created(OwnerId owner, Micros wall) {
@@ -165,7 +176,7 @@ bool RecordTable::make_way_for(const RecordCopy& copy) {
   const EndedEntry theirs = ended_entry_of(copy.origin, copy.progress);
   const bool ended = theirs.reason != Finish::kNone;
   if (const std::optional<Erasure> erasure =
-          erasure_over(copy.id, theirs.owner, theirs.created_wall, ended)) {
+          erasure_over(copy.id, theirs.owner, theirs.created_wall, ended, theirs.sources)) {
     // It may be all that this member ever sees of the record, and outlast the erasure.
     if (erasure->cause == Erasure::Cause::kExpired) {
       erase(erasure_from(copy.id, theirs, erasure->cause));
@@ -184,6 +195,11 @@ bool RecordTable::make_way_for(const RecordCopy& copy) {
   const Micros sent_wall = copy.origin.keyed ? theirs.created_wall : 0;
   if (is_untouched(copy.progress) && sent_wall < denied_before(copy.id, theirs.owner)) return false;
   const std::optional<EndedEntry> own = entry_held(copy.id);
+  if (!own && is_untouched(copy.progress) &&
+      follow_ups_.is_barred(theirs.owner, theirs.sources, clock_.now())) {
+    MOEHUB_PROBE("records.follow_up_barred");
+    return false;
+  }
   if (own && is_later_stream(own->created_wall, theirs)) return false;
   if (const ErasureIndex::Item* known = erasures_.find({copy.id})) {
     if (known->erasure.is_about(theirs.created_wall)) {
@@ -208,11 +224,9 @@ void RecordTable::absorb(RecordCopy copy) {
   if (record != nullptr) {
     if (is_expired(*record) || record->origin.request.owner != copy.origin.request.owner) return;
     const auto before = std::pair(record->length(), record->progress.driver);
-    keys_.remove(id, record->origin.key);
-    budget_.remove(record->origin.request);
+    unindex(*record);
     rewrite = record->merge(std::move(copy));
-    budget_.add(record->origin.request);
-    keys_.add(id, record->origin.key);
+    index(*record);
     if (before != std::pair(record->length(), record->progress.driver)) record->active_at = clock_.now();
   } else {
     // What cannot be written would pile up in memory.
@@ -236,6 +250,7 @@ void RecordTable::index(const StreamId& id, const EndedEntry& entry) {
   ended_.add(id, entry);
   keys_.add(id, entry.key);
   by_owner_.emplace(entry.owner, id);
+  follow_ups_.add(entry.owner, id, entry.sources);
   note_created(entry.owner, entry.created_wall);
   // A start begins this again, since no disk says how long ago the ending was.
   if (entry.retention_to_time != 0)
@@ -254,6 +269,7 @@ void RecordTable::forget_ending(const StreamId& id) {
   const EndedEntry& entry = ended_.find(id)->entry;
   keys_.remove(id, entry.key);
   by_owner_.erase(by_owner_.find({entry.owner, id}));
+  follow_ups_.remove(entry.owner, id, entry.sources);
   ended_.erase(id);
 }
 
@@ -341,10 +357,10 @@ void RecordTable::read_copies(const std::vector<StreamId>& ids, CopiesDone done)
       RecordCopy copy{*id_in((*found)[2 * i].key)};
       const EndedIndex::Item* item = ended_.find(copy.id);
       if (item == nullptr) continue;
-      if (decode_entry((*found)[2 * i], copy.origin,
-                       old_retention_ ? old_retention_->retention : retention_) &&
-          decode_entry((*found)[2 * i + 1], copy.progress)) {
+      if (decode_entry((*found)[2 * i], copy.origin) && decode_entry((*found)[2 * i + 1], copy.progress)) {
         copy.progress.expires_wall = item->entry.expires_wall;
+        if (old_retention_ && is_of_old_format(copy.origin.key))
+          copy.origin.retention = std::min(old_retention_->retention, copy.origin.request.retention);
         copies.push_back(std::move(copy));
       } else if (item->change == changes[i]) {
         // Only a record that expired or changed meanwhile may be missing.

@@ -9,6 +9,7 @@
 #include "streams/committer.h"
 #include "streams/ended_index.h"
 #include "streams/erasure_index.h"
+#include "streams/follow_up_index.h"
 #include "streams/key_index.h"
 #include "streams/recent_walls.h"
 #include "streams/recovery.h"
@@ -100,8 +101,12 @@ class RecordTable {
   // Whether an erasure keeps out any new record of the owner with this id.
   bool is_gone(const StreamId& id, OwnerId owner) const;
   // One of any cause that keeps out such a copy.
-  std::optional<Erasure> erasure_over(const StreamId& id, OwnerId owner, Micros created_wall,
-                                      bool ended) const;
+  std::optional<Erasure> erasure_over(const StreamId& id, OwnerId owner, Micros created_wall, bool ended,
+                                      std::span<const StreamId> sources) const;
+  // The owner's unexpired records that hold a copy of one of these, in order.
+  std::vector<StreamId> follow_ups_of(OwnerId owner, std::span<const StreamId> sources) const;
+  // Takes no such record for that long, unless it has been acted on.
+  void bar_follow_ups(OwnerId owner, std::span<const StreamId> sources, Micros time);
   // What erases or would erase a record; empty if it is unknown here.
   std::optional<Erasure> erasure_for(const StreamId& id);
   // The same for the owner's first records after that id, of those that were created before that time.
@@ -109,6 +114,7 @@ class RecordTable {
   // For a record that nobody within reach holds. Empty if the owner has too many of these.
   std::optional<Erasure> erasure_for_unseen(const StreamId& id, OwnerId owner, Erasure::Cause cause,
                                             Micros last_expiry_wall) const;
+  Erasure erasure_for_follow_ups(const StreamId& source, OwnerId owner, Micros last_expiry_wall) const;
   // A peer is about to save a request, which a cut-off or a denial may have dated ahead of the group's time.
   void note_date(const StreamId& id, Micros created_wall);
   Micros latest_date_of(const StreamId& id) const;
@@ -133,6 +139,8 @@ class RecordTable {
   void read_disk();
   void on_recovered(Recovered recovered);
   Record& insert(Record record);
+  void index(const Record& record);
+  void unindex(const Record& record);
   void note_created(OwnerId owner, Micros wall);
   void index(const StreamId& id, const EndedEntry& entry);
   void store_ending(const Record& record, bool may_be_misdated = false);
@@ -147,6 +155,7 @@ class RecordTable {
   // In record_table_erasing.cc.
   const Erasure* find_erasure(const Erasure& like) const;
   Erasure erasure_from(const StreamId& id, const EndedEntry& entry, Erasure::Cause cause) const;
+  Micros outlasting_every_copy(Micros last_expiry_wall) const;
   bool is_due(Micros expired_wall) const;
   bool covers(const Erasure& erasure, Micros created_wall, bool ended) const;
   uint64_t store(const Erasure& erasure);
@@ -173,7 +182,6 @@ class RecordTable {
   // An erasure outlasts the copies by this, for clocks that step back and for attempts that come late.
   const Micros erasure_margin_;
   std::optional<OldRetention> old_retention_;
-  bool old_retention_lost_ = false;  // by a salvage, so that older records were read with today's
 
   Records records_;
   EndedIndex ended_;
@@ -185,6 +193,7 @@ class RecordTable {
   RecentWalls dates_ahead_;
   Micros latest_date_at_start_ = 0;
   KeyIndex keys_;
+  FollowUpIndex follow_ups_;
   // Once for a record in memory, an ending, and an erasure that a user asked for.
   std::multiset<std::pair<OwnerId, StreamId>> by_owner_;
   std::map<OwnerId, Micros> latest_created_wall_;

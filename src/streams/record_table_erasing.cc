@@ -81,7 +81,7 @@ bool RecordTable::is_gone(const StreamId& id, OwnerId owner) const {
 }
 
 std::optional<Erasure> RecordTable::erasure_over(const StreamId& id, OwnerId owner, Micros created_wall,
-                                                 bool ended) const {
+                                                 bool ended, std::span<const StreamId> sources) const {
   if (std::optional<Erasure> own = erasure_of(id); own && own->is_about(created_wall)) return own;
   for (const Erasure& like : {Erasure{id}, Erasure{id, owner, 0, Cause::kErasedUnseen},
                               Erasure{{}, owner, 0, Cause::kOwnerErased}}) {
@@ -89,7 +89,28 @@ std::optional<Erasure> RecordTable::erasure_over(const StreamId& id, OwnerId own
         erasure != nullptr && covers(*erasure, created_wall, ended))
       return *erasure;
   }
+  for (const StreamId& source : sources) {
+    const Erasure* erasure = find_erasure({source, owner, 0, Cause::kErasedUnseen});
+    if (erasure != nullptr && erasure->with_follow_ups && erasure->is_about(created_wall)) return *erasure;
+  }
   return std::nullopt;
+}
+
+std::vector<StreamId> RecordTable::follow_ups_of(OwnerId owner, std::span<const StreamId> sources) const {
+  const std::set wanted(sources.begin(), sources.end());
+  std::vector<StreamId> ids = follow_ups_.candidates(owner, sources);
+  std::erase_if(ids, [&](const StreamId& id) {
+    if (!holds(id)) return true;
+    const EndedEntry* ended = find_ended(id);
+    return std::ranges::none_of(ended != nullptr ? ended->sources : records_.at(id)->origin.request.sources,
+                                [&](const StreamId& source) { return wanted.contains(source); });
+  });
+  return ids;
+}
+
+void RecordTable::bar_follow_ups(OwnerId owner, std::span<const StreamId> sources, Micros time) {
+  const Micros now = clock_.now();
+  for (const StreamId& source : sources) follow_ups_.bar(owner, source, now, now + time);
 }
 
 Micros RecordTable::cut_off_now(OwnerId owner) const {
@@ -184,6 +205,9 @@ uint64_t RecordTable::erase(Erasure erasure) {
     return committer_.next_commit();
   } else if (erasure.cause != Cause::kOwnerErased) {
     erase_if_covered(id);
+    if (erasure.with_follow_ups) {
+      for (const StreamId& follow_up : follow_ups_of(erasure.owner, {&id, 1})) erase_if_covered(follow_up);
+    }
   } else {
     std::vector<StreamId> owned;
     for (auto next = by_owner_.lower_bound({erasure.owner, {}});
@@ -205,7 +229,7 @@ void RecordTable::erase_if_covered(const StreamId& id) {
     if (!entry_held(id)) return;
   }
   const std::optional<Erasure> erasure =
-      erasure_over(id, held->owner, held->created_wall, held->reason != Finish::kNone);
+      erasure_over(id, held->owner, held->created_wall, held->reason != Finish::kNone, held->sources);
   Record* record = find(id);
   if (!erasure) {
     const Erasure* denial = find_erasure({id, held->owner, 0, Cause::kDenied});
@@ -240,8 +264,7 @@ std::optional<Erasure> RecordTable::erasure_for(const StreamId& id) {
   // Its key is refused for a while, however soon it would have expired.
   erasure.wall = std::max(erasure.wall, group_.majority_wall() + retention_ + erasure_margin_);
   // A member that is away may hold a later attempt with that key.
-  if (held->key.digest != 0)
-    erasure.wall = std::max(erasure.wall, later_by(group_.last_expiry_wall(), erasure_margin_));
+  if (held->key.digest != 0) erasure.wall = std::max(erasure.wall, outlasting_every_copy(0));
   return erasure;
 }
 
@@ -266,11 +289,24 @@ std::vector<Erasure> RecordTable::erasures_for(OwnerId owner, Micros before_wall
 
 std::optional<Erasure> RecordTable::erasure_for_unseen(const StreamId& id, OwnerId owner, Cause cause,
                                                        Micros last_expiry_wall) const {
-  const Erasure erasure{
-      id, owner, later_by(std::max(last_expiry_wall, group_.last_expiry_wall()), erasure_margin_), cause};
+  const Erasure erasure{id, owner, outlasting_every_copy(last_expiry_wall), cause};
   const bool has_room =
       erasures_.unseen_of(owner) < kMostUnseenOfAnOwner || erasures_.find(erasure) != nullptr;
   return has_room ? std::optional(erasure) : std::nullopt;
+}
+
+Erasure RecordTable::erasure_for_follow_ups(const StreamId& source, OwnerId owner,
+                                            Micros last_expiry_wall) const {
+  return {.id = source,
+          .owner = owner,
+          .wall = outlasting_every_copy(last_expiry_wall),
+          .cause = Cause::kErasedUnseen,
+          .with_follow_ups = true};
+}
+
+// `last_expiry_wall` is by the settings that peers know of.
+Micros RecordTable::outlasting_every_copy(Micros last_expiry_wall) const {
+  return later_by(std::max(last_expiry_wall, group_.last_expiry_wall()), erasure_margin_);
 }
 
 void RecordTable::index(const Erasure& erasure, uint64_t commit) {
@@ -289,9 +325,6 @@ void RecordTable::unindex(const Erasure& like) {
 
 void RecordTable::forget(Erasure erasure) {
   committer_.add({key_of(erasure)});
-  // It may be stored as a tombstone.
-  if (is_of_old_format(erasure.key) && ended_.find(erasure.id) == nullptr)
-    committer_.add({key_of(KeyKind::kEnded, erasure.id)});
   unindex(erasure);
 }
 

@@ -11,9 +11,6 @@ namespace moehub {
 bool RecordTable::reconcile(const OldRetention& theirs) {
   if (!old_retention_) {
     if (!theirs.agreed) return true;
-    // Some may have come from peers with the right one. Those that last too long get the peers' erasures.
-    if (old_retention_lost_ && theirs.retention > retention_)
-      change_old_retention(retention_, theirs.retention);
     store_old_retention(theirs);
     return true;
   }

@@ -10,6 +10,7 @@
 #include "streams/denials.h"
 #include "streams/eraser.h"
 #include "streams/exchange.h"
+#include "streams/follow_up_finder.h"
 #include "streams/key_finder.h"
 #include "streams/quorum.h"
 
@@ -32,6 +33,7 @@ class Replica::Parts final : private RecordTable::Observer {
         exchange(group, table, repair, clock, options.save_period),
         eraser(group, table, clock, options.open_timeout),
         key_finder(group, table, clock, options.open_timeout),
+        follow_up_finder(group, table, clock, options.open_timeout),
         denials(options.longest_delay, options.max_clock_skew, clock, group.time()),
         clock_(clock),
         store_(store),
@@ -101,6 +103,7 @@ class Replica::Parts final : private RecordTable::Observer {
     repair.on_message(incoming->from, incoming->envelope);
     eraser.on_message(incoming->from, incoming->envelope);
     key_finder.on_message(incoming->from, incoming->envelope);
+    follow_up_finder.on_message(incoming->from, incoming->envelope);
     incoming->envelope.handle<AskIfKept>([&](AskIfKept& ask) { answer(incoming->from, std::move(ask)); });
     incoming->envelope.handle<AskRecords>(
         [&](const AskRecords& asks) { say_what_is_lacked(incoming->from, asks); });
@@ -119,11 +122,11 @@ class Replica::Parts final : private RecordTable::Observer {
           date_no_earlier(opening, question.created_wall);
           if (question.created_wall < opening.to_create->request.created_wall) continue;
         }
-        const bool awaited = !is_lacked_by_majority(opening);
+        const bool awaited = opening.creating && !may_create(opening);
         opening.lacking |= only(incoming->from);
         if (question.erased) opening.erasing |= only(incoming->from);
         if (lacked.current) opening.surely_lacking |= only(incoming->from);
-        if (opening.creating && awaited && is_lacked_by_majority(opening)) opening.retry_at = 0;
+        if (awaited && may_create(opening)) opening.retry_at = 0;
         advance_at_ = 0;
       }
     });
@@ -135,6 +138,7 @@ class Replica::Parts final : private RecordTable::Observer {
     Micros next = group.poll({can_write, store_.low_on_space(), table.head(), table.old_retention(), life_});
     exchange.retry();
     next = std::min(next, key_finder.poll());
+    next = std::min(next, follow_up_finder.poll());
     advance_openings();
     tell_listener();
     next = std::min(next, eraser.poll());
@@ -151,6 +155,7 @@ class Replica::Parts final : private RecordTable::Observer {
   ReportExchange exchange;
   Eraser eraser;
   KeyFinder key_finder;
+  FollowUpFinder follow_up_finder;
   // When this member said that there is no such stream. What is still on its way must not make that untrue.
   Denials denials;
 
@@ -205,11 +210,13 @@ class Replica::Parts final : private RecordTable::Observer {
                          record.origin.request.owner,
                          record.origin.request.created_wall,
                          expiry_of(record.origin, record.progress),
-                         record.ended()});
+                         record.ended(),
+                         record.origin.request.sources});
   }
 
   void answer(Seat to, AskIfKept ask) {
-    if (const auto erasure = table.erasure_over(ask.question.id, ask.owner, ask.created_wall, ask.ended)) {
+    if (const auto erasure =
+            table.erasure_over(ask.question.id, ask.owner, ask.created_wall, ask.ended, ask.sources)) {
       group.send(only(to), Erasures{.erasures = {*erasure}});
     } else if (!table.may_have_expired(ask.question.id, ask.created_wall, ask.expires_wall) &&
                group.trust_for({.boots = std::move(ask.boots), .keyed = ask.keyed}) != Trust::kNone) {
@@ -232,12 +239,12 @@ class Replica::Parts final : private RecordTable::Observer {
       }
       if (const std::optional<Erasure> erasure = table.erasure_of(question.id)) {
         gone.erasures.push_back(*erasure);
-      } else if (question.sent_wall < denials.wall_of(question.id)) {
+      } else if (question.sent_wall < denials.wall_of(question.id, group.session(to))) {
         continue;
       } else if (question.for_client) {
         const auto own = openings_.find(question.id);
         if (own != openings_.end() && own->second.creating) continue;
-        denials.add(question.id);
+        denials.add(question.id, group.session(to));
       }
       lacked.questions.push_back(question);
     }
@@ -257,6 +264,16 @@ class Replica::Parts final : private RecordTable::Observer {
 
   bool is_lacked_by_majority(const Opening& opening) const {
     return group.is_majority(opening.lacking | only(group.self()));
+  }
+
+  bool is_surely_lacked_by_majority(const Opening& opening) const {
+    return group.is_majority(opening.surely_lacking | (group.current() ? only(group.self()) : 0));
+  }
+
+  // An old disk may have forgotten an attempt. Beginning again is harmless only with the same prompt.
+  bool may_create(const Opening& opening) const {
+    return is_lacked_by_majority(opening) &&
+           (!opening.to_create->request.prompt_is_dated || is_surely_lacked_by_majority(opening));
   }
 
   bool is_kept_by_majority(const Record& record) const {
@@ -317,7 +334,7 @@ class Replica::Parts final : private RecordTable::Observer {
       if (!stands) return std::nullopt;
       if (erasure->is_about_every_attempt()) return OpenFailure::kNoSuchStream;
     } else if (opening.creating || opening.retry_at == 0 || table.holds(id) ||
-               !group.is_majority(opening.surely_lacking | (group.current() ? only(group.self()) : 0))) {
+               !is_surely_lacked_by_majority(opening)) {
       return std::nullopt;
     }
     if (!opening.for_client) return OpenFailure::kNoSuchStream;
@@ -353,7 +370,7 @@ class Replica::Parts final : private RecordTable::Observer {
     const Request& request = opening.to_create->request;
     date_no_earlier(opening, table.earliest_date_for(id, request.owner, opening.sent_wall));
     // This member may have missed a cut-off, or an earlier attempt, whose deadline saving this would move.
-    if (!is_lacked_by_majority(opening)) {
+    if (!may_create(opening)) {
       return exchange.ask({.id = id,
                            .number = opening.number,
                            .sent_wall = opening.sent_wall,
@@ -494,6 +511,15 @@ void Replica::erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done) {
   parts_->eraser.erase(owner, std::nullopt, cut_off_wall, std::move(done));
 }
 
+void Replica::find_follow_ups(FollowUpQuery query, FollowUpsDone done) {
+  parts_->follow_up_finder.find(std::move(query), std::move(done));
+}
+
+void Replica::erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done) {
+  MOEHUB_CHECK(!sources.empty());
+  parts_->eraser.erase_follow_ups(owner, std::move(sources), std::move(done));
+}
+
 void Replica::deny(OwnerId owner, const StreamId& id, EraseDone done) {
   parts_->eraser.deny(owner, id, std::move(done));
 }
@@ -606,6 +632,7 @@ void Replica::restart_on_salvaged_store() {
   damage_noted_ = loss_accepted_ = false;
   parts_->eraser.fail_all();
   parts_->key_finder.fail_all();
+  parts_->follow_up_finder.fail_all();
   store_.salvage();
   parts_ = std::make_unique<Parts>(options_, clock_, transport_, store_, listener_, parts_->group.random());
   listener_.on_restarted();

@@ -11,6 +11,7 @@
 #include "base/request.h"
 #include "base/result.h"
 #include "protocol/driving.h"
+#include "protocol/follow_ups.h"
 #include "protocol/key_mark.h"
 #include "protocol/key_search.h"
 #include "streams/store.h"
@@ -87,6 +88,9 @@ struct FindOutcome {
   bool may_be_unmarked = false;  // as in KeyedFound
 };
 using FindDone = std::function<void(FindOutcome)>;
+
+// Given nothing if no majority has agreed in time.
+using FollowUpsDone = std::function<void(std::optional<std::vector<StreamId>>)>;
 
 // Called only from Replica::poll(), only for watched records, and free to call any method but poll().
 class RecordListener {
@@ -188,6 +192,12 @@ class Replica : public Actor {
   // The same for all that the owner created before a cut-off, which an earlier outcome gives. With 0 it
   // erases nothing.
   void erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done);
+
+  // Lists the owner's records that have one of these sources. If the query bars them and finds none, none is
+  // acknowledged for open_timeout more, unless a member restarts.
+  void find_follow_ups(FollowUpQuery query, FollowUpsDone done);
+  // Erases those, and any that is still on its way. There must be a source, and any that is here goes too.
+  void erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done);
 
   // After kNotInReach: once this is saved, the owner may be told that there is no such stream.
   void deny(OwnerId owner, const StreamId& id, EraseDone done);

@@ -1,7 +1,6 @@
 #include "coordinator/stream_service.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -383,8 +382,8 @@ TEST_F(StreamServiceTest, ARetryOfAnExpiredRequestNeedsNoCacheRoomToBeToldSo) {
   EXPECT_THAT(second.refusals(), ElementsAre(Refusal::kNotFound));
 }
 
-// Expected to fail: the peers deny the id for the read, and then ignore the request, which was sent earlier.
-TEST_F(StreamServiceTest, AReadJustAheadOfAKeyedRequestShouldNotKeepItOut) {
+// The peers deny the id for the read, but no client is told so.
+TEST_F(StreamServiceTest, AReadJustAheadOfAKeyedRequestDoesNotKeepItOut) {
   network.set_delay({6 * kMillisecond, 6 * kMillisecond});
   const Micros sent_wall = first.service.replica().wall() - 12 * kMillisecond;
   first.ask(Attach{1, kStream, kOwner});
@@ -395,7 +394,7 @@ TEST_F(StreamServiceTest, AReadJustAheadOfAKeyedRequestShouldNotKeepItOut) {
                    .idempotent = true,
                    .sent_wall = sent_wall});
   network.run_for(kSecond);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(first.mail.count<Opened>() + first.mail.count<TooLate>(), 0), "Opened");
+  EXPECT_EQ(first.mail.count<Opened>(), 2);
 }
 
 TEST_F(StreamServiceTest, AMemberThatWakesWithAKeysFirstStreamOpenDoesNotDenyItsSecond) {

@@ -19,10 +19,11 @@ class Attempts : public GroupFixture {
 
   static std::vector<Token> prompt_of(const std::string& day) { return {day.begin(), day.end()}; }
 
-  static void attempt(SimMember& member, const std::string& day, bool may_differ = true) {
+  void attempt(SimMember& member, const std::string& day, bool may_differ = true) {
     Request request = make_request(member->wall(), kMaxTokens);
     request.presentation = day;
     request.generation.prompt = prompt_of(day);
+    request.prompt_is_dated = dated_;
     member->create(kId, request, true, {.digest = 1}, {}, kNever, may_differ);
   }
 
@@ -74,6 +75,7 @@ class Attempts : public GroupFixture {
     return day;
   }
 
+  bool dated_ = false;
   std::set<std::pair<std::string, std::vector<Token>>> shown_;
 };
 
@@ -186,6 +188,106 @@ TEST_F(Attempts, TheVoteHasTimeOfItsOwnOnSlowDisks) {
 TEST_F(Attempts, TheVoteHasTimeOfItsOwnOnSlowLinks) {
   slow_down_links(1200 * kMillisecond);
   expect_all_served_within(6 * kSecond);
+}
+
+// Their prompts tell the day, so beginning one again on another would change tokens that were delivered.
+class DatedAttempts : public Attempts {
+ protected:
+  DatedAttempts() { dated_ = true; }
+
+  // Only a and b hear of it. Then a goes away, and b's disk is put back to `snapshot`.
+  void deliver_and_forget(const std::string& day, const std::map<std::string, Bytes>& snapshot) {
+    attempt(a_, day);
+    ASSERT_TRUE(opens(a_));
+    a_->claim(kId, 0);
+    drive(a_, 5);
+    ASSERT_EQ(saved(a_), 5);
+    a_.crash();
+    restart(b_, snapshot);
+    network_.heal();
+    wait();
+  }
+
+  void expect_refused_until_a_returns(const std::string& day) {
+    for (SimMember* member : {&b_, &c_}) {
+      attempt(*member, "Sunday");
+      EXPECT_FALSE(opens(*member));
+    }
+    a_.start();
+    wait(4 * kSecond);
+    EXPECT_EQ(only_day(), day);
+    EXPECT_EQ(saved(c_), 5);
+  }
+};
+
+TEST_F(DatedAttempts, AreServedWithAMemberAway) {
+  c_.crash();
+  wait();
+  attempt(a_, "Monday");
+  attempt(b_, "Tuesday");
+  EXPECT_TRUE(opens(a_) && opens(b_));
+  EXPECT_NE(only_day(), "");
+}
+
+TEST_F(DatedAttempts, AreNotBegunAgainByADiskThatWasPutBack) {
+  network_.isolate(c_.node);
+  wait();
+  deliver_and_forget("Monday", std::map(b_.disk.contents));
+  attempt(c_, "Sunday");
+  EXPECT_FALSE(opens(c_));
+  EXPECT_EQ(std::exchange(c_.failures, {}).at(kId), OpenFailure::kUnavailable) << "nothing is saved";
+  expect_refused_until_a_returns("Monday");
+}
+
+TEST_F(DatedAttempts, NorDoesThatChooseOneThatHadLost) {
+  for (SimMember* peer : {&a_, &c_}) mute(b_, *peer);
+  b_.muted.erase({c_.node, AskRecords::kKind});
+  attempt(b_, "Monday");
+  wait(kSecond + 100 * kMillisecond);
+  b_->close(kId);
+  const std::map snapshot = b_.disk.contents;
+  ASSERT_TRUE(stored_lengths(b_.disk).contains(kId));
+  mute(a_, b_);
+  a_.muted.emplace(c_.node, RecordCopies::kKind);
+  attempt(a_, "Tuesday");
+  ASSERT_TRUE(network_.run_until([&] { return a_->holds(kId); }));
+  c_.crash();
+  a_.muted.clear();
+  wait(200 * kMillisecond);
+  b_.muted.clear();
+  deliver_and_forget("Tuesday", snapshot);
+  c_.start();
+  wait(4 * kSecond);
+  ASSERT_FALSE(b_->health().disk_suspect);
+  expect_refused_until_a_returns("Tuesday");
+}
+
+TEST_F(Attempts, AtARandomIdAreShownAlikeThoughTheFirstTakesNoVote) {
+  Request first = make_request(c_->wall(), kMaxTokens);
+  first.cached_tokens = 0;
+  Request second = first;
+  second.cached_tokens = 256;
+  c_.muted = {{a_.node, RecordCopies::kKind}, {b_.node, RecordCopies::kKind}};
+  c_->create(kId, first, false);
+  wait(100 * kMillisecond);
+  ASSERT_TRUE(c_->holds(kId));
+  c_->close(kId);
+  network_.isolate(c_.node);
+  a_->create(kId, second, true, {}, {}, kNever, true);
+  ASSERT_TRUE(opens(a_));
+  // c hears the tokens and that they are saved, and nothing of the vote.
+  for (SimMember* peer : {&a_, &b_}) peer->muted = {{c_.node, RecordCopies::kKind}};
+  network_.heal();
+  wait();
+  a_->claim(kId, 0);
+  drive(a_, kMaxTokens);
+  wait();
+  for (const auto& member : members_) member->muted.clear();
+  wait();
+  for (const auto& member : members_) {
+    ASSERT_EQ(open(*member), std::nullopt);
+    EXPECT_EQ(member->replica().view(kId)->request.cached_tokens, 256);
+  }
 }
 
 }  // namespace

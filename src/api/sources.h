@@ -1,0 +1,24 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "api/shapes/conversation.h"
+
+namespace moehub {
+
+// Gathers the streams whose text a new request copies, so that a DELETE of any of them finds it.
+class Sources {
+ public:
+  // `earlier` is the request of the stream that is mentioned.
+  void add(const Mention& mention, const Request& earlier);
+  // Call after naming it, once it has its prompt.
+  ApiResult<> give_to(Request& request) const;
+
+ private:
+  std::vector<StreamId> mentioned_;
+  std::set<StreamId> behind_items_;      // an item of a stream's input may be from any of its sources
+  std::vector<StreamId> earlier_turns_;  // the sources of the previous response
+};
+
+}  // namespace moehub

@@ -1,0 +1,31 @@
+#pragma once
+
+// A follow-up is a stream whose request holds a copy of other streams' text, its sources. These pass between
+// a group's members, as the messages in protocol/records.h do.
+
+#include <vector>
+
+#include "protocol/actor.h"
+
+namespace moehub {
+
+struct FollowUpQuery {
+  OwnerId owner = 0;
+  std::vector<StreamId> sources;
+  bool bars = false;  // a member that holds none takes no new one for a few seconds
+};
+
+struct AskForFollowUps {
+  static constexpr MessageKind kKind = 0x0350;
+  uint64_t search = 0;
+  FollowUpQuery query;
+};
+
+// Only from a member that cannot have forgotten one.
+struct FollowUpsHeld {
+  static constexpr MessageKind kKind = 0x0351;
+  uint64_t search = 0;
+  std::vector<StreamId> ids;  // in order
+};
+
+}  // namespace moehub

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+
+namespace moehub {
+
+// Which of a member's records hold copies of other streams' text. It keeps no list for each source, since
+// those of a conversation would grow with the square of its turns.
+class FollowUpIndex {
+ public:
+  // Each add() needs a remove() with the same arguments.
+  void add(OwnerId owner, const StreamId& id, std::span<const StreamId> sources);
+  void remove(OwnerId owner, const StreamId& id, std::span<const StreamId> sources);
+
+  // All of the owner's follow-ups, in order, if any has one of these sources. Otherwise none.
+  std::vector<StreamId> candidates(OwnerId owner, std::span<const StreamId> sources) const;
+
+  // Times must not go back from one call to the next.
+  void bar(OwnerId owner, const StreamId& source, Micros now, Micros until);
+  bool is_barred(OwnerId owner, std::span<const StreamId> sources, Micros now) const;
+
+ private:
+  using Owned = std::pair<OwnerId, StreamId>;
+
+  std::multiset<Owned> follow_ups_;
+  std::map<Owned, size_t> copies_;  // of each source
+  std::map<Owned, Micros> barred_until_;
+  std::deque<std::pair<Micros, Owned>> bars_by_end_;
+};
+
+}  // namespace moehub

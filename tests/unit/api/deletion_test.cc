@@ -1,0 +1,150 @@
+#include "api/deletion.h"
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include <gmock/gmock.h>
+
+#include "api/sources.h"
+
+namespace moehub {
+namespace {
+
+using Ids = std::vector<StreamId>;
+using Step = Erase::Step;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr StreamId turn(GroupId group, uint64_t number) { return StreamId{0, number}.in_group(group); }
+
+// Two groups, each of which carries out an order at once or not at all.
+class Deleting : public testing::Test {
+ protected:
+  static constexpr StreamId kFirst = turn(0, 1);
+
+  ApiResult<Ids> run(FollowUps follow_ups) {
+    std::optional<ApiResult<Ids>> outcome;
+    std::deque<std::pair<Erase, TakeErasure>> sent;
+    delete_stream(
+        {kFirst, 0, follow_ups, {0, 1}},
+        [&](Erase order, TakeErasure take) { sent.emplace_back(std::move(order), std::move(take)); },
+        [&](ApiResult<Ids> given) { EXPECT_FALSE(std::exchange(outcome, std::move(given))); });
+    for (; !sent.empty(); sent.pop_front()) sent.front().second(carry_out(sent.front().first));
+    return outcome.value();
+  }
+
+  ApiResult<EraseAnswer> carry_out(const Erase& order) {
+    if (fails_(order)) return refuse(503, "unavailable", "down");
+    if (order.step == Step::kErase) {
+      if (streams_.erase(order.id) == 0 && !erased_.contains(order.id)) return refuse(404, "not_found", "");
+      erased_.insert(order.id);
+      return EraseAnswer{.erased = 1};
+    }
+    EraseAnswer answer;
+    for (const auto& [id, sources] : std::map(streams_)) {
+      if (id.group() != order.id.group()) continue;
+      const bool follows = std::ranges::find_first_of(sources, order.sources) != sources.end();
+      if (order.step != Step::kEraseFollowUps) {
+        if (follows) answer.follow_ups.push_back(id);
+      } else if (follows || std::ranges::count(order.sources, id) > 0) {
+        streams_.erase(id);
+      }
+    }
+    return answer;
+  }
+
+  // As 0.9.0 saved them, in one group after the other.
+  void add_old_chain() {
+    for (uint64_t number = 2; number <= 5; ++number)
+      streams_[turn((number + 1) % 2, number)] = {turn(number % 2, number - 1)};
+  }
+
+  std::map<StreamId, Ids> streams_{{kFirst, {}}};
+  std::set<StreamId> erased_;
+  std::function<bool(const Erase&)> fails_ = [](const Erase&) { return false; };
+};
+
+TEST_F(Deleting, NamesEveryGenerationAndErasesNothing) {
+  add_old_chain();
+  EXPECT_THAT(run(FollowUps::kRefuse).value(), ElementsAre(turn(0, 3), turn(0, 5), turn(1, 2), turn(1, 4)));
+  EXPECT_EQ(streams_.size(), 5);
+}
+
+TEST_F(Deleting, ThatFailsAtAnyOrderFinishesWhenSentAgain) {
+  for (int failing = 0;; ++failing) {
+    streams_ = {{kFirst, {}}};
+    add_old_chain();
+    int orders = 0;
+    fails_ = [&](const Erase&) { return orders++ == failing; };
+    const bool failed = !run(FollowUps::kErase);
+    ASSERT_EQ(failed, failing < orders);
+    if (failed) {
+      EXPECT_THAT(run(FollowUps::kErase).value(), IsEmpty());
+    }
+    EXPECT_THAT(streams_, IsEmpty()) << failing;
+    if (!failed) break;
+  }
+}
+
+TEST_F(Deleting, ErasesNothingWhileAGroupCannotBeAskedUnlessFollowUpsAreToStay) {
+  fails_ = [](const Erase& order) { return order.id.group() == 1; };
+  EXPECT_EQ(run(FollowUps::kRefuse).error().code, "unavailable");
+  EXPECT_TRUE(streams_.contains(kFirst));
+  EXPECT_THAT(run(FollowUps::kKeep).value(), IsEmpty());
+  EXPECT_THAT(streams_, IsEmpty());
+}
+
+TEST_F(Deleting, SparesAFollowUpThatWasAcknowledgedWhileItWasHeldUp) {
+  fails_ = [this](const Erase& order) {
+    if (order.step == Step::kErase) streams_[turn(1, 2)] = {kFirst};
+    return false;
+  };
+  EXPECT_THAT(run(FollowUps::kRefuse).value(), ElementsAre(turn(1, 2)));
+  EXPECT_TRUE(streams_.contains(turn(1, 2)));
+}
+
+TEST_F(Deleting, ReachesTheFollowUpsOfAStreamThatHasExpired) {
+  streams_ = {{turn(1, 3), {turn(0, 2), kFirst}}};
+  EXPECT_THAT(run(FollowUps::kRefuse).value(), ElementsAre(turn(1, 3)));
+  EXPECT_THAT(run(FollowUps::kErase).value(), IsEmpty());
+  EXPECT_THAT(streams_, IsEmpty());
+  EXPECT_EQ(run(FollowUps::kErase).error().status, 404);
+}
+
+Request with_sources(uint64_t first, uint64_t count) {
+  Request request;
+  for (uint64_t number = first; number < first + count; ++number) request.sources.push_back(turn(0, number));
+  return request;
+}
+
+TEST(Sources, AreWhatIsCopiedAndWhatThatWasCopiedFrom) {
+  Sources sources;
+  sources.add({.stream = turn(0, 1)}, with_sources(10, 2));
+  sources.add({.stream = turn(0, 2), .part = Mention::Part::kAnswer}, with_sources(20, 1));
+  sources.add({.stream = turn(0, 3), .part = Mention::Part::kTurn}, with_sources(11, 1));
+  Request request;
+  ASSERT_TRUE(sources.give_to(request));
+  EXPECT_THAT(request.sources, ElementsAre(turn(0, 1), turn(0, 2), turn(0, 3), turn(0, 11), turn(0, 10)));
+}
+
+TEST(Sources, OfAnEndlessConversationGoBackAsFarAsItsPromptCan) {
+  Sources sources;
+  sources.add({.stream = turn(0, 1)}, with_sources(2, 9000));
+  for (const auto& [prompt, kept] : {std::pair(100, 4097), {10'000, 5001}, {100'000, 9001}}) {
+    Request request{.generation = {.prompt = std::vector<Token>(prompt)}};
+    ASSERT_TRUE(sources.give_to(request));
+    EXPECT_EQ(request.sources.size(), kept);
+    EXPECT_EQ(request.sources.back(), turn(0, kept));
+  }
+}
+
+TEST(Sources, BehindTooManyItemsAreRefused) {
+  Sources sources;
+  sources.add({.stream = turn(0, 1), .part = Mention::Part::kTurn}, with_sources(2, 4097));
+  Request request;
+  EXPECT_EQ(sources.give_to(request).error().field, "input");
+}
+
+}  // namespace
+}  // namespace moehub
