@@ -1,6 +1,7 @@
 // A POST's way from its body to its streams.
 
 #include <fmt/core.h>
+#include <nlohmann/json.hpp>
 
 #include "api/merged_choices.h"
 #include "api/server.h"
@@ -61,6 +62,7 @@ struct ApiServer::Ordering {
   Shape shape;
   HttpRequest request;
   Reading reading;
+  bool only_counts = false;  // its input's tokens
   std::vector<Mention> mentions;
   Recalled recalled;  // for the first of them, so far
   size_t recalled_bytes = 0;
@@ -77,22 +79,41 @@ ApiResult<> ApiServer::generate(Call& call) {
   return {};
 }
 
+ApiResult<> ApiServer::count_input_tokens(Call& call) {
+  const auto ordering =
+      std::make_shared<Ordering>(Ordering{Shape::kResponse,
+                                          std::move(call.request),
+                                          {.exchange = call.exchange, .caller = call.caller, .key = call.key},
+                                          /*only_counts=*/true});
+  within_limits(ordering->reading, {}, 1, [this, ordering](const auto&) { parse_and_submit(ordering); });
+  return {};
+}
+
 void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
-  const Reading& reading = ordering->reading;
-  // The work must not own the exchange, which only the lane may destroy. `then` outlives it, and keeps
-  // `ordering`.
-  offload(
-      reading.exchange, reading.caller->owner(), ordering->request.body.size() + ordering->recalled_bytes,
-      [&given = *ordering, front = front_, owner = reading.caller->owner(), wall = readers_.wall()] {
-        return front->parser.order(given.shape, given.request, owner, wall, given.recalled);
-      },
-      [this, ordering](Order order) {
-        ordering->mentions = std::move(order.mentions);
-        if (!ordering->mentions.empty()) return recall_next(ordering);
-        const ApiResult<> submitted =
-            take_limits_and_submit(ordering->shape, ordering->reading, std::move(order));
-        if (!submitted) front_->send_error(*ordering->reading.exchange, submitted.error());
-      });
+  readers_.with_time(ordering->reading, [this, ordering](Micros wall) {
+    const Reading& reading = ordering->reading;
+    // The work must not own the exchange, which only the lane may destroy. `then` outlives it, and keeps
+    // `ordering`.
+    offload(
+        reading.exchange, reading.caller->owner(), ordering->request.body.size() + ordering->recalled_bytes,
+        [&given = *ordering, front = front_, owner = reading.caller->owner(), wall] {
+          if (given.only_counts) return front->parser.input_to_count(given.request, wall, given.recalled);
+          return front->parser.order(given.shape, given.request, owner, wall, given.recalled);
+        },
+        [this, ordering](Order order) {
+          ordering->mentions = std::move(order.mentions);
+          if (!ordering->mentions.empty()) return recall_next(ordering);
+          if (ordering->only_counts) {
+            const size_t count = order.choices.at(0).request.generation.prompt.size();
+            return readers_.respond(
+                ordering->reading,
+                {.body = json_text({{"object", "response.input_tokens"}, {"input_tokens", count}})});
+          }
+          const ApiResult<> submitted =
+              take_limits_and_submit(ordering->shape, ordering->reading, std::move(order));
+          if (!submitted) front_->send_error(*ordering->reading.exchange, submitted.error());
+        });
+  });
 }
 
 // One stream at a time, keeping only the turns that are wanted of it.
@@ -110,7 +131,7 @@ void ApiServer::recall_next(const std::shared_ptr<Ordering>& ordering) {
   if (ordering->recalled.size() == ordering->mentions.size()) return parse_and_submit(ordering);
   const Mention mention = ordering->mentions[ordering->recalled.size()];
   const auto keep = [this, ordering, field = mention.field](std::vector<Turn> turns) {
-    for (const Turn& turn : turns) ordering->recalled_bytes += turn.content.size();
+    for (const Turn& turn : turns) ordering->recalled_bytes += turn.bytes();
     ordering->recalled[field] = std::move(turns);
     recall_next(ordering);
   };

@@ -34,6 +34,8 @@ CommandAction declare(CLI::App& app) {
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();
   app.add_flag("--checksums", options->checksums, "Add each token's hidden-state checksum");
+  app.add_flag("--allow-outdated-model", options->allows_outdated_model,
+               "Also answer what a folder from an earlier version's import gets wrong");
   app.footer(
       "Each line of standard input is a /v1/completions body, such as {\"prompt\": \"Hello\", \"seed\": 1}.");
   return [dir, options] { return answer_standard_input(*dir, *options); };

@@ -26,16 +26,16 @@ struct NumberedRequest {
 // Hands out the input's requests to any thread, up to the first bad one.
 class RequestReader {
  public:
-  RequestReader(const ModelFolder& model, std::istream& in) : model_(model), in_(in) {}
+  RequestReader(const Tokenizer& tokenizer, TokenLimits limits, std::istream& in)
+      : tokenizer_(tokenizer), limits_(std::move(limits)), in_(in) {}
 
   std::optional<NumberedRequest> next() {
     const std::lock_guard lock(mutex_);
     for (std::string line; outcome_ && std::getline(in_, line);) {
       ++line_number_;
       if (without_bom(line).find_first_not_of(" \t\r") == std::string_view::npos) continue;
-      auto request = parse_request_body(line).and_then([&](const nlohmann::json& body) {
-        return parse_completion(body, *model_.tokenizer, model_.config);
-      });
+      auto request = parse_request_body(line).and_then(
+          [&](const nlohmann::json& body) { return parse_completion(body, tokenizer_, limits_); });
       if (request) return NumberedRequest{jobs_++, std::move(request->generation)};
       outcome_ = fail(fmt::format("line {}: {}", line_number_, request.error().message));
     }
@@ -46,7 +46,8 @@ class RequestReader {
   const Result<>& outcome() const { return outcome_; }
 
  private:
-  const ModelFolder& model_;
+  const Tokenizer& tokenizer_;
+  const TokenLimits limits_;
   std::istream& in_;
   std::mutex mutex_;
   size_t line_number_ = 0;
@@ -98,10 +99,20 @@ std::string to_line(Answer answer, const Generation& generation, const Tokenizer
 
 }  // namespace
 
+TokenLimits limits_for_new_requests(const ModelConfig& model, bool allows_outdated) {
+  TokenLimits limits = model;
+  if (allows_outdated) return limits;
+  limits.context_limit = model.sound_context_limit();
+  limits.context_is_lowered = limits.context_limit < model.context_limit;
+  limits.refuses_outdated_ids = true;
+  return limits;
+}
+
 Result<> answer_lines(const ModelFolder& model, std::istream& in, std::ostream& out,
                       const AnswerLinesOptions& options) {
   const ReferenceModel reference(*model.weights);
-  RequestReader reader(model, in);
+  RequestReader reader(*model.tokenizer, limits_for_new_requests(model.config, options.allows_outdated_model),
+                       in);
   OrderedWriter writer(out);
   const auto work = [&](size_t) -> Result<> {
     while (const std::optional<NumberedRequest> job = reader.next()) {

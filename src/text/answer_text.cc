@@ -48,7 +48,7 @@ TextPiece AnswerText::push(Token token) {
 
   uint32_t undecided = 0;
   for (const StopMatcher& stop : stops_) undecided = std::max(undecided, stop.matched);
-  TextPiece piece{held_.substr(0, held_.size() - undecided)};
+  TextPiece piece{held_.substr(0, held_.size() - undecided), Finish::kNone, undecided};
   held_.erase(0, piece.text.size());
   return piece;
 }

@@ -14,6 +14,7 @@ struct TextPiece {
   std::string text;
   // kNone, kStop or kLength. The token that ends an answer belongs to it.
   Finish finish = Finish::kNone;
+  size_t held_bytes = 0;  // after `text`, as the possible start of a stop string
 };
 
 // Turns an answer's tokens into text as they come, and says when the answer is over. The pieces depend on the

@@ -1,198 +1,260 @@
 #include "text/chat_prompt.h"
 
+#include <algorithm>
 #include <set>
 
 #include <fmt/core.h>
-#include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
 #include "text/chat_template.h"
 #include "text/jinja/conversions.h"
+#include "text/jinja/strings.h"
+#include "text/reasoning_effort.h"
+#include "text/template_messages.h"
+#include "text/tools.h"
 
 namespace moehub {
 namespace {
 
+using jinja::Fields;
+using jinja::Value;
 using nlohmann::json;
-
-// Empty if the field is not a string.
-std::string_view text_of(const json& object, std::string_view field) {
-  const json* value = find_field(object, field);
-  return value != nullptr && value->is_string() ? value->get_ref<const std::string&>() : std::string_view();
-}
-
-Parsed<std::string> parse_content(const json& message, const std::string& field) {
-  const json* content = find_field(message, "content");
-  if (content == nullptr) return refuse_field(field, "missing_required_parameter", "is required");
-  if (content->is_string()) return content->get<std::string>();
-  if (!content->is_array()) return refuse_field(field, "invalid_type", "must be a string or a list of parts");
-  std::string text;
-  for (const json& part : *content) {
-    const std::string_view type = text_of(part, "type");
-    if (type != "text" && type != "input_text" && type != "output_text") {
-      return refuse_field(field, "unsupported_parameter", "may have only text parts");
-    }
-    if (!part.value("text", json()).is_string()) {
-      return refuse_field(field, "invalid_type", "has a part whose `text` is not a string");
-    }
-    if (&part != &content->front()) text += '\n';
-    text += text_of(part, "text");
-  }
-  return text;
-}
-
-Parsed<std::string_view> parse_role(const json& message, const std::string& field) {
-  const std::string_view role = text_of(message, "role");
-  if (role == "developer") return "system";
-  if (role == "system" || role == "user" || role == "assistant") return role;
-  return refuse_field(field, "invalid_value", "must be system, developer, user or assistant");
-}
-
 using Pieces = std::vector<ChatTemplate::Piece>;
 
-Pieces synthetic_pieces(const std::vector<Turn>& turns, Token end_token) {
+// What follows the last turn.
+enum class Ending : uint8_t { kNewAnswer, kNothing, kTurnGoesOn };
+
+// Added to a turn that goes on, to find where the template has put its end. A template that trims a message
+// takes the space.
+constexpr std::string_view kGoesOn = "MOEHUB_GOES_ON_FROM_HERE ";
+
+// What a request asks of the template, besides its turns.
+struct Asked {
+  ChatFormat format;
+  Ending ending = Ending::kNewAnswer;
+  std::vector<Value> tools;
+  bool allows_parallel_calls = true;
+  Fields variables;
+};
+
+Parsed<Ending> parse_ending(const json& body) {
+  return parse_flag(body, "continue_final_message").and_then([&](bool goes_on) {
+    return parse_flag(body, "add_generation_prompt", !goes_on).and_then([&](bool opens) -> Parsed<Ending> {
+      if (goes_on && opens)
+        return refuse_field("add_generation_prompt", "invalid_value",
+                            "must be false with `continue_final_message`");
+      return goes_on ? Ending::kTurnGoesOn : opens ? Ending::kNewAnswer : Ending::kNothing;
+    });
+  });
+}
+
+Parsed<Fields> parse_kwargs(const Value& given, Ending ending, const ChatTemplate* chat) {
+  static const std::set<std::string> kOurs{"messages", "bos_token", "eos_token", "pad_token", "unk_token"};
+  if (!is_given(given) || chat == nullptr) return Fields();
+  if (!given.is<jinja::Dictionary>())
+    return refuse_field("chat_template_kwargs", "invalid_type", "must be an object");
+  for (const auto& [name, value] : given.as<jinja::Dictionary>()->fields) {
+    const bool opens = name == "add_generation_prompt";
+    const bool goes_on = name == "continue_final_message";
+    if (!opens && !goes_on && !kOurs.contains(name) && !chat->has_token_named(name)) continue;
+    const bool as_it_is =
+        (opens && ending == Ending::kNewAnswer) || (goes_on && ending == Ending::kTurnGoesOn);
+    if (value.is_none() || are_equal(value, as_it_is)) continue;
+    return refuse_field(fmt::format("chat_template_kwargs.{}", name), "unsupported_parameter",
+                        "cannot be changed");
+  }
+  return given.as<jinja::Dictionary>()->fields;
+}
+
+Value in_order(const Chat& chat, const json& body) {
+  const auto has = [&](const char* field) { return find_field(body, field) != nullptr; };
+  if (!has("tools") && !has("documents") && !has("controls") && !has("chat_template_kwargs")) return {};
+  return chat.body_text.empty() ? jinja::from_json(body.dump()) : jinja::from_json(chat.body_text);
+}
+
+Parsed<> refuse_tool_turns(const Chat& chat) {
+  const auto uses_tools = [](const Turn& turn) { return turn.role == "tool" || !turn.details.calls.empty(); };
+  const auto turn = std::ranges::find_if(chat.turns, uses_tools);
+  if (turn == chat.turns.end()) return {};
+  // A response's turns are not its items.
+  const std::string field = chat.field != "messages"
+                                ? std::string(chat.field)
+                                : fmt::format("messages[{}].{}", turn - chat.turns.begin(),
+                                              turn->role == "tool" ? "role" : "tool_calls");
+  return refuse_field(field, "unsupported_parameter",
+                      "uses tools, and this model's way of calling them is not known");
+}
+
+Parsed<Asked> parse_asked(const Chat& chat, const json& body, const Tokenizer& tokenizer) {
+  static const json kLacking{{"chat_template", json::array()}};
+  const ChatTemplate* chat_template = tokenizer.chat_template();
+  const Value ordered = in_order(chat, body);
+  Asked asked{ChatFormat::of(tokenizer)};
+  const auto pass_on = [&](const char* field) -> Parsed<> {
+    const Value value = ordered.field(field);
+    if (is_true(value) && (chat_template == nullptr || !chat_template->reads(field)))
+      return refuse_field(field, "unsupported_parameter", "is not read by this model's chat template");
+    if (is_given(value)) set_in(asked.variables, field, value);
+    return {};
+  };
+  return refuse_any_of(kLacking, body)
+      .and_then(
+          [&] { return asked.format.calls == CallSyntax::kNone ? refuse_tool_turns(chat) : Parsed<>(); })
+      .and_then([&] { return parse_ending(body); })
+      .and_then([&](Ending ending) {
+        asked.ending = ending;
+        return parse_kwargs(ordered.field("chat_template_kwargs"), ending, chat_template);
+      })
+      .and_then([&](Fields kwargs) {
+        asked.variables = std::move(kwargs);
+        set_in(asked.variables, "add_generation_prompt", asked.ending == Ending::kNewAnswer);
+        return pass_on("documents");
+      })
+      .and_then([&] { return pass_on("controls"); })
+      .and_then([&] { return apply_reasoning_effort(body, tokenizer, asked.format, asked.variables); })
+      .and_then([&] { return parse_tools(body, ordered, asked.format.calls); })
+      .and_then([&](std::vector<Value> tools) {
+        asked.tools = std::move(tools);
+        if (asked.tools.empty()) return Parsed<bool>(true);
+        set_in(asked.variables, "tools", asked.tools);
+        return parse_flag(body, "parallel_tool_calls", true);
+      })
+      .map([&](bool parallel) {
+        asked.allows_parallel_calls = parallel;
+        return std::move(asked);
+      });
+}
+
+Pieces synthetic_pieces(const std::vector<Turn>& turns, Ending ending, Token end_token) {
   Pieces pieces;
   for (const Turn& turn : turns)
     pieces.insert(pieces.end(), {{turn.role + ":\n"}, {turn.content, end_token}});
-  pieces.push_back({"assistant:\n"});
+  if (ending == Ending::kTurnGoesOn) pieces.back().control.reset();
+  if (ending == Ending::kNewAnswer) pieces.push_back({"assistant:\n"});
   return pieces;
 }
 
-Parsed<Pieces> template_pieces(const Chat& chat, const json& body, const ChatTemplate* chat_template) {
+Parsed<> cut_where_turn_goes_on(Pieces& pieces) {
+  for (; !pieces.empty(); pieces.pop_back()) {
+    const std::string_view text = pieces.back().text;
+    const size_t end = text.rfind(kGoesOn.substr(0, kGoesOn.size() - 1));
+    if (end == text.npos) continue;
+    const bool was_trimmed = !text.substr(end).starts_with(kGoesOn);
+    pieces.back() = {std::string(jinja::without_spaces(text.substr(0, end), false, was_trimmed))};
+    return {};
+  }
+  return refuse_field("continue_final_message", "invalid_value",
+                      "needs a last message that the template shows");
+}
+
+Parsed<ChatTemplate::Rendered> render(const Chat& chat, const Asked& asked, const Tokenizer& tokenizer,
+                                      const TokenLimits& limits) {
+  if (!tokenizer.is_from_checkpoint())
+    return ChatTemplate::Rendered{synthetic_pieces(chat.turns, asked.ending, limits.eos_token)};
+  const ChatTemplate* chat_template = tokenizer.chat_template();
   if (chat_template == nullptr) {
     return refuse_field(chat.field, "unsupported_parameter",
                         "needs a chat template, and this model has none; use /v1/completions");
   }
-  const json* given = find_field(body, "chat_template_kwargs");
-  json variables = given != nullptr ? *given : json::object();
-  if (!variables.is_object())
-    return refuse_field("chat_template_kwargs", "invalid_type", "must be an object");
-  static const std::set<std::string> kOurs{
-      "messages", "add_generation_prompt", "continue_final_message", "bos_token", "eos_token", "pad_token",
-      "unk_token"};
-  for (const auto& item : variables.items()) {
-    const std::string& name = item.key();
-    if (!kOurs.contains(name) && !chat_template->has_token_named(name)) continue;
-    if (item.value().is_null() || item.value() == (name == "add_generation_prompt")) continue;
-    return refuse_field(fmt::format("chat_template_kwargs.{}", name), "unsupported_parameter",
-                        "cannot be changed");
-  }
-  if (const json* documents = find_field(body, "documents")) variables["documents"] = *documents;
-  json& messages = variables["messages"] = json::array();
-  for (const Turn& turn : chat.turns) {
-    json message{{"role", turn.role}, {"content", turn.content}};
-    for (const char* detail : kMessageDetails) {
-      const json* value =
-          chat.messages != nullptr ? find_field(chat.messages->at(messages.size()), detail) : nullptr;
-      if (value != nullptr) message[detail] = *value;
-    }
-    messages.push_back(std::move(message));
-  }
-  auto pieces =
-      chat_template->render(jinja::from_json(variables.dump()).as<jinja::Dictionary>()->fields, chat.now_s);
-  if (pieces) return std::move(pieces->pieces);
-  return refuse_field(chat.field, "invalid_value",
-                      "does not suit the model's chat template, which " + pieces.error().message);
+  std::vector<Turn> turns = chat.turns;
+  const bool goes_on = asked.ending == Ending::kTurnGoesOn;
+  if (goes_on) turns.back().content += kGoesOn;
+  return template_messages(std::move(turns), chat.field, asked.format.calls,
+                           chat_template->reads("tool_calls"))
+      .and_then([&](const Value& messages) {
+        Fields variables = asked.variables;
+        set_in(variables, "messages", messages);
+        return chat_template->render(std::move(variables), chat.now_s).map_error([&](const Error& error) {
+          return refuse_field(chat.field, "invalid_value",
+                              "does not suit the model's chat template, which " + error.message)
+              .value();
+        });
+      })
+      .and_then([&](ChatTemplate::Rendered rendered) {
+        return (goes_on ? cut_where_turn_goes_on(rendered.pieces) : Parsed<>()).map([&] {
+          return std::move(rendered);
+        });
+      });
 }
 
-// All that a template could show of the request, for when it cannot be asked.
-Pieces everything_given(const Chat& chat, const json& body) {
-  Pieces pieces;
-  const auto add = [&](const json& object, const char* field) {
-    if (const json* value = find_field(object, field)) pieces.push_back({value->dump()});
-  };
-  for (size_t turn = 0; turn < chat.turns.size(); ++turn) {
-    pieces.push_back({chat.turns[turn].content});
-    if (chat.messages == nullptr) continue;
-    for (const char* detail : kMessageDetails) add(chat.messages->at(turn), detail);
+Parsed<std::vector<Token>> encode(const Pieces& pieces, std::string_view field, const Tokenizer& tokenizer,
+                                  const TokenLimits& limits) {
+  std::vector<Token> prompt;
+  for (const auto& [text, control] : pieces) {
+    const Parsed<std::vector<Token>> tokens = encode_prompt(text, field, tokenizer, limits);
+    if (!tokens) return tokens;
+    prompt.insert(prompt.end(), tokens->begin(), tokens->end());
+    if (control) prompt.push_back(*control);
   }
-  add(body, "chat_template_kwargs");
-  add(body, "documents");
-  return pieces;
+  return prompt;
 }
 
-// An older folder must keep its ids, so there a user's text could end a turn and forge another. The newest
-// rules tell the template's own control tokens from the rest of its text.
-Parsed<> refuse_forged_control_tokens(const Chat& chat, const json& body, const Tokenizer& tokenizer,
-                                      const TokenLimits& limits) {
-  const auto& newest = tokenizer.newest_rules();
-  if (!newest) return {};
-  // The model's own such tokens are shown as text, and must be able to come back in a later turn.
-  Chat checked = chat;
-  json messages = chat.messages != nullptr ? *chat.messages : json();
-  if (chat.messages != nullptr) checked.messages = &messages;
-  const auto spare = [&](std::string& own) {
-    for (const auto& [token, text] : newest->control_tokens) boost::replace_all(own, text, "x");
-  };
-  for (size_t turn = 0; turn < checked.turns.size(); ++turn) {
-    if (checked.turns[turn].role != "assistant") continue;
-    spare(checked.turns[turn].content);
-    if (chat.messages == nullptr) continue;
-    for (json& detail : messages.at(turn)) {
-      if (detail.is_string()) spare(detail.get_ref<std::string&>());
+Parsed<> refuse_outdated_chat(const Chat& chat, const Asked& asked, std::span<const Token> ids,
+                              const Tokenizer& tokenizer, const TokenLimits& limits) {
+  const Tokenizer* newest = tokenizer.by_newest_rules();
+  if (newest == nullptr || !limits.refuses_outdated_ids) return {};
+  if (newest->chat_template() != nullptr) {
+    return render(chat, asked, *newest, limits)
+        .and_then([&](const auto& rendered) { return encode(rendered.pieces, chat.field, *newest, limits); })
+        .and_then([&](const auto& newest_ids) {
+          return refuse_outdated_ids(ids, newest_ids, chat.field, *newest);
+        });
+  }
+  // The newest rules refuse this template, so they can judge only what it is given.
+  std::string given = to_json(asked.variables);
+  for (const auto& [role, content, details] : chat.turns) {
+    given += details.name.value_or("") + details.reasoning.value_or("") + content + details.answered_call;
+    for (const ToolCall& call : details.calls) {
+      const Value unescaped = jinja::from_json(call.arguments);
+      given += call.id + call.name + call.arguments + jinja::printed(unescaped);
     }
   }
-  const Parsed<Pieces> pieces = newest->chat_template
-                                    ? template_pieces(checked, body, newest->chat_template.get())
-                                    : everything_given(checked, body);
-  if (!pieces) return tl::unexpected(pieces.error());
-  for (const ChatTemplate::Piece& piece : *pieces) {
-    const Parsed<std::vector<Token>> tokens = encode_prompt(piece.text, chat.field, tokenizer, limits);
-    if (!tokens) return tl::unexpected(tokens.error());
-    for (const Token token : *tokens) {
-      const auto control = newest->control_tokens.find(token);
-      if (control == newest->control_tokens.end()) continue;
-      return refuse_field(
-          chat.field, "invalid_value",
-          fmt::format("contains {}, which this model would take for a control token until it is "
-                      "imported again",
-                      control->second));
-    }
+  return refuse_outdated_text(given, tokenizer.encode(given), chat.field, tokenizer, limits);
+}
+
+AnswerFormat::Start start_of_answer(const Chat& chat, Ending ending, const Pieces& pieces,
+                                    const AnswerFormat& format) {
+  using enum AnswerFormat::Start;
+  if (ending == Ending::kTurnGoesOn) {
+    const std::string& text = chat.turns.back().content;
+    const size_t opened = format.has_think_tags ? text.rfind("<think>") : text.npos;
+    return opened != text.npos && text.find("</think>", opened) == text.npos ? kInReasoning : kInText;
   }
-  return {};
+  // Some templates open the reasoning themselves.
+  std::string_view last = jinja::without_spaces(pieces.back().text, false, true);
+  for (const auto& [token, name] : format.markers) {
+    if (last.empty() && pieces.size() > 1 && pieces.end()[-2].control == token) last = name;
+  }
+  return format.has_think_tags && last.ends_with("<think>") ? kInReasoning : kFresh;
+}
+
+std::optional<AnswerFormat> format_of_answer(const Chat& chat, const Asked& asked, const Pieces& pieces,
+                                             const Tokenizer& tokenizer) {
+  AnswerFormat format{.has_think_tags = asked.format.has_think_tags,
+                      .shows_one_call = !asked.allows_parallel_calls};
+  // With no tools on offer, what looks like a call is text. Harmony's markers are no text.
+  if (!asked.tools.empty() || asked.format.calls == CallSyntax::kHarmony) format.calls = asked.format.calls;
+  if (format.calls == CallSyntax::kNone && !format.has_think_tags) return {};
+  format.markers = markers_of(format.calls, format.has_think_tags, tokenizer);
+  format.start = start_of_answer(chat, asked.ending, pieces, format);
+  if (format.calls == CallSyntax::kPairs) format.text_parameters = text_parameters_of(asked.tools);
+  return format;
 }
 
 }  // namespace
 
-Parsed<std::vector<Turn>> parse_turns(const json& messages, std::string_view field) {
-  if (!messages.is_array()) return refuse_field(field, "invalid_type", "must be a list of messages");
-  if (messages.empty()) return refuse_field(field, "invalid_value", "must not be empty");
-  std::vector<Turn> turns;
-  for (const json& message : messages) {
-    const std::string place = fmt::format("{}[{}]", field, turns.size());
-    if (!message.is_object()) return refuse_field(place, "invalid_type", "must be an object");
-    for (const char* call : {"tool_calls", "function_call"}) {
-      if (const json* given = find_field(message, call); given != nullptr && !given->empty())
-        return refuse_field(fmt::format("{}.{}", place, call), "unsupported_parameter", "is not supported");
-    }
-    const Parsed<std::string_view> role = parse_role(message, place + ".role");
-    if (!role) return tl::unexpected(role.error());
-    Parsed<std::string> content = parse_content(message, place + ".content");
-    if (!content) return tl::unexpected(content.error());
-    turns.push_back({std::string(*role), std::move(*content)});
-  }
-  return turns;
-}
-
-Parsed<> refuse_details_in(const json& body, const std::vector<Turn>& turns, const Tokenizer& tokenizer) {
-  const json& input = body.at("input");
-  if (tokenizer.chat_template() == nullptr || !input.is_array()) return {};
-  json details(turns.size(), json::object());
-  // Truncation may have dropped the first of them.
-  const size_t kept = turns.size() - (find_field(body, "instructions") != nullptr ? 1 : 0);
-  std::string first;
-  for (size_t i = input.size() - std::min(input.size(), kept); i < input.size(); ++i) {
-    for (const char* detail : kMessageDetails) {
-      const json* value = find_field(input[i], detail);
-      if (value == nullptr) continue;
-      details[turns.size() + i - input.size()][detail] = *value;
-      if (first.empty()) first = fmt::format("input[{}].{}", i, detail);
-    }
-  }
-  const auto prompt_with = [&](const json* messages) {
-    return template_pieces({turns, "input", 0, messages}, body, tokenizer.chat_template()).value_or(Pieces{});
-  };
-  if (first.empty() || prompt_with(&details) == prompt_with(nullptr)) return {};
-  return refuse_field(first, "unsupported_parameter", "is only for /v1/chat/completions");
+Parsed<ChatPrompt> encode_chat(const Chat& chat, const json& body, const Tokenizer& tokenizer,
+                               const TokenLimits& limits) {
+  const Parsed<Asked> asked = parse_asked(chat, body, tokenizer);
+  if (!asked) return tl::unexpected(asked.error());
+  const Parsed<ChatTemplate::Rendered> rendered = render(chat, *asked, tokenizer, limits);
+  if (!rendered) return tl::unexpected(rendered.error());
+  Parsed<std::vector<Token>> tokens = encode(rendered->pieces, chat.field, tokenizer, limits);
+  if (!tokens) return tl::unexpected(tokens.error());
+  return refuse_outdated_chat(chat, *asked, *tokens, tokenizer, limits).map([&] {
+    return ChatPrompt{std::move(*tokens), rendered->tells_date,
+                      format_of_answer(chat, *asked, rendered->pieces, tokenizer)};
+  });
 }
 
 std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, const Tokenizer& tokenizer) {
@@ -207,24 +269,6 @@ std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, const Tokeni
     start = end == prompt.end() ? end : end + 1;
   }
   return turns;
-}
-
-Parsed<std::vector<Token>> encode_chat(const Chat& chat, const json& body, const Tokenizer& tokenizer,
-                                       const TokenLimits& limits) {
-  if (const Parsed<> genuine = refuse_forged_control_tokens(chat, body, tokenizer, limits); !genuine)
-    return tl::unexpected(genuine.error());
-  const Parsed<Pieces> pieces = tokenizer.is_from_checkpoint()
-                                    ? template_pieces(chat, body, tokenizer.chat_template())
-                                    : synthetic_pieces(chat.turns, limits.eos_token);
-  if (!pieces) return tl::unexpected(pieces.error());
-  std::vector<Token> prompt;
-  for (const auto& [text, control] : *pieces) {
-    const Parsed<std::vector<Token>> tokens = encode_prompt(text, chat.field, tokenizer, limits);
-    if (!tokens) return tl::unexpected(tokens.error());
-    prompt.insert(prompt.end(), tokens->begin(), tokens->end());
-    if (control) prompt.push_back(*control);
-  }
-  return prompt;
 }
 
 }  // namespace moehub

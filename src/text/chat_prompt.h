@@ -1,46 +1,40 @@
 #pragma once
 
+#include <optional>
 #include <span>
-#include <string>
 #include <string_view>
 #include <vector>
 
+#include "text/chat_format.h"
 #include "text/request_parsing.h"
+#include "text/turns.h"
 
 namespace moehub {
 
-struct Turn {
-  std::string role;  // system, user or assistant
-  std::string content;
-};
-
-// What else a message can tell a template. A Turn does not keep these.
-constexpr const char* kMessageDetails[] = {"name", "reasoning_content"};
-
-// For a response, whose `input` ends `turns`, which are as they will be rendered: refuses a detail that would
-// change the prompt.
-Parsed<> refuse_details_in(const nlohmann::json& body, const std::vector<Turn>& turns,
-                           const Tokenizer& tokenizer);
-
-// `messages` is a chat's list, or the same list as the `input` of a response.
-Parsed<std::vector<Turn>> parse_turns(const nlohmann::json& messages, std::string_view field);
-
-// The turns of a prompt in the synthetic models' format. Tokens in no such turn make one of the user's.
-std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, const Tokenizer& tokenizer);
-
 struct Chat {
   std::vector<Turn> turns;
-  std::string_view field;                    // what the request calls them
-  int64_t now_s = 0;                         // for a template that tells the date; 0 if that must not be told
-  const nlohmann::json* messages = nullptr;  // if set, one for each turn, with its details
+  std::string_view field;  // what the request calls them
+  int64_t now_s = 0;       // for a template that tells the date; 0 if that must not be told
+  // The body as it was sent, since a template shows a tool's keys in their order. If empty, they are sorted.
+  std::string_view body_text;
 };
 
-// By the checkpoint's template, which also sees `chat_template_kwargs` and `documents` in `body`.
+struct ChatPrompt {
+  std::vector<Token> tokens;
+  bool tells_date = false;
+  std::optional<AnswerFormat> format;  // empty if the answer is only text
+};
+
+// By the checkpoint's template, with what `body` has for it: tools, documents, the reasoning effort and so
+// on.
 //
 // For a synthetic model each turn is "ROLE:\n", its text and the end token; then comes "assistant:\n".
 //
 // No text yields a control token, so a message cannot forge a turn.
-Parsed<std::vector<Token>> encode_chat(const Chat& chat, const nlohmann::json& body,
-                                       const Tokenizer& tokenizer, const TokenLimits& limits);
+Parsed<ChatPrompt> encode_chat(const Chat& chat, const nlohmann::json& body, const Tokenizer& tokenizer,
+                               const TokenLimits& limits);
+
+// The turns of a prompt in the synthetic models' format. Tokens in no such turn make one of the user's.
+std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, const Tokenizer& tokenizer);
 
 }  // namespace moehub

@@ -173,36 +173,41 @@ Result<std::shared_ptr<const Tokenizer>> Tokenizer::from_checkpoint(const TextFi
     return with_file(files, "tokenizer.json",
                      [&](const json& file) { return read_tokenizer_json(file, *config, limits, rules); });
   };
-  const auto read_template = [&](const BytePairVocabulary& vocabulary) {
+  const auto read_template = [&](const BytePairVocabulary& vocabulary, TokenizerVersion rules) {
     return with_file(files, "tokenizer_config.json", [&](const json& /*file*/) {
-      return read_chat_template(files, *config, vocabulary.control_tokens, version);
+      return read_chat_template(files, *config, vocabulary.control_tokens, rules);
     });
   };
   Result<BytePairVocabulary> vocabulary = read_vocabulary(version);
   if (!vocabulary) return tl::unexpected(vocabulary.error());
-  const auto chat = read_template(*vocabulary);
+  const auto chat = read_template(*vocabulary, version);
   if (!chat) return tl::unexpected(chat.error());
   const Result<json> settings = with_file(
       files, "generation_config.json", [&](const json& file) { return read_default_settings(file, limits); });
   if (!settings) return tl::unexpected(settings.error());
 
-  Tokenizer tokenizer;
-  tokenizer.encode_ = [encoder = std::move(vocabulary->encoder)](std::string_view text) {
-    return encoder.encode(text);
+  const auto assemble = [&](BytePairVocabulary& read, std::shared_ptr<const ChatTemplate> chat_template) {
+    Tokenizer made;
+    made.encode_ = [encoder = std::move(read.encoder)](std::string_view text) {
+      return encoder.encode(text);
+    };
+    made.set_token_bytes(std::move(read.token_bytes));
+    made.control_tokens_ = read.control_tokens;
+    made.eos_token_ = limits.eos_token;
+    made.chat_template_ = std::move(chat_template);
+    made.default_settings_ = std::make_shared<const json>(*settings);
+    return made;
   };
-  tokenizer.set_token_bytes(std::move(vocabulary->token_bytes));
-  tokenizer.control_tokens_ = std::move(vocabulary->control_tokens);
-  tokenizer.eos_token_ = limits.eos_token;
+  Tokenizer tokenizer = assemble(*vocabulary, *chat);
   if (vocabulary->depends_on_version || files.contains(kSpecialTokensFile))
     tokenizer.version_needed_ = TokenizerVersion::kSecond;
   if (template_needs_third_version(files, *config)) tokenizer.version_needed_ = TokenizerVersion::kThird;
   if (version < tokenizer.version_needed_) {
-    const Result<BytePairVocabulary> newest = read_vocabulary(TokenizerVersion::kNewest);
-    if (newest && newest->control_tokens != tokenizer.control_tokens_)
-      tokenizer.newest_rules_ = {newest->control_tokens, read_template(*newest).value_or(nullptr)};
+    if (Result<BytePairVocabulary> newest = read_vocabulary(TokenizerVersion::kNewest)) {
+      tokenizer.by_newest_rules_ = std::make_shared<const Tokenizer>(
+          assemble(*newest, read_template(*newest, TokenizerVersion::kNewest).value_or(nullptr)));
+    }
   }
-  tokenizer.chat_template_ = *chat;
-  tokenizer.default_settings_ = std::make_shared<const json>(*settings);
   return std::make_shared<const Tokenizer>(std::move(tokenizer));
 }
 

@@ -14,6 +14,8 @@ namespace moehub {
 // reply to a fetch, it then fits in one message between nodes.
 constexpr size_t kMaxRequestBytes = 13 << 20;
 
+constexpr size_t kMaxCacheSaltBytes = 1024;
+
 size_t encoded_bytes(const Request& request);
 
 // Fails for whatever the parser would have refused. Only a generation that passes is safe to compute or word.

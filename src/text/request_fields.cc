@@ -28,9 +28,26 @@ const json* find_field(const json& object, std::string_view field) {
   return found == object.end() || found->is_null() ? nullptr : &*found;
 }
 
-Parsed<bool> parse_flag(const json& object, std::string_view field) {
+const json* find_path(const json& object, std::string_view path) {
+  const size_t dot = path.find('.');
+  const json* value = find_field(object, path.substr(0, dot));
+  return value != nullptr && dot != path.npos ? find_path(*value, path.substr(dot + 1)) : value;
+}
+
+Parsed<> refuse_any_of(const json& lacking, const json& body) {
+  for (const auto& [path, neutral] : lacking.items()) {
+    const json* value = find_path(body, path);
+    if (value == nullptr || std::find(neutral.begin(), neutral.end(), *value) != neutral.end()) continue;
+    return refuse_field(path, "unsupported_parameter",
+                        neutral.empty() ? "is not supported"
+                                        : fmt::format("is not supported, except as {}", neutral[0].dump()));
+  }
+  return {};
+}
+
+Parsed<bool> parse_flag(const json& object, std::string_view field, bool if_absent) {
   const json* value = find_field(object, field);
-  if (value == nullptr) return false;
+  if (value == nullptr) return if_absent;
   if (!value->is_boolean()) return refuse_field(field, "invalid_type", "must be true or false");
   return value->get<bool>();
 }

@@ -38,8 +38,11 @@ Parsed<nlohmann::json> parse_request_body(std::string_view text);
 
 // Null if the field is absent or null.
 const nlohmann::json* find_field(const nlohmann::json& object, std::string_view field);
-// False if absent.
-Parsed<bool> parse_flag(const nlohmann::json& object, std::string_view field);
+// The same, for fields within fields, with dots between them.
+const nlohmann::json* find_path(const nlohmann::json& object, std::string_view path);
+// `lacking` maps each path that we do not apply to the values that change nothing. Refuses any other value.
+Parsed<> refuse_any_of(const nlohmann::json& lacking, const nlohmann::json& body);
+Parsed<bool> parse_flag(const nlohmann::json& object, std::string_view field, bool if_absent = false);
 // Takes 5.0 for 5, as JSON Schema does. Values past the range of the result become its largest.
 std::optional<int64_t> whole_number(const nlohmann::json& value);
 Parsed<int64_t> parse_integer(const nlohmann::json& object, std::string_view field, int64_t least,

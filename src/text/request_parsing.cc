@@ -8,15 +8,19 @@
 
 #include "base/answer_layout.h"
 #include "text/sampling_settings.h"
+#include "text/tools.h"
 
 namespace moehub {
 namespace {
 
 using nlohmann::json;
 
-// Settings of OpenAI's, vLLM's and llama.cpp's APIs that we lack, each with the values that change nothing.
-const json& unsupported_settings() {
-  static const json settings = json::parse(R"({
+constexpr std::string_view kUntilImportedAgain =
+    "until its checkpoint is imported again with `moehub import`";
+
+// Settings of OpenAI's, vLLM's, SGLang's and llama.cpp's APIs that we lack.
+Parsed<> refuse_unsupported(const json& body) {
+  static const json kLacking = json::parse(R"({
     "n": [1], "best_of": [1], "use_beam_search": [false], "length_penalty": [1], "suffix": [""],
     "repeat_penalty": [1], "typical_p": [1], "mirostat": [0], "min_tokens": [0], "prompt_logprobs": [],
     "stop_token_ids": [[]], "include_stop_str_in_output": [false], "skip_special_tokens": [true],
@@ -24,27 +28,16 @@ const json& unsupported_settings() {
     "response_format": [{"type": "text"}], "structured_outputs": [{}], "grammar": [""], "json_schema": [],
     "guided_json": [], "guided_regex": [], "guided_choice": [], "guided_grammar": [],
     "regex": [""], "ebnf": [""], "structural_tag": [], "min_new_tokens": [0], "stop_regex": [[]],
-    "no_stop_trim": [false], "lora_path": [], "custom_logit_processor": [],
-    "tools": [[]], "tool_choice": ["none", "auto"], "functions": [[]], "function_call": ["none", "auto"]})");
-  return settings;
-}
-
-// Tools that the model is told not to call.
-bool is_switched_off(const json& body, std::string_view field) {
-  if (field != "tools" && field != "functions") return false;
-  return body.value(field == "tools" ? "tool_choice" : "function_call", json()) == "none";
-}
-
-Parsed<> refuse_unsupported(const json& body) {
-  for (const auto& [field, neutral] : unsupported_settings().items()) {
-    if (is_switched_off(body, field)) continue;
-    const json* value = find_field(body, field);
-    if (value == nullptr || std::find(neutral.begin(), neutral.end(), *value) != neutral.end()) continue;
-    return refuse_field(field, "unsupported_parameter",
-                        neutral.empty() ? "is not supported"
-                                        : fmt::format("is not supported, except as {}", neutral[0].dump()));
-  }
-  return {};
+    "no_stop_trim": [false], "lora_path": [], "custom_logit_processor": [], "function_call": ["none", "auto"],
+    "moderation": [{}], "n_predict": [-1], "max_new_tokens": [], "top_a": [0], "top_n_sigma": [-1, 0],
+    "tfs_z": [1], "dry_multiplier": [0], "xtc_probability": [0], "dynatemp_range": [0], "lora": [[]],
+    "no_repeat_ngram_size": [0], "logits_processors": [[]], "repetition_detection": [{}], "vllm_xargs": [{}],
+    "return_tokens_as_token_ids": [false], "logprob_token_ids": [[]], "do_sample": [true],
+    "stop_sequences": [[]], "random_seed": [], "sampling_params": [{}]})");
+  static const json kFunctions{{"functions", json::array({json::array()})}};
+  return refuse_any_of(kLacking, body).and_then([&] {
+    return body.value("function_call", json()) == "none" ? Parsed<>() : refuse_any_of(kFunctions, body);
+  });
 }
 
 Parsed<std::vector<std::string>> parse_stop(const json& body) {
@@ -70,9 +63,11 @@ Parsed<std::vector<std::string>> parse_stop(const json& body) {
 tl::unexpected<RequestError> context_exceeded(std::string_view field, const TokenLimits& limits,
                                               std::string_view detail) {
   // Clients such as LiteLLM recognize the error by how it starts.
-  return tl::unexpected(RequestError{std::string(field), "context_length_exceeded",
-                                     fmt::format("This model's maximum context length is {} tokens, but {}.",
-                                                 limits.context_limit, detail)});
+  std::string message =
+      fmt::format("This model's maximum context length is {} tokens, but {}.", limits.context_limit, detail);
+  if (limits.context_is_lowered)
+    message += fmt::format(" It would get a longer one wrong, {}.", kUntilImportedAgain);
+  return tl::unexpected(RequestError{std::string(field), "context_length_exceeded", std::move(message)});
 }
 
 // Clients mix up the APIs' names for the answer's limit. The API's own goes first.
@@ -145,8 +140,12 @@ Parsed<std::vector<Token>> parse_prompt(const json& body, const Tokenizer& token
     }
     prompt = &prompt->front();
   }
-  if (prompt->is_string())
-    return encode_prompt(prompt->get_ref<const std::string&>(), "prompt", tokenizer, limits);
+  if (prompt->is_string()) {
+    const auto& text = prompt->get_ref<const std::string&>();
+    return encode_prompt(text, "prompt", tokenizer, limits).and_then([&](std::vector<Token> ids) {
+      return refuse_outdated_text(text, ids, "prompt", tokenizer, limits).map([&] { return std::move(ids); });
+    });
+  }
   if (prompt->is_array()) return parse_token_ids(*prompt, "prompt", limits);
   return refuse_field("prompt", "invalid_type", "must be a string or a list of token ids");
 }
@@ -183,6 +182,27 @@ Parsed<std::vector<Token>> encode_prompt(std::string_view text, std::string_view
   return tokenizer.encode(text);
 }
 
+Parsed<> refuse_outdated_ids(std::span<const Token> ids, std::span<const Token> newest_ids,
+                             std::string_view field, const Tokenizer& newest) {
+  const auto first_other = std::ranges::mismatch(ids, newest_ids);
+  if (first_other.in1 == ids.end() && first_other.in2 == newest_ids.end()) return {};
+  const auto& controls = newest.control_tokens();
+  const auto forged = first_other.in1 != ids.end() ? controls.find(*first_other.in1) : controls.end();
+  return refuse_field(
+      field, "invalid_value",
+      fmt::format(
+          "would get wrong token ids from this model{}, {}",
+          forged != controls.end() ? fmt::format(", such as the control token {}", forged->second) : "",
+          kUntilImportedAgain));
+}
+
+Parsed<> refuse_outdated_text(std::string_view text, std::span<const Token> ids, std::string_view field,
+                              const Tokenizer& tokenizer, const TokenLimits& limits) {
+  const Tokenizer* newest = tokenizer.by_newest_rules();
+  if (newest == nullptr || !limits.refuses_outdated_ids) return {};
+  return refuse_outdated_ids(ids, newest->encode(text), field, *newest);
+}
+
 Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> prompt,
                                           const Tokenizer& tokenizer, const TokenLimits& limits,
                                           FieldNames names) {
@@ -210,6 +230,8 @@ Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> p
 
 Parsed<ParsedGeneration> parse_completion(const json& body, const Tokenizer& tokenizer,
                                           const TokenLimits& limits) {
+  if (const auto tools = parse_tools(body, {}, CallSyntax::kNone); !tools)
+    return tl::unexpected(tools.error());
   auto prompt = parse_prompt(body, tokenizer, limits);
   if (!prompt) return tl::unexpected(prompt.error());
   return parse_generation(body, std::move(*prompt), tokenizer, limits, {.has_echo = true});

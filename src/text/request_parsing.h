@@ -31,6 +31,13 @@ Parsed<std::vector<Token>> parse_token_ids(const nlohmann::json& list, std::stri
 Parsed<std::vector<Token>> encode_prompt(std::string_view text, std::string_view field,
                                          const Tokenizer& tokenizer, const TokenLimits& limits);
 
+// For a model folder with older rules for its tokenizer: refuses `ids` unless the newest rules give the same.
+Parsed<> refuse_outdated_ids(std::span<const Token> ids, std::span<const Token> newest_ids,
+                             std::string_view field, const Tokenizer& newest);
+// The same for the `ids` of a plain text, if `limits` asks for it.
+Parsed<> refuse_outdated_text(std::string_view text, std::span<const Token> ids, std::string_view field,
+                              const Tokenizer& tokenizer, const TokenLimits& limits);
+
 struct ParsedGeneration {
   Generation generation;
   bool seed_given = false;  // if not, the seed is 0 and the caller may choose one
@@ -47,7 +54,7 @@ struct FieldNames {
 };
 
 // What every API shares: the answer's length, the sampling settings, logprobs, stop and ignore_eos; the
-// refusal of n, response_format, tools and the like; the context limit.
+// refusal of n, response_format and the like; the context limit.
 Parsed<ParsedGeneration> parse_generation(const nlohmann::json& body, std::vector<Token> prompt,
                                           const Tokenizer& tokenizer, const TokenLimits& limits,
                                           FieldNames names = {});

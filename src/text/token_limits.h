@@ -14,6 +14,9 @@ struct TokenLimits {
   uint32_t context_limit = 0;
   Token eos_token = 0;
   std::vector<Token> other_end_tokens;
+  // These two keep new requests from what a folder of an earlier import gets wrong.
+  bool context_is_lowered = false;
+  bool refuses_outdated_ids = false;
 
   bool ends_answer(Token token) const {
     return token == eos_token || std::ranges::count(other_end_tokens, token) > 0;

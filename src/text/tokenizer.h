@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -65,13 +64,9 @@ class Tokenizer {
   bool is_from_checkpoint() const { return default_settings_ != nullptr; }
   // The oldest version that reads its files as the newest does.
   TokenizerVersion version_needed() const { return version_needed_; }
-  // What the newest version makes of the same files.
-  struct NewestRules {
-    std::map<Token, std::string> control_tokens;
-    std::shared_ptr<const ChatTemplate> chat_template;  // null if it refuses the template
-  };
-  // Empty, unless that has control tokens that this one finds in text.
-  const std::optional<NewestRules>& newest_rules() const { return newest_rules_; }
+  // What the newest version makes of the same files, but with no template if it refuses that. Null if this
+  // one is the same.
+  const Tokenizer* by_newest_rules() const { return by_newest_rules_.get(); }
   // Null unless it is from a checkpoint that has one.
   const ChatTemplate* chat_template() const { return chat_template_.get(); }
   // An object with the sampling fields that stand in for those that a request leaves out.
@@ -87,7 +82,7 @@ class Tokenizer {
   size_t longest_token_bytes_ = 1;
   Token eos_token_ = 0;
   TokenizerVersion version_needed_ = TokenizerVersion::kFirst;
-  std::optional<NewestRules> newest_rules_;
+  std::shared_ptr<const Tokenizer> by_newest_rules_;
   std::shared_ptr<const ChatTemplate> chat_template_;
   std::shared_ptr<const nlohmann::json> default_settings_;
 };

@@ -111,7 +111,7 @@ def test_one_failed_choice_fails_the_request(shared_cluster, node):
         ("responses", {"context_management": [{"type": "compaction"}]}, "context_management"),
         ("responses", {"truncation": "middle"}, "truncation"),
         ("responses", {"store": False, "background": True}, "store"),
-        ("responses", {"input": [{"type": "function_call_output", "output": "1"}]}, "input[0].type"),
+        ("responses", {"input": [{"type": "computer_call", "output": "1"}]}, "input[0].type"),
         ("responses", {"input": [{"type": "item_reference", "id": "rs_1"}]}, "input[0].id"),
     ],
 )

@@ -152,11 +152,11 @@ def test_synth_repairs_the_description_of_its_own_model(tmp_path, file, old, new
     assert moehub("synth", "--preset", "tiny", "--out", tmp_path).stdout == written
 
 
-def prompt_tokens(model, text):
+def prompt_tokens(model, text, *options):
     body = {"prompt": text, "echo": True, "logprobs": 0, "max_tokens": 0}
-    return json.loads(moehub("reference", "--model", model, input=json.dumps(body)).stdout)["logprobs"][
-        "tokens"
-    ]
+    return json.loads(moehub("reference", "--model", model, *options, input=json.dumps(body)).stdout)[
+        "logprobs"
+    ]["tokens"]
 
 
 def leave_unflagged(checkpoint):
@@ -210,5 +210,5 @@ def test_a_folder_of_format_1_keeps_its_ids(checkpoint):
     model = imported(checkpoint)
     # 0.7.0 wrote this folder, and printed this fingerprint.
     update(model / "manifest.json", format_version=1, tokenizer_version=None, fingerprint="b1ac4e4930e6b737")
-    assert prompt_tokens(model, "a<|end1|>") == ["a", "<|end1|>"]
-    assert bytes_in(prompt_tokens(model, MARKS)) == "\u0647\u064f\u08d3".encode()
+    assert prompt_tokens(model, "a<|end1|>", "--allow-outdated-model") == ["a", "<|end1|>"]
+    assert bytes_in(prompt_tokens(model, MARKS, "--allow-outdated-model")) == "\u0647\u064f\u08d3".encode()

@@ -60,8 +60,9 @@ def test_the_date_is_todays_or_the_keys(cluster):
     node = cluster.coordinators[0]
     answer = chat(node, ("user", "Hi"))
     assert time.strftime("Today is %Y-%m-%d.", time.gmtime(answer["created"])) in prompt_of(node, answer)
-    for key, date in [(KEY_OF_2022_02_22, "2022-02-22"), ("any other key", "unknown")]:
+    for key, date in [(KEY_OF_2022_02_22, "2022-02-22"), ("any other key", None)]:
         answer = chat(node, ("user", "Hi"), headers={"Idempotency-Key": key})
+        date = date or time.strftime("%Y-%m-%d", time.gmtime(answer["created"]))
         assert prompt_of(node, answer) == f"Today is {date}.\nuser: Hi\nassistant:"
 
 

@@ -28,6 +28,8 @@ nlohmann::json ApiError::to_json() const {
                        {"code", code},
                        {"param", field.empty() ? nlohmann::json() : nlohmann::json(field)},
                        {"resumable", resumable}};
+  // LangChain, which summarises a chat that is too long, looks for the code in the message.
+  if (code == "context_length_exceeded") error["message"] = message + " (" + code + ")";
   if (!held_text.empty()) error["held_text"] = held_text;
   return error;
 }

@@ -11,7 +11,8 @@
 #include "api/shapes/naming.h"
 #include "api/shapes/unsupported.h"
 #include "base/answer_layout.h"
-#include "text/chat_prompt.h"
+#include "model/answer_lines.h"
+#include "text/request_check.h"
 
 namespace moehub {
 namespace {
@@ -31,87 +32,6 @@ Parsed<const json*> require(const json& body, std::string_view field) {
   return refuse_field(field, "missing_required_parameter", "is required");
 }
 
-// `neutral` is the one value, besides null, that changes nothing.
-Parsed<> refuse_unless_neutral(const json& body, const char* pointer, const json& neutral = nullptr) {
-  const json::json_pointer path(pointer);
-  if (!body.contains(path) || body[path].is_null() || body[path] == neutral) return {};
-  std::string field = pointer + 1;
-  std::ranges::replace(field, '/', '.');
-  return refuse_field(field, "unsupported_parameter", "is not supported");
-}
-
-// What a body is read against.
-struct Served {
-  const Tokenizer& tokenizer;
-  TokenLimits limits;
-  int64_t now_s = 0;  // as in Chat
-  uint32_t answer_room = 1;
-};
-
-Parsed<std::vector<Token>> parse_messages(const json& body, const Served& served) {
-  return refuse_unless_neutral(body, "/add_generation_prompt", true)
-      .and_then([&] { return refuse_unless_neutral(body, "/continue_final_message", false); })
-      .and_then([&] { return refuse_unless_neutral(body, "/chat_template"); })
-      .and_then([&] { return require(body, "messages"); })
-      .and_then([&](const json* messages) { return parse_turns(*messages, "messages"); })
-      .and_then([&](std::vector<Turn> turns) {
-        return encode_chat({std::move(turns), "messages", served.now_s, &body.at("messages")}, body,
-                           served.tokenizer, served.limits);
-      });
-}
-
-Parsed<ParsedGeneration> parse_chat(const json& body, const Served& served) {
-  return parse_messages(body, served).and_then([&](std::vector<Token> prompt) {
-    return parse_generation(body, std::move(prompt), served.tokenizer, served.limits,
-                            {"messages", "max_completion_tokens"});
-  });
-}
-
-bool truncates(const json& body) { return body.value("truncation", json()) == "auto"; }
-
-bool is_too_long(const Parsed<ParsedGeneration>& parsed) {
-  return !parsed && parsed.error().code == "context_length_exceeded";
-}
-
-Parsed<ParsedGeneration> parse_response(const json& body, const Served& served, const Recalled& recalled,
-                                        Presentation& presentation) {
-  const json* instructions = find_field(body, "instructions");
-  if (instructions != nullptr && !instructions->is_string()) {
-    return refuse_field("instructions", "invalid_type", "must be a string");
-  }
-  const Parsed<std::vector<Turn>> all = conversation_of(body, recalled);
-  if (!all) return tl::unexpected(all.error());
-  const auto parse_from = [&](size_t first) {
-    std::vector<Turn> turns(all->begin() + first, all->end());
-    if (served.tokenizer.is_from_checkpoint()) presentation.turns = turns;
-    if (instructions != nullptr) turns.insert(turns.begin(), {"system", *instructions});
-    return refuse_details_in(body, turns, served.tokenizer)
-        .and_then([&] {
-          return encode_chat({std::move(turns), "input", served.now_s}, body, served.tokenizer,
-                             served.limits);
-        })
-        .and_then([&](std::vector<Token> prompt) {
-          return parse_generation(body, std::move(prompt), served.tokenizer, served.limits,
-                                  {"input", "max_output_tokens"});
-        });
-  };
-  Parsed<ParsedGeneration> whole = parse_from(0);
-  const auto lacks_room = [&](const Parsed<ParsedGeneration>& parsed) {
-    return is_too_long(parsed) ||
-           (parsed && !limits_answer(body) && parsed->generation.max_tokens < served.answer_room);
-  };
-  if (!truncates(body) || !lacks_room(whole)) return whole;
-  // Templates expect a conversation to begin with the user.
-  std::vector<size_t> starts;
-  for (size_t i = 1; i < all->size(); ++i) {
-    if ((*all)[i].role == "user") starts.push_back(i);
-  }
-  if (starts.empty()) return whole;
-  // The last turn stays, even if it leaves less room.
-  return parse_from(*std::partition_point(starts.begin(), starts.end() - 1,
-                                          [&](size_t first) { return lacks_room(parse_from(first)); }));
-}
-
 Parsed<std::string> parse_echoed(const json& body, const json& defaults) {
   json echoed{{"instructions", nullptr},
               {"previous_response_id", nullptr},
@@ -127,7 +47,22 @@ Parsed<std::string> parse_echoed(const json& body, const json& defaults) {
                         fmt::format("must be an object of at most {} bytes", kMaxMetadataBytes));
   }
   if (truncates(body)) echoed["truncation"] = "auto";
+  if (const json* tools = find_field(body, "tools");
+      tools != nullptr && !tools->empty() && body.value("tool_choice", json()) != "none") {
+    echoed.update({{"tools", *tools},
+                   {"tool_choice", "auto"},
+                   {"parallel_tool_calls", body.value("parallel_tool_calls", json()) != false}});
+  }
   return echoed.dump();
+}
+
+Parsed<> parse_cache_salt(const json& body, Request& request) {
+  const json* salt = find_field(body, "cache_salt");
+  if (salt == nullptr) return {};
+  if (salt->is_string()) request.cache_salt = *salt;
+  if (!request.cache_salt.empty() && request.cache_salt.size() <= kMaxCacheSaltBytes) return {};
+  return refuse_field("cache_salt", salt->is_string() ? "invalid_value" : "invalid_type",
+                      fmt::format("must be a string of 1 to {} bytes", kMaxCacheSaltBytes));
 }
 
 // Fills in how the answer is to be delivered and worded.
@@ -186,6 +121,20 @@ void mark_choices(std::vector<Submission>& choices, uint64_t attempt) {
 
 }  // namespace
 
+struct BodyParser::Posted {
+  Shape shape;
+  std::string_view key;  // the Idempotency-Key, or empty
+  OwnerId owner;
+  Micros wall;
+  const Recalled& recalled;
+};
+
+BodyParser::BodyParser(const ApiOptions& options, const Tokenizer& tokenizer)
+    : options_(options),
+      tokenizer_(tokenizer),
+      made_with_(MadeWith::of(options.model, tokenizer)),
+      limits_(limits_for_new_requests(options.model, options.allows_outdated_model)) {}
+
 ApiResult<json> BodyParser::parse_for_our_model(const std::string& text) const {
   ApiResult<json> body = parse_request_body(text).map_error(bad_request);
   const json* model = body ? find_field(*body, "model") : nullptr;
@@ -199,54 +148,70 @@ ApiResult<Order> BodyParser::order(Shape shape, const HttpRequest& request, Owne
                                    const Recalled& recalled) const {
   ApiResult<json> body = parse_for_our_model(request.body);
   if (!body) return tl::unexpected(body.error());
-  const std::string key(request.header("idempotency-key"));
-  const uint32_t answer_room = std::min(kDefaultMaxTokens, options_.model.context_limit / 2);
-  if (key.empty()) return order_of(std::move(*body), shape, key, owner, wall, recalled, answer_room);
-  const uint64_t digest = digest_of_attempt(owner, key, shape, *body);
-  std::vector<json> earlier_bodies = as_earlier_releases_read(*body, shape);
-  std::optional<json> respelt = respelt_for_naming(*body, shape);
-  if (respelt) earlier_bodies.push_back(*body);
-  ApiResult<Order> order = order_of(std::move(*body), shape, key, owner, wall, recalled, answer_room);
-  if (!order) return order;
-  if (respelt) {
-    const ApiResult<Order> named =
-        order_of(std::move(*respelt), shape, key, owner, wall, recalled, answer_room);
-    if (named) take_names(order->choices, named->choices);
-  }
-  for (Submission& choice : order->choices)
-    choice.unmarked = {.key_seconds = seconds_in_key(key), .model_fingerprint = options_.model_fingerprint};
-  mark_choices(order->choices, digest);
-  for (json& earlier_body : earlier_bodies) {
-    const ApiResult<Order> earlier =
-        order_of(std::move(earlier_body), shape, key, owner, wall, recalled, kEarlierAnswerRoom);
-    for (size_t i = 0; earlier && i < earlier->choices.size(); ++i)
-      order->choices.at(i).unmarked.ids.push_back(earlier->choices[i].id);
-  }
-  return order;
+  const Posted posted{shape, request.header("idempotency-key"), owner, wall, recalled};
+  const int64_t key_seconds = seconds_in_key(posted.key);
+  const Served served{tokenizer_, limits_, key_seconds != 0 ? key_seconds : wall / kSecond, request.body};
+  if (posted.key.empty()) return order_of(std::move(*body), posted, served);
+  return order_of(*body, posted, served).and_then([&](Order order) {
+    return name_as_released(order, *body, posted, served).map([&] { return std::move(order); });
+  });
 }
 
-ApiResult<Order> BodyParser::order_of(json body, Shape shape, const std::string& key, OwnerId owner,
-                                      Micros wall, const Recalled& recalled, uint32_t answer_room) const {
+ApiResult<> BodyParser::name_as_released(Order& order, const json& body, const Posted& posted,
+                                         Served served) const {
+  const int64_t key_seconds = seconds_in_key(posted.key);
+  const bool has_own_date = order.tells_date && key_seconds == 0;
+  served.now_s = key_seconds;
+  served.limits = options_.model;
+  std::optional<Order> undated;
+  if (has_own_date || limits_.context_is_lowered) {
+    ApiResult<Order> again = order_of(body, posted, served);
+    if (!again) return tl::unexpected(again.error());
+    undated = std::move(*again);
+  }
+  std::vector<Submission>& named = undated ? undated->choices : order.choices;
+  std::vector<json> earlier_bodies = as_earlier_releases_read(body, posted.shape);
+  served.body_text = {};
+  if (std::optional<json> respelt = respelt_for_naming(body, posted.shape)) {
+    earlier_bodies.push_back(body);
+    if (const ApiResult<Order> plain = order_of(std::move(*respelt), posted, served))
+      take_names(named, plain->choices);
+  }
+  for (size_t i = 0; i < order.choices.size(); ++i) {
+    Submission& choice = order.choices[i];
+    const Generation& generation = named.at(i).request.generation;
+    choice.id = named[i].id;
+    choice.request.generation.sampling.seed = generation.sampling.seed;
+    choice.request.prompt_is_dated = has_own_date && generation.prompt != choice.request.generation.prompt;
+    choice.unmarked = {.key_seconds = key_seconds, .model_fingerprint = options_.model_fingerprint};
+  }
+  mark_choices(order.choices, digest_of_attempt(posted.owner, posted.key, posted.shape, body));
+  served.answer_room = kEarlierAnswerRoom;
+  for (json& earlier_body : earlier_bodies) {
+    const ApiResult<Order> earlier = order_of(std::move(earlier_body), posted, served);
+    for (size_t i = 0; earlier && i < std::min(earlier->choices.size(), order.choices.size()); ++i)
+      order.choices[i].unmarked.ids.push_back(earlier->choices[i].id);
+  }
+  return {};
+}
+
+ApiResult<Order> BodyParser::order_of(json body, const Posted& posted, const Served& served) const {
+  const auto& [shape, key, owner, wall, recalled] = posted;
   Parsed<Choices> choices =
-      refuse_unsupported_in(shape, body).and_then([&] { return take_choices(body, shape); });
+      refuse_unsupported_in(posted.shape, body).and_then([&] { return take_choices(body, posted.shape); });
   if (!choices) return tl::unexpected(bad_request(choices.error()));
   if (shape == Shape::kResponse && recalled.empty()) {
     Parsed<std::vector<Mention>> mentions = mentions_in(body);
     if (!mentions) return tl::unexpected(bad_request(mentions.error()));
     if (!mentions->empty()) return Order{.mentions = std::move(*mentions)};
   }
-  // An id fixes its tokens, so attempts with one key must make one prompt, on whatever day they arrive.
-  const Served served{tokenizer_, options_.model, key.empty() ? wall / kSecond : seconds_in_key(key),
-                      answer_room};
   Order order{.choices_per_prompt = choices->per_prompt};
   uint64_t score_words = 0;
   for (size_t i = 0; i < std::max<size_t>(choices->prompts.size(), 1); ++i) {
     if (!choices->prompts.empty()) body["prompt"] = std::move(choices->prompts[i]);
-    Presentation presentation{.shape = shape};
-    auto parsed = shape == Shape::kCompletion ? parse_completion(body, tokenizer_, served.limits)
-                  : shape == Shape::kChat     ? parse_chat(body, served)
-                                              : parse_response(body, served, recalled, presentation);
+    Parsed<ParsedBody> parsed = parse_body(shape, body, served, recalled);
     if (!parsed) return tl::unexpected(bad_request(parsed.error()));
+    order.tells_date = parsed->tells_date;
     score_words += choices->per_prompt * score_words_of(parsed->generation);
     if (score_words > AnswerLayout::kMaxWords) {
       return refuse(
@@ -256,7 +221,10 @@ ApiResult<Order> BodyParser::order_of(json body, Shape shape, const std::string&
     }
     Submission first{.request = {std::move(parsed->generation), owner, options_.model_fingerprint},
                      .idempotent = !key.empty()};
-    const Parsed<> delivery = parse_delivery(body, served, first, presentation);
+    Presentation& presentation = parsed->presentation;
+    const Parsed<> delivery = parse_cache_salt(body, first.request).and_then([&] {
+      return parse_delivery(body, served, first, presentation);
+    });
     if (!delivery) return tl::unexpected(bad_request(delivery.error()));
     for (size_t sample = 0; sample < choices->per_prompt; ++sample) {
       Submission& choice = order.choices.emplace_back(first);
@@ -265,30 +233,57 @@ ApiResult<Order> BodyParser::order_of(json body, Shape shape, const std::string&
       choice.request.generation.sampling.seed += parsed->seed_given ? sample : order.choices.size() - 1;
       choice.id = key.empty() ? name_at_random(choice.request, presentation, parsed->seed_given, wall)
                               : name_by_key(choice.request, presentation, parsed->seed_given, key, wall);
-      add_made_with(made_with_, choice.request.presentation);
+      choice.request.presentation += presentation.encode_rest(made_with_);
     }
   }
   return order;
 }
 
+ApiResult<Order> BodyParser::input_to_count(const HttpRequest& request, Micros wall,
+                                            const Recalled& recalled) const {
+  const auto parse = [&](const json& body) -> Parsed<Order> {
+    Parsed<std::vector<Mention>> mentions =
+        refuse_unsupported_in(Shape::kResponse, body).and_then([&] { return mentions_in(body); });
+    if (!mentions) return tl::unexpected(mentions.error());
+    if (!mentions->empty() && recalled.empty()) return Order{.mentions = std::move(*mentions)};
+    Served served{tokenizer_, limits_, wall / kSecond, request.body};
+    const auto only = [](std::vector<Token> prompt) { return Order{{{.request = {{std::move(prompt)}}}}}; };
+    if (truncates(body))
+      return parse_body(Shape::kResponse, body, served, recalled).map([&](ParsedBody parsed) {
+        return only(std::move(parsed.generation.prompt));
+      });
+    return parse_response_prompt(body, served, recalled).map([&](ChatPrompt prompt) {
+      return only(std::move(prompt.tokens));
+    });
+  };
+  return parse_for_our_model(request.body).and_then([&](const json& body) {
+    return parse(body).map_error(bad_request);
+  });
+}
+
 ApiResult<std::string> BodyParser::tokenize(const std::string& text, Micros wall) const {
   const auto encode = [&](const json& body) -> Parsed<std::vector<Token>> {
     if (find_field(body, "messages") != nullptr)
-      return parse_messages(body, {tokenizer_, options_.model, wall / kSecond});
+      return parse_chat_prompt(body, {tokenizer_, limits_, wall / kSecond, text}).map([](ChatPrompt prompt) {
+        return std::move(prompt.tokens);
+      });
     return require(body, "prompt").and_then([this](const json* prompt) -> Parsed<std::vector<Token>> {
       if (!prompt->is_string()) return refuse_field("prompt", "invalid_type", "must be a string");
       const auto& prompt_text = prompt->get_ref<const std::string&>();
       if (prompt_text.size() > kMaxTokenizedBytes)
         return refuse_field("prompt", "invalid_value",
                             fmt::format("may have at most {} bytes", kMaxTokenizedBytes));
-      return tokenizer_.encode(prompt_text);
+      std::vector<Token> ids = tokenizer_.encode(prompt_text);
+      return refuse_outdated_text(prompt_text, ids, "prompt", tokenizer_, limits_).map([&] {
+        return std::move(ids);
+      });
     });
   };
   return parse_for_our_model(text)
       .and_then([&](const json& body) { return encode(body).map_error(bad_request); })
       .map([this](const std::vector<Token>& tokens) {
         return json_text(
-            {{"tokens", tokens}, {"count", tokens.size()}, {"max_model_len", options_.model.context_limit}});
+            {{"tokens", tokens}, {"count", tokens.size()}, {"max_model_len", limits_.context_limit}});
       });
 }
 

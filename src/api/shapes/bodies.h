@@ -8,6 +8,7 @@
 #include "api/http/error.h"
 #include "api/options.h"
 #include "api/shapes/conversation.h"
+#include "api/shapes/generations.h"
 #include "api/shapes/presentation.h"
 #include "base/request.h"
 #include "protocol/key_search.h"
@@ -29,6 +30,7 @@ struct Submission {
 struct Order {
   std::vector<Submission> choices;
   size_t choices_per_prompt = 1;
+  bool tells_date = false;
   // If there are any, nothing else is set: read those streams, and parse again with what they stand for.
   std::vector<Mention> mentions;
 };
@@ -36,28 +38,36 @@ struct Order {
 class BodyParser {
  public:
   // Both must outlive this.
-  BodyParser(const ApiOptions& options, const Tokenizer& tokenizer)
-      : options_(options), tokenizer_(tokenizer), made_with_(MadeWith::of(options.model, tokenizer)) {}
+  BodyParser(const ApiOptions& options, const Tokenizer& tokenizer);
 
+  // For new requests.
+  const TokenLimits& limits() const { return limits_; }
   const MadeWith& made_with() const { return made_with_; }
 
   // Validates everything, and names each stream: at random, or by a hash if there is an Idempotency-Key.
   ApiResult<Order> order(Shape shape, const HttpRequest& request, OwnerId owner, Micros wall,
                          const Recalled& recalled) const;
 
+  // The same for /v1/responses/input_tokens: one choice, which has only a prompt.
+  ApiResult<Order> input_to_count(const HttpRequest& request, Micros wall, const Recalled& recalled) const;
+
   // These two return the response's body.
   ApiResult<std::string> tokenize(const std::string& body, Micros wall) const;
   ApiResult<std::string> detokenize(const std::string& body, Micros wall) const;
 
  private:
+  struct Posted;
+
   ApiResult<nlohmann::json> parse_for_our_model(const std::string& text) const;
-  // Truncation leaves `answer_room` tokens for an answer that has no limit of its own.
-  ApiResult<Order> order_of(nlohmann::json body, Shape shape, const std::string& key, OwnerId owner,
-                            Micros wall, const Recalled& recalled, uint32_t answer_room) const;
+  ApiResult<Order> order_of(nlohmann::json body, const Posted& posted, const Served& served) const;
+  // As every release would name its streams, which is with no date that the key lacks.
+  ApiResult<> name_as_released(Order& order, const nlohmann::json& body, const Posted& posted,
+                               Served served) const;
 
   const ApiOptions& options_;
   const Tokenizer& tokenizer_;
   const MadeWith made_with_;
+  const TokenLimits limits_;
 };
 
 }  // namespace moehub

@@ -6,7 +6,8 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
-#include "api/shapes/presentation.h"
+#include "api/shapes/items.h"
+#include "api/shapes/wording.h"
 
 namespace moehub {
 namespace {
@@ -25,14 +26,14 @@ bool is_reference(const json& item) {
 std::string reference_field(size_t index) { return fmt::format("input[{}].id", index); }
 
 Parsed<Mention> parse_reference(const json& item, const std::string& field) {
-  static const std::regex kItemId("msg_([0-9a-f]{32})(?:_([0-9]{1,9}))?");
+  static const std::regex kItemId("(?:msg|rs|fc|fco)_([0-9a-f]{32})(?:([_-])([0-9]{1,9}))?");
   const json* id = find_field(item, "id");
   const std::string text = id != nullptr && id->is_string() ? id->get<std::string>() : "";
   std::smatch parts;
   const auto stream = std::regex_match(text, parts, kItemId) ? StreamId::parse(parts.str(1)) : std::nullopt;
-  if (!stream) return refuse_field(field, "invalid_value", "is not the id of a message from this server");
-  if (!parts[2].matched) return Mention{field, *stream, Mention::Part::kAnswer};
-  return Mention{field, *stream, Mention::Part::kTurn, std::stoul(parts.str(2))};
+  if (!stream) return refuse_field(field, "invalid_value", "is not the id of an item from this server");
+  return Mention{field, *stream, parts[2] == "_" ? Mention::Part::kTurn : Mention::Part::kAnswer,
+                 parts[3].matched ? std::stoul(parts.str(3)) : 0};
 }
 
 // Empty if the stream was asked for in a form that keeps no turns.
@@ -46,15 +47,19 @@ std::optional<std::vector<Turn>> turns_of(const Request& request, const Tokenize
   return turns;
 }
 
-json item_of(const StreamId& id, size_t index, const Turn& turn) {
-  json part{{"type", "input_text"}, {"text", turn.content}};
-  if (turn.role == "assistant")
-    part.update({{"type", "output_text"}, {"annotations", json::array()}, {"logprobs", json::array()}});
-  return {{"id", fmt::format("msg_{}_{}", id.to_string(), index)},
-          {"type", "message"},
-          {"role", turn.role},
-          {"status", "completed"},
-          {"content", json::array({std::move(part)})}};
+// An item each, as its output has them.
+std::vector<Turn> turns_of_answer(const StreamId& id, const EarlierStream& earlier,
+                                  const Tokenizer& tokenizer) {
+  const Request& request = earlier.request;
+  const std::optional<AnswerFormat> format =
+      Presentation::decode(request.presentation).value_or(Presentation()).format;
+  if (!format) return {{"assistant", earlier.answer}};
+  const auto read =
+      read_parts(*format, text_of_saved(request, tokenizer), earlier.tokens, /*has_ended=*/true);
+  std::vector<Turn> turns;
+  for (const AnswerPart& part : read->parts()) turns.push_back(turn_of(part, call_id(id, turns.size())));
+  if (turns.empty()) turns.push_back({"assistant"});
+  return turns;
 }
 
 }  // namespace
@@ -73,9 +78,6 @@ Parsed<std::vector<Mention>> mentions_in(const json& body) {
       Parsed<Mention> mention = parse_reference(item, reference_field(i));
       if (!mention) return tl::unexpected(mention.error());
       mentions.push_back(std::move(*mention));
-    } else if (const json* type = find_field(item, "type"); type != nullptr && *type != "message") {
-      return refuse_field(fmt::format("input[{}].type", i), "unsupported_parameter",
-                          "must be message or item_reference");
     }
     if (mentions.size() > kMaxMentions) {
       return refuse_field("input", "invalid_value",
@@ -93,28 +95,28 @@ ApiResult<std::vector<Turn>> recall(const Mention& mention, const EarlierStream&
   if (mention.part != Mention::Part::kTurn && !earlier.finished) {
     return refuse_mention(400, "invalid_value", "names a response that is still in progress");
   }
-  const Turn answer{"assistant", earlier.answer};
-  if (mention.part == Mention::Part::kAnswer) return std::vector{answer};
+  const auto pick = [&](const std::vector<Turn>& turns) -> ApiResult<std::vector<Turn>> {
+    if (mention.index >= turns.size()) return refuse_mention(404, "not_found", "names no item");
+    return std::vector{turns[mention.index]};
+  };
+  if (mention.part == Mention::Part::kAnswer)
+    return pick(turns_of_answer(mention.stream, earlier, tokenizer));
   std::optional<std::vector<Turn>> turns = turns_of(earlier.request, tokenizer);
   if (!turns) return refuse_mention(400, "invalid_value", "must name a response of this model");
-  if (mention.part == Mention::Part::kEverything) {
-    turns->push_back(answer);
-    return std::move(*turns);
-  }
-  if (mention.turn >= turns->size()) return refuse_mention(404, "not_found", "names no item");
-  return std::vector{(*turns)[mention.turn]};
+  if (mention.part == Mention::Part::kTurn) return pick(*turns);
+  std::ranges::move(turns_of_answer(mention.stream, earlier, tokenizer), std::back_inserter(*turns));
+  return std::move(*turns);
 }
 
 Parsed<std::vector<Turn>> conversation_of(const json& body, const Recalled& recalled) {
   const json* given = find_field(body, "input");
   if (given == nullptr) return refuse_field("input", "missing_required_parameter", "is required");
-  json input = given->is_string() ? json::array({{{"role", "user"}, {"content", *given}}}) : *given;
-  for (size_t i = 0; input.is_array() && i < input.size(); ++i) {
-    if (!is_reference(input[i])) continue;
-    const Turn& turn = recalled.at(reference_field(i)).front();
-    input[i] = {{"role", turn.role}, {"content", turn.content}};
-  }
-  return parse_turns(input, "input").map([&](std::vector<Turn> turns) {
+  const auto parse = [&](const json& item, const std::string& place) {
+    return is_reference(item) ? recalled.at(place + ".id").front() : parse_input_item(item, place);
+  };
+  Parsed<std::vector<Turn>> input =
+      given->is_string() ? std::vector<Turn>{{"user", *given}} : parse_turns(*given, "input", parse);
+  return std::move(input).map([&](std::vector<Turn> turns) {
     if (const auto earlier = recalled.find(kPrevious); earlier != recalled.end()) {
       turns.insert(turns.begin(), earlier->second.begin(), earlier->second.end());
     }
@@ -127,7 +129,8 @@ ApiResult<std::string> list_input_items(const StreamId& id, const Request& reque
   const std::optional<std::vector<Turn>> turns = turns_of(request, tokenizer);
   if (!turns) return refuse(404, "not_found", "only a stream begun by /v1/responses has input items");
   std::vector<json> items;
-  for (const Turn& turn : *turns) items.push_back(item_of(id, items.size(), turn));
+  for (const Turn& turn : *turns)
+    items.push_back(item_of(turn, fmt::format("{}_{}", id.to_string(), items.size()), "completed"));
   if (!page.ascending) std::ranges::reverse(items);
   if (!page.after.empty()) {
     const auto last_seen =

@@ -25,16 +25,17 @@ struct EarlierStream {
   Request request;
   std::string answer;
   bool finished = false;
+  std::vector<Token> tokens;
 };
 
-// A place where a body names a saved stream. Its answer is the item msg_ID, and its turn N is msg_ID_N.
+// A place where a body names a saved stream, or an item of it.
 struct Mention {
   enum class Part : uint8_t { kEverything, kAnswer, kTurn };
 
   std::string field;
   StreamId stream;
   Part part = Part::kEverything;
-  size_t turn = 0;
+  size_t index = 0;  // among the answer's parts or the turns
 };
 
 // What each mention stands for, by its field.

@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "text/chat_prompt.h"
+#include "text/request_parsing.h"
 
 namespace moehub {
 namespace {
@@ -31,16 +31,19 @@ json differences_in_0_6(const json& body, Shape shape) {
 
 // Empty if it understood the same.
 std::optional<json> as_0_7_read(const json& body, Shape shape) {
-  if (shape == Shape::kResponse && body.value("truncation", json()) == "auto" && !limits_answer(body))
-    return body;
-  const json* messages = shape == Shape::kChat ? find_field(body, "messages") : nullptr;
-  if (messages == nullptr || !messages->is_array()) return std::nullopt;
+  if (shape == Shape::kCompletion) return std::nullopt;
   std::optional<json> earlier;
-  for (size_t i = 0; i < messages->size(); ++i) {
-    for (const char* detail : kMessageDetails) {
-      if (find_field((*messages)[i], detail) == nullptr) continue;
-      if (!earlier) earlier = body;
-      earlier->at("messages")[i].erase(detail);
+  if (shape == Shape::kResponse && body.value("truncation", json()) == "auto" && !limits_answer(body))
+    earlier = body;
+  const auto copy = [&]() -> json& { return earlier ? *earlier : earlier.emplace(body); };
+  for (const char* field : {"controls", "reasoning_effort", "reasoning"}) {
+    if (find_field(body, field) != nullptr) copy().erase(field);
+  }
+  const char* list = shape == Shape::kChat ? "messages" : "input";
+  const json* messages = find_field(body, list);
+  for (size_t i = 0; messages != nullptr && messages->is_array() && i < messages->size(); ++i) {
+    for (const char* detail : {"name", "reasoning_content", "reasoning", "thinking"}) {
+      if (find_field((*messages)[i], detail) != nullptr) copy()[list][i].erase(detail);
     }
   }
   return earlier;

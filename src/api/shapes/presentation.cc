@@ -1,56 +1,117 @@
 #include "api/shapes/presentation.h"
 
+#include <algorithm>
+
 #include "base/wire.h"
+#include "text/utf8.h"
 
 namespace moehub {
 namespace {
 
 constexpr uint8_t kPresentationVersion = 1;
 
-struct Versioned {
+struct PlainTurn {
+  std::string role;
+  std::string content;
+};
+
+// The saved form is a Head; then a MadeWith, since 0.8.0; then a Tail, unless that would be empty.
+struct Head {
   uint8_t version = 0;
-  Presentation presentation;
+  Shape shape = Shape::kCompletion;
+  bool token_ids = false;
+  bool final_usage = false;
+  bool running_usage = false;
+  wire::Added<std::vector<PlainTurn>> turns{};
+  std::string echoed;
+  int64_t created = 0;
+};
+
+struct Tail {
+  bool has_format = false;
+  AnswerFormat format;
+  std::vector<TurnDetails> details;  // one for each turn, or none
 };
 
 struct Saved {
-  Presentation presentation;
+  Head head;
   std::optional<MadeWith> made_with;
+  Tail tail;
 };
+
+std::string encoded(const auto&... values) {
+  Bytes bytes;
+  (wire::encode(values, bytes), ...);
+  return {bytes.begin(), bytes.end()};
+}
+
+// Bytes that are not UTF-8 could pass for a control token in a follow-up's template.
+bool is_sound(const Tail& tail, size_t turns) {
+  const auto are_text = [](const auto&... texts) { return ((valid_utf8(texts) == texts) && ...); };
+  const auto is_sound_call = [&](const ToolCall& call) {
+    return are_text(call.id, call.name, call.arguments);
+  };
+  const auto are_sound = [&](const TurnDetails& details) {
+    return are_text(details.name.value_or(""), details.reasoning.value_or(""), details.answered_call) &&
+           std::ranges::all_of(details.calls, is_sound_call);
+  };
+  const AnswerFormat& format = tail.format;
+  return (tail.details.empty() || tail.details.size() == turns) &&
+         std::ranges::all_of(tail.details, are_sound) && format.calls <= CallSyntax::kHarmony &&
+         format.start <= AnswerFormat::Start::kInText &&
+         std::ranges::all_of(format.markers, [&](const auto& marker) { return are_text(marker.name); });
+}
 
 std::optional<Saved> decode_saved(const std::string& text) {
   ByteView rest(reinterpret_cast<const uint8_t*>(text.data()), text.size());
-  Versioned read;
-  if (!wire::decode_prefix(rest, read) || read.version != kPresentationVersion ||
-      read.presentation.shape > Shape::kResponse) {
+  Saved saved;
+  const Head& head = saved.head;
+  if (!wire::decode_prefix(rest, saved.head) || head.version != kPresentationVersion ||
+      head.shape > Shape::kResponse)
     return std::nullopt;
-  }
-  Saved saved{std::move(read.presentation)};
-  if (!rest.empty() && !wire::decode(rest, saved.made_with.emplace())) return std::nullopt;
+  if (!rest.empty() && !wire::decode_prefix(rest, saved.made_with.emplace())) return std::nullopt;
+  if (!rest.empty() && !wire::decode(rest, saved.tail)) return std::nullopt;
+  if (!is_sound(saved.tail, head.turns ? head.turns->size() : 0)) return std::nullopt;
   return saved;
 }
 
 }  // namespace
 
 std::string Presentation::encode() const {
-  Bytes bytes;
-  wire::encode(Versioned{kPresentationVersion, *this}, bytes);
-  return {bytes.begin(), bytes.end()};
+  Head head{kPresentationVersion, shape, token_ids, final_usage, running_usage, {}, echoed, created};
+  if (turns) {
+    head.turns.emplace();
+    for (const Turn& turn : *turns) head.turns->push_back({turn.role, turn.content});
+  }
+  return encoded(head);
+}
+
+std::string Presentation::encode_rest(const MadeWith& made_with) const {
+  Tail tail{format.has_value(), format.value_or(AnswerFormat())};
+  if (turns && std::ranges::any_of(*turns, [](const Turn& turn) { return turn.details != TurnDetails(); })) {
+    for (const Turn& turn : *turns) tail.details.push_back(turn.details);
+  }
+  return format || !tail.details.empty() ? encoded(made_with, tail) : encoded(made_with);
 }
 
 std::optional<Presentation> Presentation::decode(const std::string& saved) {
   std::optional<Saved> read = decode_saved(saved);
   if (!read) return std::nullopt;
-  return std::move(read->presentation);
-}
-
-void add_made_with(const MadeWith& made_with, std::string& saved) {
-  Bytes bytes;
-  wire::encode(made_with, bytes);
-  saved.append(bytes.begin(), bytes.end());
+  auto& [head, made_with, tail] = *read;
+  Presentation presentation{head.shape,   head.token_ids,         head.final_usage, head.running_usage,
+                            std::nullopt, std::move(head.echoed), head.created};
+  if (tail.has_format) presentation.format = std::move(tail.format);
+  if (!head.turns) return presentation;
+  tail.details.resize(head.turns->size());
+  std::vector<Turn>& turns = presentation.turns.emplace();
+  for (auto& [role, content] : *head.turns)
+    turns.push_back({std::move(role), std::move(content), std::move(tail.details[turns.size()])});
+  return presentation;
 }
 
 std::optional<MadeWith> made_with_in(const std::string& saved) {
-  return decode_saved(saved).value_or(Saved()).made_with;
+  std::optional<Saved> read = decode_saved(saved);
+  return read ? std::move(read->made_with) : std::nullopt;
 }
 
 }  // namespace moehub

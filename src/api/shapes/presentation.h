@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "api/shapes/made_with.h"
-#include "base/wire.h"
 #include "text/chat_prompt.h"
 
 namespace moehub {
@@ -21,21 +20,22 @@ struct Presentation {
   bool running_usage = false;
   // A Response's conversation without its instructions, for a follow-up. A template's output cannot be read
   // back, so a checkpoint's are saved.
-  wire::Added<std::vector<Turn>> turns{};
+  std::optional<std::vector<Turn>> turns;
   std::string echoed;  // a JSON object: the request's fields that a Response object repeats
   // Seconds since 1970. With an Idempotency-Key it is the key's own time, or else that of the attempt that
   // was chosen (0 up to 0.8.0). Request::created_wall will not do: it changes when the copies of racing
   // attempts merge.
   int64_t created = 0;
+  std::optional<AnswerFormat> format;  // empty if the answer is only text
 
+  // What a keyed id is hashed from, so it has only what every release had: no format, and no turn's details.
   std::string encode() const;
+  // What is saved after that. It is added after naming, so that it changes no stream's id.
+  std::string encode_rest(const MadeWith& made_with) const;
   // Empty if another version wrote it.
   static std::optional<Presentation> decode(const std::string& saved);
 };
 
-// This follows the presentation in its saved form. It is added after naming, so that it changes no stream's
-// id.
-void add_made_with(const MadeWith& made_with, std::string& saved);
 // Empty for a stream that 0.7.0 or earlier saved.
 std::optional<MadeWith> made_with_in(const std::string& saved);
 

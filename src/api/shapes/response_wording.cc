@@ -1,8 +1,11 @@
 #include <algorithm>
+#include <cstdlib>
+#include <functional>
 
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "api/shapes/items.h"
 #include "api/shapes/wording.h"
 
 namespace moehub {
@@ -10,8 +13,12 @@ namespace {
 
 using nlohmann::json;
 
-// Every token has one delta, even an empty one, so token N is always event N + kOpeningEvents.
-constexpr uint32_t kOpeningEvents = 4;
+using Kind = AnswerPart::Kind;
+
+// A plain answer's message opens before its first token, and every token has one delta, even an empty one. So
+// its token N is always event N + kPlainOpeningEvents. Any other answer's items open as they appear.
+constexpr uint32_t kPlainOpeningEvents = 4;
+constexpr uint32_t kOpeningEvents = 2;
 
 const char* status_of(Finish finish) {
   switch (finish) {
@@ -28,42 +35,43 @@ const char* status_of(Finish finish) {
   }
 }
 
-json text_part(const std::string& text) {
-  return {
-      {"type", "output_text"}, {"text", text}, {"annotations", json::array()}, {"logprobs", json::array()}};
+std::string_view events_of(Kind kind) {
+  if (kind == Kind::kCall) return "response.function_call_arguments";
+  return kind == Kind::kText ? "response.output_text" : "response.reasoning_text";
 }
 
-json usage(size_t input, size_t output) {
-  return {{"input_tokens", input},
-          {"input_tokens_details", {{"cached_tokens", 0}, {"cache_write_tokens", 0}}},
-          {"output_tokens", output},
-          {"output_tokens_details", {{"reasoning_tokens", 0}}},
-          {"total_tokens", input + output}};
-}
+// An answer's items, as far as it has got.
+struct Output {
+  std::span<const AnswerPart> parts;
+  size_t tokens = 0;
+  Finish finish = Finish::kNone;
+};
 
 class ResponseWording final : public Wording {
  public:
   explicit ResponseWording(const Subject& subject)
       : subject_(subject),
         prompt_only_(shows_only_prompt(subject.request.generation)),
-        item_id_("msg_" + subject.id.to_string()),
+        id_(subject.id.to_string()),
         delta_start_(fmt::format("event: response.output_text.delta\n"
-                                 R"(data: {{"type":"response.output_text.delta","item_id":"{}",)"
+                                 R"(data: {{"type":"response.output_text.delta","item_id":"msg_{}",)"
                                  R"("output_index":0,"content_index":0,"sequence_number":)",
-                                 item_id_)) {}
+                                 id_)),
+        parts_(parts_of(subject, {})) {}
 
   void append_opening(std::string& out) const override {
     if (subject_.cursor.token > 0) return;
-    append_event(0, "response.created", {{"response", response({})}}, out);
-    append_event(1, "response.in_progress", {{"response", response({})}}, out);
-    append_event(2, "response.output_item.added", {{"output_index", 0}, {"item", message({})}}, out);
-    append_event(3, "response.content_part.added", in_part({{"part", text_part("")}}), out);
+    Events events{0, &out};
+    append_response("response.created", {}, events);
+    append_response("response.in_progress", {}, events);
+    if (!parts_) open_item(0, {}, events);
   }
 
-  void append_token(uint32_t index, Token token, const TextPiece& piece, std::string& out) const override {
-    if (prompt_only_ || index + kOpeningEvents < subject_.cursor.event) return;
+  void append_token(uint32_t index, Token token, const TextPiece& piece, std::string& out) override {
+    if (parts_) return take_token(index, token, piece, &out);
+    if (prompt_only_ || index + kPlainOpeningEvents < subject_.cursor.event) return;
     out += delta_start_;
-    append_number(index + kOpeningEvents, out);
+    append_number(index + kPlainOpeningEvents, out);
     out += R"(,"token_index":)";
     append_number(index, out);
     if (subject_.presentation.token_ids) {
@@ -78,30 +86,32 @@ class ResponseWording final : public Wording {
     out += "}\n\n";
   }
 
+  void pass_token(uint32_t index, Token token, const TextPiece& piece) override {
+    if (parts_) take_token(index, token, piece, nullptr);
+  }
+
   void append_closing(const AnswerSoFar& made, bool /*finish_sent*/, std::string& out) const override {
     const AnswerSoFar& answer = shown(made);
-    const uint32_t next = answer.tokens.size() + kOpeningEvents;
-    append_event(next, "response.output_text.done",
-                 in_part({{"text", answer.text}, {"logprobs", json::array()}}), out, answer);
-    append_event(next + 1, "response.content_part.done", in_part({{"part", text_part(answer.text)}}), out,
-                 answer);
-    append_event(next + 2, "response.output_item.done", {{"output_index", 0}, {"item", message(answer)}}, out,
-                 answer);
-    append_event(next + 3, fmt::format("response.{}", status_of(answer.finish)),
-                 {{"response", response(answer)}}, out, answer);
+    Events events{events_before(answer.tokens.size()), &out};
+    const bool has_parts = parts_ && !parts_->parts().empty();
+    const AnswerPart only{.text = parts_ ? "" : answer.text};
+    const Output output{has_parts ? parts_->parts() : std::span(&only, 1), answer.tokens.size(),
+                        answer.finish};
+    close_item(output.parts.size() - 1, output, events);
+    append_response(fmt::format("response.{}", status_of(answer.finish)), answer, events);
     out += kDoneEvent;
   }
 
   void append_error(const ApiError& error, const AnswerSoFar& made, std::string& out) const override {
     const AnswerSoFar& answer = shown(made);
-    uint32_t number = answer.tokens.size() + kOpeningEvents;
+    Events events{events_before(answer.tokens.size()), &out};
+    uint32_t& number = events.next;
     // A resumable error is no part of the stream. It repeats the last number, so resuming after it skips
     // nothing.
     if (error.resumable)
-      number = std::max({number, subject_.cursor.event, subject_.cursor.token + kOpeningEvents}) - 1;
+      number = std::max({number, subject_.cursor.event, events_before(subject_.cursor.token)}) - 1;
     // SDKs raise at the error, so it comes last.
-    if (is_failure(answer.finish))
-      append_event(number++, "response.failed", {{"response", response(answer)}}, out, answer);
+    if (is_failure(answer.finish)) append_response("response.failed", answer, events);
     if (!error.resumable && answer.finish != Finish::kNone && number < subject_.cursor.event) {
       out += kDoneEvent;
       return;
@@ -113,10 +123,81 @@ class ResponseWording final : public Wording {
   }
 
   std::string whole(const AnswerSoFar& answer) const override {
-    return with_logprobs(response(shown(answer)), shown(answer));
+    return with_logprobs(response(shown(answer)));
   }
 
  private:
+  // Numbers events, also those that the client already has.
+  struct Events {
+    uint32_t next = 0;
+    std::string* out = nullptr;  // null if it has them all
+  };
+
+  uint32_t events_before(size_t token) const {
+    if (!parts_) return token + kPlainOpeningEvents;
+    return events_before_[std::min(token, events_before_.size() - 1)];
+  }
+
+  // Once an item is open, each token has at least one delta. The last has its index.
+  void take_token(uint32_t index, Token token, const TextPiece& piece, std::string* out) {
+    parts_->push(token, piece);
+    if (subject_.presentation.token_ids) unsent_ids_.push_back(token);
+    const AnswerPart empty_message;
+    const bool has_parts = !parts_->parts().empty();
+    const Output output{has_parts ? parts_->parts() : std::span(&empty_message, 1), index + 1};
+    std::vector<AnswerParts::Growth> growths = parts_->take_growth();
+    if (growths.empty() && (has_parts || piece.finish != Finish::kNone))
+      growths.push_back({output.parts.size() - 1, !has_parts});
+    Events events{events_before_.back(), out};
+    for (const AnswerParts::Growth& growth : growths) {
+      const AnswerPart& part = output.parts[growth.part];
+      if (growth.is_new && growth.part > 0) close_item(growth.part - 1, output, events);
+      if (growth.is_new) open_item(growth.part, {.kind = part.kind, .tool = part.tool}, events);
+      const bool is_last = &growth == &growths.back();
+      append_event(fmt::format("{}.delta", events_of(part.kind)), events, [&] {
+        json delta = in_item(growth.part, part.kind, {{"delta", growth.text}});
+        if (part.kind == Kind::kText) delta["logprobs"] = logprobs(index, index + is_last);
+        if (is_last) delta["token_index"] = index;
+        if (is_last && subject_.presentation.token_ids) delta["token_ids"] = unsent_ids_;
+        return delta;
+      });
+    }
+    if (!growths.empty()) unsent_ids_.clear();
+    events_before_.push_back(events.next);
+  }
+
+  // `part` has no text.
+  void open_item(size_t index, const AnswerPart& part, Events& events) const {
+    append_event("response.output_item.added", events, [&] {
+      json opened = item(index, part, "in_progress");
+      if (part.kind != Kind::kCall) opened["content"].clear();
+      return json{{"output_index", index}, {"item", opened}};
+    });
+    if (part.kind == Kind::kCall) return;
+    append_event("response.content_part.added", events,
+                 [&] { return in_item(index, part.kind, {{"part", item(index, part, "")["content"][0]}}); });
+  }
+
+  void close_item(size_t index, const Output& output, Events& events) const {
+    const AnswerPart& part = output.parts[index];
+    append_event(fmt::format("{}.done", events_of(part.kind)), events, [&] {
+      if (part.kind == Kind::kCall)
+        return in_item(index, part.kind, {{"arguments", part.text}, {"name", part.tool}});
+      json text = std::move(item(index, output)["content"][0]);
+      text.erase("annotations");
+      return in_item(index, part.kind, std::move(text));
+    });
+    if (part.kind != Kind::kCall) {
+      append_event("response.content_part.done", events,
+                   [&] { return in_item(index, part.kind, {{"part", item(index, output)["content"][0]}}); });
+    }
+    append_event("response.output_item.done", events, [&] {
+      json done = item(index, output);
+      if (output.tokens == 0) done["content"].clear();
+      return json{{"output_index", index}, {"item", std::move(done)}};
+    });
+  }
+
   const AnswerSoFar& shown(const AnswerSoFar& made) const {
     static const AnswerSoFar kNothing{.finish = Finish::kLength};
     return prompt_only_ && !made.tokens.empty() ? kNothing : made;
@@ -127,41 +208,95 @@ class ResponseWording final : public Wording {
     out += "[]";
   }
 
-  // They go straight into the text, since as JSON values they would take ten times as long. The last empty
-  // list is the answer's: `metadata` sorts before `output`.
-  std::string with_logprobs(const json& object, const AnswerSoFar& answer) const {
+  // As JSON values they would take ten times as long, so this stands in for them until the JSON is text. No
+  // request or answer can have its own stream's id.
+  json logprobs(uint32_t first, uint32_t end) const {
+    if (subject_.logprobs == nullptr || first == end) return json::array();
+    return fmt::format("{} {} {}", id_, first, end);
+  }
+
+  std::string with_logprobs(const json& object) const {
     std::string text = json_text(object);
-    if (subject_.logprobs == nullptr || answer.tokens.empty()) return text;
-    constexpr std::string_view kEmpty = R"("logprobs":[])";
-    std::string list = R"("logprobs":)";
-    append_logprobs(0, answer.tokens.size(), list);
-    return text.replace(text.rfind(kEmpty), kEmpty.size(), list);
+    if (subject_.logprobs == nullptr) return text;
+    const std::string mark = fmt::format(R"("logprobs":"{} )", id_);
+    std::string filled;
+    size_t copied = 0;
+    for (size_t at = text.find(mark); at != std::string::npos; at = text.find(mark, copied)) {
+      char* rest = text.data() + at + mark.size();
+      const auto first = std::strtoul(rest, &rest, 10);
+      const auto end = std::strtoul(rest, &rest, 10);
+      filled.append(text, copied, at - copied).append(R"("logprobs":)");
+      append_logprobs(first, end, filled);
+      copied = rest + 1 - text.data();
+    }
+    return filled.append(text, copied);
   }
 
-  void append_event(uint32_t number, std::string_view type, json event, std::string& out,
-                    const AnswerSoFar& answer = {}) const {
-    if (number < subject_.cursor.event) return;
+  void append_event(std::string_view type, Events& events, const std::function<json()>& fields) const {
+    const uint32_t number = events.next++;
+    if (events.out == nullptr || number < subject_.cursor.event) return;
+    json event = fields();
     event.update({{"type", type}, {"sequence_number", number}});
-    out += fmt::format("event: {}\ndata: {}\n\n", type, with_logprobs(event, answer));
+    *events.out += fmt::format("event: {}\ndata: {}\n\n", type, with_logprobs(event));
   }
 
-  json in_part(json event) const {
-    event.update({{"item_id", item_id_}, {"output_index", 0}, {"content_index", 0}});
+  void append_response(std::string_view type, const AnswerSoFar& answer, Events& events) const {
+    append_event(type, events, [&] { return json{{"response", response(answer)}}; });
+  }
+
+  std::string item_name(size_t index) const { return index == 0 ? id_ : fmt::format("{}-{}", id_, index); }
+
+  json in_item(size_t index, Kind kind, json event) const {
+    event.update(
+        {{"item_id", fmt::format("{}_{}", item_prefix(kind), item_name(index))}, {"output_index", index}});
+    if (kind != Kind::kCall) event["content_index"] = 0;
     return event;
   }
 
-  json message(const AnswerSoFar& answer) const {
-    const bool cut_short = answer.finish != Finish::kNone && answer.finish != Finish::kStop;
-    return {{"id", item_id_},
-            {"type", "message"},
-            {"role", "assistant"},
-            {"status", cut_short ? "incomplete" : status_of(answer.finish)},
-            {"content", answer.tokens.empty() ? json::array() : json::array({text_part(answer.text)})}};
+  json item(size_t index, const AnswerPart& part, std::string_view status) const {
+    return item_of(turn_of(part, call_id(subject_.id, index)), item_name(index), status);
+  }
+
+  json item(size_t index, const Output& output) const {
+    const AnswerPart& part = output.parts[index];
+    const bool is_last = index + 1 == output.parts.size();
+    const bool is_whole =
+        part.kind == Kind::kCall ? part.is_whole_call : !is_last || output.finish == Finish::kStop;
+    const bool may_grow = is_last && output.finish == Finish::kNone;
+    json made = item(index, part, is_whole ? "completed" : may_grow ? "in_progress" : "incomplete");
+    if (part.kind == Kind::kText) {
+      made["content"][0]["logprobs"] =
+          logprobs(part.first_token, is_last ? output.tokens : output.parts[index + 1].first_token);
+    }
+    return made;
+  }
+
+  json items(const AnswerSoFar& answer, const AnswerParts* parts) const {
+    const AnswerPart only{.text = parts != nullptr ? "" : answer.text};
+    Output output{{}, answer.tokens.size(), answer.finish};
+    if (parts != nullptr) output.parts = parts->parts();
+    if (output.parts.empty() && !answer.tokens.empty() && (parts == nullptr || is_complete(answer.finish)))
+      output.parts = {&only, 1};
+    json all = json::array();
+    while (all.size() < output.parts.size()) all.push_back(item(all.size(), output));
+    return all;
+  }
+
+  json usage(size_t output, const AnswerParts* parts) const {
+    const size_t input = subject_.request.generation.prompt.size();
+    return {
+        {"input_tokens", input},
+        {"input_tokens_details",
+         {{"cached_tokens", subject_.request.cached_tokens.value_or(0)}, {"cache_write_tokens", 0}}},
+        {"output_tokens", output},
+        {"output_tokens_details", {{"reasoning_tokens", parts != nullptr ? parts->reasoning_tokens() : 0}}},
+        {"total_tokens", input + output}};
   }
 
   json response(const AnswerSoFar& answer) const {
+    const auto parts = parts_of(subject_, answer);
     const Request& request = subject_.request;
-    json object{{"id", "resp_" + subject_.id.to_string()},
+    json object{{"id", "resp_" + id_},
                 {"object", "response"},
                 {"created_at", subject_.presentation.created},
                 {"model", subject_.model_name},
@@ -170,7 +305,7 @@ class ResponseWording final : public Wording {
                 {"store", request.retention == kNever},
                 {"truncation", "disabled"},
                 {"max_output_tokens", prompt_only_ ? 0 : request.generation.max_tokens},
-                {"output", answer.tokens.empty() ? json::array() : json::array({message(answer)})},
+                {"output", items(answer, parts.get())},
                 {"error", nullptr},
                 {"incomplete_details", nullptr},
                 {"usage", nullptr},
@@ -181,8 +316,7 @@ class ResponseWording final : public Wording {
     if (const json echoed = json::parse(subject_.presentation.echoed, nullptr, false); echoed.is_object()) {
       object.update(echoed);
     }
-    if (answer.finish != Finish::kNone)
-      object["usage"] = usage(request.generation.prompt.size(), answer.tokens.size());
+    if (answer.finish != Finish::kNone) object["usage"] = usage(answer.tokens.size(), parts.get());
     if (answer.finish == Finish::kLength) object["incomplete_details"] = {{"reason", "max_output_tokens"}};
     if (is_failure(answer.finish)) {
       // OpenAI's closed list of codes has none of ours, and strict SDKs enforce it.
@@ -194,8 +328,12 @@ class ResponseWording final : public Wording {
 
   const Subject subject_;
   const bool prompt_only_;
-  const std::string item_id_;
+  const std::string id_;
   const std::string delta_start_;
+  // These three are not for a plain answer.
+  const std::unique_ptr<AnswerParts> parts_;
+  std::vector<uint32_t> events_before_{kOpeningEvents};  // each token so far, and the next
+  std::vector<Token> unsent_ids_;
 };
 
 }  // namespace

@@ -4,6 +4,17 @@
 
 namespace moehub {
 
+AnswerText text_of_saved(const Request& request, const Tokenizer& tokenizer) {
+  return {&tokenizer, made_with_in(request.presentation).value().end_tokens(), request.generation};
+}
+
+std::unique_ptr<AnswerParts> parts_of(const Subject& subject, const AnswerSoFar& answer) {
+  const std::optional<AnswerFormat>& format = subject.presentation.format;
+  if (!format) return nullptr;
+  return read_parts(*format, text_of_saved(subject.request, subject.tokenizer), answer.tokens,
+                    answer.finish != Finish::kNone);
+}
+
 void append_number(uint64_t number, std::string& out) {
   const fmt::format_int digits(number);
   out.append(digits.data(), digits.size());

@@ -10,7 +10,7 @@
 #include "api/shapes/presentation.h"
 #include "base/json_text.h"
 #include "base/request.h"
-#include "text/answer_text.h"
+#include "text/answer_parts.h"
 #include "text/logprobs.h"
 
 namespace moehub {
@@ -40,13 +40,15 @@ struct AnswerSoFar {
 };
 
 // One stream in the words of one API. The append functions add whole server-sent events to `out`, and those
-// depend on nothing but the saved record.
+// depend on nothing but the saved record. It takes every token from index 0, by append_token or pass_token.
 class Wording {
  public:
   virtual ~Wording() = default;
   virtual void append_opening(std::string& /*out*/) const {}
-  // Allocates nothing, but for logprobs and an echo.
-  virtual void append_token(uint32_t index, Token token, const TextPiece& piece, std::string& out) const = 0;
+  // For plain text it allocates nothing, but for logprobs and an echo.
+  virtual void append_token(uint32_t index, Token token, const TextPiece& piece, std::string& out) = 0;
+  // For one that the client already has.
+  virtual void pass_token(uint32_t index, Token token, const TextPiece& piece) = 0;
   // For a complete answer. `finish_sent`: the last token's event went to this client.
   virtual void append_closing(const AnswerSoFar& answer, bool finish_sent, std::string& out) const = 0;
   virtual void append_error(const ApiError& error, const AnswerSoFar& answer, std::string& out) const = 0;
@@ -58,6 +60,11 @@ class Wording {
 std::unique_ptr<Wording> word_as_completion(const Subject& subject);
 // /v1/responses.
 std::unique_ptr<Wording> word_as_response(const Subject& subject);
+
+// For a request that has an AnswerFormat, and so says what it was made with.
+AnswerText text_of_saved(const Request& request, const Tokenizer& tokenizer);
+// Null if the answer is only text.
+std::unique_ptr<AnswerParts> parts_of(const Subject& subject, const AnswerSoFar& answer);
 
 constexpr std::string_view kDoneEvent = "data: [DONE]\n\n";
 

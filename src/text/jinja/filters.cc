@@ -14,8 +14,6 @@ namespace {
 
 constexpr auto kGenerator = List::Form::kGenerator;
 
-bool is_given(const Value& value) { return value.is_defined() && !value.is_none(); }
-
 // `path` is an index or names with dots between them.
 Value at_path(Value value, const Value& path) {
   if (!is_given(path)) return value;

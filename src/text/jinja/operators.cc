@@ -151,7 +151,6 @@ Value attribute_of(const Value& container, const std::string& name) {
 }
 
 Value slice_of(const Value& sequence, const Value& start, const Value& stop, const Value& step) {
-  const auto is_given = [](const Value& value) { return value.is_defined() && !value.is_none(); };
   const std::vector<Value> all = indexable(sequence);
   const int64_t size = std::ssize(all);
   const int64_t stride = is_given(step) ? std::clamp(step.integer(), -size - 1, size + 1) : 1;

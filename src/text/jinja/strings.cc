@@ -97,9 +97,8 @@ std::string_view without_spaces(std::string_view text, bool left, bool right) {
 }
 
 std::string stripped(const std::string& text, const Value& characters, bool left, bool right) {
-  const std::string unwanted = characters.is_defined() && !characters.is_none()
-                                   ? searched_for("", characters.text())
-                                   : std::string(kPythonSpaces);
+  const std::string unwanted =
+      is_given(characters) ? searched_for("", characters.text()) : std::string(kPythonSpaces);
   std::string rest(without_any_of(text, unwanted, left, right));
   if (has_marks(text) && without_marks(rest) != without_any_of(without_marks(text), unwanted, left, right))
     unsupported("`strip` on a control token");
@@ -117,7 +116,7 @@ size_t find_text(std::string_view text, std::string_view wanted) {
 }
 
 std::vector<Value> split(const std::string& text, const Value& separator, int64_t most_cuts) {
-  const bool at_spaces = !separator.is_defined() || separator.is_none();
+  const bool at_spaces = !is_given(separator);
   const auto cut = [&](const std::string& whole) {
     Budget::spend_on_bytes(whole.size());
     return at_spaces ? words_of(whole, most_cuts) : parts_of(whole, separator.text(), most_cuts);

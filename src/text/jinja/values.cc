@@ -17,6 +17,7 @@ constexpr int kDeepestValue = 64;
 constexpr int kMostLevels = 400;
 
 thread_local size_t steps_left = SIZE_MAX;
+thread_local size_t longest_text = SIZE_MAX;
 thread_local int levels = 0;
 
 int depth_around(const Value& value) {
@@ -39,8 +40,11 @@ void wrong_kind(const Value& value, std::string_view wanted) {
   throw TemplateError(fmt::format("uses {} in place of {}", value.kind_name(), wanted));
 }
 
-Budget::Budget(size_t steps) { steps_left = steps; }
-Budget::~Budget() { steps_left = SIZE_MAX; }
+Budget::Budget(size_t steps) {
+  steps_left = steps;
+  longest_text = kLongestText;
+}
+Budget::~Budget() { steps_left = longest_text = SIZE_MAX; }
 
 void Budget::spend(size_t steps) {
   if (steps > steps_left) throw TemplateError("takes too many steps");
@@ -55,7 +59,7 @@ Budget::Level::Level() {
 Budget::Level::~Level() { --levels; }
 
 void append(std::string& text, std::string_view more) {
-  if (text.size() + more.size() > kLongestText)
+  if (text.size() + more.size() > longest_text)
     throw TemplateError(fmt::format("makes a text of over {} bytes", kLongestText));
   Budget::spend_on_bytes(more.size());
   text += more;
@@ -156,7 +160,7 @@ bool is_true(const Value& value) {
   if (const List* list = value.as<List>())
     return !list->items.empty() || list->form == List::Form::kGenerator;
   if (const Dictionary* dictionary = value.as<Dictionary>()) return !dictionary->fields.empty();
-  return value.is_defined() && !value.is_none();
+  return is_given(value);
 }
 
 bool are_equal(const Value& left, const Value& right) {

@@ -45,7 +45,7 @@ class Budget {
   };
 };
 
-// Charges for `more`, and refuses to make a text longer than any prompt.
+// Charges for `more`, and under a Budget refuses to make a text longer than any prompt.
 void append(std::string& text, std::string_view more);
 
 class Value;
@@ -164,6 +164,7 @@ void set_in(Fields& fields, const std::string& name, Value value);
 // Refuses what no list, dictionary or namespace may hold.
 Value storable(Value value);
 
+inline bool is_given(const Value& value) { return value.is_defined() && !value.is_none(); }
 bool is_true(const Value& value);
 bool are_equal(const Value& left, const Value& right);
 bool is_less(const Value& left, const Value& right);

@@ -100,7 +100,7 @@ TEST_F(Checkpoint, OnlyTheTemplateWritesControlTokens) {
   EXPECT_THAT(load().error().message, HasSubstr("undefined"));
   setting("/tokenizer_config.json/chat_template") = "a{{ messages[0].content + '<a>' ~ extra ~ eos_token }}";
   const json body{{"chat_template_kwargs", {{"extra", "<a>"}}}};
-  EXPECT_THAT(encode_chat(chat, body, *load().value(), limits_).value(),
+  EXPECT_THAT(encode_chat(chat, body, *load().value(), limits_).value().tokens,
               ElementsAre(kAa, kOpen, kA, kClose, kEnd, kOpen, kA, kClose, kEnd));
 }
 
@@ -110,13 +110,14 @@ TEST_F(Checkpoint, TheTemplateGetsEveryTokenThatHasAName) {
                                        {"extra_special_tokens", {{"turn_end", "<a>"}}},
                                        {"chat_template", "a{{ sep_token }}{{ turn_end }}"}};
   const auto tokenizer = load().value();
-  EXPECT_THAT(encode_chat(chat, json::object(), *tokenizer, limits_).value(), ElementsAre(kA, kEnd, kEnd));
+  EXPECT_THAT(encode_chat(chat, json::object(), *tokenizer, limits_).value().tokens,
+              ElementsAre(kA, kEnd, kEnd));
   EXPECT_EQ(tokenizer->version_needed(), TokenizerVersion::kThird);
   const json body{{"chat_template_kwargs", {{"sep_token", "b"}}}};
   EXPECT_THAT(encode_chat(chat, body, *tokenizer, limits_).error().message, HasSubstr("cannot be changed"));
 
   const auto older = load(TokenizerVersion::kSecond).value();
-  EXPECT_THAT(encode_chat(chat, json::object(), *older, limits_).value(), ElementsAre(kA));
+  EXPECT_THAT(encode_chat(chat, json::object(), *older, limits_).value().tokens, ElementsAre(kA));
   setting("/tokenizer_config.json/chat_template") = "a";
   EXPECT_LT(load().value()->version_needed(), TokenizerVersion::kThird);
 }

@@ -1,0 +1,50 @@
+#include "api/shapes/items.h"
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+namespace moehub {
+
+using nlohmann::json;
+using enum AnswerPart::Kind;
+
+// OpenAI takes ids of up to 40 characters, so a conversation can move there.
+std::string call_id(const StreamId& id, size_t index) {
+  return fmt::format("call_{}_{}", id.to_string().substr(8), index);
+}
+
+Turn turn_of(const AnswerPart& part, std::string call_id) {
+  Turn turn{"assistant"};
+  if (part.kind == kText) turn.content = part.text;
+  if (part.kind == kReasoning) turn.details.reasoning = part.text;
+  if (part.kind == kCall) turn.details.calls = {{std::move(call_id), part.tool, part.text}};
+  return turn;
+}
+
+json item_of(const Turn& turn, std::string_view name, std::string_view status) {
+  const auto item = [&](std::string_view prefix, const char* type, json fields) {
+    fields.update({{"id", fmt::format("{}_{}", prefix, name)}, {"type", type}, {"status", status}});
+    return fields;
+  };
+  const TurnDetails& details = turn.details;
+  if (turn.role == "tool")
+    return item("fco", "function_call_output",
+                {{"call_id", details.answered_call}, {"output", turn.content}});
+  if (details.calls.size() == 1 && turn.content.empty()) {
+    const ToolCall& call = details.calls[0];
+    return item(item_prefix(kCall), "function_call",
+                {{"call_id", call.id}, {"name", call.name}, {"arguments", call.arguments}});
+  }
+  if (turn.is_only_reasoning()) {
+    const json part{{"type", "reasoning_text"}, {"text", *details.reasoning}};
+    return item(item_prefix(kReasoning), "reasoning",
+                {{"summary", json::array()}, {"content", json::array({part})}});
+  }
+  json part{{"type", "input_text"}, {"text", turn.content}};
+  if (turn.role == "assistant")
+    part.update({{"type", "output_text"}, {"annotations", json::array()}, {"logprobs", json::array()}});
+  return item(item_prefix(kText), "message",
+              {{"role", turn.role}, {"content", json::array({std::move(part)})}});
+}
+
+}  // namespace moehub

@@ -1,0 +1,29 @@
+#pragma once
+
+// The items of Responses. After its kind's prefix, an item's id is ID_N for the stream's turn N, ID for the
+// first part of its answer, and ID-N for part N.
+
+#include <string>
+#include <string_view>
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "base/ids.h"
+#include "text/syntax/part_list.h"
+#include "text/turns.h"
+
+namespace moehub {
+
+// For part `index` of that stream's answer, in both APIs.
+std::string call_id(const StreamId& id, size_t index);
+
+constexpr std::string_view item_prefix(AnswerPart::Kind kind) {
+  return kind == AnswerPart::Kind::kText ? "msg" : kind == AnswerPart::Kind::kReasoning ? "rs" : "fc";
+}
+
+Turn turn_of(const AnswerPart& part, std::string call_id);
+
+// The item that the turn was given as. `name` is its id without a prefix.
+nlohmann::json item_of(const Turn& turn, std::string_view name, std::string_view status);
+
+}  // namespace moehub

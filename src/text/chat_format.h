@@ -1,0 +1,62 @@
+#pragma once
+
+// How a model reasons and calls tools. A checkpoint does not say so, but its template teaches it to the
+// model.
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace moehub {
+
+class Tokenizer;
+
+constexpr size_t kMaxToolNameBytes = 256;
+
+// These are saved, so add only at the end.
+enum class CallSyntax : uint8_t {
+  kNone,
+  kList,     // Granite: <|tool_call|>[{"name": N, "arguments": {...}}, ...]
+  kTagged,   // Qwen3: <tool_call>{"name": N, "arguments": {...}}</tool_call>, for each call
+  kPairs,    // GLM: <tool_call>N<arg_key>K</arg_key><arg_value>V</arg_value>...</tool_call>
+  kHarmony,  // gpt-oss: a message to=functions.N. Its reasoning is on a channel of its own
+};
+
+struct ChatFormat {
+  static ChatFormat of(const Tokenizer& tokenizer);
+
+  CallSyntax calls = CallSyntax::kNone;
+  bool has_think_tags = false;  // <think> and </think>
+  bool reasons = false;
+};
+
+// All that it takes, besides its tokens, to find the reasoning and the calls in one answer. It is saved with
+// the stream, so neither another model nor another template changes what a replay shows.
+struct AnswerFormat {
+  // Where the prompt has left off.
+  enum class Start : uint8_t { kFresh, kInReasoning, kInText };
+  struct Marker {
+    Token token = 0;
+    std::string name;
+  };
+  // With kPairs a string has no quotes, so only the schema tells it from a number.
+  struct TextParameter {
+    std::string tool;
+    std::string name;
+    bool may_be_null = false;
+  };
+
+  CallSyntax calls = CallSyntax::kNone;
+  bool has_think_tags = false;
+  Start start = Start::kFresh;
+  bool shows_one_call = false;
+  std::vector<Marker> markers;  // the control tokens that are part of the syntax
+  std::vector<TextParameter> text_parameters;
+};
+
+std::vector<AnswerFormat::Marker> markers_of(CallSyntax calls, bool has_think_tags,
+                                             const Tokenizer& tokenizer);
+
+}  // namespace moehub

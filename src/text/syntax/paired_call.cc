@@ -1,0 +1,122 @@
+#include <algorithm>
+#include <utility>
+
+#include <boost/algorithm/string/trim.hpp>
+
+#include "base/json_text.h"
+#include "text/jinja/conversions.h"
+#include "text/syntax/call_reader.h"
+
+namespace moehub {
+namespace {
+
+constexpr std::string_view kEndOfCall = "</tool_call>";
+
+std::string quoted(std::string_view text) {
+  std::string json;
+  append_json_string(text, json);
+  return json;
+}
+
+class PairedCallReader final : public CallReader {
+ public:
+  PairedCallReader(const AnswerFormat& format, PartList& list) : format_(format), list_(list) {}
+
+  Step take(char byte) override {
+    switch (place_) {
+      case Place::kName:
+        if (tags_.take(byte, {"<arg_key>", kEndOfCall}, text_)) return end_name();
+        return text_.size() <= kMaxToolNameBytes + kBlanks.size() ? Step::kMore : Step::kBroken;
+      case Place::kKey:
+        if (tags_.take(byte, {"<arg_value>", kEndOfCall}, text_)) return end_key();
+        return Step::kMore;
+      default:
+        // A value has no escapes, so its closing tag counts only before another tag.
+        if (tags_.take(byte,
+                       {"</arg_value><arg_key>", "</arg_value>\n<arg_key>", "</arg_value></tool_call>",
+                        "</arg_value>\n</tool_call>"},
+                       text_)) {
+          return end_value();
+        }
+        if (place_ == Place::kText) pass_text_on();
+        return Step::kMore;
+    }
+  }
+
+  // Nothing is closed, so that a call that was cut short is no JSON.
+  void end() override {
+    if (place_ == Place::kName || place_ == Place::kKey) return;
+    text_ += tags_.release();
+    place_ == Place::kText ? pass_text_on() : list_.add_arguments(text_);
+  }
+
+  bool has_appeared() const override { return place_ != Place::kName; }
+
+ private:
+  // The last three are values, by what the schema allows.
+  enum class Place : uint8_t { kName, kKey, kText, kTextOrNull, kJsonOrText };
+
+  Step end_name() {
+    tool_ = boost::trim_copy(std::exchange(text_, {}));
+    if (tool_.empty() || tool_.find_first_of(kBlanks) != std::string::npos) return Step::kBroken;
+    list_.begin_call(tool_);
+    list_.add_arguments("{");
+    return after_tag();
+  }
+
+  Step end_key() {
+    place_ = Place::kJsonOrText;
+    const std::string key = text_.substr(0, text_.find("</arg_key>"));
+    text_.clear();
+    if (tags_.release() == kEndOfCall) return Step::kEnded;
+    for (const auto& [tool, name, may_be_null] : format_.text_parameters) {
+      if (name == key && tool == tool_) place_ = may_be_null ? Place::kTextOrNull : Place::kText;
+    }
+    list_.add_arguments((keys_++ > 0 ? ", " : "") + quoted(key) + (place_ == Place::kText ? ": \"" : ": "));
+    return Step::kMore;
+  }
+
+  Step end_value() {
+    if (place_ == Place::kText) {
+      pass_text_on();
+      list_.add_arguments("\"");
+    } else {
+      // The JSON library would skip a byte order mark.
+      const bool is_json = place_ == Place::kTextOrNull
+                               ? text_ == "null"
+                               : !text_.starts_with("\ufeff") && jinja::from_json(text_).is_defined();
+      list_.add_arguments(is_json ? text_ : quoted(text_));
+      text_.clear();
+    }
+    return after_tag();
+  }
+
+  Step after_tag() {
+    place_ = Place::kKey;
+    if (!tags_.release().ends_with(kEndOfCall)) return Step::kMore;
+    list_.add_arguments("}");
+    list_.complete_call();
+    return Step::kEnded;
+  }
+
+  void pass_text_on() {
+    const std::string json = quoted(std::exchange(text_, {}));
+    list_.add_arguments(std::string_view(json).substr(1, json.size() - 2));
+  }
+
+  const AnswerFormat& format_;
+  PartList& list_;
+  Place place_ = Place::kName;
+  TagFinder tags_;
+  std::string text_;  // since the last tag, unless it has been passed on
+  std::string tool_;
+  size_t keys_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<CallReader> read_paired_call(const AnswerFormat& format, PartList& list) {
+  return std::make_unique<PairedCallReader>(format, list);
+}
+
+}  // namespace moehub

@@ -1,0 +1,145 @@
+// <think>REASONING</think>, then text with calls in it. A tag counts however it is cut into tokens.
+
+#include <utility>
+
+#include "text/syntax/call_reader.h"
+
+namespace moehub {
+namespace {
+
+using Kind = AnswerPart::Kind;
+using Start = AnswerFormat::Start;
+
+class TagReader final : public SyntaxReader {
+ public:
+  TagReader(const AnswerFormat& format, PartList& list) : format_(format), list_(list) {
+    if (format.start == Start::kFresh && format.has_think_tags) place_ = Place::kOpening;
+    if (format.start == Start::kInReasoning) place_ = Place::kReasoning;
+    drops_line_breaks_ = place_ != Place::kText;
+  }
+
+  void take_text(std::string_view text) override {
+    for (const char byte : text) take(byte);
+  }
+  void take_control(std::string_view name) override { take_text(name); }
+
+  void end() override {
+    if (call_) {
+      call_->end();
+      give_up_call();
+    }
+    const std::string held = tags_.release();
+    if (place_ != Place::kAfterCall) say(held);
+    list_.add(kind(), std::exchange(line_breaks_, {}));
+  }
+
+  bool is_in_reasoning() const override { return place_ == Place::kReasoning; }
+
+ private:
+  enum class Place : uint8_t { kOpening, kReasoning, kText, kBeforeList, kCall, kAfterCall };
+
+  Kind kind() const { return place_ == Place::kReasoning ? Kind::kReasoning : Kind::kText; }
+
+  void take(char byte) {
+    const bool is_blank = kBlanks.find(byte) != kBlanks.npos;
+    switch (place_) {
+      case Place::kOpening:
+        if (byte == '\n' && tags_.is_empty()) return;
+        return take_if_tag(byte, "<think>", Place::kReasoning);
+      case Place::kReasoning:
+        if (find_tag(byte, {"</think>"})) move_past_tag(Place::kText);
+        return;
+      case Place::kText:
+        if (format_.calls == CallSyntax::kNone) return say({&byte, 1});
+        if (find_tag(byte, {"<tool_call>", "<|tool_call|>"})) begin_call(tags_.release());
+        return;
+      case Place::kBeforeList:
+        if (!is_blank) place_ = Place::kCall;
+        if (!is_blank && byte != '[') return take(byte);
+        unread_ += byte;
+        return;
+      case Place::kCall:
+        return take_in_call(byte);
+      case Place::kAfterCall:
+        if (tags_.is_empty() && (is_blank || byte == ']' || byte == '}')) return;
+        if (tags_.is_empty() && byte == ',' && format_.calls == CallSyntax::kList) return begin_call("");
+        return take_if_tag(byte, "</tool_call>", Place::kAfterCall);
+    }
+  }
+
+  bool find_tag(char byte, std::initializer_list<std::string_view> tags) {
+    std::string passed;
+    const bool found = tags_.take(byte, tags, passed);
+    say(passed);
+    return found;
+  }
+
+  // Line breaks beside a tag belong to the tag.
+  void say(std::string_view text) {
+    for (const char byte : text) {
+      if (byte != '\n') {
+        list_.add(kind(), std::exchange(line_breaks_, {}) + byte);
+        drops_line_breaks_ = false;
+      } else if (!drops_line_breaks_) {
+        line_breaks_ += byte;
+      }
+    }
+  }
+
+  void move_past_tag(Place next) {
+    tags_.release();
+    line_breaks_.clear();
+    drops_line_breaks_ = true;
+    place_ = next;
+  }
+
+  // Where either `tag` comes next or the text begins.
+  void take_if_tag(char byte, std::string_view tag, Place after_tag) {
+    std::string other;
+    if (tags_.take(byte, {tag}, other)) return move_past_tag(after_tag);
+    if (other.empty()) return;
+    place_ = Place::kText;
+    take_text(other + tags_.release());
+  }
+
+  void begin_call(const std::string& opening) {
+    unread_ = std::exchange(line_breaks_, {}) + opening;
+    call_ = format_.calls == CallSyntax::kPairs ? read_paired_call(format_, list_) : read_json_call(list_);
+    place_ = format_.calls == CallSyntax::kList ? Place::kBeforeList : Place::kCall;
+  }
+
+  void take_in_call(char byte) {
+    const CallReader::Step step = call_->take(byte);
+    if (step == CallReader::Step::kMore) {
+      if (!call_->has_appeared()) unread_ += byte;
+      return;
+    }
+    give_up_call();
+    if (step == CallReader::Step::kBroken) take(byte);
+  }
+
+  // What never became a call is text after all.
+  void give_up_call() {
+    const bool has_appeared = std::exchange(call_, nullptr)->has_appeared();
+    place_ = has_appeared ? Place::kAfterCall : Place::kText;
+    if (has_appeared) drops_line_breaks_ = true;
+    if (!has_appeared) say(unread_);
+  }
+
+  const AnswerFormat& format_;
+  PartList& list_;
+  Place place_ = Place::kText;
+  TagFinder tags_;
+  std::string line_breaks_;
+  bool drops_line_breaks_ = false;
+  std::unique_ptr<CallReader> call_;
+  std::string unread_;  // the call's text, until it has appeared
+};
+
+}  // namespace
+
+std::unique_ptr<SyntaxReader> read_tags(const AnswerFormat& format, PartList& list) {
+  return std::make_unique<TagReader>(format, list);
+}
+
+}  // namespace moehub

@@ -1,0 +1,77 @@
+#include "text/template_messages.h"
+
+#include <algorithm>
+
+#include "text/jinja/conversions.h"
+
+namespace moehub {
+namespace {
+
+using jinja::Fields;
+using jinja::Value;
+
+// Templates expect an object. A call that was cut short has none, and must not make the next turn fail.
+Value function_of(const ToolCall& call, CallSyntax syntax) {
+  Value arguments = jinja::from_json(call.arguments);
+  if (!arguments.is<jinja::Dictionary>())
+    arguments = syntax == CallSyntax::kPairs || call.arguments.empty() ? Value(Fields()) : call.arguments;
+  return Fields{{"name", call.name}, {"arguments", arguments}};
+}
+
+Value message_of(Turn turn, CallSyntax syntax, bool template_reads_calls) {
+  TurnDetails& details = turn.details;
+  std::vector<Value> calls;
+  for (const ToolCall& call : details.calls) {
+    const Value function = function_of(call, syntax);
+    calls.push_back(template_reads_calls
+                        ? Fields{{"id", call.id}, {"type", "function"}, {"function", function}}
+                        : function);
+  }
+  // Granite 3.1's template shows only the content, so the calls go there, as the model writes them.
+  if (!calls.empty() && !template_reads_calls)
+    turn.content += "<tool_call>" + to_json(std::exchange(calls, {}));
+  // Harmony's takes only one text before a call, and shows either as reasoning.
+  if (!calls.empty() && syntax == CallSyntax::kHarmony && !turn.content.empty() &&
+      !details.reasoning.value_or("").empty())
+    *details.reasoning += "\n\n" + std::exchange(turn.content, {});
+  Fields message{{"role", turn.role}, {"content", std::move(turn.content)}};
+  if (details.name) message.emplace_back("name", *details.name);
+  if (details.reasoning) {
+    const Value reasoning = std::move(*details.reasoning);
+    for (const char* name : kReasoningNames) message.emplace_back(name, reasoning);
+  }
+  if (!calls.empty()) message.emplace_back("tool_calls", std::move(calls));
+  if (turn.role == "tool") message.emplace_back("tool_call_id", details.answered_call);
+  return message;
+}
+
+// Its template shows a system message only if it is the first, and only a message's first call.
+Parsed<> fit_to_harmony(std::vector<Turn>& turns, std::string_view field) {
+  const auto is_system = [](const Turn& turn) { return turn.role == "system"; };
+  const auto rest = std::ranges::find_if_not(turns, is_system);
+  if (std::any_of(rest, turns.end(), is_system))
+    return refuse_field(field, "unsupported_parameter",
+                        "may have system messages only at its start, with this model");
+  if (std::ranges::any_of(turns, [](const Turn& turn) { return turn.details.calls.size() > 1; }))
+    return refuse_field(field, "unsupported_parameter",
+                        "may have only one call before each result, with this model");
+  if (rest == turns.begin()) return {};
+  std::for_each(turns.begin() + 1, rest,
+                [&](const Turn& turn) { turns[0].content += "\n\n" + turn.content; });
+  turns.erase(turns.begin() + 1, rest);
+  return {};
+}
+
+}  // namespace
+
+Parsed<Value> template_messages(std::vector<Turn> turns, std::string_view field, CallSyntax syntax,
+                                bool template_reads_calls) {
+  return (syntax == CallSyntax::kHarmony ? fit_to_harmony(turns, field) : Parsed<>()).map([&] {
+    std::vector<Value> messages;
+    messages.reserve(turns.size());
+    for (Turn& turn : turns) messages.push_back(message_of(std::move(turn), syntax, template_reads_calls));
+    return Value(std::move(messages));
+  });
+}
+
+}  // namespace moehub
