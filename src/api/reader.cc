@@ -412,6 +412,7 @@ void ClientReader::word(std::string& out) {
     const TextPiece piece = text_->push(tokens_[worded_]);
     if (worded_ < reading_.cursor.token) {
       skipped += piece.text.size();
+      wording_->pass_token(worded_, tokens_[worded_], piece);
       if (logprobs_) logprobs_->count_characters(worded_ + 1);
       continue;
     }
@@ -423,7 +424,7 @@ void ClientReader::word(std::string& out) {
 }
 
 ClientReader::Progress ClientReader::send(std::string& text, Micros now) {
-  if (reading_.take_snapshot) return hand_over(EarlierStream{request_, std::move(text), due_.end});
+  if (reading_.take_snapshot) return hand_over(EarlierStream{request_, std::move(text), due_.end, tokens_});
   if (reading_.form != Form::kEvents) return respond(std::move(text));
   const bool first = !std::exchange(began_, true);
   if (first) reading_.exchange->begin_events({{"X-Stream-Id", reading_.id.to_string()}});
