@@ -36,5 +36,19 @@ TEST(RoomRequests, AnOwnersTurnsKeepTheirOrderAsItsStreamsEndAndALightOwnerGoesF
   EXPECT_LT(running_nothing + options.settings.queue_timeout, running_little);
 }
 
+TEST(RoomRequests, APrefixCountsOnlyForTheAttemptWhosePromptItIs) {
+  const StreamOptions options;
+  SimNetwork network;
+  Admission admission(100, 100, UINT64_MAX);
+  RoomRequests requests(options, network.lane(Address::of(1)), admission);
+  const StreamId id{1, 2};
+  const Request today{{.prompt = {1}}};
+  requests.add({.key = {{}, 1}, .stream = id, .unsaved = today}, 1);
+  requests.add({.key = {{}, 2}, .stream = id, .unsaved = Request{{.prompt = {2}}}}, 1);
+  requests.on_found({id, true, 128, CacheName::of(id, today.generation).generation_hash});
+  EXPECT_EQ(requests.cached_tokens({{}, 1}), 128);
+  EXPECT_EQ(requests.cached_tokens({{}, 2}), 0);
+}
+
 }  // namespace
 }  // namespace moehub
