@@ -99,10 +99,6 @@ bool decode_entry(const Store::Entry& entry, auto& value) {
   return entry.value && tagged::decode(*entry.value, value);
 }
 
-inline bool decode_entry(const Store::Entry& entry, RecordOrigin& origin, Micros /*old_retention*/) {
-  return decode_entry(entry, origin);
-}
-
 // Four bytes in every format, so that any release can refuse a later one.
 Store::Entry version_entry();
 std::optional<uint32_t> version_in(const Store::Entry& entry);

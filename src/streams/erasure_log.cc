@@ -40,8 +40,9 @@ void log_erasure(const Erasure& erasure) {
   if (erasure.cause == Cause::kOwnerErased) {
     log_for_a_restore(fmt::format("erased stream=all owner={:016x} before={}", erasure.owner, erasure.wall));
   } else {
-    log_for_a_restore(fmt::format("erased stream={} owner={:016x} before={} found={}", erasure.id.to_string(),
-                                  erasure.owner, erasure.wall, found));
+    log_for_a_restore(fmt::format("erased stream={} owner={:016x} before={} found={}{}",
+                                  erasure.id.to_string(), erasure.owner, erasure.wall, found,
+                                  erasure.with_follow_ups ? " follow_ups=yes" : ""));
   }
 }
 
@@ -64,7 +65,9 @@ Logged read_logs(std::istream& log) {
       R"(\d{4}-\d\d-\d\d \d\d:\d\d:\d\d\.\d{3} \S+ (?:trace|debug|info|warning|error|critical): )");
   const std::string end = R"((?:\s*$|(?:\\r)?(?:\\n)?"(?:\s*(?:[,}]|$)|\s+[\w.-]+=)))";
   const std::regex erased(
-      R"(erased stream=(all|[\da-f]{32}) owner=([\da-f]{16}) before=(\d{1,18})(?: found=(yes|no))?)" + end);
+      R"(erased stream=(all|[\da-f]{32}) owner=([\da-f]{16}) before=(\d{1,18})(?: found=(yes|no))?)"
+      R"(( follow_ups=yes)?)" +
+      end);
   const std::regex with_length(
       R"((cancelled|saved) stream=([\da-f]{32}) created=(\d{1,18}) length=(\d{1,9}))" + end);
   constexpr size_t kLongestLine = 4096;
@@ -90,6 +93,7 @@ Logged read_logs(std::istream& log) {
                                               : Cause::kErasedUnseen;
       logged.erasures.push_back(
           {id.value_or(StreamId()), std::stoull(parts[2], nullptr, 16), std::stoll(parts[3]), cause});
+      logged.erasures.back().with_follow_ups = parts[5].matched;
     }
   }
   return logged;

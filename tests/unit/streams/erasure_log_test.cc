@@ -43,6 +43,16 @@ TEST(ErasureLog, IsReadWithWhatACollectorAdds) {
   EXPECT_EQ(count_in("2026-01-02 03:04:05.678 c0 warning: refused key=\"" + line + "\", and"), 0);
 }
 
+TEST(ErasureLog, SaysWhetherFollowUpsWereErasedToo) {
+  const std::string line = "2026-01-02 03:04:05.678 c0 info: erased stream=" + StreamId{1, 2}.to_string() +
+                           " owner=00000000000000ff before=123 found=no";
+  std::istringstream log(line + "\n" + line + " follow_ups=yes\n");
+  const std::vector<Erasure> erasures = read_logs(log).erasures;
+  ASSERT_EQ(erasures.size(), 2);
+  EXPECT_FALSE(erasures[0].with_follow_ups);
+  EXPECT_TRUE(erasures[1].with_follow_ups);
+}
+
 TEST(ErasureLog, HasCancelsToo) {
   const std::string start = "2026-01-02 03:04:05.678 c0 info: ";
   const std::string told = "cancelled stream=" + StreamId{1, 2}.to_string() + " created=34 length=56";
