@@ -5,6 +5,7 @@
 
 #include "api/merged_choices.h"
 #include "api/server.h"
+#include "api/sources.h"
 #include "text/request_check.h"
 
 namespace moehub {
@@ -67,6 +68,7 @@ struct ApiServer::Ordering {
   Recalled recalled;  // for the first of them, so far
   size_t recalled_bytes = 0;
   std::shared_ptr<RoomShare> recalled_room;
+  Sources sources;
 };
 
 template <Shape shape>
@@ -109,8 +111,10 @@ void ApiServer::parse_and_submit(const std::shared_ptr<Ordering>& ordering) {
                 ordering->reading,
                 {.body = json_text({{"object", "response.input_tokens"}, {"input_tokens", count}})});
           }
-          const ApiResult<> submitted =
-              take_limits_and_submit(ordering->shape, ordering->reading, std::move(order));
+          // Only a response has sources, and it has one choice.
+          const ApiResult<> submitted = ordering->sources.give_to(order.choices.at(0).request).and_then([&] {
+            return take_limits_and_submit(ordering->shape, ordering->reading, std::move(order));
+          });
           if (!submitted) front_->send_error(*ordering->reading.exchange, submitted.error());
         });
   });
@@ -135,8 +139,10 @@ void ApiServer::recall_next(const std::shared_ptr<Ordering>& ordering) {
     ordering->recalled[field] = std::move(turns);
     recall_next(ordering);
   };
-  const auto take_snapshot = [this, exchange, owner, mention, keep](ApiResult<EarlierStream> saved) {
+  const auto take_snapshot = [this, ordering, exchange, owner, mention,
+                              keep](ApiResult<EarlierStream> saved) {
     if (!saved) return front_->send_error(*exchange, refusal_of_mention(mention, saved.error()));
+    ordering->sources.add(mention, saved->request);
     const size_t bytes = encoded_bytes(saved->request) + saved->answer.size();
     offload(
         exchange, owner, bytes,
