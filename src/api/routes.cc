@@ -54,6 +54,7 @@ const ApiServer::Route ApiServer::kRoutes[] = {
     {"POST", "/v1/completions", Access::kUser, &ApiServer::generate<Shape::kCompletion>},
     {"POST", "/v1/chat/completions", Access::kUser, &ApiServer::generate<Shape::kChat>},
     {"POST", "/v1/responses", Access::kUser, &ApiServer::generate<Shape::kResponse>},
+    {"POST", "/v1/responses/input_tokens", Access::kUser, &ApiServer::count_input_tokens},
     {"POST", "/v1/responses/*/cancel", Access::kUser, &ApiServer::cancel<Form::kWhole>},
     {"GET", "/v1/responses/*/input_items", Access::kUser, &ApiServer::get_input_items},
     {"GET", "/v1/responses/*", Access::kUser, &ApiServer::get_response},
