@@ -37,7 +37,8 @@ TEST(RoomRequests, AnOwnersTurnsKeepTheirOrderAsItsStreamsEndAndALightOwnerGoesF
 }
 
 TEST(RoomRequests, APrefixCountsOnlyForTheAttemptWhosePromptItIs) {
-  const StreamOptions options;
+  StreamOptions options;
+  options.settings.hub_lanes = 1;
   SimNetwork network;
   Admission admission(100, 100, UINT64_MAX);
   RoomRequests requests(options, network.lane(Address::of(1)), admission);
