@@ -343,8 +343,7 @@ void ReportExchange::on_run(Seat from, const TokenRun& run, std::span<const Toke
   if (record->ended() || record->dropped || passes_over(from, *record, lifetime)) return;
   record->listeners |= only(from);
   // The run may be of a later attempt, which would then be erased or expire by this one's times.
-  if (record->may_be_stray() || (lifetime && is_untouched(record->progress)))
-    return repair_.want(from, run.id);
+  if (record->may_be_stray()) return repair_.want(from, run.id);
   Growth growth = record->extend(run, tokens);
   if (growth == Growth::kGap) {
     MOEHUB_PROBE("records.gap");

@@ -158,9 +158,6 @@ bool Record::merge_attempt(RecordCopy& other) {
   theirs.deadline_wall = origin.request.deadline_wall;
   theirs.sources = std::move(origin.request.sources);
   origin.request = std::move(theirs);
-  // A random id's first copy is not keyed, and its runs would not say that there are other attempts.
-  origin.boots_came_first |= !origin.keyed && other.origin.boots_came_first;
-  origin.keyed = true;
   attempt_hash_ = attempt_hash_of(origin);
   return true;
 }

@@ -91,7 +91,7 @@ std::optional<Erasure> RecordTable::erasure_over(const StreamId& id, OwnerId own
   }
   for (const StreamId& source : sources) {
     const Erasure* erasure = find_erasure({source, owner, 0, Cause::kErasedUnseen});
-    if (erasure != nullptr && erasure->with_follow_ups && erasure->is_about(created_wall)) return *erasure;
+    if (erasure != nullptr && erasure->with_follow_ups) return *erasure;
   }
   return std::nullopt;
 }
