@@ -22,6 +22,7 @@ struct RestoreArguments {
   std::string from;
   bool check = false;
   bool logs = false;
+  bool accept_undone_erasures = false;
 };
 
 // The service could not open files that root had written.
@@ -38,6 +39,12 @@ Result<> restore(const ClusterConfig& config, const RestoreArguments& arguments)
     return check_data_folder(config, arguments.name, arguments.from).map([&](uint64_t streams) {
       fmt::print("the backup of {} is whole, and holds {} streams\n", arguments.name, streams);
     });
+  }
+  if (!arguments.logs && !arguments.accept_undone_erasures) {
+    return fail(
+        "a stream that was erased or cancelled after the backup would come back, unless a disk that is left "
+        "knows better. Give the coordinators' logs on standard input with --logs, or add "
+        "--accept-undone-erasures if there are none");
   }
   const Logged logged = arguments.logs ? read_logs(std::cin) : Logged{};
   if (arguments.logs)
@@ -59,6 +66,8 @@ CommandAction declare(CLI::App& app) {
   app.add_flag("--check", arguments->check, "Only check that the backup is whole, and that coordinator's");
   app.add_flag("--logs", arguments->logs,
                "Read the coordinators' logs on standard input, and keep their erasures and cancels");
+  app.add_flag("--accept-undone-erasures", arguments->accept_undone_erasures,
+               "Restore without --logs, though that undoes the erasures and cancels that no disk has");
   app.footer(
       "What the folder still holds is kept, erasures and endings too. Run as root, it acts as the backup's "
       "owner.");

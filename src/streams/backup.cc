@@ -183,17 +183,33 @@ Result<> take_names(const fs::path& backup, StoppedMember& target, const Replica
       });
 }
 
-// Leaves out those that their streams ran past, as after a restore that did not know of them.
+// Leaves out those that their streams ran past, or that a restore undid since it did not know of them.
 std::vector<LoggedCancel> cancels_that_stood(const Logged& logged) {
-  std::map<std::pair<StreamId, Micros>, uint32_t> longest;
+  std::map<std::pair<StreamId, Micros>, LoggedLength> furthest;
   for (const LoggedLength& saved : logged.lengths) {
-    uint32_t& length = longest[{saved.id, saved.created_wall}];
-    length = std::max(length, saved.length);
+    LoggedLength& known = furthest[{saved.id, saved.created_wall}];
+    known.length = std::max(known.length, saved.length);
+    known.restore = std::max(known.restore, saved.restore);
   }
   std::vector<LoggedCancel> cancels = logged.cancels;
-  std::erase_if(cancels,
-                [&](const LoggedCancel& one) { return one.length < longest[{one.id, one.created_wall}]; });
+  std::erase_if(cancels, [&](const LoggedCancel& one) {
+    const LoggedLength& known = furthest[{one.id, one.created_wall}];
+    return one.length < known.length || one.restore < known.restore;
+  });
   return cancels;
+}
+
+// Two restores of one backup know nothing of each other, so only the logs or the time can order them.
+void number_restored_records(RecordTable& table, const Logged& logged) {
+  uint64_t number = SystemClock().wall();
+  for (const auto* lines : {&logged.cancels, &logged.lengths}) {
+    for (const LoggedCancel& line : *lines) number = std::max(number, line.restore + 1);
+  }
+  for (const auto& [id, record] : table.in_memory()) {
+    if (record->ended() || record->dropped) continue;
+    record->origin.restore = std::max(number, record->origin.restore + 1);
+    table.touch(*record, Rewrite::kAll);
+  }
 }
 
 // Ending it now would cut tokens that were delivered, so it is cancelled again once those are computed again.
@@ -264,6 +280,7 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
       .and_then([&] {
         for (const LoggedCancel& cancel : cancels_that_stood(logged))
           note_cancel(target.table(), cancel, lengths_in_backup[{cancel.id, cancel.created_wall}]);
+        number_restored_records(target.table(), logged);
         return target.commit();
       })
       .map([&] {

@@ -30,6 +30,11 @@ void log_for_a_restore(const std::string& line, size_t most_ahead = kQueuedLines
       ->info(line);
 }
 
+std::string line_of(const char* event, const LoggedCancel& logged) {
+  return fmt::format("{} stream={} created={} length={}{}", event, logged.id.to_string(), logged.created_wall,
+                     logged.length, logged.restore == 0 ? "" : fmt::format(" restore={}", logged.restore));
+}
+
 }  // namespace
 
 void log_erasure(const Erasure& erasure) {
@@ -47,15 +52,11 @@ void log_erasure(const Erasure& erasure) {
 }
 
 void log_cancel(const LoggedCancel& cancel) {
-  log_for_a_restore(fmt::format("cancelled stream={} created={} length={}", cancel.id.to_string(),
-                                cancel.created_wall, cancel.length),
-                    kQueuedLines / 2);
+  log_for_a_restore(line_of("cancelled", cancel), kQueuedLines / 2);
 }
 
 void log_saved_length(const LoggedLength& saved) {
-  log_for_a_restore(fmt::format("saved stream={} created={} length={}", saved.id.to_string(),
-                                saved.created_wall, saved.length),
-                    kQueuedLines / 4);
+  log_for_a_restore(line_of("saved", saved), kQueuedLines / 4);
 }
 
 Logged read_logs(std::istream& log) {
@@ -69,7 +70,8 @@ Logged read_logs(std::istream& log) {
       R"(( follow_ups=yes)?)" +
       end);
   const std::regex with_length(
-      R"((cancelled|saved) stream=([\da-f]{32}) created=(\d{1,18}) length=(\d{1,9}))" + end);
+      R"((cancelled|saved) stream=([\da-f]{32}) created=(\d{1,18}) length=(\d{1,9})(?: restore=(\d{1,18}))?)" +
+      end);
   constexpr size_t kLongestLine = 4096;
   Logged logged;
   std::smatch first;
@@ -85,7 +87,8 @@ Logged read_logs(std::istream& log) {
     if (has_form(with_length)) {
       (parts[1] == "saved" ? logged.lengths : logged.cancels)
           .push_back({StreamId::parse(parts.str(2)).value_or(StreamId()), std::stoll(parts[3]),
-                      static_cast<uint32_t>(std::stoul(parts[4]))});
+                      static_cast<uint32_t>(std::stoul(parts[4])),
+                      parts[5].matched ? std::stoull(parts[5]) : 0});
     } else if (has_form(erased)) {
       const std::optional<StreamId> id = StreamId::parse(parts.str(1));
       const Cause cause = !id                 ? Cause::kOwnerErased

@@ -14,9 +14,10 @@ struct LoggedCancel {
   StreamId id;
   Micros created_wall = 0;  // since a key can make a second stream with that id
   uint32_t length = 0;
+  uint64_t restore = 0;  // as in RecordOrigin
 };
 
-// So many were saved. A cancel that is logged with fewer did not stand.
+// So many were saved. A cancel that is logged with fewer, or with an earlier restore, did not stand.
 using LoggedLength = LoggedCancel;
 
 struct Logged {

@@ -110,7 +110,9 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
         version_ = version_in(entry).value_or(0);
         return version_ != 0;
       case KeyKind::kHeader:
-        return decode_into(entry, recovered_.header);
+        if (decode_into(entry, recovered_.header) && !recovered_.header->standing.provenance)
+          recovered_.header.reset();
+        return recovered_.header.has_value();
       case KeyKind::kOldRetention:
         return decode_into(entry, recovered_.old_retention);
       case KeyKind::kErased:
@@ -228,9 +230,9 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
 
 }  // namespace
 
-void recover(Store& store, Micros retention, uint64_t model_fingerprint,
+void recover(Store& store, Micros retention, Micros max_clock_skew,
              std::function<void(Result<Recovered>)> done) {
-  std::make_shared<DiskReader>(store, UpgradeOptions{retention, model_fingerprint}, std::move(done))->start();
+  std::make_shared<DiskReader>(store, UpgradeOptions{retention, max_clock_skew}, std::move(done))->start();
 }
 
 }  // namespace moehub

@@ -29,9 +29,9 @@ struct Recovered {
 };
 
 // Reads everything but the bodies of finished records, and after a salvage those too. A store of an earlier
-// format is upgraded first, with `retention` and `model_fingerprint` as in UpgradeOptions. `done` runs inside
+// format is upgraded first, with `retention` and `max_clock_skew` as in UpgradeOptions. `done` runs inside
 // the store's poll().
-void recover(Store& store, Micros retention, uint64_t model_fingerprint,
+void recover(Store& store, Micros retention, Micros max_clock_skew,
              std::function<void(Result<Recovered>)> done);
 
 }  // namespace moehub

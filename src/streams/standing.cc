@@ -8,8 +8,6 @@
 #include "base/probe.h"
 
 namespace moehub {
-namespace {
-
 void suspect(Standing& standing) {
   // Until it has caught up under the new names, this disk still stands for one of the former group's.
   std::optional<FormerGroup>& former = standing.provenance->former;
@@ -17,8 +15,6 @@ void suspect(Standing& standing) {
   standing.disk = DiskState::kBehind;
   standing.boots.clear();
 }
-
-}  // namespace
 
 Standing blank_standing(std::vector<NodeId> members, NodeId self) {
   std::ranges::sort(members);
@@ -37,7 +33,7 @@ Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> 
     stored.reset();
   }
   Standing standing = stored.value_or(blank);
-  if (!stored || !standing.provenance) standing.provenance = Provenance{place};
+  if (!stored) standing.provenance = Provenance{place};
   const bool copied = std::exchange(standing.provenance->place, place) != place;
   if (copied && !salvaged) {
     MOEHUB_PROBE("records.disk_copied");

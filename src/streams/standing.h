@@ -27,11 +27,14 @@ struct Standing {
   std::vector<uint64_t> write_counters;  // its own, and the highest heard from each peer
   std::vector<uint32_t> lost_versions;   // odd while a member is declared lost
   DiskState disk = DiskState::kEmpty;    // until it is next current
-  std::optional<Provenance> provenance;  // formats 1 and 2 have none
+  std::optional<Provenance> provenance;  // never empty
   std::vector<uint64_t> boots;           // since the disk became suspect; it has all that they saved
 };
 
 Standing blank_standing(std::vector<NodeId> members, NodeId self);
+
+// Its disk counts as an older copy until it is next current.
+void suspect(Standing& standing);
 
 // What the disk of `blank`'s member held, which may name other members. One that was salvaged or copied,
 // or has not been used since `takeover`, counts as an older copy. Refuses a peer's disk.

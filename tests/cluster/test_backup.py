@@ -285,6 +285,22 @@ def test_a_logged_cancel_stands_when_it_is_repeated_after_a_restore(group):
     assert wait_until(cancel, "the cancel")["length"] == len(tokens)
 
 
+def test_a_restore_without_logs_is_refused_unless_the_operator_accepts_what_it_undoes(lone, tmp_path):
+    stream = lone.node.stream(completion(1)).read()
+    lone.node.kill()
+    backup = shutil.copytree(lone.node.data_dir, tmp_path / "backup")
+    shutil.rmtree(lone.node.data_dir)
+    command = ["restore", "--config", lone.cluster.dir / "cluster.toml", "--name", "c0", "--from", backup]
+
+    refused = moehub(*command, check=False)
+    assert refused.returncode != 0 and "--logs" in refused.stderr
+    assert not lone.node.data_dir.exists()
+    moehub(*command, "--accept-undone-erasures")
+    lone.node.restart()
+    lone.cluster.wait_calm()
+    assert lone.node.resume(stream.stream_id).read().chunks == stream.chunks
+
+
 def test_an_old_cancel_cuts_no_stream_that_ran_on_after_an_earlier_restore(group):
     stream_id, tokens = cancelled_after_the_backup(group)
     first = group.cluster.coordinators[0]
@@ -333,5 +349,8 @@ def test_another_groups_backup_is_refused(start_cluster):
     wait_until(lambda: other.stream(completion(1)).read().stream_id.startswith("0001"), "a stream of its own")
     other.kill()
     options = ("--check", "--config", cluster.dir / "cluster.toml", "--from", other.data_dir)
-    assert "streams of group 1" in moehub("restore", *options, "--name", "c0", check=False).stderr
-    moehub("restore", *options, "--name", "c1")
+    assert (
+        "streams of group 1"
+        in moehub("restore", "--accept-undone-erasures", *options, "--name", "c0", check=False).stderr
+    )
+    moehub("restore", "--accept-undone-erasures", *options, "--name", "c1")

@@ -97,7 +97,7 @@ def test_a_restore_killed_at_each_step_can_be_run_again(start_cluster, tmp_path,
     node.kill()
 
     options = ("--config", cluster.dir / "cluster.toml", "--name", "c0", "--from", backup)
-    for _ in kill_at_each(calls, "restore", *options):
+    for _ in kill_at_each(calls, "restore", "--accept-undone-erasures", *options):
         pass
     node.restart()
     cluster.wait_calm()

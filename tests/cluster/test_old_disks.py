@@ -32,8 +32,13 @@ def declare_lost(cluster, *arguments):
 
 
 @pytest.fixture
-def group(start_cluster):
-    cluster = start_cluster(workers=3, rtt_ms=2)
+def distrust_restarts():
+    return False
+
+
+@pytest.fixture
+def group(start_cluster, distrust_restarts):
+    cluster = start_cluster(workers=3, rtt_ms=2, set=["distrust_restarts=1"] * distrust_restarts)
     cluster.wait_calm()
     return cluster
 
@@ -70,7 +75,7 @@ def test_a_declaration_that_arrives_late_does_nothing(group):
     wait_until(lambda: restarted.status()["caught_up"], "it to stop waiting")
 
 
-def hide_a_cancel(group, copy, put_back):
+def hide_a_cancel(group, copy, put_back, *to_declare):
     """Only the first coordinator, which is then down, knows of it. Returns the stream and its length."""
     witness, rolled_back, unaware = group.coordinators
     stream = witness.stream(ENDLESS).read(40)
@@ -78,7 +83,7 @@ def hide_a_cancel(group, copy, put_back):
     kill(unaware, rolled_back)
     copy()
     restart(rolled_back)
-    assert declare_lost(group, unaware.name).returncode == 0
+    assert declare_lost(group, unaware.name, *to_declare).returncode == 0
     wait_until(lambda: rolled_back.status()["caught_up"], "it to stop waiting")
     length = witness.cancel(stream.stream_id).json()["length"]
     kill(witness, rolled_back)
@@ -123,7 +128,7 @@ def test_files_that_are_copied_back_are_noticed_though_no_commit_since_was_guard
 
 
 @pytest.fixture
-def behind_a_snapshot(group, tmp_path, spare_disk):  # noqa: F811
+def behind_a_snapshot(group, distrust_restarts, tmp_path, spare_disk):  # noqa: F811
     """A cancel that a copy of a whole file system hides, which no program on it can tell."""
     node, image, old = group.coordinators[1], tmp_path / "disk.img", tmp_path / "old.img"
     disk = Disk(image, node.data_dir)
@@ -138,15 +143,19 @@ def behind_a_snapshot(group, tmp_path, spare_disk):  # noqa: F811
     try:
         restart(node)
         group.wait_calm()
-        yield hide_a_cancel(group, lambda: copy(image, old), lambda: copy(old, image))
+        to_declare = ["--accept-loss"] * distrust_restarts
+        yield hide_a_cancel(group, lambda: copy(image, old), lambda: copy(old, image), *to_declare)
     finally:
         group.stop()
         disk.unmount()
 
 
-@pytest.mark.xfail(
-    reason="the coordinators within reach hold the same bytes as before the cancel", strict=True
+SAME_BYTES = pytest.mark.xfail(
+    reason="those within reach hold the same bytes as before the cancel", strict=True
 )
+
+
+@pytest.mark.parametrize("distrust_restarts", [True, pytest.param(False, marks=SAME_BYTES)])
 def test_a_snapshot_that_is_put_back_undoes_no_cancel(group, behind_a_snapshot):
     stream_id, length = behind_a_snapshot
     resumed = group.coordinators[2].resume(stream_id)

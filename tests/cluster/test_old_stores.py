@@ -93,14 +93,11 @@ def test_a_retry_of_a_released_key_is_refused_after_a_change_of_model(start_clus
             assert retry(requests[0] | {"key": "0191aaaa-bbbb-7ccc-8ddd-000000000000"}).read().done
 
 
-UNKNOWN_MODEL = pytest.mark.xfail(strict=True, reason="nothing in that store shows which model 0.7.0 ran")
-
-
 @pytest.mark.parametrize(
     ("release", "changed"),
     [
         ("7f1c8bc", False),
-        pytest.param("7f1c8bc", True, marks=UNKNOWN_MODEL),
+        ("7f1c8bc", True),
         ("952662b", True),
         ("59caa6e", True),
     ],

@@ -31,7 +31,7 @@ def test_usage_counts_outlast_a_renaming(start_cluster, tmp_path):
 
     node.kill()
     node.wipe()
-    moehub("restore", "--config", config, "--name", "c9", "--from", backup)
+    moehub("restore", "--accept-undone-erasures", "--config", config, "--name", "c9", "--from", backup)
     assert requests_after_a_start() == 1
 
 

@@ -11,11 +11,19 @@ NO_NOTE = pytest.mark.xfail(strict=True, reason="the two hold the same bytes as 
 
 
 @pytest.mark.parametrize(
-    ("note_comes", "restored"),
-    [("first", False), ("first", True), ("late", False), pytest.param("never", False, marks=NO_NOTE)],
+    ("note_comes", "restored", "settings"),
+    [
+        ("first", False, []),
+        ("first", True, []),
+        ("late", False, []),
+        ("never", False, ["distrust_restarts=1"]),
+        pytest.param("never", False, [], marks=NO_NOTE),
+    ],
 )
-def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(start_cluster, note_comes, restored):
-    cluster = start_cluster(workers=2, rtt_ms=2)
+def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(
+    start_cluster, note_comes, restored, settings
+):
+    cluster = start_cluster(workers=2, rtt_ms=2, set=settings)
     cluster.wait_calm()
     alone, *left_out = cluster.coordinators
     workers = [node for node in cluster.nodes if node not in cluster.coordinators]
@@ -31,7 +39,16 @@ def test_the_folders_that_were_left_out_wait_for_the_one_that_went_on(start_clus
         config.write_text(text)
         if restore:
             backup = alone.data_dir.rename(cluster.dir / "backup")
-            moehub("restore", "--config", config, "--name", alone.name, "--from", backup)
+            moehub(
+                "restore",
+                "--accept-undone-erasures",
+                "--config",
+                config,
+                "--name",
+                alone.name,
+                "--from",
+                backup,
+            )
         for node in nodes:
             node.restart()
 
@@ -106,7 +123,9 @@ def test_a_folder_whose_whole_store_is_damaged_still_knows_its_former_group(star
         config.write_text(config.read_text().replace(f'name = "{node.name}"', f'name = "new{node.name}"'))
         node.argv = [f"new{word}" if word == node.name else word for word in node.argv]
     if restored:
-        moehub("restore", "--config", config, "--name", kept.name, "--from", backup)
+        moehub(
+            "restore", "--accept-undone-erasures", "--config", config, "--name", kept.name, "--from", backup
+        )
     for node in cluster.nodes:
         node.restart()
     wait_until(lambda: kept.healthy() or "other coordinators" in health(kept), "it to ask")

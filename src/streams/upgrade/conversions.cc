@@ -91,7 +91,11 @@ std::optional<EndedEntry> ended_of_format_3_or_4(ByteView bytes, EndedEntry entr
 
 }  // namespace
 
-std::optional<StoredHeader> header_in(ByteView bytes) { return convert<StoredHeader, Header>(bytes); }
+std::optional<StoredHeader> header_in(ByteView bytes, uint64_t place) {
+  std::optional<StoredHeader> header = convert<StoredHeader, Header>(bytes);
+  if (header && !header->standing.provenance) header->standing.provenance = moehub::Provenance{place};
+  return header;
+}
 
 std::optional<OldRetention> retention_in(ByteView bytes) { return convert<OldRetention, Retention>(bytes); }
 

@@ -12,7 +12,8 @@ namespace moehub::old {
 // Gives what OldRetention holds, and is called only for a value that lacks a retention.
 using AskRetention = std::function<Micros()>;
 
-std::optional<StoredHeader> header_in(ByteView bytes);
+// Formats 1 and 2 did not note the store's `place`.
+std::optional<StoredHeader> header_in(ByteView bytes, uint64_t place);
 std::optional<OldRetention> retention_in(ByteView bytes);
 std::optional<moehub::LogEntry> log_entry_in(ByteView bytes);
 std::optional<RecordProgress> progress_in(ByteView bytes);

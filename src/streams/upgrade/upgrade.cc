@@ -42,7 +42,7 @@ std::string with_kind(KeyKind kind, const std::string& key) { return key_of(kind
 class Upgrade : public std::enable_shared_from_this<Upgrade> {
  public:
   Upgrade(Store& store, UpgradeOptions options, std::function<void(Result<std::string>)> done)
-      : store_(store), options_(options), done_(std::move(done)), last_model_(0, options.model_fingerprint) {}
+      : store_(store), options_(options), done_(std::move(done)) {}
 
   void start() {
     store_.read({key_of(KeyKind::kSalvaged), key_of(KeyKind::kVersion), key_of(KeyKind::kOldRetention),
@@ -103,22 +103,24 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
         done_(std::string());
       });
     }
-    if (move_->to == KeyKind::kErased) return find_last_model_from(start_of(KeyKind::kOrigin));
+    if (move_->to == KeyKind::kErased) return find_models_from(start_of(KeyKind::kOrigin));
     scan_from(start_of(move_->from));
   }
 
-  void find_last_model_from(std::string first) {
+  void find_models_from(std::string first) {
     if (!retention_) return scan_from(start_of(move_->from));
     store_.scan(std::move(first), end_of(KeyKind::kOrigin), kEntriesPerWrite, then(&Upgrade::on_origins));
   }
 
   void on_origins(Store::Entries origins) {
     for (const Store::Entry& entry : origins) {
-      if (RecordOrigin origin; decode_entry(entry, origin))
-        last_model_ = std::max(last_model_, {origin.request.created_wall, origin.request.model_fingerprint});
+      RecordOrigin origin;
+      if (!decode_entry(entry, origin)) continue;
+      Micros& first = first_deadlines_.try_emplace(origin.request.model_fingerprint, kNever).first->second;
+      first = std::min(first, origin.request.deadline_wall);
     }
     if (origins.empty()) return scan_from(start_of(move_->from));
-    find_last_model_from(origins.back().key + '\0');
+    find_models_from(origins.back().key + '\0');
   }
 
   void on_converted_read(Store::Entries converted) {
@@ -165,7 +167,7 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
       case old::KeyKind::kEnded:
         return convert_ended(entry);
       case old::KeyKind::kHeader:
-        return stored(old::header_in(bytes));
+        return stored(old::header_in(bytes, store_.place()));
     }
     return std::nullopt;
   }
@@ -174,9 +176,19 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
   // refused.
   std::optional<Erasure> erasure_in(ByteView bytes) {
     std::optional<Erasure> erasure = old::erasure_in(bytes, ask_retention_);
-    if (erasure && bytes.size() == sizeof(old::Erasure2) && last_model_.second != 0)
-      erasure->key.old_key = any_old_key_of(erasure->owner, last_model_.second);
+    if (old::Erasure2 unnoted{}; erasure && wire::decode(bytes, unnoted))
+      erasure->key.old_key =
+          any_old_key_of(unnoted.owner, model_with(unnoted.wall - options_.max_clock_skew));
     return erasure;
+  }
+
+  // The store's only model, if that was in use before a request got this deadline. Otherwise one that counts
+  // as another than any.
+  uint64_t model_with(Micros deadline_wall) const {
+    constexpr uint64_t kUnknownModel = 0;
+    if (first_deadlines_.size() != 1) return kUnknownModel;
+    const auto [model, first_deadline] = *first_deadlines_.begin();
+    return first_deadline <= deadline_wall ? model : kUnknownModel;
   }
 
   std::optional<Store::Entry> convert_ended(const Store::Entry& entry) {
@@ -207,7 +219,7 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
   const old::AskRetention ask_retention_ = [this] { return retention(); };
   bool salvaged_ = false;
   std::optional<OldRetention> retention_;
-  std::pair<Micros, uint64_t> last_model_;  // of the latest request, or else today's
+  std::map<uint64_t, Micros> first_deadlines_;  // of each model's requests
   const Move* move_ = kMoves.begin();
   Store::Entries page_;
   std::map<std::string, Bytes> converted_;  // what the store already has of the page's streams

@@ -13,8 +13,8 @@ namespace moehub {
 bool awaits_upgrade(const Store::Entry& entry);
 
 struct UpgradeOptions {
-  Micros retention = 0;            // the present setting, which is proposed as OldRetention
-  uint64_t model_fingerprint = 0;  // as in ReplicaOptions
+  Micros retention = 0;  // the present setting, which is proposed as OldRetention
+  Micros max_clock_skew = 0;
 };
 
 // Each write replaces some entries by their new forms, so it can be cut short and begun again at any point.

@@ -1,10 +1,34 @@
+#include <sstream>
+
 #include <gtest/gtest-spi.h>
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
 
 #include "unit/streams/group_fixture.h"
 #include "unit/streams/restored_disk.h"
 
 namespace moehub {
 namespace {
+
+class CapturedLog {
+ public:
+  CapturedLog() {
+    auto logger =
+        std::make_shared<spdlog::logger>("c", std::make_shared<spdlog::sinks::ostream_sink_mt>(text_));
+    logger->set_pattern("%Y-%m-%d %H:%M:%S.%e %n %l: %v");
+    spdlog::set_default_logger(std::move(logger));
+  }
+  ~CapturedLog() { spdlog::set_default_logger(usual_); }
+
+  Logged read() const {
+    std::istringstream lines(text_.str());
+    return read_logs(lines);
+  }
+
+ private:
+  const std::shared_ptr<spdlog::logger> usual_ = spdlog::default_logger();
+  std::ostringstream text_;
+};
 
 // A stream that was cancelled some tokens after a backup, of which only a log line is left.
 class LoggedCancelTest : public GroupFixture {
@@ -136,20 +160,47 @@ TEST_F(LoggedCancelTest, StandsAgainstItsOwnLengthAndThatOfAnotherStreamOfTheKey
   expect_cancelled_at(kCancelledAt, b_);
 }
 
-// Expected to fail: a stream that runs on for only a few tokens may log no length.
-TEST_F(LoggedCancelTest, ShouldCutNoTokenOfAStreamThatRanOnAfterTheOnlyBackup) {
-  const Logged lines = std::exchange(logged_, {});
+TEST_F(LoggedCancelTest, CutsNoTokenOfAStreamThatRanOnBrieflyAfterTheOnlyBackup) {
+  const std::vector<LoggedCancel> old_lines = std::exchange(logged_.cancels, {});
+  const CapturedLog log;
   restore_group({&a_, &b_, &c_});
   ASSERT_EQ(open(b_), std::nullopt);
-  drive(b_, kCancelledAt + 5);
-  ASSERT_EQ(saved(b_), kCancelledAt + 5);
+  drive(b_, kCancelledAt + 1);
+  ASSERT_EQ(saved(b_), kCancelledAt + 1);
 
-  logged_ = lines;
+  logged_ = log.read();
+  logged_.cancels = old_lines;
   restore_group({&a_, &b_, &c_});
   ASSERT_EQ(open(b_), std::nullopt);
   drive(b_, kMaxTokens);
+  EXPECT_EQ(ending(b_), Finish::kLength);
+}
+
+TEST_F(LoggedCancelTest, StandsThroughASecondRestoreIfTheFirstKnewOfIt) {
+  const CapturedLog log;
+  restore_group({&a_, &b_, &c_});
+  ASSERT_EQ(open(b_), std::nullopt);
+  drive(b_, kCancelledAt - 5);
+
+  logged_.lengths = log.read().lengths;
+  restore_group({&a_, &b_, &c_});
+  expect_cancelled_at(kCancelledAt, b_);
+}
+
+TEST_F(LoggedCancelTest, StandsIfSurvivorsChoseItAfterTheFirstRestore) {
+  logged_ = {};
+  const CapturedLog log;
+  restore_group({&a_});
+  ASSERT_EQ(open(a_), std::nullopt);
+  drive(a_, kCancelledAt);
   wait();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(saved(b_), kCancelledAt + 5), "saved(b_)");
+  a_.crash();
+  ASSERT_EQ(open(b_), std::nullopt);
+  cancel(b_);
+
+  logged_ = log.read();
+  restore_group({&a_, &b_, &c_});
+  expect_cancelled_at(kCancelledAt, b_);
 }
 
 // Expected to fail: such tokens look like those of a stream that ran on, which may have been delivered.

@@ -111,6 +111,27 @@ TEST_F(CopiedDisks, OneThatNoPeerInReachKnowsToBeOldWaits) {
   EXPECT_EQ(ending(c_), Finish::kCancelled);
 }
 
+TEST_F(CopiedDisks, ASnapshotWaitsTooWhereRestartsAreDistrusted) {
+  for (const auto& member : members_) member->options().distrusts_restarts = true;
+  create(a_);
+  wait();
+  c_.crash();
+  const auto snapshot = b_.disk.contents;
+  cancel(a_);
+  a_.crash();
+  restart(b_, snapshot);
+  c_.start();
+  wait();
+  EXPECT_EQ(open(c_), OpenFailure::kUnavailable);
+  create(c_, {3, 3});
+  drive(c_, 5, {3, 3});
+  EXPECT_EQ(saved(c_, {3, 3}), 5);
+  a_.start();
+  wait();
+  ASSERT_EQ(open(c_), std::nullopt);
+  EXPECT_EQ(ending(c_), Finish::kCancelled);
+}
+
 TEST_F(CopiedDisks, ASnapshotThatHidACancelLosesNoDeliveredTokenAtARestart) {
   create(a_);
   wait();

@@ -39,7 +39,7 @@ class Upgrade : public GroupFixture, public testing::WithParamInterface<uint32_t
       put_ended(*member, kExpired, began_ - 2 * kRetention, true);
       if (GetParam() == 2)
         member->disk.contents[key_at(old::KeyKind::kErased, kErased)] =
-            bytes_in_turn(kErased, kOwner, deadline_);
+            bytes_in_turn(kErased, kOwner, deadline_ + member->options().max_clock_skew);
     }
     put_unfinished(c_, kExpired);
     if (GetParam() == 2) put_finished(c_, kErased, began_);
@@ -48,7 +48,7 @@ class Upgrade : public GroupFixture, public testing::WithParamInterface<uint32_t
   void put_origin(SimMember& member, const StreamId& id, Micros age = 3 * kRetention) {
     const old::Request request{.generation = {.prompt = {1, 2, 3}, .max_tokens = kMaxTokens},
                                .owner = kOwner,
-                               .model_fingerprint = kOldModel,
+                               .model_fingerprint = model_,
                                .created_wall = began_ - age,
                                .deadline_wall = deadline_,
                                .retention = kNever};
@@ -100,9 +100,19 @@ class Upgrade : public GroupFixture, public testing::WithParamInterface<uint32_t
     }
   }
 
+  bool suspects(OwnerId owner, uint64_t model) {
+    FindOutcome found;
+    a_->find_keyed({.owner = owner, .unmarked = {.model_fingerprint = model}},
+                   [&](FindOutcome done) { found = done; });
+    wait();
+    EXPECT_TRUE(found.answered);
+    return found.may_be_unmarked;
+  }
+
   static constexpr Micros kUnstoredRetention = 20 * kSecond;
   const Micros began_ = SimNetwork::kWallAtStart + network_.now();
-  const Micros deadline_ = began_ + 10 * kRetention;
+  Micros deadline_ = began_ + 10 * kRetention;
+  uint64_t model_ = kOldModel;
 };
 
 TEST_P(Upgrade, KeepsEachLifetimeWhateverTheSettingBecomes) {
@@ -148,21 +158,30 @@ TEST_P(Upgrade, CanBeInterruptedAtAnyMoment) {
 }
 
 TEST_P(Upgrade, SuspectsTheKeysOfAnOwnerWhoErasedOnlyUnderAnotherModelThanItsRecordsHave) {
-  const auto suspects = [&](OwnerId owner, uint64_t model) {
-    FindOutcome found;
-    a_->find_keyed({.owner = owner, .unmarked = {.model_fingerprint = model}},
-                   [&](FindOutcome done) { found = done; });
-    wait();
-    EXPECT_TRUE(found.answered);
-    return found.may_be_unmarked;
-  };
-  for (const auto& member : members_) member->options().model_fingerprint = kOldModel + 1;
   for (int start = 0; start < 2; ++start) {
     start_all(kRetention);
     EXPECT_EQ(suspects(kOwner, kOldModel + 1), GetParam() == 2);
     EXPECT_FALSE(suspects(kOwner, kOldModel));
     EXPECT_FALSE(suspects(kOwner + 1, kOldModel + 1));
   }
+}
+
+TEST_P(Upgrade, SuspectsThemUnderEveryModelIfItsRecordsHaveTwo) {
+  model_ = kOldModel + 1;
+  for (const auto& member : members_) put_origin(*member, kRunning, kRetention);
+  start_all(kRetention);
+  EXPECT_EQ(suspects(kOwner, kOldModel + 1), GetParam() == 2);
+  EXPECT_FALSE(suspects(kOwner + 1, kOldModel + 1));
+}
+
+TEST_P(Upgrade, SuspectsThemUnderEveryModelIfAllItsRecordsAreLater) {
+  model_ = kOldModel + 1;
+  deadline_ += kSecond;
+  for (const auto& member : members_) {
+    for (const StreamId& id : {kRunning, kFinished, kUnstored}) put_origin(*member, id);
+  }
+  start_all(kRetention);
+  EXPECT_EQ(suspects(kOwner, kOldModel + 1), GetParam() == 2);
 }
 
 TEST_P(Upgrade, LeavesAnOwnersStreamsErasable) {
