@@ -8,7 +8,7 @@
 namespace moehub {
 
 inline ReplicaOptions replica_options(const Settings& settings, std::vector<NodeId> members,
-                                      uint64_t takeover = 0, uint64_t model_fingerprint = 0) {
+                                      uint64_t takeover = 0, uint64_t /*unused*/ = 0) {
   return {.members = std::move(members),
           .retention = settings.retention,
           .longest_deadline = settings.deadline,
@@ -19,7 +19,7 @@ inline ReplicaOptions replica_options(const Settings& settings, std::vector<Node
           .most_request_bytes = uint64_t{settings.max_unfinished_mib} << 20,
           .save_period = save_period_of(settings.smoothing),
           .takeover = takeover,
-          .model_fingerprint = model_fingerprint};
+          .distrusts_restarts = settings.distrust_restarts != 0};
 }
 
 }  // namespace moehub

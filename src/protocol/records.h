@@ -32,6 +32,7 @@ struct RecordOrigin {
   bool boots_came_first = false;  // though it is keyed: they began before its id was first sent
   // The length at which it had been cancelled, if a restore lost that ending and the last tokens before it.
   std::optional<uint32_t> cancelled_at;
+  uint64_t restore = 0;  // the number of the last restore that found it unfinished; later ones have greater
 };
 
 // The times in an origin. Two attempts at one request can differ in them, and the later ones stand.
@@ -232,7 +233,8 @@ struct RecordSummary {
   std::optional<Stand> stand;
   Micros created_wall = 0;
   bool ended = false;
-  std::optional<uint32_t> cancelled_at;  // as in RecordOrigin
+  std::optional<uint32_t> cancelled_at;  // these two are as in RecordOrigin
+  uint64_t restore = 0;
 };
 
 // Every unfinished record that changed after the cursor, then a page of the finished ones, and one of

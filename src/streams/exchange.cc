@@ -163,7 +163,7 @@ void ReportExchange::review(Record& record) {
   if (const auto ending = tally(record, group_)) {
     table_.end(record, *ending);
     if (ending->reason == Finish::kCancelled) {
-      log_cancel({record.id, record.origin.request.created_wall, ending->length});
+      log_cancel({record.id, record.origin.request.created_wall, ending->length, record.origin.restore});
     } else {
       log_length_if_restorable(record, group_);
     }
@@ -175,6 +175,11 @@ void ReportExchange::review(Record& record) {
   }
   const bool progressed = record.progress.saved > saved;
   if (progressed) announce(record);
+  // It runs on, so no cancel from before its restore stands.
+  if (progressed && record.origin.restore != 0 && !record.origin.cancelled_at &&
+      !std::exchange(record.restore_logged, true))
+    log_saved_length(
+        {record.id, record.origin.request.created_wall, record.progress.saved, record.origin.restore});
   if (record.progress.saved / kTokensPerLoggedLength > saved / kTokensPerLoggedLength)
     log_length_if_restorable(record, group_);
   if (record.origin.cancelled_at) record.calling = Finish::kCancelled;

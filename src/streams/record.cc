@@ -169,6 +169,7 @@ bool Record::merge_origin(const RecordOrigin& other) {
     origin.request.sources = other.request.sources;
     changed = true;
   }
+  changed |= raise(origin.restore, other.restore);
   if (origin.key.digest == 0 && other.key.digest != 0) {
     origin.key = other.key;
     changed = true;
@@ -269,7 +270,8 @@ RecordSummary Record::summary() const {
           unless_initial(progress.stand),
           origin.request.created_wall,
           false,
-          origin.cancelled_at};
+          origin.cancelled_at,
+          origin.restore};
 }
 
 DiskReport Record::report(Trust trust) const {

@@ -29,7 +29,7 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
       observer_(observer),
       retention_(options.retention),
       takeover_(options.takeover),
-      model_fingerprint_(options.model_fingerprint),
+      distrusts_restarts_(options.distrusts_restarts),
       max_clock_skew_(options.max_clock_skew),
       erasure_margin_(options.max_clock_skew + options.longest_delay),
       promises_(2 * options.open_timeout),
@@ -45,9 +45,10 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
 
 void RecordTable::read_disk() {
   read_disk_at_ = kNever;
-  recover(store_, retention_, model_fingerprint_, [this](Result<Recovered> recovered) {
+  recover(store_, retention_, max_clock_skew_, [this](Result<Recovered> recovered) {
     if (recovered) damage_ = recovered->damage;
     if (!damage().empty()) return;
+    if (distrusts_restarts_ && recovered && recovered->header) suspect(recovered->header->standing);
     // A full disk may get room.
     if (!recovered) read_disk_at_ = clock_.now() + kStartRetry;
     const Result<> started = recovered.and_then([this](const Recovered& found) {
@@ -394,7 +395,8 @@ bool RecordTable::is_behind(const RecordSummary& summary) {
   const Record* record = find(summary.id);
   if (record == nullptr || summary.ended || summary.created_wall > record->origin.request.created_wall)
     return true;
-  if (summary.cancelled_at > record->origin.cancelled_at) return true;
+  if (summary.cancelled_at > record->origin.cancelled_at || summary.restore > record->origin.restore)
+    return true;
   const RecordProgress& progress = record->progress;
   if (is_only_a_candidate(progress) && !summary.stand) return true;
   const Stand stand = summary.stand.value_or(Stand{});

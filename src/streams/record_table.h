@@ -177,7 +177,7 @@ class RecordTable {
   Observer& observer_;
   const Micros retention_;
   const uint64_t takeover_;
-  const uint64_t model_fingerprint_;
+  const bool distrusts_restarts_;
   const Micros max_clock_skew_;
   // An erasure outlasts the copies by this, for clocks that step back and for attempts that come late.
   const Micros erasure_margin_;

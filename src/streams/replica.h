@@ -38,8 +38,8 @@ struct ReplicaOptions {
   // Names the last time that some of the group went on without most of its folders, or is 0. A disk that was
   // last used under another may be one of those.
   uint64_t takeover = 0;
-  // That of the running model, or 0. An upgrade takes it for that of erased streams if no record names one.
-  uint64_t model_fingerprint = 0;
+  // Every start takes its disk for a possible older copy, as the setting distrust_restarts says.
+  bool distrusts_restarts = false;
 };
 
 // Valid until the next call to the replica that is not const.
