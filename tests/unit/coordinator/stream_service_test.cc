@@ -173,6 +173,23 @@ TEST_F(StreamServiceTest, DeliversAWholeAnswerAndThenHoldsNothing) {
   EXPECT_THAT(second.hub.starts, IsEmpty());
 }
 
+TEST_F(StreamServiceTest, CopiesOfARandomIdThatFindDifferentPrefixesShowOneCount) {
+  first.room.cached_tokens = 128;
+  second.room.cached_tokens = 256;
+  first.submit(1);
+  second.submit(1, kStream, false, /*idempotent=*/true);
+  expect_whole_answer(first);
+  expect_whole_answer(second);
+  third.ask(Attach{1, kStream, kOwner});
+  expect_whole_answer(third);
+  const std::optional<uint32_t> shown = first.mail.all<Opened>().at(0).request.cached_tokens;
+  EXPECT_THAT(shown, testing::AnyOf(128, 256));
+  for (Member* member : {&first, &second, &third}) {
+    EXPECT_EQ(member->mail.all<Opened>().at(0).request.cached_tokens, shown);
+    for (const StartStream& start : member->hub.starts) EXPECT_EQ(start.cached_tokens, shown);
+  }
+}
+
 TEST_F(StreamServiceTest, AnUpToDateReaderSeesAnEndingThatAnotherMemberHasDelivered) {
   begin_stream();
   second.ask(Attach{1, kStream, kOwner});
