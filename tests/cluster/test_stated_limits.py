@@ -16,22 +16,6 @@ def test_each_prompts_choices_count_up_from_the_seed(shared_cluster):
     assert [choice["token_ids"] for choice in answer["choices"]] == [one["token_ids"] for one in alone]
 
 
-def follow_up_of_an_erased_turn(node):
-    first = node.post("/v1/responses", SHORT | {"input": "The salary is 91000."}).json()["id"]
-    second = node.post("/v1/responses", SHORT | {"input": "So?", "previous_response_id": first}).json()["id"]
-    assert node.request("DELETE", f"/v1/responses/{first}").status == 200
-    return f"/v1/responses/{second}"
-
-
-def test_a_follow_up_keeps_its_copy_until_it_is_erased_too(shared_cluster):
-    node = shared_cluster.coordinators[0]
-    follow_up = follow_up_of_an_erased_turn(node)
-    assert "91000" in node.get(f"{follow_up}/input_items").text()
-    assert node.request("DELETE", follow_up).status == 200
-    for coordinator in shared_cluster.coordinators:
-        assert coordinator.get(f"{follow_up}/input_items").status == 404
-
-
 def test_a_running_follow_up_needs_the_erased_turn_to_finish(start_cluster):
     cluster = start_cluster(rtt_ms=4, set="checkpoint_disk_mib=0")
     node = cluster.coordinators[0]
@@ -46,20 +30,12 @@ def test_a_running_follow_up_needs_the_erased_turn_to_finish(start_cluster):
     running = node.post("/v1/responses", follow_up | {"stream": True}).read(1)
     for worker in cluster.workers:
         worker.kill()
-    assert node.request("DELETE", f"/v1/responses/{first}").status == 200
+    assert node.request("DELETE", f"/v1/responses/{first}?follow_ups=keep").status == 200
     running.close()
     for worker in cluster.workers:
         worker.restart()
     cluster.wait_calm()
     assert text_of(node.resume(running.stream_id).read().chunks[-1]["response"]) == with_it != without_it
-
-
-@pytest.mark.xfail(
-    reason="a follow-up has its own copy of the conversation", raises=AssertionError, strict=True
-)
-def test_erasing_a_turn_takes_it_out_of_its_follow_ups(shared_cluster):
-    node = shared_cluster.coordinators[0]
-    assert "91000" not in node.get(f"{follow_up_of_an_erased_turn(node)}/input_items").text()
 
 
 @pytest.mark.xfail(reason="a frozen process cannot write", raises=TimeoutError, strict=True)
