@@ -17,6 +17,6 @@ Under the same names that changes nothing, so an ordinary group still repairs it
 **Cost.** Each commit decodes its header once more. The store's format is the same.
 
 **What remains.** That file may be lost too, or not yet written, as in a folder that only 0.8.0 or earlier has used. The folders then hold the same bytes as
-those of an ordinary group with two wiped disks and a damaged one. Asking whenever every peer is empty would stop that group too, so it was not built.
+those of an ordinary group with two wiped disks and a damaged one. Asking whenever every peer is empty would stop that group too, so it was not built. With [`distrust_restarts`](known-2-disk-put-back-unseen.md), the two that were replaced do not pass for an intact majority if they return.
 
 **Tests.** `test_a_folder_whose_whole_store_is_damaged_still_knows_its_former_group`. `Regrouping.AMinorityWhoseHeadersAreDamagedShouldWaitToo`, whose disk has no such file, is expected to fail.

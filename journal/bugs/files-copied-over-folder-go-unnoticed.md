@@ -24,7 +24,7 @@ medians of 600 on a busy ext4 disk.
 is no older than that, or a tool that also removes attributes and keeps inodes, acts as
 [a snapshot](known-2-disk-put-back-unseen.md) does, and only within that half second. Setting the attribute before
 the write would make every crash in between look like a copy, so only a second sync for every token is left.
-`RocksFolder.ACopyFromJustBeforeAPowerCutShouldShow` is expected to fail.
+`RocksFolder.ACopyFromJustBeforeAPowerCutShouldShow` is expected to fail. With `distrust_restarts` such a disk waits like any other.
 
 **Tests.** `test_files_that_are_copied_back_are_noticed_though_no_commit_since_was_guarded`,
 `RocksFolder.ACopyThatIsPutBackShowsAfterAnyCommit`, `CopiedDisks.HideNoTokensFromJustAfterAPeerFellSilent`,

@@ -1,6 +1,6 @@
 # A restore made an erased stream readable, and undid a cancel
 
-Rank 1, partly fixed.
+Rank 1, fixed as far as anything is left to know it by.
 
 The manual admitted it, and the operator tester, a model, showed it. The restore emptied every coordinator's folder,
 intact ones too, and with them every later erasure and ending.
@@ -16,9 +16,12 @@ again once it has been computed that far. That costs a log line for each cancel,
 
 That at first missed [a disk that survived](logged-cancel-misses-surviving-coordinator.md), and [a deadline or a second cancel](restored-cancel-loses-to-deadline-or-second-cancel.md) that comes first.
 
-One more case has no cure: an erasure or a cancel that is on no disk and in no log cannot be known.
+One more case has no cure: an erasure or a cancel that is on no disk and in no log cannot be known. So a restore without `--logs` is
+refused, unless it has `--accept-undone-erasures`. Empty logs are taken at their word. Refusing them would stop the manual's block
+with every coordinator down, also where intact disks know everything, and would still pass logs that have been rotated.
 
 Tests, in `tests/cluster/test_backup.py`: `test_a_restore_keeps_what_any_disk_that_is_left_knows`,
 `test_a_restore_keeps_the_erasures_on_a_damaged_lone_disk` and
 `test_a_restore_keeps_the_erasures_that_only_the_logs_know`. `test_a_restore_keeps_a_cancel_whose_every_disk_is_lost` passes
 with the logs, and is expected to fail without them. `test_an_erasure_is_logged_by_a_majority` has a file of its own.
+`test_a_restore_without_logs_is_refused_unless_the_operator_accepts_what_it_undoes` shows the refusal.

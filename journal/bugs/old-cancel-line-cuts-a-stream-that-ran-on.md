@@ -1,6 +1,6 @@
 # A second restore applies an old cancel to a stream that ran on after the first
 
-Rank 2, partly fixed.
+Rank 2, fixed as long as the newer log lines are left.
 
 **Found by** a developer, a model, from the code. It was then shown on real processes.
 
@@ -16,12 +16,16 @@ and at any ending but a cancel. A restore ignores a cancel below such a length. 
 **Cost.** Those lines also follow an ordinary restart of a whole group. If a restore loses a stream's tokens and it is then
 cancelled below their length, a second restore undoes that cancel.
 
-**What remains.** The stream is still cut if it ran on for under 32 tokens without ending, or if the new lines are lost and the old one is not.
+**Second fix.** That still cut a stream that had run on for under 32 tokens. Now each restore puts a number, its time, into the unfinished records, and copies merge it by maximum.
+A cancel's line has its record's number. A restored stream that knows of no cancel logs a `saved` line with the number at its first saved token, and a restore ignores a cancel with a lower one.
+Summaries carry the number, or a surviving coordinator would log a later cancel with the old one.
+
+**What remains.** The stream is cut if the new lines are lost and the old one is not. Nothing is then left of the tokens that were delivered.
 
 **Not built.** A line for each token would close the first gap, but a journal that limits its rate would then drop erasures. A line for each
 stream that a restore gives no cancel would also void every cancel that comes after that restore. `finished` lines do not tell two streams of one key apart.
 
-**Fix left to try.** Store a number for each restore in the records that it brings back, and put it in the cancel's line. That changes the store and the reports.
+A time in each line would need no stored field, but a member that lags logs a saved length after the cancel was chosen, and would void it.
 
 **Tests.** `test_an_old_cancel_cuts_no_stream_that_ran_on_after_an_earlier_restore` and `LoggedCancelTest.IsVoidIfMoreTokensAreLoggedAsSaved`.
-`LoggedCancelTest.ShouldCutNoTokenOfAStreamThatRanOnAfterTheOnlyBackup` is expected to fail.
+`LoggedCancelTest.CutsNoTokenOfAStreamThatRanOnBrieflyAfterTheOnlyBackup` fails without the numbers, and `LoggedCancelTest.Stands*Restore*` show that they void no other cancel.

@@ -1,6 +1,6 @@
 # After three coordinators became one and then three again, the two old folders passed for an intact majority
 
-Rank 1, partly fixed.
+Rank 1, fixed by a note, and without the note by a setting.
 
 Tester t13, a model, found it. The two served a stream that the lone one had erased, ran a cancelled one to its end, and
 let `declare-lost` give up the lone one's disk without `--accept-loss`.
@@ -30,4 +30,6 @@ still down, and there they must serve. No rule can tell those apart. That happen
 manual says to empty such folders. Workers could carry the number too, but finished streams are served without workers, so
 the two would have to wait for a worker's disk after every ordinary stop.
 
-Test: `tests/cluster/test_returning_coordinators.py`. Its case without the note is expected to fail.
+With [`distrust_restarts`](known-2-disk-put-back-unseen.md) the two wait after every stop, and so here too.
+
+Test: `tests/cluster/test_returning_coordinators.py`. Its case with neither the note nor the setting is expected to fail.

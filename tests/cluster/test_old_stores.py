@@ -3,14 +3,18 @@
 import json
 import os
 import re
+import resource
 import tarfile
 import tomllib
 from pathlib import Path
 
 import pytest
-from harness import Cluster, completion, moehub
+from harness import Cluster, completion, moehub, wait_until
+from stored_text import files_with
+from test_damage import health
 
 FIXTURES = Path(__file__).parent / "old_stores"
+RELEASES = ["a245ac9", "86386fb", "7f1c8bc", "952662b", "59caa6e"]
 
 
 def text_of(chunks):
@@ -28,30 +32,128 @@ def stop_and_replace_stores(cluster, fixture):
         archive.extractall(cluster.dir)
 
 
-@pytest.mark.parametrize("release", ["a245ac9", "86386fb", "7f1c8bc", "952662b", "59caa6e"])
+def assert_has_every_stream(cluster, nodes):
+    streams = json.loads((cluster.dir / "streams.json").read_text())
+    assert len(streams) == 10
+    cluster.wait_calm()
+    assert not any(row["disk_damaged_at"] for row in cluster.coordinators[0].status()["nodes"])
+    for node in nodes:
+        for stream in streams:
+            resumed = node.resume(stream["id"])
+            if "seed" in stream:
+                assert resumed.read(30).tokens == cluster.expected(completion(stream["seed"], max_tokens=30))
+                resumed.close()
+            else:
+                assert text_of(resumed.read().chunks) == text_of(stream["chunks"]) != ""
+    return streams
+
+
+@pytest.mark.parametrize("release", RELEASES)
 def test_every_stream_is_there(start_cluster, release):
     cluster = start_cluster(rtt_ms=2)
     stop_and_replace_stores(cluster, release)
-    streams = json.loads((cluster.dir / "streams.json").read_text())
-    assert len(streams) == 10
-
     for _ in ("upgraded", "started again"):
         for node in cluster.coordinators:
             node.restart()
-        cluster.wait_calm()
-        assert not any(row["disk_damaged_at"] for row in cluster.coordinators[0].status()["nodes"])
-        for node in cluster.coordinators:
-            for stream in streams:
-                resumed = node.resume(stream["id"])
-                if "seed" in stream:
-                    expected = cluster.expected(completion(stream["seed"], max_tokens=30))
-                    assert resumed.read(30).tokens == expected
-                    resumed.close()
-                else:
-                    assert text_of(resumed.read().chunks) == text_of(stream["chunks"]) != ""
+        streams = assert_has_every_stream(cluster, cluster.coordinators)
 
-    repeated = node.stream(completion(10, max_tokens=8, top_k=7), headers={"Idempotency-Key": "k"})
+    repeated = cluster.coordinators[2].stream(completion(10, max_tokens=8, top_k=7), headers={"Idempotency-Key": "k"})
     assert repeated.stream_id == streams[0]["id"]
+
+
+DIES_AT_A_WRITE = r"""
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+int fdatasync(int file) {
+  char link[64], path[4096];
+  snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+  const long length = readlink(link, path, sizeof path);
+  if (length > 4 && memcmp(path + length - 4, ".log", 4) == 0) kill(getpid(), SIGKILL);
+  return fsync(file);
+}
+"""
+
+
+def keep_only_the_first_store(cluster, release):
+    """So that no peer can make up for what its conversion loses."""
+    stop_and_replace_stores(cluster, release)
+    for node in cluster.coordinators[1:]:
+        node.wipe()
+    return cluster.coordinators[0]
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_a_conversion_that_is_killed_at_each_write_loses_nothing(start_cluster, tmp_path, release):
+    cluster = start_cluster(rtt_ms=2)
+    first = keep_only_the_first_store(cluster, release)
+    argv = first.argv
+    first.restart_with_library(DIES_AT_A_WRITE, tmp_path / "dies.so")
+    for _ in range(9):  # one more than there are kinds of key
+        wait_until(lambda: not first.alive(), "its next write")
+        first.expected_alive = False
+        first.restart()
+    wait_until(lambda: not first.alive(), "its next write")
+    first.expected_alive, first.argv = False, argv
+    assert cluster.logs(1000).count("converting the stream store") > 1
+
+    for node in cluster.coordinators:
+        node.restart()
+    assert_has_every_stream(cluster, cluster.coordinators[1:2])
+
+
+def test_a_conversion_waits_for_room_on_the_disk(start_cluster):
+    cluster = start_cluster(rtt_ms=2)
+    first = keep_only_the_first_store(cluster, "59caa6e")
+    first.argv = ["prlimit", "--fsize=2000:", *first.argv]
+    for node in cluster.coordinators:
+        node.restart()
+    wait_until(lambda: "too large" in health(first), "it to say what it lacks")
+    resource.prlimit(first.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+    assert_has_every_stream(cluster, cluster.coordinators[1:2])
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_a_backup_is_restored_whole_and_stays_as_it_was(start_cluster, release):
+    cluster = start_cluster(rtt_ms=2)
+    first = keep_only_the_first_store(cluster, release)
+    backup = first.data_dir.rename(cluster.dir / "backup")
+
+    def files():
+        return {path: path.read_bytes() for path in (backup / "records").iterdir()}
+
+    before = files()
+    options = ("--config", cluster.dir / "cluster.toml", "--name", first.name, "--from", backup)
+    moehub("restore", "--logs", *options, input="")
+    assert files() == before
+    for node in cluster.coordinators:
+        node.restart()
+    assert_has_every_stream(cluster, cluster.coordinators[1:2])
+
+
+def test_what_was_erased_before_or_after_the_upgrade_leaves_the_disks(start_cluster):
+    cluster = start_cluster("--keys", rtt_ms=2)
+    stop_and_replace_stores(cluster, "59caa6e-whole")
+    made = json.loads((cluster.dir / "made.json").read_text())
+    cluster.api_key, key = made["admin"], made["keys"]["ana"]
+    earlier = [one for one in made["streams"] if one["kind"] == "erased" or one["user"] == "di"]
+    later, *kept = (one for one in made["streams"] if one["user"] == "ana" and one not in earlier)
+    text = [token for one in [*earlier, later] for token in one["body"]["prompt"]]
+    assert files_with(cluster, later["body"]["prompt"])
+    for node in cluster.coordinators:
+        node.restart()
+    cluster.wait_calm()
+
+    node = cluster.coordinators[1]
+    assert node.request("DELETE", f"/v1/streams/{later['id']}", key=key).status == 200
+    wait_until(lambda: not files_with(cluster, text), "the purge")
+    assert {node.resume(one["id"], key=key).status for one in [*earlier, later]} == {404}
+    for one in kept:
+        resumed = node.resume(one["id"], key=key).read(3 if one["kind"] == "unfinished" else None)
+        resumed.close()
+        assert text_of(resumed.chunks).startswith(text_of(one["chunks"]))
 
 
 @pytest.mark.parametrize("release", ["86386fb", "7f1c8bc", "952662b", "59caa6e"])

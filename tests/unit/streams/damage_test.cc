@@ -90,6 +90,20 @@ TEST_F(Damage, SalvageLeavesNoPartOfALostRecord) {
                                                      testing::Key(key_of(KeyKind::kHeader))));
 }
 
+TEST_F(Damage, AKindOfKeyThatALaterReleaseWroteIsNoneAndSurvivesASalvage) {
+  finish();
+  b_.crash();
+  b_.disk.contents["u-row"] = {1, 2, 3};
+  b_.start();
+  wait();
+  EXPECT_EQ(b_.restarts, 0);
+  b_.disk.bad_keys = {key_of(KeyKind::kEnded, kId)};
+  restart(b_);
+  wait();
+  EXPECT_TRUE(b_->health().current);
+  EXPECT_THAT(b_.disk.contents["u-row"], testing::ElementsAre(1, 2, 3));
+}
+
 TEST(LoneMember, RefusesADamagedStoreUntilTheLossIsDeclared) {
   SimNetwork network;
   const auto members = make_members(network, 1, {});

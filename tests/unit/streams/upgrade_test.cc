@@ -1,6 +1,7 @@
 // Stores of formats 1 and 2, put together here value by value. tests/cluster/old_stores has real ones.
 
 #include "streams/upgrade/old_values.h"
+#include "streams/upgrade/upgrade.h"
 #include "unit/streams/group_fixture.h"
 #include "unit/streams/restored_disk.h"
 
@@ -155,6 +156,78 @@ TEST_P(Upgrade, CanBeInterruptedAtAnyMoment) {
     expect_readable({kRunning, kFinished, kUnstored});
   }
   EXPECT_THAT(versions_left, testing::ElementsAre(bytes_in_turn(GetParam()), bytes_in_turn(kStoreVersion)));
+}
+
+// The bytes that a member ends with, before it has heard a peer.
+std::map<std::string, Bytes> converted(MemoryDisk disk, const std::function<void(MemoryDisk&)>& between_steps) {
+  struct Stepped : Clock {
+    Micros now() const override { return time; }
+    Micros wall() const override { return time; }
+    Micros time = 0;
+  } clock;
+  for (bool done = false; !done;) {
+    MemoryStore store(disk, clock, 1);
+    bool failed = false;
+    recover(store, kRetention, 0, [&](const Result<Recovered>& found) {
+      done = found.has_value();
+      failed = !done;
+      EXPECT_EQ(found.value_or(Recovered{}).damage, "");
+    });
+    while (!done && !failed) {
+      clock.time = store.due_at();
+      store.poll();
+      between_steps(disk);
+    }
+  }
+  return disk.contents;
+}
+
+TEST_P(Upgrade, EndsTheSameIfTheDiskIsFullAfterEachWrite) {
+  for (uint64_t n = 0; n < 600; ++n) put_finished(a_, {3, n}, began_);
+  const auto undisturbed = converted(a_.disk, [](MemoryDisk& /*disk*/) {});
+  EXPECT_EQ(std::ranges::count(undisturbed, 'w', [](const auto& entry) { return entry.first[0]; }), 603);
+  for (const auto& [key, value] : undisturbed) EXPECT_FALSE(awaits_upgrade({key, value})) << key[0];
+
+  auto last = a_.disk.contents;
+  int writes = 0;
+  int steps_until_room = 0;
+  const auto fill = [&](MemoryDisk& disk) {
+    if (std::exchange(last, disk.contents) != disk.contents) {
+      ++writes;
+      steps_until_room = 30;
+    }
+    disk.full = steps_until_room-- > 0;
+  };
+  EXPECT_EQ(converted(a_.disk, fill), undisturbed);
+  EXPECT_GT(writes, 9);
+}
+
+TEST_P(Upgrade, AnOldEntryThatASalvageBringsBackReplacesNoNewOne) {
+  auto old_entries = a_.disk.contents;
+  start_all(kRetention);
+  wait();
+  ASSERT_EQ(open(a_, kRunning), std::nullopt);
+  drive(a_, 6, kRunning);
+  restart(a_);
+  wait();
+  for (const auto& member : members_) member->crash();
+  a_.disk.contents.merge(old_entries);
+  a_.disk.contents[Store::kSalvagedKey] = {};
+  b_.disk.contents.clear();
+  c_.disk.contents.clear();
+  start_all(kRetention);
+  wait();
+  ASSERT_EQ(open(b_, kRunning), std::nullopt);
+  EXPECT_EQ(saved(b_, kRunning), 6);
+  for (const auto& [key, value] : a_.disk.contents) EXPECT_FALSE(awaits_upgrade({key, value})) << key[0];
+}
+
+TEST_P(Upgrade, AnUnreadableOldEntryIsDamageThatThePeersRepair) {
+  a_.disk.contents.at(key_at(old::KeyKind::kOrigin, kFinished)).resize(9);
+  start_all(kRetention);
+  wait();
+  EXPECT_EQ(std::exchange(a_.restarts, 0), 1);
+  expect_readable({kRunning, kFinished, kUnstored});
 }
 
 TEST_P(Upgrade, SuspectsTheKeysOfAnOwnerWhoErasedOnlyUnderAnotherModelThanItsRecordsHave) {
