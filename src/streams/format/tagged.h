@@ -99,7 +99,9 @@ Bytes encode(const auto& value) {
   std::string encoded;
   protozero::pbf_writer out(encoded);
   write_fields(out, value);
-  return {encoded.begin(), encoded.end()};
+  // Converting each char instead would take most of the time.
+  const auto* bytes = reinterpret_cast<const uint8_t*>(encoded.data());
+  return {bytes, bytes + encoded.size()};
 }
 
 // False unless `in` is such a value. Enums are not range-checked.
