@@ -57,7 +57,9 @@ def test_every_stream_is_there(start_cluster, release):
             node.restart()
         streams = assert_has_every_stream(cluster, cluster.coordinators)
 
-    repeated = cluster.coordinators[2].stream(completion(10, max_tokens=8, top_k=7), headers={"Idempotency-Key": "k"})
+    repeated = cluster.coordinators[2].stream(
+        completion(10, max_tokens=8, top_k=7), headers={"Idempotency-Key": "k"}
+    )
     assert repeated.stream_id == streams[0]["id"]
 
 

@@ -1,7 +1,7 @@
 // Stores of formats 1 and 2, put together here value by value. tests/cluster/old_stores has real ones.
 
-#include "streams/upgrade/old_values.h"
 #include "streams/upgrade/upgrade.h"
+#include "streams/upgrade/old_values.h"
 #include "unit/streams/group_fixture.h"
 #include "unit/streams/restored_disk.h"
 
@@ -159,7 +159,8 @@ TEST_P(Upgrade, CanBeInterruptedAtAnyMoment) {
 }
 
 // The bytes that a member ends with, before it has heard a peer.
-std::map<std::string, Bytes> converted(MemoryDisk disk, const std::function<void(MemoryDisk&)>& between_steps) {
+std::map<std::string, Bytes> converted(MemoryDisk disk,
+                                       const std::function<void(MemoryDisk&)>& between_steps) {
   struct Stepped : Clock {
     Micros now() const override { return time; }
     Micros wall() const override { return time; }
