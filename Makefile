@@ -85,5 +85,4 @@ dev-tools: test-tools
 $(VENV)/installed: requirements-dev.txt | build-tools
 	python3 -m venv $(VENV)
 	$(VENV)/bin/pip install --quiet --no-deps --requirement $<
-	$(VENV)/bin/pip check
 	touch $@

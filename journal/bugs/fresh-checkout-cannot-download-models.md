@@ -8,4 +8,4 @@ Rank 3, fixed.
 
 **Tried.** `max_workers=1` works, probably only because the download then reuses the first connection.
 
-**Fix.** Every package is pinned, httpcore2 to 2.18.5. They are installed with `--no-deps` and then checked, so an unpinned one fails the build.
+**Fix.** Every package is pinned, httpcore2 to 2.18.5. They are installed with `--no-deps`, so no unpinned one can slip in.

@@ -30,6 +30,9 @@
   DURATION(request_timeout, 30, 0.1, 3600)                                                             \
   DURATION(smoothing, 0.12, 0, 10)                                                                     \
   DURATION(keep_alive, 10, 0.05, 3600)                                                                 \
+  /* 1 lets an outdated model folder answer what it gets wrong, as it used to. Off, since those */     \
+  /* answers are wrong. Turn it on until the model is imported again: journal/outdated-folders.md. */  \
+  COUNT(allow_outdated_model, 0, 0, 1)                                                                 \
   /* A stream's life. */                                                                               \
   DURATION(stall_timeout, 30, 0.1, 86'400)                                                             \
   DURATION(reader_grace, 5, 0, 86'400)                                                                 \
