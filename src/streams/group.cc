@@ -337,7 +337,7 @@ uint64_t ReplicaGroup::boots_mark() const {
 void ReplicaGroup::become_current() {
   settled_ = current_ = standing_changed_ = true;
   counter_when_current_ = standing_.write_counters[self_];
-  standing_.disk = DiskState::kIntact;
+  recovered_ |= std::exchange(standing_.disk, DiskState::kIntact) != DiskState::kIntact;
   heartbeat_at_ = 0;
   standing_.boots.clear();
   // No peer's disk can pass for a new one from now on, even if its counter has not been heard yet.

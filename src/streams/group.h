@@ -101,6 +101,8 @@ class ReplicaGroup {
   // Whether its word counts on streams that it does not hold, however old.
   bool remembers_every_stream() const { return trust_for({.keyed = true}) != Trust::kNone; }
   DiskState disk() const { return standing_.disk; }
+  // Its disk was suspect, and has become intact since this start.
+  bool has_recovered() const { return recovered_; }
   // The disk was written by a group with other members, and too few of that group's disks have been seen.
   bool awaits_former_group() const { return former() && former()->awaited; }
   // Every peer has said what it knows of the old streams' retention, or an operator has given up on them.
@@ -147,6 +149,7 @@ class ReplicaGroup {
   std::mt19937_64 random_;
   uint64_t boot_;
   Standing standing_;
+  bool recovered_ = false;
   Standing former_standing_;  // stored while that group is awaited, so a wrong cluster file changes nothing
   Seat self_ = 0;
   std::vector<Peer> peers_;  // by member, with a place for this one

@@ -581,6 +581,8 @@ ReplicaHealth Replica::health() const {
                        .catching_up = parts_->repair.catching_up(),
                        .current = group.current_on_disk() && table.damage().empty(),
                        .disk_suspect = table.ready() && group.disk() != DiskState::kIntact,
+                       .disk_new = table.ready() && group.disk() == DiskState::kEmpty,
+                       .recovered = group.has_recovered(),
                        .disk_low = group.disk_low(),
                        .memory_full = table.budget().is_full(),
                        .clock_far_off = group.time().own_is_far_off(),

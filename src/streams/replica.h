@@ -111,6 +111,8 @@ struct ReplicaHealth {
   bool catching_up = true;    // reading its disk, or merging from the peers that it can reach
   bool current = false;       // has merged from every peer since it started, and saved all that
   bool disk_suspect = false;  // started empty, rolled back or salvaged, and is not yet current
+  bool disk_new = false;      // suspect only for being empty, and no peer remembers it otherwise
+  bool recovered = false;     // it was suspect earlier in this start
   bool disk_low = false;      // here, or on so many peers that no majority has room: admit nothing
   bool memory_full = false;   // of unfinished records: admit nothing
   bool clock_far_off = false;
