@@ -30,7 +30,8 @@ class Readers final : public Actor, private RelayListener {
 
   // The id to submit it under, which names its group.
   StreamId place(const Submission& submission) { return relay_.place(submission.id, submission.idempotent); }
-  // `line` is shared by the choices of a request that has several.
+  // There is a reading for each of the order's choices, all with the client's exchange.
+  void submit(Shape shape, std::vector<Reading> readings, Order order);
   void submit(Reading reading, Submission submission, std::shared_ptr<ChoiceLine> line);
   void attach(Reading reading, bool after_cancel = false);
   // Cancels, then reads the stream unless the form is kEnding.

@@ -4,6 +4,7 @@
 
 #include <fmt/core.h>
 
+#include "api/merged_choices.h"
 #include "api/readers.h"
 #include "base/probe.h"
 
@@ -23,6 +24,31 @@ class NoClient final : public HttpExchange {
 };
 
 }  // namespace
+
+void Readers::submit(Shape shape, std::vector<Reading> readings, Order order) {
+  for (size_t i = 0; i < readings.size(); ++i) {
+    const Submission& choice = order.choices[i];
+    readings[i].retry_runs_twice = choice.request.background && !choice.idempotent;
+    readings[i].id = choice.id;
+    const bool at_once = shape == Shape::kResponse && choice.request.background;
+    if (!choice.streamed) readings[i].form = at_once ? Reading::Form::kSnapshot : Reading::Form::kWhole;
+  }
+  if (readings.size() > 1) {
+    const auto exchanges = merge_choices(readings[0].exchange, readings.size(), order.choices_per_prompt);
+    const auto whole =
+        order.choices[0].streamed ? nullptr : std::make_shared<WholeChoices>(WholeChoices{readings.size()});
+    for (size_t i = 0; i < readings.size(); ++i) {
+      readings[i].exchange = exchanges[i];
+      readings[i].whole_choices = whole;
+      readings[i].is_one_of_several = true;
+    }
+  }
+  const auto line = readings.size() > 1
+                        ? std::make_shared<ChoiceLine>(order.choices[0].streamed, order.choices[0].idempotent)
+                        : nullptr;
+  for (size_t i = 0; i < readings.size(); ++i)
+    submit(std::move(readings[i]), std::move(order.choices[i]), line);
+}
 
 void Readers::ask_for_choice(std::optional<ReaderId> id, bool again) {
   if (!id) return;

@@ -4,6 +4,7 @@
 #include "protocol/steps.h"
 
 #include "base/probe.h"
+#include "protocol/gateway.h"
 #include "protocol/records.h"
 #include "sim/faults.h"
 
@@ -25,23 +26,40 @@ Clients::Clients(SimCluster& cluster) : cluster_(cluster), dice_(cluster.dice) {
     cluster_.network.lane(address).add(fronts_.try_emplace(address, *this, address).first->second);
   };
   open_front(kRemoteFrontNode);
-  cluster.on_coordinator_start = [open_front](SimNode& node) { open_front(node.id); };
-  cluster.on_coordinator_crash = [this](SimNode& node) { break_connections(api_lane_of(node.id), node.id); };
+  api_gateways_control_.add(api_gateways_lookout_);
+  open_api_lane(kApiGatewayNode, cluster.scenario.config);
+  cluster.on_coordinator_start = [this, open_front](SimNode& node) {
+    open_front(node.id);
+    open_api_lane(node.id, node.process->spec.config);
+    gatekeepers_.try_emplace(node.id, cluster_.network.lane(Address::of(node.id)),
+                             node.process->control->actors());
+  };
+  cluster.on_coordinator_crash = [this](SimNode& node) {
+    break_connections(api_lane_of(node.id), node.id, /*crashed=*/true);
+    api_lanes_.erase(node.id);
+    gatekeepers_.erase(node.id);
+  };
   cluster.miscompute = [this](TokenMade& made) { miscompute(made); };
-  cluster.observers.emplace_back([this](Address to, const Envelope& envelope) {
-    envelope.handle<Submit>([&](const Submit& submit) { note_attempt(to.node(), submit); });
-    if (envelope.kind == DiskReports::kKind) note_reports(envelope);
-    envelope.handle<TokensMade>([this](const TokensMade& made) {
-      for (const TokenMade& token : made.tokens) note_token_made(token);
-    });
-    envelope.handle<BatchDone>([this](const BatchDone& done) {
-      for (size_t index = 0; const Step& step : done.steps) {
-        const size_t size = done.hidden.size() / done.steps.size();
-        check_hidden(step.id, step.position + step.count, done.hidden.subspan(index++ * size, size));
-      }
-    });
-    envelope.handle<RowsComputed>([&](const RowsComputed& rows) { note_rows(envelope.from.node(), rows); });
+  cluster.observers.emplace_back([this](Address to, const Envelope& envelope) { on_sent(to, envelope); });
+}
+
+void Clients::on_sent(Address to, const Envelope& envelope) {
+  envelope.handle<OnBehalf>(
+      [&](const OnBehalf& wrapped) { on_sent(to, {envelope.from, wrapped.kind, wrapped.body}); });
+  envelope.handle<Submit>([&](const Submit& submit) { note_attempt(to.node(), submit); });
+  envelope.handle<Opened>([this](const Opened& opened) { note_life(users_.at(opened.id), opened.request); });
+  envelope.handle<Erase>([this](const Erase& erase) { note_erase_sent(erase); });
+  if (envelope.kind == DiskReports::kKind) note_reports(envelope);
+  envelope.handle<TokensMade>([this](const TokensMade& made) {
+    for (const TokenMade& token : made.tokens) note_token_made(token);
   });
+  envelope.handle<BatchDone>([this](const BatchDone& done) {
+    for (size_t index = 0; const Step& step : done.steps) {
+      const size_t size = done.hidden.size() / done.steps.size();
+      check_hidden(step.id, step.position + step.count, done.hidden.subspan(index++ * size, size));
+    }
+  });
+  envelope.handle<RowsComputed>([&](const RowsComputed& rows) { note_rows(envelope.from.node(), rows); });
 }
 
 Clients::User& Clients::make_user() {
@@ -156,50 +174,23 @@ void Clients::connect(Task task) {
       cluster_.network.now() - user.began > kLongestRetrying) {
     task.verb = Verb::kResume;
   }
+  if (dice_.one_in(cluster_.scenario.api_call_one_in)) {
+    SimApiLane* api = api_lane_near(coordinator, task.coordinator == nullptr);
+    return api == nullptr ? retry(task) : call_api(*api, open_connection(task, coordinator, api->lane(), api));
+  }
   const bool by_gateway = task.coordinator == nullptr && dice_.one_in(3);
   const bool remote = by_gateway || dice_.one_in(6);
   if (!coordinator.process && !remote) return retry(task);
 
-  const ReaderId reader = ++last_reader_;
-  const Micros now = cluster_.network.now();
   SimLane& lane = by_gateway ? gateway_.lane()
                              : cluster_.network.lane(api_lane_of(remote ? kRemoteFrontNode : coordinator.id));
-  if (!task.stranger) user.began = std::min(user.began, now);
-  const bool impatient = !task.insists && dice_.one_in(3);
-  connections_[reader] = {
-      .task = task,
-      .exchange = {task.verb, user.sample, user.id, task.next_index, now},
-      .coordinator = &coordinator,
-      .lane = &lane,
-      .heard_at = now,
-      .patience = impatient ? dice_.duration(5 * kMillisecond, 2 * kSecond) : longest_silence()};
-  // It may wait at each coordinator in turn.
-  if (by_gateway && !impatient)
-    connections_[reader].patience *= static_cast<Micros>(cluster_.coordinators.size() + 1);
-  connections_[reader].must_be_refused = must_be_erased(user);
-  connections_[reader].follows_denial = user.denied;
-  connections_[reader].denial_is_final = user.answered || (user.acknowledged && !may_begin_again(user));
-  watch(reader);
-
+  const ReaderId reader = open_connection(task, coordinator, lane, nullptr);
   const auto send = [&](const auto& request) {
     by_gateway ? gateway_.begin(request) : lane.send(Address::of(coordinator.id), request);
   };
-  const OwnerId owner = task.stranger ? 99 : user.owner;
-  cluster_.note("reader {}: verb {} for {} from {} at {}", reader, static_cast<int>(task.verb),
-                user.id.to_string(), task.next_index, by_gateway ? "the gateway" : coordinator.name);
+  const OwnerId owner = task.stranger ? kStranger : user.owner;
   if (task.verb == Verb::kSubmit) {
-    user.submitted = true;
-    const Generation& generation = cluster_.workload.samples()[user.sample].generation;
-    Request request{generation, owner, 1, user.background,
-                    std::string(user.large ? kLargeRequestBytes : 0, 'x')};
-    if (user.unstored) request.retention = kShortRetention;
-    if (user.dated) request.presentation += std::to_string(reader);
-    send(Submit{.reader = reader,
-                .id = user.id,
-                .request = request,
-                .idempotent = user.idempotent,
-                .key = {.digest = user.dated ? user.id.low : 0},
-                .sent_wall = SimNetwork::kWallAtStart + now - 5 * kSmallSkew});
+    send(submit_of(user, reader));
     // A gateway's attempts are like those with a key, and only such users are excused what that can bring.
     user.idempotent |= by_gateway;
   } else if (task.verb == Verb::kCancel) {
@@ -207,12 +198,62 @@ void Clients::connect(Task task) {
     send(Cancel{reader, user.id, owner});
   } else {
     const bool up_to_date = dice_.one_in(3);
-    const auto told = told_.find(user.id);
-    connections_[reader].must_open_ended =
-        up_to_date && told != told_.end() && told->second.ending != Finish::kNone;
-    if (up_to_date && told != told_.end()) connections_[reader].must_open_at = told->second.tokens;
+    if (up_to_date) expect_up_to_date(connections_[reader]);
     send(Attach{reader, user.id, owner, up_to_date});
   }
+}
+
+ReaderId Clients::open_connection(const Task& task, SimNode& coordinator, SimLane& lane, SimApiLane* api) {
+  User& user = *task.user;
+  const ReaderId reader = ++last_reader_;
+  const Micros now = cluster_.network.now();
+  if (!task.stranger) user.began = std::min(user.began, now);
+  const bool impatient = !task.insists && dice_.one_in(3);
+  // A gateway may wait at each coordinator in turn, and an API lane may ask again.
+  const NodeId node = lane.self().node();
+  const bool by_gateway = node == kGatewayNode || node == kApiGatewayNode;
+  const auto waits = static_cast<Micros>(by_gateway ? cluster_.coordinators.size() + 1 : 1) * (api ? 3 : 1);
+  connections_[reader] = {
+      .task = task,
+      .exchange = {task.verb, user.sample, user.id, task.next_index, now},
+      .coordinator = &coordinator,
+      .lane = &lane,
+      .api = api,
+      .heard_at = now,
+      .patience = impatient ? dice_.duration(5 * kMillisecond, 2 * kSecond) : waits * longest_silence(),
+      .must_be_refused = must_be_erased(user),
+      .follows_denial = user.denied,
+      .denial_is_final = user.answered || (user.acknowledged && !may_begin_again(user))};
+  connections_[reader].exchange.read_slowly = api != nullptr;
+  watch(reader);
+  cluster_.note("reader {}: verb {} for {} from {} at {}{}", reader, static_cast<int>(task.verb),
+                user.id.to_string(), task.next_index, by_gateway ? "the gateway" : coordinator.name,
+                api ? "'s API" : "");
+  return reader;
+}
+
+Submit Clients::submit_of(User& user, ReaderId reader) {
+  user.submitted = true;
+  const Presentation presentation{
+      .token_ids = true,
+      .echoed = fmt::format(R"({{"instructions":"{}"}})", std::string(user.large ? kLargeRequestBytes : 0, 'x')),
+      .created = user.dated ? static_cast<int64_t>(reader) : 0};
+  Request request{cluster_.workload.samples()[user.sample].generation, user.owner, 1, user.background,
+                  presentation.encode()};
+  if (user.unstored) request.retention = kShortRetention;
+  return {.reader = reader,
+          .id = user.id,
+          .request = std::move(request),
+          .idempotent = user.idempotent,
+          .key = {.digest = user.dated ? user.id.low : 0},
+          .sent_wall = SimNetwork::kWallAtStart + cluster_.network.now() - 5 * kSmallSkew};
+}
+
+void Clients::expect_up_to_date(Connection& connection) {
+  const auto told = told_.find(connection.task.user->id);
+  if (told == told_.end()) return;
+  connection.must_open_ended = told->second.ending != Finish::kNone;
+  connection.must_open_at = told->second.tokens;
 }
 
 // A stream that got no further than being saved leaves no erasure, so its key is free as soon as it expires.
@@ -249,18 +290,20 @@ void Clients::watch(ReaderId reader) {
   const Connection& connection = found->second;
   const Micros left = connection.heard_at + connection.patience - cluster_.network.now();
   if (left > 0) return cluster_.network.after(left, [this, reader] { watch(reader); });
-  if (connection.lane == &gateway_.lane())
-    return hang_up(reader, connection.patience > longest_silence() ? Outcome::kSilent : Outcome::kLeft);
   const SimNode& coordinator = *connection.coordinator;
-  const bool could_speak = connection.lane->self().node() == coordinator.id && !coordinator.paused &&
-                           coordinator.resumed_at < connection.heard_at;
-  hang_up(reader,
-          could_speak && connection.patience == longest_silence() ? Outcome::kSilent : Outcome::kLeft);
+  const NodeId node = connection.lane->self().node();
+  const bool could_speak =
+      node == kGatewayNode ||
+      (node == kApiGatewayNode && cluster_.api_gateway_frozen_until < connection.heard_at) ||
+      (node == coordinator.id && !coordinator.paused && coordinator.resumed_at < connection.heard_at);
+  hang_up(reader, could_speak && connection.patience >= longest_silence() ? Outcome::kSilent : Outcome::kLeft);
 }
 
 void Clients::hang_up(ReaderId reader, Outcome outcome) {
   const Connection& connection = connections_.at(reader);
-  if (connection.lane == &gateway_.lane()) {
+  if (connection.api != nullptr) {
+    connection.api->hang_up(reader);
+  } else if (connection.lane == &gateway_.lane()) {
     gateway_.detach(reader);
   } else {
     connection.lane->send(Address::of(connection.coordinator->id), Detach{reader});
@@ -268,10 +311,11 @@ void Clients::hang_up(ReaderId reader, Outcome outcome) {
   finish(reader, outcome);
 }
 
-void Clients::break_connections(Address front, NodeId coordinator) {
+void Clients::break_connections(Address front, NodeId coordinator, bool crashed) {
   for (auto entry = connections_.begin(); entry != connections_.end();) {
     const auto& [reader, connection] = *entry++;
-    if (connection.lane->self() == front && connection.coordinator->id == coordinator) {
+    if (connection.lane->self() == front && connection.coordinator->id == coordinator &&
+        (crashed || connection.api == nullptr)) {
       finish(reader, Outcome::kBroken);
     }
   }
@@ -348,8 +392,12 @@ void Clients::on_message(const Envelope& envelope) {
 void Clients::on_opened(Connection& connection, const Opened& opened) {
   User& user = *connection.task.user;
   if (connection.task.stranger) return cluster_.violation("ownership: a stranger read a stream");
-  note_life(user, opened.request);
-  check_presentation(user, opened.request.presentation);
+  user.list_began |= connection.in_list;
+  if (connection.api == nullptr) {
+    check_created(user, Presentation::decode(opened.request.presentation).value().created);
+    if (opened.request.generation != cluster_.workload.samples()[user.sample].generation)
+      cluster_.violation("saved: a stream's request changed");
+  }
   if (connection.must_be_refused && must_be_erased(user))
     cluster_.violation(fmt::format("erased: stream {} was read after its erasure", user.id.to_string()));
   if (connection.follows_denial && !may_return(user))
@@ -358,9 +406,6 @@ void Clients::on_opened(Connection& connection, const Opened& opened) {
       !is_excused(user, Rule::kSaved))
     cluster_.violation(
         fmt::format("saved: a snapshot of stream {} lacked delivered tokens", user.id.to_string()));
-  if (opened.request.generation != cluster_.workload.samples()[user.sample].generation) {
-    cluster_.violation("saved: a stream's request changed");
-  }
   if (connection.must_open_ended && !opened.ended && !user.may_be_forgotten &&
       !is_excused(user, Rule::kOneEnding))
     cluster_.violation(
@@ -371,8 +416,8 @@ void Clients::on_opened(Connection& connection, const Opened& opened) {
   maybe_drill(20);
 }
 
-void Clients::check_presentation(User& user, const std::string& presentation) {
-  if (std::exchange(user.shown, presentation).value_or(presentation) == presentation) return;
+void Clients::check_created(User& user, int64_t created) {
+  if (std::exchange(user.shown, created).value_or(created) == created) return;
   if (user.may_be_forgotten || excuse_second_stream(user)) return;
   cluster_.violation(fmt::format("created: stream {} showed two attempts' times", user.id.to_string()));
 }
@@ -447,6 +492,11 @@ void Clients::on_refused(const Refused& refused) {
 void Clients::note_token_made(const TokenMade& made) {
   MOEHUB_PROBE("sim.tokens_made");
   User& user = users_.at(made.id);
+  // The choices of a list wait for each other.
+  for (auto& [reader, connection] : connections_) {
+    if (connection.in_list || (connection.silent_until_the_end && connection.task.user == &user))
+      connection.heard_at = cluster_.network.now();
+  }
   // Nobody may be reading a background stream, yet others rightly wait for its room. Each index counts once.
   if (user.background && !user.audit_pending && made.index >= user.tokens_made)
     last_news_at_ = cluster_.network.now();

@@ -4,19 +4,21 @@
 #include <map>
 
 #include "protocol/reading.h"
+#include "sim/api_lane.h"
 #include "sim/gateway.h"
 #include "sim/recovery_drill.h"
 
 namespace moehub {
 
-// Users who submit, leave, resume, retry and cancel through protocol/reading.h, and the history that they
-// see.
-class Clients {
+// Users who submit, leave, resume, retry and cancel through protocol/reading.h or an API lane, and the
+// history that they see.
+class Clients final : public ApiClient {
  public:
   explicit Clients(SimCluster& cluster);
 
   // One new stream, and whatever its user then does to it.
   void add_user(bool of_leaving_owner = false);
+  void add_list();
   // Ends all retrying. Then reads every acknowledged stream to its ending, and asks each live coordinator for
   // a new one.
   void audit();
@@ -25,6 +27,7 @@ class Clients {
   // Needs a short deadline and retention, and a coordinator to spare. Audit afterwards.
   void use_a_key_twice();
   bool audits_done() const { return audits_left_ == 0; }
+  bool api_lanes_idle() const;
   // When a client last got a token or an ending that none had had before.
   Micros last_news_at() const { return last_news_at_; }
   // Whether all that the audits still wait for may be a vote, which an absent coordinator can hold up.
@@ -44,7 +47,7 @@ class Clients {
     OwnerId owner = 0;
     bool idempotent = false;
     bool dated = false;                // each attempt tells its own time, and has a key mark
-    std::optional<std::string> shown;  // the presentation that a reader got
+    std::optional<int64_t> shown;  // the `created` that a reader got
     bool background = false;
     bool large = false;
     bool unstored = false;
@@ -61,8 +64,10 @@ class Clients {
     bool may_end_twice = false;
     bool may_be_erased = false;
     Micros erased_at = kNever;
-    // By the hash of an attempt's presentation: the shortest that it can have been saved with.
-    std::map<size_t, Micros> retentions;
+    bool erased_if_refused = false;  // it is a choice of a list with no key
+    bool list_began = false;
+    // By an attempt's `created`: the shortest that it can have been saved with.
+    std::map<int64_t, Micros> retentions;
     Micros key_taken_until =
         0;  // the deadline plus the retention, as a wall time, once a reader was shown them
     uint32_t tokens_made = 0;
@@ -84,6 +89,9 @@ class Clients {
     Exchange exchange;
     SimNode* coordinator = nullptr;
     SimLane* lane = nullptr;
+    SimApiLane* api = nullptr;  // if it goes through that lane's Readers
+    bool in_list = false;
+    bool silent_until_the_end = false;
     Micros heard_at = 0;
     Micros patience = 0;
     bool must_open_ended = false;
@@ -104,20 +112,26 @@ class Clients {
     Address address;
   };
 
+  static constexpr OwnerId kStranger = 99;
+
   User& make_user();
   void later(Micros delay, const Task& task);
   void connect(Task task);
+  ReaderId open_connection(const Task& task, SimNode& coordinator, SimLane& lane, SimApiLane* api);
+  Submit submit_of(User& user, ReaderId reader);
+  void expect_up_to_date(Connection& connection);
+  void on_sent(Address to, const Envelope& envelope);
   bool may_begin_again(const User& user) const;
   bool was_told_nothing(const User& user) const;
   void watch(ReaderId reader);
   void hang_up(ReaderId reader, Outcome outcome);
-  void break_connections(Address front, NodeId coordinator);
+  void break_connections(Address front, NodeId coordinator, bool crashed = false);
   void finish(ReaderId reader, Outcome outcome);
   void retry(Task task);
 
-  void on_message(const Envelope& envelope);
+  void on_message(const Envelope& envelope) override;
   void on_opened(Connection& connection, const Opened& opened);
-  void check_presentation(User& user, const std::string& presentation);
+  void check_created(User& user, int64_t created);
   void on_delivered(Connection& connection, const Delivered& delivered);
   void on_ended(Connection& connection, const Ended& ended);
   void on_refused(const Refused& refused);
@@ -126,6 +140,14 @@ class Clients {
   void check_hidden(const StreamId& id, uint32_t end, ByteView last_hidden);
   void report_violations(History& history);
   void insist(User& user, Verb verb, SimNode* coordinator);
+
+  // In api_calls.cc.
+  void open_api_lane(NodeId node, const ClusterConfig& config);
+  SimApiLane* api_lane_near(const SimNode& coordinator, bool may_be_gateway);
+  Submission submission_of(User& user, ReaderId reader, bool streamed);
+  void call_api(SimApiLane& api, ReaderId reader);
+  void note_erase_sent(const Erase& erase);
+  void on_created(ReaderId reader, int64_t created) override;
 
   // In erasures.cc.
   void give_to_leaving_owner(User& user);
@@ -153,7 +175,12 @@ class Clients {
   SimCluster& cluster_;
   Dice& dice_;
   SimGateway gateway_{cluster_, [this](const Envelope& envelope) { on_message(envelope); }};
+  SimLane& api_gateways_control_ = cluster_.network.lane(Address::of(kApiGatewayNode));
+  Lookout api_gateways_lookout_{cluster_.scenario.config, api_gateways_control_, api_gateways_control_,
+                                dice_.bits()};
   std::map<Address, Front> fronts_;
+  std::map<NodeId, std::unique_ptr<SimApiLane>> api_lanes_;
+  std::map<NodeId, SimGatekeeper> gatekeepers_;
   std::map<StreamId, User> users_;
   std::map<ReaderId, Connection> connections_;
   std::map<StreamId, Told> told_;

@@ -1,5 +1,7 @@
 #include "sim/cluster.h"
 
+#include <xxhash.h>
+
 #include "streams/disk_format.h"
 
 namespace moehub {
@@ -128,7 +130,7 @@ void SimCluster::pause(SimNode& node) {
 void SimCluster::suspend(SimNode& node) {
   if (!node.process) return;
   note("suspend {}", node.name);
-  node.paused = true;
+  node.paused = node.ever_suspended = true;
   node.suspended_at = std::min(node.suspended_at, network.now());
   network.suspend(node.id);
 }
@@ -200,6 +202,10 @@ void SimCluster::note_holdings() {
     if (node.process->worker) describe(node.process->worker->holdings());
     for (const HubActors& hub : node.process->hubs) describe(hub.holdings());
   }
+}
+
+void SimCluster::note_answer(std::string_view bytes) {
+  answers_hash_ = XXH3_64bits_withSeed(bytes.data(), bytes.size(), answers_hash_ + network.now());
 }
 
 void SimCluster::violation(std::string what) {

@@ -83,6 +83,7 @@ struct SimNode {
   uint32_t starts = 0;
   bool paused = false;
   Micros suspended_at = kNever;
+  bool ever_suspended = false;
   Micros resumed_at = 0;
 };
 
@@ -112,6 +113,10 @@ class SimCluster {
                fmt::format(format, std::forward<Args>(args)...));
   }
   void note_holdings();
+  // Bytes that an API lane gives a client.
+  void note_answer(std::string_view bytes);
+  // Equal for two runs of one seed.
+  uint64_t trace_hash() const { return network.trace_hash() ^ answers_hash_; }
   void violation(std::string what);
 
   Workload& workload;
@@ -128,6 +133,7 @@ class SimCluster {
   bool disk_was_damaged = false;
   Micros slow_peer_delay = 0;   // the longest so far; by that much its peers' clocks look slow to it
   Micros unnoticed_shifts = 0;  // short suspensions, and the second of each jump that passes for a slow turn
+  Micros api_gateway_frozen_until = 0;
   std::vector<Outage> outages;
   std::vector<std::string> violations;
 
@@ -137,6 +143,7 @@ class SimCluster {
   void track_outage(Outage::Kind kind, bool out);
 
   const bool verbose_;
+  uint64_t answers_hash_ = 0;
 };
 
 }  // namespace moehub

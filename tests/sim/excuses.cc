@@ -17,7 +17,10 @@ void Clients::miscompute(TokenMade& made) {
   MOEHUB_PROBE("fault.wrong_token");
   cluster_.note("miscompute token {} of {}", made.index, made.id.to_string());
   user.miscomputed = true;
-  made.token ^= dice_.between(1, 7);
+  const Token right = made.token;
+  // A hub that made the end token would have ended the answer.
+  while (made.token == right || made.token == cluster_.workload.model().eos_token)
+    made.token = right ^ dice_.between(1, 7);
 }
 
 // A disk whose damage went unnoticed may have forgotten the tokens or the ending of any older stream that it
@@ -80,7 +83,7 @@ void Clients::note_attempt(NodeId coordinator, const Submit& submit) {
   const SimNode& node = **std::ranges::find(cluster_.coordinators, coordinator, &SimNode::id);
   const Settings& settings =
       node.process ? node.process->spec.config.settings : cluster_.scenario.config.settings;
-  const size_t attempt = std::hash<std::string>()(submit.request.presentation);
+  const int64_t attempt = Presentation::decode(submit.request.presentation).value().created;
   Micros& retention = users_.at(submit.id).retentions.try_emplace(attempt, kNever).first->second;
   retention = std::min({retention, settings.retention, submit.request.retention});
 }
@@ -88,7 +91,7 @@ void Clients::note_attempt(NodeId coordinator, const Submit& submit) {
 // The API refuses a key only until its stream's deadline plus its retention. The erasure that an expiry
 // leaves does so for longer, which is demanded too unless a disk may have lost it.
 void Clients::note_life(User& user, const Request& shown) {
-  const Micros retention = user.retentions.at(std::hash<std::string>()(shown.presentation));
+  const Micros retention = user.retentions.at(Presentation::decode(shown.presentation).value().created);
   const Micros taken_until =
       std::exchange(user.key_taken_until, std::max(user.key_taken_until, shown.deadline_wall + retention));
   if (taken_until == 0 || shown.created_wall < taken_until || !user.idempotent || !cluster_.disk_was_damaged)

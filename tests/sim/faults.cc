@@ -33,6 +33,8 @@ Faults::Faults(SimCluster& cluster, Clients& clients, bool long_faults)
                             &Faults::crash_many,
                             &Faults::pause,
                             &Faults::pause_for_long,
+                            &Faults::freeze_gateway,
+                            &Faults::clog_gateways_links,
                             &Faults::cut_off,
                             &Faults::split,
                             &Faults::reset_links,
@@ -106,6 +108,7 @@ void Faults::heal() {
   network_.link_timeout = cluster_.scenario.link_timeout;
   network_.heal();
   network_.set_delay(cluster_.scenario.delay);
+  thaw_gateway();
   size_t may_stay_down = dice_.one_in(3) ? cluster_.minority() - cluster_.damaged_disks() : 0;
   bool worker_may_stay_down =
       dice_.one_in(3) && !cluster_.scenario.tight_memory && !cluster_.scenario.small_workers;
@@ -209,8 +212,9 @@ void Faults::cut_off() {
   const SimNode& node = any_node();
   const bool deaf = dice_.one_in(2);
   const uint32_t one_peer_in = dice_.between(1, 3);
-  if (dice_.one_in(2))
-    deaf ? network_.cut_one_way(kGatewayNode, node.id) : network_.cut_one_way(node.id, kGatewayNode);
+  for (const NodeId gateway : {kGatewayNode, kApiGatewayNode}) {
+    if (dice_.one_in(2)) deaf ? network_.cut_one_way(gateway, node.id) : network_.cut_one_way(node.id, gateway);
+  }
   for (const SimNode& peer : cluster_.nodes) {
     if (&peer == &node || !dice_.one_in(one_peer_in)) continue;
     const auto [from, to] = deaf ? std::pair(&peer, &node) : std::pair(&node, &peer);
@@ -224,7 +228,8 @@ void Faults::split() {
   MOEHUB_PROBE("fault.two_way_partition");
   // Side 2 reaches both others.
   const uint32_t last_side = dice_.between(1, 2);
-  std::map<NodeId, uint32_t> sides{{kRemoteFrontNode, 0}, {kGatewayNode, dice_.between(0, last_side)}};
+  std::map<NodeId, uint32_t> sides{{kRemoteFrontNode, 0}};
+  for (const NodeId gateway : {kGatewayNode, kApiGatewayNode}) sides[gateway] = dice_.between(0, last_side);
   for (const SimNode& node : cluster_.nodes) {
     sides[node.id] = dice_.between(0, last_side);
     cluster_.note("split: {} is on side {}", node.name, sides[node.id]);
@@ -241,8 +246,9 @@ void Faults::reset_links() {
   MOEHUB_PROBE("fault.link_reset");
   const SimNode& node = any_node();
   cluster_.note("reset links of {}", node.name);
-  if (dice_.one_in(2)) network_.reset_links(node.id, kRemoteFrontNode);
-  if (dice_.one_in(2)) network_.reset_links(node.id, kGatewayNode);
+  for (const NodeId front : {kRemoteFrontNode, kGatewayNode, kApiGatewayNode}) {
+    if (dice_.one_in(2)) network_.reset_links(node.id, front);
+  }
   for (const SimNode& peer : cluster_.nodes) {
     if (dice_.one_in(2)) network_.reset_links(node.id, peer.id);
   }

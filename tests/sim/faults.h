@@ -42,6 +42,8 @@ class Faults {
   void crash_many();
   void pause();
   void pause_for_long();
+  void freeze_gateway();
+  void clog_gateways_links();
   void cut_off();
   void split();
   void reset_links();
@@ -72,6 +74,7 @@ class Faults {
   void split_workers();
 
   void on_send(Address to, const Envelope& envelope);
+  void thaw_gateway();
   SimNode& any_node();
   SimNode& any_coordinator();
   void crash_for_a_while(SimNode& node);

@@ -15,8 +15,10 @@ SimGateway::SimGateway(SimCluster& cluster, std::function<void(const Envelope&)>
   cluster.network.lane(Address::of(kGatewayNode)).add(lookout_);
   lane_.add(relay_);
   cluster.observers.emplace_back([&cluster](Address to, const Envelope& envelope) {
-    const bool allowed = gateway_may_send(envelope.kind) || needs_clients_key(envelope.kind);
-    if (envelope.from.node() == kGatewayNode && to.node() != kGatewayNode && !allowed)
+    const NodeId from = envelope.from.node();
+    const bool allowed =
+        gateway_may_send(envelope.kind) || (from == kGatewayNode && needs_clients_key(envelope.kind));
+    if ((from == kGatewayNode || from == kApiGatewayNode) && to.node() != from && !allowed)
       cluster.violation("gateway: it sent a message that its secret does not allow");
   });
 }

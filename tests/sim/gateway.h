@@ -9,6 +9,8 @@
 namespace moehub {
 
 constexpr NodeId kGatewayNode = 2;
+// A second gateway, whose clients come through its Readers.
+constexpr NodeId kApiGatewayNode = 3;
 
 // A gateway's real actors. Its readers' messages come out as if from a control lane, and it checks what a
 // client that cannot resume relies on.

@@ -39,6 +39,7 @@ struct Progress {
   std::atomic<uint64_t> taken;
   std::atomic<uint64_t> finished;
   std::atomic<uint64_t> failures;
+  std::atomic<uint64_t> traces;  // their hashes' sum, which a change of no behaviour leaves alone
 };
 struct ChildReport {
   uint64_t seed;
@@ -77,6 +78,7 @@ void report_failure(const Options& options, Progress& progress, uint64_t seed, c
                simulate(workloads, report.seed, options.sim).trace_hash != verdict.trace_hash) {
       report_failure(options, progress, report.seed, "determinism: a second run differed");
     }
+    progress.traces += verdict.trace_hash;
     ++progress.finished;
   }
   std::vector<ProbeCount> probes;
@@ -115,6 +117,7 @@ int run_seeds(const Options& options, Workloads& workloads) {
   }
 
   for (const auto& [name, count] : totals) fmt::print("{:>12} {}\n", count, name);
+  fmt::print("traces {:016x}\n", progress.traces.load());
   fmt::print("{} seeds from {} in {:.1f} s on {} cores: {} failed\n", progress.finished.load(), options.first,
              std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count(), options.jobs,
              progress.failures.load());

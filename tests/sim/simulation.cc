@@ -57,7 +57,7 @@ class Simulation {
     cluster_.refresh_disk_states();
     if (cluster_.violations.empty()) demand_rest();
     if (cluster_.violations.empty() && dice_.one_in(8)) demand_catching_up_with_a_slow_peer();
-    return {cluster_.violations, network_.trace_hash()};
+    return {cluster_.violations, cluster_.trace_hash()};
   }
 
  private:
@@ -69,6 +69,8 @@ class Simulation {
     for (uint32_t users = dice_.between(1, cluster_.scenario.most_users_in_a_burst); users > 0; --users) {
       network_.after(soon() / 2, [this] { clients_.add_user(); });
     }
+    if (dice_.one_in(2 * cluster_.scenario.api_call_one_in))
+      network_.after(soon() / 2, [this] { clients_.add_list(); });
     for (uint32_t faults = dice_.between(0, 4); faults > 0; --faults) {
       network_.after(soon(), [this] { faults_.inflict_one(); });
     }
@@ -162,7 +164,7 @@ class Simulation {
                                             : leases(*process.worker);
       if (busy) return node.name;
     }
-    return {};
+    return clients_.api_lanes_idle() ? "" : "an API lane";
   }
 
   const bool long_faults_;

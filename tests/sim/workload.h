@@ -7,6 +7,7 @@
 #include "load/history.h"
 #include "model/synthetic.h"
 #include "node/assembly.h"
+#include "text/tokenizer.h"
 
 namespace moehub {
 
@@ -28,12 +29,15 @@ class Workload {
   explicit Workload(bool heavy);
 
   const ModelConfig& model() const { return source_.config(); }
+  // Its first ids are the model's.
+  const Tokenizer& tokenizer() const { return *tokenizer_; }
   const std::vector<Sample>& samples() const { return samples_; }
   const HubWeights& hub_weights(const Layout& layout);
   const LoadedPart& part(const Layout& layout, PartId part);
 
  private:
   SyntheticWeights source_;
+  std::shared_ptr<const Tokenizer> tokenizer_ = Tokenizer::synthetic();
   std::vector<Sample> samples_;
   std::map<LayoutKind, HubWeights> hub_weights_;
   std::map<std::tuple<LayoutKind, size_t, size_t, PartId>, LoadedPart> parts_;
