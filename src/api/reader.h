@@ -48,7 +48,6 @@ struct Reading {
   std::function<void(ApiResult<EarlierStream>)> take_snapshot;
   // Likewise for the answer to an erasure.
   std::function<void(ApiResult<EraseAnswer>)> take_erasure;
-  std::function<void(uint32_t)> on_erased;
 };
 
 // Roughly the most that a reader of this request holds, apart from a large piece of its answer.

@@ -179,17 +179,6 @@ void Readers::erase(Reading reading, Erase order) {
   if (!refuse_if_stale(id, entry)) relay_.begin(std::move(order));
 }
 
-void Readers::erase(Reading reading, OwnerId owner, bool all) {
-  reading.take_erasure = [this, exchange = reading.exchange, on_erased = std::move(reading.on_erased),
-                          on_refused =
-                              std::exchange(reading.take_snapshot, {})](ApiResult<EraseAnswer> answer) {
-    if (answer) return on_erased(answer->erased);
-    on_refused ? on_refused(tl::unexpected(answer.error())) : front_.send_error(*exchange, answer.error());
-  };
-  Erase order{.id = reading.id, .owner = owner, .all = all};
-  erase(std::move(reading), std::move(order));
-}
-
 void Readers::respond(Reading reading, const HttpResponse& response, Micros created_wall) {
   if (response.body.size() <= kBytesThatASocketTakes) return reading.exchange->respond(response);
   Entry& entry = add(std::move(reading)).second;

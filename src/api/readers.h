@@ -38,13 +38,11 @@ class Readers final : public Actor, private RelayListener {
   void cancel(Reading reading);
   // Its answer or refusal goes to `reading.take_erasure`, unless the client has left.
   void erase(Reading reading, Erase order);
-  void erase(Reading reading, OwnerId owner, bool all);
   // For an answer that may be large, and that the client can simply ask for again.
   // `created_wall` is that of the stream that it shows, if any.
   void respond(Reading reading, const HttpResponse& response, Micros created_wall = kNever);
   std::vector<GroupId> groups() const;
   KeyLimits& limits() { return limits_; }
-  Micros wall() const { return time_.wall().value_or(clock_.wall()); }
   // Calls `then` with the time by which to date a request, or gives back its one prompt and answers 503.
   void with_time(const Reading& reading, std::function<void(Micros wall)> then);
   // Tells every client to resume elsewhere.

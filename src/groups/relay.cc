@@ -260,11 +260,9 @@ void Relay::on_message(const Envelope& envelope) {
   envelope.handle<Ended>([&](Ended& ended) {
     Trip* trip = find_trip(from, ended.reader);
     if (!trip) return;
-    const bool erases = trip->erase.has_value();
     const Micros sent_at = trip->sent_at;
     ended.reader = finish(*trip);
-    erases ? listener_.on_erased({ended.reader, ended.length})
-           : listener_.on_ended(ended, std::max(as_of, sent_at));
+    listener_.on_ended(ended, std::max(as_of, sent_at));
   });
   envelope.handle<EraseAnswer>([&](EraseAnswer& answer) {
     Trip* trip = find_trip(from, answer.reader);

@@ -54,9 +54,9 @@ void Clients::call_api(SimApiLane& api, ReaderId reader) {
   ApiCall call{.readers = {reader}, .owner = task.stranger ? kStranger : user.owner, .id = user.id};
   // A response that is not stored has no snapshot, and the audit must see how a stream ends.
   const auto other_form = [&](bool may_be_snapshot, Form otherwise) {
-    return task.insists || !dice_.one_in(3)       ? Form::kEvents
+    return task.insists || !dice_.one_in(3)    ? Form::kEvents
            : may_be_snapshot && !user.unstored ? Form::kSnapshot
-                                                  : otherwise;
+                                               : otherwise;
   };
   if (task.verb == Verb::kSubmit) {
     call.route = Route::kSubmit;
@@ -91,7 +91,8 @@ void Clients::add_list() {
     user.owner = call.owner;
     user.idempotent = user.dated = keyed;
     user.erased_if_refused = user.may_be_erased = !keyed;
-    const ReaderId reader = open_connection({.user = &user, .tries_left = keyed ? 2U : 0U}, coordinator, api->lane(), api);
+    const ReaderId reader =
+        open_connection({.user = &user, .tries_left = keyed ? 2U : 0U}, coordinator, api->lane(), api);
     connections_.at(reader).in_list = true;
     call.readers.push_back(reader);
     call.order.choices.push_back(submission_of(user, reader, streamed));
@@ -107,7 +108,8 @@ void Clients::note_erase_sent(const Erase& erase) {
   if (user == users_.end() || !user->second.erased_if_refused) return;
   history_.erasures.emplace(erase.id, cluster_.network.now());
   if (user->second.list_began)
-    cluster_.violation(fmt::format("saved: choice {} was erased though its list began", erase.id.to_string()));
+    cluster_.violation(
+        fmt::format("saved: choice {} was erased though its list began", erase.id.to_string()));
 }
 
 void Clients::on_created(ReaderId reader, int64_t created) {
@@ -117,10 +119,11 @@ void Clients::on_created(ReaderId reader, int64_t created) {
   User& user = *connection.task.user;
   check_created(user, created);
   // A machine that was suspended cannot tell how long ago anything was.
-  const bool lost_time = connection.lane->self().node() == connection.coordinator->id &&
-                         connection.coordinator->ever_suspended;
+  const bool lost_time =
+      connection.lane->self().node() == connection.coordinator->id && connection.coordinator->ever_suspended;
   if (must_be_erased(user) && cluster_.network.now() - user.erased_at > kReadAfterErasure && !lost_time)
-    cluster_.violation(fmt::format("erased: stream {} was written long after its erasure", user.id.to_string()));
+    cluster_.violation(
+        fmt::format("erased: stream {} was written long after its erasure", user.id.to_string()));
 }
 
 }  // namespace moehub

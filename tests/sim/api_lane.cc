@@ -248,12 +248,14 @@ void SimApiLane::handle(ApiCall call, const std::shared_ptr<Socket>& socket) {
   }
   if (call.route == Route::kRead) {
     if (call.form != Reading::Form::kEvents) return readers_.attach(std::move(reading));
-    return with_slots(reading, {call.id}, 0, [this](auto readings) { readers_.attach(std::move(readings[0])); });
+    return with_slots(reading, {call.id}, 0,
+                      [this](auto readings) { readers_.attach(std::move(readings[0])); });
   }
   reading.form = Reading::Form::kEvents;
   reading.submitted_at = lane_.now();
   readers_.with_time(reading, [this, reading, call = std::move(call)](Micros /*wall*/) {
     std::vector<StreamId> ids;
+    ids.reserve(call.order.choices.size());
     for (const Submission& choice : call.order.choices) ids.push_back(choice.id);
     const Shape shape = call.form == Reading::Form::kSnapshot ? Shape::kResponse : Shape::kCompletion;
     with_slots(reading, ids, ids.size(), [this, shape, order = call.order](auto readings) {

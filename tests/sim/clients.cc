@@ -128,6 +128,7 @@ void Clients::reuse_a_forgotten_key() {
     user.acknowledged = user.denied = false;
     user.began = cluster_.network.now();
     user.shown.reset();
+    user.cached_tokens.reset();
     user.key_taken_until = 0;
     told_.erase(id);
     return insist(user, Verb::kSubmit, nullptr);
@@ -176,7 +177,8 @@ void Clients::connect(Task task) {
   }
   if (dice_.one_in(cluster_.scenario.api_call_one_in)) {
     SimApiLane* api = api_lane_near(coordinator, task.coordinator == nullptr);
-    return api == nullptr ? retry(task) : call_api(*api, open_connection(task, coordinator, api->lane(), api));
+    return api == nullptr ? retry(task)
+                          : call_api(*api, open_connection(task, coordinator, api->lane(), api));
   }
   const bool by_gateway = task.coordinator == nullptr && dice_.one_in(3);
   const bool remote = by_gateway || dice_.one_in(6);
@@ -236,7 +238,8 @@ Submit Clients::submit_of(User& user, ReaderId reader) {
   user.submitted = true;
   const Presentation presentation{
       .token_ids = true,
-      .echoed = fmt::format(R"({{"instructions":"{}"}})", std::string(user.large ? kLargeRequestBytes : 0, 'x')),
+      .echoed =
+          fmt::format(R"({{"instructions":"{}"}})", std::string(user.large ? kLargeRequestBytes : 0, 'x')),
       .created = user.dated ? static_cast<int64_t>(reader) : 0};
   Request request{cluster_.workload.samples()[user.sample].generation, user.owner, 1, user.background,
                   presentation.encode()};
@@ -296,7 +299,8 @@ void Clients::watch(ReaderId reader) {
       node == kGatewayNode ||
       (node == kApiGatewayNode && cluster_.api_gateway_frozen_until < connection.heard_at) ||
       (node == coordinator.id && !coordinator.paused && coordinator.resumed_at < connection.heard_at);
-  hang_up(reader, could_speak && connection.patience >= longest_silence() ? Outcome::kSilent : Outcome::kLeft);
+  hang_up(reader,
+          could_speak && connection.patience >= longest_silence() ? Outcome::kSilent : Outcome::kLeft);
 }
 
 void Clients::hang_up(ReaderId reader, Outcome outcome) {
@@ -376,7 +380,6 @@ void Clients::on_message(const Envelope& envelope) {
     if (Connection* connection = heard(delivered.reader)) on_delivered(*connection, delivered);
   });
   envelope.handle<Ended>([&](const Ended& ended) {
-    on_erased(ended.reader);
     if (Connection* connection = heard(ended.reader)) on_ended(*connection, ended);
   });
   envelope.handle<EraseAnswer>([&](const EraseAnswer& answer) { on_erased(answer.reader); });
@@ -395,6 +398,10 @@ void Clients::on_opened(Connection& connection, const Opened& opened) {
   user.list_began |= connection.in_list;
   if (connection.api == nullptr) {
     check_created(user, Presentation::decode(opened.request.presentation).value().created);
+    if (std::exchange(user.cached_tokens, opened.request.cached_tokens)
+            .value_or(opened.request.cached_tokens) != opened.request.cached_tokens) {
+      note_other_attempt(user, "cached tokens");
+    }
     if (opened.request.generation != cluster_.workload.samples()[user.sample].generation)
       cluster_.violation("saved: a stream's request changed");
   }
@@ -417,9 +424,12 @@ void Clients::on_opened(Connection& connection, const Opened& opened) {
 }
 
 void Clients::check_created(User& user, int64_t created) {
-  if (std::exchange(user.shown, created).value_or(created) == created) return;
+  if (std::exchange(user.shown, created).value_or(created) != created) note_other_attempt(user, "times");
+}
+
+void Clients::note_other_attempt(User& user, const char* what) {
   if (user.may_be_forgotten || excuse_second_stream(user)) return;
-  cluster_.violation(fmt::format("created: stream {} showed two attempts' times", user.id.to_string()));
+  cluster_.violation(fmt::format("created: stream {} showed two attempts' {}", user.id.to_string(), what));
 }
 
 void Clients::on_delivered(Connection& connection, const Delivered& delivered) {

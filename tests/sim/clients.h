@@ -46,8 +46,9 @@ class Clients final : public ApiClient {
     uint32_t sample = 0;
     OwnerId owner = 0;
     bool idempotent = false;
-    bool dated = false;                // each attempt tells its own time, and has a key mark
+    bool dated = false;            // each attempt tells its own time, and has a key mark
     std::optional<int64_t> shown;  // the `created` that a reader got
+    std::optional<std::optional<uint32_t>> cached_tokens;  // likewise
     bool background = false;
     bool large = false;
     bool unstored = false;
@@ -132,6 +133,7 @@ class Clients final : public ApiClient {
   void on_message(const Envelope& envelope) override;
   void on_opened(Connection& connection, const Opened& opened);
   void check_created(User& user, int64_t created);
+  void note_other_attempt(User& user, const char* what);
   void on_delivered(Connection& connection, const Delivered& delivered);
   void on_ended(Connection& connection, const Ended& ended);
   void on_refused(const Refused& refused);

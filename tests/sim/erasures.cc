@@ -43,8 +43,11 @@ void Clients::send_erase(User& user, bool all, uint32_t tries_left) {
   }
   cluster_.note("reader {}: erase {} at {}", last_reader_, all ? "all" : user.id.to_string(),
                 coordinator.name);
-  if (SimApiLane* api = all || !dice_.one_in(cluster_.scenario.api_call_one_in) ? nullptr : api_lane_near(coordinator, true))
-    return api->call({.route = ApiCall::Route::kErase, .readers = {last_reader_}, .owner = user.owner, .id = user.id});
+  if (SimApiLane* api = all || !dice_.one_in(cluster_.scenario.api_call_one_in)
+                            ? nullptr
+                            : api_lane_near(coordinator, true))
+    return api->call(
+        {.route = ApiCall::Route::kErase, .readers = {last_reader_}, .owner = user.owner, .id = user.id});
   cluster_.network.lane(fronts_.begin()->first)
       .send(Address::of(coordinator.id), Erase{last_reader_, user.id, user.owner, all});
 }

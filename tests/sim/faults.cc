@@ -213,7 +213,8 @@ void Faults::cut_off() {
   const bool deaf = dice_.one_in(2);
   const uint32_t one_peer_in = dice_.between(1, 3);
   for (const NodeId gateway : {kGatewayNode, kApiGatewayNode}) {
-    if (dice_.one_in(2)) deaf ? network_.cut_one_way(gateway, node.id) : network_.cut_one_way(node.id, gateway);
+    if (dice_.one_in(2))
+      deaf ? network_.cut_one_way(gateway, node.id) : network_.cut_one_way(node.id, gateway);
   }
   for (const SimNode& peer : cluster_.nodes) {
     if (&peer == &node || !dice_.one_in(one_peer_in)) continue;

@@ -30,7 +30,8 @@ void Faults::clog_gateways_links() {
   constexpr Micros kStep = kSecond / 10;
   const uint32_t steps = dice_.between(1, 8);
   for (uint32_t step = 1; step <= steps; ++step) after(step * kStep, [=] { set_delay({5 * step * kStep}); });
-  after(steps * kStep + dice_.duration(kStep, 5 * kSecond), [=, this] { set_delay(cluster_.scenario.delay); });
+  after(steps * kStep + dice_.duration(kStep, 5 * kSecond),
+        [=, this] { set_delay(cluster_.scenario.delay); });
 }
 
 }  // namespace moehub
