@@ -43,8 +43,8 @@ RecordCopies reply_of(uint64_t number, std::vector<RecordCopy> copies) {
 
 }  // namespace
 
-Repair::Repair(ReplicaGroup& group, RecordTable& table, const Clock& clock)
-    : group_(group), table_(table), clock_(clock), sources_(group.size()) {}
+Repair::Repair(ReplicaGroup& group, RecordTable& table, LedgerExchange& ledger, const Clock& clock)
+    : group_(group), table_(table), ledger_(ledger), clock_(clock), sources_(group.size()) {}
 
 Repair::Source& Repair::source_of(Seat member) {
   Source& source = sources_[member];
@@ -210,8 +210,9 @@ bool Repair::is_being_fetched(const StreamId& id) const {
 Micros Repair::pull_from(Seat member, Micros now) {
   Source& source = sources_[member];
   if (source.page_open) {
-    if (!source.listed.empty() || !source.fetching_listed.empty()) return kNever;
+    if (!source.listed.empty() || !source.fetching_listed.empty() || awaits_ledger(member)) return kNever;
     source.page_open = false;
+    source.ledger_hurried = 0;
     source.overdue.clear();
     if (!source.more) {
       source.merged_with_greeted = source.greeted_at_pull;
@@ -229,6 +230,14 @@ Micros Repair::pull_from(Seat member, Micros now) {
   }
   group_.send(only(member), PullChanges{source.pull, source.cursor});
   return source.pull_at = now + kReplyTimeout;
+}
+
+// A pass of catching up ends with the ledger, since a record that went during it has left only a row.
+bool Repair::awaits_ledger(Seat member) {
+  Source& source = sources_[member];
+  if (source.more || group_.current()) return false;
+  if (source.ledger_hurried == 0) source.ledger_hurried = ledger_.hurry(member);
+  return !ledger_.has_pulled(member, source.ledger_hurried);
 }
 
 // A pass counts only if it began after the last greeting. Before it, that peer could still count an answer of

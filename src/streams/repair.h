@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "streams/group.h"
+#include "streams/ledger_exchange.h"
 #include "streams/record_table.h"
 
 namespace moehub {
@@ -14,7 +15,7 @@ namespace moehub {
 // a start is the first pass of the same work, and this class says when it is over.
 class Repair {
  public:
-  Repair(ReplicaGroup& group, RecordTable& table, const Clock& clock);
+  Repair(ReplicaGroup& group, RecordTable& table, LedgerExchange& ledger, const Clock& clock);
 
   // Fetches this record before any that are merely listed.
   void want(Seat from, const StreamId& id);
@@ -37,6 +38,7 @@ class Repair {
     Micros listed_due = 0;
     bool page_open = false;
     bool more = false;
+    uint64_t ledger_hurried = 0;
 
     std::set<StreamId> wanted;
     uint64_t fetch = 0;
@@ -56,6 +58,7 @@ class Repair {
   void on_copies(Seat from, RecordCopies& copies);
   void take_late_answer(Source& source, const RecordCopies& copies);
   Micros pull_from(Seat member, Micros now);
+  bool awaits_ledger(Seat member);
   Micros fetch_from(Seat member, Micros now);
   void choose_listed(Source& source);
   bool is_being_fetched(const StreamId& id) const;
@@ -67,6 +70,7 @@ class Repair {
 
   ReplicaGroup& group_;
   RecordTable& table_;
+  LedgerExchange& ledger_;
   const Clock& clock_;
   std::vector<Source> sources_;
   uint64_t numbers_ = 0;

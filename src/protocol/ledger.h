@@ -1,0 +1,74 @@
+#pragma once
+
+// The rows of a group's ledger, and the messages that spread them; docs/ledger.md explains both. The messages
+// are sent in sessions, like those of protocol/records.h.
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/request.h"
+#include "protocol/actor.h"
+
+namespace moehub {
+
+// Stored, so a number keeps its meaning. A member keeps and passes on kinds that it does not know.
+enum class RowKind : uint8_t {
+  kUsage = 1,
+  kUsageShown = 2,
+  kUsageOfOldFile = 3,
+  kUsageMark = 4,
+  kOwnerName = 5,
+  kKeyFact = 16,
+};
+
+struct RowKey {
+  RowKind kind = RowKind::kUsage;
+  std::string name;
+  // A row with a serial is a *part* of the one without, and goes for good once that one's version is higher.
+  uint64_t serial = 0;
+  StreamId id;
+
+  auto operator<=>(const RowKey&) const = default;
+};
+
+// Of two rows with one key, the higher version wins, and then the greater value. If both are equal, each
+// count is the greater of the two. So rows merge in any order, any number of times, and without a vote.
+struct LedgerRow {
+  RowKey key;
+  uint64_t version = 0;
+  Bytes value;
+  std::vector<uint64_t> counts;  // a missing one is 0
+
+  bool operator==(const LedgerRow&) const = default;
+};
+
+struct PullRows {
+  static constexpr MessageKind kKind = 0x0360;
+  uint64_t number = 0;
+  uint64_t after = 0;  // a place in the receiver's changes, meaningful for one of its boots
+};
+
+struct RowChanges {
+  static constexpr MessageKind kKind = 0x0361;
+  uint64_t number = 0;
+  std::vector<LedgerRow> rows;
+  uint64_t through = 0;
+  bool more = false;
+  bool trusted = false;  // the sender has forgotten no row that it saved
+};
+
+// Answered by RowsSaved once they are on disk.
+struct SaveRows {
+  static constexpr MessageKind kKind = 0x0362;
+  uint64_t number = 0;
+  std::vector<LedgerRow> rows;
+};
+
+struct RowsSaved {
+  static constexpr MessageKind kKind = 0x0363;
+  uint64_t number = 0;
+};
+
+}  // namespace moehub
