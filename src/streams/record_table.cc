@@ -66,6 +66,7 @@ void RecordTable::on_recovered(Recovered recovered) {
   start_error_.clear();
   old_retention_ = recovered.old_retention;
   committer_.start(recovered.header ? recovered.header->log_position : 0, std::move(recovered.corrections));
+  ledger_.load(std::move(recovered.rows));
   for (const auto& [id, entry] : recovered.ended) index(id, entry);
   for (auto& [id, stored] : recovered.unfinished) {
     const Rewrite rewrite = std::exchange(stored.rewrite, Rewrite::kNothing);

@@ -11,6 +11,7 @@
 #include "streams/erasure_index.h"
 #include "streams/follow_up_index.h"
 #include "streams/key_index.h"
+#include "streams/ledger.h"
 #include "streams/recent_walls.h"
 #include "streams/recovery.h"
 #include "streams/replica.h"
@@ -45,6 +46,7 @@ class RecordTable {
   // Empty, or how the store is damaged. It is then of no more use to this table.
   const std::string& damage() const { return damage_.empty() ? store_.damage() : damage_; }
   const Committer& committer() const { return committer_; }
+  Ledger& ledger() { return ledger_; }
   Micros poll();
 
   Record* find(const StreamId& id);
@@ -198,6 +200,7 @@ class RecordTable {
   std::multiset<std::pair<OwnerId, StreamId>> by_owner_;
   std::map<OwnerId, Micros> latest_created_wall_;
   Committer committer_;
+  Ledger ledger_{committer_};
   RequestBudget budget_;
   std::vector<StreamId> releasing_;
   std::vector<Record*> prefetching_;

@@ -12,6 +12,7 @@
 #include "streams/exchange.h"
 #include "streams/follow_up_finder.h"
 #include "streams/key_finder.h"
+#include "streams/ledger_exchange.h"
 #include "streams/quorum.h"
 
 namespace moehub {
@@ -29,7 +30,8 @@ class Replica::Parts final : private RecordTable::Observer {
         RecordListener& listener, uint64_t seed)
       : group(options.members, options.max_clock_skew, clock, transport, seed),
         table(group, store, clock, *this, options),
-        repair(group, table, clock),
+        ledger(group, table.ledger(), clock, options.open_timeout),
+        repair(group, table, ledger, clock),
         exchange(group, table, repair, clock, options.save_period),
         eraser(group, table, clock, options.open_timeout),
         key_finder(group, table, clock, options.open_timeout),
@@ -101,6 +103,7 @@ class Replica::Parts final : private RecordTable::Observer {
     if (!incoming) return;
     exchange.on_message(incoming->from, incoming->envelope);
     repair.on_message(incoming->from, incoming->envelope);
+    ledger.on_message(incoming->from, incoming->envelope);
     eraser.on_message(incoming->from, incoming->envelope);
     key_finder.on_message(incoming->from, incoming->envelope);
     follow_up_finder.on_message(incoming->from, incoming->envelope);
@@ -142,6 +145,7 @@ class Replica::Parts final : private RecordTable::Observer {
     advance_openings();
     tell_listener();
     next = std::min(next, eraser.poll());
+    next = std::min(next, ledger.poll(table.ready()));
     next = std::min(next, table.poll());
     next = std::min(next, exchange.flush());
     if (table.ready()) next = std::min(next, repair.poll());
@@ -151,6 +155,7 @@ class Replica::Parts final : private RecordTable::Observer {
 
   ReplicaGroup group;
   RecordTable table;
+  LedgerExchange ledger;
   Repair repair;
   ReportExchange exchange;
   Eraser eraser;
@@ -553,6 +558,8 @@ void Replica::for_each_unfinished(const std::function<void(const RecordView&)>& 
   }
 }
 
+LedgerExchange& Replica::ledger() { return parts_->ledger; }
+
 bool Replica::has_room_for(OwnerId owner) const { return parts_->table.budget().has_room_for(owner); }
 
 Micros Replica::wall() const { return parts_->group.wall(); }
@@ -635,6 +642,7 @@ void Replica::restart_on_salvaged_store() {
   parts_->eraser.fail_all();
   parts_->key_finder.fail_all();
   parts_->follow_up_finder.fail_all();
+  parts_->ledger.fail_all();
   store_.salvage();
   parts_ = std::make_unique<Parts>(options_, clock_, transport_, store_, listener_, parts_->group.random());
   listener_.on_restarted();

@@ -18,6 +18,8 @@
 
 namespace moehub {
 
+class LedgerExchange;
+
 struct ReplicaOptions {
   // The group's 1, 3 or 5 coordinators, this one included, in any order.
   std::vector<NodeId> members;
@@ -215,6 +217,9 @@ class Replica : public Actor {
   // Every unfinished, unexpired record held here, watched or not; none until the first catch-up is over.
   // Linear in their number, so call it on a timer. `visit` may call only const methods.
   void for_each_unfinished(const std::function<void(const RecordView&)>& visit) const;
+
+  // The rows that need no vote. Valid until on_restarted().
+  LedgerExchange& ledger();
 
   // Whether the owner's unfinished requests are within its share of memory. Otherwise create() waits.
   bool has_room_for(OwnerId owner) const;

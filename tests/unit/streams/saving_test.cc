@@ -1,4 +1,5 @@
 #include "streams/request_budget.h"
+#include "protocol/ledger.h"
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
@@ -125,7 +126,8 @@ TEST_F(Saving, ManyStreamsShareAFewMessages) {
   wait();
   size_t messages = 0;
   network_.on_send = [&](Address, const Envelope& envelope) {
-    messages += envelope.kind != MemberStatus::kKind;
+    messages += envelope.kind != MemberStatus::kKind && envelope.kind != PullRows::kKind &&
+                envelope.kind != RowChanges::kKind;
   };
   for (uint64_t n = 0; n < kStreams; ++n) a_->append({2, n}, 0, 5, Finish::kNone);
   wait(10 * kMillisecond);
