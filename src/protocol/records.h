@@ -33,6 +33,9 @@ struct RecordOrigin {
   // The length at which it had been cancelled, if a restore lost that ending and the last tokens before it.
   std::optional<uint32_t> cancelled_at;
   uint64_t restore = 0;  // the number of the last restore that found it unfinished; later ones have greater
+  // Its length when an older release, which had counted that much in its usage file, last held it.
+  std::optional<uint32_t> counted_before;
+  Micros usage_folded_before = 0;  // its owner's, when it was made
 };
 
 // The times in an origin. Two attempts at one request can differ in them, and the later ones stand.

@@ -101,6 +101,7 @@ Rewrite Record::merge(RecordCopy other) {
   }
   replace_tokens(theirs);
   progress = std::move(other.progress);
+  raise(other.origin.counted_before, origin.counted_before);
   origin = std::move(other.origin);
   attempt_hash_ = attempt_hash_of(origin);
   call_again_for(own_ending);
@@ -170,6 +171,7 @@ bool Record::merge_origin(const RecordOrigin& other) {
     changed = true;
   }
   changed |= raise(origin.restore, other.restore);
+  changed |= raise(origin.counted_before, other.counted_before);
   if (origin.key.digest == 0 && other.key.digest != 0) {
     origin.key = other.key;
     changed = true;
