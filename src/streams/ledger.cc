@@ -35,7 +35,7 @@ bool merge_into(LedgerRow& row, const LedgerRow& other) {
   return changed;
 }
 
-void Ledger::load(std::vector<LedgerRow> rows) {
+void LedgerCopy::load(std::vector<LedgerRow> rows) {
   // Wholes come before their parts, since a salvage can bring back a part that had gone.
   std::ranges::sort(rows, {}, &LedgerRow::key);
   for (LedgerRow& row : rows) {
@@ -47,7 +47,7 @@ void Ledger::load(std::vector<LedgerRow> rows) {
   }
 }
 
-bool Ledger::merge(const LedgerRow& row) {
+bool LedgerCopy::merge(const LedgerRow& row) {
   const LedgerRow* changed = is_retired(row.key) ? nullptr : take(row);
   if (changed == nullptr) return false;
   committer_.add(entry_of(stored_key_of(row.key), *changed));
@@ -55,7 +55,7 @@ bool Ledger::merge(const LedgerRow& row) {
   return true;
 }
 
-uint64_t Ledger::save(const std::vector<LedgerRow>& rows) {
+uint64_t LedgerCopy::save(const std::vector<LedgerRow>& rows) {
   for (const LedgerRow& row : rows) merge(row);
   // They may all have come earlier. Erasing a key that no row has forces a commit, whose guard covers those.
   committer_.add({key_of(KeyKind::kLedger)});
@@ -63,14 +63,14 @@ uint64_t Ledger::save(const std::vector<LedgerRow>& rows) {
   return committer_.next_commit();
 }
 
-bool Ledger::is_committed(uint64_t commit) const { return commit <= committer_.commits(); }
+bool LedgerCopy::is_committed(uint64_t commit) const { return commit <= committer_.commits(); }
 
-const LedgerRow* Ledger::find(const RowKey& key) const {
+const LedgerRow* LedgerCopy::find(const RowKey& key) const {
   const auto found = rows_.find(key);
   return found == rows_.end() ? nullptr : &found->row;
 }
 
-RowChanges Ledger::changes_after(uint64_t after) const {
+RowChanges LedgerCopy::changes_after(uint64_t after) const {
   RowChanges changes{.through = changes_};
   for (auto next = by_change_.upper_bound(after); next != by_change_.end(); ++next) {
     if (changes.rows.size() == kRowsPerPage) {
@@ -83,13 +83,13 @@ RowChanges Ledger::changes_after(uint64_t after) const {
   return changes;
 }
 
-bool Ledger::is_retired(const RowKey& key) const {
+bool LedgerCopy::is_retired(const RowKey& key) const {
   const LedgerRow* whole = key.serial == 0 ? nullptr : find({key.kind, key.name});
   return whole != nullptr && key.serial < whole->version;
 }
 
 // Null if that changes nothing.
-const LedgerRow* Ledger::take(LedgerRow row) {
+const LedgerRow* LedgerCopy::take(LedgerRow row) {
   std::optional<LedgerRow> before;
   auto item = rows_.lower_bound(row.key);
   if (item != rows_.end() && item->row.key == row.key) {
@@ -105,10 +105,10 @@ const LedgerRow* Ledger::take(LedgerRow row) {
   return &item->row;
 }
 
-void Ledger::retire_parts_of(const LedgerRow& whole) {
+void LedgerCopy::retire_parts_of(const LedgerRow& whole) {
   auto next = rows_.lower_bound(RowKey{whole.key.kind, whole.key.name, 1});
-  while (next != rows_.end() && next->row.key.kind == whole.key.kind && next->row.key.name == whole.key.name &&
-         next->row.key.serial < whole.version) {
+  while (next != rows_.end() && next->row.key.kind == whole.key.kind &&
+         next->row.key.name == whole.key.name && next->row.key.serial < whole.version) {
     const auto part = rows_.extract(next++);
     by_change_.erase(part.value().change);
     committer_.add({stored_key_of(part.value().row.key)});
@@ -116,7 +116,7 @@ void Ledger::retire_parts_of(const LedgerRow& whole) {
   }
 }
 
-void Ledger::tell(const LedgerRow* before, const LedgerRow* after) {
+void LedgerCopy::tell(const LedgerRow* before, const LedgerRow* after) {
   const auto watcher = watchers_.find((after != nullptr ? after : before)->key.kind);
   if (watcher != watchers_.end()) watcher->second(before, after);
 }

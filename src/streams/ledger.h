@@ -17,12 +17,12 @@ class Committer;
 bool merge_into(LedgerRow& row, const LedgerRow& other);
 
 // One member's copy of the group's ledger, all in memory. LedgerExchange makes the copies agree.
-class Ledger {
+class LedgerCopy {
  public:
   // Called after each change, with null for a row that was not there or has gone. It must change no row.
   using Watcher = std::function<void(const LedgerRow* before, const LedgerRow* after)>;
 
-  explicit Ledger(Committer& committer) : committer_(committer) {}
+  explicit LedgerCopy(Committer& committer) : committer_(committer) {}
 
   // What the disk held at the start.
   void load(std::vector<LedgerRow> rows);
@@ -56,9 +56,9 @@ class Ledger {
   };
   struct ByKey {
     using is_transparent = void;
-    static const RowKey& key_of(const Item& item) { return item.row.key; }
-    static const RowKey& key_of(const RowKey& key) { return key; }
-    bool operator()(const auto& left, const auto& right) const { return key_of(left) < key_of(right); }
+    bool operator()(const Item& left, const Item& right) const { return left.row.key < right.row.key; }
+    bool operator()(const Item& left, const RowKey& right) const { return left.row.key < right; }
+    bool operator()(const RowKey& left, const Item& right) const { return left < right.row.key; }
   };
 
   bool is_retired(const RowKey& key) const;

@@ -15,7 +15,7 @@ constexpr Micros kWaitForLivePeers = 100 * kMillisecond;
 
 }  // namespace
 
-LedgerExchange::LedgerExchange(ReplicaGroup& group, Ledger& ledger, const Clock& clock, Micros timeout)
+LedgerExchange::LedgerExchange(ReplicaGroup& group, LedgerCopy& ledger, const Clock& clock, Micros timeout)
     : group_(group), ledger_(ledger), clock_(clock), timeout_(timeout), sources_(group.size()) {}
 
 void LedgerExchange::save(std::vector<LedgerRow> rows, SaveDone done) {
@@ -45,7 +45,7 @@ Micros LedgerExchange::complete_as_of() const { return as_of(is_trusted(), &Sour
 
 Micros LedgerExchange::heard_as_of() const { return as_of(ready_, &Source::last); }
 
-Micros LedgerExchange::as_of(bool counts_self, Pull Source::*pull) const {
+Micros LedgerExchange::as_of(bool counts_self, Pull Source::* pull) const {
   std::array<Micros, kMaxMembers> times{};
   for (Seat member = 0; member < group_.size(); ++member) times[member] = (sources_[member].*pull).sent_at;
   times[group_.self()] = counts_self ? clock_.now() : 0;

@@ -22,16 +22,16 @@ class LedgerExchange {
   // Given the trusted members that were read, this one too, or 0 if they made no majority.
   using ReadDone = std::function<void(MemberSet read)>;
 
-  LedgerExchange(ReplicaGroup& group, Ledger& ledger, const Clock& clock, Micros timeout);
+  LedgerExchange(ReplicaGroup& group, LedgerCopy& ledger, const Clock& clock, Micros timeout);
 
   // What this member has now, including rows that are not yet saved. Empty until its disk has been read.
-  const Ledger& rows() const { return ledger_; }
+  const LedgerCopy& rows() const { return ledger_; }
   void save(std::vector<LedgerRow> rows, SaveDone done);
   // Once `done` says so, rows() has all that was saved before this call. A live peer gets 100 ms to add what
   // it has not yet saved.
   void read(ReadDone done);
-  // rows() has all that was saved before this Clock::now(), or it is 0. Every peer is pulled from four times a
-  // second, so it keeps up while a trusted majority is in reach.
+  // rows() has all that was saved before this Clock::now(), or it is 0. Every peer is pulled from four times
+  // a second, so it keeps up while a trusted majority is in reach.
   Micros complete_as_of() const;
   // The same for any majority, such as two new members of three. Then a member that is away may know more.
   Micros heard_as_of() const;
@@ -80,7 +80,7 @@ class LedgerExchange {
   };
 
   bool is_trusted() const;
-  Micros as_of(bool counts_self, Pull Source::*pull) const;
+  Micros as_of(bool counts_self, Pull Source::* pull) const;
   void on_changes(Seat from, const RowChanges& changes);
   void on_save(Seat from, const SaveRows& save);
   Micros pull_from(Seat peer);
@@ -89,7 +89,7 @@ class LedgerExchange {
   Micros advance_readings();
 
   ReplicaGroup& group_;
-  Ledger& ledger_;
+  LedgerCopy& ledger_;
   const Clock& clock_;
   const Micros timeout_;
   std::vector<Source> sources_;
