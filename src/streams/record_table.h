@@ -46,7 +46,7 @@ class RecordTable {
   // Empty, or how the store is damaged. It is then of no more use to this table.
   const std::string& damage() const { return damage_.empty() ? store_.damage() : damage_; }
   const Committer& committer() const { return committer_; }
-  Ledger& ledger() { return ledger_; }
+  LedgerCopy& ledger() { return ledger_; }
   Micros poll();
 
   Record* find(const StreamId& id);
@@ -200,7 +200,7 @@ class RecordTable {
   std::multiset<std::pair<OwnerId, StreamId>> by_owner_;
   std::map<OwnerId, Micros> latest_created_wall_;
   Committer committer_;
-  Ledger ledger_{committer_};
+  LedgerCopy ledger_{committer_};
   RequestBudget budget_;
   std::vector<StreamId> releasing_;
   std::vector<Record*> prefetching_;
