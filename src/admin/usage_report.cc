@@ -2,8 +2,7 @@
 
 #include <algorithm>
 #include <array>
-
-#include <set>
+#include <map>
 
 #include <fmt/chrono.h>
 #include <nlohmann/json.hpp>
@@ -18,8 +17,8 @@ using nlohmann::json;
 constexpr std::array kCounts{"requests", "prompt_tokens", "completion_tokens"};
 
 void add_counts(const json& counts, json& sum) {
-  if (sum.is_null()) sum = json::object();
-  for (const char* name : kCounts) sum[name] = sum.value(name, uint64_t{0}) + counts.value(name, uint64_t{0});
+  for (const auto& [name, count] : counts.items())
+    sum[name] = (sum.contains(name) ? sum[name].get<uint64_t>() : 0) + count.get<uint64_t>();
 }
 
 TableRow row_of(const std::string& name, const json& counts) {
@@ -31,26 +30,30 @@ TableRow row_of(const std::string& name, const json& counts) {
 }  // namespace
 
 json sum_usage(const std::vector<json>& answers) {
-  json sum{{"since", nullptr}, {"keys", json::object()}, {"missing", json::array()}};
-  add_counts(json::object(), sum["total"]);
-  std::set<std::string> counted;
+  std::map<int, const json*> by_group;
+  std::vector<std::string> failures;
   for (const json& answer : answers) {
-    if (answer.contains("error")) {
-      sum["missing"].push_back(answer["error"]);
+    if (!answer.contains("group")) {
+      failures.push_back(answer.value("error", "a coordinator runs an older version"));
       continue;
     }
-    if (answer.contains("coordinator") && !counted.insert(answer["coordinator"]).second) {
-      sum["missing"].push_back(
-          answer.value("coordinator", "") +
-          " answered at another's address; give each coordinator an `api` that this host can reach");
+    for (const json& group : answer.at("groups")) by_group.try_emplace(group);
+    by_group[answer["group"]] = &answer;
+  }
+  json sum{{"since", nullptr}, {"keys", json::object()}, {"missing", json::array()}};
+  for (const char* name : kCounts) sum["total"][name] = 0;
+  for (const auto& [group, answer] : by_group) {
+    if (answer == nullptr) {
+      sum["missing"].push_back(fmt::format("no coordinator of group {} gave its counts", group));
       continue;
     }
-    if (sum["since"].is_null() || answer.at("since") < sum["since"]) sum["since"] = answer.at("since");
-    for (const auto& [name, counts] : answer.at("keys").items()) {
+    if (sum["since"].is_null() || answer->at("since") < sum["since"]) sum["since"] = answer->at("since");
+    for (const auto& [name, counts] : answer->at("keys").items()) {
       add_counts(counts, sum["keys"][name]);
       add_counts(counts, sum["total"]);
     }
   }
+  if (by_group.empty() || !sum["missing"].empty()) std::ranges::copy(failures, std::back_inserter(sum["missing"]));
   return sum;
 }
 

@@ -7,8 +7,8 @@
 
 namespace moehub {
 
-// Adds up the coordinators' answers to GET /usage, as ClusterClient::ask_every_coordinator gives them:
-// {"since": the earliest, "keys": {name: counts}, "total": counts, "missing": [why one did not answer]}.
+// Adds up one answer to GET /usage from each group, out of those that ask_every_coordinator gives:
+// {"since": the earliest, "keys": {name: counts}, "total": counts, "missing": [why a group is left out]}.
 nlohmann::json sum_usage(const std::vector<nlohmann::json>& answers);
 
 // A table of that sum, heaviest user first.

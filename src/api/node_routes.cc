@@ -77,30 +77,46 @@ ApiResult<> ApiServer::get_status(Call& call) {
 }
 
 ApiResult<> ApiServer::get_usage(Call& call) {
-  if (front_->options.usage_file.empty())
-    return refuse(404, "not_found", "only coordinators count usage; `moehub usage` adds them up");
-  return call.respond({.body = front_->usage.json_for(*call.caller)});
+  if (front_->options.coordinator.empty())
+    return refuse(404, "not_found", "only coordinators count usage; `moehub usage` asks them");
+  usage_.ask(/*hurried=*/false, [this, exchange = call.exchange, caller = call.caller](const auto& reading) {
+    if (!reading) {
+      return front_->send_error(
+          *exchange, {503, "unavailable", "no majority of this group's coordinators can vouch for its usage"});
+    }
+    nlohmann::json usage = usage_json(*reading, *caller);
+    usage["coordinator"] = front_->options.coordinator;
+    usage["group"] = front_->options.groups.home;
+    usage["groups"] = readers_.groups();
+    readers_.respond({.exchange = exchange, .caller = caller}, {.body = json_text(usage)});
+  });
+  return {};
 }
 
 // Rendering takes a millisecond or more, so it is done off the lane.
 ApiResult<> ApiServer::get_metrics(Call& call) {
   if (!call.caller)
     return call.respond(metrics_response(render_samples({serving_sample(kKeysUnusable), keys_sample(true)})));
-  query_status([this, exchange = call.exchange, caller = call.caller](const std::string& status) {
+  const auto answer = [this, exchange = call.exchange, caller = call.caller](const std::string& status,
+                                                                             const UsageReading& usage) {
     const std::vector<MetricSample> own{serving_sample(problem_),
                                         {"moehub_api_connections", "Open HTTP connections.",
                                          static_cast<double>(surroundings_.count_connections())},
                                         keys_sample(front_->keyring->stale())};
-    const auto render = [status, own, caller, front = front_]() -> ApiResult<std::string> {
+    const auto render = [status, own, usage, caller, front = front_]() -> ApiResult<std::string> {
       std::vector<MetricSample> samples = samples_from_status(status);
       samples.insert(samples.end(), own.begin(), own.end());
-      std::ranges::move(front->usage.samples_for(*caller), std::back_inserter(samples));
+      std::ranges::move(usage_samples(usage, *caller, front->options.groups.home), std::back_inserter(samples));
       return front->metrics.render(std::move(samples));
     };
     offload(exchange, caller->owner(), status.size(), render, [this, exchange, caller](std::string text) {
       readers_.respond({.exchange = exchange, .caller = caller}, metrics_response(std::move(text)));
     });
-  });
+  };
+  const auto with_usage = [this, answer](const std::optional<UsageReading>& reading) {
+    query_status([answer, usage = reading.value_or(UsageReading{})](const auto& status) { answer(status, usage); });
+  };
+  front_->options.coordinator.empty() ? with_usage({}) : usage_.ask(/*hurried=*/true, with_usage);
   return {};
 }
 

@@ -13,7 +13,7 @@ Result<> show_usage(const nlohmann::json& usage, bool as_json) {
   const std::vector<std::string> missing = usage.at("missing");
   if (missing.empty()) return {};
   return fail(
-      fmt::format("the sums lack coordinators that did not answer:\n  {}", fmt::join(missing, "\n  ")));
+      fmt::format("the sums lack a group, which needs a majority of its coordinators:\n  {}", fmt::join(missing, "\n  ")));
 }
 
 CommandAction declare(CLI::App& app) {

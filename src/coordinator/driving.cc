@@ -4,8 +4,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/answer_layout.h"
 #include "base/check.h"
 #include "base/probe.h"
+#include "protocol/usage.h"
 #include "text/request_check.h"
 
 namespace moehub {
@@ -49,7 +51,6 @@ Micros Driving::review(Stream& stream) {
   if (!record || record->request.model_fingerprint != options_.model_fingerprint) return kNever;
   if (record->ending_put_off) {
     MOEHUB_PROBE("driving.stopped_before_the_ending");
-    if (stream.drive.number != 0) meter_.count_up_to(stream, stream.drive.next_index);
     stop(stream);
     return kNever;
   }
@@ -77,7 +78,6 @@ Micros Driving::review_as_driver(Stream& stream, bool background) {
   const Micros park_at = stream.last_read_at + options_.settings.reader_grace;
   if (clock_.now() < park_at) return std::min(next, park_at);
   MOEHUB_PROBE("driving.parked");
-  meter_.count_up_to(stream, stream.drive.next_index);  // those on their way to the disks too
   stop(stream);
   return kNever;
 }
@@ -143,9 +143,7 @@ Micros Driving::take_over(Stream& stream, const RecordView& found) {
     MOEHUB_CHECK(number >> 56 == 0);
     const auto saved = static_cast<uint32_t>(record->saved.size());
     stream.drive = {
-        .number = number, .hub_running = true, .next_index = saved, .saved_as_told = saved, .counted = saved};
-    stream.drive.layout = AnswerLayout(record->request.generation);
-    if (never_claimed && saved == 0) meter_.count_request(record->request);
+        .number = number, .hub_running = true, .next_index = saved, .saved_as_told = saved};
     stream.following = {};
     stream.has_reserved_room = false;
     hold_slot(stream, true);
@@ -162,7 +160,6 @@ Micros Driving::take_over(Stream& stream, const RecordView& found) {
 
 void Driving::lose(Stream& stream, uint64_t number) {
   MOEHUB_PROBE("driving.outranked");
-  meter_.count_up_to(stream, stream.saved);
   stream.drive.number = 0;
   stream.losses = recent_losses(stream, clock_.now()) + 1;
   stream.lost_at = clock_.now();
@@ -207,7 +204,6 @@ void Driving::on_token(Stream& stream, const TokenMade& made) {
 void Driving::on_saved(Stream& stream) {
   if (stream.holds_slot) admission_.remove_prompt(stream.prompt_positions);
   stream.prompt_positions = 0;
-  meter_.on_saved(stream);
   Drive& drive = stream.drive;
   if (drive.timed_at != kNever && stream.saved > drive.timed_index) {
     ++totals_.timed_saves;
@@ -217,6 +213,19 @@ void Driving::on_saved(Stream& stream) {
     drive.saved_as_told = stream.saved;
     untold_[hub_of(stream).lane()].streams.push_back({stream.id, stream.saved});
   }
+}
+
+// Two coordinators may each bring one ending about, and then both log it.
+void Driving::on_ended(const Stream& stream, const RecordView& record) {
+  const bool ended_here = record.ending == Finish::kCancelled  ? stream.cancelled_here
+                          : record.ending == Finish::kDeadline ? stream.overdue
+                                                               : stream.drive.number != 0;
+  if (!ended_here) return;
+  const AnswerLayout layout(record.request.generation);
+  transport_.send(Address::of(self_, kFirstApiLane),
+                  Finished{stream.id, stream.owner, record.ending, layout.prompt_length(),
+                           layout.shown_tokens_in(record.saved.size()),
+                           std::max<Micros>(0, replica_.wall() - record.request.created_wall)});
 }
 
 void Driving::tell_hubs() {

@@ -6,7 +6,7 @@
 #include "coordinator/awake_clock.h"
 #include "coordinator/condition.h"
 #include "coordinator/stream.h"
-#include "coordinator/usage_meter.h"
+#include "streams/replica.h"
 #include "protocol/driving.h"
 #include "protocol/handover.h"
 #include "protocol/membership.h"
@@ -31,9 +31,7 @@ class Driving {
   void on_saved(Stream& stream);
   // Sends each hub lane one message for all the on_saved() since the last call.
   void tell_hubs();
-  void on_ended(Stream& stream, const RecordView& record) {
-    meter_.on_ended(stream, record, replica_.wall());
-  }
+  void on_ended(const Stream& stream, const RecordView& record);
   // Follow these with review().
   void on_superseded(Stream& stream, uint64_t number);
   // True if the driver's prompt or replay has got further.
@@ -69,7 +67,6 @@ class Driving {
   std::vector<TokensSaved> untold_;  // by hub lane
   bool drain_over_ = false;
   CoordinatorState totals_;
-  UsageMeter meter_{transport_};
 };
 
 }  // namespace moehub

@@ -1,23 +1,61 @@
 #pragma once
 
+// Between a coordinator's API lanes, which know the owners' names, and its control lane.
+
+#include <array>
 #include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
 
 #include "base/request.h"
 #include "protocol/actor.h"
 
 namespace moehub {
 
-// From a coordinator's control lane to its first API lane, which knows the owners' names. The counts are what
-// this coordinator's driving has added since it last told of the stream.
-struct Used {
-  static constexpr MessageKind kKind = 0x0530;
-  OwnerId owner = 0;
-  uint32_t requests = 0;
-  uint32_t prompt_tokens = 0;
-  uint32_t completion_tokens = 0;
+// Places in stored rows, so add new ones at the end.
+enum UsageCounter : uint8_t {
+  kRequests,
+  kPromptTokens,
+  kCompletionTokens,
+  kRefusedTokens,  // of both kinds, in lists that were refused; the other counters leave those out
+  kCachedTokens,   // of the prompt tokens
+  kUsageCounters,
 };
 
-// Likewise, from the one coordinator that brought the ending about. The counts are the whole stream's.
+using UsageCounts = std::array<uint64_t, kUsageCounters>;
+
+struct OwnersUsage {
+  OwnerId owner = 0;
+  std::string name;  // empty if it is unknown
+  UsageCounts counts{};
+};
+
+// Of one group. No later reading, at any member, has a lower count.
+struct UsageReading {
+  Micros since_wall = 0;
+  std::vector<OwnersUsage> owners;
+};
+
+struct UsageQuery {
+  static constexpr MessageKind kKind = 0x0532;
+  bool hurried = false;  // this coordinator's last reading will do if a new one is slow to come
+};
+
+struct UsageAnswer {
+  static constexpr MessageKind kKind = 0x0533;
+  bool hurried = false;
+  std::optional<UsageReading> reading;
+};
+
+// So that its usage keeps the name after the keys file has lost it.
+struct OwnerNamed {
+  static constexpr MessageKind kKind = 0x0530;
+  OwnerId owner = 0;
+  std::string name;
+};
+
+// For the log, from the one coordinator that brought the ending about.
 struct Finished {
   static constexpr MessageKind kKind = 0x0531;
   StreamId id;

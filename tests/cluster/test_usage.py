@@ -2,7 +2,6 @@
 
 import json
 import re
-import signal
 from pathlib import Path
 
 import pytest
@@ -49,8 +48,8 @@ def test_each_request_counts_once_however_it_is_read(keyed):
     assert usage_of(keyed, "ana") == (2, 40, 340)
     assert usage_of(keyed, "bo") == (1, used["input_tokens"], used["output_tokens"])
     assert re.search(r"ana +2 +40 +340\nbo +1 ", moehub("usage", "--dir", keyed.dir).stdout)
-    metrics = "".join(node.get("/metrics").text() for node in keyed.coordinators)
-    assert sum(map(float, re.findall(r'moehub_key_completion_tokens_total{key="ana"} (\S+)', metrics))) == 340
+    for node in keyed.coordinators:
+        assert 'moehub_key_completion_tokens_total{group="0",key="ana"} 340\n' in node.get("/metrics").text()
     line = f'stream={answer.stream_id} key="ana" reason=length prompt_tokens=20 completion_tokens=300'
     assert len(log_lines(keyed, line)) == 1
     assert not log_lines(keyed, f"confidential|{ana}|{bo}")
@@ -62,7 +61,7 @@ def test_a_stream_cancelled_elsewhere_has_one_line_and_its_tokens_count(keyed):
     length = keyed.coordinators[1].cancel(answer.stream_id, key=ana).json()["length"]
     assert keyed.coordinators[2].cancel(answer.stream_id, key=ana).status == 200
     answer.read()
-    wait_until(lambda: usage_of(keyed, "ana") == (1, 20, length), "the count")
+    assert usage_of(keyed, "ana") == (1, 20, length)
     assert len(wait_until(lambda: log_lines(keyed, "finished stream=.* reason=cancelled"))) == 1
 
 
@@ -71,29 +70,36 @@ def test_only_admins_and_monitors_see_other_keys(keyed):
     node = keyed.coordinators[0]
     assert list(node.get("/usage", key=ana).json()["keys"]) == ["ana"]
     assert "prometheus" not in node.get("/metrics", key=ana).text()
-    assert 'moehub_key_requests_total{key="ana"} 0' in node.get("/metrics", key=watcher).text()
+    assert 'moehub_key_requests_total{group="0",key="ana"} 0' in node.get("/metrics", key=watcher).text()
     assert node.post("/admin/nodes/w0/drain", key=watcher).status == 403
 
 
 def test_counts_outlive_a_restart_and_a_revoked_key_and_a_gap_in_them_is_told(keyed):
-    node = keyed.coordinators[0]
-    assert node.stream(completion(1), key=add_key(keyed, "ana")).read().done
+    first, second, third = keyed.coordinators
+    assert first.stream(completion(1), key=add_key(keyed, "ana")).read().done
     key_command(keyed, "revoke", "ana")
-    node.kill(signal.SIGINT)
+    first.kill()
+    assert usage_of(keyed, "ana") == (1, 20, 40)
+    assert 'moehub_key_requests_total{group="0",key="ana"} 1' in third.get("/metrics").text()
+
+    second.kill()
     partial = moehub("usage", "--dir", keyed.dir, check=False)
     assert partial.returncode == 1
-    assert node.url in partial.stderr
-    node.restart()
+    assert first.url in partial.stderr
+    assert 'moehub_key_requests_total{group="0",key="ana"} 1' in third.get("/metrics").text()
+
+    for node in keyed.coordinators:
+        node.restart()
     keyed.wait_healthy()
     assert usage_of(keyed, "ana") == (1, 20, 40)
 
-    node.kill(signal.SIGINT)
-    file = node.data_dir / "c0.usage"
-    file.write_bytes(file.read_bytes().replace(b"ana", b"anb"))
-    node.restart()
-    keyed.wait_healthy()
-    assert "anb" not in moehub("usage", "--dir", keyed.dir).stdout
-    assert log_lines(keyed, "c0.usage is damaged")
+
+def test_a_group_that_does_not_answer_is_named(start_cluster):
+    cluster = start_cluster(groups=2, workers=4, coordinators=1)
+    cluster.coordinators[1].kill()
+    partial = moehub("usage", "--dir", cluster.dir, check=False)
+    assert partial.returncode == 1
+    assert "no coordinator of group 1" in partial.stderr
 
 
 def test_limits_change_in_place_and_every_change_and_refusal_is_logged(keyed):

@@ -1,0 +1,108 @@
+#include "api/usage_queries.h"
+
+#include <spdlog/spdlog.h>
+#include <nlohmann/json.hpp>
+
+#include "api/shapes/wording.h"
+
+namespace moehub {
+namespace {
+
+struct CounterName {
+  const char* field;
+  const char* help;
+};
+
+// By UsageCounter.
+constexpr std::array<CounterName, kUsageCounters> kCounterNames{{
+    {"requests", "Requests that this coordinator's group began to compute."},
+    {"prompt_tokens", "Their prompt tokens."},
+    {"completion_tokens", "The tokens of their answers."},
+    {"refused_tokens", "Prompt and answer tokens of lists that were refused, which the others leave out."},
+    {"cached_tokens", "Those of the prompt tokens that were found in a cache."},
+}};
+
+auto shown_to(const Caller& caller, const UsageReading& reading) {
+  return reading.owners |
+         std::views::filter([sees_all = caller.holder().sees_all_usage(), own = caller.owner()](
+                                const OwnersUsage& usage) { return sees_all || usage.owner == own; });
+}
+
+}  // namespace
+
+void UsageQueries::ask(bool hurried, Done done) {
+  lines_[hurried].waiting.push_back(std::move(done));
+  send_query(hurried);
+}
+
+void UsageQueries::send_query(bool hurried) {
+  Line& line = lines_[hurried];
+  if (!line.asked.empty() || line.waiting.empty()) return;
+  line.asked.swap(line.waiting);
+  transport_.send(Address::of(transport_.self().node()), UsageQuery{hurried});
+}
+
+void UsageQueries::on_message(const Envelope& envelope) {
+  envelope.handle<Finished>([this](const Finished& finished) { on_finished(finished); });
+  envelope.handle<UsageAnswer>([this](UsageAnswer& answer) {
+    if (answer.reading) add_names(*answer.reading);
+    for (const Done& done : std::exchange(lines_[answer.hurried].asked, {})) done(answer.reading);
+    send_query(answer.hurried);
+  });
+}
+
+void UsageQueries::on_finished(const Finished& finished) {
+  spdlog::info("finished stream={} key={:?} reason={} prompt_tokens={} completion_tokens={} seconds={:.3f}",
+               finished.id.to_string(), name_of(finished.owner), moehub::name_of(finished.finish),
+               finished.prompt_tokens, finished.completion_tokens, static_cast<double>(finished.took) / kSecond);
+}
+
+void UsageQueries::add_names(UsageReading& reading) {
+  std::map<OwnerId, OwnersUsage> all;
+  // Prometheus cannot see a counter's first step unless it has scraped the zero before it.
+  for (const OwnerId owner : keyring_.owners()) all[owner].owner = owner;
+  for (OwnersUsage& usage : std::exchange(reading.owners, {})) {
+    if (usage.name.empty()) named_.erase(usage.owner);
+    usage.name = name_of(usage.owner, usage.name);
+    all[usage.owner] = std::move(usage);
+  }
+  for (auto& [owner, usage] : all) {
+    if (usage.name.empty()) usage.name = keyring_.name_of(owner).value_or("");
+    reading.owners.push_back(std::move(usage));
+  }
+}
+
+std::string UsageQueries::name_of(OwnerId owner, const std::string& saved) {
+  if (!saved.empty()) return saved;
+  const std::optional<std::string> name = keyring_.name_of(owner);
+  if (!name) return fmt::format("({:016x})", owner);
+  if (named_.insert(owner).second)
+    transport_.send(Address::of(transport_.self().node()), OwnerNamed{owner, *name});
+  return *name;
+}
+
+nlohmann::json usage_json(const UsageReading& reading, const Caller& caller) {
+  nlohmann::json keys = nlohmann::json::object();
+  for (const OwnersUsage& usage : shown_to(caller, reading)) {
+    for (size_t counter = 0; counter < kUsageCounters; ++counter)
+      keys[usage.name][kCounterNames[counter].field] = usage.counts[counter];
+  }
+  return {{"since", reading.since_wall / kSecond},
+          {"keys", keys},
+          {"only_own_key", !caller.holder().sees_all_usage()}};
+}
+
+std::vector<MetricSample> usage_samples(const UsageReading& reading, const Caller& caller, GroupId group) {
+  std::vector<MetricSample> samples;
+  for (const OwnersUsage& usage : shown_to(caller, reading)) {
+    for (size_t counter = 0; counter < kUsageCounters; ++counter) {
+      samples.push_back({fmt::format("moehub_key_{}_total", kCounterNames[counter].field),
+                         kCounterNames[counter].help,
+                         static_cast<double>(usage.counts[counter]),
+                         {{"group", std::to_string(group)}, {"key", usage.name}}});
+    }
+  }
+  return samples;
+}
+
+}  // namespace moehub

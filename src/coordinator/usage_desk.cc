@@ -1,0 +1,66 @@
+#include "coordinator/usage_desk.h"
+
+#include <algorithm>
+
+namespace moehub {
+namespace {
+
+// The other metrics matter most when a majority is slow or away.
+constexpr Micros kHurriedWait = 500 * kMillisecond;
+
+}  // namespace
+
+void UsageDesk::on_message(const Envelope& envelope) {
+  if (envelope.from.node() != transport_.self().node()) return;
+  envelope.handle<UsageQuery>([&](const UsageQuery& query) { on_query(envelope.from, query); });
+  envelope.handle<OwnerNamed>([&](const OwnerNamed& named) { replica_.usage().name(named.owner, named.name); });
+}
+
+void UsageDesk::on_query(Address from, const UsageQuery& query) {
+  asked_[++numbers_] = {from, query.hurried, query.hurried ? clock_.now() + kHurriedWait : kNever};
+  if (query.hurried && !replica_.health().has_majority) return answer(numbers_, {});
+  unread_.push_back(numbers_);
+}
+
+void UsageDesk::answer(uint64_t number, const std::optional<UsageReading>& reading) {
+  if (const auto asked = asked_.extract(number)) {
+    const auto& [from, hurried, give_up_at] = asked.mapped();
+    transport_.send(from, UsageAnswer{hurried, hurried ? last_ : reading});
+  }
+}
+
+// The replica needs a poll after each call, so the lane then gets another turn.
+Micros UsageDesk::poll() {
+  const Micros now = clock_.now();
+  if (!busy_ && (!to_import_.empty() || !unread_.empty())) {
+    busy_ = true;
+    to_import_.empty() ? read() : import_next();
+    return now;
+  }
+  const auto first = std::ranges::min_element(asked_, {}, [](const auto& one) { return one.second.give_up_at; });
+  if (first == asked_.end() || now < first->second.give_up_at)
+    return first == asked_.end() ? kNever : first->second.give_up_at;
+  answer(first->first, {});
+  return now;
+}
+
+void UsageDesk::read() {
+  replica_.usage().read([this, numbers = std::exchange(unread_, {})](const auto& reading) {
+    busy_ = false;
+    if (reading) last_ = reading;
+    for (const uint64_t number : numbers) answer(number, reading);
+  });
+}
+
+void UsageDesk::import_next() {
+  replica_.usage().import(to_import_.front(), [this](bool saved) {
+    busy_ = false;
+    if (saved) {
+      to_import_.erase(to_import_.begin());
+    } else {
+      for (const uint64_t number : std::exchange(unread_, {})) answer(number, {});
+    }
+  });
+}
+
+}  // namespace moehub

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "streams/replica.h"
+#include "streams/usage.h"
+
+namespace moehub {
+
+// The control lane's side of protocol/usage.h. It also brings the counts of earlier releases into the ledger.
+class UsageDesk final : public Actor {
+ public:
+  UsageDesk(Replica& replica, const Clock& clock, Transport& transport, std::vector<OldUsage> to_import)
+      : replica_(replica), clock_(clock), transport_(transport), to_import_(std::move(to_import)) {}
+
+  void on_message(const Envelope& envelope) override;
+  Micros poll() override;
+
+ private:
+  struct Asked {
+    Address from;
+    bool hurried = false;
+    Micros give_up_at = kNever;
+  };
+
+  void on_query(Address from, const UsageQuery& query);
+  void answer(uint64_t number, const std::optional<UsageReading>& reading);
+  void read();
+  void import_next();
+
+  Replica& replica_;
+  const Clock& clock_;
+  Transport& transport_;
+  std::vector<OldUsage> to_import_;  // in order
+  bool busy_ = false;  // with an import or a reading
+  std::map<uint64_t, Asked> asked_;
+  uint64_t numbers_ = 0;
+  std::vector<uint64_t> unread_;
+  std::optional<UsageReading> last_;
+};
+
+}  // namespace moehub

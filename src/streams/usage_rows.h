@@ -1,0 +1,57 @@
+#pragma once
+
+// How usage is kept in the ledger; docs/ledger.md lists the rows.
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "protocol/ledger.h"
+#include "protocol/records.h"
+#include "protocol/usage.h"
+
+namespace moehub {
+
+// On the list that a stream is a choice of. Stored, and the higher one stands.
+enum class Verdict : uint8_t { kNone, kRefused, kServed };
+
+// What one member knows of one stream's cost. One with nothing but a verdict has no `created_wall`.
+struct Charge {
+  OwnerId owner = 0;
+  StreamId id;
+  Micros fold_wall = 0;  // no copy of the stream lasts longer
+  bool ended = false;    // so its length is the agreed one
+  Micros created_wall = 0;
+  Micros expires_wall = 0;
+  Micros refusable_until = 0;
+  std::optional<uint64_t> tokens_counted_before;  // by an earlier release, together with the request
+  Verdict verdict = Verdict::kNone;
+  UsageCounts counts{};
+
+  bool awaits_verdict() const { return refusable_until != 0 && verdict == Verdict::kNone; }
+  // What it adds to its owner's usage at that time.
+  UsageCounts cost_at(Micros wall) const;
+};
+
+// For an answer of so many words. Empty if nobody has begun to compute it.
+std::optional<Charge> charge_for(const StreamId& id, const RecordOrigin& origin,
+                                 const RecordProgress& progress, size_t words);
+
+// Makes one charge for each stream out of several with one id and owner. Attempts with one key can differ in
+// their times, and a key that is used again makes a second stream.
+std::vector<Charge> streams_among(std::vector<Charge> charges);
+
+LedgerRow row_of(const Charge& charge);
+Charge charge_in(const LedgerRow& row);
+
+// An owner's row of that kind. Its name goes on with `rest`.
+RowKey key_of(RowKind kind, OwnerId owner, std::string_view rest = {});
+OwnerId owner_in(const RowKey& key);
+UsageCounts counts_in(std::span<const uint64_t> stored);
+
+void add(UsageCounts& sum, const UsageCounts& counts);
+void subtract(UsageCounts& sum, const UsageCounts& counts);
+void raise(UsageCounts& counts, const UsageCounts& least);
+
+}  // namespace moehub

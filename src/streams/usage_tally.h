@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "streams/ledger.h"
+#include "streams/usage_rows.h"
+
+namespace moehub {
+
+using UsageSums = std::map<OwnerId, UsageCounts>;
+
+// The streams' charges in one member's ledger, added up as they change. So a reading takes time only for the
+// streams that still run.
+class UsageTally {
+ public:
+  // The ledger must not have been loaded yet.
+  explicit UsageTally(LedgerCopy& ledger);
+
+  // Call when a record ends or goes, so that the same commit has its charge. One that goes without an ending
+  // costs all that this copy holds, which may all have been delivered.
+  void charge(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress);
+
+  UsageSums sums_at(Micros wall, const std::vector<Charge>& running) const;
+  // Of the streams that it has seen, or kNever.
+  Micros first_created_wall() const { return first_created_wall_; }
+
+  // The owner's charges with an earlier `fold_wall` are in its total, and no more of them are taken.
+  Micros folded_before(OwnerId owner) const;
+  bool has_charges_before(Micros wall) const;
+  // Moves some such charges into their owners' totals, and returns false once none is left. The ledger must
+  // have every one that counts.
+  bool fold_some_before(Micros wall);
+
+ private:
+  using OwnedId = std::pair<OwnerId, StreamId>;
+  struct ById {
+    using is_transparent = void;
+    static std::pair<StreamId, uint64_t> place_of(const LedgerRow* row) { return {row->key.id, row->key.serial}; }
+    static std::pair<StreamId, uint64_t> place_of(const StreamId& id) { return {id, 0}; }
+    bool operator()(const auto& left, const auto& right) const { return place_of(left) < place_of(right); }
+  };
+
+  void on_change(const LedgerRow* before, const LedgerRow* after);
+  std::vector<Charge> charges_of(const OwnedId& stream) const;
+  auto parts_before(OwnerId owner, Micros wall) const;
+  size_t fold(OwnerId owner, Micros wall, size_t limit);
+
+  LedgerCopy& ledger_;
+  UsageSums sums_;  // with those that await a verdict
+  std::multiset<const LedgerRow*, ById> by_id_;
+  std::set<OwnedId> awaiting_verdict_;
+  Micros first_created_wall_ = kNever;
+  OwnerId next_to_fold_ = 0;
+};
+
+}  // namespace moehub

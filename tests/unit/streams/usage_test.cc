@@ -1,0 +1,376 @@
+#include "streams/usage.h"
+
+#include "unit/streams/group_fixture.h"
+#include "unit/streams/restored_disk.h"
+
+namespace moehub {
+namespace {
+
+constexpr uint64_t kPrompt = 3;
+constexpr Micros kDeadline = 20 * kSecond;
+constexpr Micros kRetention = 10 * kSecond;
+// For every stream to expire and be folded.
+constexpr Micros kLongAfter = 80 * kSecond;
+
+UsageCounts counts_of(uint64_t requests, uint64_t tokens) { return {requests, requests * kPrompt, tokens}; }
+
+class Usages : public GroupFixture {
+ protected:
+  Usages()
+      : GroupFixture({.retention = kRetention,
+                      .longest_deadline = kDeadline,
+                      .longest_delay = 2 * kSecond,
+                      .max_clock_skew = 2 * kSecond}) {}
+
+  static Request request_at(SimMember& member, OwnerId owner = 0) {
+    Request request = make_request(member->wall(), kMaxTokens);
+    request.owner = owner;
+    request.deadline_wall = request.created_wall + kDeadline;
+    return request;
+  }
+
+  void begin(SimMember& member, const Request& request, uint32_t length, const StreamId& id = kId,
+             bool keyed = false) {
+    member->create(id, request, keyed);
+    ASSERT_TRUE(network_.run_until([&] { return member.replica().view(id).has_value(); }));
+    member->claim(id);
+    drive(member, length, id);
+  }
+  void begin(SimMember& member, uint32_t length, const StreamId& id = kId, bool keyed = false) {
+    begin(member, request_at(member), length, id, keyed);
+  }
+
+  std::optional<UsageSums> try_reading(SimMember& member) {
+    bool done = false;
+    std::optional<UsageSums> sums;
+    member->usage().read([&](const std::optional<UsageReading>& reading) {
+      done = true;
+      if (!reading) return;
+      sums.emplace();
+      for (const OwnersUsage& usage : reading->owners) (*sums)[usage.owner] = usage.counts;
+    });
+    EXPECT_TRUE(network_.run_until([&] { return done; }));
+    return sums;
+  }
+  UsageCounts read(SimMember& member) { return try_reading(member).value()[0]; }
+
+  void erase(SimMember& member, const StreamId& id = kId) {
+    std::optional<bool> saved;
+    member->erase(0, id, [&](EraseOutcome outcome) { saved = outcome.saved; });
+    ASSERT_TRUE(network_.run_until([&] { return saved.has_value(); }));
+    ASSERT_TRUE(*saved);
+  }
+
+  void import(SimMember& member, OldUsage old) {
+    std::optional<bool> saved;
+    member->usage().import(std::move(old), [&](bool outcome) { saved = outcome; });
+    ASSERT_TRUE(network_.run_until([&] { return saved.has_value(); }));
+    ASSERT_TRUE(*saved);
+  }
+
+  static size_t usage_rows(SimMember& member) {
+    return std::ranges::distance(member->ledger().rows().rows_of(RowKind::kUsage));
+  }
+};
+
+TEST_F(Usages, AStreamThatMovesCountsOnceAtEveryMember) {
+  begin(a_, 10);
+  ASSERT_EQ(open(b_), std::nullopt);
+  b_->claim(kId);
+  drive(b_, 25);
+  EXPECT_EQ(read(c_), counts_of(1, 25));
+  drive(a_, kMaxTokens);
+  for (const auto& member : members_) EXPECT_EQ(read(*member), counts_of(1, kMaxTokens));
+}
+
+TEST_F(Usages, TokensCountThoughOnlyADeadDriverKnewThatTheyWereSaved) {
+  begin(a_, 1);
+  drive(a_, 10);
+  a_.crash();
+  EXPECT_EQ(read(c_), counts_of(1, 10));
+}
+
+TEST_F(Usages, NoReadingIsGivenWithoutAMajority) {
+  begin(a_, kMaxTokens);
+  b_.crash();
+  c_.crash();
+  EXPECT_EQ(try_reading(a_), std::nullopt);
+}
+
+TEST_F(Usages, AnErasedStreamCountsAfterEachDiskHasBeenWipedInTurn) {
+  begin(a_, 10);
+  begin(a_, kMaxTokens, {2, 2});
+  erase(b_);
+  erase(b_, {2, 2});
+  for (const auto& member : members_) {
+    wipe(*member);
+    ASSERT_TRUE(network_.run_until([&] { return member->replica().health().current; }));
+  }
+  EXPECT_EQ(read(a_), counts_of(2, 10 + kMaxTokens));
+}
+
+TEST_F(Usages, AStreamThatExpiresWhileEveryMemberIsDownCounts) {
+  c_.crash();
+  begin(a_, 10);
+  a_.crash();
+  b_.crash();
+  wait(kLongAfter);
+  b_.start();
+  c_.start();
+  wait(kLongAfter);
+  EXPECT_EQ(usage_rows(c_), 1);
+  EXPECT_EQ(read(c_), counts_of(1, 10));
+}
+
+TEST_F(Usages, TokensThatOnlyAMemberThatWasAwayHadDoNotCount) {
+  begin(a_, 10);
+  mute(a_, b_);
+  mute(a_, c_);
+  drive(a_, 20);
+  a_.crash();
+  a_.muted.clear();
+  ASSERT_EQ(open(b_), std::nullopt);
+  cancel(b_);
+  erase(b_);
+  a_.start();
+  wait();
+  EXPECT_EQ(read(a_), counts_of(1, 10));
+}
+
+TEST_F(Usages, ExpiredStreamsLeaveOneRowThatAnOldDiskDoesNotAddTo) {
+  constexpr uint64_t kStreams = 600;
+  for (uint64_t number = 0; number < kStreams; ++number) {
+    begin(a_, 0, {2, number});
+    a_->append({2, number}, 0, 5, Finish::kStop);
+  }
+  wait();
+  const DiskContents old = c_.disk.contents;
+  wait(kLongAfter);
+  restart(c_, old);
+  wait();
+  for (const auto& member : members_) {
+    EXPECT_EQ(usage_rows(*member), 1);
+    EXPECT_EQ(read(*member), counts_of(kStreams, kStreams));
+  }
+}
+
+TEST_F(Usages, AKeysRetryAddsNothingButItsSecondStreamDoes) {
+  begin(a_, 10, kId, /*keyed=*/true);
+  begin(b_, kMaxTokens, kId, /*keyed=*/true);
+  EXPECT_EQ(read(c_), counts_of(1, kMaxTokens));
+  for (const auto& member : members_) (*member)->close(kId);
+  ASSERT_TRUE(network_.run_until([&] { return a_->is_gone(kId, 0); }, kLongAfter));
+  ASSERT_TRUE(network_.run_until(
+      [&] { return std::ranges::none_of(members_, [](auto& one) { return one->replica().is_gone(kId, 0); }); },
+      kLongAfter));
+  begin(c_, 7, kId, /*keyed=*/true);
+  EXPECT_EQ(read(a_), counts_of(2, kMaxTokens + 7));
+  wait(kLongAfter);
+  EXPECT_EQ(read(b_), counts_of(2, kMaxTokens + 7));
+}
+
+TEST_F(Usages, AListsChoiceCountsOnceItIsServedOrCanNoLongerBeRefused) {
+  Request choice = request_at(a_);
+  choice.refusable_for = 5 * kSecond;
+  for (uint64_t number = 1; number <= 3; ++number) begin(a_, choice, number * 10, {2, number});
+  EXPECT_EQ(read(c_), UsageCounts{});
+
+  b_->usage().settle(0, {2, 1}, Verdict::kServed, [](bool) {});
+  b_->usage().settle(0, {2, 2}, Verdict::kRefused, [](bool) {});
+  erase(b_, {2, 2});
+  EXPECT_EQ(read(c_), (UsageCounts{1, kPrompt, 10, kPrompt + 20}));
+  wait(choice.refusable_for);
+  EXPECT_EQ(read(c_), (UsageCounts{2, 2 * kPrompt, 40, kPrompt + 20}));
+  wait(kLongAfter);
+  EXPECT_EQ(usage_rows(c_), 1);
+  EXPECT_EQ(read(c_), (UsageCounts{2, 2 * kPrompt, 40, kPrompt + 20}));
+}
+
+TEST_F(Usages, NoOtherStreamCanBeCalledRefused) {
+  begin(a_, 10);
+  b_->usage().settle(0, kId, Verdict::kRefused, [](bool) {});
+  erase(b_);
+  EXPECT_EQ(read(c_), counts_of(1, 10));
+}
+
+TEST_F(Usages, OldFilesAddUpButEachCountsOnceUnderAnyName) {
+  const auto file = [](Micros since, uint64_t requests) {
+    return UsageReading{since, {{0, "ana", counts_of(requests, 10 * requests)}}};
+  };
+  import(a_, {"renamed", false, file(100, 5)});
+  import(b_, {"c1", false, file(200, 2)});
+  import(a_, {"renamed", false, file(100, 5)});
+  import(c_, {"c0", /*from_backup=*/true, file(100, 3)});
+  EXPECT_EQ(read(c_), counts_of(7, 70));
+  EXPECT_THAT(c_->usage().owners(), testing::ElementsAre(0));
+}
+
+TEST_F(Usages, ARestoreBringsBackWhatHadExpiredAndWhatWasErasedWhileItRan) {
+  begin(a_, kMaxTokens, {2, 2});
+  a_->close({2, 2});
+  wait(kLongAfter);
+  begin(a_, 10);
+  wait();
+  const DiskContents backup = a_.disk.contents;
+  const Erasure logged{kId, 0, a_->wall() + kLongAfter};
+  for (const auto& member : members_) {
+    member->crash();
+    member->disk.contents.clear();
+  }
+  restore(a_, backup, {.erasures = {logged}});
+  restore(a_, backup, {.erasures = {logged}});
+  for (const auto& member : members_) member->start();
+  wait();
+  EXPECT_EQ(read(b_), counts_of(2, kMaxTokens + 10));
+}
+
+// Clients stream, move, cancel and erase while members crash, lose disks and miss messages.
+class RandomUsage : public Usages, public testing::WithParamInterface<int> {
+ protected:
+  // The first one's streams always get an ending, so that their cost is known exactly.
+  static constexpr OwnerId kTidy = 1;
+  static constexpr OwnerId kCareless = 2;
+
+  struct Seen {
+    OwnerId owner = 0;
+    bool claimed = false;
+    uint64_t computed = 0;
+    uint64_t delivered = 0;
+    bool ended = false;
+  };
+
+  RandomUsage() {
+    for (const auto& member : members_) {
+      member->on_view = [this](const RecordView& view) {
+        Seen& seen = seen_.at(view.id);
+        if (view.expired) return;
+        seen.delivered = std::max<uint64_t>(seen.delivered, view.saved.size());
+        seen.ended |= view.ending != Finish::kNone;
+      };
+    }
+  }
+
+  size_t below(size_t count) { return random_() % count; }
+
+  void act_as_a_client(SimMember& member) {
+    if (seen_.empty() || below(5) == 0) {
+      const StreamId id{2, seen_.size()};
+      seen_[id].owner = below(2) == 0 ? kTidy : kCareless;
+      return member->create(id, request_at(member, seen_[id].owner), /*may_exist=*/below(2) == 0);
+    }
+    const StreamId id{2, seen_.size() - 1 - below(std::min<size_t>(4, seen_.size()))};
+    Seen& seen = seen_.at(id);
+    const std::optional<RecordView> view = member.replica().view(id);
+    if (!view) return member->open(id, /*for_client=*/false);
+    if (view->expired) return member->close(id);
+    if (below(12) == 0) return member->end(id, Finish::kCancelled);
+    if (below(12) == 0 && (seen.ended || seen.owner == kCareless))
+      return member->erase(seen.owner, id, [](EraseOutcome) {});
+    const uint32_t first = view->saved.size();
+    if (member->claim(id) == 0) return;
+    seen.claimed = true;
+    const uint32_t end = std::min<uint32_t>(kMaxTokens, first + 1 + below(40));
+    for (uint32_t index = first; index < end; ++index)
+      member->append(id, index, true_token(id, index), index + 1 == kMaxTokens ? Finish::kLength : Finish::kNone);
+    seen.computed = std::max<uint64_t>(seen.computed, end);
+  }
+
+  void inflict_a_fault(SimMember& member) {
+    const bool all_current = std::ranges::all_of(
+        members_, [](const auto& one) { return one->is_up() && one->replica().health().current; });
+    switch (below(4)) {
+      case 0:
+        return all_current ? wipe(member) : restart(member);
+      case 1:
+        return member.crash();
+      case 2:
+        return mute(member, *members_[below(3)]);
+      default:
+        member.muted.emplace(members_[below(3)]->node, PullRows::kKind + below(6));
+    }
+  }
+
+  void heal() {
+    for (const auto& member : members_) {
+      member->muted.clear();
+      if (!member->is_up()) member->start();
+    }
+  }
+
+  void end_the_tidy_streams() {
+    heal();
+    wait(kSecond);
+    for (const auto& [id, seen] : seen_) {
+      if (seen.owner == kTidy && !seen.ended && open(a_, id) == std::nullopt) a_->end(id, Finish::kCancelled);
+    }
+    wait(kSecond);
+  }
+
+  // Between what was delivered and what was computed.
+  std::pair<UsageCounts, UsageCounts> bounds_of(OwnerId owner) const {
+    UsageCounts least{};
+    UsageCounts most{};
+    for (const auto& [id, seen] : seen_) {
+      if (seen.owner != owner) continue;
+      add(least, counts_of(seen.delivered > 0, seen.delivered));
+      add(most, counts_of(seen.claimed, seen.ended ? seen.delivered : seen.computed));
+    }
+    return {least, most};
+  }
+
+  void check_a_reading(SimMember& member, bool is_last = false) {
+    std::optional<UsageSums> sums = try_reading(member);
+    ASSERT_TRUE(sums || !is_last);
+    if (!sums) return;
+    for (const OwnerId owner : {kTidy, kCareless}) {
+      const auto [least, most] = bounds_of(owner);
+      EXPECT_THAT((*sums)[owner], testing::Pointwise(testing::Ge(), last_[owner]));
+      EXPECT_THAT((*sums)[owner], testing::Pointwise(testing::Le(), most));
+      if (!is_last) continue;
+      EXPECT_THAT((*sums)[owner], testing::Pointwise(testing::Ge(), least));
+      if (owner == kTidy) {
+        EXPECT_EQ((*sums)[owner][kCompletionTokens], least[kCompletionTokens]);
+      }
+    }
+    last_ = *sums;
+  }
+
+  std::mt19937 random_{static_cast<uint32_t>(GetParam())};
+  std::map<StreamId, Seen> seen_;
+  UsageSums last_;
+};
+
+TEST_P(RandomUsage, IsWhatClientsGotAndNeverFalls) {
+  for (int round = 0; round < 8; ++round) {
+    bool has_read = false;
+    for (int step = 0; step < 120; ++step) {
+      SimMember& member = *members_[below(3)];
+      if (!member.is_up() || below(60) == 0) {
+        if (below(4) == 0) heal();
+      } else if (below(30) == 0) {
+        inflict_a_fault(member);
+      } else if (below(60) == 0 && !std::exchange(has_read, true)) {
+        check_a_reading(member);
+      } else {
+        act_as_a_client(member);
+      }
+      wait(static_cast<Micros>(below(2) == 0 ? below(500) : below(100 * kMillisecond)));
+    }
+    end_the_tidy_streams();
+    if (below(2) == 0) members_[below(3)]->crash();
+    if (below(2) == 0) wait(static_cast<Micros>(below(kLongAfter)));
+    heal();
+    wait(kSecond);
+    if (below(2) == 0) check_a_reading(*members_[below(3)], /*is_last=*/true);
+  }
+  wait(kLongAfter);
+  for (const auto& member : members_) {
+    check_a_reading(*member, /*is_last=*/true);
+    EXPECT_EQ(usage_rows(*member), 2);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomUsage, testing::Range(1, 21));
+
+}  // namespace
+}  // namespace moehub
