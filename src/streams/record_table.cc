@@ -218,7 +218,8 @@ bool RecordTable::make_way_for(const RecordCopy& copy) {
 
 void RecordTable::absorb(RecordCopy copy) {
   const RecordProgress& progress = copy.progress;
-  if (!is_well_formed(progress) || copy.origin.retention < 0 || !make_way_for(copy)) return;
+  if (!is_well_formed(progress) || copy.origin.retention < 0) return;
+  if (!make_way_for(copy)) return tally_.charge(copy.id, copy.origin, progress);
   const StreamId id = copy.id;
   const EndedIndex::Item* ended = ended_.find(id);
   Record* record = find(id);
@@ -264,6 +265,7 @@ void RecordTable::store_ending(const Record& record, bool may_be_misdated) {
   EndedEntry entry = ended_entry_of(record.origin, record.progress);
   if (may_be_misdated) entry.retention_to_time = record.origin.retention;
   index(record.id, entry);
+  tally_.charge(record.id, record.origin, record.progress);
   committer_.add(entry_of(key_of(KeyKind::kEnded, record.id), entry));
 }
 
@@ -288,6 +290,7 @@ void RecordTable::drop_copy(const StreamId& id) {
 
 void RecordTable::drop(Record& record) {
   record.dropped = true;
+  tally_.charge(record.id, record.origin, record.progress);
   committer_.mark(record, Rewrite::kAll);
   observer_.on_record_changed(record);
 }

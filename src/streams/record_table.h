@@ -16,6 +16,7 @@
 #include "streams/recovery.h"
 #include "streams/replica.h"
 #include "streams/request_budget.h"
+#include "streams/usage_tally.h"
 
 namespace moehub {
 
@@ -47,6 +48,9 @@ class RecordTable {
   const std::string& damage() const { return damage_.empty() ? store_.damage() : damage_; }
   const Committer& committer() const { return committer_; }
   LedgerCopy& ledger() { return ledger_; }
+  UsageTally& tally() { return tally_; }
+  // Of every record that it has held since the start.
+  auto owners() const { return std::views::keys(latest_created_wall_); }
   Micros poll();
 
   Record* find(const StreamId& id);
@@ -201,6 +205,7 @@ class RecordTable {
   std::map<OwnerId, Micros> latest_created_wall_;
   Committer committer_;
   LedgerCopy ledger_{committer_};
+  UsageTally tally_{ledger_};
   RequestBudget budget_;
   std::vector<StreamId> releasing_;
   std::vector<Record*> prefetching_;

@@ -14,6 +14,7 @@
 #include "streams/key_finder.h"
 #include "streams/ledger_exchange.h"
 #include "streams/quorum.h"
+#include "streams/usage.h"
 
 namespace moehub {
 namespace {
@@ -31,6 +32,7 @@ class Replica::Parts final : private RecordTable::Observer {
       : group(options.members, options.max_clock_skew, clock, transport, seed),
         table(group, store, clock, *this, options),
         ledger(group, table.ledger(), clock, options.open_timeout),
+        usage(group, table, ledger, clock, options),
         repair(group, table, ledger, clock),
         exchange(group, table, repair, clock, options.save_period),
         eraser(group, table, clock, options.open_timeout),
@@ -104,6 +106,7 @@ class Replica::Parts final : private RecordTable::Observer {
     exchange.on_message(incoming->from, incoming->envelope);
     repair.on_message(incoming->from, incoming->envelope);
     ledger.on_message(incoming->from, incoming->envelope);
+    usage.on_message(incoming->from, incoming->envelope);
     eraser.on_message(incoming->from, incoming->envelope);
     key_finder.on_message(incoming->from, incoming->envelope);
     follow_up_finder.on_message(incoming->from, incoming->envelope);
@@ -145,6 +148,7 @@ class Replica::Parts final : private RecordTable::Observer {
     advance_openings();
     tell_listener();
     next = std::min(next, eraser.poll());
+    next = std::min(next, usage.poll());
     next = std::min(next, ledger.poll(table.ready()));
     next = std::min(next, table.poll());
     next = std::min(next, exchange.flush());
@@ -156,6 +160,7 @@ class Replica::Parts final : private RecordTable::Observer {
   ReplicaGroup group;
   RecordTable table;
   LedgerExchange ledger;
+  Usage usage;
   Repair repair;
   ReportExchange exchange;
   Eraser eraser;
@@ -390,6 +395,7 @@ class Replica::Parts final : private RecordTable::Observer {
     if (!group.has_majority() || !table.budget().has_room_for(request.owner)) return;
     // Dating it anew would take it past a denial.
     if (opening.sent || opening.sent_wall < table.denied_before(id, request.owner)) return;
+    opening.to_create->usage_folded_before = table.tally().folded_before(request.owner);
     opening.to_create->boots = group.boots();
     opening.to_create->boots_came_first = opening.boots_mark == group.boots_mark();
     table.absorb({id, *opening.to_create});
@@ -559,6 +565,8 @@ void Replica::for_each_unfinished(const std::function<void(const RecordView&)>& 
 }
 
 LedgerExchange& Replica::ledger() { return parts_->ledger; }
+
+Usage& Replica::usage() { return parts_->usage; }
 
 bool Replica::has_room_for(OwnerId owner) const { return parts_->table.budget().has_room_for(owner); }
 

@@ -19,6 +19,7 @@
 namespace moehub {
 
 class LedgerExchange;
+class Usage;
 
 struct ReplicaOptions {
   // The group's 1, 3 or 5 coordinators, this one included, in any order.
@@ -220,6 +221,7 @@ class Replica : public Actor {
 
   // The rows that need no vote. Valid until on_restarted().
   LedgerExchange& ledger();
+  Usage& usage();
 
   // Whether the owner's unfinished requests are within its share of memory. Otherwise create() waits.
   bool has_room_for(OwnerId owner) const;

@@ -1,5 +1,5 @@
-#include "streams/request_budget.h"
 #include "protocol/ledger.h"
+#include "streams/request_budget.h"
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {
