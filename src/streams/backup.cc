@@ -33,7 +33,10 @@ class StoppedMember final : private Transport, private RecordTable::Observer {
   }
 
   RecordTable& table() { return *table_; }
-  bool is_new() const { return group_->disk() == DiskState::kEmpty && table_->head() == ChangeCursor{}; }
+  bool is_new() {
+    return group_->disk() == DiskState::kEmpty && table_->head() == ChangeCursor{} &&
+           table_->ledger().size() == 0;
+  }
   Result<> condition() const { return table_->error().empty() ? Result<>() : fail(table_->error()); }
 
   Result<std::vector<RecordCopy>> read(const std::vector<StreamId>& ids) {
@@ -146,6 +149,14 @@ Result<> merge_records(StoppedMember& target, const std::vector<Erasure>& erasur
     for (RecordCopy& copy : copies) target.table().absorb(std::move(copy));
     return target.commit();
   });
+}
+
+Result<> merge_ledger(StoppedMember& source, StoppedMember& target) {
+  for (RowChanges page{.more = true}; page.more;) {
+    page = source.table().ledger().changes_after(page.through);
+    for (const LedgerRow& row : page.rows) target.table().ledger().merge(row);
+  }
+  return target.commit();
 }
 
 // The records of formats 1 and 2 must have one retention in both, so that the peers can correct them
@@ -276,6 +287,7 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
         return open_backup(source, backup);
       })
       .and_then([&] { return share_old_retention(source, target); })
+      .and_then([&] { return merge_ledger(source, target); })
       .and_then([&] { return read_records(source, take); })
       .and_then([&] {
         for (const LoggedCancel& cancel : cancels_that_stood(logged))

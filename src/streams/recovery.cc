@@ -121,8 +121,7 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
         recovered_.corrections.push_back({entry.key});
         return decode_onto(entry, log_);
       case KeyKind::kLedger:
-        recovered_.ledger.push_back(entry);
-        return true;
+        return decode_onto(entry, recovered_.rows);
       case KeyKind::kEnded:
       case KeyKind::kUnfinished:
       case KeyKind::kFinished:

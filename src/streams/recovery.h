@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/ledger.h"
 #include "streams/disk_format.h"
 #include "streams/record.h"
 #include "streams/store.h"
@@ -16,7 +17,7 @@ struct Recovered {
   std::optional<StoredHeader> header;
   std::vector<std::pair<StreamId, EndedEntry>> ended;
   std::vector<Erasure> erasures;
-  Store::Entries ledger;
+  std::vector<LedgerRow> rows;
   // With the log replayed; `rewrite` is set on those that it extended.
   std::map<StreamId, Record> unfinished;
   // For the first commit: it empties the log and erases the remains of lost records.
