@@ -5,9 +5,9 @@
 #include <fmt/core.h>
 #include <boost/algorithm/string/replace.hpp>
 
-#include "api/usage_book.h"
 #include "coordinator/replica_options.h"
 #include "node/key_holders.h"
+#include "node/old_usage_files.h"
 #include "node/process.h"
 #include "streams/backup.h"
 
@@ -85,9 +85,8 @@ Result<std::optional<fs::path>> restore_data_folder(const ClusterConfig& config,
   const Result<Descriptor> lock = lock_folder(folder);
   if (!lock) return tl::unexpected(lock.error());
   const fs::path aside = folder / fmt::format("damaged-{}", SystemClock().wall() / kSecond);
-  const std::string usage_file = name + ".usage";
   return merge_backup(copy.records(), folder / kRecords, aside, logged, options_of(config, node), node.id())
-      .and_then([&] { return restore_usage(backup / usage_file, folder / usage_file); })
+      .and_then([&] { return restore_old_usage(backup, folder, name); })
       .and_then([&] { return restore_key_holders(backup, folder); })
       .map([&] {
         if (fs::exists(backup / kTokenizerNotes)) {
