@@ -23,13 +23,13 @@ struct Move {
   KeyKind to;
 };
 
-// Erasures and endings look at the converted bodies. The header is last, so that a start finds an old key.
+// Some look at the converted ones before them. The header is last, so that a start finds an old key.
 constexpr std::array<Move, 8> kMoves{{
     {old::KeyKind::kRetention, KeyKind::kOldRetention},
-    {old::KeyKind::kOrigin, KeyKind::kOrigin},
     {old::KeyKind::kFinished, KeyKind::kFinished},
     {old::KeyKind::kUnfinished, KeyKind::kUnfinished},
     {old::KeyKind::kLog, KeyKind::kLog},
+    {old::KeyKind::kOrigin, KeyKind::kOrigin},
     {old::KeyKind::kErased, KeyKind::kErased},
     {old::KeyKind::kEnded, KeyKind::kEnded},
     {old::KeyKind::kHeader, KeyKind::kHeader},
@@ -38,6 +38,13 @@ constexpr std::array<Move, 8> kMoves{{
 std::string start_of(auto kind) { return {static_cast<char>(kind)}; }
 std::string end_of(auto kind) { return {static_cast<char>(static_cast<char>(kind) + 1)}; }
 std::string with_kind(KeyKind kind, const std::string& key) { return key_of(kind) + key.substr(1); }
+
+// The other parts of a stream that the conversion of this one reads.
+std::vector<KeyKind> needed_for(KeyKind kind) {
+  if (kind == KeyKind::kOrigin) return {KeyKind::kUnfinished, KeyKind::kFinished};
+  if (kind == KeyKind::kEnded) return {KeyKind::kErased, KeyKind::kOrigin, KeyKind::kFinished};
+  return {};
+}
 
 class Upgrade : public std::enable_shared_from_this<Upgrade> {
  public:
@@ -88,9 +95,7 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
     std::vector<std::string> keys;
     for (const Store::Entry& entry : page_) {
       keys.push_back(with_kind(move_->to, entry.key));
-      if (move_->to != KeyKind::kEnded) continue;
-      for (const KeyKind kind : {KeyKind::kErased, KeyKind::kOrigin, KeyKind::kFinished})
-        keys.push_back(with_kind(kind, entry.key));
+      for (const KeyKind kind : needed_for(move_->to)) keys.push_back(with_kind(kind, entry.key));
     }
     store_.read(std::move(keys), then(&Upgrade::on_converted_read));
   }
@@ -104,6 +109,7 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
       });
     }
     if (move_->to == KeyKind::kErased) return find_models_from(start_of(KeyKind::kOrigin));
+    if (move_->to == KeyKind::kOrigin) return read_log_from(start_of(KeyKind::kLog));
     scan_from(start_of(move_->from));
   }
 
@@ -121,6 +127,21 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
     }
     if (origins.empty()) return scan_from(start_of(move_->from));
     find_models_from(origins.back().key + '\0');
+  }
+
+  void read_log_from(std::string first) {
+    store_.scan(std::move(first), end_of(KeyKind::kLog), kEntriesPerWrite, then(&Upgrade::on_log));
+  }
+
+  void on_log(Store::Entries slots) {
+    for (const Store::Entry& slot : slots) {
+      LogEntry logged;
+      if (!decode_entry(slot, logged)) continue;
+      for (const TokenRun& run : logged.runs.runs)
+        logged_lengths_[run.id] = std::max(logged_lengths_[run.id], run.first + run.count);
+    }
+    if (slots.empty()) return scan_from(start_of(move_->from));
+    read_log_from(slots.back().key + '\0');
   }
 
   void on_converted_read(Store::Entries converted) {
@@ -156,7 +177,7 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
       case old::KeyKind::kRetention:
         return stored(old::retention_in(bytes));
       case old::KeyKind::kOrigin:
-        return stored(old::origin_in(bytes, ask_retention_));
+        return stored(origin_in(entry));
       case old::KeyKind::kFinished:
       case old::KeyKind::kUnfinished:
         return stored(old::progress_in(bytes));
@@ -170,6 +191,28 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
         return stored(old::header_in(bytes, store_.place()));
     }
     return std::nullopt;
+  }
+
+  std::optional<RecordOrigin> origin_in(const Store::Entry& entry) {
+    const std::optional<StreamId> id = id_in(entry.key);
+    std::optional<RecordOrigin> origin = id ? old::origin_in(*entry.value, ask_retention_) : std::nullopt;
+    if (origin) origin->counted_before = length_if_begun(*id);
+    return origin;
+  }
+
+  std::optional<uint32_t> length_if_begun(const StreamId& id) const {
+    RecordProgress progress;
+    const bool unfinished = !read_converted(KeyKind::kFinished, id, progress) &&
+                            read_converted(KeyKind::kUnfinished, id, progress);
+    const auto length = static_cast<uint32_t>(progress.tokens.size());
+    if (const auto logged = logged_lengths_.find(id); unfinished && logged != logged_lengths_.end())
+      return std::max(length, logged->second);
+    return length > 0 || progress.driver != 0 ? std::optional(length) : std::nullopt;
+  }
+
+  bool read_converted(KeyKind kind, const StreamId& id, auto& value) const {
+    const auto found = converted_.find(key_of(kind, id));
+    return found != converted_.end() && tagged::decode(found->second, value);
   }
 
   // The ids that 0.7.0 erased depend on a model that they do not name, so a retry under any other must be
@@ -203,13 +246,10 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
   }
 
   EndedEntry entry_of_body(const StreamId& id) const {
-    const auto read = [&](KeyKind kind, auto& value) {
-      const auto found = converted_.find(key_of(kind, id));
-      return found != converted_.end() && tagged::decode(found->second, value);
-    };
     RecordOrigin origin;
     RecordProgress progress;
-    if (!read(KeyKind::kOrigin, origin) || !read(KeyKind::kFinished, progress)) return {};
+    if (!read_converted(KeyKind::kOrigin, id, origin) || !read_converted(KeyKind::kFinished, id, progress))
+      return {};
     return ended_entry_of(origin, progress);
   }
 
@@ -220,6 +260,7 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
   bool salvaged_ = false;
   std::optional<OldRetention> retention_;
   std::map<uint64_t, Micros> first_deadlines_;  // of each model's requests
+  std::map<StreamId, uint32_t> logged_lengths_;
   const Move* move_ = kMoves.begin();
   Store::Entries page_;
   std::map<std::string, Bytes> converted_;  // what the store already has of the page's streams
