@@ -9,7 +9,6 @@
 #include "api/shapes/bodies.h"
 #include "api/shared_room.h"
 #include "api/token_sizes.h"
-#include "api/usage_book.h"
 #include "text/tokenizer.h"
 
 namespace moehub {
@@ -30,7 +29,6 @@ struct Front {
   const BodyParser parser{options, tokenizer};
   const TokenSizes token_sizes{tokenizer};
   ApiMetrics metrics{options.model.name};
-  UsageBook usage{*keyring, options.usage_file};
   // For whatever a request makes this node hold, from its parsing until its client has taken the answer.
   const std::shared_ptr<SharedRoom> room = std::make_shared<SharedRoom>(options.listen.limits.readers_bytes);
   const Micros started_wall = SystemClock().wall();

@@ -67,7 +67,7 @@ struct ApiOptions {
   uint64_t model_fingerprint = 0;
   std::set<uint64_t> models_with_this_tokenizer;  // whose saved answers can be worded too
   bool allows_outdated_model = false;             // the setting `allow_outdated_model`
-  std::filesystem::path usage_file;               // empty on a gateway, which computes nothing
+  std::string coordinator;                        // its name; empty on a gateway
 };
 
 }  // namespace moehub

@@ -41,7 +41,7 @@ void ApiServer::within_limits(const Reading& reading, std::vector<StreamId> stre
 
 void ApiServer::on_message(const Envelope& envelope) {
   readers_.on_message(envelope);
-  front_->usage.on_message(envelope);
+  usage_.on_message(envelope);
   envelope.handle<Health>([this](const Health& health) {
     problem_ = health.reason.empty() ? "this node cannot serve" : health.reason;
     if (health.serving) problem_.clear();

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "api/readers.h"
+#include "api/usage_queries.h"
 #include "protocol/status.h"
 
 namespace moehub {
@@ -109,6 +110,7 @@ class ApiServer final : public Actor, public HttpHandler {
   Transport& transport_;
   const Surroundings surroundings_;
   Readers readers_;
+  UsageQueries usage_{*front_->keyring, transport_};
   std::string problem_ = "this node is starting";
   bool shut_down_ = false;
 

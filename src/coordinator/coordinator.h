@@ -25,6 +25,7 @@ class Coordinator final : public Actor {
   Micros poll() override;
 
   const StreamService& streams() const { return streams_; }
+  Replica& replica() { return streams_.replica(); }
 
  private:
   void assess();

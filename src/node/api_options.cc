@@ -1,7 +1,5 @@
 #include "node/api_options.h"
 
-#include <fmt/format.h>
-
 #include "groups/gossiper.h"
 
 namespace moehub {
@@ -15,8 +13,7 @@ ApiOptions api_options(const NodeSpec& spec, const NodeConfig& self, const Descr
           .groups = table_of(spec.config, self.group),
           .model = spec.model,
           .model_fingerprint = spec.model_fingerprint,
-          // By name, so that a folder copied to another coordinator is not counted twice.
-          .usage_file = self.data_dir.empty() ? "" : fmt::format("{}/{}.usage", self.data_dir, self.name)};
+          .coordinator = self.name};
 }
 
 }  // namespace moehub

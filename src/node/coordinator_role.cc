@@ -5,10 +5,12 @@
 #include "api/keys/counter.h"
 #include "api/service.h"
 #include "base/parallel.h"
+#include "coordinator/usage_desk.h"
 #include "kernels/thread_pool.h"
 #include "node/api_options.h"
 #include "node/earlier_models.h"
 #include "node/key_holders.h"
+#include "node/old_usage_files.h"
 #include "node/roles.h"
 #include "streams/rocks_store.h"
 #include "streams/spare_names.h"
@@ -70,6 +72,8 @@ class CoordinatorRole final : public NodeRole {
     control.add(*api_actors_.emplace_back(api_->make_gatekeeper(control, std::move(behind_the_gate))));
     control.add(*api_actors_.emplace_back(api_->make_key_watch(clock_, control)));
     control.add(*(key_holder_listener_ = make_key_holder_listener(spec_.self().data_dir)));
+    control.add(usage_desk_.emplace(control_->coordinator().replica(), clock_, control,
+                                    read_old_usage(spec_.self().data_dir, spec_.self().name)));
     ThreadPool* pool = pool_.threads() > 1 ? &pool_ : nullptr;
     for (uint32_t index = 0; index < spec_.config.settings.hub_lanes; ++index) {
       LaneHost& lane = network.lane(kFirstHubLane + index);
@@ -92,6 +96,7 @@ class CoordinatorRole final : public NodeRole {
   std::unique_ptr<ApiService> api_;
   std::optional<ControlActors> control_;
   std::unique_ptr<Actor> key_holder_listener_;
+  std::optional<UsageDesk> usage_desk_;
   std::deque<HubActors> hubs_;
   std::vector<std::unique_ptr<Actor>> api_actors_;
 };
