@@ -53,7 +53,8 @@ json sum_usage(const std::vector<json>& answers) {
       add_counts(counts, sum["total"]);
     }
   }
-  if (by_group.empty() || !sum["missing"].empty()) std::ranges::copy(failures, std::back_inserter(sum["missing"]));
+  if (by_group.empty() || !sum["missing"].empty())
+    std::ranges::copy(failures, std::back_inserter(sum["missing"]));
   return sum;
 }
 

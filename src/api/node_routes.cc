@@ -25,7 +25,7 @@ nlohmann::json ApiServer::model_object() const {
           {"object", "model"},
           {"created", front_->started_wall / kSecond},
           {"owned_by", "moehub"},
-          {"max_model_len", front_->options.model.context_limit}};
+          {"max_model_len", front_->parser.limits().context_limit}};
 }
 
 ApiResult<> ApiServer::list_models(Call& call) {
@@ -82,7 +82,8 @@ ApiResult<> ApiServer::get_usage(Call& call) {
   usage_.ask(/*hurried=*/false, [this, exchange = call.exchange, caller = call.caller](const auto& reading) {
     if (!reading) {
       return front_->send_error(
-          *exchange, {503, "unavailable", "no majority of this group's coordinators can vouch for its usage"});
+          *exchange,
+          {503, "unavailable", "no majority of this group's coordinators can vouch for its usage"});
     }
     nlohmann::json usage = usage_json(*reading, *caller);
     usage["coordinator"] = front_->options.coordinator;
@@ -106,7 +107,8 @@ ApiResult<> ApiServer::get_metrics(Call& call) {
     const auto render = [status, own, usage, caller, front = front_]() -> ApiResult<std::string> {
       std::vector<MetricSample> samples = samples_from_status(status);
       samples.insert(samples.end(), own.begin(), own.end());
-      std::ranges::move(usage_samples(usage, *caller, front->options.groups.home), std::back_inserter(samples));
+      std::ranges::move(usage_samples(usage, *caller, front->options.groups.home),
+                        std::back_inserter(samples));
       return front->metrics.render(std::move(samples));
     };
     offload(exchange, caller->owner(), status.size(), render, [this, exchange, caller](std::string text) {
@@ -114,7 +116,8 @@ ApiResult<> ApiServer::get_metrics(Call& call) {
     });
   };
   const auto with_usage = [this, answer](const std::optional<UsageReading>& reading) {
-    query_status([answer, usage = reading.value_or(UsageReading{})](const auto& status) { answer(status, usage); });
+    query_status(
+        [answer, usage = reading.value_or(UsageReading{})](const auto& status) { answer(status, usage); });
   };
   front_->options.coordinator.empty() ? with_usage({}) : usage_.ask(/*hurried=*/true, with_usage);
   return {};

@@ -54,7 +54,8 @@ void UsageQueries::on_message(const Envelope& envelope) {
 void UsageQueries::on_finished(const Finished& finished) {
   spdlog::info("finished stream={} key={:?} reason={} prompt_tokens={} completion_tokens={} seconds={:.3f}",
                finished.id.to_string(), name_of(finished.owner), moehub::name_of(finished.finish),
-               finished.prompt_tokens, finished.completion_tokens, static_cast<double>(finished.took) / kSecond);
+               finished.prompt_tokens, finished.completion_tokens,
+               static_cast<double>(finished.took) / kSecond);
 }
 
 void UsageQueries::add_names(UsageReading& reading) {

@@ -12,8 +12,8 @@ Result<> show_usage(const nlohmann::json& usage, bool as_json) {
   fmt::print("{}", as_json ? usage.dump(2) + "\n" : describe_usage(usage));
   const std::vector<std::string> missing = usage.at("missing");
   if (missing.empty()) return {};
-  return fail(
-      fmt::format("the sums lack a group, which needs a majority of its coordinators:\n  {}", fmt::join(missing, "\n  ")));
+  return fail(fmt::format("the sums lack a group, which needs a majority of its coordinators:\n  {}",
+                          fmt::join(missing, "\n  ")));
 }
 
 CommandAction declare(CLI::App& app) {

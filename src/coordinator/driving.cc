@@ -142,8 +142,7 @@ Micros Driving::take_over(Stream& stream, const RecordView& found) {
   if (number != 0 && record) {
     MOEHUB_CHECK(number >> 56 == 0);
     const auto saved = static_cast<uint32_t>(record->saved.size());
-    stream.drive = {
-        .number = number, .hub_running = true, .next_index = saved, .saved_as_told = saved};
+    stream.drive = {.number = number, .hub_running = true, .next_index = saved, .saved_as_told = saved};
     stream.following = {};
     stream.has_reserved_room = false;
     hold_slot(stream, true);
@@ -153,7 +152,9 @@ Micros Driving::take_over(Stream& stream, const RecordView& found) {
                                                 .generation = record->request.generation,
                                                 .tokens = {record->saved.begin(), record->saved.end()},
                                                 .fresh = stream.creating && never_claimed && saved == 0,
-                                                .has_reader = stream.reading > 0 || stream.creating});
+                                                .has_reader = stream.reading > 0 || stream.creating,
+                                                .cache_salt = record->request.cache_salt,
+                                                .cached_tokens = record->request.cached_tokens});
   }
   return clock_.now() + kReviewInterval;
 }

@@ -6,10 +6,10 @@
 #include "coordinator/awake_clock.h"
 #include "coordinator/condition.h"
 #include "coordinator/stream.h"
-#include "streams/replica.h"
 #include "protocol/driving.h"
 #include "protocol/handover.h"
 #include "protocol/membership.h"
+#include "streams/replica.h"
 
 namespace moehub {
 

@@ -13,7 +13,8 @@ constexpr Micros kHurriedWait = 500 * kMillisecond;
 void UsageDesk::on_message(const Envelope& envelope) {
   if (envelope.from.node() != transport_.self().node()) return;
   envelope.handle<UsageQuery>([&](const UsageQuery& query) { on_query(envelope.from, query); });
-  envelope.handle<OwnerNamed>([&](const OwnerNamed& named) { replica_.usage().name(named.owner, named.name); });
+  envelope.handle<OwnerNamed>(
+      [&](const OwnerNamed& named) { replica_.usage().name(named.owner, named.name); });
 }
 
 void UsageDesk::on_query(Address from, const UsageQuery& query) {
@@ -37,7 +38,8 @@ Micros UsageDesk::poll() {
     to_import_.empty() ? read() : import_next();
     return now;
   }
-  const auto first = std::ranges::min_element(asked_, {}, [](const auto& one) { return one.second.give_up_at; });
+  const auto first =
+      std::ranges::min_element(asked_, {}, [](const auto& one) { return one.second.give_up_at; });
   if (first == asked_.end() || now < first->second.give_up_at)
     return first == asked_.end() ? kNever : first->second.give_up_at;
   answer(first->first, {});

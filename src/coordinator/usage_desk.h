@@ -34,7 +34,7 @@ class UsageDesk final : public Actor {
   const Clock& clock_;
   Transport& transport_;
   std::vector<OldUsage> to_import_;  // in order
-  bool busy_ = false;  // with an import or a reading
+  bool busy_ = false;                // with an import or a reading
   std::map<uint64_t, Asked> asked_;
   uint64_t numbers_ = 0;
   std::vector<uint64_t> unread_;

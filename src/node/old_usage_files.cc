@@ -41,7 +41,8 @@ Result<UsageReading> read_counts(const fs::path& path) {
       return fail(fmt::format("{} is damaged", path.string()));
     UsageReading counts{file.since_wall};
     for (const UsageFile::Account& one : file.accounts)
-      counts.owners.push_back({one.owner, one.name, {one.requests, one.prompt_tokens, one.completion_tokens}});
+      counts.owners.push_back(
+          {one.owner, one.name, {one.requests, one.prompt_tokens, one.completion_tokens}});
     return counts;
   });
 }

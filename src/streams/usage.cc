@@ -91,7 +91,8 @@ std::vector<Charge> Usage::saved_among(const RunningByMember& running, MemberSet
       uint64_t& tokens = charges.emplace_back(one.saved).counts[kCompletionTokens];
       if ((trusted & only(member)) == 0) continue;
       std::vector<uint64_t>& lengths = on_disks[{one.saved.id, one.saved.created_wall}];
-      lengths.insert(std::ranges::upper_bound(lengths, one.tokens_on_disk, std::greater()), one.tokens_on_disk);
+      lengths.insert(std::ranges::upper_bound(lengths, one.tokens_on_disk, std::greater()),
+                     one.tokens_on_disk);
       if (lengths.size() >= group_.majority()) tokens = std::max(tokens, lengths[group_.majority() - 1]);
     }
   }
@@ -127,7 +128,8 @@ void Usage::show(const UsageSums& sums, const ReadDone& done) {
 
 LedgerRow Usage::since_row() const {
   Micros wall = std::min(group_.wall(), table_.tally().first_created_wall());
-  for (const auto& [id, record] : table_.in_memory()) wall = std::min(wall, record->origin.request.created_wall);
+  for (const auto& [id, record] : table_.in_memory())
+    wall = std::min(wall, record->origin.request.created_wall);
   LedgerRow row = row_of_start(std::max<Micros>(0, wall));
   if (const LedgerRow* known = ledger_.rows().find(row.key)) merge_into(row, *known);
   return row;
@@ -139,10 +141,11 @@ std::string Usage::name_of(OwnerId owner) const {
 }
 
 // This member may lack the record, so the verdict is a row of its own, which outlasts the stream's.
-void Usage::settle(OwnerId owner, const StreamId& id, Verdict verdict, SaveDone done) {
+void Usage::settle(OwnerId owner, const StreamId& id, ListVerdict verdict, SaveDone done) {
   const Micros last_expiry = std::max(group_.last_expiry_wall(), table_.tally().folded_before(owner));
   ledger_.save(
-      {row_of(Charge{.owner = owner, .id = id, .fold_wall = later_by(last_expiry, margin_), .verdict = verdict})},
+      {row_of(
+          Charge{.owner = owner, .id = id, .fold_wall = later_by(last_expiry, margin_), .verdict = verdict})},
       std::move(done));
 }
 
@@ -166,7 +169,7 @@ void Usage::import(OldUsage old, SaveDone done) {
 // A backup has an earlier state of some file, which is known by the moment at which it was begun.
 std::string Usage::name_in_ledger(const OldUsage& old) const {
   const std::string begun = fmt::format("{} ", old.counts.since_wall);
-  const std::string own = begun + old.coordinator;
+  std::string own = begun + old.coordinator;
   std::string name = own;
   for (const LedgerRow& row : ledger_.rows().rows_of(RowKind::kUsageOfOldFile)) {
     const std::string known = row.key.name.substr(sizeof(OwnerId));

@@ -51,7 +51,7 @@ class Usage {
 
   void read(ReadDone done);
   // Ends the wait of a stream whose request is `refusable_for` some time. It does nothing to any other.
-  void settle(OwnerId owner, const StreamId& id, Verdict verdict, SaveDone done);
+  void settle(OwnerId owner, const StreamId& id, ListVerdict verdict, SaveDone done);
   void name(OwnerId owner, const std::string& name);
   // However often and wherever this is done, they count once.
   void import(OldUsage old, SaveDone done);
@@ -79,7 +79,7 @@ class Usage {
   RecordTable& table_;
   LedgerExchange& ledger_;
   const Clock& clock_;
-  const Micros margin_;  // for clocks that differ, and for messages that come late
+  const Micros margin_;                // for clocks that differ, and for messages that come late
   std::map<RowKey, LedgerRow> saved_;  // on a majority, by this member's readings
   std::map<uint64_t, RunningByMember> readings_;
   uint64_t numbers_ = 0;

@@ -29,7 +29,7 @@ UsageCounts Charge::cost_at(Micros wall) const {
   if (tokens_counted_before) {
     cost[kCompletionTokens] =
         counts[kCompletionTokens] - std::min(counts[kCompletionTokens], *tokens_counted_before);
-  } else if (refusable_until != 0 && verdict == Verdict::kRefused) {
+  } else if (refusable_until != 0 && verdict == ListVerdict::kRefused) {
     cost[kRefusedTokens] = counts[kPromptTokens] + counts[kCompletionTokens];
   } else if (!awaits_verdict() || refusable_until <= wall) {
     cost = counts;
@@ -62,7 +62,7 @@ std::optional<Charge> charge_for(const StreamId& id, const RecordOrigin& origin,
 std::vector<Charge> streams_among(std::vector<Charge> charges) {
   std::ranges::sort(charges, {}, &Charge::created_wall);
   std::vector<Charge> streams;
-  Verdict verdict = Verdict::kNone;
+  ListVerdict verdict = ListVerdict::kNone;
   for (const Charge& charge : charges) {
     verdict = std::max(verdict, charge.verdict);
     if (charge.created_wall == 0) continue;
@@ -99,7 +99,7 @@ Charge charge_in(const LedgerRow& row) {
   charge.expires_wall = static_cast<Micros>(row.counts[kExpires]);
   charge.refusable_until = static_cast<Micros>(row.counts[kRefusableUntil]);
   if (row.counts[kCountedBefore] != 0) charge.tokens_counted_before = row.counts[kCountedBefore] - 1;
-  charge.verdict = static_cast<Verdict>(row.counts[kVerdict]);
+  charge.verdict = static_cast<ListVerdict>(row.counts[kVerdict]);
   charge.counts = counts_in(std::span(row.counts).subspan(kFields));
   return charge;
 }

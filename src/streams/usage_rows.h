@@ -14,7 +14,7 @@
 namespace moehub {
 
 // On the list that a stream is a choice of. Stored, and the higher one stands.
-enum class Verdict : uint8_t { kNone, kRefused, kServed };
+enum class ListVerdict : uint8_t { kNone, kRefused, kServed };
 
 // What one member knows of one stream's cost. One with nothing but a verdict has no `created_wall`.
 struct Charge {
@@ -26,10 +26,10 @@ struct Charge {
   Micros expires_wall = 0;
   Micros refusable_until = 0;
   std::optional<uint64_t> tokens_counted_before;  // by an earlier release, together with the request
-  Verdict verdict = Verdict::kNone;
+  ListVerdict verdict = ListVerdict::kNone;
   UsageCounts counts{};
 
-  bool awaits_verdict() const { return refusable_until != 0 && verdict == Verdict::kNone; }
+  bool awaits_verdict() const { return refusable_until != 0 && verdict == ListVerdict::kNone; }
   // What it adds to its owner's usage at that time.
   UsageCounts cost_at(Micros wall) const;
 };

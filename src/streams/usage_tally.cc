@@ -43,7 +43,8 @@ void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after) {
   }
   const std::vector<Charge> present = charges_of(stream);
   std::vector<Charge> former = present;
-  std::erase_if(former, [&](const Charge& one) { return static_cast<uint64_t>(one.fold_wall) == key.serial; });
+  std::erase_if(former,
+                [&](const Charge& one) { return static_cast<uint64_t>(one.fold_wall) == key.serial; });
   if (before != nullptr) former.push_back(charge_in(*before));
   subtract(sum, cost_of(std::move(former)));
 
@@ -57,8 +58,8 @@ void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after) {
 
 std::vector<Charge> UsageTally::charges_of(const OwnedId& stream) const {
   std::vector<Charge> charges;
-  for (auto next = by_id_.lower_bound(stream.second); next != by_id_.end() && (*next)->key.id == stream.second;
-       ++next) {
+  for (auto next = by_id_.lower_bound(stream.second);
+       next != by_id_.end() && (*next)->key.id == stream.second; ++next) {
     if (owner_in((*next)->key) == stream.first) charges.push_back(charge_in(**next));
   }
   return charges;
@@ -69,7 +70,8 @@ UsageSums UsageTally::sums_at(Micros wall, const std::vector<Charge>& running) c
   std::map<OwnedId, std::vector<Charge>> unsettled;
   for (const OwnedId& stream : awaiting_verdict_) unsettled[stream];
   for (const Charge& charge : running) {
-    if (charge.fold_wall >= folded_before(charge.owner)) unsettled[{charge.owner, charge.id}].push_back(charge);
+    if (charge.fold_wall >= folded_before(charge.owner))
+      unsettled[{charge.owner, charge.id}].push_back(charge);
   }
   for (auto& [stream, charges] : unsettled) {
     const std::vector<Charge> summed = charges_of(stream);

@@ -37,7 +37,9 @@ class UsageTally {
   using OwnedId = std::pair<OwnerId, StreamId>;
   struct ById {
     using is_transparent = void;
-    static std::pair<StreamId, uint64_t> place_of(const LedgerRow* row) { return {row->key.id, row->key.serial}; }
+    static std::pair<StreamId, uint64_t> place_of(const LedgerRow* row) {
+      return {row->key.id, row->key.serial};
+    }
     static std::pair<StreamId, uint64_t> place_of(const StreamId& id) { return {id, 0}; }
     bool operator()(const auto& left, const auto& right) const { return place_of(left) < place_of(right); }
   };

@@ -27,7 +27,9 @@ def replace_disk(cluster, node):
     node.kill()
     node.wipe()
     node.restart()
-    moehub("wait", "--dir", cluster.dir, node.name, *(["--api-key", cluster.api_key] if cluster.api_key else []))
+    moehub(
+        "wait", "--dir", cluster.dir, node.name, *(["--api-key", cluster.api_key] if cluster.api_key else [])
+    )
 
 
 def test_a_wiped_disk_loses_no_usage(cluster):

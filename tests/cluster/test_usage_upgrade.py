@@ -1,6 +1,8 @@
 """The counts of earlier releases carry on, and none of their streams counts again."""
 
 import json
+import operator
+import struct
 import time
 
 import pytest
@@ -14,13 +16,26 @@ def by_key(usage):
     return {name: own for name, own in counts.items() if any(own)}
 
 
+def sum_of_files(paths):
+    """After a version, a time and their number, each account has an owner, a name and three counts."""
+    sums = {}
+    for data in (path.read_bytes() for path in paths):
+        at = 16
+        for _ in range(*struct.unpack_from("<I", data, 12)):
+            (length,) = struct.unpack_from("<I", data, at + 8)
+            name, *counts = struct.unpack_from(f"<{length}s3Q", data, at + 12)
+            sums[name.decode()] = list(map(operator.add, counts, sums.get(name.decode(), [0, 0, 0])))
+            at += 36 + length
+    return sums
+
+
 class Upgraded:
     def __init__(self, cluster):
         self.cluster = cluster
         self.put_old_folders_back()
         self.made = json.loads((cluster.dir / "made.json").read_text())
         cluster.api_key = self.made["admin"]
-        self.old = by_key(self.made["usage"])
+        self.old = sum_of_files(node.data_dir / f"{node.name}.usage" for node in cluster.coordinators)
 
     def put_old_folders_back(self):
         stop_and_replace_stores(self.cluster, "59caa6e-whole")
@@ -73,7 +88,17 @@ def test_an_old_backup_adds_nothing_that_is_counted_and_brings_back_what_is_lost
 
     def restore():
         config = cluster.dir / "cluster.toml"
-        moehub("restore", "--config", config, "--name", "c0", "--from", cluster.dir / "backup", "--logs", input="")
+        moehub(
+            "restore",
+            "--config",
+            config,
+            "--name",
+            "c0",
+            "--from",
+            cluster.dir / "backup",
+            "--logs",
+            input="",
+        )
 
     upgraded.start()
     cluster.coordinators[0].kill()
@@ -84,9 +109,7 @@ def test_an_old_backup_adds_nothing_that_is_counted_and_brings_back_what_is_lost
         node.kill()
         node.wipe()
     restore()
-    restored = by_key(upgraded.start())
-    assert restored.keys() == upgraded.old.keys()
-    assert all(0 < restored[name][0] < upgraded.old[name][0] for name in restored)
+    assert by_key(upgraded.start()) == sum_of_files([cluster.dir / "backup/c0.usage"])
 
 
 def test_a_damaged_file_is_told_of_and_kept(upgraded):

@@ -161,7 +161,9 @@ TEST_F(Usages, AKeysRetryAddsNothingButItsSecondStreamDoes) {
   for (const auto& member : members_) (*member)->close(kId);
   ASSERT_TRUE(network_.run_until([&] { return a_->is_gone(kId, 0); }, kLongAfter));
   ASSERT_TRUE(network_.run_until(
-      [&] { return std::ranges::none_of(members_, [](auto& one) { return one->replica().is_gone(kId, 0); }); },
+      [&] {
+        return std::ranges::none_of(members_, [](auto& one) { return one->replica().is_gone(kId, 0); });
+      },
       kLongAfter));
   begin(c_, 7, kId, /*keyed=*/true);
   EXPECT_EQ(read(a_), counts_of(2, kMaxTokens + 7));
@@ -175,8 +177,8 @@ TEST_F(Usages, AListsChoiceCountsOnceItIsServedOrCanNoLongerBeRefused) {
   for (uint64_t number = 1; number <= 3; ++number) begin(a_, choice, number * 10, {2, number});
   EXPECT_EQ(read(c_), UsageCounts{});
 
-  b_->usage().settle(0, {2, 1}, Verdict::kServed, [](bool) {});
-  b_->usage().settle(0, {2, 2}, Verdict::kRefused, [](bool) {});
+  b_->usage().settle(0, {2, 1}, ListVerdict::kServed, [](bool) {});
+  b_->usage().settle(0, {2, 2}, ListVerdict::kRefused, [](bool) {});
   erase(b_, {2, 2});
   EXPECT_EQ(read(c_), (UsageCounts{1, kPrompt, 10, kPrompt + 20}));
   wait(choice.refusable_for);
@@ -188,7 +190,7 @@ TEST_F(Usages, AListsChoiceCountsOnceItIsServedOrCanNoLongerBeRefused) {
 
 TEST_F(Usages, NoOtherStreamCanBeCalledRefused) {
   begin(a_, 10);
-  b_->usage().settle(0, kId, Verdict::kRefused, [](bool) {});
+  b_->usage().settle(0, kId, ListVerdict::kRefused, [](bool) {});
   erase(b_);
   EXPECT_EQ(read(c_), counts_of(1, 10));
 }
@@ -271,7 +273,8 @@ class RandomUsage : public Usages, public testing::WithParamInterface<int> {
     seen.claimed = true;
     const uint32_t end = std::min<uint32_t>(kMaxTokens, first + 1 + below(40));
     for (uint32_t index = first; index < end; ++index)
-      member->append(id, index, true_token(id, index), index + 1 == kMaxTokens ? Finish::kLength : Finish::kNone);
+      member->append(id, index, true_token(id, index),
+                     index + 1 == kMaxTokens ? Finish::kLength : Finish::kNone);
     seen.computed = std::max<uint64_t>(seen.computed, end);
   }
 
