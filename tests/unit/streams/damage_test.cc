@@ -86,8 +86,10 @@ TEST_F(Damage, SalvageLeavesNoPartOfALostRecord) {
   b_.disk.bad_keys = {key_of(KeyKind::kEnded, kId)};
   restart(b_);
   wait();
-  EXPECT_THAT(b_.disk.contents, testing::ElementsAre(testing::Key(key_of(KeyKind::kVersion)),
-                                                     testing::Key(key_of(KeyKind::kHeader))));
+  EXPECT_THAT(
+      b_.disk.contents,
+      testing::ElementsAre(testing::Key(key_of(KeyKind::kVersion)), testing::Key(key_of(KeyKind::kHeader)),
+                           testing::Key(testing::StartsWith(key_of(KeyKind::kLedger)))));
 }
 
 TEST_F(Damage, AKindOfKeyThatALaterReleaseWroteIsNoneAndSurvivesASalvage) {
