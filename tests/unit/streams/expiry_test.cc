@@ -49,17 +49,18 @@ TEST_F(Expiry, LeavesNothingBehindButRunningStreams) {
   b_->close({2, 299});
   wait(kRetention + kSecond);
   EXPECT_EQ(open(b_, {2, 299}), OpenFailure::kNoSuchStream);
-  const auto is_erasure = [](const auto& stored) {
-    return stored.first.starts_with(key_of(KeyKind::kErased));
+  const auto is_trace = [](const auto& stored) {
+    return stored.first.starts_with(key_of(KeyKind::kErased)) ||
+           stored.first.starts_with(key_of(KeyKind::kLedger));
   };
   for (const auto& member : members_) {
     EXPECT_EQ(records(*member), 1);
-    EXPECT_LE(std::ranges::count_if(member->disk.contents, std::not_fn(is_erasure)), 2 + 8 + 2);
+    EXPECT_LE(std::ranges::count_if(member->disk.contents, std::not_fn(is_trace)), 2 + 8 + 2);
   }
-  wait(kBriefLife);
+  wait(kBriefLife + 20 * kSecond);  // and for their charges to be folded
   for (const auto& member : members_) {
-    // The version, the header, the log, and one record's two keys.
-    EXPECT_LE(member->disk.contents.size(), 2 + 8 + 2);
+    // The version, the header, the log, one record's two keys, and the usage's total, start and three marks.
+    EXPECT_LE(member->disk.contents.size(), 2 + 8 + 2 + 5);
   }
 }
 
@@ -71,8 +72,8 @@ TEST_F(Expiry, EmptiesAnIdleLogWithoutLosingRunningStreams) {
   wait(kRetention + 25 * kSecond);
   for (const auto& member : members_) {
     EXPECT_THAT(stored_lengths(member->disk), testing::ElementsAre(std::pair(StreamId{2, 2}, 5U)));
-    // The version, the header, the running record's two keys, and the other's erasure.
-    EXPECT_EQ(member->disk.contents.size(), 2 + 2 + 1);
+    // The version, the header, the running record's two keys, and the other's erasure and charge.
+    EXPECT_EQ(member->disk.contents.size(), 2 + 2 + 2);
     EXPECT_EQ(member->disk.erasures_since_purge, 0);
   }
 }
