@@ -42,14 +42,15 @@ Result<> restore(const ClusterConfig& config, const RestoreArguments& arguments)
   }
   if (!arguments.logs && !arguments.accept_undone_erasures) {
     return fail(
-        "a stream that was erased or cancelled after the backup would come back, unless a disk that is left "
-        "knows better. Give the coordinators' logs on standard input with --logs, or add "
+        "a stream that was erased or cancelled after the backup would come back, and so would a revoked key, "
+        "unless a disk that is left knows better. Give the coordinators' logs on standard input with --logs, "
+        "or add "
         "--accept-undone-erasures if there are none");
   }
   const Logged logged = arguments.logs ? read_logs(std::cin) : Logged{};
   if (arguments.logs)
-    fmt::print("the logs have {} lines on erasures and {} on cancels\n", logged.erasures.size(),
-               logged.cancels.size());
+    fmt::print("the logs have {} lines on erasures, {} on cancels and {} on keys\n", logged.erasures.size(),
+               logged.cancels.size(), logged.rows.size());
   return restore_data_folder(config, arguments.name, arguments.from, logged).map([&](const auto& aside) {
     if (aside) fmt::print("the store was damaged; delete its copy, {}, once all is well\n", aside->string());
     fmt::print("{} now has the backup's streams\n", arguments.name);
@@ -64,10 +65,12 @@ CommandAction declare(CLI::App& app) {
   app.add_option("--name", arguments->name, "The coordinator that the backup came from")->required();
   app.add_option("--from", arguments->from, "The unpacked backup")->required()->check(CLI::ExistingDirectory);
   app.add_flag("--check", arguments->check, "Only check that the backup is whole, and that coordinator's");
-  app.add_flag("--logs", arguments->logs,
-               "Read the coordinators' logs on standard input, and keep their erasures and cancels");
-  app.add_flag("--accept-undone-erasures", arguments->accept_undone_erasures,
-               "Restore without --logs, though that undoes the erasures and cancels that no disk has");
+  app.add_flag(
+      "--logs", arguments->logs,
+      "Read the coordinators' logs on standard input, and keep their erasures, cancels and revocations");
+  app.add_flag(
+      "--accept-undone-erasures", arguments->accept_undone_erasures,
+      "Restore without --logs, though that undoes the erasures, cancels and revocations that no disk has");
   app.footer(
       "What the folder still holds is kept, erasures and endings too. Run as root, it acts as the backup's "
       "owner.");

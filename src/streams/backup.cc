@@ -151,7 +151,8 @@ Result<> merge_records(StoppedMember& target, const std::vector<Erasure>& erasur
   });
 }
 
-Result<> merge_ledger(StoppedMember& source, StoppedMember& target) {
+Result<> merge_ledger(StoppedMember& source, const Logged& logged, StoppedMember& target) {
+  for (const LedgerRow& row : logged.rows) target.table().ledger().merge(row);
   for (RowChanges page{.more = true}; page.more;) {
     page = source.table().ledger().changes_after(page.through);
     for (const LedgerRow& row : page.rows) target.table().ledger().merge(row);
@@ -287,7 +288,7 @@ Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::
         return open_backup(source, backup);
       })
       .and_then([&] { return share_old_retention(source, target); })
-      .and_then([&] { return merge_ledger(source, target); })
+      .and_then([&] { return merge_ledger(source, logged, target); })
       .and_then([&] { return read_records(source, take); })
       .and_then([&] {
         for (const LoggedCancel& cancel : cancels_that_stood(logged))

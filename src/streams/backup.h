@@ -18,7 +18,7 @@ Result<uint64_t> check_backup(const std::filesystem::path& backup, const Replica
 
 // Merges `backup` into `folder` as a peer's records would be, so the tokens, endings and erasures of both
 // hold. The disk then counts as an older copy. A damaged `folder` is copied to `aside` and salvaged first.
-// The `logged` erasures and cancels hold too. It can be interrupted and run again.
+// The `logged` erasures, cancels and rows hold too. It can be interrupted and run again.
 Result<> merge_backup(const std::filesystem::path& backup, const std::filesystem::path& folder,
                       const std::filesystem::path& aside, const Logged& logged, const ReplicaOptions& options,
                       NodeId self);

@@ -3,8 +3,12 @@
 #include <istream>
 #include <regex>
 
+#include <fmt/ranges.h>
 #include <spdlog/async.h>
 #include <spdlog/spdlog.h>
+#include <boost/algorithm/hex.hpp>
+
+#include "streams/format/tagged.h"
 
 namespace moehub {
 
@@ -51,6 +55,10 @@ void log_erasure(const Erasure& erasure) {
   }
 }
 
+void log_ledger_row(const LedgerRow& row) {
+  log_for_a_restore(fmt::format("ledger row={:02x}", fmt::join(tagged::encode(row), "")));
+}
+
 void log_cancel(const LoggedCancel& cancel) {
   log_for_a_restore(line_of("cancelled", cancel), kQueuedLines / 2);
 }
@@ -72,14 +80,15 @@ Logged read_logs(std::istream& log) {
   const std::regex with_length(
       R"((cancelled|saved) stream=([\da-f]{32}) created=(\d{1,18}) length=(\d{1,9})(?: restore=(\d{1,18}))?)" +
       end);
+  const std::regex ledger(R"(ledger row=((?:[\da-f]{2})+))" + end);
   constexpr size_t kLongestLine = 4096;
   Logged logged;
   std::smatch first;
   std::smatch parts;
   for (std::string line; std::getline(log, line);) {
-    if (line.size() > kLongestLine || line.find("ed stream=") == std::string::npos ||
-        !std::regex_search(line, first, head))
-      continue;
+    const bool may_count =
+        line.find("ed stream=") != std::string::npos || line.find("ledger row=") != std::string::npos;
+    if (line.size() > kLongestLine || !may_count || !std::regex_search(line, first, head)) continue;
     const auto has_form = [&](const std::regex& form) {
       return std::regex_search(first[0].second, line.cend(), parts, form,
                                std::regex_constants::match_continuous);
@@ -89,6 +98,10 @@ Logged read_logs(std::istream& log) {
           .push_back({StreamId::parse(parts.str(2)).value_or(StreamId()), std::stoll(parts[3]),
                       static_cast<uint32_t>(std::stoul(parts[4])),
                       parts[5].matched ? std::stoull(parts[5]) : 0});
+    } else if (has_form(ledger)) {
+      Bytes bytes;
+      boost::algorithm::unhex(parts.str(1), std::back_inserter(bytes));
+      if (LedgerRow row; tagged::decode(bytes, row)) logged.rows.push_back(std::move(row));
     } else if (has_form(erased)) {
       const std::optional<StreamId> id = StreamId::parse(parts.str(1));
       const Cause cause = !id                 ? Cause::kOwnerErased

@@ -1,11 +1,12 @@
 #pragma once
 
-// The log lines of saved erasures and cancels. They may outlast every store, and then keep a restore from
-// undoing those.
+// The log lines of saved erasures, cancels and changes to keys. They may outlast every store, and then keep a
+// restore from undoing those.
 
 #include <iosfwd>
 #include <vector>
 
+#include "protocol/ledger.h"
 #include "protocol/records.h"
 
 namespace moehub {
@@ -24,9 +25,12 @@ struct Logged {
   std::vector<Erasure> erasures;
   std::vector<LoggedCancel> cancels;
   std::vector<LoggedLength> lengths;
+  std::vector<LedgerRow> rows;
 };
 
 void log_erasure(const Erasure& erasure);
+// Only for a small row that changes seldom, and holds no secret.
+void log_ledger_row(const LedgerRow& row);
 void log_cancel(const LoggedCancel& cancel);
 void log_saved_length(const LoggedLength& saved);
 

@@ -60,7 +60,7 @@ def erase(node, stream):
 def test_one_backup_restores_a_whole_group(group):
     cluster, first = group.cluster, group.cluster.coordinators[0]
     finished = first.stream(completion(1)).read()
-    group.node.stream(completion(4)).read()  # for its usage counts
+    group.node.stream(completion(4)).read()
     unfinished = first.stream(LONG).read(3)
     unfinished.close()
 
@@ -70,7 +70,7 @@ def test_one_backup_restores_a_whole_group(group):
 
     group.lose_disks("c0", "c1", "c2")
     group.restore()
-    assert group.node.get("/usage").json()["keys"]["(no key)"]["requests"] == 1
+    assert group.node.get("/usage").json()["keys"]["(no key)"]["requests"] == 3
     for node in cluster.coordinators:
         assert node.resume(finished.stream_id).read().chunks == finished.chunks
         assert node.resume(later.stream_id).status == 404

@@ -7,8 +7,9 @@
 #include <gtest/gtest.h>
 #include <spdlog/async.h>
 #include <spdlog/sinks/base_sink.h>
-#include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
+
+#include "unit/streams/restore_log.h"
 
 namespace moehub {
 namespace {
@@ -64,17 +65,21 @@ TEST(ErasureLog, HasCancelsToo) {
   EXPECT_EQ(cancels[0].length, 56);
 }
 
+TEST(ErasureLog, HasRowsOfTheLedgerToo) {
+  const LedgerRow row{.key = {RowKind::kKeyFact, std::string("a\0\n\"", 4)}, .version = 5, .value = {6}};
+  const CapturedLog log;
+  log_ledger_row(row);
+  spdlog::info("admin request \"{}", log.text());
+  EXPECT_EQ(log.read().rows, std::vector{row});
+}
+
 TEST(ErasureLog, HasOnlyWhatAUserAskedToErase) {
   using enum Erasure::Cause;
-  std::ostringstream log;
-  const std::shared_ptr<spdlog::logger> usual = spdlog::default_logger();
-  spdlog::set_default_logger(
-      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::ostream_sink_st>(log)));
+  const CapturedLog log;
   for (const Erasure::Cause cause : {kDenied, kCutOff}) log_erasure({{1, 2}, 3, 4, cause});
-  EXPECT_EQ(log.str(), "");
+  EXPECT_EQ(log.text(), "");
   log_erasure({{1, 2}, 3, 4, kErasedUnseen});
-  EXPECT_NE(log.str(), "");
-  spdlog::set_default_logger(usual);
+  EXPECT_EQ(log.read().erasures.size(), 1);
 }
 
 // Takes no line until it is let go.

@@ -1,34 +1,11 @@
-#include <sstream>
-
 #include <gtest/gtest-spi.h>
-#include <spdlog/sinks/ostream_sink.h>
-#include <spdlog/spdlog.h>
 
 #include "unit/streams/group_fixture.h"
+#include "unit/streams/restore_log.h"
 #include "unit/streams/restored_disk.h"
 
 namespace moehub {
 namespace {
-
-class CapturedLog {
- public:
-  CapturedLog() {
-    auto logger =
-        std::make_shared<spdlog::logger>("c", std::make_shared<spdlog::sinks::ostream_sink_mt>(text_));
-    logger->set_pattern("%Y-%m-%d %H:%M:%S.%e %n %l: %v");
-    spdlog::set_default_logger(std::move(logger));
-  }
-  ~CapturedLog() { spdlog::set_default_logger(usual_); }
-
-  Logged read() const {
-    std::istringstream lines(text_.str());
-    return read_logs(lines);
-  }
-
- private:
-  const std::shared_ptr<spdlog::logger> usual_ = spdlog::default_logger();
-  std::ostringstream text_;
-};
 
 // A stream that was cancelled some tokens after a backup, of which only a log line is left.
 class LoggedCancelTest : public GroupFixture {

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <sstream>
+
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "streams/erasure_log.h"
+
+namespace moehub {
+
+// What is logged while it exists, as a restore would be given it.
+class CapturedLog {
+ public:
+  CapturedLog() {
+    auto logger =
+        std::make_shared<spdlog::logger>("c", std::make_shared<spdlog::sinks::ostream_sink_mt>(text_));
+    logger->set_pattern("%Y-%m-%d %H:%M:%S.%e %n %l: %v");
+    spdlog::set_default_logger(std::move(logger));
+  }
+  ~CapturedLog() { spdlog::set_default_logger(usual_); }
+
+  std::string text() const { return text_.str(); }
+  Logged read() const {
+    std::istringstream lines(text_.str());
+    return read_logs(lines);
+  }
+
+ private:
+  const std::shared_ptr<spdlog::logger> usual_ = spdlog::default_logger();
+  std::ostringstream text_;
+};
+
+}  // namespace moehub
