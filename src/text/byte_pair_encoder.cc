@@ -67,6 +67,8 @@ class BytePairEncoder::WordMerger {
   explicit WordMerger(const BytePairEncoder& encoder) : encoder_(encoder) {}
 
   void encode(std::string_view word, std::vector<Token>& out) {
+    if (const auto whole = encoder_.words_.find(std::string(word)); whole != encoder_.words_.end())
+      return out.push_back(whole->second);
     symbols_.clear();
     for (const uint8_t byte : word) {
       const auto place = static_cast<int32_t>(symbols_.size());

@@ -31,6 +31,8 @@ class BytePairEncoder {
   void add_byte(uint8_t byte, Token token) { byte_tokens_[byte] = token; }
   // The most urgent first.
   void add_merge(Token left, Token right, Token merged);
+  // A word that is exactly this is that token, whatever the merges would make of it.
+  void add_word(const std::string& bytes, Token token) { words_[bytes] = token; }
   // Cut out of a text wherever it stands, before anything else is done.
   void add_literal(const std::string& text, Token token);
 
@@ -51,6 +53,7 @@ class BytePairEncoder {
   std::array<std::optional<Token>, 256> byte_tokens_;
   boost::unordered_flat_map<uint64_t, Merge> merges_;
   uint32_t next_rank_ = 0;
+  boost::unordered_flat_map<std::string, Token> words_;
   std::map<std::string, Token, std::less<>> literals_;
   std::set<size_t, std::greater<>> literal_lengths_;
   std::bitset<256> literal_starts_;

@@ -25,6 +25,10 @@ constexpr Run kLetters[] = {
 constexpr Run kDigits[] = {{0x10d40, 0x10d49}, {0x116d0, 0x116e3}, {0x11bf0, 0x11bf9}, {0x11f50, 0x11f59},
                            {0x16130, 0x16139}, {0x16d70, 0x16d79}, {0x1ccf0, 0x1ccf9}, {0x1d2c0, 0x1d2d3},
                            {0x1e4f0, 0x1e4f9}, {0x1e5f1, 0x1e5fa}};
+// Of those letters, \p{Lu} and \p{Ll}; and likewise \p{M}. gpt-oss's pattern tells them apart.
+constexpr Run kCapitals[] = {{0x1c89, 0x1c89}, {0xa7cb, 0xa7cc}, {0xa7da, 0xa7da}, {0xa7dc, 0xa7dc}, {0x10d50, 0x10d65}};
+constexpr Run kSmallLetters[] = {{0x1c8a, 0x1c8a}, {0xa7cd, 0xa7cd}, {0xa7db, 0xa7db}, {0x10d70, 0x10d85}, {0x1df25, 0x1df2a}};
+constexpr Run kUnassignedMarks[] = {{0x897, 0x897}, {0xcf3, 0xcf3}, {0xece, 0xece}, {0x10d69, 0x10d6d}, {0x10efc, 0x10eff}, {0x11241, 0x11241}, {0x113b8, 0x113c0}, {0x113c2, 0x113c2}, {0x113c5, 0x113c5}, {0x113c7, 0x113ca}, {0x113cc, 0x113d0}, {0x113d2, 0x113d2}, {0x113e1, 0x113e2}, {0x11f00, 0x11f01}, {0x11f03, 0x11f03}, {0x11f34, 0x11f3a}, {0x11f3e, 0x11f42}, {0x11f5a, 0x11f5a}, {0x13440, 0x13440}, {0x13447, 0x13455}, {0x1611e, 0x1612f}, {0x1e08f, 0x1e08f}, {0x1e4ec, 0x1e4ef}, {0x1e5ee, 0x1e5ef}};
 // Where NFD in `tokenizers` 0.23 differs from utf8proc 2.8's, and U+11930, the second half of U+11938.
 constexpr Run kMarks[] = {
     {0x7fd, 0x7fd},     {0x898, 0x89f},     {0x8ca, 0x8d3},     {0x9fe, 0x9fe},     {0xc3c, 0xc3c},
@@ -51,8 +55,16 @@ std::string with_older_letters(std::string_view text) {
   for (auto next = older.begin(); next != older.end();) {
     const auto start = next;
     const char32_t point = Utf8::decode(next, older.end());
-    if (point < kLetters[0].first) continue;
-    if (is_in(kLetters, point)) Utf8::encode(point < 0x10000 ? 0x4e00 : 0x20000, start);
+    if (point < kUnassignedMarks[0].first) continue;
+    const auto replace_by = [&](char32_t of_three_bytes, char32_t of_four) {
+      Utf8::encode(point < 0x10000 ? of_three_bytes : of_four, start);
+    };
+    if (is_in(kLetters, point)) {
+      replace_by(0x4e00, 0x20000);
+      if (is_in(kCapitals, point)) replace_by(0x2c00, 0x10400);
+      if (is_in(kSmallLetters, point)) replace_by(0x2c30, 0x10428);
+    }
+    if (is_in(kUnassignedMarks, point)) replace_by(0x20d0, 0x1d165);
     if (is_in(kDigits, point)) Utf8::encode(0x1d7ce, start);
   }
   return older;

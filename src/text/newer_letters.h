@@ -5,8 +5,8 @@
 
 namespace moehub {
 
-// Debian's Oniguruma knows Unicode 14, and Hugging Face's knows 16. Replaces each letter and digit added in
-// between by an older one of the same length in UTF-8, so that a pattern cuts the result where theirs cuts
+// Debian's Oniguruma knows Unicode 14, and Hugging Face's knows 16. Replaces each letter, mark and digit added in
+// between by an older one of the same kind and length in UTF-8, so that a pattern cuts the result where theirs cuts
 // `text`.
 std::string with_older_letters(std::string_view text);
 

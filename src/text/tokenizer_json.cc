@@ -154,11 +154,14 @@ Result<> read_added_tokens(const json& file, const json& config, const TokenLimi
 // Leaves out whatever would turn text into a control token.
 Result<> read_model(const json& model, BytePairVocabulary& vocabulary) {
   const json& ids = model.at("vocab");
+  const bool takes_whole_words = model.value("ignore_merges", json()) == true;
   for (const auto& item : ids.items()) {
     const uint64_t id = json_count(item.value());
     if (id >= vocabulary.token_bytes.size()) return past_vocabulary(id, vocabulary.token_bytes.size());
     if (vocabulary.control_tokens.contains(id)) continue;
-    const std::string bytes = bytes_spelled(item.key()).value_or(item.key());
+    const std::optional<std::string> spelled = bytes_spelled(item.key());
+    const std::string bytes = spelled.value_or(item.key());
+    if (takes_whole_words && spelled && !bytes.empty()) vocabulary.encoder.add_word(bytes, id);
     if (bytes.size() == 1) vocabulary.encoder.add_byte(bytes[0], id);
     if (vocabulary.token_bytes[id].empty()) vocabulary.token_bytes[id] = bytes;
   }
@@ -191,7 +194,7 @@ Result<BytePairVocabulary> read_tokenizer_json(const json& file, const json& con
                                                const TokenLimits& limits, TokenizerVersion version) {
   BytePairVocabulary vocabulary{.token_bytes = std::vector<std::string>(limits.vocabulary)};
   return check_settings(file.at("model"), "model.", R"({
-        "type": ["BPE"], "dropout": [0], "unk_token": [], "byte_fallback": [false], "ignore_merges": [false],
+        "type": ["BPE"], "dropout": [0], "unk_token": [], "byte_fallback": [false],
         "continuing_subword_prefix": [""], "end_of_word_suffix": [""]})")
       .and_then([&] { return read_normalizer(file, version, vocabulary); })
       .and_then([&] { return read_pre_tokenizer(file, vocabulary.encoder); })

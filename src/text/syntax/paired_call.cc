@@ -43,11 +43,9 @@ class PairedCallReader final : public CallReader {
     }
   }
 
-  // Nothing is closed, so that a call that was cut short is no JSON.
+  // Nothing is closed, so that a call that was cut short is no JSON. The start of a tag is no argument.
   void end() override {
-    if (place_ == Place::kName || place_ == Place::kKey) return;
-    text_ += tags_.release();
-    place_ == Place::kText ? pass_text_on() : list_.add_arguments(text_);
+    if (place_ > Place::kText) list_.add_arguments(text_);
   }
 
   bool has_appeared() const override { return place_ != Place::kName; }

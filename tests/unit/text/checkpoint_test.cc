@@ -11,6 +11,11 @@ using nlohmann::json;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
+json split_by(const char* pattern) {
+  const json split{{"type", "Split"}, {"pattern", {{"Regex", pattern}}}, {"behavior", "Isolated"}};
+  return {{"type", "Sequence"}, {"pretokenizers", {split, {{"type", "ByteLevel"}, {"use_regex", false}}}}};
+}
+
 class Checkpoint : public testing::Test {
  protected:
   enum : Token {
@@ -59,11 +64,24 @@ TEST_F(Checkpoint, KnowsTheLettersOfUnicode16) {
   EXPECT_THAT(encode("a\u1c8ba"), ElementsAre(kA, kA));
 }
 
+TEST_F(Checkpoint, TakesAWholeWordBeforeAnyMergeIfAskedButNoControlToken) {
+  setting("/tokenizer.json/model/vocab/aab") = kUnused;
+  setting("/tokenizer.json/pre_tokenizer") = split_by(" +");
+  EXPECT_THAT(encode("aab"), ElementsAre(kAa, kB));
+  setting("/tokenizer.json/model/ignore_merges") = true;
+  EXPECT_THAT(encode("aab aaab <a>"), ElementsAre(kUnused, kSpace, kAa, kAb, kSpace, kOpenA, kClose));
+}
+
+TEST_F(Checkpoint, KnowsTheCasesAndMarksOfUnicode16) {
+  setting("/tokenizer.json/pre_tokenizer") = split_by(R"([\p{Ll}\p{M}]+)");
+  EXPECT_THAT(encode("a\u1c8a\U00010d70\u0897\U00011f00a"), ElementsAre(kAa));
+  setting("/tokenizer.json/pre_tokenizer") = split_by(R"([a\p{Lu}]+)");
+  EXPECT_THAT(encode("a\u1c89\U00010d50a"), ElementsAre(kAa));
+}
+
 TEST_F(Checkpoint, NoTextBecomesAControlToken) {
   EXPECT_THAT(encode("<a><b>"), ElementsAre(kOpen, kA, kClose, kLiteral));
-  setting("/tokenizer.json/pre_tokenizer") = json::parse(R"({"type": "Sequence", "pretokenizers": [
-      {"type": "Split", "pattern": {"Regex": " +"}, "behavior": "Isolated"},
-      {"type": "ByteLevel", "use_regex": false}]})");
+  setting("/tokenizer.json/pre_tokenizer") = split_by(" +");
   EXPECT_THAT(encode("<a> a"), ElementsAre(kOpenA, kClose, kSpace, kA));
   EXPECT_EQ(load().value()->decode(std::vector<Token>{kEnd, kLiteral, kUnused, kC3, kA9}), "<b>\u00e9");
 }
@@ -126,7 +144,7 @@ TEST_F(Checkpoint, RefusesByNameWhatItWouldGetWrong) {
   const char* chat = "/tokenizer_config.json/chat_template";
   const std::tuple<std::string, json, std::string> cases[] = {
       {"/tokenizer.json/model/type", "Unigram", "tokenizer.json: `model.type`"},
-      {"/tokenizer.json/model/ignore_merges", true, "`model.ignore_merges`"},
+      {"/tokenizer.json/model/byte_fallback", true, "`model.byte_fallback`"},
       {"/tokenizer.json/model/vocab/c", 14, "`vocab_size` is 14"},
       {"/tokenizer.json/model/merges/0", "b b", "malformed"},
       {"/tokenizer.json/normalizer/type", "NFKC", "`normalizer.type`"},

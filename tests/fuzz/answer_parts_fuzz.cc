@@ -1,0 +1,55 @@
+// What a model writes, as reasoning, text and calls. The first byte chooses the format, and each later one is a
+// token: a control token from 0xf8 on.
+
+#include <algorithm>
+#include <string>
+
+#include <nlohmann/json.hpp>
+
+#include "base/check.h"
+#include "text/answer_parts.h"
+
+#include "text/utf8.h"
+
+namespace moehub {
+namespace {
+
+void check_answer(uint8_t choice, std::string_view answer) {
+  AnswerFormat format{static_cast<CallSyntax>(choice % 5), (choice & 8) != 0,
+                      static_cast<AnswerFormat::Start>(choice / 16 % 3), (choice & 128) != 0};
+  for (const char* name : {"<|tool_call|>", "<|start|>", "<|channel|>", "<|constrain|>", "<|message|>", "<|end|>", "<|call|>", "</think>"})
+    format.markers.push_back({static_cast<Token>(0xf8 + format.markers.size()), name});
+  format.text_parameters = {{"f", "a"}, {"f", "b", true}};
+  AnswerParts parts(format);
+  std::vector<std::string> streamed;
+  const auto take_growth = [&] {
+    for (const auto& [part, is_new, text] : parts.take_growth()) {
+      MOEHUB_CHECK(part == streamed.size() - !is_new && valid_utf8(text) == text);
+      (is_new ? streamed.emplace_back() : streamed.back()) += text;
+    }
+  };
+  std::string unfinished;
+  for (const uint8_t token : answer) {
+    if (token < 0xf8) unfinished += static_cast<char>(token);
+    TextPiece piece;
+    unfinished.erase(0, append_valid_utf8(unfinished, /*more_may_follow=*/true, piece.text));
+    parts.push(token, piece);
+    take_growth();
+  }
+  parts.cut_short("");
+  take_growth();
+  MOEHUB_CHECK(std::ranges::equal(streamed, parts.parts(), {}, {}, &AnswerPart::text));
+  for (const AnswerPart& part : parts.parts()) {
+    MOEHUB_CHECK(valid_utf8(part.tool) == part.tool && part.tool.empty() == (part.kind != AnswerPart::Kind::kCall));
+    // We write these arguments ourselves.
+    if (part.is_whole_call && format.calls == CallSyntax::kPairs) MOEHUB_CHECK(nlohmann::json::accept(part.text));
+  }
+}
+
+}  // namespace
+}  // namespace moehub
+
+extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
+  if (size > 0) moehub::check_answer(data[0], {data + 1, size - 1});
+  return 0;
+}

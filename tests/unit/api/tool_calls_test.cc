@@ -1,0 +1,260 @@
+// Reasoning and calls in both APIs: streamed, whole and resumed answers agree.
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "unit/api/server_fixture.h"
+
+namespace moehub {
+namespace {
+
+using nlohmann::json;
+using testing::ElementsAre;
+using testing::EndsWith;
+
+constexpr Token kEnd = 2;
+constexpr const char* kTemplate =
+    "{{ tools | tojson if tools }}{% for m in messages %}{{ m.role }}:"
+    "{% if m.reasoning_content %}<think>{{ m.reasoning_content }}</think>{% endif %}{{ m.content }}"
+    "{% for c in m.tool_calls %}<tool_call>{{ c.function.name }} \"arguments\" {{ c.function.arguments | tojson }}{% endfor %};"
+    "{% endfor %}assistant:{{ '<think>' if opens }}";
+constexpr const char* kAnswer =
+    "<think>\nHm.\n</think>\n\nChecking. <tool_call>\n{\"name\": \"stock\", \"arguments\": {\"sku\": \"A-17\"}}\n</tool_call>\n"
+    "<tool_call>\n{\"name\": \"stock\", \"arguments\": {\"sku\": \"B-40\"}}\n</tool_call>";
+
+// A token for each ASCII character, and one that ends a call's name and begins its arguments.
+std::shared_ptr<const Tokenizer> ascii_tokenizer() {
+  json file = json::parse(R"({"pre_tokenizer": {"type": "ByteLevel"}, "decoder": {"type": "ByteLevel"},
+      "added_tokens": [{"id": 2, "content": "<|end|>", "special": true},
+                       {"id": 200, "content": "\", \"arguments\": {\"s"}],
+      "model": {"type": "BPE", "merges": [], "vocab": {"Ġ": 32, "Ċ": 10}}})");
+  for (char letter = '!'; letter <= '~'; ++letter) file["model"]["vocab"][std::string(1, letter)] = int{letter};
+  return Tokenizer::from_checkpoint({{"tokenizer.json", file.dump()}, {"chat_template.jinja", kTemplate}}, find_preset("tiny").value()).value();
+}
+
+class ToolCallsTest : public ServerFixture {
+ protected:
+  void SetUp() override {
+    tokenizer_ = ascii_tokenizer();
+    start();
+    tokens_ = tokenizer_->encode(kAnswer);
+    tokens_.push_back(kEnd);
+  }
+
+  ClientPtr ask(const std::string& route, const json& extra = json::object()) {
+    json body = json::parse(R"({"input": "hi", "messages": [{"role": "user", "content": "hi"}],
+                                "tools": [{"type": "function", "name": "stock"}]})");
+    body.update(extra);
+    return call("POST", "/v1/" + route, body);
+  }
+
+  // The model writes the first `length` tokens.
+  ClientPtr answered(const std::string& route, json extra, size_t length = SIZE_MAX) {
+    length = std::min(length, tokens_.size());
+    extra["max_tokens"] = length;
+    ClientPtr client = ask(route, extra);
+    submit_ = accept();
+    finish_with(submit_.reader, {tokens_.begin(), tokens_.begin() + length}, length == tokens_.size() ? Finish::kStop : Finish::kLength);
+    return client;
+  }
+
+  ClientPtr read_again(const std::string& target, size_t length = SIZE_MAX) {
+    length = std::min(length, tokens_.size());
+    ClientPtr client = call("GET", fmt::format(fmt::runtime(target), submit_.id.to_string()));
+    replay(submit_, {tokens_.begin(), tokens_.begin() + length}, length == tokens_.size() ? Finish::kStop : Finish::kLength);
+    return client;
+  }
+
+  std::string last_prompt() { return tokenizer_->decode(last<Submit>().request.generation.prompt); }
+
+  std::vector<Token> tokens_;
+  Submit submit_;
+};
+
+// As a client joins them, but with no ids.
+json message_of(const std::vector<json>& chunks) {
+  json message = json::object();
+  for (const json& chunk : chunks) {
+    if (!chunk.contains("token_index")) continue;
+    const json& delta = chunk["choices"][0]["delta"];
+    for (const char* field : {"content", "reasoning", "reasoning_content"}) {
+      if (delta.contains(field)) message[field] = message.value(field, "") + delta[field].get<std::string>();
+    }
+    for (const json& call : delta.value("tool_calls", json::array())) {
+      json& function = message["tool_calls"][call.at("index").get<size_t>()]["function"];
+      EXPECT_EQ(call.contains("id"), function.is_null());
+      EXPECT_EQ(call["function"].contains("name"), function.is_null());
+      if (function.is_null()) function = {{"name", call["function"]["name"]}, {"arguments", ""}};
+      function["arguments"].get_ref<std::string&>() += call["function"]["arguments"].get<std::string>();
+    }
+  }
+  return message;
+}
+
+TEST_F(ToolCallsTest, AChatHasReasoningTextAndCalls) {
+  const json chat = answered("chat/completions", {})->json();
+  const json& message = chat["choices"][0]["message"];
+  EXPECT_EQ(chat["choices"][0]["finish_reason"], "tool_calls");
+  EXPECT_EQ(message["reasoning"], "Hm.");
+  EXPECT_EQ(message["content"], "Checking. ");
+  EXPECT_EQ(message["tool_calls"][1]["function"], (json{{"name", "stock"}, {"arguments", R"({"sku": "B-40"})"}}));
+  EXPECT_NE(message["tool_calls"][0]["id"], message["tool_calls"][1]["id"]);
+  EXPECT_EQ(chat["usage"]["completion_tokens_details"]["reasoning_tokens"], std::string(">\nHm.\n</think>").size());
+  EXPECT_EQ(answered("chat/completions", {{"parallel_tool_calls", false}})->json()["choices"][0]["message"]["tool_calls"].size(), 1);
+  EXPECT_THAT(answered("chat/completions", {{"tool_choice", "none"}})->json()["choices"][0]["message"]["content"].get<std::string>(), EndsWith("</tool_call>"));
+}
+
+TEST_F(ToolCallsTest, ATemplateMayOpenTheReasoning) {
+  tokens_.erase(tokens_.begin(), tokens_.begin() + std::string("<think>").size());
+  const json chat = answered("chat/completions", {{"chat_template_kwargs", {{"opens", true}}}})->json();
+  EXPECT_EQ(chat["choices"][0]["message"]["reasoning"], "Hm.");
+}
+
+TEST_F(ToolCallsTest, AChatThatIsCutAnywhereAgreesWithItsStreamAndCanGoOn) {
+  for (size_t length = 1; length <= tokens_.size(); ++length) {
+    const json choice = answered("chat/completions", {}, length)->json()["choices"][0];
+    const std::vector<json> chunks = read_again("/v1/streams/{}", length)->events();
+    EXPECT_EQ(choice["finish_reason"], length < tokens_.size() ? "length" : "tool_calls");
+    EXPECT_EQ(chunks.at(length - 1)["choices"][0]["finish_reason"], choice["finish_reason"]);
+    json whole = choice["message"];
+    for (const char* field : {"role", "refusal"}) whole.erase(field);
+    if (whole["content"].is_null() || whole["content"] == json("")) whole.erase("content");
+    for (size_t i = 0; i < whole.value("tool_calls", json()).size(); ++i)
+      whole["tool_calls"][i] = {{"function", whole["tool_calls"][i]["function"]}};
+    EXPECT_EQ(message_of(chunks), whole) << length;
+    control_.clear();
+    ask("chat/completions", {{"messages", {{{"role", "user"}, {"content", "hi"}}, choice["message"]}}});
+    ASSERT_EQ(control_.count<Submit>(), 1) << length;
+    finish_with(accept().reader, {kEnd}, Finish::kStop);
+  }
+}
+
+TEST_F(ToolCallsTest, BothApisResumeAtEveryTokenWithTheSameEvents) {
+  for (const char* route : {"chat/completions", "responses"}) {
+    const std::vector<json> all = answered(route, {{"stream", true}, {"return_token_ids", true}})->events();
+    for (size_t from = 1; from < tokens_.size(); ++from) {
+      const auto seen = std::find_if(all.rbegin(), all.rend(), [&](const json& event) {
+        return event.is_object() && (event.value("token_index", from) < from || event.value("type", "") == "response.in_progress");
+      });
+      ASSERT_EQ(read_again(fmt::format("/v1/streams/{{}}?from={}", from))->events(), std::vector(seen.base(), all.end())) << from;
+    }
+  }
+}
+
+TEST_F(ToolCallsTest, AResponseResumesAfterEveryEvent) {
+  const std::vector<json> all = answered("responses", {{"stream", true}, {"return_token_ids", true}})->events();
+  std::vector<Token> ids;
+  for (size_t last = 0; last + 1 < all.size(); ++last) {
+    ASSERT_EQ(all[last]["sequence_number"], last);
+    for (const Token id : all[last].value("token_ids", json::array())) ids.push_back(id);
+    ASSERT_EQ(read_again(fmt::format("/v1/responses/{{}}?stream=true&starting_after={}", last))->events(), std::vector(all.begin() + last + 1, all.end()));
+  }
+  EXPECT_EQ(ids, tokens_);
+}
+
+TEST_F(ToolCallsTest, AResponseThatIsCutAnywhereAgreesWithItsEvents) {
+  for (size_t length = 1; length <= tokens_.size(); ++length) {
+    const json response = answered("responses", {}, length)->json();
+    EXPECT_EQ(response["status"], length < tokens_.size() ? "incomplete" : "completed");
+    json done = json::array();
+    std::string text;
+    std::vector<json> events = read_again("/v1/streams/{}", length)->events();
+    events.pop_back();
+    for (const json& event : events) {
+      if (event.contains("output_index")) {
+        ASSERT_EQ(event["output_index"], done.size());
+      }
+      if (event.contains("item_id")) {
+        EXPECT_EQ(event["item_id"], response["output"][done.size()]["id"]);
+      }
+      text += event.value("delta", "");
+      if (event["type"] != "response.output_item.done") continue;
+      done.push_back(event["item"]);
+      EXPECT_EQ(std::exchange(text, {}), done.back().contains("arguments") ? done.back()["arguments"] : done.back()["content"][0]["text"]);
+    }
+    EXPECT_EQ(done, response["output"]) << length;
+    EXPECT_EQ(events.back()["response"], response);
+  }
+}
+
+TEST_F(ToolCallsTest, AFollowUpIsTheSameHoweverItNamesTheEarlierTurn) {
+  const json first = answered("responses", {})->json();
+  const json user{{"role", "user"}, {"content", "hi"}};
+  const json result{{"type", "function_call_output"}, {"call_id", first["output"][2]["call_id"]}, {"output", "7"}};
+  json items = json::array({user});
+  json references = items;
+  for (const json& item : first["output"]) {
+    items.push_back(item);
+    references.push_back({{"type", "item_reference"}, {"id", item["id"]}});
+  }
+  items.push_back(result);
+  references.push_back(result);
+  const std::pair<json, int> follow_ups[] = {{{{"input", items}}, 0},
+                                             {{{"input", references}}, 4},
+                                             {{{"input", json::array({result})}, {"previous_response_id", first["id"]}}, 1}};
+  for (const auto& [fields, mentions] : follow_ups) {
+    control_.clear();
+    ask("responses", fields);
+    for (int i = 0; i < mentions; ++i) replay(submit_, tokens_, Finish::kStop);
+    EXPECT_THAT(last_prompt(), EndsWith(R"(user:hi;assistant:<think>Hm.</think>Checking. <tool_call>stock "arguments" {"sku": "A-17"})"
+                                        R"(<tool_call>stock "arguments" {"sku": "B-40"};tool:7;assistant:)"));
+  }
+  submit_ = accept();
+  std::vector<std::string> types;
+  const json listed = read_again("/v1/responses/{}/input_items?order=asc")->json();
+  for (const json& item : listed["data"]) types.push_back(item["type"]);
+  EXPECT_THAT(types, ElementsAre("message", "reasoning", "message", "function_call", "function_call", "function_call_output"));
+}
+
+TEST_F(ToolCallsTest, ACancelShowsWhatWasHeldBack) {
+  const ClientPtr client = ask("chat/completions", {{"stream", true}, {"stop", "ol!"}});
+  finish_with(accept().reader, tokenizer_->encode("So <tool"), Finish::kCancelled);
+  EXPECT_EQ(message_of(client->events())["content"], "So ");
+  EXPECT_EQ(client->events().back()["error"]["held_text"], "<tool");
+}
+
+TEST_F(ToolCallsTest, RefusesWhatWouldHaveToConstrainSampling) {
+  const std::pair<const char*, const char*> cases[] = {
+      {R"({"tool_choice": "required"})", "tool_choice"},
+      {R"({"tool_choice": {"type": "function", "name": "stock"}})", "tool_choice"},
+      {R"({"tools": [{"type": "function", "function": {"name": "f", "strict": true}}]})", "tools[0].function.strict"},
+      {R"({"tools": [{"type": "web_search"}]})", "tools[0].type"},
+      {R"({"tools": [{"type": "function", "function": 3}]})", "tools[0].function.name"},
+      {R"({"response_format": {"type": "json_object"}})", "response_format"}};
+  for (const auto& [fields, named] : cases) {
+    for (const char* route : {"chat/completions", "responses"})
+      EXPECT_EQ(ask(route, json::parse(fields))->json()["error"]["param"], named);
+  }
+}
+
+// An exception here would end the coordinator.
+TEST_F(ToolCallsTest, RefusesOrTakesAnyValueInAnyPlace) {
+  const json body = json::parse(R"({"reasoning": {"effort": "medium"}, "parallel_tool_calls": true, "controls": null,
+      "chat_template_kwargs": {"tools": null}, "continue_final_message": false, "tool_choice": "auto",
+      "tools": [{"type": "function", "function": {"name": "f", "description": "", "parameters": {"properties": {}}}}],
+      "messages": [{"role": "assistant", "content": null, "name": "", "reasoning": "",
+                    "tool_calls": [{"id": "", "function": {"name": "", "arguments": ""}}]}],
+      "input": [{"type": "reasoning", "summary": [], "content": [{"type": "reasoning_text", "text": ""}]},
+                {"type": "function_call", "call_id": "", "name": "", "arguments": ""},
+                {"type": "function_call_output", "call_id": "", "output": ""}]})");
+  const json leaves = body.flatten();
+  std::set<std::string> places;
+  for (const auto& leaf : leaves.items()) {
+    for (json::json_pointer place(leaf.key()); !place.empty(); place.pop_back()) places.insert(place.to_string());
+  }
+  for (const std::string& place : places) {
+    for (const json& value : json::parse(R"([null, true, 1e300, "\u0000", [], [null], {}, {"a": [1]}])")) {
+      for (const char* route : {"chat/completions", "responses"}) {
+        json changed = body;
+        changed[json::json_pointer(place)] = value;
+        control_.clear();
+        const ClientPtr client = ask(route, changed);
+        if (control_.count<Submit>() > 0) finish_with(accept().reader, {kEnd}, Finish::kStop);
+        EXPECT_THAT(client->response.status, testing::AnyOf(200, 400)) << place << ' ' << value;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace moehub

@@ -1,0 +1,187 @@
+#include "text/answer_parts.h"
+
+#include <random>
+
+#include <gmock/gmock.h>
+
+#include "text/utf8.h"
+
+namespace moehub {
+namespace {
+
+using Kind = AnswerPart::Kind;
+using Start = AnswerFormat::Start;
+using Parts = std::vector<std::string>;
+
+constexpr Token kPlain = 100;
+
+AnswerFormat format_of(CallSyntax calls, Start start = Start::kFresh) {
+  AnswerFormat format{calls, calls == CallSyntax::kTagged || calls == CallSyntax::kPairs, start};
+  for (const char* name : {"<|tool_call|>", "<|start|>", "<|channel|>", "<|constrain|>", "<|message|>", "<|end|>", "<|call|>", "<|return|>"})
+    format.markers.push_back({static_cast<Token>(format.markers.size()), name});
+  format.text_parameters = {{"note", "text"}, {"note", "title", true}};
+  return format;
+}
+
+// Cuts `answer` into tokens of up to `longest` bytes. A marker after ^ is a control token.
+Parts read_in_pieces(const AnswerFormat& format, std::string_view answer, size_t longest, std::mt19937& dice) {
+  AnswerParts parts(format);
+  std::vector<std::string> streamed;
+  const auto push = [&](Token token, const TextPiece& piece) {
+    parts.push(token, piece);
+    for (const auto& [part, is_new, text] : parts.take_growth()) {
+      EXPECT_EQ(part, streamed.size() - !is_new);
+      EXPECT_EQ(valid_utf8(text), text);
+      (is_new ? streamed.emplace_back() : streamed.back()) += text;
+    }
+  };
+  while (!answer.empty()) {
+    size_t length = std::min({1 + dice() % longest, answer.find('^'), answer.size()});
+    while (length < answer.size() && (answer[length] & 0xc0) == 0x80) ++length;
+    if (length > 0) {
+      push(kPlain, {std::string(answer.substr(0, length))});
+    } else {
+      length = answer.find('>') + 1;
+      push(std::ranges::find(format.markers, answer.substr(1, length - 1), &AnswerFormat::Marker::name)->token, {});
+    }
+    answer.remove_prefix(length);
+  }
+  push(kPlain, {"", Finish::kStop});
+  Parts told;
+  for (const AnswerPart& part : parts.parts()) {
+    EXPECT_EQ(part.text, streamed.at(told.size()));
+    const std::string call = (part.is_whole_call ? "call " : "cut ") + part.tool + " ";
+    told.push_back((part.kind == Kind::kCall ? call : part.kind == Kind::kText ? "" : "think ") + part.text);
+  }
+  return told;
+}
+
+// However it is cut into tokens.
+Parts read(const AnswerFormat& format, std::string_view answer) {
+  std::mt19937 dice(1);
+  Parts parts = read_in_pieces(format, answer, 1, dice);
+  for (const size_t longest : {2, 3, 5, 9, 40, 1000}) EXPECT_EQ(read_in_pieces(format, answer, longest, dice), parts) << answer;
+  return parts;
+}
+
+void expect_all(const AnswerFormat& format, const std::vector<std::pair<std::string, Parts>>& cases) {
+  for (const auto& [answer, parts] : cases) EXPECT_EQ(read(format, answer), parts) << answer;
+}
+
+TEST(AnswerParts, SeparatesReasoning) {
+  expect_all(format_of(CallSyntax::kTagged),
+             {{"<think>\nHm.\n\nSo.\n</think>\n\nYes.\n", {"think Hm.\n\nSo.", "Yes.\n"}},
+              {"\n<think></think>\nYes.", {"Yes."}},
+              {"<think>Hm <tool_call>{\"name\": \"f\"}</thin", {"think Hm <tool_call>{\"name\": \"f\"}</thin"}},
+              {"<thin air> and <think>x</think>", {"<thin air> and <think>x</think>"}},
+              {"<th", {"<th"}}});
+  EXPECT_EQ(read(format_of(CallSyntax::kTagged, Start::kInReasoning), "Hm.\n</think>\n\nYes."), (Parts{"think Hm.", "Yes."}));
+  EXPECT_EQ(read(format_of(CallSyntax::kTagged, Start::kInText), "\n<think>a"), Parts{"\n<think>a"});
+}
+
+TEST(AnswerParts, FindsTaggedCalls) {
+  const std::string first = "<tool_call>\n{\"name\": \"stock\", \"arguments\": {\"sku\": \"A-17\"}}\n</tool_call>";
+  const std::string call = R"(call stock {"sku": "A-17"})";
+  expect_all(format_of(CallSyntax::kTagged),
+             {{first + "\n" + first, {call, call}},
+              {"Checking. " + first, {"Checking. ", call}},
+              {"<think>\nHm.\n</think>\n\nSo:\n" + first + "\nDone é", {"think Hm.", "So:", call, "Done é"}},
+              {"stock <tool shed", {"stock <tool shed"}},
+              {"stock <tool_c", {"stock <tool_c"}},
+              {R"(<tool_call>{"name": "note", "arguments": {"text": "End with </tool_call> and \"done}\\"}}</tool_call>)",
+               {R"(call note {"text": "End with </tool_call> and \"done}\\"})"}},
+              {R"(<tool_call>{"arguments": {"name": "x"}, "id": [1], "name": "f"}</tool_call>)", {R"(call f {"name": "x"})"}},
+              {R"(<tool_call>{"name": "f", "arguments": "{\"a\": 1}"})", {R"(call f {"a": 1})"}},
+              {R"(<tool_call>{"name": "f"}</tool_call>)", {"call f {}"}},
+              {R"(<tool_call>{"name": "f", "arguments": {"a": [1}</tool_call>)", {R"(cut f {"a": [1})"}},
+              {"Use\n<tool_call> tags, as in <tool_call>{\"a\": 1}.", {"Use\n<tool_call> tags, as in <tool_call>{\"a\": 1}."}}});
+}
+
+TEST(AnswerParts, FindsListedCalls) {
+  const Parts both{R"(call f {"a": 1})", "call g {}"};
+  const std::string list = R"([{"arguments": {"a": 1}, "name": "f"}, {"name": "g", "arguments": {}}])";
+  expect_all(format_of(CallSyntax::kList), {{"<tool_call>" + list, both},
+                                            {"^<|tool_call|> " + list + "\n", both},
+                                            {R"(<tool_call>{"name": "g"})", {"call g {}"}},
+                                            {"<tool_call>[]", {"<tool_call>[]"}},
+                                            {list, {list}}});
+  AnswerFormat one = format_of(CallSyntax::kList);
+  one.shows_one_call = true;
+  EXPECT_EQ(read(one, "<tool_call>" + list), Parts{both[0]});
+}
+
+TEST(AnswerParts, TypesPairedArgumentsByTheSchema) {
+  const auto pair = [](const std::string& key, const std::string& value) {
+    return "<arg_key>" + key + "</arg_key>\n<arg_value>" + value + "</arg_value>\n";
+  };
+  const auto note = [](const std::string& pairs) { return "\n<tool_call>note\n" + pairs + "</tool_call>"; };
+  expect_all(format_of(CallSyntax::kPairs),
+             {{note(pair("text", "12") + pair("title", "12") + pair("n", "12") + pair("o", "[1, {}]") + pair("w", "a b")),
+               {R"(call note {"text": "12", "title": "12", "n": 12, "o": [1, {}], "w": "a b"})"}},
+              {note(pair("text", "null") + pair("title", "null")) + note(""),
+               {R"(call note {"text": "null", "title": null})", "call note {}"}},
+              {note(pair("text", "\"é\"\n</arg_value> and </tool_call>")),
+               {R"(call note {"text": "\"é\"\n</arg_value> and </tool_call>"})"}},
+              {"A <tool_call> opens a call and </tool_call> ends it.", {"A <tool_call> opens a call and </tool_call> ends it."}}});
+}
+
+TEST(AnswerParts, FindsHarmonysChannelsAndCalls) {
+  const std::string analysis = "^<|channel|>analysis^<|message|>Hm.^<|end|>^<|start|>assistant";
+  const std::string body = R"(^<|constrain|>json^<|message|>{"sku": "<|call|>"}^<|call|>)";
+  const Parts call{"think Hm.", R"(call stock {"sku": "<|call|>"})"};
+  expect_all(format_of(CallSyntax::kHarmony),
+             {{analysis + "^<|channel|>final^<|message|>Yes <|end|>.^<|return|>", {"think Hm.", "Yes <|end|>."}},
+              {analysis + " to=functions.stock^<|channel|>commentary " + body, call},
+              {analysis + "^<|channel|>commentary to=functions.stock " + body, call},
+              {analysis + "^<|channel|>commentary to=functions.stock^<|channel|>commentary" + body, call},
+              {analysis + "^<|channel|>analysis to=functions.stock" + body, call},
+              {analysis + "^<|channel|>odd??^<|message|>Yes.^<|return|>", {"think Hm.", "Yes."}},
+              {analysis + "^<|channel|>final Yes, so.^<|return|>", {"think Hm.", "Yes, so."}},
+              {analysis + " to=functions.sto", {"think Hm."}},
+              {"Yes, so.^<|return|>", {"Yes, so."}}});
+}
+
+TEST(AnswerParts, ACallThatIsCutAnywhereIsNeitherClosedNorWhole) {
+  const std::string arguments = R"({"text": "a \"b\"", "n": [12]})";
+  const std::pair<CallSyntax, std::string> answers[] = {
+      {CallSyntax::kTagged, R"(<tool_call>{"name": "note", "arguments": )" + arguments + "}"},
+      {CallSyntax::kPairs, "<tool_call>note<arg_key>text</arg_key><arg_value>a \"b\"</arg_value><arg_key>n</arg_key>"
+                           "<arg_value>[12]</arg_value></tool_call>"}};
+  for (const auto& [syntax, answer] : answers) {
+    EXPECT_EQ(read(format_of(syntax), answer), Parts{"call note " + arguments});
+    for (size_t length = 1; length < answer.size(); ++length) {
+      const std::string cut = read(format_of(syntax), answer.substr(0, length)).at(0);
+      EXPECT_TRUE(cut == answer.substr(0, length) || ("cut note " + arguments).starts_with(cut)) << cut;
+    }
+  }
+}
+
+TEST(AnswerParts, AControlTokenKeepsItsPlaceAfterTextThatAStopStringHolds) {
+  AnswerParts parts(format_of(CallSyntax::kHarmony, Start::kInText));
+  const auto control = [&](Token token, size_t held) { parts.push(token, {"", Finish::kNone, held}); };
+  parts.push(kPlain, {"Yes", Finish::kNone, 1});
+  control(5, 1);
+  control(2, 1);
+  parts.push(kPlain, {".analysis"});
+  control(4, 0);
+  parts.push(kPlain, {"Hm", Finish::kLength});
+  ASSERT_EQ(parts.parts().size(), 2);
+  EXPECT_EQ(parts.parts()[0].text, "Yes.");
+  EXPECT_EQ(parts.parts()[1], (AnswerPart{Kind::kReasoning, "Hm", "", false, 5}));
+}
+
+TEST(AnswerParts, AnyRunOfMarkersReadsAlikeHoweverItIsCut) {
+  const std::vector<std::string> words{
+      "<think>", "</think>", "<tool_call>", "</tool_call>", "<arg_key>", "</arg_key>", "<arg_value>", "</arg_value>",
+      "note", "text", "{\"name\": \"f\"", ", \"arguments\": {", "}", "[", "]", ",", "\"", "\\", "\n", " ", "é", "<", "1",
+      "^<|tool_call|>", "^<|start|>", "^<|channel|>", "^<|message|>", "^<|end|>", "analysis", " to=functions.f"};
+  std::mt19937 dice(7);
+  for (int round = 0; round < 4000; ++round) {
+    std::string answer;
+    for (size_t count = dice() % 16; count > 0; --count) answer += words[dice() % words.size()];
+    read(format_of(static_cast<CallSyntax>(1 + round % 4)), answer);
+  }
+}
+
+}  // namespace
+}  // namespace moehub
