@@ -12,9 +12,7 @@ sends can pass for one. The opposite, defusing them in users' text, would let `s
 
 A template's output cannot be read back into turns, so a response saves its turns for `previous_response_id`.
 
-**The date.** A keyed stream's id is a hash of all that is saved, so that racing attempts make one record. Today's date would make a retry after midnight a
-second stream. Leaving the date out of the hash would let two attempts save different prompts under one id, and looking up
-yesterday's id first costs every keyed request a round trip and still races. So the date comes from the key, or is `unknown`.
+[Its values were later replaced](jinja.md), for tools. [The date](bugs/template-date-depends-on-key.md) of a keyed chat is chosen by the vote between attempts.
 
 ## Oniguruma and utf8proc
 
@@ -38,6 +36,9 @@ ChatML template that strips earlier reasoning, all written from memory.
 | Runs of up to 3 million spaces, letters or accents | 4 | 0 | 0 |
 | Each code point beside `'s`, a digit and a line break | 1,112,064 | 0 | 0 |
 | Random chats, some with documents or without thinking | 5,000 | 0 | 0 |
+
+With `ignore_merges`, Granite's vocabulary less a seventh of its merges, and gpt-oss's pattern or one like GLM's, none of 3,326 texts differed from `tokenizers` 0.23.3. They had every
+code point between capitals, small letters and digits. gpt-oss's pattern tells cases and marks apart, so the table of newer letters now keeps those kinds.
 
 Encoding makes about 2 million tokens a second on one core.
 

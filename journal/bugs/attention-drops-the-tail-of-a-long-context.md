@@ -11,7 +11,7 @@ count in the right proportion. Wider weights would have needed a second pass ove
 positions, so shorter answers and the measured accuracy stay as they were.
 
 It costs a few vector instructions for each 16 positions in the wide kernel, and a new import of a checkpoint with a
-long context, Granite included, has a new fingerprint. Released folders keep version 2 and its answers until they are
-imported again. The synthetic models' narrow arithmetic is unchanged, since it imitates no checkpoint.
+long context, Granite included, has a new fingerprint. Released folders keep version 2, and [refuse a new request](../outdated-folders.md)
+of over 4,096 tokens until they are imported again. The synthetic models' narrow arithmetic is unchanged, since it imitates no checkpoint.
 
-Tests: `tests/trained/test_long_attention.py`, against the exact softmax, and `TwinsTest.AttendAroundARing`.
+Tests: `tests/trained/test_long_attention.py`, against the exact softmax, `TwinsTest.AttendAroundARing`, and the case `long-answer` in `tests/trained/test_old_model_folders.py`.

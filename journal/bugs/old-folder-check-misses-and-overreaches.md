@@ -6,6 +6,7 @@ Rank 2, fixed.
 
 **Cause.** The check needed the newest rules to accept the template, and it covered every turn.
 
-**Fix.** Without such a template it checks each text that the request gives. A token that is split over two fields is then missed. The assistant's turns are not checked, so text that a user talks the model into spelling can still become a control token there, as in 0.7.0.
+**Fix.** Without such a template it checks all that the request gives, joined. At first it also spared the assistant's turns, so text that a user talked the model into spelling could still become a control token there. Now
+[every turn is checked](../outdated-folders.md): such a follow-up would get other ids than a new import gives it, and its 400 says to import again.
 
-**Test.** `OldFolder.RefusesAUsersControlTokenButNotTheModelsOwn`.
+**Test.** `OldFolder.RefusesAControlTokenInAnyTurn`.

@@ -10,11 +10,9 @@ it, or if it is an added token that ends an answer. That changes ids, so it is v
 in the manifest and hashed into the fingerprint. `import` writes version 2 only where it differs, so Granite's
 fingerprint is unchanged.
 
-A folder that an earlier release imported keeps its fingerprint and ids, so there a chat is also rendered by the
-newest rules, which tell the template's control tokens from the rest. If the rest would become one, even across two
-fields, the chat gets a 400 that names the token. That costs such a folder a second tokenizer and a second encoding. A
-completion's `prompt` can still write one there, as any prompt can with ids, and NFC and attention stay as they were.
-`tests/trained/test_old_model_folders.py` shows the refusal, and the prompt's ids in a test that is expected to fail.
+A folder that an earlier release imported keeps its fingerprint and ids, and
+[refuses a prompt or chat](../outdated-folders.md) whose text would become such a token, even across two fields.
+`test_what_it_would_get_wrong_is_refused_by_name` in `tests/trained/test_old_model_folders.py` shows that.
 
 A comparison with `transformers` 5.27.1 showed one difference, kept on purpose: it still finds in text an unflagged token
 that only `extra_special_tokens` lists, and we do not.

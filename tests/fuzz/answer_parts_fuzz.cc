@@ -1,5 +1,5 @@
-// What a model writes, as reasoning, text and calls. The first byte chooses the format, and each later one is a
-// token: a control token from 0xf8 on.
+// What a model writes, as reasoning, text and calls. The first byte chooses the format, and each later one is
+// a token: a control token from 0xf8 on.
 
 #include <algorithm>
 #include <string>
@@ -17,7 +17,8 @@ namespace {
 void check_answer(uint8_t choice, std::string_view answer) {
   AnswerFormat format{static_cast<CallSyntax>(choice % 5), (choice & 8) != 0,
                       static_cast<AnswerFormat::Start>(choice / 16 % 3), (choice & 128) != 0};
-  for (const char* name : {"<|tool_call|>", "<|start|>", "<|channel|>", "<|constrain|>", "<|message|>", "<|end|>", "<|call|>", "</think>"})
+  for (const char* name : {"<|tool_call|>", "<|start|>", "<|channel|>", "<|constrain|>", "<|message|>",
+                           "<|end|>", "<|call|>", "</think>"})
     format.markers.push_back({static_cast<Token>(0xf8 + format.markers.size()), name});
   format.text_parameters = {{"f", "a"}, {"f", "b", true}};
   AnswerParts parts(format);
@@ -40,9 +41,11 @@ void check_answer(uint8_t choice, std::string_view answer) {
   take_growth();
   MOEHUB_CHECK(std::ranges::equal(streamed, parts.parts(), {}, {}, &AnswerPart::text));
   for (const AnswerPart& part : parts.parts()) {
-    MOEHUB_CHECK(valid_utf8(part.tool) == part.tool && part.tool.empty() == (part.kind != AnswerPart::Kind::kCall));
+    MOEHUB_CHECK(valid_utf8(part.tool) == part.tool &&
+                 part.tool.empty() == (part.kind != AnswerPart::Kind::kCall));
     // We write these arguments ourselves.
-    if (part.is_whole_call && format.calls == CallSyntax::kPairs) MOEHUB_CHECK(nlohmann::json::accept(part.text));
+    if (part.is_whole_call && format.calls == CallSyntax::kPairs)
+      MOEHUB_CHECK(nlohmann::json::accept(part.text));
   }
 }
 

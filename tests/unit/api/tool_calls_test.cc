@@ -16,10 +16,12 @@ constexpr Token kEnd = 2;
 constexpr const char* kTemplate =
     "{{ tools | tojson if tools }}{% for m in messages %}{{ m.role }}:"
     "{% if m.reasoning_content %}<think>{{ m.reasoning_content }}</think>{% endif %}{{ m.content }}"
-    "{% for c in m.tool_calls %}<tool_call>{{ c.function.name }} \"arguments\" {{ c.function.arguments | tojson }}{% endfor %};"
+    "{% for c in m.tool_calls %}<tool_call>{{ c.function.name }} \"arguments\" {{ c.function.arguments | "
+    "tojson }}{% endfor %};"
     "{% endfor %}assistant:{{ '<think>' if opens }}";
 constexpr const char* kAnswer =
-    "<think>\nHm.\n</think>\n\nChecking. <tool_call>\n{\"name\": \"stock\", \"arguments\": {\"sku\": \"A-17\"}}\n</tool_call>\n"
+    "<think>\nHm.\n</think>\n\nChecking. <tool_call>\n{\"name\": \"stock\", \"arguments\": {\"sku\": "
+    "\"A-17\"}}\n</tool_call>\n"
     "<tool_call>\n{\"name\": \"stock\", \"arguments\": {\"sku\": \"B-40\"}}\n</tool_call>";
 
 // A token for each ASCII character, and one that ends a call's name and begins its arguments.
@@ -28,8 +30,11 @@ std::shared_ptr<const Tokenizer> ascii_tokenizer() {
       "added_tokens": [{"id": 2, "content": "<|end|>", "special": true},
                        {"id": 200, "content": "\", \"arguments\": {\"s"}],
       "model": {"type": "BPE", "merges": [], "vocab": {"Ġ": 32, "Ċ": 10}}})");
-  for (char letter = '!'; letter <= '~'; ++letter) file["model"]["vocab"][std::string(1, letter)] = int{letter};
-  return Tokenizer::from_checkpoint({{"tokenizer.json", file.dump()}, {"chat_template.jinja", kTemplate}}, find_preset("tiny").value()).value();
+  for (char letter = '!'; letter <= '~'; ++letter)
+    file["model"]["vocab"][std::string(1, letter)] = int{letter};
+  return Tokenizer::from_checkpoint({{"tokenizer.json", file.dump()}, {"chat_template.jinja", kTemplate}},
+                                    find_preset("tiny").value())
+      .value();
 }
 
 class ToolCallsTest : public ServerFixture {
@@ -54,14 +59,16 @@ class ToolCallsTest : public ServerFixture {
     extra["max_tokens"] = length;
     ClientPtr client = ask(route, extra);
     submit_ = accept();
-    finish_with(submit_.reader, {tokens_.begin(), tokens_.begin() + length}, length == tokens_.size() ? Finish::kStop : Finish::kLength);
+    finish_with(submit_.reader, {tokens_.begin(), tokens_.begin() + length},
+                length == tokens_.size() ? Finish::kStop : Finish::kLength);
     return client;
   }
 
   ClientPtr read_again(const std::string& target, size_t length = SIZE_MAX) {
     length = std::min(length, tokens_.size());
     ClientPtr client = call("GET", fmt::format(fmt::runtime(target), submit_.id.to_string()));
-    replay(submit_, {tokens_.begin(), tokens_.begin() + length}, length == tokens_.size() ? Finish::kStop : Finish::kLength);
+    replay(submit_, {tokens_.begin(), tokens_.begin() + length},
+           length == tokens_.size() ? Finish::kStop : Finish::kLength);
     return client;
   }
 
@@ -97,11 +104,19 @@ TEST_F(ToolCallsTest, AChatHasReasoningTextAndCalls) {
   EXPECT_EQ(chat["choices"][0]["finish_reason"], "tool_calls");
   EXPECT_EQ(message["reasoning"], "Hm.");
   EXPECT_EQ(message["content"], "Checking. ");
-  EXPECT_EQ(message["tool_calls"][1]["function"], (json{{"name", "stock"}, {"arguments", R"({"sku": "B-40"})"}}));
+  EXPECT_EQ(message["tool_calls"][1]["function"],
+            (json{{"name", "stock"}, {"arguments", R"({"sku": "B-40"})"}}));
   EXPECT_NE(message["tool_calls"][0]["id"], message["tool_calls"][1]["id"]);
-  EXPECT_EQ(chat["usage"]["completion_tokens_details"]["reasoning_tokens"], std::string(">\nHm.\n</think>").size());
-  EXPECT_EQ(answered("chat/completions", {{"parallel_tool_calls", false}})->json()["choices"][0]["message"]["tool_calls"].size(), 1);
-  EXPECT_THAT(answered("chat/completions", {{"tool_choice", "none"}})->json()["choices"][0]["message"]["content"].get<std::string>(), EndsWith("</tool_call>"));
+  EXPECT_EQ(chat["usage"]["completion_tokens_details"]["reasoning_tokens"],
+            std::string(">\nHm.\n</think>").size());
+  EXPECT_EQ(answered("chat/completions", {{"parallel_tool_calls", false}})
+                ->json()["choices"][0]["message"]["tool_calls"]
+                .size(),
+            1);
+  EXPECT_THAT(answered("chat/completions", {{"tool_choice", "none"}})
+                  ->json()["choices"][0]["message"]["content"]
+                  .get<std::string>(),
+              EndsWith("</tool_call>"));
 }
 
 TEST_F(ToolCallsTest, ATemplateMayOpenTheReasoning) {
@@ -134,20 +149,25 @@ TEST_F(ToolCallsTest, BothApisResumeAtEveryTokenWithTheSameEvents) {
     const std::vector<json> all = answered(route, {{"stream", true}, {"return_token_ids", true}})->events();
     for (size_t from = 1; from < tokens_.size(); ++from) {
       const auto seen = std::find_if(all.rbegin(), all.rend(), [&](const json& event) {
-        return event.is_object() && (event.value("token_index", from) < from || event.value("type", "") == "response.in_progress");
+        return event.is_object() &&
+               (event.value("token_index", from) < from || event.value("type", "") == "response.in_progress");
       });
-      ASSERT_EQ(read_again(fmt::format("/v1/streams/{{}}?from={}", from))->events(), std::vector(seen.base(), all.end())) << from;
+      ASSERT_EQ(read_again(fmt::format("/v1/streams/{{}}?from={}", from))->events(),
+                std::vector(seen.base(), all.end()))
+          << from;
     }
   }
 }
 
 TEST_F(ToolCallsTest, AResponseResumesAfterEveryEvent) {
-  const std::vector<json> all = answered("responses", {{"stream", true}, {"return_token_ids", true}})->events();
+  const std::vector<json> all =
+      answered("responses", {{"stream", true}, {"return_token_ids", true}})->events();
   std::vector<Token> ids;
   for (size_t last = 0; last + 1 < all.size(); ++last) {
     ASSERT_EQ(all[last]["sequence_number"], last);
     for (const Token id : all[last].value("token_ids", json::array())) ids.push_back(id);
-    ASSERT_EQ(read_again(fmt::format("/v1/responses/{{}}?stream=true&starting_after={}", last))->events(), std::vector(all.begin() + last + 1, all.end()));
+    ASSERT_EQ(read_again(fmt::format("/v1/responses/{{}}?stream=true&starting_after={}", last))->events(),
+              std::vector(all.begin() + last + 1, all.end()));
   }
   EXPECT_EQ(ids, tokens_);
 }
@@ -170,7 +190,9 @@ TEST_F(ToolCallsTest, AResponseThatIsCutAnywhereAgreesWithItsEvents) {
       text += event.value("delta", "");
       if (event["type"] != "response.output_item.done") continue;
       done.push_back(event["item"]);
-      EXPECT_EQ(std::exchange(text, {}), done.back().contains("arguments") ? done.back()["arguments"] : done.back()["content"][0]["text"]);
+      EXPECT_EQ(std::exchange(text, {}), done.back().contains("arguments")
+                                             ? done.back()["arguments"]
+                                             : done.back()["content"][0]["text"]);
     }
     EXPECT_EQ(done, response["output"]) << length;
     EXPECT_EQ(events.back()["response"], response);
@@ -180,7 +202,8 @@ TEST_F(ToolCallsTest, AResponseThatIsCutAnywhereAgreesWithItsEvents) {
 TEST_F(ToolCallsTest, AFollowUpIsTheSameHoweverItNamesTheEarlierTurn) {
   const json first = answered("responses", {})->json();
   const json user{{"role", "user"}, {"content", "hi"}};
-  const json result{{"type", "function_call_output"}, {"call_id", first["output"][2]["call_id"]}, {"output", "7"}};
+  const json result{
+      {"type", "function_call_output"}, {"call_id", first["output"][2]["call_id"]}, {"output", "7"}};
   json items = json::array({user});
   json references = items;
   for (const json& item : first["output"]) {
@@ -189,21 +212,26 @@ TEST_F(ToolCallsTest, AFollowUpIsTheSameHoweverItNamesTheEarlierTurn) {
   }
   items.push_back(result);
   references.push_back(result);
-  const std::pair<json, int> follow_ups[] = {{{{"input", items}}, 0},
-                                             {{{"input", references}}, 4},
-                                             {{{"input", json::array({result})}, {"previous_response_id", first["id"]}}, 1}};
+  const std::pair<json, int> follow_ups[] = {
+      {{{"input", items}}, 0},
+      {{{"input", references}}, 4},
+      {{{"input", json::array({result})}, {"previous_response_id", first["id"]}}, 1}};
   for (const auto& [fields, mentions] : follow_ups) {
     control_.clear();
     ask("responses", fields);
     for (int i = 0; i < mentions; ++i) replay(submit_, tokens_, Finish::kStop);
-    EXPECT_THAT(last_prompt(), EndsWith(R"(user:hi;assistant:<think>Hm.</think>Checking. <tool_call>stock "arguments" {"sku": "A-17"})"
-                                        R"(<tool_call>stock "arguments" {"sku": "B-40"};tool:7;assistant:)"));
+    EXPECT_THAT(
+        last_prompt(),
+        EndsWith(
+            R"(user:hi;assistant:<think>Hm.</think>Checking. <tool_call>stock "arguments" {"sku": "A-17"})"
+            R"(<tool_call>stock "arguments" {"sku": "B-40"};tool:7;assistant:)"));
   }
   submit_ = accept();
   std::vector<std::string> types;
   const json listed = read_again("/v1/responses/{}/input_items?order=asc")->json();
   for (const json& item : listed["data"]) types.push_back(item["type"]);
-  EXPECT_THAT(types, ElementsAre("message", "reasoning", "message", "function_call", "function_call", "function_call_output"));
+  EXPECT_THAT(types, ElementsAre("message", "reasoning", "message", "function_call", "function_call",
+                                 "function_call_output"));
 }
 
 TEST_F(ToolCallsTest, ACancelShowsWhatWasHeldBack) {
@@ -217,7 +245,8 @@ TEST_F(ToolCallsTest, RefusesWhatWouldHaveToConstrainSampling) {
   const std::pair<const char*, const char*> cases[] = {
       {R"({"tool_choice": "required"})", "tool_choice"},
       {R"({"tool_choice": {"type": "function", "name": "stock"}})", "tool_choice"},
-      {R"({"tools": [{"type": "function", "function": {"name": "f", "strict": true}}]})", "tools[0].function.strict"},
+      {R"({"tools": [{"type": "function", "function": {"name": "f", "strict": true}}]})",
+       "tools[0].function.strict"},
       {R"({"tools": [{"type": "web_search"}]})", "tools[0].type"},
       {R"({"tools": [{"type": "function", "function": 3}]})", "tools[0].function.name"},
       {R"({"response_format": {"type": "json_object"}})", "response_format"}};
@@ -229,7 +258,8 @@ TEST_F(ToolCallsTest, RefusesWhatWouldHaveToConstrainSampling) {
 
 // An exception here would end the coordinator.
 TEST_F(ToolCallsTest, RefusesOrTakesAnyValueInAnyPlace) {
-  const json body = json::parse(R"({"reasoning": {"effort": "medium"}, "parallel_tool_calls": true, "controls": null,
+  const json body =
+      json::parse(R"({"reasoning": {"effort": "medium"}, "parallel_tool_calls": true, "controls": null,
       "chat_template_kwargs": {"tools": null}, "continue_final_message": false, "tool_choice": "auto",
       "tools": [{"type": "function", "function": {"name": "f", "description": "", "parameters": {"properties": {}}}}],
       "messages": [{"role": "assistant", "content": null, "name": "", "reasoning": "",
@@ -240,7 +270,8 @@ TEST_F(ToolCallsTest, RefusesOrTakesAnyValueInAnyPlace) {
   const json leaves = body.flatten();
   std::set<std::string> places;
   for (const auto& leaf : leaves.items()) {
-    for (json::json_pointer place(leaf.key()); !place.empty(); place.pop_back()) places.insert(place.to_string());
+    for (json::json_pointer place(leaf.key()); !place.empty(); place.pop_back())
+      places.insert(place.to_string());
   }
   for (const std::string& place : places) {
     for (const json& value : json::parse(R"([null, true, 1e300, "\u0000", [], [null], {}, {"a": [1]}])")) {

@@ -17,14 +17,16 @@ constexpr Token kPlain = 100;
 
 AnswerFormat format_of(CallSyntax calls, Start start = Start::kFresh) {
   AnswerFormat format{calls, calls == CallSyntax::kTagged || calls == CallSyntax::kPairs, start};
-  for (const char* name : {"<|tool_call|>", "<|start|>", "<|channel|>", "<|constrain|>", "<|message|>", "<|end|>", "<|call|>", "<|return|>"})
+  for (const char* name : {"<|tool_call|>", "<|start|>", "<|channel|>", "<|constrain|>", "<|message|>",
+                           "<|end|>", "<|call|>", "<|return|>"})
     format.markers.push_back({static_cast<Token>(format.markers.size()), name});
   format.text_parameters = {{"note", "text"}, {"note", "title", true}};
   return format;
 }
 
 // Cuts `answer` into tokens of up to `longest` bytes. A marker after ^ is a control token.
-Parts read_in_pieces(const AnswerFormat& format, std::string_view answer, size_t longest, std::mt19937& dice) {
+Parts read_in_pieces(const AnswerFormat& format, std::string_view answer, size_t longest,
+                     std::mt19937& dice) {
   AnswerParts parts(format);
   std::vector<std::string> streamed;
   const auto push = [&](Token token, const TextPiece& piece) {
@@ -42,7 +44,9 @@ Parts read_in_pieces(const AnswerFormat& format, std::string_view answer, size_t
       push(kPlain, {std::string(answer.substr(0, length))});
     } else {
       length = answer.find('>') + 1;
-      push(std::ranges::find(format.markers, answer.substr(1, length - 1), &AnswerFormat::Marker::name)->token, {});
+      push(
+          std::ranges::find(format.markers, answer.substr(1, length - 1), &AnswerFormat::Marker::name)->token,
+          {});
     }
     answer.remove_prefix(length);
   }
@@ -60,7 +64,8 @@ Parts read_in_pieces(const AnswerFormat& format, std::string_view answer, size_t
 Parts read(const AnswerFormat& format, std::string_view answer) {
   std::mt19937 dice(1);
   Parts parts = read_in_pieces(format, answer, 1, dice);
-  for (const size_t longest : {2, 3, 5, 9, 40, 1000}) EXPECT_EQ(read_in_pieces(format, answer, longest, dice), parts) << answer;
+  for (const size_t longest : {2, 3, 5, 9, 40, 1000})
+    EXPECT_EQ(read_in_pieces(format, answer, longest, dice), parts) << answer;
   return parts;
 }
 
@@ -69,32 +74,38 @@ void expect_all(const AnswerFormat& format, const std::vector<std::pair<std::str
 }
 
 TEST(AnswerParts, SeparatesReasoning) {
-  expect_all(format_of(CallSyntax::kTagged),
-             {{"<think>\nHm.\n\nSo.\n</think>\n\nYes.\n", {"think Hm.\n\nSo.", "Yes.\n"}},
-              {"\n<think></think>\nYes.", {"Yes."}},
-              {"<think>Hm <tool_call>{\"name\": \"f\"}</thin", {"think Hm <tool_call>{\"name\": \"f\"}</thin"}},
-              {"<thin air> and <think>x</think>", {"<thin air> and <think>x</think>"}},
-              {"<th", {"<th"}}});
-  EXPECT_EQ(read(format_of(CallSyntax::kTagged, Start::kInReasoning), "Hm.\n</think>\n\nYes."), (Parts{"think Hm.", "Yes."}));
+  expect_all(
+      format_of(CallSyntax::kTagged),
+      {{"<think>\nHm.\n\nSo.\n</think>\n\nYes.\n", {"think Hm.\n\nSo.", "Yes.\n"}},
+       {"\n<think></think>\nYes.", {"Yes."}},
+       {"<think>Hm <tool_call>{\"name\": \"f\"}</thin", {"think Hm <tool_call>{\"name\": \"f\"}</thin"}},
+       {"<thin air> and <think>x</think>", {"<thin air> and <think>x</think>"}},
+       {"<th", {"<th"}}});
+  EXPECT_EQ(read(format_of(CallSyntax::kTagged, Start::kInReasoning), "Hm.\n</think>\n\nYes."),
+            (Parts{"think Hm.", "Yes."}));
   EXPECT_EQ(read(format_of(CallSyntax::kTagged, Start::kInText), "\n<think>a"), Parts{"\n<think>a"});
 }
 
 TEST(AnswerParts, FindsTaggedCalls) {
-  const std::string first = "<tool_call>\n{\"name\": \"stock\", \"arguments\": {\"sku\": \"A-17\"}}\n</tool_call>";
+  const std::string first =
+      "<tool_call>\n{\"name\": \"stock\", \"arguments\": {\"sku\": \"A-17\"}}\n</tool_call>";
   const std::string call = R"(call stock {"sku": "A-17"})";
-  expect_all(format_of(CallSyntax::kTagged),
-             {{first + "\n" + first, {call, call}},
-              {"Checking. " + first, {"Checking. ", call}},
-              {"<think>\nHm.\n</think>\n\nSo:\n" + first + "\nDone é", {"think Hm.", "So:", call, "Done é"}},
-              {"stock <tool shed", {"stock <tool shed"}},
-              {"stock <tool_c", {"stock <tool_c"}},
-              {R"(<tool_call>{"name": "note", "arguments": {"text": "End with </tool_call> and \"done}\\"}}</tool_call>)",
-               {R"(call note {"text": "End with </tool_call> and \"done}\\"})"}},
-              {R"(<tool_call>{"arguments": {"name": "x"}, "id": [1], "name": "f"}</tool_call>)", {R"(call f {"name": "x"})"}},
-              {R"(<tool_call>{"name": "f", "arguments": "{\"a\": 1}"})", {R"(call f {"a": 1})"}},
-              {R"(<tool_call>{"name": "f"}</tool_call>)", {"call f {}"}},
-              {R"(<tool_call>{"name": "f", "arguments": {"a": [1}</tool_call>)", {R"(cut f {"a": [1})"}},
-              {"Use\n<tool_call> tags, as in <tool_call>{\"a\": 1}.", {"Use\n<tool_call> tags, as in <tool_call>{\"a\": 1}."}}});
+  expect_all(
+      format_of(CallSyntax::kTagged),
+      {{first + "\n" + first, {call, call}},
+       {"Checking. " + first, {"Checking. ", call}},
+       {"<think>\nHm.\n</think>\n\nSo:\n" + first + "\nDone é", {"think Hm.", "So:", call, "Done é"}},
+       {"stock <tool shed", {"stock <tool shed"}},
+       {"stock <tool_c", {"stock <tool_c"}},
+       {R"(<tool_call>{"name": "note", "arguments": {"text": "End with </tool_call> and \"done}\\"}}</tool_call>)",
+        {R"(call note {"text": "End with </tool_call> and \"done}\\"})"}},
+       {R"(<tool_call>{"arguments": {"name": "x"}, "id": [1], "name": "f"}</tool_call>)",
+        {R"(call f {"name": "x"})"}},
+       {R"(<tool_call>{"name": "f", "arguments": "{\"a\": 1}"})", {R"(call f {"a": 1})"}},
+       {R"(<tool_call>{"name": "f"}</tool_call>)", {"call f {}"}},
+       {R"(<tool_call>{"name": "f", "arguments": {"a": [1}</tool_call>)", {R"(cut f {"a": [1})"}},
+       {"Use\n<tool_call> tags, as in <tool_call>{\"a\": 1}.",
+        {"Use\n<tool_call> tags, as in <tool_call>{\"a\": 1}."}}});
 }
 
 TEST(AnswerParts, FindsListedCalls) {
@@ -116,37 +127,41 @@ TEST(AnswerParts, TypesPairedArgumentsByTheSchema) {
   };
   const auto note = [](const std::string& pairs) { return "\n<tool_call>note\n" + pairs + "</tool_call>"; };
   expect_all(format_of(CallSyntax::kPairs),
-             {{note(pair("text", "12") + pair("title", "12") + pair("n", "12") + pair("o", "[1, {}]") + pair("w", "a b")),
+             {{note(pair("text", "12") + pair("title", "12") + pair("n", "12") + pair("o", "[1, {}]") +
+                    pair("w", "a b")),
                {R"(call note {"text": "12", "title": "12", "n": 12, "o": [1, {}], "w": "a b"})"}},
               {note(pair("text", "null") + pair("title", "null")) + note(""),
                {R"(call note {"text": "null", "title": null})", "call note {}"}},
               {note(pair("text", "\"é\"\n</arg_value> and </tool_call>")),
                {R"(call note {"text": "\"é\"\n</arg_value> and </tool_call>"})"}},
-              {"A <tool_call> opens a call and </tool_call> ends it.", {"A <tool_call> opens a call and </tool_call> ends it."}}});
+              {"A <tool_call> opens a call and </tool_call> ends it.",
+               {"A <tool_call> opens a call and </tool_call> ends it."}}});
 }
 
 TEST(AnswerParts, FindsHarmonysChannelsAndCalls) {
   const std::string analysis = "^<|channel|>analysis^<|message|>Hm.^<|end|>^<|start|>assistant";
   const std::string body = R"(^<|constrain|>json^<|message|>{"sku": "<|call|>"}^<|call|>)";
   const Parts call{"think Hm.", R"(call stock {"sku": "<|call|>"})"};
-  expect_all(format_of(CallSyntax::kHarmony),
-             {{analysis + "^<|channel|>final^<|message|>Yes <|end|>.^<|return|>", {"think Hm.", "Yes <|end|>."}},
-              {analysis + " to=functions.stock^<|channel|>commentary " + body, call},
-              {analysis + "^<|channel|>commentary to=functions.stock " + body, call},
-              {analysis + "^<|channel|>commentary to=functions.stock^<|channel|>commentary" + body, call},
-              {analysis + "^<|channel|>analysis to=functions.stock" + body, call},
-              {analysis + "^<|channel|>odd??^<|message|>Yes.^<|return|>", {"think Hm.", "Yes."}},
-              {analysis + "^<|channel|>final Yes, so.^<|return|>", {"think Hm.", "Yes, so."}},
-              {analysis + " to=functions.sto", {"think Hm."}},
-              {"Yes, so.^<|return|>", {"Yes, so."}}});
+  expect_all(
+      format_of(CallSyntax::kHarmony),
+      {{analysis + "^<|channel|>final^<|message|>Yes <|end|>.^<|return|>", {"think Hm.", "Yes <|end|>."}},
+       {analysis + " to=functions.stock^<|channel|>commentary " + body, call},
+       {analysis + "^<|channel|>commentary to=functions.stock " + body, call},
+       {analysis + "^<|channel|>commentary to=functions.stock^<|channel|>commentary" + body, call},
+       {analysis + "^<|channel|>analysis to=functions.stock" + body, call},
+       {analysis + "^<|channel|>odd??^<|message|>Yes.^<|return|>", {"think Hm.", "Yes."}},
+       {analysis + "^<|channel|>final Yes, so.^<|return|>", {"think Hm.", "Yes, so."}},
+       {analysis + " to=functions.sto", {"think Hm."}},
+       {"Yes, so.^<|return|>", {"Yes, so."}}});
 }
 
 TEST(AnswerParts, ACallThatIsCutAnywhereIsNeitherClosedNorWhole) {
   const std::string arguments = R"({"text": "a \"b\"", "n": [12]})";
   const std::pair<CallSyntax, std::string> answers[] = {
       {CallSyntax::kTagged, R"(<tool_call>{"name": "note", "arguments": )" + arguments + "}"},
-      {CallSyntax::kPairs, "<tool_call>note<arg_key>text</arg_key><arg_value>a \"b\"</arg_value><arg_key>n</arg_key>"
-                           "<arg_value>[12]</arg_value></tool_call>"}};
+      {CallSyntax::kPairs,
+       "<tool_call>note<arg_key>text</arg_key><arg_value>a \"b\"</arg_value><arg_key>n</arg_key>"
+       "<arg_value>[12]</arg_value></tool_call>"}};
   for (const auto& [syntax, answer] : answers) {
     EXPECT_EQ(read(format_of(syntax), answer), Parts{"call note " + arguments});
     for (size_t length = 1; length < answer.size(); ++length) {
@@ -171,10 +186,36 @@ TEST(AnswerParts, AControlTokenKeepsItsPlaceAfterTextThatAStopStringHolds) {
 }
 
 TEST(AnswerParts, AnyRunOfMarkersReadsAlikeHoweverItIsCut) {
-  const std::vector<std::string> words{
-      "<think>", "</think>", "<tool_call>", "</tool_call>", "<arg_key>", "</arg_key>", "<arg_value>", "</arg_value>",
-      "note", "text", "{\"name\": \"f\"", ", \"arguments\": {", "}", "[", "]", ",", "\"", "\\", "\n", " ", "é", "<", "1",
-      "^<|tool_call|>", "^<|start|>", "^<|channel|>", "^<|message|>", "^<|end|>", "analysis", " to=functions.f"};
+  const std::vector<std::string> words{"<think>",
+                                       "</think>",
+                                       "<tool_call>",
+                                       "</tool_call>",
+                                       "<arg_key>",
+                                       "</arg_key>",
+                                       "<arg_value>",
+                                       "</arg_value>",
+                                       "note",
+                                       "text",
+                                       "{\"name\": \"f\"",
+                                       ", \"arguments\": {",
+                                       "}",
+                                       "[",
+                                       "]",
+                                       ",",
+                                       "\"",
+                                       "\\",
+                                       "\n",
+                                       " ",
+                                       "é",
+                                       "<",
+                                       "1",
+                                       "^<|tool_call|>",
+                                       "^<|start|>",
+                                       "^<|channel|>",
+                                       "^<|message|>",
+                                       "^<|end|>",
+                                       "analysis",
+                                       " to=functions.f"};
   std::mt19937 dice(7);
   for (int round = 0; round < 4000; ++round) {
     std::string answer;

@@ -1,0 +1,118 @@
+"""Trained Granite calls tools for the OpenAI SDK. Only `make test-real-model` runs this."""
+
+import json
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+from harness import Cluster, moehub
+from huggingface_hub import snapshot_download
+from jinja_peer import ENVIRONMENT
+from openai import OpenAI
+from real_model import CHECKPOINT
+
+FUNCTION = {
+    "name": "get_stock",
+    "description": "Gives the number of units of a product that are in stock.",
+    "parameters": {
+        "type": "object",
+        "properties": {"sku": {"type": "string", "description": "The product's code"}},
+        "required": ["sku"],
+    },
+}
+CHAT_TOOLS = [{"type": "function", "function": FUNCTION}]
+QUESTION = {"role": "user", "content": "How many units of A-17 and of B-40 are in stock?"}
+STOCK = {"A-17": 312, "B-40": 58}
+GREEDY = {"model": "granite", "temperature": 0}
+
+
+@pytest.fixture(scope="module")
+def checkpoint():
+    return Path(snapshot_download(CHECKPOINT, allow_patterns=["*.json", "*.safetensors"], max_workers=1))
+
+
+@pytest.fixture(scope="module")
+def cluster(checkpoint, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("tools")
+    moehub("import", checkpoint, "--out", folder / "model", "--name", "granite")
+    with Cluster(folder, model=folder / "model", rtt_ms=5) as cluster:
+        yield cluster
+    shutil.rmtree(folder / "model")
+
+
+def client_of(node):
+    return OpenAI(base_url=f"{node.url}/v1", api_key="none")
+
+
+def result_of(arguments):
+    sku = json.loads(arguments)["sku"]
+    return json.dumps({"sku": sku, "units": STOCK[sku]})
+
+
+def test_its_template_gives_jinjas_prompt(checkpoint, cluster):
+    node = cluster.coordinators[0]
+    source = json.loads((checkpoint / "tokenizer_config.json").read_text())["chat_template"]
+    messages = [{"role": "system", "content": "Be brief."}, QUESTION]
+    chat = {
+        "messages": messages,
+        "tools": CHAT_TOOLS,
+        "documents": [{"text": "é"}],
+        "controls": {"length": "short"},
+    }
+    tokens = node.post("/tokenize", chat).json()["tokens"]
+    expected = re.sub(r"<\|\w+\|>", "", ENVIRONMENT.from_string(source).render(chat))
+    assert node.post("/detokenize", {"tokens": tokens}).json()["prompt"] == expected
+
+
+def test_a_chats_tool_loop_survives_a_coordinators_death_within_a_call(cluster):
+    first, second = cluster.coordinators[:2]
+    asked = GREEDY | {"messages": [QUESTION], "tools": CHAT_TOOLS, "max_tokens": 200}
+    begun = first.post("/v1/chat/completions", asked | {"stream": True})
+    while not any("tool_calls" in chunk["choices"][0]["delta"] for chunk in begun.chunks):
+        assert not begun.read(len(begun.chunks) + 1).done
+    first.kill()
+    resumed = second.resume(begun.stream_id, len(begun.chunks)).read()
+    assert begun.chunks + resumed.chunks == second.resume(begun.stream_id, 0).read().chunks
+    assert resumed.finish_reason == "tool_calls"
+
+    chats = client_of(second).chat.completions
+    whole = chats.create(**asked).choices[0].message
+    with chats.stream(**asked) as stream:
+        streamed = stream.get_final_completion().choices[0].message
+    arguments = [call.function.arguments for call in whole.tool_calls]
+    assert [json.loads(each)["sku"] for each in arguments] == list(STOCK)
+    assert [call.function.arguments for call in streamed.tool_calls] == arguments
+    assert whole.content is None and streamed.content is None
+    results = [
+        {"role": "tool", "tool_call_id": call.id, "content": result_of(call.function.arguments)}
+        for call in whole.tool_calls
+    ]
+    answer = chats.create(**asked | {"messages": [QUESTION, whole, *results]}).choices[0]
+    assert answer.finish_reason == "stop" and re.search("312.*58", answer.message.content, re.DOTALL)
+    first.restart()
+
+
+def test_a_responses_tool_loop_survives_the_same(cluster):
+    second, third = cluster.coordinators[1:]
+    cluster.wait_calm()
+    asked = GREEDY | {"tools": [{"type": "function"} | FUNCTION], "max_output_tokens": 200}
+    events = []
+    for event in client_of(third).responses.create(**asked, input=[QUESTION], stream=True):
+        events.append(event)
+        if event.type == "response.function_call_arguments.delta":
+            break
+    third.kill()
+    responses, begun = client_of(second).responses, events[0].response.id
+    events += responses.retrieve(begun, stream=True, starting_after=events[-1].sequence_number)
+    assert events == list(responses.retrieve(begun, stream=True))
+    with responses.stream(response_id=begun) as stream:
+        calls = stream.get_final_response().output
+    assert [json.loads(call.arguments)["sku"] for call in calls] == list(STOCK)
+    results = [
+        {"type": "function_call_output", "call_id": call.call_id, "output": result_of(call.arguments)}
+        for call in calls
+    ]
+    answer = responses.create(**asked, input=results, previous_response_id=begun).output_text
+    assert re.search("312.*58", answer, re.DOTALL)
+    assert responses.create(**asked, input=[QUESTION, *calls, *results]).output_text == answer

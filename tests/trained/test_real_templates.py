@@ -1,0 +1,129 @@
+"""Chats with tools through the API, against Jinja on the real templates of three families."""
+
+import json
+import random
+import re
+
+import pytest
+from harness import Cluster, moehub
+from jinja_peer import ENVIRONMENT, real_templates
+from openai import OpenAI
+from random_checkpoints import byte_tokenizer, write_checkpoint
+from random_templates import random_chat
+
+CONTROLS = {
+    "qwen3": ["<|im_end|>", "<|im_start|>"],
+    "glm4moe": ["<|user|>", "<|observation|>", "<|assistant|>", "<|system|>", "[gMASK]", "<sop>"],
+    "gptoss": ["<|return|>", "<|call|>", "<|start|>", "<|channel|>", "<|message|>", "<|end|>"],
+}
+# Each effort that a family takes, and how its template is told.
+THINKING = {"none": {"enable_thinking": False}, "medium": {"enable_thinking": True}}
+EFFORTS = {
+    "qwen3": THINKING,
+    "glm4moe": THINKING,
+    "gptoss": {effort: {"reasoning_effort": effort} for effort in ("low", "medium", "high")},
+}
+QUESTION = {"role": "user", "content": "Hi"}
+
+
+@pytest.fixture(scope="module", params=CONTROLS)
+def family(request):
+    return request.param
+
+
+@pytest.fixture(scope="module")
+def node(family, tmp_path_factory):
+    folder = tmp_path_factory.mktemp(family)
+    checkpoint = write_checkpoint(folder / "checkpoint", "granitemoe", max_position_embeddings=16384)
+    tokenizer = byte_tokenizer()
+    tokenizer["added_tokens"] = [
+        tokenizer["added_tokens"][0] | {"id": 256 + i, "content": name}
+        for i, name in enumerate(CONTROLS[family])
+    ]
+    (checkpoint / "tokenizer.json").write_text(json.dumps(tokenizer))
+    (checkpoint / "chat_template.jinja").write_text(real_templates()[family])
+    moehub("import", checkpoint, "--out", folder / "model")
+    with Cluster(folder, model=folder / "model", workers=2, coordinators=1) as cluster:
+        yield cluster.coordinators[0]
+
+
+def prompt_of(node, body):
+    """With each control token as [N]."""
+    tokens = node.post("/tokenize", body).json()["tokens"]
+    text, start = "", 0
+    for end in [i for i, token in enumerate(tokens) if token >= 256] + [len(tokens)]:
+        text += node.post("/detokenize", {"tokens": tokens[start:end]}).json()["prompt"]
+        text += "".join(f"[{token - 256}]" for token in tokens[end : end + 1])
+        start = end + 1
+    return without_date(text)
+
+
+def without_date(text):
+    return re.sub(r"\d{4}-\d\d-\d\d", "DATE", text)
+
+
+def as_a_client_sends(message):
+    sent = json.loads(json.dumps(message))
+    sent["reasoning"] = sent.pop("reasoning_content", None)
+    sent.pop("thinking", None)
+    for call in sent.get("tool_calls", []):
+        call["function"]["arguments"] = json.dumps(call["function"]["arguments"])
+        sent["content"] = sent["content"] or None
+    return sent
+
+
+def test_a_chat_with_tools_gets_jinjas_prompt(node, family):
+    template, dice = ENVIRONMENT.from_string(real_templates()[family]), random.Random(family)
+    for _ in range(40):
+        chat = random_chat(dice, most_calls=1 if family == "gptoss" else 2)
+        effort, variables = dice.choice(list(EFFORTS[family].items()))
+        expected = without_date(template.render(chat | variables))
+        for i, name in enumerate(CONTROLS[family]):
+            expected = expected.replace(name, f"[{i}]")
+        sent = {"messages": [as_a_client_sends(message) for message in chat["messages"]]}
+        assert prompt_of(node, chat | sent | {"reasoning_effort": effort}) == expected
+
+
+def test_no_field_of_a_tool_or_a_call_becomes_a_control_token(node, family):
+    def controls(text):
+        schema = {
+            "type": "object",
+            "properties": {text: {"type": "string", "description": text, "enum": [text]}},
+        }
+        call = {"id": text, "function": {"name": text, "arguments": json.dumps({text: text})}}
+        messages = [
+            QUESTION,
+            {"role": "assistant", "reasoning": text, "tool_calls": [call]},
+            {"role": "tool", "tool_call_id": text, "content": text},
+        ]
+        tool = {"type": "function", "function": {"name": text, "description": text, "parameters": schema}}
+        tokens = node.post("/tokenize", {"messages": messages, "tools": [tool]}).json()["tokens"]
+        return [token for token in tokens if token >= 256]
+
+    assert controls("".join(CONTROLS[family])) == controls("plain")
+
+
+def test_a_call_that_was_cut_can_be_sent_back(node):
+    call = {"id": "1", "type": "function", "function": {"name": "note", "arguments": '{"text": "a'}}
+    messages = [QUESTION, {"role": "assistant", "content": "So.", "reasoning": "Hm.", "tool_calls": [call]}]
+    assert node.post("/tokenize", {"messages": [*messages, QUESTION]}).status == 200
+
+
+def test_an_effort_that_the_model_cannot_be_told_is_refused(node, family):
+    for effort in {"none", "minimal", "low", "medium", "high"} - EFFORTS[family].keys():
+        refused = node.post("/v1/responses", {"input": "Hi", "reasoning": {"effort": effort}})
+        assert refused.json()["error"]["param"] == "reasoning.effort"
+
+
+def test_a_last_message_goes_on_from_its_last_word(node):
+    messages = [QUESTION, {"role": "assistant", "content": "The three are"}]
+    assert prompt_of(node, {"messages": messages, "continue_final_message": True}).endswith("The three are")
+
+
+def test_the_sdk_counts_the_input_that_a_response_gets(node):
+    responses = OpenAI(base_url=f"{node.url}/v1", api_key="none").responses
+    first = responses.create(input="One", max_output_tokens=5)
+    tool = {"type": "function", "name": "stock", "parameters": {"type": "object"}, "strict": False}
+    asked = {"input": "Two", "instructions": "Be brief.", "tools": [tool], "previous_response_id": first.id}
+    counted = responses.input_tokens.count(**asked).input_tokens
+    assert counted == responses.create(**asked, max_output_tokens=1).usage.input_tokens
