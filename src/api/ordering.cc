@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
-#include "api/merged_choices.h"
 #include "api/server.h"
 #include "api/sources.h"
 #include "text/request_check.h"
@@ -176,35 +175,10 @@ ApiResult<> ApiServer::take_limits_and_submit(Shape shape, const Reading& readin
       readings[i].paid_room = room;
       readings[i].slot = std::move(slots[i]);
     }
-    submit(shape, std::move(readings), std::move(*order));
+    readers_.submit(shape, std::move(readings), std::move(*order));
   };
   within_limits(reading, ids, ids.size(), then);
   return {};
-}
-
-void ApiServer::submit(Shape shape, std::vector<Reading> readings, Order order) {
-  for (size_t i = 0; i < readings.size(); ++i) {
-    const Submission& choice = order.choices[i];
-    readings[i].retry_runs_twice = choice.request.background && !choice.idempotent;
-    readings[i].id = choice.id;
-    const bool at_once = shape == Shape::kResponse && choice.request.background;
-    if (!choice.streamed) readings[i].form = at_once ? Form::kSnapshot : Form::kWhole;
-  }
-  if (readings.size() > 1) {
-    const auto exchanges = merge_choices(readings[0].exchange, readings.size(), order.choices_per_prompt);
-    const auto whole =
-        order.choices[0].streamed ? nullptr : std::make_shared<WholeChoices>(WholeChoices{readings.size()});
-    for (size_t i = 0; i < readings.size(); ++i) {
-      readings[i].exchange = exchanges[i];
-      readings[i].whole_choices = whole;
-      readings[i].is_one_of_several = true;
-    }
-  }
-  const auto line = readings.size() > 1
-                        ? std::make_shared<ChoiceLine>(order.choices[0].streamed, order.choices[0].idempotent)
-                        : nullptr;
-  for (size_t i = 0; i < readings.size(); ++i)
-    readers_.submit(std::move(readings[i]), std::move(order.choices[i]), line);
 }
 
 template ApiResult<> ApiServer::generate<Shape::kCompletion>(Call&);

@@ -190,9 +190,9 @@ TEST_F(ToolCallsTest, AResponseThatIsCutAnywhereAgreesWithItsEvents) {
       text += event.value("delta", "");
       if (event["type"] != "response.output_item.done") continue;
       done.push_back(event["item"]);
-      EXPECT_EQ(std::exchange(text, {}), done.back().contains("arguments")
-                                             ? done.back()["arguments"]
-                                             : done.back()["content"][0]["text"]);
+      EXPECT_EQ(json(std::exchange(text, {})), done.back().contains("arguments")
+                                                   ? done.back()["arguments"]
+                                                   : done.back()["content"][0]["text"]);
     }
     EXPECT_EQ(done, response["output"]) << length;
     EXPECT_EQ(events.back()["response"], response);
