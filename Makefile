@@ -32,7 +32,7 @@ test: test-tools
 	$(PYTEST) tests
 
 test-real-model: moehub $(VENV)/installed
-	$(VENV)/bin/pytest -rs tests/trained/real_model.py
+	$(VENV)/bin/pytest -rs tests/trained/real_model.py tests/trained/real_tools.py
 
 # Apart from the other tests, whose clusters its build would starve.
 test-clone: test-tools
