@@ -48,7 +48,7 @@ def assert_has_every_stream(cluster, nodes):
     return streams
 
 
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", [*RELEASES, "86386fb-then-59caa6e", "7f1c8bc-then-59caa6e"])
 def test_every_stream_is_there(start_cluster, release):
     cluster = start_cluster(rtt_ms=2)
     stop_and_replace_stores(cluster, release)
