@@ -2,8 +2,8 @@
 
 // The encoding of stored values: an aggregate is a Protocol Buffers message whose tags are its fields'
 // places, from 1. A reader skips tags that it does not know, and a field that was not stored keeps its
-// default. So fields may only be appended. docs/store.md has the rules, and tagged_test.cc pins the released
-// fields.
+// default. So fields may only be appended. docs/store.md has the rules, and stored_values_test.cc pins the
+// released fields.
 
 #include <bit>
 #include <cstring>

@@ -108,40 +108,36 @@ class Upgrade : public std::enable_shared_from_this<Upgrade> {
         done_(std::string());
       });
     }
-    if (move_->to == KeyKind::kErased) return find_models_from(start_of(KeyKind::kOrigin));
-    if (move_->to == KeyKind::kOrigin) return read_log_from(start_of(KeyKind::kLog));
+    if (move_->to == KeyKind::kOrigin) return survey_from(start_of(KeyKind::kLog));
+    if (move_->to == KeyKind::kErased && retention_) return survey_from(start_of(KeyKind::kOrigin));
     scan_from(start_of(move_->from));
   }
 
-  void find_models_from(std::string first) {
-    if (!retention_) return scan_from(start_of(move_->from));
-    store_.scan(std::move(first), end_of(KeyKind::kOrigin), kEntriesPerWrite, then(&Upgrade::on_origins));
+  // Reads through a converted kind, for what the next one needs of it as a whole.
+  void survey_from(const std::string& first) {
+    store_.scan(first, end_of(first[0]), kEntriesPerWrite, then(&Upgrade::on_surveyed));
   }
 
-  void on_origins(Store::Entries origins) {
-    for (const Store::Entry& entry : origins) {
-      RecordOrigin origin;
-      if (!decode_entry(entry, origin)) continue;
-      Micros& first = first_deadlines_.try_emplace(origin.request.model_fingerprint, kNever).first->second;
-      first = std::min(first, origin.request.deadline_wall);
+  void on_surveyed(Store::Entries entries) {
+    if (entries.empty()) return scan_from(start_of(move_->from));
+    for (const Store::Entry& entry : entries) {
+      move_->to == KeyKind::kOrigin ? note_lengths(entry) : note_model(entry);
     }
-    if (origins.empty()) return scan_from(start_of(move_->from));
-    find_models_from(origins.back().key + '\0');
+    survey_from(entries.back().key + '\0');
   }
 
-  void read_log_from(std::string first) {
-    store_.scan(std::move(first), end_of(KeyKind::kLog), kEntriesPerWrite, then(&Upgrade::on_log));
+  void note_lengths(const Store::Entry& slot) {
+    LogEntry logged;
+    if (!decode_entry(slot, logged)) return;
+    for (const TokenRun& run : logged.runs.runs)
+      logged_lengths_[run.id] = std::max(logged_lengths_[run.id], run.first + run.count);
   }
 
-  void on_log(Store::Entries slots) {
-    for (const Store::Entry& slot : slots) {
-      LogEntry logged;
-      if (!decode_entry(slot, logged)) continue;
-      for (const TokenRun& run : logged.runs.runs)
-        logged_lengths_[run.id] = std::max(logged_lengths_[run.id], run.first + run.count);
-    }
-    if (slots.empty()) return scan_from(start_of(move_->from));
-    read_log_from(slots.back().key + '\0');
+  void note_model(const Store::Entry& entry) {
+    RecordOrigin origin;
+    if (!decode_entry(entry, origin)) return;
+    Micros& first = first_deadlines_.try_emplace(origin.request.model_fingerprint, kNever).first->second;
+    first = std::min(first, origin.request.deadline_wall);
   }
 
   void on_converted_read(Store::Entries converted) {

@@ -1,9 +1,10 @@
 // The bytes of format 5, as released. They must read as these values for good: add cases, and change none.
 
 #include <fmt/ranges.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <boost/algorithm/hex.hpp>
 
+#include "protocol/ledger.h"
 #include "streams/disk_format.h"
 
 namespace moehub {
@@ -49,17 +50,25 @@ TEST(StoredValues, Origin) {
                         .presentation = "b",
                         .created_wall = 16,
                         .deadline_wall = 17,
-                        .retention = 18};
+                        .retention = 18,
+                        .cache_salt = "c",
+                        .cached_tokens = 22,
+                        .sources = {kId},
+                        .prompt_is_dated = true,
+                        .refusable_for = 23};
   expect_stored_as(RecordOrigin{.request = request,
                                 .boots = {19},
                                 .keyed = true,
                                 .retention = 20,
                                 .key = kMark,
                                 .boots_came_first = true,
-                                .cancelled_at = 21},
-                   "0a4d0a3c0a08010000000200000012080803100418052006180720012a1d08f8ffffffffffffffff011009"
-                   "180a200b2a04080c100d3000380140003201613200100e180f20012a016230103811401212081300000000"
-                   "000000180120142a0608671068186930013815");
+                                .cancelled_at = 21,
+                                .restore = 24,
+                                .counted_before = 25,
+                                .usage_folded_before = 26},
+                   "0a5c0a3c0a08010000000200000012080803100418052006180720012a1d08f8ffffffffffffffff011009"
+                   "180a200b2a04080c100d3000380140003201613200100e180f20012a01623010381140124a016350165a04"
+                   "086510666001681712081300000000000000180120142a060867106818693001381540184819501a");
 }
 
 TEST(StoredValues, Progress) {
@@ -83,8 +92,9 @@ TEST(StoredValues, Ending) {
                               .reason = Finish::kLength,
                               .owner = 6,
                               .key = kMark,
-                              .retention_to_time = 7},
-                   "0801100318042005280230063a060867106818694007");
+                              .retention_to_time = 7,
+                              .sources = {kId}},
+                   "0801100318042005280230063a0608671068186940074a0408651066");
 }
 
 TEST(StoredValues, Erasure) {
@@ -95,8 +105,9 @@ TEST(StoredValues, Erasure) {
                            .key = kMark,
                            .before_wall = 4,
                            .expired_wall = 6,
-                           .had_ended = true},
-                   "0a04086510661002180320052a06086710681869300438064001");
+                           .had_ended = false,
+                           .with_follow_ups = true},
+                   "0a04086510661002180320052a060867106818693004380640004801");
 }
 
 TEST(StoredValues, Header) {
@@ -129,6 +140,31 @@ TEST(StoredValues, LogEntry) {
                             .runs = {.runs = {run}, .tokens = {9}}},
                    "0802120a0a0408651066100318041a31010000006500000000000000660000000000000005000000060000"
                    "00070000000108000000000000000100000009000000");
+}
+
+TEST(StoredValues, LedgerRow) {
+  expect_stored_as(LedgerRow{.key = {.kind = RowKind::kKeyFact, .name = "a", .serial = 2, .id = kId},
+                             .version = 3,
+                             .value = {4},
+                             .counts = {5}},
+                   "0a0d0810120161180222040865106610031a010422080500000000000000");
+}
+
+template <typename... Structs>
+std::vector<size_t> field_counts() {
+  return {boost::pfr::tuple_size_v<Structs>...};
+}
+
+// After appending a field, add a case above that sets it, and then raise its struct's count.
+TEST(StoredValues, EveryFieldHasACase) {
+  using testing::ElementsAre;
+  EXPECT_THAT((field_counts<Request, Generation, Sampling, Extras, LogitBias>()),
+              ElementsAre(13, 6, 4, 8, 2));
+  EXPECT_THAT((field_counts<RecordOrigin, RecordProgress, Stand, RecordEnding>()), ElementsAre(10, 9, 2, 2));
+  EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 9, 3, 3));
+  EXPECT_THAT((field_counts<StoredHeader, Standing, Provenance, FormerGroup, LongestLife>()),
+              ElementsAre(2, 7, 4, 4, 2));
+  EXPECT_THAT((field_counts<LogEntry, SavedPrefix, LedgerRow, RowKey>()), ElementsAre(3, 3, 4, 4));
 }
 
 struct Earlier {
