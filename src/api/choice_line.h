@@ -30,7 +30,8 @@ class ChoiceLine {
   }
 
   // Each of these two has made room, and returns the choice that is to ask again.
-  std::optional<ReaderId> on_opened() {
+  std::optional<ReaderId> on_opened(const StreamId& stream) {
+    opened_.push_back(stream);
     // A late count would let this choice hide another's stream.
     if (looks_alone_ < kLooksToBeAlone) looks_alone_ = 0;
     most_running_ = std::max(most_running_, ++running_);
@@ -58,6 +59,7 @@ class ChoiceLine {
   bool is_alone(uint32_t streams_in_cluster) const {
     return looks_alone_ >= kLooksToBeAlone && streams_in_cluster <= running_;
   }
+  const std::vector<StreamId>& opened() const { return opened_; }
   bool any_running() const { return running_ > 0; }
   uint32_t most_running() const { return most_running_; }
 
@@ -78,6 +80,7 @@ class ChoiceLine {
   const bool streamed_;
   const bool keyed_;
   std::vector<ReaderId> all_;
+  std::vector<StreamId> opened_;
   uint32_t active_ = 0;  // queued or running at a coordinator
   uint32_t running_ = 0;
   uint32_t most_running_ = 0;

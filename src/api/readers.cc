@@ -265,7 +265,7 @@ void Readers::on_opened(Opened opened, Micros as_of) {
     // A retry with an Idempotency-Key reads a stream as a resume does.
     entry.resumes |= has_begun && entry.reader.reading().slot && !entry.reader.answered();
     entry.reader.on_opened(std::move(opened), clock_.now());
-    if (was_awaited) ask_for_choice(entry.line->on_opened());
+    if (was_awaited) on_choice_opened(entry);
   });
 }
 

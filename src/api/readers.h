@@ -97,6 +97,7 @@ class Readers final : public Actor, private RelayListener {
   void send_submission(ReaderId id, Entry& entry, Submission submission);
   // These are in readers_lists.cc.
   void ask_for_choice(std::optional<ReaderId> id, bool again = true);
+  void on_choice_opened(Entry& entry);
   bool waits_in_line(Entry& entry, const Refused& refused);
   void look_after_lists();
   void note_cluster(const GroupTable& table);

@@ -7,6 +7,7 @@
 #include "api/merged_choices.h"
 #include "api/readers.h"
 #include "base/probe.h"
+#include "protocol/time_limits.h"
 
 namespace moehub {
 namespace {
@@ -22,6 +23,15 @@ class NoClient final : public HttpExchange {
   bool closed() const override { return false; }
   void watch(std::function<void()> /*on_change*/) override {}
 };
+
+Reading errand_about(const StreamId& stream, const Reading& clients) {
+  return {.id = stream,
+          .form = Reading::Form::kEnding,
+          .exchange = std::make_shared<NoClient>(),
+          .caller = clients.caller,
+          .key = clients.key,
+          .take_erasure = [](const ApiResult<EraseAnswer>&) {}};
+}
 
 }  // namespace
 
@@ -41,6 +51,11 @@ void Readers::submit(Shape shape, std::vector<Reading> readings, Order order) {
       readings[i].exchange = exchanges[i];
       readings[i].whole_choices = whole;
       readings[i].is_one_of_several = true;
+      // A streamed list begins or is refused within one stall timeout and the last attempt's waits.
+      const HttpLimits& limits = front_.options.listen.limits;
+      if (Submission& choice = order.choices[i]; !choice.idempotent)
+        choice.request.refusable_for =
+            choice.streamed ? 2 * limits.stall_timeout + 3 * kHoldTime : limits.deadline;
     }
   }
   const auto line = readings.size() > 1
@@ -58,6 +73,15 @@ void Readers::ask_for_choice(std::optional<ReaderId> id, bool again) {
     entry.steps_when_asked = entry.line->on_asked();
     send_submission(*id, entry, *entry.choice);
   });
+}
+
+void Readers::on_choice_opened(Entry& entry) {
+  const Reading& reading = entry.reader.reading();
+  ChoiceLine& line = *entry.line;
+  ask_for_choice(line.on_opened(reading.id));
+  if (line.keyed() || line.opened().size() < line.all().size()) return;
+  for (const StreamId& stream : line.opened())
+    relay_.begin(ListBegan{add(errand_about(stream, reading)).first, stream, reading.caller->owner()});
 }
 
 bool Readers::waits_in_line(Entry& entry, const Refused& refused) {
@@ -125,12 +149,8 @@ bool Readers::refuse_list(const Entry& failed, const ApiError& error) {
     if (failed.line->keyed() || !entry->may_be_saved) continue;
     MOEHUB_PROBE("api.refused_choice_erased");
     const Reading& reading = entry->reader.reading();
-    erase({.id = reading.id,
-           .exchange = std::make_shared<NoClient>(),
-           .caller = reading.caller,
-           .key = reading.key,
-           .take_erasure = [](const ApiResult<EraseAnswer>&) {}},
-          {.id = reading.id, .owner = reading.caller->owner()});
+    erase(errand_about(reading.id, reading),
+          {.id = reading.id, .owner = reading.caller->owner(), .refused = true});
   }
   return true;
 }

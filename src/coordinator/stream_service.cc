@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "coordinator/erase_orders.h"
 #include "coordinator/replica_options.h"
+#include "streams/usage.h"
 
 namespace moehub {
 namespace {
@@ -56,8 +57,10 @@ void StreamService::on_reader_message(const Envelope& envelope) {
   envelope.handle<AnswersOpen>([&](const AnswersOpen& open) { lanes_with_answers_[from.lane()] = open.any; });
   envelope.handle<FindKeyed>([&](FindKeyed& find) { on_find_keyed(from, find); });
   envelope.handle<Erase>([&](const Erase& erase) { on_erase(from, erase); });
-  envelope.handle<Detach>(
-      [&](const Detach& detach) { readers_.detach({from, detach.reader}, detach.with_grace); });
+  envelope.handle<ListBegan>([&](const ListBegan& began) { on_list_began(from, began); });
+  envelope.handle<Detach>([&](const Detach& detach) {
+    readers_.detach({from, detach.reader}, detach.with_grace);
+  });
 }
 
 void StreamService::on_find_keyed(Address from, FindKeyed& find) {
@@ -78,7 +81,18 @@ void StreamService::on_erase(Address from, const Erase& erase) {
   if (condition_.broken)
     return transport_.send(from, Refused{erase.reader, Refusal::kUnavailable, condition_.health.reason});
   if (readers_.send_back_if_late({from, erase.reader}, erase.id, erase.sent_wall)) return;
+  if (erase.refused) replica_.usage().settle(erase.owner, erase.id, ListVerdict::kRefused, [](bool) {});
   carry_out(erase, from, replica_, transport_);
+}
+
+void StreamService::on_list_began(Address from, const ListBegan& began) {
+  const auto answer = [this, from, reader = began.reader](bool saved) {
+    if (saved) return transport_.send(from, Ended{reader});
+    transport_.send(from,
+                    Refused{reader, Refusal::kUnavailable, "no majority of coordinators saved it in time"});
+  };
+  if (condition_.broken) return answer(false);
+  replica_.usage().settle(began.owner, began.id, ListVerdict::kServed, answer);
 }
 
 void StreamService::on_driving_message(const Envelope& envelope) {

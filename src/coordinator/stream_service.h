@@ -30,6 +30,7 @@ class StreamService final : public Actor, private RecordListener {
   void on_reader_message(const Envelope& envelope);
   void on_find_keyed(Address from, FindKeyed& find);
   void on_erase(Address from, const Erase& erase);
+  void on_list_began(Address from, const ListBegan& began);
   void on_driving_message(const Envelope& envelope);
   void note_computing(Stream& stream);
   void on_opened(const StreamId& id) override;

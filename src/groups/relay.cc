@@ -49,7 +49,7 @@ std::optional<GroupId> Relay::group_with_room(const std::vector<GroupId>& left) 
   return reachable ? reachable : chooser_.group_with_room(left);
 }
 
-void Relay::begin(std::variant<Submit, Attach, Cancel, Erase> request, UnmarkedClues unmarked) {
+void Relay::begin(StreamOrder request, UnmarkedClues unmarked) {
   Trip made = std::visit([](const auto& one) { return Trip{.reader = one.reader, .id = one.id}; }, request);
   if (Submit* submit = std::get_if<Submit>(&request)) {
     made.owner = submit->request.owner;
@@ -67,6 +67,9 @@ void Relay::begin(std::variant<Submit, Attach, Cancel, Erase> request, UnmarkedC
   } else if (const Erase* erase = std::get_if<Erase>(&request)) {
     made.erase = *erase;
     made.cancels = true;
+  } else if (const ListBegan* began = std::get_if<ListBegan>(&request)) {
+    made.owner = began->owner;
+    made.list_began = true;
   } else {
     made.owner = std::get<Cancel>(request).owner;
     made.cancels = true;
@@ -139,6 +142,8 @@ void Relay::send_to_control(Trip& trip, NodeId failed) {
     trip.erase->reader = trip.wire_id();
     trip.erase->sent_wall = wall_at(trip.control);
     transport_.send(to, *trip.erase);
+  } else if (trip.list_began) {
+    transport_.send(to, ListBegan{trip.wire_id(), trip.id, trip.owner});
   } else if (trip.cancels) {
     transport_.send(to, Cancel{trip.wire_id(), trip.id, trip.owner, wall_at(trip.control)});
   } else {

@@ -14,6 +14,8 @@
 
 namespace moehub {
 
+using StreamOrder = std::variant<Submit, Attach, Cancel, Erase, ListBegan>;
+
 // Gets each reader's messages of protocol/reading.h as if from one control lane that never fails. It may call
 // the Relay.
 class RelayListener {
@@ -45,7 +47,7 @@ class Relay final : public Actor {
   const GroupTable& table() const { return chooser_.table(); }
   // The listener is not called from these. A Submit whose key has a digest first looks for an earlier
   // attempt's stream, and joins that.
-  void begin(std::variant<Submit, Attach, Cancel, Erase> request, UnmarkedClues unmarked = {});
+  void begin(StreamOrder request, UnmarkedClues unmarked = {});
   void detach(ReaderId reader, bool with_grace = true);
 
   void on_message(const Envelope& envelope) override;
@@ -65,6 +67,7 @@ class Relay final : public Actor {
     bool may_be_unmarked = false;  // as in KeyedFound
     bool cancels = false;
     std::optional<Erase> erase;  // counts as a cancel too
+    bool list_began = false;
     bool up_to_date = false;
     bool passive = false;
     bool held = false;  // until `control` shows that it can be reached

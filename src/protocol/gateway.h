@@ -24,7 +24,8 @@ struct OnBehalf {
 
 constexpr bool needs_clients_key(MessageKind kind) {
   return kind == Submit::kKind || kind == FindKeyed::kKind || kind == Attach::kKind ||
-         kind == Cancel::kKind || kind == Erase::kKind || kind == AdminCommand::kKind;
+         kind == Cancel::kKind || kind == Erase::kKind || kind == ListBegan::kKind ||
+         kind == AdminCommand::kKind;
 }
 
 // Each of those, and Detach, begins with the number that its answer is to have.

@@ -80,8 +80,9 @@ struct Erase {
   Micros cut_off_wall = 0;
   std::optional<Micros> sent_wall;
   Step step = Step::kErase;
-  std::vector<StreamId>
-      sources;  // whose follow-ups the other steps are about; `id` then only names the group
+  // The other steps are about the follow-ups of these, and `id` then only names the group.
+  std::vector<StreamId> sources;
+  bool refused = false;  // it is a choice of a list that was refused, and so costs nothing
 };
 
 struct EraseAnswer {
@@ -89,6 +90,15 @@ struct EraseAnswer {
   ReaderId reader = 0;
   uint32_t erased = 0;
   std::vector<StreamId> follow_ups;
+};
+
+// This choice's list can no longer be refused, so it is charged. Answered by Ended once that is saved, or by
+// Refused.
+struct ListBegan {
+  static constexpr MessageKind kKind = 0x0413;
+  ReaderId reader = 0;
+  StreamId id;
+  OwnerId owner = 0;
 };
 
 struct CutOff {

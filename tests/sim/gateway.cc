@@ -23,7 +23,7 @@ SimGateway::SimGateway(SimCluster& cluster, std::function<void(const Envelope&)>
   });
 }
 
-void SimGateway::begin(std::variant<Submit, Attach, Cancel, Erase> request) {
+void SimGateway::begin(StreamOrder request) {
   relay_.begin(std::move(request));
   lane_.wake();
 }

@@ -19,7 +19,7 @@ class SimGateway final : private RelayListener {
   SimGateway(SimCluster& cluster, std::function<void(const Envelope&)> deliver);
 
   SimLane& lane() { return lane_; }
-  void begin(std::variant<Submit, Attach, Cancel, Erase> request);
+  void begin(StreamOrder request);
   void detach(ReaderId reader);
 
  private:

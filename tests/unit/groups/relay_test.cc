@@ -61,7 +61,7 @@ class RelayTest : public testing::Test, public RelayListener {
   void on_refused(const Refused& refused) override { refusal_ = refused.why; }
 
   void settle() { network_.run_for(20 * kMillisecond); }
-  void begin(std::variant<Submit, Attach, Cancel, Erase> request) {
+  void begin(StreamOrder request) {
     relay_.begin(std::move(request));
     settle();
   }
@@ -353,8 +353,7 @@ TEST_F(RelayTest, WhatMayHaveBeenSavedInADeadGroupHasAnUnknownOutcome) {
   begin(Submit{kReader, kAway, {.background = true}});
   crash_group_one();
   EXPECT_EQ(refusal_, Refusal::kOutcomeUnknown);
-  const std::vector<std::variant<Submit, Attach, Cancel, Erase>> requests{Submit{kReader, kAway, {}, true},
-                                                                          Cancel{kReader, kAway}};
+  const std::vector<StreamOrder> requests{Submit{kReader, kAway, {}, true}, Cancel{kReader, kAway}};
   for (const auto& request : requests) {
     refusal_.reset();
     begin(request);
