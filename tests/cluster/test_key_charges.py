@@ -1,6 +1,8 @@
 """A key is charged for, and has computed, only what it is served."""
 
+import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import completion, moehub, wait_until
@@ -30,12 +32,32 @@ def test_a_streamed_list_that_is_refused_is_not_charged(start_cluster):
     wait_until(is_refused_with_choices_begun, "a second refusal")
 
 
-@pytest.mark.xfail(reason="usage counts what is computed, whether or not it is served", strict=True)
 def test_a_streamed_list_that_is_refused_adds_nothing_to_the_usage(start_cluster):
     settings = ["max_running_streams=2", "queue_timeout_s=1", "stall_timeout_s=1"]
     node = start_cluster(workers=2, coordinators=1, rtt_ms=20, set=settings).coordinators[0]
-    assert node.stream(completion(1, max_tokens=1000, n=20)).status != 200
-    assert not any(counts["requests"] for counts in node.get("/usage").json()["keys"].values())
+
+    def usage():
+        return node.get("/usage").json()["keys"]["(no key)"]
+
+    with ThreadPoolExecutor() as client:
+        answer = client.submit(node.stream, completion(1, max_tokens=1000, n=20))
+        while not answer.done():
+            assert not any(usage()[count] for count in ("requests", "prompt_tokens", "completion_tokens"))
+    assert answer.result().status != 200
+    wait_until(lambda: usage()["refused_tokens"] > 0, "its trace")
+    node.restart()
+    wait_until(node.healthy, "its start")
+    assert not any(usage()[count] for count in ("requests", "prompt_tokens", "completion_tokens"))
+
+
+@pytest.mark.parametrize("streamed", [True, False])
+def test_a_list_that_is_served_counts_at_once_in_every_group(start_cluster, streamed):
+    cluster = start_cluster("--keys", "--gateway", groups=2, workers=4, coordinators=1)
+    body = completion(1, max_tokens=10, n=8)
+    for requests, node in ((8, cluster.gateway), (16, cluster.coordinators[0])):
+        assert node.stream(body).read().done if streamed else node.post("/v1/completions", body).json()["choices"]
+        total = json.loads(moehub("usage", "--dir", cluster.dir, "--json").stdout)["total"]
+        assert (total["requests"], total["completion_tokens"]) == (requests, 10 * requests)
 
 
 def test_a_limited_keys_resumed_stream_computes_no_longer_than_anothers(start_cluster):
