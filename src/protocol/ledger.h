@@ -17,7 +17,7 @@ namespace moehub {
 enum class RowKind : uint8_t {
   kUsage = 1,
   kUsageShown = 2,
-  kUsageOfOldFile = 3,
+  kEarlierUsage = 3,
   kUsageMark = 4,
   kOwnerName = 5,
   kKeyFact = 16,

@@ -14,22 +14,11 @@ constexpr Micros kFoldPeriod = 10 * kSecond;
 // In one message, about 2 MB. Of any more, a reading has only its own member's view.
 constexpr size_t kMostRunningCharges = 16384;
 
-// Counts merge by maximum, and here the earliest time is to win.
-LedgerRow row_of_start(Micros wall) {
-  return {.key = {RowKind::kUsageMark, "since"}, .counts = {static_cast<uint64_t>(kNever - wall)}};
-}
-
-Micros start_in(const LedgerRow& row) { return kNever - static_cast<Micros>(row.counts.at(0)); }
-
 // It has the time before which that member has charged all the streams that it held.
 RowKey key_of_mark(NodeId member) { return {RowKind::kUsageMark, std::to_string(member)}; }
 
 LedgerRow row_of_name(OwnerId owner, const std::string& name) {
   return {.key = key_of(RowKind::kOwnerName, owner), .value = {name.begin(), name.end()}};
-}
-
-LedgerRow row_of(RowKey key, const UsageCounts& counts) {
-  return {.key = std::move(key), .counts = {counts.begin(), counts.end()}};
 }
 
 }  // namespace
@@ -101,7 +90,7 @@ std::vector<Charge> Usage::saved_among(const RunningByMember& running, MemberSet
 
 UsageSums Usage::sums(const std::vector<Charge>& running) const {
   UsageSums sums = table_.tally().sums_at(group_.time().confirmed_wall(), running);
-  for (const LedgerRow& row : ledger_.rows().rows_of(RowKind::kUsageOfOldFile))
+  for (const LedgerRow& row : ledger_.rows().rows_of(RowKind::kEarlierUsage))
     add(sums[owner_in(row.key)], counts_in(row.counts));
   // An earlier reading may have heard a member that is now away.
   for (const LedgerRow& row : ledger_.rows().rows_of(RowKind::kUsageShown))
@@ -159,7 +148,7 @@ void Usage::import(OldUsage old, SaveDone done) {
     std::vector<LedgerRow> rows{row_of_start(old.counts.since_wall)};
     const std::string file = name_in_ledger(old);
     for (const auto& [owner, name, counts] : old.counts.owners) {
-      rows.push_back(row_of(key_of(RowKind::kUsageOfOldFile, owner, file), counts));
+      rows.push_back(row_of(key_of(RowKind::kEarlierUsage, owner, file), counts));
       if (!name.empty()) rows.push_back(row_of_name(owner, name));
     }
     ledger_.save(std::move(rows), done);
@@ -171,7 +160,7 @@ std::string Usage::name_in_ledger(const OldUsage& old) const {
   const std::string begun = fmt::format("{} ", old.counts.since_wall);
   std::string own = begun + old.coordinator;
   std::string name = own;
-  for (const LedgerRow& row : ledger_.rows().rows_of(RowKind::kUsageOfOldFile)) {
+  for (const LedgerRow& row : ledger_.rows().rows_of(RowKind::kEarlierUsage)) {
     const std::string known = row.key.name.substr(sizeof(OwnerId));
     if (known == own) return own;
     if (old.from_backup && known.starts_with(begun)) name = known;
@@ -182,7 +171,7 @@ std::string Usage::name_in_ledger(const OldUsage& old) const {
 std::set<OwnerId> Usage::owners() const {
   std::set<OwnerId> owners(table_.owners().begin(), table_.owners().end());
   for (const auto& [owner, counts] : table_.tally().sums_at(kNever, {})) owners.insert(owner);
-  for (const LedgerRow& row : ledger_.rows().rows_of(RowKind::kUsageOfOldFile))
+  for (const LedgerRow& row : ledger_.rows().rows_of(RowKind::kEarlierUsage))
     owners.insert(owner_in(row.key));
   return owners;
 }

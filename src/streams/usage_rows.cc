@@ -104,6 +104,17 @@ Charge charge_in(const LedgerRow& row) {
   return charge;
 }
 
+// Counts merge by maximum, and here the earliest time is to win.
+LedgerRow row_of_start(Micros wall) {
+  return {.key = {RowKind::kUsageMark, "since"}, .counts = {static_cast<uint64_t>(kNever - wall)}};
+}
+
+Micros start_in(const LedgerRow& row) { return kNever - static_cast<Micros>(row.counts.at(0)); }
+
+LedgerRow row_of(RowKey key, const UsageCounts& counts) {
+  return {.key = std::move(key), .counts = {counts.begin(), counts.end()}};
+}
+
 RowKey key_of(RowKind kind, OwnerId owner, std::string_view rest) {
   return {kind, std::string(reinterpret_cast<const char*>(&owner), sizeof owner).append(rest)};
 }

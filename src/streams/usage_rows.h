@@ -45,6 +45,11 @@ std::vector<Charge> streams_among(std::vector<Charge> charges);
 LedgerRow row_of(const Charge& charge);
 Charge charge_in(const LedgerRow& row);
 
+// When counting began.
+LedgerRow row_of_start(Micros wall);
+Micros start_in(const LedgerRow& row);
+
+LedgerRow row_of(RowKey key, const UsageCounts& counts);
 // An owner's row of that kind. Its name goes on with `rest`.
 RowKey key_of(RowKind kind, OwnerId owner, std::string_view rest = {});
 OwnerId owner_in(const RowKey& key);

@@ -104,19 +104,28 @@ bool UsageTally::fold_some_before(Micros wall) {
   size_t left = kFoldedPerTurn;
   for (auto next = sums_.lower_bound(next_to_fold_); next != sums_.end(); ++next) {
     next_to_fold_ = next->first;
-    left -= std::min(left, fold(next->first, wall, left));
-    if (left == 0) return true;
+    const auto [total, folded] = fold(next->first, wall, left);
+    if (folded == 0) continue;
+    MOEHUB_PROBE("usage.folded");
+    ledger_.merge(total);
+    if (folded >= left) return true;
+    left -= folded;
   }
   next_to_fold_ = 0;
   return false;
 }
 
-// The total must not end between two rows of one stream, or the later one would count again.
-size_t UsageTally::fold(OwnerId owner, Micros wall, size_t limit) {
+UsageCounts UsageTally::total_before(OwnerId owner, Micros wall) const {
+  return counts_in(fold(owner, wall, SIZE_MAX).first.counts);
+}
+
+// The new total, and how many parts it adds. It must not end between two rows of one stream, or the later one
+// would count again.
+std::pair<LedgerRow, size_t> UsageTally::fold(OwnerId owner, Micros wall, size_t limit) const {
   const RowKey key = key_of(RowKind::kUsage, owner);
   const LedgerRow* stored = ledger_.find(key);
-  UsageCounts sum = stored == nullptr ? UsageCounts{} : counts_in(stored->counts);
-  LedgerRow total{key};
+  LedgerRow total = stored == nullptr ? LedgerRow{key} : *stored;
+  UsageCounts sum = counts_in(total.counts);
   size_t seen = 0;
   size_t folded = 0;
   Micros reach = 0;  // the last row of any stream that has been seen
@@ -138,10 +147,7 @@ size_t UsageTally::fold(OwnerId owner, Micros wall, size_t limit) {
     }
   }
   if (seen > folded && reach < wall) end_total();
-  if (folded == 0) return 0;
-  MOEHUB_PROBE("usage.folded");
-  ledger_.merge(total);
-  return folded;
+  return {total, folded};
 }
 
 }  // namespace moehub

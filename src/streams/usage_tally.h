@@ -32,6 +32,8 @@ class UsageTally {
   // Moves some such charges into their owners' totals, and returns false once none is left. The ledger must
   // have every one that counts.
   bool fold_some_before(Micros wall);
+  // The owner's total with all such charges.
+  UsageCounts total_before(OwnerId owner, Micros wall) const;
 
  private:
   using OwnedId = std::pair<OwnerId, StreamId>;
@@ -47,7 +49,7 @@ class UsageTally {
   void on_change(const LedgerRow* before, const LedgerRow* after);
   std::vector<Charge> charges_of(const OwnedId& stream) const;
   auto parts_before(OwnerId owner, Micros wall) const;
-  size_t fold(OwnerId owner, Micros wall, size_t limit);
+  std::pair<LedgerRow, size_t> fold(OwnerId owner, Micros wall, size_t limit) const;
 
   LedgerCopy& ledger_;
   UsageSums sums_;  // with those that await a verdict
