@@ -747,6 +747,7 @@ TEST_F(ApiBounds, AnAnswerIsOpenUntilItsLastByteHasLeft) {
     reply(Opened{submit.reader, submit.id, submit.request});
     finish_with(submit.reader, {2}, Finish::kStop);
   }
+  for (const ListBegan& began : control_.all<ListBegan>()) reply(Ended{began.reader});
   open_until_taken(*choices);
 
   const auto tokenized = std::make_shared<FakeClient>();
