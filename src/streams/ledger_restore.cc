@@ -13,7 +13,8 @@ namespace {
 bool began_after(const LedgerCopy& target, const LedgerCopy& backup) {
   const LedgerRow* start = target.find(row_of_start(0).key);
   return start != nullptr && std::ranges::all_of(backup.rows_of(RowKind::kUsage), [&](const LedgerRow& row) {
-           const Micros wall = row.key.serial == 0 ? static_cast<Micros>(row.version) : charge_in(row).created_wall;
+           const Micros wall =
+               row.key.serial == 0 ? static_cast<Micros>(row.version) : charge_in(row).created_wall;
            return wall < start_in(*start);
          });
 }
@@ -21,10 +22,12 @@ bool began_after(const LedgerCopy& target, const LedgerCopy& backup) {
 // A group that lost every disk and went on for hours has totals of its own, which would replace the backup's.
 void keep_usage_apart(RecordTable& backup, RecordTable& target) {
   // Only after its rows have been taken, since these streams may yet go on.
-  for (const auto& [id, record] : backup.in_memory()) backup.tally().charge(id, record->origin, record->progress);
+  for (const auto& [id, record] : backup.in_memory())
+    backup.tally().charge(id, record->origin, record->progress);
   if (!began_after(target.ledger(), backup.ledger())) return;
   const LedgerRow* stored = backup.ledger().find(row_of_start(0).key);
-  const Micros start = std::min(backup.tally().first_created_wall(), stored == nullptr ? kNever : start_in(*stored));
+  const Micros start =
+      std::min(backup.tally().first_created_wall(), stored == nullptr ? kNever : start_in(*stored));
   for (const auto& [owner, counts] : backup.tally().sums_at(kNever, {})) {
     if (const Micros folded_before = target.tally().folded_before(owner); folded_before != 0) {
       target.ledger().merge(row_of(key_of(RowKind::kEarlierUsage, owner, fmt::format("backup {}", start)),

@@ -55,7 +55,11 @@ def test_a_list_that_is_served_counts_at_once_in_every_group(start_cluster, stre
     cluster = start_cluster("--keys", "--gateway", groups=2, workers=4, coordinators=1)
     body = completion(1, max_tokens=10, n=8)
     for requests, node in ((8, cluster.gateway), (16, cluster.coordinators[0])):
-        assert node.stream(body).read().done if streamed else node.post("/v1/completions", body).json()["choices"]
+        assert (
+            node.stream(body).read().done
+            if streamed
+            else node.post("/v1/completions", body).json()["choices"]
+        )
         total = json.loads(moehub("usage", "--dir", cluster.dir, "--json").stdout)["total"]
         assert (total["requests"], total["completion_tokens"]) == (requests, 10 * requests)
 
