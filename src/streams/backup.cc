@@ -7,6 +7,7 @@
 
 #include "base/answer_layout.h"
 #include "protocol/driving.h"
+#include "streams/ledger_restore.h"
 #include "streams/record_table.h"
 #include "streams/rocks_store.h"
 #include "streams/spare_names.h"
@@ -153,10 +154,7 @@ Result<> merge_records(StoppedMember& target, const std::vector<Erasure>& erasur
 
 Result<> merge_ledger(StoppedMember& source, const Logged& logged, StoppedMember& target) {
   for (const LedgerRow& row : logged.rows) target.table().ledger().merge(row);
-  for (RowChanges page{.more = true}; page.more;) {
-    page = source.table().ledger().changes_after(page.through);
-    for (const LedgerRow& row : page.rows) target.table().ledger().merge(row);
-  }
+  restore_ledger(source.table(), target.table());
   return target.commit();
 }
 
