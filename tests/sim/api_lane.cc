@@ -239,12 +239,18 @@ void SimApiLane::handle(ApiCall call, const std::shared_ptr<Socket>& socket) {
   socket->read_at = lane_.now();
   Reading reading = reading_of(call, socket);
   if (call.route == Route::kCancel) return readers_.cancel(std::move(reading));
-  if (call.route == Route::kErase) {
-    reading.take_erasure = [socket, reader = call.readers[0]](ApiResult<EraseAnswer> answer) {
-      if (answer) socket->pass_on(EraseAnswer{reader, answer->erased, answer->follow_ups});
-      socket->end();
+  if (call.route == Route::kDelete) {
+    const auto send = [this, reading](Erase order, TakeErasure take) {
+      Reading step = reading;
+      step.id = order.id;
+      step.take_erasure = std::move(take);
+      readers_.erase(std::move(step), std::move(order));
     };
-    return readers_.erase(std::move(reading), {.id = call.id, .owner = call.owner, .all = call.all});
+    return delete_stream({call.id, call.owner, call.follow_ups, readers_.groups()}, send,
+                         [socket, reader = call.readers[0]](const auto& in_the_way) {
+                           if (in_the_way) socket->pass_on(EraseAnswer{.reader = reader, .follow_ups = *in_the_way});
+                           socket->end();
+                         });
   }
   if (call.route == Route::kRead) {
     if (call.form != Reading::Form::kEvents) return readers_.attach(std::move(reading));

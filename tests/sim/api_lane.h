@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "api/deletion.h"
 #include "api/readers.h"
 #include "sim/cluster.h"
 
@@ -12,7 +13,7 @@ namespace moehub {
 
 // One HTTP request, as it is after parsing.
 struct ApiCall {
-  enum class Route : uint8_t { kSubmit, kRead, kCancel, kErase };
+  enum class Route : uint8_t { kSubmit, kRead, kCancel, kDelete };
 
   Route route = Route::kRead;
   std::vector<ReaderId> readers;  // the client's own numbers, one for each choice
@@ -22,14 +23,15 @@ struct ApiCall {
   uint32_t from = 0;
   bool as_response = false;  // which shows no token ids, so the client learns only of a 404
   Order order;
-  bool all = false;  // as in Erase
+  FollowUps follow_ups = FollowUps::kKeep;
 };
 
 // Gets what a client reads from the bytes of its answers, by its own numbers.
 class ApiClient {
  public:
   virtual ~ApiClient() = default;
-  // Those of protocol/reading.h. An Opened has no request, and tells of tokens only for a snapshot.
+  // Those of protocol/reading.h. An Opened has no request, and tells of tokens only for a snapshot. An
+  // EraseAnswer has the follow-ups that stand in the way.
   virtual void on_message(const Envelope& envelope) = 0;
   virtual void on_created(ReaderId reader, int64_t created) = 0;
 };

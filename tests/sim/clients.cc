@@ -49,6 +49,11 @@ void Clients::on_sent(Address to, const Envelope& envelope) {
   envelope.handle<Submit>([&](const Submit& submit) { note_attempt(to.node(), submit); });
   envelope.handle<Opened>([this](const Opened& opened) { note_life(users_.at(opened.id), opened.request); });
   envelope.handle<Erase>([this](const Erase& erase) { note_erase_sent(erase); });
+  envelope.handle<ListBegan>(
+      [&](const ListBegan& began) { being_charged_[{envelope.from, began.reader}] = &users_.at(began.id); });
+  envelope.handle<Ended>([&](const Ended& ended) {
+    if (const auto charged = being_charged_.extract({to, ended.reader})) charged.mapped()->list_charged = true;
+  });
   if (envelope.kind == DiskReports::kKind) note_reports(envelope);
   envelope.handle<TokensMade>([this](const TokensMade& made) {
     for (const TokenMade& token : made.tokens) note_token_made(token);
@@ -89,6 +94,8 @@ void Clients::add_user(bool of_leaving_owner) {
     plan_erasure(user, soon());
   } else if (of_leaving_owner || (cut_off_given_ && !user.large && dice_.one_in(2))) {
     give_to_leaving_owner(user);
+  } else if (!user.large && dice_.one_in(cluster_.scenario.conversation_one_in)) {
+    join_conversation(user);
   }
   Task task{.user = &user, .tries_left = dice_.between(0, 6)};
   if (dice_.one_in(3)) task.leave_at_token = dice_.between(0, length);
@@ -243,6 +250,7 @@ Submit Clients::submit_of(User& user, ReaderId reader) {
       .created = user.dated ? static_cast<int64_t>(reader) : 0};
   Request request{cluster_.workload.samples()[user.sample].generation, user.owner, 1, user.background,
                   presentation.encode()};
+  request.sources = user.sources;
   if (user.unstored) request.retention = kShortRetention;
   return {.reader = reader,
           .id = user.id,
@@ -382,7 +390,9 @@ void Clients::on_message(const Envelope& envelope) {
   envelope.handle<Ended>([&](const Ended& ended) {
     if (Connection* connection = heard(ended.reader)) on_ended(*connection, ended);
   });
-  envelope.handle<EraseAnswer>([&](const EraseAnswer& answer) { on_erased(answer.reader); });
+  envelope.handle<EraseAnswer>([&](const EraseAnswer& answer) {
+ on_deleted(answer);
+ if (answer.follow_ups.empty()) on_erased(answer.reader); });
   envelope.handle<CutOff>([&](const CutOff& cut_off) { on_cut_off(cut_off); });
   envelope.handle<TooLate>([&](const TooLate& late) {
     if (heard(late.reader) != nullptr) on_refused({late.reader, Refusal::kUnavailable, "too late"});
@@ -420,6 +430,7 @@ void Clients::on_opened(Connection& connection, const Opened& opened) {
   connection.exchange.acknowledged = cluster_.network.now();
   user.acknowledged = true;
   told_.try_emplace(user.id);
+  maybe_follow_up(user);
   maybe_drill(20);
 }
 

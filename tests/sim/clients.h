@@ -4,6 +4,7 @@
 #include <map>
 
 #include "protocol/reading.h"
+#include "protocol/usage.h"
 #include "sim/api_lane.h"
 #include "sim/gateway.h"
 #include "sim/recovery_drill.h"
@@ -36,6 +37,10 @@ class Clients final : public ApiClient {
   void note_declared_loss();
   void send_admin_command(SimNode& coordinator, AdminAction action, const SimNode& subject);
   void demand_erased_bytes_gone();
+  // At any coordinator. `then` is called only if that succeeds.
+  void read_usage(std::function<void()> then = {});
+  // After an audit.
+  void demand_exact_usage();
   void maybe_drill(uint32_t one_in);
   // Adds the violations in the history to the cluster's.
   void check();
@@ -67,6 +72,10 @@ class Clients final : public ApiClient {
     Micros erased_at = kNever;
     bool erased_if_refused = false;  // it is a choice of a list with no key
     bool list_began = false;
+    bool list_charged = false;
+    std::vector<StreamId> sources;
+    uint32_t follow_ups_left = 0;
+    Micros follow_ups_erased_at = kNever;
     // By an attempt's `created`: the shortest that it can have been saved with.
     std::map<int64_t, Micros> retentions;
     Micros key_taken_until =
@@ -103,6 +112,12 @@ class Clients final : public ApiClient {
     uint32_t length = 0;
     uint32_t rows_computed = 0;  // since it last heard anything
   };
+  struct Deleting {
+    User* user = nullptr;
+    FollowUps choice = FollowUps::kRefuse;
+    std::set<StreamId> gone_before;  // of its follow-ups
+  };
+  using Usages = std::map<OwnerId, UsageCounts>;
   // Stands for an API lane: a coordinator's own, or that of a remote node.
   struct Front final : Actor {
     Front(Clients& owner, Address self) : clients(owner), address(self) {}
@@ -159,6 +174,16 @@ class Clients final : public ApiClient {
   void on_erased(ReaderId reader);
   bool must_be_erased(const User& user) const;
 
+  // In follow_ups.cc.
+  void join_conversation(User& user);
+  void maybe_follow_up(User& parent);
+  std::vector<User*> follow_ups_of(const User& user);
+  void send_delete(User& user);
+  void on_deleted(const EraseAnswer& answer);
+
+  // In usage_checks.cc.
+  std::pair<UsageCounts, UsageCounts> least_and_most_usage_of(const User& user) const;
+
   // In reused_keys.cc.
   void live_first_life(User& user, SimNode& away);
   void forget(const StreamId& id);
@@ -187,6 +212,9 @@ class Clients final : public ApiClient {
   std::map<ReaderId, Connection> connections_;
   std::map<StreamId, Told> told_;
   std::map<ReaderId, std::vector<User*>> erasing_;  // those that were acknowledged when it was sent
+  std::map<ReaderId, Deleting> deleting_;
+  std::map<std::pair<Address, ReaderId>, User*> being_charged_;  // by the sender and number of a ListBegan
+  Usages usage_;  // as last read
   bool cut_off_given_ = false;
   History history_;
   Micros last_news_at_ = 0;

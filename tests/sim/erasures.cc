@@ -47,7 +47,7 @@ void Clients::send_erase(User& user, bool all, uint32_t tries_left) {
                             ? nullptr
                             : api_lane_near(coordinator, true))
     return api->call(
-        {.route = ApiCall::Route::kErase, .readers = {last_reader_}, .owner = user.owner, .id = user.id});
+        {.route = ApiCall::Route::kDelete, .readers = {last_reader_}, .owner = user.owner, .id = user.id});
   cluster_.network.lane(fronts_.begin()->first)
       .send(Address::of(coordinator.id), Erase{last_reader_, user.id, user.owner, all});
 }

@@ -45,6 +45,7 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   scenario.long_prompt_one_in = is_heavy(model) ? dice.pick({1, 1, 3}) : dice.pick({1, 3, 20, 20});
   scenario.cancel_one_in = dice.pick({2, 5, 50});
   scenario.erase_one_in = dice.pick({2, 10, 1000, 1000});
+  scenario.conversation_one_in = dice.pick({2, 10, 1000, 1000});
   scenario.api_call_one_in = dice.pick({1, 2, 5, 1000});
   scenario.most_users_in_a_burst = dice.pick({2, 4, 4, 10});
   scenario.tight_memory = dice.one_in(5);

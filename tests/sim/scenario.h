@@ -23,6 +23,7 @@ struct Scenario {
   uint32_t long_prompt_one_in = 0;
   uint32_t cancel_one_in = 0;
   uint32_t erase_one_in = 0;
+  uint32_t conversation_one_in = 0;
   uint32_t api_call_one_in = 0;  // the rest speak protocol/reading.h themselves
   uint32_t most_users_in_a_burst = 0;
   bool tight_memory = false;

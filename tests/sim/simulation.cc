@@ -39,6 +39,7 @@ class Simulation {
     faults_.stop_hindering_workers();
     // Before a key is reused, since that excuses its stream's first life too.
     clients_.check();
+    if (cluster_.violations.empty()) clients_.demand_exact_usage();
     if (scenario.short_retention && cluster_.violations.empty()) {
       // Meanwhile whatever was held up has had its effect.
       network_.run_for(kShortRetention + kSecond);
@@ -74,6 +75,7 @@ class Simulation {
     for (uint32_t faults = dice_.between(0, 4); faults > 0; --faults) {
       network_.after(soon(), [this] { faults_.inflict_one(); });
     }
+    while (dice_.one_in(3)) network_.after(soon(), [this] { clients_.read_usage(); });
     while (!dice_.one_in(3)) faults_.lay_ambush();
     network_.run_for(span + dice_.duration(kMillisecond, 5 * kSecond));
   }

@@ -1,0 +1,78 @@
+// Usage never falls, and in the end it is what the clients were given.
+
+#include "base/probe.h"
+#include "sim/clients.h"
+#include "streams/usage.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kReadingLimit = 30 * kSecond;
+constexpr std::array kCharged{kRequests, kPromptTokens, kCompletionTokens};
+
+}  // namespace
+
+void Clients::read_usage(std::function<void()> then) {
+  const SimNode& node = *dice_.pick(cluster_.coordinators);
+  if (!node.process || node.paused) return;
+  const auto on_read = [this, before = usage_, then = std::move(then)](std::optional<UsageReading> reading) {
+    if (!reading) return;
+    MOEHUB_PROBE("sim.usage_read");
+    Usages read;
+    for (const OwnersUsage& one : reading->owners) read[one.owner] = one.counts;
+    for (const auto& [owner, counts] : before) {
+      if (!std::ranges::equal(counts, read[owner], std::less_equal()) && !cluster_.may_have_lost_data)
+        cluster_.violation(fmt::format("usage: that of owner {} fell", owner));
+    }
+    usage_ = std::move(read);
+    if (then) then();
+  };
+  node.process->control->coordinator().streams().replica().usage().read(on_read);
+  cluster_.network.lane(Address::of(node.id)).wake();
+}
+
+// Where its client cannot know a stream's fate, either will do.
+std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User& user) const {
+  const Generation& generation = cluster_.workload.samples()[user.sample].generation;
+  const auto found = told_.find(user.id);
+  const Told told = found == told_.end() ? Told{} : found->second;
+  const bool is_certain = !user.miscomputed && !user.may_end_twice && !cluster_.may_have_lost_data;
+  const uint64_t lives = user.idempotent && cluster_.scenario.short_retention ? 10 : user.submitted;
+  const bool has_length = is_certain && lives == 1 && told.ending != Finish::kNone;
+  const UsageCounts most{lives, lives * generation.prompt.size(),
+                         has_length ? told.tokens : lives * generation.max_tokens};
+  const bool is_charged = user.acknowledged && (!user.erased_if_refused || user.list_charged);
+  return {is_charged && is_certain ? UsageCounts{1, generation.prompt.size(), told.tokens} : UsageCounts{}, most};
+}
+
+void Clients::demand_exact_usage() {
+  const auto is_up = [](const SimNode* node) { return !!node->process; };
+  if (!std::ranges::all_of(cluster_.coordinators, is_up)) return;
+  const auto is_read = std::make_shared<bool>();
+  for (Micros waited = 0; !*is_read; waited += kSecond) {
+    if (waited >= kReadingLimit) return cluster_.violation("progress: usage could not be read");
+    read_usage([is_read] { *is_read = true; });
+    cluster_.network.run_until([&] { return *is_read; }, kSecond);
+  }
+  Usages least;
+  Usages most;
+  for (const auto& [id, user] : users_) {
+    const auto [its_least, its_most] = least_and_most_usage_of(user);
+    for (const UsageCounter counter : kCharged) {
+      least[user.owner][counter] += its_least[counter];
+      most[user.owner][counter] += its_most[counter];
+    }
+  }
+  for (const auto& [owner, its_least] : least) {
+    if (its_least == most[owner]) MOEHUB_PROBE("sim.usage_known_exactly");
+    for (const UsageCounter counter : kCharged) {
+      const uint64_t read = usage_[owner][counter];
+      if (read >= its_least[counter] && read <= most[owner][counter]) continue;
+      cluster_.violation(fmt::format("usage: counter {} of owner {} is {}, and should be {} to {}",
+                                     static_cast<int>(counter), owner, read, its_least[counter],
+                                     most[owner][counter]));
+    }
+  }
+}
+
+}  // namespace moehub
