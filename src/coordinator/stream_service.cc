@@ -58,9 +58,8 @@ void StreamService::on_reader_message(const Envelope& envelope) {
   envelope.handle<FindKeyed>([&](FindKeyed& find) { on_find_keyed(from, find); });
   envelope.handle<Erase>([&](const Erase& erase) { on_erase(from, erase); });
   envelope.handle<ListBegan>([&](const ListBegan& began) { on_list_began(from, began); });
-  envelope.handle<Detach>([&](const Detach& detach) {
-    readers_.detach({from, detach.reader}, detach.with_grace);
-  });
+  envelope.handle<Detach>(
+      [&](const Detach& detach) { readers_.detach({from, detach.reader}, detach.with_grace); });
 }
 
 void StreamService::on_find_keyed(Address from, FindKeyed& find) {

@@ -248,7 +248,8 @@ void SimApiLane::handle(ApiCall call, const std::shared_ptr<Socket>& socket) {
     };
     return delete_stream({call.id, call.owner, call.follow_ups, readers_.groups()}, send,
                          [socket, reader = call.readers[0]](const auto& in_the_way) {
-                           if (in_the_way) socket->pass_on(EraseAnswer{.reader = reader, .follow_ups = *in_the_way});
+                           if (in_the_way)
+                             socket->pass_on(EraseAnswer{.reader = reader, .follow_ups = *in_the_way});
                            socket->end();
                          });
   }

@@ -52,7 +52,8 @@ void Clients::on_sent(Address to, const Envelope& envelope) {
   envelope.handle<ListBegan>(
       [&](const ListBegan& began) { being_charged_[{envelope.from, began.reader}] = &users_.at(began.id); });
   envelope.handle<Ended>([&](const Ended& ended) {
-    if (const auto charged = being_charged_.extract({to, ended.reader})) charged.mapped()->list_charged = true;
+    if (const auto charged = being_charged_.extract({to, ended.reader}))
+      charged.mapped()->list_charged = true;
   });
   if (envelope.kind == DiskReports::kKind) note_reports(envelope);
   envelope.handle<TokensMade>([this](const TokensMade& made) {
@@ -391,8 +392,9 @@ void Clients::on_message(const Envelope& envelope) {
     if (Connection* connection = heard(ended.reader)) on_ended(*connection, ended);
   });
   envelope.handle<EraseAnswer>([&](const EraseAnswer& answer) {
- on_deleted(answer);
- if (answer.follow_ups.empty()) on_erased(answer.reader); });
+    on_deleted(answer);
+    if (answer.follow_ups.empty()) on_erased(answer.reader);
+  });
   envelope.handle<CutOff>([&](const CutOff& cut_off) { on_cut_off(cut_off); });
   envelope.handle<TooLate>([&](const TooLate& late) {
     if (heard(late.reader) != nullptr) on_refused({late.reader, Refusal::kUnavailable, "too late"});

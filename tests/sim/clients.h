@@ -214,7 +214,7 @@ class Clients final : public ApiClient {
   std::map<ReaderId, std::vector<User*>> erasing_;  // those that were acknowledged when it was sent
   std::map<ReaderId, Deleting> deleting_;
   std::map<std::pair<Address, ReaderId>, User*> being_charged_;  // by the sender and number of a ListBegan
-  Usages usage_;  // as last read
+  Usages usage_;                                                 // as last read
   bool cut_off_given_ = false;
   History history_;
   Micros last_news_at_ = 0;

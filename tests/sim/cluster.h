@@ -132,7 +132,7 @@ class SimCluster {
   std::vector<std::function<void(Address to, const Envelope&)>> observers;  // of every message sent
   bool disk_was_damaged = false;
   bool may_have_lost_data = false;  // by a rollback that no peer could notice, or a loss that was accepted
-  Micros slow_peer_delay = 0;   // the longest so far; by that much its peers' clocks look slow to it
+  Micros slow_peer_delay = 0;       // the longest so far; by that much its peers' clocks look slow to it
   Micros unnoticed_shifts = 0;  // short suspensions, and the second of each jump that passes for a slow turn
   Micros api_gateway_frozen_until = 0;
   std::vector<Outage> outages;

@@ -390,7 +390,10 @@ bool Faults::replace_disk(SimNode& node, std::map<std::string, Bytes> contents) 
     return wiped ? peer->disk_new
                  : write_counter_of(node.id, peer->disk.contents) <= write_counter_of(node.id, contents);
   };
-  if (std::ranges::any_of(cluster_.coordinators, cannot_notice)) node.damaged_unseen_at = network_.now();
+  if (std::ranges::any_of(cluster_.coordinators, cannot_notice)) {
+    node.damaged_unseen_at = network_.now();
+    cluster_.may_have_lost_data = true;
+  }
   node.witnesses.clear();
   node.starts_before_damage = node.starts;
   for (SimNode* peer : cluster_.coordinators) {

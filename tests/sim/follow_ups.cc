@@ -50,7 +50,8 @@ std::vector<Clients::User*> Clients::follow_ups_of(const User& user) {
 void Clients::send_delete(User& user) {
   SimApiLane* api = api_lane_near(*dice_.pick(cluster_.coordinators), true);
   if (api == nullptr || history_.audited) return;
-  const FollowUps choice = dice_.pick({FollowUps::kRefuse, FollowUps::kRefuse, FollowUps::kErase, FollowUps::kKeep});
+  const FollowUps choice =
+      dice_.pick({FollowUps::kRefuse, FollowUps::kRefuse, FollowUps::kErase, FollowUps::kKeep});
   Deleting& deleting = deleting_[++last_reader_] = {&user, choice};
   if (user.acknowledged) erasing_[last_reader_].push_back(&user);
   history_.erasures.emplace(user.id, cluster_.network.now());

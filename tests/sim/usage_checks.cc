@@ -1,5 +1,7 @@
 // Usage never falls, and in the end it is what the clients were given.
 
+#include <fmt/ranges.h>
+
 #include "base/probe.h"
 #include "sim/clients.h"
 #include "streams/usage.h"
@@ -27,7 +29,7 @@ void Clients::read_usage(std::function<void()> then) {
     usage_ = std::move(read);
     if (then) then();
   };
-  node.process->control->coordinator().streams().replica().usage().read(on_read);
+  node.process->control->coordinator().replica().usage().read(on_read);
   cluster_.network.lane(Address::of(node.id)).wake();
 }
 
@@ -41,8 +43,10 @@ std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User&
   const bool has_length = is_certain && lives == 1 && told.ending != Finish::kNone;
   const UsageCounts most{lives, lives * generation.prompt.size(),
                          has_length ? told.tokens : lives * generation.max_tokens};
-  const bool is_charged = user.acknowledged && (!user.erased_if_refused || user.list_charged);
-  return {is_charged && is_certain ? UsageCounts{1, generation.prompt.size(), told.tokens} : UsageCounts{}, most};
+  // A stream that no coordinator has begun to compute costs nothing.
+  const bool is_charged = told.tokens > 0 && (!user.erased_if_refused || user.list_charged);
+  return {is_charged && is_certain ? UsageCounts{1, generation.prompt.size(), told.tokens} : UsageCounts{},
+          most};
 }
 
 void Clients::demand_exact_usage() {
@@ -58,6 +62,8 @@ void Clients::demand_exact_usage() {
   Usages most;
   for (const auto& [id, user] : users_) {
     const auto [its_least, its_most] = least_and_most_usage_of(user);
+    cluster_.note("owner {} is to be charged {} to {} for {}", user.owner, its_least, its_most,
+                  id.to_string());
     for (const UsageCounter counter : kCharged) {
       least[user.owner][counter] += its_least[counter];
       most[user.owner][counter] += its_most[counter];
