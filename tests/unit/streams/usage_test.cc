@@ -226,6 +226,42 @@ TEST_F(Usages, ARestoreBringsBackWhatHadExpiredAndWhatWasErasedWhileItRan) {
   EXPECT_EQ(read(b_), counts_of(2, kMaxTokens + 10));
 }
 
+TEST_F(Usages, ALateRestoreAddsToWhatAGroupHasCountedSinceItLostEveryDisk) {
+  begin(a_, kMaxTokens, {2, 2});
+  a_->close({2, 2});
+  wait(kLongAfter);
+  begin(a_, kMaxTokens, {2, 3});
+  begin(a_, 10);
+  wait();
+  const DiskContents backup = a_.disk.contents;
+  wait();
+  for (const auto& member : members_) member->crash();
+  for (const auto& member : members_) wipe(*member);
+  wait();
+  begin(a_, 5, {2, 4});
+  wait(kLongAfter);
+  for (int time = 0; time < 2; ++time) {
+    a_.crash();
+    restore(a_, backup);
+    a_.start();
+    wait(kLongAfter);
+    EXPECT_EQ(read(b_), counts_of(4, 2 * kMaxTokens + 15));
+  }
+}
+
+TEST_F(Usages, AnOldBackupAddsNothingToTheGroupThatWentOn) {
+  begin(a_, kMaxTokens);
+  a_->close(kId);
+  wait();
+  const DiskContents backup = a_.disk.contents;
+  wait(kLongAfter);
+  a_.crash();
+  restore(a_, backup);
+  a_.start();
+  wait(kLongAfter);
+  EXPECT_EQ(read(b_), counts_of(1, kMaxTokens));
+}
+
 // Clients stream, move, cancel and erase while members crash, lose disks and miss messages.
 class RandomUsage : public Usages, public testing::WithParamInterface<int> {
  protected:
