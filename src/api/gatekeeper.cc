@@ -16,6 +16,7 @@ bool may_make(const Caller& caller, const Envelope& request) {
   request.handle<FindKeyed>([&](const FindKeyed& find) { allowed = own(find.query.owner); });
   request.handle<Attach>([&](const Attach& attach) { allowed = own(attach.owner); });
   request.handle<Cancel>([&](const Cancel& cancel) { allowed = own(cancel.owner); });
+  request.handle<ListBegan>([&](const ListBegan& began) { allowed = own(began.owner); });
   request.handle<KeyUse>([&](const KeyUse& use) { allowed = own(use.owner); });
   request.handle<Erase>(
       [&](const Erase& erase) { allowed = erase.all ? caller.holder().admin : own(erase.owner); });
