@@ -7,6 +7,8 @@ namespace {
 
 // The other metrics matter most when a majority is slow or away.
 constexpr Micros kHurriedWait = 500 * kMillisecond;
+// Any key may ask without pause, and a reading costs the lanes that save tokens a millisecond and a commit.
+constexpr Micros kReadingGap = 100 * kMillisecond;
 
 }  // namespace
 
@@ -33,15 +35,17 @@ void UsageDesk::answer(uint64_t number, const std::optional<UsageReading>& readi
 // The replica needs a poll after each call, so the lane then gets another turn.
 Micros UsageDesk::poll() {
   const Micros now = clock_.now();
-  if (!busy_ && (!to_import_.empty() || !unread_.empty())) {
+  const Micros begin_at = busy_ || (to_import_.empty() && unread_.empty()) ? kNever : began_at_ + kReadingGap;
+  if (now >= begin_at) {
     busy_ = true;
+    began_at_ = now;
     to_import_.empty() ? read() : import_next();
     return now;
   }
   const auto first =
       std::ranges::min_element(asked_, {}, [](const auto& one) { return one.second.give_up_at; });
-  if (first == asked_.end() || now < first->second.give_up_at)
-    return first == asked_.end() ? kNever : first->second.give_up_at;
+  if (first == asked_.end()) return begin_at;
+  if (now < first->second.give_up_at) return std::min(begin_at, first->second.give_up_at);
   answer(first->first, {});
   return now;
 }

@@ -35,6 +35,7 @@ class UsageDesk final : public Actor {
   Transport& transport_;
   std::vector<OldUsage> to_import_;  // in order
   bool busy_ = false;                // with an import or a reading
+  Micros began_at_ = 0;
   std::map<uint64_t, Asked> asked_;
   uint64_t numbers_ = 0;
   std::vector<uint64_t> unread_;

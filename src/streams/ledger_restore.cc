@@ -39,6 +39,14 @@ void keep_usage_apart(RecordTable& backup, RecordTable& target) {
 
 }  // namespace
 
+Result<> check_ledger(RecordTable& backup, GroupId group) {
+  std::optional<GroupId> own = backup.tally().group();
+  if (const LedgerRow* start = backup.ledger().find(row_of_start(0).key); start != nullptr && !own)
+    own = group_in(*start);
+  if (own.value_or(group) == group) return {};
+  return fail(fmt::format("it holds the usage of group {}", *own));
+}
+
 void restore_ledger(RecordTable& backup, RecordTable& target) {
   std::vector<LedgerRow> rows;
   for (RowChanges page{.more = true}; page.more;) {

@@ -119,7 +119,7 @@ LedgerRow Usage::since_row() const {
   Micros wall = std::min(group_.wall(), table_.tally().first_created_wall());
   for (const auto& [id, record] : table_.in_memory())
     wall = std::min(wall, record->origin.request.created_wall);
-  LedgerRow row = row_of_start(std::max<Micros>(0, wall));
+  LedgerRow row = row_of_start(std::max<Micros>(0, wall), table_.tally().group());
   if (const LedgerRow* known = ledger_.rows().find(row.key)) merge_into(row, *known);
   return row;
 }

@@ -105,11 +105,17 @@ Charge charge_in(const LedgerRow& row) {
 }
 
 // Counts merge by maximum, and here the earliest time is to win.
-LedgerRow row_of_start(Micros wall) {
-  return {.key = {RowKind::kUsageMark, "since"}, .counts = {static_cast<uint64_t>(kNever - wall)}};
+LedgerRow row_of_start(Micros wall, std::optional<GroupId> group) {
+  return {.key = {RowKind::kUsageMark, "since"},
+          .counts = {static_cast<uint64_t>(kNever - wall), group ? *group + 1U : 0}};
 }
 
 Micros start_in(const LedgerRow& row) { return kNever - static_cast<Micros>(row.counts.at(0)); }
+
+std::optional<GroupId> group_in(const LedgerRow& start) {
+  if (start.counts.size() < 2 || start.counts[1] == 0) return std::nullopt;
+  return start.counts[1] - 1;
+}
 
 LedgerRow row_of(RowKey key, const UsageCounts& counts) {
   return {.key = std::move(key), .counts = {counts.begin(), counts.end()}};

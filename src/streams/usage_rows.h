@@ -45,9 +45,10 @@ std::vector<Charge> streams_among(std::vector<Charge> charges);
 LedgerRow row_of(const Charge& charge);
 Charge charge_in(const LedgerRow& row);
 
-// When counting began.
-LedgerRow row_of_start(Micros wall);
+// When counting began, and for which group.
+LedgerRow row_of_start(Micros wall, std::optional<GroupId> group = {});
 Micros start_in(const LedgerRow& row);
+std::optional<GroupId> group_in(const LedgerRow& start);
 
 LedgerRow row_of(RowKey key, const UsageCounts& counts);
 // An owner's row of that kind. Its name goes on with `rest`.

@@ -53,6 +53,7 @@ void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after) {
     add(sum, one.cost_at(kNever));
     if (one.awaits_verdict()) awaiting_verdict_.insert(stream);
     first_created_wall_ = std::min(first_created_wall_, one.created_wall);
+    group_ = key.id.group();
   }
 }
 

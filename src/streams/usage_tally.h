@@ -23,8 +23,9 @@ class UsageTally {
   void charge(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress);
 
   UsageSums sums_at(Micros wall, const std::vector<Charge>& running) const;
-  // Of the streams that it has seen, or kNever.
+  // Of the streams that it has seen; kNever and empty if there were none.
   Micros first_created_wall() const { return first_created_wall_; }
+  std::optional<GroupId> group() const { return group_; }
 
   // The owner's charges with an earlier `fold_wall` are in its total, and no more of them are taken.
   Micros folded_before(OwnerId owner) const;
@@ -56,6 +57,7 @@ class UsageTally {
   std::multiset<const LedgerRow*, ById> by_id_;
   std::set<OwnedId> awaiting_verdict_;
   Micros first_created_wall_ = kNever;
+  std::optional<GroupId> group_;
   OwnerId next_to_fold_ = 0;
 };
 
