@@ -252,9 +252,10 @@ Result<uint64_t> check_backup(const fs::path& backup, const ReplicaOptions& opti
     return {};
   };
   StoppedMember source(options, self);
-  return open_backup(source, backup).and_then([&] { return read_records(source, count); }).map([&] {
-    return records;
-  });
+  return open_backup(source, backup)
+      .and_then([&] { return read_records(source, count); })
+      .and_then([&] { return check_ledger(source.table(), group); })
+      .map([&] { return records; });
 }
 
 Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::path& aside,
