@@ -48,8 +48,9 @@ bool lists_spare(const json& status, const std::string& name) {
   return std::find(spares.begin(), spares.end(), name) != spares.end();
 }
 
-std::vector<json> await_all(std::vector<std::future<json>>& replies) {
-  std::vector<json> answers;
+template <typename Reply>
+std::vector<Reply> await_all(std::vector<std::future<Reply>>& replies) {
+  std::vector<Reply> answers;
   answers.reserve(replies.size());
   for (auto& reply : replies) answers.push_back(reply.get());
   return answers;
@@ -70,6 +71,11 @@ Result<ClusterClient> ClusterClient::connect(const ClusterAddress& address) {
   ClusterClient client;
   client.urls_ = address.urls;
   client.credentials_.ca_file = address.ca_file;
+  const auto list_urls = [&](const ClusterConfig& config) {
+    for (const NodeConfig& node : config.nodes) {
+      if (node.role == Role::kCoordinator) client.listed_urls_[node.group].push_back(config.url_of(node));
+    }
+  };
   if (!address.dir.empty()) {
     const Result<LocalNodes> local = LocalNodes::open(address.dir);
     if (!local) return tl::unexpected(local.error());
@@ -77,10 +83,12 @@ Result<ClusterClient> ClusterClient::connect(const ClusterAddress& address) {
     client.credentials_.api_keys = local->target.api_keys;
     const Result<ClusterConfig> config = read_cluster_config(address.dir + "/cluster.toml");
     if (config && address.ca_file.empty()) client.credentials_.ca_file = config->tls_ca;
+    if (config) list_urls(*config);
   } else if (client.urls_.empty() && !address.config.empty()) {
     const Result<ClusterConfig> config = read_cluster_config(address.config);
     if (!config) return tl::unexpected(config.error());
     if (address.ca_file.empty()) client.credentials_.ca_file = config->tls_ca;
+    list_urls(*config);
     for (const NodeConfig& node : config->nodes) {
       if (node.role != Role::kCoordinator) continue;
       client.urls_.push_back(config->url_of(node));
@@ -94,11 +102,11 @@ Result<ClusterClient> ClusterClient::connect(const ClusterAddress& address) {
 }
 
 Result<json> ClusterClient::fetch(const std::string& url, const std::string& path, ClientMethod method,
-                                  Micros timeout) const {
+                                  Micros timeout, std::string_view body) const {
   return resolve_endpoint(url).and_then([&](const ApiEndpoint& endpoint) {
     Target target = credentials_;
     target.endpoints = {endpoint};
-    return fetch_json(target, 0, path, method, timeout);
+    return fetch_json(target, 0, path, method, timeout, body);
   });
 }
 
@@ -183,6 +191,44 @@ Result<std::vector<json>> ClusterClient::ask_every_coordinator(const std::string
       }
     }
     return await_all(replies);
+  });
+}
+
+Result<std::map<GroupId, std::vector<std::string>>> ClusterClient::urls_by_group() const {
+  if (!listed_urls_.empty()) return listed_urls_;
+  return status().map([&](const json& status) {
+    std::map<GroupId, std::vector<std::string>> urls;
+    for (const json& group : status.at("groups")) urls[group.at("group")] = for_group(group).urls_;
+    // The given addresses may be a proxy's, and the only ones within reach.
+    for (const std::string& url : urls_) {
+      if (std::vector<std::string>& own = urls[status.at("group")]; std::ranges::count(own, url) == 0) own.push_back(url);
+    }
+    return urls;
+  });
+}
+
+Result<std::map<GroupId, std::vector<Result<json>>>> ClusterClient::post_to_every_group(
+    const std::string& path, const json& body, const std::string& own_key) const {
+  ClusterClient first = *this;
+  if (!own_key.empty()) first.credentials_.api_keys = {own_key};
+  const auto post = [&, text = body.dump()](const std::string& url) {
+    Result<json> reply = first.fetch(url, path, ClientMethod::kPost, kCommandTimeout, text);
+    const bool has_another = credentials_.key() != first.credentials_.key() && !credentials_.key().empty();
+    if (!reply && has_another && reply.error().message.find("invalid_api_key") != std::string::npos)
+      reply = fetch(url, path, ClientMethod::kPost, kCommandTimeout, text);
+    return reply.map_error([&](const Error& error) {
+      const auto refusal = server_message(error);
+      return refusal ? Error{fmt::format("{}: {}", url, *refusal)} : error;
+    });
+  };
+  return urls_by_group().map([&](const auto& groups) {
+    std::map<GroupId, std::vector<std::future<Result<json>>>> asked;
+    for (const auto& [group, urls] : groups) {
+      for (const std::string& url : urls) asked[group].push_back(std::async(std::launch::async, std::cref(post), url));
+    }
+    std::map<GroupId, std::vector<Result<json>>> answers;
+    for (auto& [group, replies] : asked) answers[group] = await_all(replies);
+    return answers;
   });
 }
 

@@ -70,8 +70,7 @@ Result<std::unique_ptr<Keyring>> Keyring::open(const std::filesystem::path& file
   }
   keyring->loaded_ = file_version(file);
   return read_keys_file(file).map([&](const KeysFile& keys) {
-    keyring->admit(keys.entries, 0);
-    keyring->revocations_.set_own(keys.revoked_hashes);
+    keyring->take_in(keys, /*is_unchanged=*/false, SystemClock().now());
     return std::move(keyring);
   });
 }
@@ -83,15 +82,16 @@ ApiResult<std::shared_ptr<Caller>> Keyring::identify(std::string_view key) {
   const std::lock_guard lock(mutex_);
   catch_up();
   const auto found = by_hash_.find(hash);
-  if (found != by_hash_.end() && !found->second->revoked()) return found->second;
+  if (found != by_hash_.end() && !found->second.caller->revoked()) return found->second.caller;
   if (stale_ && by_hash_.empty()) return refuse(503, "unavailable", kKeysUnusable);
   if (unlisted_.contains(hash)) return refuse(503, "unavailable", "this node's keys file is being changed");
   if (found != by_hash_.end()) {
-    log_refused_key(found->second->holder().name, "revoked");
-    return refuse(
-        401, "invalid_api_key",
-        "this key is in this node's keys file, but another coordinator's copy has revoked it; if that "
-        "was undone, start that coordinator or restart this node");
+    const bool is_revoked = facts_.find(KeyTopic::kRevoked, short_hash(hash)).has_value();
+    log_refused_key(found->second.entry.holder.name, is_revoked ? "revoked" : "former_name");
+    return refuse(401, "invalid_api_key",
+                  is_revoked ? "this key is in this node's keys file, but it has been revoked at another coordinator"
+                             : "this key's name has belonged to another key, whose streams it would read; ask for "
+                               "a key with another name, or for one made with --same-user");
   }
   if (const auto revoked = revoked_names_.find(hash); revoked != revoked_names_.end()) {
     log_refused_key(revoked->second, "revoked");
@@ -114,7 +114,7 @@ std::vector<OwnerId> Keyring::owners() {
   const std::lock_guard lock(mutex_);
   std::vector<OwnerId> owners;
   owners.reserve(by_hash_.size());
-  for (const auto& [hash, caller] : by_hash_) owners.push_back(caller->owner());
+  for (const auto& [hash, listed] : by_hash_) owners.push_back(listed.caller->owner());
   return owners;
 }
 
@@ -126,11 +126,9 @@ void Keyring::refresh() {
 
 void Keyring::catch_up() {
   const Micros now = SystemClock().now();
-  const bool loads = file_version(file_) != loaded_ || now >= read_again_at_;
-  if (loads) load(now);
-  const std::optional<ShortHashes> news = revocations_.take_news();
-  if (news) revoked_elsewhere_ = *news;
-  if (loads || news) apply_others_revocations();
+  if (file_version(file_) != loaded_ || now >= read_again_at_) load(now);
+  if (has_unclaimed_names_ && facts_.complete_at != 0) claim_names();
+  if (const uint64_t version = facts_.version(); std::exchange(facts_applied_, version) != version) apply_facts();
 }
 
 bool Keyring::unusable() {
@@ -140,8 +138,9 @@ bool Keyring::unusable() {
 }
 
 void Keyring::load(Micros now) {
-  loaded_ = file_version(file_);
+  const FileVersion before = std::exchange(loaded_, file_version(file_));
   Result<KeysFile> keys = read_keys_file(file_);
+  const bool is_unchanged = before == loaded_ && loaded_ == file_version(file_);
   const std::string mistake = keys ? "" : keys.error().message;
   if (std::exchange(mistake_, mistake) != mistake && !keys)
     spdlog::error("only the keys that can still be read in the keys file work: {}", mistake);
@@ -149,61 +148,82 @@ void Keyring::load(Micros now) {
   if (stale_) {
     std::vector<KeyEntry> earlier;
     earlier.reserve(by_hash_.size() + unlisted_.size());
-    for (const auto& [hash, caller] : by_hash_) earlier.push_back({caller->holder(), hash});
-    for (const auto& [hash, unlisted] : unlisted_) earlier.push_back({unlisted.caller->holder(), hash});
+    for (const auto& [hash, listed] : by_hash_) earlier.push_back(listed.entry);
+    for (const auto& [hash, unlisted] : unlisted_) earlier.push_back(unlisted.entry);
     keys = KeysFile{salvage_keys(read_file(file_).value_or(""), earlier)};
-  } else {
-    revocations_.set_own(keys->revoked_hashes);
   }
   log_changes(keys->entries);
-  admit(keys->entries, now);
-  revoke_unlisted(now);
-  read_again_at_ = stale_ ? now + kSecondLook : kNever;
+  take_in(*keys, is_unchanged, now);
+}
+
+// Facts are for good, so they are taken only from a file that is whole and has stayed the same for a while.
+void Keyring::take_in(const KeysFile& keys, bool is_unchanged, Micros now) {
+  admit(keys.entries, now);
+  revoke_unlisted(keys.revoked_hashes, now);
+  if (!is_unchanged) settled_at_ = now + kSecondLook;
+  const bool is_settled = !stale_ && now >= settled_at_;
+  if (is_settled) facts_.merge(facts_of(keys));
+  read_again_at_ = is_settled ? kNever : stale_ ? now + kSecondLook : settled_at_;
   for (const auto& [hash, unlisted] : unlisted_) read_again_at_ = std::min(read_again_at_, unlisted.until);
+  has_unclaimed_names_ = true;
+  facts_applied_ = 0;
 }
 
 void Keyring::admit(const std::vector<KeyEntry>& entries, Micros now) {
-  for (auto& [hash, caller] : std::exchange(by_hash_, {}))
-    unlisted_[hash] = {std::move(caller), now + kSecondLook};
-  for (const auto& [holder, hash] : entries) {
-    if (by_hash_.contains(hash)) continue;
-    names_[holder.owner()] = holder.name;
-    const auto known = unlisted_.extract(hash);
-    if (known && known.mapped().caller->owner() == holder.owner()) {
-      Caller& caller = *(by_hash_[hash] = known.mapped().caller);
-      const std::lock_guard lock(caller.mutex_);
-      caller.holder_ = holder;
-      continue;
-    }
-    if (known) known.mapped().caller->revoked_ = true;
-    by_hash_[hash] = std::make_shared<Caller>(holder, holder.owner());
+  for (auto& [hash, listed] : std::exchange(by_hash_, {})) unlisted_[hash] = {std::move(listed), now + kSecondLook};
+  for (const KeyEntry& entry : entries) {
+    if (by_hash_.contains(entry.sha256)) continue;
+    const OwnerId owner = entry.holder.owner();
+    names_[owner] = entry.holder.name;
+    const auto known = unlisted_.extract(entry.sha256);
+    const bool is_the_same = known && known.mapped().caller->owner() == owner;
+    if (known && !is_the_same) known.mapped().caller->revoked_ = true;
+    by_hash_[entry.sha256] = {entry,
+                              is_the_same ? known.mapped().caller : std::make_shared<Caller>(entry.holder, owner)};
   }
 }
 
-void Keyring::revoke_unlisted(Micros now) {
-  const ShortHashes recorded = revocations_.own();
+void Keyring::revoke_unlisted(const ShortHashes& recorded, Micros now) {
   std::erase_if(unlisted_, [&](const auto& entry) {
     const auto& [hash, unlisted] = entry;
     if (now < unlisted.until && !recorded.contains(short_hash(hash))) return false;
     unlisted.caller->revoked_ = true;
-    revoked_names_[hash] = unlisted.caller->holder().name;
+    revoked_names_[hash] = unlisted.entry.holder.name;
     return true;
   });
 }
 
-void Keyring::apply_others_revocations() {
-  for (const auto& [hash, caller] : by_hash_) {
-    const bool revoked = revoked_elsewhere_.contains(short_hash(hash));
-    if (caller->revoked_.exchange(revoked) || !revoked) continue;
-    spdlog::warn("key={:?} is in this node's keys file, but a coordinator has revoked it",
-                 caller->holder().name);
+// Before any of these keys is let in, so that no stream has an owner whose name is free.
+void Keyring::claim_names() {
+  has_unclaimed_names_ = false;
+  std::vector<KeyFact> claims;
+  for (const auto& [hash, listed] : by_hash_) {
+    if (!facts_.find(KeyTopic::kFirstKey, listed.caller->owner()))
+      claims.push_back(claim_of_name(listed.entry, SystemClock().wall()));
+  }
+  facts_.merge(claims);
+}
+
+void Keyring::apply_facts() {
+  for (const auto& [hash, listed] : by_hash_) {
+    Caller& caller = *listed.caller;
+    const bool revoked = facts_.find(KeyTopic::kRevoked, short_hash(hash)).has_value();
+    const bool refused = revoked || takes_anothers_name(listed.entry, facts_);
+    if (!caller.revoked_.exchange(refused) && refused) {
+      spdlog::warn("key={:?} is in this node's keys file, but {}", listed.entry.holder.name,
+                   revoked ? "a coordinator has revoked it" : "another key has had that name");
+    }
+    const KeyHolder terms = terms_in_force(listed.entry, facts_);
+    const std::lock_guard lock(caller.mutex_);
+    if (std::exchange(caller.holder_, terms) != terms && terms != listed.entry.holder)
+      spdlog::warn("this node's keys file is overruled by `moehub key set`: {}", terms_of(terms));
   }
 }
 
 void Keyring::log_changes(const std::vector<KeyEntry>& entries) const {
   std::map<std::string, KeyEntry> gone;
-  for (const auto& [hash, caller] : by_hash_) gone[caller->holder().name] = {caller->holder(), hash};
-  for (const auto& [holder, hash] : entries) {
+  for (const auto& [hash, listed] : by_hash_) gone[listed.entry.holder.name] = listed.entry;
+  for (const auto& [holder, hash, history] : entries) {
     const auto before = gone.extract(holder.name);
     if (!before) {
       spdlog::info("added {}", terms_of(holder));

@@ -12,7 +12,7 @@
 
 #include "api/http/error.h"
 #include "api/keys.h"
-#include "api/revocations.h"
+#include "api/keys/facts.h"
 #include "base/clock.h"
 #include "base/files.h"
 
@@ -47,20 +47,22 @@ class Caller {
 };
 
 constexpr const char* kKeysUnusable = "this node cannot read its keys file";
+constexpr const char* kKeysUnknown =
+    "no majority of coordinators with intact disks says which keys have been revoked";
 
-// The keys file as it is now. It logs each change, and each key that it refuses. Thread-safe.
+// The keys file as it is now, less what the cluster has taken away. It logs each change, and each key that it refuses. Thread-safe.
 class Keyring {
  public:
   // With an empty path everyone is one admin, owner 0.
   static Result<std::unique_ptr<Keyring>> open(const std::filesystem::path& file);
 
   bool keyless() const { return file_.empty(); }
-  // 401 for a key that is not in the file or that another node has revoked, but 503 if the file may be at
+  // 401 for a key that is not in the file or that the cluster refuses, but 503 if the file may be at
   // fault.
   ApiResult<std::shared_ptr<Caller>> identify(std::string_view key);
   // The same, but null.
   std::shared_ptr<Caller> find(std::string_view key) { return identify(key).value_or(nullptr); }
-  Revocations& revocations() { return revocations_; }
+  KnownFacts& facts() { return facts_; }
   // Also of a key that has been revoked since the start.
   std::optional<std::string> name_of(OwnerId owner);
   std::vector<OwnerId> owners();
@@ -73,16 +75,21 @@ class Keyring {
   bool unusable();
 
  private:
-  struct Unlisted {
+  struct Listed {
+    KeyEntry entry;
     std::shared_ptr<Caller> caller;
+  };
+  struct Unlisted : Listed {
     Micros until = 0;
   };
 
   void catch_up();
   void load(Micros now);
+  void take_in(const KeysFile& keys, bool is_unchanged, Micros now);
   void admit(const std::vector<KeyEntry>& entries, Micros now);
-  void revoke_unlisted(Micros now);
-  void apply_others_revocations();
+  void revoke_unlisted(const ShortHashes& recorded, Micros now);
+  void claim_names();
+  void apply_facts();
   void log_changes(const std::vector<KeyEntry>& entries) const;
 
   std::filesystem::path file_;
@@ -90,11 +97,13 @@ class Keyring {
   std::mutex mutex_;
   FileVersion loaded_{};
   std::atomic<bool> stale_ = false;
-  std::map<std::string, std::shared_ptr<Caller>> by_hash_;
+  std::map<std::string, Listed> by_hash_;
   // Refused, but their readers stay for a moment, in case the file is only half written.
   std::map<std::string, Unlisted> unlisted_;
-  Revocations revocations_;
-  ShortHashes revoked_elsewhere_;
+  KnownFacts facts_;
+  uint64_t facts_applied_ = 0;  // their version
+  bool has_unclaimed_names_ = false;
+  Micros settled_at_ = 0;
   Micros read_again_at_ = kNever;
   std::string mistake_;
   std::map<OwnerId, std::string> names_;

@@ -63,6 +63,24 @@ Result<KeyEntry> read_entry(const fs::path& file, std::string_view name, const t
   return entry;
 }
 
+std::string short_text(std::string_view sha256) { return std::string(sha256.substr(0, kShortHashDigits)); }
+
+KeyHistory read_history(toml::node_view<const toml::node> table) {
+  KeyHistory history{.new_user = table["new_user"].value_or(false)};
+  for (size_t term = 0; term < kKeyTerms.size(); ++term)
+    history.set_at[term] = std::max<Micros>(table[kKeyTerms[term]].value_or(Micros{0}), 0);
+  return history;
+}
+
+toml::table history_table(const KeyHistory& history) {
+  toml::table table;
+  if (history.new_user) table.insert("new_user", true);
+  for (size_t term = 0; term < kKeyTerms.size(); ++term) {
+    if (history.set_at[term] != 0) table.insert(kKeyTerms[term], history.set_at[term]);
+  }
+  return table;
+}
+
 Result<KeysFile> parse_keys(const fs::path& file, std::string_view text) {
   toml::table root;
   try {
@@ -75,11 +93,12 @@ Result<KeysFile> parse_keys(const fs::path& file, std::string_view text) {
   }
   if (root.contains("key") || (root.contains("keys") && !root["keys"].is_table()))
     return fail(fmt::format("{}: each key must be a table, [keys.NAME]", file.string()));
-  KeysFile parsed;
+  KeysFile parsed{.unused = root["unused"].value_or(false)};
   if (const toml::table* keys = root["keys"].as_table()) {
     for (const auto& [name, node] : *keys) {
       auto entry = read_entry(file, name.str(), node);
       if (!entry) return tl::unexpected(entry.error());
+      entry->history = read_history(std::as_const(root)["history"][short_text(entry->sha256)]);
       parsed.entries.push_back(std::move(*entry));
     }
   }
@@ -121,8 +140,11 @@ std::vector<std::string> tables_of(std::string_view text) {
 std::string render(const KeysFile& file) {
   toml::table keys;
   toml::table issued;
-  for (const auto& [holder, sha256] : file.entries) {
-    issued.insert(holder.name, sha256.substr(0, kShortHashDigits));
+  // Apart from the keys' own tables, in which earlier releases refuse a field that they do not know.
+  toml::table histories;
+  for (const auto& [holder, sha256, history] : file.entries) {
+    issued.insert(holder.name, short_text(sha256));
+    if (history != KeyHistory()) histories.insert(short_text(sha256), history_table(history));
     keys.insert(holder.name, toml::table{{"sha256", sha256},
                                          {"admin", holder.admin},
                                          {"max_streams", holder.max_streams},
@@ -131,6 +153,8 @@ std::string render(const KeysFile& file) {
     if (holder.monitor) keys[holder.name].as_table()->insert("monitor", true);
   }
   toml::table root{{"version", kKeysFileVersion}, {"keys", keys}};
+  if (file.unused) root.insert("unused", true);
+  if (!histories.empty()) root.insert("history", std::move(histories));
   toml::array revoked;
   revoked.insert(revoked.end(), file.revoked.begin(), file.revoked.end());
   if (!revoked.empty()) root.insert("revoked", std::move(revoked));
@@ -151,12 +175,10 @@ std::string render(const KeysFile& file) {
 Result<> edit_keys(const fs::path& file, IfMissing missing, const std::function<Result<>(KeysFile&)>& edit) {
   const Result<Descriptor> lock = lock_for_editing(file, missing);
   if (!lock) return tl::unexpected(lock.error());
-  Result<KeysFile> keys = fs::is_empty(file) ? KeysFile() : read_keys_file(file);
+  Result<KeysFile> keys = fs::is_empty(file) ? KeysFile{.unused = true} : read_keys_file(file);
   if (!keys) return tl::unexpected(keys.error());
   return edit(*keys).and_then([&] { return rewrite_file(file, render(*keys), 0600); });
 }
-
-const std::string& name_in(const KeyEntry& entry) { return entry.holder.name; }
 
 Result<> no_such_key(const fs::path& file, std::string_view name) {
   return fail(fmt::format("{} has no key named {}", file.string(), name));
@@ -177,11 +199,28 @@ OwnerId KeyHolder::owner() const {
   return id | 1;
 }
 
+KeyHolder KeyChange::applied_to(KeyHolder holder) const {
+  holder.admin = admin.value_or(holder.admin);
+  holder.monitor = monitor.value_or(holder.monitor);
+  holder.max_streams = max_streams.value_or(holder.max_streams);
+  holder.requests_per_minute = requests_per_minute.value_or(holder.requests_per_minute);
+  return holder;
+}
+
+KeyEntry* KeysFile::find(std::string_view name) {
+  const auto found = std::ranges::find(entries, name, [](const KeyEntry& entry) { return entry.holder.name; });
+  return found == entries.end() ? nullptr : &*found;
+}
+
+std::string operators_key_of(const std::string& cluster_secret) {
+  return hash_key("moehub key commands\n" + cluster_secret);
+}
+
 std::string hash_key(std::string_view key) { return fmt::format("{:02x}", fmt::join(sha256_of(key), "")); }
 
 uint64_t short_hash(std::string_view sha256) {
   uint64_t hash = 0;
-  const std::string digits(sha256.substr(0, kShortHashDigits));
+  const std::string digits = short_text(sha256);
   std::from_chars(digits.data(), digits.data() + digits.size(), hash, 16);
   return hash;
 }
@@ -196,9 +235,16 @@ Result<std::vector<KeyEntry>> read_keys(const fs::path& file) {
 
 std::vector<KeyEntry> salvage_keys(std::string_view text, const std::vector<KeyEntry>& earlier) {
   std::vector<KeyEntry> entries;
-  for (const std::string& table : tables_of(text)) {
-    const Result<KeysFile> whole = parse_keys({}, fmt::format("version = {}\n{}", kKeysFileVersion, table));
+  const std::vector<std::string> tables = tables_of(text);
+  const auto parse = [](const std::string& part) {
+    return parse_keys({}, fmt::format("version = {}\n{}", kKeysFileVersion, part));
+  };
+  for (const std::string& table : tables) {
+    Result<KeysFile> whole = parse(table);
     if (whole && !whole->entries.empty()) {
+      const std::string header = fmt::format("[history.{}]", short_text(whole->entries.front().sha256));
+      const auto history = std::ranges::find_if(tables, [&](const auto& one) { return one.starts_with(header); });
+      if (history != tables.end()) whole = parse(table + *history).value_or(*whole);
       std::ranges::copy(whole->entries, std::back_inserter(entries));
     } else {
       std::ranges::copy_if(earlier, std::back_inserter(entries), [&](const KeyEntry& entry) {
@@ -222,35 +268,52 @@ Result<std::string> add_key(const fs::path& file, const KeyHolder& holder, bool 
   }
   std::string key = "mh-" + secret_hex(24);
   const auto add = [&](KeysFile& keys) -> Result<> {
-    if (std::ranges::count(keys.entries, holder.name, name_in) > 0) {
+    if (keys.find(holder.name) != nullptr) {
       return fail(fmt::format("{} already has a key; revoke it first, or change it with `moehub key set`",
                               holder.name));
     }
     if (keys.revoked.erase(holder.name) > 0 && !same_user) return refuse_former_name(holder.name);
-    keys.entries.push_back({holder, hash_key(key)});
+    // The roles are stamped so that removing one by hand counts everywhere.
+    const Micros wall = SystemClock().wall();
+    keys.entries.push_back({holder, hash_key(key), {!same_user, {holder.admin ? wall : 0, holder.monitor ? wall : 0}}});
+    keys.unused &= !same_user;
     return {};
   };
   return edit_keys(file, IfMissing::kCreate, add).map([&] { return key; });
 }
 
-Result<> change_key(const fs::path& file, std::string_view name,
-                    const std::function<void(KeyHolder&)>& change) {
-  return edit_keys(file, IfMissing::kFail, [&](KeysFile& keys) -> Result<> {
-    const auto found = std::ranges::find(keys.entries, name, name_in);
-    if (found == keys.entries.end()) return no_such_key(file, name);
-    change(found->holder);
+Result<Micros> change_key(const fs::path& file, std::string_view name, const KeyChange& change, Micros wall) {
+  const auto edit = [&](KeysFile& keys) -> Result<> {
+    KeyEntry* entry = keys.find(name);
+    if (entry == nullptr) return no_such_key(file, name);
+    entry->holder = change.applied_to(entry->holder);
+    wall = std::max(wall, std::ranges::max(entry->history.set_at) + 1);
+    const std::array<bool, kKeyTerms.size()> named{change.admin.has_value(), change.monitor.has_value(),
+                           change.max_streams.has_value(), change.requests_per_minute.has_value()};
+    for (size_t term = 0; term < named.size(); ++term) {
+      if (named[term]) entry->history.set_at[term] = wall;
+    }
     return {};
-  });
+  };
+  return edit_keys(file, IfMissing::kFail, edit).map([&] { return wall; });
 }
 
 Result<> revoke_key(const fs::path& file, std::string_view name) {
   return edit_keys(file, IfMissing::kFail, [&](KeysFile& keys) -> Result<> {
-    const auto found = std::ranges::find(keys.entries, name, name_in);
-    if (found == keys.entries.end()) return no_such_key(file, name);
-    keys.revoked_hashes.insert(short_hash(found->sha256));
-    keys.entries.erase(found);
+    const KeyEntry* entry = keys.find(name);
+    if (entry == nullptr) return keys.revoked.contains(std::string(name)) ? Result<>() : no_such_key(file, name);
+    keys.revoked_hashes.insert(short_hash(entry->sha256));
     keys.revoked.emplace(name);
+    std::erase_if(keys.entries, [&](const KeyEntry& one) { return one.holder.name == name; });
     return {};
+  });
+}
+
+Result<> note_in_use(const fs::path& file) {
+  if (!read_keys_file(file).value_or(KeysFile()).unused) return {};
+  return edit_keys(file, IfMissing::kFail, [](KeysFile& keys) {
+    keys.unused = false;
+    return Result<>();
   });
 }
 

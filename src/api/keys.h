@@ -4,14 +4,16 @@
 // It also lists the names and keys that have been revoked, and those that it has issued, so that deleting a
 // table by hand revokes its key too. Changes replace it atomically, and keep its owner and group.
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
-#include <functional>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/ids.h"
 #include "base/result.h"
 
@@ -35,9 +37,31 @@ struct KeyHolder {
   bool operator==(const KeyHolder&) const = default;
 };
 
+// The fields of a key's table that `moehub key set` changes.
+constexpr std::array kKeyTerms{"admin", "monitor", "max_streams", "requests_per_minute"};
+
+struct KeyChange {
+  std::optional<bool> admin;
+  std::optional<bool> monitor;
+  std::optional<uint32_t> max_streams;
+  std::optional<uint32_t> requests_per_minute;
+
+  KeyHolder applied_to(KeyHolder holder) const;
+};
+
+// What commands have done to a key, by which the cluster tells a copy of the file that is out of date. Keys of
+// releases up to 0.9.0 have none.
+struct KeyHistory {
+  bool new_user = false;                          // it was made for a name that no key has had
+  std::array<Micros, kKeyTerms.size()> set_at{};  // 0 for a term that no command has set
+
+  bool operator==(const KeyHistory&) const = default;
+};
+
 struct KeyEntry {
   KeyHolder holder;
   std::string sha256;  // in hexadecimal
+  KeyHistory history;
 };
 
 // A revoked key is known by the first 64 bits of its hash.
@@ -47,10 +71,15 @@ struct KeysFile {
   std::vector<KeyEntry> entries;
   std::set<std::string> revoked;  // names
   ShortHashes revoked_hashes;     // never of an entry
+  bool unused = false;  // it was made with no cluster running, and no command has reached one since
+
+  KeyEntry* find(std::string_view name);
 };
 
 std::string hash_key(std::string_view key);
 uint64_t short_hash(std::string_view sha256);
+// What `moehub key` shows to coordinators in place of an admin's key. It opens no other route.
+std::string operators_key_of(const std::string& cluster_secret);
 
 Result<KeysFile> read_keys_file(const std::filesystem::path& file);
 Result<std::vector<KeyEntry>> read_keys(const std::filesystem::path& file);
@@ -66,10 +95,13 @@ Result<std::string> add_key(const std::filesystem::path& file, const KeyHolder& 
 
 Result<> refuse_former_name(std::string_view name);
 
-// Changes a user's role or limits, and leaves the key as it is.
-Result<> change_key(const std::filesystem::path& file, std::string_view name,
-                    const std::function<void(KeyHolder&)>& change);
+// Leaves the key as it is. Returns the change's stamp, which is `wall` unless the file has a later one.
+Result<Micros> change_key(const std::filesystem::path& file, std::string_view name, const KeyChange& change,
+                          Micros wall);
 
+// Does nothing to a name that is revoked already.
 Result<> revoke_key(const std::filesystem::path& file, std::string_view name);
+
+Result<> note_in_use(const std::filesystem::path& file);
 
 }  // namespace moehub

@@ -13,7 +13,8 @@ namespace {
 
 using Form = Reading::Form;
 
-enum class Access : uint8_t { kAnyone, kUser, kAdmin };
+// An operator is an admin, or whoever has the cluster's secret.
+enum class Access : uint8_t { kAnyone, kUser, kAdmin, kOperator };
 
 // The part of `path` that stands for the pattern's star, or nothing if the two differ.
 std::optional<std::string_view> match(std::string_view pattern, std::string_view path) {
@@ -33,6 +34,12 @@ std::string_view bearer_key(const HttpRequest& request) {
   return boost::istarts_with(value, kScheme) ? value.substr(kScheme.size()) : "";
 }
 
+HttpResponse unready_response(const HttpRequest& health_check) {
+  HttpResponse response = health_response(kKeysUnknown);
+  response.status = unready_status(health_check);
+  return response;
+}
+
 // A stream lives on although this node is too busy, or stopping, to read or cancel it.
 ApiError refusal_of(const HttpRequest& request, ApiError error) {
   const bool names_stream = match("/v1/streams/*", request.path) || match("/v1/responses/*", request.path);
@@ -48,6 +55,7 @@ struct ApiServer::Route {
   std::string_view pattern;
   Access access;
   Action action;
+  Outage outage = Outage::kWaits;
 };
 
 const ApiServer::Route ApiServer::kRoutes[] = {
@@ -66,18 +74,19 @@ const ApiServer::Route ApiServer::kRoutes[] = {
     {"GET", "/v1/models/*", Access::kUser, &ApiServer::get_model},
     {"POST", "/tokenize", Access::kUser, &ApiServer::convert_text<&BodyParser::tokenize>},
     {"POST", "/detokenize", Access::kUser, &ApiServer::convert_text<&BodyParser::detokenize>},
-    {"GET", "/status", Access::kUser, &ApiServer::get_status},
-    {"GET", "/metrics", Access::kUser, &ApiServer::get_metrics},
+    {"GET", "/status", Access::kUser, &ApiServer::get_status, Outage::kWorks},
+    {"GET", "/metrics", Access::kUser, &ApiServer::get_metrics, Outage::kWorks},
     {"GET", "/usage", Access::kUser, &ApiServer::get_usage},
     {"GET", "/openapi.json", Access::kUser, &ApiServer::get_description},
     {"GET", "/health", Access::kAnyone, &ApiServer::get_health},
     {"GET", "/", Access::kAnyone, &ApiServer::get_page},
+    {"POST", "/admin/keys", Access::kOperator, &ApiServer::save_key_facts, Outage::kWorks},
     {"POST", "/admin/keys/*/erase", Access::kAdmin, &ApiServer::erase_streams_of_key},
-    {"POST", "/admin/nodes/*/drain", Access::kAdmin, &ApiServer::administer<AdminAction::kDrain>},
-    {"POST", "/admin/nodes/*/undrain", Access::kAdmin, &ApiServer::administer<AdminAction::kUndrain>},
-    {"POST", "/admin/nodes/*/lost", Access::kAdmin, &ApiServer::administer<AdminAction::kDeclareLost>},
-    {"POST", "/admin/nodes/*/accept-loss", Access::kAdmin, &ApiServer::administer<AdminAction::kAcceptLoss>},
-    {"POST", "/admin/nodes/*/ticket", Access::kAdmin, &ApiServer::administer<AdminAction::kGiveTicket>},
+    {"POST", "/admin/nodes/*/drain", Access::kAdmin, &ApiServer::administer<AdminAction::kDrain>, Outage::kWorks},
+    {"POST", "/admin/nodes/*/undrain", Access::kAdmin, &ApiServer::administer<AdminAction::kUndrain>, Outage::kWorks},
+    {"POST", "/admin/nodes/*/lost", Access::kAdmin, &ApiServer::administer<AdminAction::kDeclareLost>, Outage::kWorks},
+    {"POST", "/admin/nodes/*/accept-loss", Access::kAdmin, &ApiServer::administer<AdminAction::kAcceptLoss>, Outage::kWorks},
+    {"POST", "/admin/nodes/*/ticket", Access::kAdmin, &ApiServer::administer<AdminAction::kGiveTicket>, Outage::kWorks},
 };
 
 // Finds the route and the caller. Without a key, nothing is told about which routes exist.
@@ -105,6 +114,11 @@ ApiResult<const ApiServer::Route*> ApiServer::admit(Call& call) {
   if (route != nullptr && route->action == &ApiServer::get_metrics && front_->keyring->unusable())
     return route;
   call.key = bearer_key(request);
+  if (route != nullptr && route->access == Access::kOperator &&
+      hash_key(call.key) == front_->options.operators_key_hash) {
+    call.caller = std::make_shared<Caller>(KeyHolder{.admin = true}, 0);
+    return route;
+  }
   const auto caller = front_->keyring->identify(call.key);
   if (!caller) return tl::unexpected(caller.error());
   call.caller = *caller;
@@ -114,7 +128,7 @@ ApiResult<const ApiServer::Route*> ApiServer::admit(Call& call) {
     refusal.value().headers = {{"Allow", fmt::to_string(fmt::join(methods, ", "))}};
     return refusal;
   }
-  if (route->access == Access::kAdmin && !call.caller->holder().admin) {
+  if (route->access >= Access::kAdmin && !call.caller->holder().admin) {
     log_refused_key(call.caller->holder().name, "admin_key_required");
     return refuse(403, "admin_key_required", "this route needs an admin key");
   }
@@ -140,9 +154,22 @@ HttpResponse ApiServer::turn_away(const HttpRequest& head, const ApiError& error
 }
 
 void ApiServer::handle(HttpRequest request, std::shared_ptr<HttpExchange> exchange) {
+  serve(std::move(request), exchange, clock_.now());
+}
+
+void ApiServer::serve(HttpRequest request, const std::shared_ptr<HttpExchange>& exchange, Micros came_at) {
+  // Read before the key is, so that what vouches for the facts is no newer than they are.
+  const bool vouched = knows_keys(came_at, Outage::kWaits) || front_->keyring->keyless();
+  const bool asked_around = knows_keys(came_at, Outage::kWorks);
   Call call{std::move(request), exchange};
-  const ApiResult<> done =
-      admit(call).and_then([&](const Route* route) { return (this->*route->action)(call); });
+  const ApiResult<> done = admit(call).and_then([&](const Route* route) -> ApiResult<> {
+    if (route->action == &ApiServer::get_health && !vouched && problem_.empty())
+      return call.respond(unready_response(call.request));
+    if (!call.caller || vouched || (asked_around && route->outage == Outage::kWorks))
+      return (this->*route->action)(call);
+    held_calls_.push_back({std::move(call.request), exchange, came_at, route->outage});
+    return {};
+  });
   if (!done) front_->send_error(*exchange, refusal_of(call.request, done.error()));
 }
 

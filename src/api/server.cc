@@ -23,6 +23,7 @@ ApiServer::ApiServer(std::shared_ptr<Front> front, const Clock& clock, Transport
 
 void ApiServer::shut_down() {
   shut_down_ = true;
+  release_held_calls();
   readers_.fail_all(kStopping);
   readers_.poll();
 }
@@ -39,6 +40,11 @@ void ApiServer::within_limits(const Reading& reading, std::vector<StreamId> stre
                          });
 }
 
+Micros ApiServer::poll() {
+  const Micros held_due = release_held_calls();
+  return std::min(held_due, readers_.poll());
+}
+
 void ApiServer::on_message(const Envelope& envelope) {
   readers_.on_message(envelope);
   usage_.on_message(envelope);
@@ -49,6 +55,9 @@ void ApiServer::on_message(const Envelope& envelope) {
   envelope.handle<StatusReply>([this](const StatusReply& reply) {
     for (const auto& then : std::exchange(awaiting_status_, {})) then(reply.json);
     send_status_query();
+  });
+  envelope.handle<KeyFactsSaved>([this](const KeyFactsSaved& reply) {
+    if (const auto query = key_queries_.extract(reply.query)) query.mapped()(reply);
   });
   envelope.handle<AdminReply>([this](const AdminReply& reply) {
     const auto query = admin_queries_.extract(reply.query);

@@ -37,7 +37,7 @@ class ApiServer final : public Actor, public HttpHandler {
 
   void on_message(const Envelope& envelope) override;
   void on_link_down(Address peer) override { readers_.on_link_down(peer); }
-  Micros poll() override { return readers_.poll(); }
+  Micros poll() override;
 
  private:
   struct Call {
@@ -52,6 +52,14 @@ class ApiServer final : public Actor, public HttpHandler {
       return {};
     }
   };
+  // What a route does while no majority vouches for the keys.
+  enum class Outage : uint8_t { kWaits, kWorks };
+  struct HeldCall {
+    HttpRequest request;
+    std::shared_ptr<HttpExchange> exchange;
+    Micros since = 0;
+    Outage outage = Outage::kWaits;
+  };
   struct Route;
   struct Ordering;
   // Each either answers the call, now or later, or returns the refusal.
@@ -61,6 +69,11 @@ class ApiServer final : public Actor, public HttpHandler {
   static constexpr const char* kStopping = "this node is stopping";
 
   ApiResult<const Route*> admit(Call& call);
+  void serve(HttpRequest request, const std::shared_ptr<HttpExchange>& exchange, Micros came_at);
+
+  ApiResult<> save_key_facts(Call& call);
+  bool knows_keys(Micros asked_at, Outage outage) const;
+  Micros release_held_calls();
 
   template <Shape shape>
   ApiResult<> generate(Call& call);
@@ -119,6 +132,8 @@ class ApiServer final : public Actor, public HttpHandler {
   std::vector<std::function<void(const std::string&)>> awaiting_status_;
   std::vector<std::function<void(const std::string&)>> awaiting_next_status_;
   std::unordered_map<uint64_t, std::shared_ptr<HttpExchange>> admin_queries_;
+  std::unordered_map<uint64_t, std::function<void(const KeyFactsSaved&)>> key_queries_;
+  std::vector<HeldCall> held_calls_;
 };
 
 // `work` returns an ApiResult, and runs off the lane unless `bytes` is small. `then` takes its value.

@@ -11,6 +11,7 @@
 
 #include "api/gatekeeper.h"
 #include "api/http/listener.h"
+#include "api/keys/watch.h"
 #include "api/server.h"
 #include "api/work_queues.h"
 
@@ -19,19 +20,7 @@ namespace {
 
 namespace asio = boost::asio;
 
-constexpr std::chrono::milliseconds kKeysWatchPeriod(250);
-constexpr std::chrono::seconds kWaitForRevocations(2);
-
-// The other coordinators of its group, or none for a gateway.
-std::vector<NodeId> peers_of(NodeId self, const GroupTable& table) {
-  for (const GroupNews& group : table.groups) {
-    std::vector<NodeId> peers;
-    peers.reserve(group.coordinators.size());
-    for (const CoordinatorLoad& member : group.coordinators) peers.push_back(member.node);
-    if (std::erase(peers, self) > 0) return peers;
-  }
-  return {};
-}
+constexpr std::chrono::milliseconds kKeysWatchPeriod(100);
 
 // So that a node that no client calls also learns of a revocation, and can tell the others.
 void watch_keys(const std::stop_token& stop, Keyring& keyring) {
@@ -64,21 +53,13 @@ class Service final : public ApiService {
   }
 
   std::unique_ptr<Actor> make_key_watch(const Clock& clock, Transport& control) override {
-    if (!front_->keyring->keyless()) {
-      keys_watcher_ = std::jthread(watch_keys, std::ref(*front_->keyring));
-      informants_ = peers_of(control.self().node(), front_->options.groups);
-    }
-    return std::make_unique<RevocationExchange>(front_->keyring->revocations(), clock, control);
+    return std::make_unique<KeyWatch>(front_->keyring->facts(), front_->options.groups, clock, control);
   }
 
-  // A key may have been revoked while this node was down, so clients wait in the backlog until its peers have
-  // said.
+  KnownFacts& key_facts() override { return front_->keyring->facts(); }
+
   void start() override {
-    const auto deadline = std::chrono::steady_clock::now() + kWaitForRevocations;
-    for (const NodeId peer : informants_) {
-      while (!front_->keyring->revocations().has_heard(peer) && std::chrono::steady_clock::now() < deadline)
-        std::this_thread::sleep_for(std::chrono::milliseconds(5));
-    }
+    if (!front_->keyring->keyless()) keys_watcher_ = std::jthread(watch_keys, std::ref(*front_->keyring));
     listener_->start();
   }
   void close_port() override { listener_->stop(); }
@@ -105,7 +86,6 @@ class Service final : public ApiService {
   std::shared_ptr<Listener> listener_;
   std::shared_ptr<WorkQueues> queues_ = std::make_shared<WorkQueues>();
   std::vector<ServedLane> lanes_;
-  std::vector<NodeId> informants_;
   std::jthread keys_watcher_;
 };
 

@@ -14,6 +14,7 @@ class io_context;
 
 namespace moehub {
 
+class KnownFacts;
 class Tokenizer;
 
 // A coordinator's HTTP front: one listening socket, whose connections are dealt in turn to its API lanes.
@@ -37,10 +38,11 @@ class ApiService {
   // The actor by which gateways' requests reach the `actors` of a coordinator's control lane. It must not be
   // called once the service is destroyed.
   virtual std::unique_ptr<Actor> make_gatekeeper(Transport& control, std::vector<Actor*> actors) = 0;
-  // Likewise for the control lane of a coordinator or a gateway: the actor that passes on revoked keys.
+  // Likewise for the control lane of a gateway: the actor that learns what the cluster has done to keys.
   virtual std::unique_ptr<Actor> make_key_watch(const Clock& clock, Transport& control) = 0;
 
   // The rest may be called from any thread.
+  virtual KnownFacts& key_facts() = 0;
   virtual void start() = 0;
 
   // Frees the port for another process. Each open connection is served for one more request.

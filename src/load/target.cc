@@ -52,12 +52,13 @@ Result<ApiEndpoint> resolve_endpoint(const std::string& url) {
 }
 
 Result<nlohmann::json> fetch_json(const Target& target, size_t endpoint, std::string_view path,
-                                  ClientMethod method, Micros timeout) {
+                                  ClientMethod method, Micros timeout, std::string_view body) {
   Result<nlohmann::json> result;
   ClientLoop loop(target);
   const ClientRequest request{.endpoint = endpoint,
                               .post = method == ClientMethod::kPost,
                               .path = std::string(path),
+                              .body = body,
                               .key = target.key(),
                               .deadline = run_time() + timeout};
   loop.spawn(get_json(loop, request, result));

@@ -6,11 +6,14 @@
 #include "api/service.h"
 #include "base/parallel.h"
 #include "coordinator/usage_desk.h"
+#include "groups/gossiper.h"
 #include "kernels/thread_pool.h"
 #include "node/api_options.h"
 #include "node/earlier_models.h"
+#include "node/key_disk.h"
 #include "node/key_holders.h"
 #include "node/old_usage_files.h"
+#include "node/link_setup.h"
 #include "node/roles.h"
 #include "streams/rocks_store.h"
 #include "streams/spare_names.h"
@@ -45,7 +48,10 @@ class CoordinatorRole final : public NodeRole {
               with_spare_names(std::move(store), std::filesystem::path(spec_.self().data_dir) / "records");
           ApiOptions options = api_options(spec_, spec_.self(), *budget);
           options.models_with_this_tokenizer = models_with_this_tokenizer_;
-          return ApiService::open(std::move(options), *tokenizer_);
+          return read_secret(spec_.config.secret_file).and_then([&](const std::string& secret) {
+            options.operators_key_hash = hash_key(operators_key_of(secret));
+            return ApiService::open(std::move(options), *tokenizer_);
+          });
         })
         .map([&](std::unique_ptr<ApiService> api) {
           api_ = std::move(api);
@@ -58,19 +64,23 @@ class CoordinatorRole final : public NodeRole {
     spdlog::info("the API is at {}", spec_.config.url_of(spec_.self()));
   }
   void close_to_clients() override { api_->stop(); }
-  void reconfigure(const ClusterConfig& config) override { control_->membership().reconfigure(config); }
+  void reconfigure(const ClusterConfig& config) override {
+ control_->membership().reconfigure(config);
+ key_keeper_->reconfigure(table_of(config, spec_.self().group));
+ }
   void drain() override { control_->membership().drain(); }
   bool drained() override { return control_->membership().drained(); }
 
  private:
   void seat_actors(Network& network) {
     LaneHost& control = network.lane(kControlLane);
-    for (Actor* actor : control_.emplace(spec_, clock_, control, *store_).actors()) control.add(*actor);
+    key_disk_ = make_key_disk(control_.emplace(spec_, clock_, control, *store_).coordinator());
+    control.add(key_keeper_.emplace(api_->key_facts(), *key_disk_, table_of(spec_.config, spec_.self().group), clock_, control));
+    for (Actor* actor : control_->actors()) control.add(*actor);
     std::vector<Actor*> behind_the_gate = control_->actors();
     behind_the_gate.push_back(api_actors_.emplace_back(std::make_unique<UseCounter>(clock_, control)).get());
     control.add(*behind_the_gate.back());
     control.add(*api_actors_.emplace_back(api_->make_gatekeeper(control, std::move(behind_the_gate))));
-    control.add(*api_actors_.emplace_back(api_->make_key_watch(clock_, control)));
     control.add(*(key_holder_listener_ = make_key_holder_listener(spec_.self().data_dir)));
     control.add(usage_desk_.emplace(control_->coordinator().replica(), clock_, control,
                                     read_old_usage(spec_.self().data_dir, spec_.self().name)));
@@ -95,6 +105,8 @@ class CoordinatorRole final : public NodeRole {
   std::unique_ptr<Store> store_;
   std::unique_ptr<ApiService> api_;
   std::optional<ControlActors> control_;
+  std::unique_ptr<KeyDisk> key_disk_;
+  std::optional<KeyKeeper> key_keeper_;
   std::unique_ptr<Actor> key_holder_listener_;
   std::optional<UsageDesk> usage_desk_;
   std::deque<HubActors> hubs_;

@@ -122,19 +122,6 @@ TEST_F(AccessTest, AFileThatIsHalfWrittenCallsNoKeyInvalid) {
   }
 }
 
-TEST_F(AccessTest, RefusesWhatAnotherNodeHasRevokedUntilThatTakesItBack) {
-  const std::string key = add_key(file_, {.name = "ana"}).value();
-  const auto keyring = Keyring::open(file_).value();
-  const std::shared_ptr<Caller> caller = keyring->find(key);
-  keyring->revocations().hear(1, {short_hash(hash_key(key))});
-  keyring->revocations().hear(2, {});
-  EXPECT_EQ(keyring->identify(key).error().status, 401);
-  EXPECT_TRUE(caller->revoked());
-  EXPECT_TRUE(keyring->revocations().own().empty());
-  keyring->revocations().hear(1, {});
-  EXPECT_EQ(keyring->find(key), caller);
-}
-
 TEST_F(AccessTest, ATableThatIsDeletedByHandIsRevokedButNoneThatIsCutOff) {
   const std::string key = add_key(file_, {.name = "ana"}).value();
   add_key(file_, {.name = "bob"}).value();

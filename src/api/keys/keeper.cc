@@ -1,0 +1,113 @@
+#include "api/keys/keeper.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace moehub {
+namespace {
+
+// Workers take a moment to stop speaking of a coordinator that has died. A command takes longer than this
+// to confirm.
+constexpr Micros kShortestCut = kSecond;
+// By then the keyring has claimed the names in its file.
+constexpr Micros kLookAtNamesPeriod = 2 * kSecond;
+
+}  // namespace
+
+KeyKeeper::KeyKeeper(KnownFacts& known, KeyDisk& disk, const GroupTable& table, const Clock& clock,
+                     Transport& transport)
+    : known_(known), disk_(disk), clock_(clock), transport_(transport), watch_(known, table, clock, transport) {}
+
+void KeyKeeper::on_message(const Envelope& envelope) {
+  watch_.on_message(envelope);
+  envelope.handle<AskKeyFacts>([&](const AskKeyFacts& ask) { answer(envelope.from, ask); });
+  envelope.handle<SaveKeyFacts>([&](const SaveKeyFacts& order) { save(envelope.from, order); });
+}
+
+void KeyKeeper::answer(Address asker, const AskKeyFacts& ask) {
+  assess();
+  KeyFactsTold told{.asked_at = ask.asked_at,
+                    .version = known_.version(),
+                    .memory = memory_,
+                    .exhausted = watch_.exhausted_groups()};
+  if (told.version != ask.version) told.facts = known_.all();
+  if (known_.complete_at != 0) told.complete_ago = clock_.now() - known_.complete_at;
+  transport_.send(asker, told);
+}
+
+void KeyKeeper::save(Address asker, const SaveKeyFacts& order) {
+  known_.merge(order.facts);
+  const auto reply = [this, asker, query = order.query, owner = order.owner](bool saved) {
+    transport_.send(asker, KeyFactsSaved{query, saved, owner != 0 && disk_.owners_of_streams().contains(owner)});
+  };
+  order.facts.empty() ? reply(state_.ready) : disk_.save(order.facts, reply);
+}
+
+void KeyKeeper::exchange_with_disk() {
+  if (const uint64_t version = disk_.version(); std::exchange(version_read_, version) != version)
+    known_.merge(disk_.facts());
+  const uint64_t version = known_.version();
+  if (!state_.ready || std::exchange(version_written_, version) == version) return;
+  std::vector<KeyFact> on_disk = disk_.facts();
+  std::ranges::sort(on_disk);
+  std::vector<KeyFact> lacking;
+  std::ranges::set_difference(known_.all(), on_disk, std::back_inserter(lacking));
+  if (!lacking.empty()) disk_.save(lacking, [](bool) {});
+}
+
+// The doubt is saved because a disk stops being suspect once its own group has nothing more to give it.
+void KeyKeeper::assess() {
+  const Micros now = clock_.now();
+  const KeyDisk::State before = std::exchange(state_, disk_.state());
+  // The replica may have started again, on a salvaged store.
+  if (state_.ready != before.ready) version_read_ = version_written_ = 0;
+  exchange_with_disk();
+
+  const NodeId self = transport_.self().node();
+  KeyFact doubt = known_.find(KeyTopic::kDoubt, self).value_or(KeyFact{KeyTopic::kDoubt, self});
+  const bool doubt_is_noted = doubt.stamp % 2 == 1;
+  if (state_.suspect && !before.suspect) doubt_since_ = now;
+  if (doubt_is_noted) doubt_since_ = std::min(doubt_since_, now);
+  if (known_.complete_at >= doubt_since_) doubt_since_ = kNever;
+  const bool in_doubt = doubt_since_ != kNever;
+  if (in_doubt != doubt_is_noted) {
+    ++doubt.stamp;
+    known_.merge({&doubt, 1});
+  }
+
+  cut_off_since_ = state_.cut_off ? std::min(cut_off_since_, now) : kNever;
+  may_have_missed_at_ = now - cut_off_since_ >= kShortestCut ? now : std::max(may_have_missed_at_, awake_.since());
+
+  if (!state_.ready) {
+    memory_ = KeyMemory::kNone;
+  } else if (in_doubt) {
+    memory_ = state_.suspect ? KeyMemory::kSuspect : KeyMemory::kOwnGroups;
+  } else {
+    memory_ = known_.complete_at > may_have_missed_at_ ? KeyMemory::kUnbroken : KeyMemory::kIntact;
+  }
+}
+
+// Releases up to 0.7.0 left no trace of a revoked name in the keys file.
+void KeyKeeper::note_former_names() {
+  std::vector<KeyFact> names;
+  for (const OwnerId owner : disk_.owners_of_streams()) {
+    if (owner != 0) names.push_back({KeyTopic::kFirstKey, owner});
+  }
+  known_.merge(names);
+}
+
+Micros KeyKeeper::poll() {
+  const Micros now = clock_.now();
+  if (now >= next_assessment_) {
+    next_assessment_ = now + Awake::kPeriod;
+    assess();
+  }
+  if (known_.complete_at != 0 && (next_look_at_names_ == kNever || now >= next_look_at_names_)) {
+    if (std::exchange(next_look_at_names_, now + kLookAtNamesPeriod) != kNever) note_former_names();
+  }
+  // At once, so that a name is saved no later than its first stream.
+  if (known_.version() != version_written_) exchange_with_disk();
+  return std::min(watch_.poll(), next_assessment_);
+}
+
+}  // namespace moehub

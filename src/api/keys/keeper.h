@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <vector>
+
+#include "api/keys/watch.h"
+
+namespace moehub {
+
+// A coordinator's share of its group's saved facts about keys.
+class KeyDisk {
+ public:
+  struct State {
+    bool ready = false;    // it has been read, and has caught up with a majority
+    bool suspect = false;  // it started empty, old or salvaged, and has not yet merged from every peer
+    bool cut_off = false;  // the other coordinators may be going on without this one
+  };
+
+  virtual ~KeyDisk() = default;
+  virtual State state() const = 0;
+  // Differs after each change.
+  virtual uint64_t version() const = 0;
+  virtual std::vector<KeyFact> facts() const = 0;
+  // `done` is told later whether a majority of the group has saved them.
+  virtual void save(const std::vector<KeyFact>& facts, std::function<void(bool)> done) = 0;
+  virtual std::set<OwnerId> owners_of_streams() const = 0;
+};
+
+// On a coordinator's control lane: keeps what the process knows of keys and what its disk holds the same, and
+// tells it to whoever asks, along with how far it can be relied on.
+class KeyKeeper final : public Actor {
+ public:
+  // The references must outlive this. It runs a KeyWatch of its own.
+  KeyKeeper(KnownFacts& known, KeyDisk& disk, const GroupTable& table, const Clock& clock, Transport& transport);
+
+  void reconfigure(const GroupTable& table) { watch_.reconfigure(table); }
+
+  void on_message(const Envelope& envelope) override;
+  void on_link_down(Address peer) override { watch_.on_link_down(peer); }
+  Micros poll() override;
+
+ private:
+  void answer(Address asker, const AskKeyFacts& ask);
+  void save(Address asker, const SaveKeyFacts& order);
+  void exchange_with_disk();
+  void assess();
+  void note_former_names();
+
+  KnownFacts& known_;
+  KeyDisk& disk_;
+  const Clock& clock_;
+  Transport& transport_;
+  KeyWatch watch_;
+  Awake awake_{clock_};
+  KeyDisk::State state_;
+  KeyMemory memory_ = KeyMemory::kNone;
+  uint64_t version_read_ = 0;
+  uint64_t version_written_ = 0;
+  Micros doubt_since_ = kNever;
+  Micros cut_off_since_ = kNever;
+  Micros may_have_missed_at_ = 0;
+  Micros next_assessment_ = 0;
+  Micros next_look_at_names_ = kNever;
+};
+
+}  // namespace moehub

@@ -1,0 +1,91 @@
+// The action behind `moehub key`, and the requests that wait until this node knows which keys are valid.
+
+#include <nlohmann/json.hpp>
+
+#include "api/server.h"
+
+namespace moehub {
+namespace {
+
+using nlohmann::json;
+
+// As long as a request waits for a majority anywhere else.
+constexpr Micros kLongestWaitForKeys = 3 * kSecond;
+constexpr Micros kLookAgainPeriod = 2 * kMillisecond;
+
+ApiResult<SaveKeyFacts> parse_order(const std::string& body) {
+  try {
+    const json given = json::parse(body);
+    SaveKeyFacts order{.owner = given.at("owner")};
+    for (const json& fact : given.at("facts")) {
+      if (fact.at(0).get<uint64_t>() > static_cast<uint64_t>(KeyTopic::kFirstKey))
+        return refuse(400, "invalid_value", "a fact has an unknown topic", "facts");
+      order.facts.push_back({fact.at(0), fact.at(1), fact.at(2), fact.at(3)});
+    }
+    return order;
+  } catch (const json::exception&) {
+    return refuse(400, "invalid_value", "this route is for `moehub key`, of the coordinator's version");
+  }
+}
+
+uint64_t latest_stamp(const KnownFacts& known) {
+  uint64_t latest = 0;
+  for (const KeyFact& fact : known.all()) {
+    if (fact.topic < KeyTopic::kFirstKey) latest = std::max(latest, fact.stamp);
+  }
+  return latest;
+}
+
+}  // namespace
+
+ApiResult<> ApiServer::save_key_facts(Call& call) {
+  if (front_->options.groups.gateway)
+    return refuse(404, "not_found", "only coordinators keep keys; give `moehub key` the cluster file");
+  return parse_order(call.request.body).map([&](SaveKeyFacts order) {
+    order.query = ++last_query_;
+    transport_.send(control_lane(), order);
+    key_queries_[order.query] = [this, exchange = call.exchange, owner = order.owner,
+                                 asked_at = clock_.now()](const KeyFactsSaved& reply) {
+      if (!reply.saved) {
+        return front_->send_error(
+            *exchange, {503, "unavailable", problem_.empty() ? "no majority of its group has saved it" : problem_});
+      }
+      const KnownFacts& known = front_->keyring->facts();
+      json name_was_used;
+      if (reply.owner_has_had_streams || known.find(KeyTopic::kFirstKey, owner)) {
+        name_was_used = true;
+      } else if (knows_keys(asked_at, Outage::kWaits)) {
+        name_was_used = false;
+      }
+      exchange->respond({.body = json_text({{"group", front_->options.groups.home},
+                                            {"groups", readers_.groups()},
+                                            {"latest_stamp", latest_stamp(known)},
+                                            {"name_was_used", name_was_used}})});
+    };
+  });
+}
+
+bool ApiServer::knows_keys(Micros asked_at, Outage outage) const {
+  const KnownFacts& known = front_->keyring->facts();
+  const Micros as_of = std::max(known.complete_at.load(), outage == Outage::kWorks ? known.asked_around_at.load() : 0);
+  return as_of != 0 && as_of >= asked_at - kKeyLease;
+}
+
+// One that has waited too long is refused even if it could now be served: this node may have been frozen.
+Micros ApiServer::release_held_calls() {
+  const Micros now = clock_.now();
+  for (HeldCall& held : std::exchange(held_calls_, {})) {
+    if (held.exchange->closed()) continue;
+    if (now >= held.since + kLongestWaitForKeys) {
+      held.exchange->respond(
+          turn_away(held.request, {503, "unavailable", problem_.empty() ? kKeysUnknown : problem_}));
+    } else if (shut_down_ || knows_keys(held.since, held.outage)) {
+      serve(std::move(held.request), held.exchange, held.since);
+    } else {
+      held_calls_.push_back(std::move(held));
+    }
+  }
+  return held_calls_.empty() ? kNever : now + kLookAgainPeriod;
+}
+
+}  // namespace moehub

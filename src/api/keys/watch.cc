@@ -1,0 +1,115 @@
+#include "api/keys/watch.h"
+
+#include <algorithm>
+
+namespace moehub {
+namespace {
+
+// While users wait.
+constexpr Micros kHurriedRound = 20 * kMillisecond;
+// Within what `moehub status` allows for a reply. It also keeps questions from piling up at a frozen node.
+constexpr Micros kTimeToAnswer = kSecond;
+
+}  // namespace
+
+KeyWatch::KeyWatch(KnownFacts& known, const GroupTable& table, const Clock& clock, Transport& transport)
+    : known_(known), clock_(clock), transport_(transport) {
+  known_.complete_at = 0;
+  reconfigure(table);
+}
+
+void KeyWatch::reconfigure(const GroupTable& table) {
+  home_ = table.home;
+  members_.clear();
+  std::map<GroupId, Micros> earlier = std::exchange(exhausted_at_, {});
+  for (const GroupNews& group : table.groups) {
+    exhausted_at_[group.group] = earlier[group.group];
+    if (table.gateway || group.group != home_) continue;
+    for (const CoordinatorLoad& member : group.coordinators) members_.push_back(member.node);
+  }
+}
+
+std::vector<ExhaustedGroup> KeyWatch::exhausted_groups() const {
+  std::vector<ExhaustedGroup> groups;
+  for (const auto& [group, as_of] : exhausted_at_) {
+    if (as_of != 0 && known_.complete_at == 0) groups.push_back({group, clock_.now() - as_of});
+  }
+  return groups;
+}
+
+void KeyWatch::on_message(const Envelope& envelope) {
+  const NodeId from = envelope.from.node();
+  if (envelope.kind == NewsForGateway::kKind) ask(from);
+  // Only an answer comes over a link that this node keeps open.
+  if (bool wants_answer = true; envelope.kind == Gossip::kKind) {
+    ByteView body = envelope.body;
+    if (wire::decode_prefix(body, wants_answer) && !wants_answer) ask(from);
+  }
+  envelope.handle<KeyFactsTold>([&](const KeyFactsTold& told) { hear(from, told); });
+}
+
+void KeyWatch::on_link_down(Address peer) {
+  const auto informant = informants_.find(peer.node());
+  if (informant != informants_.end()) informant->second.ask_again_at = 0;
+}
+
+void KeyWatch::ask(NodeId node) {
+  Informant& informant = informants_[node];
+  const Micros now = clock_.now();
+  if (now < informant.ask_again_at) return;
+  informant.ask_again_at = now + kTimeToAnswer;
+  transport_.send(Address::of(node), AskKeyFacts{now, informant.version});
+}
+
+void KeyWatch::hear(NodeId from, const KeyFactsTold& told) {
+  // It may have been meant for an earlier process, on a machine that has since rebooted.
+  if (told.asked_at > clock_.now()) return;
+  known_.merge(told.facts);
+  informants_[from] = {told.version, told.asked_at, told.memory};
+  if (told.complete_ago) note_complete(told.asked_at - *told.complete_ago);
+  for (const auto& [group, age] : told.exhausted) {
+    if (const auto at = exhausted_at_.find(group); at != exhausted_at_.end())
+      at->second = std::max(at->second, told.asked_at - age);
+  }
+  if (members_.empty()) return;
+  const size_t majority = members_.size() / 2 + 1;
+  note_complete(latest_when([&](const Tally& heard) {
+    return heard.intact >= majority || (heard.ready >= majority && heard.any_unbroken);
+  }));
+  // A new or restored group cannot vouch, since others may know more. Once none does, there is no more to know.
+  exhausted_at_[home_] = std::max(exhausted_at_[home_], latest_when([&](const Tally& heard) {
+                                    return heard.suspect >= majority || heard.ready - heard.suspect >= majority;
+                                  }));
+  note_complete(std::ranges::min_element(exhausted_at_, {}, [](const auto& at) { return at.second; })->second);
+}
+
+Micros KeyWatch::latest_when(const std::function<bool(const Tally&)>& enough) const {
+  std::vector<Informant> answers;
+  for (const NodeId member : members_) {
+    const auto found = informants_.find(member);
+    if (found != informants_.end() && found->second.memory != KeyMemory::kNone) answers.push_back(found->second);
+  }
+  std::ranges::sort(answers, std::greater(), &Informant::answered_as_of);
+  Tally tally;
+  for (const Informant& answer : answers) {
+    ++tally.ready;
+    tally.suspect += answer.memory == KeyMemory::kSuspect;
+    tally.intact += answer.memory >= KeyMemory::kIntact;
+    tally.any_unbroken |= answer.memory == KeyMemory::kUnbroken;
+    if (enough(tally)) return answer.answered_as_of;
+  }
+  return 0;
+}
+
+void KeyWatch::note_complete(Micros as_of) { known_.complete_at = std::max(known_.complete_at.load(), as_of); }
+
+Micros KeyWatch::poll() {
+  const Micros now = clock_.now();
+  if (now < next_round_) return next_round_;
+  if (now >= awake_.since() + kTimeToAnswer) known_.asked_around_at = now;
+  for (const NodeId member : members_) ask(member);
+  const bool users_wait = known_.complete_at == 0 || now - known_.complete_at >= kKeyLease;
+  return next_round_ = now + (users_wait ? kHurriedRound : Awake::kPeriod);
+}
+
+}  // namespace moehub

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "api/keys/awake.h"
+#include "api/keys/facts.h"
+#include "protocol/groups.h"
+
+namespace moehub {
+
+// On the control lane of a coordinator or a gateway: gathers the facts about keys, and finds out as of when they
+// are complete. A coordinator asks its own group, whose majority can vouch for them. Both also ask whoever gives
+// them news of the cluster anyway, and take over what that one has been vouched, so they make no new link.
+class KeyWatch final : public Actor {
+ public:
+  // The references must outlive this.
+  KeyWatch(KnownFacts& known, const GroupTable& table, const Clock& clock, Transport& transport);
+
+  void reconfigure(const GroupTable& table);
+  // Empty once the facts have been complete.
+  std::vector<ExhaustedGroup> exhausted_groups() const;
+
+  void on_message(const Envelope& envelope) override;
+  void on_link_down(Address peer) override;
+  Micros poll() override;
+
+ private:
+  struct Informant {
+    uint64_t version = 0;
+    Micros answered_as_of = 0;
+    KeyMemory memory = KeyMemory::kNone;
+    Micros ask_again_at = 0;
+  };
+  // Of the members that have answered.
+  struct Tally {
+    size_t ready = 0;
+    size_t suspect = 0;
+    size_t intact = 0;
+    bool any_unbroken = false;
+  };
+
+  void ask(NodeId node);
+  void hear(NodeId from, const KeyFactsTold& told);
+  // The latest time as of which the members' answers are `enough`, or 0.
+  Micros latest_when(const std::function<bool(const Tally&)>& enough) const;
+  void note_complete(Micros as_of);
+
+  KnownFacts& known_;
+  const Clock& clock_;
+  Transport& transport_;
+  Awake awake_{clock_};
+  GroupId home_ = 0;
+  std::vector<NodeId> members_;  // of its own group; none on a gateway
+  std::map<NodeId, Informant> informants_;
+  std::map<GroupId, Micros> exhausted_at_;  // every group; 0 unless it has been
+  Micros next_round_ = 0;
+};
+
+}  // namespace moehub

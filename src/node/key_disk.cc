@@ -1,0 +1,66 @@
+#include "node/key_disk.h"
+
+#include <boost/endian/conversion.hpp>
+
+#include "streams/ledger_exchange.h"
+
+namespace moehub {
+namespace {
+
+using boost::endian::load_big_u64;
+using boost::endian::store_big_u64;
+
+constexpr size_t kNumberBytes = sizeof(uint64_t);
+
+// Stored. The name is the topic's byte and then the subject. Numbers are big-endian, so that rows merge as facts do.
+LedgerRow row_of(const KeyFact& fact) {
+  Bytes name(1 + kNumberBytes, static_cast<uint8_t>(fact.topic));
+  store_big_u64(&name[1], fact.subject);
+  LedgerRow row{{RowKind::kKeyFact, {name.begin(), name.end()}}, fact.stamp, Bytes(kNumberBytes)};
+  store_big_u64(row.value.data(), fact.value);
+  return row;
+}
+
+class LedgerKeyDisk final : public KeyDisk {
+ public:
+  explicit LedgerKeyDisk(Coordinator& coordinator) : coordinator_(coordinator) {}
+
+  State state() const override {
+    const ReplicaHealth health = coordinator_.replica().health();
+    return {.ready = !health.catching_up, .suspect = health.disk_suspect, .cut_off = coordinator_.cut_off()};
+  }
+
+  uint64_t version() const override { return ledger().rows().last_change(RowKind::kKeyFact); }
+
+  std::vector<KeyFact> facts() const override {
+    std::vector<KeyFact> facts;
+    for (const LedgerRow& row : ledger().rows().rows_of(RowKind::kKeyFact)) {
+      const Bytes name(row.key.name.begin(), row.key.name.end());
+      if (name.size() != 1 + kNumberBytes || row.value.size() != kNumberBytes) continue;
+      facts.push_back(
+          {static_cast<KeyTopic>(name[0]), load_big_u64(&name[1]), row.version, load_big_u64(row.value.data())});
+    }
+    return facts;
+  }
+
+  void save(const std::vector<KeyFact>& facts, std::function<void(bool)> done) override {
+    std::vector<LedgerRow> rows;
+    std::ranges::transform(facts, std::back_inserter(rows), row_of);
+    ledger().save(std::move(rows), std::move(done));
+  }
+
+  std::set<OwnerId> owners_of_streams() const override { return {}; }
+
+ private:
+  LedgerExchange& ledger() const { return coordinator_.replica().ledger(); }
+
+  Coordinator& coordinator_;
+};
+
+}  // namespace
+
+std::unique_ptr<KeyDisk> make_key_disk(Coordinator& coordinator) {
+  return std::make_unique<LedgerKeyDisk>(coordinator);
+}
+
+}  // namespace moehub

@@ -1,0 +1,166 @@
+// What a keyring makes of its file together with the cluster's facts.
+
+#include <fstream>
+#include <thread>
+
+#include <gmock/gmock.h>
+
+#include "support/temp_dir.h"
+#include "unit/api/server_fixture.h"
+
+namespace moehub {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class KeyFacts : public ServerFixture {
+ protected:
+  // A node keeps the file as it is now, and the operator goes on with a copy.
+  void start_with_a_stale_file() {
+    fs::copy_file(file_, edited_);
+    start(file_);
+  }
+  void confirm() { known().merge(facts_of(read_keys_file(edited_).value())); }
+  KnownFacts& known() { return front_->keyring->facts(); }
+  KeyHolder terms(const std::string& key) { return front_->keyring->find(key)->holder(); }
+  ClientPtr get(const std::string& path, const std::string& key) {
+    return call("GET", path, {}, {{"authorization", "Bearer " + key}});
+  }
+  void edit_by_hand(const std::string& old_text, const std::string& new_text) {
+    std::string text = read_file(file_).value();
+    ASSERT_TRUE(write_file_atomically(file_, text.replace(text.find(old_text), old_text.size(), new_text), 0600));
+  }
+  void let_the_file_settle() {
+    front_->keyring->refresh();
+    std::this_thread::sleep_for(std::chrono::milliseconds(350));
+    front_->keyring->refresh();
+  }
+
+  TempDir folder_;
+  fs::path file_ = folder_.path() / "keys.toml";
+  fs::path edited_ = folder_.path() / "edited.toml";
+};
+
+TEST_F(KeyFacts, ARevocationHoldsWhateverTheFileSays) {
+  const std::string key = add_key(file_, {.name = "ana"}).value();
+  start_with_a_stale_file();
+  const std::shared_ptr<Caller> caller = front_->keyring->find(key);
+  ASSERT_TRUE(revoke_key(edited_, "ana"));
+  confirm();
+  EXPECT_EQ(get("/v1/models", key)->response.status, 401);
+  EXPECT_TRUE(caller->revoked());
+  add_key(file_, {.name = "bob"}).value();
+  EXPECT_EQ(get("/v1/models", key)->response.status, 401);
+}
+
+TEST_F(KeyFacts, ALostRoleDoesNotReturnWithALaterChangeOfAStaleFile) {
+  const std::string key = add_key(file_, {.name = "ana", .admin = true, .max_streams = 8}).value();
+  start_with_a_stale_file();
+  const Micros stamp = change_key(edited_, "ana", {.admin = false, .max_streams = 2}, 1).value();
+  confirm();
+  EXPECT_EQ(terms(key), (KeyHolder{.name = "ana", .max_streams = 2}));
+  ASSERT_TRUE(change_key(file_, "ana", {.max_streams = 3}, stamp + 1));
+  EXPECT_EQ(terms(key), (KeyHolder{.name = "ana", .max_streams = 3}));
+  ASSERT_TRUE(change_key(file_, "ana", {.admin = true}, stamp + 2));
+  EXPECT_TRUE(terms(key).admin);
+}
+
+TEST_F(KeyFacts, TheClusterGrantsNoRoleThatTheFileDoesNot) {
+  const std::string key = add_key(file_, {.name = "ana"}).value();
+  start_with_a_stale_file();
+  ASSERT_TRUE(change_key(edited_, "ana", {.admin = true, .monitor = true}, 1));
+  confirm();
+  EXPECT_FALSE(terms(key).sees_all_usage());
+}
+
+TEST_F(KeyFacts, AnEditByHandChangesALimitOrRemovesARoleButGivesNoneBack) {
+  const std::string key = add_key(file_, {.name = "ana", .admin = true}).value();
+  ASSERT_TRUE(change_key(file_, "ana", {.max_streams = 8}, 1));
+  start(file_);
+  edit_by_hand("admin = true", "admin = false");
+  let_the_file_settle();
+  edit_by_hand("admin = false", "admin = true");
+  edit_by_hand("max_streams = 8", "max_streams = 4");
+  EXPECT_EQ(terms(key), (KeyHolder{.name = "ana", .max_streams = 4}));
+}
+
+TEST_F(KeyFacts, ATableThatIsMissingForAMomentIsNotRevokedForGood) {
+  const std::string key = add_key(file_, {.name = "ana"}).value();
+  start(file_);
+  edit_by_hand("[keys.ana]", "[other.ana]");
+  EXPECT_EQ(front_->keyring->find(key), nullptr);
+  edit_by_hand("[other.ana]", "[keys.ana]");
+  let_the_file_settle();
+  EXPECT_NE(front_->keyring->find(key), nullptr);
+  edit_by_hand("[keys.ana]", "[other.ana]");
+  let_the_file_settle();
+  edit_by_hand("[other.ana]", "[keys.ana]");
+  EXPECT_EQ(front_->keyring->find(key), nullptr);
+}
+
+TEST_F(KeyFacts, ANameThatTheFileHasForgottenGoesOnlyToTheSameUser) {
+  const std::string first = add_key(file_, {.name = "ana"}).value();
+  start(file_);
+  EXPECT_EQ(get("/v1/models", first)->response.status, 200);
+  fs::remove(file_);
+  const std::string second = add_key(file_, {.name = "ana"}).value();
+  EXPECT_THAT(get("/v1/models", second)->response.body, HasSubstr("has belonged to another key"));
+  std::ofstream(file_, std::ios::app) << "a mistake";
+  EXPECT_EQ(get("/v1/models", second)->response.status, 401);
+  fs::remove(file_);
+  EXPECT_EQ(get("/v1/models", add_key(file_, {.name = "ana"}, true).value())->response.status, 200);
+}
+
+TEST_F(KeyFacts, ARequestWaitsUntilTheKeysAreVouchedForAndIsThenCheckedAgain) {
+  const std::string ana = add_key(file_, {.name = "ana"}).value();
+  const std::string bob = add_key(file_, {.name = "bob"}).value();
+  start_with_a_stale_file();
+  known().complete_at = 0;
+  const ClientPtr anas = get("/v1/models", ana);
+  const ClientPtr bobs = get("/v1/models", bob);
+  network_.run_for(kSecond);
+  EXPECT_FALSE(anas->complete || bobs->complete);
+  ASSERT_TRUE(revoke_key(edited_, "ana"));
+  confirm();
+  known().complete_at = lane_.now();
+  settle();
+  EXPECT_EQ(anas->response.status, 401);
+  EXPECT_EQ(bobs->response.status, 200);
+}
+
+TEST_F(KeyFacts, WithoutAMajorityOnlyTheOperatorsRoutesWork) {
+  const std::string key = add_key(file_, {.name = "root", .admin = true}).value();
+  start(file_);
+  reply(Health{true});
+  known().complete_at = lane_.now();
+  network_.run_for(kKeyLease + 1);
+  known().asked_around_at = lane_.now();
+  EXPECT_EQ(call("GET", "/health")->response.status, 503);
+  get("/status", key);
+  call("POST", "/admin/nodes/c1/lost", {}, {{"authorization", "Bearer " + key}});
+  EXPECT_EQ(control_.count<StatusQuery>(), 1);
+  EXPECT_EQ(control_.count<AdminCommand>(), 1);
+  const ClientPtr resuming = get("/v1/streams/" + StreamId{1, 2}.to_string(), key);
+  network_.run_for(4 * kSecond);
+  EXPECT_EQ(resuming->response.status, 503);
+  EXPECT_EQ(resuming->json()["error"]["resumable"], true);
+  EXPECT_EQ(control_.count<Attach>(), 0);
+}
+
+TEST_F(KeyFacts, OnlyAnOperatorMaySaveFactsAndOnlyWellFormedOnes) {
+  const HttpHeaders user{{"authorization", "Bearer " + add_key(file_, {.name = "ana"}).value()}};
+  const HttpHeaders admin{{"authorization", "Bearer " + add_key(file_, {.name = "root", .admin = true}).value()}};
+  start(file_);
+  const auto status_of = [&](const char* body, const HttpHeaders& headers) {
+    return call("POST", "/admin/keys", nlohmann::json::parse(body), headers)->response.status;
+  };
+  EXPECT_EQ(status_of(R"({"owner": 1, "facts": []})", {}), 401);
+  EXPECT_EQ(status_of(R"({"owner": 1, "facts": []})", user), 403);
+  for (const char* body : {"[]", R"({"owner": 1, "facts": [[0, 1]]})", R"({"owner": 1, "facts": [[6, 1, 1, 1]]})"})
+    EXPECT_EQ(status_of(body, admin), 400) << body;
+  EXPECT_EQ(control_.count<SaveKeyFacts>(), 0);
+}
+
+}  // namespace
+}  // namespace moehub
