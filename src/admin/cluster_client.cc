@@ -56,13 +56,17 @@ std::vector<Reply> await_all(std::vector<std::future<Reply>>& replies) {
   return answers;
 }
 
-// The server's own words, if the failure quotes an error body.
-std::optional<std::string> server_message(const Error& error) {
+// The server's error object, if the failure quotes one, and otherwise an empty one.
+json server_error(const Error& error) {
   const size_t body = error.message.find('{');
-  if (body == std::string::npos) return {};
-  const json parsed = json::parse(error.message.substr(body), nullptr, false);
-  if (!parsed.is_object()) return {};
-  return parsed.value("/error/message"_json_pointer, error.message);
+  const json parsed = json::parse(error.message.substr(std::min(body, error.message.size())), nullptr, false);
+  return parsed.is_object() && parsed.value("error", json()).is_object() ? parsed["error"] : json::object();
+}
+
+Result<std::string> outcome_of_command(const Result<json>& reply) {
+  if (reply) return reply->value("message", "");
+  return fail(server_error(reply.error())
+                  .value("message", "the command may or may not take effect: " + reply.error().message));
 }
 
 }  // namespace
@@ -214,11 +218,11 @@ Result<std::map<GroupId, std::vector<Result<json>>>> ClusterClient::post_to_ever
   const auto post = [&, text = body.dump()](const std::string& url) {
     Result<json> reply = first.fetch(url, path, ClientMethod::kPost, kCommandTimeout, text);
     const bool has_another = credentials_.key() != first.credentials_.key() && !credentials_.key().empty();
-    if (!reply && has_another && reply.error().message.find("invalid_api_key") != std::string::npos)
+    if (!reply && has_another && server_error(reply.error())["code"] == "invalid_api_key")
       reply = fetch(url, path, ClientMethod::kPost, kCommandTimeout, text);
     return reply.map_error([&](const Error& error) {
-      const auto refusal = server_message(error);
-      return refusal ? Error{fmt::format("{}: {}", url, *refusal)} : error;
+      const std::string refusal = server_error(error).value("message", "");
+      return refusal.empty() ? error : Error{fmt::format("{}: {}", url, refusal)};
     });
   };
   return urls_by_group().map([&](const auto& groups) {
@@ -269,22 +273,27 @@ ClusterClient ClusterClient::preferring(const std::string& node) const {
   return answer && answer->at("coordinator") == node ? own : *this;
 }
 
-Result<std::string> ClusterClient::command(const std::string& node, const std::string& action) const {
-  return administer(fmt::format("/admin/nodes/{}/{}", escaped(node), action), kCommandTimeout);
-}
-
-Result<std::string> ClusterClient::erase_streams_of(const std::string& name) const {
-  return administer(fmt::format("/admin/keys/{}/erase", escaped(name)), kErasingTimeout);
-}
-
 // It goes to one coordinator only, which has just answered: a second copy could be carried out much later.
-Result<std::string> ClusterClient::administer(const std::string& path, Micros timeout) const {
-  return best_status().and_then([&](const auto& best) -> Result<std::string> {
-    const Result<json> reply = fetch(best.second, path, ClientMethod::kPost, timeout);
-    if (reply) return reply->value("message", "");
-    if (const auto refusal = server_message(reply.error())) return fail(*refusal);
-    return fail("the command may or may not take effect: " + reply.error().message);
+Result<std::string> ClusterClient::command(const std::string& node, const std::string& action) const {
+  const std::string path = fmt::format("/admin/nodes/{}/{}", escaped(node), action);
+  return best_status().and_then([&](const auto& best) {
+    return outcome_of_command(fetch(best.second, path, ClientMethod::kPost, kCommandTimeout));
   });
+}
+
+// A coordinator that serves may still be too slow to confirm it. It has then given up, so the next is asked.
+Result<std::string> ClusterClient::erase_streams_of(const std::string& name) const {
+  const std::string path = fmt::format("/admin/keys/{}/erase", escaped(name));
+  ClusterClient rest = *this;
+  auto best = best_status();
+  if (!best) return tl::unexpected(best.error());
+  while (true) {
+    const Result<json> reply = fetch(best->second, path, ClientMethod::kPost, kErasingTimeout);
+    if (reply || server_error(reply.error())["code"] != "outcome_unknown") return outcome_of_command(reply);
+    std::erase(rest.urls_, best->second);
+    best = rest.best_status();
+    if (!best) return outcome_of_command(reply);
+  }
 }
 
 Result<> await_drained(const ClusterClient& group, const std::string& node, Micros timeout) {

@@ -55,7 +55,6 @@ class ClusterClient {
   // The status, and the address that gave it.
   Result<std::pair<nlohmann::json, std::string>> best_status() const;
   Result<> check_answers(const std::string& coordinator) const;
-  Result<std::string> administer(const std::string& path, Micros timeout) const;
   ClusterClient for_group(const nlohmann::json& group) const;
   Result<nlohmann::json> fetch(const std::string& url, const std::string& path,
                                ClientMethod method = ClientMethod::kGet, Micros timeout = 2 * kSecond,

@@ -185,7 +185,8 @@ def test_closed_connections_do_not_count_while_their_background_streams_run(star
 def test_a_gateway_acts_only_for_keys_that_the_coordinators_know(keyed, tmp_path):
     name, key = new_key(keyed)
     stream_id = keyed.gateway.stream(completion(2), key=key).read().stream_id
-    forged = moehub("key", "add", "--file", tmp_path / "forged.toml", name, "--admin").stdout.strip()
+    forge = ("key", "add", "--file", tmp_path / "forged.toml", name, "--admin", "--same-user")
+    forged = moehub(*forge).stdout.strip()
     config = keyed.dir / "rogue.toml"
     text = (keyed.dir / "cluster.toml").read_text()
     config.write_text(re.sub("keys_file = .*", f'keys_file = "{tmp_path}/forged.toml"', text))

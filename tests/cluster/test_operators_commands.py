@@ -53,7 +53,6 @@ def test_commands_go_past_a_coordinator_that_is_cut_off(start_cluster, tmp_path)
     assert "w0 is safe to stop" in command(cluster, "drain", "w0").stdout
 
 
-@pytest.mark.xfail(reason="only the first that serves is asked", raises=AssertionError, strict=True)
 def test_an_erasure_goes_past_a_coordinator_that_cannot_confirm_it(shared_cluster):
     node = shared_cluster.coordinators[0]
     shared_cluster.wait_calm()
