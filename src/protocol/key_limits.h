@@ -34,9 +34,9 @@ struct KeyUse {
   std::vector<StreamId> held;
   std::vector<uint64_t> awaited;  // wants whose grant may be on its way
   int32_t prompts = 0;            // granted by another counter or given back, since the last message
-  Micros debt = 0;                // as last heard, for a counter that knows nothing of this key
+  Micros debt = 0;                // as last heard, for a counter that may have missed messages
   uint64_t recount = 0;           // the latest that this answers
-  bool wants_sign_of_life = false;
+  bool wants_sign_of_life = false;  // the counter has been silent
   std::optional<KeyWant> want;
 };
 

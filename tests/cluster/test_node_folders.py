@@ -32,7 +32,7 @@ def test_a_worker_serves_without_a_folder(start_cluster, tmp_path):
 def test_keys_can_be_edited_in_a_running_nodes_folder(shared_cluster):
     file = shared_cluster.coordinators[0].data_dir / "keys.toml"
     for verb in ("add", "revoke"):
-        moehub("key", verb, "--file", file, "ana", timeout=PATIENCE)
+        moehub("key", verb, "--file", file, "ana", "--offline", timeout=PATIENCE)
 
 
 def test_a_coordinator_leaves_other_files_among_its_records(cluster):

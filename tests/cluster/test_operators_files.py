@@ -50,7 +50,7 @@ def test_an_edited_file_keeps_its_group_and_mode(init, tmp_path, mode):
         os.chown(file, -1, group)
         file.chmod(mode)
     before = [file.read_text() for file in files]
-    moehub("key", "revoke", "--file", folder / "keys.toml", "admin")
+    moehub("key", "revoke", "--file", folder / "keys.toml", "admin", "--offline")
     moehub("plan", "--config", folder / "cluster.toml", "--write", "--set", "stall_timeout_s=40")
     moehub("certify", "--config", folder / "cluster.toml")
     for file, text in zip(files, before, strict=True):
@@ -62,7 +62,7 @@ def test_key_set_changes_only_what_it_names(tmp_path):
     file = tmp_path / "keys.toml"
 
     def roles_after(*options):
-        moehub("key", "set", "--file", file, "ana", *options)
+        moehub("key", "set", "--file", file, "ana", "--offline", *options)
         entry = tomllib.loads(file.read_text())["keys"]["ana"]
         return {role for role in ("admin", "monitor") if entry.get(role)}
 

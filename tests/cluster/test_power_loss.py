@@ -186,7 +186,7 @@ def test_a_revoked_key_stays_revoked(spare_disk, tmp_path):
     keys = tmp_path / "spare" / "keys.toml"
     for name in ("ana", "bob"):
         moehub("key", "add", "--file", keys, name)
-    moehub("key", "revoke", "--file", keys, "bob")
+    moehub("key", "revoke", "--file", keys, "bob", "--offline")
     spare_disk.lose_power()
     spare_disk.unmount()
     spare_disk.mount()

@@ -15,15 +15,28 @@ constexpr Micros kWarmUp = 3 * kUseRenewal;
 
 bool UseCounter::is_warm() { return clock_.now() >= awake_.since() + kWarmUp; }
 
+// Two counters must not decide at once.
+bool UseCounter::may_decide(const Account& account) {
+  return is_warm() && clock_.now() >= account.passes_until &&
+         std::ranges::all_of(account.holders, [](const auto& holder) { return holder.second.passed.empty(); });
+}
+
 void UseCounter::on_message(const Envelope& envelope) {
   envelope.handle<KeyUse>([&](KeyUse& use) {
     Account& account = note(envelope.from, use);
     settle_waiting(use.owner, account);
-    if (use.want && (use.want->insists || is_warm()))
-      return consider(use.owner, account, envelope.from, std::move(*use.want));
-    if (use.want) MOEHUB_PROBE("api.cold_counter_passed");
-    if (use.want || use.wants_sign_of_life)
-      transport_.send(envelope.from, UseCounted{use.owner, use.want ? use.want->number : 0});
+    if (use.wants_sign_of_life) account.passes_until = clock_.now() + kWarmUp;
+    if (!use.want) {
+      if (use.wants_sign_of_life) transport_.send(envelope.from, UseCounted{use.owner});
+    } else if (use.want->insists || may_decide(account)) {
+      account.passes_until = 0;
+      for (auto& [lane, holder] : account.holders) holder.passed.clear();
+      consider(use.owner, account, envelope.from, std::move(*use.want));
+    } else {
+      MOEHUB_PROBE("api.counter_passed");
+      account.holders[envelope.from].passed.insert(use.want->number);
+      transport_.send(envelope.from, UseCounted{use.owner, use.want->number});
+    }
   });
 }
 
@@ -35,7 +48,8 @@ UseCounter::Account& UseCounter::note(Address from, const KeyUse& use) {
   account.requests_per_minute = use.requests_per_minute;
   account.paid_until = std::max(account.paid_until, now);
   if (!is_new) account.paid_until += cost_of_prompts(use.prompts, use.requests_per_minute);
-  if (is_new || !is_warm()) account.paid_until = std::max(account.paid_until, now + use.debt);
+  // Not otherwise, since another lane may have given prompts back after this one last heard.
+  if (is_new || !is_warm() || use.wants_sign_of_life) account.paid_until = std::max(account.paid_until, now + use.debt);
   account.paid_until = std::min(account.paid_until, now + kMostDebt);
 
   Holder& holder = account.holders[from];
@@ -43,6 +57,7 @@ UseCounter::Account& UseCounter::note(Address from, const KeyUse& use) {
   holder.recounted = std::max(holder.recounted, use.recount);
   holder.lapses_at = now + kSlotLease;
   const auto is_awaited = [&](uint64_t want) { return std::ranges::count(use.awaited, want) > 0; };
+  std::erase_if(holder.passed, std::not_fn(is_awaited));
   std::erase_if(holder.granted, [&](const auto& grant) { return !is_awaited(grant.first); });
   account.waiting.remove_if(
       [&](const Waiting& one) { return one.from == from && !is_awaited(one.want.number); });

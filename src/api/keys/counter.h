@@ -24,6 +24,7 @@ class UseCounter final : public Actor {
   struct Holder {
     std::vector<StreamId> held;
     std::map<uint64_t, std::vector<StreamId>> granted;  // by want, until the lane has heard
+    std::set<uint64_t> passed;  // wants that another counter may be granting
     uint64_t recounted = 0;
     Micros lapses_at = 0;
   };
@@ -38,11 +39,13 @@ class UseCounter final : public Actor {
     uint32_t max_streams = 0;
     uint32_t requests_per_minute = 0;
     Micros paid_until = 0;
+    Micros passes_until = 0;  // some lane has lately been asking the next counter, so all should
     std::map<Address, Holder> holders;
     std::list<Waiting> waiting;
   };
 
   bool is_warm();
+  bool may_decide(const Account& account);
   Account& note(Address from, const KeyUse& use);
   void consider(OwnerId owner, Account& account, Address from, KeyWant want);
   void settle_waiting(OwnerId owner, Account& account);

@@ -14,6 +14,10 @@ namespace {
 constexpr size_t kCounters = 3;
 constexpr Micros kCounterSilence = 2 * kRecountPatience;
 constexpr Micros kLongestWait = (kCounters + 1) * kCounterSilence;
+// For the last grants of a counter that has died to reach the next one.
+constexpr Micros kHandOver = 50 * kMillisecond;
+// So long after a key was used, the lane still looks out for the return of its counters.
+constexpr Micros kLongestLookOut = 60 * kSecond;
 
 // A request that is passed to another group stays the same stream.
 StreamId counted_as(const StreamId& id) { return id.in_group(0); }
@@ -62,6 +66,7 @@ KeyLimits::Account& KeyLimits::account_of(const std::shared_ptr<Caller>& caller,
   Account& account = accounts_[caller->owner()];
   account.caller = caller;
   account.key = key;
+  account.used_at = clock_.now();
   poll_by(account.renew_at);
   return account;
 }
@@ -136,6 +141,10 @@ void KeyLimits::ask(Account& account, uint64_t number, Asking& asking) {
   asking.insisted = next == counters.end();
   asking.asked = counters.empty() ? 0 : asking.insisted ? counters.front() : *next;
   asking.asked_at = clock_.now();
+  if (asking.asked_at < hand_over_until_) {
+ asking.asked = 0;
+ poll_by(hand_over_until_);
+ }
   if (asking.asked == 0) return;
   KeyWant& want =
       use.want.emplace(KeyWant{.number = number, .prompts = asking.prompts, .insists = asking.insisted});
@@ -183,8 +192,16 @@ void KeyLimits::on_counted(NodeId counter, const UseCounted& counted) {
 
 void KeyLimits::on_link_down(Address peer) {
   if (peer.lane() != kControlLane || accounts_.empty()) return;
-  silent_.insert(peer.node());
+  if (silent_.insert(peer.node()).second) hand_over_until_ = clock_.now() + kHandOver;
   poll_by(0);
+}
+
+bool KeyLimits::is_idle(const Account& account) const {
+  const Micros now = clock_.now();
+  if (!account.slots.empty() || !account.asking.empty() || account.paid_until > now) return false;
+  const auto is_silent = [this](NodeId node) { return silent_.contains(node); };
+  return now >= account.used_at + kLongestLookOut ||
+         std::ranges::none_of(counters_of(account.caller->owner()), is_silent);
 }
 
 void KeyLimits::look_after(Account& account, std::vector<Then>& given_up) {
@@ -222,9 +239,7 @@ Micros KeyLimits::poll() {
     const bool renews = now >= account.renew_at;
     if (renews) report(account, 0);
     poll_by(account.renew_at);
-    const bool is_idle =
-        renews && account.slots.empty() && account.asking.empty() && account.paid_until <= now;
-    at = is_idle ? accounts_.erase(at) : std::next(at);
+    at = renews && is_idle(account) ? accounts_.erase(at) : std::next(at);
   }
   for (const Then& then : given_up)
     then(refuse(503, "unavailable", "no coordinator answers that could count this key's requests"));

@@ -59,6 +59,7 @@ class KeyLimits final : public Actor {
     Micros paid_until = 0;
     std::map<NodeId, uint64_t> recounts;  // to be answered
     Micros renew_at = 0;
+    Micros used_at = 0;
   };
 
   Account& account_of(const std::shared_ptr<Caller>& caller, const std::string& key);
@@ -69,6 +70,7 @@ class KeyLimits final : public Actor {
   void report(Account& account, int32_t prompts, NodeId but = 0);
   void ask(Account& account, uint64_t number, Asking& asking);
   void on_counted(NodeId counter, const UseCounted& counted);
+  bool is_idle(const Account& account) const;
   void look_after(Account& account, std::vector<Then>& given_up);
   void poll_by(Micros time) { next_poll_ = std::min(next_poll_, time); }
 
@@ -77,6 +79,7 @@ class KeyLimits final : public Actor {
   const bool gateway_;
   std::vector<NodeId> coordinators_;
   std::set<NodeId> silent_;
+  Micros hand_over_until_ = 0;
   std::map<OwnerId, Account> accounts_;
   // From the time, so that a counter cannot confuse these with an earlier process's.
   uint64_t last_want_ = static_cast<uint64_t>(clock_.wall());

@@ -1,0 +1,149 @@
+// A key's limits on simulated time: four coordinators that count, and three other nodes that ask.
+
+#include <gtest/gtest.h>
+
+#include "api/keys/counter.h"
+#include "api/keys/limits.h"
+#include "support/sim_network.h"
+
+namespace moehub {
+namespace {
+
+using Slots = std::vector<KeyLimits::Slot>;
+
+class KeyLimitsTest : public testing::TestWithParam<int> {
+ protected:
+  static constexpr NodeId kCoordinators = 4;
+  static constexpr NodeId kFirstAsker = 11;
+  static constexpr size_t kAskers = 3;
+
+  KeyLimitsTest() {
+    GroupTable table{.groups = {{}}};
+    for (NodeId node = 1; node <= kCoordinators; ++node) {
+      table.groups[0].coordinators.push_back({node});
+      start_counter(node);
+    }
+    for (size_t i = 0; i < kAskers; ++i) {
+      SimLane& lane = network_.lane(Address::of(kFirstAsker + i, kFirstApiLane));
+      lane.add(askers_.emplace_back(table, lane, lane));
+    }
+    network_.set_delay({kMillisecond, 4 * kMillisecond});
+    network_.run_for(2 * kSecond);
+  }
+
+  void start_counter(NodeId node) {
+    SimLane& lane = network_.lane(Address::of(node));
+    lane.add(counters_[node].emplace(lane, lane));
+  }
+  void limit(KeyHolder terms) {
+    // Each seed has another owner, and so another coordinator decides.
+    for (auto& caller : callers_) caller = std::make_shared<Caller>(terms, GetParam());
+  }
+  void begin_take(size_t asker, std::vector<StreamId> streams, uint32_t prompts, KeyLimits::Then then) {
+    askers_[asker].take(callers_[asker], "", std::move(streams), prompts, std::move(then));
+  }
+  ApiResult<Slots> take(size_t asker, std::vector<StreamId> streams, uint32_t prompts = 0) {
+    std::optional<ApiResult<Slots>> answer;
+    begin_take(asker, std::move(streams), prompts, [&](ApiResult<Slots> given) { answer = std::move(given); });
+    network_.run_until([&] { return answer.has_value(); });
+    return answer.value();
+  }
+  StreamId new_stream() { return {0, ++last_stream_}; }
+  size_t draw(size_t below) { return network_.random()() % below; }
+  // One coordinator at a time dies, freezes or is cut off, and is back a while before the next.
+  void inflict_a_fault(const std::function<void()>& meanwhile) {
+    const NodeId node = 1 + draw(kCoordinators);
+    const size_t kind = draw(3);
+    kind == 0 ? network_.crash(node) : kind == 1 ? network_.pause(node) : network_.isolate(node);
+    meanwhile();
+    kind == 0 ? start_counter(node) : kind == 1 ? network_.resume(node) : network_.heal();
+    network_.run_for(3 * kUseRenewal);
+    meanwhile();
+  }
+
+  SimNetwork network_{static_cast<uint64_t>(GetParam())};
+  std::map<NodeId, std::optional<UseCounter>> counters_;
+  std::deque<KeyLimits> askers_;
+  std::array<std::shared_ptr<Caller>, kAskers> callers_;
+  uint64_t last_stream_ = 0;
+};
+
+TEST_P(KeyLimitsTest, RequestsThatRaceGetExactlyTheFreeSlotsWhicheverCoordinatorFails) {
+  limit({.max_streams = 5});
+  Slots held;
+  const auto race = [&] {
+    for (size_t ended = draw(held.size() + 1); ended > 0; --ended) held.erase(held.begin() + draw(held.size()));
+    int awaited = 9;
+    for (int i = 0; i < 9; ++i) {
+      begin_take(draw(kAskers), {new_stream()}, 0, [&](const ApiResult<Slots>& slots) {
+        --awaited;
+        if (slots) return held.push_back(slots->at(0));
+        EXPECT_EQ(slots.error().code, "too_many_streams");
+      });
+    }
+    ASSERT_TRUE(network_.run_until([&] { return awaited == 0; }));
+    EXPECT_EQ(held.size(), 5);
+    network_.run_for(20 * kMillisecond);
+  };
+  for (int round = 0; round < 8; ++round) inflict_a_fault(race);
+}
+
+TEST_P(KeyLimitsTest, TheRateIsSharedAndOutlivesEachCoordinator) {
+  limit({.requests_per_minute = 6});
+  const Micros began = network_.now();
+  int granted = 0;
+  for (int round = 0; round < 8; ++round) {
+    inflict_a_fault([&] {
+      for (size_t asker = 0; asker < kAskers; ++asker) granted += take(asker, {}, 1).has_value();
+      EXPECT_LE(granted, 6 + (network_.now() - began) / (10 * kSecond));
+    });
+  }
+  EXPECT_GE(granted, 6);
+  network_.run_for(60 * kSecond);
+  EXPECT_TRUE(take(0, {}, 6));
+  EXPECT_EQ(take(1, {}, 2).error().retry_after_s, 20);
+  askers_[0].give_back(callers_[0], "", 2);
+  network_.run_for(20 * kMillisecond);
+  EXPECT_TRUE(take(1, {}, 2));
+}
+
+TEST_P(KeyLimitsTest, AStreamCountsOnceWhereverItIsReadAndAListIsGrantedWholeOrNotAtAll) {
+  limit({.max_streams = 2});
+  const StreamId first = new_stream();
+  const Slots here = take(0, {first}).value();
+  const Slots there = take(1, {first.in_group(3)}).value();
+  EXPECT_FALSE(take(2, {new_stream(), new_stream()}));
+  const Slots second = take(2, {new_stream()}).value();
+  EXPECT_FALSE(take(2, {new_stream()}));
+  callers_[2]->note_ended(first);
+  EXPECT_TRUE(take(2, {new_stream()}));
+}
+
+TEST_P(KeyLimitsTest, TheSlotsOfANodeThatDiesOrFreezesLapse) {
+  limit({.max_streams = 1});
+  const Slots lost = take(0, {new_stream()}).value();
+  network_.crash(kFirstAsker);
+  network_.run_for(20 * kMillisecond);
+  const Slots frozen = take(1, {new_stream()}).value();
+  network_.run_for(10 * kSecond);
+  network_.pause(kFirstAsker + 1);
+  EXPECT_FALSE(take(2, {new_stream()}));
+  network_.run_for(2 * kSecond);
+  EXPECT_TRUE(take(2, {new_stream()}));
+}
+
+TEST_P(KeyLimitsTest, OnlyALimitedKeyCostsAMessageOrNeedsACoordinator) {
+  for (NodeId node = 1; node <= kCoordinators; ++node) network_.pause(node);
+  int sent = 0;
+  network_.on_send = [&](Address, const Envelope&) { ++sent; };
+  limit({});
+  EXPECT_EQ(take(0, {new_stream()}, 1).value(), Slots(1));
+  EXPECT_EQ(sent, 0);
+  limit({.max_streams = 1});
+  EXPECT_EQ(take(0, {new_stream()}, 1).error().status, 503);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, KeyLimitsTest, testing::Range(1, 41));
+
+}  // namespace
+}  // namespace moehub
