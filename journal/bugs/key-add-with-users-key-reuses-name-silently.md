@@ -5,11 +5,10 @@ Rank 3, fixed.
 A tester, a model, found it. 0.7.0 had revoked `bob`, and the operator's shell had a user's key in `MOEHUB_API_KEY`. `key add bob` said nothing, and the new key
 read the former user's stream.
 
-**Cause.** `key add` looks for the name in `/usage`, which shows a user only their own row. A missing row was taken for a name that had never been used.
+**Cause.** `key add` looked for the name in `/usage`, which shows a user only their own row. A missing row was taken for a name that had never been used.
 
-**Fix.** `/usage` says `only_own_key`, and `key add` then warns, as it does whenever the coordinators cannot say. It still adds the key.
-Coordinators of 0.8.0 lack the field, so with them there is no warning.
+**Fix.** At first it warned. It now asks [a route of its own](../keys-as-cluster-state.md#the-command), with the cluster's secret or an admin's key, and fails with a user's.
 
 **Cost.** None.
 
-**Test.** `test_key_add_warns_if_its_key_cannot_see_who_had_the_name`.
+**Test.** `test_key_add_asks_the_cluster_whatever_key_the_operator_has_set`.

@@ -1,14 +1,13 @@
-# A key's limits hold on each node, not in the cluster
+# A key's limits held on each node, not in the cluster
 
-Rank 3, open.
+Rank 3, fixed.
 
-This is a known limit, which docs/usage.md states. A user who can reach three coordinators gets three times the limits.
+This was a known limit. A user who could reach three coordinators got three times the limits.
 
-**Cause.** Each coordinator and gateway counts by itself.
+**Cause.** Each coordinator and gateway counted by itself.
 
-**Why it is open.** An exact limit needs a majority's agreement before each request, across groups too, and would refuse
-requests when that fails. Two smaller fixes were weighed, and neither was built. Telling peers the counts, as
-revocations are told, comes too late for requests that arrive together, and a gateway would count the same stream again.
-Dividing a limit by the number of nodes refuses a client that calls only one, and cannot divide a limit of 1. Letting users reach only a gateway gives them exact limits.
+**Fix.** [One coordinator decides for each key](../limits-of-a-key.md), and two more keep the same counts.
 
-**Test.** `test_a_keys_limit_holds_across_coordinators`, which is expected to fail.
+**Cost.** A round trip for each of a key's limits, and nothing for a key without any.
+
+**Tests.** `test_a_keys_limit_holds_across_coordinators`, `tests/cluster/test_keys_under_faults.py` and `tests/unit/api/key_limits_test.cc`.

@@ -1,21 +1,19 @@
 # A name that 0.7.0 revoked could be given to another user, who then read the former one's streams
 
-Rank 2, partly fixed.
+Rank 2, fixed.
 
 A tester, a model, read it in the code, and a test showed it. It needs a stream's id, and lasts until the former user's
 streams expire, an hour by default.
 
 **Cause.** A stream belongs to its key's name. `key add` refuses the names that the file lists as revoked, but 0.7.0 listed
-none: its file is byte for byte one in which the name never existed, and `key add` read nothing else.
+none, and a file that is put back to an older copy has lost them too.
 
-**Fix.** For a name that the file does not know, `key add` asks every coordinator for its usage, and refuses one that has
-made a stream. That also covers a keys file that was put back to an older copy. It costs those calls, and seconds if a
-coordinator is frozen.
+**First fix.** `key add` looked for the name in every coordinator's usage. If they could not say, it warned and added the key, and if a crash had lost
+the name's only usage it did not even warn.
 
-**What is left.** If the coordinators cannot be asked, it warns and adds the key, since keys must be made before a cluster
-runs. It does not warn if it finds no cluster file, or if its own key may not see others' usage. A random owner for each
-new key would need no calls. But `moehub erase NAME` finds an owner from the name alone, and would silently miss a user's
-streams once the file had lost that number.
+**Fix.** The cluster [keeps every name](../keys-as-cluster-state.md#names) that a key, a stream or usage has had. `key add` fails if it cannot ask, and a key
+that was added without asking gets 401 if its name was another's.
 
-**Test.** `test_a_name_that_an_older_version_revoked_is_not_given_to_another_user`. Its case with the coordinator stopped is
-expected to fail.
+**Cost.** Adding a key while a group is down takes `--offline`.
+
+**Tests.** `test_a_name_that_an_older_version_revoked_is_not_given_to_another_user`, and `tests/cluster/test_keys_of_old_releases.py`.

@@ -6,8 +6,8 @@ Rank 3, fixed.
 
 **Cause.** The API checked keys before any peer had told it of revocations.
 
-**Fix.** A coordinator with keys accepts its first client once every peer of its group has told it, or after 2 s. Requests through a gateway are checked by both. A peer that is [out of reach for longer](known-10-keys-files-differ-unseen.md) is not waited for.
+**Fix.** At first a coordinator kept its port closed for up to 2 s, until its peers had told it. Now a request waits until [a majority has vouched](../keys-as-cluster-state.md) for the node's keys.
 
-**Cost.** A start takes 2 s while a peer is away.
+**Cost.** A round trip after a start.
 
 **Test.** `test_a_key_that_was_revoked_while_a_coordinator_was_down_does_not_work_as_it_starts`.

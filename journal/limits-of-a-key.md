@@ -1,0 +1,40 @@
+# A key's limits for the whole cluster
+
+## The problem
+
+Each coordinator and gateway counted by itself. With a limit of one prompt a minute, three coordinators answered 200, 200, 200.
+
+## Options
+
+| Option | Cost to a limited key | Why not |
+|---|---|---|
+| Divide the limit among the nodes | None | Refuses a client that calls one node, and cannot divide 1 |
+| Gossip the counts | None | Requests that arrive together all pass |
+| Count in the group's records | None | Three racing requests can each see only one other, and groups do not see each other |
+| A majority's vote for each request | A round trip and a write | Racing requests split the vote, and nothing here needs to survive a power cut |
+| One home for each key, and counting alone if it is silent | A round trip | Each failure of the home forgets the counts, and triples the limit meanwhile |
+| **One coordinator decides, and the next two keep the same counts** | A round trip | Chosen |
+
+The order comes from hashing the owner with each coordinator, so nobody agrees on anything. Each API lane reports all that it
+holds every 400 ms, and a report replaces the last. So a lost message mends itself, a lease needs no timer of its own, and a slot is only a
+`shared_ptr` that the next report finds gone. Keys without limits send nothing.
+
+Nobody is told when a slot is freed. A client with a limit of 1 that goes from node to node would outrun such a message anyway.
+Instead the counter asks the holders again before it refuses, which makes a refusal cost two round trips. Those waiting wants are also where a queue for slots can go.
+
+## What the simulation found
+
+Four counters and three lanes, with one counter at a time killed, frozen or cut off, and delays of 1 to 5 ms. The test demands exactly
+five of nine racing requests for five slots, and never more prompts than the rate allows. Of 2,000 seeds for each:
+
+| Change | Seeds that exceeded a limit |
+|---|---|
+| Only deltas for the rate | 2 of the first 12: a counter that was cut off missed some, and did not know |
+| A lane tells its debt to a counter that was silent | 12 |
+| A counter that passes counts the want as granted | 12, the same ones. The guess was that all were at the end of a counter's first 1.2 s. Undone: at a cluster's start it would also refuse wrongly |
+| Wait 50 ms after a counter dies; keep looking out for silent ones; one that was silent to any lane passes for 1.2 s | 15. These mended the cases that were traced, but made the end of passing more frequent |
+| Each pass extends the passing by 50 ms | 11: a passed want can wait a second at a frozen counter |
+| A counter passes for as long as any want that it passed is open | 0 |
+
+Every excess was two counters deciding within one network delay of each other. That can still happen when a lane that has been idle for over a minute
+wrongly holds a counter to be silent, and on the two sides of a partition.
