@@ -34,7 +34,7 @@ def kill_at_each(calls, *arguments):
     ("command", "file"),
     [
         (("key", "add", "ana", "--file"), "keys.toml"),
-        (("key", "revoke", "admin", "--file"), "keys.toml"),
+        (("key", "revoke", "admin", "--offline", "--file"), "keys.toml"),
         (("plan", "--write", "--set", "stall_timeout_s=40", "--config"), "cluster.toml"),
         (("certify", "--config"), "cluster.toml"),
     ],
