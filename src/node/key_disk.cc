@@ -49,7 +49,7 @@ class LedgerKeyDisk final : public KeyDisk {
     ledger().save(std::move(rows), std::move(done));
   }
 
-  std::set<OwnerId> owners_of_streams() const override { return {}; }
+  std::set<OwnerId> owners_of_streams() const override { return coordinator_.replica().usage().owners(); }
 
  private:
   LedgerExchange& ledger() const { return coordinator_.replica().ledger(); }

@@ -9,7 +9,7 @@ namespace {
 // Workers take a moment to stop speaking of a coordinator that has died. A command takes longer than this
 // to confirm.
 constexpr Micros kShortestCut = kSecond;
-// By then the keyring has claimed the names in its file.
+// Long enough for a claim to come from another group.
 constexpr Micros kLookAtNamesPeriod = 2 * kSecond;
 
 }  // namespace
@@ -62,6 +62,7 @@ void KeyKeeper::assess() {
   // The replica may have started again, on a salvaged store.
   if (state_.ready != before.ready) version_read_ = version_written_ = 0;
   exchange_with_disk();
+  if (state_.ready && (!before.ready || now >= next_look_at_names_)) note_former_names(!before.ready);
 
   const NodeId self = transport_.self().node();
   KeyFact doubt = known_.find(KeyTopic::kDoubt, self).value_or(KeyFact{KeyTopic::kDoubt, self});
@@ -87,13 +88,17 @@ void KeyKeeper::assess() {
   }
 }
 
-// Releases up to 0.7.0 left no trace of a revoked name in the keys file.
-void KeyKeeper::note_former_names() {
+// Releases up to 0.7.0 left no trace of a revoked name in the keys file. At a start they are noted before this
+// member vouches, and so before a key can claim them.
+void KeyKeeper::note_former_names(bool at_once) {
+  next_look_at_names_ = clock_.now() + kLookAtNamesPeriod;
+  std::set<OwnerId> owners = disk_.owners_of_streams();
   std::vector<KeyFact> names;
-  for (const OwnerId owner : disk_.owners_of_streams()) {
-    if (owner != 0) names.push_back({KeyTopic::kFirstKey, owner});
+  for (const OwnerId owner : owners) {
+    if (owner != 0 && (at_once || owners_at_last_look_.contains(owner))) names.push_back({KeyTopic::kFirstKey, owner});
   }
   known_.merge(names);
+  owners_at_last_look_ = std::move(owners);
 }
 
 Micros KeyKeeper::poll() {
@@ -101,9 +106,6 @@ Micros KeyKeeper::poll() {
   if (now >= next_assessment_) {
     next_assessment_ = now + Awake::kPeriod;
     assess();
-  }
-  if (known_.complete_at != 0 && (next_look_at_names_ == kNever || now >= next_look_at_names_)) {
-    if (std::exchange(next_look_at_names_, now + kLookAtNamesPeriod) != kNever) note_former_names();
   }
   // At once, so that a name is saved no later than its first stream.
   if (known_.version() != version_written_) exchange_with_disk();

@@ -45,7 +45,7 @@ class KeyKeeper final : public Actor {
   void save(Address asker, const SaveKeyFacts& order);
   void exchange_with_disk();
   void assess();
-  void note_former_names();
+  void note_former_names(bool at_once);
 
   KnownFacts& known_;
   KeyDisk& disk_;
@@ -61,7 +61,8 @@ class KeyKeeper final : public Actor {
   Micros cut_off_since_ = kNever;
   Micros may_have_missed_at_ = 0;
   Micros next_assessment_ = 0;
-  Micros next_look_at_names_ = kNever;
+  Micros next_look_at_names_ = 0;
+  std::set<OwnerId> owners_at_last_look_;
 };
 
 }  // namespace moehub
