@@ -3,6 +3,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "streams/ledger_exchange.h"
+#include "streams/usage.h"
 
 namespace moehub {
 namespace {
