@@ -28,7 +28,7 @@ class LedgerKeyDisk final : public KeyDisk {
 
   State state() const override {
     const ReplicaHealth health = coordinator_.replica().health();
-    return {.ready = !health.catching_up, .suspect = health.disk_suspect, .cut_off = coordinator_.cut_off()};
+    return {.ready = !health.catching_up, .suspect = health.disk_suspect, .is_new = health.disk_new, .was_suspect = health.disk_suspect || health.recovered, .cut_off = coordinator_.cut_off()};
   }
 
   uint64_t version() const override { return ledger().rows().last_change(RowKind::kKeyFact); }

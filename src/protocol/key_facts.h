@@ -43,7 +43,8 @@ struct KeyFact {
 // How far a coordinator can speak for its group, in rising order.
 enum class KeyMemory : uint8_t {
   kNone,       // it is starting
-  kSuspect,    // its disk is new, old or salvaged
+  kBehind,     // its disk is an old copy, salvaged or wiped
+  kNew,        // its disk is empty, and no peer remembers another
   kOwnGroups,  // it has since had all that its group has, which may be new or restored
   kIntact,     // it has every fact that it ever saved
   kUnbroken,   // and no majority can have met without it since its facts were last complete

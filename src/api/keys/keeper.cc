@@ -67,7 +67,7 @@ void KeyKeeper::assess() {
   const NodeId self = transport_.self().node();
   KeyFact doubt = known_.find(KeyTopic::kDoubt, self).value_or(KeyFact{KeyTopic::kDoubt, self});
   const bool doubt_is_noted = doubt.stamp % 2 == 1;
-  if (state_.suspect && !before.suspect) doubt_since_ = now;
+  if (state_.was_suspect && !before.was_suspect) doubt_since_ = now;
   if (doubt_is_noted) doubt_since_ = std::min(doubt_since_, now);
   if (known_.complete_at >= doubt_since_) doubt_since_ = kNever;
   const bool in_doubt = doubt_since_ != kNever;
@@ -82,7 +82,7 @@ void KeyKeeper::assess() {
   if (!state_.ready) {
     memory_ = KeyMemory::kNone;
   } else if (in_doubt) {
-    memory_ = state_.suspect ? KeyMemory::kSuspect : KeyMemory::kOwnGroups;
+    memory_ = state_.is_new ? KeyMemory::kNew : state_.suspect ? KeyMemory::kBehind : KeyMemory::kOwnGroups;
   } else {
     memory_ = known_.complete_at > may_have_missed_at_ ? KeyMemory::kUnbroken : KeyMemory::kIntact;
   }

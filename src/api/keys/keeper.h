@@ -14,6 +14,8 @@ class KeyDisk {
   struct State {
     bool ready = false;    // it has been read, and has caught up with a majority
     bool suspect = false;  // it started empty, old or salvaged, and has not yet merged from every peer
+    bool is_new = false;  // suspect only for being empty
+    bool was_suspect = false;  // at any time since the replica started
     bool cut_off = false;  // the other coordinators may be going on without this one
   };
 

@@ -78,7 +78,7 @@ void KeyWatch::hear(NodeId from, const KeyFactsTold& told) {
   }));
   // A new or restored group cannot vouch, since others may know more. Once none does, there is no more to know.
   exhausted_at_[home_] = std::max(exhausted_at_[home_], latest_when([&](const Tally& heard) {
-                                    return heard.suspect >= majority || heard.ready - heard.suspect >= majority;
+                                    return heard.fresh >= majority || heard.with_all_of_group >= majority;
                                   }));
   note_complete(std::ranges::min_element(exhausted_at_, {}, [](const auto& at) { return at.second; })->second);
 }
@@ -93,7 +93,8 @@ Micros KeyWatch::latest_when(const std::function<bool(const Tally&)>& enough) co
   Tally tally;
   for (const Informant& answer : answers) {
     ++tally.ready;
-    tally.suspect += answer.memory == KeyMemory::kSuspect;
+    tally.fresh += answer.memory == KeyMemory::kNew;
+    tally.with_all_of_group += answer.memory >= KeyMemory::kOwnGroups;
     tally.intact += answer.memory >= KeyMemory::kIntact;
     tally.any_unbroken |= answer.memory == KeyMemory::kUnbroken;
     if (enough(tally)) return answer.answered_as_of;

@@ -36,7 +36,8 @@ class KeyWatch final : public Actor {
   // Of the members that have answered.
   struct Tally {
     size_t ready = 0;
-    size_t suspect = 0;
+    size_t fresh = 0;
+    size_t with_all_of_group = 0;
     size_t intact = 0;
     bool any_unbroken = false;
   };
