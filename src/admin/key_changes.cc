@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/keys/facts.h"
+#include "node/keys_file_note.h"
 #include "node/link_setup.h"
 #include "plan/cluster_config.h"
 
@@ -47,9 +48,9 @@ class KeyCluster {
 
   // Then there is nobody else to convince.
   bool is_one_coordinator_that_reads_the_file() const {
-    if (!user_of_file_ || user_of_file_->groups().size() != 1) return false;
+    if (has_answered_ || !user_of_file_ || user_of_file_->groups().size() != 1) return false;
     const auto coordinators = user_of_file_->coordinators(user_of_file_->groups().front());
-    return coordinators.size() == 1 && coordinators.front()->link.is_loopback();
+    return coordinators.size() == 1 && coordinators.front()->link.is_loopback() && reads_keys_file(coordinators.front()->data_dir, command_.file);
   }
 
   Result<Answers> tell(const std::vector<KeyFact>& facts) {

@@ -13,6 +13,7 @@
 #include "node/key_disk.h"
 #include "node/key_holders.h"
 #include "node/old_usage_files.h"
+#include "node/keys_file_note.h"
 #include "node/link_setup.h"
 #include "node/roles.h"
 #include "streams/rocks_store.h"
@@ -33,6 +34,8 @@ class CoordinatorRole final : public NodeRole {
     const Result<DescriptorBudget> budget = budget_descriptors(spec_.config, spec_.self());
     if (!budget) return tl::unexpected(budget.error());
     if (budget->cut) spdlog::warn("{}", budget->summary);
+    if (const Result<> noted = note_keys_file(spec_.self().data_dir, spec_.config.keys_file); !noted)
+      spdlog::warn("{}", noted.error().message);
     LaneHost& control = network.lane(kControlLane);
     if (spec_.layout.kind == LayoutKind::kPerLayer)
       spdlog::info("loading attention, routers and shared experts");

@@ -181,6 +181,17 @@ def test_a_command_that_no_majority_confirms_fails_and_can_be_repeated(start_clu
         assert node.post("/admin/nodes/w0/undrain", key=key).status in (401, 403)
 
 
+def test_a_lone_coordinator_need_not_answer_if_it_reads_that_very_file(start_cluster):
+    cluster = start_cluster("--keys", coordinators=1, workers=2)
+    node = cluster.coordinators[0]
+    key = add_key(cluster.dir / "keys.toml", "ana")
+    node.kill()
+    assert moehub("key", "revoke", "--file", unpushed_copy(cluster), "ana", check=False).returncode == 1
+    moehub("key", "revoke", "--file", cluster.dir / "keys.toml", "ana")
+    node.restart()
+    assert first_status_at(node, key) == 401
+
+
 def test_a_wiped_disk_and_one_that_missed_the_revocation_do_not_bring_the_key_back(start_cluster):
     cluster = start_cluster("--keys", "--gateway", workers=2)
     cluster.wait_calm()
