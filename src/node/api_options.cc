@@ -13,6 +13,7 @@ ApiOptions api_options(const NodeSpec& spec, const NodeConfig& self, const Descr
           .groups = table_of(spec.config, self.group),
           .model = spec.model,
           .model_fingerprint = spec.model_fingerprint,
+          .allows_outdated_model = spec.config.settings.allow_outdated_model != 0,
           .coordinator = self.name};
 }
 

@@ -236,7 +236,6 @@ def test_a_keys_limit_holds_across_coordinators(keyed):
     assert statuses == [200, 429, 429]
 
 
-@pytest.mark.xfail(reason="usage is written only every 5 s", strict=False)
 def test_usage_survives_a_crash(start_cluster):
     cluster = start_cluster(workers=2, coordinators=1)
     node = cluster.coordinators[0]

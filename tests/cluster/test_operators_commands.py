@@ -1,5 +1,6 @@
 """The status and the operator's commands agree with what would really happen."""
 
+import json
 import os
 import re
 import shutil
@@ -194,8 +195,8 @@ def test_usage_counts_no_coordinator_twice(cluster):
     elsewhere = re.compile(rf'link = "127.0.0.1(:\d+"\napi = "){other}')
     restart_with_own_file(first, lambda text: elsewhere.sub(rf'link = "localhost\g<1>{own}', text))
     wait_until(lambda: answers(first), "its API")
-    done = moehub("usage", "--url", first.url, check=False)
-    assert done.returncode == 1 and "c0 answered at another's address" in done.stderr
+    assert second.stream(completion(1)).read().done
+    assert json.loads(moehub("usage", "--url", first.url, "--json").stdout)["total"]["requests"] == 1
 
 
 def test_erase_takes_a_name_as_it_is_typed(start_cluster):
