@@ -205,7 +205,8 @@ Result<std::map<GroupId, std::vector<std::string>>> ClusterClient::urls_by_group
     for (const json& group : status.at("groups")) urls[group.at("group")] = for_group(group).urls_;
     // The given addresses may be a proxy's, and the only ones within reach.
     for (const std::string& url : urls_) {
-      if (std::vector<std::string>& own = urls[status.at("group")]; std::ranges::count(own, url) == 0) own.push_back(url);
+      if (std::vector<std::string>& own = urls[status.at("group")]; std::ranges::count(own, url) == 0)
+        own.push_back(url);
     }
     return urls;
   });
@@ -228,7 +229,8 @@ Result<std::map<GroupId, std::vector<Result<json>>>> ClusterClient::post_to_ever
   return urls_by_group().map([&](const auto& groups) {
     std::map<GroupId, std::vector<std::future<Result<json>>>> asked;
     for (const auto& [group, urls] : groups) {
-      for (const std::string& url : urls) asked[group].push_back(std::async(std::launch::async, std::cref(post), url));
+      for (const std::string& url : urls)
+        asked[group].push_back(std::async(std::launch::async, std::cref(post), url));
     }
     std::map<GroupId, std::vector<Result<json>>> answers;
     for (auto& [group, replies] : asked) answers[group] = await_all(replies);

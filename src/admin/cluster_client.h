@@ -36,8 +36,8 @@ class ClusterClient {
   std::vector<nlohmann::json> group_statuses(const nlohmann::json& status) const;
   // For each coordinator of every group: its answer to GET `path`, or {"error"}.
   Result<std::vector<nlohmann::json>> ask_every_coordinator(const std::string& path) const;
-  // Posts to every coordinator at once, and returns their answers by group. It needs no status if a cluster file
-  // was given. `own_key`, unless empty, is tried before the admin's.
+  // Posts to every coordinator at once, and returns their answers by group. It needs no status if a cluster
+  // file was given. `own_key`, unless empty, is tried before the admin's.
   Result<std::map<GroupId, std::vector<Result<nlohmann::json>>>> post_to_every_group(
       const std::string& path, const nlohmann::json& body, const std::string& own_key) const;
   // Whether the cluster file has such a spare, and no group is using it.
@@ -58,11 +58,11 @@ class ClusterClient {
   ClusterClient for_group(const nlohmann::json& group) const;
   Result<nlohmann::json> fetch(const std::string& url, const std::string& path,
                                ClientMethod method = ClientMethod::kGet, Micros timeout = 2 * kSecond,
- std::string_view body = {}) const;
+                               std::string_view body = {}) const;
   Result<std::map<GroupId, std::vector<std::string>>> urls_by_group() const;
 
   std::vector<std::string> urls_;
-  std::map<std::string, std::string> own_urls_;  // by coordinator, if a cluster file was given
+  std::map<std::string, std::string> own_urls_;              // by coordinator, if a cluster file was given
   std::map<GroupId, std::vector<std::string>> listed_urls_;  // likewise
   Target credentials_;
 };

@@ -28,7 +28,8 @@ std::optional<std::pair<fs::path, ClusterConfig>> find_cluster_file(const KeyCom
   }
   for (const fs::path& candidate : candidates) {
     const Result<ClusterConfig> config = read_cluster_config(candidate);
-    if (config && fs::equivalent(config->keys_file, command.file, ignored)) return std::pair(candidate, *config);
+    if (config && fs::equivalent(config->keys_file, command.file, ignored))
+      return std::pair(candidate, *config);
   }
   return {};
 }
@@ -43,21 +44,26 @@ class KeyCluster {
     if (auto found = find_cluster_file(command)) std::tie(address_.config, user_of_file_) = std::move(*found);
   }
 
-  bool is_named_for_the_file() const { return user_of_file_ || !address_.urls.empty() || !address_.dir.empty(); }
+  bool is_named_for_the_file() const {
+    return user_of_file_ || !address_.urls.empty() || !address_.dir.empty();
+  }
   bool has_answered() const { return has_answered_; }
 
   // Then there is nobody else to convince.
   bool is_one_coordinator_that_reads_the_file() const {
     if (has_answered_ || !user_of_file_ || user_of_file_->groups().size() != 1) return false;
     const auto coordinators = user_of_file_->coordinators(user_of_file_->groups().front());
-    return coordinators.size() == 1 && coordinators.front()->link.is_loopback() && reads_keys_file(coordinators.front()->data_dir, command_.file);
+    return coordinators.size() == 1 && coordinators.front()->link.is_loopback() &&
+           reads_keys_file(coordinators.front()->data_dir, command_.file);
   }
 
   Result<Answers> tell(const std::vector<KeyFact>& facts) {
     if (!is_named_for_the_file() && address_.config.empty())
-      return fail(fmt::format("no cluster file beside {} names it; give one with --config", command_.file.string()));
+      return fail(
+          fmt::format("no cluster file beside {} names it; give one with --config", command_.file.string()));
     json body{{"owner", KeyHolder{command_.name}.owner()}, {"facts", json::array()}};
-    for (const auto& [topic, subject, stamp, value] : facts) body["facts"].push_back({topic, subject, stamp, value});
+    for (const auto& [topic, subject, stamp, value] : facts)
+      body["facts"].push_back({topic, subject, stamp, value});
     return ClusterClient::connect(address_)
         .and_then([&](const ClusterClient& client) {
           return client.post_to_every_group("/admin/keys", body, key_from_secret());
@@ -112,34 +118,39 @@ Result<> check_name_is_new(const KeyCommand& command, KeyCluster& cluster) {
   std::error_code missing;
   const bool is_new = !fs::exists(command.file) || fs::is_empty(command.file, missing);
   // Editing the file will give the better message.
-  if (!is_new && (!keys || keys->find(command.name) != nullptr || keys->revoked.contains(command.name))) return {};
+  if (!is_new && (!keys || keys->find(command.name) != nullptr || keys->revoked.contains(command.name)))
+    return {};
   const bool may_be_in_use = !is_new && !keys->unused;
   if (!may_be_in_use && !cluster.is_named_for_the_file()) return {};
   Result<Answers> answers = cluster.tell({});
   const auto any_says = [&](const json& word) {
-    return std::ranges::any_of(*answers, [&](const json& answer) { return answer.at("name_was_used") == word; });
+    return std::ranges::any_of(*answers,
+                               [&](const json& answer) { return answer.at("name_was_used") == word; });
   };
   if (answers && any_says(true)) return refuse_former_name(command.name);
   if (answers && !any_says(false)) answers = fail("no coordinator is sure that it knows every name");
   if (answers || (!may_be_in_use && !cluster.has_answered())) return {};
-  return fail(fmt::format("cannot ask the cluster whether {} had a key before: {}\nWith --offline the key is added "
-                          "anyway, and the cluster refuses it if it knows the name",
-                          command.name, answers.error().message));
+  return fail(
+      fmt::format("cannot ask the cluster whether {} had a key before: {}\nWith --offline the key is added "
+                  "anyway, and the cluster refuses it if it knows the name",
+                  command.name, answers.error().message));
 }
 
 // Tells the cluster all that the file says, so that it also confirms what an earlier command could not.
 Result<Answers> confirm(const KeyCommand& command, KeyCluster& cluster) {
-  Result<Answers> answers =
-      read_keys_file(command.file).and_then([&](const KeysFile& keys) { return cluster.tell(facts_of(keys)); });
+  Result<Answers> answers = read_keys_file(command.file).and_then([&](const KeysFile& keys) {
+    return cluster.tell(facts_of(keys));
+  });
   if (answers) return note_in_use(command.file).map([&] { return *answers; });
   if (cluster.is_one_coordinator_that_reads_the_file()) {
     fmt::print(stderr, "the only coordinator does not answer, but reads {} before its next request\n",
                command.file.string());
     return Answers();
   }
-  return fail(fmt::format("{} is changed, but the cluster has not confirmed that: {}\nUntil this command "
-                          "succeeds, a node with an older copy of the file may not know. With --offline it only edits the file",
-                          command.file.string(), answers.error().message));
+  return fail(fmt::format(
+      "{} is changed, but the cluster has not confirmed that: {}\nUntil this command "
+      "succeeds, a node with an older copy of the file may not know. With --offline it only edits the file",
+      command.file.string(), answers.error().message));
 }
 
 void outwait_leases(const Answers& answers) {
@@ -151,7 +162,9 @@ void outwait_leases(const Answers& answers) {
 Result<std::string> add_user(const KeyCommand& command, const KeyChange& terms, bool same_user) {
   KeyCluster cluster(command);
   return (command.offline || same_user ? Result<>() : check_name_is_new(command, cluster))
-      .and_then([&] { return cluster.has_answered() && fs::exists(command.file) ? note_in_use(command.file) : Result<>(); })
+      .and_then([&] {
+        return cluster.has_answered() && fs::exists(command.file) ? note_in_use(command.file) : Result<>();
+      })
       .and_then([&] { return add_key(command.file, terms.applied_to({command.name}), same_user); });
 }
 

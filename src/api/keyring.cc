@@ -89,9 +89,10 @@ ApiResult<std::shared_ptr<Caller>> Keyring::identify(std::string_view key) {
     const bool is_revoked = facts_.find(KeyTopic::kRevoked, short_hash(hash)).has_value();
     log_refused_key(found->second.entry.holder.name, is_revoked ? "revoked" : "former_name");
     return refuse(401, "invalid_api_key",
-                  is_revoked ? "this key is in this node's keys file, but it has been revoked at another coordinator"
-                             : "this key's name has belonged to another key, whose streams it would read; ask for "
-                               "a key with another name, or for one made with --same-user");
+                  is_revoked
+                      ? "this key is in this node's keys file, but it has been revoked at another coordinator"
+                      : "this key's name has belonged to another key, whose streams it would read; ask for "
+                        "a key with another name, or for one made with --same-user");
   }
   if (const auto revoked = revoked_names_.find(hash); revoked != revoked_names_.end()) {
     log_refused_key(revoked->second, "revoked");
@@ -128,7 +129,8 @@ void Keyring::catch_up() {
   const Micros now = SystemClock().now();
   if (file_version(file_) != loaded_ || now >= read_again_at_) load(now);
   if (has_unclaimed_names_ && facts_.complete_at != 0) claim_names();
-  if (const uint64_t version = facts_.version(); std::exchange(facts_applied_, version) != version) apply_facts();
+  if (const uint64_t version = facts_.version(); std::exchange(facts_applied_, version) != version)
+    apply_facts();
 }
 
 bool Keyring::unusable() {
@@ -170,7 +172,8 @@ void Keyring::take_in(const KeysFile& keys, bool is_unchanged, Micros now) {
 }
 
 void Keyring::admit(const std::vector<KeyEntry>& entries, Micros now) {
-  for (auto& [hash, listed] : std::exchange(by_hash_, {})) unlisted_[hash] = {std::move(listed), now + kSecondLook};
+  for (auto& [hash, listed] : std::exchange(by_hash_, {}))
+    unlisted_[hash] = {std::move(listed), now + kSecondLook};
   for (const KeyEntry& entry : entries) {
     if (by_hash_.contains(entry.sha256)) continue;
     const OwnerId owner = entry.holder.owner();
@@ -178,8 +181,8 @@ void Keyring::admit(const std::vector<KeyEntry>& entries, Micros now) {
     const auto known = unlisted_.extract(entry.sha256);
     const bool is_the_same = known && known.mapped().caller->owner() == owner;
     if (known && !is_the_same) known.mapped().caller->revoked_ = true;
-    by_hash_[entry.sha256] = {entry,
-                              is_the_same ? known.mapped().caller : std::make_shared<Caller>(entry.holder, owner)};
+    by_hash_[entry.sha256] = {
+        entry, is_the_same ? known.mapped().caller : std::make_shared<Caller>(entry.holder, owner)};
   }
 }
 

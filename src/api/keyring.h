@@ -50,7 +50,8 @@ constexpr const char* kKeysUnusable = "this node cannot read its keys file";
 constexpr const char* kKeysUnknown =
     "no majority of coordinators with intact disks says which keys have been revoked";
 
-// The keys file as it is now, less what the cluster has taken away. It logs each change, and each key that it refuses. Thread-safe.
+// The keys file as it is now, less what the cluster has taken away. It logs each change, and each key that it
+// refuses. Thread-safe.
 class Keyring {
  public:
   // With an empty path everyone is one admin, owner 0.

@@ -208,7 +208,8 @@ KeyHolder KeyChange::applied_to(KeyHolder holder) const {
 }
 
 KeyEntry* KeysFile::find(std::string_view name) {
-  const auto found = std::ranges::find(entries, name, [](const KeyEntry& entry) { return entry.holder.name; });
+  const auto found =
+      std::ranges::find(entries, name, [](const KeyEntry& entry) { return entry.holder.name; });
   return found == entries.end() ? nullptr : &*found;
 }
 
@@ -243,7 +244,8 @@ std::vector<KeyEntry> salvage_keys(std::string_view text, const std::vector<KeyE
     Result<KeysFile> whole = parse(table);
     if (whole && !whole->entries.empty()) {
       const std::string header = fmt::format("[history.{}]", short_text(whole->entries.front().sha256));
-      const auto history = std::ranges::find_if(tables, [&](const auto& one) { return one.starts_with(header); });
+      const auto history =
+          std::ranges::find_if(tables, [&](const auto& one) { return one.starts_with(header); });
       if (history != tables.end()) whole = parse(table + *history).value_or(*whole);
       std::ranges::copy(whole->entries, std::back_inserter(entries));
     } else {
@@ -275,7 +277,8 @@ Result<std::string> add_key(const fs::path& file, const KeyHolder& holder, bool 
     if (keys.revoked.erase(holder.name) > 0 && !same_user) return refuse_former_name(holder.name);
     // The roles are stamped so that removing one by hand counts everywhere.
     const Micros wall = SystemClock().wall();
-    keys.entries.push_back({holder, hash_key(key), {!same_user, {holder.admin ? wall : 0, holder.monitor ? wall : 0}}});
+    keys.entries.push_back(
+        {holder, hash_key(key), {!same_user, {holder.admin ? wall : 0, holder.monitor ? wall : 0}}});
     keys.unused &= !same_user;
     return {};
   };
@@ -289,7 +292,8 @@ Result<Micros> change_key(const fs::path& file, std::string_view name, const Key
     entry->holder = change.applied_to(entry->holder);
     wall = std::max(wall, std::ranges::max(entry->history.set_at) + 1);
     const std::array<bool, kKeyTerms.size()> named{change.admin.has_value(), change.monitor.has_value(),
-                           change.max_streams.has_value(), change.requests_per_minute.has_value()};
+                                                   change.max_streams.has_value(),
+                                                   change.requests_per_minute.has_value()};
     for (size_t term = 0; term < named.size(); ++term) {
       if (named[term]) entry->history.set_at[term] = wall;
     }
@@ -301,7 +305,8 @@ Result<Micros> change_key(const fs::path& file, std::string_view name, const Key
 Result<> revoke_key(const fs::path& file, std::string_view name) {
   return edit_keys(file, IfMissing::kFail, [&](KeysFile& keys) -> Result<> {
     const KeyEntry* entry = keys.find(name);
-    if (entry == nullptr) return keys.revoked.contains(std::string(name)) ? Result<>() : no_such_key(file, name);
+    if (entry == nullptr)
+      return keys.revoked.contains(std::string(name)) ? Result<>() : no_such_key(file, name);
     keys.revoked_hashes.insert(short_hash(entry->sha256));
     keys.revoked.emplace(name);
     std::erase_if(keys.entries, [&](const KeyEntry& one) { return one.holder.name == name; });

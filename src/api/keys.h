@@ -49,8 +49,8 @@ struct KeyChange {
   KeyHolder applied_to(KeyHolder holder) const;
 };
 
-// What commands have done to a key, by which the cluster tells a copy of the file that is out of date. Keys of
-// releases up to 0.9.0 have none.
+// What commands have done to a key, by which the cluster tells a copy of the file that is out of date. Keys
+// of releases up to 0.9.0 have none.
 struct KeyHistory {
   bool new_user = false;                          // it was made for a name that no key has had
   std::array<Micros, kKeyTerms.size()> set_at{};  // 0 for a term that no command has set
@@ -71,7 +71,7 @@ struct KeysFile {
   std::vector<KeyEntry> entries;
   std::set<std::string> revoked;  // names
   ShortHashes revoked_hashes;     // never of an entry
-  bool unused = false;  // it was made with no cluster running, and no command has reached one since
+  bool unused = false;            // it was made with no cluster running, and no command has reached one since
 
   KeyEntry* find(std::string_view name);
 };

@@ -61,7 +61,7 @@ struct ListenOptions {
 struct ApiOptions {
   ListenOptions listen;
   std::filesystem::path keys_file;  // empty for a keyless cluster, which may listen only on loopback
-  std::string operators_key_hash;  // empty on a gateway
+  std::string operators_key_hash;   // empty on a gateway
 
   GroupTable groups;  // as the cluster file lists them
   ModelConfig model;  // its name is the id in /v1/models

@@ -82,11 +82,16 @@ const ApiServer::Route ApiServer::kRoutes[] = {
     {"GET", "/", Access::kAnyone, &ApiServer::get_page},
     {"POST", "/admin/keys", Access::kOperator, &ApiServer::save_key_facts, Outage::kWorks},
     {"POST", "/admin/keys/*/erase", Access::kAdmin, &ApiServer::erase_streams_of_key},
-    {"POST", "/admin/nodes/*/drain", Access::kAdmin, &ApiServer::administer<AdminAction::kDrain>, Outage::kWorks},
-    {"POST", "/admin/nodes/*/undrain", Access::kAdmin, &ApiServer::administer<AdminAction::kUndrain>, Outage::kWorks},
-    {"POST", "/admin/nodes/*/lost", Access::kAdmin, &ApiServer::administer<AdminAction::kDeclareLost>, Outage::kWorks},
-    {"POST", "/admin/nodes/*/accept-loss", Access::kAdmin, &ApiServer::administer<AdminAction::kAcceptLoss>, Outage::kWorks},
-    {"POST", "/admin/nodes/*/ticket", Access::kAdmin, &ApiServer::administer<AdminAction::kGiveTicket>, Outage::kWorks},
+    {"POST", "/admin/nodes/*/drain", Access::kAdmin, &ApiServer::administer<AdminAction::kDrain>,
+     Outage::kWorks},
+    {"POST", "/admin/nodes/*/undrain", Access::kAdmin, &ApiServer::administer<AdminAction::kUndrain>,
+     Outage::kWorks},
+    {"POST", "/admin/nodes/*/lost", Access::kAdmin, &ApiServer::administer<AdminAction::kDeclareLost>,
+     Outage::kWorks},
+    {"POST", "/admin/nodes/*/accept-loss", Access::kAdmin, &ApiServer::administer<AdminAction::kAcceptLoss>,
+     Outage::kWorks},
+    {"POST", "/admin/nodes/*/ticket", Access::kAdmin, &ApiServer::administer<AdminAction::kGiveTicket>,
+     Outage::kWorks},
 };
 
 // Finds the route and the caller. Without a key, nothing is told about which routes exist.

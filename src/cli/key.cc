@@ -37,9 +37,11 @@ CommandAction declare(CLI::App& app) {
   CLI::App* revoke = app.add_subcommand("revoke", "Remove a user's key for good, at every node");
   CLI::App* list = app.add_subcommand("list", "Show who has a key");
   for (CLI::App* verb : {add, set, revoke, list}) {
-    verb->add_option("--file", arguments->command.file, "The keys file that the cluster file names")->required();
+    verb->add_option("--file", arguments->command.file, "The keys file that the cluster file names")
+        ->required();
   }
-  for (CLI::App* verb : {add, set, revoke}) verb->add_option("name", arguments->command.name, "The user")->required();
+  for (CLI::App* verb : {add, set, revoke})
+    verb->add_option("name", arguments->command.name, "The user")->required();
   for (CLI::App* verb : {add, set}) {
     // A flag that is bound to an optional sets it even when it is left out.
     verb->add_flag_function(
@@ -57,7 +59,8 @@ CommandAction declare(CLI::App& app) {
   std::map<const CLI::App*, std::shared_ptr<ClusterAddress>> addresses;
   for (CLI::App* verb : {add, set, revoke}) {
     addresses[verb] = add_cluster_options(*verb);
-    verb->add_flag("--offline", arguments->command.offline, "Only edit the file, and do not call the cluster");
+    verb->add_flag("--offline", arguments->command.offline,
+                   "Only edit the file, and do not call the cluster");
   }
   return [=]() -> Result<> {
     KeyCommand& command = arguments->command;

@@ -41,6 +41,6 @@ enum class ClientMethod : uint8_t { kGet, kPost };
 // A blocking request; anything but a 200 with a JSON body is an error.
 Result<nlohmann::json> fetch_json(const Target& target, size_t endpoint, std::string_view path,
                                   ClientMethod method = ClientMethod::kGet, Micros timeout = 5 * kSecond,
- std::string_view body = {});
+                                  std::string_view body = {});
 
 }  // namespace moehub

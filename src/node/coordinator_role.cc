@@ -12,9 +12,9 @@
 #include "node/earlier_models.h"
 #include "node/key_disk.h"
 #include "node/key_holders.h"
-#include "node/old_usage_files.h"
 #include "node/keys_file_note.h"
 #include "node/link_setup.h"
+#include "node/old_usage_files.h"
 #include "node/roles.h"
 #include "streams/rocks_store.h"
 #include "streams/spare_names.h"
@@ -68,9 +68,9 @@ class CoordinatorRole final : public NodeRole {
   }
   void close_to_clients() override { api_->stop(); }
   void reconfigure(const ClusterConfig& config) override {
- control_->membership().reconfigure(config);
- key_keeper_->reconfigure(table_of(config, spec_.self().group));
- }
+    control_->membership().reconfigure(config);
+    key_keeper_->reconfigure(table_of(config, spec_.self().group));
+  }
   void drain() override { control_->membership().drain(); }
   bool drained() override { return control_->membership().drained(); }
 
@@ -78,7 +78,8 @@ class CoordinatorRole final : public NodeRole {
   void seat_actors(Network& network) {
     LaneHost& control = network.lane(kControlLane);
     key_disk_ = make_key_disk(control_.emplace(spec_, clock_, control, *store_).coordinator());
-    control.add(key_keeper_.emplace(api_->key_facts(), *key_disk_, table_of(spec_.config, spec_.self().group), clock_, control));
+    control.add(key_keeper_.emplace(api_->key_facts(), *key_disk_, table_of(spec_.config, spec_.self().group),
+                                    clock_, control));
     for (Actor* actor : control_->actors()) control.add(*actor);
     std::vector<Actor*> behind_the_gate = control_->actors();
     behind_the_gate.push_back(api_actors_.emplace_back(std::make_unique<UseCounter>(clock_, control)).get());

@@ -13,7 +13,8 @@ using boost::endian::store_big_u64;
 
 constexpr size_t kNumberBytes = sizeof(uint64_t);
 
-// Stored. The name is the topic's byte and then the subject. Numbers are big-endian, so that rows merge as facts do.
+// Stored. The name is the topic's byte and then the subject. Numbers are big-endian, so that rows merge as
+// facts do.
 LedgerRow row_of(const KeyFact& fact) {
   Bytes name(1 + kNumberBytes, static_cast<uint8_t>(fact.topic));
   store_big_u64(&name[1], fact.subject);
@@ -28,7 +29,11 @@ class LedgerKeyDisk final : public KeyDisk {
 
   State state() const override {
     const ReplicaHealth health = coordinator_.replica().health();
-    return {.ready = !health.catching_up, .suspect = health.disk_suspect, .is_new = health.disk_new, .was_suspect = health.disk_suspect || health.recovered, .cut_off = coordinator_.cut_off()};
+    return {.ready = !health.catching_up,
+            .suspect = health.disk_suspect,
+            .is_new = health.disk_new,
+            .was_suspect = health.disk_suspect || health.recovered,
+            .cut_off = coordinator_.cut_off()};
   }
 
   uint64_t version() const override { return ledger().rows().last_change(RowKind::kKeyFact); }
@@ -38,8 +43,8 @@ class LedgerKeyDisk final : public KeyDisk {
     for (const LedgerRow& row : ledger().rows().rows_of(RowKind::kKeyFact)) {
       const Bytes name(row.key.name.begin(), row.key.name.end());
       if (name.size() != 1 + kNumberBytes || row.value.size() != kNumberBytes) continue;
-      facts.push_back(
-          {static_cast<KeyTopic>(name[0]), load_big_u64(&name[1]), row.version, load_big_u64(row.value.data())});
+      facts.push_back({static_cast<KeyTopic>(name[0]), load_big_u64(&name[1]), row.version,
+                       load_big_u64(row.value.data())});
     }
     return facts;
   }

@@ -15,7 +15,8 @@ inline bool reads_keys_file(const std::filesystem::path& data_dir, const std::fi
   return std::filesystem::equivalent(read_file(data_dir / kKeysFileNote).value_or(""), keys_file, missing);
 }
 
-inline Result<> note_keys_file(const std::filesystem::path& data_dir, const std::filesystem::path& keys_file) {
+inline Result<> note_keys_file(const std::filesystem::path& data_dir,
+                               const std::filesystem::path& keys_file) {
   if (keys_file.empty() || reads_keys_file(data_dir, keys_file)) return {};
   return write_file_atomically(data_dir / kKeysFileNote, std::filesystem::absolute(keys_file).string(), 0600);
 }

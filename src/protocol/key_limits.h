@@ -32,10 +32,10 @@ struct KeyUse {
   uint32_t max_streams = 0;
   uint32_t requests_per_minute = 0;
   std::vector<StreamId> held;
-  std::vector<uint64_t> awaited;  // wants whose grant may be on its way
-  int32_t prompts = 0;            // granted by another counter or given back, since the last message
-  Micros debt = 0;                // as last heard, for a counter that may have missed messages
-  uint64_t recount = 0;           // the latest that this answers
+  std::vector<uint64_t> awaited;    // wants whose grant may be on its way
+  int32_t prompts = 0;              // granted by another counter or given back, since the last message
+  Micros debt = 0;                  // as last heard, for a counter that may have missed messages
+  uint64_t recount = 0;             // the latest that this answers
   bool wants_sign_of_life = false;  // the counter has been silent
   std::optional<KeyWant> want;
 };

@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
-import pytest
 from harness import PATIENCE, completion, moehub, wait_until
 from procedures import commands_of, follow
 

@@ -176,7 +176,9 @@ def test_a_command_that_no_majority_confirms_fails_and_can_be_repeated(start_clu
     failed = moehub("key", *change, "--file", file, "ana", check=False)
     assert failed.returncode == 1 and "has not confirmed" in failed.stderr
     others[0].restart()
-    wait_until(lambda: moehub("key", *change, "--file", file, "ana", check=False).returncode == 0, "a majority")
+    wait_until(
+        lambda: moehub("key", *change, "--file", file, "ana", check=False).returncode == 0, "a majority"
+    )
     for node in (first, others[0]):
         assert node.post("/admin/nodes/w0/undrain", key=key).status in (401, 403)
 
@@ -239,7 +241,9 @@ def test_a_coordinator_whose_group_is_down_goes_by_another_groups_word(start_clu
     alone.restart()
     wait_until(lambda: (status := first_status_at(alone, revoked)) != 503 and status, "a verdict")
     assert status_at(alone, revoked) == 401
-    assert wait_until(lambda: (sent := alone.stream(completion(1), key=kept)).status == 200 and sent).read().done
+    assert (
+        wait_until(lambda: (sent := alone.stream(completion(1), key=kept)).status == 200 and sent).read().done
+    )
     failed = moehub("key", "revoke", "--file", file, "bob", check=False)
     assert failed.returncode == 1 and "group 0" in failed.stderr
 

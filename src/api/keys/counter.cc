@@ -18,7 +18,8 @@ bool UseCounter::is_warm() { return clock_.now() >= awake_.since() + kWarmUp; }
 // Two counters must not decide at once.
 bool UseCounter::may_decide(const Account& account) {
   return is_warm() && clock_.now() >= account.passes_until &&
-         std::ranges::all_of(account.holders, [](const auto& holder) { return holder.second.passed.empty(); });
+         std::ranges::all_of(account.holders,
+                             [](const auto& holder) { return holder.second.passed.empty(); });
 }
 
 void UseCounter::on_message(const Envelope& envelope) {
@@ -49,7 +50,8 @@ UseCounter::Account& UseCounter::note(Address from, const KeyUse& use) {
   account.paid_until = std::max(account.paid_until, now);
   if (!is_new) account.paid_until += cost_of_prompts(use.prompts, use.requests_per_minute);
   // Not otherwise, since another lane may have given prompts back after this one last heard.
-  if (is_new || !is_warm() || use.wants_sign_of_life) account.paid_until = std::max(account.paid_until, now + use.debt);
+  if (is_new || !is_warm() || use.wants_sign_of_life)
+    account.paid_until = std::max(account.paid_until, now + use.debt);
   account.paid_until = std::min(account.paid_until, now + kMostDebt);
 
   Holder& holder = account.holders[from];

@@ -24,7 +24,7 @@ class UseCounter final : public Actor {
   struct Holder {
     std::vector<StreamId> held;
     std::map<uint64_t, std::vector<StreamId>> granted;  // by want, until the lane has heard
-    std::set<uint64_t> passed;  // wants that another counter may be granting
+    std::set<uint64_t> passed;                          // wants that another counter may be granting
     uint64_t recounted = 0;
     Micros lapses_at = 0;
   };

@@ -38,7 +38,8 @@ std::vector<KeyFact> facts_of(const KeysFile& file) {
   std::vector<KeyFact> facts;
   facts.reserve(file.revoked_hashes.size() + file.revoked.size());
   for (const uint64_t hash : file.revoked_hashes) facts.push_back({KeyTopic::kRevoked, hash});
-  for (const std::string& name : file.revoked) facts.push_back({KeyTopic::kFirstKey, KeyHolder{name}.owner()});
+  for (const std::string& name : file.revoked)
+    facts.push_back({KeyTopic::kFirstKey, KeyHolder{name}.owner()});
   for (const auto& [holder, sha256, history] : file.entries) {
     const std::array<uint64_t, kKeyTerms.size()> values{!holder.admin, !holder.monitor, holder.max_streams,
                                                         holder.requests_per_minute};
@@ -50,7 +51,8 @@ std::vector<KeyFact> facts_of(const KeysFile& file) {
   return facts;
 }
 
-// An edit by hand leaves the stamp as it was. It can then change a limit or remove a role, but not give one back.
+// An edit by hand leaves the stamp as it was. It can then change a limit or remove a role, but not give one
+// back.
 KeyHolder terms_in_force(const KeyEntry& entry, const KnownFacts& known) {
   KeyHolder holder = entry.holder;
   for (size_t term = 0; term < kTermTopics.size(); ++term) {

@@ -36,8 +36,8 @@ class KnownFacts {
 // What the file adds to the cluster's facts: its revocations, its former names, and what commands have set.
 std::vector<KeyFact> facts_of(const KeysFile& file);
 
-// A file grants, and the cluster takes away: this is the entry's holder, less the roles that a command has since
-// removed, and with the limits that one has since set.
+// A file grants, and the cluster takes away: this is the entry's holder, less the roles that a command has
+// since removed, and with the limits that one has since set.
 KeyHolder terms_in_force(const KeyEntry& entry, const KnownFacts& known);
 
 // Whether the entry was made for a new user, although another key has had its name.

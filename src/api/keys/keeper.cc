@@ -16,7 +16,11 @@ constexpr Micros kLookAtNamesPeriod = 2 * kSecond;
 
 KeyKeeper::KeyKeeper(KnownFacts& known, KeyDisk& disk, const GroupTable& table, const Clock& clock,
                      Transport& transport)
-    : known_(known), disk_(disk), clock_(clock), transport_(transport), watch_(known, table, clock, transport) {}
+    : known_(known),
+      disk_(disk),
+      clock_(clock),
+      transport_(transport),
+      watch_(known, table, clock, transport) {}
 
 void KeyKeeper::on_message(const Envelope& envelope) {
   watch_.on_message(envelope);
@@ -38,7 +42,8 @@ void KeyKeeper::answer(Address asker, const AskKeyFacts& ask) {
 void KeyKeeper::save(Address asker, const SaveKeyFacts& order) {
   known_.merge(order.facts);
   const auto reply = [this, asker, query = order.query, owner = order.owner](bool saved) {
-    transport_.send(asker, KeyFactsSaved{query, saved, owner != 0 && disk_.owners_of_streams().contains(owner)});
+    transport_.send(asker,
+                    KeyFactsSaved{query, saved, owner != 0 && disk_.owners_of_streams().contains(owner)});
   };
   order.facts.empty() ? reply(state_.ready) : disk_.save(order.facts, reply);
 }
@@ -77,7 +82,8 @@ void KeyKeeper::assess() {
   }
 
   cut_off_since_ = state_.cut_off ? std::min(cut_off_since_, now) : kNever;
-  may_have_missed_at_ = now - cut_off_since_ >= kShortestCut ? now : std::max(may_have_missed_at_, awake_.since());
+  may_have_missed_at_ =
+      now - cut_off_since_ >= kShortestCut ? now : std::max(may_have_missed_at_, awake_.since());
 
   if (!state_.ready) {
     memory_ = KeyMemory::kNone;
@@ -88,14 +94,15 @@ void KeyKeeper::assess() {
   }
 }
 
-// Releases up to 0.7.0 left no trace of a revoked name in the keys file. At a start they are noted before this
-// member vouches, and so before a key can claim them.
+// Releases up to 0.7.0 left no trace of a revoked name in the keys file. At a start they are noted before
+// this member vouches, and so before a key can claim them.
 void KeyKeeper::note_former_names(bool at_once) {
   next_look_at_names_ = clock_.now() + kLookAtNamesPeriod;
   std::set<OwnerId> owners = disk_.owners_of_streams();
   std::vector<KeyFact> names;
   for (const OwnerId owner : owners) {
-    if (owner != 0 && (at_once || owners_at_last_look_.contains(owner))) names.push_back({KeyTopic::kFirstKey, owner});
+    if (owner != 0 && (at_once || owners_at_last_look_.contains(owner)))
+      names.push_back({KeyTopic::kFirstKey, owner});
   }
   known_.merge(names);
   owners_at_last_look_ = std::move(owners);

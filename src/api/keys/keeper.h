@@ -12,11 +12,11 @@ namespace moehub {
 class KeyDisk {
  public:
   struct State {
-    bool ready = false;    // it has been read, and has caught up with a majority
-    bool suspect = false;  // it started empty, old or salvaged, and has not yet merged from every peer
-    bool is_new = false;  // suspect only for being empty
+    bool ready = false;        // it has been read, and has caught up with a majority
+    bool suspect = false;      // it started empty, old or salvaged, and has not yet merged from every peer
+    bool is_new = false;       // suspect only for being empty
     bool was_suspect = false;  // at any time since the replica started
-    bool cut_off = false;  // the other coordinators may be going on without this one
+    bool cut_off = false;      // the other coordinators may be going on without this one
   };
 
   virtual ~KeyDisk() = default;
@@ -34,7 +34,8 @@ class KeyDisk {
 class KeyKeeper final : public Actor {
  public:
   // The references must outlive this. It runs a KeyWatch of its own.
-  KeyKeeper(KnownFacts& known, KeyDisk& disk, const GroupTable& table, const Clock& clock, Transport& transport);
+  KeyKeeper(KnownFacts& known, KeyDisk& disk, const GroupTable& table, const Clock& clock,
+            Transport& transport);
 
   void reconfigure(const GroupTable& table) { watch_.reconfigure(table); }
 

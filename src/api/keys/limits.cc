@@ -142,9 +142,9 @@ void KeyLimits::ask(Account& account, uint64_t number, Asking& asking) {
   asking.asked = counters.empty() ? 0 : asking.insisted ? counters.front() : *next;
   asking.asked_at = clock_.now();
   if (asking.asked_at < hand_over_until_) {
- asking.asked = 0;
- poll_by(hand_over_until_);
- }
+    asking.asked = 0;
+    poll_by(hand_over_until_);
+  }
   if (asking.asked == 0) return;
   KeyWant& want =
       use.want.emplace(KeyWant{.number = number, .prompts = asking.prompts, .insists = asking.insisted});

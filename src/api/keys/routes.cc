@@ -48,7 +48,8 @@ ApiResult<> ApiServer::save_key_facts(Call& call) {
                                  asked_at = clock_.now()](const KeyFactsSaved& reply) {
       if (!reply.saved) {
         return front_->send_error(
-            *exchange, {503, "unavailable", problem_.empty() ? "no majority of its group has saved it" : problem_});
+            *exchange,
+            {503, "unavailable", problem_.empty() ? "no majority of its group has saved it" : problem_});
       }
       const KnownFacts& known = front_->keyring->facts();
       json name_was_used;
@@ -67,7 +68,8 @@ ApiResult<> ApiServer::save_key_facts(Call& call) {
 
 bool ApiServer::knows_keys(Micros asked_at, Outage outage) const {
   const KnownFacts& known = front_->keyring->facts();
-  const Micros as_of = std::max(known.complete_at.load(), outage == Outage::kWorks ? known.asked_around_at.load() : 0);
+  const Micros as_of =
+      std::max(known.complete_at.load(), outage == Outage::kWorks ? known.asked_around_at.load() : 0);
   return as_of != 0 && as_of >= asked_at - kKeyLease;
 }
 

@@ -76,18 +76,21 @@ void KeyWatch::hear(NodeId from, const KeyFactsTold& told) {
   note_complete(latest_when([&](const Tally& heard) {
     return heard.intact >= majority || (heard.ready >= majority && heard.any_unbroken);
   }));
-  // A new or restored group cannot vouch, since others may know more. Once none does, there is no more to know.
+  // A new or restored group cannot vouch, since others may know more. Once none does, there is no more to
+  // know.
   exhausted_at_[home_] = std::max(exhausted_at_[home_], latest_when([&](const Tally& heard) {
                                     return heard.fresh >= majority || heard.with_all_of_group >= majority;
                                   }));
-  note_complete(std::ranges::min_element(exhausted_at_, {}, [](const auto& at) { return at.second; })->second);
+  note_complete(
+      std::ranges::min_element(exhausted_at_, {}, [](const auto& at) { return at.second; })->second);
 }
 
 Micros KeyWatch::latest_when(const std::function<bool(const Tally&)>& enough) const {
   std::vector<Informant> answers;
   for (const NodeId member : members_) {
     const auto found = informants_.find(member);
-    if (found != informants_.end() && found->second.memory != KeyMemory::kNone) answers.push_back(found->second);
+    if (found != informants_.end() && found->second.memory != KeyMemory::kNone)
+      answers.push_back(found->second);
   }
   std::ranges::sort(answers, std::greater(), &Informant::answered_as_of);
   Tally tally;
@@ -102,7 +105,9 @@ Micros KeyWatch::latest_when(const std::function<bool(const Tally&)>& enough) co
   return 0;
 }
 
-void KeyWatch::note_complete(Micros as_of) { known_.complete_at = std::max(known_.complete_at.load(), as_of); }
+void KeyWatch::note_complete(Micros as_of) {
+  known_.complete_at = std::max(known_.complete_at.load(), as_of);
+}
 
 Micros KeyWatch::poll() {
   const Micros now = clock_.now();

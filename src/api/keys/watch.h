@@ -10,9 +10,10 @@
 
 namespace moehub {
 
-// On the control lane of a coordinator or a gateway: gathers the facts about keys, and finds out as of when they
-// are complete. A coordinator asks its own group, whose majority can vouch for them. Both also ask whoever gives
-// them news of the cluster anyway, and take over what that one has been vouched, so they make no new link.
+// On the control lane of a coordinator or a gateway: gathers the facts about keys, and finds out as of when
+// they are complete. A coordinator asks its own group, whose majority can vouch for them. Both also ask
+// whoever gives them news of the cluster anyway, and take over what that one has been vouched, so they make
+// no new link.
 class KeyWatch final : public Actor {
  public:
   // The references must outlive this.

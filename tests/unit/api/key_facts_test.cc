@@ -29,7 +29,8 @@ class KeyFacts : public ServerFixture {
   }
   void edit_by_hand(const std::string& old_text, const std::string& new_text) {
     std::string text = read_file(file_).value();
-    ASSERT_TRUE(write_file_atomically(file_, text.replace(text.find(old_text), old_text.size(), new_text), 0600));
+    ASSERT_TRUE(
+        write_file_atomically(file_, text.replace(text.find(old_text), old_text.size(), new_text), 0600));
   }
   void let_the_file_settle() {
     front_->keyring->refresh();
@@ -150,14 +151,16 @@ TEST_F(KeyFacts, WithoutAMajorityOnlyTheOperatorsRoutesWork) {
 
 TEST_F(KeyFacts, OnlyAnOperatorMaySaveFactsAndOnlyWellFormedOnes) {
   const HttpHeaders user{{"authorization", "Bearer " + add_key(file_, {.name = "ana"}).value()}};
-  const HttpHeaders admin{{"authorization", "Bearer " + add_key(file_, {.name = "root", .admin = true}).value()}};
+  const HttpHeaders admin{
+      {"authorization", "Bearer " + add_key(file_, {.name = "root", .admin = true}).value()}};
   start(file_);
   const auto status_of = [&](const char* body, const HttpHeaders& headers) {
     return call("POST", "/admin/keys", nlohmann::json::parse(body), headers)->response.status;
   };
   EXPECT_EQ(status_of(R"({"owner": 1, "facts": []})", {}), 401);
   EXPECT_EQ(status_of(R"({"owner": 1, "facts": []})", user), 403);
-  for (const char* body : {"[]", R"({"owner": 1, "facts": [[0, 1]]})", R"({"owner": 1, "facts": [[6, 1, 1, 1]]})"})
+  for (const char* body :
+       {"[]", R"({"owner": 1, "facts": [[0, 1]]})", R"({"owner": 1, "facts": [[6, 1, 1, 1]]})"})
     EXPECT_EQ(status_of(body, admin), 400) << body;
   EXPECT_EQ(control_.count<SaveKeyFacts>(), 0);
 }

@@ -35,7 +35,7 @@ class KeyLimitsTest : public testing::TestWithParam<int> {
     SimLane& lane = network_.lane(Address::of(node));
     lane.add(counters_[node].emplace(lane, lane));
   }
-  void limit(KeyHolder terms) {
+  void limit(const KeyHolder& terms) {
     // Each seed has another owner, and so another coordinator decides.
     for (auto& caller : callers_) caller = std::make_shared<Caller>(terms, GetParam());
   }
@@ -44,7 +44,8 @@ class KeyLimitsTest : public testing::TestWithParam<int> {
   }
   ApiResult<Slots> take(size_t asker, std::vector<StreamId> streams, uint32_t prompts = 0) {
     std::optional<ApiResult<Slots>> answer;
-    begin_take(asker, std::move(streams), prompts, [&](ApiResult<Slots> given) { answer = std::move(given); });
+    begin_take(asker, std::move(streams), prompts,
+               [&](ApiResult<Slots> given) { answer = std::move(given); });
     network_.run_until([&] { return answer.has_value(); });
     return answer.value();
   }
@@ -72,7 +73,8 @@ TEST_P(KeyLimitsTest, RequestsThatRaceGetExactlyTheFreeSlotsWhicheverCoordinator
   limit({.max_streams = 5});
   Slots held;
   const auto race = [&] {
-    for (size_t ended = draw(held.size() + 1); ended > 0; --ended) held.erase(held.begin() + draw(held.size()));
+    for (size_t ended = draw(held.size() + 1); ended > 0; --ended)
+      held.erase(held.begin() + draw(held.size()));
     int awaited = 9;
     for (int i = 0; i < 9; ++i) {
       begin_take(draw(kAskers), {new_stream()}, 0, [&](const ApiResult<Slots>& slots) {
