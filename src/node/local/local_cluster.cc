@@ -115,7 +115,7 @@ Result<> design_new(const LocalOptions& options, LocalCluster& cluster) {
       .and_then([&](std::vector<NodeConfig> nodes) -> Result<> {
         config.nodes = std::move(nodes);
         config.settings.key_groups = config.groups().size();
-        if (cluster.model.config.arithmetic == Arithmetic::kWide)
+        if (cluster.model.config.arithmetic != Arithmetic::kNarrow)
           plan_streams_that_fit(cluster.model.config, config);
         if (fs::exists(config.secret_file)) return {};
         return write_new_secret(config.secret_file);
@@ -190,7 +190,7 @@ void plan_fewer_streams_until_they_fit(const ModelConfig& model, ClusterConfig& 
 }
 
 Result<> apply_options(const LocalOptions& options, LocalCluster& cluster) {
-  const bool chooses_streams = cluster.model.config.arithmetic == Arithmetic::kWide &&
+  const bool chooses_streams = cluster.model.config.arithmetic != Arithmetic::kNarrow &&
                                !fs::exists(cluster.cluster_file()) &&
                                !overrides_key(options.overrides, "planned_streams");
   return apply_overrides_to_settled(cluster.config, cluster.model.config, options.overrides).map([&] {
