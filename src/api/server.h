@@ -86,7 +86,6 @@ class ApiServer final : public Actor, public HttpHandler {
   void parse_and_submit(const std::shared_ptr<Ordering>& ordering);
   void recall_next(const std::shared_ptr<Ordering>& ordering);
   ApiResult<> take_limits_and_submit(Shape shape, const Reading& reading, Order order);
-  void submit(Shape shape, std::vector<Reading> readings, Order order);
   // Calls `then` with the slots if the key's limits allow that much, and otherwise refuses the request.
   void within_limits(const Reading& reading, std::vector<StreamId> streams, uint32_t prompts,
                      std::function<void(std::vector<KeyLimits::Slot>)> then);

@@ -2,6 +2,7 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "streams/erasure_log.h"
 #include "streams/ledger_exchange.h"
 #include "streams/usage.h"
 
@@ -38,13 +39,15 @@ class LedgerKeyDisk final : public KeyDisk {
 
   uint64_t version() const override { return ledger().rows().last_change(RowKind::kKeyFact); }
 
-  std::vector<KeyFact> facts() const override {
+  std::vector<KeyFact> facts() override {
     std::vector<KeyFact> facts;
     for (const LedgerRow& row : ledger().rows().rows_of(RowKind::kKeyFact)) {
       const Bytes name(row.key.name.begin(), row.key.name.end());
       if (name.size() != 1 + kNumberBytes || row.value.size() != kNumberBytes) continue;
       facts.push_back({static_cast<KeyTopic>(name[0]), load_big_u64(&name[1]), row.version,
                        load_big_u64(row.value.data())});
+      // For a restore from an earlier backup.
+      if (facts.back().topic != KeyTopic::kDoubt && logged_.insert(facts.back()).second) log_ledger_row(row);
     }
     return facts;
   }
@@ -61,6 +64,7 @@ class LedgerKeyDisk final : public KeyDisk {
   LedgerExchange& ledger() const { return coordinator_.replica().ledger(); }
 
   Coordinator& coordinator_;
+  std::set<KeyFact> logged_;
 };
 
 }  // namespace

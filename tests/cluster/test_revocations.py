@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import completion, free_port, moehub, wait_until
+from test_restore_with_less import BACK_UP, RESTORE, lose_disks, run
 
 
 def own_keys_for(cluster, node):
@@ -267,6 +268,30 @@ def test_a_new_group_serves_nobody_until_it_has_the_revocations_and_then_keeps_t
     old.kill()
     new.restart()
     assert [first_status_at(new, one) for one in (key, cluster.api_key)] == [401, 200]
+
+
+def test_a_restore_brings_back_what_the_backup_and_the_logs_have_taken_away(start_cluster, tmp_path):
+    cluster = start_cluster("--keys", workers=2, env={"SPDLOG_LEVEL": "warn"})
+    cluster.wait_calm()
+    keys = {name: add_key(cluster.dir / "keys.toml", name, "--admin") for name in ("ana", "bob", "cy")}
+    file = unpushed_copy(cluster)
+    moehub("key", "revoke", "--file", file, "ana")
+    as_admin = f"export MOEHUB_API_KEY={cluster.api_key}\n"
+    run(cluster, as_admin + BACK_UP, tmp_path)
+    cluster.wait_calm()
+    for log in [*cluster.dir.glob("logs/c?.log"), *cluster.folder.glob("c?-*.log")]:
+        log.write_text("")
+    moehub("key", "revoke", "--file", file, "bob")
+    moehub("key", "set", "--file", file, "cy", "--no-admin")
+    lose_disks(cluster)
+    run(cluster, as_admin + RESTORE, tmp_path)
+    cluster.wait_calm()
+    for node in cluster.coordinators:
+        assert [node.post("/admin/nodes/w0/undrain", key=key).status for key in keys.values()] == [
+            401,
+            401,
+            403,
+        ]
 
 
 def test_an_outage_longer_than_the_lease_cuts_no_stream(start_cluster):

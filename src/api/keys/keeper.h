@@ -23,7 +23,7 @@ class KeyDisk {
   virtual State state() const = 0;
   // Differs after each change.
   virtual uint64_t version() const = 0;
-  virtual std::vector<KeyFact> facts() const = 0;
+  virtual std::vector<KeyFact> facts() = 0;
   // `done` is told later whether a majority of the group has saved them.
   virtual void save(const std::vector<KeyFact>& facts, std::function<void(bool)> done) = 0;
   virtual std::set<OwnerId> owners_of_streams() const = 0;
