@@ -17,6 +17,10 @@ void Sources::add(const Mention& mention, const Request& earlier) {
   if (mention.part == Mention::Part::kEverything) earlier_turns_ = earlier.sources;
   if (mention.part == Mention::Part::kTurn && behind_items_.size() <= kUsualMostSources)
     behind_items_.insert(earlier.sources.begin(), earlier.sources.end());
+  if (mention.part != Mention::Part::kAnswer) return;
+  for (const StreamId& source : earlier.sources) {
+    if (behind_answers_.size() < kUsualMostSources) behind_answers_.insert(source);
+  }
 }
 
 ApiResult<> Sources::give_to(Request& request) const {
@@ -36,6 +40,7 @@ ApiResult<> Sources::give_to(Request& request) const {
   // Each response adds at least two turns, so truncation has left nothing of any that is further back.
   const size_t most = std::max(kUsualMostSources, request.generation.prompt.size() / 2);
   std::for_each_n(earlier_turns_.begin(), std::min(most, earlier_turns_.size()), take);
+  std::ranges::for_each(behind_answers_, take);
   return {};
 }
 

@@ -17,7 +17,9 @@ class Sources {
 
  private:
   std::vector<StreamId> mentioned_;
-  std::set<StreamId> behind_items_;      // an item of a stream's input may be from any of its sources
+  std::set<StreamId> behind_items_;  // an item of a stream's input may be from any of its sources
+  // An answer is no copy of these. But it is erased with them, and then so must a copy of it be.
+  std::set<StreamId> behind_answers_;
   std::vector<StreamId> earlier_turns_;  // the sources of the previous response
 };
 

@@ -88,6 +88,16 @@ def test_follow_ups_that_are_kept_can_be_erased_later(shared_cluster):
     assert statuses(shared_cluster.coordinators, third) == {404}
 
 
+def test_a_reference_to_an_answer_follows_every_turn_before_that(shared_cluster):
+    """So an erasure of those turns covers it, even if no search can come to it by way of the answer."""
+    node = shared_cluster.coordinators[0]
+    first = turn(node, SECRET)
+    second = turn(node, "So?", first)
+    third = turn(node, reference_to(second))
+    assert delete(node, second, "keep").status == 200
+    assert in_the_way(node, first) == {third}
+
+
 def test_a_conversation_can_be_deleted_from_its_end(shared_cluster):
     ids = [None]
     for index in range(6):

@@ -125,7 +125,8 @@ TEST(Sources, AreWhatIsCopiedAndWhatThatWasCopiedFrom) {
   sources.add({.stream = turn(0, 3), .part = Mention::Part::kTurn}, with_sources(11, 1));
   Request request;
   ASSERT_TRUE(sources.give_to(request));
-  EXPECT_THAT(request.sources, ElementsAre(turn(0, 1), turn(0, 2), turn(0, 3), turn(0, 11), turn(0, 10)));
+  EXPECT_THAT(request.sources,
+              ElementsAre(turn(0, 1), turn(0, 2), turn(0, 3), turn(0, 11), turn(0, 10), turn(0, 20)));
 }
 
 TEST(Sources, OfAnEndlessConversationGoBackAsFarAsItsPromptCan) {
@@ -137,6 +138,16 @@ TEST(Sources, OfAnEndlessConversationGoBackAsFarAsItsPromptCan) {
     EXPECT_EQ(request.sources.size(), kept);
     EXPECT_EQ(request.sources.back(), turn(0, kept));
   }
+}
+
+TEST(Sources, BehindAnswersAreBoundedToo) {
+  Sources sources;
+  for (uint64_t answer = 1; answer <= 2; ++answer)
+    sources.add({.stream = turn(0, answer), .part = Mention::Part::kAnswer},
+                with_sources(answer * 10'000, 3000));
+  Request request;
+  ASSERT_TRUE(sources.give_to(request));
+  EXPECT_EQ(request.sources.size(), 2 + 4096);
 }
 
 TEST(Sources, BehindTooManyItemsAreRefused) {
