@@ -43,3 +43,6 @@ Against Jinja 3.1.6, set up as `transformers` 5.27.1 does. `tests/trained/test_j
 | 20,000 random programs | 18,279 | 1,150 | 570, of which 527 loop over a string | 1: a syntax error in a branch that is not reached, which only Jinja minds |
 | 66 templates of `trl` 1.16.0, each with 40 random chats with tools | All that Jinja renders | The rest | 0 | 0 |
 | Its 6 other templates, for images | | | All | |
+
+gpt-oss's template takes 0.07 s for 500 calls and runs out of steps, after 0.4 s, for 1,500. Qwen3's and GLM's take under 0.5 s for 20,000.
+The fuzzer ran 570,000 templates in four minutes and found nothing.

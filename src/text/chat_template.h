@@ -34,7 +34,7 @@ class ChatTemplate {
                                       const std::map<Token, std::string>& control_tokens,
                                       const std::map<std::string, std::string>& token_variables);
 
-  // Tenths of a second. A template whose time is quadratic in the turns reaches it with thousands of them.
+  // About half a second. gpt-oss's template, whose time is quadratic, reaches it past a thousand calls.
   static constexpr size_t kMaxSteps = 1 << 24;
 
   // `variables` has `messages`, all valid UTF-8. `add_generation_prompt` is true unless it says otherwise.

@@ -90,3 +90,36 @@ def test_the_reference_refuses_the_same(model, case):
     line = json.dumps({"max_tokens": 1} | WRONG[case][1])
     assert "moehub import" in moehub("reference", "--model", model, input=line, check=False).stderr
     assert moehub("reference", "--model", model, "--allow-outdated-model", input=line).stdout
+
+
+def test_a_setting_keeps_the_old_answers_and_their_streams_outlive_it(model, tmp_path):
+    long = {
+        "prompt": [5] * SOUND_CONTEXT,
+        "max_tokens": 300,
+        "seed": 1,
+        "ignore_eos": True,
+        "return_token_ids": True,
+    }
+    keyed = {"prompt": "a", "logit_bias": {256: 100}}
+
+    def keyed_id(node):
+        return node.post("/v1/completions", keyed, headers={"Idempotency-Key": "k"}).stream_id
+
+    shape = {"model": model, "workers": 2, "coordinators": 1}
+    with Cluster(tmp_path, **shape, rtt_ms=20, set="allow_outdated_model=1") as cluster:
+        node = cluster.coordinators[0]
+        for route, body in WRONG.values():
+            assert node.post(route, {"max_tokens": 1} | body).status == 200
+        released_id = keyed_id(node)
+        begun = node.stream(long).read(1)
+        node.kill()
+    with Cluster(tmp_path, **shape, rtt_ms=0, set="allow_outdated_model=0") as cluster:
+        node = cluster.coordinators[0]
+        assert node.post("/v1/completions", long).status == 400
+        tokens = node.resume(begun.stream_id).read().tokens
+    answer = moehub("reference", "--model", model, "--allow-outdated-model", input=json.dumps(long)).stdout
+    assert tokens == json.loads(answer)["token_ids"]
+    # The lower default for max_tokens changes no keyed id.
+    (tmp_path / "fresh").mkdir()
+    with Cluster(tmp_path / "fresh", **shape) as cluster:
+        assert keyed_id(cluster.coordinators[0]) == released_id

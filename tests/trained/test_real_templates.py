@@ -127,3 +127,24 @@ def test_the_sdk_counts_the_input_that_a_response_gets(node):
     asked = {"input": "Two", "instructions": "Be brief.", "tools": [tool], "previous_response_id": first.id}
     counted = responses.input_tokens.count(**asked).input_tokens
     assert counted == responses.create(**asked, max_output_tokens=1).usage.input_tokens
+
+
+def test_a_random_models_answer_is_the_same_streamed_and_whole(node):
+    client = OpenAI(base_url=f"{node.url}/v1", api_key="none")
+    # Markers' own characters, and every control token but the one that ends an answer.
+    biases = dict.fromkeys([*range(27, 32), *range(64, 90), *range(257, 262)], 30)
+    for seed in range(4):
+        asked = {"extra_body": {"seed": seed, "logit_bias": biases, "max_tokens": 60}, "top_logprobs": 1}
+        whole = client.responses.create(input="Hi", **asked)
+        events = list(client.responses.retrieve(whole.id, stream=True))
+        deltas = [event for event in events if event.type == "response.output_text.delta"]
+        assert events[-1].response == whole
+        assert "".join(event.delta for event in deltas) == whole.output_text
+        scores = [score.logprob for item in whole.output for score in item.content[0].logprobs]
+        assert [score.logprob for event in deltas for score in event.logprobs] == scores != []
+        choices = client.chat.completions.create(messages=[QUESTION], n=2, **asked).choices
+        chunks = client.chat.completions.create(messages=[QUESTION], n=2, stream=True, **asked)
+        texts = ["", ""]
+        for chunk in chunks:
+            texts[chunk.choices[0].index] += chunk.choices[0].delta.content or ""
+        assert texts == [choice.message.content for choice in choices] and texts[0] == whole.output_text

@@ -191,7 +191,12 @@ async function showAnswer(prompt, signal) {
     const now = performance.now();
     first ||= now;
     const [{ delta, finish_reason: finish }] = event.choices;
-    byId("answer").append(delta.content ?? "");
+    if (delta.reasoning) {
+      const words = Object.assign(document.createElement("span"), { className: "muted", textContent: delta.reasoning });
+      byId("answer").append(words);
+    }
+    if (delta.content && byId("answer").lastChild?.className === "muted") byId("answer").append("\n\n");
+    if (delta.content) byId("answer").append(delta.content);
     byId("outcome").textContent =
       `${event.token_index + 1} tokens in ${count(now - asked)} ms, the first after ${count(first - asked)} ms` +
       (finish ? ` · finished: ${finish}` : "");
