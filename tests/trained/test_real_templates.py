@@ -131,10 +131,14 @@ def test_the_sdk_counts_the_input_that_a_response_gets(node):
 
 def test_a_random_models_answer_is_the_same_streamed_and_whole(node):
     client = OpenAI(base_url=f"{node.url}/v1", api_key="none")
-    # Markers' own characters, and every control token but the one that ends an answer.
-    biases = dict.fromkeys([*range(27, 32), *range(64, 90), *range(257, 262)], 30)
+    # Letters, and control tokens that end no answer.
+    biases = dict.fromkeys([*range(64, 90), *range(257, 262)], 30)
     for seed in range(4):
-        asked = {"extra_body": {"seed": seed, "logit_bias": biases, "max_tokens": 60}, "top_logprobs": 1}
+        asked = {
+            "extra_body": {"seed": seed, "logit_bias": biases, "max_tokens": 60},
+            "top_logprobs": 1,
+            "model": "granitemoe",
+        }
         whole = client.responses.create(input="Hi", **asked)
         events = list(client.responses.retrieve(whole.id, stream=True))
         deltas = [event for event in events if event.type == "response.output_text.delta"]

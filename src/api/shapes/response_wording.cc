@@ -94,7 +94,7 @@ class ResponseWording final : public Wording {
     const AnswerSoFar& answer = shown(made);
     Events events{events_before(answer.tokens.size()), &out};
     const bool has_parts = parts_ && !parts_->parts().empty();
-    const AnswerPart only{.text = parts_ ? "" : answer.text};
+    const AnswerPart only = only_message(answer);
     const Output output{has_parts ? parts_->parts() : std::span(&only, 1), answer.tokens.size(),
                         answer.finish};
     close_item(output.parts.size() - 1, output, events);
@@ -132,6 +132,12 @@ class ResponseWording final : public Wording {
     uint32_t next = 0;
     std::string* out = nullptr;  // null if it has them all
   };
+
+  // All of a plain answer. Any other that ends with no part gets an empty one, with its last token.
+  AnswerPart only_message(const AnswerSoFar& answer) const {
+    if (!parts_) return {.text = answer.text};
+    return {.first_token = static_cast<uint32_t>(std::max<size_t>(answer.tokens.size(), 1) - 1)};
+  }
 
   uint32_t events_before(size_t token) const {
     if (!parts_) return token + kPlainOpeningEvents;
@@ -272,7 +278,7 @@ class ResponseWording final : public Wording {
   }
 
   json items(const AnswerSoFar& answer, const AnswerParts* parts) const {
-    const AnswerPart only{.text = parts != nullptr ? "" : answer.text};
+    const AnswerPart only = only_message(answer);
     Output output{{}, answer.tokens.size(), answer.finish};
     if (parts != nullptr) output.parts = parts->parts();
     if (output.parts.empty() && !answer.tokens.empty() && (parts == nullptr || is_complete(answer.finish)))
