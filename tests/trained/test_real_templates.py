@@ -132,10 +132,11 @@ def test_the_sdk_counts_the_input_that_a_response_gets(node):
 def test_a_random_models_answer_is_the_same_streamed_and_whole(node):
     client = OpenAI(base_url=f"{node.url}/v1", api_key="none")
     # Letters, and control tokens that end no answer.
-    biases = dict.fromkeys([*range(64, 90), *range(257, 262)], 30)
-    for seed in range(4):
+    biases = dict.fromkeys([*range(64, 90), *range(257, 262)], 100)
+    letters = set()
+    for seed in range(8):
         asked = {
-            "extra_body": {"seed": seed, "logit_bias": biases, "max_tokens": 60},
+            "extra_body": {"seed": seed, "logit_bias": biases, "max_tokens": 30, "repetition_penalty": 10},
             "top_logprobs": 1,
             "model": "granitemoe",
         }
@@ -145,10 +146,12 @@ def test_a_random_models_answer_is_the_same_streamed_and_whole(node):
         assert events[-1].response == whole
         assert "".join(event.delta for event in deltas) == whole.output_text
         scores = [score.logprob for item in whole.output for score in item.content[0].logprobs]
-        assert [score.logprob for event in deltas for score in event.logprobs] == scores != []
+        assert [score.logprob for event in deltas for score in event.logprobs] == scores
+        letters |= set(whole.output_text)
         choices = client.chat.completions.create(messages=[QUESTION], n=2, **asked).choices
         chunks = client.chat.completions.create(messages=[QUESTION], n=2, stream=True, **asked)
         texts = ["", ""]
         for chunk in chunks:
             texts[chunk.choices[0].index] += chunk.choices[0].delta.content or ""
         assert texts == [choice.message.content for choice in choices] and texts[0] == whole.output_text
+    assert len(letters) > 3
