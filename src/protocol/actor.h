@@ -14,7 +14,7 @@
 namespace moehub {
 
 // Raise it with any change to a message.
-constexpr uint32_t kProtocolVersion = 4;
+constexpr uint32_t kProtocolVersion = 5;
 
 // Each message struct has a kKind. Ranges: 0x01xx steps, 0x02xx driving, 0x03xx records, 0x04xx readers,
 // 0x05xx membership, 0x06xx groups.
