@@ -89,8 +89,9 @@ CoreRates measure_cores(const NodeConfig& node, const ModelConfig& model) {
   };
   // Far larger than the processor's caches.
   const uint32_t outputs = outputs_in(std::min<uint64_t>(node.memory / 4, 1 << 30));
-  const Pages weights = allocate_huge_pages(PackedMatrix::bytes_for(outputs, kInputs));
-  const PackedMatrix all{weights.get(), outputs, kInputs};
+  const MatrixForm form = matrix_form(model.arithmetic);
+  const Pages weights = allocate_huge_pages(PackedMatrix::bytes_for(outputs, kInputs, form));
+  const PackedMatrix all{weights.get(), outputs, kInputs, form};
   std::memset(weights.get(), 1, all.bytes());
   const PackedMatrix some = all.slice(0, outputs_in(uint64_t{node.threads} << 22));
   ThreadPool pool(node.threads);

@@ -13,11 +13,15 @@ struct SynthOptions {
   std::string preset;
   std::string out;
   uint64_t seed = 0;
+  uint32_t expert_bits = 8;
   bool no_weights = false;
 };
 
 Result<> synthesize(const SynthOptions& options) {
   return find_preset(options.preset, options.seed)
+      .and_then([&](const ModelConfig& preset) {
+        return options.expert_bits == 4 ? with_four_bit_experts(preset) : preset;
+      })
       .and_then([&](const ModelConfig& config) {
         return write_model(config, options.out, {!options.no_weights, progress_printer()});
       })
@@ -31,6 +35,11 @@ CommandAction declare(CLI::App& app) {
       ->check(CLI::IsMember(preset_names()));
   app.add_option("--out", options->out, "The folder to write")->required();
   app.add_option("--seed", options->seed, "Chooses the weights")->capture_default_str();
+  // Off by default: 4 halves the experts' memory, but has only plain kernels, which are several times slower.
+  // Turn it on when memory is what is short. See journal/arithmetic-4.md.
+  app.add_option("--expert-bits", options->expert_bits, "4 halves the experts' memory, and is slower")
+      ->check(CLI::IsMember({4, 8}))
+      ->capture_default_str();
   app.add_flag("--no-weights", options->no_weights, "Write no weight files: each node computes its own part");
   return [options] { return synthesize(*options); };
 }

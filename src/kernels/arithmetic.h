@@ -4,8 +4,9 @@
 
 namespace moehub {
 
-// The versions of docs/model.md. Synthetic models are narrow. Trained ones need the wide one's ranges.
-enum class Arithmetic : uint8_t { kNarrow = 1, kWide = 2 };
+// The versions of docs/model.md and docs/arithmetic-4.md. The presets are narrow. Trained models need the
+// wide one's ranges, and 4-bit experts need products that add up a whole row.
+enum class Arithmetic : uint8_t { kNarrow = 1, kWide = 2, kWholeRow = 4 };
 
 struct Ranges {
   // A value is an integer in units of 2^-value_bits.
@@ -60,8 +61,20 @@ constexpr Ranges kWideRanges{.value_bits = 14,
                              .cache_exponent_bytes = 2,
                              .partial_bytes = 4,
                              .frequency_bits = 24};
+// Its gains are values. It has neither blocks' exponents nor frequencies in octaves.
+constexpr Ranges kWholeRowRanges{.value_bits = 14,
+                                 .value_limit = kWideRanges.value_limit,
+                                 .logit_limit = kLogitLimit,
+                                 .least_scale = 0,
+                                 .scale_limit = (1 << 23) - 1,
+                                 .gain_bits = 14,
+                                 .gain_limit = kWideRanges.value_limit,
+                                 .hidden_exponent_limit = 14,
+                                 .cache_exponent_bytes = 2,
+                                 .partial_bytes = 4};
 
 constexpr const Ranges& ranges_of(Arithmetic arithmetic) {
+  if (arithmetic == Arithmetic::kWholeRow) return kWholeRowRanges;
   return arithmetic == Arithmetic::kWide ? kWideRanges : kNarrowRanges;
 }
 

@@ -55,6 +55,12 @@ int32_t sine(uint32_t step) {
   return (step & 2 * kQuarterTurn) != 0 ? -magnitude : magnitude;
 }
 
+// Of an angle in units of 2^-32 turns.
+int32_t interpolated_sine(uint32_t angle) {
+  const int32_t below = sine(angle >> 20);
+  return below + round_shift((sine((angle >> 20) + 1) - below) * static_cast<int32_t>(angle & 0xfffff), 20);
+}
+
 void set_pair(Rotation& rotation, uint32_t pair, int32_t cosine, int32_t sine) {
   rotation.cosines[2 * pair] = rotation.cosines[2 * pair + 1] = cosine;
   rotation.sines[2 * pair] = -sine;
@@ -97,11 +103,16 @@ Rope::Rope(Arithmetic arithmetic, uint32_t head_size, uint32_t base)
   }
 }
 
+Rope::Rope(std::span<const uint32_t> turns) : pairs_(turns.size()), interpolates_(true) {
+  std::ranges::copy(turns, turns_.begin());
+}
+
 void Rope::at(uint32_t position, Rotation& query, Rotation& key) const {
   for (uint32_t pair = 0; pair < pairs_; ++pair) {
-    const uint32_t step = position * turns_[pair] >> 20;
-    const int32_t cos = sine(step + kQuarterTurn);
-    const int32_t sin = sine(step);
+    const uint32_t angle = position * turns_[pair];
+    const int32_t cos =
+        interpolates_ ? interpolated_sine(angle + (1U << 30)) : sine((angle >> 20) + kQuarterTurn);
+    const int32_t sin = interpolates_ ? interpolated_sine(angle) : sine(angle >> 20);
     set_pair(key, pair, cos, sin);
     set_pair(query, pair, round_shift(cos * query_scale_, 15), round_shift(sin * query_scale_, 15));
   }

@@ -94,9 +94,23 @@ constexpr int wide_product_shift(int headroom, int top, bool gives_logits) {
 }
 
 struct Norm {
-  const int16_t* gains = nullptr;
+  const int32_t* gains = nullptr;
   uint32_t epsilon = 0;
 };
+
+// What an expert does to its gates and ups before SwiGLU. Only version 4 may change these.
+struct Gating {
+  int32_t gate_limit = kWholeRowRanges.value_limit;
+  int32_t up_limit = kWholeRowRanges.value_limit;
+  int32_t up_offset = 0;
+};
+
+// What a product gives. Version 4 rounds an expert's outputs to their compact form.
+enum class OutputKind : uint8_t { kValues, kLogits, kExpert };
+
+// So many 4-bit weights share a factor. Each factor past the largest whole one is half of the last, from 1/2.
+constexpr uint32_t kFactorBlock = 32;
+constexpr int kLargestWholeFactor = 15;
 
 // A value over its row's root mean square is (value >> before) * factor >> after.
 struct InverseRms {
@@ -183,12 +197,16 @@ struct Rotation {
 class Rope {
  public:
   Rope(Arithmetic arithmetic, uint32_t head_size, uint32_t base);
-  // The query's rotation also scales by log2(e) / sqrt(head_size).
+  // Version 4's, from a table like turns().
+  explicit Rope(std::span<const uint32_t> turns);
+  std::span<const uint32_t> turns() const { return std::span(turns_).first(pairs_); }
+  // Before version 4, the query's rotation also scales by log2(e) / sqrt(head_size).
   void at(uint32_t position, Rotation& query, Rotation& key) const;
 
  private:
   uint32_t pairs_;
-  int32_t query_scale_;
+  int32_t query_scale_ = 1 << 15;
+  bool interpolates_ = false;
   std::array<uint32_t, kHeadSizeLimit / 2> turns_{};  // a position, in units of 2^-32
 };
 

@@ -21,7 +21,7 @@ struct Product {
   size_t row_count = 0;
   int32_t* out = nullptr;
   size_t out_stride = 0;
-  bool gives_logits = false;
+  OutputKind output = OutputKind::kValues;
 };
 
 // The query heads of one row that share a KV head, over positions [first, last].
@@ -33,11 +33,18 @@ struct Attention {
   const int32_t* queries = nullptr;  // not yet rotated
   const Rotation* rotation = nullptr;
   int32_t* out = nullptr;
-  bool dithers = false;  // only if wide
+  bool dithers = false;            // only if wide
+  const int32_t* sinks = nullptr;  // one a head, in version 4
 
   static constexpr uint32_t kHeadsAtOnce = 4;
   uint32_t tiles() const { return last / kTile - first / kTile + 1; }
   size_t scratch_values() const { return size_t{tiles()} * kTile * kHeadsAtOnce; }
+};
+
+struct Router {
+  uint32_t experts = 0;                  // any number; rows of logits are padded to a multiple of kTile
+  uint32_t wanted = 0;                   // choices a row
+  const int32_t* preferences = nullptr;  // one an expert, if it routes by sigmoids
 };
 
 // One row's visit to one expert.
@@ -68,10 +75,10 @@ struct Kernels {
   void (*compact)(const int32_t* residual, uint32_t count, uint8_t* hidden);
   void (*expand)(const uint8_t* hidden, uint32_t count, int32_t* residual);
   // These three end by quantizing each row. `values` in `out` needs room for the exponent bytes too.
-  // Attention's outputs are already mixed, so this one does not mix.
+  // Attention's outputs are already mixed, so before version 4 this one does not mix.
   void (*quantize_attended)(RowsView values, uint32_t width, const QuantizedRow* out);
   void (*normalize)(RowsView residuals, Norm norm, uint32_t width, const QuantizedRow* out);
-  void (*swiglu)(RowsView gate_up, uint32_t width, const QuantizedRow* out);
+  void (*swiglu)(RowsView gate_up, uint32_t width, const Gating& gating, const QuantizedRow* out);
   // Fills in `row.blocks` from values and exponent bytes that came over a wire.
   void (*restore_scales)(uint32_t count, QuantizedRow row);
 
@@ -83,13 +90,12 @@ struct Kernels {
   // Each of `heads` consecutive heads, in place.
   void (*normalize_heads)(int32_t* values, uint32_t heads, uint32_t head_size, Norm norm);
   // Rotates the key, and quantizes both into a row for HeadCache::write().
-  void (*make_cache_row)(const int32_t* key, const int32_t* value, const Rotation& rotation,
-                         uint32_t head_size, uint8_t* row);
+  void (*make_cache_row)(const int32_t* key, const int32_t* value, const Rotation& rotation, HeadShape shape,
+                         uint8_t* row);
   // One or more, of one head size. `scratch` suits the largest.
   void (*attend)(std::span<const Attention> attentions, int32_t* scratch);
 
-  // Makes `wanted` choices a row. `experts` may be any number; rows are padded to a multiple of kTile.
-  void (*route)(RowsView logits, uint32_t experts, uint32_t wanted, Choice* choices);
+  void (*route)(RowsView logits, const Router& router, Choice* choices);
   void (*add_weighted)(const int32_t* values, int32_t weight, uint32_t count, int32_t* total);
   // The partial of these values alone.
   void (*store_weighted)(const int32_t* values, int32_t weight, uint32_t count, uint8_t* partial);

@@ -33,47 +33,95 @@ Slot locate(const HeadCache& cache, uint32_t position) {
           cache.exponents() + slot, cache.value_exponents() + slot};
 }
 
+void pack_by_blocks(const MatrixView& rows, size_t width, uint8_t* panel) {
+  const size_t count = rows.scales.size();
+  const size_t inputs = rows.weights.size() / count;
+  std::ranges::copy(rows.scales, reinterpret_cast<int16_t*>(panel));
+  for (size_t input = 0; input < inputs; input += kQuad) {
+    uint8_t* quads = panel + PackedMatrix::kScaleBytes + input * width;
+    for (size_t row = 0; row < count; ++row)
+      copy_flipped(&rows.weights[row * inputs + input], quads + row * kQuad);
+  }
+}
+
+// `places` is a view of `storage`.
+void pack_whole_rows(const MatrixView& rows, const MatrixView& places, uint8_t* storage) {
+  const auto put = [&](auto from, auto to) {
+    if (!from.empty())
+      std::memcpy(storage + (reinterpret_cast<const uint8_t*>(to.data()) - storage), from.data(),
+                  from.size_bytes());
+  };
+  put(rows.weights, places.weights);
+  put(rows.scales, places.scales);
+  put(rows.biases, places.biases);
+  put(rows.factors, places.factors);
+  put(rows.codes, places.codes);
+}
+
 }  // namespace
 
-PackedMatrix PackedMatrix::pack(std::span<const int8_t> weights, std::span<const int16_t> scales,
-                                uint8_t* storage) {
-  const size_t inputs = weights.size() / scales.size();
-  const PackedMatrix matrix{storage, static_cast<uint32_t>(round_up(scales.size(), kTile)),
-                            static_cast<uint32_t>(inputs)};
-  for (size_t first = 0; first < scales.size(); first += kPanelOutputs, storage += matrix.panel_bytes()) {
-    const size_t width = std::min<size_t>(kPanelOutputs, matrix.outputs - first);
-    const size_t rows = std::min(width, scales.size() - first);
-    std::memcpy(storage, &scales[first], rows * sizeof(int16_t));
-    for (size_t input = 0; input < inputs; input += kQuad) {
-      uint8_t* quads = storage + kScaleBytes + input * width;
-      for (size_t row = 0; row < rows; ++row) {
-        copy_flipped(&weights[(first + row) * inputs + input], quads + row * kQuad);
-      }
+PackedMatrix PackedMatrix::pack(const MatrixView& stored, uint8_t* storage) {
+  const size_t outputs = stored.scales.size();
+  const MatrixForm form = stored.biases.empty()    ? MatrixForm::kByBlocks
+                          : stored.factors.empty() ? MatrixForm::kEightBits
+                                                   : MatrixForm::kFourBits;
+  const size_t inputs = stored.weights.size() / outputs * (form == MatrixForm::kFourBits ? 2 : 1);
+  const PackedMatrix matrix{storage, static_cast<uint32_t>(round_up(outputs, kTile)),
+                            static_cast<uint32_t>(inputs), form};
+  for (size_t first = 0; first < outputs; first += kPanelOutputs, storage += matrix.panel_bytes()) {
+    const auto cut = [&](auto all) {
+      const size_t each = all.size() / outputs;
+      return all.subspan(first * each, std::min<size_t>(kPanelOutputs, outputs - first) * each);
+    };
+    const MatrixView rows{cut(stored.weights), cut(stored.scales), cut(stored.biases), cut(stored.factors),
+                          stored.codes};
+    if (form == MatrixForm::kByBlocks) {
+      pack_by_blocks(rows, matrix.slice(first, kPanelOutputs).outputs, storage);
+    } else {
+      pack_whole_rows(rows, matrix.panel(first), storage);
     }
   }
   return matrix;
 }
 
+MatrixView PackedMatrix::panel(uint32_t first) const {
+  const PackedMatrix own = slice(first, kPanelOutputs);
+  const size_t rows = own.outputs;
+  const auto* numbers = reinterpret_cast<const int32_t*>(own.data);
+  const auto* bytes = reinterpret_cast<const int8_t*>(own.data + kCodesAt);
+  MatrixView view{{bytes, rows * inputs}, {numbers, rows}, {numbers + kPanelOutputs, rows}};
+  if (form == MatrixForm::kFourBits) {
+    view.codes = {bytes, 16};
+    view.weights = {bytes + kCacheLine, rows * inputs / 2};
+    view.factors = {view.weights.data() + view.weights.size(), rows * inputs / kFactorBlock};
+  }
+  return view;
+}
+
 void HeadCache::write(uint32_t position, const uint8_t* row) const {
   const Slot slot = locate(*this, position);
-  const size_t size = head_size;
+  const size_t size = shape.size;
   for (size_t chunk = 0; chunk < size; chunk += kTile) {
     for (size_t i = chunk; i < chunk + kTile; i += kQuad) copy_flipped(row + i, slot.key + i * kTile);
     for (size_t i = 0; i < kTile; ++i) slot.value[chunk * kTile + 2 * i] = row[size + chunk + i];
   }
   *slot.exponents = row[2 * size];
-  *slot.value_exponent = row[2 * size + exponent_bytes - 1];
+  *slot.value_exponent = row[2 * size + shape.exponent_bytes - 1];
+  for (size_t i = 0; shape.has_high_keys() && i < size; i += kQuad)
+    copy_flipped(row + 2 * size + 2 + i, slot.key + (plane(2) - keys()) + i * kTile);
 }
 
 void HeadCache::read(uint32_t position, uint8_t* row) const {
   const Slot slot = locate(*this, position);
-  const size_t size = head_size;
+  const size_t size = shape.size;
   for (size_t chunk = 0; chunk < size; chunk += kTile) {
     for (size_t i = chunk; i < chunk + kTile; i += kQuad) copy_flipped(slot.key + i * kTile, row + i);
     for (size_t i = 0; i < kTile; ++i) row[size + chunk + i] = slot.value[chunk * kTile + 2 * i];
   }
   row[2 * size] = *slot.exponents;
-  row[2 * size + exponent_bytes - 1] = *slot.value_exponent;
+  row[2 * size + shape.exponent_bytes - 1] = *slot.value_exponent;
+  for (size_t i = 0; shape.has_high_keys() && i < size; i += kQuad)
+    copy_flipped(slot.key + (plane(2) - keys()) + i * kTile, row + 2 * size + 2 + i);
 }
 
 void HeadCache::prefetch(uint32_t position) const {

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <span>
 
-#include "kernels/arithmetic.h"
+#include "kernels/fixed_point.h"
 
 namespace moehub {
 
@@ -42,10 +42,41 @@ struct RowsView {
 struct QuantizedRow {
   int8_t* values = nullptr;
   BlockScale* blocks = nullptr;
+  uint32_t outliers = 0;  // in version 4, how many values may exceed a byte
 };
 
-// A view of weights cut into panels of 64 outputs (the last may be narrower). A panel holds its int16
-// scales and then, for each four inputs, four bytes an output: one sequential read serves a whole product.
+constexpr size_t kOutlierBytes = 3;
+// Of a quantized row's values and what follows them: an exponent a block, or version 4's step and outliers.
+constexpr size_t quantized_bytes(Arithmetic arithmetic, uint32_t width, uint32_t outliers) {
+  return width + (arithmetic == Arithmetic::kWholeRow ? 2 + kOutlierBytes * outliers : block_count(width));
+}
+
+// Of an int16 a value, and then a 16-bit exponent, or in version 4 an exponent byte a block.
+constexpr size_t compact_bytes(Arithmetic arithmetic, uint32_t width) {
+  return 2 * size_t{width} + (arithmetic == Arithmetic::kWholeRow ? block_count(width) : 2);
+}
+
+// A view of a matrix as a folder stores it, row-major.
+struct MatrixView {
+  std::span<const int8_t> weights;  // two a byte if there are factors
+  std::span<const int32_t> scales;
+  std::span<const int32_t> biases;  // only in version 4
+  std::span<const int8_t> factors;
+  std::span<const int8_t> codes;  // what each nibble stands for
+};
+
+// The last two are version 4's.
+enum class MatrixForm : uint8_t { kByBlocks, kEightBits, kFourBits };
+
+constexpr MatrixForm matrix_form(Arithmetic arithmetic, uint32_t bits = 8) {
+  if (arithmetic != Arithmetic::kWholeRow) return MatrixForm::kByBlocks;
+  return bits == 4 ? MatrixForm::kFourBits : MatrixForm::kEightBits;
+}
+
+// A view of weights cut into panels of 64 outputs (the last may be narrower), so that one sequential read
+// serves a whole product. By blocks, a panel holds its int16 scales and then, for each four inputs, four
+// bytes an output. In version 4 it holds its scales, its biases, any codes, and its rows' weights and any
+// factors.
 struct PackedMatrix {
   static constexpr uint32_t kPanelOutputs = 64;
   static constexpr size_t kScaleBytes = kPanelOutputs * sizeof(int16_t);
@@ -53,48 +84,67 @@ struct PackedMatrix {
   const uint8_t* data = nullptr;
   uint32_t outputs = 0;  // padded with zero rows to a multiple of kTile
   uint32_t inputs = 0;
+  MatrixForm form = MatrixForm::kByBlocks;
 
-  static constexpr size_t bytes_for(uint32_t outputs, uint32_t inputs) {
-    return round_up(outputs, kTile) * inputs + round_up(outputs, kPanelOutputs) * sizeof(int16_t);
+  static constexpr size_t bytes_for(uint32_t outputs, uint32_t inputs,
+                                    MatrixForm form = MatrixForm::kByBlocks) {
+    const size_t panels = round_up(outputs, kPanelOutputs) / kPanelOutputs;
+    const size_t rows = round_up(outputs, kTile);
+    if (form == MatrixForm::kByBlocks) return panels * kScaleBytes + rows * inputs;
+    if (form == MatrixForm::kEightBits) return panels * kCodesAt + rows * inputs;
+    return panels * (kCodesAt + kCacheLine) + rows * (inputs / 2 + inputs / kFactorBlock);
   }
-  // Packs row-major weights, one scale a row, into bytes_for() zeroed bytes.
-  static PackedMatrix pack(std::span<const int8_t> weights, std::span<const int16_t> scales,
-                           uint8_t* storage);
+  // Into bytes_for() zeroed bytes.
+  static PackedMatrix pack(const MatrixView& stored, uint8_t* storage);
 
-  size_t bytes() const { return bytes_for(outputs, inputs); }
-  size_t panel_bytes() const { return kScaleBytes + size_t{kPanelOutputs} * inputs; }
+  size_t bytes() const { return bytes_for(outputs, inputs, form); }
+  size_t panel_bytes() const { return bytes_for(kPanelOutputs, inputs, form); }
+  // Another of the same shape.
+  PackedMatrix at(const uint8_t* other) const { return {other, outputs, inputs, form}; }
   // Up to `count` outputs from `first`; both are multiples of kPanelOutputs.
   PackedMatrix slice(uint32_t first, uint32_t count) const {
-    return {data + first / kPanelOutputs * panel_bytes(), count < outputs - first ? count : outputs - first,
-            inputs};
+    return {data + first / kPanelOutputs * panel_bytes(), std::min(count, outputs - first), inputs, form};
   }
+  // In version 4, the panel that begins with the output `first`.
+  MatrixView panel(uint32_t first) const;
+
+ private:
+  static constexpr size_t kCodesAt = 2 * sizeof(int32_t) * kPanelOutputs;
+};
+
+// Of one position of one KV head. Such a row outside the cache is its int8 key, its int8 value, their
+// exponents (the low and high half of a byte if narrow, else a byte each) and any high bytes of the key.
+struct HeadShape {
+  uint16_t size = 0;
+  uint8_t exponent_bytes = 0;
+  uint8_t key_bits = 8;  // only version 4 may have more
+
+  static constexpr HeadShape of(Arithmetic arithmetic, uint32_t size, uint32_t key_bits = 8) {
+    return {static_cast<uint16_t>(size), static_cast<uint8_t>(ranges_of(arithmetic).cache_exponent_bytes),
+            static_cast<uint8_t>(key_bits)};
+  }
+  bool has_high_keys() const { return key_bits > 8; }
+  // Keys, values and any high bytes of the keys.
+  size_t planes() const { return has_high_keys() ? 3 : 2; }
+  size_t row_bytes() const { return planes() * size + exponent_bytes; }
 };
 
 // A view of one KV head of one layer; position p is in slot p % slots. Keys and values are in tiles of 16
-// slots: keys as [4 dimensions][slot][4], values as [16 dimensions][2 slots][16][2]. A row outside the cache
-// is its int8 key, its int8 value and their exponents: the low and high half of a byte if narrow, else a byte
-// each.
+// slots: keys and their high bytes as [4 dimensions][slot][4], values as [16 dimensions][2 slots][16][2].
 struct HeadCache {
   uint8_t* data = nullptr;
   uint32_t slots = 0;  // a multiple of kSlotMultiple
-  uint16_t head_size = 0;
-  uint16_t exponent_bytes = 0;
+  HeadShape shape;
 
   static constexpr uint32_t kSlotMultiple = kCacheLine;
-  static constexpr size_t row_bytes(Arithmetic arithmetic, uint32_t head_size) {
-    return 2 * size_t{head_size} + ranges_of(arithmetic).cache_exponent_bytes;
-  }
-  static HeadCache in(uint8_t* data, Arithmetic arithmetic, uint32_t head_size, uint32_t slots) {
-    return {data, slots, static_cast<uint16_t>(head_size),
-            static_cast<uint16_t>(ranges_of(arithmetic).cache_exponent_bytes)};
-  }
 
-  size_t tile_bytes() const { return size_t{kTile} * head_size; }
+  size_t tile_bytes() const { return size_t{kTile} * shape.size; }
   uint8_t* exponents() const { return data; }
   // The same as exponents() if they share a byte.
   uint8_t* value_exponents() const { return keys() - slots; }
-  uint8_t* keys() const { return data + size_t{slots} * exponent_bytes; }
-  uint8_t* values() const { return keys() + size_t{slots} * head_size; }
+  uint8_t* keys() const { return data + size_t{slots} * shape.exponent_bytes; }
+  uint8_t* values() const { return plane(1); }
+  uint8_t* plane(size_t index) const { return keys() + index * slots * shape.size; }
 
   void write(uint32_t position, const uint8_t* row) const;
   void read(uint32_t position, uint8_t* row) const;

@@ -5,21 +5,10 @@
 #include <numeric>
 #include <queue>
 
-// Lets the compiler vectorise the same loops for the processor at hand.
-#if defined(__x86_64__) && !defined(__clang__)
-#define MOEHUB_CLONED __attribute__((target_clones("default", "arch=x86-64-v3", "arch=x86-64-v4")))
-#else
-#define MOEHUB_CLONED
-#endif
+#include "kernels/cloned.h"
 
 namespace moehub::plain {
 namespace {
-
-inline uint32_t largest_magnitude(ValueView values) {
-  int32_t largest = 0;
-  for (const int32_t value : values) largest = std::max(largest, std::abs(value));
-  return largest;
-}
 
 inline int32_t dot(const int8_t* left, const int16_t* right, size_t count) {
   int32_t sum = 0;
@@ -81,6 +70,13 @@ MOEHUB_CLONED Weighing weigh_wide(Values scores, int query_exponent, const uint8
     total += (fine_weight_below(best - scores[p]) + (dithers ? dither >> 7 : 0)) >> 8;
   }
   return {std::move(weights), attention_rescaling(Arithmetic::kWide, total, best_folded - best)};
+}
+
+// In units of 2^-24, and never 0.
+int32_t sigmoid_of(int32_t logit) {
+  const int64_t one = fine_weight_below(0);
+  const int64_t small = fine_weight_below(int64_t{std::abs(logit)} * softmax_rate(1U << 16) >> 16);
+  return std::max<int64_t>(((logit < 0 ? small : one) << 24) / (one + small), 1);
 }
 
 // Gives out ids from the largest logit to the smallest, ties to the lower id.
@@ -185,7 +181,7 @@ MOEHUB_CLONED Quantized Steps::quantize(ValueView values, Blocks blocks) const {
   return out;
 }
 
-MOEHUB_CLONED Values Steps::multiply(std::span<const int8_t> weights, std::span<const int16_t> scales,
+MOEHUB_CLONED Values Steps::multiply(std::span<const int8_t> weights, ValueView scales,
                                      const Quantized& input, bool gives_logits) const {
   const size_t inputs = input.values.size();
   const int top = std::ranges::max(input.exponents) >> ranges_.step_bits;
@@ -284,9 +280,10 @@ MOEHUB_CLONED Values Steps::swiglu(ValueView gate_up) const {
   return out;
 }
 
-MOEHUB_CLONED std::vector<Choice> route(ValueView logits, uint32_t count) {
+MOEHUB_CLONED std::vector<Choice> route(ValueView logits, uint32_t count, ValueView preferences) {
   std::vector<Choice> choices(count);
   Values left(logits.begin(), logits.end());
+  for (size_t i = 0; i < preferences.size(); ++i) left[i] = sigmoid_of(logits[i]) + preferences[i];
   for (Choice& choice : choices) {
     int32_t best = INT32_MIN;
     for (const int32_t logit : left) best = std::max(best, logit);
@@ -294,6 +291,7 @@ MOEHUB_CLONED std::vector<Choice> route(ValueView logits, uint32_t count) {
     left[choice.expert] = INT32_MIN;
   }
   const auto weight = [&](const Choice& choice) -> int64_t {
+    if (!preferences.empty()) return sigmoid_of(logits[choice.expert]);
     return softmax_weight(logits[choices[0].expert] - logits[choice.expert], softmax_rate(1U << 16));
   };
   int64_t total = 0;

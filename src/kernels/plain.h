@@ -4,6 +4,7 @@
 // tested against its twin here.
 
 #include <cstdint>
+#include <cstdlib>
 #include <span>
 #include <vector>
 
@@ -37,10 +38,10 @@ struct Blocks {
   bool already_mixed = false;
 };
 
-// The steps of one arithmetic.
+// The steps of the narrow or the wide arithmetic.
 class Steps {
  public:
-  explicit Steps(Arithmetic arithmetic)
+  explicit constexpr Steps(Arithmetic arithmetic)
       : arithmetic_(arithmetic), wide_(arithmetic == Arithmetic::kWide), ranges_(ranges_of(arithmetic)) {}
 
   Bytes compact(ValueView residual) const;
@@ -50,7 +51,7 @@ class Steps {
   Values normalize(ValueView values, Norm norm) const;
   Quantized quantize(ValueView values, Blocks blocks = {}) const;
   Quantized quantize_head(ValueView head) const { return quantize(head, {head.size()}); }
-  Values multiply(std::span<const int8_t> weights, std::span<const int16_t> scales, const Quantized& input,
+  Values multiply(std::span<const int8_t> weights, ValueView scales, const Quantized& input,
                   bool gives_logits = false) const;
   Values rotate(ValueView head, const Rotation& rotation) const;
   // Over the positions from `first` to the history's end.
@@ -68,21 +69,32 @@ class Steps {
   Ranges ranges_;
 };
 
-// The Hadamard transform of a block whose length is a power of two. Twice over, it multiplies by that length.
+inline uint32_t largest_magnitude(ValueView values) {
+  int32_t largest = 0;
+  for (const int32_t value : values) largest = std::max(largest, std::abs(value));
+  return largest;
+}
+
+// Replaces values that are `distance` apart by their sum and their difference.
 template <typename Number>
-void mix(std::span<Number> block) {
-  for (size_t distance = 1; distance < block.size(); distance *= 2) {
-    for (size_t start = 0; start < block.size(); start += 2 * distance) {
-      for (size_t i = start; i < start + distance; ++i) {
-        const Number difference = block[i] - block[i + distance];
-        block[i] += block[i + distance];
-        block[i + distance] = difference;
-      }
+void mix_stage(std::span<Number> values, size_t distance) {
+  for (size_t start = 0; start < values.size(); start += 2 * distance) {
+    for (size_t i = start; i < start + distance; ++i) {
+      const Number difference = values[i] - values[i + distance];
+      values[i] += values[i + distance];
+      values[i + distance] = difference;
     }
   }
 }
 
-std::vector<Choice> route(ValueView logits, uint32_t count);
+// The Hadamard transform of a block whose length is a power of two. Twice over, it multiplies by that length.
+template <typename Number>
+void mix(std::span<Number> block) {
+  for (size_t distance = 1; distance < block.size(); distance *= 2) mix_stage(block, distance);
+}
+
+// By sigmoids if there are `preferences`, and otherwise by a softmax.
+std::vector<Choice> route(ValueView logits, uint32_t count, ValueView preferences = {});
 void add_weighted(ValueView values, int32_t weight, Values& total);
 Token sample(ValueView logits, const Sampling& sampling, uint32_t position, uint32_t min_p = 0);
 

@@ -46,23 +46,28 @@ class Rows {
   std::vector<T, LineAllocator<T>> data_;
 };
 
-// Each row's values are followed by an exponent byte a block: the form in which it crosses a wire.
+// Each row's values begin its quantized_bytes(): the form in which it crosses a wire.
 class QuantizedRows {
  public:
-  // Keeps the contents if the width is unchanged.
-  void reshape(size_t rows, uint32_t width) {
-    if (width == width_ && rows <= views_.size()) return;
+  // Keeps the contents if only the number of rows changes.
+  void reshape(size_t rows, uint32_t width, uint32_t outliers = 0) {
+    if (width == width_ && outliers == outliers_ && rows <= views_.size()) return;
     width_ = width;
-    values_.reshape(rows, round_up(width + block_count(width), kTile));
+    outliers_ = outliers;
+    const size_t bytes = std::max(quantized_bytes(Arithmetic::kWide, width, 0),
+                                  quantized_bytes(Arithmetic::kWholeRow, width, outliers));
+    values_.reshape(rows, round_up(bytes, kTile));
     blocks_.reshape(rows, block_count(width));
     views_.resize(rows);
-    for (size_t row = 0; row < rows; ++row) views_[row] = {values_[row], blocks_[row]};
+    for (size_t row = 0; row < rows; ++row) views_[row] = {values_[row], blocks_[row], outliers};
   }
   const QuantizedRow& operator[](size_t row) const { return views_[row]; }
   const QuantizedRow* data() const { return views_.data(); }
+  uint32_t outliers() const { return outliers_; }
 
  private:
   uint32_t width_ = 0;
+  uint32_t outliers_ = 0;
   Rows<int8_t> values_;
   Rows<BlockScale> blocks_;
   std::vector<QuantizedRow> views_;

@@ -8,10 +8,7 @@
 namespace moehub {
 
 Batch::Batch(const ModelConfig& config, ThreadPool* pool)
-    : config_(config),
-      pool_(pool),
-      dense_bytes_(LayerWeights::bytes_for(config)),
-      rope_(config.arithmetic, config.head_size, config.rope_base) {}
+    : config_(config), pool_(pool), dense_bytes_(LayerWeights::bytes_for(config)), rope_(config.rope()) {}
 
 void Batch::clear() {
   places_.clear();
@@ -43,28 +40,39 @@ ByteView Batch::cache_rows(size_t row) const {
   return ByteView(exports_).first(end).subspan(places_[row].export_at);
 }
 
-ExpertRows Batch::expert_rows() {
-  return {config_.arithmetic, rows(), expert_inputs_, choices_, residuals_, pool_};
+ExpertRows Batch::expert_rows(const QuantizedRows& inputs) {
+  return {config_.arithmetic, config_.gating, rows(), inputs, choices_, residuals_, pool_};
 }
 
 void Batch::run_layers(std::span<const LayerWeights> layers, std::span<const ExpertWeights> experts) {
   for (size_t i = 0; i < layers.size(); ++i) {
     attend_and_route(layers[i]);
-    outputs_wait_ = i + 1 < layers.size() && can_run_side_by_side(experts[i], expert_rows());
-    if (outputs_wait_) {
-      run_side_by_side(layers[i].shared(), experts[i], expert_rows(), outputs_);
+    const uint32_t layer = layers[i].layer();
+    const ExpertWeights* routed = config_.is_dense(layer) ? nullptr : &experts[i];
+    // A shared expert runs among the routed ones only if it is like them.
+    const bool is_alike = config_.shared_width_in(layer) == config_.expert_width &&
+                          config_.expert_bits == 8 && config_.expert_outliers == 0;
+    const Expert* shared = is_alike ? layers[i].shared() : nullptr;
+    if (shared != layers[i].shared()) add_shared_expert(layers[i]);
+    const ExpertRows rows = expert_rows(expert_inputs_);
+    if (routed && i + 1 < layers.size() && can_run_side_by_side(*routed, rows)) {
+      run_side_by_side(shared, *routed, rows, outputs_);
+      waiting_outputs_ = config_.experts_per_token + (shared ? 1 : 0);
     } else {
-      run_experts(layers[i].shared(), &experts[i], expert_rows());
+      run_experts(shared, routed, rows);
       finish_layer();
+      waiting_outputs_ = 0;
     }
   }
 }
 
 void Batch::add_shared_expert(const LayerWeights& weights) {
-  run_experts(weights.shared(), nullptr, expert_rows());
+  run_experts(weights.shared(), nullptr, expert_rows(dense_inputs()));
 }
 
-void Batch::add_experts(const ExpertWeights& weights) { run_experts(nullptr, &weights, expert_rows()); }
+void Batch::add_experts(const ExpertWeights& weights) {
+  if (!config_.is_dense(weights.layer())) run_experts(nullptr, &weights, expert_rows(expert_inputs_));
+}
 
 ByteView Batch::expert_input(size_t row) const {
   return {reinterpret_cast<const uint8_t*>(expert_inputs_[row].values), expert_input_bytes(config_)};
@@ -89,7 +97,7 @@ void ExpertBatch::clear() { rows_ = 0; }
 void ExpertBatch::add_row(ByteView input, std::span<const Choice> choices) {
   MOEHUB_CHECK(input.size() == expert_input_bytes(config_) && choices.size() <= config_.experts_per_token);
   const size_t row = rows_++;
-  inputs_.reshape(rows_, config_.hidden);
+  inputs_.reshape(rows_, config_.hidden, config_.expert_outliers);
   std::memcpy(inputs_[row].values, input.data(), input.size());
   kernels(config_.arithmetic).restore_scales(config_.hidden, inputs_[row]);
 
@@ -101,7 +109,9 @@ void ExpertBatch::add_row(ByteView input, std::span<const Choice> choices) {
 }
 
 void ExpertBatch::run(const ExpertWeights& weights) {
-  run_experts(nullptr, &weights, {config_.arithmetic, rows_, inputs_, choices_, totals_, pool_});
+  if (!config_.is_dense(weights.layer()))
+    run_experts(nullptr, &weights,
+                {config_.arithmetic, config_.gating, rows_, inputs_, choices_, totals_, pool_});
   const auto store_partial = kernels(config_.arithmetic).store_partial;
   partials_.reshape(rows_, partial_bytes(config_));
   for (size_t row = 0; row < rows_; ++row) store_partial(totals_[row], config_.hidden, partials_[row]);

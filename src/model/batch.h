@@ -51,8 +51,8 @@ class Batch {
 
   // expert_input_bytes() long.
   ByteView expert_input(size_t row) const;
-  // Best first.
-  std::span<const Choice> choices(size_t row) const { return {choices_[row], config_.experts_per_token}; }
+  // Best first. None in a dense layer.
+  std::span<const Choice> choices(size_t row) const { return {choices_[row], choices_.width()}; }
   // `partial` is an ExpertBatch's, and must be partial_bytes() long.
   void add_partial(size_t row, ByteView partial);
 
@@ -82,9 +82,13 @@ class Batch {
     size_t size() const { return end - first; }
   };
 
-  ExpertRows expert_rows();
+  ExpertRows expert_rows(const QuantizedRows& inputs);
+  // What the router and the shared expert read.
+  const QuantizedRows& dense_inputs() const {
+    return config_.expert_outliers > 0 ? mixed_inputs_ : expert_inputs_;
+  }
   void share_rows(const LayerWeights& weights);
-  Attention attention_of(uint32_t layer, size_t row, uint32_t kv_head) const;
+  Attention attention_of(const LayerWeights& weights, size_t row, uint32_t kv_head) const;
   // `qkv` is that of the run's first row.
   void project(const LayerWeights& weights, RowRun run, int32_t* qkv);
   void attend(const LayerWeights& weights, RowRun run, const int32_t* qkv) const;
@@ -104,9 +108,11 @@ class Batch {
   Rows<uint8_t> hidden_;
   Rows<int32_t> residuals_;
   QuantizedRows expert_inputs_;
+  QuantizedRows mixed_inputs_;  // only if the routed experts' are not mixed
   Rows<Choice> choices_;
   ExpertOutputs outputs_;
-  bool outputs_wait_ = false;  // for the next layer's project(), which finishes the last one
+  // Of each row, for the next layer's project(), which finishes the last one.
+  size_t waiting_outputs_ = 0;
 };
 
 // An expert server's rows: inputs and choices in, one partial sum a row out. For one thread at a time.

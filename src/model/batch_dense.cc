@@ -42,8 +42,9 @@ void Batch::attend_and_route(const LayerWeights& weights) {
   const size_t count = rows();
   if (count == 0) return;
   residuals_.reshape(count, config_.hidden);
-  expert_inputs_.reshape(count, config_.hidden);
-  choices_.reshape(count, config_.experts_per_token);
+  expert_inputs_.reshape(count, config_.hidden, config_.expert_outliers);
+  if (config_.expert_outliers > 0) mixed_inputs_.reshape(count, config_.hidden);
+  choices_.reshape(count, config_.is_dense(weights.layer()) ? 0 : config_.experts_per_token);
   if (dense_bytes_ <= kSmallLayerBytes && count >= kLeastSharedRows &&
       pays_to_share(dense_bytes_, count, pool_))
     return share_rows(weights);
@@ -111,15 +112,18 @@ void Batch::fill_caches(const LayerWeights& weights) {
 }
 
 // Without its queries and its output.
-Attention Batch::attention_of(uint32_t layer, size_t row, uint32_t kv_head) const {
+Attention Batch::attention_of(const LayerWeights& weights, size_t row, uint32_t kv_head) const {
+  const uint32_t layer = weights.layer();
+  const uint32_t heads = config_.query_heads / config_.kv_heads;
   const uint32_t reach = config_.attends_to_all(layer) ? UINT32_MAX : config_.window - 1;
   const Place& place = places_[row];
   return {.cache = place.cache->head(layer, kv_head),
           .first = place.position - std::min(place.position, reach),
           .last = place.position,
-          .heads = config_.query_heads / config_.kv_heads,
+          .heads = heads,
           .rotation = &rotations_[row][0],
-          .dithers = config_.dithers_attention_over(std::min(place.position, reach) + 1)};
+          .dithers = config_.dithers_attention_over(std::min(place.position, reach) + 1),
+          .sinks = weights.sinks_ ? weights.sinks_ + kv_head * heads : nullptr};
 }
 
 // As far as the rows' keys and values in their caches.
@@ -129,7 +133,7 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
   const uint32_t layer = weights.layer();
   QuantizedRows& normalized = thread_scratch().normalized;
   normalized.reshape(run.size(), config_.hidden);
-  if (outputs_wait_) {
+  if (waiting_outputs_ > 0) {
     // Other threads have written them.
     outputs_.prefetch(run.first, run.end);
     residuals_.prefetch(run.first, run.end);
@@ -145,7 +149,7 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
     return heads[(row - run.first) * config_.kv_heads + kv_head];
   };
   // Each attention fetches the next one's rows; the first one's arrive during the product.
-  const Attention first = attention_of(layer, run.first, 0);
+  const Attention first = attention_of(weights, run.first, 0);
   first.cache.prefetch_range(first.first, first.last);
   for (size_t row = run.first; row < run.end; ++row) {
     // Four neighbouring positions have the same lines.
@@ -157,8 +161,8 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
       rope_.at(place.position, rotations_[row][0], rotations_[row][1]);
       place.has_rotations = true;
     }
-    if (outputs_wait_) {
-      outputs_.add_to(row, config_.experts_per_token + (config_.shared_expert ? 1 : 0), residuals_[row]);
+    if (waiting_outputs_ > 0) {
+      outputs_.add_to(row, waiting_outputs_, residuals_[row]);
       compact(row, row + 1);
     }
     kernel.expand(hidden_[row], config_.hidden, residuals_[row]);
@@ -177,7 +181,8 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
       const int32_t* key = qkv + (config_.query_heads + kv_head) * size;
       uint8_t* cache_row =
           &exports_[place.export_at + place.cache->export_offset(layer, kv_head, place.run_length)];
-      kernel.make_cache_row(key, key + config_.kv_heads * size, rotations_[row][1], size, cache_row);
+      kernel.make_cache_row(key, key + config_.kv_heads * size, rotations_[row][1], head(row, kv_head).shape,
+                            cache_row);
       head(row, kv_head).write(place.position, cache_row);
     }
   }
@@ -190,8 +195,7 @@ void Batch::attend(const LayerWeights& weights, RowRun run, const int32_t* qkv) 
   scratch.attentions.clear();
   for (uint32_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head) {
     for (size_t i = 0; i < run.size(); ++i) {
-      Attention& attention =
-          scratch.attentions.emplace_back(attention_of(weights.layer(), run.first + i, kv_head));
+      Attention& attention = scratch.attentions.emplace_back(attention_of(weights, run.first + i, kv_head));
       const size_t offset = size_t{kv_head} * attention.heads * config_.head_size;
       attention.queries = qkv + i * weights.qkv_.outputs + offset;
       attention.out = scratch.attended[i] + offset;
@@ -214,12 +218,19 @@ void Batch::route(const LayerWeights& weights, RowRun run) {
            run.pool);
   for (size_t row = run.first; row < run.end; ++row)
     kernel.add_weighted(products[row - run.first], 1 << kWeightBits, config_.hidden, residuals_[row]);
-  kernel.normalize(residuals_.view(run.first, run.size()), {weights.expert_gains_, config_.norm_epsilon},
-                   config_.hidden, &expert_inputs_[run.first]);
+  const auto normalize_into = [&](const QuantizedRows& inputs) {
+    kernel.normalize(residuals_.view(run.first, run.size()), {weights.expert_gains_, config_.norm_epsilon},
+                     config_.hidden, &inputs[run.first]);
+  };
+  normalize_into(dense_inputs());
+  if (config_.is_dense(weights.layer())) return;
+  if (config_.expert_outliers > 0) normalize_into(expert_inputs_);
   multiply(kernel,
-           {weights.router_, &expert_inputs_[run.first], run.size(), products[0], products.width(), true},
+           {weights.router_, &dense_inputs()[run.first], run.size(), products[0], products.width(),
+            OutputKind::kLogits},
            run.pool);
-  kernel.route(products.view(0, run.size()), config_.experts, config_.experts_per_token, choices_[run.first]);
+  kernel.route(products.view(0, run.size()),
+               {config_.experts, config_.experts_per_token, weights.preferences_}, choices_[run.first]);
 }
 
 }  // namespace moehub

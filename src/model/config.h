@@ -1,12 +1,13 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
-#include "kernels/arithmetic.h"
+#include "kernels/fixed_point.h"
 #include "text/token_limits.h"
 
 namespace moehub {
@@ -14,6 +15,11 @@ namespace moehub {
 // The wide arithmetic, but with dithered weights in an attention over more positions than this.
 constexpr uint32_t kDitheredVersion = 3;
 constexpr uint32_t kLongestRoundedAttention = 4096;
+
+// Twice the numbers that MXFP4's nibbles stand for.
+constexpr std::array<int8_t, 16> kMxfp4Codes{0, 1, 2, 3, 4, 6, 8, 12, 0, -1, -2, -3, -4, -6, -8, -12};
+// For experts whose inputs are not mixed. journal/arithmetic-4.md has what fewer or more would give.
+constexpr uint32_t outliers_for(uint32_t hidden) { return (hidden + 127) / 128; }
 
 // The numbers in a model folder's config.json.
 struct ModelConfig {
@@ -33,7 +39,7 @@ struct ModelConfig {
   Token eos_token = 2;
   uint64_t seed = 0;  // of the synthetic weights
 
-  // Only the wide arithmetic may change the fields below.
+  // The narrow arithmetic may not change the fields below.
   Arithmetic arithmetic = Arithmetic::kNarrow;
   bool shared_expert = true;
   bool head_norms = false;  // of each query and key, before RoPE
@@ -42,6 +48,27 @@ struct ModelConfig {
   std::vector<Token> other_end_tokens;
   bool dithers_long_attention = false;
 
+  // Only version 4 may change the fields below. It ignores rope_base.
+  uint32_t shared_width = 0;  // 0 if there is no shared expert
+  uint32_t dense_layers = 0;  // the first ones, which have one expert of dense_width and no router
+  uint32_t dense_width = 0;
+  std::vector<uint32_t> rope_turns;
+  uint32_t key_bits = 8;
+  bool sigmoid_router = false;
+  Gating gating;
+  // These three are the routed experts'.
+  uint32_t expert_bits = 8;
+  std::vector<int8_t> expert_codes;
+  uint32_t expert_outliers = 0;
+
+  bool is_whole_row() const { return arithmetic == Arithmetic::kWholeRow; }
+  bool is_dense(uint32_t layer) const { return layer < dense_layers; }
+  // Of the expert that every row of the layer goes through, or 0.
+  uint32_t shared_width_in(uint32_t layer) const {
+    if (!is_whole_row()) return shared_expert ? expert_width : 0;
+    return is_dense(layer) ? dense_width : shared_width;
+  }
+  Rope rope() const { return is_whole_row() ? Rope(rope_turns) : Rope(arithmetic, head_size, rope_base); }
   // As config.json and manifest.json give it.
   uint32_t arithmetic_version() const {
     return dithers_long_attention ? kDitheredVersion : static_cast<uint32_t>(arithmetic);
@@ -55,7 +82,7 @@ struct ModelConfig {
     return rounds ? std::min(context_limit, kLongestRoundedAttention) : context_limit;
   }
   const Ranges& ranges() const { return ranges_of(arithmetic); }
-  // In one expert: a byte each, and a multiply-add each for a row.
+  // In one routed expert: a multiply-add each for a row.
   uint64_t expert_weights() const { return uint64_t{3} * hidden * expert_width; }
   bool attends_to_all(uint32_t layer) const { return (layer + 1) % full_attention_period == 0; }
   operator TokenLimits() const { return {vocabulary, context_limit, eos_token, other_end_tokens}; }

@@ -1,7 +1,7 @@
 #include "model/config_json.h"
 
 #include <algorithm>
-#include <span>
+#include <limits>
 #include <utility>
 
 #include <fmt/core.h>
@@ -41,43 +41,103 @@ constexpr Dimension kDimensions[] = {
     {"eos_token_id", &ModelConfig::eos_token},
 };
 
-constexpr Dimension kWideDimensions[] = {
-    {"rope_theta", &ModelConfig::rope_base},
-    {"rms_norm_eps_units", &ModelConfig::norm_epsilon},
-};
+// Calls `visit(key, field)` for each key that only some arithmetics have.
+void visit_fields(auto& config, const auto& visit) {
+  if (config.arithmetic == Arithmetic::kNarrow) return;
+  visit("other_eos_token_ids", config.other_end_tokens);
+  visit("rms_norm_eps_units", config.norm_epsilon);
+  visit("qk_norm", config.head_norms);
+  if (!config.is_whole_row()) {
+    visit("shared_expert", config.shared_expert);
+    visit("rope_theta", config.rope_base);
+    return;
+  }
+  visit("shared_intermediate_size", config.shared_width);
+  visit("dense_layers", config.dense_layers);
+  visit("dense_intermediate_size", config.dense_width);
+  visit("rope_turns", config.rope_turns);
+  visit("key_bits", config.key_bits);
+  visit("sigmoid_router", config.sigmoid_router);
+  visit("gate_limit", config.gating.gate_limit);
+  visit("up_limit", config.gating.up_limit);
+  visit("up_offset", config.gating.up_offset);
+  visit("expert_bits", config.expert_bits);
+  visit("expert_codes", config.expert_codes);
+  visit("expert_outliers", config.expert_outliers);
+}
 
-constexpr std::pair<const char*, bool ModelConfig::*> kWideSwitches[] = {
-    {"shared_expert", &ModelConfig::shared_expert},
-    {"qk_norm", &ModelConfig::head_norms},
-};
+template <typename Integer>
+bool holds(const json& value) {
+  if (value.is_number_unsigned()) return std::in_range<Integer>(value.get<uint64_t>());
+  return value.is_number_integer() && std::in_range<Integer>(value.get<int64_t>());
+}
 
-bool is_count(const json& value) { return value.is_number_unsigned() && value.get<uint64_t>() <= UINT32_MAX; }
+template <typename Integer>
+std::string range_of() {
+  return fmt::format("from {} to {}", +std::numeric_limits<Integer>::min(),
+                     +std::numeric_limits<Integer>::max());
+}
 
-Result<> read_dimensions(json& object, std::span<const Dimension> dimensions, ModelConfig& config) {
-  for (const auto& [key, member] : dimensions) {
-    if (!is_count(object[key]))
-      return fail(fmt::format("needs `{}` to be an integer from 0 to {}", key, UINT32_MAX));
-    config.*member = object[key];
+Result<> read_field(const json& value, const char* key, bool& field) {
+  if (!value.is_boolean()) return fail(fmt::format("needs `{}` to be true or false", key));
+  field = value;
+  return {};
+}
+
+template <typename Integer>
+Result<> read_field(const json& value, const char* key, Integer& field) {
+  if (!holds<Integer>(value))
+    return fail(fmt::format("needs `{}` to be an integer {}", key, range_of<Integer>()));
+  field = value;
+  return {};
+}
+
+template <typename Integer>
+Result<> read_field(const json& value, const char* key, std::vector<Integer>& field) {
+  if (!value.is_array() || !std::all_of(value.begin(), value.end(), holds<Integer>))
+    return fail(fmt::format("needs `{}` to be a list of integers {}", key, range_of<Integer>()));
+  value.get_to(field);
+  return {};
+}
+
+// A narrow model has no such key.
+Result<> read_arithmetic(json& object, ModelConfig& config) {
+  if (!object.contains("arithmetic_version")) return {};
+  const json& version = object["arithmetic_version"];
+  config.dithers_long_attention = version == kDitheredVersion;
+  config.arithmetic = version == Arithmetic::kWholeRow ? Arithmetic::kWholeRow : Arithmetic::kWide;
+  if (version == config.arithmetic_version()) return {};
+  return fail("has an `arithmetic_version` that this program does not know");
+}
+
+json object_of(const ModelConfig& config) {
+  json object = {{"model_type", kModelType}, {"name", config.name}, {"seed", config.seed}};
+  for (const Dimension& dimension : kDimensions) object[dimension.key] = config.*dimension.member;
+  if (config.arithmetic != Arithmetic::kNarrow) object["arithmetic_version"] = config.arithmetic_version();
+  visit_fields(config, [&](const char* key, const auto& field) { object[key] = field; });
+  return object;
+}
+
+// A later program may give version 4 another mechanism, under a key that only the models which use it have.
+Result<> refuse_unknown_keys(const json& object, const ModelConfig& config) {
+  const json known = object_of(config);
+  for (const auto& [key, value] : object.items()) {
+    if (!known.contains(key))
+      return fail(fmt::format("has `{:.100}`, which this program does not know", key));
   }
   return {};
 }
 
-// A narrow model has none of these keys.
-Result<> read_wide_fields(json& object, ModelConfig& config) {
-  if (!object.contains("arithmetic_version")) return {};
-  config.dithers_long_attention = object["arithmetic_version"] == kDitheredVersion;
-  if (object["arithmetic_version"] != Arithmetic::kWide && !config.dithers_long_attention)
-    return fail("has an `arithmetic_version` that this program does not know");
-  config.arithmetic = Arithmetic::kWide;
-  for (const auto& [key, member] : kWideSwitches) {
-    if (!object[key].is_boolean()) return fail(fmt::format("needs `{}` to be true or false", key));
-    config.*member = object[key];
-  }
-  const json& ends = object["other_eos_token_ids"];
-  if (!ends.is_array() || !std::all_of(ends.begin(), ends.end(), is_count))
-    return fail("needs `other_eos_token_ids` to be a list of token ids");
-  ends.get_to(config.other_end_tokens);
-  return read_dimensions(object, kWideDimensions, config);
+Result<> read_fields(json& object, ModelConfig& config) {
+  Result<> outcome = read_arithmetic(object, config);
+  const auto read = [&](const char* key, auto& field) {
+    if (outcome) outcome = read_field(object[key], key, field);
+  };
+  for (const auto& [key, member] : kDimensions) read(key, config.*member);
+  visit_fields(config, read);
+  if (!outcome || !config.is_whole_row()) return outcome;
+  config.shared_expert = config.shared_width > 0;
+  return refuse_unknown_keys(object, config);
 }
 
 // The name goes into URLs, metrics and logs.
@@ -91,17 +151,7 @@ bool is_plain_name(const json& name) {
 
 }  // namespace
 
-std::string config_to_json(const ModelConfig& config) {
-  json object = {{"model_type", kModelType}, {"name", config.name}, {"seed", config.seed}};
-  for (const Dimension& dimension : kDimensions) object[dimension.key] = config.*dimension.member;
-  if (config.arithmetic == Arithmetic::kWide) {
-    object["arithmetic_version"] = config.arithmetic_version();
-    object["other_eos_token_ids"] = config.other_end_tokens;
-    for (const auto& [key, member] : kWideDimensions) object[key] = config.*member;
-    for (const auto& [key, member] : kWideSwitches) object[key] = config.*member;
-  }
-  return object.dump(2) + '\n';
-}
+std::string config_to_json(const ModelConfig& config) { return object_of(config).dump(2) + '\n'; }
 
 Result<ModelConfig> config_from_json(std::string_view text) {
   Result<json> parsed = parse_json_object(text, kMaxValues);
@@ -115,9 +165,7 @@ Result<ModelConfig> config_from_json(std::string_view text) {
   if (!object["seed"].is_number_unsigned()) return fail("needs `seed` to be an integer, 0 or more");
 
   ModelConfig config{.name = object["name"], .seed = object["seed"]};
-  const Result<> read =
-      read_dimensions(object, kDimensions, config).and_then([&] { return read_wide_fields(object, config); });
-  if (!read) return tl::unexpected(read.error());
+  if (const Result<> read = read_fields(object, config); !read) return tl::unexpected(read.error());
   const Result<> supported = check_supported(config);
   if (!supported) return fail("is not supported: " + supported.error().message);
   return config;

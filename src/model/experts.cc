@@ -44,13 +44,13 @@ ExpertScratch& thread_scratch() {
   return scratch;
 }
 
-void multiply_groups(PackedMatrix Expert::* matrix, const QuantizedRow* inputs, ExpertScratch& scratch,
-                     const ExpertRows& rows) {
+void multiply_groups(PackedMatrix Expert::* matrix, const QuantizedRow* inputs, OutputKind output,
+                     ExpertScratch& scratch, const ExpertRows& rows) {
   scratch.outputs.reshape(scratch.visits.size(), (scratch.groups[0].expert.*matrix).outputs);
   scratch.products.resize(scratch.groups.size());
   std::ranges::transform(scratch.groups, scratch.products.begin(), [&](const Group& group) {
-    return Product{group.expert.*matrix, inputs + group.first, group.count, scratch.outputs[group.first],
-                   scratch.outputs.width()};
+    return Product{group.expert.*matrix,         inputs + group.first,    group.count,
+                   scratch.outputs[group.first], scratch.outputs.width(), output};
   });
   multiply_all(kernels(rows.arithmetic), scratch.products, rows.pool);
 }
@@ -68,12 +68,13 @@ void run_in_stages(ExpertScratch& scratch, const ExpertRows& rows) {
   const Kernels& kernel = kernels(rows.arithmetic);
   const size_t count = scratch.visits.size();
   const PackedMatrix& down = scratch.groups[0].expert.down;
-  scratch.activations.reshape(count, down.inputs);
-  multiply_groups(&Expert::gate_up, scratch.inputs.data(), scratch, rows);
+  scratch.activations.reshape(count, down.inputs, rows.inputs.outliers());
+  multiply_groups(&Expert::gate_up, scratch.inputs.data(), OutputKind::kValues, scratch, rows);
   share_runs(count, count * down.inputs, *rows.pool, [&](size_t first, size_t end) {
-    kernel.swiglu(scratch.outputs.view(first, end - first), down.inputs, &scratch.activations[first]);
+    kernel.swiglu(scratch.outputs.view(first, end - first), down.inputs, rows.gating,
+                  &scratch.activations[first]);
   });
-  multiply_groups(&Expert::down, scratch.activations.data(), scratch, rows);
+  multiply_groups(&Expert::down, scratch.activations.data(), OutputKind::kExpert, scratch, rows);
   share_runs(rows.count, count * down.outputs, *rows.pool, [&](size_t first, size_t end) {
     for (size_t i = 0; i < count; ++i) {
       const Visit& visit = scratch.visits[i];
@@ -95,7 +96,8 @@ void prefetch_inputs(const ExpertScratch& plan, const Group& group) {
 
 // One expert after another, so that all of its arithmetic overlaps with fetching the next. `claim` gives the
 // indexes of this thread's groups, and `deliver` takes each visit's output.
-void run_in_turn(const Kernels& kernel, const ExpertScratch& plan, auto claim, const auto& deliver) {
+void run_in_turn(const Kernels& kernel, const ExpertRows& rows, const ExpertScratch& plan, auto claim,
+                 const auto& deliver) {
   Rows<int32_t>& outputs = thread_scratch().outputs;
   QuantizedRows& activations = thread_scratch().activations;
   for (size_t index = claim(), after = claim(); index < plan.groups.size();) {
@@ -106,12 +108,13 @@ void run_in_turn(const Kernels& kernel, const ExpertScratch& plan, auto claim, c
     const bool small = expert.down.bytes() < kPrefetchBytes;
     if (!small) prefetch_inputs(plan, next_group);
     outputs.reshape(count, std::max(expert.gate_up.outputs, expert.down.outputs));
-    activations.reshape(count, expert.down.inputs);
+    activations.reshape(count, expert.down.inputs, rows.inputs.outliers());
     kernel.multiply({expert.gate_up, &plan.inputs[first], count, outputs[0], outputs.width()},
                     small ? next.gate_up.data : expert.down.data);
-    kernel.swiglu(outputs.view(0, count), expert.down.inputs, activations.data());
-    kernel.multiply({expert.down, activations.data(), count, outputs[0], outputs.width()},
-                    small ? next.down.data : next.gate_up.data);
+    kernel.swiglu(outputs.view(0, count), expert.down.inputs, rows.gating, activations.data());
+    kernel.multiply(
+        {expert.down, activations.data(), count, outputs[0], outputs.width(), OutputKind::kExpert},
+        small ? next.down.data : next.gate_up.data);
     // Before the outputs, since a claim waits for all earlier stores.
     index = std::exchange(after, claim());
     for (size_t i = 0; i < count; ++i) deliver(plan.visits[first + i], outputs[i]);
@@ -245,7 +248,7 @@ void run_side_by_side(const Expert* shared, const ExpertWeights& routed, const E
     const auto deliver = [&](const Visit& visit, const int32_t* output) {
       kernel.store_weighted(output, visit.weight, width, outputs.at(visit.row, visit.rank));
     };
-    run_in_turn(kernel, plan, claim, deliver);
+    run_in_turn(kernel, rows, plan, claim, deliver);
   };
   rows.pool->run(threads, std::cref(take_experts));
 }
@@ -273,7 +276,7 @@ void run_experts(const Expert* shared, const ExpertWeights* routed, const Expert
     kernel.add_weighted(output, visit.weight, rows.totals.width(), rows.totals[visit.row]);
   };
   size_t next = 0;
-  run_in_turn(kernel, plan, [&] { return next++; }, deliver);
+  run_in_turn(kernel, rows, plan, [&] { return next++; }, deliver);
 }
 
 }  // namespace moehub

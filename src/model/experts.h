@@ -34,6 +34,7 @@ class ExpertOutputs {
 
 struct ExpertRows {
   Arithmetic arithmetic;
+  const Gating& gating;
   size_t count;
   const QuantizedRows& inputs;
   const Rows<Choice>& choices;
@@ -42,7 +43,8 @@ struct ExpertRows {
   ThreadPool* pool;
 };
 
-// Either may be null. Choices that `routed` does not hold are skipped.
+// Either may be null, and if neither is, they are of one shape and form. Choices that `routed` does not hold
+// are skipped.
 void run_experts(const Expert* shared, const ExpertWeights* routed, const ExpertRows& rows);
 
 // Whether the pool's threads would each have enough whole experts, and short ones.

@@ -13,20 +13,23 @@
 
 namespace moehub {
 
-// A compact hidden state: an int16 a value, then a 16-bit exponent.
-inline size_t hidden_bytes(const ModelConfig& config) { return 2 * size_t{config.hidden} + 2; }
-// What an expert reads: an int8 a value, then an exponent byte a block.
-inline size_t expert_input_bytes(const ModelConfig& config) {
-  return config.hidden + block_count(config.hidden);
+// A compact hidden state.
+inline size_t hidden_bytes(const ModelConfig& config) {
+  return compact_bytes(config.arithmetic, config.hidden);
 }
-// The weighted sum of some of a row's chosen experts: an int16 a value, or an int32 if wide.
+// What a routed expert reads.
+inline size_t expert_input_bytes(const ModelConfig& config) {
+  return quantized_bytes(config.arithmetic, config.hidden, config.expert_outliers);
+}
+// The weighted sum of some of a row's chosen experts: an int16 a value, or an int32 unless narrow.
 inline size_t partial_bytes(const ModelConfig& config) {
   return size_t{config.hidden} * config.ranges().partial_bytes;
 }
-// One position of one KV head of one layer.
-inline size_t head_row_bytes(const ModelConfig& config) {
-  return HeadCache::row_bytes(config.arithmetic, config.head_size);
+inline HeadShape head_shape(const ModelConfig& config) {
+  return HeadShape::of(config.arithmetic, config.head_size, config.key_bits);
 }
+// One position of one KV head of one layer.
+inline size_t head_row_bytes(const ModelConfig& config) { return head_shape(config).row_bytes(); }
 
 // XXH3-64 of a compact hidden state.
 uint64_t hidden_checksum(ByteView hidden);

@@ -29,7 +29,9 @@ Result<> check_version(const json& object, const char* key, uint32_t newest) {
 
 Result<> check_versions(const json& object) {
   return check_version(object, "format_version", kFormatVersion)
-      .and_then([&] { return check_version(object, "arithmetic_version", kDitheredVersion); })
+      .and_then([&] {
+        return check_version(object, "arithmetic_version", static_cast<uint32_t>(Arithmetic::kWholeRow));
+      })
       .and_then([&] {
         if (object.at("format_version") == 1) return Result<>();
         return check_version(object, "tokenizer_version", static_cast<uint32_t>(TokenizerVersion::kNewest));

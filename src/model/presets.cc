@@ -4,6 +4,8 @@
 
 #include <fmt/format.h>
 
+#include "model/tensors.h"
+
 namespace moehub {
 namespace {
 
@@ -33,6 +35,21 @@ Result<ModelConfig> find_preset(std::string_view name, uint64_t seed) {
   }
   return fail(
       fmt::format("there is no preset \"{}\"; choose from {}", name, fmt::join(preset_names(), ", ")));
+}
+
+Result<ModelConfig> with_four_bit_experts(ModelConfig preset) {
+  const Rope rope(Arithmetic::kWide, preset.head_size, preset.rope_base);
+  preset.arithmetic = Arithmetic::kWholeRow;
+  preset.rope_turns.assign(rope.turns().begin(), rope.turns().end());
+  preset.shared_width = preset.shared_expert ? preset.expert_width : 0;
+  preset.expert_bits = 4;
+  preset.expert_codes.assign(kMxfp4Codes.begin(), kMxfp4Codes.end());
+  preset.expert_outliers = outliers_for(preset.hidden);
+  if (const Result<> supported = check_supported(preset); !supported) {
+    return fail(fmt::format("{} cannot have 4-bit experts, as medium and full can: {}", preset.name,
+                            supported.error().message));
+  }
+  return preset;
 }
 
 }  // namespace moehub

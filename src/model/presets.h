@@ -15,4 +15,7 @@ std::vector<std::string> preset_names();
 // The error lists the known names.
 Result<ModelConfig> find_preset(std::string_view name, uint64_t seed = 0);
 
+// A synthetic model's shape in version 4 of the arithmetic. The error says why that does not allow it.
+Result<ModelConfig> with_four_bit_experts(ModelConfig preset);
+
 }  // namespace moehub

@@ -1,16 +1,17 @@
 #pragma once
 
-// The single-machine reference: docs/model.md in plain loops, one token of one stream at a time.
+// The single-machine reference: the arithmetic in plain loops, one token of one stream at a time.
 
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <variant>
 #include <vector>
 
 #include "base/request.h"
 #include "base/result.h"
 #include "base/wire.h"
-#include "kernels/plain.h"
+#include "model/reference_steps.h"
 #include "model/tensor_source.h"
 
 namespace moehub {
@@ -53,14 +54,13 @@ class ReferenceStream {
   uint64_t checksum() const;
 
  private:
-  Result<> run_layer(uint32_t layer, const Rotation& query_rotation, const Rotation& key_rotation);
+  using Steps = std::variant<StepsByBlocks, StepsByWholeRows>;
 
   const ReferenceModel* model_;
-  plain::Steps steps_;
+  Steps steps_;
   Rope rope_;
   uint32_t length_ = 0;
   Bytes hidden_;
-  std::vector<std::vector<plain::History>> histories_;  // by layer and KV head
 };
 
 }  // namespace moehub

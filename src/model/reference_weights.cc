@@ -11,17 +11,23 @@ struct TensorReader {
 
   Matrix operator()(const MatrixSpec& spec) {
     Matrix matrix;
-    if (outcome) outcome = read_matrix(source, spec, matrix);
-    bytes += matrix.weights.size() + 2 * matrix.scales.size();
+    if (outcome && spec.outputs > 0) outcome = read_matrix(source, spec, matrix);
+    bytes += matrix.bytes();
     return matrix;
   }
-  std::vector<int16_t> operator()(const TensorSpec& spec) {
-    std::vector<int16_t> gains;
-    if (outcome) outcome = read_gains(source, spec, gains);
-    return gains;
+  std::vector<int32_t> operator()(const TensorSpec& spec) {
+    std::vector<int32_t> values;
+    if (outcome) outcome = read_vector(source, spec, values);
+    return values;
   }
   ReferenceWeights::Expert operator()(const ExpertSpec& spec) {
     return {(*this)(spec.gate_up), (*this)(spec.down)};
+  }
+  Embedding embedding() {
+    Result<Embedding> read = Embedding::read(source);
+    if (!read) outcome = tl::unexpected(read.error());
+    bytes += read ? read->bytes() : 0;
+    return std::move(read).value_or(Embedding());
   }
   template <typename Spec>
   auto operator()(const std::optional<Spec>& spec) {
@@ -55,16 +61,22 @@ ReferenceWeights::Loan<Part> ReferenceWeights::borrow(Slot<Part>& slot, const au
 ReferenceWeights::Loan<ReferenceWeights::Head> ReferenceWeights::head() {
   return borrow(head_, [&](TensorReader& read) {
     const HeadSpec spec = head_spec(source_.config());
-    return Head{read(spec.embedding), read(spec.norm), read(spec.output)};
+    return Head{read.embedding(), read(spec.norm), read(spec.output)};
   });
 }
 
 ReferenceWeights::Loan<ReferenceWeights::Layer> ReferenceWeights::layer(uint32_t layer) {
   return borrow(layers_[layer], [&](TensorReader& read) {
     const LayerSpec spec = layer_spec(source_.config(), layer);
-    return Layer{
-        read(spec.attention_norm), read(spec.qkv),    read(spec.head_norms), read(spec.attention_output),
-        read(spec.expert_norm),    read(spec.router), read(spec.shared)};
+    return Layer{read(spec.attention_norm),
+                 read(spec.qkv),
+                 read(spec.head_norms),
+                 read(spec.sinks),
+                 read(spec.attention_output),
+                 read(spec.expert_norm),
+                 read(spec.router),
+                 read(spec.preferences),
+                 read(spec.shared)};
   });
 }
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "model/embedding.h"
 #include "model/tensors.h"
 
 namespace moehub {
@@ -20,17 +21,19 @@ class ReferenceWeights {
     Matrix down;
   };
   struct Layer {
-    std::vector<int16_t> attention_gains;
+    std::vector<int32_t> attention_gains;
     Matrix qkv;
-    std::optional<std::vector<int16_t>> head_gains;
+    std::optional<std::vector<int32_t>> head_gains;
+    std::optional<std::vector<int32_t>> sinks;
     Matrix attention_output;
-    std::vector<int16_t> expert_gains;
-    Matrix router;
+    std::vector<int32_t> expert_gains;
+    Matrix router;  // empty in a dense layer
+    std::optional<std::vector<int32_t>> preferences;
     std::optional<Expert> shared;
   };
   struct Head {
-    Matrix embedding;
-    std::vector<int16_t> gains;
+    Embedding embedding;
+    std::vector<int32_t> gains;
     Matrix output;
   };
   // Owns the part only if there was no room to keep it.

@@ -1,5 +1,6 @@
 #include "model/safetensors.h"
 
+#include <array>
 #include <cstring>
 
 #include <fmt/core.h>
@@ -19,7 +20,9 @@ constexpr const char* kMetadata = "__metadata__";
 constexpr uint64_t kLengthBytes = sizeof(uint64_t);
 constexpr uint64_t kMaxHeaderBytes = 1 << 20;
 
-const char* type_name(TensorType type) { return type == TensorType::kInt8 ? "I8" : "I16"; }
+const char* type_name(TensorType type) {
+  return std::array{"I8", "I16", "I32", "U8"}[static_cast<size_t>(type)];
+}
 
 std::string checksum_key(const std::string& tensor) { return "xxh3." + tensor; }
 

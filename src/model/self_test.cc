@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "kernels/isa.h"
+#include "model/presets.h"
 #include "model/synthetic.h"
 #include "model/whole_model.h"
 
@@ -57,9 +58,10 @@ Result<> arithmetic_self_test() {
   wide.arithmetic = Arithmetic::kWide;
   wide.expert_width = wide.head_size = 64;
   wide.head_norms = true;
-  return expect_checksum(narrow, 0x454943006b9daacd).and_then([&] {
-    return expect_checksum(wide, 0xfd1a9ef18b1c70f9);
-  });
+  return expect_checksum(narrow, 0x454943006b9daacd)
+      .and_then([&] { return expect_checksum(wide, 0xfd1a9ef18b1c70f9); })
+      .and_then([&] { return with_four_bit_experts(wide); })
+      .and_then([](const ModelConfig& whole_row) { return expect_checksum(whole_row, 0xf3584cfce95a778b); });
 }
 
 }  // namespace moehub

@@ -20,16 +20,16 @@ uint32_t slots_for(const ModelConfig& config, uint32_t layer, uint32_t capacity)
 void copy_slots(const HeadCache& from, const HeadCache& to, uint32_t length) {
   const size_t slots = std::min<size_t>(round_up(length, kTile), to.slots);
   std::memcpy(to.exponents(), from.exponents(), slots);
-  if (to.exponent_bytes > 1) std::memcpy(to.value_exponents(), from.value_exponents(), slots);
-  std::memcpy(to.keys(), from.keys(), slots * to.head_size);
-  std::memcpy(to.values(), from.values(), slots * to.head_size);
+  if (to.shape.exponent_bytes > 1) std::memcpy(to.value_exponents(), from.value_exponents(), slots);
+  for (size_t plane = 0; plane < to.shape.planes(); ++plane)
+    std::memcpy(to.plane(plane), from.plane(plane), slots * to.shape.size);
 }
 
 void zero_tile(const HeadCache& cache, uint32_t slot) {
   std::memset(cache.exponents() + slot, 0, kTile);
   std::memset(cache.value_exponents() + slot, 0, kTile);
-  std::memset(cache.keys() + size_t{slot} * cache.head_size, 0, cache.tile_bytes());
-  std::memset(cache.values() + size_t{slot} * cache.head_size, 0, cache.tile_bytes());
+  for (size_t plane = 0; plane < cache.shape.planes(); ++plane)
+    std::memset(cache.plane(plane) + size_t{slot} * cache.shape.size, 0, cache.tile_bytes());
 }
 
 }  // namespace
@@ -71,8 +71,7 @@ SpanCache::SpanCache(const ModelConfig& config, uint32_t first_layer, uint32_t l
   for (uint32_t layer = first_layer; layer < first_layer + layer_count; ++layer) {
     const uint32_t slots = slots_for(config, layer, capacity);
     for (uint32_t head = 0; head < kv_heads_; ++head, next += slots * head_row_bytes_) {
-      heads_.push_back(
-          {HeadCache::in(next, config.arithmetic, config.head_size, slots), !config.attends_to_all(layer)});
+      heads_.push_back({{next, slots, head_shape(config)}, !config.attends_to_all(layer)});
     }
     if (config.attends_to_all(layer)) full_heads_ += kv_heads_;
   }

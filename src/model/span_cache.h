@@ -77,7 +77,7 @@ class SpanCache {
   uint32_t kv_heads_;
   uint32_t capacity_;
   uint32_t slack_;
-  bool exponents_bounded_;  // a wide row may have any
+  bool exponents_bounded_;  // only a narrow row's are
   size_t head_row_bytes_;
   size_t full_heads_ = 0;
   Pages memory_;

@@ -2,11 +2,13 @@
 
 #include <xxhash.h>
 
+#include <cstdlib>
 #include <cstring>
 #include <string_view>
 
 #include "base/check.h"
 #include "kernels/fixed_point.h"
+#include "kernels/whole_row.h"
 #include "model/tensors.h"
 
 namespace moehub {
@@ -47,6 +49,8 @@ uint64_t row_strength(const ModelConfig& config, std::string_view name, uint32_t
 
 uint32_t inputs_of(const ModelConfig& config, std::string_view name) {
   if (name.ends_with("attention_output.scale")) return config.query_heads * config.head_size;
+  if (name.ends_with("shared.down.scale"))
+    return config.shared_width_in(std::atoi(&name[name.find('.') + 1]));
   return name.ends_with("down.scale") ? config.expert_width : config.hidden;
 }
 
@@ -70,21 +74,64 @@ int16_t row_scale(const ModelConfig& config, std::string_view name, uint32_t row
   return 256 * (bits + 3 - cut) + (narrow >> cut);
 }
 
+int32_t whole_row_scale(const ModelConfig& config, std::string_view name, uint32_t row, uint64_t random) {
+  // Of 4-bit weights, with MXFP4's codes.
+  constexpr uint64_t kFourBitSpread = 108;
+  const bool is_routed = name.find(".experts.") != std::string_view::npos;
+  const uint64_t spread = is_routed && config.expert_bits == 4 ? kFourBitSpread : kWeightSpread;
+  const uint32_t inputs = inputs_of(config, name);
+  // The square of what an output must be divided by.
+  uint64_t growth = inputs;
+  if (!is_routed || config.expert_outliers == 0) growth <<= whole_row::mix_distances(inputs).size();
+  const bool is_query = name.ends_with("qkv.scale") && row < config.query_heads * config.head_size;
+  if (is_query || name.ends_with("attention_output.scale")) growth *= config.head_size;
+  // A score counts octaves, of which a nat is about 3/2.
+  const uint64_t strength = row_strength(config, name, row, random) * (is_query ? 3 : 2) / 2;
+  const uint64_t fine = (strength << 46) / (1000 * spread * integer_sqrt(growth << 16));
+  const int cut = std::bit_width(fine >> 16);
+  const bool gives_logits = name == "head.scale" || name.ends_with("router.scale");
+  return ((gives_logits ? 40 : 36) - cut) << 16 | fine >> cut;
+}
+
+// Element `index` of any tensor but a matrix's weights.
+int32_t element(const ModelConfig& config, std::string_view name, size_t index, uint64_t random) {
+  if (name.ends_with(".gain"))
+    return (3584 + random % 1025) << config.ranges().gain_bits >> kNarrowRanges.gain_bits;
+  if (!config.is_whole_row()) return row_scale(config, name, index, random);
+  if (name.ends_with(".factor")) return random % 4096 == 0 ? kLargestWholeFactor + 1 : 8 >> (random >> 62);
+  if (name.ends_with(".scale")) return whole_row_scale(config, name, index, random);
+  if (name.ends_with(".bias")) return static_cast<int32_t>(random % 257) - 128;
+  if (name.ends_with(".sinks")) return random % 1024;
+  if (name.ends_with(".preference")) return random % (1 << 21);
+  return name == "embedding.weight" ? static_cast<int32_t>(random % 56755) - 28377 : 0;
+}
+
+template <typename Integer>
+void fill(std::span<uint8_t> out, const auto& element_at) {
+  for (size_t index = 0; index < out.size() / sizeof(Integer); ++index) {
+    const Integer value = element_at(index);
+    std::memcpy(&out[index * sizeof value], &value, sizeof value);
+  }
+}
+
 }  // namespace
 
 Result<> SyntheticWeights::read(const TensorSpec& tensor, std::span<uint8_t> out) const {
   MOEHUB_CHECK(out.size() == tensor_bytes(tensor));
   const uint64_t key = XXH3_64bits_withSeed(tensor.name.data(), tensor.name.size(), config_.seed);
-  if (tensor.type == TensorType::kInt8) {
+  const auto element_at = [&](size_t index) {
+    return element(config_, tensor.name, index, random_at(key, index));
+  };
+  if (tensor.type == TensorType::kInt32) {
+    fill<int32_t>(out, element_at);
+  } else if (tensor.type == TensorType::kInt16) {
+    fill<int16_t>(out, element_at);
+  } else if (tensor.name.ends_with(".weight")) {
     fill_weights(key, out);
-    return {};
-  }
-  const bool is_gain = tensor.name.ends_with(".gain");
-  for (size_t row = 0; row < out.size() / 2; ++row) {
-    const uint64_t random = random_at(key, row);
-    const int16_t gain = (3584 + random % 1025) >> (kNarrowRanges.gain_bits - config_.ranges().gain_bits);
-    const int16_t value = is_gain ? gain : row_scale(config_, tensor.name, row, random);
-    std::memcpy(&out[2 * row], &value, 2);
+  } else if (tensor.name.ends_with(".nibbles")) {
+    fill<uint64_t>(out, [&](size_t word) { return random_at(key, word); });
+  } else {
+    fill<uint8_t>(out, element_at);
   }
   return {};
 }

@@ -10,7 +10,7 @@
 
 namespace moehub {
 
-enum class TensorType : uint8_t { kInt8, kInt16 };
+enum class TensorType : uint8_t { kInt8, kInt16, kInt32, kUint8 };
 
 struct TensorSpec {
   std::string name;

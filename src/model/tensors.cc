@@ -5,56 +5,104 @@
 #include <fmt/format.h>
 
 #include "kernels/fixed_point.h"
-#include "kernels/layouts.h"
 
 namespace moehub {
 namespace {
 
-ExpertSpec expert_named(const ModelConfig& config, const std::string& name, const std::string& group) {
-  return {{name + ".gate_up", group, 2 * config.expert_width, config.hidden},
-          {name + ".down", group, config.hidden, config.expert_width}};
+MatrixSpec matrix_named(const ModelConfig& config, std::string name, const std::string& group,
+                        uint32_t outputs, uint32_t inputs, uint32_t bits = 8) {
+  return {std::move(name), group, outputs, inputs, matrix_form(config.arithmetic, bits)};
 }
 
-TensorSpec gains_named(const ModelConfig& config, const std::string& name, const std::string& group) {
-  return {name + ".gain", TensorType::kInt16, {config.hidden}, group};
+ExpertSpec expert_named(const ModelConfig& config, const std::string& name, const std::string& group,
+                        uint32_t width, uint32_t bits) {
+  return {matrix_named(config, name + ".gate_up", group, 2 * width, config.hidden, bits),
+          matrix_named(config, name + ".down", group, config.hidden, width, bits)};
+}
+
+TensorSpec gains_named(const ModelConfig& config, const std::string& name, const std::string& group,
+                       std::vector<uint32_t> shape) {
+  return {name + ".gain", config.is_whole_row() ? TensorType::kInt32 : TensorType::kInt16, std::move(shape),
+          group};
 }
 
 template <typename T>
-Result<> read_values(const TensorSource& source, const TensorSpec& spec, std::vector<T>& out) {
-  out.resize(tensor_bytes(spec) / sizeof(T));
-  return source.read(spec, {reinterpret_cast<uint8_t*>(out.data()), out.size() * sizeof(T)});
+Result<> check_within(const TensorSpec& spec, const std::vector<T>& values, int32_t least, int32_t most) {
+  const auto [lowest, highest] = std::ranges::minmax(values);
+  if (lowest >= least && highest <= most) return {};
+  return fail(fmt::format("tensor {} has a value outside {}..{}", spec.name, least, most));
 }
 
+// An int16 or int32 tensor.
 Result<> read_within(const TensorSource& source, const TensorSpec& spec, int32_t least, int32_t most,
-                     std::vector<int16_t>& out) {
-  return read_values(source, spec, out).and_then([&]() -> Result<> {
-    if (std::ranges::all_of(out, [&](int32_t value) { return value >= least && value <= most; })) return {};
-    return fail(fmt::format("tensor {} has a value outside {}..{}", spec.name, least, most));
+                     std::vector<int32_t>& out) {
+  std::vector<int16_t> shorts;
+  const Result<> read =
+      spec.type == TensorType::kInt32
+          ? read_values(source, spec, out)
+          : read_values(source, spec, shorts).map([&] { out.assign(shorts.begin(), shorts.end()); });
+  return read.and_then([&] { return check_within(spec, out, least, most); });
+}
+
+// No weight may be past 127 either way, whether stored or as a code times its factor.
+Result<> read_whole_row_parts(const TensorSource& source, const MatrixSpec& spec, Matrix& out) {
+  const int32_t limit = kWholeRowRanges.value_limit;
+  if (Result<> read = read_within(source, spec.bias(), -limit, limit, out.biases); !read) return read;
+  if (spec.form == MatrixForm::kEightBits) return check_within(spec.weight(), out.weights, -127, 127);
+  out.codes = source.config().expert_codes;
+  const auto [least_code, most_code] = std::ranges::minmax(out.codes);
+  const int most = std::min(127 / std::max<int>({-least_code, most_code, 1}), kLargestWholeFactor);
+  return read_values(source, spec.factor(), out.factors).and_then([&]() -> Result<> {
+    const auto fits = [&](int factor) { return std::abs(factor) <= most || factor > kLargestWholeFactor; };
+    if (std::ranges::all_of(out.factors, fits)) return {};
+    return fail(fmt::format("tensor {} has a whole factor outside {}..{}", spec.factor().name, -most, most));
   });
+}
+
+struct Range {
+  const char* field;
+  int64_t value;
+  int64_t least;
+  int64_t most;
+  int64_t multiple = 1;
+};
+
+void add_whole_row_ranges(const ModelConfig& config, uint32_t widest, std::vector<Range>& ranges) {
+  constexpr int32_t kLimit = kWholeRowRanges.value_limit;
+  const int64_t pairs = config.head_size / 2;
+  const int64_t codes = config.expert_bits == 4 ? 16 : 0;
+  const uint32_t narrowest = std::min(config.hidden, config.expert_width);
+  ranges.insert(ranges.end(),
+                {{"shared_intermediate_size", config.shared_width, 0, widest, kBlockSize},
+                 {"dense_layers", config.dense_layers, 0, config.layers - 1},
+                 {"dense_intermediate_size", config.dense_width, config.dense_layers > 0 ? kBlockSize : 0,
+                  widest, kBlockSize},
+                 {"the length of rope_turns", std::ssize(config.rope_turns), pairs, pairs},
+                 {"key_bits", config.key_bits, 8, 12, 4},
+                 {"gate_limit", config.gating.gate_limit, 0, kLimit},
+                 {"up_limit", config.gating.up_limit, 0, kLimit},
+                 {"up_offset", config.gating.up_offset, 0, kLimit},
+                 {"expert_bits", config.expert_bits, 4, 8, 4},
+                 {"the length of expert_codes", std::ssize(config.expert_codes), codes, codes},
+                 {"expert_outliers", config.expert_outliers, 0, std::min(narrowest / 2, 256U)}});
+  for (const int8_t code : config.expert_codes) ranges.push_back({"one of expert_codes", code, -15, 15});
 }
 
 }  // namespace
 
 Result<> check_supported(const ModelConfig& config) {
-  struct Range {
-    const char* field;
-    uint64_t value;
-    uint64_t least;
-    uint64_t most;
-    uint64_t multiple = 1;
-  };
-  constexpr uint32_t kWidest = 8192;
   constexpr uint32_t kMostHeads = 128;
-  const bool wide = config.arithmetic == Arithmetic::kWide;
-  // The wide arithmetic mixes whole blocks.
+  const uint32_t widest = config.is_whole_row() ? 32768 : 8192;
+  const bool wide = config.arithmetic != Arithmetic::kNarrow;
+  // The others mix whole blocks.
   const uint32_t unit = wide ? kBlockSize : kTile;
-  const uint32_t most_heads = std::min(kMostHeads, kWidest / std::max(config.head_size, 1U));
+  const uint32_t most_heads = std::min(kMostHeads, widest / std::max(config.head_size, 1U));
   std::vector<Range> ranges = {
       {"num_hidden_layers", config.layers, 1, 256},
       {"num_experts", config.experts, 1, 1024},
       {"num_experts_per_tok", config.experts_per_token, 1, std::min(config.experts, 16U)},
-      {"hidden_size", config.hidden, unit, kWidest, unit},
-      {"moe_intermediate_size", config.expert_width, unit, kWidest, unit},
+      {"hidden_size", config.hidden, unit, widest, unit},
+      {"moe_intermediate_size", config.expert_width, unit, widest, unit},
       {"head_dim", config.head_size, unit, wide ? 2 * kBlockSize : kBlockSize, unit},
       {"num_key_value_heads", config.kv_heads, 1, most_heads},
       {"num_attention_heads", config.query_heads, config.kv_heads, most_heads, config.kv_heads},
@@ -64,81 +112,132 @@ Result<> check_supported(const ModelConfig& config) {
       {"full_attention_interval", config.full_attention_period, 1, UINT32_MAX},
       {"eos_token_id", config.eos_token, 0, config.vocabulary - 1},
       {"rope_theta", config.rope_base, 2, 1'000'000'000},
-      {"rms_norm_eps_units", config.norm_epsilon, 256, 1U << 20},
+      {"rms_norm_eps_units", config.norm_epsilon, config.is_whole_row() ? 1 : 256, 1U << 20},
   };
   for (const Token token : config.other_end_tokens)
     ranges.push_back({"eos_token_id", token, 0, config.vocabulary - 1});
+  if (config.is_whole_row()) add_whole_row_ranges(config, widest, ranges);
   for (const auto& [field, value, least, most, multiple] : ranges) {
     if (value >= least && value <= most && value % multiple == 0) continue;
+    if (least == most) return fail(fmt::format("{} is {}, but must be {}", field, value, least));
     return fail(fmt::format("{} is {}, but must be {}from {} to {}", field, value,
                             multiple > 1 ? fmt::format("a multiple of {} ", multiple) : "", least, most));
   }
   return {};
 }
 
+TensorSpec MatrixSpec::weight() const {
+  if (form == MatrixForm::kFourBits)
+    return {name + ".nibbles", TensorType::kUint8, {outputs, inputs / 2}, group};
+  return {name + ".weight", TensorType::kInt8, {outputs, inputs}, group};
+}
+
+TensorSpec MatrixSpec::scale() const {
+  return {name + ".scale",
+          form == MatrixForm::kByBlocks ? TensorType::kInt16 : TensorType::kInt32,
+          {outputs},
+          group};
+}
+
+TensorSpec compact_values_of(const MatrixSpec& embedding) {
+  return {
+      embedding.name + ".weight", TensorType::kInt16, {embedding.outputs, embedding.inputs}, embedding.group};
+}
+
+TensorSpec compact_exponents_of(const MatrixSpec& embedding) {
+  return {embedding.name + ".exponent",
+          TensorType::kUint8,
+          {embedding.outputs, block_count(embedding.inputs)},
+          embedding.group};
+}
+
 ExpertSpec expert_spec(const ModelConfig& config, uint32_t layer, uint32_t expert) {
   return expert_named(config, fmt::format("layers.{}.experts.{}", layer, expert),
-                      fmt::format("layer-{:03}-experts-{:03}", layer, expert - expert % kExpertsPerGroup));
+                      fmt::format("layer-{:03}-experts-{:03}", layer, expert - expert % kExpertsPerGroup),
+                      config.expert_width, config.expert_bits);
 }
 
 LayerSpec layer_spec(const ModelConfig& config, uint32_t layer) {
   const std::string prefix = fmt::format("layers.{}.", layer);
   const std::string group = fmt::format("layer-{:03}", layer);
-  LayerSpec spec{.attention_norm = gains_named(config, prefix + "attention_norm", group),
-                 .qkv = {prefix + "qkv", group, (config.query_heads + 2 * config.kv_heads) * config.head_size,
-                         config.hidden},
-                 .attention_output = {prefix + "attention_output", group, config.hidden,
-                                      config.query_heads * config.head_size},
-                 .expert_norm = gains_named(config, prefix + "expert_norm", group),
-                 .router = {prefix + "router", group, config.experts, config.hidden}};
+  const uint32_t heads = config.query_heads + 2 * config.kv_heads;
+  LayerSpec spec{.attention_norm = gains_named(config, prefix + "attention_norm", group, {config.hidden}),
+                 .qkv = matrix_named(config, prefix + "qkv", group, heads * config.head_size, config.hidden),
+                 .attention_output = matrix_named(config, prefix + "attention_output", group, config.hidden,
+                                                  config.query_heads * config.head_size),
+                 .expert_norm = gains_named(config, prefix + "expert_norm", group, {config.hidden})};
   if (config.head_norms)
-    spec.head_norms = {prefix + "head_norms.gain", TensorType::kInt16, {2, config.head_size}, group};
-  if (config.shared_expert) spec.shared = expert_named(config, prefix + "shared", group);
+    spec.head_norms = gains_named(config, prefix + "head_norms", group, {2, config.head_size});
+  if (config.is_whole_row()) spec.sinks = {prefix + "sinks", TensorType::kInt32, {config.query_heads}, group};
+  if (const uint32_t width = config.shared_width_in(layer))
+    spec.shared = expert_named(config, prefix + "shared", group, width, 8);
+  if (config.is_dense(layer)) return spec;
+  spec.router = matrix_named(config, prefix + "router", group, config.experts, config.hidden);
+  if (config.sigmoid_router)
+    spec.preferences = {prefix + "router.preference", TensorType::kInt32, {config.experts}, group};
   return spec;
 }
 
 HeadSpec head_spec(const ModelConfig& config) {
   return {{"embedding", "head", config.vocabulary, config.hidden},
-          gains_named(config, "final_norm", "head"),
-          {"head", "head", config.vocabulary, config.hidden}};
+          gains_named(config, "final_norm", "head", {config.hidden}),
+          matrix_named(config, "head", "head", config.vocabulary, config.hidden)};
 }
 
 std::vector<TensorSpec> model_tensors(const ModelConfig& config) {
   std::vector<TensorSpec> tensors;
-  const auto add = [&tensors](const auto&... matrices) {
-    (tensors.insert(tensors.end(), {matrices.weight(), matrices.scale()}), ...);
+  const auto add = [&tensors](std::initializer_list<MatrixSpec> matrices) {
+    for (const MatrixSpec& matrix : matrices) {
+      tensors.insert(tensors.end(), {matrix.weight(), matrix.scale()});
+      if (matrix.form != MatrixForm::kByBlocks) tensors.push_back(matrix.bias());
+      if (matrix.form == MatrixForm::kFourBits) tensors.push_back(matrix.factor());
+    }
   };
   const HeadSpec head = head_spec(config);
   tensors.push_back(head.norm);
-  add(head.embedding, head.output);
+  if (config.is_whole_row()) {
+    tensors.insert(tensors.end(), {compact_values_of(head.embedding), compact_exponents_of(head.embedding)});
+  } else {
+    add({head.embedding});
+  }
+  add({head.output});
   for (uint32_t layer = 0; layer < config.layers; ++layer) {
     const LayerSpec dense = layer_spec(config, layer);
     tensors.insert(tensors.end(), {dense.attention_norm, dense.expert_norm});
-    add(dense.qkv, dense.attention_output, dense.router);
-    if (dense.head_norms) tensors.push_back(*dense.head_norms);
-    if (dense.shared) add(dense.shared->gate_up, dense.shared->down);
-    for (uint32_t id = 0; id < config.experts; ++id) {
+    add({dense.qkv, dense.attention_output});
+    if (!config.is_dense(layer)) add({dense.router});
+    for (const auto& vector : {dense.head_norms, dense.sinks, dense.preferences}) {
+      if (vector) tensors.push_back(*vector);
+    }
+    if (dense.shared) add({dense.shared->gate_up, dense.shared->down});
+    for (uint32_t id = 0; id < dense.router.outputs; ++id) {
       const ExpertSpec expert = expert_spec(config, layer, id);
-      add(expert.gate_up, expert.down);
+      add({expert.gate_up, expert.down});
     }
   }
   return tensors;
 }
 
 size_t tensor_bytes(const TensorSpec& tensor) {
-  size_t bytes = size_t{1} << static_cast<int>(tensor.type);
+  size_t bytes = tensor.type == TensorType::kInt32 ? 4 : tensor.type == TensorType::kInt16 ? 2 : 1;
   for (const uint32_t extent : tensor.shape) bytes *= extent;
   return bytes;
 }
 
 Result<> read_matrix(const TensorSource& source, const MatrixSpec& spec, Matrix& out) {
-  return read_values(source, spec.weight(), out.weights).and_then([&] {
-    const Ranges& ranges = source.config().ranges();
-    return read_within(source, spec.scale(), ranges.least_scale, ranges.scale_limit, out.scales);
-  });
+  const Ranges& ranges = source.config().ranges();
+  out.factors.clear();
+  out.codes.clear();
+  return read_values(source, spec.weight(), out.weights)
+      .and_then([&] {
+        return read_within(source, spec.scale(), ranges.least_scale, ranges.scale_limit, out.scales);
+      })
+      .and_then([&] {
+        return spec.form == MatrixForm::kByBlocks ? Result<>() : read_whole_row_parts(source, spec, out);
+      });
 }
 
-Result<> read_gains(const TensorSource& source, const TensorSpec& spec, std::vector<int16_t>& out) {
+Result<> read_vector(const TensorSource& source, const TensorSpec& spec, std::vector<int32_t>& out) {
   const int32_t limit = source.config().ranges().gain_limit;
   return read_within(source, spec, -limit, limit, out);
 }

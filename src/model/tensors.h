@@ -1,6 +1,6 @@
 #pragma once
 
-// Which tensors a model has. docs/model.md says what their numbers mean.
+// Which tensors a model has. docs/model.md and docs/arithmetic-4.md say what their numbers mean.
 
 #include <cstddef>
 #include <cstdint>
@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "kernels/layouts.h"
 #include "model/config.h"
 #include "model/tensor_source.h"
 
@@ -26,16 +27,25 @@ Result<> check_supported(const ModelConfig& config);
 std::vector<TensorSpec> model_tensors(const ModelConfig& config);
 size_t tensor_bytes(const TensorSpec& tensor);
 
-// NAME.weight, int8 [outputs, inputs], and NAME.scale, int16 [outputs].
 struct MatrixSpec {
   std::string name;
   std::string group;
   uint32_t outputs = 0;
   uint32_t inputs = 0;
+  MatrixForm form = MatrixForm::kByBlocks;
 
-  TensorSpec weight() const { return {name + ".weight", TensorType::kInt8, {outputs, inputs}, group}; }
-  TensorSpec scale() const { return {name + ".scale", TensorType::kInt16, {outputs}, group}; }
+  TensorSpec weight() const;
+  TensorSpec scale() const;
+  // Only version 4 has biases, and only its 4-bit matrices have factors.
+  TensorSpec bias() const { return {name + ".bias", TensorType::kInt32, {outputs}, group}; }
+  TensorSpec factor() const {
+    return {name + ".factor", TensorType::kInt8, {outputs, inputs / kFactorBlock}, group};
+  }
 };
+
+// What version 4 stores instead of the embedding's matrix.
+TensorSpec compact_values_of(const MatrixSpec& embedding);
+TensorSpec compact_exponents_of(const MatrixSpec& embedding);
 
 struct ExpertSpec {
   MatrixSpec gate_up;
@@ -46,9 +56,11 @@ struct LayerSpec {
   TensorSpec attention_norm;
   MatrixSpec qkv;
   std::optional<TensorSpec> head_norms;  // the queries' gains, and then the keys'
+  std::optional<TensorSpec> sinks;
   MatrixSpec attention_output;
   TensorSpec expert_norm;
-  MatrixSpec router;
+  MatrixSpec router;  // of no outputs in a dense layer
+  std::optional<TensorSpec> preferences;
   std::optional<ExpertSpec> shared;
 };
 
@@ -62,14 +74,27 @@ ExpertSpec expert_spec(const ModelConfig& config, uint32_t layer, uint32_t exper
 LayerSpec layer_spec(const ModelConfig& config, uint32_t layer);
 HeadSpec head_spec(const ModelConfig& config);
 
-// Row-major, as stored.
+// As MatrixView describes it.
 struct Matrix {
   std::vector<int8_t> weights;
-  std::vector<int16_t> scales;
+  std::vector<int32_t> scales;
+  std::vector<int32_t> biases;
+  std::vector<int8_t> factors;
+  std::vector<int8_t> codes;
+
+  MatrixView view() const { return {weights, scales, biases, factors, codes}; }
+  size_t bytes() const { return weights.size() + 4 * (scales.size() + biases.size()) + factors.size(); }
 };
 
-// These refuse scales and gains outside the range that the arithmetic allows.
+template <typename T>
+Result<> read_values(const TensorSource& source, const TensorSpec& spec, std::vector<T>& out) {
+  out.resize(tensor_bytes(spec) / sizeof(T));
+  return source.read(spec, {reinterpret_cast<uint8_t*>(out.data()), out.size() * sizeof(T)});
+}
+
+// These refuse numbers outside the range that the arithmetic allows.
 Result<> read_matrix(const TensorSource& source, const MatrixSpec& spec, Matrix& out);
-Result<> read_gains(const TensorSource& source, const TensorSpec& spec, std::vector<int16_t>& out);
+// Gains, sinks or preferences.
+Result<> read_vector(const TensorSource& source, const TensorSpec& spec, std::vector<int32_t>& out);
 
 }  // namespace moehub

@@ -6,19 +6,30 @@
 #include "base/check.h"
 #include "base/parallel.h"
 #include "kernels/parallel_kernels.h"
-#include "kernels/plain.h"
+#include "model/embedding.h"
 #include "model/hidden.h"
 #include "model/tensors.h"
 
 namespace moehub {
 namespace {
 
-size_t packed_bytes(const MatrixSpec& spec) { return PackedMatrix::bytes_for(spec.outputs, spec.inputs); }
-size_t packed_bytes(const TensorSpec& gains) { return round_up(tensor_bytes(gains), kCacheLine); }
+size_t packed_bytes(const MatrixSpec& spec) {
+  return PackedMatrix::bytes_for(spec.outputs, spec.inputs, spec.form);
+}
+size_t packed_bytes(TensorSpec vector) {
+  vector.type = TensorType::kInt32;
+  return round_up(tensor_bytes(vector), kCacheLine);
+}
 size_t packed_bytes(const ExpertSpec& spec) { return packed_bytes(spec.gate_up) + packed_bytes(spec.down); }
 template <typename Spec>
 size_t packed_bytes(const std::optional<Spec>& spec) {
   return spec ? packed_bytes(*spec) : 0;
+}
+
+size_t packed_bytes(const LayerSpec& spec) {
+  return packed_bytes(spec.attention_norm) + packed_bytes(spec.qkv) + packed_bytes(spec.head_norms) +
+         packed_bytes(spec.sinks) + packed_bytes(spec.attention_output) + packed_bytes(spec.expert_norm) +
+         packed_bytes(spec.router) + packed_bytes(spec.preferences) + packed_bytes(spec.shared);
 }
 
 // Packs tensors one after another, in the order of their use, until one fails to load.
@@ -29,28 +40,29 @@ class Packer {
   PackedMatrix add(const MatrixSpec& spec) {
     if (outcome_) outcome_ = read_matrix(source_, spec, matrix_);
     if (!outcome_) return {};
-    return PackedMatrix::pack(matrix_.weights, matrix_.scales, take(packed_bytes(spec)));
+    return PackedMatrix::pack(matrix_.view(), take(packed_bytes(spec)));
   }
-  const int16_t* add(const TensorSpec& spec) {
-    std::vector<int16_t> gains;
-    if (outcome_) outcome_ = read_gains(source_, spec, gains);
+  const int32_t* add(const TensorSpec& spec) {
+    std::vector<int32_t> values;
+    if (outcome_) outcome_ = read_vector(source_, spec, values);
     if (!outcome_) return nullptr;
-    return static_cast<const int16_t*>(
-        std::memcpy(take(packed_bytes(spec)), gains.data(), tensor_bytes(spec)));
+    return static_cast<const int32_t*>(
+        std::memcpy(take(packed_bytes(spec)), values.data(), std::span(values).size_bytes()));
   }
   Expert add(const ExpertSpec& spec) { return {add(spec.gate_up), add(spec.down)}; }
 
   // Every token's compact hidden state, ready to copy.
-  const uint8_t* add_embedding(const MatrixSpec& spec) {
-    if (outcome_) outcome_ = read_matrix(source_, spec, matrix_);
-    if (!outcome_) return nullptr;
+  const uint8_t* add_embedding() {
     const uint8_t* first = next_;
-    const plain::Steps steps(source_.config().arithmetic);
-    for (size_t token = 0; token < spec.outputs; ++token) {
-      const Bytes hidden = steps.embed(std::span(matrix_.weights).subspan(token * spec.inputs, spec.inputs),
-                                       matrix_.scales[token]);
-      std::ranges::copy(hidden, take(hidden.size()));
-    }
+    // The head's matrix is as large, and no longer needed.
+    matrix_ = {};
+    outcome_ =
+        outcome_.and_then([&] { return Embedding::read(source_); }).map([&](const Embedding& embedding) {
+          for (Token token = 0; token < source_.config().vocabulary; ++token) {
+            const Bytes hidden = embedding.hidden(token);
+            std::ranges::copy(hidden, take(hidden.size()));
+          }
+        });
     return first;
   }
 
@@ -72,10 +84,7 @@ class Packer {
 }  // namespace
 
 size_t LayerWeights::bytes_for(const ModelConfig& config) {
-  const LayerSpec spec = layer_spec(config, 0);
-  return packed_bytes(spec.attention_norm) + packed_bytes(spec.qkv) + packed_bytes(spec.head_norms) +
-         packed_bytes(spec.attention_output) + packed_bytes(spec.expert_norm) + packed_bytes(spec.router) +
-         packed_bytes(spec.shared);
+  return packed_bytes(layer_spec(config, config.dense_layers));
 }
 
 Result<LayerWeights> LayerWeights::load(const TensorSource& source, uint32_t layer) {
@@ -83,14 +92,16 @@ Result<LayerWeights> LayerWeights::load(const TensorSource& source, uint32_t lay
   const LayerSpec spec = layer_spec(source.config(), layer);
   LayerWeights weights;
   weights.layer_ = layer;
-  weights.memory_ = allocate_huge_pages(bytes_for(source.config()));
+  weights.memory_ = allocate_huge_pages(packed_bytes(spec));
   Packer packer(source, weights.memory_.get());
   weights.attention_gains_ = packer.add(spec.attention_norm);
   weights.qkv_ = packer.add(spec.qkv);
   if (spec.head_norms) weights.head_gains_ = packer.add(*spec.head_norms);
+  if (spec.sinks) weights.sinks_ = packer.add(*spec.sinks);
   weights.attention_output_ = packer.add(spec.attention_output);
   weights.expert_gains_ = packer.add(spec.expert_norm);
-  weights.router_ = packer.add(spec.router);
+  if (spec.router.outputs > 0) weights.router_ = packer.add(spec.router);
+  if (spec.preferences) weights.preferences_ = packer.add(*spec.preferences);
   if (spec.shared) weights.shared_ = packer.add(*spec.shared);
   return packer.finish(weights);
 }
@@ -107,6 +118,7 @@ Result<ExpertWeights> ExpertWeights::load(const TensorSource& source, uint32_t l
   weights.layer_ = layer;
   weights.first_expert_ = first_expert;
   weights.count_ = count;
+  if (config.is_dense(layer)) return weights;
   weights.stride_ = bytes_for(config, 1);
   weights.memory_ = allocate_huge_pages(count * weights.stride_);
   const auto load_run = [&](size_t run) {
@@ -136,7 +148,7 @@ Result<HeadWeights> HeadWeights::load(const TensorSource& source) {
   Packer packer(source, weights.memory_.get());
   weights.norm_ = {packer.add(spec.norm), source.config().norm_epsilon};
   weights.output_ = packer.add(spec.output);
-  weights.embedded_ = packer.add_embedding(spec.embedding);
+  weights.embedded_ = packer.add_embedding();
   return packer.finish(weights);
 }
 
@@ -157,7 +169,7 @@ void HeadWeights::logits(std::span<const ByteView> hidden, Rows<int32_t>& out, T
     kernel().expand(hidden[row].data(), output_.inputs, residuals[row]);
   }
   kernel().normalize(residuals.view(0, hidden.size()), norm_, output_.inputs, inputs.data());
-  const Product product{output_, inputs.data(), hidden.size(), out[0], out.width(), true};
+  const Product product{output_, inputs.data(), hidden.size(), out[0], out.width(), OutputKind::kLogits};
   multiply_all(kernel(), {&product, 1}, pool);
 }
 

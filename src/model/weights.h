@@ -23,15 +23,14 @@ struct Expert {
   PackedMatrix down;  // directly after it in memory
 
   // Another of the same shape.
-  Expert at(const uint8_t* data) const {
-    return {{data, gate_up.outputs, gate_up.inputs}, {data + gate_up.bytes(), down.outputs, down.inputs}};
-  }
+  Expert at(const uint8_t* data) const { return {gate_up.at(data), down.at(data + gate_up.bytes())}; }
 };
 
 // A layer's dense part: attention, norms, router and any shared expert.
 class LayerWeights {
  public:
   static Result<LayerWeights> load(const TensorSource& source, uint32_t layer);
+  // Of a layer with routed experts.
   static size_t bytes_for(const ModelConfig& config);
 
   uint32_t layer() const { return layer_; }
@@ -43,16 +42,18 @@ class LayerWeights {
 
   uint32_t layer_ = 0;
   Pages memory_;
-  const int16_t* attention_gains_ = nullptr;
+  const int32_t* attention_gains_ = nullptr;
   PackedMatrix qkv_;
-  const int16_t* head_gains_ = nullptr;
+  const int32_t* head_gains_ = nullptr;
+  const int32_t* sinks_ = nullptr;
   PackedMatrix attention_output_;
-  const int16_t* expert_gains_ = nullptr;
-  PackedMatrix router_;
+  const int32_t* expert_gains_ = nullptr;
+  PackedMatrix router_;  // empty in a dense layer
+  const int32_t* preferences_ = nullptr;
   std::optional<Expert> shared_;
 };
 
-// Consecutive routed experts of one layer.
+// Consecutive routed experts of one layer. Those of a dense layer are held, but take no memory and no rows.
 class ExpertWeights {
  public:
   static Result<ExpertWeights> load(const TensorSource& source, uint32_t layer, uint32_t first_expert,

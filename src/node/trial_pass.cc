@@ -12,11 +12,11 @@ uint32_t run_trial_pass(const ModelConfig& config, const PartWeights& span, uint
   constexpr size_t kMostTimedLayers = 8;
   const uint32_t rows = prompt_rows_in_a_pass(config);
   const size_t layers = std::min(span.layers.size(), kMostTimedLayers);
-  // The last two bytes of a row are its exponent.
+  // A row's exponents follow its values, and stay 0.
   Bytes hidden(rows * hidden_bytes(config));
   std::minstd_rand random(rows);
   for (size_t row = 0; row < rows; ++row)
-    std::generate_n(&hidden[row * hidden_bytes(config)], hidden_bytes(config) - 2, std::ref(random));
+    std::generate_n(&hidden[row * hidden_bytes(config)], 2 * config.hidden, std::ref(random));
 
   ThreadPool pool(threads);
   Batch batch(config, &pool);

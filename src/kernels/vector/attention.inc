@@ -16,8 +16,8 @@ MOEHUB_INLINE Vec rotate(const int32_t* head, const Rotation& rotation, size_t i
 }
 
 __attribute__((flatten)) void make_cache_row(const int32_t* key, const int32_t* value,
-                                             const Rotation& rotation, uint32_t head_size, uint8_t* row) {
-  with_head_size(head_size, [&](auto size) {
+                                             const Rotation& rotation, HeadShape shape, uint8_t* row) {
+  with_head_size(shape.size, [&](auto size) {
     const BlockScales scales = quantize_together<size, 2>(
         [&](size_t half, size_t i) { return half == 0 ? rotate(key, rotation, i) : load(value + i); },
         reinterpret_cast<int8_t*>(row));
@@ -342,7 +342,7 @@ __attribute__((flatten, noinline)) void attend_heads(const Attention& attention,
 
 void attend(std::span<const Attention> attentions, int32_t* scratch) {
   constexpr uint32_t kMany = Attention::kHeadsAtOnce;
-  with_head_size(attentions.front().cache.head_size, [&](auto size) {
+  with_head_size(attentions.front().cache.shape.size, [&](auto size) {
     Fetchers<size> fetchers{TileFetcher<size, true>(attentions), TileFetcher<size, false>(attentions)};
     for (size_t index = 0; index < attentions.size(); ++index) {
       const Attention& attention = attentions[index];

@@ -1,4 +1,4 @@
-// Builds every kernel in the including namespace from its vector operations, once for each arithmetic.
+// Builds every kernel in the including namespace from its vector operations, once for each arithmetic that has them.
 
 namespace {
 namespace narrow_arithmetic {
@@ -13,5 +13,9 @@ constexpr Arithmetic kArithmetic = Arithmetic::kWide;
 }  // namespace
 
 const Kernels& kernels(Arithmetic arithmetic) {
+  if (arithmetic == Arithmetic::kWholeRow) {
+    static const Kernels whole_row = whole_row_kernels(wide_arithmetic::kKernels);
+    return whole_row;
+  }
   return arithmetic == Arithmetic::kWide ? wide_arithmetic::kKernels : narrow_arithmetic::kKernels;
 }

@@ -209,7 +209,7 @@ void multiply(const Product& product, const uint8_t* upcoming) {
                         panel + sizeof(int16_t) * done,
                         size_t{4} * width,
                         matrix.inputs,
-                        product.gives_logits,
+                        product.output == OutputKind::kLogits,
                         ahead,
                         turn,
                         ahead_after_turn};

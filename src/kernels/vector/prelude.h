@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "kernels/kernels.h"
+#include "kernels/whole_row_kernels.h"
 
 #define MOEHUB_INLINE inline __attribute__((always_inline))
 // A load spreads a value over the lanes for free, but GCC would rather take a register apart.

@@ -160,8 +160,8 @@ MOEHUB_INLINE InverseRms inverse_rms_of(const int32_t* values, auto width, uint3
   return inverse_rms(total / width, epsilon, kRanges.value_bits);
 }
 
-MOEHUB_INLINE Vec normalized(const int32_t* values, const InverseRms& inverse, const int16_t* gains) {
-  return times((load(values) >> inverse.before) * inverse.factor >> inverse.after, load_int16(gains),
+MOEHUB_INLINE Vec normalized(const int32_t* values, const InverseRms& inverse, const int32_t* gains) {
+  return times((load(values) >> inverse.before) * inverse.factor >> inverse.after, load(gains),
                kRanges.gain_bits);
 }
 
@@ -209,7 +209,7 @@ MOEHUB_INLINE Vec gated(const int32_t* gates, uint32_t width) {
                         kRanges.value_bits);
 }
 
-__attribute__((flatten)) void swiglu(RowsView gate_up, uint32_t width, const QuantizedRow* out) {
+__attribute__((flatten)) void swiglu(RowsView gate_up, uint32_t width, const Gating& /*gating*/, const QuantizedRow* out) {
   in_fours(gate_up.count, [&](size_t first, auto count) {
     quantize_rows<count>(width, out + first,
                          [&](size_t row, size_t i) { return gated(gate_up[first + row] + i, width); });

@@ -52,7 +52,9 @@ MOEHUB_INLINE void take_best(RowsView logits, uint32_t experts, size_t rank, Vec
   }
 }
 
-__attribute__((flatten)) void route(RowsView logits, uint32_t experts, uint32_t wanted, Choice* choices) {
+__attribute__((flatten)) void route(RowsView logits, const Router& router, Choice* choices) {
+  const uint32_t experts = router.experts;
+  const uint32_t wanted = router.wanted;
   constexpr size_t kMostWanted = 16;
   constexpr int32_t kRate = softmax_rate(1U << 16);
   // Keeps the product with kRate within 32 bits.

@@ -42,7 +42,7 @@ TEST(AccuracyTest, NormGivesUnitRootMeanSquareAtAnyScale) {
     const Values x = normal_values(256, deviation, 1);
     double squares = 0;
     for (const double value : x) squares += value * value;
-    const std::vector<int16_t> gains(256, 1 << kNarrowRanges.gain_bits);
+    const Values gains(256, 1 << kNarrowRanges.gain_bits);
     const Values y = kNarrow.normalize(x, {gains.data(), 256});
     EXPECT_LT(relative_error(y, [&](size_t i) { return kUnit * x[i] / std::sqrt(squares / 256); }), 0.005);
   }
@@ -57,9 +57,7 @@ TEST(AccuracyTest, MultiplyLosesLittleMoreThanQuantizingDoes) {
       return std::ldexp(300 * std::inner_product(x.begin(), x.end(), &weights[row * inputs], 0.0),
                         -scale_bits(inputs));
     };
-    EXPECT_LT(
-        relative_error(kNarrow.multiply(weights, std::vector<int16_t>(200, 300), kNarrow.quantize(x)), exact),
-        0.02);
+    EXPECT_LT(relative_error(kNarrow.multiply(weights, Values(200, 300), kNarrow.quantize(x)), exact), 0.02);
   }
 }
 

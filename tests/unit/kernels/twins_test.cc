@@ -82,11 +82,11 @@ struct SomeRows {
 struct SomeMatrix {
   SomeMatrix(Dice& dice, const Ranges& ranges, uint32_t outputs, uint32_t inputs, uint8_t* storage)
       : weights(dice.values<int8_t>(inputs * outputs, -128, 127)),
-        scales(dice.values<int16_t>(outputs, ranges.least_scale, ranges.scale_limit)),
-        packed(PackedMatrix::pack(weights, scales, storage)) {}
+        scales(dice.values(outputs, ranges.least_scale, ranges.scale_limit)),
+        packed(PackedMatrix::pack({weights, scales}, storage)) {}
 
   std::vector<int8_t> weights;
-  std::vector<int16_t> scales;
+  Values scales;
   PackedMatrix packed;
 };
 
@@ -174,7 +174,7 @@ TEST_P(TwinsTest, Normalize) {
   check([&](Dice& dice) {
     const uint32_t width = dice.length();
     const SomeRows rows(dice, width, widest_residual_);
-    const auto gains = dice.values<int16_t>(width, -ranges_.gain_limit, ranges_.gain_limit);
+    const auto gains = dice.values(width, -ranges_.gain_limit, ranges_.gain_limit);
     QuantizedRows out;
     out.reshape(rows.count, width);
     const Norm norm{gains.data(), dice.one_of({256, 268, 1 << 20})};
@@ -194,7 +194,7 @@ TEST_P(TwinsTest, Swiglu) {
     const SomeRows rows(dice, 2 * width, ranges_.value_limit);
     QuantizedRows out;
     out.reshape(rows.count, width);
-    kernel_.swiglu(rows.view(), width, out.data());
+    kernel_.swiglu(rows.view(), width, {}, out.data());
     for (size_t row = 0; row < rows.count; ++row)
       expect_same(out[row], plain_.quantize(plain_.swiglu(rows[row])));
   });
@@ -214,7 +214,9 @@ TEST_P(TwinsTest, Multiply) {
     Rows<int32_t> out;
     out.reshape(given.size(), matrix.outputs);
     const bool gives_logits = dice.between(0, 1) == 0;
-    kernel_.multiply({matrix, rows.data(), given.size(), out[0], out.width(), gives_logits}, matrix.data);
+    kernel_.multiply({matrix, rows.data(), given.size(), out[0], out.width(),
+                      gives_logits ? OutputKind::kLogits : OutputKind::kValues},
+                     matrix.data);
     for (size_t row = 0; row < given.size(); ++row) {
       RC_ASSERT(Values(out[row], out[row] + outputs) ==
                 plain_.multiply(weights, scales, given[row], gives_logits));
@@ -263,8 +265,9 @@ TEST_P(TwinsTest, AttendAroundARing) {
   check([&](Dice& dice) {
     const uint32_t size = wide_ ? dice.one_of({64, 128}) : dice.one_of({16, 32, 48, 64});
     const uint32_t slots = dice.one_of({64, 320, 1216});
-    const Pages storage = allocate_lazy_pages(slots * HeadCache::row_bytes(arithmetic_, size));
-    const auto cache = HeadCache::in(storage.get(), arithmetic_, size, slots);
+    const auto shape = HeadShape::of(arithmetic_, size);
+    const Pages storage = allocate_lazy_pages(slots * shape.row_bytes());
+    const HeadCache cache{storage.get(), slots, shape};
     const uint32_t last = dice.between(0, slots + 100);
     const uint32_t first = last - dice.between(0, std::min(last, slots - 1));
 
@@ -280,8 +283,8 @@ TEST_P(TwinsTest, AttendAroundARing) {
       const auto value = std::span(values).subspan(position * size, size);
       rope.at(position * turning, query_rotation, key_rotation);
       history.append(plain_.quantize_head(plain_.rotate(key, key_rotation)), plain_.quantize_head(value));
-      Bytes row(HeadCache::row_bytes(arithmetic_, size));
-      kernel_.make_cache_row(key.data(), value.data(), key_rotation, size, row.data());
+      Bytes row(shape.row_bytes());
+      kernel_.make_cache_row(key.data(), value.data(), key_rotation, shape, row.data());
       cache.write(position, row.data());
     }
 
@@ -309,7 +312,7 @@ TEST_P(TwinsTest, Route) {
     const uint32_t wanted = dice.between(1, std::min(experts, 16U));
     Rows<Choice> choices;
     choices.reshape(rows.count, wanted);
-    kernel_.route(rows.view(), experts, wanted, choices[0]);
+    kernel_.route(rows.view(), {experts, wanted}, choices[0]);
     for (size_t row = 0; row < rows.count; ++row)
       RC_ASSERT(std::vector(choices[row], choices[row + 1]) ==
                 plain::route(rows[row].first(experts), wanted));

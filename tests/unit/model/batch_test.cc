@@ -46,6 +46,27 @@ ModelConfig widened(ModelConfig config) {
   return config;
 }
 
+// The same in version 4. Between them, the shapes of these tests turn each of its options both ways.
+ModelConfig in_whole_rows(const ModelConfig& shape) {
+  ModelConfig config = widened(shape);
+  config.layers = std::min(config.layers, 3U);
+  config.shared_expert = true;
+  config = with_four_bit_experts(config).value();
+  if (config.head_norms) {
+    config.dense_layers = 1;
+    config.dense_width = 320;
+    config.shared_width = 64;
+    config.key_bits = 12;
+    config.sigmoid_router = true;
+    config.gating = {.gate_limit = 20'000, .up_limit = 25'000, .up_offset = 5'000};
+  } else if (shape.name != "medium") {
+    config.expert_bits = 8;
+    config.expert_codes.clear();
+    config.expert_outliers = 0;
+  }
+  return config;
+}
+
 // A random text, and the reference's checksum after each of its tokens.
 struct Text {
   Text(const TensorSource& source, size_t length, uint64_t seed) {
@@ -68,8 +89,10 @@ class BatchTest : public testing::TestWithParam<std::tuple<Isa, Arithmetic>> {
   void TearDown() override { force_isa(*configured_isa()); }
 
   void use(const ModelConfig& config) {
-    source_ =
-        SyntheticWeights(std::get<Arithmetic>(GetParam()) == Arithmetic::kWide ? widened(config) : config);
+    const Arithmetic arithmetic = std::get<Arithmetic>(GetParam());
+    source_ = SyntheticWeights(arithmetic == Arithmetic::kNarrow ? config
+                               : arithmetic == Arithmetic::kWide ? widened(config)
+                                                                 : in_whole_rows(config));
     model_ = WholeModel::load(source_).value();
   }
   const ModelConfig& config() const { return source_.config(); }
@@ -102,6 +125,10 @@ INSTANTIATE_TEST_SUITE_P(EveryIsa, BatchTest,
                                   (std::get<Arithmetic>(info.param) == Arithmetic::kWide ? "_wide"
                                                                                          : "_narrow");
                          });
+
+// Its own kernels are the same plain loops everywhere.
+INSTANTIATE_TEST_SUITE_P(WholeRows, BatchTest,
+                         testing::Values(std::tuple(supported_isas().back(), Arithmetic::kWholeRow)));
 
 TEST_P(BatchTest, SelfTestPasses) {
   const Result<> outcome = arithmetic_self_test();

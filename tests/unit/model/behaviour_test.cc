@@ -106,9 +106,9 @@ TEST(BehaviourTest, ReplacingOneChosenExpertInAnyLayerChangesTheLogits) {
   const WholeModel& model = fernhollow();
   const ModelConfig& config = model.config;
   Matrix output;
-  std::vector<int16_t> gains;
+  std::vector<int32_t> gains;
   ASSERT_TRUE(read_matrix(SyntheticWeights(config), head_spec(config).output, output));
-  ASSERT_TRUE(read_gains(SyntheticWeights(config), head_spec(config).norm, gains));
+  ASSERT_TRUE(read_vector(SyntheticWeights(config), head_spec(config).norm, gains));
   const auto logits = [&](uint32_t tampered_layer) {
     SpanCache cache(config, 0, config.layers, 1);
     Batch batch(config, nullptr);

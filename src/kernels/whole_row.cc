@@ -1,0 +1,330 @@
+#include "kernels/whole_row.h"
+
+#include <algorithm>
+#include <cstring>
+#include <optional>
+
+#include "kernels/cloned.h"
+
+namespace moehub::whole_row {
+namespace {
+
+constexpr plain::Steps kWide(Arithmetic::kWide);
+constexpr int32_t kLimit = kWholeRowRanges.value_limit;
+constexpr int32_t kByteLimit = 127;
+constexpr int32_t kOutlierLimit = 32'000;
+constexpr int kStepBits = 4;
+// Attention weighs the positions of one chunk against the strongest of them.
+constexpr uint32_t kChunk = 256;
+
+inline int32_t saturate(int64_t value) { return std::clamp<int64_t>(value, -kLimit, kLimit); }
+// For any shift from 0 up, of a value under 2^61.
+inline int64_t rounded(int64_t value, int shift) { return round_shift(value, std::min(shift, 62)); }
+inline uint32_t divide_up(uint32_t value, uint32_t divisor) { return (value + divisor - 1) / divisor; }
+
+// With the low byte, which is signed too, it makes the value.
+inline int8_t high_byte(int16_t value) { return (value + 128) >> 8; }
+
+// At the least step of kStepBits significant bits that is at least `least`.
+MOEHUB_CLONED Quantized divide(ValueView values, uint32_t least) {
+  const int coarse = excess_bits(least, kStepBits);
+  const uint32_t step = std::max(divide_up(least, 1U << coarse) << coarse, 1U);
+  const int exponent = excess_bits(step, kStepBits);
+  Quantized out{std::vector<int16_t>(values.size()), {static_cast<int32_t>(step >> exponent), exponent}};
+  // Exact, and unlike integers, doubles divide in vectors. The offset makes truncation round down.
+  constexpr int32_t kOffset = 1 << 15;
+  const double raised = step * (kOffset + 0.5);
+  for (size_t i = 0; i < values.size(); ++i)
+    out.values[i] = static_cast<int32_t>((values[i] + raised) / step) - kOffset;
+  return out;
+}
+
+MOEHUB_CLONED Quantized quantize_mixed(ValueView values, int32_t limit) {
+  const int cut = excess_bits(plain::largest_magnitude(values), 30 - mix_distances(values.size()).size());
+  Values mixed(values.size());
+  for (size_t i = 0; i < mixed.size(); ++i) mixed[i] = values[i] >> cut;
+  mix(std::span(mixed));
+  Quantized out = divide(mixed, divide_up(plain::largest_magnitude(mixed), limit));
+  out.step.exponent += cut;
+  return out;
+}
+
+template <typename Weight>
+inline int32_t dot(const Weight* weights, const int16_t* values, size_t count) {
+  int32_t sum = 0;
+  for (size_t i = 0; i < count; ++i) sum += weights[i] * values[i];
+  return sum;
+}
+
+// One output's weights at a time.
+class FourBitRow {
+ public:
+  FourBitRow(std::span<const int8_t> codes, size_t inputs) : codes_(inputs), whole_(inputs) {
+    for (size_t byte = 0; byte < pairs_.size(); ++byte) pairs_[byte] = {codes[byte & 15], codes[byte >> 4]};
+  }
+
+  __attribute__((always_inline)) void decode(const int8_t* nibbles, std::span<const int8_t> factors) {
+    factors_ = factors;
+    deepest_ = std::ranges::max(factors);
+    for (size_t block = 0; block < factors.size(); ++block) {
+      const size_t start = block * kFactorBlock;
+      int16_t* const codes = &codes_[start];
+      for (size_t i = 0; i < kFactorBlock / 2; ++i)
+        std::memcpy(codes + 2 * i, &pairs_[static_cast<uint8_t>(nibbles[start / 2 + i])], sizeof pairs_[0]);
+      const int16_t factor = factors[block] <= kLargestWholeFactor ? factors[block] : 0;
+      for (size_t i = 0; i < kFactorBlock; ++i) whole_[start + i] = codes[i] * factor;
+    }
+  }
+
+  __attribute__((always_inline)) int32_t times(const int16_t* values) const {
+    // Rounding down after each halving is the same as rounding the exact sum down once.
+    int32_t fractions = 0;
+    for (int8_t factor = deepest_; factor > kLargestWholeFactor; --factor, fractions >>= 1) {
+      for (size_t block = 0; block < factors_.size(); ++block) {
+        const size_t start = block * kFactorBlock;
+        if (factors_[block] == factor) fractions += dot(&codes_[start], values + start, kFactorBlock);
+      }
+    }
+    return dot(whole_.data(), values, whole_.size()) + fractions;
+  }
+
+ private:
+  std::array<std::array<int16_t, 2>, 256> pairs_;
+  std::vector<int16_t> codes_;
+  std::vector<int16_t> whole_;  // the weights, but 0 where the factor is a fraction
+  std::span<const int8_t> factors_;
+  int8_t deepest_ = 0;
+};
+
+inline int32_t rescale(int32_t sum, Step step, int32_t scale, int32_t bias) {
+  const int64_t product = int64_t{sum} * step.mantissa * (scale & 0xffff);
+  const int shift = (scale >> 16) - step.exponent;
+  if (shift >= 0) return saturate(rounded(product, shift) + bias);
+  // From 2^31 on, it saturates whatever the bias.
+  return saturate((std::clamp<int64_t>(product, INT32_MIN, INT32_MAX) << std::min(-shift, 31)) + bias);
+}
+
+int32_t key_limit(HeadShape shape) { return (1 << (shape.key_bits - 1)) - 1; }
+uint8_t byte_of(Step step) { return 8 * step.exponent + step.mantissa; }
+inline Step step_of(uint8_t byte) { return byte < 16 ? Step{byte, 0} : Step{8 + byte % 8, byte / 8 - 1}; }
+
+// About 3 * 2^16 * 2^(the score's fraction).
+inline int32_t power(int32_t score) { return (256 + (score & 255)) * (256 + (score & 255)) + (1 << 17); }
+
+// Sums in units of 2^top.
+struct Tally {
+  std::vector<int64_t> sums;
+  int top = 0;
+
+  void fold(ValueView later, int later_top) {
+    const int both = std::max(top, later_top);
+    for (size_t i = 0; i < later.size(); ++i)
+      sums[i] = rounded(sums[i], both - top) + rounded(later[i], both - later_top);
+    top = both;
+  }
+};
+
+struct Chunk {
+  std::vector<int16_t> keys;
+  std::vector<int8_t> values;
+  std::vector<Step> key_steps;
+  std::vector<Step> value_steps;
+};
+
+MOEHUB_CLONED Chunk read_chunk(ByteView rows, HeadShape shape) {
+  const size_t size = shape.size;
+  const size_t count = rows.size() / shape.row_bytes();
+  const int limit = key_limit(shape);
+  Chunk chunk{std::vector<int16_t>(count * size), std::vector<int8_t>(count * size), {}, {}};
+  for (size_t t = 0; t < count; ++t) {
+    const auto* row = reinterpret_cast<const int8_t*>(&rows[t * shape.row_bytes()]);
+    int16_t* const key = &chunk.keys[t * size];
+    std::copy_n(row, size, key);
+    // The clamp is for rows that came over a wire.
+    for (size_t i = 0; shape.has_high_keys() && i < size; ++i)
+      key[i] = std::clamp(key[i] + 256 * row[2 * size + 2 + i], -limit, limit);
+    std::copy_n(row + size, size, &chunk.values[t * size]);
+    chunk.key_steps.push_back(step_of(row[2 * size]));
+    chunk.value_steps.push_back(step_of(row[2 * size + 1]));
+  }
+  return chunk;
+}
+
+// One query's softmax, part of the way through its chunks.
+struct Softmax {
+  Quantized query;
+  Tally total;
+  Tally weighted;
+};
+
+MOEHUB_CLONED void add_chunk(const Chunk& chunk, HeadShape shape, Softmax& softmax) {
+  const size_t size = shape.size;
+  const Quantized& query = softmax.query;
+  const int drop = 2 * (shape.key_bits - 8);
+  const int shift = 20 + ceil_log2(size) - drop - query.step.exponent;
+  Values scores(chunk.key_steps.size());
+  int top = INT32_MIN;
+  int high = INT32_MIN;
+  for (size_t t = 0; t < scores.size(); ++t) {
+    const Step key = chunk.key_steps[t];
+    const int32_t product = dot(&chunk.keys[t * size], query.values.data(), size) >> drop;
+    scores[t] = product * query.step.mantissa * key.mantissa >> std::clamp(shift - key.exponent, 0, 31);
+    top = std::max(top, scores[t] >> 8);
+    high = std::max(high, (scores[t] >> 8) + chunk.value_steps[t].exponent);
+  }
+  int32_t total = 0;
+  Values sums(size);
+  for (size_t t = 0; t < scores.size(); ++t) {
+    const Step value = chunk.value_steps[t];
+    const int octave = scores[t] >> 8;
+    total += power(scores[t]) >> std::min(top - octave, 31);
+    const int16_t weight = rounded(power(scores[t]) * value.mantissa, 8 + high - octave - value.exponent);
+    const int8_t* const values = &chunk.values[t * size];
+    for (size_t i = 0; i < size; ++i) sums[i] += weight * values[i];
+  }
+  softmax.total.fold({&total, 1}, top);
+  softmax.weighted.fold(sums, high);
+}
+
+}  // namespace
+
+std::vector<uint32_t> mix_distances(uint32_t length) {
+  const int near = std::countr_zero(length);
+  const int far = std::min(ceil_log2(length >> near), near);
+  std::vector<uint32_t> distances(near + far);
+  for (int i = 0; i < near + far; ++i) distances[i] = i < near ? 1U << i : length >> (i - near + 1);
+  return distances;
+}
+
+void compact(ValueView residual, uint8_t* hidden) {
+  for (size_t start = 0; start < residual.size(); start += kBlockSize) {
+    const Bytes block = kWide.compact(residual.subspan(start, kBlockSize));
+    std::copy_n(block.begin(), 2 * kBlockSize, hidden + 2 * start);
+    hidden[2 * residual.size() + start / kBlockSize] = block[2 * kBlockSize];
+  }
+}
+
+MOEHUB_CLONED Values expand(ByteView hidden) {
+  Values residual(hidden.size() / (2 * kBlockSize + 1) * kBlockSize);
+  const ByteView exponents = hidden.subspan(2 * residual.size());
+  for (size_t i = 0; i < residual.size(); ++i) {
+    residual[i] = static_cast<int16_t>(hidden[2 * i] | hidden[2 * i + 1] << 8)
+                  << std::min<int>(exponents[i / kBlockSize], kWholeRowRanges.hidden_exponent_limit);
+  }
+  return residual;
+}
+
+MOEHUB_CLONED Values normalize(ValueView values, Norm norm) {
+  const int cut = excess_bits(plain::largest_magnitude(values), 23);
+  uint64_t squares = 0;
+  for (const int64_t value : values) squares += (value >> cut) * (value >> cut);
+  const uint64_t root = integer_sqrt((squares / values.size() + (norm.epsilon >> 2 * cut)) << 16);
+  const int bits = std::bit_width(root);
+  const int64_t factor = (uint64_t{1} << (bits + 29)) / root;
+  Values out(values.size());
+  for (size_t i = 0; i < out.size(); ++i)
+    out[i] = saturate(round_shift(((values[i] >> cut) * factor >> (bits - 1)) * norm.gains[i], 22));
+  return out;
+}
+
+Values rotate(ValueView head, const Rotation& rotation) { return kWide.rotate(head, rotation); }
+
+Values swiglu(ValueView gate_up, const Gating& gating) {
+  const size_t width = gate_up.size() / 2;
+  Values limited(gate_up.size());
+  for (size_t i = 0; i < width; ++i) {
+    limited[i] = std::min(gate_up[i], gating.gate_limit);
+    limited[width + i] = std::clamp(gate_up[width + i], -gating.up_limit, gating.up_limit) + gating.up_offset;
+  }
+  return kWide.swiglu(limited);
+}
+
+Quantized quantize(ValueView values, uint32_t outliers) {
+  if (outliers == 0) return quantize_mixed(values, kByteLimit);
+  Values sizes(values.size());
+  std::ranges::transform(values, sizes.begin(), [](int32_t value) { return std::abs(value); });
+  std::ranges::nth_element(sizes, sizes.begin() + outliers, std::greater());
+  return divide(values, std::max(divide_up(sizes[outliers], kByteLimit),
+                                 divide_up(plain::largest_magnitude(values), kOutlierLimit)));
+}
+
+void write_quantized(const Quantized& row, uint32_t outliers, int8_t* bytes) {
+  bytes = std::ranges::copy(row.values, bytes).out;
+  *bytes++ = row.step.mantissa;
+  *bytes++ = row.step.exponent;
+  std::fill_n(bytes, kOutlierBytes * outliers, 0);
+  for (size_t i = 0; outliers > 0 && i < row.values.size(); ++i) {
+    if (high_byte(row.values[i]) == 0) continue;
+    *bytes++ = i & 0xff;
+    *bytes++ = i >> 8;
+    *bytes++ = high_byte(row.values[i]);
+  }
+}
+
+Quantized read_quantized(const int8_t* bytes, uint32_t width, uint32_t outliers) {
+  const auto* tail = reinterpret_cast<const uint8_t*>(bytes + width);
+  Quantized row{{bytes, bytes + width}, {tail[0] & 15, tail[1]}};
+  for (tail += 2; outliers > 0; --outliers, tail += kOutlierBytes)
+    row.values[(tail[0] | tail[1] << 8) % width] += 256 * static_cast<int8_t>(tail[2]);
+  return row;
+}
+
+MOEHUB_CLONED void multiply(const MatrixView& matrix, std::span<const Quantized> inputs, OutputKind output,
+                            int32_t* out, size_t out_stride) {
+  const size_t outputs = matrix.scales.size();
+  const size_t row_bytes = matrix.weights.size() / outputs;
+  const size_t blocks = matrix.factors.size() / outputs;
+  const int32_t limit = output == OutputKind::kLogits ? kLogitLimit : kLimit;
+  std::optional<FourBitRow> four_bits;
+  if (blocks > 0) four_bits.emplace(matrix.codes, blocks * kFactorBlock);
+  for (size_t row = 0; row < outputs; ++row) {
+    const int8_t* const weights = &matrix.weights[row * row_bytes];
+    if (four_bits) four_bits->decode(weights, matrix.factors.subspan(row * blocks, blocks));
+    for (size_t i = 0; i < inputs.size(); ++i) {
+      const int16_t* const values = inputs[i].values.data();
+      const int32_t sum = four_bits ? four_bits->times(values) : dot(weights, values, row_bytes);
+      out[i * out_stride + row] =
+          std::clamp(rescale(sum, inputs[i].step, matrix.scales[row], matrix.biases[row]), -limit, limit);
+    }
+  }
+  Bytes hidden(output == OutputKind::kExpert ? 2 * outputs + block_count(outputs) : 0);
+  for (size_t i = 0; output == OutputKind::kExpert && i < inputs.size(); ++i) {
+    compact({out + i * out_stride, outputs}, hidden.data());
+    std::ranges::copy(expand(hidden), out + i * out_stride);
+  }
+}
+
+void make_cache_row(ValueView key, ValueView value, HeadShape shape, uint8_t* row) {
+  const Quantized keys = quantize_mixed(key, key_limit(shape));
+  const Quantized values = quantize(value);
+  row = std::ranges::copy(keys.values, row).out;
+  row = std::ranges::copy(values.values, row).out;
+  *row++ = byte_of(keys.step);
+  *row++ = byte_of(values.step);
+  if (shape.has_high_keys()) std::ranges::transform(keys.values, row, high_byte);
+}
+
+Values attend(ValueView queries, ValueView sinks, HeadShape shape, uint32_t first, uint32_t last,
+              const CacheRows& rows) {
+  constexpr int kBelowAll = -(1 << 30);
+  std::vector<Softmax> heads(sinks.size());
+  for (size_t head = 0; head < heads.size(); ++head) {
+    heads[head] = {quantize_mixed(queries.subspan(head * shape.size, shape.size), key_limit(shape)),
+                   {{power(sinks[head])}, sinks[head] >> 8},
+                   {std::vector<int64_t>(shape.size), kBelowAll}};
+  }
+  for (uint32_t start = first / kChunk * kChunk; start <= last; start += kChunk) {
+    const Chunk chunk = read_chunk(rows(std::max(start, first), std::min(start + kChunk, last + 1)), shape);
+    for (Softmax& head : heads) add_chunk(chunk, shape, head);
+  }
+  Values out;
+  for (const auto& [query, total, weighted] : heads) {
+    const int bits = std::bit_width(static_cast<uint64_t>(total.sums[0]));
+    const int64_t factor = (int64_t{1} << (bits + 20)) / total.sums[0];
+    for (const int64_t sum : weighted.sums)
+      out.push_back(saturate(rounded(sum * factor, bits + 12 + total.top - weighted.top)));
+  }
+  return out;
+}
+
+}  // namespace moehub::whole_row
