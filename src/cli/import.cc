@@ -14,6 +14,7 @@ struct ImportOptions {
   std::string checkpoint;
   std::string out;
   std::string name;
+  std::optional<uint32_t> expert_bits;
 };
 
 Result<TextFiles> read_text_files(const std::filesystem::path& dir) {
@@ -30,19 +31,32 @@ Result<TextFiles> read_text_files(const std::filesystem::path& dir) {
 Result<> import_checkpoint(const ImportOptions& options) {
   const Result<TextFiles> text = read_text_files(options.checkpoint);
   if (!text) return tl::unexpected(text.error());
-  return ConvertedWeights::open(options.checkpoint, *text, options.name)
-      .and_then([&](const auto& weights) {
-        return write_imported_model(*weights, *text, options.out, {.progress = progress_printer()});
-      })
-      .and_then([&] { return print_written(options.out); });
+  const auto weights = ConvertedWeights::open(options.checkpoint, *text, options.name, options.expert_bits);
+  if (!weights) return tl::unexpected(weights.error());
+  return write_imported_model(**weights, *text, options.out, {.progress = progress_printer()}).and_then([&] {
+    if (const std::optional<double> error = (*weights)->four_bit_error()) {
+      fmt::print(
+          stderr,
+          "rounding to 4 bits moved the experts' weights by {:.1f}%, where 8 bits move them by under 1%; "
+          "docs/trained-models.md says what that costs\n",
+          100 * *error);
+    }
+    return print_written(options.out);
+  });
 }
 
 CommandAction declare(CLI::App& app) {
   const auto options = std::make_shared<ImportOptions>();
-  app.add_option("checkpoint", options->checkpoint, "A GraniteMoE or Qwen3-MoE folder from Hugging Face")
+  app.add_option("checkpoint", options->checkpoint,
+                 "A gpt-oss, GLM-4.5, Qwen3-MoE or GraniteMoE folder from Hugging Face")
       ->required();
   app.add_option("--out", options->out, "The folder to write")->required();
   app.add_option("--name", options->name, "What clients call the model; by default its model_type");
+  // 4 halves the experts' memory. It is off unless they come in MXFP4, since rounding to it changes about a
+  // tenth of the top tokens. Turn it on when a model does not fit otherwise. See journal/arithmetic-4.md.
+  app.add_option("--expert-bits", options->expert_bits,
+                 "By default 4 for MXFP4 and else 8; rounding to 4 loses accuracy")
+      ->check(CLI::IsMember({4, 8}));
   return [options] { return import_checkpoint(*options); };
 }
 

@@ -10,6 +10,7 @@
 #include "base/edit_lock.h"
 #include "cli/command.h"
 #include "cli/override_options.h"
+#include "import/architecture.h"
 #include "model/model_folder.h"
 #include "model/presets.h"
 #include "plan/cut_overrides.h"
@@ -22,6 +23,7 @@ struct PlanArguments {
   std::string config;
   std::string preset;
   std::string model;
+  std::string checkpoint;
   uint32_t workers = 15;
   std::vector<std::string> overrides;
   bool json = false;
@@ -37,6 +39,8 @@ Result<ModelConfig> model_for(const PlanArguments& arguments, std::string listed
   }
   const std::string& folder = arguments.model.empty() ? listed : arguments.model;
   if (!arguments.preset.empty()) return find_preset(arguments.preset);
+  if (!arguments.checkpoint.empty())
+    return read_architecture(arguments.checkpoint).map([](const Architecture& read) { return read.config; });
   if (folder.empty()) return find_preset("fernhollow");
   return open_model(folder).map([](const ModelFolder& model) { return model.config; });
 }
@@ -89,6 +93,10 @@ CommandAction declare(CLI::App& app) {
       app.add_option("--config", arguments->config, "A cluster file; else the cluster that `up` makes");
   auto* preset = app.add_option("--preset", arguments->preset, "A synthetic model [fernhollow]");
   auto* model = app.add_option("--model", arguments->model, "A model folder")->excludes(preset);
+  auto* checkpoint =
+      app.add_option("--checkpoint", arguments->checkpoint, "A Hugging Face folder with just its config.json")
+          ->excludes(preset)
+          ->excludes(model);
   app.add_option("--workers", arguments->workers, "In one group [15]")
       ->check(CLI::Range(1, 4096))
       ->excludes(config);
@@ -96,6 +104,7 @@ CommandAction declare(CLI::App& app) {
   app.add_flag("--write", arguments->write, "Save the changes in the cluster file, which loses its comments")
       ->needs(config)
       ->excludes(model)
+      ->excludes(checkpoint)
       ->excludes(preset);
   app.add_flag("--json", arguments->json, "For scripts");
   return [=] { return show_plan(*arguments); };

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
-
-#include <fmt/core.h>
-#include <nlohmann/json.hpp>
+#include <map>
 
 #include "base/files.h"
 #include "base/json_text.h"
+#include "import/checkpoint_settings.h"
+#include "import/rope_settings.h"
+#include "import/row_encoding.h"
 #include "model/tensors.h"
 
 namespace moehub {
@@ -16,66 +17,9 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxValues = 1 << 16;
-
-// Reads settings, and keeps the first complaint. A null counts as absent; defaults are those of transformers.
-class CheckpointSettings {
- public:
-  explicit CheckpointSettings(json object) : object_(std::move(object)) {}
-
-  json get(const std::string& key, const json& fallback = nullptr) const {
-    const json value = object_.value(key, json());
-    return value.is_null() ? fallback : value;
-  }
-  uint32_t count(const std::string& key, const json& fallback = nullptr) {
-    return whole(key, get(key, fallback));
-  }
-  uint32_t whole(const std::string& key, const json& value) {
-    const double number = value.is_number() ? value.get<double>() : -1;
-    if (number >= 0 && number <= UINT32_MAX && number == std::floor(number))
-      return static_cast<uint32_t>(number);
-    refuse(key, value, "a whole number");
-    return 1;
-  }
-  double positive(const std::string& key, double fallback) {
-    const json value = get(key, fallback);
-    if (value.is_number() && value > 0) return value;
-    refuse(key, value, "a positive number");
-    return 1;
-  }
-  void expect(const std::string& key, const json& wanted) { expect(key, wanted, wanted); }
-  void expect(const std::string& key, const json& wanted, const json& fallback) {
-    if (const json value = get(key, fallback); value != wanted) refuse(key, value, wanted.dump());
-  }
-  void refuse(const std::string& key, const json& value, std::string_view wanted) {
-    if (outcome_)
-      outcome_ =
-          fail(fmt::format("has `{}` {:.80}, but moehub needs {}", key, value.dump(-1, ' ', true), wanted));
-  }
-  const Result<>& outcome() const { return outcome_; }
-
- private:
-  json object_;
-  Result<> outcome_;
-};
-
-// transformers 5 moved the base from `rope_theta` into `rope_parameters`, and merged `rope_scaling` with it.
-uint32_t read_rope_base(CheckpointSettings& settings) {
-  json base = settings.get("rope_theta", 10'000);
-  for (const char* key : {"rope_parameters", "rope_scaling"}) {
-    const json rope = settings.get(key, json::object());
-    const auto is_plain = [](const auto& item) {
-      return item.key() == "rope_theta" || (item.key().ends_with("type") && item.value() == "default") ||
-             (item.key() == "partial_rotary_factor" && item.value() == 1);
-    };
-    if (!rope.is_object() || !std::all_of(rope.items().begin(), rope.items().end(), is_plain)) {
-      settings.refuse(key, rope, "RoPE without scaling");
-    } else {
-      base = rope.value("rope_theta", base);
-    }
-  }
-  settings.expect("partial_rotary_factor", 1);
-  return settings.whole("rope_theta", base);
-}
+constexpr double kValueOne = 1 << kWideRanges.value_bits;
+// Keys with a bias have a large common part, which would take most of 8 bits.
+constexpr uint32_t kBiasedKeyBits = 12;
 
 // The first stays first if it is among them.
 void set_end_tokens(CheckpointSettings& settings, ModelConfig& config) {
@@ -98,78 +42,200 @@ Result<> check(const CheckpointSettings& settings, const ModelConfig& config) {
   });
 }
 
+ExpertNames fused_experts(std::string router) {
+  return {std::move(router), "mlp.experts.gate_up_proj", "mlp.experts.down_proj"};
+}
+
+// The rest of a family's description, which becomes part of the ModelConfig once its arithmetic is known.
+struct Family : Architecture {
+  RopeSettings rope;
+  double epsilon = 1e-6;  // of the norms
+  double residual_scale = 1;
+};
+
+void read_granite(CheckpointSettings& settings, Family& family) {
+  ModelConfig& config = family.config;
+  config.expert_width = settings.count("intermediate_size");
+  config.kv_heads = settings.count("num_key_value_heads", config.query_heads);
+  settings.expect("attention_bias", false);
+  family.expert_names = {{"block_sparse_moe.router.layer", "block_sparse_moe.input_linear.weight",
+                          "block_sparse_moe.output_linear.weight"},
+                         {"block_sparse_moe.router", "block_sparse_moe.experts.gate_up_proj",
+                          "block_sparse_moe.experts.down_proj"}};
+  family.embedding_multiplier = settings.positive("embedding_multiplier", 1);
+  family.query_multiplier = settings.positive("attention_multiplier", 1) * std::sqrt(config.head_size);
+  family.residual_multiplier = settings.positive("residual_multiplier", 1);
+  family.logit_multiplier = 1 / settings.positive("logits_scaling", 1);
+}
+
+void read_qwen3(CheckpointSettings& settings, Family& family) {
+  ModelConfig& config = family.config;
+  config.expert_width = settings.count("moe_intermediate_size");
+  config.kv_heads = settings.count("num_key_value_heads", 4);
+  config.head_norms = true;
+  settings.expect("attention_bias", false);
+  settings.expect("norm_topk_prob", true, false);
+  settings.expect("use_sliding_window", false);
+  settings.expect("decoder_sparse_step", 1);
+  settings.expect("mlp_only_layers", json::array());
+  family.expert_names = {{"mlp.gate"}, fused_experts("mlp.gate")};
+}
+
+void read_glm(CheckpointSettings& settings, Family& family) {
+  ModelConfig& config = family.config;
+  config.arithmetic = Arithmetic::kWholeRow;
+  config.expert_width = settings.count("moe_intermediate_size");
+  config.kv_heads = settings.count("num_key_value_heads", 8);
+  config.head_norms = settings.flag("use_qk_norm", false);
+  config.shared_width =
+      std::min<uint64_t>(uint64_t{config.expert_width} * settings.count("n_shared_experts", 1), UINT32_MAX);
+  config.dense_layers = settings.count("first_k_dense_replace", 1);
+  config.dense_width = config.dense_layers > 0 ? settings.count("intermediate_size") : 0;
+  config.sigmoid_router = true;
+  settings.expect("norm_topk_prob", true);
+  settings.expect("topk_group", settings.get("n_group", 1), 1);
+  family.expert_names = {{"mlp.gate"}, fused_experts("mlp.gate")};
+  family.attention_input_biases = settings.flag("attention_bias", false);
+  family.draft_layers = settings.count("num_nextn_predict_layers", settings.get("num_mtp_layers", 1));
+  family.routed_multiplier = settings.positive("routed_scaling_factor", 1);
+  family.rope.turned_share = 0.5;
+  family.epsilon = 1e-5;
+}
+
+void read_gpt_oss(CheckpointSettings& settings, Family& family) {
+  ModelConfig& config = family.config;
+  config.arithmetic = Arithmetic::kWholeRow;
+  config.expert_width = settings.count("intermediate_size");
+  config.kv_heads = settings.count("num_key_value_heads", 8);
+  config.head_size = settings.count("head_dim", 64);
+  config.window = settings.count("sliding_window", 128);
+  config.full_attention_period = 2;
+  json layer_types = json::array();
+  for (uint32_t layer = 0; layer < std::min(config.layers, 1024U); ++layer)
+    layer_types.push_back(config.attends_to_all(layer) ? "full_attention" : "sliding_attention");
+  if (const json given = settings.get("layer_types", layer_types); given != layer_types)
+    settings.refuse("layer_types", given, "sliding and full attention by turns");
+  if (settings.get("rope_scaling", settings.get("rope_parameters")).is_null())
+    settings.refuse("rope_parameters", nullptr, "them to be given");
+
+  family.gate_slope = settings.positive("swiglu_alpha", 1.702);
+  const double limit = settings.positive("swiglu_limit", 7);
+  const auto value_of = [](double real) {
+    return static_cast<int32_t>(std::rint(std::min<double>(real * kValueOne, kWholeRowRanges.value_limit)));
+  };
+  config.gating = {value_of(limit * family.gate_slope), value_of(limit), value_of(1)};
+  family.expert_names = {fused_experts("mlp.router")};
+  family.attention_input_biases = family.attention_output_bias = settings.flag("attention_bias", true);
+  family.sinks = family.gpt_oss_experts = true;
+  family.rope.base = 150'000;
+  family.epsilon = 1e-5;
+  // Its residual is reported to reach 93,000, and a value stops at 32,000. Norms undo a common factor.
+  family.residual_scale = 1.0 / 16;
+}
+
+const std::map<std::string, void (*)(CheckpointSettings&, Family&)> kFamilies = {{"granitemoe", read_granite},
+                                                                                 {"qwen3_moe", read_qwen3},
+                                                                                 {"glm4_moe", read_glm},
+                                                                                 {"gpt_oss", read_gpt_oss}};
+
 ModelConfig read_common(CheckpointSettings& settings) {
-  settings.expect("quantization_config", nullptr);
   settings.expect("transformers_weights", nullptr);
   settings.expect("hidden_act", "silu");
-  settings.expect("attention_bias", false);
+  const json experts = settings.get("num_local_experts", settings.get("n_routed_experts"));
   ModelConfig config{.name = settings.get("model_type"),
                      .layers = settings.count("num_hidden_layers"),
-                     .experts = settings.count("num_experts", settings.get("num_local_experts")),
+                     .experts = settings.count("num_experts", experts),
                      .experts_per_token = settings.count("num_experts_per_tok"),
                      .hidden = settings.count("hidden_size"),
                      .query_heads = settings.count("num_attention_heads"),
                      .vocabulary = settings.count("vocab_size"),
                      .context_limit = std::min(settings.count("max_position_embeddings"), kLongestContext),
                      .full_attention_period = 1,
-                     .arithmetic = Arithmetic::kWide,
-                     .shared_expert = false,
-                     .rope_base = read_rope_base(settings)};
-  config.window = config.context_limit;
-  config.dithers_long_attention = config.context_limit > kLongestRoundedAttention;
+                     .arithmetic = Arithmetic::kWide};
   config.head_size = settings.count("head_dim", config.hidden / std::max(config.query_heads, 1U));
-  const double epsilon = settings.positive("rms_norm_eps", 1e-6);
-  if (epsilon < 1e-6 || epsilon > 1e-3) settings.refuse("rms_norm_eps", epsilon, "1e-6 to 1e-3");
-  config.norm_epsilon = std::lround(std::ldexp(std::min(epsilon, 1.0), 2 * kWideRanges.value_bits));
   const json ends = settings.get("eos_token_id");
   config.eos_token = settings.whole("eos_token_id", ends.empty() ? ends : ends.front());
   set_end_tokens(settings, config);
   return config;
 }
 
-Architecture read_granite(CheckpointSettings& settings) {
-  ModelConfig config = read_common(settings);
-  config.expert_width = settings.count("intermediate_size");
-  config.kv_heads = settings.count("num_key_value_heads", config.query_heads);
-  return {.family = Family::kGraniteMoe,
-          .config = config,
-          .embedding_multiplier = settings.positive("embedding_multiplier", 1),
-          .query_multiplier = settings.positive("attention_multiplier", 1) * std::sqrt(config.head_size),
-          .residual_multiplier = settings.positive("residual_multiplier", 1),
-          .logit_multiplier = 1 / settings.positive("logits_scaling", 1)};
+void read_quantization(CheckpointSettings& settings, Family& family) {
+  const json given = settings.get("quantization_config");
+  const auto has = [&](const char* key, const json& value) {
+    return given.contains(key) && given[key] == value;
+  };
+  family.mxfp4 = family.gpt_oss_experts && has("quant_method", "mxfp4");
+  const bool fp8 = has("quant_method", "fp8") && has("weight_block_size", {128, 128});
+  if (!given.is_null() && !family.mxfp4 && !fp8)
+    settings.refuse("quantization_config", given, "none, FP8 in blocks of 128 x 128, or gpt-oss's MXFP4");
 }
 
-Architecture read_qwen3(CheckpointSettings& settings) {
-  ModelConfig config = read_common(settings);
-  config.expert_width = settings.count("moe_intermediate_size");
-  config.kv_heads = settings.count("num_key_value_heads", 4);
-  config.head_norms = true;
-  settings.expect("norm_topk_prob", true, false);
-  settings.expect("use_sliding_window", false);
-  settings.expect("decoder_sparse_step", 1);
-  settings.expect("mlp_only_layers", json::array());
-  return {.family = Family::kQwen3Moe, .config = config};
+// Version 4 has only plain kernels, so a model that the wide arithmetic can compute stays in that.
+void settle_arithmetic(CheckpointSettings& settings, uint32_t expert_bits, Family& family) {
+  ModelConfig& config = family.config;
+  const RopeSettings rope = read_rope(settings, family.rope);
+  if (rope.yarn || expert_bits == 4) config.arithmetic = Arithmetic::kWholeRow;
+  if (rope.yarn) {
+    const double stretched =
+        std::min<double>(rope.yarn->factor * rope.yarn->trained_context, kLongestContext);
+    config.context_limit = std::max(config.context_limit, static_cast<uint32_t>(stretched));
+  }
+  if (config.full_attention_period == 1) config.window = config.context_limit;
+  config.shared_expert = config.shared_width > 0;
+
+  const double epsilon = settings.positive("rms_norm_eps", family.epsilon);
+  if (epsilon < 1e-6 || epsilon > 1e-3) settings.refuse("rms_norm_eps", epsilon, "1e-6 to 1e-3");
+  const double unit = kValueOne * family.residual_scale;
+  config.norm_epsilon = std::lround(std::min(epsilon, 1.0) * unit * unit);
+  family.embedding_multiplier *= family.residual_scale;
+  family.residual_multiplier *= family.residual_scale;
+  family.turned_pairs = rope.turned_pairs(config.head_size);
+  family.turned_multiplier = rope.strength;
+
+  if (!config.is_whole_row()) {
+    config.rope_base = rope.base;
+    config.dithers_long_attention = config.context_limit > kLongestRoundedAttention;
+    return;
+  }
+  // check_supported() names a larger head.
+  config.rope_turns = rope.turns(std::min(config.head_size, 1024U));
+  if (family.attention_input_biases) config.key_bits = kBiasedKeyBits;
+  if (expert_bits == 8) return;
+  const auto& codes = family.mxfp4 ? kMxfp4Codes : kRoundedCodes;
+  config.expert_bits = expert_bits;
+  config.expert_codes.assign(codes.begin(), codes.end());
+  config.expert_outliers = outliers_for(config.hidden);
 }
 
-}  // namespace
-
-Result<Architecture> architecture_from_json(std::string_view text) {
+Result<Architecture> architecture_from_json(std::string_view text, std::optional<uint32_t> expert_bits) {
   Result<json> object = parse_json_object(without_bom(text), kMaxValues);
   if (!object) return tl::unexpected(object.error());
   CheckpointSettings settings(std::move(*object));
   const json type = settings.get("model_type");
-  Architecture architecture;
-  if (type == "granitemoe") {
-    architecture = read_granite(settings);
-  } else if (type == "qwen3_moe") {
-    architecture = read_qwen3(settings);
-  } else if (type == "moehub") {
-    return fail("is that of a moehub model, which needs no import");
+  if (type == "moehub") return fail("is that of a moehub model, which needs no import");
+  Family family;
+  if (type.is_string() && kFamilies.contains(type)) {
+    family.config = read_common(settings);
+    family.tied_head = settings.get("tie_word_embeddings") == true;
+    kFamilies.at(type)(settings, family);
+    read_quantization(settings, family);
+    settle_arithmetic(settings, expert_bits.value_or(family.mxfp4 ? 4 : 8), family);
   } else {
-    settings.refuse("model_type", type, R"("granitemoe" or "qwen3_moe")");
+    settings.refuse("model_type", type, R"("granitemoe", "qwen3_moe", "glm4_moe" or "gpt_oss")");
   }
-  architecture.tied_head = settings.get("tie_word_embeddings") == true;
-  return check(settings, architecture.config).map([&] { return architecture; });
+  return check(settings, family.config).map([&]() -> Architecture { return family; });
+}
+
+}  // namespace
+
+Result<Architecture> read_architecture(const std::filesystem::path& dir,
+                                       std::optional<uint32_t> expert_bits) {
+  const std::filesystem::path path = dir / "config.json";
+  return read_file(path).and_then([&](const std::string& text) {
+    return architecture_from_json(text, expert_bits).map_error([&](const Error& error) {
+      return Error{path.string() + " " + error.message};
+    });
+  });
 }
 
 Result<> set_end_tokens(std::string_view text, ModelConfig& config) {

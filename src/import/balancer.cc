@@ -39,7 +39,7 @@ Balancer::Balancer(const Checkpoint& checkpoint, const Recipes& recipes) : check
     for (const Ingredient& ingredient : recipe.ingredients) {
       if (!ingredient.channels) continue;
       Link& link = links_[ingredient.channels->link];
-      (ingredient.channels->makes ? link.maker : link.user) = {&ingredient, recipe.gains};
+      (ingredient.channels->makes ? link.maker : link.user) = {&ingredient, recipe.norm.gains};
     }
   }
 }
@@ -47,17 +47,18 @@ Balancer::Balancer(const Checkpoint& checkpoint, const Recipes& recipes) : check
 Result<std::vector<double>> Balancer::energies(const End& end) const {
   const Ingredient& ingredient = *end.ingredient;
   const ChannelEnd& channels = ingredient.channels.value();
-  std::vector<float> gains(ingredient.shape.back(), 1);
+  std::vector<float> gains(ingredient.columns(), 1);
   if (!end.gains.empty()) {
     if (const Result<> read = checkpoint_.read(end.gains, 0, gains); !read)
       return tl::unexpected(read.error());
   }
   std::vector<double> of_lines(channels.along_columns ? gains.size() : ingredient.rows);
-  const auto add = [&](size_t number, std::span<const float> row) -> Result<> {
-    for (size_t column = 0; column < row.size(); ++column) {
-      const double weight = double{row[column]} * gains[column];
-      of_lines[channels.along_columns ? column : number] += weight * weight;
+  const auto add = [&](const WeightRow& row) -> Result<> {
+    for (size_t column = 0; column < gains.size(); ++column) {
+      const double weight = row.multiplier * row.weights[column] * gains[column];
+      of_lines[channels.along_columns ? column : row.number] += weight * weight;
     }
+    if (!channels.along_columns) of_lines[row.number] += row.bias * row.bias;
     return {};
   };
   return for_each_row(checkpoint_, ingredient, add).map([&] {
@@ -79,18 +80,17 @@ Result<Balancer::Shifts> Balancer::shifts_of(const std::string& link) const {
   });
 }
 
-Result<> Balancer::for_each_balanced_row(const Ingredient& ingredient,
-                                         const std::function<Result<>(std::span<float>)>& visit) const {
-  if (!ingredient.channels)
-    return for_each_row(checkpoint_, ingredient, [&](size_t, std::span<float> row) { return visit(row); });
+Result<> Balancer::for_each_balanced_row(const Ingredient& ingredient, const RowVisitor& visit) const {
+  if (!ingredient.channels) return for_each_row(checkpoint_, ingredient, visit);
   const ChannelEnd& channels = *ingredient.channels;
   return shifts_of(channels.link).and_then([&](const Shifts& shifts) {
-    std::vector<float> factors(channels.along_columns ? ingredient.shape.back() : ingredient.rows);
+    std::vector<float> factors(channels.along_columns ? ingredient.columns() : ingredient.rows);
     for (size_t line = 0; line < factors.size(); ++line)
       factors[line] = std::ldexp(1.0F, (channels.makes ? -1 : 1) * shifts[channels.channel(line)]);
-    return for_each_row(checkpoint_, ingredient, [&](size_t number, std::span<float> row) {
-      for (size_t column = 0; column < row.size(); ++column)
-        row[column] *= factors[channels.along_columns ? column : number];
+    return for_each_row(checkpoint_, ingredient, [&](WeightRow row) {
+      for (size_t column = 0; column < row.weights.size(); ++column)
+        row.weights[column] *= factors[channels.along_columns ? column : row.number];
+      if (!channels.along_columns) row.bias *= factors[row.number];
       return visit(row);
     });
   });

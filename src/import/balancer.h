@@ -18,8 +18,7 @@ class Balancer {
   Balancer(const Checkpoint& checkpoint, const Recipes& recipes);
 
   // As for_each_row(), but with the ingredient's channels evened out.
-  Result<> for_each_balanced_row(const Ingredient& ingredient,
-                                 const std::function<Result<>(std::span<float> row)>& visit) const;
+  Result<> for_each_balanced_row(const Ingredient& ingredient, const RowVisitor& visit) const;
 
  private:
   struct End {

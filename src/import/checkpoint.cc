@@ -10,6 +10,7 @@
 
 #include "base/files.h"
 #include "base/json_text.h"
+#include "model/config.h"
 
 namespace moehub {
 namespace {
@@ -23,10 +24,22 @@ constexpr const char* kAdapterFile = "adapter_config.json";
 constexpr uint64_t kMaxHeaderBytes = 100'000'000;  // the format's own limit
 constexpr size_t kMaxValues = 1 << 22;
 
-const std::map<std::string, Format> kFormats = {
-    {"BF16", Format::kBfloat16}, {"F16", Format::kFloat16}, {"F32", Format::kFloat32}};
+constexpr uint64_t kFloat8Block = 128;
+constexpr uint64_t kMxfp4Block = 32;
+constexpr const char* kFormatsRead =
+    "only BF16, F16 and F32 can be imported, or FP8 and MXFP4 with their scales";
 
-uint64_t bytes_of(Format format) { return format == Format::kFloat32 ? 4 : 2; }
+const std::map<std::string, Format> kFormats = {{"BF16", Format::kBfloat16},
+                                                {"F16", Format::kFloat16},
+                                                {"F32", Format::kFloat32},
+                                                {"F8_E4M3", Format::kFloat8},
+                                                {"U8", Format::kBytes}};
+
+bool is_quantized(Format format) { return format >= Format::kFloat8; }
+
+uint64_t bytes_of(Format format) { return is_quantized(format) ? 1 : format == Format::kFloat32 ? 4 : 2; }
+
+uint64_t float8_blocks(uint64_t extent) { return (extent + kFloat8Block - 1) / kFloat8Block; }
 
 template <typename T>
 Result<> read_into(const fs::path& path, uint64_t offset, std::span<T> out) {
@@ -36,6 +49,75 @@ Result<> read_into(const fs::path& path, uint64_t offset, std::span<T> out) {
 float from_bfloat16(uint16_t bits) { return std::bit_cast<float>(uint32_t{bits} << 16); }
 
 float from_float16(uint16_t bits) { return std::bit_cast<_Float16>(bits); }
+
+// E4M3 is a 16-bit float with the top bit of its exponent left out, and no infinity.
+float from_float8(uint8_t bits) {
+  if ((bits & 0x7f) == 0x7f) return NAN;
+  return 256 * from_float16((bits & 0x80) << 8 | (bits & 0x7f) << 7);
+}
+
+template <typename Stored>
+Result<> read_decoded(const Checkpoint::Tensor& tensor, uint64_t first, std::span<float> out,
+                      const auto& decode) {
+  std::vector<Stored> stored(out.size());
+  return read_into(tensor.file, tensor.offset + first * sizeof(Stored), std::span(stored)).map([&] {
+    std::ranges::transform(stored, out.begin(), decode);
+  });
+}
+
+Result<> read_floats(const Checkpoint::Tensor& tensor, uint64_t first, std::span<float> out) {
+  if (tensor.format == Format::kFloat32)
+    return read_into(tensor.file, tensor.offset + first * sizeof(float), out);
+  if (tensor.format == Format::kFloat16) return read_decoded<uint16_t>(tensor, first, out, from_float16);
+  return read_decoded<uint16_t>(tensor, first, out, from_bfloat16);
+}
+
+Result<> read_float8(const Checkpoint::Tensor& tensor, uint64_t first, std::span<float> out) {
+  const uint64_t columns = tensor.shape.back();
+  const uint64_t rows = tensor.shape[tensor.shape.size() - 2];
+  const auto scales_before = [&](uint64_t element) {
+    const uint64_t row = element / columns;
+    return (row / rows * float8_blocks(rows) + row % rows / kFloat8Block) * float8_blocks(columns);
+  };
+  const uint64_t first_scale = scales_before(first);
+  std::vector<float> scales(scales_before(first + out.size() - 1) + float8_blocks(columns) - first_scale);
+  return read_floats(*tensor.scales, first_scale, scales)
+      .and_then([&] { return read_decoded<uint8_t>(tensor, first, out, from_float8); })
+      .map([&] {
+        for (size_t start = 0; start < out.size(); start += columns) {
+          const float* of_row = &scales[scales_before(first + start) - first_scale];
+          for (size_t i = 0; i < columns; ++i) out[start + i] *= of_row[i / kFloat8Block];
+        }
+      });
+}
+
+Result<> read_mxfp4(const Checkpoint::Tensor& tensor, uint64_t first, std::span<float> out) {
+  // The codes count halves.
+  const auto half_of = [](uint8_t exponent) {
+    return exponent == 0xff ? NAN : std::ldexp(1.0F, exponent - 128);
+  };
+  std::vector<float> halves(out.size() / kMxfp4Block);
+  std::vector<uint8_t> pairs(out.size() / 2);
+  return read_decoded<uint8_t>(*tensor.scales, first / kMxfp4Block, halves, half_of)
+      .and_then([&] { return read_into(tensor.file, tensor.offset + first / 2, std::span(pairs)); })
+      .map([&] {
+        for (size_t i = 0; i < out.size(); ++i)
+          out[i] =
+              halves[i / kMxfp4Block] * static_cast<float>(kMxfp4Codes[pairs[i / 2] >> (i % 2 * 4) & 15]);
+      });
+}
+
+bool scales_float8(const Checkpoint::Tensor& scales, std::vector<uint64_t> shape) {
+  if (shape.size() < 2 || is_quantized(scales.format)) return false;
+  for (uint64_t& extent : std::span(shape).last(2)) extent = float8_blocks(extent);
+  return scales.shape == shape;
+}
+
+bool scales_mxfp4(const Checkpoint::Tensor& scales, const std::vector<uint64_t>& shape) {
+  std::vector<uint64_t> packed = scales.shape;
+  packed.push_back(kMxfp4Block / 2);
+  return scales.format == Format::kBytes && !scales.shape.empty() && packed == shape;
+}
 
 Result<std::set<std::string>> shard_names(const fs::path& dir) try {
   std::error_code ignored;
@@ -75,7 +157,40 @@ Result<Checkpoint> Checkpoint::open(const fs::path& dir) {
   for (const std::string& name : *names) {
     if (const Result<> added = checkpoint.add_shard(dir / name); !added) return tl::unexpected(added.error());
   }
-  return checkpoint;
+  return checkpoint.attach_scales().map([&] { return std::move(checkpoint); });
+}
+
+Result<> Checkpoint::attach_scales() {
+  constexpr std::string_view kBlocks = "_blocks";
+  std::map<std::string, Tensor> stored = std::move(tensors_);
+  tensors_.clear();
+  // In order of name, each tensor comes before its scales.
+  while (!stored.empty()) {
+    auto entry = stored.extract(stored.begin());
+    std::string& name = entry.key();
+    Tensor& tensor = entry.mapped();
+    if (is_quantized(tensor.format)) {
+      const bool packed = tensor.format == Format::kBytes && name.ends_with(kBlocks);
+      if (packed) name.resize(name.size() - kBlocks.size());
+      const auto scales = stored.extract(name + (packed ? "_scales" : "_scale_inv"));
+      const bool fit = scales && (packed ? scales_mxfp4(scales.mapped(), tensor.shape)
+                                         : tensor.format == Format::kFloat8 &&
+                                               scales_float8(scales.mapped(), tensor.shape));
+      if (!fit) {
+        return fail(fmt::format("{} has {:.100} without scales that fit it; {}", tensor.file.string(), name,
+                                kFormatsRead));
+      }
+      tensor.scales = std::make_shared<Tensor>(scales.mapped());
+      if (packed) {
+        tensor.format = Format::kMxfp4;
+        tensor.shape.pop_back();
+        tensor.shape.back() *= kMxfp4Block;
+      }
+    }
+    if (const auto added = tensors_.insert(std::move(entry)); !added.inserted)
+      return fail(fmt::format("the checkpoint has {:.100} both packed and unpacked", added.position->first));
+  }
+  return {};
 }
 
 Result<> Checkpoint::add_shard(const fs::path& path) try {
@@ -101,8 +216,8 @@ Result<> Checkpoint::add_shard(const fs::path& path) try {
     if (name == "__metadata__") continue;
     const auto format = kFormats.find(entry.at("dtype"));
     if (format == kFormats.end()) {
-      return fail(fmt::format("{} has {:.100} as {:.20}; only BF16, F16 and F32 can be imported",
-                              path.string(), name, entry.at("dtype").dump()));
+      return fail(fmt::format("{} has {:.100} as {:.20}; {}", path.string(), name, entry.at("dtype").dump(),
+                              kFormatsRead));
     }
     const uint64_t from = json_count(entry.at("data_offsets").at(0));
     const uint64_t to = json_count(entry.at("data_offsets").at(1));
@@ -131,16 +246,10 @@ Result<> Checkpoint::add_shard(const fs::path& path) try {
 
 Result<> Checkpoint::read(const std::string& name, uint64_t first, std::span<float> out) const {
   const Tensor& tensor = tensors_.at(name);
-  const uint64_t offset = tensor.offset + first * bytes_of(tensor.format);
-  if (tensor.format == Format::kFloat32) {
-    if (Result<> read = read_into(tensor.file, offset, out); !read) return read;
-  } else {
-    std::vector<uint16_t> halves(out.size());
-    if (Result<> read = read_into(tensor.file, offset, std::span(halves)); !read) return read;
-    std::ranges::transform(halves, out.begin(), [&](uint16_t bits) {
-      return tensor.format == Format::kFloat16 ? from_float16(bits) : from_bfloat16(bits);
-    });
-  }
+  const auto reader = tensor.format == Format::kFloat8  ? read_float8
+                      : tensor.format == Format::kMxfp4 ? read_mxfp4
+                                                        : read_floats;
+  if (Result<> read = reader(tensor, first, out); !read) return read;
   if (std::ranges::all_of(out, [](float value) { return std::isfinite(value); })) return {};
   return fail(fmt::format("{} in {} has a value that is not finite", name, tensor.file.string()));
 }

@@ -3,45 +3,46 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
-#include <optional>
+#include <numeric>
 
 #include <fmt/core.h>
 
 #include "base/check.h"
-#include "base/files.h"
-#include "kernels/plain.h"
+#include "kernels/whole_row.h"
 #include "model/config_json.h"
 
 namespace moehub {
 namespace {
 
-// Gives the row's scale, or nothing if its weights are too large for any.
-std::optional<int16_t> quantize_row(std::span<const float> row, uint8_t* out) {
-  constexpr int kMostShift = kWideRanges.scale_limit >> 8;
-  float largest = 0;
-  for (const float weight : row) {
-    if (!(std::abs(weight) <= 127 * 255)) return std::nullopt;
-    largest = std::max(largest, std::abs(weight));
-  }
-  const double least_step = largest / 127.0;
-  int shift = kMostShift;
-  while (std::ldexp(least_step, shift) > 255) --shift;
-  const int mantissa = std::max(static_cast<int>(std::ceil(std::ldexp(least_step, shift))), 1);
-  const float per_step = std::ldexp(1.0F, shift) / static_cast<float>(mantissa);
-  for (const float weight : row) *out++ = static_cast<int>(std::rint(weight * per_step));
-  return 256 * shift + mantissa;
+using Keeps = NormShare::Keeps;
+using Kind = Recipe::Kind;
+
+// Each as the low bytes that the tensor's type has.
+void write_numbers(const std::vector<int32_t>& numbers, const TensorSpec& tensor, std::span<uint8_t> out) {
+  const size_t size = tensor_bytes({.type = tensor.type});
+  MOEHUB_CHECK(numbers.size() * size == out.size());
+  for (size_t i = 0; i < numbers.size(); ++i) std::memcpy(&out[i * size], &numbers[i], size);
+}
+
+// Rounds it onto the end of `out`, unless it is past the limit.
+bool add_rounded(double number, int32_t limit, std::vector<int32_t>& out) {
+  const bool fits = std::abs(std::rint(number)) <= limit;
+  if (fits) out.push_back(static_cast<int32_t>(std::rint(number)));
+  return fits;
+}
+
+tl::unexpected<Error> too_large(const std::string& tensor) {
+  return fail(fmt::format("{} has weights that are too large", tensor));
 }
 
 }  // namespace
 
 Result<std::unique_ptr<ConvertedWeights>> ConvertedWeights::open(const std::filesystem::path& dir,
                                                                  const TextFiles& files,
-                                                                 const std::string& name) {
-  const std::filesystem::path path = dir / "config.json";
-  const Result<std::string> text = read_file(path);
-  if (!text) return tl::unexpected(text.error());
-  Result<Architecture> architecture = architecture_from_json(*text);
-  if (!architecture) return fail(path.string() + " " + architecture.error().message);
+                                                                 const std::string& name,
+                                                                 std::optional<uint32_t> expert_bits) {
+  Result<Architecture> architecture = read_architecture(dir, expert_bits);
+  if (!architecture) return tl::unexpected(architecture.error());
   if (const auto generation = files.find("generation_config.json"); generation != files.end()) {
     const Result<> ended = set_end_tokens(generation->second, architecture->config);
     if (!ended) return fail((dir / generation->first).string() + " " + ended.error().message);
@@ -58,90 +59,141 @@ Result<std::unique_ptr<ConvertedWeights>> ConvertedWeights::open(const std::file
 }
 
 Result<> ConvertedWeights::read(const TensorSpec& tensor, std::span<uint8_t> out) const {
-  const auto give = [&](const std::vector<int16_t>& values) {
-    MOEHUB_CHECK(values.size() * sizeof(int16_t) == out.size());
-    std::memcpy(out.data(), values.data(), out.size());
-  };
-  if (tensor.name.ends_with(".gain")) return convert_gains(recipes_.at(tensor.name)).map(give);
-  const std::string matrix = tensor.name.substr(0, tensor.name.rfind('.'));
-  if (tensor.type == TensorType::kInt8) {
-    return convert_matrix(recipes_.at(matrix), tensor.shape[1], out).map([&](std::vector<int16_t> scales) {
-      const std::lock_guard lock(mutex_);
-      unread_scales_[matrix] = std::move(scales);
-    });
+  const auto write = [&](const Numbers& numbers) { write_numbers(numbers, tensor, out); };
+  const auto found = recipes_.find(tensor.name);
+  if (found == recipes_.end()) {
+    const std::lock_guard lock(mutex_);
+    write(unread_[tensor.name]);
+    unread_.erase(tensor.name);
+    return {};
   }
+  const Recipe& recipe = found->second;
+  if (recipe.kind == Kind::kMatrix) return convert_matrix(recipe, out);
+  if (recipe.kind == Kind::kCompactRows) return convert_compact_rows(recipe, out);
+  if (recipe.kind != Kind::kNormGains) return convert_vector(recipe, tensor.shape.back()).map(write);
+  return split_gains(recipe.norm, config_.hidden).map([&](const SplitGains& split) { write(split.in_norm); });
+}
+
+std::optional<double> ConvertedWeights::four_bit_error() const {
   const std::lock_guard lock(mutex_);
-  give(unread_scales_[matrix]);
-  unread_scales_.erase(matrix);
-  return {};
+  return loss_.weights > 0 ? std::optional(std::sqrt(loss_.error / loss_.weights)) : std::nullopt;
 }
 
 // Large gains make outliers in whichever side holds them, and halving them in octaves loses least.
-Result<ConvertedWeights::SplitGains> ConvertedWeights::split_gains(const Recipe& recipe,
+Result<ConvertedWeights::SplitGains> ConvertedWeights::split_gains(const NormShare& norm,
                                                                    size_t inputs) const {
-  constexpr int16_t kOne = 1 << kWideRanges.gain_bits;
   constexpr float kMostKept = 8;
-  SplitGains split{std::vector<int16_t>(inputs, kOne), std::vector<float>(inputs, 1)};
-  if (recipe.gains.empty()) return split;
-  if (const Result<> read = checkpoint_.read(recipe.gains, 0, split.in_matrix); !read)
+  const int32_t one = 1 << config_.ranges().gain_bits;
+  SplitGains split{{}, std::vector<float>(inputs, 1)};
+  if (norm.gains.empty()) return split;
+  if (const Result<> read = checkpoint_.read(norm.gains, 0, split.in_matrix); !read)
     return tl::unexpected(read.error());
   std::vector<float> magnitudes(inputs);
   std::ranges::transform(split.in_matrix, magnitudes.begin(), [](float gain) { return std::abs(gain); });
   std::ranges::sort(magnitudes);
   const float median = magnitudes[inputs / 2];
-  if (!recipe.norm_keeps_root || median == 0) return split;
-  for (size_t i = 0; i < inputs; ++i) {
-    const float root = std::clamp(std::sqrt(std::abs(split.in_matrix[i]) / median), 1 / kMostKept, kMostKept);
-    const float kept = std::rint(root * kOne);
-    split.in_norm[i] = static_cast<int16_t>(kept);
-    split.in_matrix[i] *= kOne / kept;
+  for (float& gain : split.in_matrix) {
+    float kept = norm.keeps == Keeps::kAll ? gain : 1;
+    if (norm.keeps == Keeps::kRoot && median != 0)
+      kept = std::clamp(std::sqrt(std::abs(gain) / median), 1 / kMostKept, kMostKept);
+    if (!add_rounded(double{kept} * one, config_.ranges().gain_limit, split.in_norm))
+      return too_large(norm.gains);
+    gain = norm.keeps == Keeps::kAll
+               ? 1
+               : gain * (static_cast<float>(one) / static_cast<float>(split.in_norm.back()));
   }
   return split;
 }
 
-Result<std::vector<int16_t>> ConvertedWeights::convert_gains(const Recipe& recipe) const {
-  if (recipe.ingredients.empty())
-    return split_gains(recipe, config_.hidden).map([](const SplitGains& split) { return split.in_norm; });
-  std::vector<int16_t> gains;
+Result<> ConvertedWeights::convert_rows(const Recipe& recipe,
+                                        const std::function<bool(const WeightRow&)>& convert) const {
   for (const Ingredient& ingredient : recipe.ingredients) {
-    const Result<> converted =
-        balancer_.for_each_balanced_row(ingredient, [&](std::span<float> head) -> Result<> {
-          for (size_t i = 0; i < head.size(); ++i) {
-            const float gain =
-                std::rint(std::ldexp(head[paired_index(i, head.size())], kWideRanges.gain_bits));
-            if (std::abs(gain) > kWideRanges.gain_limit)
-              return fail(ingredient.tensor + " has a gain of 128 or more");
-            gains.push_back(static_cast<int16_t>(gain));
-          }
-          return {};
-        });
-    if (!converted) return tl::unexpected(converted.error());
+    Result<> converted = balancer_.for_each_balanced_row(ingredient, [&](const WeightRow& row) {
+      return convert(row) ? Result<>() : too_large(ingredient.tensor);
+    });
+    if (!converted) return converted;
   }
-  return gains;
+  return {};
 }
 
-Result<std::vector<int16_t>> ConvertedWeights::convert_matrix(const Recipe& recipe, size_t inputs,
-                                                              std::span<uint8_t> out) const {
-  const Result<SplitGains> split = split_gains(recipe, inputs);
+Result<ConvertedWeights::Numbers> ConvertedWeights::convert_vector(const Recipe& recipe, size_t count) const {
+  const int32_t limit = config_.ranges().gain_limit;
+  if (recipe.ingredients.empty()) return Numbers(count, -limit);
+  double mean = 0;
+  Numbers numbers;
+  const auto add_to_mean = [&](const WeightRow& row) {
+    if (recipe.kind == Kind::kCentredVector)
+      mean += row.weights[0] * row.multiplier / static_cast<double>(count);
+    return true;
+  };
+  const auto add = [&](const WeightRow& row) {
+    return add_rounded(row.weights[0] * row.multiplier - mean, limit, numbers);
+  };
+  return convert_rows(recipe, add_to_mean).and_then([&] { return convert_rows(recipe, add); }).map([&] {
+    return std::move(numbers);
+  });
+}
+
+Result<> ConvertedWeights::convert_compact_rows(const Recipe& recipe, std::span<uint8_t> out) const {
+  const size_t value_bytes = sizeof(int16_t) * config_.hidden;
+  const Ranges& ranges = config_.ranges();
+  Bytes compact(value_bytes + block_count(config_.hidden));
+  Numbers values;
+  Numbers exponents;
+  const auto convert = [&](const WeightRow& row) {
+    values.clear();
+    const double unit = std::ldexp(row.multiplier, ranges.value_bits);
+    if (!std::ranges::all_of(row.weights, [&](float weight) {
+          return add_rounded(weight * unit, ranges.value_limit, values);
+        }))
+      return false;
+    whole_row::compact(values, compact.data());
+    std::memcpy(&out[row.number * value_bytes], compact.data(), value_bytes);
+    exponents.insert(exponents.end(), &compact[value_bytes], compact.data() + compact.size());
+    return true;
+  };
+  return convert_rows(recipe, convert).map([&] {
+    const std::lock_guard lock(mutex_);
+    unread_[compact_exponents_of(recipe.matrix).name] = std::move(exponents);
+  });
+}
+
+Result<> ConvertedWeights::convert_matrix(const Recipe& recipe, std::span<uint8_t> out) const {
+  const MatrixSpec& spec = recipe.matrix;
+  const Ranges& ranges = config_.ranges();
+  const Result<SplitGains> split = split_gains(recipe.norm, spec.inputs);
   if (!split) return tl::unexpected(split.error());
-  const std::vector<float>& gains = split->in_matrix;
-  std::vector<int16_t> scales;
-  for (const Ingredient& ingredient : recipe.ingredients) {
-    // The input is mixed too, and the two together multiply by the block's length.
-    const auto multiplier = static_cast<float>(ingredient.multiplier / recipe.mixed_length);
-    const Result<> converted =
-        balancer_.for_each_balanced_row(ingredient, [&](std::span<float> row) -> Result<> {
-          for (size_t i = 0; i < inputs; ++i) row[i] = row[i] * gains[i] * multiplier;
-          for (size_t start = 0; start < inputs; start += recipe.mixed_length)
-            plain::mix(row.subspan(start, recipe.mixed_length));
-          const std::optional<int16_t> scale = quantize_row(row, &out[scales.size() * inputs]);
-          if (!scale) return fail(fmt::format("{} has weights that are too large", ingredient.tensor));
-          scales.push_back(*scale);
-          return {};
-        });
-    if (!converted) return tl::unexpected(converted.error());
-  }
-  return scales;
+  const bool is_mxfp4 = std::ranges::equal(config_.expert_codes, kMxfp4Codes);
+  Numbers scales;
+  Numbers biases;
+  std::vector<int8_t> factors(spec.form == MatrixForm::kFourBits ? tensor_bytes(spec.factor()) : 0);
+  RoundingLoss loss;
+
+  const auto encode = [&](std::span<float> weights, double multiplier, size_t output) {
+    uint8_t* const to = &out[output * (out.size() / spec.outputs)];
+    if (spec.form == MatrixForm::kByBlocks)
+      return encode_by_blocks(weights, multiplier, std::max<size_t>(recipe.mixed_heads, kBlockSize), to);
+    if (spec.form == MatrixForm::kEightBits)
+      return encode_eight_bits(weights, multiplier, recipe.mixed_heads, to);
+    int8_t* const its_factors = &factors[output * (factors.size() / spec.outputs)];
+    return is_mxfp4 ? encode_mxfp4(weights, multiplier, to, its_factors)
+                    : encode_rounded_four_bits(weights, multiplier, to, its_factors, loss);
+  };
+  const auto convert = [&](const WeightRow& row) {
+    for (size_t i = 0; i < spec.inputs; ++i) row.weights[i] *= split->in_matrix[i];
+    const std::optional<int32_t> scale = encode(row.weights, row.multiplier, scales.size());
+    if (scale) scales.push_back(*scale);
+    return scale && add_rounded(std::ldexp(row.bias, ranges.value_bits), ranges.value_limit, biases);
+  };
+  return convert_rows(recipe, convert).map([&] {
+    const std::lock_guard lock(mutex_);
+    unread_[spec.scale().name] = std::move(scales);
+    if (spec.form != MatrixForm::kByBlocks) unread_[spec.bias().name] = std::move(biases);
+    if (spec.form == MatrixForm::kFourBits)
+      unread_[spec.factor().name].assign(factors.begin(), factors.end());
+    loss_.error += loss.error;
+    loss_.weights += loss.weights;
+  });
 }
 
 }  // namespace moehub

@@ -17,31 +17,52 @@ struct ChannelEnd {
   std::string link;  // the same at both ends
   bool makes = false;
   bool along_columns = false;
-  // Each `span` rows or columns go round `period` channels of their own.
+  // Each `span` rows or columns go round `period` channels of their own, with `width` of them to a channel.
   uint64_t span = 1;
   uint64_t period = 1;
+  uint64_t width = 1;
 
-  size_t channel(size_t line) const { return line / span * period + line % period; }
+  size_t channel(size_t line) const { return line / span * period + line / width % period; }
 };
 
-// Consecutive rows of one of the checkpoint's tensors.
+// Rows that make heads which RoPE turns. A checkpoint has each pair's first halves and then their second
+// ones, and moehub pairs neighbours.
+struct TurnedHeads {
+  uint32_t size = 1;
+  uint32_t pairs = 0;
+  double multiplier = 1;  // of the rows that turn
+};
+
+// Evenly spaced rows of one of the checkpoint's tensors. A vector's rows have one column.
 struct Ingredient {
   std::string tensor;
-  std::vector<uint64_t> shape;  // that it must have
+  std::vector<uint64_t> shape;  // that it must have once it is not transposed; a first of three counts slices
+  uint64_t slice = 0;
   uint64_t first_row = 0;
-  uint64_t rows = 1;
-  double multiplier = 1;
-  // If not 0, the rows are heads of this size that RoPE rotates.
-  uint32_t rotated_head = 0;
+  uint64_t row_step = 1;
+  uint64_t rows = 0;
+  bool transposed = false;
+  std::string bias;             // a tensor with a number for each row of `tensor`, if there is one
+  double multiplier = 1;        // of the outputs
+  double input_multiplier = 1;  // which the bias does not get
+  TurnedHeads turned;
   std::optional<ChannelEnd> channels;
+
+  uint64_t columns() const { return shape.size() == 1 ? 1 : shape.back(); }
+  uint64_t rows_of_a_slice() const { return shape[shape.size() == 3 ? 1 : 0]; }
 };
 
-// A checkpoint pairs dimension i of a head with i + size / 2 for RoPE, and moehub pairs neighbours. This is
-// where the checkpoint has what moehub keeps at `index`.
-size_t paired_index(size_t index, size_t head_size);
+// Its output is multiplier * dot(weights, input) + bias.
+struct WeightRow {
+  size_t number = 0;  // within its ingredient
+  std::span<float> weights;
+  double multiplier = 1;
+  double bias = 0;
+};
 
-// Visits the rows in moehub's order, each with its number in the checkpoint's. Stops at the first failure.
-Result<> for_each_row(const Checkpoint& checkpoint, const Ingredient& ingredient,
-                      const std::function<Result<>(size_t number, std::span<float> row)>& visit);
+using RowVisitor = std::function<Result<>(WeightRow row)>;
+
+// Visits the rows in moehub's order, until one fails.
+Result<> for_each_row(const Checkpoint& checkpoint, const Ingredient& ingredient, const RowVisitor& visit);
 
 }  // namespace moehub

@@ -9,18 +9,35 @@
 
 #include "import/architecture.h"
 #include "import/ingredient.h"
-#include "kernels/fixed_point.h"
+#include "model/tensors.h"
 
 namespace moehub {
 
-struct Recipe {
-  std::vector<Ingredient> ingredients;  // none for a layer's norm or the final one
-  std::string gains;                    // of this norm, or of the one before this matrix
-  bool norm_keeps_root = true;          // else the matrix takes the whole gains
-  uint32_t mixed_length = kBlockSize;   // of its input's blocks
+// A norm's gains are shared between the norm and the columns of the matrices after it.
+struct NormShare {
+  enum class Keeps : uint8_t { kNothing, kRoot, kAll };
+
+  std::string gains;
+  Keeps keeps = Keeps::kRoot;
 };
 
-// By the name of a matrix or of a gain tensor.
+struct Recipe {
+  enum class Kind : uint8_t {
+    kMatrix,
+    kCompactRows,  // version 4's embedding
+    kNormGains,
+    kVector,         // the ingredients' numbers, rounded. With none, each is the least allowed
+    kCentredVector,  // the same, less their mean
+  };
+
+  Kind kind = Kind::kMatrix;
+  std::vector<Ingredient> ingredients;
+  NormShare norm;  // this one, or the one before this matrix
+  MatrixSpec matrix;
+  uint32_t mixed_heads = 0;  // the size of the heads that its input arrives mixed by, if it does
+};
+
+// By the name of the first tensor that each makes.
 using Recipes = std::map<std::string, Recipe>;
 
 // Fails unless the checkpoint has exactly the tensors that they need, in the right shapes.

@@ -151,7 +151,10 @@ Result<Cut> choose_cut(const ClusterConfig& config, const ModelConfig& model, Mo
         shortfall = find_shortfall(config, groups[i], model, layout, moves, seats);
       }
       if (shortfall.bytes > 0) {
-        if (shortfall.bytes < least.bytes) least = shortfall;
+        // per-layer keeps every cache at one coordinator, which is no advice for those who did not ask for
+        // it.
+        const bool is_advice = config.cut.kind || kind != LayoutKind::kPerLayer;
+        if (is_advice && shortfall.bytes < least.bytes) least = shortfall;
         continue;
       }
       if (config.cut.kind && cuts.size() == 1) return cut;

@@ -106,7 +106,21 @@ def random_tensors(family):
     return tensors
 
 
+def fused_experts(tensors):
+    """As transformers saves separate experts with save_original_format=False."""
+    tensors = dict(tensors)
+    for at in [name.split("0.up_proj")[0] for name in tensors if name.endswith("experts.0.up_proj.weight")]:
+        count = sum(name.startswith(at) for name in tensors) // 3
+        gates, ups, downs = (
+            np.stack([tensors.pop(f"{at}{i}.{part}_proj.weight") for i in range(count)])
+            for part in ("gate", "up", "down")
+        )
+        tensors |= {at + "gate_up_proj": np.concatenate([gates, ups], axis=1), at + "down_proj": downs}
+    return tensors
+
+
 def write_shard(path, tensors, dtype):
+    """Floats are written as `dtype`. A tensor of int8 holds FP8's bits."""
     encode = {
         "F32": lambda values: values,
         "F16": lambda values: values.astype(np.float16),
@@ -116,8 +130,9 @@ def write_shard(path, tensors, dtype):
     header, data = {"__metadata__": {"format": "pt"}}, bytearray()
     for name, values in tensors.items():
         start = len(data)
-        data += encode(values).tobytes()
-        header[name] = {"dtype": dtype, "shape": values.shape, "data_offsets": [start, len(data)]}
+        stored = {"uint8": "U8", "int8": "F8_E4M3"}.get(values.dtype.name, dtype)
+        data += (encode(values) if stored == dtype else values).tobytes()
+        header[name] = {"dtype": stored, "shape": values.shape, "data_offsets": [start, len(data)]}
     text = json.dumps(header).encode()
     path.write_bytes(len(text).to_bytes(8, "little") + text + data)
 

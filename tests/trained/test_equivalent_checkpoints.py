@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from harness import moehub
-from random_checkpoints import CONFIGS, random_tensors, write_checkpoint
+from random_checkpoints import CONFIGS, fused_experts, random_tensors, write_checkpoint
 from test_import import FINGERPRINTS
 
 LAYER = "model.layers.1."
@@ -43,25 +43,14 @@ def test_a_channel_that_is_made_large_and_used_faintly(tmp_path, family, maker, 
 def fused(family):
     """As transformers saves it with save_original_format=False."""
     tensors = random_tensors(family)
-    if family == "granitemoe":
-        names = {
-            "router.layer.weight": "router.weight",
-            "input_linear.weight": "experts.gate_up_proj",
-            "output_linear.weight": "experts.down_proj",
-        }
-        for old, new in names.items():
-            tensors = {name.replace(old, new): values for name, values in tensors.items()}
-        return tensors
-    for layer in range(CONFIGS[family]["num_hidden_layers"]):
-        at = f"model.layers.{layer}.mlp.experts."
-        gates, ups, downs = (
-            np.stack(
-                [tensors.pop(f"{at}{i}.{part}_proj.weight") for i in range(CONFIGS[family]["num_experts"])]
-            )
-            for part in ("gate", "up", "down")
-        )
-        tensors |= {at + "gate_up_proj": np.concatenate([gates, ups], axis=1), at + "down_proj": downs}
-    return tensors
+    granite_names = {
+        "router.layer.weight": "router.weight",
+        "input_linear.weight": "experts.gate_up_proj",
+        "output_linear.weight": "experts.down_proj",
+    }
+    for old, new in granite_names.items():
+        tensors = {name.replace(old, new): values for name, values in tensors.items()}
+    return fused_experts(tensors)
 
 
 @pytest.mark.parametrize("family", CONFIGS)
