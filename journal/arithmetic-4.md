@@ -70,7 +70,10 @@ The same simulation. MXFP4 rows are against the float model with those experts.
 - Weights of 8 bits would halve the tile work, but need a chunk of 64, whose rescaling costs as much, and overflow AVX2's `maddubs`. This was only reasoned.
 - **Finer keys have 12 bits, not 16,** so that a dot product fits 32 bits, and queries get them too. On Granite in integers, with the reported set:
 
-KEYS
+| Mean KL; same top token | 8 bits | 12 bits |
+|---|---|---|
+| As trained | 0.0055; 97.0% | 0.0039; 97.2% |
+| One pair of every key 64 times as large, and not balanced | 0.093; 86.6% | 0.0042; 97.0% |
 
 ## The other mechanisms
 
@@ -103,5 +106,6 @@ A score's products take 1.2 ns with VNNI and a nominal 0.08 with AMX, so there t
 
 ## How it is checked
 
-The C++ reference and batch path gave the NumPy specification's bits at their first run; both have one author. Random gpt-oss, GLM-4.5 and Qwen3-MoE checkpoints with planted
+The C++ reference and batch path gave the NumPy specification's bits at their first run; both have one author. In integers, Granite keeps 97.0% of float32's top tokens,
+where version 3 keeps 97.1%, and 90.2% with 4-bit experts. Random gpt-oss, GLM-4.5 and Qwen3-MoE checkpoints with planted
 outliers are within 1.4, 1.6 and 2.0% of `transformers` at the median position, and a test removes each mechanism in turn to show that the comparison would notice.

@@ -37,31 +37,43 @@ Result<> expect_checksum(const ModelConfig& config, uint64_t expected) {
       });
 }
 
+// Large enough for both one block and several, with a window layer and a full one.
+ModelConfig narrow_model() {
+  return {.name = "self-test",
+          .layers = 2,
+          .experts = 8,
+          .experts_per_token = 2,
+          .hidden = 128,
+          .expert_width = 32,
+          .query_heads = 4,
+          .kv_heads = 1,
+          .head_size = 16,
+          .vocabulary = 256,
+          .window = 16,
+          .full_attention_period = 2};
+}
+
+ModelConfig wide_model() {
+  ModelConfig wide = narrow_model();
+  wide.arithmetic = Arithmetic::kWide;
+  wide.expert_width = wide.head_size = 64;
+  wide.head_norms = true;
+  return wide;
+}
+
 }  // namespace
 
 Result<> arithmetic_self_test() {
   if (const auto isa = configured_isa(); !isa) return tl::unexpected(isa.error());
-  // Large enough for both one block and several, with a window layer and a full one.
-  const ModelConfig narrow{.name = "self-test",
-                           .layers = 2,
-                           .experts = 8,
-                           .experts_per_token = 2,
-                           .hidden = 128,
-                           .expert_width = 32,
-                           .query_heads = 4,
-                           .kv_heads = 1,
-                           .head_size = 16,
-                           .vocabulary = 256,
-                           .window = 16,
-                           .full_attention_period = 2};
-  ModelConfig wide = narrow;
-  wide.arithmetic = Arithmetic::kWide;
-  wide.expert_width = wide.head_size = 64;
-  wide.head_norms = true;
-  return expect_checksum(narrow, 0x454943006b9daacd)
-      .and_then([&] { return expect_checksum(wide, 0xfd1a9ef18b1c70f9); })
-      .and_then([&] { return with_four_bit_experts(wide); })
-      .and_then([](const ModelConfig& whole_row) { return expect_checksum(whole_row, 0xf3584cfce95a778b); });
+  return expect_checksum(narrow_model(), 0x454943006b9daacd).and_then([] {
+    return expect_checksum(wide_model(), 0xfd1a9ef18b1c70f9);
+  });
+}
+
+Result<> whole_row_self_test() {
+  return with_four_bit_experts(wide_model()).and_then([](const ModelConfig& config) {
+    return expect_checksum(config, 0xf3584cfce95a778b);
+  });
 }
 
 }  // namespace moehub

@@ -58,7 +58,10 @@ class Node {
           if (spec_.config.had_one_busy_copy) spdlog::warn("one_busy_copy has no effect any more: remove it");
           return take_cores().and_then([this] { return open_model(spec_.config.model); });
         })
-        .and_then([this](const ModelFolder& model) { return open_with(model); });
+        .and_then([this](const ModelFolder& model) {
+          const Result<> tested = model.config.is_whole_row() ? whole_row_self_test() : Result<>();
+          return tested.and_then([&] { return open_with(model); });
+        });
   }
 
   // True if it must start again.

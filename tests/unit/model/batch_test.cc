@@ -131,7 +131,7 @@ INSTANTIATE_TEST_SUITE_P(WholeRows, BatchTest,
                          testing::Values(std::tuple(supported_isas().back(), Arithmetic::kWholeRow)));
 
 TEST_P(BatchTest, SelfTestPasses) {
-  const Result<> outcome = arithmetic_self_test();
+  const Result<> outcome = arithmetic_self_test().and_then(whole_row_self_test);
   EXPECT_TRUE(outcome) << outcome.error().message;
 }
 
