@@ -11,6 +11,8 @@ namespace moehub {
 namespace {
 
 constexpr Micros kFoldPeriod = 10 * kSecond;
+// A peer drops in one turn all that was folded since its last pull. This still folds 6,400 streams a second.
+constexpr Micros kFoldingGap = 10 * kMillisecond;
 // In one message, about 2 MB. Of any more, a reading has only its own member's view.
 constexpr size_t kMostRunningCharges = 16384;
 
@@ -182,7 +184,7 @@ Micros Usage::poll() {
   if (folding_before_ == 0) {
     begin_folding();
   } else if (table_.tally().fold_some_before(folding_before_)) {
-    return fold_at_ = clock_.now() + kMillisecond;
+    return fold_at_ = clock_.now() + kFoldingGap;
   } else {
     folding_before_ = 0;
   }

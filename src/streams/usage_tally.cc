@@ -8,7 +8,7 @@ namespace moehub {
 namespace {
 
 // Keeps one turn of the lane under a millisecond.
-constexpr size_t kFoldedPerTurn = 256;
+constexpr size_t kFoldedPerTurn = 64;
 
 UsageCounts cost_of(std::vector<Charge> charges, Micros wall = kNever) {
   UsageCounts cost{};
@@ -35,21 +35,23 @@ void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after) {
     if (before != nullptr) subtract(sum, counts_in(before->counts));
     return add(sum, counts_in(after->counts));
   }
-  if (after == nullptr) {
-    const auto [first, end] = by_id_.equal_range(before);
-    by_id_.erase(std::find(first, end, before));
-  } else if (before == nullptr) {
-    by_id_.insert(after);
-  }
-  const std::vector<Charge> present = charges_of(stream);
+  const auto first = by_id_.lower_bound(stream);
+  std::vector<Charge> present = charges_from(first, stream);
   std::vector<Charge> former = present;
-  std::erase_if(former,
-                [&](const Charge& one) { return static_cast<uint64_t>(one.fold_wall) == key.serial; });
-  if (before != nullptr) former.push_back(charge_in(*before));
+  const auto is_it = [&](const Charge& one) { return static_cast<uint64_t>(one.fold_wall) == key.serial; };
+  if (before == nullptr) {
+    by_id_.emplace_hint(first, stream, after);
+    present.push_back(charge_in(*after));
+  } else if (after == nullptr) {
+    by_id_.erase(std::ranges::find(first, by_id_.end(), before, &ById::value_type::second));
+    std::erase_if(present, is_it);
+  } else {
+    *std::ranges::find_if(former, is_it) = charge_in(*before);
+  }
   subtract(sum, cost_of(std::move(former)));
 
   awaiting_verdict_.erase(stream);
-  for (const Charge& one : streams_among(present)) {
+  for (const Charge& one : streams_among(std::move(present))) {
     add(sum, one.cost_at(kNever));
     if (one.awaits_verdict()) awaiting_verdict_.insert(stream);
     first_created_wall_ = std::min(first_created_wall_, one.created_wall);
@@ -57,12 +59,9 @@ void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after) {
   }
 }
 
-std::vector<Charge> UsageTally::charges_of(const OwnedId& stream) const {
+std::vector<Charge> UsageTally::charges_from(ById::const_iterator first, const OwnedId& stream) const {
   std::vector<Charge> charges;
-  for (auto next = by_id_.lower_bound(stream.second);
-       next != by_id_.end() && (*next)->key.id == stream.second; ++next) {
-    if (owner_in((*next)->key) == stream.first) charges.push_back(charge_in(**next));
-  }
+  for (; first != by_id_.end() && first->first == stream; ++first) charges.push_back(charge_in(*first->second));
   return charges;
 }
 

@@ -38,23 +38,17 @@ class UsageTally {
 
  private:
   using OwnedId = std::pair<OwnerId, StreamId>;
-  struct ById {
-    using is_transparent = void;
-    static std::pair<StreamId, uint64_t> place_of(const LedgerRow* row) {
-      return {row->key.id, row->key.serial};
-    }
-    static std::pair<StreamId, uint64_t> place_of(const StreamId& id) { return {id, 0}; }
-    bool operator()(const auto& left, const auto& right) const { return place_of(left) < place_of(right); }
-  };
+  using ById = std::multimap<OwnedId, const LedgerRow*>;
 
   void on_change(const LedgerRow* before, const LedgerRow* after);
-  std::vector<Charge> charges_of(const OwnedId& stream) const;
+  std::vector<Charge> charges_of(const OwnedId& stream) const { return charges_from(by_id_.lower_bound(stream), stream); }
+  std::vector<Charge> charges_from(ById::const_iterator first, const OwnedId& stream) const;
   auto parts_before(OwnerId owner, Micros wall) const;
   std::pair<LedgerRow, size_t> fold(OwnerId owner, Micros wall, size_t limit) const;
 
   LedgerCopy& ledger_;
   UsageSums sums_;  // with those that await a verdict
-  std::multiset<const LedgerRow*, ById> by_id_;
+  ById by_id_;
   std::set<OwnedId> awaiting_verdict_;
   Micros first_created_wall_ = kNever;
   std::optional<GroupId> group_;

@@ -171,6 +171,35 @@ TEST_F(Usages, AKeysRetryAddsNothingButItsSecondStreamDoes) {
   EXPECT_EQ(read(b_), counts_of(2, kMaxTokens + 7));
 }
 
+TEST_F(Usages, CopiesOfOneStreamThatDifferInTheirDatesCountOnceAtEveryStepOfFolding) {
+  const Micros wall = a_->wall();
+  const auto copy = [&](Micros later, bool ended, uint64_t tokens) {
+    return row_of(Charge{.id = kId,
+                         .fold_wall = wall + kDeadline + kRetention + later,
+                         .ended = ended,
+                         .created_wall = wall + later,
+                         .expires_wall = wall + kDeadline + kRetention + later,
+                         .counts = counts_of(1, tokens)});
+  };
+  a_->ledger().save({copy(0, true, 10), copy(25 * kSecond, false, 12)}, [](bool) {});
+  while (a_->wall() < wall + 2 * kLongAfter) {
+    ASSERT_EQ(read(b_), counts_of(1, 10));
+    wait();
+  }
+  EXPECT_EQ(usage_rows(b_), 1);
+}
+
+TEST_F(Usages, AReadingDoesNotFallWhenAnEndingTurnsOutShorterThanACopy) {
+  Charge charge{.id = kId, .fold_wall = kNever, .created_wall = 1, .counts = counts_of(1, 12)};
+  a_->ledger().save({row_of(charge)}, [](bool) {});
+  EXPECT_EQ(read(a_), counts_of(1, 12));
+  a_.crash();
+  charge.ended = true;
+  charge.counts = counts_of(1, 10);
+  b_->ledger().save({row_of(charge)}, [](bool) {});
+  EXPECT_EQ(read(c_), counts_of(1, 12));
+}
+
 TEST_F(Usages, AListsChoiceCountsOnceItIsServedOrCanNoLongerBeRefused) {
   Request choice = request_at(a_);
   choice.refusable_for = 5 * kSecond;
@@ -260,6 +289,21 @@ TEST_F(Usages, AnOldBackupAddsNothingToTheGroupThatWentOn) {
   a_.start();
   wait(kLongAfter);
   EXPECT_EQ(read(b_), counts_of(1, kMaxTokens));
+}
+
+TEST_F(Usages, ABackupWithNothingButAnotherGroupsUsageIsRefused) {
+  const StreamId id = kId.in_group(3);
+  begin(a_, kMaxTokens, id);
+  a_->close(id);
+  for (const Micros time : {kRetention + kSecond, kLongAfter}) {
+    wait(time);
+    const TempDir backup;
+    fill_folder(backup.path(), a_.disk.contents);
+    EXPECT_EQ(check_backup(backup.path(), a_.options(), a_.node, 3), 0U);
+    const Result<uint64_t> elsewhere = check_backup(backup.path(), a_.options(), a_.node, 0);
+    ASSERT_FALSE(elsewhere);
+    EXPECT_EQ(elsewhere.error().message, "it holds the usage of group 3");
+  }
 }
 
 // Clients stream, move, cancel and erase while members crash, lose disks and miss messages.
