@@ -2,6 +2,8 @@
 
 ## Where to count a key's tokens
 
+This is how it was up to 0.9.0; [usage now follows from the records](exact-usage.md).
+
 Nobody could tell who had used how much. Three places could count; they were weighed by reading, not built.
 
 | Place | Gets wrong |

@@ -5,7 +5,7 @@ Rank 2, fixed.
 Found by the operator tester, a model. Each coordinator's `api` was the same loopback address, so every call reached the
 local one.
 
-`/usage` now names who answers, and the command fails on a second answer from one coordinator. The status likewise
+`/usage` now names the group that it speaks for, and the command takes one answer from each. The status likewise
 refuses an answer from the wrong group.
 
 Test: `test_usage_counts_no_coordinator_twice` in `tests/cluster/test_operators_commands.py`.

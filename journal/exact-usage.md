@@ -1,0 +1,98 @@
+# Usage that follows from the records
+
+[What counts](../docs/usage.md), and [how](../docs/ledger.md#usage).
+
+## The problem
+
+[Drivers counted](usage-and-status.md) into a file of their own every 5 s. The tests in `tests/cluster/test_usage_faults.py` gave this on 0.9.0:
+
+| What happened | Clients got | Usage |
+|---|---|---|
+| Each disk was replaced in turn | 10 requests, 400 tokens | 0 and 0 |
+| The driver was killed | 1 request, at least 45 tokens | 0 requests |
+| No fault; 20 streams were resumed round the coordinators | 12,000 tokens | 12,066 |
+| A list was refused | Nothing | Its choices that had begun |
+
+Events were counted, and an event can be lost or repeated. A stream's cost is a function of its record, so the cure is to count records.
+
+## Where a finished stream's cost is kept
+
+| Option | Cost | Trouble |
+|---|---|---|
+| In `EndedEntry`, and then in the `Erasure` that follows it | About 30 bytes a stream | Every merge of erasures must carry it. Some copies go with no erasure, an erasure must outlive its lapse until it is folded, and a reused key replaces its first stream's erasure. Not built |
+| A sum for each owner and hour, merged by maximum | A few rows | The maximum of two members' sums is not the sum of their union, so it needs the streams apart until both have them all. Old hours need compacting too. Not built |
+| **A row for each stream, folded into one for each owner** | 416 bytes a stream for `deadline_s` plus `retention_s`: 15 MB at five streams a second, 416 MB for a million | Three calls in the record table, and nothing in erasures |
+
+The memory bought independence from erasures, which is where most bugs of the records have been.
+
+With a million charges of 300 owners, on one core of a busy machine, in single runs:
+
+| | Time |
+|---|---|
+| A whole reading by three simulated members, with 400 running streams | 2.2 ms; 0.65 ms with no charges |
+| One more charge | 7 µs |
+| One turn of folding, 64 charges | 0.17 ms |
+| Loading them into memory at a start | 1.3 s |
+
+The first index by id compared rows through pointers, and folding took 256 a turn. In a simulated group, with its disks and pulls, that came to
+13 µs a row, so a turn was over 3 ms and not the "under one" that had been guessed.
+
+## Never falling
+
+Counting only what a member knows to be saved is monotonic at that member, but not across members or restarts. Three ways were considered.
+
+- Write each running stream's length to the ledger at every reading. That is 400 rows a scrape.
+- Seal a bucket by a majority before folding it, so that no late row can count at one member and not at another. That is a second round, and it refuses
+  rows that a reading is saving.
+- **Save what is shown.** A reading first has a majority save one row for each owner whose counts rose, and no reading is below those rows.
+
+The last holds whatever the cause. If a reading ever is too high, the counter waits until the owner's usage has caught up. One known cause is left: a stream that is erased while
+its cancel is being voted on may be read at a copy's length before the shorter ending is heard of.
+
+## Running streams
+
+The first design read `saved` at the member that was asked. That was wrong: a member with no reader hears of saves only every 32 tokens, so a stream that
+its client had left would be short until its deadline. Its own copy's length would include tokens that a cancel can still cut. Asking for fresh reports would make every scraped member
+a listener of every stream for good. So a reading asks its peers once, and takes the most that any knows to be saved, or that a majority has on disk unsealed. Without
+the second part, 7 of 20 seeds of `RandomUsage` fail, since the one member that knew may be dead.
+
+A copy that goes with no ending is charged for all that it holds. `saved` is not logged with each commit, so after every member has been down past the
+expiry it can be thousands of tokens short, while the length is at most 64 too long.
+
+## Refused lists
+
+A refund cannot come after a reading has shown the charge. So a choice must be held back until its list's fate is known.
+
+| Option | Trouble |
+|---|---|
+| Mark the erasure as a refusal, and count those apart | A reading before the refusal has counted the choices, and the next would fall |
+| Count a choice once all its siblings are saved | They may be in other groups |
+| Hold every choice back for a fixed time | Every list that is served would be missing for a minute |
+| Count only on the word that the list began | A node that dies just then gives the answer away |
+| **That word, or else the time** | One more small order for each choice. After such a death the charge is late |
+
+`refused_tokens` keeps a trace of a key that keeps the cluster busy with lists. A list with an `Idempotency-Key` counts, since its choices stay and can be read.
+
+## Old counts
+
+An old file is known by its start and its coordinator, so importing it is idempotent, and needs no note that it was done and no renaming that
+could be interrupted. A flag on old records would have given away the rest of each unfinished stream, so they note their length. Members differ in
+that, so it goes into the charge, where the greatest wins. What 0.9.0 had lost stays lost.
+
+The first test of the import failed with 1,001 tokens against 728. The import was right: the fixture's printed report had been taken while a stream still ran. The test now decodes the files.
+
+## Two cases found by reading
+
+- All clocks are hours ahead and are then corrected. A total would be dated in the future, and every charge until then refused as folded. Choosing a later
+  serial when charging would let a suspended member count a folded stream again, so the record notes the total's version when it is made.
+- Every disk is lost, the group runs on for hours, and only then is a backup restored. Its totals would lose to the newer ones, so they are kept as rows of their own.
+
+## What is left
+
+- A keyed stream's date can rise by a few seconds at one member only. If that member is then away until just between the folding of the two dates, the stream counts twice. It was not seen.
+- After two restores of different backups onto a group that has run on for hours between them, what only the second holds is not added.
+
+## Tests
+
+`RandomUsage` has 20 seeds in CI, and passed 1,500. Taking out the charge of a dropped copy fails all 20. The saved readings and the rule that a total
+never splits a stream are too rare for it, and each has a script that fails without it. The simulator checks usage too.
