@@ -61,7 +61,8 @@ void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after) {
 
 std::vector<Charge> UsageTally::charges_from(ById::const_iterator first, const OwnedId& stream) const {
   std::vector<Charge> charges;
-  for (; first != by_id_.end() && first->first == stream; ++first) charges.push_back(charge_in(*first->second));
+  for (; first != by_id_.end() && first->first == stream; ++first)
+    charges.push_back(charge_in(*first->second));
   return charges;
 }
 

@@ -41,7 +41,9 @@ class UsageTally {
   using ById = std::multimap<OwnedId, const LedgerRow*>;
 
   void on_change(const LedgerRow* before, const LedgerRow* after);
-  std::vector<Charge> charges_of(const OwnedId& stream) const { return charges_from(by_id_.lower_bound(stream), stream); }
+  std::vector<Charge> charges_of(const OwnedId& stream) const {
+    return charges_from(by_id_.lower_bound(stream), stream);
+  }
   std::vector<Charge> charges_from(ById::const_iterator first, const OwnedId& stream) const;
   auto parts_before(OwnerId owner, Micros wall) const;
   std::pair<LedgerRow, size_t> fold(OwnerId owner, Micros wall, size_t limit) const;
