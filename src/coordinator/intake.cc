@@ -11,6 +11,9 @@
 namespace moehub {
 namespace {
 
+using Purpose = Reader::Purpose;
+using Twin = Reader::Unsaved::Twin;
+
 constexpr Micros kUsualRoomSearch = 100 * kMillisecond;
 // A request that has queued before keeps its turn and its timeout, but has this long to be given room.
 constexpr Micros kShortestWait = kSecond;
@@ -25,6 +28,12 @@ const char* message_of(Admission::Limit limit) {
   if (limit == Admission::Limit::kPrompts)
     return "this coordinator has as many prompts under way as its workers can take within `stall_timeout_s`";
   return "the workers' cache memory is full";
+}
+
+// For one that is queued or finding room.
+Reader::Unsaved& unsaved_of(Reader& reader) {
+  MOEHUB_CHECK(reader.unsaved.has_value());
+  return *reader.unsaved;
 }
 
 }  // namespace
@@ -44,7 +53,11 @@ Intake::Intake(const StreamOptions& options, const Condition& condition, const A
       room_(options, transport, admission) {}
 
 void Intake::on_submit(Address from, Submit& submit) {
-  Reader& reader = readers_.add({from, submit.reader}, submit.id, submit.request.owner);
+  Reader& reader = readers_.add({.key = {from, submit.reader},
+                                 .stream = submit.id,
+                                 .owner = submit.request.owner,
+                                 .purpose = Purpose::kSubmit,
+                                 .up_to_date = submit.up_to_date && submit.idempotent});
   if (const Result<> valid = check_new_request(submit.request, options_.limits); !valid) {
     MOEHUB_PROBE("admission.invalid_request");
     return readers_.refuse(reader, Refusal::kUnavailable,
@@ -53,23 +66,12 @@ void Intake::on_submit(Address from, Submit& submit) {
   // One that is sure to be sent back must not queue first.
   if (submit.sent_wall == 0 || (submit.only_copy && submit.boots_mark != replica_.boots_mark()))
     return readers_.send_back(reader.key);
-  reader.boots_mark = submit.boots_mark;
-  reader.submits = true;
-  reader.key_mark = submit.key;
-  reader.sent_wall = submit.sent_wall;
-  reader.idempotent = submit.idempotent;
-  // A random id's first copy needs no vote: it counts as accepted below the ballots of any that follow.
-  reader.has_rivals = submit.idempotent && !submit.only_copy;
-  reader.up_to_date = submit.up_to_date && submit.idempotent;
-  reader.may_displace_mirrors = submit.may_displace_mirrors;
-  reader.unsaved = std::move(submit.request);
-  if (const Micros queued = std::min(submit.queued_for, options_.settings.queue_timeout - kShortestWait);
-      queued > 0)
-    reader.first_queued_at = clock_.now() - queued;
+  const Micros queued = std::min(submit.queued_for, options_.settings.queue_timeout - kShortestWait);
+  reader.unsaved = {std::move(submit), queued > 0 ? clock_.now() - queued : kNever};
   const bool starts_now =
       condition_.health.serving && admission_.has_room(reader.owner) && replica_.has_room_for(reader.owner);
   // A retry of a request that was accepted is a resume, and is owed a place however full this node is.
-  if (reader.idempotent && !starts_now && condition_.has_majority && !condition_.draining) {
+  if (!starts_now && may_join_twin(reader)) {
     MOEHUB_PROBE("admission.looked_for_earlier_attempt");
     readers_.join(reader);
   } else {
@@ -78,13 +80,11 @@ void Intake::on_submit(Address from, Submit& submit) {
 }
 
 void Intake::on_attach(Address from, const Attach& attach, bool cancels) {
-  Reader& reader = readers_.add({from, attach.reader}, attach.id, attach.owner);
-  reader.cancels = cancels;
-  reader.up_to_date = attach.up_to_date;
-  reader.failed = attach.failed;
-  reader.passive = attach.passive;
-  // A passive reader computes nothing and is over at once. A cancelled response is shown by one.
-  if (condition_.broken || (condition_.draining && !cancels && !attach.passive)) return turn_away(reader);
+  const Purpose purpose = cancels ? Purpose::kCancel : attach.passive ? Purpose::kPoll : Purpose::kRead;
+  Reader& reader = readers_.add(
+      {{from, attach.reader}, attach.id, attach.owner, purpose, attach.up_to_date, attach.failed});
+  // A poll computes nothing and is over at once. A cancelled response is shown by one.
+  if (condition_.broken || (condition_.draining && purpose == Purpose::kRead)) return turn_away(reader);
   readers_.join(reader);
 }
 
@@ -112,13 +112,14 @@ void Intake::on_room_found(const RoomFound& found) {
 }
 
 void Intake::try_again(Reader& reader) {
-  reader.looked_for_twin = true;
-  // The time spent looking for a twin counts as time in the queue.
-  if (reader.unsaved)
-    return reader.first_queued_at < clock_.now() - longest_wait() ? turn_away(reader) : enqueue(reader);
+  if (std::optional<Reader::Unsaved>& unsaved = reader.unsaved) {
+    unsaved->twin = std::max(unsaved->twin, Twin::kLookedFor);
+    // The time spent looking for a twin counts as time in the queue.
+    return unsaved->first_queued_at < clock_.now() - longest_wait() ? turn_away(reader) : enqueue(reader);
+  }
   MOEHUB_PROBE("readers.looked_again");
   readers_.join(reader);
-  reader.joined_late = reader.unchecked = false;
+  reader.arrival = Reader::Arrival::kFirst;
 }
 
 void Intake::tick() {
@@ -131,7 +132,7 @@ void Intake::tick() {
 
 Reader* Intake::finding_room(ReaderKey key) {
   Reader* reader = readers_.find(key);
-  return reader != nullptr && reader->stage == Reader::Stage::kFindingRoom ? reader : nullptr;
+  return reader != nullptr && reader->stage == RequestStage::kFindingRoom ? reader : nullptr;
 }
 
 Reader* Intake::stop_finding_room(ReaderKey key) {
@@ -143,7 +144,7 @@ Reader* Intake::stop_finding_room(ReaderKey key) {
 void Intake::review_room_requests() {
   for (const ReaderKey& key : room_.readers()) {
     Reader* reader = finding_room(key);
-    const Micros waited = reader == nullptr ? 0 : clock_.now() - reader->first_queued_at;
+    const Micros waited = reader == nullptr ? 0 : clock_.now() - unsaved_of(*reader).first_queued_at;
     if (reader != nullptr && waited >= longest_wait()) {
       turn_away(*reader);
     } else if (waited >= kUsualRoomSearch) {
@@ -153,12 +154,20 @@ void Intake::review_room_requests() {
   }
 }
 
+bool Intake::may_join_twin(Reader& reader) const {
+  return unsaved_of(reader).submit.idempotent && condition_.has_majority && !condition_.draining;
+}
+
+// For a twin that is known to be here. Only once: a copy that cannot be opened sends it back to the queue.
+bool Intake::leaves_queue_for_twin(Reader& reader) const {
+  return replica_.holds(reader.stream) &&
+         std::exchange(unsaved_of(reader).twin, Twin::kLeftQueueFor) != Twin::kLeftQueueFor;
+}
+
 // A retry of a request that was accepted is owed a place however full the caches are.
 bool Intake::look_for_twin(Reader& reader) {
-  if (!reader.idempotent || !condition_.has_majority || condition_.draining) return false;
-  if (reader.looked_for_twin &&
-      (!replica_.holds(reader.stream) || std::exchange(reader.left_queue_for_twin, true)))
-    return false;
+  if (!may_join_twin(reader)) return false;
+  if (unsaved_of(reader).twin != Twin::kUnsought && !leaves_queue_for_twin(reader)) return false;
   readers_.join(reader);
   return true;
 }
@@ -170,22 +179,20 @@ Micros Intake::longest_wait() const {
 
 void Intake::enqueue(Reader& reader) {
   if (!condition_.health.serving && !condition_.in_outage()) return turn_away(reader);
-  reader.stage = Reader::Stage::kQueued;
-  reader.first_queued_at = std::min(reader.first_queued_at, clock_.now());
-  admission_.enqueue(reader.owner, reader.key, reader.first_queued_at);
+  reader.stage.enter(RequestStage::kQueued);
+  Micros& first_queued_at = unsaved_of(reader).first_queued_at;
+  first_queued_at = std::min(first_queued_at, clock_.now());
+  admission_.enqueue(reader.owner, reader.key, first_queued_at);
   admit_waiting();
   while (const auto excess = admission_.pop_excess()) turn_away(readers_.at(*excess));
 }
 
 // A waiting request becomes a resume once another attempt at it is accepted, here or by a peer.
 void Intake::join_twins() {
-  if (!condition_.has_majority || condition_.draining) return;
   for (const ReaderKey& key : admission_.waiting_since(clock_.now())) {
     Reader& reader = readers_.at(key);
-    // Only once: a copy that cannot be opened sends it back to the queue.
-    if (!reader.idempotent || reader.left_queue_for_twin || !replica_.holds(reader.stream)) continue;
+    if (!may_join_twin(reader) || !leaves_queue_for_twin(reader)) continue;
     MOEHUB_PROBE("admission.joined_twin");
-    reader.left_queue_for_twin = true;
     admission_.withdraw(reader.owner, key);
     readers_.join(reader);
   }
@@ -217,41 +224,44 @@ void Intake::admit_waiting() {
 }
 
 void Intake::find_room(Reader& reader) {
-  reader.stage = Reader::Stage::kFindingRoom;
+  reader.stage.enter(RequestStage::kFindingRoom);
   const Stream* twin = streams_.find(reader.stream);
   if ((twin != nullptr && (twin->opened || twin->creating)) ||
       replica_.is_gone(reader.stream, reader.owner) || !replica_.has_room_for(reader.owner)) {
     save(reader, 0);
   } else {
-    room_.add(reader, replica_.wall() - (clock_.now() - reader.first_queued_at));
+    room_.add(reader, replica_.wall() - (clock_.now() - unsaved_of(reader).first_queued_at));
   }
 }
 
 bool Intake::save(Reader& reader, uint32_t cached_tokens) {
   // Dated before the check, so that no pause can come between the two.
   const Micros wall = replica_.wall();
-  if (readers_.send_back_if_late(reader.key, reader.stream, reader.sent_wall)) return false;
+  if (readers_.send_back_if_late(reader.key, reader.stream, unsaved_of(reader).submit.sent_wall)) return false;
   if (!replica_.has_room_for(reader.owner)) {
     MOEHUB_PROBE("admission.over_share_of_memory");
     readers_.refuse(reader, Refusal::kOverloaded,
                     "this key has too many unfinished streams; read or cancel some of them");
     return false;
   }
-  std::optional<Request> request = std::exchange(reader.unsaved, std::nullopt);
-  MOEHUB_CHECK(request.has_value());
+  Submit submit = std::move(unsaved_of(reader).submit);
+  reader.unsaved.reset();
+  Request& request = submit.request;
   Stream& stream = streams_.add(reader.stream);
   if (!stream.opened && !stream.creating) {
     stream.creating = true;
-    bytes_being_saved_ += being_saved_.emplace_back(stream.id, encoded_bytes(*request)).second;
+    bytes_being_saved_ += being_saved_.emplace_back(stream.id, encoded_bytes(request)).second;
     stream.owner = reader.owner;
-    stream.prompt_positions = options_.prompt_weight(request->generation.prompt.size());
+    stream.prompt_positions = options_.prompt_weight(request.generation.prompt.size());
     stream.has_reserved_room = true;
     driving_.hold_slot(stream, true);
-    request->cached_tokens = cached_tokens;
-    request->created_wall = wall;
-    request->deadline_wall = request->created_wall + options_.settings.deadline;
-    replica_.create(stream.id, std::move(*request), reader.idempotent, reader.key_mark, reader.boots_mark,
-                    reader.sent_wall.value_or(kNever), /*may_differ=*/reader.has_rivals);
+    request.cached_tokens = cached_tokens;
+    request.created_wall = wall;
+    request.deadline_wall = request.created_wall + options_.settings.deadline;
+    // A random id's first copy needs no vote: it counts as accepted below the ballots of any that follow.
+    const bool has_rivals = submit.idempotent && !submit.only_copy;
+    replica_.create(stream.id, std::move(request), submit.idempotent, submit.key, submit.boots_mark,
+                    submit.sent_wall.value_or(kNever), /*may_differ=*/has_rivals);
   }
   readers_.join(reader);
   return true;
@@ -262,7 +272,7 @@ void Intake::turn_away(Reader& reader) {
     MOEHUB_PROBE("admission.overloaded");
     // Each retry is read and tokenized again, and one sooner than the queue moves would only be refused.
     const Micros retry_after = std::clamp(admission_.longest_wait(clock_.now()), kSecond, kLongestRetryAfter);
-    const bool was_let_in = reader.stage == Reader::Stage::kFindingRoom;
+    const bool was_let_in = reader.stage == RequestStage::kFindingRoom;
     readers_.refuse(reader, Refusal::kOverloaded,
                     message_of(was_let_in ? Admission::Limit::kCaches : admission_.limit_reached()),
                     retry_after / kSecond);

@@ -43,6 +43,8 @@ class Intake {
   Reader* finding_room(ReaderKey key);
   Reader* stop_finding_room(ReaderKey key);
   void review_room_requests();
+  bool may_join_twin(Reader& reader) const;
+  bool leaves_queue_for_twin(Reader& reader) const;
   // True if it now waits for the look-up.
   bool look_for_twin(Reader& reader);
   bool may_save_more();

@@ -8,7 +8,8 @@ namespace moehub {
 
 void RoomRequests::add(const Reader& reader, Micros arrived_wall) {
   MOEHUB_CHECK(reader.unsaved.has_value());
-  const Generation& generation = reader.unsaved->generation;
+  const Submit& submit = reader.unsaved->submit;
+  const Generation& generation = submit.request.generation;
   const auto prompt = static_cast<uint32_t>(generation.prompt.size());
   remove(reader.key);
   // The oldest goes first. But an owner that runs little goes ahead of all that wait, here or at a peer, and
@@ -24,7 +25,7 @@ void RoomRequests::add(const Reader& reader, Micros arrived_wall) {
   admission_.add_prompt(entry.prompt_positions);
   transport_.send(hub_of(reader.stream),
                   FindRoom{reader.stream, generation, static_cast<uint64_t>(turn),
-                           reader.may_displace_mirrors, reader.owner, reader.unsaved->cache_salt});
+                           submit.may_displace_mirrors, reader.owner, submit.request.cache_salt});
 }
 
 void RoomRequests::remove(ReaderKey key, bool takes_it) {

@@ -6,10 +6,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/answer_layout.h"
-#include "coordinator/admission.h"
+#include "coordinator/reader.h"
 #include "plan/settings.h"
-#include "protocol/key_mark.h"
 #include "protocol/time_limits.h"
 #include "text/token_limits.h"
 
@@ -36,50 +34,12 @@ struct StreamOptions {
 
 // Times below are on the AwakeClock.
 
-// One HTTP request, from its arrival until its last message.
-struct Reader {
-  enum class Stage : uint8_t { kQueued, kFindingRoom, kOpening, kConfirming, kReading, kCancelling };
-
-  ReaderKey key;
-  StreamId stream;
-  OwnerId owner = 0;
-  Stage stage = Stage::kOpening;
-  bool cancels = false;
-  bool submits = false;
-  bool idempotent = false;
-  bool has_rivals = false;  // another copy of its request may be saved, with other `cached_tokens` or `created`
-  std::optional<uint64_t> boots_mark;
-  bool up_to_date = false;
-  bool passive = false;
-  NodeId failed = 0;                         // as in Attach
-  std::optional<uint64_t> question;          // the first that was put to the peers in Stage::kConfirming
-  std::optional<uint32_t> confirmed_length;  // what their answers say that another client may have
-  Micros ask_again_at = 0;
-  bool joined_late = false;  // after the look-up began, so "no such stream" may be older than this reader
-  bool unchecked = false;    // for the same reason, the stream may have been erased before it came
-  Micros first_queued_at = kNever;
-  bool may_displace_mirrors = false;
-  bool looked_for_twin = false;
-  bool left_queue_for_twin = false;
-  std::optional<Request> unsaved;  // until admitted
-  KeyMark key_mark;
-  std::optional<Micros> sent_wall;
-  bool told_opened = false;
-  bool owed = false;  // what is due to it waits for room on the way to its lane
-  uint32_t delivered = 0;
-  Micros came_at = 0;
-  Micros progress_at = 0;
-  Micros untold_progress = 0;  // the time in which rows were computed since it last heard of that
-};
-
 // This coordinator's own computing of a stream.
 struct Drive {
   uint64_t number = 0;  // 0 while it is not the driver
   bool hub_running = false;
   uint32_t next_index = 0;
   uint32_t saved_as_told = 0;
-  uint32_t counted = 0;  // tokens, by the UsageMeter or by earlier drivers
-  AnswerLayout layout{};
   NodeId follower = 0;
   uint32_t computing_notes = 0;  // times that its prompt or replay, or the line ahead of it, has got further
   // One token at a time is timed from the hub to the majority.
@@ -109,7 +69,7 @@ struct Stream {
   bool overdue = false;
   bool cancelled_here = false;
   std::vector<Reader*> readers;
-  uint32_t reading = 0;  // of those, in Stage::kReading
+  uint32_t reading = 0;  // of those, the ones that are keeping it computing
   Micros last_read_at = 0;
   uint32_t saved = 0;
   Micros progress_at = 0;

@@ -11,6 +11,8 @@
 namespace moehub {
 namespace {
 
+using Arrival = Reader::Arrival;
+
 constexpr const char* kUnknownStream = "this stream is expired or unknown";
 constexpr const char* kOtherModel = "this unfinished stream was begun with another model";
 // After a restart, it is the peers' reports that tell how many of a record's tokens are saved.
@@ -37,18 +39,19 @@ StreamReaders::StreamReaders(const StreamOptions& options, const Condition& cond
       streams_(streams),
       could_drive_at_(clock.now()) {}
 
-Reader& StreamReaders::add(ReaderKey key, const StreamId& id, OwnerId owner) {
-  detach(key);
-  return readers_[key] = {
-             .key = key, .stream = id, .owner = owner, .came_at = clock_.now(), .progress_at = clock_.now()};
+Reader& StreamReaders::add(Reader reader) {
+  detach(reader.key);
+  reader.came_at = reader.progress_at = clock_.now();
+  const ReaderKey key = reader.key;
+  return readers_[key] = std::move(reader);
 }
 
 void StreamReaders::join(Reader& reader) {
-  reader.joined_late = streams_.find(reader.stream) != nullptr;
+  const bool is_first = streams_.find(reader.stream) == nullptr;
   Stream& stream = streams_.watch(reader.stream, !reader.unsaved);
-  const bool created_it = reader.submits && stream.creating && !stream.opened && stream.readers.empty();
-  reader.unchecked = reader.joined_late && !created_it;
-  reader.stage = Reader::Stage::kOpening;
+  const bool created_it = reader.submits() && stream.creating && !stream.opened && stream.readers.empty();
+  reader.arrival = is_first ? Arrival::kFirst : created_it ? Arrival::kToItsOwnRecord : Arrival::kLate;
+  reader.stage.enter(RequestStage::kOpening);
   stream.readers.push_back(&reader);
   if (stream.opened) {
     welcome(stream, reader);
@@ -63,7 +66,7 @@ void StreamReaders::on_opened(Stream& stream) {
 std::vector<ReaderKey> StreamReaders::on_open_failed(Stream& stream, OpenFailure why) {
   std::vector<ReaderKey> trying_again;
   for (Reader* reader : std::vector(stream.readers)) {
-    if (reader->unsaved || (why == OpenFailure::kNoSuchStream && reader->joined_late)) {
+    if (reader->unsaved || (why == OpenFailure::kNoSuchStream && reader->arrival != Arrival::kFirst)) {
       trying_again.push_back(reader->key);
       leave_stream(*reader);
     } else if (why == OpenFailure::kNoSuchStream) {
@@ -72,7 +75,7 @@ std::vector<ReaderKey> StreamReaders::on_open_failed(Stream& stream, OpenFailure
       MOEHUB_PROBE("readers.denial_needed");
       const OwnerId owner = reader->owner;  // the next line removes the reader
       replica_.deny(owner, stream.id, not_found_once_saved({reader}));
-    } else if (why == OpenFailure::kOutcomeUnknown && reader->submits) {
+    } else if (why == OpenFailure::kOutcomeUnknown && reader->submits()) {
       MOEHUB_PROBE("readers.submit_outcome_unknown");
       refuse(*reader, Refusal::kOutcomeUnknown,
              "no majority of coordinators confirmed the request in time; it may or may not be saved");
@@ -90,8 +93,8 @@ void StreamReaders::welcome(Stream& stream, Reader& reader) {
   if (record->expired) return;  // the review that follows answers it
   reader.unsaved.reset();
   reader.progress_at = clock_.now();
-  if (reader.cancels) {
-    reader.stage = Reader::Stage::kCancelling;
+  if (reader.cancels()) {
+    reader.stage.enter(RequestStage::kCancelling);
     stream.cancelled_here |= record->ending == Finish::kNone;
     replica_.end(stream.id, Finish::kCancelled);
     return;
@@ -99,8 +102,8 @@ void StreamReaders::welcome(Stream& stream, Reader& reader) {
   // A snapshot would pass for one of a running stream. Other readers get the saved tokens first.
   if (reader.up_to_date && needs_another_model(*record, options_))
     return refuse(reader, Refusal::kWrongModel, kOtherModel);
-  if (reader.unchecked || (reader.up_to_date && record->ending == Finish::kNone)) {
-    reader.stage = Reader::Stage::kConfirming;
+  if (reader.arrival == Arrival::kLate || (reader.up_to_date && record->ending == Finish::kNone)) {
+    reader.stage.enter(RequestStage::kConfirming);
   } else {
     begin_reading(stream, reader, *record);
   }
@@ -112,33 +115,32 @@ void StreamReaders::seek_confirmation(Reader& reader) {
   const Micros answer_by = reader.came_at + options_.settings.queue_timeout + 2 * kHoldTime;
   if (clock_.now() >= std::min(reader.progress_at + kHoldTime, answer_by)) {
     MOEHUB_PROBE("readers.not_confirmed");
-    return refuse(reader, reader.submits ? Refusal::kOutcomeUnknown : Refusal::kUnavailable, kTooFewKnow);
+    return refuse(reader, reader.submits() ? Refusal::kOutcomeUnknown : Refusal::kUnavailable, kTooFewKnow);
   }
-  if (reader.confirmed_length || clock_.now() < reader.ask_again_at) return;
-  reader.ask_again_at = clock_.now() + kLeastGapBetweenQuestions;
+  if (reader.confirmation.length || clock_.now() < reader.confirmation.ask_again_at) return;
+  reader.confirmation.ask_again_at = clock_.now() + kLeastGapBetweenQuestions;
   const uint64_t question = replica_.ask_if_running(reader.stream);
-  reader.question = reader.question.value_or(question);
+  reader.confirmation.question = reader.confirmation.question.value_or(question);
 }
 
 void StreamReaders::let_confirmed_read(Stream& stream, const RecordView& record) {
   for (Reader* reader : stream.readers) {
-    if (reader->stage != Reader::Stage::kConfirming) continue;
-    if (!reader->confirmed_length && reader->question &&
-        replica_.was_running_at(stream.id, *reader->question))
-      reader->confirmed_length = reader->up_to_date ? replica_.longest_copy(stream.id, *reader->question) : 0;
+    if (reader->stage != RequestStage::kConfirming) continue;
+    auto& [question, length, ask_again_at] = reader->confirmation;
+    if (!length && question && replica_.was_running_at(stream.id, *question))
+      length = reader->up_to_date ? replica_.longest_copy(stream.id, *question) : 0;
     const bool ended = record.ending != Finish::kNone;
-    if (reader->confirmed_length ? ended || record.saved.size() >= *reader->confirmed_length
-                                 : ended && !reader->unchecked) {
+    if (length ? ended || record.saved.size() >= *length : ended && reader->arrival != Arrival::kLate) {
       begin_reading(stream, *reader, record);
     }
   }
 }
 
 void StreamReaders::begin_reading(Stream& stream, Reader& reader, const RecordView& record) {
-  reader.stage = Reader::Stage::kReading;
+  reader.stage.enter(RequestStage::kReading);
   stream.failed_for_reader = reader.failed;
   // A follower asks again, because a driver without readers gives way to one that has them.
-  if (!reader.passive && stream.reading++ == 0) stream.following.answered_at.reset();
+  if (reader.keeps_stream_computing() && stream.reading++ == 0) stream.following.answered_at.reset();
   deliver(reader, record);
 }
 
@@ -147,14 +149,14 @@ void StreamReaders::on_saved(Stream& stream, const RecordView& record) {
 }
 
 void StreamReaders::deliver(Reader& reader, const RecordView& record) {
-  if (reader.stage != Reader::Stage::kReading || reader.owed) return;
-  const size_t bytes =
-      (record.saved.size() - std::min<size_t>(reader.delivered, record.saved.size())) * sizeof(Token) +
-      (reader.told_opened ? 0 : encoded_bytes(record.request));
+  if (reader.stage != RequestStage::kReading || reader.delivery.owed) return;
+  const std::optional<uint32_t>& sent = reader.delivery.sent;
+  const size_t tokens = record.saved.size() - std::min<size_t>(sent.value_or(0), record.saved.size());
+  const size_t bytes = tokens * sizeof(Token) + (sent ? 0 : encoded_bytes(record.request));
   if (bytes == 0) return;
   if (has_room_for(bytes, transport_, reader.key.lane)) return send_due(reader, record);
   MOEHUB_PROBE("readers.waited_for_room");
-  reader.owed = true;
+  reader.delivery.owed = true;
   owed_[reader.key.lane].push(reader.owner, reader.key.reader);
 }
 
@@ -162,7 +164,7 @@ void StreamReaders::serve_owed() {
   for (auto& [lane, queue] : owed_) {
     while (!queue.empty() && has_room_for_large(transport_, lane)) {
       const auto found = readers_.find({lane, queue.pop()});
-      if (found == readers_.end() || !std::exchange(found->second.owed, false)) continue;
+      if (found == readers_.end() || !std::exchange(found->second.delivery.owed, false)) continue;
       const std::optional<RecordView> record = replica_.view(found->second.stream);
       MOEHUB_CHECK(record.has_value());
       if (!record->expired) send_due(found->second, *record);
@@ -177,18 +179,20 @@ Micros StreamReaders::next_look_for_room() const {
 }
 
 void StreamReaders::send_due(Reader& reader, const RecordView& record) {
-  if (!std::exchange(reader.told_opened, true)) {
+  std::optional<uint32_t>& sent = reader.delivery.sent;
+  if (!sent) {
+    sent = 0;
     transport_.send(reader.key.lane,
                     Opened{reader.key.reader, record.id, record.request,
                            static_cast<uint32_t>(record.saved.size()), record.ending != Finish::kNone});
   }
-  if (reader.delivered >= record.saved.size()) return;
+  if (*sent >= record.saved.size()) return;
   delivered_.reader = reader.key.reader;
-  delivered_.first_index = reader.delivered;
-  delivered_.tokens.assign(record.saved.begin() + reader.delivered, record.saved.end());
+  delivered_.first_index = *sent;
+  delivered_.tokens.assign(record.saved.begin() + *sent, record.saved.end());
   delivered_.finish = is_complete(record.ending) ? record.ending : Finish::kNone;
   transport_.send(reader.key.lane, delivered_);
-  reader.delivered = record.saved.size();
+  sent = record.saved.size();
   reader.progress_at = clock_.now();
 }
 
@@ -197,14 +201,14 @@ void StreamReaders::on_rows_computed(Stream& stream) {
 }
 
 void StreamReaders::note_rows_computed(Reader& reader) {
-  if (reader.stage != Reader::Stage::kReading || reader.owed) return;
+  if (reader.stage != RequestStage::kReading || reader.delivery.owed) return;
   const Micros now = clock_.now();
-  reader.untold_progress += now - std::exchange(reader.progress_at, now);
+  reader.delivery.untold_progress += now - std::exchange(reader.progress_at, now);
   // A relay that has changed coordinators times a stall by these.
-  if (reader.untold_progress < std::min(options_.settings.keep_alive, options_.settings.stall_timeout) / 2)
+  if (reader.delivery.untold_progress < std::min(options_.settings.keep_alive, options_.settings.stall_timeout) / 2)
     return;
-  reader.untold_progress = 0;
-  transport_.send(reader.key.lane, Delivered{reader.key.reader, reader.delivered});
+  reader.delivery.untold_progress = 0;
+  transport_.send(reader.key.lane, Delivered{reader.key.reader, reader.delivery.sent.value_or(0)});
 }
 
 bool StreamReaders::finish_reading(Stream& stream, const RecordView& record) {
@@ -215,8 +219,8 @@ bool StreamReaders::finish_reading(Stream& stream, const RecordView& record) {
   for (size_t index = stream.readers.size(); index-- > 0;) {
     Reader& reader = *stream.readers[index];
     deliver(reader, record);
-    any_owed |= reader.owed;
-    if (reader.owed || reader.stage == Reader::Stage::kConfirming) continue;
+    any_owed |= reader.delivery.owed;
+    if (reader.delivery.owed || reader.stage == RequestStage::kConfirming) continue;
     transport_.send(reader.key.lane, Ended{reader.key.reader, record.ending, length});
     remove(reader);
   }
@@ -237,8 +241,8 @@ std::vector<ReaderKey> StreamReaders::on_expired(Stream& stream) {
   std::vector<ReaderKey> trying_again;
   for (Reader* reader : std::vector(stream.readers)) {
     // One that came late may mean its key's next stream. But a cancel may as well be from before a freeze.
-    if (!reader->joined_late || reader->told_opened) continue;
-    if (reader->cancels) {
+    if (reader->arrival == Arrival::kFirst || reader->delivery.sent) continue;
+    if (reader->cancels()) {
       refuse(*reader, Refusal::kUnavailable, kTooFewKnow);
     } else {
       trying_again.push_back(reader->key);
@@ -273,7 +277,7 @@ EraseDone StreamReaders::not_found_once_saved(const std::vector<Reader*>& reader
 void StreamReaders::send_away(Stream& stream) {
   while (!stream.readers.empty()) {
     Reader& reader = *stream.readers.back();
-    const bool unanswered = reader.stage != Reader::Stage::kReading && (reader.submits || reader.cancels);
+    const bool unanswered = reader.stage != RequestStage::kReading && (reader.submits() || reader.cancels());
     refuse(reader, unanswered ? Refusal::kOutcomeUnknown : Refusal::kUnavailable, condition_.health.reason);
   }
 }
@@ -284,15 +288,15 @@ void StreamReaders::time_out(Stream& stream, bool drain_over) {
 }
 
 void StreamReaders::time_out(Reader& reader, bool drain_over) {
-  if (reader.stage == Reader::Stage::kConfirming) return seek_confirmation(reader);
+  if (reader.stage == RequestStage::kConfirming) return seek_confirmation(reader);
   const Micros waited = clock_.now() - reader.progress_at;
-  if (reader.cancels) {
+  if (reader.cancels()) {
     if (waited < kHoldTime) return;
     MOEHUB_PROBE("readers.cancel_outcome_unknown");
     return refuse(reader, Refusal::kOutcomeUnknown,
                   "no majority of coordinators confirmed the cancel in time; it may or may not be saved");
   }
-  if (reader.told_opened && !reader.owed && waited >= kWaitForSavedTokens &&
+  if (reader.delivery.sent && !reader.delivery.owed && waited >= kWaitForSavedTokens &&
       needs_another_model(replica_.view(reader.stream).value(), options_)) {
     return refuse(reader, Refusal::kWrongModel, kOtherModel);
   }
@@ -315,7 +319,7 @@ void StreamReaders::time_out(Reader& reader, bool drain_over) {
 void StreamReaders::refuse(Reader& reader, Refusal why, std::string message, uint32_t retry_after_s,
                            bool never_fits) {
   // Its request is saved, but it has not been told.
-  if (reader.submits && reader.owed && !reader.told_opened && why != Refusal::kNotFound)
+  if (reader.submits() && reader.delivery.owed && !reader.delivery.sent && why != Refusal::kNotFound)
     why = Refusal::kOutcomeUnknown;
   transport_.send(reader.key.lane,
                   Refused{reader.key.reader, why, std::move(message), retry_after_s, never_fits});
@@ -348,8 +352,8 @@ void StreamReaders::detach_lane(Address lane) {
 void StreamReaders::leave_stream(Reader& reader, bool with_grace) {
   Stream* stream = streams_.find(reader.stream);
   if (stream == nullptr || std::erase(stream->readers, &reader) == 0) return;
-  reader.owed = false;
-  if (reader.stage == Reader::Stage::kReading && !reader.passive) {
+  reader.delivery.owed = false;
+  if (reader.keeps_stream_computing()) {
     --stream->reading;
     if (with_grace) stream->last_read_at = clock_.now();
   }
@@ -358,7 +362,7 @@ void StreamReaders::leave_stream(Reader& reader, bool with_grace) {
 
 void StreamReaders::remove(Reader& reader, bool with_grace) {
   const ReaderKey key = reader.key;
-  if (reader.stage == Reader::Stage::kQueued) admission_.withdraw(reader.owner, key);
+  if (reader.stage == RequestStage::kQueued) admission_.withdraw(reader.owner, key);
   leave_stream(reader, with_grace);
   readers_.erase(key);
 }

@@ -19,7 +19,7 @@ class StreamReaders {
                 WatchedStreams& streams);
 
   // Replaces an earlier reader with that key. A reader stays in place until it is refused, ended or detached.
-  Reader& add(ReaderKey key, const StreamId& id, OwnerId owner);
+  Reader& add(Reader reader);
   Reader& at(ReaderKey key) { return readers_.at(key); }
   Reader* find(ReaderKey key) { return readers_.contains(key) ? &readers_.at(key) : nullptr; }
   bool empty() const { return readers_.empty(); }

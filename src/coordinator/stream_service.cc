@@ -25,7 +25,7 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
       clock_(clock),
       transport_(transport),
       replica_(
-          replica_options(options_.settings, options_.members, options_.takeover, options_.model_fingerprint),
+          replica_options(options_.settings, options_.members, options_.takeover),
           clock, transport, store, *this, seed),
       pace_limit_(options_.settings),
       admission_(pace_limit_.streams(), options_.settings.max_queued_streams, options_.max_prompt_positions),

@@ -17,7 +17,7 @@ TEST(RoomRequests, AnOwnersTurnsKeepTheirOrderAsItsStreamsEndAndALightOwnerGoesF
   Admission admission(100, 100, UINT64_MAX);
   RoomRequests requests(options, network.lane(Address::of(1)), admission);
   const auto ask = [&](ReaderId reader, OwnerId owner) {
-    requests.add({.key = {{}, reader}, .stream = {reader, reader}, .owner = owner, .unsaved = Request{}},
+    requests.add({.key = {{}, reader}, .stream = {reader, reader}, .owner = owner, .unsaved = Reader::Unsaved{}},
                  SimNetwork::kWallAtStart + network.now());
     network.run_for(kSecond);
     return hub.all<FindRoom>().back().turn;
@@ -44,8 +44,8 @@ TEST(RoomRequests, APrefixCountsOnlyForTheAttemptWhosePromptItIs) {
   RoomRequests requests(options, network.lane(Address::of(1)), admission);
   const StreamId id{1, 2};
   const Request today{{.prompt = {1}}};
-  requests.add({.key = {{}, 1}, .stream = id, .unsaved = today}, 1);
-  requests.add({.key = {{}, 2}, .stream = id, .unsaved = Request{{.prompt = {2}}}}, 1);
+  requests.add({.key = {{}, 1}, .stream = id, .unsaved = Reader::Unsaved{{.request = today}}}, 1);
+  requests.add({.key = {{}, 2}, .stream = id, .unsaved = Reader::Unsaved{{.request = {{.prompt = {2}}}}}}, 1);
   requests.on_found({id, true, 128, CacheName::of(id, today.generation).generation_hash});
   EXPECT_EQ(requests.cached_tokens({{}, 1}), 128);
   EXPECT_EQ(requests.cached_tokens({{}, 2}), 0);
