@@ -237,7 +237,8 @@ void Intake::find_room(Reader& reader) {
 bool Intake::save(Reader& reader, uint32_t cached_tokens) {
   // Dated before the check, so that no pause can come between the two.
   const Micros wall = replica_.wall();
-  if (readers_.send_back_if_late(reader.key, reader.stream, unsaved_of(reader).submit.sent_wall)) return false;
+  if (readers_.send_back_if_late(reader.key, reader.stream, unsaved_of(reader).submit.sent_wall))
+    return false;
   if (!replica_.has_room_for(reader.owner)) {
     MOEHUB_PROBE("admission.over_share_of_memory");
     readers_.refuse(reader, Refusal::kOverloaded,

@@ -205,7 +205,8 @@ void StreamReaders::note_rows_computed(Reader& reader) {
   const Micros now = clock_.now();
   reader.delivery.untold_progress += now - std::exchange(reader.progress_at, now);
   // A relay that has changed coordinators times a stall by these.
-  if (reader.delivery.untold_progress < std::min(options_.settings.keep_alive, options_.settings.stall_timeout) / 2)
+  if (reader.delivery.untold_progress <
+      std::min(options_.settings.keep_alive, options_.settings.stall_timeout) / 2)
     return;
   reader.delivery.untold_progress = 0;
   transport_.send(reader.key.lane, Delivered{reader.key.reader, reader.delivery.sent.value_or(0)});

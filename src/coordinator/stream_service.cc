@@ -24,9 +24,8 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
       lane_clock_(clock),
       clock_(clock),
       transport_(transport),
-      replica_(
-          replica_options(options_.settings, options_.members, options_.takeover),
-          clock, transport, store, *this, seed),
+      replica_(replica_options(options_.settings, options_.members, options_.takeover), clock, transport,
+               store, *this, seed),
       pace_limit_(options_.settings),
       admission_(pace_limit_.streams(), options_.settings.max_queued_streams, options_.max_prompt_positions),
       driving_(options_, condition_, clock_, transport, replica_, admission_),

@@ -47,7 +47,8 @@ void Clients::on_sent(Address to, const Envelope& envelope) {
   envelope.handle<OnBehalf>(
       [&](const OnBehalf& wrapped) { on_sent(to, {envelope.from, wrapped.kind, wrapped.body}); });
   envelope.handle<Submit>([&](const Submit& submit) { note_attempt(to.node(), submit); });
-  envelope.handle<Opened>([this](const Opened& opened) { note_life(users_.at(opened.id), opened.request); });
+  envelope.handle<Opened>(
+      [this](const Opened& opened) { check_request(users_.at(opened.id), opened.request); });
   envelope.handle<Erase>([this](const Erase& erase) { note_erase_sent(erase); });
   envelope.handle<ListBegan>(
       [&](const ListBegan& began) { being_charged_[{envelope.from, began.reader}] = &users_.at(began.id); });
@@ -408,15 +409,8 @@ void Clients::on_opened(Connection& connection, const Opened& opened) {
   User& user = *connection.task.user;
   if (connection.task.stranger) return cluster_.violation("ownership: a stranger read a stream");
   user.list_began |= connection.in_list;
-  if (connection.api == nullptr) {
+  if (connection.api == nullptr)
     check_created(user, Presentation::decode(opened.request.presentation).value().created);
-    if (std::exchange(user.cached_tokens, opened.request.cached_tokens)
-            .value_or(opened.request.cached_tokens) != opened.request.cached_tokens) {
-      note_other_attempt(user, "cached tokens");
-    }
-    if (opened.request.generation != cluster_.workload.samples()[user.sample].generation)
-      cluster_.violation("saved: a stream's request changed");
-  }
   if (connection.must_be_refused && must_be_erased(user))
     cluster_.violation(fmt::format("erased: stream {} was read after its erasure", user.id.to_string()));
   if (connection.follows_denial && !may_return(user))
@@ -434,6 +428,16 @@ void Clients::on_opened(Connection& connection, const Opened& opened) {
   told_.try_emplace(user.id);
   maybe_follow_up(user);
   maybe_drill(20);
+}
+
+// As a coordinator sends it, since an API lane does not show all of it.
+void Clients::check_request(User& user, const Request& shown) {
+  note_life(user, shown);
+  if (std::exchange(user.cached_tokens, shown.cached_tokens).value_or(shown.cached_tokens) !=
+      shown.cached_tokens)
+    note_other_attempt(user, "cached tokens");
+  if (shown.generation != cluster_.workload.samples()[user.sample].generation)
+    cluster_.violation("saved: a stream's request changed");
 }
 
 void Clients::check_created(User& user, int64_t created) {

@@ -147,6 +147,7 @@ class Clients final : public ApiClient {
 
   void on_message(const Envelope& envelope) override;
   void on_opened(Connection& connection, const Opened& opened);
+  void check_request(User& user, const Request& shown);
   void check_created(User& user, int64_t created);
   void note_other_attempt(User& user, const char* what);
   void on_delivered(Connection& connection, const Delivered& delivered);

@@ -23,7 +23,7 @@ namespace {
 
 // Of processor time, so that a busy or suspended machine is not taken for a hang.
 constexpr itimerval kHangLimit{.it_value = {.tv_sec = 120}};
-constexpr uint64_t kSeedsPerCore = 125;
+constexpr uint64_t kSeedsPerCore = 250;
 constexpr uint64_t kReplayedOneIn = 64;
 
 struct Options {

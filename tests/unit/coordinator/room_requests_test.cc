@@ -17,8 +17,9 @@ TEST(RoomRequests, AnOwnersTurnsKeepTheirOrderAsItsStreamsEndAndALightOwnerGoesF
   Admission admission(100, 100, UINT64_MAX);
   RoomRequests requests(options, network.lane(Address::of(1)), admission);
   const auto ask = [&](ReaderId reader, OwnerId owner) {
-    requests.add({.key = {{}, reader}, .stream = {reader, reader}, .owner = owner, .unsaved = Reader::Unsaved{}},
-                 SimNetwork::kWallAtStart + network.now());
+    requests.add(
+        {.key = {{}, reader}, .stream = {reader, reader}, .owner = owner, .unsaved = Reader::Unsaved{}},
+        SimNetwork::kWallAtStart + network.now());
     network.run_for(kSecond);
     return hub.all<FindRoom>().back().turn;
   };
