@@ -1,7 +1,5 @@
 #include "streams/follow_up_finder.h"
 
-#include "base/probe.h"
-
 namespace moehub {
 namespace {
 
@@ -11,16 +9,17 @@ constexpr size_t kMostListed = 4096;
 
 }  // namespace
 
-void FollowUpFinder::find(FollowUpQuery query, FollowUpsDone done) {
-  searches_[++numbers_] = {std::move(query), std::move(done), clock_.now() + timeout_};
-}
+FollowUpFinder::FollowUpFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout)
+    : group_(group),
+      table_(table),
+      bar_time_(2 * timeout),
+      searches_(clock, kAskForFollowUpsAgain, timeout) {}
 
 FollowUpFinder::Listed FollowUpFinder::list(const FollowUpQuery& query) {
   if (!table_.ready() || !group_.remembers_every_stream()) return std::nullopt;
   std::vector<StreamId> ids = table_.follow_ups_of(query.owner, query.sources);
   if (ids.size() > kMostListed) ids.resize(kMostListed);
-  // For the rest of this search, and for the erasure that follows it.
-  if (query.bars && ids.empty()) table_.bar_follow_ups(query.owner, query.sources, 2 * timeout_);
+  if (query.bars && ids.empty()) table_.bar_follow_ups(query.owner, query.sources, bar_time_);
   return ids;
 }
 
@@ -38,35 +37,16 @@ void FollowUpFinder::on_message(Seat from, const Envelope& envelope) {
     if (Listed ids = list(ask.query)) group_.send(only(from), FollowUpsHeld{ask.search, std::move(*ids)});
   });
   envelope.handle<FollowUpsHeld>([&](FollowUpsHeld& held) {
-    const auto found = searches_.find(held.search);
-    if (found != searches_.end()) found->second.answers[from] = std::move(held.ids);
+    if (Search* search = searches_.find(held.search)) search->answers[from] = std::move(held.ids);
   });
 }
 
 Micros FollowUpFinder::poll() {
-  if (searches_.empty()) return kNever;
-  const Micros now = clock_.now();
-  Micros next = kNever;
-  for (auto entry = searches_.begin(); entry != searches_.end();) {
-    auto& [number, search] = *entry;
-    if (now >= search.ask_at) {
-      if (search.ask_at != 0) MOEHUB_PROBE("records.asked_for_follow_ups_again");
-      search.ask_at = now + kAskForFollowUpsAgain;
-      search.answers[group_.self()] = list(search.query);
-      group_.send(group_.peers(), AskForFollowUps{number, search.query});
-    }
-    if (Listed ids = agreed(search); ids || now >= search.fail_at) {
-      searches_.extract(entry++).mapped().done(std::move(ids));
-      continue;
-    }
-    next = std::min({next, search.ask_at, search.fail_at});
-    ++entry;
-  }
-  return next;
-}
-
-void FollowUpFinder::fail_all() {
-  for (const auto& [number, search] : std::exchange(searches_, {})) search.done(std::nullopt);
+  const auto ask = [this](uint64_t number, Search& search) {
+    search.answers[group_.self()] = list(search.query);
+    group_.send(group_.peers(), AskForFollowUps{number, search.query});
+  };
+  return searches_.poll(ask, [this](const Search& search) { return agreed(search); });
 }
 
 }  // namespace moehub

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <array>
-#include <map>
 #include <optional>
 
 #include "protocol/follow_ups.h"
 #include "streams/record_table.h"
+#include "streams/searches.h"
 
 namespace moehub {
 
@@ -13,23 +13,19 @@ namespace moehub {
 // which repair brings about. That list has all that were acknowledged, and none whose erasure was.
 class FollowUpFinder {
  public:
-  FollowUpFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout)
-      : group_(group), table_(table), clock_(clock), timeout_(timeout) {}
+  FollowUpFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout);
 
-  void find(FollowUpQuery query, FollowUpsDone done);
+  void find(FollowUpQuery query, FollowUpsDone done) { searches_.begin({std::move(query)}, std::move(done)); }
 
   void on_message(Seat from, const Envelope& envelope);
   Micros poll();
-  void fail_all();
+  void fail_all() { searches_.fail_all(); }
 
  private:
   using Listed = std::optional<std::vector<StreamId>>;
 
   struct Search {
     FollowUpQuery query;
-    FollowUpsDone done;
-    Micros fail_at = 0;
-    Micros ask_at = 0;
     std::array<Listed, kMaxMembers> answers;
   };
 
@@ -39,10 +35,8 @@ class FollowUpFinder {
 
   ReplicaGroup& group_;
   RecordTable& table_;
-  const Clock& clock_;
-  const Micros timeout_;
-  std::map<uint64_t, Search> searches_;
-  uint64_t numbers_ = 0;
+  const Micros bar_time_;  // for the rest of a search, and for the erasure that follows it
+  Searches<Search, std::vector<StreamId>> searches_;
 };
 
 }  // namespace moehub

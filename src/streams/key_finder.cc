@@ -17,8 +17,13 @@ void KeyFinder::Search::note(Seat from, const KeyAnswer& answer) {
   may_be_unmarked |= answer.may_be_unmarked;
 }
 
+KeyFinder::KeyFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout)
+    : group_(group), table_(table), searches_(clock, kAskForKeyAgain, timeout) {}
+
 void KeyFinder::find(KeyQuery query, FindDone done) {
-  searches_[++numbers_] = {std::move(query), std::move(done), clock_.now() + timeout_};
+  searches_.begin({std::move(query)}, [done = std::move(done)](std::optional<FindOutcome> outcome) {
+    done(outcome.value_or(FindOutcome{}));
+  });
 }
 
 bool KeyFinder::remembers_every_key() const { return table_.ready() && group_.remembers_every_stream(); }
@@ -49,36 +54,19 @@ void KeyFinder::on_message(Seat from, const Envelope& envelope) {
     if (remembers_every_key()) group_.send(only(from), answer(ask.search, ask.query));
   });
   envelope.handle<KeyAnswer>([&](const KeyAnswer& answer) {
-    const auto found = searches_.find(answer.search);
-    if (found != searches_.end()) found->second.note(from, answer);
+    if (Search* search = searches_.find(answer.search)) search->note(from, answer);
   });
 }
 
 Micros KeyFinder::poll() {
-  if (searches_.empty()) return kNever;
-  const Micros now = clock_.now();
-  Micros next = kNever;
-  for (auto entry = searches_.begin(); entry != searches_.end();) {
-    auto& [number, search] = *entry;
-    if (now >= search.ask_at) {
-      search.ask_at = now + kAskForKeyAgain;
-      if (remembers_every_key()) search.note(group_.self(), answer(number, search.query));
-      group_.send(group_.peers() & ~search.answered, AskForKey{number, search.query});
-    }
-    const bool answered = group_.is_majority(search.answered);
-    if (answered || now >= search.fail_at) {
-      const Search over = std::move(searches_.extract(entry++).mapped());
-      over.done({answered, over.found, over.may_be_unmarked});
-      continue;
-    }
-    next = std::min({next, search.ask_at, search.fail_at});
-    ++entry;
-  }
-  return next;
-}
-
-void KeyFinder::fail_all() {
-  for (const auto& [number, search] : std::exchange(searches_, {})) search.done({});
+  const auto ask = [this](uint64_t number, Search& search) {
+    if (remembers_every_key()) search.note(group_.self(), answer(number, search.query));
+    group_.send(group_.peers() & ~search.answered, AskForKey{number, search.query});
+  };
+  return searches_.poll(ask, [this](const Search& search) -> std::optional<FindOutcome> {
+    if (!group_.is_majority(search.answered)) return std::nullopt;
+    return FindOutcome{true, search.found, search.may_be_unmarked};
+  });
 }
 
 }  // namespace moehub

@@ -1,19 +1,17 @@
 #pragma once
 
-#include <functional>
-#include <map>
 #include <optional>
 
 #include "protocol/key_search.h"
 #include "streams/record_table.h"
+#include "streams/searches.h"
 
 namespace moehub {
 
 // Asks a majority whether an earlier attempt with an Idempotency-Key made a stream, under whatever id.
 class KeyFinder {
  public:
-  KeyFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout)
-      : group_(group), table_(table), clock_(clock), timeout_(timeout) {}
+  KeyFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout);
 
   void find(KeyQuery query, FindDone done);
   // Empty while this member may lack some.
@@ -21,14 +19,11 @@ class KeyFinder {
 
   void on_message(Seat from, const Envelope& envelope);
   Micros poll();
-  void fail_all();
+  void fail_all() { searches_.fail_all(); }
 
  private:
   struct Search {
     KeyQuery query;
-    FindDone done;
-    Micros fail_at = 0;
-    Micros ask_at = 0;
     MemberSet answered = 0;
     std::optional<StreamId> found;
     bool may_be_unmarked = false;
@@ -42,10 +37,7 @@ class KeyFinder {
 
   ReplicaGroup& group_;
   RecordTable& table_;
-  const Clock& clock_;
-  const Micros timeout_;
-  std::map<uint64_t, Search> searches_;
-  uint64_t numbers_ = 0;
+  Searches<Search, FindOutcome> searches_;
 };
 
 }  // namespace moehub
