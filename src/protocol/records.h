@@ -108,6 +108,8 @@ struct Erasure {
   // With kErasedUnseen: it also covers the owner's records that have `id` among their sources.
   bool with_follow_ups = false;
 
+  // Made from a copy, and so about that id whoever asks.
+  bool is_of_a_record() const { return cause == Cause::kErased || cause == Cause::kExpired; }
   bool is_about(Micros created_wall) const { return created_wall < std::min(wall, before_wall); }
   // Otherwise its key may have been sent again elsewhere, and it says nothing of that attempt.
   bool is_about_every_attempt() const { return before_wall == kNever || key.digest == 0; }
@@ -285,16 +287,23 @@ struct StillKept {
   RecordQuestion question;
 };
 
-// For one record of the owner, or else for a page of those created before that time, in order of id.
+enum class EraseAim : uint8_t {
+  kStream,     // one record, if it is the owner's
+  kDenial,     // none: a receiver that lacks the record is to keep it out for a while
+  kCutOff,     // none: a time before which all of the owner's records were created
+  kOwner,      // the owner's records from before a cut-off, a page at a time in order of id
+  kFollowUps,  // the owner's records with certain sources, which need not be listed
+};
+
 struct AskErasable {
   static constexpr MessageKind kKind = 0x030E;
   uint64_t job = 0;
+  EraseAim aim = EraseAim::kStream;
   OwnerId owner = 0;
-  std::optional<StreamId> id;
-  StreamId after;
-  Micros before_wall = 0;
-  bool denies = false;  // a receiver that lacks the record is to keep it out for a while, and list nothing
-  Micros latest_date_wall = 0;  // which that must cover
+  StreamId id;                  // for kStream and kDenial
+  StreamId after;               // for kOwner
+  Micros before_wall = 0;       // likewise
+  Micros latest_date_wall = 0;  // which a denial must cover
 };
 
 struct Erasable {

@@ -9,7 +9,7 @@ namespace moehub {
 namespace {
 
 constexpr Micros kAskAgain = 100 * kMillisecond;
-constexpr size_t kErasuresPerPage = 256;
+constexpr size_t kErasuresPerPage = ErasureDrafter::kPerPage;
 
 // The last of a job's erasures covers the rest, except that each source of follow-ups has its own.
 void log_for_a_restore(std::span<const Erasure> erasures, bool ends_the_job) {
@@ -20,66 +20,46 @@ void log_for_a_restore(std::span<const Erasure> erasures, bool ends_the_job) {
 
 }  // namespace
 
-Eraser::Eraser(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout)
-    : group_(group), table_(table), clock_(clock), timeout_(timeout) {}
+Eraser::Eraser(ReplicaGroup& group, RecordTable& table, const Clock& clock, const ReplicaOptions& options)
+    : group_(group),
+      table_(table),
+      drafter_(group, table, options),
+      clock_(clock),
+      timeout_(options.open_timeout) {}
 
-void Eraser::erase(OwnerId owner, std::optional<StreamId> id, Micros before_wall, EraseDone done) {
-  jobs_[++numbers_] = {.owner = owner,
-                       .id = id,
-                       .before_wall = before_wall,
-                       .done = std::move(done),
-                       .fail_at = clock_.now() + timeout_};
+void Eraser::erase_stream(OwnerId owner, const StreamId& id, EraseDone done) {
+  begin({EraseAim::kStream, owner, {id}}, std::move(done));
 }
 
-// It lists nothing, since each member finds what these erasures cover.
+void Eraser::fix_cut_off(OwnerId owner, EraseDone done) {
+  begin({EraseAim::kCutOff, owner}, std::move(done));
+}
+
+void Eraser::erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done) {
+  begin({EraseAim::kOwner, owner, {}, cut_off_wall}, std::move(done));
+}
+
 void Eraser::erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done) {
-  erase(owner, std::nullopt, 0, std::move(done));
-  jobs_.at(numbers_).sources = std::move(sources);
+  begin({EraseAim::kFollowUps, owner, std::move(sources)}, std::move(done));
 }
 
 // A majority first promises to keep the record out, so that it cannot be acknowledged while the denial
 // spreads.
 void Eraser::deny(OwnerId owner, const StreamId& id, EraseDone done) {
-  erase(owner, id, kNever, std::move(done));
-  jobs_.at(numbers_).denies = true;
+  begin({EraseAim::kDenial, owner, {id}, kNever}, std::move(done));
+}
+
+void Eraser::begin(Job job, EraseDone done) {
+  job.done = std::move(done);
+  job.fail_at = clock_.now() + timeout_;
+  jobs_[++numbers_] = std::move(job);
 }
 
 void Eraser::on_message(Seat from, const Envelope& envelope) {
-  envelope.handle<AskErasable>([&](const AskErasable& ask) { group_.send(only(from), list(ask)); });
+  envelope.handle<AskErasable>([&](const AskErasable& ask) { group_.send(only(from), drafter_.list(ask)); });
   envelope.handle<Erasable>([&](const Erasable& listed) { on_listed(from, listed); });
   envelope.handle<Erasures>([&](const Erasures& erasures) { on_erasures(from, erasures); });
   envelope.handle<ErasuresStored>([&](const ErasuresStored& stored) { on_stored(from, stored); });
-}
-
-Erasable Eraser::list(const AskErasable& ask) {
-  // A disk that only seems intact may be an old copy, and a record that it left out would never be erased.
-  Erasable listed{.job = ask.job,
-                  .after = ask.after,
-                  .trusted = group_.current(),
-                  .cut_off_wall = table_.cut_off_now(ask.owner),
-                  .last_expiry_wall = group_.last_expiry_wall()};
-  if (ask.id && ask.denies) {
-    listed.trusted &= !table_.holds(*ask.id) && group_.time().is_known();
-    if (listed.trusted) listed.cut_off_wall = table_.promise_denial(*ask.id, ask.owner, ask.latest_date_wall);
-    listed.latest_date_wall = table_.latest_date_of(*ask.id);
-    return listed;
-  }
-  if (!ask.id) {
-    if (ask.before_wall != 0)
-      listed.erasures = table_.erasures_for(ask.owner, ask.before_wall, ask.after, kErasuresPerPage);
-    return listed;
-  }
-  const std::optional<Erasure> erasure = table_.erasure_for(*ask.id);
-  // What is left of an earlier attempt says nothing of a later one.
-  if (!erasure || !erasure->is_about_every_attempt() ||
-      !(table_.holds(*ask.id) || group_.wall() < erasure->wall))
-    return listed;
-  if (const std::optional<EndedEntry> held = table_.entry_held(*ask.id))
-    listed.created_wall = held->created_wall;
-  if (erasure->owner == ask.owner) listed.erasures.push_back(*erasure);
-  // Whoever holds another owner's record knows that there is nothing to erase.
-  listed.trusted = true;
-  return listed;
 }
 
 void Eraser::on_listed(Seat from, const Erasable& listed) {
@@ -90,16 +70,17 @@ void Eraser::on_listed(Seat from, const Erasable& listed) {
   if (job.storing || listed.after != share.listed_to) return;
   for (const Erasure& erasure : listed.erasures) {
     // Members may know of different streams of one key.
-    const bool is_news = job.id ? job.erasures.empty() || listed.created_wall == 0 ||
-                                      !job.erasures.front().is_about(listed.created_wall)
-                                : job.found.insert(erasure.id).second;
+    const bool is_news = job.aim == EraseAim::kStream
+                             ? job.erasures.empty() || listed.created_wall == 0 ||
+                                   !job.erasures.front().is_about(listed.created_wall)
+                             : job.found.insert(erasure.id).second;
     if (is_news) add(job, erasure);
   }
   job.outcome.cut_off_wall = std::max(job.outcome.cut_off_wall, listed.cut_off_wall);
   job.last_expiry_wall = std::max(job.last_expiry_wall, listed.last_expiry_wall);
   // What an untrusted member lists later may come before its last page.
-  if (!listed.trusted && job.sources.empty()) return;
-  if (job.denies && !take_promise(job, listed)) return;
+  if (!listed.trusted) return;
+  if (job.aim == EraseAim::kDenial && !take_promise(job, listed)) return;
   share.listed = listed.erasures.size() < kErasuresPerPage;
   if (share.listed) return;
   share.listed_to = listed.erasures.back().id;
@@ -120,7 +101,7 @@ bool Eraser::take_promise(Job& job, const Erasable& listed) {
 }
 
 void Eraser::add(Job& job, const Erasure& erasure) {
-  if (job.id && !job.storing && !job.erasures.empty()) {
+  if (job.aim == EraseAim::kStream && !job.storing && !job.erasures.empty()) {
     merge_into(job.erasures.front(), erasure);
     job.outcome.streams = job.erasures.front().cause == Erasure::Cause::kErased;
   } else {
@@ -130,25 +111,41 @@ void Eraser::add(Job& job, const Erasure& erasure) {
   job.own_commit = std::max(job.own_commit, table_.erase(erasure));
 }
 
-// A request may have reached only a member that is out of reach, so one more erasure covers what was not
-// found. It also reaches the readers that still have an expired stream's tokens.
+// False if the job cannot go on.
 bool Eraser::begin_storing(Job& job) {
   job.storing = true;
   for (Share& share : job.shares) share.ask_at = 0;
-  if (!job.sources.empty()) {
-    for (const StreamId& source : job.sources)
-      add(job, table_.erasure_for_follow_ups(source, job.owner, job.last_expiry_wall));
-  } else if (!job.id) {
-    add(job, job.before_wall == 0 ? table_.notice_of_cut_off(job.owner, job.outcome.cut_off_wall)
-                                  : Erasure{{}, job.owner, job.before_wall, Erasure::Cause::kOwnerErased});
-  } else if (job.outcome.streams == 0) {
-    std::optional<Erasure> unseen = table_.erasure_for_unseen(
-        *job.id, job.owner, job.denies ? Erasure::Cause::kDenied : Erasure::Cause::kErasedUnseen,
-        job.last_expiry_wall);
-    if (!unseen) return false;
-    if (job.denies) unseen->before_wall = job.before_wall;
-    add(job, *unseen);
+  switch (job.aim) {
+    case EraseAim::kStream:
+    case EraseAim::kDenial:
+      return job.outcome.streams > 0 || add_for_unseen(job);
+    case EraseAim::kCutOff:
+      add(job, drafter_.notice_of_cut_off(job.owner, job.outcome.cut_off_wall));
+      break;
+    case EraseAim::kOwner:
+      add(job, {{}, job.owner, job.before_wall, Erasure::Cause::kOwnerErased});
+      break;
+    case EraseAim::kFollowUps:
+      for (const StreamId& source : job.ids) {
+        Erasure erasure =
+            drafter_.for_unseen(source, job.owner, Erasure::Cause::kErasedUnseen, job.last_expiry_wall);
+        erasure.with_follow_ups = true;
+        add(job, erasure);
+      }
   }
+  return true;
+}
+
+// A request may have reached only a member that is out of reach, so one more erasure covers what was not
+// found. It also reaches the readers that still have an expired stream's tokens.
+bool Eraser::add_for_unseen(Job& job) {
+  const bool denies = job.aim == EraseAim::kDenial;
+  Erasure unseen = drafter_.for_unseen(job.ids.front(), job.owner,
+                                       denies ? Erasure::Cause::kDenied : Erasure::Cause::kErasedUnseen,
+                                       job.last_expiry_wall);
+  if (!table_.erasures().has_room_for(unseen)) return false;
+  if (denies) unseen.before_wall = job.before_wall;
+  add(job, unseen);
   return true;
 }
 
@@ -180,9 +177,11 @@ void Eraser::ask(uint64_t number, Job& job, Seat member) {
   const Share& share = job.shares[member];
   if (!job.storing) {
     if (share.listed) return;
-    const AskErasable question{number,     job.owner,           job.id, share.listed_to, job.before_wall,
-                               job.denies, job.latest_date_wall};
-    return member == group_.self() ? on_listed(member, list(question)) : group_.send(only(member), question);
+    const StreamId id = job.ids.empty() ? StreamId{} : job.ids.front();
+    const AskErasable question{number,          job.aim,         job.owner,           id,
+                               share.listed_to, job.before_wall, job.latest_date_wall};
+    if (member == group_.self()) return on_listed(member, drafter_.list(question));
+    return group_.send(only(member), question);
   }
   const size_t end = std::min(job.erasures.size(), share.stored + kErasuresPerPage);
   if (member == group_.self() || end == share.stored) return;
@@ -191,7 +190,8 @@ void Eraser::ask(uint64_t number, Job& job, Seat member) {
 }
 
 std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros now) {
-  if (now >= job.fail_at || (job.denies && !job.storing && table_.holds(*job.id))) return EraseOutcome{};
+  if (now >= job.fail_at || (job.aim == EraseAim::kDenial && !job.storing && table_.holds(job.ids.front())))
+    return EraseOutcome{};
   for (Seat member = 0; member < group_.size() && table_.ready(); ++member) {
     if (now < job.shares[member].ask_at) continue;
     job.shares[member].ask_at = now + kAskAgain;

@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "streams/record_table.h"
+#include "streams/erasure_drafter.h"
 
 namespace moehub {
 
@@ -13,11 +13,13 @@ namespace moehub {
 // then has a majority store the erasures. Repair takes them to the rest.
 class Eraser {
  public:
-  // A job fails once it has got no further for `timeout`.
-  Eraser(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout);
+  // A job fails once it has got no further for open_timeout.
+  Eraser(ReplicaGroup& group, RecordTable& table, const Clock& clock, const ReplicaOptions& options);
 
-  // The owner's record with that id, or else those created before that time.
-  void erase(OwnerId owner, std::optional<StreamId> id, Micros before_wall, EraseDone done);
+  void erase_stream(OwnerId owner, const StreamId& id, EraseDone done);
+  // Erases nothing, and gives the time for erase_before().
+  void fix_cut_off(OwnerId owner, EraseDone done);
+  void erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done);
   // Every record of the owner that has one of these sources, now or later, and the sources themselves.
   void erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done);
   // Fails if a member within reach holds the record.
@@ -35,14 +37,13 @@ class Eraser {
     Micros ask_at = 0;
   };
   struct Job {
+    EraseAim aim = EraseAim::kStream;
     OwnerId owner = 0;
-    std::optional<StreamId> id;
-    Micros before_wall = 0;  // for a denial, the earliest that a member has promised
-    bool denies = false;
-    Micros latest_date_wall = 0;  // which the denial must cover
+    std::vector<StreamId> ids;    // the one stream, or the sources of follow-ups
+    Micros before_wall = 0;       // the cut-off, or for a denial the earliest that a member has promised
+    Micros latest_date_wall = 0;  // which a denial must cover
     EraseDone done;
     Micros fail_at = 0;
-    std::vector<StreamId> sources;
     std::vector<Erasure> erasures;
     std::set<StreamId> found;
     EraseOutcome outcome{.saved = true};
@@ -58,11 +59,12 @@ class Eraser {
     ErasuresStored answer;
   };
 
-  Erasable list(const AskErasable& ask);
+  void begin(Job job, EraseDone done);
   void on_listed(Seat from, const Erasable& listed);
   static bool take_promise(Job& job, const Erasable& listed);
   void add(Job& job, const Erasure& erasure);
   bool begin_storing(Job& job);
+  bool add_for_unseen(Job& job);
   void on_erasures(Seat from, const Erasures& erasures);
   void on_stored(Seat from, const ErasuresStored& stored);
   void ask(uint64_t number, Job& job, Seat member);
@@ -71,6 +73,7 @@ class Eraser {
 
   ReplicaGroup& group_;
   RecordTable& table_;
+  ErasureDrafter drafter_;
   const Clock& clock_;
   const Micros timeout_;
   std::map<uint64_t, Job> jobs_;

@@ -91,8 +91,8 @@ class ErasureIndex {
   struct Scope {
     explicit Scope(const Erasure& erasure)
         : id(erasure.id),
-          owner(erasure.cause > Cause::kExpired ? erasure.owner : 0),
-          cause(std::max(erasure.cause, Cause::kExpired)) {}
+          owner(erasure.is_of_a_record() ? 0 : erasure.owner),
+          cause(erasure.is_of_a_record() ? Cause::kExpired : erasure.cause) {}
     auto operator<=>(const Scope&) const = default;
 
     StreamId id;

@@ -12,14 +12,14 @@ constexpr size_t kMostListed = 4096;
 FollowUpFinder::FollowUpFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout)
     : group_(group),
       table_(table),
-      bar_time_(2 * timeout),
+
       searches_(clock, kAskForFollowUpsAgain, timeout) {}
 
 FollowUpFinder::Listed FollowUpFinder::list(const FollowUpQuery& query) {
   if (!table_.ready() || !group_.remembers_every_stream()) return std::nullopt;
   std::vector<StreamId> ids = table_.follow_ups_of(query.owner, query.sources);
   if (ids.size() > kMostListed) ids.resize(kMostListed);
-  if (query.bars && ids.empty()) table_.bar_follow_ups(query.owner, query.sources, bar_time_);
+  if (query.bars && ids.empty()) table_.promises().bar_follow_ups(query.owner, query.sources);
   return ids;
 }
 

@@ -35,7 +35,6 @@ class FollowUpFinder {
 
   ReplicaGroup& group_;
   RecordTable& table_;
-  const Micros bar_time_;  // for the rest of a search, and for the erasure that follows it
   Searches<Search, std::vector<StreamId>> searches_;
 };
 

@@ -27,20 +27,4 @@ std::vector<StreamId> FollowUpIndex::candidates(OwnerId owner, std::span<const S
   return ids;
 }
 
-void FollowUpIndex::bar(OwnerId owner, const StreamId& source, Micros now, Micros until) {
-  for (; !bars_by_end_.empty() && bars_by_end_.front().first <= now; bars_by_end_.pop_front()) {
-    const auto bar = barred_until_.find(bars_by_end_.front().second);
-    if (bar != barred_until_.end() && bar->second <= now) barred_until_.erase(bar);
-  }
-  barred_until_[{owner, source}] = until;
-  bars_by_end_.emplace_back(until, Owned{owner, source});
-}
-
-bool FollowUpIndex::is_barred(OwnerId owner, std::span<const StreamId> sources, Micros now) const {
-  return std::ranges::any_of(sources, [&](const StreamId& source) {
-    const auto bar = barred_until_.find({owner, source});
-    return bar != barred_until_.end() && now < bar->second;
-  });
-}
-
 }  // namespace moehub

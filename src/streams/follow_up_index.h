@@ -1,12 +1,10 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <set>
 #include <span>
 #include <vector>
 
-#include "base/clock.h"
 #include "base/ids.h"
 
 namespace moehub {
@@ -22,17 +20,11 @@ class FollowUpIndex {
   // All of the owner's follow-ups, in order, if any has one of these sources. Otherwise none.
   std::vector<StreamId> candidates(OwnerId owner, std::span<const StreamId> sources) const;
 
-  // Times must not go back from one call to the next.
-  void bar(OwnerId owner, const StreamId& source, Micros now, Micros until);
-  bool is_barred(OwnerId owner, std::span<const StreamId> sources, Micros now) const;
-
  private:
   using Owned = std::pair<OwnerId, StreamId>;
 
   std::multiset<Owned> follow_ups_;
   std::map<Owned, size_t> copies_;  // of each source
-  std::map<Owned, Micros> barred_until_;
-  std::deque<std::pair<Micros, Owned>> bars_by_end_;
 };
 
 }  // namespace moehub

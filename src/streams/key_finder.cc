@@ -29,24 +29,32 @@ void KeyFinder::find(KeyQuery query, FindDone done) {
 bool KeyFinder::remembers_every_key() const { return table_.ready() && group_.remembers_every_stream(); }
 
 std::optional<KeysHeld> KeyFinder::keys_held() const {
-  return remembers_every_key() ? std::optional(table_.keys().held()) : std::nullopt;
+  return remembers_every_key() ? std::optional(table_.index().keys().held()) : std::nullopt;
+}
+
+std::optional<KeyMark> KeyFinder::mark_of(const StreamId& id, OwnerId owner) const {
+  if (const std::optional<Erasure> erasure = table_.erasure_of(id))
+    return erasure->owner == owner ? std::optional(erasure->key) : std::nullopt;
+  const std::optional<EndedEntry> held = table_.entry_held(id);
+  if (!held || held->owner != owner || table_.time().has_passed(held->expires_wall)) return std::nullopt;
+  return held->key;
 }
 
 std::optional<StreamId> KeyFinder::look_up(const KeyQuery& query) const {
-  if (table_.mark_of(query.id, query.owner)) return query.id;
-  for (const StreamId& id : table_.keys().ids_with(query.digest)) {
-    if (table_.mark_of(id, query.owner)) return id;
+  if (mark_of(query.id, query.owner)) return query.id;
+  for (const StreamId& id : table_.index().keys().ids_with(query.digest)) {
+    if (mark_of(id, query.owner)) return id;
   }
   for (const StreamId& id : query.unmarked.ids) {
-    if (is_of_old_format(table_.mark_of(id, query.owner).value_or(KeyMark{}))) return id;
+    if (is_of_old_format(mark_of(id, query.owner).value_or(KeyMark{}))) return id;
   }
   return std::nullopt;
 }
 
 KeyAnswer KeyFinder::answer(uint64_t search, const KeyQuery& query) const {
   return {search, look_up(query),
-          table_.keys().old_keys().may_have_other_model(query.owner, query.unmarked.key_seconds,
-                                                        query.unmarked.model_fingerprint)};
+          table_.index().keys().old_keys().may_have_other_model(query.owner, query.unmarked.key_seconds,
+                                                                query.unmarked.model_fingerprint)};
 }
 
 void KeyFinder::on_message(Seat from, const Envelope& envelope) {

@@ -32,6 +32,8 @@ class KeyFinder {
   };
 
   bool remembers_every_key() const;
+  // That of the owner's record, ending or erasure with this id, if there is one.
+  std::optional<KeyMark> mark_of(const StreamId& id, OwnerId owner) const;
   std::optional<StreamId> look_up(const KeyQuery& query) const;
   KeyAnswer answer(uint64_t search, const KeyQuery& query) const;
 

@@ -9,6 +9,8 @@
 namespace moehub {
 namespace {
 
+using Cause = Erasure::Cause;
+
 constexpr Micros kExpiryPeriod = 250 * kMillisecond;
 constexpr Micros kStartRetry = 500 * kMillisecond;
 // Each of these keeps one turn of the lane well under a millisecond.
@@ -23,37 +25,30 @@ bool is_later_stream(Micros created_wall, const EndedEntry& than) {
 
 RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, Observer& observer,
                          const ReplicaOptions& options)
-    : group_(group),
-      store_(store),
-      clock_(clock),
-      observer_(observer),
-      retention_(options.retention),
-      takeover_(options.takeover),
-      distrusts_restarts_(options.distrusts_restarts),
-      max_clock_skew_(options.max_clock_skew),
-      erasure_margin_(options.max_clock_skew + options.longest_delay),
-      promises_(2 * options.open_timeout),
-      dates_ahead_(erasure_margin_),
-      committer_(records_, group, store, clock, options.log_slots, options.save_period,
-                 [this](Record& record, const DiskReport& report) {
-                   observer_.on_record_durable(record, report);
-                   if (record.ended() || record.dropped) release(record);
-                 }),
-      budget_(options.most_request_bytes) {
+    : HeldRecords(group, store, clock, observer, options),
+      options_(options),
+      erasures_(committer_, index_, time_),
+      promises_(group, erasures_, index_, time_, clock, options),
+      old_retention_(group, committer_, [this](std::optional<Micros> from, Micros to) {
+        old_streams_retention_ = to;
+        if (!from) return;
+        change_old_retention(*from, to);
+        erasures_.change_old_retention(*from, to);
+      }) {
   read_disk();
 }
 
 void RecordTable::read_disk() {
   read_disk_at_ = kNever;
-  recover(store_, retention_, max_clock_skew_, [this](Result<Recovered> recovered) {
+  recover(store_, options_.retention, options_.max_clock_skew, [this](Result<Recovered> recovered) {
     if (recovered) damage_ = recovered->damage;
     if (!damage().empty()) return;
-    if (distrusts_restarts_ && recovered && recovered->header) suspect(recovered->header->standing);
+    if (options_.distrusts_restarts && recovered && recovered->header) suspect(recovered->header->standing);
     // A full disk may get room.
     if (!recovered) read_disk_at_ = clock_.now() + kStartRetry;
     const Result<> started = recovered.and_then([this](const Recovered& found) {
       return group_.start(found.header ? std::optional(found.header->standing) : std::nullopt, found.salvaged,
-                          store_.place(), takeover_);
+                          store_.place(), options_.takeover);
     });
     if (started) return on_recovered(std::move(*recovered));
     if (start_error_.empty()) spdlog::error("cannot use the stream store: {}", started.error().message);
@@ -64,20 +59,13 @@ void RecordTable::read_disk() {
 void RecordTable::on_recovered(Recovered recovered) {
   ready_ = true;
   start_error_.clear();
-  old_retention_ = recovered.old_retention;
+  old_retention_.load(recovered.old_retention);
+  if (recovered.old_retention) old_streams_retention_ = recovered.old_retention->retention;
   committer_.start(recovered.header ? recovered.header->log_position : 0, std::move(recovered.corrections));
-  ledger_.load(std::move(recovered.rows));
-  for (const auto& [id, entry] : recovered.ended) index(id, entry);
-  for (auto& [id, stored] : recovered.unfinished) {
-    const Rewrite rewrite = std::exchange(stored.rewrite, Rewrite::kNothing);
-    Record& record = insert(std::move(stored));
-    // The first commit folds in the whole log, so that any slot may be reused.
-    touch(record, rewrite);
-    observer_.on_record_changed(record);
-  }
-  for (const Erasure& erasure : recovered.erasures) {
-    if (erasures_.find(erasure) == nullptr) index(erasure, 0);
-  }
+  ledger().load(std::move(recovered.rows));
+  for (const auto& [id, entry] : recovered.ended) add_ending(id, entry);
+  for (auto& [id, stored] : recovered.unfinished) add_unfinished(std::move(stored));
+  for (const Erasure& erasure : recovered.erasures) erasures_.load(erasure);
   // A salvage can bring back what had been erased.
   for (const auto& [id, entry] : recovered.ended) erase_if_covered(id);
   for (const auto& [id, stored] : recovered.unfinished) erase_if_covered(id);
@@ -88,211 +76,191 @@ Micros RecordTable::poll() {
     if (clock_.now() >= read_disk_at_) read_disk();
     return read_disk_at_;
   }
-  for (const StreamId& id : releasing_) {
-    const Record* record = find(id);
-    if (record != nullptr && (record->ended() || record->dropped) && record->watch == WatchState::kNone &&
-        Committer::is_clean(*record)) {
-      unindex(*record);
-      records_.erase(id);
-    }
-  }
-  releasing_.clear();
-  if (old_retention_ && old_retention_->guessed && group_.may_keep_guessed_retention())
-    store_old_retention({old_retention_->retention});
-  if (old_retention_ && !old_retention_->agreed && group_.settled())
-    store_old_retention({old_retention_->retention, true});
-  const bool knew_time = std::exchange(majority_wall_, group_.time().confirmed_wall()) != 0;
-  if (!knew_time && majority_wall_ != 0) latest_date_at_start_ = later_by(group_.wall(), max_clock_skew_);
-  if (const Micros now = clock_.now(); now >= expire_at_ || !knew_time) {
-    const bool more = expire_ended() || expire_erasures(kExpiriesPerTurn);
-    if (!more && majority_wall_ != 0) expire_unfinished();
-    if (majority_wall_ != 0) expire_misdated();
-    expire_at_ = now + (more ? kMillisecond : kExpiryPeriod);
-  }
+  let_released_go();
+  old_retention_.poll();
+  const bool knew_time = time_.wall() != 0;
+  time_.update();
+  if (!knew_time && time_.wall() != 0) promises_.on_time_known();
+  if (const Micros now = clock_.now(); now >= expire_at_ || !knew_time)
+    expire_at_ = now + (expire() ? kMillisecond : kExpiryPeriod);
   return std::min(expire_at_, committer_.poll());
 }
 
-Record* RecordTable::find(const StreamId& id) {
-  const auto found = records_.find(id);
-  return found == records_.end() ? nullptr : found->second.get();
-}
-
-const EndedEntry* RecordTable::find_ended(const StreamId& id) const {
-  const EndedIndex::Item* item = ended_.find(id);
-  return item == nullptr || has_passed(item->entry.expires_wall) ? nullptr : &item->entry;
-}
-
-bool RecordTable::is_expired(const Record& record) const {
-  return record.dropped || has_passed(expiry_of(record.origin, record.progress));
-}
-
-bool RecordTable::holds(const StreamId& id) const {
-  const auto found = records_.find(id);
-  return found != records_.end() ? !is_expired(*found->second) : find_ended(id) != nullptr;
-}
-
-Record& RecordTable::insert(Record record) {
-  record.written = record.length();
-  record.active_at = clock_.now();
-  index(record);
-  note_created(record.origin.request.owner, record.origin.request.created_wall);
-  const StreamId id = record.id;
-  return *records_.emplace(id, std::make_unique<Record>(std::move(record))).first->second;
-}
-
-void RecordTable::index(const Record& record) {
-  const Request& request = record.origin.request;
-  budget_.add(request);
-  keys_.add(record.id, record.origin.key);
-  by_owner_.emplace(request.owner, record.id);
-  follow_ups_.add(request.owner, record.id, request.sources);
-}
-
-void RecordTable::unindex(const Record& record) {
-  const Request& request = record.origin.request;
-  budget_.remove(request);
-  keys_.remove(record.id, record.origin.key);
-  by_owner_.erase(by_owner_.find({request.owner, record.id}));
-  follow_ups_.remove(request.owner, record.id, request.sources);
-}
-
-void RecordTable::note_created(OwnerId owner, Micros wall) {
-  Micros& latest = latest_created_wall_[owner];
-  latest = std::max(latest, wall);
-}
-
-void RecordTable::touch(Record& record, Rewrite rewrite) {
-  record.change = ++changes_;
-  if (rewrite == Rewrite::kAll) note_created(record.origin.request.owner, record.origin.request.created_wall);
-  if (rewrite != Rewrite::kNothing) committer_.mark(record, rewrite);
-}
-
-void RecordTable::end(Record& record, RecordEnding ending) {
-  record.end(ending, group_.wall());
-  store_ending(record, /*may_be_misdated=*/!group_.time().is_known());
-  touch(record, Rewrite::kProgress);
+void RecordTable::absorb(RecordCopy copy) {
+  if (!is_well_formed(copy.progress) || copy.origin.retention < 0) return;
+  if (!make_way_for(copy)) return tally().charge(copy.id, copy.origin, copy.progress);
+  // What cannot be written would pile up in memory.
+  merge(std::move(copy), /*takes_new=*/error().empty());
 }
 
 // False if the copy must stay out.
 bool RecordTable::make_way_for(const RecordCopy& copy) {
   const EndedEntry theirs = ended_entry_of(copy.origin, copy.progress);
   const bool ended = theirs.reason != Finish::kNone;
-  if (const std::optional<Erasure> erasure =
-          erasure_over(copy.id, theirs.owner, theirs.created_wall, ended, theirs.sources)) {
+  if (const std::optional<Erasure> erasure = erasure_over(copy.id, theirs)) {
     // It may be all that this member ever sees of the record, and outlast the erasure.
-    if (erasure->cause == Erasure::Cause::kExpired) {
+    if (erasure->cause == Cause::kExpired) {
       erase(erasure_from(copy.id, theirs, erasure->cause));
-    } else if (erasure->cause != Erasure::Cause::kOwnerErased || ended) {
-      erase(erasure_from(copy.id, theirs, Erasure::Cause::kErased));
+    } else if (erasure->cause != Cause::kOwnerErased || ended) {
+      erase(erasure_from(copy.id, theirs, Cause::kErased));
     } else if (may_have_been_shown(copy.progress)) {
       erase_attempt(copy.id, theirs, erasure->wall);
     }
     return false;
   }
-  if (has_passed(theirs.expires_wall)) {
-    if (ended) erase(erasure_from(copy.id, theirs, Erasure::Cause::kExpired));
+  if (time_.has_passed(theirs.expires_wall)) {
+    if (ended) erase(erasure_from(copy.id, theirs, Cause::kExpired));
     return false;
   }
   // A cut-off may have dated it ahead, but nobody sends a random id again.
   const Micros sent_wall = copy.origin.keyed ? theirs.created_wall : 0;
-  if (is_untouched(copy.progress) && sent_wall < denied_before(copy.id, theirs.owner)) return false;
+  if (is_untouched(copy.progress) && sent_wall < promises_.denied_before(copy.id, theirs.owner)) return false;
   const std::optional<EndedEntry> own = entry_held(copy.id);
-  if (!own && is_untouched(copy.progress) &&
-      follow_ups_.is_barred(theirs.owner, theirs.sources, clock_.now())) {
+  if (!own && is_untouched(copy.progress) && promises_.bars(theirs.owner, theirs.sources)) {
     MOEHUB_PROBE("records.follow_up_barred");
     return false;
   }
   if (own && is_later_stream(own->created_wall, theirs)) return false;
-  if (const ErasureIndex::Item* known = erasures_.find({copy.id})) {
-    if (known->erasure.is_about(theirs.created_wall)) {
-      expired_elsewhere_.emplace(known->erasure.expired_wall, copy.id);
+  if (const Erasure* known = erasures_.find_stored({copy.id})) {
+    if (known->is_about(theirs.created_wall)) {
+      expired_elsewhere_.emplace(known->expired_wall, copy.id);
     } else {
-      forget(known->erasure);
+      erasures_.forget(*known);
     }
   }
   if (!own || !is_later_stream(theirs.created_wall, *own)) return true;
   MOEHUB_PROBE("records.id_reused");
-  drop_copy(copy.id);
+  drop(copy.id);
   return true;
 }
 
-void RecordTable::absorb(RecordCopy copy) {
-  const RecordProgress& progress = copy.progress;
-  if (!is_well_formed(progress) || copy.origin.retention < 0) return;
-  if (!make_way_for(copy)) return tally_.charge(copy.id, copy.origin, progress);
-  const StreamId id = copy.id;
-  const EndedIndex::Item* ended = ended_.find(id);
+Erasure RecordTable::erasure_from(const StreamId& id, const EndedEntry& entry, Cause cause) const {
+  return moehub::erasure_from(id, entry, cause, options_.erasure_margin());
+}
+
+std::optional<Erasure> RecordTable::erasure_of(const StreamId& id) const {
+  if (const Erasure* erasure = erasures_.find({id});
+      erasure != nullptr && time_.is_due(erasure->expired_wall))
+    return *erasure;
+  // Many may expire at once, and then wait their turn.
+  const EndedIndex::Item* item = ended_.find(id);
+  if (item == nullptr || !time_.has_passed(item->entry.expires_wall)) return std::nullopt;
+  const Erasure due = erasure_from(id, item->entry, Cause::kExpired);
+  return time_.has_passed(due.wall) ? std::nullopt : std::optional(due);
+}
+
+std::optional<Erasure> RecordTable::erasure_over(const StreamId& id, OwnerId owner, Micros created_wall,
+                                                 bool ended, std::span<const StreamId> sources) const {
+  if (std::optional<Erasure> own = erasure_of(id); own && own->is_about(created_wall)) return own;
+  const Erasure* erasure = erasures_.find_over(id, owner, created_wall, ended, sources);
+  return erasure == nullptr ? std::nullopt : std::optional(*erasure);
+}
+
+std::optional<Erasure> RecordTable::erasure_over(const StreamId& id, const EndedEntry& copy) const {
+  return erasure_over(id, copy.owner, copy.created_wall, copy.reason != Finish::kNone, copy.sources);
+}
+
+bool RecordTable::may_have_expired(const StreamId& id, Micros created_wall, Micros expires_wall) const {
+  const Erasure* erasure = erasures_.find({id});
+  if (erasure != nullptr && erasure->is_about(created_wall))
+    expires_wall = std::min(expires_wall, erasure->expired_wall);
+  return group_.time().may_have_passed(expires_wall);
+}
+
+uint64_t RecordTable::erase(Erasure erasure) {
+  if (erasure.is_of_a_record()) return erase_record(erasure);
+  const uint64_t commit = erasures_.add(erasure);
+  for (const StreamId& id : held_under(erasure)) erase_if_covered(id);
+  return commit;
+}
+
+uint64_t RecordTable::erase_record(Erasure erasure) {
+  const StreamId& id = erasure.id;
+  const std::optional<EndedEntry> held = entry_held(id);
+  if (!held) return erasures_.add(erasure);
+  if (!erasure.is_about(held->created_wall)) return 0;
+  // The copy here may be of a later attempt, which would outlast it.
+  Erasure own = erasure_from(id, *held, erasure.cause);
+  if (erasure.cause == Cause::kErased) own.before_wall = erasure.before_wall;
+  merge_into(erasure, own);
+  erasure.owner = held->owner;
+  const uint64_t commit = erasures_.add(erasure);
+  if (!erasures_.covers(erasure, held->created_wall, held->reason != Finish::kNone)) {
+    MOEHUB_PROBE("records.expired_elsewhere_first");
+    expired_elsewhere_.emplace(erasure.expired_wall, id);
+    return commit;
+  }
+  drop(id);
+  return committer_.next_commit();
+}
+
+// The ids that it may cover.
+std::vector<StreamId> RecordTable::held_under(const Erasure& erasure) const {
+  std::vector<StreamId> ids;
+  if (erasure.cause == Cause::kOwnerErased) {
+    for (auto id = index_.first_of(erasure.owner, {}); id; id = index_.first_of(erasure.owner, *id))
+      ids.push_back(*id);
+  } else if (erasure.cause != Cause::kCutOff) {
+    if (erasure.with_follow_ups) ids = follow_ups_of(erasure.owner, {&erasure.id, 1});
+    ids.insert(ids.begin(), erasure.id);
+  }
+  return ids;
+}
+
+void RecordTable::erase_if_covered(const StreamId& id) {
+  const std::optional<EndedEntry> held = entry_held(id);
+  if (!held) return;
+  // Taking it in again drops the copy, now or in time.
+  if (const Erasure* known = erasures_.find_stored({id});
+      known != nullptr && known->is_about(held->created_wall)) {
+    erase(*known);
+    if (!entry_held(id)) return;
+  }
+  const std::optional<Erasure> erasure = erasure_over(id, *held);
   Record* record = find(id);
-  Rewrite rewrite = Rewrite::kAll;
-  if (record != nullptr) {
-    if (is_expired(*record) || record->origin.request.owner != copy.origin.request.owner) return;
-    const auto before = std::pair(record->length(), record->progress.driver);
-    unindex(*record);
-    rewrite = record->merge(std::move(copy));
-    index(*record);
-    if (before != std::pair(record->length(), record->progress.driver)) record->active_at = clock_.now();
-  } else {
-    // What cannot be written would pile up in memory.
-    if (!error().empty()) return;
-    if (ended != nullptr && progress.saved <= ended->entry.length) return;
-    record = &insert(Record(std::move(copy)));
-    if (ended != nullptr) {
-      MOEHUB_PROBE("records.ending_overruled");
-      record->call_again_for(ended->entry.reason);
+  if (!erasure) {
+    const Erasure* denial = erasures_.find({id, held->owner, 0, Cause::kDenied});
+    const bool is_random = record != nullptr && !record->origin.keyed;
+    if (denial == nullptr || (!is_random && held->created_wall >= denial->before_wall)) return;
+    MOEHUB_PROBE("records.denied_copy_found");
+    if (record != nullptr && is_untouched(record->progress)) drop(id);
+    return;
+  }
+  MOEHUB_PROBE("records.erased_unseen");
+  if (record != nullptr && record->may_be_stray() && erasure->cause == Cause::kOwnerErased)
+    return may_have_been_shown(record->progress) ? erase_attempt(id, *held, erasure->wall) : drop(id);
+  erase(erasure_from(id, *held, erasure->cause == Cause::kExpired ? Cause::kExpired : Cause::kErased));
+}
+
+// Its key is refused, but a retry that has begun since the cut-off goes on.
+void RecordTable::erase_attempt(const StreamId& id, const EndedEntry& entry, Micros cut_off_wall) {
+  Erasure own = erasure_from(id, entry, Cause::kErased);
+  own.before_wall = cut_off_wall;
+  erase(own);
+}
+
+bool RecordTable::expire() {
+  const bool more = expire_ended() || erasures_.forget_lapsed(kExpiriesPerTurn);
+  if (time_.wall() == 0) return more;
+  if (!more) expire_unfinished();
+  while (const auto misdated = next_misdated())
+    erase(erasure_from(misdated->first, misdated->second, Cause::kExpired));
+  return more;
+}
+
+bool RecordTable::expire_ended() {
+  for (size_t count = 0; count < kExpiriesPerTurn; ++count) {
+    if (!expired_elsewhere_.empty() && time_.is_due(expired_elsewhere_.begin()->first)) {
+      erase_if_covered(expired_elsewhere_.extract(expired_elsewhere_.begin()).value().second);
+      continue;
     }
+    const auto id = ended_.first_expired(time_.wall());
+    if (!id) return false;
+    MOEHUB_PROBE("records.expired");
+    erase(erasure_from(*id, ended_.find(*id)->entry, Erasure::Cause::kExpired));
+    drop(*id);
   }
-  if (rewrite != Rewrite::kNothing) {
-    if (ended != nullptr) unindex(id);
-    if (record->ended()) store_ending(*record);
-    touch(*record, rewrite);
-  }
-  observer_.on_record_changed(*record);
-}
-
-void RecordTable::index(const StreamId& id, const EndedEntry& entry) {
-  ended_.add(id, entry);
-  keys_.add(id, entry.key);
-  by_owner_.emplace(entry.owner, id);
-  follow_ups_.add(entry.owner, id, entry.sources);
-  note_created(entry.owner, entry.created_wall);
-  // A start begins this again, since no disk says how long ago the ending was.
-  if (entry.retention_to_time != 0)
-    misdated_.emplace(later_by(group_.time().time_seen_to_pass(), entry.retention_to_time),
-                      std::pair(id, entry));
-}
-
-void RecordTable::store_ending(const Record& record, bool may_be_misdated) {
-  EndedEntry entry = ended_entry_of(record.origin, record.progress);
-  if (may_be_misdated) entry.retention_to_time = record.origin.retention;
-  index(record.id, entry);
-  tally_.charge(record.id, record.origin, record.progress);
-  committer_.add(entry_of(key_of(KeyKind::kEnded, record.id), entry));
-}
-
-void RecordTable::forget_ending(const StreamId& id) {
-  const EndedEntry& entry = ended_.find(id)->entry;
-  keys_.remove(id, entry.key);
-  by_owner_.erase(by_owner_.find({entry.owner, id}));
-  follow_ups_.remove(entry.owner, id, entry.sources);
-  ended_.erase(id);
-}
-
-void RecordTable::unindex(const StreamId& id) {
-  forget_ending(id);
-  committer_.add({key_of(KeyKind::kEnded, id)});
-  committer_.erase_body(id);
-}
-
-void RecordTable::drop_copy(const StreamId& id) {
-  if (ended_.find(id) != nullptr) unindex(id);
-  if (Record* record = find(id); record != nullptr && !record->dropped) drop(*record);
-}
-
-void RecordTable::drop(Record& record) {
-  record.dropped = true;
-  tally_.charge(record.id, record.origin, record.progress);
-  committer_.mark(record, Rewrite::kAll);
-  observer_.on_record_changed(record);
+  return true;
 }
 
 void RecordTable::expire_unfinished() {
@@ -300,81 +268,11 @@ void RecordTable::expire_unfinished() {
     if (record->ended() || record->dropped || !is_expired(*record)) continue;
     MOEHUB_PROBE("records.unfinished_expired");
     if (record->may_be_stray()) {
-      drop(*record);
+      drop(id);
     } else {
-      erase(erasure_from(id, ended_entry_of(record->origin, record->progress), Erasure::Cause::kExpired));
+      erase(erasure_from(id, ended_entry_of(record->origin, record->progress), Cause::kExpired));
     }
   }
-}
-
-bool RecordTable::expire_ended() {
-  for (size_t count = 0; count < kExpiriesPerTurn; ++count) {
-    if (!expired_elsewhere_.empty() && is_due(expired_elsewhere_.begin()->first)) {
-      erase_if_covered(expired_elsewhere_.extract(expired_elsewhere_.begin()).value().second);
-      continue;
-    }
-    const auto id = ended_.first_expired(majority_wall_);
-    if (!id) return false;
-    MOEHUB_PROBE("records.expired");
-    erase(erasure_from(*id, ended_.find(*id)->entry, Erasure::Cause::kExpired));
-    drop_copy(*id);
-  }
-  return true;
-}
-
-void RecordTable::load(const StreamId& id) {
-  // Asking a slow disk again would only make it slower.
-  if (!loading_.insert(id).second) return;
-  read_copies({id}, [this, id](Result<std::vector<RecordCopy>> copies) {
-    loading_.erase(id);
-    if (!copies) return;
-    for (RecordCopy& copy : *copies) {
-      const EndedEntry* entry = find_ended(copy.id);
-      if (records_.contains(copy.id) || entry == nullptr || entry->length != copy.progress.saved) continue;
-      Record& record = insert(Record(std::move(copy)));
-      observer_.on_record_changed(record);
-      release(record);
-    }
-  });
-}
-
-void RecordTable::read_copies(const std::vector<StreamId>& ids, CopiesDone done) {
-  std::vector<std::string> keys;
-  std::vector<uint64_t> changes;
-  std::vector<RecordCopy> copies;
-  for (const StreamId& id : ids) {
-    if (const Record* record = find(id)) {
-      if (!is_expired(*record)) copies.push_back(record->copy());
-    } else if (find_ended(id) != nullptr) {
-      keys.push_back(key_of(KeyKind::kOrigin, id));
-      keys.push_back(key_of(KeyKind::kFinished, id));
-      changes.push_back(ended_.find(id)->change);
-    }
-  }
-  if (keys.empty()) return done(std::move(copies));
-  store_.read(std::move(keys), [this, changes, copies = std::move(copies),
-                                done = std::move(done)](Result<Store::Entries> found) mutable {
-    if (!found) {
-      spdlog::error("cannot read the stream store: {}", found.error().message);
-      return done(tl::unexpected(found.error()));
-    }
-    for (size_t i = 0; i < changes.size(); ++i) {
-      RecordCopy copy{*id_in((*found)[2 * i].key)};
-      const EndedIndex::Item* item = ended_.find(copy.id);
-      if (item == nullptr) continue;
-      if (decode_entry((*found)[2 * i], copy.origin) && decode_entry((*found)[2 * i + 1], copy.progress)) {
-        copy.progress.expires_wall = item->entry.expires_wall;
-        if (old_retention_ && is_of_old_format(copy.origin.key))
-          copy.origin.retention = std::min(old_retention_->retention, copy.origin.request.retention);
-        copies.push_back(std::move(copy));
-      } else if (item->change == changes[i]) {
-        // Only a record that expired or changed meanwhile may be missing.
-        damage_ = fmt::format("the stream store has lost stream {}", copy.id.to_string());
-        return done(fail(damage_));
-      }
-    }
-    done(std::move(copies));
-  });
 }
 
 RecordChanges RecordTable::changes_after(ChangeCursor cursor) const {

@@ -33,7 +33,7 @@ class Replica::Parts final : private RecordTable::Observer {
         usage(group, table, ledger, clock, options),
         repair(group, table, ledger, clock),
         exchange(group, table, repair, clock, options.save_period),
-        eraser(group, table, clock, options.open_timeout),
+        eraser(group, table, clock, options),
         key_finder(group, table, clock, options.open_timeout),
         follow_up_finder(group, table, clock, options.open_timeout),
         denials(options.longest_delay, options.max_clock_skew, clock, group.time()),
@@ -172,10 +172,14 @@ bool Replica::is_erased(const StreamId& id) const {
 
 Erased Replica::how_far_erased(const StreamId& id, OwnerId owner, Micros created_wall) const {
   if (is_erased(id)) return parts_->table.has_saved_erasure_of(id) ? Erased::kOnDisk : Erased::kInMemory;
-  return holds(id) ? Erased::kNo : parts_->table.how_far_erased_unseen(id, owner, created_wall);
+  return holds(id) ? Erased::kNo : parts_->table.erasures().how_far_erased_unseen(id, owner, created_wall);
 }
 
-bool Replica::is_gone(const StreamId& id, OwnerId owner) const { return parts_->table.is_gone(id, owner); }
+bool Replica::is_gone(const StreamId& id, OwnerId owner) const {
+  const RecordTable& table = parts_->table;
+  return table.erasure_of(id) ||
+         table.erasures().find({id, owner, 0, Erasure::Cause::kErasedUnseen}) != nullptr;
+}
 
 std::optional<RecordView> Replica::view(const StreamId& id) const {
   const Record* record = parts_->table.find(id);
@@ -209,11 +213,12 @@ void Replica::find_keyed(KeyQuery query, FindDone done) {
 std::optional<KeysHeld> Replica::keys_held() const { return parts_->key_finder.keys_held(); }
 
 void Replica::erase(OwnerId owner, const StreamId& id, EraseDone done) {
-  parts_->eraser.erase(owner, id, 0, std::move(done));
+  parts_->eraser.erase_stream(owner, id, std::move(done));
 }
 
 void Replica::erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done) {
-  parts_->eraser.erase(owner, std::nullopt, cut_off_wall, std::move(done));
+  if (cut_off_wall == 0) return parts_->eraser.fix_cut_off(owner, std::move(done));
+  parts_->eraser.erase_before(owner, cut_off_wall, std::move(done));
 }
 
 void Replica::find_follow_ups(FollowUpQuery query, FollowUpsDone done) {

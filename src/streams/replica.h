@@ -43,6 +43,9 @@ struct ReplicaOptions {
   uint64_t takeover = 0;
   // Every start takes its disk for a possible older copy, as the setting distrust_restarts says.
   bool distrusts_restarts = false;
+
+  // An erasure outlasts the copies by this, for clocks that step back and for attempts that come late.
+  Micros erasure_margin() const { return max_clock_skew + longest_delay; }
 };
 
 // Valid until the next call to the replica that is not const.
