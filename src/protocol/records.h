@@ -77,30 +77,30 @@ struct RecordCopy {
   RecordProgress progress;
 };
 
-// Keeps out every copy that it covers and that was created before `wall`.
+// Drops and keeps out the copies that it covers. Its cause says which ids those are.
 struct Erasure {
   enum class Cause : uint8_t {
-    // These two cover the id, and last until `wall`, by when every copy has expired.
+    // These two are what is left of a record, and cover its id.
     kErased,
     kExpired,
-    // No copy could be found, so this covers the id only if it is the owner's. It too lasts until `wall`.
+    // No copy could be found, so this covers the id only if it is the owner's.
     kErasedUnseen,
-    // A client was told that there is no such stream. This is like the last, but covers only a copy from
-    // before `before_wall` that nobody has acted on, since its key may be sent again.
+    // A client was told that there is no such stream. This is like the last, but covers only a copy that
+    // nobody
+    // has acted on, since its key may be sent again.
     kDenied,
-    // This covers all of the owner's ids, and is kept for good.
+    // All of the owner's ids.
     kOwnerErased,
-    // The last may follow at any time, up to `before_wall`. So the owner's new records are dated no earlier.
-    // It lasts until `wall`, and drops nothing.
+    // None yet. The last may follow at any time, so the owner's new records are dated past `before_wall`.
     kCutOff,
   };
 
   StreamId id;
   OwnerId owner = 0;
-  Micros wall = 0;
+  Micros lapses_wall = 0;  // by then every copy has expired; kNever for kOwnerErased
   Cause cause = Cause::kErased;
   KeyMark key;
-  Micros before_wall = kNever;  // nor does it cover a copy that was created since
+  Micros before_wall = kNever;  // it covers no copy that was created since
   // For kExpired. It counts only once a member's own time has passed this, so that one wrong clock deletes
   // nothing elsewhere. But if the record had ended, it covers unfinished copies at once.
   Micros expired_wall = 0;
@@ -108,9 +108,12 @@ struct Erasure {
   // With kErasedUnseen: it also covers the owner's records that have `id` among their sources.
   bool with_follow_ups = false;
 
-  // Made from a copy, and so about that id whoever asks.
+  static Erasure of_owner(OwnerId owner, Micros cut_off_wall) {
+    return {.owner = owner, .lapses_wall = kNever, .cause = Cause::kOwnerErased, .before_wall = cut_off_wall};
+  }
+
   bool is_of_a_record() const { return cause == Cause::kErased || cause == Cause::kExpired; }
-  bool is_about(Micros created_wall) const { return created_wall < std::min(wall, before_wall); }
+  bool is_about(Micros created_wall) const { return created_wall < std::min(lapses_wall, before_wall); }
   // Otherwise its key may have been sent again elsewhere, and it says nothing of that attempt.
   bool is_about_every_attempt() const { return before_wall == kNever || key.digest == 0; }
 };

@@ -123,7 +123,7 @@ bool Eraser::begin_storing(Job& job) {
       add(job, drafter_.notice_of_cut_off(job.owner, job.outcome.cut_off_wall));
       break;
     case EraseAim::kOwner:
-      add(job, {{}, job.owner, job.before_wall, Erasure::Cause::kOwnerErased});
+      add(job, Erasure::of_owner(job.owner, job.before_wall));
       break;
     case EraseAim::kFollowUps:
       for (const StreamId& source : job.ids) {

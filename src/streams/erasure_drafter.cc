@@ -11,7 +11,7 @@ Erasable ErasureDrafter::list(const AskErasable& ask) {
   Erasable listed{.job = ask.job,
                   .after = ask.after,
                   .trusted = group_.current(),
-                  .cut_off_wall = table_.promises().cut_off_now(ask.owner),
+                  .cut_off_wall = table_.pledges().cut_off_now(ask.owner),
                   .last_expiry_wall = group_.last_expiry_wall()};
   if (ask.aim == EraseAim::kStream) list_stream(ask, listed);
   if (ask.aim == EraseAim::kDenial) promise_denial(ask, listed);
@@ -25,7 +25,7 @@ void ErasureDrafter::list_stream(const AskErasable& ask, Erasable& listed) {
   const std::optional<Erasure> erasure = for_record(ask.id);
   // What is left of an earlier attempt says nothing of a later one.
   if (!erasure || !erasure->is_about_every_attempt() ||
-      !(table_.holds(ask.id) || group_.wall() < erasure->wall))
+      !(table_.holds(ask.id) || group_.wall() < erasure->lapses_wall))
     return;
   if (const std::optional<EndedEntry> held = table_.entry_held(ask.id))
     listed.created_wall = held->created_wall;
@@ -35,10 +35,10 @@ void ErasureDrafter::list_stream(const AskErasable& ask, Erasable& listed) {
 }
 
 void ErasureDrafter::promise_denial(const AskErasable& ask, Erasable& listed) {
-  Promises& promises = table_.promises();
+  Pledges& pledges = table_.pledges();
   listed.trusted &= !table_.holds(ask.id) && group_.time().is_known();
-  if (listed.trusted) listed.cut_off_wall = promises.promise_denial(ask.id, ask.owner, ask.latest_date_wall);
-  listed.latest_date_wall = promises.latest_date_of(ask.id);
+  if (listed.trusted) listed.cut_off_wall = pledges.promise_denial(ask.id, ask.owner, ask.latest_date_wall);
+  listed.latest_date_wall = pledges.latest_date_of(ask.id);
 }
 
 std::optional<Erasure> ErasureDrafter::for_record(const StreamId& id) const {
@@ -51,9 +51,9 @@ std::optional<Erasure> ErasureDrafter::for_record(const StreamId& id) const {
   if (!held || table_.time().has_passed(held->expires_wall)) return std::nullopt;
   Erasure erasure = erasure_from(id, *held, Cause::kErased, margin_);
   // Its key is refused for a while, however soon it would have expired.
-  erasure.wall = std::max(erasure.wall, group_.majority_wall() + retention_ + margin_);
+  erasure.lapses_wall = std::max(erasure.lapses_wall, group_.majority_wall() + retention_ + margin_);
   // A member that is away may hold a later attempt with that key.
-  if (held->key.digest != 0) erasure.wall = std::max(erasure.wall, outlasting_every_copy(0));
+  if (held->key.digest != 0) erasure.lapses_wall = std::max(erasure.lapses_wall, outlasting_every_copy(0));
   return erasure;
 }
 
@@ -81,7 +81,8 @@ Erasure ErasureDrafter::for_unseen(const StreamId& id, OwnerId owner, Cause caus
 }
 
 Erasure ErasureDrafter::notice_of_cut_off(OwnerId owner, Micros wall) const {
-  return {.owner = owner, .wall = later_by(wall, margin_), .cause = Cause::kCutOff, .before_wall = wall};
+  return {
+      .owner = owner, .lapses_wall = later_by(wall, margin_), .cause = Cause::kCutOff, .before_wall = wall};
 }
 
 Micros ErasureDrafter::outlasting_every_copy(Micros last_expiry_wall) const {

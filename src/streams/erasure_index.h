@@ -12,10 +12,10 @@ namespace moehub {
 // Whether `known` has gained from `other`, which covers the same ids.
 inline bool merge_into(Erasure& known, const Erasure& other) {
   const bool gains_key = known.key.digest == 0 && other.key.digest != 0;
-  const bool gains = gains_key || other.wall > known.wall || other.cause < known.cause ||
+  const bool gains = gains_key || other.lapses_wall > known.lapses_wall || other.cause < known.cause ||
                      other.before_wall > known.before_wall || other.expired_wall < known.expired_wall ||
                      other.had_ended > known.had_ended || other.with_follow_ups > known.with_follow_ups;
-  known.wall = std::max(known.wall, other.wall);
+  known.lapses_wall = std::max(known.lapses_wall, other.lapses_wall);
   known.cause = std::min(known.cause, other.cause);
   known.before_wall = std::max(known.before_wall, other.before_wall);
   known.expired_wall = std::min(known.expired_wall, other.expired_wall);
@@ -46,7 +46,7 @@ class ErasureIndex {
   void add(const Erasure& erasure, uint64_t commit) {
     const Item& item = items_[Scope(erasure)] = {erasure, commit, ++head_};
     by_change_[head_] = &item.erasure;
-    if (erasure.cause != Cause::kOwnerErased) by_time_.emplace(erasure.wall, head_);
+    by_time_.emplace(erasure.lapses_wall, head_);
     if (is_unseen(erasure)) ++unseen_[erasure.owner];
   }
 
@@ -54,7 +54,7 @@ class ErasureIndex {
     const Item item = items_.extract(Scope(like)).mapped();
     const Erasure& erasure = item.erasure;
     by_change_.erase(item.change);
-    by_time_.erase({erasure.wall, item.change});
+    by_time_.erase({erasure.lapses_wall, item.change});
     if (is_unseen(erasure) && --unseen_[erasure.owner] == 0) unseen_.erase(erasure.owner);
   }
 

@@ -19,7 +19,7 @@ FollowUpFinder::Listed FollowUpFinder::list(const FollowUpQuery& query) {
   if (!table_.ready() || !group_.remembers_every_stream()) return std::nullopt;
   std::vector<StreamId> ids = table_.follow_ups_of(query.owner, query.sources);
   if (ids.size() > kMostListed) ids.resize(kMostListed);
-  if (query.bars && ids.empty()) table_.promises().bar_follow_ups(query.owner, query.sources);
+  if (query.bars && ids.empty()) table_.pledges().bar_follow_ups(query.owner, query.sources);
   return ids;
 }
 

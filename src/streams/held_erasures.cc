@@ -16,7 +16,7 @@ constexpr size_t kMostUnseenOfAnOwner = 10'000;
 const Erasure* HeldErasures::find(const Erasure& like) const {
   const ErasureIndex::Item* item = erasures_.find(like);
   if (item == nullptr) return nullptr;
-  return like.cause != Cause::kOwnerErased && time_.has_passed(item->erasure.wall) ? nullptr : &item->erasure;
+  return time_.has_passed(item->erasure.lapses_wall) ? nullptr : &item->erasure;
 }
 
 const Erasure* HeldErasures::find_stored(const Erasure& like) const {
@@ -69,7 +69,7 @@ void HeldErasures::load(const Erasure& erasure) {
 }
 
 uint64_t HeldErasures::add(const Erasure& erasure) {
-  if (erasure.cause != Cause::kOwnerErased && time_.has_passed(erasure.wall)) return 0;
+  if (time_.has_passed(erasure.lapses_wall)) return 0;
   Erasure merged = erasure;
   if (const ErasureIndex::Item* known = erasures_.find(erasure)) {
     merged = known->erasure;
@@ -91,7 +91,7 @@ void HeldErasures::forget(Erasure erasure) {
 bool HeldErasures::forget_lapsed(size_t limit) {
   for (; limit > 0; --limit) {
     const Erasure* first = erasures_.first_to_lapse();
-    if (first == nullptr || !time_.has_passed(first->wall)) return false;
+    if (first == nullptr || !time_.has_passed(first->lapses_wall)) return false;
     forget(*first);
   }
   return true;
@@ -100,7 +100,7 @@ bool HeldErasures::forget_lapsed(size_t limit) {
 void HeldErasures::change_old_retention(Micros from, Micros to) {
   for (Erasure& erasure : erasures_.all()) {
     if (!is_of_old_format(erasure.key)) continue;
-    for (Micros* wall : {&erasure.wall, &erasure.before_wall, &erasure.expired_wall})
+    for (Micros* wall : {&erasure.lapses_wall, &erasure.before_wall, &erasure.expired_wall})
       move_by(to - from, *wall);
     unindex(erasure);
     index(erasure, 0);

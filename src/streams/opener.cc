@@ -222,7 +222,7 @@ void Opener::try_opening(const StreamId& id, Opening& opening) {
 void Opener::try_creating(const StreamId& id, Opening& opening) {
   const Request& request = opening.creation->origin.request;
   date_no_earlier(opening,
-                  table_.promises().earliest_date_for(id, request.owner, opening.creation->sent_wall));
+                  table_.pledges().earliest_date_for(id, request.owner, opening.creation->sent_wall));
   // This member may have missed a cut-off, or an earlier attempt, whose deadline saving this would move.
   if (!may_create(opening)) {
     return exchange_.ask({.id = id,
@@ -238,8 +238,7 @@ void Opener::try_creating(const StreamId& id, Opening& opening) {
   if (table_.committer().is_full()) return;
   if (!group_.has_majority() || !table_.budget().has_room_for(request.owner)) return;
   // Dating it anew would take it past a denial.
-  if (opening.sent || opening.creation->sent_wall < table_.promises().denied_before(id, request.owner))
-    return;
+  if (opening.sent || opening.creation->sent_wall < table_.pledges().denied_before(id, request.owner)) return;
   opening.creation->origin.usage_folded_before = table_.tally().folded_before(request.owner);
   opening.creation->origin.boots = group_.boots();
   opening.creation->origin.boots_came_first = opening.creation->boots_mark == group_.boots_mark();

@@ -28,7 +28,7 @@ RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, 
     : HeldRecords(group, store, clock, observer, options),
       options_(options),
       erasures_(committer_, index_, time_),
-      promises_(group, erasures_, index_, time_, clock, options),
+      pledges_(group, erasures_, index_, time_, clock, options),
       old_retention_(group, committer_, [this](std::optional<Micros> from, Micros to) {
         old_streams_retention_ = to;
         if (!from) return;
@@ -80,7 +80,7 @@ Micros RecordTable::poll() {
   old_retention_.poll();
   const bool knew_time = time_.wall() != 0;
   time_.update();
-  if (!knew_time && time_.wall() != 0) promises_.on_time_known();
+  if (!knew_time && time_.wall() != 0) pledges_.on_time_known();
   if (const Micros now = clock_.now(); now >= expire_at_ || !knew_time)
     expire_at_ = now + (expire() ? kMillisecond : kExpiryPeriod);
   return std::min(expire_at_, committer_.poll());
@@ -104,7 +104,7 @@ bool RecordTable::make_way_for(const RecordCopy& copy) {
     } else if (erasure->cause != Cause::kOwnerErased || ended) {
       erase(erasure_from(copy.id, theirs, Cause::kErased));
     } else if (may_have_been_shown(copy.progress)) {
-      erase_attempt(copy.id, theirs, erasure->wall);
+      erase_attempt(copy.id, theirs, erasure->before_wall);
     }
     return false;
   }
@@ -114,9 +114,9 @@ bool RecordTable::make_way_for(const RecordCopy& copy) {
   }
   // A cut-off may have dated it ahead, but nobody sends a random id again.
   const Micros sent_wall = copy.origin.keyed ? theirs.created_wall : 0;
-  if (is_untouched(copy.progress) && sent_wall < promises_.denied_before(copy.id, theirs.owner)) return false;
+  if (is_untouched(copy.progress) && sent_wall < pledges_.denied_before(copy.id, theirs.owner)) return false;
   const std::optional<EndedEntry> own = entry_held(copy.id);
-  if (!own && is_untouched(copy.progress) && promises_.bars(theirs.owner, theirs.sources)) {
+  if (!own && is_untouched(copy.progress) && pledges_.bars(theirs.owner, theirs.sources)) {
     MOEHUB_PROBE("records.follow_up_barred");
     return false;
   }
@@ -146,7 +146,7 @@ std::optional<Erasure> RecordTable::erasure_of(const StreamId& id) const {
   const EndedIndex::Item* item = ended_.find(id);
   if (item == nullptr || !time_.has_passed(item->entry.expires_wall)) return std::nullopt;
   const Erasure due = erasure_from(id, item->entry, Cause::kExpired);
-  return time_.has_passed(due.wall) ? std::nullopt : std::optional(due);
+  return time_.has_passed(due.lapses_wall) ? std::nullopt : std::optional(due);
 }
 
 std::optional<Erasure> RecordTable::erasure_over(const StreamId& id, OwnerId owner, Micros created_wall,
@@ -228,7 +228,7 @@ void RecordTable::erase_if_covered(const StreamId& id) {
   }
   MOEHUB_PROBE("records.erased_unseen");
   if (record != nullptr && record->may_be_stray() && erasure->cause == Cause::kOwnerErased)
-    return may_have_been_shown(record->progress) ? erase_attempt(id, *held, erasure->wall) : drop(id);
+    return may_have_been_shown(record->progress) ? erase_attempt(id, *held, erasure->before_wall) : drop(id);
   erase(erasure_from(id, *held, erasure->cause == Cause::kExpired ? Cause::kExpired : Cause::kErased));
 }
 

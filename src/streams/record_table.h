@@ -6,7 +6,7 @@
 #include "streams/held_erasures.h"
 #include "streams/held_records.h"
 #include "streams/old_retention.h"
-#include "streams/promises.h"
+#include "streams/pledges.h"
 #include "streams/recovery.h"
 
 namespace moehub {
@@ -33,7 +33,7 @@ class RecordTable final : public HeldRecords {
   uint64_t erase(Erasure erasure);
 
   const HeldErasures& erasures() const { return erasures_; }
-  Promises& promises() { return promises_; }
+  Pledges& pledges() { return pledges_; }
   // What is left of a record that has been erased or has expired.
   std::optional<Erasure> erasure_of(const StreamId& id) const;
   bool has_saved_erasure_of(const StreamId& id) const { return erasures_.is_on_disk({id}) && erasure_of(id); }
@@ -71,7 +71,7 @@ class RecordTable final : public HeldRecords {
 
   const ReplicaOptions options_;
   HeldErasures erasures_;
-  Promises promises_;
+  Pledges pledges_;
   OldRetentionAgreement old_retention_;
   std::set<std::pair<Micros, StreamId>> expired_elsewhere_;  // copies whose erasures will count from then
   bool ready_ = false;

@@ -30,8 +30,8 @@ void Voucher::say_what_is_lacked(Seat to, const AskRecords& asks) {
       if (question.created_wall < group_.wall() - oldest_date_) continue;
       question.created_wall =
           std::max(question.created_wall,
-                   table_.promises().earliest_date_for(question.id, question.owner, question.sent_wall));
-      table_.promises().note_date(question.id, question.created_wall);
+                   table_.pledges().earliest_date_for(question.id, question.owner, question.sent_wall));
+      table_.pledges().note_date(question.id, question.created_wall);
     }
     if (const std::optional<Erasure> erasure = table_.erasure_of(question.id)) {
       gone.erasures.push_back(*erasure);

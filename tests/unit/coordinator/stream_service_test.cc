@@ -186,6 +186,7 @@ TEST_F(StreamServiceTest, CopiesOfARandomIdThatFindDifferentPrefixesShowOneCount
   EXPECT_THAT(shown, testing::AnyOf(128, 256));
   for (Member* member : {&first, &second, &third}) {
     EXPECT_EQ(member->mail.all<Opened>().at(0).request.cached_tokens, shown);
+    for (const StartStream& start : member->hub.starts) EXPECT_EQ(start.cached_tokens, shown);
   }
 }
 

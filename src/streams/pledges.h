@@ -11,10 +11,10 @@ namespace moehub {
 
 // What a member has promised of requests that are not saved yet, so that none of them undoes a 404 or an
 // erasure that is under way: how they are dated, and which are kept out.
-class Promises {
+class Pledges {
  public:
-  Promises(const ReplicaGroup& group, const HeldErasures& erasures, const StreamIndex& streams,
-           const ExpiryTime& time, const Clock& clock, const ReplicaOptions& options);
+  Pledges(const ReplicaGroup& group, const HeldErasures& erasures, const StreamIndex& streams,
+          const ExpiryTime& time, const Clock& clock, const ReplicaOptions& options);
 
   // Call when the group's time first becomes known.
   void on_time_known();

@@ -1,4 +1,4 @@
-#include "streams/promises.h"
+#include "streams/pledges.h"
 
 #include <algorithm>
 
@@ -6,8 +6,8 @@ namespace moehub {
 
 using Cause = Erasure::Cause;
 
-Promises::Promises(const ReplicaGroup& group, const HeldErasures& erasures, const StreamIndex& streams,
-                   const ExpiryTime& time, const Clock& clock, const ReplicaOptions& options)
+Pledges::Pledges(const ReplicaGroup& group, const HeldErasures& erasures, const StreamIndex& streams,
+                 const ExpiryTime& time, const Clock& clock, const ReplicaOptions& options)
     : group_(group),
       erasures_(erasures),
       streams_(streams),
@@ -18,46 +18,46 @@ Promises::Promises(const ReplicaGroup& group, const HeldErasures& erasures, cons
       denials_(promise_time_),
       dates_ahead_(options.erasure_margin()) {}
 
-void Promises::on_time_known() { latest_date_at_start_ = later_by(group_.wall(), max_clock_skew_); }
+void Pledges::on_time_known() { latest_date_at_start_ = later_by(group_.wall(), max_clock_skew_); }
 
-Micros Promises::cut_off_now(OwnerId owner) const {
+Micros Pledges::cut_off_now(OwnerId owner) const {
   const Micros wall = group_.time().is_known() ? group_.wall() : group_.majority_wall();
   return later_by(std::max({wall, streams_.latest_created_wall(owner), last_cut_off(owner)}), 1);
 }
 
-Micros Promises::last_cut_off(OwnerId owner) const {
+Micros Pledges::last_cut_off(OwnerId owner) const {
   const Erasure* used = erasures_.find({{}, owner, 0, Cause::kOwnerErased});
   const Erasure* given = erasures_.find({{}, owner, 0, Cause::kCutOff});
-  return std::max(used == nullptr ? 0 : used->wall, given == nullptr ? 0 : given->before_wall);
+  return std::max(used == nullptr ? 0 : used->before_wall, given == nullptr ? 0 : given->before_wall);
 }
 
 // A request that was sent before a denial must not be dated past it.
-Micros Promises::earliest_date_for(const StreamId& id, OwnerId owner, Micros sent_wall) const {
+Micros Pledges::earliest_date_for(const StreamId& id, OwnerId owner, Micros sent_wall) const {
   const Micros denied = denied_before(id, owner);
   return std::max(last_cut_off(owner), sent_wall < denied ? 0 : denied);
 }
 
-void Promises::note_date(const StreamId& id, Micros created_wall) {
+void Pledges::note_date(const StreamId& id, Micros created_wall) {
   if (created_wall >= time_.wall()) dates_ahead_.add(id, clock_.now(), created_wall);
 }
 
 // A member that has done without a peer's records may have forgotten the date of one of them.
-Micros Promises::latest_date_of(const StreamId& id) const {
+Micros Pledges::latest_date_of(const StreamId& id) const {
   return std::max(dates_ahead_.wall_of(id, clock_.now()), group_.lost() == 0 ? 0 : latest_date_at_start_);
 }
 
-Micros Promises::promise_denial(const StreamId& id, OwnerId owner, Micros latest_date_wall) {
+Micros Pledges::promise_denial(const StreamId& id, OwnerId owner, Micros latest_date_wall) {
   const Micros wall = std::max(group_.wall(), later_by(std::max(last_cut_off(owner), latest_date_wall), 1));
   denials_.add(id, clock_.now(), wall);
   return wall;
 }
 
-Micros Promises::denied_before(const StreamId& id, OwnerId owner) const {
+Micros Pledges::denied_before(const StreamId& id, OwnerId owner) const {
   const Erasure* denial = erasures_.find({id, owner, 0, Cause::kDenied});
   return std::max(denial == nullptr ? 0 : denial->before_wall, denials_.wall_of(id, clock_.now()));
 }
 
-void Promises::bar_follow_ups(OwnerId owner, std::span<const StreamId> sources) {
+void Pledges::bar_follow_ups(OwnerId owner, std::span<const StreamId> sources) {
   const Micros now = clock_.now();
   for (; !bars_by_end_.empty() && bars_by_end_.front().first <= now; bars_by_end_.pop_front()) {
     const auto bar = barred_until_.find(bars_by_end_.front().second);
@@ -69,7 +69,7 @@ void Promises::bar_follow_ups(OwnerId owner, std::span<const StreamId> sources) 
   }
 }
 
-bool Promises::bars(OwnerId owner, std::span<const StreamId> sources) const {
+bool Pledges::bars(OwnerId owner, std::span<const StreamId> sources) const {
   return std::ranges::any_of(sources, [&](const StreamId& source) {
     const auto bar = barred_until_.find({owner, source});
     return bar != barred_until_.end() && clock_.now() < bar->second;
