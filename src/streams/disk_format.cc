@@ -26,7 +26,7 @@ Erasure erasure_from(const StreamId& id, const EndedEntry& entry, Erasure::Cause
 
 std::string key_of(const Erasure& erasure) {
   std::string key = key_of(KeyKind::kErased, erasure.id);
-  if (erasure.cause <= Erasure::Cause::kExpired) return key;
+  if (erasure.is_of_a_record()) return key;
   key.append(reinterpret_cast<const char*>(&erasure.owner), sizeof erasure.owner);
   return key + static_cast<char>(erasure.cause);
 }

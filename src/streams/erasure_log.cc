@@ -47,10 +47,11 @@ void log_erasure(const Erasure& erasure) {
   if (erasure.cause == Cause::kDenied || erasure.cause == Cause::kCutOff) return;
   const char* found = erasure.cause == Cause::kErased ? "yes" : "no";
   if (erasure.cause == Cause::kOwnerErased) {
-    log_for_a_restore(fmt::format("erased stream=all owner={:016x} before={}", erasure.owner, erasure.wall));
+    log_for_a_restore(
+        fmt::format("erased stream=all owner={:016x} before={}", erasure.owner, erasure.before_wall));
   } else {
     log_for_a_restore(fmt::format("erased stream={} owner={:016x} before={} found={}{}",
-                                  erasure.id.to_string(), erasure.owner, erasure.wall, found,
+                                  erasure.id.to_string(), erasure.owner, erasure.lapses_wall, found,
                                   erasure.with_follow_ups ? " follow_ups=yes" : ""));
   }
 }
@@ -104,11 +105,10 @@ Logged read_logs(std::istream& log) {
       if (LedgerRow row; tagged::decode(bytes, row)) logged.rows.push_back(std::move(row));
     } else if (has_form(erased)) {
       const std::optional<StreamId> id = StreamId::parse(parts.str(1));
-      const Cause cause = !id                 ? Cause::kOwnerErased
-                          : parts[4] == "yes" ? Cause::kErased
-                                              : Cause::kErasedUnseen;
-      logged.erasures.push_back(
-          {id.value_or(StreamId()), std::stoull(parts[2], nullptr, 16), std::stoll(parts[3]), cause});
+      const OwnerId owner = std::stoull(parts[2], nullptr, 16);
+      const Micros wall = std::stoll(parts[3]);
+      const Cause cause = parts[4] == "yes" ? Cause::kErased : Cause::kErasedUnseen;
+      logged.erasures.push_back(id ? Erasure{*id, owner, wall, cause} : Erasure::of_owner(owner, wall));
       logged.erasures.back().with_follow_ups = parts[5].matched;
     }
   }

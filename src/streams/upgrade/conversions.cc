@@ -131,13 +131,19 @@ std::optional<EndedEntry> ended_in(ByteView bytes, EndedEntry of_body, const Ask
 }
 
 std::optional<moehub::Erasure> erasure_in(ByteView bytes, const AskRetention& retention) {
-  if (auto later = convert<moehub::Erasure, Erasure>(bytes)) return later;
+  if (auto later = convert<moehub::Erasure, Erasure>(bytes)) {
+    // An owner's had its cut-off where the others have the end of their life.
+    const bool is_owners = later->cause == moehub::Erasure::Cause::kOwnerErased;
+    return is_owners ? moehub::Erasure::of_owner(later->owner, later->lapses_wall) : *later;
+  }
   Erasure2 old{};
   moehub::KeyMark key = kUnknownKey;
   if (!wire::decode_prefix(bytes, old) || !take_if_there(bytes, key.old_key) || !bytes.empty())
     return std::nullopt;
-  return moehub::Erasure{
-      .id = as<StreamId>(old.id), .owner = old.owner, .wall = later_by(old.wall, retention()), .key = key};
+  return moehub::Erasure{.id = as<StreamId>(old.id),
+                         .owner = old.owner,
+                         .lapses_wall = later_by(old.wall, retention()),
+                         .key = key};
 }
 
 }  // namespace moehub::old

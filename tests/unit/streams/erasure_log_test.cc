@@ -23,7 +23,7 @@ TEST(ErasureLog, TakesNoErasureThatALineOnlyQuotes) {
   ASSERT_EQ(erasures.size(), 1);
   EXPECT_EQ(erasures[0].cause, Erasure::Cause::kOwnerErased);
   EXPECT_EQ(erasures[0].owner, 255);
-  EXPECT_EQ(erasures[0].wall, 123);
+  EXPECT_EQ(erasures[0].before_wall, 123);
 }
 
 TEST(ErasureLog, IsReadWithWhatACollectorAdds) {
@@ -31,7 +31,7 @@ TEST(ErasureLog, IsReadWithWhatACollectorAdds) {
   const std::string line = start + "erased stream=all owner=00000000000000ff before=123";
   const auto count_in = [](const std::string& text) {
     std::istringstream log(text + "\n");
-    return std::ranges::count(read_logs(log).erasures, 123, &Erasure::wall);
+    return std::ranges::count(read_logs(log).erasures, 123, &Erasure::before_wall);
   };
   const std::string syslog = "Jan 02 03:04:05 host moehub[12]: ";
   EXPECT_EQ(count_in(line + "\r"), 1);

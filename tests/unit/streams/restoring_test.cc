@@ -60,7 +60,7 @@ TEST_F(RestoringAfterAnOrder, RefusesTheKeyOfAStreamThatWasRunningInTheBackup) {
   create(a_, kId, true);
   drive(a_, 5);
   const DiskContents backup = a_.disk.contents;
-  const Erasure order{.wall = a_->wall(), .cause = Erasure::Cause::kOwnerErased};
+  const Erasure order = Erasure::of_owner(0, a_->wall());
   for (const auto& member : members_) {
     member->crash();
     member->disk.contents.clear();

@@ -100,7 +100,7 @@ TEST(StoredValues, Ending) {
 TEST(StoredValues, Erasure) {
   expect_stored_as(Erasure{.id = kId,
                            .owner = 2,
-                           .wall = 3,
+                           .lapses_wall = 3,
                            .cause = Erasure::Cause::kCutOff,
                            .key = kMark,
                            .before_wall = 4,
