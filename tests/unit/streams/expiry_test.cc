@@ -57,7 +57,11 @@ TEST_F(Expiry, LeavesNothingBehindButRunningStreams) {
     EXPECT_EQ(records(*member), 1);
     EXPECT_LE(std::ranges::count_if(member->disk.contents, std::not_fn(is_trace)), 2 + 8 + 2);
   }
-  wait(kBriefLife + 20 * kSecond);  // and for their charges to be folded
+  wait(kBriefLife);
+  const auto is_row = [](const auto& stored) { return stored.first.starts_with(key_of(KeyKind::kLedger)); };
+  for (const auto& member : members_)
+    EXPECT_LE(std::ranges::count_if(member->disk.contents, std::not_fn(is_row)), 2 + 8 + 2);
+  wait(20 * kSecond);  // for their charges to be folded
   for (const auto& member : members_) {
     // The version, the header, the log, one record's two keys, and the usage's total, start and three marks.
     EXPECT_LE(member->disk.contents.size(), 2 + 8 + 2 + 5);
