@@ -47,12 +47,17 @@ The ledger's own rule, a majority of disks that cannot have forgotten, is safe b
 dead and another's disk replaced, 0.9.0 serves new requests, and that had to stay. Counting any majority is wrong: revoke while c2 is down, wipe
 c0, lose c1, start c2, and nothing that runs knows.
 
-The two differ in whether the intact member can have missed something. It cannot if it has run without a restart or a freeze since it was last
-vouched for, and was never cut off while the workers heard another coordinator serve. Such a member may vouch with any majority.
-Bounding the gap by time instead was rejected: replacing a disk takes minutes, and a command only seconds.
+The two differ in whether the intact member can have missed something, and it needs a witness for that.
 
-That leaves one case. Two coordinators confirm a change while cut off from the third *and* from the workers that it hears; before the
-cut heals, one is wiped and the other dies; and no file was pushed.
+| Witness | Fault |
+|---|---|
+| Time: it was alone for less than a command takes | Replacing a disk takes minutes |
+| It never restarted or froze, and no worker that it heard spoke of another coordinator serving. This was built first | The other two can confirm with the other workers, or with none. The command then succeeded in a test; the 200 that can follow was only reasoned. Workers also speak of a dead coordinator for a second, which made for false alarms |
+| **A quorum of workers** | A command fails while a coordinator and most of its workers are away |
+
+After saving, a coordinator sets an alarm in its roll calls, and workers count those. A command succeeds if every coordinator has the
+change, or half of the workers have answered such a call. A member may vouch with any majority while *more* than half of the workers show the boot and count
+that they had when it was last in an intact majority. The two sets meet. Nothing is stored or timed, since a worker's restart looks like an alarm.
 
 A new group has a majority of empty disks, which soon count as intact. So a coordinator whose disk was suspect saves that it is in
 doubt, and clears that only when it has been vouched for. At a cluster's first start nobody can vouch; it is enough then that a majority of every

@@ -36,5 +36,8 @@ five of nine racing requests for five slots, and never more prompts than the rat
 | Each pass extends the passing by 50 ms | 11: a passed want can wait a second at a frozen counter |
 | A counter passes for as long as any want that it passed is open | 0 |
 
+An independent check on real processes then found one more: with every coordinator dead, four requests waited at a gateway, and all got one of two slots.
+All counters were new and passed, and each lane insisted at the first that it had heard again. A lane now insists only 1.2 s after any counter has come or gone.
+
 Every excess was two counters deciding within one network delay of each other. That can still happen when a lane that has been idle for over a minute
 wrongly holds a counter to be silent, and on the two sides of a partition.

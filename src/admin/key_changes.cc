@@ -136,11 +136,29 @@ Result<> check_name_is_new(const KeyCommand& command, KeyCluster& cluster) {
                   command.name, answers.error().message));
 }
 
+// A coordinator that lacks the change must be able to learn from the workers that it does.
+Result<Answers> check_nobody_is_left_unaware(const Answers& answers) {
+  std::map<GroupId, std::set<std::string>> aware;
+  std::set<GroupId> alarmed;
+  for (const json& answer : answers) {
+    aware[answer.at("group")].insert(answer.at("coordinator").get<std::string>());
+    if (answer.at("workers_were_alarmed") == true) alarmed.insert(answer.at("group").get<GroupId>());
+  }
+  for (const json& answer : answers) {
+    const GroupId group = answer.at("group");
+    if (!alarmed.contains(group) && aware[group].size() < answer.at("coordinators").get<size_t>())
+      return fail(
+          fmt::format("a coordinator of group {} is out of reach, and so are most of its workers", group));
+  }
+  return answers;
+}
+
 // Tells the cluster all that the file says, so that it also confirms what an earlier command could not.
 Result<Answers> confirm(const KeyCommand& command, KeyCluster& cluster) {
   Result<Answers> answers = read_keys_file(command.file).and_then([&](const KeysFile& keys) {
     return cluster.tell(facts_of(keys));
   });
+  answers = answers.and_then(check_nobody_is_left_unaware);
   if (answers) return note_in_use(command.file).map([&] { return *answers; });
   if (cluster.is_one_coordinator_that_reads_the_file()) {
     fmt::print(stderr, "the only coordinator does not answer, but reads {} before its next request\n",

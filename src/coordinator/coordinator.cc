@@ -85,7 +85,6 @@ void Coordinator::assess() {
   const Condition condition = assess_condition(records, membership_.missing_coverage(), draining_,
                                                membership_.workers_hear_a_peer_serve());
   streams_.set_condition(condition);
-  cut_off_ = condition.cut_off;
   correct_api_lanes_clocks(records.clock_far_off);
 
   CoordinatorState state = streams_.state();

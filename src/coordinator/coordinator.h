@@ -26,8 +26,6 @@ class Coordinator final : public Actor {
 
   const StreamService& streams() const { return streams_; }
   Replica& replica() { return streams_.replica(); }
-  // It has no majority, and its peers may have one.
-  bool cut_off() const { return cut_off_; }
 
  private:
   void assess();
@@ -43,7 +41,6 @@ class Coordinator final : public Actor {
   Micros next_assessment_ = 0;
   bool covered_ = false;
   bool draining_ = false;
-  bool cut_off_ = false;
   bool clock_corrected_ = false;
   Health announced_;
 };

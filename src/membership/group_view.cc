@@ -112,6 +112,8 @@ Member* GroupView::record(NodeId from, const NodeReport& report, Micros now, Mic
   }
   changed_ |= standing(report) != standing(member->report);
   note_progress(*member, report, now);
+  if (!member->heard || report.boot != member->report.boot || report.key_alarms != member->report.key_alarms)
+    member->word.quiet_since = now;
   member->report = report;
   member->heard = true;
   if (report.answers > 0 && report.answers <= now) {
@@ -121,6 +123,7 @@ Member* GroupView::record(NodeId from, const NodeReport& report, Micros now, Mic
       member->live = changed_ = true;
     }
     member->last_answer = now;
+    member->word.answered_call_of = report.answers;
     member->echoes.push_back(Member::Echo::of(now - report.answers, report.wall, wall));
     if (member->echoes.size() > Member::kEchoesKept) member->echoes.pop_front();
   }

@@ -9,6 +9,7 @@
 
 #include "model/config.h"
 #include "plan/cluster_config.h"
+#include "protocol/key_facts.h"
 #include "protocol/membership.h"
 #include "protocol/roster.h"
 
@@ -39,6 +40,7 @@ struct Member {
   bool heard = false;
   bool live = false;
   Micros last_answer = 0;
+  WorkerWord word;
   Micros last_available = 0;   // or when it became a member
   Micros last_progress = 0;    // in loading; while it has nothing to load, that is its last report
   uint32_t failed_starts = 0;  // since it last had nothing to load

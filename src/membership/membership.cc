@@ -103,6 +103,7 @@ class Membership::Impl {
   Gossiper gossiper;
   CoordinatorState state;
   Health health;
+  Micros key_alarm_until = 0;
   DrainState drain;
   uint32_t queued_requests = 0;
   Micros status_expires = 0;
@@ -138,7 +139,8 @@ class Membership::Impl {
   }
 
   void call(const Member& member) {
-    transport_.send(Address::of(member.id), RollCall{clock.now(), health.serving});
+    transport_.send(Address::of(member.id),
+                    RollCall{clock.now(), health.serving, clock.now() <= key_alarm_until});
   }
 
   void on_roll_call(Address from, const RollCall& roll_call) {
@@ -275,6 +277,16 @@ bool Membership::workers_hear_a_peer_serve() const {
   return std::ranges::any_of(impl_->view.members(), [](const Member& member) {
     return member.live && member.report.hears_another_serve;
   });
+}
+
+void Membership::raise_key_alarm(Micros until) { impl_->key_alarm_until = until; }
+
+std::vector<WorkerWord> Membership::workers_words() const {
+  std::vector<WorkerWord> words;
+  for (const Member& member : impl_->view.members()) {
+    if (member.is_worker() && !member.config.spare) words.push_back(member.word);
+  }
+  return words;
 }
 
 bool Membership::draining() const { return impl_->drain.is_on(); }

@@ -8,6 +8,7 @@
 
 #include "model/config.h"
 #include "plan/cluster_config.h"
+#include "protocol/key_facts.h"
 #include "protocol/membership.h"
 #include "protocol/roster.h"
 #include "protocol/status.h"
@@ -35,6 +36,10 @@ class Membership final : public Actor {
 
   // Workers hear both sides of a cut between coordinators.
   bool workers_hear_a_peer_serve() const;
+  // Roll calls carry the alarm until then.
+  void raise_key_alarm(Micros until);
+  // One for each worker that the cluster file gives this group.
+  std::vector<WorkerWord> workers_words() const;
 
   // The calls below are cheap enough for every poll.
   // Empty while every part has a live holder; else a reason for /health that names the layers.

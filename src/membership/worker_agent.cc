@@ -64,6 +64,7 @@ void WorkerAgent::on_message(const Envelope& envelope) {
   if (envelope.from.lane() != kControlLane || !report_due_.contains(envelope.from.node())) return;
   envelope.handle<RollCall>([&](const RollCall& call) {
     serving_until_[envelope.from.node()] = call.serving ? clock_.now() + settings_.silence_timeout : 0;
+    key_alarms_ += call.key_alarm;
     report(envelope.from.node(), call.sent_at);
   });
   envelope.handle<Assignment>([&](const Assignment& assignment) { on_assignment(assignment); });
@@ -229,7 +230,8 @@ void WorkerAgent::report(NodeId coordinator, Micros answers) {
                                                        .link_bytes = host_.link_bytes(),
                                                        .facts = facts_,
                                                        .worker = state(),
-                                                       .hears_another_serve = hears_another_serve});
+                                                       .hears_another_serve = hears_another_serve,
+                                                       .key_alarms = key_alarms_});
 }
 
 }  // namespace moehub

@@ -80,6 +80,7 @@ class WorkerAgent final : public Actor {
   std::optional<GroupId> group_;
   std::map<NodeId, Micros> report_due_;     // for each coordinator of the group
   std::map<NodeId, Micros> serving_until_;  // by their roll calls
+  uint64_t key_alarms_ = 0;
   Assignment assignment_;
   std::set<PartId> loaded_;
   std::map<PartId, Micros> leaving_since_;

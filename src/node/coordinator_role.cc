@@ -10,8 +10,8 @@
 #include "kernels/thread_pool.h"
 #include "node/api_options.h"
 #include "node/earlier_models.h"
-#include "node/key_disk.h"
 #include "node/key_holders.h"
+#include "node/key_host.h"
 #include "node/keys_file_note.h"
 #include "node/link_setup.h"
 #include "node/old_usage_files.h"
@@ -77,8 +77,9 @@ class CoordinatorRole final : public NodeRole {
  private:
   void seat_actors(Network& network) {
     LaneHost& control = network.lane(kControlLane);
-    key_disk_ = make_key_disk(control_.emplace(spec_, clock_, control, *store_).coordinator());
-    control.add(key_keeper_.emplace(api_->key_facts(), *key_disk_, table_of(spec_.config, spec_.self().group),
+    control_.emplace(spec_, clock_, control, *store_);
+    key_host_ = make_key_host(control_->coordinator(), control_->membership());
+    control.add(key_keeper_.emplace(api_->key_facts(), *key_host_, table_of(spec_.config, spec_.self().group),
                                     clock_, control));
     for (Actor* actor : control_->actors()) control.add(*actor);
     std::vector<Actor*> behind_the_gate = control_->actors();
@@ -109,7 +110,7 @@ class CoordinatorRole final : public NodeRole {
   std::unique_ptr<Store> store_;
   std::unique_ptr<ApiService> api_;
   std::optional<ControlActors> control_;
-  std::unique_ptr<KeyDisk> key_disk_;
+  std::unique_ptr<KeyHost> key_host_;
   std::optional<KeyKeeper> key_keeper_;
   std::unique_ptr<Actor> key_holder_listener_;
   std::optional<UsageDesk> usage_desk_;

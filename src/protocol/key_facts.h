@@ -47,7 +47,14 @@ enum class KeyMemory : uint8_t {
   kNew,        // its disk is empty, and no peer remembers another
   kOwnGroups,  // it has since had all that its group has, which may be new or restored
   kIntact,     // it has every fact that it ever saved
-  kUnbroken,   // and no majority can have met without it since its facts were last complete
+};
+
+// What a coordinator has last heard from a worker, by its own Clock::now(). A change that some coordinator of
+// the group has not taken is confirmed only once half of the workers have had an alarm. So one that hears
+// more than half stay quiet has missed nothing.
+struct WorkerWord {
+  Micros answered_call_of = 0;
+  Micros quiet_since = kNever;  // it has neither had an alarm nor restarted
 };
 
 // From a control lane to a coordinator's.
@@ -85,6 +92,7 @@ struct KeyFactsSaved {
   static constexpr MessageKind kKind = 0x0543;
   uint64_t query = 0;
   bool saved = false;  // on a majority of the group
+  bool workers_were_alarmed = false;
   bool owner_has_had_streams = false;
 };
 

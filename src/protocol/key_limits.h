@@ -13,6 +13,8 @@ namespace moehub {
 
 // A lane repeats its KeyUse this often for as long as it has anything to report.
 constexpr Micros kUseRenewal = 400 * kMillisecond;
+// By then every lane has dialled a counter that is back, and reported to it.
+constexpr Micros kWarmUp = 3 * kUseRenewal;
 // How long a counter waits for other lanes to say what they still hold.
 constexpr Micros kRecountPatience = 500 * kMillisecond;
 

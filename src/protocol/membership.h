@@ -22,6 +22,7 @@ struct RollCall {
   static constexpr MessageKind kKind = 0x0502;
   Micros sent_at = 0;
   bool serving = false;
+  bool key_alarm = false;  // a change of keys is being confirmed, which another coordinator may lack
 };
 
 struct PartUse {
@@ -94,6 +95,7 @@ struct NodeReport {
   NodeFacts facts;
   WorkerState worker;
   bool hears_another_serve = false;  // from a worker: some coordinator other than the receiver is serving
+  uint64_t key_alarms = 0;           // from a worker: the roll calls with one that it has had
   // From coordinators only.
   CoordinatorState coordinator;
   bool can_propose = false;

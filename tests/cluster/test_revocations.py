@@ -216,6 +216,53 @@ def test_a_wiped_disk_and_one_that_missed_the_revocation_do_not_bring_the_key_ba
     wait_for(200, running, cluster.api_key)
 
 
+@pytest.mark.parametrize("workers_with_them", [0, 2])
+def test_a_coordinator_that_was_cut_off_does_not_vouch_with_a_wiped_one(start_cluster, workers_with_them):
+    cluster = start_cluster("--keys", workers=4)
+    cluster.wait_calm()
+    wiped, away, unaware = cluster.coordinators
+    key = add_key(cluster.dir / "keys.toml", "ana")
+    file = unpushed_copy(cluster)
+    config = file.with_name("cluster.toml")
+    unreachable = config.read_text().replace(unaware.url.removeprefix("http://"), f"127.0.0.1:{free_port()}")
+    config.write_text(unreachable)
+    # The cut: these go on with other ports for every link.
+    other_side = cluster.dir / "other-side.toml"
+    text = (cluster.dir / "cluster.toml").read_text()
+    other_side.write_text(re.sub("link = .*", lambda _: f'link = "127.0.0.1:{free_port()}"', text))
+    usual = list(wiped.argv)
+    for node in (wiped, away, *cluster.workers[:workers_with_them]):
+        node.argv[node.argv.index("--config") + 1] = str(other_side)
+        node.restart()
+    wait_until(lambda: first_status_at(wiped, key) == 200, "their majority")
+    revoke = ("key", "revoke", "--file", file, "ana")
+    if workers_with_them == 0:
+        assert "most of its workers" in moehub(*revoke, check=False).stderr
+        return
+    wait_until(lambda: moehub(*revoke, check=False).returncode == 0, "the confirmation")
+    for node in (wiped, away):
+        node.kill()
+    wiped.wipe()
+    wiped.argv = usual
+    wiped.restart()
+    wait_until(lambda: unaware.states()["c0"] == "up", "the wiped one")
+    assert [first_status_at(node, key) for node in (wiped, unaware)] == [503, 503]
+
+
+def test_a_wiped_disk_serves_at_once_beside_one_that_can_have_missed_nothing(start_cluster):
+    cluster = start_cluster("--keys", workers=3)
+    cluster.wait_calm()
+    wiped, away, _ = cluster.coordinators
+    key = add_key(cluster.dir / "keys.toml", "ana")
+    away.kill()
+    moehub("key", "revoke", "--file", unpushed_copy(cluster), "ana")
+    cluster.workers[0].kill()
+    wiped.kill()
+    wiped.wipe()
+    wiped.restart()
+    assert [first_status_at(wiped, one) for one in (key, cluster.api_key)] == [401, 200]
+
+
 def test_service_returns_once_the_only_other_disk_is_given_up(start_cluster):
     cluster = start_cluster("--keys", workers=2)
     cluster.wait_calm()

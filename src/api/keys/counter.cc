@@ -8,8 +8,6 @@ namespace moehub {
 namespace {
 
 constexpr Micros kSlotLease = 5 * kUseRenewal;
-// By then every lane has dialled again and reported.
-constexpr Micros kWarmUp = 3 * kUseRenewal;
 
 }  // namespace
 

@@ -6,18 +6,17 @@
 namespace moehub {
 namespace {
 
-// Workers take a moment to stop speaking of a coordinator that has died. A command takes longer than this
-// to confirm.
-constexpr Micros kShortestCut = kSecond;
+constexpr Micros kLongestAlarm = kSecond;
+constexpr Micros kLookAtAlarmsPeriod = 10 * kMillisecond;
 // Long enough for a claim to come from another group.
 constexpr Micros kLookAtNamesPeriod = 2 * kSecond;
 
 }  // namespace
 
-KeyKeeper::KeyKeeper(KnownFacts& known, KeyDisk& disk, const GroupTable& table, const Clock& clock,
+KeyKeeper::KeyKeeper(KnownFacts& known, KeyHost& host, const GroupTable& table, const Clock& clock,
                      Transport& transport)
     : known_(known),
-      disk_(disk),
+      host_(host),
       clock_(clock),
       transport_(transport),
       watch_(known, table, clock, transport) {}
@@ -41,29 +40,59 @@ void KeyKeeper::answer(Address asker, const AskKeyFacts& ask) {
 
 void KeyKeeper::save(Address asker, const SaveKeyFacts& order) {
   known_.merge(order.facts);
-  const auto reply = [this, asker, query = order.query, owner = order.owner](bool saved) {
-    transport_.send(asker,
-                    KeyFactsSaved{query, saved, owner != 0 && disk_.owners_of_streams().contains(owner)});
-  };
-  order.facts.empty() ? reply(state_.ready) : disk_.save(order.facts, reply);
+  KeyFactsSaved reply{
+      .query = order.query,
+      .saved = state_.ready,
+      .owner_has_had_streams = order.owner != 0 && host_.owners_of_streams().contains(order.owner)};
+  if (order.facts.empty()) return transport_.send(asker, reply);
+  host_.save(order.facts, [this, asker, reply](bool saved) mutable {
+    reply.saved = saved;
+    if (!saved) return transport_.send(asker, reply);
+    alarms_.push_back({asker, reply, clock_.now()});
+    host_.alarm_workers(clock_.now() + kLongestAlarm);
+  });
+}
+
+void KeyKeeper::settle_alarms() {
+  const std::vector<WorkerWord> workers = host_.workers();
+  std::erase_if(alarms_, [&](Alarm alarm) {
+    const size_t alarmed = std::ranges::count_if(workers, [&](const WorkerWord& word) {
+      return word.answered_call_of > alarm.raised_at &&
+             word.answered_call_of <= alarm.raised_at + kLongestAlarm;
+    });
+    alarm.reply.workers_were_alarmed = 2 * alarmed >= workers.size();
+    if (!alarm.reply.workers_were_alarmed && clock_.now() < alarm.raised_at + kLongestAlarm) return false;
+    transport_.send(alarm.asker, alarm.reply);
+    return true;
+  });
+}
+
+// Only the disks' word starts this off. The workers' own would not do, since it leaves out a change that is
+// saved but has so far alarmed too few of them.
+Micros KeyKeeper::missed_nothing_until() const {
+  std::vector<Micros> quiet_until;
+  for (const WorkerWord& word : host_.workers())
+    quiet_until.push_back(word.quiet_since < watch_.intact_majority_at() ? word.answered_call_of : 0);
+  std::ranges::sort(quiet_until, std::greater());
+  return quiet_until.empty() ? 0 : quiet_until[quiet_until.size() / 2];
 }
 
 void KeyKeeper::exchange_with_disk() {
-  if (const uint64_t version = disk_.version(); std::exchange(version_read_, version) != version)
-    known_.merge(disk_.facts());
+  if (const uint64_t version = host_.version(); std::exchange(version_read_, version) != version)
+    known_.merge(host_.facts());
   const uint64_t version = known_.version();
   if (!state_.ready || std::exchange(version_written_, version) == version) return;
-  std::vector<KeyFact> on_disk = disk_.facts();
+  std::vector<KeyFact> on_disk = host_.facts();
   std::ranges::sort(on_disk);
   std::vector<KeyFact> lacking;
   std::ranges::set_difference(known_.all(), on_disk, std::back_inserter(lacking));
-  if (!lacking.empty()) disk_.save(lacking, [](bool) {});
+  if (!lacking.empty()) host_.save(lacking, [](bool) {});
 }
 
 // The doubt is saved because a disk stops being suspect once its own group has nothing more to give it.
 void KeyKeeper::assess() {
   const Micros now = clock_.now();
-  const KeyDisk::State before = std::exchange(state_, disk_.state());
+  const KeyHost::State before = std::exchange(state_, host_.state());
   // The replica may have started again, on a salvaged store.
   if (state_.ready != before.ready) version_read_ = version_written_ = 0;
   exchange_with_disk();
@@ -81,16 +110,14 @@ void KeyKeeper::assess() {
     known_.merge({&doubt, 1});
   }
 
-  cut_off_since_ = state_.cut_off ? std::min(cut_off_since_, now) : kNever;
-  may_have_missed_at_ =
-      now - cut_off_since_ >= kShortestCut ? now : std::max(may_have_missed_at_, awake_.since());
+  watch_.note_missed_nothing_until(missed_nothing_until());
 
   if (!state_.ready) {
     memory_ = KeyMemory::kNone;
   } else if (in_doubt) {
     memory_ = state_.is_new ? KeyMemory::kNew : state_.suspect ? KeyMemory::kBehind : KeyMemory::kOwnGroups;
   } else {
-    memory_ = known_.complete_at > may_have_missed_at_ ? KeyMemory::kUnbroken : KeyMemory::kIntact;
+    memory_ = KeyMemory::kIntact;
   }
 }
 
@@ -98,7 +125,7 @@ void KeyKeeper::assess() {
 // this member vouches, and so before a key can claim them.
 void KeyKeeper::note_former_names(bool at_once) {
   next_look_at_names_ = clock_.now() + kLookAtNamesPeriod;
-  std::set<OwnerId> owners = disk_.owners_of_streams();
+  std::set<OwnerId> owners = host_.owners_of_streams();
   std::vector<KeyFact> names;
   for (const OwnerId owner : owners) {
     if (owner != 0 && (at_once || owners_at_last_look_.contains(owner)))
@@ -116,7 +143,8 @@ Micros KeyKeeper::poll() {
   }
   // At once, so that a name is saved no later than its first stream.
   if (known_.version() != version_written_) exchange_with_disk();
-  return std::min(watch_.poll(), next_assessment_);
+  if (!alarms_.empty()) settle_alarms();
+  return std::min({watch_.poll(), next_assessment_, alarms_.empty() ? kNever : now + kLookAtAlarmsPeriod});
 }
 
 }  // namespace moehub

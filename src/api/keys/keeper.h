@@ -8,18 +8,17 @@
 
 namespace moehub {
 
-// A coordinator's share of its group's saved facts about keys.
-class KeyDisk {
+// What a KeyKeeper needs of its coordinator: its share of the group's saved facts, and its workers.
+class KeyHost {
  public:
   struct State {
     bool ready = false;        // it has been read, and has caught up with a majority
     bool suspect = false;      // it started empty, old or salvaged, and has not yet merged from every peer
     bool is_new = false;       // suspect only for being empty
     bool was_suspect = false;  // at any time since the replica started
-    bool cut_off = false;      // the other coordinators may be going on without this one
   };
 
-  virtual ~KeyDisk() = default;
+  virtual ~KeyHost() = default;
   virtual State state() const = 0;
   // Differs after each change.
   virtual uint64_t version() const = 0;
@@ -27,6 +26,9 @@ class KeyDisk {
   // `done` is told later whether a majority of the group has saved them.
   virtual void save(const std::vector<KeyFact>& facts, std::function<void(bool)> done) = 0;
   virtual std::set<OwnerId> owners_of_streams() const = 0;
+
+  virtual void alarm_workers(Micros until) = 0;
+  virtual std::vector<WorkerWord> workers() const = 0;
 };
 
 // On a coordinator's control lane: keeps what the process knows of keys and what its disk holds the same, and
@@ -34,7 +36,7 @@ class KeyDisk {
 class KeyKeeper final : public Actor {
  public:
   // The references must outlive this. It runs a KeyWatch of its own.
-  KeyKeeper(KnownFacts& known, KeyDisk& disk, const GroupTable& table, const Clock& clock,
+  KeyKeeper(KnownFacts& known, KeyHost& host, const GroupTable& table, const Clock& clock,
             Transport& transport);
 
   void reconfigure(const GroupTable& table) { watch_.reconfigure(table); }
@@ -44,25 +46,32 @@ class KeyKeeper final : public Actor {
   Micros poll() override;
 
  private:
+  // A change that a majority has saved, and whose asker waits for the workers.
+  struct Alarm {
+    Address asker;
+    KeyFactsSaved reply;
+    Micros raised_at = 0;
+  };
+
   void answer(Address asker, const AskKeyFacts& ask);
   void save(Address asker, const SaveKeyFacts& order);
   void exchange_with_disk();
   void assess();
+  void settle_alarms();
+  Micros missed_nothing_until() const;
   void note_former_names(bool at_once);
 
   KnownFacts& known_;
-  KeyDisk& disk_;
+  KeyHost& host_;
   const Clock& clock_;
   Transport& transport_;
   KeyWatch watch_;
-  Awake awake_{clock_};
-  KeyDisk::State state_;
+  KeyHost::State state_;
   KeyMemory memory_ = KeyMemory::kNone;
   uint64_t version_read_ = 0;
   uint64_t version_written_ = 0;
   Micros doubt_since_ = kNever;
-  Micros cut_off_since_ = kNever;
-  Micros may_have_missed_at_ = 0;
+  std::vector<Alarm> alarms_;
   Micros next_assessment_ = 0;
   Micros next_look_at_names_ = 0;
   std::set<OwnerId> owners_at_last_look_;

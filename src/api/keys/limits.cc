@@ -141,9 +141,9 @@ void KeyLimits::ask(Account& account, uint64_t number, Asking& asking) {
   asking.insisted = next == counters.end();
   asking.asked = counters.empty() ? 0 : asking.insisted ? counters.front() : *next;
   asking.asked_at = clock_.now();
-  if (asking.asked_at < hand_over_until_) {
+  if (const Micros from = asking.insisted ? may_insist_at_ : hand_over_until_; asking.asked_at < from) {
     asking.asked = 0;
-    poll_by(hand_over_until_);
+    poll_by(from);
   }
   if (asking.asked == 0) return;
   KeyWant& want =
@@ -167,7 +167,7 @@ void KeyLimits::on_message(const Envelope& envelope) {
 }
 
 void KeyLimits::on_counted(NodeId counter, const UseCounted& counted) {
-  if (silent_.erase(counter) > 0 && !accounts_.empty()) poll_by(0);
+  note_silence(counter, false);
   const auto found = accounts_.find(counted.owner);
   if (found == accounts_.end()) return;
   Account& account = found->second;
@@ -191,8 +191,13 @@ void KeyLimits::on_counted(NodeId counter, const UseCounted& counted) {
 }
 
 void KeyLimits::on_link_down(Address peer) {
-  if (peer.lane() != kControlLane || accounts_.empty()) return;
-  if (silent_.insert(peer.node()).second) hand_over_until_ = clock_.now() + kHandOver;
+  if (peer.lane() == kControlLane && !accounts_.empty()) note_silence(peer.node(), true);
+}
+
+void KeyLimits::note_silence(NodeId node, bool silent) {
+  if (silent ? !silent_.insert(node).second : silent_.erase(node) == 0) return;
+  if (silent) hand_over_until_ = clock_.now() + kHandOver;
+  may_insist_at_ = clock_.now() + kWarmUp;
   poll_by(0);
 }
 
@@ -220,7 +225,7 @@ void KeyLimits::look_after(Account& account, std::vector<Then>& given_up) {
     }
     if (asking.asked != 0 && now >= asking.asked_at + kCounterSilence) {
       MOEHUB_PROBE("api.counter_silent");
-      silent_.insert(asking.asked);
+      note_silence(asking.asked, true);
     }
     if (asking.asked == 0 || silent_.contains(asking.asked)) ask(account, number, asking);
     poll_by(asking.asked_at + kCounterSilence);

@@ -70,6 +70,7 @@ class KeyLimits final : public Actor {
   void report(Account& account, int32_t prompts, NodeId but = 0);
   void ask(Account& account, uint64_t number, Asking& asking);
   void on_counted(NodeId counter, const UseCounted& counted);
+  void note_silence(NodeId node, bool silent);
   bool is_idle(const Account& account) const;
   void look_after(Account& account, std::vector<Then>& given_up);
   void poll_by(Micros time) { next_poll_ = std::min(next_poll_, time); }
@@ -80,6 +81,8 @@ class KeyLimits final : public Actor {
   std::vector<NodeId> coordinators_;
   std::set<NodeId> silent_;
   Micros hand_over_until_ = 0;
+  // After a counter has come or gone, other lanes may rank them otherwise, and would insist at another.
+  Micros may_insist_at_ = 0;
   std::map<OwnerId, Account> accounts_;
   // From the time, so that a counter cannot confuse these with an earlier process's.
   uint64_t last_want_ = static_cast<uint64_t>(clock_.wall());

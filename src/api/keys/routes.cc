@@ -28,6 +28,11 @@ ApiResult<SaveKeyFacts> parse_order(const std::string& body) {
   }
 }
 
+size_t own_group_size(const GroupTable& table) {
+  const auto own = std::ranges::find(table.groups, table.home, &GroupNews::group);
+  return own == table.groups.end() ? 1 : own->coordinators.size();
+}
+
 uint64_t latest_stamp(const KnownFacts& known) {
   uint64_t latest = 0;
   for (const KeyFact& fact : known.all()) {
@@ -60,6 +65,9 @@ ApiResult<> ApiServer::save_key_facts(Call& call) {
       }
       exchange->respond({.body = json_text({{"group", front_->options.groups.home},
                                             {"groups", readers_.groups()},
+                                            {"coordinator", front_->options.coordinator},
+                                            {"coordinators", own_group_size(front_->options.groups)},
+                                            {"workers_were_alarmed", reply.workers_were_alarmed},
                                             {"latest_stamp", latest_stamp(known)},
                                             {"name_was_used", name_was_used}})});
     };

@@ -73,9 +73,10 @@ void KeyWatch::hear(NodeId from, const KeyFactsTold& told) {
   }
   if (members_.empty()) return;
   const size_t majority = members_.size() / 2 + 1;
-  note_complete(latest_when([&](const Tally& heard) {
-    return heard.intact >= majority || (heard.ready >= majority && heard.any_unbroken);
-  }));
+  intact_majority_at_ = std::max(intact_majority_at_,
+                                 latest_when([&](const Tally& heard) { return heard.intact >= majority; }));
+  const Micros any_majority_at = latest_when([&](const Tally& heard) { return heard.ready >= majority; });
+  note_complete(std::max(intact_majority_at_, std::min(any_majority_at, missed_nothing_until_)));
   // A new or restored group cannot vouch, since others may know more. Once none does, there is no more to
   // know.
   exhausted_at_[home_] = std::max(exhausted_at_[home_], latest_when([&](const Tally& heard) {
@@ -98,8 +99,7 @@ Micros KeyWatch::latest_when(const std::function<bool(const Tally&)>& enough) co
     ++tally.ready;
     tally.fresh += answer.memory == KeyMemory::kNew;
     tally.with_all_of_group += answer.memory >= KeyMemory::kOwnGroups;
-    tally.intact += answer.memory >= KeyMemory::kIntact;
-    tally.any_unbroken |= answer.memory == KeyMemory::kUnbroken;
+    tally.intact += answer.memory == KeyMemory::kIntact;
     if (enough(tally)) return answer.answered_as_of;
   }
   return 0;

@@ -22,6 +22,10 @@ class KeyWatch final : public Actor {
   void reconfigure(const GroupTable& table);
   // Empty once the facts have been complete.
   std::vector<ExhaustedGroup> exhausted_groups() const;
+  // As of when a majority of its own group with intact disks has last answered, or 0.
+  Micros intact_majority_at() const { return intact_majority_at_; }
+  // Nothing has been confirmed without this coordinator between that and `time`, so any majority may vouch.
+  void note_missed_nothing_until(Micros time) { missed_nothing_until_ = time; }
 
   void on_message(const Envelope& envelope) override;
   void on_link_down(Address peer) override;
@@ -40,7 +44,6 @@ class KeyWatch final : public Actor {
     size_t fresh = 0;
     size_t with_all_of_group = 0;
     size_t intact = 0;
-    bool any_unbroken = false;
   };
 
   void ask(NodeId node);
@@ -57,6 +60,8 @@ class KeyWatch final : public Actor {
   std::vector<NodeId> members_;  // of its own group; none on a gateway
   std::map<NodeId, Informant> informants_;
   std::map<GroupId, Micros> exhausted_at_;  // every group; 0 unless it has been
+  Micros intact_majority_at_ = 0;
+  Micros missed_nothing_until_ = 0;
   Micros next_round_ = 0;
 };
 

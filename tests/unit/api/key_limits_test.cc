@@ -90,6 +90,23 @@ TEST_P(KeyLimitsTest, RequestsThatRaceGetExactlyTheFreeSlotsWhicheverCoordinator
   for (int round = 0; round < 8; ++round) inflict_a_fault(race);
 }
 
+TEST_P(KeyLimitsTest, RequestsThatWaitedWhileEveryCoordinatorWasDownGetOnlyTheFreeSlots) {
+  limit({.max_streams = 2});
+  for (NodeId node = 1; node <= kCoordinators; ++node) {
+    network_.crash(node);
+    network_.after(kSecond + draw(500) * kMillisecond, [this, node] { start_counter(node); });
+  }
+  Slots held;
+  for (size_t i = 0; i < 2 * kAskers; ++i) {
+    network_.run_for(draw(150) * kMillisecond);
+    begin_take(i % kAskers, {new_stream()}, 0, [&](const ApiResult<Slots>& slots) {
+      if (slots) held.push_back(slots->at(0));
+    });
+  }
+  network_.run_for(5 * kSecond);
+  EXPECT_EQ(held.size(), 2);
+}
+
 TEST_P(KeyLimitsTest, TheRateIsSharedAndOutlivesEachCoordinator) {
   limit({.requests_per_minute = 6});
   const Micros began = network_.now();

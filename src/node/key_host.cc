@@ -1,4 +1,4 @@
-#include "node/key_disk.h"
+#include "node/key_host.h"
 
 #include <boost/endian/conversion.hpp>
 
@@ -24,17 +24,17 @@ LedgerRow row_of(const KeyFact& fact) {
   return row;
 }
 
-class LedgerKeyDisk final : public KeyDisk {
+class LedgerKeyHost final : public KeyHost {
  public:
-  explicit LedgerKeyDisk(Coordinator& coordinator) : coordinator_(coordinator) {}
+  LedgerKeyHost(Coordinator& coordinator, Membership& membership)
+      : coordinator_(coordinator), membership_(membership) {}
 
   State state() const override {
     const ReplicaHealth health = coordinator_.replica().health();
     return {.ready = !health.catching_up,
             .suspect = health.disk_suspect,
             .is_new = health.disk_new,
-            .was_suspect = health.disk_suspect || health.recovered,
-            .cut_off = coordinator_.cut_off()};
+            .was_suspect = health.disk_suspect || health.recovered};
   }
 
   uint64_t version() const override { return ledger().rows().last_change(RowKind::kKeyFact); }
@@ -60,17 +60,21 @@ class LedgerKeyDisk final : public KeyDisk {
 
   std::set<OwnerId> owners_of_streams() const override { return coordinator_.replica().usage().owners(); }
 
+  void alarm_workers(Micros until) override { membership_.raise_key_alarm(until); }
+  std::vector<WorkerWord> workers() const override { return membership_.workers_words(); }
+
  private:
   LedgerExchange& ledger() const { return coordinator_.replica().ledger(); }
 
   Coordinator& coordinator_;
+  Membership& membership_;
   std::set<KeyFact> logged_;
 };
 
 }  // namespace
 
-std::unique_ptr<KeyDisk> make_key_disk(Coordinator& coordinator) {
-  return std::make_unique<LedgerKeyDisk>(coordinator);
+std::unique_ptr<KeyHost> make_key_host(Coordinator& coordinator, Membership& membership) {
+  return std::make_unique<LedgerKeyHost>(coordinator, membership);
 }
 
 }  // namespace moehub
