@@ -90,7 +90,7 @@ These were reasoned, and not measured apart.
 ## Can it be fast?
 
 Throwaway AVX-512 code, the best of 300 runs in the first-level cache. The first three were checked to give the plain loops' bits; attention's was only timed.
-That core makes 162 int8 multiply-adds a nanosecond.
+By `kernel_bench`, that core makes at most 460 int8 multiply-adds a nanosecond.
 
 | Nanoseconds an element, by width | 64 | 640 | 1,408 | 2,560 | 2,880 | 4,096 | 12,288 |
 |---|---|---|---|---|---|---|---|
@@ -101,11 +101,16 @@ That core makes 162 int8 multiply-adds a nanosecond.
 The rescale takes 0.09 ns an output, in doubles. From dot products to weights, with the fold, takes 0.17 ns a score with heads of 64 and 0.18 with 128; version 3 takes 0.17.
 
 So a row's visit to an expert of 2,560 x 2,560 spends about 2.3 us outside its sums, counting 0.35 ns for each SwiGLU and each rounded output together. The sums take
-121 us at VNNI's peak, and 7.9 at AMX's nominal 2,500 a nanosecond; reading the 4-bit weights at 10 GB/s takes 70 us for each of 15 rows. At 640 x 640 those are 0.6, 7.6, 0.5 and 4.4 us.
-A score's products take 1.2 ns with VNNI and a nominal 0.08 with AMX, so there the vector work will set the pace, as it would in version 3.
+43 us at VNNI's peak, and 7.9 at AMX's nominal 2,500 a nanosecond; reading the 4-bit weights at 10 GB/s takes 70 us for each of 15 rows. At 640 x 640 those are 0.6, 2.7, 0.5 and 4.4 us.
+A score's products take 0.42 ns at VNNI's peak and a nominal 0.08 with AMX, so there the vector work will set the pace, as it would in version 3.
+None of this was timed with AVX2, whose products are several times slower, or on Intel, whose vector units are half as many.
 
 ## How it is checked
 
 The C++ reference and batch path gave the NumPy specification's bits at their first run; both have one author. In integers, Granite keeps 97.0% of float32's top tokens,
 where version 3 keeps 97.1%, and 90.2% with 4-bit experts. Random gpt-oss, GLM-4.5 and Qwen3-MoE checkpoints with planted
 outliers are within 1.4, 1.6 and 2.0% of `transformers` at the median position, and a test removes each mechanism in turn to show that the comparison would notice.
+Another sets tensors to the ends of their ranges; on those folders the plain loops also ran clean under UBSan and ASan.
+
+The older versions now share the widened gains and scales, and one reference. On `fernhollow`, loading included, the batch path runs 0.7% more instructions than 0.9.0's and the reference 1.4%.
+Their processor times were 0.98 and 1.02 of 0.9.0's, as the median of 30 pairs on a crowded host.

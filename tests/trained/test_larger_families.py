@@ -7,7 +7,9 @@ import pytest
 from harness import Cluster, completion, moehub
 from imported_families import errors_of, imported, program_logits, read_folder
 from larger_families import PROMPT
+from safetensors.numpy import load_file, save
 from spec_version_4 import LIMIT, Sequence
+from xxhash import xxh3_64_hexdigest
 
 
 @pytest.mark.parametrize(
@@ -65,3 +67,49 @@ def test_answers_equal_the_reference_while_nodes_die(tmp_path, family, layout):
         cluster.coordinators[0].kill()
         expected = [answer["token_ids"] for answer in cluster.reference(bodies)]
         assert [cluster.finish(stream) for stream in streams] == expected
+
+
+def rewrite(model, config, change):
+    """Passes each tensor through `change(name, values)`, and mends the checksums."""
+    manifest = json.loads((model / "manifest.json").read_text())
+    del manifest["fingerprint"]
+    for file, record in manifest["files"].items():
+        tensors = {
+            name: change(name, old).astype(old.dtype) for name, old in sorted(load_file(model / file).items())
+        }
+        data = save(tensors, {f"xxh3.{name}": xxh3_64_hexdigest(values) for name, values in tensors.items()})
+        header = data[8 : 8 + int.from_bytes(data[:8], "little")]
+        record.update(bytes=len(data), header_xxh3=xxh3_64_hexdigest(header))
+        (model / file).write_bytes(data)
+    (model / "manifest.json").write_text(json.dumps(manifest))
+    (model / "config.json").write_text(json.dumps(config))
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_the_program_gives_the_documented_bits_at_the_ends_of_the_ranges(tmp_path, seed):
+    dice = np.random.default_rng(seed)
+    model = imported(tmp_path, ["glm4_moe", "qwen3_moe"][seed % 2], "--expert-bits", [4, 4, 8][seed % 3])
+    config = read_folder(model)[0] | {
+        "key_bits": int(dice.choice([8, 12])),
+        "rms_norm_eps_units": int(dice.choice([1, 2**20])),
+        "up_offset": int(dice.choice([0, LIMIT])),
+        "expert_outliers": int(dice.choice([0, 1, 32])),
+    }
+
+    def change(name, old):
+        kind, is_changed = name.split(".")[-1], dice.random(old.shape) < dice.choice([0, 0, 0.02, 1])
+        if kind == "scale":
+            new = (old + 2**16 * dice.integers(-30, 20)).clip(0, 2**23 - 1)
+        elif kind == "factor":
+            new = dice.integers(16, dice.choice([20, 128]) if ".experts.0." in name else 18, old.shape)
+        elif kind == "exponent":
+            new = dice.integers(15, size=old.shape)
+        elif old.dtype == np.int32:
+            new = dice.choice([-LIMIT, 0, LIMIT], old.shape) >> dice.choice([0, 8, 16])
+        else:
+            new = old
+        return np.where(is_changed, new, old)
+
+    rewrite(model, config, change)
+    sequence = Sequence(*read_folder(model))
+    assert np.array_equal(program_logits(model), sequence.logits(sequence.feed(PROMPT)))
