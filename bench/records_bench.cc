@@ -15,9 +15,9 @@
 #include <CLI/CLI.hpp>
 
 #include "net/network.h"
-#include "streams/recovery.h"
 #include "streams/replica.h"
-#include "streams/rocks_store.h"
+#include "streams/store/recovery.h"
+#include "streams/store/rocks_store.h"
 
 namespace moehub {
 namespace {

@@ -14,7 +14,7 @@ not built again. The work here was to find where the proposal breaks. `docs/reco
 
 The obvious form has request and reply pairs: save, prepare, accept, read. Each needs its own retries, its own wait for
 the disk, and its own rule for answers of a member that has since restarted. Instead each member broadcasts what is on
-its disk after each commit, and everything else is a pure function of the latest reports (`streams/quorum.cc`).
+its disk after each commit, and everything else is a pure function of the latest reports (`streams/replication/quorum.cc`).
 
 The cost is six report messages for each round of commits, where replying only to the driver would take two. All
 traffic comes to about 90 bytes a token from each member. In return a follower delivers as early as the driver, and

@@ -9,7 +9,7 @@
 #include "node/key_holders.h"
 #include "node/old_usage_files.h"
 #include "node/process.h"
-#include "streams/backup.h"
+#include "streams/store/backup.h"
 
 namespace moehub {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "base/result.h"
 #include "plan/cluster_config.h"
-#include "streams/erasure_log.h"
+#include "streams/erasure/erasure_log.h"
 
 namespace moehub {
 

@@ -12,7 +12,7 @@
 
 #include "base/files.h"
 #include "cli/command.h"
-#include "streams/rocks_store.h"
+#include "streams/store/rocks_store.h"
 
 namespace moehub {
 namespace {

@@ -11,7 +11,7 @@
 #include "admin/restore.h"
 #include "base/files.h"
 #include "cli/command.h"
-#include "streams/erasure_log.h"
+#include "streams/erasure/erasure_log.h"
 
 namespace moehub {
 namespace {

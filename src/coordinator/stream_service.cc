@@ -6,7 +6,7 @@
 #include "base/probe.h"
 #include "coordinator/erase_orders.h"
 #include "coordinator/replica_options.h"
-#include "streams/usage.h"
+#include "streams/ledger/usage.h"
 
 namespace moehub {
 namespace {

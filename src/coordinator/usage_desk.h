@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "streams/ledger/usage.h"
 #include "streams/replica.h"
-#include "streams/usage.h"
 
 namespace moehub {
 

@@ -14,7 +14,7 @@
 #include "engine/actors.h"
 #include "membership/membership.h"
 #include "membership/worker_agent.h"
-#include "streams/store.h"
+#include "streams/store/store.h"
 
 namespace moehub {
 

@@ -16,8 +16,8 @@
 #include "node/link_setup.h"
 #include "node/old_usage_files.h"
 #include "node/roles.h"
-#include "streams/rocks_store.h"
-#include "streams/spare_names.h"
+#include "streams/store/rocks_store.h"
+#include "streams/store/spare_names.h"
 
 namespace moehub {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "api/options.h"
 #include "base/files.h"
-#include "streams/rocks_store.h"
+#include "streams/store/rocks_store.h"
 
 namespace moehub {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "streams/erasure_log.h"
-#include "streams/ledger_exchange.h"
-#include "streams/usage.h"
+#include "streams/erasure/erasure_log.h"
+#include "streams/ledger/ledger_exchange.h"
+#include "streams/ledger/usage.h"
 
 namespace moehub {
 namespace {

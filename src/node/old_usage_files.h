@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "streams/usage.h"
+#include "streams/ledger/usage.h"
 
 namespace moehub {
 

@@ -6,14 +6,14 @@
 
 #include "base/check.h"
 #include "base/probe.h"
-#include "streams/eraser.h"
-#include "streams/exchange.h"
-#include "streams/follow_up_finder.h"
-#include "streams/key_finder.h"
-#include "streams/ledger_exchange.h"
-#include "streams/quorum.h"
-#include "streams/usage.h"
-#include "streams/voucher.h"
+#include "streams/erasure/eraser.h"
+#include "streams/erasure/follow_up_finder.h"
+#include "streams/ledger/ledger_exchange.h"
+#include "streams/ledger/usage.h"
+#include "streams/replication/exchange.h"
+#include "streams/replication/key_finder.h"
+#include "streams/replication/quorum.h"
+#include "streams/replication/voucher.h"
 
 namespace moehub {
 namespace {

@@ -14,7 +14,7 @@
 #include "protocol/follow_ups.h"
 #include "protocol/key_mark.h"
 #include "protocol/key_search.h"
-#include "streams/store.h"
+#include "streams/store/store.h"
 
 namespace moehub {
 

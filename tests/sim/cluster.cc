@@ -2,7 +2,7 @@
 
 #include <xxhash.h>
 
-#include "streams/disk_format.h"
+#include "streams/store/disk_format.h"
 
 namespace moehub {
 namespace {

@@ -3,7 +3,7 @@
 #include "base/probe.h"
 #include "sim/clients.h"
 #include "sim/faults.h"
-#include "streams/disk_format.h"
+#include "streams/store/disk_format.h"
 
 namespace moehub {
 namespace {

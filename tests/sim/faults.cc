@@ -1,7 +1,7 @@
 #include "sim/faults.h"
 
 #include "base/probe.h"
-#include "streams/disk_format.h"
+#include "streams/store/disk_format.h"
 
 namespace moehub {
 namespace {

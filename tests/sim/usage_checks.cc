@@ -4,7 +4,7 @@
 
 #include "base/probe.h"
 #include "sim/clients.h"
-#include "streams/usage.h"
+#include "streams/ledger/usage.h"
 
 namespace moehub {
 namespace {

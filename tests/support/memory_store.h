@@ -9,7 +9,7 @@
 #include <string>
 #include <utility>
 
-#include "streams/store.h"
+#include "streams/store/store.h"
 
 namespace moehub {
 

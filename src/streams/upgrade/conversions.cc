@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
-#include "streams/old_keys.h"
+#include "streams/records/old_keys.h"
 #include "streams/upgrade/old_values.h"
 
 template <>

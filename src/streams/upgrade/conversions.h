@@ -5,7 +5,7 @@
 #include <functional>
 #include <optional>
 
-#include "streams/disk_format.h"
+#include "streams/store/disk_format.h"
 
 namespace moehub::old {
 

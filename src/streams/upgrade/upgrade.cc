@@ -7,8 +7,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "streams/disk_format.h"
-#include "streams/old_keys.h"
+#include "streams/records/old_keys.h"
+#include "streams/store/disk_format.h"
 #include "streams/upgrade/conversions.h"
 #include "streams/upgrade/old_values.h"
 

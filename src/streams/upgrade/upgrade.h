@@ -5,7 +5,7 @@
 #include <functional>
 #include <string>
 
-#include "streams/store.h"
+#include "streams/store/store.h"
 
 namespace moehub {
 

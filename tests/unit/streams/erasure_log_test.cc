@@ -1,4 +1,4 @@
-#include "streams/erasure_log.h"
+#include "streams/erasure/erasure_log.h"
 
 #include <algorithm>
 #include <future>

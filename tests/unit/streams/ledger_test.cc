@@ -1,4 +1,4 @@
-#include "streams/ledger_exchange.h"
+#include "streams/ledger/ledger_exchange.h"
 #include "unit/streams/group_fixture.h"
 #include "unit/streams/restored_disk.h"
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "streams/rocks_store.h"
+#include "streams/store/rocks_store.h"
 
 int main(int argc, char** argv) {
   moehub::run_store_job_if_asked(argc, argv);

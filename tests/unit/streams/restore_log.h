@@ -5,7 +5,7 @@
 #include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
 
-#include "streams/erasure_log.h"
+#include "streams/erasure/erasure_log.h"
 
 namespace moehub {
 

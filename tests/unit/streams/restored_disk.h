@@ -6,8 +6,8 @@
 
 #include <gmock/gmock.h>
 
-#include "streams/backup.h"
-#include "streams/rocks_store.h"
+#include "streams/store/backup.h"
+#include "streams/store/rocks_store.h"
 #include "support/temp_dir.h"
 #include "unit/streams/sim_group.h"
 

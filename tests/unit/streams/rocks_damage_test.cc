@@ -10,9 +10,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
-#include "streams/rocks/folder.h"
-#include "streams/rocks/isolation.h"
-#include "streams/rocks_store.h"
+#include "streams/store/rocks/folder.h"
+#include "streams/store/rocks/isolation.h"
+#include "streams/store/rocks_store.h"
 #include "support/temp_dir.h"
 
 namespace moehub::rocks {

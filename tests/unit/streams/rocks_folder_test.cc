@@ -14,9 +14,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/files.h"
-#include "streams/rocks/folder.h"
-#include "streams/rocks/salvage.h"
-#include "streams/store.h"
+#include "streams/store/rocks/folder.h"
+#include "streams/store/rocks/salvage.h"
+#include "streams/store/store.h"
 #include "support/temp_dir.h"
 
 namespace moehub::rocks {

@@ -1,4 +1,4 @@
-#include "streams/rocks_store.h"
+#include "streams/store/rocks_store.h"
 
 #include <sys/resource.h>
 

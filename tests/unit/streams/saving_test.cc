@@ -1,5 +1,5 @@
 #include "protocol/ledger.h"
-#include "streams/request_budget.h"
+#include "streams/records/request_budget.h"
 #include "unit/streams/group_fixture.h"
 
 namespace moehub {

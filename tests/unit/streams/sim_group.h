@@ -8,8 +8,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "streams/recovery.h"
 #include "streams/replica.h"
+#include "streams/store/recovery.h"
 #include "support/memory_store.h"
 #include "support/sim_network.h"
 

@@ -5,7 +5,7 @@
 #include <boost/algorithm/hex.hpp>
 
 #include "protocol/ledger.h"
-#include "streams/disk_format.h"
+#include "streams/store/disk_format.h"
 
 namespace moehub {
 namespace {

@@ -1,4 +1,4 @@
-#include "streams/usage.h"
+#include "streams/ledger/usage.h"
 
 #include "unit/streams/group_fixture.h"
 #include "unit/streams/restored_disk.h"

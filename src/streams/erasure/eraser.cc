@@ -1,0 +1,241 @@
+#include "streams/erasure/eraser.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "streams/erasure/erasure_log.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kAskAgain = 100 * kMillisecond;
+constexpr size_t kErasuresPerPage = ErasureDrafter::kPerPage;
+
+// The last of a job's erasures covers the rest, except that each source of follow-ups has its own.
+void log_for_a_restore(std::span<const Erasure> erasures, bool ends_the_job) {
+  for (const Erasure& erasure : erasures) {
+    if (erasure.with_follow_ups || (ends_the_job && &erasure == &erasures.back())) log_erasure(erasure);
+  }
+}
+
+}  // namespace
+
+Eraser::Eraser(ReplicaGroup& group, RecordTable& table, const Clock& clock, const ReplicaOptions& options)
+    : group_(group),
+      table_(table),
+      drafter_(group, table, options),
+      clock_(clock),
+      timeout_(options.open_timeout) {}
+
+void Eraser::erase_stream(OwnerId owner, const StreamId& id, EraseDone done) {
+  begin({EraseAim::kStream, owner, {id}}, std::move(done));
+}
+
+void Eraser::fix_cut_off(OwnerId owner, EraseDone done) {
+  begin({EraseAim::kCutOff, owner}, std::move(done));
+}
+
+void Eraser::erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done) {
+  begin({EraseAim::kOwner, owner, {}, cut_off_wall}, std::move(done));
+}
+
+void Eraser::erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done) {
+  begin({EraseAim::kFollowUps, owner, std::move(sources)}, std::move(done));
+}
+
+// A majority first promises to keep the record out, so that it cannot be acknowledged while the denial
+// spreads.
+void Eraser::deny(OwnerId owner, const StreamId& id, EraseDone done) {
+  begin({EraseAim::kDenial, owner, {id}, kNever}, std::move(done));
+}
+
+void Eraser::begin(Job job, EraseDone done) {
+  job.done = std::move(done);
+  job.fail_at = clock_.now() + timeout_;
+  jobs_[++numbers_] = std::move(job);
+}
+
+void Eraser::on_message(Seat from, const Envelope& envelope) {
+  envelope.handle<AskErasable>([&](const AskErasable& ask) { group_.send(only(from), drafter_.list(ask)); });
+  envelope.handle<Erasable>([&](const Erasable& listed) { on_listed(from, listed); });
+  envelope.handle<Erasures>([&](const Erasures& erasures) { on_erasures(from, erasures); });
+  envelope.handle<ErasuresStored>([&](const ErasuresStored& stored) { on_stored(from, stored); });
+}
+
+void Eraser::on_listed(Seat from, const Erasable& listed) {
+  const auto found = jobs_.find(listed.job);
+  if (found == jobs_.end()) return;
+  Job& job = found->second;
+  Share& share = job.shares[from];
+  if (job.storing || listed.after != share.listed_to) return;
+  for (const Erasure& erasure : listed.erasures) {
+    // Members may know of different streams of one key.
+    const bool is_news = job.aim == EraseAim::kStream
+                             ? job.erasures.empty() || listed.created_wall == 0 ||
+                                   !job.erasures.front().is_about(listed.created_wall)
+                             : job.found.insert(erasure.id).second;
+    if (is_news) add(job, erasure);
+  }
+  job.outcome.cut_off_wall = std::max(job.outcome.cut_off_wall, listed.cut_off_wall);
+  job.last_expiry_wall = std::max(job.last_expiry_wall, listed.last_expiry_wall);
+  // What an untrusted member lists later may come before its last page.
+  if (!listed.trusted) return;
+  if (job.aim == EraseAim::kDenial && !take_promise(job, listed)) return;
+  share.listed = listed.erasures.size() < kErasuresPerPage;
+  if (share.listed) return;
+  share.listed_to = listed.erasures.back().id;
+  share.ask_at = 0;
+  job.fail_at = clock_.now() + timeout_;
+}
+
+// False if it does not cover a request that some member has heard of. Then each must promise anew.
+bool Eraser::take_promise(Job& job, const Erasable& listed) {
+  if (listed.latest_date_wall > job.latest_date_wall) {
+    job.latest_date_wall = listed.latest_date_wall;
+    job.before_wall = kNever;
+    job.shares = {};
+  }
+  if (listed.cut_off_wall <= job.latest_date_wall) return false;
+  job.before_wall = std::min(job.before_wall, listed.cut_off_wall);
+  return true;
+}
+
+void Eraser::add(Job& job, const Erasure& erasure) {
+  if (job.aim == EraseAim::kStream && !job.storing && !job.erasures.empty()) {
+    merge_into(job.erasures.front(), erasure);
+    job.outcome.streams = job.erasures.front().cause == Erasure::Cause::kErased;
+  } else {
+    job.erasures.push_back(erasure);
+    job.outcome.streams += erasure.cause == Erasure::Cause::kErased;
+  }
+  job.own_commit = std::max(job.own_commit, table_.erase(erasure));
+}
+
+// False if the job cannot go on.
+bool Eraser::begin_storing(Job& job) {
+  job.storing = true;
+  for (Share& share : job.shares) share.ask_at = 0;
+  switch (job.aim) {
+    case EraseAim::kStream:
+    case EraseAim::kDenial:
+      return job.outcome.streams > 0 || add_for_unseen(job);
+    case EraseAim::kCutOff:
+      add(job, drafter_.notice_of_cut_off(job.owner, job.outcome.cut_off_wall));
+      break;
+    case EraseAim::kOwner:
+      add(job, Erasure::of_owner(job.owner, job.before_wall));
+      break;
+    case EraseAim::kFollowUps:
+      for (const StreamId& source : job.ids) {
+        Erasure erasure =
+            drafter_.for_unseen(source, job.owner, Erasure::Cause::kErasedUnseen, job.last_expiry_wall);
+        erasure.with_follow_ups = true;
+        add(job, erasure);
+      }
+  }
+  return true;
+}
+
+// A request may have reached only a member that is out of reach, so one more erasure covers what was not
+// found. It also reaches the readers that still have an expired stream's tokens.
+bool Eraser::add_for_unseen(Job& job) {
+  const bool denies = job.aim == EraseAim::kDenial;
+  Erasure unseen = drafter_.for_unseen(job.ids.front(), job.owner,
+                                       denies ? Erasure::Cause::kDenied : Erasure::Cause::kErasedUnseen,
+                                       job.last_expiry_wall);
+  if (!table_.erasures().has_room_for(unseen)) return false;
+  if (denies) unseen.before_wall = job.before_wall;
+  add(job, unseen);
+  return true;
+}
+
+void Eraser::on_erasures(Seat from, const Erasures& erasures) {
+  uint64_t commit = 0;
+  for (const Erasure& erasure : erasures.erasures) commit = std::max(commit, table_.erase(erasure));
+  // A member that cannot write would pile these up.
+  if (erasures.job == 0 || !table_.error().empty()) return;
+  const auto is_repeat = [&](const OwedAnswer& owed) {
+    return owed.to == from && owed.answer.job == erasures.job && owed.answer.end == erasures.end;
+  };
+  // The log of the member that runs the job may be lost with its disk.
+  if (std::ranges::none_of(owed_, is_repeat)) log_for_a_restore(erasures.erasures, erasures.sums_up);
+  owed_.push_back({from, group_.session(from), commit, {erasures.job, erasures.end}});
+}
+
+void Eraser::on_stored(Seat from, const ErasuresStored& stored) {
+  const auto found = jobs_.find(stored.job);
+  if (found == jobs_.end()) return;
+  Job& job = found->second;
+  Share& share = job.shares[from];
+  if (stored.end <= share.stored || stored.end > job.erasures.size()) return;
+  share.stored = stored.end;
+  share.ask_at = 0;
+  job.fail_at = clock_.now() + timeout_;
+}
+
+void Eraser::ask(uint64_t number, Job& job, Seat member) {
+  const Share& share = job.shares[member];
+  if (!job.storing) {
+    if (share.listed) return;
+    const StreamId id = job.ids.empty() ? StreamId{} : job.ids.front();
+    const AskErasable question{number,          job.aim,         job.owner,           id,
+                               share.listed_to, job.before_wall, job.latest_date_wall};
+    if (member == group_.self()) return on_listed(member, drafter_.list(question));
+    return group_.send(only(member), question);
+  }
+  const size_t end = std::min(job.erasures.size(), share.stored + kErasuresPerPage);
+  if (member == group_.self() || end == share.stored) return;
+  const std::span page = std::span(job.erasures).first(end).subspan(share.stored);
+  group_.send(only(member), Erasures{number, end, {page.begin(), page.end()}, end == job.erasures.size()});
+}
+
+std::optional<EraseOutcome> Eraser::advance(uint64_t number, Job& job, Micros now) {
+  if (now >= job.fail_at || (job.aim == EraseAim::kDenial && !job.storing && table_.holds(job.ids.front())))
+    return EraseOutcome{};
+  for (Seat member = 0; member < group_.size() && table_.ready(); ++member) {
+    if (now < job.shares[member].ask_at) continue;
+    job.shares[member].ask_at = now + kAskAgain;
+    ask(number, job, member);
+  }
+  if (!group_.is_majority(group_.select([&](Seat member) { return job.shares[member].listed; })))
+    return std::nullopt;
+  if (!job.storing && !begin_storing(job)) return EraseOutcome{};
+  // With the erasures in this member's memory since before any peer stored them, a peer that has lost its
+  // disk since then has got them back by merging.
+  const MemberSet stored = group_.select([&](Seat member) {
+    return member == group_.self() ? table_.committer().commits() >= job.own_commit
+                                   : job.shares[member].stored == job.erasures.size();
+  });
+  if (!group_.is_majority(stored)) return std::nullopt;
+  MOEHUB_PROBE("records.erasure_saved");
+  log_for_a_restore(job.erasures, true);
+  return job.outcome;
+}
+
+Micros Eraser::poll() {
+  std::erase_if(owed_, [this](const OwedAnswer& owed) {
+    if (table_.committer().commits() < owed.commit) return false;
+    if (group_.session(owed.to) == owed.session) group_.send(only(owed.to), owed.answer);
+    return true;
+  });
+  if (jobs_.empty()) return kNever;
+  const Micros now = clock_.now();
+  Micros next = now + kAskAgain;
+  for (auto entry = jobs_.begin(); entry != jobs_.end();) {
+    auto& [number, job] = *entry;
+    if (const std::optional<EraseOutcome> outcome = advance(number, job, now)) {
+      jobs_.extract(entry++).mapped().done(*outcome);
+      continue;
+    }
+    for (Seat member = 0; member < group_.size() && table_.ready(); ++member)
+      next = std::min(next, std::max(now, job.shares[member].ask_at));
+    ++entry;
+  }
+  return next;
+}
+
+void Eraser::fail_all() {
+  for (const auto& [number, job] : std::exchange(jobs_, {})) job.done({});
+}
+
+}  // namespace moehub

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "streams/erasure/erasure_drafter.h"
+
+namespace moehub {
+
+// Erasing needs no vote, since nothing undoes it. This finds out from a majority what there is to erase, and
+// then has a majority store the erasures. Repair takes them to the rest.
+class Eraser {
+ public:
+  // A job fails once it has got no further for open_timeout.
+  Eraser(ReplicaGroup& group, RecordTable& table, const Clock& clock, const ReplicaOptions& options);
+
+  void erase_stream(OwnerId owner, const StreamId& id, EraseDone done);
+  // Erases nothing, and gives the time for erase_before().
+  void fix_cut_off(OwnerId owner, EraseDone done);
+  void erase_before(OwnerId owner, Micros cut_off_wall, EraseDone done);
+  // Every record of the owner that has one of these sources, now or later, and the sources themselves.
+  void erase_follow_ups(OwnerId owner, std::vector<StreamId> sources, EraseDone done);
+  // Fails if a member within reach holds the record.
+  void deny(OwnerId owner, const StreamId& id, EraseDone done);
+  void on_message(Seat from, const Envelope& envelope);
+  Micros poll();
+  void fail_all();
+
+ private:
+  // One member's part in a job.
+  struct Share {
+    StreamId listed_to;
+    bool listed = false;
+    size_t stored = 0;  // of the job's erasures
+    Micros ask_at = 0;
+  };
+  struct Job {
+    EraseAim aim = EraseAim::kStream;
+    OwnerId owner = 0;
+    std::vector<StreamId> ids;    // the one stream, or the sources of follow-ups
+    Micros before_wall = 0;       // the cut-off, or for a denial the earliest that a member has promised
+    Micros latest_date_wall = 0;  // which a denial must cover
+    EraseDone done;
+    Micros fail_at = 0;
+    std::vector<Erasure> erasures;
+    std::set<StreamId> found;
+    EraseOutcome outcome{.saved = true};
+    Micros last_expiry_wall = 0;  // the latest that a member has listed
+    uint64_t own_commit = 0;
+    bool storing = false;
+    std::array<Share, kMaxMembers> shares;
+  };
+  struct OwedAnswer {
+    Seat to = 0;
+    uint64_t session = 0;
+    uint64_t commit = 0;
+    ErasuresStored answer;
+  };
+
+  void begin(Job job, EraseDone done);
+  void on_listed(Seat from, const Erasable& listed);
+  static bool take_promise(Job& job, const Erasable& listed);
+  void add(Job& job, const Erasure& erasure);
+  bool begin_storing(Job& job);
+  bool add_for_unseen(Job& job);
+  void on_erasures(Seat from, const Erasures& erasures);
+  void on_stored(Seat from, const ErasuresStored& stored);
+  void ask(uint64_t number, Job& job, Seat member);
+  // Empty while it goes on.
+  std::optional<EraseOutcome> advance(uint64_t number, Job& job, Micros now);
+
+  ReplicaGroup& group_;
+  RecordTable& table_;
+  ErasureDrafter drafter_;
+  const Clock& clock_;
+  const Micros timeout_;
+  std::map<uint64_t, Job> jobs_;
+  uint64_t numbers_ = 0;
+  std::vector<OwedAnswer> owed_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/follow_ups.h"
+#include "streams/records/record_table.h"
+#include "streams/replication/searches.h"
+
+namespace moehub {
+
+// Finds the records that hold a copy of some streams' text. It asks until a majority lists the same ones,
+// which repair brings about. That list has all that were acknowledged, and none whose erasure was.
+class FollowUpFinder {
+ public:
+  FollowUpFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout);
+
+  void find(FollowUpQuery query, FollowUpsDone done) { searches_.begin({std::move(query)}, std::move(done)); }
+
+  void on_message(Seat from, const Envelope& envelope);
+  Micros poll();
+  void fail_all() { searches_.fail_all(); }
+
+ private:
+  using Listed = std::optional<std::vector<StreamId>>;
+
+  struct Search {
+    FollowUpQuery query;
+    std::array<Listed, kMaxMembers> answers;
+  };
+
+  // Empty while this member may lack some.
+  Listed list(const FollowUpQuery& query);
+  Listed agreed(const Search& search) const;
+
+  ReplicaGroup& group_;
+  RecordTable& table_;
+  Searches<Search, std::vector<StreamId>> searches_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <span>
+
+#include "streams/erasure/erasure_index.h"
+#include "streams/records/stream_index.h"
+#include "streams/replica.h"
+#include "streams/store/committer.h"
+#include "streams/time/expiry_time.h"
+
+namespace moehub {
+
+// A member's erasures, in memory and on its disk. RecordTable drops the copies that they cover.
+class HeldErasures {
+ public:
+  HeldErasures(Committer& committer, StreamIndex& streams, const ExpiryTime& time)
+      : committer_(committer), streams_(streams), time_(time) {}
+
+  // The one that covers the same ids as `like`, unless it has lapsed.
+  const Erasure* find(const Erasure& like) const;
+  // Even if it has.
+  const Erasure* find_stored(const Erasure& like) const;
+  bool is_on_disk(const Erasure& like) const;
+  bool covers(const Erasure& erasure, Micros created_wall, bool ended) const;
+  // One of any cause that keeps out such a copy.
+  const Erasure* find_over(const StreamId& id, OwnerId owner, Micros created_wall, bool ended,
+                           std::span<const StreamId> sources) const;
+  // By the erasures that need no copy: of an id that was not found, or of all of an owner's.
+  Erased how_far_erased_unseen(const StreamId& id, OwnerId owner, Micros created_wall) const;
+  // False if it is new, and its owner has too many of ids that were not found.
+  bool has_room_for(const Erasure& unseen) const;
+
+  uint64_t head() const { return erasures_.head(); }
+  // As in ErasureIndex.
+  uint64_t list(uint64_t after, size_t limit, std::vector<Erasure>& erasures) const {
+    return erasures_.list(after, limit, erasures);
+  }
+
+  // For one that a start has read.
+  void load(const Erasure& erasure);
+  // Merges it into any that covers the same ids, and returns the commit that stores that.
+  uint64_t add(const Erasure& erasure);
+  void forget(Erasure erasure);
+  // True if there may be more.
+  bool forget_lapsed(size_t limit);
+  void change_old_retention(Micros from, Micros to);
+
+ private:
+  void index(const Erasure& erasure, uint64_t commit);
+  void unindex(const Erasure& like);
+
+  Committer& committer_;
+  StreamIndex& streams_;
+  const ExpiryTime& time_;
+  ErasureIndex erasures_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,79 @@
+#include "streams/erasure/pledges.h"
+
+#include <algorithm>
+
+namespace moehub {
+
+using Cause = Erasure::Cause;
+
+Pledges::Pledges(const ReplicaGroup& group, const HeldErasures& erasures, const StreamIndex& streams,
+                 const ExpiryTime& time, const Clock& clock, const ReplicaOptions& options)
+    : group_(group),
+      erasures_(erasures),
+      streams_(streams),
+      time_(time),
+      clock_(clock),
+      max_clock_skew_(options.max_clock_skew),
+      promise_time_(2 * options.open_timeout),
+      denials_(promise_time_),
+      dates_ahead_(options.erasure_margin()) {}
+
+void Pledges::on_time_known() { latest_date_at_start_ = later_by(group_.wall(), max_clock_skew_); }
+
+Micros Pledges::cut_off_now(OwnerId owner) const {
+  const Micros wall = group_.time().is_known() ? group_.wall() : group_.majority_wall();
+  return later_by(std::max({wall, streams_.latest_created_wall(owner), last_cut_off(owner)}), 1);
+}
+
+Micros Pledges::last_cut_off(OwnerId owner) const {
+  const Erasure* used = erasures_.find({{}, owner, 0, Cause::kOwnerErased});
+  const Erasure* given = erasures_.find({{}, owner, 0, Cause::kCutOff});
+  return std::max(used == nullptr ? 0 : used->before_wall, given == nullptr ? 0 : given->before_wall);
+}
+
+// A request that was sent before a denial must not be dated past it.
+Micros Pledges::earliest_date_for(const StreamId& id, OwnerId owner, Micros sent_wall) const {
+  const Micros denied = denied_before(id, owner);
+  return std::max(last_cut_off(owner), sent_wall < denied ? 0 : denied);
+}
+
+void Pledges::note_date(const StreamId& id, Micros created_wall) {
+  if (created_wall >= time_.wall()) dates_ahead_.add(id, clock_.now(), created_wall);
+}
+
+// A member that has done without a peer's records may have forgotten the date of one of them.
+Micros Pledges::latest_date_of(const StreamId& id) const {
+  return std::max(dates_ahead_.wall_of(id, clock_.now()), group_.lost() == 0 ? 0 : latest_date_at_start_);
+}
+
+Micros Pledges::promise_denial(const StreamId& id, OwnerId owner, Micros latest_date_wall) {
+  const Micros wall = std::max(group_.wall(), later_by(std::max(last_cut_off(owner), latest_date_wall), 1));
+  denials_.add(id, clock_.now(), wall);
+  return wall;
+}
+
+Micros Pledges::denied_before(const StreamId& id, OwnerId owner) const {
+  const Erasure* denial = erasures_.find({id, owner, 0, Cause::kDenied});
+  return std::max(denial == nullptr ? 0 : denial->before_wall, denials_.wall_of(id, clock_.now()));
+}
+
+void Pledges::bar_follow_ups(OwnerId owner, std::span<const StreamId> sources) {
+  const Micros now = clock_.now();
+  for (; !bars_by_end_.empty() && bars_by_end_.front().first <= now; bars_by_end_.pop_front()) {
+    const auto bar = barred_until_.find(bars_by_end_.front().second);
+    if (bar != barred_until_.end() && bar->second <= now) barred_until_.erase(bar);
+  }
+  for (const StreamId& source : sources) {
+    barred_until_[{owner, source}] = now + promise_time_;
+    bars_by_end_.emplace_back(now + promise_time_, Source{owner, source});
+  }
+}
+
+bool Pledges::bars(OwnerId owner, std::span<const StreamId> sources) const {
+  return std::ranges::any_of(sources, [&](const StreamId& source) {
+    const auto bar = barred_until_.find({owner, source});
+    return bar != barred_until_.end() && clock_.now() < bar->second;
+  });
+}
+
+}  // namespace moehub

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <span>
+
+#include "streams/erasure/held_erasures.h"
+#include "streams/erasure/recent_walls.h"
+
+namespace moehub {
+
+// What a member has promised of requests that are not saved yet, so that none of them undoes a 404 or an
+// erasure that is under way: how they are dated, and which are kept out.
+class Pledges {
+ public:
+  Pledges(const ReplicaGroup& group, const HeldErasures& erasures, const StreamIndex& streams,
+          const ExpiryTime& time, const Clock& clock, const ReplicaOptions& options);
+
+  // Call when the group's time first becomes known.
+  void on_time_known();
+
+  // The owner's records here were created before this, as was any that a member out of reach made before it
+  // left.
+  Micros cut_off_now(OwnerId owner) const;
+  // A new record of the owner with this id must be dated no earlier, or it would be kept out.
+  Micros earliest_date_for(const StreamId& id, OwnerId owner, Micros sent_wall) const;
+  // A peer is about to save a request, which a cut-off or a denial may have dated ahead of the group's time.
+  void note_date(const StreamId& id, Micros created_wall);
+  Micros latest_date_of(const StreamId& id) const;
+
+  // Keeps out untouched copies for long enough to store a denial, and returns the time before which it does.
+  Micros promise_denial(const StreamId& id, OwnerId owner, Micros latest_date_wall);
+  Micros denied_before(const StreamId& id, OwnerId owner) const;
+
+  // Keeps out untouched copies with one of these sources, for the rest of a search and the erasure after it.
+  void bar_follow_ups(OwnerId owner, std::span<const StreamId> sources);
+  bool bars(OwnerId owner, std::span<const StreamId> sources) const;
+
+ private:
+  using Source = std::pair<OwnerId, StreamId>;
+
+  Micros last_cut_off(OwnerId owner) const;
+
+  const ReplicaGroup& group_;
+  const HeldErasures& erasures_;
+  const StreamIndex& streams_;
+  const ExpiryTime& time_;
+  const Clock& clock_;
+  const Micros max_clock_skew_;
+  const Micros promise_time_;
+  RecentWalls denials_;
+  RecentWalls dates_ahead_;
+  Micros latest_date_at_start_ = 0;
+  std::map<Source, Micros> barred_until_;
+  std::deque<std::pair<Micros, Source>> bars_by_end_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,218 @@
+#include "streams/ledger/usage.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "base/answer_layout.h"
+#include "streams/records/record_table.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kFoldPeriod = 10 * kSecond;
+// A peer drops in one turn all that was folded since its last pull. This still folds 6,400 streams a second.
+constexpr Micros kFoldingGap = 10 * kMillisecond;
+// In one message, about 2 MB. Of any more, a reading has only its own member's view.
+constexpr size_t kMostRunningCharges = 16384;
+
+// It has the time before which that member has charged all the streams that it held.
+RowKey key_of_mark(NodeId member) { return {RowKind::kUsageMark, std::to_string(member)}; }
+
+LedgerRow row_of_name(OwnerId owner, const std::string& name) {
+  return {.key = key_of(RowKind::kOwnerName, owner), .value = {name.begin(), name.end()}};
+}
+
+}  // namespace
+
+Usage::Usage(ReplicaGroup& group, RecordTable& table, LedgerExchange& ledger, const Clock& clock,
+             const ReplicaOptions& options)
+    : group_(group),
+      table_(table),
+      ledger_(ledger),
+      clock_(clock),
+      margin_(options.max_clock_skew + options.longest_delay) {}
+
+void Usage::read(ReadDone done) { read(std::move(done), /*may_ask_again=*/true); }
+
+// The question goes first, so that a stream which is no longer running is among the rows.
+void Usage::read(ReadDone done, bool may_ask_again) {
+  const uint64_t number = ++numbers_;
+  readings_[number][group_.self()];
+  group_.send(group_.peers(), AskRunningCharges{number});
+  ledger_.read([this, number, may_ask_again, done = std::move(done)](MemberSet trusted) {
+    RunningByMember answers = std::move(readings_.extract(number).mapped());
+    if (trusted == 0) return done({});
+    const MemberSet answered = group_.select([&](Seat member) { return answers.contains(member); });
+    if ((trusted & ~answered) != 0 && may_ask_again) return read(done, false);
+    answers[group_.self()] = running();
+    show(sums(saved_among(answers, trusted)), done);
+  });
+}
+
+void Usage::on_message(Seat from, const Envelope& envelope) {
+  envelope.handle<AskRunningCharges>([&](const AskRunningCharges& ask) {
+    group_.send(only(from), RunningCharges{ask.number, running(kMostRunningCharges)});
+  });
+  envelope.handle<RunningCharges>([&](RunningCharges& answer) {
+    const auto reading = readings_.find(answer.number);
+    if (reading != readings_.end()) reading->second[from] = std::move(answer.charges);
+  });
+}
+
+std::vector<RunningCharge> Usage::running(size_t limit) const {
+  std::vector<RunningCharge> charges;
+  for (const auto& [id, record] : table_.in_memory()) {
+    if (charges.size() == limit) break;
+    const auto charge = charge_for(id, record->origin, record->progress, record->progress.saved);
+    if (!charge || record->ended() || record->dropped) continue;
+    const bool counts = !record->writing && !record->sealed() && !record->diverged;
+    const AnswerLayout layout(record->origin.request.generation);
+    charges.push_back({*charge, counts ? layout.shown_tokens_in(record->written) : 0});
+  }
+  return charges;
+}
+
+// The only member that knew of a stream's last save may have gone, but a majority's disks show it too.
+std::vector<Charge> Usage::saved_among(const RunningByMember& running, MemberSet trusted) const {
+  std::map<std::pair<StreamId, Micros>, std::vector<uint64_t>> on_disks;
+  std::vector<Charge> charges;
+  for (const auto& [member, held] : running) {
+    for (const RunningCharge& one : held) {
+      uint64_t& tokens = charges.emplace_back(one.saved).counts[kCompletionTokens];
+      if ((trusted & only(member)) == 0) continue;
+      std::vector<uint64_t>& lengths = on_disks[{one.saved.id, one.saved.created_wall}];
+      lengths.insert(std::ranges::upper_bound(lengths, one.tokens_on_disk, std::greater()),
+                     one.tokens_on_disk);
+      if (lengths.size() >= group_.majority()) tokens = std::max(tokens, lengths[group_.majority() - 1]);
+    }
+  }
+  return charges;
+}
+
+UsageSums Usage::sums(const std::vector<Charge>& running) const {
+  UsageSums sums = table_.tally().sums_at(group_.time().confirmed_wall(), running);
+  for (const LedgerRow& row : ledger_.rows().rows_of(RowKind::kEarlierUsage))
+    add(sums[owner_in(row.key)], counts_in(row.counts));
+  // An earlier reading may have heard a member that is now away.
+  for (const LedgerRow& row : ledger_.rows().rows_of(RowKind::kUsageShown))
+    raise(sums[owner_in(row.key)], counts_in(row.counts));
+  return sums;
+}
+
+// A majority saves it first, so that no later reading is lower.
+void Usage::show(const UsageSums& sums, const ReadDone& done) {
+  std::vector<LedgerRow> rows{since_row()};
+  UsageReading reading{start_in(rows.front())};
+  for (const auto& [owner, counts] : sums) {
+    reading.owners.push_back({owner, name_of(owner), counts});
+    rows.push_back(row_of(key_of(RowKind::kUsageShown, owner), counts));
+  }
+  std::erase_if(rows, [this](const LedgerRow& row) { return saved_[row.key] == row; });
+  if (rows.empty()) return done(std::move(reading));
+  ledger_.save(rows, [this, rows, reading = std::move(reading), done](bool saved) {
+    if (!saved) return done({});
+    for (const LedgerRow& row : rows) saved_[row.key] = row;
+    done(reading);
+  });
+}
+
+LedgerRow Usage::since_row() const {
+  Micros wall = std::min(group_.wall(), table_.tally().first_created_wall());
+  for (const auto& [id, record] : table_.in_memory())
+    wall = std::min(wall, record->origin.request.created_wall);
+  LedgerRow row = row_of_start(std::max<Micros>(0, wall), table_.tally().group());
+  if (const LedgerRow* known = ledger_.rows().find(row.key)) merge_into(row, *known);
+  return row;
+}
+
+std::string Usage::name_of(OwnerId owner) const {
+  const LedgerRow* row = ledger_.rows().find(key_of(RowKind::kOwnerName, owner));
+  return row == nullptr ? "" : std::string(row->value.begin(), row->value.end());
+}
+
+// This member may lack the record, so the verdict is a row of its own, which outlasts the stream's.
+void Usage::settle(OwnerId owner, const StreamId& id, ListVerdict verdict, SaveDone done) {
+  const Micros last_expiry = std::max(group_.last_expiry_wall(), table_.tally().folded_before(owner));
+  ledger_.save(
+      {row_of(
+          Charge{.owner = owner, .id = id, .fold_wall = later_by(last_expiry, margin_), .verdict = verdict})},
+      std::move(done));
+}
+
+void Usage::name(OwnerId owner, const std::string& name) {
+  if (table_.ready()) table_.ledger().merge(row_of_name(owner, name));
+}
+
+void Usage::import(OldUsage old, SaveDone done) {
+  ledger_.read([this, old = std::move(old), done = std::move(done)](MemberSet read) {
+    if (read == 0) return done(false);
+    std::vector<LedgerRow> rows{row_of_start(old.counts.since_wall)};
+    const std::string file = name_in_ledger(old);
+    for (const auto& [owner, name, counts] : old.counts.owners) {
+      rows.push_back(row_of(key_of(RowKind::kEarlierUsage, owner, file), counts));
+      if (!name.empty()) rows.push_back(row_of_name(owner, name));
+    }
+    ledger_.save(std::move(rows), done);
+  });
+}
+
+// A backup has an earlier state of some file, which is known by the moment at which it was begun.
+std::string Usage::name_in_ledger(const OldUsage& old) const {
+  const std::string begun = fmt::format("{} ", old.counts.since_wall);
+  std::string own = begun + old.coordinator;
+  std::string name = own;
+  for (const LedgerRow& row : ledger_.rows().rows_of(RowKind::kEarlierUsage)) {
+    const std::string known = row.key.name.substr(sizeof(OwnerId));
+    if (known == own) return own;
+    if (old.from_backup && known.starts_with(begun)) name = known;
+  }
+  return name;
+}
+
+std::set<OwnerId> Usage::owners() const {
+  std::set<OwnerId> owners(table_.owners().begin(), table_.owners().end());
+  for (const auto& [owner, counts] : table_.tally().sums_at(kNever, {})) owners.insert(owner);
+  for (const LedgerRow& row : ledger_.rows().rows_of(RowKind::kEarlierUsage))
+    owners.insert(owner_in(row.key));
+  return owners;
+}
+
+Micros Usage::poll() {
+  if (!table_.ready()) return kNever;
+  if (clock_.now() < fold_at_) return fold_at_;
+  if (folding_before_ == 0) {
+    begin_folding();
+  } else if (table_.tally().fold_some_before(folding_before_)) {
+    return fold_at_ = clock_.now() + kFoldingGap;
+  } else {
+    folding_before_ = 0;
+  }
+  return fold_at_ = clock_.now() + kFoldPeriod;
+}
+
+// Every saved stream was on a majority. So once a trusted majority has charged all that it held before some
+// time, and has been read since, no charge from before then is missing.
+void Usage::begin_folding() {
+  Micros wall = group_.time().confirmed_wall() - margin_;
+  if (!table_.tally().has_charges_before(wall)) return;
+  for (const RunningCharge& one : running()) wall = std::min(wall, one.saved.fold_wall);
+  table_.ledger().merge(
+      {.key = key_of_mark(group_.node(group_.self())), .counts = {static_cast<uint64_t>(wall)}});
+  table_.ledger().merge(since_row());
+  std::array<Micros, kMaxMembers> marks{};
+  for (Seat member = 0; member < group_.size(); ++member) {
+    if (const LedgerRow* mark = ledger_.rows().find(key_of_mark(group_.node(member))))
+      marks[member] = static_cast<Micros>(mark->counts.at(0));
+  }
+  ledger_.read([this, wall, marks](MemberSet read) {
+    if (read == 0) return;
+    folding_before_ = wall;
+    for (Seat member = 0; member < group_.size(); ++member) {
+      if ((read & only(member)) != 0) folding_before_ = std::min(folding_before_, marks[member]);
+    }
+    if (folding_before_ != 0) fold_at_ = 0;
+  });
+}
+
+}  // namespace moehub

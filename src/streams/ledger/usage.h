@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "streams/ledger/ledger_exchange.h"
+#include "streams/ledger/usage_tally.h"
+
+namespace moehub {
+
+class RecordTable;
+struct ReplicaOptions;
+
+struct RunningCharge {
+  Charge saved;                 // as far as this member knows
+  uint64_t tokens_on_disk = 0;  // on its own, where they count towards a save
+};
+
+// Between members, in sessions. Each hears of only some streams' saves, so a reading asks them all.
+struct AskRunningCharges {
+  static constexpr MessageKind kKind = 0x0364;
+  uint64_t number = 0;
+};
+
+struct RunningCharges {
+  static constexpr MessageKind kKind = 0x0365;
+  uint64_t number = 0;
+  std::vector<RunningCharge> charges;
+};
+
+// One coordinator's counts, as releases up to 0.9.0 kept them.
+struct OldUsage {
+  std::string coordinator;
+  bool from_backup = false;  // so the coordinator may have had another name since
+  UsageReading counts;
+};
+
+// The group's usage, which follows from its records; docs/ledger.md explains how. Callbacks run in a later
+// poll() of the replica.
+class Usage {
+ public:
+  // Empty if no trusted majority answered in time.
+  using ReadDone = std::function<void(std::optional<UsageReading>)>;
+  using SaveDone = LedgerExchange::SaveDone;
+
+  Usage(ReplicaGroup& group, RecordTable& table, LedgerExchange& ledger, const Clock& clock,
+        const ReplicaOptions& options);
+
+  void read(ReadDone done);
+  // Ends the wait of a stream whose request is `refusable_for` some time. It does nothing to any other.
+  void settle(OwnerId owner, const StreamId& id, ListVerdict verdict, SaveDone done);
+  void name(OwnerId owner, const std::string& name);
+  // However often and wherever this is done, they count once.
+  void import(OldUsage old, SaveDone done);
+  // All that have had a stream, as far as this member knows.
+  std::set<OwnerId> owners() const;
+
+  void on_message(Seat from, const Envelope& envelope);
+  Micros poll();
+
+ private:
+  // By member, for those that have answered.
+  using RunningByMember = std::map<Seat, std::vector<RunningCharge>>;
+
+  void read(ReadDone done, bool may_ask_again);
+  std::vector<RunningCharge> running(size_t limit = SIZE_MAX) const;
+  std::vector<Charge> saved_among(const RunningByMember& running, MemberSet trusted) const;
+  UsageSums sums(const std::vector<Charge>& running) const;
+  void show(const UsageSums& sums, const ReadDone& done);
+  LedgerRow since_row() const;
+  std::string name_of(OwnerId owner) const;
+  std::string name_in_ledger(const OldUsage& old) const;
+  void begin_folding();
+
+  ReplicaGroup& group_;
+  RecordTable& table_;
+  LedgerExchange& ledger_;
+  const Clock& clock_;
+  const Micros margin_;                // for clocks that differ, and for messages that come late
+  std::map<RowKey, LedgerRow> saved_;  // on a majority, by this member's readings
+  std::map<uint64_t, RunningByMember> readings_;
+  uint64_t numbers_ = 0;
+  Micros fold_at_ = 0;
+  Micros folding_before_ = 0;
+};
+
+}  // namespace moehub

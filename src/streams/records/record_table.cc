@@ -1,0 +1,309 @@
+#include "streams/records/record_table.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace moehub {
+namespace {
+
+using Cause = Erasure::Cause;
+
+constexpr Micros kExpiryPeriod = 250 * kMillisecond;
+constexpr Micros kStartRetry = 500 * kMillisecond;
+// Each of these keeps one turn of the lane well under a millisecond.
+constexpr size_t kExpiriesPerTurn = 64;
+constexpr size_t kEndedPerPage = 512;
+
+bool is_later_stream(Micros created_wall, const EndedEntry& than) {
+  return moehub::is_later_stream(created_wall, than.created_wall, than.expires_wall);
+}
+
+}  // namespace
+
+RecordTable::RecordTable(ReplicaGroup& group, Store& store, const Clock& clock, Observer& observer,
+                         const ReplicaOptions& options)
+    : HeldRecords(group, store, clock, observer, options),
+      options_(options),
+      erasures_(committer_, index_, time_),
+      pledges_(group, erasures_, index_, time_, clock, options),
+      old_retention_(group, committer_, [this](std::optional<Micros> from, Micros to) {
+        old_streams_retention_ = to;
+        if (!from) return;
+        change_old_retention(*from, to);
+        erasures_.change_old_retention(*from, to);
+      }) {
+  read_disk();
+}
+
+void RecordTable::read_disk() {
+  read_disk_at_ = kNever;
+  recover(store_, options_.retention, options_.max_clock_skew, [this](Result<Recovered> recovered) {
+    if (recovered) damage_ = recovered->damage;
+    if (!damage().empty()) return;
+    if (options_.distrusts_restarts && recovered && recovered->header) suspect(recovered->header->standing);
+    // A full disk may get room.
+    if (!recovered) read_disk_at_ = clock_.now() + kStartRetry;
+    const Result<> started = recovered.and_then([this](const Recovered& found) {
+      return group_.start(found.header ? std::optional(found.header->standing) : std::nullopt, found.salvaged,
+                          store_.place(), options_.takeover);
+    });
+    if (started) return on_recovered(std::move(*recovered));
+    if (start_error_.empty()) spdlog::error("cannot use the stream store: {}", started.error().message);
+    start_error_ = started.error().message;
+  });
+}
+
+void RecordTable::on_recovered(Recovered recovered) {
+  ready_ = true;
+  start_error_.clear();
+  old_retention_.load(recovered.old_retention);
+  if (recovered.old_retention) old_streams_retention_ = recovered.old_retention->retention;
+  committer_.start(recovered.header ? recovered.header->log_position : 0, std::move(recovered.corrections));
+  ledger().load(std::move(recovered.rows));
+  for (const auto& [id, entry] : recovered.ended) add_ending(id, entry);
+  for (auto& [id, stored] : recovered.unfinished) add_unfinished(std::move(stored));
+  for (const Erasure& erasure : recovered.erasures) erasures_.load(erasure);
+  // A salvage can bring back what had been erased.
+  for (const auto& [id, entry] : recovered.ended) erase_if_covered(id);
+  for (const auto& [id, stored] : recovered.unfinished) erase_if_covered(id);
+}
+
+Micros RecordTable::poll() {
+  if (!ready_) {
+    if (clock_.now() >= read_disk_at_) read_disk();
+    return read_disk_at_;
+  }
+  let_released_go();
+  old_retention_.poll();
+  const bool knew_time = time_.wall() != 0;
+  time_.update();
+  if (!knew_time && time_.wall() != 0) pledges_.on_time_known();
+  if (const Micros now = clock_.now(); now >= expire_at_ || !knew_time)
+    expire_at_ = now + (expire() ? kMillisecond : kExpiryPeriod);
+  return std::min(expire_at_, committer_.poll());
+}
+
+void RecordTable::absorb(RecordCopy copy) {
+  if (!is_well_formed(copy.progress) || copy.origin.retention < 0) return;
+  if (!make_way_for(copy)) return tally().charge(copy.id, copy.origin, copy.progress);
+  // What cannot be written would pile up in memory.
+  merge(std::move(copy), /*takes_new=*/error().empty());
+}
+
+// False if the copy must stay out.
+bool RecordTable::make_way_for(const RecordCopy& copy) {
+  const EndedEntry theirs = ended_entry_of(copy.origin, copy.progress);
+  const bool ended = theirs.reason != Finish::kNone;
+  if (const std::optional<Erasure> erasure = erasure_over(copy.id, theirs)) {
+    // It may be all that this member ever sees of the record, and outlast the erasure.
+    if (erasure->cause == Cause::kExpired) {
+      erase(erasure_from(copy.id, theirs, erasure->cause));
+    } else if (erasure->cause != Cause::kOwnerErased || ended) {
+      erase(erasure_from(copy.id, theirs, Cause::kErased));
+    } else if (may_have_been_shown(copy.progress)) {
+      erase_attempt(copy.id, theirs, erasure->before_wall);
+    }
+    return false;
+  }
+  if (time_.has_passed(theirs.expires_wall)) {
+    if (ended) erase(erasure_from(copy.id, theirs, Cause::kExpired));
+    return false;
+  }
+  // A cut-off may have dated it ahead, but nobody sends a random id again.
+  const Micros sent_wall = copy.origin.keyed ? theirs.created_wall : 0;
+  if (is_untouched(copy.progress) && sent_wall < pledges_.denied_before(copy.id, theirs.owner)) return false;
+  const std::optional<EndedEntry> own = entry_held(copy.id);
+  if (!own && is_untouched(copy.progress) && pledges_.bars(theirs.owner, theirs.sources)) {
+    MOEHUB_PROBE("records.follow_up_barred");
+    return false;
+  }
+  if (own && is_later_stream(own->created_wall, theirs)) return false;
+  if (const Erasure* known = erasures_.find_stored({copy.id})) {
+    if (known->is_about(theirs.created_wall)) {
+      expired_elsewhere_.emplace(known->expired_wall, copy.id);
+    } else {
+      erasures_.forget(*known);
+    }
+  }
+  if (!own || !is_later_stream(theirs.created_wall, *own)) return true;
+  MOEHUB_PROBE("records.id_reused");
+  drop(copy.id);
+  return true;
+}
+
+Erasure RecordTable::erasure_from(const StreamId& id, const EndedEntry& entry, Cause cause) const {
+  return moehub::erasure_from(id, entry, cause, options_.erasure_margin());
+}
+
+std::optional<Erasure> RecordTable::erasure_of(const StreamId& id) const {
+  if (const Erasure* erasure = erasures_.find({id});
+      erasure != nullptr && time_.is_due(erasure->expired_wall))
+    return *erasure;
+  // Many may expire at once, and then wait their turn.
+  const EndedIndex::Item* item = ended_.find(id);
+  if (item == nullptr || !time_.has_passed(item->entry.expires_wall)) return std::nullopt;
+  const Erasure due = erasure_from(id, item->entry, Cause::kExpired);
+  return time_.has_passed(due.lapses_wall) ? std::nullopt : std::optional(due);
+}
+
+std::optional<Erasure> RecordTable::erasure_over(const StreamId& id, OwnerId owner, Micros created_wall,
+                                                 bool ended, std::span<const StreamId> sources) const {
+  if (std::optional<Erasure> own = erasure_of(id); own && own->is_about(created_wall)) return own;
+  const Erasure* erasure = erasures_.find_over(id, owner, created_wall, ended, sources);
+  return erasure == nullptr ? std::nullopt : std::optional(*erasure);
+}
+
+std::optional<Erasure> RecordTable::erasure_over(const StreamId& id, const EndedEntry& copy) const {
+  return erasure_over(id, copy.owner, copy.created_wall, copy.reason != Finish::kNone, copy.sources);
+}
+
+bool RecordTable::may_have_expired(const StreamId& id, Micros created_wall, Micros expires_wall) const {
+  const Erasure* erasure = erasures_.find({id});
+  if (erasure != nullptr && erasure->is_about(created_wall))
+    expires_wall = std::min(expires_wall, erasure->expired_wall);
+  return group_.time().may_have_passed(expires_wall);
+}
+
+uint64_t RecordTable::erase(Erasure erasure) {
+  if (erasure.is_of_a_record()) return erase_record(erasure);
+  const uint64_t commit = erasures_.add(erasure);
+  for (const StreamId& id : held_under(erasure)) erase_if_covered(id);
+  return commit;
+}
+
+uint64_t RecordTable::erase_record(Erasure erasure) {
+  const StreamId& id = erasure.id;
+  const std::optional<EndedEntry> held = entry_held(id);
+  if (!held) return erasures_.add(erasure);
+  if (!erasure.is_about(held->created_wall)) return 0;
+  // The copy here may be of a later attempt, which would outlast it.
+  Erasure own = erasure_from(id, *held, erasure.cause);
+  if (erasure.cause == Cause::kErased) own.before_wall = erasure.before_wall;
+  merge_into(erasure, own);
+  erasure.owner = held->owner;
+  const uint64_t commit = erasures_.add(erasure);
+  if (!erasures_.covers(erasure, held->created_wall, held->reason != Finish::kNone)) {
+    MOEHUB_PROBE("records.expired_elsewhere_first");
+    expired_elsewhere_.emplace(erasure.expired_wall, id);
+    return commit;
+  }
+  drop(id);
+  return committer_.next_commit();
+}
+
+// The ids that it may cover.
+std::vector<StreamId> RecordTable::held_under(const Erasure& erasure) const {
+  std::vector<StreamId> ids;
+  if (erasure.cause == Cause::kOwnerErased) {
+    for (auto id = index_.first_of(erasure.owner, {}); id; id = index_.first_of(erasure.owner, *id))
+      ids.push_back(*id);
+  } else if (erasure.cause != Cause::kCutOff) {
+    if (erasure.with_follow_ups) ids = follow_ups_of(erasure.owner, {&erasure.id, 1});
+    ids.insert(ids.begin(), erasure.id);
+  }
+  return ids;
+}
+
+void RecordTable::erase_if_covered(const StreamId& id) {
+  const std::optional<EndedEntry> held = entry_held(id);
+  if (!held) return;
+  // Taking it in again drops the copy, now or in time.
+  if (const Erasure* known = erasures_.find_stored({id});
+      known != nullptr && known->is_about(held->created_wall)) {
+    erase(*known);
+    if (!entry_held(id)) return;
+  }
+  const std::optional<Erasure> erasure = erasure_over(id, *held);
+  Record* record = find(id);
+  if (!erasure) {
+    const Erasure* denial = erasures_.find({id, held->owner, 0, Cause::kDenied});
+    const bool is_random = record != nullptr && !record->origin.keyed;
+    if (denial == nullptr || (!is_random && held->created_wall >= denial->before_wall)) return;
+    MOEHUB_PROBE("records.denied_copy_found");
+    if (record != nullptr && is_untouched(record->progress)) drop(id);
+    return;
+  }
+  MOEHUB_PROBE("records.erased_unseen");
+  if (record != nullptr && record->may_be_stray() && erasure->cause == Cause::kOwnerErased)
+    return may_have_been_shown(record->progress) ? erase_attempt(id, *held, erasure->before_wall) : drop(id);
+  erase(erasure_from(id, *held, erasure->cause == Cause::kExpired ? Cause::kExpired : Cause::kErased));
+}
+
+// Its key is refused, but a retry that has begun since the cut-off goes on.
+void RecordTable::erase_attempt(const StreamId& id, const EndedEntry& entry, Micros cut_off_wall) {
+  Erasure own = erasure_from(id, entry, Cause::kErased);
+  own.before_wall = cut_off_wall;
+  erase(own);
+}
+
+bool RecordTable::expire() {
+  const bool more = expire_ended() || erasures_.forget_lapsed(kExpiriesPerTurn);
+  if (time_.wall() == 0) return more;
+  if (!more) expire_unfinished();
+  while (const auto misdated = next_misdated())
+    erase(erasure_from(misdated->first, misdated->second, Cause::kExpired));
+  return more;
+}
+
+bool RecordTable::expire_ended() {
+  for (size_t count = 0; count < kExpiriesPerTurn; ++count) {
+    if (!expired_elsewhere_.empty() && time_.is_due(expired_elsewhere_.begin()->first)) {
+      erase_if_covered(expired_elsewhere_.extract(expired_elsewhere_.begin()).value().second);
+      continue;
+    }
+    const auto id = ended_.first_expired(time_.wall());
+    if (!id) return false;
+    MOEHUB_PROBE("records.expired");
+    erase(erasure_from(*id, ended_.find(*id)->entry, Erasure::Cause::kExpired));
+    drop(*id);
+  }
+  return true;
+}
+
+void RecordTable::expire_unfinished() {
+  for (auto& [id, record] : records_) {
+    if (record->ended() || record->dropped || !is_expired(*record)) continue;
+    MOEHUB_PROBE("records.unfinished_expired");
+    if (record->may_be_stray()) {
+      drop(id);
+    } else {
+      erase(erasure_from(id, ended_entry_of(record->origin, record->progress), Cause::kExpired));
+    }
+  }
+}
+
+RecordChanges RecordTable::changes_after(ChangeCursor cursor) const {
+  RecordChanges changes;
+  for (const auto& [id, record] : records_) {
+    if (record->change > cursor.unfinished && !record->ended() && !is_expired(*record)) {
+      changes.summaries.push_back(record->summary());
+    }
+  }
+  changes.through = {changes_, ended_.list(cursor.finished, kEndedPerPage, changes.summaries),
+                     erasures_.list(cursor.erased, kEndedPerPage, changes.erasures)};
+  changes.more = changes.through.finished < ended_.head() || changes.through.erased < erasures_.head();
+  return changes;
+}
+
+bool RecordTable::is_behind(const RecordSummary& summary) {
+  if (const std::optional<Erasure> erasure = erasure_of(summary.id))
+    return !erasure->is_about(summary.created_wall);
+  if (const EndedIndex::Item* item = ended_.find(summary.id))
+    return summary.saved > item->entry.length || is_later_stream(summary.created_wall, item->entry);
+  if (is_leaving(summary.id)) return true;
+  const Record* record = find(summary.id);
+  if (record == nullptr || summary.ended || summary.created_wall > record->origin.request.created_wall)
+    return true;
+  if (summary.cancelled_at > record->origin.cancelled_at || summary.restore > record->origin.restore)
+    return true;
+  const RecordProgress& progress = record->progress;
+  if (is_only_a_candidate(progress) && !summary.stand) return true;
+  const Stand stand = summary.stand.value_or(Stand{});
+  return summary.length > record->length() || summary.driver > progress.driver ||
+         stand.promised > progress.stand.promised || stand.accepted > progress.stand.accepted;
+}
+
+}  // namespace moehub

@@ -1,0 +1,80 @@
+#include "streams/replication/key_finder.h"
+
+#include <algorithm>
+
+namespace moehub {
+namespace {
+
+constexpr Micros kAskForKeyAgain = 40 * kMillisecond;
+
+}  // namespace
+
+// Two streams mean that one was never acknowledged. If the present id is among them, it was saved because no
+// majority had the other.
+void KeyFinder::Search::note(Seat from, const KeyAnswer& answer) {
+  answered |= only(from);
+  if (answer.id && (!found || *answer.id == query.id)) found = answer.id;
+  may_be_unmarked |= answer.may_be_unmarked;
+}
+
+KeyFinder::KeyFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout)
+    : group_(group), table_(table), searches_(clock, kAskForKeyAgain, timeout) {}
+
+void KeyFinder::find(KeyQuery query, FindDone done) {
+  searches_.begin({std::move(query)}, [done = std::move(done)](std::optional<FindOutcome> outcome) {
+    done(outcome.value_or(FindOutcome{}));
+  });
+}
+
+bool KeyFinder::remembers_every_key() const { return table_.ready() && group_.remembers_every_stream(); }
+
+std::optional<KeysHeld> KeyFinder::keys_held() const {
+  return remembers_every_key() ? std::optional(table_.index().keys().held()) : std::nullopt;
+}
+
+std::optional<KeyMark> KeyFinder::mark_of(const StreamId& id, OwnerId owner) const {
+  if (const std::optional<Erasure> erasure = table_.erasure_of(id))
+    return erasure->owner == owner ? std::optional(erasure->key) : std::nullopt;
+  const std::optional<EndedEntry> held = table_.entry_held(id);
+  if (!held || held->owner != owner || table_.time().has_passed(held->expires_wall)) return std::nullopt;
+  return held->key;
+}
+
+std::optional<StreamId> KeyFinder::look_up(const KeyQuery& query) const {
+  if (mark_of(query.id, query.owner)) return query.id;
+  for (const StreamId& id : table_.index().keys().ids_with(query.digest)) {
+    if (mark_of(id, query.owner)) return id;
+  }
+  for (const StreamId& id : query.unmarked.ids) {
+    if (is_of_old_format(mark_of(id, query.owner).value_or(KeyMark{}))) return id;
+  }
+  return std::nullopt;
+}
+
+KeyAnswer KeyFinder::answer(uint64_t search, const KeyQuery& query) const {
+  return {search, look_up(query),
+          table_.index().keys().old_keys().may_have_other_model(query.owner, query.unmarked.key_seconds,
+                                                                query.unmarked.model_fingerprint)};
+}
+
+void KeyFinder::on_message(Seat from, const Envelope& envelope) {
+  envelope.handle<AskForKey>([&](const AskForKey& ask) {
+    if (remembers_every_key()) group_.send(only(from), answer(ask.search, ask.query));
+  });
+  envelope.handle<KeyAnswer>([&](const KeyAnswer& answer) {
+    if (Search* search = searches_.find(answer.search)) search->note(from, answer);
+  });
+}
+
+Micros KeyFinder::poll() {
+  const auto ask = [this](uint64_t number, Search& search) {
+    if (remembers_every_key()) search.note(group_.self(), answer(number, search.query));
+    group_.send(group_.peers() & ~search.answered, AskForKey{number, search.query});
+  };
+  return searches_.poll(ask, [this](const Search& search) -> std::optional<FindOutcome> {
+    if (!group_.is_majority(search.answered)) return std::nullopt;
+    return FindOutcome{true, search.found, search.may_be_unmarked};
+  });
+}
+
+}  // namespace moehub

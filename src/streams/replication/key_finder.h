@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/key_search.h"
+#include "streams/records/record_table.h"
+#include "streams/replication/searches.h"
+
+namespace moehub {
+
+// Asks a majority whether an earlier attempt with an Idempotency-Key made a stream, under whatever id.
+class KeyFinder {
+ public:
+  KeyFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout);
+
+  void find(KeyQuery query, FindDone done);
+  // Empty while this member may lack some.
+  std::optional<KeysHeld> keys_held() const;
+
+  void on_message(Seat from, const Envelope& envelope);
+  Micros poll();
+  void fail_all() { searches_.fail_all(); }
+
+ private:
+  struct Search {
+    KeyQuery query;
+    MemberSet answered = 0;
+    std::optional<StreamId> found;
+    bool may_be_unmarked = false;
+
+    void note(Seat from, const KeyAnswer& answer);
+  };
+
+  bool remembers_every_key() const;
+  // That of the owner's record, ending or erasure with this id, if there is one.
+  std::optional<KeyMark> mark_of(const StreamId& id, OwnerId owner) const;
+  std::optional<StreamId> look_up(const KeyQuery& query) const;
+  KeyAnswer answer(uint64_t search, const KeyQuery& query) const;
+
+  ReplicaGroup& group_;
+  RecordTable& table_;
+  Searches<Search, FindOutcome> searches_;
+};
+
+}  // namespace moehub

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "streams/ledger/ledger_exchange.h"
+#include "streams/records/record_table.h"
+#include "streams/replication/group.h"
+
+namespace moehub {
+
+// Pulls each peer's changes and fetches the records in which it is ahead, a few at a time. Catching up after
+// a start is the first pass of the same work, and this class says when it is over.
+class Repair {
+ public:
+  Repair(ReplicaGroup& group, RecordTable& table, LedgerExchange& ledger, const Clock& clock);
+
+  // Fetches this record before any that are merely listed.
+  void want(Seat from, const StreamId& id);
+  void on_message(Seat from, const Envelope& envelope);
+  Micros poll();
+  bool catching_up() const;
+
+ private:
+  // What is being taken from one peer, in one of its sessions.
+  struct Source {
+    uint64_t session = 0;
+    ChangeCursor cursor;
+    uint64_t pull = 0;  // the number of the one in flight, which its repeats keep
+    Micros pull_at = 0;
+    MemberSet greeted_at_pull = 0;
+    bool intact_at_pull = false;
+
+    // The latest page.
+    std::deque<RecordSummary> listed;
+    Micros listed_due = 0;
+    bool page_open = false;
+    bool more = false;
+    uint64_t ledger_hurried = 0;
+
+    std::set<StreamId> wanted;
+    uint64_t fetch = 0;
+    Micros fetch_at = 0;
+    std::vector<StreamId> fetching;
+    std::vector<RecordSummary> fetching_listed;
+    std::map<uint64_t, std::vector<RecordSummary>> overdue;  // what of this page each such fetch asked for
+
+    MemberSet merged_with_greeted = 0;  // who had been greeted before the last whole pass began
+    bool merged_intact = false;         // its disk was intact by then
+  };
+
+  Source& source_of(Seat member);
+  void on_pull(Seat from, const PullChanges& pull);
+  void on_changes(Seat from, const RecordChanges& changes);
+  void on_fetch(Seat from, const FetchRecords& fetch);
+  void on_copies(Seat from, RecordCopies& copies);
+  void take_late_answer(Source& source, const RecordCopies& copies);
+  Micros pull_from(Seat member, Micros now);
+  bool awaits_ledger(Seat member);
+  Micros fetch_from(Seat member, Micros now);
+  void choose_listed(Source& source);
+  bool is_being_fetched(const StreamId& id) const;
+  MemberSet merged() const;
+  bool needs_merge(Seat member) const;
+  bool may_do_without_the_lost(MemberSet read) const;
+  void advance_standing();
+  MemberSet awaited() const;
+
+  ReplicaGroup& group_;
+  RecordTable& table_;
+  LedgerExchange& ledger_;
+  const Clock& clock_;
+  std::vector<Source> sources_;
+  uint64_t numbers_ = 0;
+  Micros waiting_since_ = kNever;  // for the rest, with a majority merged
+};
+
+}  // namespace moehub

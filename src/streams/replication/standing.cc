@@ -1,0 +1,81 @@
+#include "streams/replication/standing.h"
+
+#include <algorithm>
+#include <set>
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace moehub {
+void suspect(Standing& standing) {
+  // Until it has caught up under the new names, this disk still stands for one of the former group's.
+  std::optional<FormerGroup>& former = standing.provenance->former;
+  if (former && standing.disk != DiskState::kIntact) former->intact = false;
+  standing.disk = DiskState::kBehind;
+  standing.boots.clear();
+}
+
+Standing blank_standing(std::vector<NodeId> members, NodeId self) {
+  std::ranges::sort(members);
+  Standing blank{.members = members, .self = self};
+  blank.write_counters.resize(members.size());
+  blank.lost_versions.resize(members.size());
+  blank.provenance.emplace();
+  return blank;
+}
+
+Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> stored, bool salvaged,
+                                 uint64_t place, uint64_t takeover) {
+  if (stored && stored->members == blank.members && stored->self != blank.self) {
+    // A damaged store may have held a peer's file.
+    if (!salvaged) return fail("the data folder belongs to another coordinator");
+    stored.reset();
+  }
+  Standing standing = stored.value_or(blank);
+  if (!stored) standing.provenance = Provenance{place};
+  const bool copied = std::exchange(standing.provenance->place, place) != place;
+  if (copied && !salvaged) {
+    MOEHUB_PROBE("records.disk_copied");
+    spdlog::warn("the stream store's files have been copied or replaced; older streams wait for every peer");
+  }
+  const bool may_be_left_out = stored && takeover != 0 && standing.provenance->takeover != takeover;
+  if (may_be_left_out) {
+    spdlog::warn(
+        "the group may have gone on without this stream store since it was last used; older streams wait for "
+        "every peer");
+  }
+  if (takeover != 0) standing.provenance->takeover = takeover;
+  if (salvaged || copied || may_be_left_out) suspect(standing);
+  return standing;
+}
+
+Standing regrouped(Standing blank, const Standing& stored) {
+  MOEHUB_PROBE("records.regrouped");
+  for (size_t seat = 0; seat < blank.members.size(); ++seat) {
+    const NodeId member = blank.members[seat];
+    const auto old = std::ranges::find(stored.members, member == blank.self ? stored.self : member);
+    if (old != stored.members.end())
+      blank.write_counters[seat] = stored.write_counters[old - stored.members.begin()];
+  }
+  blank.disk = DiskState::kBehind;
+  blank.provenance = stored.provenance;
+  blank.provenance->former = FormerGroup{stored.members, stored.self, stored.disk == DiskState::kIntact};
+  spdlog::warn("the stream store was written by a group with other coordinators, and is being taken over");
+  return blank;
+}
+
+bool holds_former_streams(const FormerGroup& own, const std::vector<FormerGroup>& peers) {
+  std::set<NodeId> present{own.self};
+  std::set<NodeId> intact;
+  if (own.intact) intact.insert(own.self);
+  for (const FormerGroup& peer : peers) {
+    if (peer.members != own.members) continue;
+    if (!peer.awaited) return true;
+    present.insert(peer.self);
+    if (peer.intact) intact.insert(peer.self);
+  }
+  return present.size() == own.members.size() || intact.size() > own.members.size() / 2;
+}
+
+}  // namespace moehub

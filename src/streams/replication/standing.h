@@ -1,0 +1,49 @@
+#pragma once
+
+// What a member stores about itself and its peers, in every commit, and what a start makes of it.
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/result.h"
+#include "protocol/members.h"
+#include "streams/time/longest_life.h"
+
+namespace moehub {
+
+enum class DiskState : uint8_t { kIntact, kEmpty, kBehind };
+
+struct Provenance {
+  uint64_t place = 0;  // the store's, when it was written
+  std::optional<FormerGroup> former;
+  uint64_t takeover = 0;  // as in ReplicaOptions
+  LongestLife longest_life;
+};
+
+struct Standing {
+  std::vector<NodeId> members;
+  NodeId self = 0;
+  std::vector<uint64_t> write_counters;  // its own, and the highest heard from each peer
+  std::vector<uint32_t> lost_versions;   // odd while a member is declared lost
+  DiskState disk = DiskState::kEmpty;    // until it is next current
+  std::optional<Provenance> provenance;  // never empty
+  std::vector<uint64_t> boots;           // since the disk became suspect; it has all that they saved
+};
+
+Standing blank_standing(std::vector<NodeId> members, NodeId self);
+
+// Its disk counts as an older copy until it is next current.
+void suspect(Standing& standing);
+
+// What the disk of `blank`'s member held, which may name other members. One that was salvaged or copied,
+// or has not been used since `takeover`, counts as an older copy. Refuses a peer's disk.
+Result<Standing> resume_standing(const Standing& blank, std::optional<Standing> stored, bool salvaged,
+                                 uint64_t place, uint64_t takeover);
+// The standing of a disk that other members wrote, which counts as an older copy too.
+Standing regrouped(Standing blank, const Standing& stored);
+
+// Whether the folders of these members, `own` among them, hold all that its former group saved.
+bool holds_former_streams(const FormerGroup& own, const std::vector<FormerGroup>& peers);
+
+}  // namespace moehub

@@ -1,0 +1,303 @@
+#include "streams/store/backup.h"
+
+#include <map>
+#include <semaphore>
+
+#include <fmt/core.h>
+
+#include "base/answer_layout.h"
+#include "protocol/driving.h"
+#include "streams/ledger/ledger_restore.h"
+#include "streams/records/record_table.h"
+#include "streams/store/rocks_store.h"
+#include "streams/store/spare_names.h"
+
+namespace moehub {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kRecordsPerCommit = 64;
+constexpr std::chrono::milliseconds kLongestSleep(10);
+
+// A member's records, with no peer in reach.
+class StoppedMember final : private Transport, private RecordTable::Observer {
+ public:
+  StoppedMember(const ReplicaOptions& options, NodeId self) : options_(options), self_(self) {}
+
+  // Damage is no failure here.
+  Result<> open(const fs::path& folder) {
+    return open_rocks_store(folder, [this] { woken_.release(); }).map([&](std::unique_ptr<Store> store) {
+      store_ = std::move(store);
+      read_disk();
+    });
+  }
+
+  RecordTable& table() { return *table_; }
+  bool is_new() {
+    return group_->disk() == DiskState::kEmpty && table_->head() == ChangeCursor{} &&
+           table_->ledger().size() == 0;
+  }
+  Result<> condition() const { return table_->error().empty() ? Result<>() : fail(table_->error()); }
+
+  Result<std::vector<RecordCopy>> read(const std::vector<StreamId>& ids) {
+    std::optional<Result<std::vector<RecordCopy>>> copies;
+    table_->read_copies(ids, [&](auto read) { copies = std::move(read); });
+    wait_until([&] { return copies.has_value(); });
+    return std::move(*copies);
+  }
+
+  Result<> commit() {
+    const Committer& committer = table_->committer();
+    wait_until([&] {
+      table_->poll();
+      return committer.next_commit() == committer.commits() + 1 || !condition();
+    });
+    return condition();
+  }
+
+  // Commits raise the write counter, which could otherwise hide from the peers that this disk is old.
+  Result<> distrust() {
+    return write_entries({{Store::kSalvagedKey, Bytes()}}).and_then([&] { return read_again(); });
+  }
+
+  Result<Store::Entries> read_entries(std::vector<std::string> keys) {
+    std::optional<Result<Store::Entries>> entries;
+    store_->read(std::move(keys), [&](Result<Store::Entries> read) { entries = std::move(read); });
+    wait_until([&] { return entries.has_value(); });
+    return std::move(*entries);
+  }
+
+  // The table knows nothing of these until read_again().
+  Result<> write_entries(Store::Entries entries) {
+    std::optional<Result<>> written;
+    store_->write(std::move(entries), [&](Result<> outcome, const auto&) { written = std::move(outcome); });
+    wait_until([&] { return written.has_value(); });
+    return std::move(*written);
+  }
+
+  Result<> read_again() {
+    read_disk();
+    return condition();
+  }
+
+  Result<> salvage(const fs::path& folder) {
+    store_ = with_spare_names(std::move(store_), folder);
+    store_->salvage();
+    return read_again();
+  }
+
+ private:
+  Address self() const override { return Address::of(self_); }
+  void send_bytes(Address /*to*/, MessageKind /*kind*/, ByteView /*body*/) override {}
+  void on_record_changed(Record& /*record*/) override {}
+  void on_record_durable(Record& /*record*/, const DiskReport& /*report*/) override {}
+
+  void read_disk() {
+    table_.reset();
+    group_.emplace(options_.members, options_.max_clock_skew, clock_, static_cast<Transport&>(*this),
+                   clock_.now());
+    table_.emplace(*group_, *store_, clock_, static_cast<Observer&>(*this), options_);
+    wait_until([&] { return table_->ready() || !condition(); });
+  }
+
+  void wait_until(const std::function<bool()>& done) {
+    for (store_->poll(); !done(); store_->poll()) std::ignore = woken_.try_acquire_for(kLongestSleep);
+  }
+
+  const ReplicaOptions& options_;
+  const NodeId self_;
+  SystemClock clock_;
+  std::counting_semaphore<> woken_{0};
+  std::unique_ptr<Store> store_;
+  std::optional<ReplicaGroup> group_;
+  std::optional<RecordTable> table_;
+};
+
+using TakeRecords = std::function<Result<>(const std::vector<Erasure>&, std::vector<RecordCopy>)>;
+
+Result<> open_backup(StoppedMember& source, const fs::path& backup) {
+  const auto holds_nothing = [&] { return fail(fmt::format("{} holds no stream store", backup.string())); };
+  if (!fs::is_directory(backup)) return holds_nothing();
+  if (auto opened = source.open(backup).and_then([&] { return source.condition(); }); !opened) return opened;
+  if (source.is_new()) return holds_nothing();
+  return {};
+}
+
+Result<> read_records(StoppedMember& source, const TakeRecords& take) {
+  for (RecordChanges page{.more = true}; page.more;) {
+    page = source.table().changes_after(page.through);
+    Result<> taken = take(page.erasures, {});
+    for (size_t next = 0; taken && next < page.summaries.size();) {
+      std::vector<StreamId> ids;
+      while (next < page.summaries.size() && ids.size() < kRecordsPerCommit)
+        ids.push_back(page.summaries[next++].id);
+      taken = source.read(ids).and_then(
+          [&](std::vector<RecordCopy> copies) { return take({}, std::move(copies)); });
+    }
+    if (!taken) return taken;
+  }
+  return {};
+}
+
+Result<> merge_records(StoppedMember& target, const std::vector<Erasure>& erasures,
+                       std::vector<RecordCopy> copies) {
+  for (const Erasure& erasure : erasures) target.table().erase(erasure);
+  for (const RecordCopy& copy : copies) target.table().absorb(copy);
+  // An earlier stream of the same key makes way only with a commit.
+  std::erase_if(copies, [&](const RecordCopy& copy) { return !target.table().is_leaving(copy.id); });
+  return target.commit().and_then([&] {
+    for (RecordCopy& copy : copies) target.table().absorb(std::move(copy));
+    return target.commit();
+  });
+}
+
+Result<> merge_ledger(StoppedMember& source, const Logged& logged, StoppedMember& target) {
+  for (const LedgerRow& row : logged.rows) target.table().ledger().merge(row);
+  restore_ledger(source.table(), target.table());
+  return target.commit();
+}
+
+// The records of formats 1 and 2 must have one retention in both, so that the peers can correct them
+// together.
+Result<> share_old_retention(StoppedMember& source, StoppedMember& target) {
+  if (!source.table().old_retention()) return {};
+  if (const std::optional<OldRetention> known = target.table().old_retention())
+    source.table().reconcile(*known);
+  const OldRetention old = *source.table().old_retention();
+  target.table().reconcile(old);
+  const OldRetention guess{.retention = old.retention, .guessed = true};
+  return target.commit().and_then([&] { return source.commit(); }).and_then([&]() -> Result<> {
+    if (target.table().old_retention()) return {};
+    return target.write_entries({entry_of(key_of(KeyKind::kOldRetention), guess)}).and_then([&] {
+      return target.read_again();
+    });
+  });
+}
+
+// An empty folder takes the names of the backup's group, as if it had been that member's. So under other
+// names it waits for the rest of that group's folders, or for an operator to leave them out.
+Result<> take_names(const fs::path& backup, StoppedMember& target, const ReplicaOptions& options,
+                    NodeId self) {
+  if (!target.is_new()) return {};
+  StoppedMember source(options, self);
+  return open_backup(source, backup)
+      .and_then([&] { return source.read_entries({key_of(KeyKind::kHeader)}); })
+      .and_then([&](const Store::Entries& found) -> Result<> {
+        StoredHeader header;
+        if (found.empty() || !decode_entry(found[0], header) ||
+            std::ranges::is_permutation(header.standing.members, options.members))
+          return {};
+        const StoredHeader names{blank_standing(header.standing.members, header.standing.self)};
+        return target.write_entries({version_entry(), entry_of(key_of(KeyKind::kHeader), names)});
+      });
+}
+
+// Leaves out those that their streams ran past, or that a restore undid since it did not know of them.
+std::vector<LoggedCancel> cancels_that_stood(const Logged& logged) {
+  std::map<std::pair<StreamId, Micros>, LoggedLength> furthest;
+  for (const LoggedLength& saved : logged.lengths) {
+    LoggedLength& known = furthest[{saved.id, saved.created_wall}];
+    known.length = std::max(known.length, saved.length);
+    known.restore = std::max(known.restore, saved.restore);
+  }
+  std::vector<LoggedCancel> cancels = logged.cancels;
+  std::erase_if(cancels, [&](const LoggedCancel& one) {
+    const LoggedLength& known = furthest[{one.id, one.created_wall}];
+    return one.length < known.length || one.restore < known.restore;
+  });
+  return cancels;
+}
+
+// Two restores of one backup know nothing of each other, so only the logs or the time can order them.
+void number_restored_records(RecordTable& table, const Logged& logged) {
+  uint64_t number = SystemClock().wall();
+  for (const auto* lines : {&logged.cancels, &logged.lengths}) {
+    for (const LoggedCancel& line : *lines) number = std::max(number, line.restore + 1);
+  }
+  for (const auto& [id, record] : table.in_memory()) {
+    if (record->ended() || record->dropped) continue;
+    record->origin.restore = std::max(number, record->origin.restore + 1);
+    table.touch(*record, Rewrite::kAll);
+  }
+}
+
+// Ending it now would cut tokens that were delivered, so it is cancelled again once those are computed again.
+void note_cancel(RecordTable& table, const LoggedCancel& cancel, size_t length_in_backup) {
+  Record* record = table.find(cancel.id);
+  if (record == nullptr || record->ended() || record->dropped) return;
+  // No driver gets this far past what is saved. So an earlier restore undid this cancel, and nobody knows how
+  // many tokens were delivered after the backup.
+  const AnswerLayout layout(record->origin.request.generation);
+  if (layout.shown_tokens_in(length_in_backup) > layout.shown_tokens_in(cancel.length) + kRunAhead) return;
+  RecordOrigin& origin = record->origin;
+  if (cancel.created_wall < origin.request.created_wall ||
+      cancel.created_wall >= origin.request.deadline_wall)
+    return;
+  // An ending that saved tokens overruled is logged again, at a greater length.
+  origin.cancelled_at = std::max(origin.cancelled_at.value_or(0), cancel.length);
+  table.touch(*record, Rewrite::kAll);
+}
+
+}  // namespace
+
+Result<uint64_t> check_backup(const fs::path& backup, const ReplicaOptions& options, NodeId self,
+                              GroupId group) {
+  uint64_t records = 0;
+  const auto count = [&](const auto& /*erasures*/, const auto& copies) -> Result<> {
+    for (const RecordCopy& copy : copies) {
+      if (copy.id.group() != group) return fail(fmt::format("it holds streams of group {}", copy.id.group()));
+    }
+    records += copies.size();
+    return {};
+  };
+  StoppedMember source(options, self);
+  return open_backup(source, backup)
+      .and_then([&] { return read_records(source, count); })
+      .and_then([&] { return check_ledger(source.table(), group); })
+      .map([&] { return records; });
+}
+
+Result<> merge_backup(const fs::path& backup, const fs::path& folder, const fs::path& aside,
+                      const Logged& logged, const ReplicaOptions& options, NodeId self) {
+  // Until the salvage is done the folder is as it was, so each try may replace the last one's copy.
+  const fs::path unfinished_aside = aside.parent_path() / "damaged-unfinished";
+  StoppedMember target(options, self);
+  ReplicaOptions source_options = options;
+  StoppedMember source(source_options, self);
+  std::map<std::pair<StreamId, Micros>, size_t> lengths_in_backup;
+  const auto take = [&](const std::vector<Erasure>& erasures, std::vector<RecordCopy> copies) {
+    for (const RecordCopy& copy : copies) {
+      if (copy.progress.ending == Finish::kNone)
+        lengths_in_backup[{copy.id, copy.origin.request.created_wall}] = copy.progress.tokens.size();
+    }
+    return merge_records(target, erasures, std::move(copies));
+  };
+  return target.open(folder)
+      .and_then([&] {
+        if (target.table().damage().empty())
+          return target.condition()
+              .and_then([&] { return take_names(backup, target, options, self); })
+              .and_then([&] { return target.distrust(); });
+        return copy_store_files(folder, unfinished_aside).and_then([&] { return target.salvage(folder); });
+      })
+      .and_then([&] { return merge_records(target, logged.erasures, {}); })
+      .and_then([&] {
+        if (const auto& old = target.table().old_retention()) source_options.retention = old->retention;
+        return open_backup(source, backup);
+      })
+      .and_then([&] { return share_old_retention(source, target); })
+      .and_then([&] { return merge_ledger(source, logged, target); })
+      .and_then([&] { return read_records(source, take); })
+      .and_then([&] {
+        for (const LoggedCancel& cancel : cancels_that_stood(logged))
+          note_cancel(target.table(), cancel, lengths_in_backup[{cancel.id, cancel.created_wall}]);
+        number_restored_records(target.table(), logged);
+        return target.commit();
+      })
+      .map([&] {
+        if (fs::exists(unfinished_aside)) fs::rename(unfinished_aside, aside);
+      });
+}
+
+}  // namespace moehub

@@ -1,0 +1,237 @@
+#include "streams/store/recovery.h"
+
+#include <algorithm>
+#include <memory>
+
+#include <fmt/format.h>
+
+#include "base/probe.h"
+#include "streams/upgrade/upgrade.h"
+
+namespace moehub {
+namespace {
+
+constexpr size_t kEntriesPerScan = 4096;
+constexpr size_t kBodiesPerScan = 256;
+
+std::string damage_at(const std::string& key) {
+  return fmt::format("the stream store has a damaged entry of kind '{}'", key[0]);
+}
+
+class DiskReader : public std::enable_shared_from_this<DiskReader> {
+ public:
+  DiskReader(Store& store, UpgradeOptions upgrade, std::function<void(Result<Recovered>)> done)
+      : store_(store), upgrade_(upgrade), done_(std::move(done)) {}
+
+  void start() { scan_from(key_of(KeyKind::kSalvaged)); }
+
+ private:
+  // The parts of one record that have been found.
+  struct Found {
+    std::optional<EndedEntry> ended;
+    std::optional<RecordProgress> unfinished;
+    std::optional<RecordOrigin> origin;  // kept only if it is unfinished
+    bool has_answer = false;
+    bool has_origin = false;
+  };
+
+  Store::ReadDone then(void (DiskReader::*step)(const Store::Entries&)) {
+    return [self = shared_from_this(), step](Result<Store::Entries> entries) {
+      if (entries) return (*self.*step)(*entries);
+      self->done_(tl::unexpected(entries.error()));
+    };
+  }
+
+  void scan_from(std::string first) {
+    store_.scan(std::move(first), key_of(KeyKind::kFinished), kEntriesPerScan, then(&DiskReader::on_page));
+  }
+
+  void on_page(const Store::Entries& entries) {
+    if (!take_all(entries)) return;
+    if (entries.size() == kEntriesPerScan) return scan_from(entries.back().key + '\0');
+    if (recovered_.salvaged) return scan_bodies_from(key_of(KeyKind::kFinished));
+    std::vector<std::string> keys;
+    for (const auto& [id, found] : found_) {
+      if (found.unfinished) keys.push_back(key_of(KeyKind::kOrigin, id));
+    }
+    store_.read(std::move(keys), then(&DiskReader::on_bodies));
+  }
+
+  // False if the store has another format, and this reader is done.
+  bool take_all(const Store::Entries& entries) {
+    for (const Store::Entry& entry : entries) {
+      if (awaits_upgrade(entry)) {
+        upgrade_and_start_again();
+        return false;
+      }
+      if (!take(entry)) discard(entry.key);
+      if (version_ > kStoreVersion) {
+        done_(fail(fmt::format("the stream store has format version {}, but this program reads 1 to {}",
+                               version_, kStoreVersion)));
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void upgrade_and_start_again() {
+    upgrade_store(store_, upgrade_, [self = shared_from_this()](Result<std::string> unreadable_key) {
+      if (!unreadable_key) return self->done_(tl::unexpected(unreadable_key.error()));
+      if (!unreadable_key->empty()) return self->done_(Recovered{.damage = damage_at(*unreadable_key)});
+      std::make_shared<DiskReader>(self->store_, self->upgrade_, std::move(self->done_))->start();
+    });
+  }
+
+  void scan_bodies_from(std::string first) {
+    store_.scan(std::move(first), kEndOfKeys, kBodiesPerScan, then(&DiskReader::on_bodies));
+  }
+
+  void on_bodies(const Store::Entries& entries) {
+    if (!take_all(entries)) return;
+    if (recovered_.salvaged && entries.size() == kBodiesPerScan)
+      return scan_bodies_from(entries.back().key + '\0');
+    for (auto& [id, found] : found_) assemble(id, found);
+    std::ranges::sort(log_, {}, &LogEntry::position);
+    for (const LogEntry& entry : log_) {
+      for_each_run(entry.runs,
+                   [this](const TokenRun& run, std::span<const Token> tokens) { replay(run, tokens); });
+      for (const SavedPrefix& saved : entry.saved) replay(saved);
+    }
+    done_(std::move(recovered_));
+  }
+
+  bool take(const Store::Entry& entry) {
+    const auto kind = static_cast<KeyKind>(entry.key[0]);
+    switch (kind) {
+      case KeyKind::kSalvaged:
+        recovered_.corrections.push_back({entry.key});
+        return recovered_.salvaged = true;
+      case KeyKind::kVersion:
+        version_ = version_in(entry).value_or(0);
+        return version_ != 0;
+      case KeyKind::kHeader:
+        if (decode_into(entry, recovered_.header) && !recovered_.header->standing.provenance)
+          recovered_.header.reset();
+        return recovered_.header.has_value();
+      case KeyKind::kOldRetention:
+        return decode_into(entry, recovered_.old_retention);
+      case KeyKind::kErased:
+        return decode_onto(entry, recovered_.erasures);
+      case KeyKind::kLog:
+        recovered_.corrections.push_back({entry.key});
+        return decode_onto(entry, log_);
+      case KeyKind::kLedger:
+        return decode_onto(entry, recovered_.rows);
+      case KeyKind::kEnded:
+      case KeyKind::kUnfinished:
+      case KeyKind::kFinished:
+      case KeyKind::kOrigin: {
+        const std::optional<StreamId> id = id_in(entry.key);
+        return id && take_part(kind, *id, entry);
+      }
+    }
+    // A later release wrote it, and may come back to it.
+    return true;
+  }
+
+  bool take_part(KeyKind kind, const StreamId& id, const Store::Entry& entry) {
+    Found& found = found_[id];
+    RecordProgress progress;
+    switch (kind) {
+      case KeyKind::kEnded:
+        return decode_into(entry, found.ended);
+      case KeyKind::kUnfinished:
+        if (!decode_entry(entry, progress) || !is_well_formed(progress)) return false;
+        found.unfinished = std::move(progress);
+        return true;
+      case KeyKind::kFinished:
+        found.has_answer = true;
+        if (!decode_entry(entry, progress) || !found.ended || found.ended->length != progress.saved)
+          lose_ending(id, found);
+        return true;
+      default:
+        found.has_origin = decode_into(entry, found.origin);
+        if (!found.unfinished) found.origin.reset();
+        return found.has_origin;
+    }
+  }
+
+  template <typename Value>
+  static bool decode_into(const Store::Entry& entry, std::optional<Value>& value) {
+    if (!decode_entry(entry, value.emplace())) value.reset();
+    return value.has_value();
+  }
+
+  template <typename Value>
+  static bool decode_onto(const Store::Entry& entry, std::vector<Value>& values) {
+    if (decode_entry(entry, values.emplace_back())) return true;
+    values.pop_back();
+    return false;
+  }
+
+  void lose_ending(const StreamId& id, Found& found) {
+    if (std::exchange(found.has_answer, false)) discard(key_of(KeyKind::kFinished, id));
+    if (!found.ended) return;
+    discard(key_of(KeyKind::kEnded, id));
+    found.ended.reset();
+  }
+
+  // A record is kept whole or not at all, since a member does not fetch what it seems to have.
+  void assemble(const StreamId& id, Found& found) {
+    if (recovered_.salvaged && found.ended && (!found.has_answer || !found.has_origin))
+      lose_ending(id, found);
+    if (found.ended) recovered_.ended.emplace_back(id, *found.ended);
+    if (found.unfinished && found.origin && !found.ended) {
+      recovered_.unfinished.emplace(id,
+                                    RecordCopy{id, std::move(*found.origin), std::move(*found.unfinished)});
+      return;
+    }
+    if (found.unfinished) discard(key_of(KeyKind::kUnfinished, id));
+    if (found.has_origin && !found.has_answer) discard(key_of(KeyKind::kOrigin, id));
+  }
+
+  void discard(std::string key) {
+    MOEHUB_PROBE("records.remains_discarded");
+    if (!recovered_.salvaged) recovered_.damage = damage_at(key);
+    recovered_.corrections.push_back({std::move(key)});
+  }
+
+  // The log also holds runs of records that have since ended or been rewritten; those change nothing.
+  void replay(const TokenRun& run, std::span<const Token> tokens) {
+    const auto found = recovered_.unfinished.find(run.id);
+    if (found == recovered_.unfinished.end()) return;
+    Record& record = found->second;
+    if (record.extend(run, tokens) != Growth::kGrew && run.driver <= record.progress.driver) return;
+    MOEHUB_PROBE("records.log_replayed");
+    record.progress.driver = std::max(record.progress.driver, run.driver);
+    record.rewrite = Rewrite::kProgress;
+  }
+
+  void replay(const SavedPrefix& saved) {
+    const auto found = recovered_.unfinished.find(saved.id);
+    if (found == recovered_.unfinished.end()) return;
+    Record& record = found->second;
+    if (saved.count <= record.progress.saved || saved.count > record.length() ||
+        record.hash_before(saved.count) != saved.hash)
+      return;
+    record.progress.saved = saved.count;
+    record.rewrite = Rewrite::kProgress;
+  }
+
+  Store& store_;
+  const UpgradeOptions upgrade_;
+  std::function<void(Result<Recovered>)> done_;
+  uint32_t version_ = 0;
+  Recovered recovered_;
+  std::map<StreamId, Found> found_;
+  std::vector<LogEntry> log_;
+};
+
+}  // namespace
+
+void recover(Store& store, Micros retention, Micros max_clock_skew,
+             std::function<void(Result<Recovered>)> done) {
+  std::make_shared<DiskReader>(store, UpgradeOptions{retention, max_clock_skew}, std::move(done))->start();
+}
+
+}  // namespace moehub

@@ -1,0 +1,17 @@
+#pragma once
+
+// Only a store's header says which group wrote it, and damage can take that with the rest of the store. The
+// folder would then pass for a damaged one of whichever group starts it.
+
+#include <filesystem>
+#include <memory>
+
+#include "streams/store/store.h"
+
+namespace moehub {
+
+// Copies the members' names from each header into a file beside `folder`. If a salvage leaves no header, a
+// scan finds one with only those names.
+std::unique_ptr<Store> with_spare_names(std::unique_ptr<Store> store, const std::filesystem::path& folder);
+
+}  // namespace moehub
