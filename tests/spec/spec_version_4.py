@@ -186,7 +186,7 @@ def compact(x: Vector) -> tuple[Vector, Vector]:
 
 
 def expand(m: Any, e: Any) -> Vector:
-    return np.asarray(m.astype(np.int64) << e.repeat(64, axis=-1))
+    return np.asarray(m.astype(np.int64) << np.minimum(e, 14).repeat(64, axis=-1))
 
 
 class Sequence:

@@ -103,7 +103,7 @@ def test_the_program_gives_the_documented_bits_at_the_ends_of_the_ranges(tmp_pat
         elif kind == "factor":
             new = dice.integers(16, dice.choice([20, 128]) if ".experts.0." in name else 18, old.shape)
         elif kind == "exponent":
-            new = dice.integers(15, size=old.shape)
+            new = dice.integers(17, size=old.shape)
         elif old.dtype == np.int32:
             new = dice.choice([-LIMIT, 0, LIMIT], old.shape) >> dice.choice([0, 8, 16])
         else:
