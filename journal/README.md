@@ -21,6 +21,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Cores](cores.md) | Give each worker's lane a core of its own. Its side thread is superseded |
 | [Long prompts](long-prompts.md) | Keep every span and thread busy with one prompt, and skip its unread last layer |
 | [Cache memory](cache-memory.md) | Take attention caches from a pool of huge pages |
+| [A quick build](quick-build.md) | Link spdlog and fmt, and leave the portable kernels rolled |
 | [The peer](peer.md) | Compare with llama.cpp at its best settings, one copy on each core |
 
 ## Safety
@@ -29,8 +30,12 @@ Each entry records one decision: the problem, the options with their numbers, an
 |---|---|
 | [Replication without a leader](replication-without-a-leader.md) | Merge records by length, and vote only on endings |
 | [The stream store](stream-store.md) | Write one RocksDB key for each commit of all streams |
+| [Tagged fields](tagged-store.md) | Give stored values tags, and convert earlier formats once, under new keys |
+| [The shape of the records](shape-of-the-records.md) | Split the record table and the replica by job |
+| [The ledger](ledger.md) | Replicate rows that merge without a vote |
 | [Damaged disks](damaged-disks.md) | Keep what can be read, and refill the rest from the peers |
 | [Erasing](erasing.md) | Erase by a mark that only spreads, with no vote |
+| [Erasing follow-ups](erasing-follow-ups.md) | Save what each turn copied, and let an erasure cover its copies |
 | [Lost caches](lost-caches.md) | Keep a third copy in memory and checkpoints on disk |
 | [Cuts between workers](cuts-between-workers.md) | Send steps round a suspect link through the hub |
 | [Checking the promises](checking-promises.md) | Judge every tool's history with one checker |
@@ -44,6 +49,11 @@ Each entry records one decision: the problem, the options with their numbers, an
 |---|---|
 | [The arithmetic](arithmetic.md) | Use integers throughout, in steps that fit a vector of 32-bit lanes |
 | [Trained weights](trained-models.md) | Widen the values and mix each block, so that a trained model survives int8 |
+| [Balancing channels](balancing-channels.md) | Even out only channels that are far out, by powers of two |
+| [Version 4 of the arithmetic](arithmetic-4.md) | Mix the whole row, add it up in one sum, and hold 4 bits as a code times a small factor |
+| [Importing gpt-oss and GLM](importing-families.md) | Describe each family once, and recover MXFP4 exactly from floats |
+| [Outdated folders](outdated-folders.md) | Refuse only the requests that an old folder would get wrong |
+| [Jinja](jinja.md) | Keep our own interpreter, and give it Python's values |
 | [Text](text.md) | Interpret chat templates, and save scores as tokens |
 | [The model folder](model-folder.md) | Name and check a model without reading its weights |
 
@@ -57,7 +67,12 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [The gateway](gateway.md) | Resume for plain clients, by the relay that groups already use |
 | [Groups](groups.md) | Relay readers between groups, and spread their loads by gossip |
 | [Scaling](scaling.md) | Compare each size with separate groups on the same machines |
-| [Usage and status](usage-and-status.md) | Count usage at the driver, and call only outliers slow |
+| [Usage and status](usage-and-status.md) | Call only outliers slow. Its counting of usage is superseded |
+| [Exact usage](exact-usage.md) | Count records instead of events |
+| [Keys](keys-as-cluster-state.md) | Replicate only what is taken away, and serve users on a majority's lease |
+| [A key's limits](limits-of-a-key.md) | Let one coordinator decide for each key, and two more keep the counts |
+| [Cached tokens](cached-tokens.md) | Hold the prefix first, and save its length with the request |
+| [Tool calls](tool-calls.md) | Make reasoning and calls a function of the saved tokens |
 
 ## Superseded
 

@@ -30,6 +30,8 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [In a group of five, clocks that were wrong one after another made a running stream expire](five-clocks-agree-one-after-another.md) |
 | 1 | Fixed | [A gateway could act as any user or admin, and have a request saved that aborts nodes](gateway-is-trusted.md) |
 | 1 | Fixed | [A paused coordinator ran a gateway's abandoned request after its stream had expired](gateway-request-replayed-after-expiry.md) |
+| 1 | Fixed | [An import accepted safetensors files that the format's library refuses](import-accepts-damaged-safetensors.md) |
+| 1 | Fixed | [An import lost a tenth of its top tokens to outlier keys](import-loses-precision-to-outlier-channels.md) |
 | 1 | Fixed | [`import` converted left-over shards and ignored `model.safetensors`](import-takes-stale-shards-over-model-safetensors.md) |
 | 1 | Fixed | [`moehub import` wrote over another model whose manifest was newer or damaged](import-writes-over-finished-folder.md) |
 | 1 | Fixed | [A salvage that was interrupted, or short of room, lost every stream in a table with one wrong bit](interrupted-salvage-loses-readable-streams.md) |
@@ -66,6 +68,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [A salvage that lost the retention of older streams made them expire early everywhere](salvage-loses-old-retention.md) |
 | 1 | Fixed | [With `n`, the SDK's stream helper counted each later choice's first logprob twice](sdk-helper-doubles-first-logprob-with-n.md) |
 | 1 | Fixed | [With one clock 20 s ahead, a request outlived its 404 and `moehub erase`](skew-within-the-limit-undoes-404-and-erase.md) |
+| 1 | Fixed | [A keyed retry started a second stream while the group that had the first was up](stale-news-of-keys-starts-second-stream.md) |
 | 1 | Fixed | [A stopped coordinator's wrong clock kept its vote, so one more jump expired every stream](stopped-coordinators-wrong-clock-expires-every-stream.md) |
 | 1 | Fixed | [Changing `retention_s` lost `"store": false` streams at once, or kept them for hours](store-false-expiry-moves-with-retention.md) |
 | 1 | Fixed | [A coordinator that returned with a stray first attempt deleted the running retry everywhere](stray-attempt-deletes-running-retry.md) |
@@ -73,6 +76,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [After `outcome_unknown`, GET and DELETE said 404, and the stream then appeared](stream-appears-after-404-for-unknown-outcome.md) |
 | 1 | Fixed | [`text_offset` was wrong after a byte that is no character](text-offset-drifts-after-stray-byte.md) |
 | 1 | Fixed | [`truncation: auto` left no room for the answer](truncation-auto-leaves-no-room-for-answer.md) |
+| 1 | Fixed | [Two streams with one id and different prompts could share cache rows](two-streams-of-one-id-share-rows.md) |
 | 1 | Fixed | [A salvage never read what lay between two bad blocks](two-wrong-bits-cost-every-stream-between.md) |
 | 1 | Fixed | [Two wrong clocks of five dropped unexpired streams](two-wrong-clocks-of-five-drop-saved-streams.md) |
 | 1 | Fixed | [After a `DELETE` that failed, its coordinator said 404 while the others served the stream](unconfirmed-delete-gives-404-while-stream-lives.md) |
@@ -85,20 +89,17 @@ The testers who found them are models, and the ranks are model-labelled.
 | 1 | Fixed | [A user's text became the end token when only `tokenizer_config.json` made it special](users-text-becomes-end-token-named-in-tokenizer-config.md) |
 | 1 | Fixed | [Finished streams vanished when a woken coordinator's clock was set](woken-coordinators-clock-is-set-and-finished-streams-vanish.md) |
 | 1 | Fixed | [A node deleted the operator's own files in `checkpoints/` and `records/`](worker-deletes-operators-files-in-checkpoints.md) |
-| 2 | Open | [An erased response stays readable in its follow-up turns](known-11-erasure-misses-follow-up-turns.md) |
 | 2 | Open | [A client gets silence when the process that holds its connection freezes](known-15-frozen-or-dead-coordinator-gives-silence.md) |
-| 2 | Open | [A template's date is `unknown` with most kinds of `Idempotency-Key`](template-date-depends-on-key.md) |
 | 2 | Partly fixed | [Damage to every header in a regrouping hides the former group](damaged-headers-hide-a-regrouping.md) |
-| 2 | Partly fixed | [A revoked key worked wherever the keys file had not been sent, and nothing showed it](known-10-keys-files-differ-unseen.md) |
 | 2 | Partly fixed | [After one restart with a peer away, streams could not be ended](known-14-restart-with-peer-away.md) |
 | 2 | Partly fixed | [When every live holder of a span lagged, no stream got another token](lagging-holders-of-one-span-stall-every-stream.md) |
 | 2 | Partly fixed | [A restore undid a logged cancel at a coordinator whose disk survived](logged-cancel-misses-surviving-coordinator.md) |
-| 2 | Partly fixed | [A name that 0.7.0 revoked could be given to another user, who then read the former one's streams](name-revoked-by-an-older-version-is-reused.md) |
 | 2 | Partly fixed | [A second restore applies an old cancel to a stream that ran on after the first](old-cancel-line-cuts-a-stream-that-ran-on.md) |
 | 2 | Partly fixed | [A node could start before its host had set the clock](time-sync-target-waits-for-nothing.md) |
 | 2 | Fixed | [In a long context, attention dropped every token under 2^-16 of the strongest](attention-drops-the-tail-of-a-long-context.md) |
 | 2 | Fixed | [Closed connections stayed counted while their background streams ran](background-stream-keeps-connection-counted.md) |
 | 2 | Fixed | [The manual's backup packed an old folder if `data_dir` was not named after its node](backup-packs-stale-folder-when-data-dir-differs.md) |
+| 2 | Fixed | [`cache_salt` was ignored](cache-salt-is-ignored.md) |
 | 2 | Fixed | [A cancelled answer never showed the text held back for a stop string](cancelled-answer-hides-held-text.md) |
 | 2 | Fixed | [Changing the cluster's secret locked every gateway out](changing-the-secret-locks-out-gateways.md) |
 | 2 | Fixed | [A message's `name` and `reasoning_content` never reached the chat template](chat-fields-silently-dropped.md) |
@@ -146,6 +147,8 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [`moehub key set` took away the admin and monitor roles](key-set-strips-admin-and-monitor.md) |
 | 2 | Fixed | [A keyed retry at two empty coordinators undid a cancel, and read an erased stream](keyed-retry-at-two-empty-coordinators-undoes-cancel.md) |
 | 2 | Fixed | [A key's second stream vouched for its erased first one](keys-second-stream-vouches-for-its-first.md) |
+| 2 | Fixed | [A revoked key worked wherever the keys file had not been sent](known-10-keys-files-differ-unseen.md) |
+| 2 | Fixed | [An erased response stays readable in its follow-up turns](known-11-erasure-misses-follow-up-turns.md) |
 | 2 | Fixed | [An erasure did not stop a reader that was behind at a cut-off coordinator](known-11-erasure-misses-readers-at-cut-off-coordinator.md) |
 | 2 | Fixed | [After a burst of long prompts, readers got only `: computing` until their deadline](known-13-computing-holds-off-the-stall-error.md) |
 | 2 | Fixed | [On busy hosts, batches that were only late were given up again and again](known-16-long-pauses-on-busy-hosts.md) |
@@ -157,11 +160,14 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [Running nodes accepted a cluster file from which no node could start](live-edit-accepted-that-no-node-can-start-from.md) |
 | 2 | Fixed | [With a real vocabulary, one key froze other keys' streams for up to 15 s](long-tokens-freeze-other-streams.md) |
 | 2 | Fixed | [With a real vocabulary, one key held 3 GiB of a coordinator and shut out the others](long-tokens-overrun-readers-memory.md) |
+| 2 | Fixed | [`key set --no-admin` held only where the file had been sent](lost-role-does-not-spread.md) |
 | 2 | Fixed | [A group whose records had filled its disks refused requests even after they had all expired](low-disk-never-recovers-after-streams-expire.md) |
 | 2 | Fixed | [After `deadline_s` or `retention_s` was lowered, a stray request could outlive its 404 or `DELETE`](lowered-settings-let-a-stray-request-outlive-its-404.md) |
 | 2 | Fixed | [Many long-prompt streams past their deadline kept a group down](mass-deadline-keeps-group-down-on-slow-links.md) |
 | 2 | Fixed | [Cancelling many long-prompt streams broke the links between coordinators](mass-ending-overflows-peer-links.md) |
+| 2 | Fixed | [In a template, `x.items is defined` and `dict is defined` were false](methods-were-not-defined-in-templates.md) |
 | 2 | Fixed | [In `mixed`, a cut between workers stalled every stream](mixed-layout-stalls-on-cut-between-workers.md) |
+| 2 | Fixed | [A name that 0.7.0 revoked could be given to another user, who then read the former one's streams](name-revoked-by-an-older-version-is-reused.md) |
 | 2 | Fixed | [NFC tokenizers gave other ids than `transformers` for 108 combining marks](nfc-differs-from-transformers-for-newer-marks.md) |
 | 2 | Fixed | [A replaced file could come back after a power cut](no-folder-sync-after-rename.md) |
 | 2 | Fixed | [The check for forged control tokens in old folders missed some templates, and refused the model's own words](old-folder-check-misses-and-overreaches.md) |
@@ -177,6 +183,8 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [A streamed list that was larger than the caches held up small requests for up to 9 s, again and again](queued-choice-holds-up-small-requests.md) |
 | 2 | Fixed | [Rolling a higher `planned_streams` wedged the placement](raising-planned-streams-wedges-placement.md) |
 | 2 | Fixed | [Raising the workers' `memory` in the cluster file stopped all service](raising-worker-memory-stops-all-service.md) |
+| 2 | Fixed | [`reasoning_effort` and a message's `reasoning` were accepted and ignored](reasoning-fields-were-ignored.md) |
+| 2 | Fixed | [A reference to an answer outlives the erasure that takes that answer](reference-to-an-answer-outlives-its-erasure.md) |
 | 2 | Fixed | [Keyed background requests that were refused kept their key's slots, and locked its user out](refused-background-requests-keep-slots.md) |
 | 2 | Fixed | [Removing a group moved the other groups' Idempotency-Keys](removing-a-group-moves-other-groups-keys.md) |
 | 2 | Fixed | [Renaming a coordinator silently reset its usage counts](renamed-coordinator-loses-usage-counts.md) |
@@ -215,6 +223,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [A streamed list got silence for ever if an outage came while some of its choices waited](streamed-list-hangs-for-ever-after-outage.md) |
 | 2 | Fixed | [A streamed list that came at a busy moment ran one choice at a time on an idle cluster](streamed-list-stays-serial-until-its-deadline.md) |
 | 2 | Fixed | [A takeover note stopped every coordinator whose files had a mistake](takeover-note-stops-every-coordinator-if-file-has-mistake.md) |
+| 2 | Fixed | [A template's date is `unknown` with most kinds of `Idempotency-Key`](template-date-depends-on-key.md) |
 | 2 | Fixed | [A chat template's `sep_token` or `eot_token` was printed as nothing](template-loses-named-special-tokens.md) |
 | 2 | Fixed | [Turning keys on made every saved stream unreadable and unerasable](up-keys-hides-saved-streams.md) |
 | 2 | Fixed | [`moehub up` stopped the whole cluster when one coordinator found damage](up-refuses-folder-with-damaged-coordinator.md) |
@@ -224,21 +233,13 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [On a slow link the vote between a key's attempts never ended](vote-between-attempts-never-ends-on-a-slow-link.md) |
 | 2 | Fixed | [A reader that waited for later tokens was not told of a cancel](waiting-reader-is-not-told-of-cancel.md) |
 | 2 | Fixed | [One limited key froze other users' streams and `/health` for seconds](whole-answers-freeze-other-streams.md) |
+| 2 | Fixed | [One wiped disk lost that coordinator's usage for good](wiped-disk-loses-usage.md) |
 | 2 | Fixed | [A worker did not start on a read-only or full disk](worker-will-not-start-on-read-only-disk.md) |
 | 2 | Fixed | [Workers that could not load one part stayed stuck](workers-with-only-their-own-files-never-come-back.md) |
 | 2 | Fixed | [Scoring with `max_tokens: 0` counted a completion token that nobody got](zero-max-tokens-counts-a-hidden-token.md) |
-| 3 | Open | [A coordinator that is cut off gains time from each jump of its monotonic clock](cut-off-coordinator-gains-time-from-jumps.md) |
-| 3 | Open | [`moehub erase` keeps asking a first coordinator whose links are slow](erase-command-sticks-to-slow-first-coordinator.md) |
-| 3 | Open | [A key's limits hold on each node, not in the cluster](key-limits-are-for-each-node.md) |
 | 3 | Open | [One start of 200 workers hung, with the old engine](known-21-start-of-200-workers-hung.md) |
-| 3 | Open | [A read beside a keyed request makes both get 503](read-beside-keyed-post-gives-both-503.md) |
 | 3 | Open | [In a full group, a ragged return of workers can leave both copies of a part in one rack](restarted-workers-leave-both-copies-in-one-rack.md) |
-| 3 | Open | [A keyed request runs again after it was read and erased](retry-runs-after-its-shown-attempt-was-erased.md) |
-| 3 | Open | [Tokens that a slow link holds up reach a reader after their erasure](slow-link-delivers-tokens-after-an-erasure.md) |
-| 3 | Open | [Usage counts can be missed, doubled or lost](usage-is-lost-in-a-crash.md) |
-| 3 | Partly fixed | [After an upgrade and a change of model, the key of a stream that 0.7.0 erased starts a new one](key-that-0-7-0-erased-runs-again-under-another-model.md) |
 | 3 | Partly fixed | [A worker with lagging links kept getting streams back](lagging-worker-keeps-getting-streams-back.md) |
-| 3 | Partly fixed | [A streamed list that got 429 was charged in full, and left saved streams whose ids nobody knew](refused-streamed-list-is-charged.md) |
 | 3 | Fixed | [A group added as documented could not be reached by the operator's commands](added-group-unreachable-for-operator-commands.md) |
 | 3 | Fixed | [A list larger than a key's limit got "try again" for ever, and used up its rate](batch-over-key-limit-gets-429-for-ever.md) |
 | 3 | Fixed | [`moehub bench --workload` reported violations on a healthy cluster](bench-reports-false-violations.md) |
@@ -249,11 +250,13 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [After `moehub erase`, a new request at a coordinator with a slow clock got 404](confirmed-erase-refuses-later-request.md) |
 | 3 | Fixed | [No spare stood in for a worker that kept dying while it loaded](crash-looping-worker-gets-no-spare.md) |
 | 3 | Fixed | [A cursor past the end of a cancelled stream was ignored](cursor-past-cancelled-stream-ignored.md) |
+| 3 | Fixed | [A coordinator that is cut off gains time from each jump of its monotonic clock](cut-off-coordinator-gains-time-from-jumps.md) |
 | 3 | Fixed | [A declaration without a ticket took effect however long it had waited](declaration-without-ticket-has-no-time-limit.md) |
 | 3 | Fixed | [Behind a gateway, a drain still cut off a streamed list](drain-cuts-streamed-list-behind-gateway.md) |
 | 3 | Fixed | [A coordinator was called safe to stop while the other two could not reach each other](drain-ignores-cut-between-other-coordinators.md) |
 | 3 | Fixed | [Choices that had ended counted against `--max-streams` until their slowest sibling did](ended-choices-keep-their-slots.md) |
 | 3 | Fixed | [A stream that ended while the time was unknown was kept until its deadline plus the retention](ending-at-unknown-time-extends-a-streams-life.md) |
+| 3 | Fixed | [`moehub erase` kept asking a first coordinator whose links are slow](erase-command-sticks-to-slow-first-coordinator.md) |
 | 3 | Fixed | [After a group was removed, `moehub erase` failed for a minute](erase-fails-after-group-is-removed.md) |
 | 3 | Fixed | [`moehub erase` erased nothing in healthy groups while a higher-numbered one was down](erase-stops-at-first-group-that-is-down.md) |
 | 3 | Fixed | [With full caches, the keyed retry of an erased stream got 429 instead of 404](erased-key-retry-gets-429-with-full-caches.md) |
@@ -261,6 +264,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [With one coordinator down, an unknown id gave 503](expired-stream-gives-503-while-one-is-down.md) |
 | 3 | Fixed | [A gateway's first keyed request waited its turn, and was sent to the back](first-keyed-request-loses-its-turn.md) |
 | 3 | Fixed | [After its links were reset together, a gateway left readers behind](forgotten-readers-after-links-reset.md) |
+| 3 | Fixed | [A fresh checkout could not download a model](fresh-checkout-cannot-download-models.md) |
 | 3 | Fixed | [Workers with room for exactly two copies did not restore a part that had lost its last](full-workers-do-not-restore-a-lost-part.md) |
 | 3 | Fixed | [A gateway preferred a stale `gateway-secret` to the cluster's new secret](gateway-prefers-stale-secret.md) |
 | 3 | Fixed | [A gateway with a right clock took one coordinator's wrong one](gateway-with-right-clock-takes-a-coordinators-wrong-one.md) |
@@ -273,6 +277,8 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [`import` refused a template for a macro that no chat calls](import-refuses-template-for-a-macro-it-never-calls.md) |
 | 3 | Fixed | [With a user's key, `key add` gave away a former name with no warning](key-add-with-users-key-reuses-name-silently.md) |
 | 3 | Fixed | [Commands reported success when their output was lost](key-is-lost-when-output-fails.md) |
+| 3 | Fixed | [A key's limits held on each node, not in the cluster](key-limits-are-for-each-node.md) |
+| 3 | Fixed | [After an upgrade and a change of model, the key of a stream that 0.7.0 erased starts a new one](key-that-0-7-0-erased-runs-again-under-another-model.md) |
 | 3 | Fixed | [A keyed retry with several choices kept streams computing past `--max-streams`](keyed-list-retry-escapes-max-streams.md) |
 | 3 | Fixed | [After a change of model, keyed requests got 503 for a missing group that never held a key](keyed-requests-wait-for-group-that-never-held-keys.md) |
 | 3 | Fixed | [A keyed retry at a coordinator that lacked the stream moved its deadline](keyed-retry-moves-deadline.md) |
@@ -310,10 +316,14 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [`plan --write --layout` left the cut open](plan-write-leaves-the-cut-open.md) |
 | 3 | Fixed | [Polls got 503 while they waited for tokens that only a dead coordinator had held](poll-waits-for-tokens-that-are-gone.md) |
 | 3 | Fixed | [A polled response lacked tokens that a client already had](polled-response-lacks-delivered-tokens.md) |
+| 3 | Fixed | [A prefix expired while it was in use](prefix-in-use-expires.md) |
 | 3 | Fixed | [A spare's preflight failed good links if it began a little late](preflight-fails-late-spare.md) |
 | 3 | Fixed | [Preflight passed a worker with no weights, and a certificate that clients refuse](preflight-passes-missing-weights-and-wrong-certificate.md) |
 | 3 | Fixed | [A prompt that filled the context could not be scored](prompt-that-fills-the-context-cannot-be-scored.md) |
+| 3 | Fixed | [The count of computed prompt positions missed whole pieces](prompt-tokens-metric-misses-pieces.md) |
 | 3 | Fixed | [A read while the clocks disagreed blocked a stream's retry and `DELETE`](read-at-unknown-time-blocks-retry-and-delete.md) |
+| 3 | Fixed | [A read beside a keyed request makes both get 503](read-beside-keyed-post-gives-both-503.md) |
+| 3 | Fixed | [A streamed list that got 429 was charged in full, and left saved streams whose ids nobody knew](refused-streamed-list-is-charged.md) |
 | 3 | Fixed | [A repair deleted everything else on the disk that `records` linked to](repair-deletes-operators-files-beside-records.md) |
 | 3 | Fixed | [A request that was sent back or moved lost its turn, and could queue for 10 s again](request-that-is-sent-again-queues-anew.md) |
 | 3 | Fixed | [With `instructions`, a response dropped a `name` that would have changed the prompt](response-drops-name-after-instructions.md) |
@@ -323,10 +333,12 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [With one host dead, the manual's restore stopped the live coordinators and then gave up](restore-with-a-dead-host-stops-the-others.md) |
 | 3 | Fixed | [After `moehub erase` and a restore, the key of an erased stream ran again](restored-erase-command-lets-keyed-retry-run-again.md) |
 | 3 | Fixed | [After a 404, a keyed retry beside a slow clock got `outcome_unknown` for 6 s](retry-after-404-refused-with-slow-clock.md) |
+| 3 | Fixed | [A keyed request runs again after it was read and erased](retry-runs-after-its-shown-attempt-was-erased.md) |
 | 3 | Fixed | [A revoked key worked for a moment at each start of a coordinator with an old keys file](revoked-key-works-at-each-start-of-a-stale-coordinator.md) |
 | 3 | Fixed | [The rolling loop left out spares and all groups but one](rolling-loop-skips-other-groups-and-spares.md) |
 | 3 | Fixed | [After a 503, the stock SDK sent an unstreamed background chat again, so two streams ran](sdk-repeats-background-chat-after-503.md) |
 | 3 | Fixed | [Requests that piled up behind a slow write all went into one commit](slow-disk-makes-commit-of-any-size.md) |
+| 3 | Fixed | [Tokens that a slow link held up reached a reader after their erasure](slow-link-delivers-tokens-after-an-erasure.md) |
 | 3 | Fixed | [A slow peer turned 404 into 503](slow-peer-turns-404-into-503.md) |
 | 3 | Fixed | [A spare in a holder's rack was never given back](spare-in-a-holders-rack-is-never-given-back.md) |
 | 3 | Fixed | [A group with fewer machines than `min_copies` never gave a spare back](spare-never-given-back-with-fewer-racks-than-copies.md) |
@@ -345,5 +357,6 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [`moehub up` saved an option with which the folder could not start](up-saves-option-that-cannot-start.md) |
 | 3 | Fixed | [`moehub up --set model=OTHER` changed a folder's model, and never became ready](up-set-model-bypasses-refusal.md) |
 | 3 | Fixed | [The upgrade's first step linked to a backup that 0.7.0 cannot take](upgrade-backup-step-cannot-be-followed.md) |
+| 3 | Fixed | [Usage counts could be missed, doubled or lost](usage-is-lost-in-a-crash.md) |
 | 3 | Fixed | [A gateway that had been frozen sent a whole answer 6 s after its `DELETE`](woken-gateway-sends-erased-answer.md) |
 | 3 | Fixed | [A worker whose checkpoint disk hung did not stop](worker-with-hung-disk-never-exits.md) |
