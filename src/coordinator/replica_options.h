@@ -3,16 +3,17 @@
 #include "coordinator/stream.h"
 #include "plan/settings.h"
 #include "plan/smoothing.h"
+#include "protocol/time_limits.h"
 #include "streams/replica.h"
 
 namespace moehub {
 
 inline ReplicaOptions replica_options(const Settings& settings, std::vector<NodeId> members,
-                                      uint64_t takeover = 0, uint64_t /*unused*/ = 0) {
+                                      uint64_t takeover = 0) {
   return {.members = std::move(members),
           .retention = settings.retention,
           .longest_deadline = settings.deadline,
-          .longest_delay = settings.queue_timeout + 3 * kHoldTime,
+          .longest_delay = settings.queue_timeout + kLongestHoldUp,
           .open_timeout = kHoldTime,
           .max_clock_skew = settings.max_clock_skew,
           .log_slots = settings.token_log_commits,
