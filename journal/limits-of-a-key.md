@@ -39,5 +39,8 @@ five of nine racing requests for five slots, and never more prompts than the rat
 An independent check on real processes then found one more: with every coordinator dead, four requests waited at a gateway, and all got one of two slots.
 All counters were new and passed, and each lane insisted at the first that it had heard again. A lane now insists only 1.2 s after any counter has come or gone.
 
-Every excess was two counters deciding within one network delay of each other. That can still happen when a lane that has been idle for over a minute
+It also saw one prompt too many after two deaths. A restarted counter had its debt only from the lanes, and the lane that knew had died too, although
+the next counter knew. For a minute after its start, a counter now passes each key's first want, and takes the debt that the lane has then heard.
+
+Every other excess was two counters deciding within one network delay of each other. That can still happen when a lane that has been idle for over a minute
 wrongly holds a counter to be silent, and on the two sides of a partition.

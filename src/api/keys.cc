@@ -26,6 +26,7 @@ constexpr int64_t kKeysFileVersion = 1;
 constexpr size_t kMaxNameBytes = 64;
 constexpr size_t kHashDigits = 2 * SHA256_DIGEST_LENGTH;
 constexpr size_t kShortHashDigits = 16;
+constexpr const char* kHexDigits = "0123456789abcdef";
 
 bool is_valid_name(std::string_view name) {
   if (name == kKeylessName) return true;
@@ -57,13 +58,20 @@ Result<KeyEntry> read_entry(const fs::path& file, std::string_view name, const t
     }
   }
   if (entry.sha256.size() != kHashDigits ||
-      entry.sha256.find_first_not_of("0123456789abcdef") != std::string::npos) {
+      entry.sha256.find_first_not_of(kHexDigits) != std::string::npos) {
     return mistake(node, "sha256 must be 64 lower-case hexadecimal digits");
   }
   return entry;
 }
 
 std::string short_text(std::string_view sha256) { return std::string(sha256.substr(0, kShortHashDigits)); }
+
+bool has_whole_hash(std::string_view text, std::string_view digits) {
+  for (size_t at = text.find(digits); at != std::string::npos; at = text.find(digits, at + 1)) {
+    if (text.substr(at).find_first_not_of(kHexDigits) >= kHashDigits) return true;
+  }
+  return false;
+}
 
 KeyHistory read_history(toml::node_view<const toml::node> table) {
   KeyHistory history{.new_user = table["new_user"].value_or(false)};
@@ -109,6 +117,7 @@ Result<KeysFile> parse_keys(const fs::path& file, std::string_view text) {
     for (const toml::node& hash : *hashes)
       parsed.revoked_hashes.insert(short_hash(hash.value_or(std::string())));
   }
+  std::vector<std::string> issued_only;
   if (const toml::table* issued = root["issued"].as_table()) {
     for (const auto& [name, hash] : *issued) {
       if (!hash.is_string()) {
@@ -116,12 +125,17 @@ Result<KeysFile> parse_keys(const fs::path& file, std::string_view text) {
                                 hash.source().begin.line, name.str()));
       }
       parsed.revoked.emplace(name.str());
-      parsed.revoked_hashes.insert(short_hash(hash.as_string()->get()));
+      const std::string& digits = hash.as_string()->get();
+      if (parsed.revoked_hashes.insert(short_hash(digits)).second) issued_only.emplace_back(digits);
     }
   }
   for (const KeyEntry& entry : parsed.entries) {
     parsed.revoked.erase(entry.holder.name);
     parsed.revoked_hashes.erase(short_hash(entry.sha256));
+  }
+  for (const std::string& digits : issued_only) {
+    if (parsed.revoked_hashes.contains(short_hash(digits)) && has_whole_hash(text, digits))
+      parsed.set_aside.insert(short_hash(digits));
   }
   return parsed;
 }

@@ -39,6 +39,7 @@ struct KeyUse {
   Micros debt = 0;                  // as last heard, for a counter that may have missed messages
   uint64_t recount = 0;             // the latest that this answers
   bool wants_sign_of_life = false;  // the counter has been silent
+  bool is_first = false;  // the lane's last report did not go to this counter
   std::optional<KeyWant> want;
 };
 
@@ -49,8 +50,7 @@ struct UseCounted {
   OwnerId owner = 0;
   uint64_t want = 0;  // 0 is only a sign of life
   UseVerdict verdict = UseVerdict::kPass;
-  // Each prompt costs a minute over the key's limit, and a minute's debt is allowed. With kTooManyPrompts,
-  // what the debt would have become.
+  // Each prompt costs a minute over the key's limit, and a minute's debt is allowed.
   Micros debt = 0;
 };
 

@@ -13,9 +13,13 @@ constexpr Micros kSlotLease = 5 * kUseRenewal;
 
 bool UseCounter::is_warm() { return clock_.now() >= awake_.since() + kWarmUp; }
 
+Micros UseCounter::debt_of(const Account& account) const {
+  return std::max<Micros>(account.paid_until - clock_.now(), 0);
+}
+
 // Two counters must not decide at once.
 bool UseCounter::may_decide(const Account& account) {
-  return is_warm() && clock_.now() >= account.passes_until &&
+  return is_warm() && !account.may_lack_debt && clock_.now() >= account.passes_until &&
          std::ranges::all_of(account.holders,
                              [](const auto& holder) { return holder.second.passed.empty(); });
 }
@@ -34,7 +38,7 @@ void UseCounter::on_message(const Envelope& envelope) {
     } else {
       MOEHUB_PROBE("api.counter_passed");
       account.holders[envelope.from].passed.insert(use.want->number);
-      transport_.send(envelope.from, UseCounted{use.owner, use.want->number});
+      transport_.send(envelope.from, UseCounted{use.owner, use.want->number, UseVerdict::kPass, debt_of(account)});
     }
   });
 }
@@ -45,19 +49,23 @@ UseCounter::Account& UseCounter::note(Address from, const KeyUse& use) {
   Account& account = found->second;
   account.max_streams = use.max_streams;
   account.requests_per_minute = use.requests_per_minute;
-  account.paid_until = std::max(account.paid_until, now);
-  if (!is_new) account.paid_until += cost_of_prompts(use.prompts, use.requests_per_minute);
-  // Not otherwise, since another lane may have given prompts back after this one last heard.
-  if (is_new || !is_warm() || use.wants_sign_of_life)
-    account.paid_until = std::max(account.paid_until, now + use.debt);
-  account.paid_until = std::min(account.paid_until, now + kMostDebt);
-
+  if (is_new) account.may_lack_debt = use.requests_per_minute != 0 && now < awake_.since() + kMostDebt;
   Holder& holder = account.holders[from];
   holder.held = use.held;
   holder.recounted = std::max(holder.recounted, use.recount);
   holder.lapses_at = now + kSlotLease;
   const auto is_awaited = [&](uint64_t want) { return std::ranges::count(use.awaited, want) > 0; };
-  std::erase_if(holder.passed, std::not_fn(is_awaited));
+  const bool has_asked_the_others =
+      std::erase_if(holder.passed, std::not_fn(is_awaited)) > 0 || (use.want && use.want->insists);
+
+  account.paid_until = std::max(account.paid_until, now);
+  if (!is_new) account.paid_until += cost_of_prompts(use.prompts, use.requests_per_minute);
+  // Not otherwise, since another lane may have given prompts back after this one last heard.
+  if (is_new || !is_warm() || use.wants_sign_of_life || use.is_first || account.may_lack_debt)
+    account.paid_until = std::max(account.paid_until, now + use.debt);
+  account.paid_until = std::min(account.paid_until, now + kMostDebt);
+  account.may_lack_debt &= !has_asked_the_others;
+
   std::erase_if(holder.granted, [&](const auto& grant) { return !is_awaited(grant.first); });
   account.waiting.remove_if(
       [&](const Waiting& one) { return one.from == from && !is_awaited(one.want.number); });
@@ -94,18 +102,18 @@ void UseCounter::settle_waiting(OwnerId owner, Account& account) {
 
 void UseCounter::decide(OwnerId owner, Account& account, Address from, const KeyWant& want) {
   const Micros now = clock_.now();
-  const Micros debt = std::max<Micros>(account.paid_until - now, 0) +
+  const Micros debt = debt_of(account) +
                       cost_of_prompts(want.prompts, account.requests_per_minute);
-  UseCounted answer{owner, want.number, UseVerdict::kGranted, debt};
+  UseVerdict verdict = UseVerdict::kGranted;
   if (!has_slots_for(account, want)) {
-    answer.verdict = UseVerdict::kTooManyStreams;
+    verdict = UseVerdict::kTooManyStreams;
   } else if (debt > kMostDebt) {
-    answer.verdict = UseVerdict::kTooManyPrompts;
+    verdict = UseVerdict::kTooManyPrompts;
   } else {
     account.paid_until = now + debt;
     account.holders[from].granted[want.number] = want.streams;
   }
-  transport_.send(from, answer);
+  transport_.send(from, UseCounted{owner, want.number, verdict, debt_of(account)});
 }
 
 // A stream counts once, however many read it, and one that counts already may be read past the limit.

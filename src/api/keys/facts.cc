@@ -37,7 +37,9 @@ std::vector<KeyFact> KnownFacts::all() const {
 std::vector<KeyFact> facts_of(const KeysFile& file) {
   std::vector<KeyFact> facts;
   facts.reserve(file.revoked_hashes.size() + file.revoked.size());
-  for (const uint64_t hash : file.revoked_hashes) facts.push_back({KeyTopic::kRevoked, hash});
+  for (const uint64_t hash : file.revoked_hashes) {
+ if (!file.set_aside.contains(hash)) facts.push_back({KeyTopic::kRevoked, hash});
+}
   for (const std::string& name : file.revoked)
     facts.push_back({KeyTopic::kFirstKey, KeyHolder{name}.owner()});
   for (const auto& [holder, sha256, history] : file.entries) {

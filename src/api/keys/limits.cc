@@ -22,7 +22,7 @@ constexpr Micros kLongestLookOut = 60 * kSecond;
 // A request that is passed to another group stays the same stream.
 StreamId counted_as(const StreamId& id) { return id.in_group(0); }
 
-ApiError refusal_of(const UseCounted& counted, const KeyHolder& holder) {
+ApiError refusal_of(const UseCounted& counted, uint32_t prompts, const KeyHolder& holder) {
   ApiError error{503, "unavailable", "the coordinator that counts this key's requests does not accept it"};
   if (counted.verdict == UseVerdict::kTooManyStreams) {
     error = {429, "too_many_streams",
@@ -30,7 +30,7 @@ ApiError refusal_of(const UseCounted& counted, const KeyHolder& holder) {
   } else if (counted.verdict == UseVerdict::kTooManyPrompts) {
     error = {429, "rate_limit_exceeded",
              fmt::format("this key may send {} prompts a minute", holder.requests_per_minute)};
-    error.retry_after_s = (counted.debt - kMostDebt) / kSecond + 1;
+    error.retry_after_s = (counted.debt + cost_of_prompts(prompts, holder.requests_per_minute) - kMostDebt) / kSecond + 1;
   }
   log_refused_key(holder.name, error.code);
   return error;
@@ -114,7 +114,8 @@ KeyUse KeyLimits::use_of(Account& account) const {
   return use;
 }
 
-void KeyLimits::send(const Account& account, NodeId counter, const KeyUse& use) {
+void KeyLimits::send(const Account& account, NodeId counter, KeyUse& use) {
+  use.is_first = std::ranges::count(account.reported_to, counter) == 0;
   if (!gateway_) return transport_.send(Address::of(counter), use);
   Bytes body;
   wire::encode(use, body);
@@ -124,11 +125,13 @@ void KeyLimits::send(const Account& account, NodeId counter, const KeyUse& use) 
 // `but` has counted the prompts itself.
 void KeyLimits::report(Account& account, int32_t prompts, NodeId but) {
   KeyUse use = use_of(account);
-  for (const NodeId counter : counters_of(use.owner)) {
+  std::vector<NodeId> counters = counters_of(use.owner);
+  for (const NodeId counter : counters) {
     use.prompts = counter == but ? 0 : prompts;
     use.wants_sign_of_life = silent_.contains(counter);
     send(account, counter, use);
   }
+  account.reported_to = std::move(counters);
   account.renew_at = clock_.now() + kUseRenewal;
 }
 
@@ -173,19 +176,24 @@ void KeyLimits::on_counted(NodeId counter, const UseCounted& counted) {
   Account& account = found->second;
   const auto awaited = account.asking.find(counted.want);
   if (awaited == account.asking.end() || awaited->second.asked != counter) return;
+  // From the question, or the debt would grow by its time on the wire with each telling.
+  const Micros paid_until = awaited->second.asked_at + counted.debt;
+  account.paid_until = counted.verdict == UseVerdict::kPass ? std::max(account.paid_until, paid_until) : paid_until;
   if (counted.verdict == UseVerdict::kPass && !awaited->second.insisted) {
     awaited->second.passed.insert(counter);
     return ask(account, counted.want, awaited->second);
   }
   const Asking asking = std::move(account.asking.extract(awaited).mapped());
   const KeyHolder terms = account.caller->holder();
-  if (counted.verdict != UseVerdict::kGranted) return asking.then(tl::unexpected(refusal_of(counted, terms)));
+  if (counted.verdict != UseVerdict::kGranted) {
+    if (!asking.passed.empty()) report(account, 0);
+    return asking.then(tl::unexpected(refusal_of(counted, asking.prompts, terms)));
+  }
   std::vector<Slot> slots(asking.streams.size());
   for (size_t i = 0; i < slots.size() && terms.max_streams != 0; ++i) {
     account.caller->note_begun(asking.streams[i]);
     account.slots.emplace_back(slots[i] = std::make_shared<StreamId>(asking.streams[i]));
   }
-  account.paid_until = clock_.now() + counted.debt;
   report(account, static_cast<int32_t>(asking.prompts), counter);
   asking.then(std::move(slots));
 }

@@ -58,6 +58,7 @@ class KeyLimits final : public Actor {
     std::map<uint64_t, Asking> asking;  // by number
     Micros paid_until = 0;
     std::map<NodeId, uint64_t> recounts;  // to be answered
+    std::vector<NodeId> reported_to;
     Micros renew_at = 0;
     Micros used_at = 0;
   };
@@ -66,7 +67,7 @@ class KeyLimits final : public Actor {
   void follow(const GroupTable& table);
   std::vector<NodeId> counters_of(OwnerId owner) const;
   KeyUse use_of(Account& account) const;
-  void send(const Account& account, NodeId counter, const KeyUse& use);
+  void send(const Account& account, NodeId counter, KeyUse& use);
   void report(Account& account, int32_t prompts, NodeId but = 0);
   void ask(Account& account, uint64_t number, Asking& asking);
   void on_counted(NodeId counter, const UseCounted& counted);

@@ -86,18 +86,22 @@ TEST_F(KeyFacts, AnEditByHandChangesALimitOrRemovesARoleButGivesNoneBack) {
   EXPECT_EQ(terms(key), (KeyHolder{.name = "ana", .max_streams = 4}));
 }
 
-TEST_F(KeyFacts, ATableThatIsMissingForAMomentIsNotRevokedForGood) {
+TEST_F(KeyFacts, OnlyATableThatIsGoneAndStaysSoIsRevokedForGood) {
   const std::string key = add_key(file_, {.name = "ana"}).value();
   start(file_);
-  edit_by_hand("[keys.ana]", "[other.ana]");
-  EXPECT_EQ(front_->keyring->find(key), nullptr);
-  edit_by_hand("[other.ana]", "[keys.ana]");
-  let_the_file_settle();
-  EXPECT_NE(front_->keyring->find(key), nullptr);
-  edit_by_hand("[keys.ana]", "[other.ana]");
-  let_the_file_settle();
-  edit_by_hand("[other.ana]", "[keys.ana]");
-  EXPECT_EQ(front_->keyring->find(key), nullptr);
+  const std::string whole = read_file(file_).value();
+  const size_t from = whole.find("[keys.ana]");
+  const std::string table = whole.substr(from, whole.find("# A key") - from);
+  const auto works_once_put_back = [&](const std::string& old_text, const std::string& new_text, bool settles) {
+    edit_by_hand(old_text, new_text);
+    EXPECT_EQ(front_->keyring->find(key), nullptr);
+    if (settles) let_the_file_settle();
+    EXPECT_TRUE(write_file_atomically(file_, whole, 0600));
+    return front_->keyring->find(key) != nullptr;
+  };
+  EXPECT_TRUE(works_once_put_back(table, "", false));
+  EXPECT_TRUE(works_once_put_back("[keys.ana]", "[kyes.ana]", true));
+  EXPECT_FALSE(works_once_put_back(table, "", true));
 }
 
 TEST_F(KeyFacts, ANameThatTheFileHasForgottenGoesOnlyToTheSameUser) {

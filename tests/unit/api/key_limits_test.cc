@@ -126,6 +126,26 @@ TEST_P(KeyLimitsTest, TheRateIsSharedAndOutlivesEachCoordinator) {
   EXPECT_TRUE(take(1, {}, 2));
 }
 
+TEST_P(KeyLimitsTest, PromptsAreNotForgottenWhenTheirNodeAndTheirCounterBothDie) {
+  limit({.requests_per_minute = 2});
+  if (draw(2) == 0) {
+    EXPECT_TRUE(take(1, {}, 1));
+    EXPECT_TRUE(take(0, {}, 1));
+  } else {
+    EXPECT_TRUE(take(0, {}, 2));
+  }
+  network_.run_for(20 * kMillisecond);
+  network_.crash(kFirstAsker);
+  for (NodeId node = 1; node <= kCoordinators; ++node) {
+    network_.crash(node);
+    network_.run_for(100 * kMillisecond);
+    start_counter(node);
+    network_.run_for(3 * kSecond);
+    EXPECT_FALSE(take(1, {}, 1));
+    network_.run_for(kSecond);
+  }
+}
+
 TEST_P(KeyLimitsTest, AStreamCountsOnceWhereverItIsReadAndAListIsGrantedWholeOrNotAtAll) {
   limit({.max_streams = 2});
   const StreamId first = new_stream();
