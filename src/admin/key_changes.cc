@@ -132,7 +132,8 @@ Result<> check_name_is_new(const KeyCommand& command, KeyCluster& cluster) {
   if (answers || (!may_be_in_use && !cluster.has_answered())) return {};
   return fail(
       fmt::format("cannot ask the cluster whether {} had a key before: {}\nWith --offline the key is added "
-                  "anyway, and the cluster refuses it if it knows the name. While its nodes still run 0.9.0 or earlier, use --same-user instead",
+                  "anyway, and the cluster refuses it if it knows the name. While its nodes still run 0.9.0 "
+                  "or earlier, use --same-user instead",
                   command.name, answers.error().message));
 }
 

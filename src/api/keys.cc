@@ -57,8 +57,7 @@ Result<KeyEntry> read_entry(const fs::path& file, std::string_view name, const t
       return mistake(value, fmt::format("{} is unknown or has the wrong type", field.str()));
     }
   }
-  if (entry.sha256.size() != kHashDigits ||
-      entry.sha256.find_first_not_of(kHexDigits) != std::string::npos) {
+  if (entry.sha256.size() != kHashDigits || entry.sha256.find_first_not_of(kHexDigits) != std::string::npos) {
     return mistake(node, "sha256 must be 64 lower-case hexadecimal digits");
   }
   return entry;

@@ -73,7 +73,7 @@ struct KeysFile {
   ShortHashes revoked_hashes;     // never of an entry
   // Of those, the keys whose whole hash is still in the text, in a comment or a mistyped table.
   ShortHashes set_aside;
-  bool unused = false;            // it was made with no cluster running, and no command has reached one since
+  bool unused = false;  // it was made with no cluster running, and no command has reached one since
 
   KeyEntry* find(std::string_view name);
 };

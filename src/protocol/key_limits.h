@@ -39,7 +39,7 @@ struct KeyUse {
   Micros debt = 0;                  // as last heard, for a counter that may have missed messages
   uint64_t recount = 0;             // the latest that this answers
   bool wants_sign_of_life = false;  // the counter has been silent
-  bool is_first = false;  // the lane's last report did not go to this counter
+  bool is_first = false;            // the lane's last report did not go to this counter
   std::optional<KeyWant> want;
 };
 

@@ -38,7 +38,8 @@ void UseCounter::on_message(const Envelope& envelope) {
     } else {
       MOEHUB_PROBE("api.counter_passed");
       account.holders[envelope.from].passed.insert(use.want->number);
-      transport_.send(envelope.from, UseCounted{use.owner, use.want->number, UseVerdict::kPass, debt_of(account)});
+      transport_.send(envelope.from,
+                      UseCounted{use.owner, use.want->number, UseVerdict::kPass, debt_of(account)});
     }
   });
 }
@@ -102,8 +103,7 @@ void UseCounter::settle_waiting(OwnerId owner, Account& account) {
 
 void UseCounter::decide(OwnerId owner, Account& account, Address from, const KeyWant& want) {
   const Micros now = clock_.now();
-  const Micros debt = debt_of(account) +
-                      cost_of_prompts(want.prompts, account.requests_per_minute);
+  const Micros debt = debt_of(account) + cost_of_prompts(want.prompts, account.requests_per_minute);
   UseVerdict verdict = UseVerdict::kGranted;
   if (!has_slots_for(account, want)) {
     verdict = UseVerdict::kTooManyStreams;

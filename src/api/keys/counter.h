@@ -40,7 +40,7 @@ class UseCounter final : public Actor {
     uint32_t requests_per_minute = 0;
     Micros paid_until = 0;
     bool may_lack_debt = false;  // from before this counter started, so it leaves one want to the others
-    Micros passes_until = 0;  // some lane has lately been asking the next counter, so all should
+    Micros passes_until = 0;     // some lane has lately been asking the next counter, so all should
     std::map<Address, Holder> holders;
     std::list<Waiting> waiting;
   };

@@ -38,8 +38,8 @@ std::vector<KeyFact> facts_of(const KeysFile& file) {
   std::vector<KeyFact> facts;
   facts.reserve(file.revoked_hashes.size() + file.revoked.size());
   for (const uint64_t hash : file.revoked_hashes) {
- if (!file.set_aside.contains(hash)) facts.push_back({KeyTopic::kRevoked, hash});
-}
+    if (!file.set_aside.contains(hash)) facts.push_back({KeyTopic::kRevoked, hash});
+  }
   for (const std::string& name : file.revoked)
     facts.push_back({KeyTopic::kFirstKey, KeyHolder{name}.owner()});
   for (const auto& [holder, sha256, history] : file.entries) {

@@ -30,7 +30,8 @@ ApiError refusal_of(const UseCounted& counted, uint32_t prompts, const KeyHolder
   } else if (counted.verdict == UseVerdict::kTooManyPrompts) {
     error = {429, "rate_limit_exceeded",
              fmt::format("this key may send {} prompts a minute", holder.requests_per_minute)};
-    error.retry_after_s = (counted.debt + cost_of_prompts(prompts, holder.requests_per_minute) - kMostDebt) / kSecond + 1;
+    error.retry_after_s =
+        (counted.debt + cost_of_prompts(prompts, holder.requests_per_minute) - kMostDebt) / kSecond + 1;
   }
   log_refused_key(holder.name, error.code);
   return error;
@@ -178,7 +179,8 @@ void KeyLimits::on_counted(NodeId counter, const UseCounted& counted) {
   if (awaited == account.asking.end() || awaited->second.asked != counter) return;
   // From the question, or the debt would grow by its time on the wire with each telling.
   const Micros paid_until = awaited->second.asked_at + counted.debt;
-  account.paid_until = counted.verdict == UseVerdict::kPass ? std::max(account.paid_until, paid_until) : paid_until;
+  account.paid_until =
+      counted.verdict == UseVerdict::kPass ? std::max(account.paid_until, paid_until) : paid_until;
   if (counted.verdict == UseVerdict::kPass && !awaited->second.insisted) {
     awaited->second.passed.insert(counter);
     return ask(account, counted.want, awaited->second);

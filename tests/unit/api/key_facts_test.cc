@@ -92,7 +92,8 @@ TEST_F(KeyFacts, OnlyATableThatIsGoneAndStaysSoIsRevokedForGood) {
   const std::string whole = read_file(file_).value();
   const size_t from = whole.find("[keys.ana]");
   const std::string table = whole.substr(from, whole.find("# A key") - from);
-  const auto works_once_put_back = [&](const std::string& old_text, const std::string& new_text, bool settles) {
+  const auto works_once_put_back = [&](const std::string& old_text, const std::string& new_text,
+                                       bool settles) {
     edit_by_hand(old_text, new_text);
     EXPECT_EQ(front_->keyring->find(key), nullptr);
     if (settles) let_the_file_settle();
