@@ -7,7 +7,8 @@ CLUSTERS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
 FUZZ_SECONDS ?= 600
 PREFIX ?= /usr/local
 CHECKPOINT ?= ibm-granite/granite-3.1-1b-a400m-instruct
-PYTEST = $(VENV)/bin/pytest --numprocesses $(CLUSTERS) $(PYTEST_FLAGS)
+# NumPy's threads would spin on every core in each of pytest's processes, and starve the clusters.
+PYTEST = OPENBLAS_NUM_THREADS=1 $(VENV)/bin/pytest --numprocesses $(CLUSTERS) $(PYTEST_FLAGS)
 CXX_FILES = $(shell find $(wildcard src tests bench) -name '*.cc' -o -name '*.h')
 
 # $(call build,FOLDER,TARGET,CMAKE OPTIONS)

@@ -23,7 +23,12 @@ def test_running_usage_counts_each_choice_and_the_last_chunk_all(shared_cluster)
     body = completion(1, max_tokens=3, n=2, stream_options=options)
     *running, last = shared_cluster.coordinators[0].stream(body).read().chunks
     assert [chunk["usage"]["completion_tokens"] - chunk["token_index"] for chunk in running] == [1] * 6
-    assert last["usage"] == {"prompt_tokens": 20, "completion_tokens": 6, "total_tokens": 26}
+    assert last["usage"] == {
+        "prompt_tokens": 20,
+        "completion_tokens": 6,
+        "total_tokens": 26,
+        "prompt_tokens_details": {"cached_tokens": 0},
+    }
 
 
 @pytest.mark.parametrize("field", [{"regex": "a+"}, {"ebnf": 'root ::= "a"'}, {"min_new_tokens": 9}])
