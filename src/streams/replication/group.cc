@@ -349,6 +349,8 @@ void ReplicaGroup::become_current() {
 
 Trust ReplicaGroup::trust_for(const RecordOrigin& origin) const {
   if (current_) return Trust::kFull;
+  // However new a follow-up is, this disk may have forgotten that its sources were erased.
+  if (!origin.request.sources.empty() && !remembers_every_stream()) return Trust::kNone;
   const auto saw_it_made = [&](uint64_t boot) { return std::ranges::count(origin.boots, boot) > 0; };
   const bool may_be_older = origin.keyed && !origin.boots_came_first;
   if (saw_it_made(boot_) && !may_be_older) return Trust::kFull;

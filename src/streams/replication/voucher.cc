@@ -14,7 +14,9 @@ void Voucher::say_if_kept(Seat to, AskIfKept ask) {
           table_.erasure_over(ask.question.id, ask.owner, ask.created_wall, ask.ended, ask.sources)) {
     group_.send(only(to), Erasures{.erasures = {*erasure}});
   } else if (!table_.may_have_expired(ask.question.id, ask.created_wall, ask.expires_wall) &&
-             group_.trust_for({.boots = std::move(ask.boots), .keyed = ask.keyed}) != Trust::kNone) {
+             group_.trust_for({.request = {.sources = std::move(ask.sources)},
+                               .boots = std::move(ask.boots),
+                               .keyed = ask.keyed}) != Trust::kNone) {
     group_.send(only(to), StillKept{ask.question});
   }
 }

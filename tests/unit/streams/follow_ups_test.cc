@@ -138,6 +138,22 @@ TEST_F(FollowUps, ThatComeAfterTheErasureAreRefusedEvenByAMemberThatMissedIt) {
   expect_on_no_disk(kId);
 }
 
+TEST_F(FollowUps, ThatComeAfterTheErasureAreNotSavedByADiskThatHasForgottenIt) {
+  network_.isolate(a_.node);
+  erase_follow_ups(b_);
+  b_.crash();
+  wipe(c_);
+  network_.heal();
+  wait();
+  create(a_, kThird);
+  submit(a_, kId, {kSource});
+  wait(ReplicaOptions{}.open_timeout + kSecond);
+  EXPECT_TRUE(a_.failures.contains(kId));
+  EXPECT_NE(open(c_), std::nullopt);
+  b_.start();
+  expect_on_no_disk(kId);
+}
+
 // c never holds the follow-up, and a never hears of the erasure by repair.
 TEST_F(FollowUps, AreNotShownByAMemberThatMissedTheErasure) {
   mute(a_, c_);
