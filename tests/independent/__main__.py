@@ -19,6 +19,9 @@ from .trial import Trial
 LIGHT = {"users": 6, "longest_prompt": 384, "longest_answer": 150}
 SMALL = "--layout spans --preset tiny --workers 4 --set spans=2 --rtt-ms 4"
 PLAIN = {"users": 8, "sdk_users": 18, "faults": PLAIN_FAULTS}
+TENANTS = {"users": 4, "tenants": True, "faults": (*FAULTS, "all_coordinators")}
+# Only a cluster with a gateway has links that can be cut.
+CUT_TENANTS = TENANTS | {"faults": (*TENANTS["faults"], *2 * ("cut_coordinator", "lagging_links"))}
 # Experts of over 1 MiB, whose runners keep in step.
 LARGE = {
     "shape": {"num_hidden_layers": 4, "hidden_size": 256, "moe_intermediate_size": 1536},
@@ -78,6 +81,17 @@ TRIALS = {
     "plain-groups": Trial(
         "--layout spans --preset tiny --groups 2 --workers 8 --set spans=2 --rtt-ms 4", **PLAIN
     ),
+    "tenants": Trial(f"{SMALL} --gateway", **CUT_TENANTS),
+    "tenants-five": Trial("--layout mixed --preset tiny --workers 6 --coordinators 5 --rtt-ms 1", **TENANTS),
+    "tenants-groups": Trial(
+        "--layout per-layer --preset tiny --groups 2 --workers 8 --gateway --rtt-ms 1", **CUT_TENANTS
+    ),
+    "tenants-expiry": Trial(
+        f"{SMALL} --gateway", **CUT_TENANTS | {"users": 0}, deadline_s=15, retention_s=10
+    ),
+    "dated": Trial(
+        "--workers 4 --gateway --rtt-ms 4", users=12, longest_prompt=256, longest_answer=100, dated=True
+    ),
 }
 
 
@@ -102,6 +116,8 @@ def judge(name: str, record: Record) -> bool:
     lines.append(
         f"  {len(history.erasures)} streams erased, {len(record.periods_of('damaged'))} files damaged"
     )
+    if tenants := Counter(e.user.split("-")[0] for e in record.exchanges if e.user):
+        lines.append(f"  tenants {dict(tenants)}, {len(record.periods_of('revoked', 'demoted'))} dismissed")
     lines.append(f"  the check stalled for {sum(p.end - p.start for p in record.periods_of('blind')):.1f} s")
     for rule, sentences in found.items():
         lines += [f"  {rule}: {len(sentences)} violations", *(f"    {s[:600]}" for s in sentences[:4])]
@@ -136,7 +152,9 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--seconds", type=float, default=90, help="for how long faults strike")
     parser.add_argument("--trials", nargs="+", choices=TRIALS, default=list(TRIALS))
-    parser.add_argument("--faults", nargs="+", choices=sorted({*FAULTS, *PLAIN_FAULTS}), help="only these")
+    parser.add_argument(
+        "--faults", nargs="+", choices=sorted({*PLAIN_FAULTS, *CUT_TENANTS["faults"]}), help="only these"
+    )
     parser.add_argument("--judge", type=Path, metavar="RECORD", help="only apply the rules to a kept record")
     arguments = parser.parse_args()
     if arguments.judge:

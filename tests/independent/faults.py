@@ -430,6 +430,15 @@ class Faults:
             self.rng.choice(self.cluster.coordinators).cut_off(sides)
             await asyncio.sleep(self.rng.uniform(0.5, 5))
 
+    async def lagging_links(self) -> None:
+        """All that a coordinator sends and gets comes in bursts, up to two seconds late."""
+        victim = self.rng.choice(self.cluster.coordinators)
+        for _ in range(4):
+            victim.cut_off(self.rng.choice([["nodes"], ["gateway"], ["nodes", "gateway"]]))
+            await asyncio.sleep(self.rng.choice([0.1, 0.5, 0.9, 2]))
+            victim.revive()
+            await asyncio.sleep(0.02)
+
     async def coordinators_in_turn(self) -> None:
         """Answers move to a coordinator that is then struck itself."""
         for node in self.rng.sample(self.cluster.coordinators, len(self.cluster.coordinators)):

@@ -24,6 +24,14 @@ async def until(condition: Callable[[], object], patience_s: float) -> bool:
     return True
 
 
+def add_key(program: Path, folder: Path, name: str, *terms: str) -> str:
+    command = [program, "key", "add", "--file", folder / "keys.toml", name, *terms]
+    added = subprocess.run(command, text=True, capture_output=True)
+    if added.returncode:
+        raise RuntimeError(f"cannot add the key {name}: {added.stderr}")
+    return next(word for word in added.stdout.split() if word.startswith("mh-"))
+
+
 class Node:
     def __init__(self, entry: dict, record: Record, program: Path):
         self.name, self.argv, self.url = entry["name"], [program, *entry["argv"][1:]], entry.get("url")
@@ -119,6 +127,7 @@ class Node:
 class Cluster:
     def __init__(self, listing: dict, record: Record, strangers_key: str, program: Path, upgrades: bool):
         self.program, self.upgrades = program, upgrades
+        self.groups = {e["name"]: e["group"] for e in listing["nodes"] if e["role"] == "coordinator"}
         self.model, self.key, self.strangers_key = listing["model"], listing["api_key"], strangers_key
         self.nodes = {entry["name"]: Node(entry, record, program) for entry in listing["nodes"]}
         # Clients call every group's coordinators. Faults that pick their victims strike group 0.
@@ -151,10 +160,7 @@ async def running_cluster(first: Path, program: Path, folder: Path, options: lis
         await until(lambda: listing.exists() or up.poll() is not None, 300)
         if not listing.exists():
             raise RuntimeError(f"the cluster did not start: {log.read_text()}")
-        added = subprocess.check_output(
-            [first, "key", "add", "--file", folder / "keys.toml", "stranger"], text=True, stderr=output
-        )
-        strangers_key = next(word for word in added.split() if word.startswith("mh-"))
+        strangers_key = add_key(first, folder, "stranger")
         cluster = Cluster(json.loads(listing.read_text()), record, strangers_key, program, first != program)
         for node in cluster.processes:
             cleanup.callback(node.end)

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from collections import defaultdict
 from pathlib import Path
 
 from .prompts import ADJUSTMENTS, CHAT, COMPLETIONS
@@ -12,9 +13,11 @@ SETTINGS = ("seed", "temperature", "top_p", "top_k", "stop", "ignore_eos", "max_
 
 
 async def reference_requests(record: Record, tokenize) -> dict[str, dict]:
-    """The /v1/completions body for each stream. `tokenize` turns a chat into its prompt."""
+    """The /v1/completions body for each stream. `tokenize` turns a chat and its time into its prompt."""
     requests, chats, texts = {}, {}, {}
-    for reading in [r for exchange in record.exchanges for r in read_choices(exchange)]:
+    readings = [r for e in record.exchanges if e.ordinary for r in read_choices(e)]
+    created = defaultdict(int, {r.stream: time for r in readings for time in r.created})
+    for reading in readings:
         stream, body, path = reading.stream, reading.exchange.body, reading.exchange.path
         if reading.ending in COMPLETE and reading.text is not None:
             texts[stream] = reading.text
@@ -24,12 +27,15 @@ async def reference_requests(record: Record, tokenize) -> dict[str, dict]:
         if path == COMPLETIONS:
             request["prompt"] = body["prompt"]
         elif path == CHAT:
-            request["prompt"] = await tokenize(body["messages"])
+            request["prompt"] = await tokenize(body["messages"], created[stream])
         else:
             earlier = body.get("previous_response_id", "").removeprefix("resp_")
             history = [*chats[earlier], {"role": "assistant", "content": texts[earlier]}] if earlier else []
             chats[stream] = [*history, {"role": "user", "content": body["input"]}]
-            request |= {"prompt": await tokenize(chats[stream]), "max_tokens": body["max_output_tokens"]}
+            request |= {
+                "prompt": await tokenize(chats[stream], created[stream]),
+                "max_tokens": body["max_output_tokens"],
+            }
         requests[stream] = request
     return requests
 

@@ -39,6 +39,9 @@ class Reading:
     text: str | None = None  # of the whole stream, if stated
     ids: list[int] | None = None  # likewise
     created: set[int] = field(default_factory=set)  # the times stated for the stream's start
+    prompts: set[tuple[int, int]] = field(
+        default_factory=set
+    )  # the prompt's stated length, and cached tokens
     error: dict | None = None
     done: bool = False
     flaws: list[str] = field(default_factory=list)
@@ -144,10 +147,17 @@ def _take_event(reading: Reading, time: float, event: str) -> None:
         reading.tokens.append(Token(time, data["token_index"], ids, _text(choice or data), event))
     if choice.get("finish_reason"):
         reading.ending, reading.finished = choice["finish_reason"], time
+    _take_usage(reading, data.get("usage"))
     if data.get("usage") and reading.ending:
         reading.length = data["usage"]["completion_tokens"]
     if "response" in data:
         _take_response(reading, data["response"])
+
+
+def _take_usage(reading: Reading, usage: dict | None) -> None:
+    if usage and reading.choice is None:
+        name = "prompt_tokens" if "prompt_tokens" in usage else "input_tokens"
+        reading.prompts.add((usage[name], usage.get(f"{name}_details", {}).get("cached_tokens", 0)))
 
 
 def _text(holder: dict) -> str:
@@ -169,6 +179,7 @@ def _take_error(reading: Reading, error: dict) -> None:
 
 def _take_response(reading: Reading, response: dict) -> None:
     reading.created.add(response["created_at"])
+    _take_usage(reading, response.get("usage"))
     status = response["status"]
     if status in ("completed", "incomplete"):
         reading.ending = "stop" if status == "completed" else "length"
@@ -192,6 +203,7 @@ def _take_reply(reading: Reading, reply: dict) -> None:
         reading.ending, reading.length = reply["finish_reason"], reply["length"]
     else:
         reading.created.add(reply["created"])
+        _take_usage(reading, reply["usage"])
         choice = reply["choices"][0]
         reading.ending, reading.text, reading.ids = (
             choice["finish_reason"],

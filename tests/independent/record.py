@@ -13,6 +13,7 @@ class Exchange:
     path: str
     body: dict | None = None
     idempotency_key: str | None = None
+    user: str = ""  # the name of its API key, unless that is the admin's of `moehub up`
     stranger: bool = False  # sent with another user's key
     sent: float = 0.0
     answered: float | None = None
@@ -25,6 +26,11 @@ class Exchange:
     outcome: str | None = None
     plain: bool = False  # sent by the OpenAI SDK, which neither resumes nor retries
     returned: str | None = None  # the text that the SDK gave its caller, unless it raised
+
+    @property
+    def ordinary(self) -> bool:
+        """Its user expects to be served. The others provoke refusals, and have rules of their own."""
+        return not self.user or self.user.startswith("payer")
 
     @property
     def unstreamed(self) -> bool:
@@ -51,6 +57,9 @@ class Period:
     blind                    the check itself did not run, so it cannot say when an event came
     damaged                  a file of `node` was harmed as `note` says
     undrained                `moehub drain` failed for `node`
+    settled                  no request is sent any more, and each group is asked for its usage
+    revoking, demoting       a command that takes away the key `note`, or its role, has been begun
+    revoked, demoted         that command has succeeded
     crashed                  `node` exited unasked
     """
 
@@ -76,6 +85,7 @@ class Record:
     exchanges: list[Exchange] = field(default_factory=list)
     periods: list[Period] = field(default_factory=list)
     answers: dict = field(default_factory=dict)  # stream id -> the output of `moehub reference`
+    groups: dict = field(default_factory=dict)  # coordinator -> its group
 
     def periods_of(self, *kinds: str, node: str | None = None) -> list[Period]:
         return [p for p in self.periods if p.kind in kinds and node in (None, p.node)]

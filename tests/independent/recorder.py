@@ -14,7 +14,7 @@ class Recorder:
     def __init__(self, record: Record, urls: dict[str, str], key: str, strangers_key: str):
         self.record = record
         self.urls = urls
-        self.keys = {False: key, True: strangers_key}
+        self.keys = {"": key, "stranger": strangers_key}
         self.silence_s = record.settings["stall_timeout_s"] + 2 * record.slack_s
         self.queueing_s = record.settings["queue_timeout_s"] + record.slack_s
 
@@ -76,7 +76,7 @@ class Recorder:
         lines = [
             f"{exchange.method} {exchange.path} HTTP/1.1",
             f"Host: {host}",
-            f"Authorization: Bearer {self.keys[exchange.stranger]}",
+            f"Authorization: Bearer {self.keys['stranger' if exchange.stranger else exchange.user]}",
             "Content-Type: application/json",
             f"Content-Length: {len(body)}",
         ]

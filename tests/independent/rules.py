@@ -5,20 +5,12 @@ import re
 from collections import defaultdict
 from itertools import pairwise
 
-from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, Reading, is_progress, read_choices
-from .record import Exchange, Record
-
-ARRIVAL_S = 0.5  # for what has been sent to reach the other side's code
-STATUS_OF_CODE = {
-    "invalid_value": 400,
-    "stream_not_found": 404,
-    "cancelled": 409,
-    "overloaded": 429,
-    "unavailable": 503,
-    "stalled": 503,
-    "outcome_unknown": 503,
-    "deadline_exceeded": 504,
-}
+from .follow_up_rules import follow_ups
+from .history import ARRIVAL_S, STATUS_OF_CODE, History, reach
+from .key_rules import limits, revoked
+from .reading import COMPLETE, EVENTS_BEFORE_FIRST_TOKEN, Reading, is_progress
+from .record import Record
+from .usage_rules import cached, usage
 
 
 def seconds_in(key: str) -> int:
@@ -26,68 +18,9 @@ def seconds_in(key: str) -> int:
     return int(timed[1] + timed[2], 16) // 1000 if timed else 0
 
 
-class History:
-    def __init__(self, record: Record):
-        self.record = record
-        everything = [r for exchange in record.exchanges for r in read_choices(exchange)]
-        self.strangers = [r for r in everything if r.exchange.stranger]
-        owners = [r for r in everything if not r.exchange.stranger]
-        self.erasures: dict[str, list[Reading]] = defaultdict(list)
-        for reading in owners:
-            if reading.erases:
-                self.erasures[reading.stream].append(reading)
-        self.readings = [r for r in owners if not r.erases]
-        self.streams: dict[str, list[Reading]] = defaultdict(list)
-        for reading in self.readings:
-            if reading.stream:
-                self.streams[reading.stream].append(reading)
-        for reading in self.readings:
-            if self.rightly_gone(reading):
-                reading.ending = reading.length = None
-
-    def may_be_erased(self, stream: str, time: float) -> bool:
-        return any(r.exchange.sent < time for r in self.erasures.get(stream, []))
-
-    def named_stream(self, reading: Reading) -> str | None:
-        """A refused POST may name its stream only by its key and body."""
-        e = reading.exchange
-        if reading.stream or not e.idempotency_key:
-            return reading.stream
-        same = (r for r in self.readings if r.stream and r.exchange.idempotency_key == e.idempotency_key)
-        return next((r.stream for r in same if r.exchange.body == e.body), None)
-
-    def rightly_gone(self, reading: Reading) -> bool:
-        return reading.not_found and self.may_be_erased(self.named_stream(reading), reading.exchange.closed)
-
-    def struck(self, exchange: Exchange, *kinds: str) -> bool:
-        """Whether the node that it called was in one of these states meanwhile."""
-        periods = self.record.periods_of(*kinds, node=exchange.node)
-        return any(p.start <= exchange.closed and exchange.sent <= p.end for p in periods)
-
-    def sent_away(self, reading: Reading) -> bool:
-        """Whether it got the error that is documented for a coordinator that is damaged or cut off."""
-        e, code = reading.exchange, reading.error and reading.error["code"]
-        cuts = [p for p in self.record.periods_of("cut", node=e.node) if "nodes" in p.note]
-        if any(p.overlap(e.sent, e.closed) for p in cuts):
-            return STATUS_OF_CODE.get(code) == 503
-        return self.struck(e, "damaged") and code in ("unavailable", "outcome_unknown")
-
-    def acknowledged(self) -> dict[str, list[Reading]]:
-        return {id: rs for id, rs in self.streams.items() if any(r.exchange.status == 200 for r in rs)}
-
-    def first_sent(self, stream: str) -> float:
-        """The earliest time at which the stream can have existed. An unanswered POST may have made it."""
-        post = self.streams[stream][0].exchange
-        return next((e.sent for e in self.record.exchanges if e.body == post.body), post.sent)
-
-
 def in_struck_group(reading: Reading) -> bool:
     """Outages are those of group 0, and a stream's id begins with its group."""
     return reading.stream is None or reading.stream.startswith("0000")
-
-
-def reach(readings: list[Reading]) -> int:
-    return max((r.tokens[-1].index + 1 for r in readings if r.tokens), default=0)
 
 
 def order(history: History):
@@ -175,7 +108,7 @@ def saved(history: History):
                 for t in r.tokens
                 if period.covers(t.time)
             ]
-            if max(again, default=0) < before and not history.may_be_erased(stream, period.end):
+            if max(again, default=0) < before and not history.may_be_gone(stream, period.end):
                 yield f"{stream}: token {before - 1} was delivered, but not recalled after {period.note}"
 
 
@@ -373,13 +306,13 @@ def never_silent(history: History):
             else []
         )
         further = [time for time, event in e.events if _is_further(record, r, time, event)]
-        limits = record.settings | {"patience_s": record.settings["stall_timeout_s"] + record.patience_s}
+        allowed = record.settings | {"patience_s": record.settings["stall_timeout_s"] + record.patience_s}
         for setting, times in (
             ("patience_s", [*waiting_since, *data, e.closed]),
             ("stall_timeout_s", [*waiting_since, *further, e.closed]),
             ("keep_alive_s", [e.answered, *(time for time, _ in e.events), e.closed]),
         ):
-            limit = limits[setting] + record.slack_s
+            limit = allowed[setting] + record.slack_s
             for start, end in pairwise(times):
                 if end - start > limit and _watched_s(record, e.node, start, end) > limit:
                     yield f"{r}: nothing for {end - start:.1f} s from {start:.3f}, despite {setting}"
@@ -483,6 +416,11 @@ RULES = (
     refusals,
     ownership,
     no_crash,
+    usage,
+    cached,
+    follow_ups,
+    revoked,
+    limits,
 )
 
 

@@ -1,49 +1,14 @@
 """Each rule passes a faultless record, and fails a doctored one."""
 
-import json
-
 import pytest
 
 from .record import Exchange, Period, Record
 from .rules import RULES, History, violations
+from .stories import IDS, chunk, data, exchange
+from .test_tenant_rules import DOCTORINGS as TENANTS_DOCTORINGS
 
-IDS, TEXTS = [11, 12, 13], ["a", "b", "c"]
 TIMED_KEY = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f"
 CANCELLED = {"code": "cancelled", "resumable": False}
-
-
-def data(value: dict) -> str:
-    return f"data: {json.dumps(value)}"
-
-
-def chunk(index: int, created: int = 1, **changes) -> str:
-    choice = {
-        "text": TEXTS[index],
-        "token_ids": [IDS[index]],
-        "finish_reason": "length" if index == 2 else None,
-    }
-    return data({"created": created, "token_index": index, "choices": [choice | changes]})
-
-
-def exchange(method: str, path: str, sent: float, events=(), reply=None, status=200, **fields) -> Exchange:
-    """Its events come 0.1 s apart."""
-    return Exchange(
-        "c0",
-        method,
-        path,
-        sent=sent,
-        answered=sent + 0.05,
-        status=status,
-        headers={
-            "x-stream-id": "0000s",
-            "content-type": "text/event-stream" if events else "application/json",
-        },
-        events=[[sent + 0.1 * number, event] for number, event in enumerate(events, 1)],
-        reply=reply and json.dumps(reply),
-        closed=sent + 0.1 * (len(events) + 1),
-        outcome="whole",
-        **fields,
-    )
 
 
 class Story:
@@ -246,4 +211,4 @@ def test_a_doctored_record_fails(rule, words, doctor):
 
 
 def test_every_rule_has_a_doctored_record():
-    assert {rule for rule, _, _ in DOCTORINGS} == {rule.__name__ for rule in RULES}
+    assert {rule for rule, _, _ in DOCTORINGS + TENANTS_DOCTORINGS} == {rule.__name__ for rule in RULES}

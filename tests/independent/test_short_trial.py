@@ -18,15 +18,17 @@ SHORT = Trial(
 )
 
 
-def assert_no_violation(record):
+def assert_no_violation(record, folder):
     found = violations(History(record))
+    if found:
+        record.save(folder / "record.json.gz")
     assert not found, "\n".join(f"{rule}: {line}" for rule, lines in found.items() for line in lines)
 
 
 def test_the_promises_hold_under_faults(tmp_path):
     faults = ("no_layer", "no_majority", "lonely_disk", "bare_majority", "storm")
     record = replace(SHORT, faults=faults).run(PROGRAM, tmp_path, seed=1)
-    assert_no_violation(record)
+    assert_no_violation(record, tmp_path)
     assert record.answers
     assert all(period.streams for period in record.periods_of("recall"))
 
@@ -34,5 +36,25 @@ def test_the_promises_hold_under_faults(tmp_path):
 def test_the_sdk_loses_nothing_behind_a_gateway_or_to_an_upgrade(tmp_path):
     faults = ("one_coordinator", "cut_coordinator", "upgrade_coordinators", "damaged_store")
     record = replace(SHORT, users=2, sdk_users=6, faults=faults).run(PROGRAM, tmp_path, seed=1)
-    assert_no_violation(record)
+    assert_no_violation(record, tmp_path)
     assert {e.node == "gateway" for e in record.exchanges if e.returned} == {True, False}
+
+
+def test_usage_keys_and_erasures_hold_for_tenants_of_two_groups(tmp_path):
+    options = "--layout spans --preset tiny --groups 2 --workers 8 --set spans=2 --rtt-ms 4 --gateway"
+    faults = ("one_coordinator", "no_majority", "lost_disk", "everything", "storm")
+    trial = replace(SHORT, options=options, users=2, tenants=True, faults=faults, opening=("calm",))
+    record = trial.run(PROGRAM, tmp_path, seed=1)
+    assert_no_violation(record, tmp_path)
+    history = History(record)
+    assert record.periods_of("revoked")
+    assert any(cached for r in history.readings if r.exchange.user for _, cached in r.prompts)
+    for user, status in (("leaver-0", 401), ("narrow", 429), ("family", 404)):
+        assert status in {r.exchange.status for r in history.by_user[user]}
+
+
+def test_a_chat_has_the_date_of_its_created(tmp_path):
+    trial = replace(SHORT, options="--workers 4 --rtt-ms 4", dated=True, faults=("bare_majority", "storm"))
+    record = trial.run(PROGRAM, tmp_path, seed=1)
+    assert_no_violation(record, tmp_path)
+    assert record.answers

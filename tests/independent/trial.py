@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import json
 import random
+import runpy
 import subprocess
 import time
 from dataclasses import dataclass
@@ -12,13 +13,20 @@ from pathlib import Path
 
 from .faults import FAULTS, Faults
 from .links import Links
-from .nodes import running_cluster
+from .nodes import running_cluster, until
 from .oracle import reference_answers, reference_requests
 from .prompts import Prompts, Request
 from .reading import read_choices
 from .record import Period, Record
 from .recorder import Recorder
+from .tenants import Tenants
 from .users import Stream, Users
+
+# Each second is another date. The reference gets the prompt of the stream's `created`, by way of `now`.
+DATED_TEMPLATE = (
+    "{{ now if now is defined else strftime_now('%s') }};"
+    "{% for m in messages %}{{ m.role }}:{{ m.content }};{% endfor %}assistant:"
+)
 
 
 @dataclass(frozen=True)
@@ -33,6 +41,9 @@ class Trial:
     faults: tuple[str, ...] = FAULTS
     opening: tuple[str, ...] = ()  # faults that come before the shuffled ones
     sdk_users: int = 0  # with them come a gateway and the default time limits
+    tenants: bool = False  # whether those of tenants.py are at work too
+    retention_s: float | None = None  # only for tenants, since the other users expect nothing to expire
+    dated: bool = False  # whether the model is an imported one whose chats tell the second
     shape: dict | None = None  # changes to the config.json of `tiny`, which is then the model
     earlier: Path | None = None  # a release that starts the cluster and gives the reference's answers
 
@@ -49,6 +60,8 @@ class Trial:
         }
         if self.sdk_users:
             settings |= {"stall_timeout_s": 30, "drain_time_s": 3600}
+        if self.retention_s:  # so that charges are soon folded into totals
+            settings |= {"retention_s": self.retention_s, "max_clock_skew_s": 3}
         record = Record(settings, self.slack_s, self.patience_s)
         model, requests = asyncio.run(self._drive(program, folder, record, seed, seconds))
         record.answers = reference_answers(self.earlier or program, model, requests)
@@ -58,6 +71,8 @@ class Trial:
         first, options = self.earlier or program, self.options.split() + ["--gateway"] * bool(self.sdk_users)
         if self.shape:
             options += ["--model", self._make_model(first, folder / "model")]
+        if self.dated:
+            options += ["--model", self._import_dated_model(first, folder)]
         async with (
             contextlib.AsyncExitStack() as cleanup,
             running_cluster(first, program, folder / "cluster", options, record) as cluster,
@@ -68,6 +83,9 @@ class Trial:
             users = Users(cluster, Recorder(record, urls, cluster.key, cluster.strangers_key), prompts, rng)
             faults = Faults(users, random.Random(f"faults {seed}"), self.patience_s)
             cleanup.callback(asyncio.create_task(self._note_own_stalls(record)).cancel)
+            record.groups = cluster.groups
+            tenants = Tenants(users, folder / "cluster", random.Random(f"tenants {seed}"))
+            habits = tenants.move_in() if self.tenants else []
             if cluster.gateways:
                 await faults.strike(cluster.processes, "dead")
                 Links(cluster, folder / "cluster/cluster.toml", cleanup).reroute()
@@ -75,15 +93,25 @@ class Trial:
             async with asyncio.TaskGroup() as group:
                 load = [group.create_task(users.live(modern=not self.earlier)) for _ in range(self.users)]
                 load += [group.create_task(users.use_sdk()) for _ in range(self.sdk_users)]
+                lodgers = [group.create_task(tenants.live(habit)) for habit in habits]
                 await self._inflict(faults, random.Random(seed), seconds)
+                tenants.leaving = True
+                await until(lambda: all(task.done() for task in lodgers), self.patience_s)
                 await faults.expect_answers(sent_before=time.monotonic())
-                for task in load:
+                for task in load + lodgers:
                     task.cancel()
             await self._read_everything(users, faults)
+            if not self.earlier:  # whose counts were not exact
+                with faults.period("settled"):
+                    async with faults.patiently():
+                        await tenants.read_all_usage()
 
-            async def tokenize(messages: list[dict]) -> list[int]:
+            async def tokenize(messages: list[dict], created: int) -> list[int]:
+                body = {"messages": messages} | (
+                    {"chat_template_kwargs": {"now": created}} if self.dated else {}
+                )
                 running = next(node for node in cluster.entrances if not node.exited())
-                reading = await users.ask("POST", "/tokenize", running, body={"messages": messages})
+                reading = await users.ask("POST", "/tokenize", running, body=body)
                 return json.loads(reading.exchange.reply)["tokens"]
 
             return cluster.model, await reference_requests(record, tokenize)
@@ -102,6 +130,18 @@ class Trial:
         config = folder / "config.json"
         config.write_text(json.dumps(json.loads(config.read_text()) | self.shape))
         return folder
+
+    @staticmethod
+    def _import_dated_model(program: Path, folder: Path) -> Path:
+        write = runpy.run_path(Path(__file__).parents[1] / "trained/random_checkpoints.py")[
+            "write_checkpoint"
+        ]
+        checkpoint = write(folder / "checkpoint", "granitemoe")
+        (checkpoint / "chat_template.jinja").write_text(DATED_TEMPLATE)
+        subprocess.run(
+            [program, "import", checkpoint, "--out", folder / "model"], check=True, capture_output=True
+        )
+        return folder / "model"
 
     async def _inflict(self, faults: Faults, rng: random.Random, seconds: float | None) -> None:
         end = time.monotonic() + (seconds or float("inf"))
@@ -128,7 +168,7 @@ class Trial:
                         await asyncio.sleep(0.1)
 
         for e in faults.record.exchanges:
-            if e.body and e.status == 200:  # also those whose user was stopped in mid-answer
+            if e.body and e.status == 200 and not e.user:  # also those whose user was stopped in mid-answer
                 for id in (reading.stream for reading in read_choices(e)):
                     users.streams.setdefault(id, Stream(id, Request(e.path, e.body, 0)))
         waiting = list(users.streams.values())

@@ -27,8 +27,9 @@ class Stream:
 
 
 class Users:
-    def __init__(self, cluster: Cluster, recorder: Recorder, prompts: Prompts, rng: random.Random):
+    def __init__(self, cluster: Cluster, recorder: Recorder, prompts: Prompts, rng: random.Random, name=""):
         self.cluster, self.recorder, self.prompts, self.rng = cluster, recorder, prompts, rng
+        self.name = name  # of the key that they share
         self.streams: dict[str, Stream] = {}
         self.followers: Counter[str] = Counter()
         self.unattended: list[Stream] = []
@@ -42,7 +43,7 @@ class Users:
     async def ask(self, method: str, path: str, node=None, tokens: int = FOREVER, **fields) -> Reading:
         """One exchange, left after `tokens` tokens, or soon after its coordinator is frozen."""
         node = node or self.entrance()
-        exchange = Exchange(node.name, method, path, **fields)
+        exchange = Exchange(node.name, method, path, user=self.name, **fields)
 
         def stay(event: str) -> bool:
             nonlocal tokens

@@ -1,0 +1,82 @@
+"""The promises of docs/keys.md."""
+
+import json
+from itertools import pairwise
+from math import inf
+
+from .history import History
+from .reading import Reading
+from .tenants import ADMINS_ROUTE, MAX_STREAMS, REQUESTS_PER_MINUTE
+
+COUNTERS = 3  # the coordinators that keep a key's counts
+
+
+def _acts_as_admin(r: Reading) -> bool:
+    e = r.exchange
+    if e.path == ADMINS_ROUTE:
+        return e.status in (200, 404) and "node_not_found" in (e.reply or "")
+    return (
+        e.path == "/usage" and bool(e.reply) and bool(json.loads(e.reply).get("keys", {}).keys() - {e.user})
+    )
+
+
+def revoked(history: History):
+    """What a command has confirmed holds at every node from then on. No other key or role is refused."""
+    since = {(p.kind, p.note): p.start for p in history.record.periods}
+    for user, readings in history.by_user.items():
+        revoking, revocation, demoting, demotion = (
+            since.get((kind, user), inf) for kind in ("revoking", "revoked", "demoting", "demoted")
+        )
+        if min(revoking, demoting) < inf == min(revocation, demotion):
+            yield f"the command about {user} never succeeded, even in a whole cluster"
+        for r in readings:
+            e = r.exchange
+            if e.sent > revocation and (e.status == 200 or _acts_as_admin(r)):
+                yield f"{r}: {user} was served {e.sent - revocation:.3f} s after its revocation"
+            if r.tokens and (late_s := r.tokens[-1].time - revocation) > history.record.slack_s:
+                yield f"{r}: {user} still got tokens {late_s:.3f} s after its revocation"
+            if e.sent > demotion and _acts_as_admin(r):
+                yield f"{r}: {user} was an admin {e.sent - demotion:.3f} s after it lost that role"
+            if (e.status == 401 and e.closed < revoking) or (e.status == 403 and e.closed < demoting):
+                yield f"{r}: {user} was refused for no reason"
+
+
+def _too_many_streams(history: History):
+    # The client left these while they ran, so each had its slot from its first token to its last.
+    held = [r for r in history.by_user["narrow"] if r.tokens and r.exchange.outcome == "left"]
+    held = [r for r in held if not history.struck(r.exchange, "frozen", "cut", "dead")]
+    for r in held:
+        time = r.tokens[0].time
+        open_then = [o for o in held if o.tokens[0].time <= time <= o.tokens[-1].time]
+        if len(open_then) > MAX_STREAMS:
+            yield f"{len(open_then)} streams ran at {time:.3f}: {', '.join(map(str, open_then))}"
+
+
+def _fresh_counts(history: History) -> list[float]:
+    """When a coordinator was cut off, or as many as keep the counts were lost between two prompts."""
+    record = history.record
+    away = [p for p in record.periods_of("dead", "frozen") if p.node in record.groups]
+    counted = [r.exchange for r in history.by_user["slow"] if r.exchange.status in (200, 429)]
+    return [p.start for p in record.periods_of("cut")] + [
+        later.sent
+        for earlier, later in pairwise(counted)
+        if len({p.node for p in away if p.overlap(earlier.sent, later.answered)}) >= COUNTERS
+    ]
+
+
+def _too_many_prompts(history: History):
+    served = [r.exchange for r in history.by_user["slow"] if r.exchange.status == 200]
+    served.sort(key=lambda e: e.answered)
+    fresh = _fresh_counts(history)
+    for first in served:
+        for count, e in enumerate((e for e in served if e.sent >= first.sent), 1):
+            bursts = 1 + sum(first.sent < time < e.answered for time in fresh)
+            if count > REQUESTS_PER_MINUTE * (bursts + (e.answered - first.sent) / 60):
+                yield f"{count} prompts were served from {first.sent:.3f} to {e.answered:.3f}"
+                return
+
+
+def limits(history: History):
+    """A key's streams and prompts are limited over all nodes together."""
+    yield from _too_many_streams(history)
+    yield from _too_many_prompts(history)

@@ -1,0 +1,158 @@
+"""The promises of docs/usage.md, and those about `cached_tokens`."""
+
+import json
+import os
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from itertools import accumulate
+from math import inf
+
+from .history import History
+from .reading import Reading
+from .record import Exchange
+from .tenants import BLOCK
+
+COUNTERS = ("requests", "prompt_tokens", "completion_tokens", "cached_tokens")
+ADMIN = "local-admin"
+
+
+def _request(e: Exchange) -> tuple:
+    return e.idempotency_key or id(e), json.dumps(e.body)
+
+
+def _most_for(e: Exchange) -> Counter:
+    """What one stream of this request can come to."""
+    prompt = len(e.body["prompt"]) if isinstance(e.body.get("prompt"), list) else inf
+    limit = e.body.get("max_tokens") or e.body["max_output_tokens"]
+    return Counter(requests=1, prompt_tokens=prompt, completion_tokens=limit, cached_tokens=prompt)
+
+
+def _streams_of(readings: list[Reading]) -> dict[str, list[Reading]]:
+    streams = defaultdict(list)
+    for r in readings:
+        if r.stream:
+            streams[r.stream].append(r)
+    return streams
+
+
+def _most(history: History, readings: list[Reading]) -> Counter:
+    """All that a user's requests can have used, with those whose outcome it never learned."""
+    most, first_sent, named = (
+        Counter(),
+        {},
+        {_request(r.exchange) for r in readings if r.creates and r.stream},
+    )
+    for stream in _streams_of(readings).values():
+        one = _most_for(next(r.exchange for r in stream if r.creates))
+        for r in stream:
+            if r.length is not None and not r.not_found:
+                one["completion_tokens"] = r.length
+            if r.prompts:
+                one["prompt_tokens"], one["cached_tokens"] = max(r.prompts)
+        most += one
+    settings = history.record.settings
+    for r in (r for r in readings if r.creates):
+        e, request = r.exchange, _request(r.exchange)
+        # A key can make a second stream once the first has gone.
+        late = history.may_have_expired(
+            first_sent.setdefault(request, e.sent) + settings["deadline_s"], e.closed
+        )
+        # A follow-up can be begun, and then erased with its parent.
+        in_doubt = (e.status is None and e.outcome != "refused") or r.not_found
+        if late or (in_doubt and request not in named):
+            for _ in range(e.body.get("n", 1)):
+                most += _most_for(e)
+    return most
+
+
+def _served(history: History, readings: list[Reading]):
+    """Yields (group, counter, time, amount) for all that a user is known to have been served by then."""
+    for stream, about in _streams_of(readings).items():
+        in_list = any(r.choice is not None for r in about)
+        late_s = in_list * (2 * history.record.settings["stall_timeout_s"] + 9 + history.record.slack_s)
+        group, known = int(stream[:4], 16), 0
+        lengths = [(t.time + late_s, t.index + 1) for r in about for t in r.tokens]
+        lengths += [(r.exchange.closed + late_s, r.length) for r in about if r.length and not r.not_found]
+        for time, length in sorted(lengths):
+            if not known:
+                prompt, cached_tokens = min((p for r in about for p in r.prompts), default=(1, 0))
+                yield group, "requests", time, 1
+                yield group, "prompt_tokens", time, prompt
+                yield group, "cached_tokens", time, cached_tokens
+            if length > known:
+                yield group, "completion_tokens", time, length - known
+                known = length
+
+
+def _audits(history: History) -> dict[int, list[tuple[Exchange, dict]]]:
+    """Each group's answers to the admin's GET /usage."""
+    audits = defaultdict(list)
+    for e in (r.exchange for r in history.by_user[""]):
+        if e.path == "/usage" and e.status == 200 and e.reply:
+            audits[history.record.groups[e.node]].append((e, json.loads(e.reply)["keys"]))
+    return audits
+
+
+def _falls(audits: list[tuple[Exchange, dict]]):
+    earlier, highest = sorted(audits, key=lambda audit: -audit[0].closed), Counter()
+    for e, keys in sorted(audits, key=lambda audit: audit[0].sent):
+        while earlier and earlier[-1][0].closed < e.sent:
+            shown = earlier.pop()[1]
+            highest |= {(name, counter): n for name in shown for counter, n in shown[name].items()}
+        for (name, counter), high in highest.items():
+            if (now := keys.get(name, {}).get(counter, 0)) < high:
+                yield f"{name}'s {counter} fell from {high} to {now} at {e.node}, asked at {e.sent:.3f}"
+
+
+def usage(history: History):
+    """A reading has all that was delivered before it, and no more than was asked for. No count ever falls."""
+    audits, record = _audits(history), history.record
+    for of_group in audits.values():
+        yield from _falls(of_group)
+    for period in record.periods_of("settled"):
+        answered = {e.node for of_group in audits.values() for e, _ in of_group if e.sent > period.start}
+        yield from (f"{node} gave no usage in a whole cluster" for node in record.groups.keys() - answered)
+    for user, readings in list(history.by_user.items()) if audits else []:
+        name, served = user or ADMIN, defaultdict(list)
+        for group, counter, time, amount in _served(history, readings):
+            served[group, counter].append((time, amount))
+        for (group, counter), steps in served.items():
+            steps.sort()
+            sums = [0, *accumulate(amount for _, amount in steps)]
+            for e, keys in audits.get(group, []):
+                least, shown = sums[bisect_left(steps, (e.sent,))], keys.get(name, {}).get(counter, 0)
+                if shown < least:
+                    yield f"{name} had got {least} {counter} by {e.sent:.3f}, but {e.node} counted {shown}"
+        most = _most(history, readings)
+        for counter in COUNTERS:
+            shown = sum(max(k.get(name, {}).get(counter, 0) for _, k in of) for of in audits.values())
+            if shown > most[counter]:
+                yield f"{name} used at most {most[counter]} {counter}, but was charged {shown}"
+
+
+def _shared(prompt: list[int], earlier: list[int]) -> float:
+    """A prompt that goes on from the whole of an earlier one may share its answer too."""
+    common = len(os.path.commonprefix([prompt, earlier]))
+    return inf if common == len(earlier) else common
+
+
+def cached(history: History):
+    """A stream has one prompt's length and one `cached_tokens`, which only its own key and salt supply."""
+    posts = defaultdict(list)
+    for e in history.record.exchanges:
+        if e.body and isinstance(e.body.get("prompt"), list):
+            posts[e.user, e.body.get("cache_salt"), *e.body["prompt"][:BLOCK]].append(e)
+    for stream, readings in history.streams.items():
+        stated = {prompt for r in readings for prompt in r.prompts}
+        if len(stated) > 1:
+            yield f"{stream} has several prompts' lengths or cached tokens: {stated}"
+        for length, count in stated:
+            if count % BLOCK or count > length:
+                yield f"{stream} cannot have had {count} of {length} tokens cached"
+            post = readings[0].exchange
+            if count and isinstance(prompt := post.body.get("prompt"), list):
+                alike = posts[post.user, post.body.get("cache_salt"), *prompt[:BLOCK]]
+                told = min(r.exchange.closed for r in readings if r.prompts)
+                held = [_shared(prompt, e.body["prompt"]) for e in alike if e is not post and e.sent < told]
+                if count > max(held, default=0):
+                    yield f"{stream} had {count} tokens cached, which its key and salt had never sent"
