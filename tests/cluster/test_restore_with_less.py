@@ -62,3 +62,23 @@ def test_a_dead_host_stops_no_coordinator_and_can_be_left_out(start_cluster, tmp
         moehub("wait", name, "--dir", cluster.dir, "--wait", int(PATIENCE))
     cluster.wait_healthy()
     assert node.resume(kept.stream_id).read().chunks == kept.chunks
+
+
+def test_only_the_logs_know_what_was_taken_from_keys(start_cluster, tmp_path, monkeypatch):
+    cluster = start_cluster("--keys", workers=2)
+    monkeypatch.setenv("MOEHUB_API_KEY", cluster.api_key)
+    cluster.wait_calm()
+    file = cluster.dir / "keys.toml"
+    revoked, demoted = (moehub("key", "add", "--file", file, name, "--admin").stdout.strip() for name in "ab")
+    run(cluster, BACK_UP, tmp_path)
+    cluster.wait_calm()
+    as_backed_up = file.read_text()
+    moehub("key", "revoke", "--file", file, "a")
+    moehub("key", "set", "--file", file, "b", "--no-admin")
+    lose_disks(cluster)
+    file.write_text(as_backed_up)
+    run(cluster, RESTORE, tmp_path)
+    cluster.wait_calm()
+    for node in cluster.coordinators:
+        assert node.get("/v1/models", key=revoked).status == 401
+        assert node.post("/admin/keys/a/erase", key=demoted).status == 403
