@@ -42,6 +42,7 @@ struct Extras {
   std::optional<uint32_t> top_logprobs;  // if set, each token is scored, with this many alternatives
   bool echo = false;                     // the prompt is shown, and scored too
   bool prompt_only = false;              // `max_tokens` was 0: one token is made, but not shown
+  Bytes grammar;                         // what the answer must follow, if anything
 
   bool operator==(const Extras&) const = default;
 };

@@ -41,6 +41,9 @@ TEST(RequestIdentity, IsWhatReleasedVersionsHashed) {
       "010000000b0000000c000000"
       "010d0000000100";
   EXPECT_EQ(identity_of(request), head + extras + tail + "0a00000000000000");
+
+  request.generation.extras->grammar = {14};
+  EXPECT_EQ(identity_of(request), head + extras + tail + "0a00000000000000" + "020000000808" + "010000000e");
 }
 
 }  // namespace

@@ -42,7 +42,8 @@ TEST(StoredValues, Origin) {
                              .biases = {{.token = 12, .amount = 13}},
                              .top_logprobs = 0,
                              .echo = true,
-                             .prompt_only = false};
+                             .prompt_only = false,
+                             .grammar = {27}};
   const Request request{.generation = generation,
                         .owner = 14,
                         .model_fingerprint = 15,
@@ -56,19 +57,20 @@ TEST(StoredValues, Origin) {
                         .sources = {kId},
                         .prompt_is_dated = true,
                         .refusable_for = 23};
-  expect_stored_as(RecordOrigin{.request = request,
-                                .boots = {19},
-                                .keyed = true,
-                                .retention = 20,
-                                .key = kMark,
-                                .boots_came_first = true,
-                                .cancelled_at = 21,
-                                .restore = 24,
-                                .counted_before = 25,
-                                .usage_folded_before = 26},
-                   "0a5c0a3c0a08010000000200000012080803100418052006180720012a1d08f8ffffffffffffffff011009"
-                   "180a200b2a04080c100d3000380140003201613200100e180f20012a01623010381140124a016350165a04"
-                   "086510666001681712081300000000000000180120142a060867106818693001381540184819501a");
+  expect_stored_as(
+      RecordOrigin{.request = request,
+                   .boots = {19},
+                   .keyed = true,
+                   .retention = 20,
+                   .key = kMark,
+                   .boots_came_first = true,
+                   .cancelled_at = 21,
+                   .restore = 24,
+                   .counted_before = 25,
+                   .usage_folded_before = 26},
+      "0a5f0a3f0a08010000000200000012080803100418052006180720012a2008f8ffffffffffffffff011009"
+      "180a200b2a04080c100d3000380140004a011b3201613200100e180f20012a01623010381140124a016350165a04"
+      "086510666001681712081300000000000000180120142a060867106818693001381540184819501a");
 }
 
 TEST(StoredValues, Progress) {
@@ -159,7 +161,7 @@ std::vector<size_t> field_counts() {
 TEST(StoredValues, EveryFieldHasACase) {
   using testing::ElementsAre;
   EXPECT_THAT((field_counts<Request, Generation, Sampling, Extras, LogitBias>()),
-              ElementsAre(13, 6, 4, 8, 2));
+              ElementsAre(13, 6, 4, 9, 2));
   EXPECT_THAT((field_counts<RecordOrigin, RecordProgress, Stand, RecordEnding>()), ElementsAre(10, 9, 2, 2));
   EXPECT_THAT((field_counts<EndedEntry, Erasure, KeyMark, OldRetention>()), ElementsAre(9, 9, 3, 3));
   EXPECT_THAT((field_counts<StoredHeader, Standing, Provenance, FormerGroup, LongestLife>()),
