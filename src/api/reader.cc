@@ -87,7 +87,7 @@ void ClientReader::count_unsent(size_t bytes) {
 // Before the answer's last byte, after which the client may at once ask another lane for its next stream.
 void ClientReader::free_slot() {
   if (ended_) reading_.caller->note_ended(reading_.id);
-  if (!reading_.slot_outlasts_client) reading_.slot.reset();
+  reading_.slot.reset();
 }
 
 void ClientReader::give(const HttpResponse& response) {
@@ -258,8 +258,8 @@ void ClientReader::cut_off(ApiError error) {
       unsent_bytes_ > kLargePieceBytes || (answered_ && (!began_ || error.status == 401));
   const bool aborts = must_not_go && reading_.exchange->backed_up();
   if (aborts || !answered_) MOEHUB_PROBE("api.reader_cut_off");
-  if (aborts) return reading_.exchange->abort();
   cut_by_ = std::move(error);
+  if (aborts) reading_.exchange->abort();
 }
 
 ClientReader::Progress ClientReader::advance(Micros now, std::string& scratch) {

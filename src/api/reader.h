@@ -38,7 +38,6 @@ struct Reading {
   std::shared_ptr<Caller> caller;
   std::string key;  // the caller's, which a gateway must show
   KeyLimits::Slot slot;
-  bool slot_outlasts_client = false;     // the stream goes on, and counts against its key
   std::shared_ptr<RoomShare> paid_room;  // for a submitted request, until it is acknowledged
   std::shared_ptr<WholeChoices> whole_choices;
   bool is_one_of_several = false;
@@ -89,6 +88,7 @@ class ClientReader {
 
   Reading& reading() { return reading_; }
   bool opened() const { return opened_; }
+  bool is_cut_off() const { return cut_by_.has_value(); }
   bool answered() const { return answered_; }
   // It was unfinished, and is computed only while somebody reads it.
   bool needs_a_reader() const { return needs_a_reader_; }

@@ -24,13 +24,14 @@ SimGateway::SimGateway(SimCluster& cluster, std::function<void(const Envelope&)>
 }
 
 void SimGateway::begin(StreamOrder request) {
-  relay_.begin(std::move(request));
+  const Trip trip(std::move(request));
+  relay_.begin_round(trips_[trip.reader()] = trip);
   lane_.wake();
 }
 
 void SimGateway::detach(ReaderId reader) {
   lengths_.erase(reader);
-  relay_.detach(reader);
+  relay_.detach(trips_.at(reader));
 }
 
 template <typename Message>

@@ -36,6 +36,7 @@ class SimGateway final : private RelayListener {
   SimLane& lane_;
   Lookout lookout_;
   Relay relay_;
+  std::map<ReaderId, Trip> trips_;
   std::map<ReaderId, uint32_t> lengths_;  // of the readers that are open
 };
 

@@ -109,7 +109,7 @@ class GatewayTest : public testing::Test, public RelayListener, public Actor {
 
   void begin_answers(Micros run_for = 3 * kSecond) {
     for (uint64_t reader = 1; reader <= kReaders; ++reader)
-      relay_.begin(Submit{reader, relay_.place({reader, reader}, false)});
+      relay_.begin_round(trips_.emplace_back(Submit{reader, relay_.place({reader, reader}, false)}));
     network_.run_for(run_for);
   }
   std::vector<size_t> shares() const {
@@ -132,6 +132,7 @@ class GatewayTest : public testing::Test, public RelayListener, public Actor {
   SimNetwork network_;
   SimLane& lane_ = network_.lane(Address::of(kGateway, kFirstApiLane));
   Lookout lookout_{config_, lane_, network_.lane(Address::of(kGateway)), 0};
+  std::deque<Trip> trips_;
   LaneTime time_{lane_, /*gateway=*/true};
   Relay relay_{gateway_table_of(config_), lane_, lane_, *this, 1};
   std::deque<Control> controls_;
@@ -250,7 +251,7 @@ TEST_F(GatewayTest, AFullClusterSaysSoAlsoWithACoordinatorDown) {
   network_.crash(coordinator(0));
   network_.run_for(kSecond);
   controls_[1].refusal = controls_[2].refusal = Refusal::kOverloaded;
-  relay_.begin(Submit{99});
+  relay_.begin_round(trips_.emplace_back(Submit{99}));
   network_.run_for(100 * kMillisecond);
   EXPECT_EQ(refusals_, std::vector{Refusal::kOverloaded});
 }

@@ -62,7 +62,7 @@ class RelayTest : public testing::Test, public RelayListener {
 
   void settle() { network_.run_for(20 * kMillisecond); }
   void begin(StreamOrder request) {
-    relay_.begin(std::move(request));
+    relay_.begin_round(trip_ = Trip(std::move(request)));
     settle();
   }
   template <typename Message>
@@ -102,6 +102,7 @@ class RelayTest : public testing::Test, public RelayListener {
                lane_,
                *this,
                1};
+  Trip trip_;
   std::vector<Asked> asked_;
   std::deque<Control> controls_;
   std::optional<StreamId> moved_to_;
@@ -299,7 +300,7 @@ TEST_F(RelayTest, ANewStreamLeavesADeadGroup) {
     begin(Submit{kReader, kAway, {.background = background}});
     EXPECT_EQ(moved_to_, kAtHome);
     EXPECT_EQ(refusal_, std::nullopt);
-    relay_.detach(kReader);
+    relay_.detach(trip_);
   }
 }
 
@@ -332,7 +333,7 @@ TEST_F(RelayTest, ARequestThatCameTooLateIsSentAgainOnlyWhileItsReaderWaits) {
   answer(TooLate{.wall = lane_.wall()});
   ASSERT_EQ(asked_.size(), 2);
   EXPECT_EQ(asked_[1].node, asked_[0].node);
-  relay_.detach(kReader);
+  relay_.detach(trip_);
   answer(TooLate{.wall = lane_.wall()});
   EXPECT_EQ(asked_.size(), 2);
 }

@@ -1,0 +1,135 @@
+#include "api/requests/choice_list.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "api/merged_choices.h"
+#include "base/probe.h"
+#include "protocol/time_limits.h"
+
+namespace moehub {
+
+ChoiceList::ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order& order)
+    : lane_(lane),
+      streamed_(order.choices[0].streamed),
+      keyed_(order.choices[0].idempotent),
+      line_(readings.size()) {
+  const auto exchanges = merge_choices(readings[0].exchange, readings.size(), order.choices_per_prompt);
+  const auto whole = streamed_ ? nullptr : std::make_shared<WholeChoices>(WholeChoices{readings.size()});
+  // A streamed list begins or is refused within one stall timeout and the last attempt's waits.
+  const HttpLimits& limits = lane.http_limits();
+  const Micros refusable_for = streamed_ ? 2 * limits.stall_timeout + kLongestHoldUp : limits.deadline;
+  for (size_t i = 0; i < readings.size(); ++i) {
+    readings[i].exchange = exchanges[i];
+    readings[i].whole_choices = whole;
+    readings[i].is_one_of_several = true;
+    if (!keyed_) order.choices[i].request.refusable_for = refusable_for;
+  }
+}
+
+size_t ChoiceList::index_of(const OpenRequest& choice) const {
+  return std::ranges::find(choices_, &choice) - choices_.begin();
+}
+
+void ChoiceList::add(OpenRequest& choice) {
+  line_.on_asked(choices_.size());
+  choices_.push_back(&choice);
+  choice.send();
+}
+
+std::vector<OpenRequest*> ChoiceList::wake_all() {
+  std::vector<OpenRequest*> present = choices_;
+  std::erase(present, nullptr);
+  for (OpenRequest* choice : present) choice->item().wake();
+  return present;
+}
+
+void ChoiceList::ask_again(std::optional<size_t> index) {
+  OpenRequest* choice = index ? choices_[*index] : nullptr;
+  if (choice == nullptr) return;
+  choice->item().wake();
+  if (!choice->trip().has<Submit>()) return;
+  line_.on_asked(*index);
+  if (streamed_) {
+    choice->trip().note_wait(lane_.clock.now() - choice->reading().submitted_at,
+                             line_.is_alone(lane_.streams_in_cluster));
+  }
+  choice->send();
+}
+
+void ChoiceList::on_opened(OpenRequest& choice) {
+  const Reading& reading = choice.reading();
+  // It reads again, for its slot's sake.
+  if (std::ranges::count(opened_, reading.id) > 0) return;
+  opened_.push_back(reading.id);
+  ask_again(line_.on_opened());
+  if (keyed_ || opened_.size() < choices_.size()) return;
+  for (const StreamId& id : opened_) lane_.run_errand(reading, ListBegan{.id = id, .owner = reading.caller->owner()});
+}
+
+void ChoiceList::on_ended(OpenRequest& choice, Finish finish) {
+  if (is_complete(finish)) {
+    ask_again(line_.on_ended());
+  } else {
+    refuse(error_of(finish, choice.reading().id));
+  }
+  const std::shared_ptr<WholeChoices>& whole = choice.reading().whole_choices;
+  if (whole && whole->unfinished == 1) wake_all();
+}
+
+bool ChoiceList::on_refused(OpenRequest& choice, const Refused& refused, const ApiError& error) {
+  return (choice.trip().has<Submit>() && waits_in_line(choice, refused)) || refuse(error);
+}
+
+bool ChoiceList::waits_in_line(OpenRequest& choice, const Refused& refused) {
+  // A choice that left a silent coordinator for a full one has an unknown outcome.
+  const bool may_lack_room = refused.why == Refusal::kOverloaded || refused.why == Refusal::kOutcomeUnknown;
+  if (!may_lack_room || refused.never_fits) return false;
+  // A streamed answer begins only once all its choices have, so its client waits in silence.
+  const Micros waited = lane_.clock.now() - choice.reading().submitted_at;
+  if (streamed_ && waited >= lane_.http_limits().stall_timeout) return false;
+  if (streamed_ && refused.why == Refusal::kOutcomeUnknown && !line_.any_running()) return false;
+  const size_t index = index_of(choice);
+  const ChoiceLine::Next next = line_.on_overloaded(index);
+  if (next == ChoiceLine::Next::kGiveUp) return false;
+  choice.trip().wait_in_line();
+  if (next == ChoiceLine::Next::kAskAgain) ask_again(index);
+  return true;
+}
+
+// It stays a 429: others' streams or a passing fault may be what made the choices slow.
+ApiError ChoiceList::explain_lack_of_room(ApiError error) const {
+  if (!streamed_ || !line_.any_running()) return error;
+  error.message = fmt::format(
+      "a streamed answer needs all its {} choices to begin within {:g} s, but only {} ran at once, because {}; "
+      "ask for fewer choices or tokens, or do not stream",
+      choices_.size(), static_cast<double>(lane_.http_limits().stall_timeout) / kSecond, line_.most_running(),
+      error.message);
+  return error;
+}
+
+// True if a choice was not yet acknowledged, so that the answer had not begun and now never will. Its client
+// learns no id, so only a retry with its key could read what is saved.
+bool ChoiceList::refuse(const ApiError& error) {
+  const std::vector<OpenRequest*> choices = wake_all();
+  if (std::ranges::none_of(choices, [](OpenRequest* one) { return one->trip().has<Submit>(); })) return false;
+  const ApiError refusal = error.code == "overloaded" ? explain_lack_of_room(error) : error;
+  // All leave first, or the room of those that are erased would go to those that still wait.
+  for (OpenRequest* choice : choices) {
+    if (choice->trip().has<Submit>()) choice->reply().fail(refusal);
+    lane_.relay.detach(choice->trip(), /*with_grace=*/false);
+    Reading& reading = choice->reading();
+    reading.slot.reset();
+    lane_.key_limits.give_back(reading.caller, reading.key, 1);
+  }
+  for (OpenRequest* choice : choices) {
+    if (keyed_ || !choice->trip().may_be_saved()) continue;
+    MOEHUB_PROBE("api.refused_choice_erased");
+    const Reading& reading = choice->reading();
+    lane_.run_errand(reading, Erase{.id = reading.id, .owner = reading.caller->owner(), .refused = true});
+  }
+  return true;
+}
+
+}  // namespace moehub

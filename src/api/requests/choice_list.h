@@ -1,0 +1,45 @@
+#pragma once
+
+#include <vector>
+
+#include "api/requests/choice_line.h"
+#include "api/requests/open_request.h"
+
+namespace moehub {
+
+// Gets all the choices of one request saved, or takes them all back. Its choices own it.
+class ChoiceList {
+ public:
+  // Makes the readings, one for each choice, share their client, and marks the choices as refusable.
+  ChoiceList(RequestLane& lane, std::vector<Reading>& readings, Order& order);
+
+  // Sends it.
+  void add(OpenRequest& choice);
+  void forget(const OpenRequest& choice) { choices_[index_of(choice)] = nullptr; }
+
+  void on_opened(OpenRequest& choice);
+  void on_ended(OpenRequest& choice, Finish finish);
+  // True if the choice now waits in line, or the whole list is refused with `error`.
+  bool on_refused(OpenRequest& choice, const Refused& refused, const ApiError& error);
+
+  // Then call look() a few times a second.
+  bool is_streamed() const { return streamed_; }
+  void look() { ask_again(line_.on_look(lane_.streams_in_cluster)); }
+
+ private:
+  size_t index_of(const OpenRequest& choice) const;
+  std::vector<OpenRequest*> wake_all();
+  void ask_again(std::optional<size_t> index);
+  bool waits_in_line(OpenRequest& choice, const Refused& refused);
+  ApiError explain_lack_of_room(ApiError error) const;
+  bool refuse(const ApiError& error);
+
+  RequestLane& lane_;
+  const bool streamed_;
+  const bool keyed_;
+  ChoiceLine line_;
+  std::vector<OpenRequest*> choices_;  // null for one that has gone
+  std::vector<StreamId> opened_;
+};
+
+}  // namespace moehub

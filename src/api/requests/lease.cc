@@ -1,0 +1,82 @@
+#include "api/requests/lease.h"
+
+#include "api/requests/refusals.h"
+#include "base/probe.h"
+#include "protocol/time_limits.h"
+
+namespace moehub {
+
+using enum RequestStage;
+
+bool Lease::shows_a_stream() const {
+  return reply_.reading().form != Reading::Form::kEnding && reply_.reading().id != StreamId{};
+}
+
+void Lease::on_hold_up(Micros held_up, Micros now) {
+  if (held_up <= kTerm || !shows_a_stream()) return;
+  if (held_up > lane_.http_limits().retention + kLongestHoldUp)
+    return end(interruption(reply_.opened(), "the answer was held up for longer than an erasure is kept"));
+  if (reply_.answered() || reply_.is_cut_off()) return;
+  MOEHUB_PROBE("api.reader_doubted");
+  doubted_at_ = std::min(doubted_at_, now);
+}
+
+void Lease::on_word(const std::set<StreamId>& erased, Micros now) {
+  if (shows_a_stream() && erased.contains(reply_.reading().id)) return end(unknown_stream());
+  // On a busy lane this word may be too old by the next sweep.
+  if (pause_ && holds(now)) pause_.reset();
+  settle_doubt(now);
+}
+
+std::optional<HeldStream> Lease::look(Micros now) {
+  settle_doubt(now);
+  const Reading& reading = reply_.reading();
+  const bool is_in_step = trip_.is_under_way() && !awaits_word() && !reading.exchange->backed_up();
+  if (is_in_step || !shows_a_stream()) return std::nullopt;
+  pause_unless_held(now);
+  return HeldStream{reading.id, reading.caller->owner(), created_wall_};
+}
+
+void Lease::settle_doubt(Micros now) {
+  if (!is_doubted()) return;
+  if (now - kept_at() <= kTerm) {
+    doubted_at_ = kNever;
+    return item_.wake();
+  }
+  const Micros patience = trip_.stage() == kInterrupted ? kTerm : lane_.http_limits().stall_timeout;
+  if (reply_.opened() && now - doubted_at_ >= patience) end_for_lack_of_word();
+}
+
+void Lease::pause_unless_held(Micros now) {
+  if (reply_.is_cut_off() || holds(now)) return pause_.reset();
+  if (pause_) {
+    if (trip_.stage() == kInterrupted || now - paused_at_ >= lane_.http_limits().stall_timeout)
+      end_for_lack_of_word();
+    return;
+  }
+  // A client that has had every token is waiting only for an error.
+  HttpExchange& exchange = *reply_.reading().exchange;
+  if (trip_.stage() != kEnded && !exchange.backed_up()) return;
+  pause_ = exchange.pause();
+  paused_at_ = now;
+  if (pause_) MOEHUB_PROBE("api.reader_paused");
+}
+
+void Lease::on_answered() {
+  doubted_at_ = kNever;
+  if (!reply_.reading().exchange->backed_up()) pause_.reset();
+}
+
+void Lease::end_for_lack_of_word() {
+  end(resumable_error(trip_.stage() == kInterrupted ? "unavailable" : "stalled",
+                      "no majority of coordinators says in time that this stream is still kept"));
+}
+
+void Lease::end(ApiError error) {
+  reply_.cut_off(std::move(error));
+  doubted_at_ = kNever;
+  pause_.reset();
+  item_.wake();
+}
+
+}  // namespace moehub

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "api/requests/agenda.h"
+#include "api/requests/request_lane.h"
+
+namespace moehub {
+
+// How long one client may still be sent its stream, which could have been erased. A coordinator's messages
+// renew that. When they stop or come late, it takes a majority's word that the stream is kept.
+class Lease {
+ public:
+  // So long after an erasure, even a lane that cannot hear of it has stopped sending.
+  static constexpr Micros kTerm = 6 * kLongestSweepPeriod;
+
+  Lease(const RequestLane& lane, const Trip& trip, ClientReader& reply, Agenda::Item& item, Micros now)
+      : lane_(lane), trip_(trip), reply_(reply), item_(item), vouched_at_(now) {}
+
+  void note_created(Micros created_wall) { created_wall_ = created_wall; }
+  // A coordinator has sent some of the stream, after `as_of`.
+  void renew(Micros as_of, Micros now) {
+    vouched_at_ = as_of;
+    if (now - as_of > kTerm && !holds(now)) on_hold_up(now - as_of, now);
+  }
+  // What the lane is given may have lain in a link for that long.
+  void on_hold_up(Micros held_up, Micros now);
+  // The coordinators have answered.
+  void on_word(const std::set<StreamId>& erased, Micros now);
+  // Call in each sweep. Returns the stream if the coordinators are to be asked about it.
+  std::optional<HeldStream> look(Micros now);
+  // Nothing more is to be worded, though the kernel may not have taken all.
+  void on_answered();
+  // The client gets no more of its answer.
+  void end(ApiError error);
+
+  // Nothing may be worded until a majority has spoken.
+  bool is_doubted() const { return doubted_at_ != kNever; }
+  bool awaits_word() const { return is_doubted() || pause_ != nullptr; }
+
+ private:
+  bool shows_a_stream() const;
+  Micros kept_at() const { return lane_.erasures.kept_at(reply_.reading().id); }
+  bool holds(Micros now) const { return now - std::max(vouched_at_, kept_at()) <= kTerm; }
+  void settle_doubt(Micros now);
+  void pause_unless_held(Micros now);
+  void end_for_lack_of_word();
+
+  const RequestLane& lane_;
+  const Trip& trip_;
+  ClientReader& reply_;
+  Agenda::Item& item_;
+  Micros vouched_at_;
+  Micros created_wall_ = kNever;  // of its stream, once that is known
+  Micros doubted_at_ = kNever;
+  std::shared_ptr<void> pause_;  // of what is worded already
+  Micros paused_at_ = kNever;
+};
+
+}  // namespace moehub

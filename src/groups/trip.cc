@@ -1,0 +1,129 @@
+#include "groups/trip.h"
+
+namespace moehub {
+
+using enum RequestStage;
+
+Trip::Trip(StreamOrder order, UnmarkedClues unmarked)
+    : order_(std::move(order)),
+      reader_(std::visit([](const auto& one) { return one.reader; }, order_)),
+      id_(std::visit([](const auto& one) { return one.id; }, order_)),
+      has_key_(has<Submit>() && unopened()->idempotent),
+      stage_(kInLine),
+      search_{std::move(unmarked)} {}
+
+void Trip::note_wait(Micros waited, bool may_displace_mirrors) {
+  auto& submit = std::get<Submit>(order_);
+  submit.queued_for = waited;
+  submit.may_displace_mirrors = may_displace_mirrors;
+}
+
+void Trip::begin_round(const Chooser& chooser, Micros now) {
+  wait_in_line();
+  ++rounds_;
+  attempt_ = 0;
+  round_ = {.progress_at = now};
+  Submit* submit = std::get_if<Submit>(&order_);
+  if (submit == nullptr) return stage_.enter(kSent);
+  // A key's stream is looked for afresh, since another's id must not be saved.
+  id_ = submit->id;
+  submit->boots_mark.reset();
+  if (submit->key.digest == 0) return stage_.enter(kSent);
+  submit->key.epoch = chooser.key_epoch(submit->request.model_fingerprint);
+  search_.groups = chooser.groups_to_search(id_, submit->key.epoch);
+  search_.may_be_unmarked = false;
+  stage_.enter(kSearching);
+}
+
+void Trip::send(Transport& transport, const Addressee& to, Micros now) {
+  ++attempt_;
+  round_.sent_at = now;
+  const Address address = Address::of(round_.control);
+  Submit* submit = std::get_if<Submit>(&order_);
+  if (stage_ == kSearching) {
+    KeyQuery query{submit->request.owner, id_.in_group(group()), submit->key.digest, search_.unmarked};
+    for (StreamId& id : query.unmarked.ids) id = id.in_group(group());
+    return transport.send(address, FindKeyed{wire_id(), std::move(query)});
+  }
+  if (stage_ == kHeld) stage_.enter(kSent);
+  if (submit != nullptr && !saves())
+    return transport.send(address, Attach{wire_id(), id_, submit->request.owner, submit->up_to_date, to.failed});
+  if (submit != nullptr) {
+    // A coordinator that wakes from a freeze may act on this after another has.
+    submit->idempotent = !is_only_copy() || !to.is_own;
+    submit->only_copy = is_only_copy() && !to.is_own;
+    if (submit->only_copy) submit->boots_mark = to.boots_mark;
+  }
+  const auto send = [&](auto& order) {
+    order.reader = wire_id();
+    if constexpr (requires { order.sent_wall; }) order.sent_wall = to.wall;
+    if constexpr (requires { order.failed; }) order.failed = to.failed;
+    transport.send(address, order);
+  };
+  std::visit(send, order_);
+}
+
+void Trip::count_time_queued(Micros now) {
+  if (has<Submit>() && stage_ != kSearching) std::get<Submit>(order_).queued_for += now - round_.sent_at;
+}
+
+void Trip::move_to(GroupId group) {
+  round_.left.push_back(id_.group());
+  round_.tried.clear();
+  id_ = std::get<Submit>(order_).id = id_.in_group(group);
+}
+
+bool Trip::on_searched(const KeyedFound& answer) {
+  round_.tried.clear();
+  search_.may_be_unmarked |= answer.may_be_unmarked;
+  search_.groups.erase(search_.groups.begin());
+  if (!answer.id && !search_.groups.empty()) return true;
+  stage_.enter(kSent);
+  id_ = answer.id.value_or(id_);
+  return answer.id || !search_.may_be_unmarked;
+}
+
+void Trip::on_opened(Micros now) {
+  stage_.enter(kReading);
+  may_be_saved_ = true;
+  round_.progress_at = now;
+  drop_request();
+}
+
+// Every attempt reads from index 0.
+bool Trip::on_delivered(Delivered& delivered) {
+  std::vector<Token>& tokens = delivered.tokens;
+  if (delivered.first_index < round_.delivered) {
+    const size_t repeated = round_.delivered - delivered.first_index;
+    if (repeated >= tokens.size()) return false;
+    tokens.erase(tokens.begin(), tokens.begin() + repeated);
+    delivered.first_index = round_.delivered;
+  }
+  round_.delivered += tokens.size();
+  round_.tried.assign(1, round_.control);
+  delivered.reader = reader_;
+  return true;
+}
+
+void Trip::on_refused(Refused& refused) {
+  const bool says_unsaved = refused.why == Refusal::kUnavailable || refused.why == Refusal::kOverloaded;
+  if (says_unsaved && round_.left_a_copy && (saves() || ends_a_stream())) refused.why = Refusal::kOutcomeUnknown;
+  refused.never_fits &= !round_.may_fit && !round_.left_a_copy;
+  refused.reader = reader_;
+  may_be_saved_ |= refused.why == Refusal::kOutcomeUnknown;
+  const bool is_final = refused.why == Refusal::kNotFound || refused.why == Refusal::kWrongModel;
+  stage_.enter(may_be_saved_ && !is_final && !would_run_unread() ? kInterrupted : kOver);
+  if (has<Submit>()) note_wait(0, false);
+}
+
+void Trip::leave(RequestStage stage) {
+  if (is_under_way()) stage_.enter(stage);
+  drop_request();
+}
+
+void Trip::drop_request() {
+  if (const Submit* submit = unopened())
+    order_ = Attach{reader_, id_, submit->request.owner, submit->up_to_date && !saves()};
+}
+
+}  // namespace moehub

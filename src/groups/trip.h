@@ -1,0 +1,128 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "groups/chooser.h"
+#include "protocol/key_search.h"
+#include "protocol/reading.h"
+#include "protocol/request_stage.h"
+
+namespace moehub {
+
+using StreamOrder = std::variant<Submit, Attach, Cancel, Erase, ListBegan>;
+
+// One request's way from its API lane to its stream: its stage, what a coordinator is to be sent, and whether
+// any may have saved that. A Relay moves it on. One that is refused can be sent again, in another round.
+class Trip {
+ public:
+  // For a request that needs no coordinator.
+  Trip() = default;
+  // A Submit whose key has a digest first looks for an earlier attempt's stream, and joins that. Reader ids are
+  // below 2^56.
+  explicit Trip(StreamOrder order, UnmarkedClues unmarked = {});
+
+  ReaderId reader() const { return reader_; }
+  const StreamId& id() const { return id_; }
+  RequestStage stage() const { return stage_.get(); }
+  // It has had no last message, and has not left.
+  bool is_under_way() const { return stage() < RequestStage::kEnded; }
+  // It was opened, or a round ended with its outcome unknown.
+  bool may_be_saved() const { return may_be_saved_; }
+  uint32_t rounds() const { return rounds_; }
+
+  template <typename Order>
+  bool has() const {
+    return std::holds_alternative<Order>(order_);
+  }
+  // Null once it is opened or has left.
+  const Submit* unopened() const { return std::get_if<Submit>(&order_); }
+  bool has_key() const { return has_key_; }
+  // Unless it is acknowledged, its client cannot find its stream, which runs all the same.
+  bool would_run_unread() const { return !has_key_ && has<Submit>() && unopened()->request.background; }
+  // Its order is for an id that can be used again, and has not been carried out.
+  bool may_go_stale() const { return is_under_way() && (ends_a_stream() || (has_key_ && has<Submit>())); }
+
+  // These prepare the next round.
+  void wait_in_line() { stage_.enter(RequestStage::kInLine); }
+  void note_wait(Micros waited, bool may_displace_mirrors);
+  void read_again(OwnerId owner) { order_ = Attach{reader_, id_, owner}; }
+
+  // Each attempt has its own number in messages, so that late answers to another are ignored.
+  static ReaderId reader_of(ReaderId wire_id) { return wire_id >> kAttemptBits; }
+
+ private:
+  friend class Relay;
+
+  static constexpr int kAttemptBits = 8;
+
+  // Since the last sign of progress.
+  enum class Flow : uint8_t {
+    kAwaited,
+    kFlowing,    // its coordinator is another node's, and has sent a new token
+    kMoved,      // it has left a coordinator
+    kWentRound,  // and found no other
+  };
+  // All that each round begins afresh.
+  struct Round {
+    NodeId control = 0;                  // 0 between two coordinators
+    Micros sent_at = 0;                  // to `control`
+    std::optional<uint64_t> departures;  // to `control`, before it was sent there
+    std::vector<NodeId> tried;           // since the last new token
+    std::vector<GroupId> left;
+    uint8_t times_late = 0;
+    bool left_a_copy = false;  // which a coordinator may have carried out
+    bool may_fit = false;      // somewhere that has refused it
+    Flow flow = Flow::kAwaited;
+    uint32_t delivered = 0;
+    Micros progress_at = 0;  // of the beginning, the opening or the last new token
+  };
+  struct Search {
+    UnmarkedClues unmarked;
+    std::vector<GroupId> groups;   // that are left
+    bool may_be_unmarked = false;  // as in KeyedFound
+  };
+  // What a message needs to know of the coordinator that it goes to.
+  struct Addressee {
+    bool is_own = false;
+    Micros wall = 0;
+    uint64_t boots_mark = 0;
+    NodeId failed = 0;  // as in Attach
+  };
+
+  ReaderId wire_id() const { return reader_ << kAttemptBits | attempt_; }
+  GroupId group() const { return stage_ == RequestStage::kSearching ? search_.groups.front() : id_.group(); }
+  bool ends_a_stream() const { return has<Cancel>() || has<Erase>(); }
+  // It has a request to save, and has found no earlier attempt's stream under another id.
+  bool saves() const { return has<Submit>() && unopened()->id == id_; }
+  // No other copy of its request can exist, so nothing ties it to its id.
+  bool is_only_copy() const { return has<Submit>() && !has_key_ && !may_be_saved_ && !round_.left_a_copy; }
+
+  void begin_round(const Chooser& chooser, Micros now);
+  void send(Transport& transport, const Addressee& to, Micros now);
+  void count_time_queued(Micros now);
+  void move_to(GroupId group);
+  // False if it must not be saved, because it may have a stream that no search can find.
+  bool on_searched(const KeyedFound& answer);
+  void on_opened(Micros now);
+  // Drops the tokens that it has had. False if that leaves no news.
+  bool on_delivered(Delivered& delivered);
+  // Words the round's last refusal for all of it.
+  void on_refused(Refused& refused);
+  void leave(RequestStage stage);
+  void drop_request();
+
+  StreamOrder order_ = Attach{};
+  ReaderId reader_ = 0;
+  StreamId id_;
+  bool has_key_ = false;
+  CheckedStage stage_{RequestStage::kOver};
+  bool may_be_saved_ = false;
+  uint32_t rounds_ = 0;
+  uint8_t attempt_ = 0;
+  Search search_;
+  Round round_;
+};
+
+}  // namespace moehub
