@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "api/reader.h"
+#include "api/requests/reading.h"
 #include "base/turn_queue.h"
 
 namespace moehub {

@@ -15,7 +15,7 @@ class Lease {
   // So long after an erasure, even a lane that cannot hear of it has stopped sending.
   static constexpr Micros kTerm = 6 * kLongestSweepPeriod;
 
-  Lease(const RequestLane& lane, const Trip& trip, ClientReader& reply, Agenda::Item& item, Micros now)
+  Lease(const RequestLane& lane, const Trip& trip, Reply& reply, Agenda::Item& item, Micros now)
       : lane_(lane), trip_(trip), reply_(reply), item_(item), vouched_at_(now) {}
 
   void note_created(Micros created_wall) { created_wall_ = created_wall; }
@@ -49,7 +49,7 @@ class Lease {
 
   const RequestLane& lane_;
   const Trip& trip_;
-  ClientReader& reply_;
+  Reply& reply_;
   Agenda::Item& item_;
   Micros vouched_at_;
   Micros created_wall_ = kNever;  // of its stream, once that is known

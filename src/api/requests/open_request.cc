@@ -114,7 +114,7 @@ std::optional<HeldStream> OpenRequest::look(Micros now, Micros quiet_since) {
 }
 
 bool OpenRequest::advance(Micros now, std::string& scratch, const Offload& offload) {
-  using Progress = ClientReader::Progress;
+  using Progress = Reply::Progress;
   if (lease_.is_doubted() && reply_.opened() && !reading().exchange->closed()) return true;
   const Progress progress = reply_.advance(now, scratch);
   if (progress == Progress::kMoreToWrite) item_.wake();

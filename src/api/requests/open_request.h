@@ -24,7 +24,7 @@ class OpenRequest {
 
   Agenda::Item& item() { return item_; }
   Trip& trip() { return trip_; }
-  ClientReader& reply() { return reply_; }
+  Reply& reply() { return reply_; }
   Reading& reading() { return reply_.reading(); }
   Lease& lease() { return lease_; }
   // Null unless it is one of several choices.
@@ -60,7 +60,7 @@ class OpenRequest {
   RequestLane& lane_;
   Agenda::Item item_;
   Trip trip_;
-  ClientReader reply_;
+  Reply reply_;
   Lease lease_;
   SlotHold slot_{lane_, trip_, reply_, item_};
   std::shared_ptr<ChoiceList> list_;

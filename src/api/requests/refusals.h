@@ -13,6 +13,7 @@ namespace moehub {
 inline ApiError unknown_stream() { return {404, "stream_not_found", "the stream is expired or unknown"}; }
 
 ApiError resumable_error(std::string code, std::string message);
+inline ApiError lost_message() { return resumable_error("unavailable", "a message was lost"); }
 // Before the acknowledgement, a request that we give up on may or may not have been saved.
 ApiError interruption(bool acknowledged, const std::string& cause);
 // `is_new`: it would have made its stream, and is not acknowledged.

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "api/erasure_watch.h"
-#include "api/reader.h"
+#include "api/requests/reply.h"
 #include "groups/relay.h"
 
 namespace moehub {

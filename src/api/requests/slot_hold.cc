@@ -9,7 +9,7 @@ bool is_limited(const Reading& reading) {
 
 }  // namespace
 
-SlotHold::SlotHold(RequestLane& lane, Trip& trip, ClientReader& reply, Agenda::Item& item)
+SlotHold::SlotHold(RequestLane& lane, Trip& trip, Reply& reply, Agenda::Item& item)
     : lane_(lane),
       trip_(trip),
       reply_(reply),

@@ -9,7 +9,7 @@ namespace moehub {
 // which can be longer than its answer takes. It then stays, reading the stream, to hear of the end.
 class SlotHold {
  public:
-  SlotHold(RequestLane& lane, Trip& trip, ClientReader& reply, Agenda::Item& item);
+  SlotHold(RequestLane& lane, Trip& trip, Reply& reply, Agenda::Item& item);
   SlotHold(const SlotHold&) = delete;
   SlotHold& operator=(const SlotHold&) = delete;
 
@@ -44,7 +44,7 @@ class SlotHold {
 
   RequestLane& lane_;
   Trip& trip_;
-  ClientReader& reply_;
+  Reply& reply_;
   Agenda::Item& item_;
   Term term_ = first_term();
   KeyLimits::Slot slot_;  // for kGrace and kStream; the reading's own goes before the answer's last byte
