@@ -33,7 +33,9 @@ Readers::Readers(Front& front, const Clock& clock, Transport& transport, Offload
       transport_(transport),
       offload_(std::move(offload)),
       outbox_(transport, front.options.groups.gateway,
-              [this](ReaderId wire_id) -> const Reading& { return requests_.at(Trip::reader_of(wire_id))->reading(); }),
+              [this](ReaderId wire_id) -> const Reading& {
+                return requests_.at(Trip::reader_of(wire_id))->reading();
+              }),
       relay_(front.options.groups, clock, outbox_, *this, clock.wall() ^ transport.self().bits) {}
 
 OpenRequest& Readers::add(Reading reading, std::optional<StreamOrder> order, UnmarkedClues unmarked) {
@@ -41,8 +43,9 @@ OpenRequest& Readers::add(Reading reading, std::optional<StreamOrder> order, Unm
   const ReaderId id = ++last_id_;
   if (order) std::visit([id](auto& one) { one.reader = id; }, *order);
   reading.exchange->watch([this, id] { wake(id); });
-  auto request = std::make_unique<OpenRequest>(lane_, Agenda::Item(agenda_, id), std::move(reading),
-                                               order ? Trip(std::move(*order), std::move(unmarked)) : Trip(), awake_at_);
+  auto request =
+      std::make_unique<OpenRequest>(lane_, Agenda::Item(agenda_, id), std::move(reading),
+                                    order ? Trip(std::move(*order), std::move(unmarked)) : Trip(), awake_at_);
   request->item().wake();
   return *(requests_[id] = std::move(request));
 }
@@ -104,7 +107,7 @@ void Readers::erase(Reading reading, Erase order) {
 void Readers::run_errand(const Reading& clients, StreamOrder order) {
   const StreamId id = std::visit([](const auto& one) { return one.id; }, order);
   begin({.id = id,
- .form = Form::kEnding,
+         .form = Form::kEnding,
          .exchange = std::make_shared<NoClient>(),
          .caller = clients.caller,
          .key = clients.key,
@@ -203,7 +206,8 @@ void Readers::note_freeze() {
 void Readers::note_cluster(const GroupTable& table) {
   uint32_t streams = 0;
   for (const GroupNews& group : table.groups) streams += group.streams();
-  lane_.streams_in_cluster = std::ranges::all_of(table.groups, &GroupNews::fresh) ? streams : RequestLane::kUncounted;
+  lane_.streams_in_cluster =
+      std::ranges::all_of(table.groups, &GroupNews::fresh) ? streams : RequestLane::kUncounted;
 }
 
 // The relay goes last, because advancing may give it a reader to watch over.
@@ -215,7 +219,8 @@ Micros Readers::poll() {
   const Micros relay_due = relay_.poll();
   const Micros outbox_due = outbox_.send_waiting() ? clock_.now() + kLookForRoomInterval : kNever;
   report_open_answers();
-  return agenda_.any_due() ? clock_.now() : std::min({time_due, requests_due, limits_due, relay_due, outbox_due});
+  return agenda_.any_due() ? clock_.now()
+                           : std::min({time_due, requests_due, limits_due, relay_due, outbox_due});
 }
 
 void Readers::report_open_answers() {

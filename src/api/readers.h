@@ -14,8 +14,8 @@
 
 namespace moehub {
 
-// One API lane's side of protocol/reading.h: every request of its clients that concerns a stream. It gives each
-// its messages and its turns.
+// One API lane's side of protocol/reading.h: every request of its clients that concerns a stream. It gives
+// each its messages and its turns.
 class Readers final : public Actor, private RelayListener {
  public:
   Readers(Front& front, const Clock& clock, Transport& transport, Offload offload);
@@ -76,7 +76,8 @@ class Readers final : public Actor, private RelayListener {
   KeyLimits limits_{front_.options.groups, clock_, transport_};
   ErasureWatch erasure_watch_{transport_};
   Agenda agenda_;
-  RequestLane lane_{front_, clock_, relay_, limits_, erasure_watch_, std::bind_front(&Readers::run_errand, this)};
+  RequestLane lane_{front_,  clock_,         relay_,
+                    limits_, erasure_watch_, std::bind_front(&Readers::run_errand, this)};
   // Flat, because every token looks here. Requests stay in place, since advancing one may add another.
   boost::unordered_flat_map<ReaderId, std::unique_ptr<OpenRequest>> requests_;
   // From the time, so that a remote control lane cannot confuse our readers with those of an earlier process.

@@ -104,7 +104,8 @@ void Relay::send_held(NodeId control) {
 
 void Relay::send_to_control(Trip& trip, NodeId failed) {
   const NodeId control = trip.round_.control;
-  if (trip.stage() == kReading || (trip.saves() && trip.stage() != kSearching)) chooser_.count_placed(control);
+  if (trip.stage() == kReading || (trip.saves() && trip.stage() != kSearching))
+    chooser_.count_placed(control);
   trip.send(transport_, {is_own(control), wall_at(control), boots_marks_[control], failed}, clock_.now());
 }
 
@@ -128,7 +129,8 @@ void Relay::on_too_late(Trip& trip, const TooLate& late) {
 
 void Relay::on_searched(Trip& trip, const KeyedFound& answer) {
   leave_control(trip);
-  if (!trip.on_searched(answer)) return give_up(trip, {.why = Refusal::kWrongModel, .message = kMayBeUnmarked});
+  if (!trip.on_searched(answer))
+    return give_up(trip, {.why = Refusal::kWrongModel, .message = kMayBeUnmarked});
   send_or_strand(trip);
   if (trip.saves()) return;
   MOEHUB_PROBE("groups.key_found_under_another_id");
@@ -184,8 +186,9 @@ Trip* Relay::find(ReaderId reader) const {
 // The trip that awaits this answer, if any does.
 Trip* Relay::find_asked(NodeId from, ReaderId wire_id) const {
   Trip* trip = find(Trip::reader_of(wire_id));
-  return trip && trip->round_.control == from && trip->wire_id() == wire_id && trip->stage() != kHeld ? trip
-                                                                                                     : nullptr;
+  return trip && trip->round_.control == from && trip->wire_id() == wire_id && trip->stage() != kHeld
+             ? trip
+             : nullptr;
 }
 
 // The same for an answer to its order itself.
@@ -283,7 +286,8 @@ bool Relay::wait_for_another_look(Trip& trip) {
 // No client knows the id yet. A request that the first group may have saved stays there, since nobody could
 // erase that copy.
 bool Relay::move_to_another_group(Trip& trip) {
-  if (!trip.is_only_copy() || trip.round_.left.size() >= kMostMoves || chooser_.table().draining) return false;
+  if (!trip.is_only_copy() || trip.round_.left.size() >= kMostMoves || chooser_.table().draining)
+    return false;
   std::vector<GroupId> left = trip.round_.left;
   left.push_back(trip.id().group());
   const std::optional<GroupId> group = group_with_room(left);

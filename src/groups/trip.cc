@@ -47,7 +47,8 @@ void Trip::send(Transport& transport, const Addressee& to, Micros now) {
   }
   if (stage_ == kHeld) stage_.enter(kSent);
   if (submit != nullptr && !saves())
-    return transport.send(address, Attach{wire_id(), id_, submit->request.owner, submit->up_to_date, to.failed});
+    return transport.send(address,
+                          Attach{wire_id(), id_, submit->request.owner, submit->up_to_date, to.failed});
   if (submit != nullptr) {
     // A coordinator that wakes from a freeze may act on this after another has.
     submit->idempotent = !is_only_copy() || !to.is_own;
@@ -107,7 +108,8 @@ bool Trip::on_delivered(Delivered& delivered) {
 
 void Trip::on_refused(Refused& refused) {
   const bool says_unsaved = refused.why == Refusal::kUnavailable || refused.why == Refusal::kOverloaded;
-  if (says_unsaved && round_.left_a_copy && (saves() || ends_a_stream())) refused.why = Refusal::kOutcomeUnknown;
+  if (says_unsaved && round_.left_a_copy && (saves() || ends_a_stream()))
+    refused.why = Refusal::kOutcomeUnknown;
   refused.never_fits &= !round_.may_fit && !round_.left_a_copy;
   refused.reader = reader_;
   may_be_saved_ |= refused.why == Refusal::kOutcomeUnknown;

@@ -19,8 +19,8 @@ class Trip {
  public:
   // For a request that needs no coordinator.
   Trip() = default;
-  // A Submit whose key has a digest first looks for an earlier attempt's stream, and joins that. Reader ids are
-  // below 2^56.
+  // A Submit whose key has a digest first looks for an earlier attempt's stream, and joins that. Reader ids
+  // are below 2^56.
   explicit Trip(StreamOrder order, UnmarkedClues unmarked = {});
 
   ReaderId reader() const { return reader_; }

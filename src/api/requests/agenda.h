@@ -37,8 +37,8 @@ class Agenda {
   bool any_due() const { return !due_.empty(); }
   Micros next_alarm() const { return alarms_.empty() ? kNever : alarms_.top().first; }
 
-  // `find` gives a pointer to what has that id and an item(), or null if it has gone. Those that `advance` wakes
-  // wait for the next call.
+  // `find` gives a pointer to what has that id and an item(), or null if it has gone. Those that `advance`
+  // wakes wait for the next call.
   template <typename Find, typename Advance>
   void run(Micros now, Find find, Advance advance) {
     for (; next_alarm() <= now; alarms_.pop()) {

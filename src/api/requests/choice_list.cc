@@ -65,7 +65,8 @@ void ChoiceList::on_opened(OpenRequest& choice) {
   opened_.push_back(reading.id);
   ask_again(line_.on_opened());
   if (keyed_ || opened_.size() < choices_.size()) return;
-  for (const StreamId& id : opened_) lane_.run_errand(reading, ListBegan{.id = id, .owner = reading.caller->owner()});
+  for (const StreamId& id : opened_)
+    lane_.run_errand(reading, ListBegan{.id = id, .owner = reading.caller->owner()});
 }
 
 void ChoiceList::on_ended(OpenRequest& choice, Finish finish) {
@@ -102,7 +103,8 @@ bool ChoiceList::waits_in_line(OpenRequest& choice, const Refused& refused) {
 ApiError ChoiceList::explain_lack_of_room(ApiError error) const {
   if (!streamed_ || !line_.any_running()) return error;
   error.message = fmt::format(
-      "a streamed answer needs all its {} choices to begin within {:g} s, but only {} ran at once, because {}; "
+      "a streamed answer needs all its {} choices to begin within {:g} s, but only {} ran at once, because "
+      "{}; "
       "ask for fewer choices or tokens, or do not stream",
       choices_.size(), static_cast<double>(lane_.http_limits().stall_timeout) / kSecond, line_.most_running(),
       error.message);

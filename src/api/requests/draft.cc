@@ -46,7 +46,8 @@ std::optional<MadeWith> made_with_of(const Request& request, const Front& front)
 
 // A score that looks like a control token of only one of them fails too, which is rare and safe.
 bool agree_on_controls(const MadeWith& one, const MadeWith& other, std::span<const Token> tokens) {
-  return std::ranges::all_of(tokens, [&](Token token) { return one.is_control(token) == other.is_control(token); });
+  return std::ranges::all_of(tokens,
+                             [&](Token token) { return one.is_control(token) == other.is_control(token); });
 }
 
 }  // namespace
@@ -54,7 +55,8 @@ bool agree_on_controls(const MadeWith& one, const MadeWith& other, std::span<con
 ApiResult<std::unique_ptr<Draft>> Draft::open(Opened opened, const Reading& reading, const Front& front) {
   const Request& request = opened.request;
   std::optional<Presentation> presentation = Presentation::decode(request.presentation);
-  if (!presentation) return tl::unexpected(resumable_error("unavailable", "another version saved this stream"));
+  if (!presentation)
+    return tl::unexpected(resumable_error("unavailable", "another version saved this stream"));
   std::optional<MadeWith> made_with = made_with_of(request, front);
   // A follow-up turn reads the conversation from the prompt, unless the turns are saved.
   const bool words_prompt = echoes(request.generation) || !front.tokenizer.is_from_checkpoint();
@@ -69,10 +71,12 @@ ApiResult<std::unique_ptr<Draft>> Draft::open(Opened opened, const Reading& read
   if (reading.form == Reading::Form::kSnapshot && request.retention != kNever)
     return refuse(404, "stream_not_found", "it was made with `store` false, so it can only be resumed");
   if (reading.as_response) presentation->shape = Shape::kResponse;
-  return std::make_unique<Draft>(std::move(opened), std::move(*presentation), std::move(*made_with), reading, front);
+  return std::make_unique<Draft>(std::move(opened), std::move(*presentation), std::move(*made_with), reading,
+                                 front);
 }
 
-Draft::Draft(Opened opened, Presentation presentation, MadeWith made_with, const Reading& reading, const Front& front)
+Draft::Draft(Opened opened, Presentation presentation, MadeWith made_with, const Reading& reading,
+             const Front& front)
     : front_(front),
       id_(reading.id),
       cursor_(reading.cursor.token),
@@ -86,8 +90,15 @@ Draft::Draft(Opened opened, Presentation presentation, MadeWith made_with, const
   const Generation& generation = request_.generation;
   if (presentation.token_ids) prompt_bytes_ = generation.prompt.size() * TokenSizes::kIdBytes;
   if (echoes(generation)) prompt_bytes_ = front.token_sizes.of_text(generation.prompt);
-  if (AnswerLayout(generation).has_scores()) logprobs_ = std::make_unique<Logprobs>(front.tokenizer, generation);
-  const Subject subject{id_, request_, made_with_.name, std::move(presentation), reading.cursor, front.tokenizer, logprobs_.get()};
+  if (AnswerLayout(generation).has_scores())
+    logprobs_ = std::make_unique<Logprobs>(front.tokenizer, generation);
+  const Subject subject{id_,
+                        request_,
+                        made_with_.name,
+                        std::move(presentation),
+                        reading.cursor,
+                        front.tokenizer,
+                        logprobs_.get()};
   wording_ = is_response_ ? word_as_response(subject) : word_as_completion(subject);
   tokens_.reserve(generation.max_tokens);
 }
@@ -132,7 +143,9 @@ size_t Draft::bytes_of_whole() const {
 }
 
 // A response's first two events repeat its instructions.
-size_t Draft::bytes_of_opening() const { return is_response_ && cursor_ == 0 ? 2 * request_.presentation.size() : 0; }
+size_t Draft::bytes_of_opening() const {
+  return is_response_ && cursor_ == 0 ? 2 * request_.presentation.size() : 0;
+}
 
 // A completion's first token brings it.
 size_t Draft::bytes_of_echo() const {
@@ -165,13 +178,15 @@ std::optional<ApiError> Draft::append_ending(std::string& out) {
   std::optional<ApiError> error = is_complete(finish_) ? cursor_past(tokens_.size()) : error_of(finish_, id_);
   // In an event of its own, a client that resumed just after it would get it twice.
   if (error && !is_complete(finish_)) error->held_text = text_.held();
-  error ? wording_->append_error(*error, answer(), out) : wording_->append_closing(answer(), finish_worded_, out);
+  error ? wording_->append_error(*error, answer(), out)
+        : wording_->append_closing(answer(), finish_worded_, out);
   return error;
 }
 
 // Only a saved ending shows the text.
 void Draft::append_error(const ApiError& error, size_t tokens, Finish finish, std::string& out) {
-  wording_->append_error(error, {.tokens = std::span(tokens_).first(std::min(tokens, tokens_.size())), .finish = finish}, out);
+  wording_->append_error(
+      error, {.tokens = std::span(tokens_).first(std::min(tokens, tokens_.size())), .finish = finish}, out);
 }
 
 std::optional<ApiError> Draft::cursor_past(size_t length) const {

@@ -37,8 +37,8 @@ void OpenRequest::send() {
   if (trip_.has<Submit>()) reading().id = trip_.id();
 }
 
-// Its client may have tried again elsewhere, and that stream may since have ended and been forgotten. One that
-// began meanwhile is remembered until after its deadline.
+// Its client may have tried again elsewhere, and that stream may since have ended and been forgotten. One
+// that began meanwhile is remembered until after its deadline.
 bool OpenRequest::refuse_if_stale(Micros held_up) {
   held_up_ += held_up;
   if (!trip_.may_go_stale() || held_up_ <= kLongestHoldUp) return false;
@@ -74,7 +74,8 @@ void OpenRequest::on_ended(const Ended& ended, Micros as_of) {
 
 void OpenRequest::on_refused(const Refused& refused) {
   // A client's retry would make a second stream, and leave the first running unread.
-  if (refused.why == Refusal::kOutcomeUnknown && trip_.would_run_unread() && trip_.rounds() < kMostRoundsInDoubt) {
+  if (refused.why == Refusal::kOutcomeUnknown && trip_.would_run_unread() &&
+      trip_.rounds() < kMostRoundsInDoubt) {
     MOEHUB_PROBE("api.asked_again");
     return send();
   }
@@ -84,7 +85,7 @@ void OpenRequest::on_refused(const Refused& refused) {
   const bool found_no_place = refused.why == Refusal::kOverloaded || refused.why == Refusal::kUnavailable;
   if (found_no_place && is_submitted && !trip_.may_be_saved())
     lane_.key_limits.give_back(reading().caller, reading().key, 1);
-  refused.why == Refusal::kNotFound && reply_.opened() ? lease_.end(std::move(error)) : fail(std::move(error));
+  refused.why == Refusal::kNotFound&& reply_.opened() ? lease_.end(std::move(error)) : fail(std::move(error));
 }
 
 void OpenRequest::give_up(const std::string& cause) {
@@ -94,7 +95,8 @@ void OpenRequest::give_up(const std::string& cause) {
 }
 
 void OpenRequest::fail(ApiError error) {
-  if (follows_cancel_) error.message = "the cancel is saved, but the response cannot be shown: " + error.message;
+  if (follows_cancel_)
+    error.message = "the cancel is saved, but the response cannot be shown: " + error.message;
   if (trip_.would_run_unread() && trip_.may_be_saved() && error.code != "outcome_unknown")
     error = interruption(/*acknowledged=*/false, error.message);
   reply_.fail(std::move(error));
@@ -107,8 +109,10 @@ std::optional<HeldStream> OpenRequest::look(Micros now, Micros quiet_since) {
   slot_.look();
   const std::optional<HeldStream> held = lease_.look(now);
   if (reading().caller->revoked()) {
-    lease_.end(
-        {.status = 401, .code = "invalid_api_key", .message = "the API key has been revoked", .resumable = true});
+    lease_.end({.status = 401,
+                .code = "invalid_api_key",
+                .message = "the API key has been revoked",
+                .resumable = true});
   }
   return held;
 }
@@ -123,10 +127,11 @@ bool OpenRequest::advance(Micros now, std::string& scratch, const Offload& offlo
     offload({.owner = reading().caller->owner(),
              .words_an_answer = true,
              .work = [this] { reply_.word_away(); },
-             .finish = [this] {
-               item_.wake();
-               reply_.come_back();
-             }});
+             .finish =
+                 [this] {
+                   item_.wake();
+                   reply_.come_back();
+                 }});
   }
   if (progress != Progress::kDone) return true;
   lease_.on_answered();

@@ -11,9 +11,9 @@ namespace moehub {
 
 class ChoiceList;
 
-// One request about one stream, on its API lane. Its Trip has its stage, its reply words what comes, its Lease
-// says whether that may still be sent, and its SlotHold how long it counts against its key. It is kept until the
-// kernel has taken its whole answer.
+// One request about one stream, on its API lane. Its Trip has its stage, its reply words what comes, its
+// Lease says whether that may still be sent, and its SlotHold how long it counts against its key. It is kept
+// until the kernel has taken its whole answer.
 class OpenRequest {
  public:
   // It sends nothing yet.

@@ -7,7 +7,8 @@ ApiError resumable_error(std::string code, std::string message) {
 }
 
 ApiError interruption(bool acknowledged, const std::string& cause) {
-  if (acknowledged) return resumable_error("unavailable", cause + "; resume the stream on another coordinator");
+  if (acknowledged)
+    return resumable_error("unavailable", cause + "; resume the stream on another coordinator");
   return resumable_error("outcome_unknown", cause + "; the outcome of this request is unknown");
 }
 

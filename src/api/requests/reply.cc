@@ -100,7 +100,8 @@ void Reply::on_opened(Opened opened, Micros now) {
 }
 
 void Reply::on_delivered(const Delivered& delivered, Micros now) {
-  if (piece_.came_meanwhile) return piece_.came_meanwhile->push_back([=, this] { on_delivered(delivered, now); });
+  if (piece_.came_meanwhile)
+    return piece_.came_meanwhile->push_back([=, this] { on_delivered(delivered, now); });
   if (answered() || has_last()) return;
   if (!draft_) return fail(lost_message());
   const size_t had = draft_->tokens().size();
@@ -186,15 +187,17 @@ Reply::Progress Reply::advance_unanswered(Micros now, std::string& scratch) {
     return Progress::kDone;
   }
   if (const auto* ended = last<Ended>(); ended && reading_.form == Form::kEnding) {
-    return respond(json_text(
-        {{"id", reading_.id.to_string()}, {"finish_reason", name_of(ended->finish)}, {"length", ended->length}}));
+    return respond(json_text({{"id", reading_.id.to_string()},
+                              {"finish_reason", name_of(ended->finish)},
+                              {"length", ended->length}}));
   }
   return draft_ ? advance_whole(now, scratch) : Progress::kWaiting;
 }
 
 Reply::Progress Reply::advance_whole(Micros now, std::string& scratch) {
   if (reading_.form == Form::kSnapshot && draft_->tokens().size() >= draft_->saved_at_opening())
-    return word_and_send(reading_.take_snapshot ? draft_->bytes_of_text() : draft_->bytes_of_whole(), now, scratch);
+    return word_and_send(reading_.take_snapshot ? draft_->bytes_of_text() : draft_->bytes_of_whole(), now,
+                         scratch);
   if (!last<Ended>()) return Progress::kWaiting;
   // A Response object can say that it failed; a completion cannot.
   if (!is_complete(draft_->finish()) && !draft_->is_response())
@@ -266,7 +269,8 @@ Reply::Progress Reply::wait_for_room(Micros now) {
   ApiError error = no_room_to_read();
   error.stream = reading_.id;
   // Sending it again would start a second stream.
-  if (draft_->request().background && reading_.submitted_at != 0) error.headers = {{"X-Should-Retry", "false"}};
+  if (draft_->request().background && reading_.submitted_at != 0)
+    error.headers = {{"X-Should-Retry", "false"}};
   return end_at_once(error);
 }
 
@@ -355,7 +359,8 @@ Reply::Progress Reply::refuse_request(const ApiError& error) {
 
 Reply::Progress Reply::respond(std::string body) {
   free_slot();
-  reading_.exchange->respond({.body = std::move(body), .headers = {{"X-Stream-Id", reading_.id.to_string()}}});
+  reading_.exchange->respond(
+      {.body = std::move(body), .headers = {{"X-Stream-Id", reading_.id.to_string()}}});
   return Progress::kDone;
 }
 

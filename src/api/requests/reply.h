@@ -14,8 +14,8 @@ namespace moehub {
 // Roughly the most that a reader of this request holds, apart from a large piece of its answer.
 size_t bytes_to_read(const Request& request);
 
-// What one client is sent of one stream. It has the tokens worded only as fast as the client takes them. A large
-// piece, such as a whole answer, first waits for room and is then worded off the lane.
+// What one client is sent of one stream. It has the tokens worded only as fast as the client takes them. A
+// large piece, such as a whole answer, first waits for room and is then worded off the lane.
 class Reply {
  public:
   enum class Progress : uint8_t { kWaiting, kMoreToWrite, kHolding, kToBeWorded, kDone };

@@ -36,7 +36,8 @@ void SlotHold::on_moved(const StreamId& id) {
 // A retry that joins a stream reads it as a resume does.
 void SlotHold::on_opened(const Opened& opened) {
   const bool has_begun = opened.saved_tokens > 0 || opened.ended;
-  if (has_begun && term_ != Term::kStream && reply_.reading().slot && !reply_.answered()) term_ = Term::kResume;
+  if (has_begun && term_ != Term::kStream && reply_.reading().slot && !reply_.answered())
+    term_ = Term::kResume;
 }
 
 bool SlotHold::is_owed_a_grace() const {

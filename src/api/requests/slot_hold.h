@@ -19,7 +19,8 @@ class SlotHold {
   void on_moved(const StreamId& id);
   // Before the reply hears of it.
   void on_opened(const Opened& opened);
-  // Call at each advance after the answer is worded. Unless it returns true, the slot is free and the trip over.
+  // Call at each advance after the answer is worded. Unless it returns true, the slot is free and the trip
+  // over.
   bool outlasts_answer(Micros now);
   // Call in each sweep.
   void look();
