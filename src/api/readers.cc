@@ -105,8 +105,7 @@ void Readers::erase(Reading reading, Erase order) {
 }
 
 void Readers::run_errand(const Reading& clients, StreamOrder order) {
-  const StreamId id = std::visit([](const auto& one) { return one.id; }, order);
-  begin({.id = id,
+  begin({
          .form = Form::kEnding,
          .exchange = std::make_shared<NoClient>(),
          .caller = clients.caller,

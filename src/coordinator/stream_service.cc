@@ -45,6 +45,15 @@ void StreamService::on_message(const Envelope& envelope) {
   }
 }
 
+template <typename Answer>
+void StreamService::settle(Address from, OwnerId owner, const StreamId& id, ListVerdict verdict, const Answer& answer) {
+  const auto done = [this, from, answer](bool saved) {
+    if (saved) return transport_.send(from, answer);
+    transport_.send(from, Refused{answer.reader, Refusal::kUnavailable, "no majority of coordinators saved it in time"});
+  };
+  condition_.broken ? done(false) : replica_.usage().settle(owner, id, verdict, done);
+}
+
 void StreamService::on_reader_message(const Envelope& envelope) {
   const Address from = envelope.from;
   envelope.handle<Submit>([&](Submit& submit) { intake_.on_submit(from, submit); });
@@ -56,7 +65,7 @@ void StreamService::on_reader_message(const Envelope& envelope) {
   envelope.handle<AnswersOpen>([&](const AnswersOpen& open) { lanes_with_answers_[from.lane()] = open.any; });
   envelope.handle<FindKeyed>([&](FindKeyed& find) { on_find_keyed(from, find); });
   envelope.handle<Erase>([&](const Erase& erase) { on_erase(from, erase); });
-  envelope.handle<ListBegan>([&](const ListBegan& began) { on_list_began(from, began); });
+  envelope.handle<ListBegan>([&](const ListBegan& began) { settle(from, began.owner, began.id, ListVerdict::kServed, Ended{began.reader}); });
   envelope.handle<Detach>(
       [&](const Detach& detach) { readers_.detach({from, detach.reader}, detach.with_grace); });
 }
@@ -64,7 +73,7 @@ void StreamService::on_reader_message(const Envelope& envelope) {
 void StreamService::on_find_keyed(Address from, FindKeyed& find) {
   const auto answer = [this, from, reader = find.reader](FindOutcome outcome) {
     if (outcome.answered)
-      return transport_.send(from, KeyedFound{reader, outcome.id, outcome.may_be_unmarked});
+      return transport_.send(from, KeyedFound{reader, outcome.id, outcome.may_be_unmarked, outcome.epochs_differ});
     const std::string why =
         condition_.health.serving
             ? "no majority of coordinators can say whether this Idempotency-Key has a stream"
@@ -79,18 +88,10 @@ void StreamService::on_erase(Address from, const Erase& erase) {
   if (condition_.broken)
     return transport_.send(from, Refused{erase.reader, Refusal::kUnavailable, condition_.health.reason});
   if (readers_.send_back_if_late({from, erase.reader}, erase.id, erase.sent_wall)) return;
+  if (erase.refused && erase.only_if_held && !replica_.holds(erase.id))
+    return settle(from, erase.owner, erase.id, ListVerdict::kRefused, EraseAnswer{erase.reader});
   if (erase.refused) replica_.usage().settle(erase.owner, erase.id, ListVerdict::kRefused, [](bool) {});
   carry_out(erase, from, replica_, transport_);
-}
-
-void StreamService::on_list_began(Address from, const ListBegan& began) {
-  const auto answer = [this, from, reader = began.reader](bool saved) {
-    if (saved) return transport_.send(from, Ended{reader});
-    transport_.send(from,
-                    Refused{reader, Refusal::kUnavailable, "no majority of coordinators saved it in time"});
-  };
-  if (condition_.broken) return answer(false);
-  replica_.usage().settle(began.owner, began.id, ListVerdict::kServed, answer);
 }
 
 void StreamService::on_driving_message(const Envelope& envelope) {

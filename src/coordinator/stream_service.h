@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "coordinator/intake.h"
+#include "streams/ledger/usage_rows.h"
 
 namespace moehub {
 
@@ -30,7 +31,9 @@ class StreamService final : public Actor, private RecordListener {
   void on_reader_message(const Envelope& envelope);
   void on_find_keyed(Address from, FindKeyed& find);
   void on_erase(Address from, const Erase& erase);
-  void on_list_began(Address from, const ListBegan& began);
+  // Saves whether a list's choice is charged, and then sends `answer`.
+  template <typename Answer>
+  void settle(Address from, OwnerId owner, const StreamId& id, ListVerdict verdict, const Answer& answer);
   void on_driving_message(const Envelope& envelope);
   void note_computing(Stream& stream);
   void on_opened(const StreamId& id) override;

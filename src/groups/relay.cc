@@ -129,6 +129,7 @@ void Relay::on_too_late(Trip& trip, const TooLate& late) {
 
 void Relay::on_searched(Trip& trip, const KeyedFound& answer) {
   leave_control(trip);
+  if (answer.epochs_differ) trip.widen_search(chooser_.table());
   if (!trip.on_searched(answer))
     return give_up(trip, {.why = Refusal::kWrongModel, .message = kMayBeUnmarked});
   send_or_strand(trip);
@@ -344,7 +345,7 @@ Micros Relay::poll() {
     end_stalls(now);
     for (const ReaderId reader : std::exchange(waiting_, {})) {
       Trip* trip = find(reader);
-      if (trip == nullptr) continue;
+      if (trip == nullptr || trip->round_.control != 0) continue;
       trip->round_.tried.clear();
       send_or_strand(*trip);
     }
@@ -356,7 +357,7 @@ Micros Relay::poll() {
 void Relay::settle_stranded() {
   for (const ReaderId reader : std::exchange(stranded_, {})) {
     Trip* trip = find(reader);
-    if (trip == nullptr) continue;
+    if (trip == nullptr || trip->round_.control != 0) continue;
     if (move_to_another_group(*trip) || wait_for_another_look(*trip)) continue;
     // Links that broke together count as tried, though all may be back.
     if (trip->stage() == kReading && trip->round_.flow != Trip::Flow::kWentRound) {

@@ -1,5 +1,7 @@
 #include "groups/trip.h"
 
+#include <algorithm>
+
 namespace moehub {
 
 using enum RequestStage;
@@ -21,7 +23,6 @@ void Trip::note_wait(Micros waited, bool may_displace_mirrors) {
 void Trip::begin_round(const Chooser& chooser, Micros now) {
   wait_in_line();
   ++rounds_;
-  attempt_ = 0;
   round_ = {.progress_at = now};
   Submit* submit = std::get_if<Submit>(&order_);
   if (submit == nullptr) return stage_.enter(kSent);
@@ -31,6 +32,7 @@ void Trip::begin_round(const Chooser& chooser, Micros now) {
   if (submit->key.digest == 0) return stage_.enter(kSent);
   submit->key.epoch = chooser.key_epoch(submit->request.model_fingerprint);
   search_.groups = chooser.groups_to_search(id_, submit->key.epoch);
+  search_.asked = 0;
   search_.may_be_unmarked = false;
   stage_.enter(kSearching);
 }
@@ -41,7 +43,7 @@ void Trip::send(Transport& transport, const Addressee& to, Micros now) {
   const Address address = Address::of(round_.control);
   Submit* submit = std::get_if<Submit>(&order_);
   if (stage_ == kSearching) {
-    KeyQuery query{submit->request.owner, id_.in_group(group()), submit->key.digest, search_.unmarked};
+    KeyQuery query{submit->request.owner, id_.in_group(group()), submit->key.digest, search_.unmarked, submit->key.epoch};
     for (StreamId& id : query.unmarked.ids) id = id.in_group(group());
     return transport.send(address, FindKeyed{wire_id(), std::move(query)});
   }
@@ -74,11 +76,18 @@ void Trip::move_to(GroupId group) {
   id_ = std::get<Submit>(order_).id = id_.in_group(group);
 }
 
+// A group that has only just been given the key is up.
+void Trip::widen_search(const GroupTable& table) {
+  for (const GroupNews& news : table.groups) {
+    if (news.fresh() && !news.coordinators.empty() && std::ranges::count(search_.groups, news.group) == 0)
+      search_.groups.push_back(news.group);
+  }
+}
+
 bool Trip::on_searched(const KeyedFound& answer) {
   round_.tried.clear();
   search_.may_be_unmarked |= answer.may_be_unmarked;
-  search_.groups.erase(search_.groups.begin());
-  if (!answer.id && !search_.groups.empty()) return true;
+  if (!answer.id && ++search_.asked < search_.groups.size()) return true;
   stage_.enter(kSent);
   id_ = answer.id.value_or(id_);
   return answer.id || !search_.may_be_unmarked;

@@ -30,6 +30,8 @@ class Trip {
   bool is_under_way() const { return stage() < RequestStage::kEnded; }
   // It was opened, or a round ended with its outcome unknown.
   bool may_be_saved() const { return may_be_saved_; }
+  // A coordinator has, or had, a copy of its order that it has not answered.
+  bool is_unanswered() const { return round_.left_a_copy || (stage_ == RequestStage::kSent && round_.control != 0); }
   uint32_t rounds() const { return rounds_; }
 
   template <typename Order>
@@ -80,7 +82,8 @@ class Trip {
   };
   struct Search {
     UnmarkedClues unmarked;
-    std::vector<GroupId> groups;   // that are left
+    std::vector<GroupId> groups;
+    size_t asked = 0;  // of those, in vain
     bool may_be_unmarked = false;  // as in KeyedFound
   };
   // What a message needs to know of the coordinator that it goes to.
@@ -92,7 +95,7 @@ class Trip {
   };
 
   ReaderId wire_id() const { return reader_ << kAttemptBits | attempt_; }
-  GroupId group() const { return stage_ == RequestStage::kSearching ? search_.groups.front() : id_.group(); }
+  GroupId group() const { return stage_ == RequestStage::kSearching ? search_.groups[search_.asked] : id_.group(); }
   bool ends_a_stream() const { return has<Cancel>() || has<Erase>(); }
   // It has a request to save, and has found no earlier attempt's stream under another id.
   bool saves() const { return has<Submit>() && unopened()->id == id_; }
@@ -103,6 +106,7 @@ class Trip {
   void send(Transport& transport, const Addressee& to, Micros now);
   void count_time_queued(Micros now);
   void move_to(GroupId group);
+  void widen_search(const GroupTable& table);
   // False if it must not be saved, because it may have a stream that no search can find.
   bool on_searched(const KeyedFound& answer);
   void on_opened(Micros now);

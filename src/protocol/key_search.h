@@ -23,6 +23,7 @@ struct KeyQuery {
   StreamId id;  // the one that it would get now, in the group that is asked
   uint64_t digest = 0;
   UnmarkedClues unmarked;
+  uint32_t epoch = 0;  // as in KeyMark
 };
 
 // From an API lane to a control lane. Answered by KeyedFound or Refused.
@@ -38,6 +39,8 @@ struct KeyedFound {
   ReaderId reader = 0;
   std::optional<StreamId> id;
   bool may_be_unmarked = false;  // it may have a stream of another model, which nothing can identify
+  // Somebody who places keys otherwise has just searched here, perhaps sooner than gossip could tell of that.
+  bool epochs_differ = false;
 };
 
 // These two pass between a group's members, as the messages in protocol/records.h do.
@@ -53,6 +56,7 @@ struct KeyAnswer {
   uint64_t search = 0;
   std::optional<StreamId> id;
   bool may_be_unmarked = false;
+  bool epochs_differ = false;
 };
 
 }  // namespace moehub

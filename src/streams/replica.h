@@ -91,7 +91,8 @@ using EraseDone = std::function<void(EraseOutcome)>;
 struct FindOutcome {
   bool answered = false;  // by a majority
   std::optional<StreamId> id;
-  bool may_be_unmarked = false;  // as in KeyedFound
+  bool may_be_unmarked = false;  // these two are as in KeyedFound
+  bool epochs_differ = false;
 };
 using FindDone = std::function<void(FindOutcome)>;
 

@@ -118,18 +118,22 @@ bool ChoiceList::refuse(const ApiError& error) {
   if (std::ranges::none_of(choices, [](OpenRequest* one) { return one->trip().has<Submit>(); })) return false;
   const ApiError refusal = error.code == "overloaded" ? explain_lack_of_room(error) : error;
   // All leave first, or the room of those that are erased would go to those that still wait.
+  std::vector<Erase> erasures;
   for (OpenRequest* choice : choices) {
-    if (choice->trip().has<Submit>()) choice->reply().fail(refusal);
-    lane_.relay.detach(choice->trip(), /*with_grace=*/false);
+    Trip& trip = choice->trip();
     Reading& reading = choice->reading();
+    if (!keyed_ && (trip.may_be_saved() || trip.is_unanswered())) {
+      erasures.push_back(
+          {.id = reading.id, .owner = reading.caller->owner(), .refused = true, .only_if_held = !trip.may_be_saved()});
+    }
+    if (trip.has<Submit>()) choice->reply().fail(refusal);
+    lane_.relay.detach(trip, /*with_grace=*/false);
     reading.slot.reset();
     lane_.key_limits.give_back(reading.caller, reading.key, 1);
   }
-  for (OpenRequest* choice : choices) {
-    if (keyed_ || !choice->trip().may_be_saved()) continue;
+  for (Erase& erasure : erasures) {
     MOEHUB_PROBE("api.refused_choice_erased");
-    const Reading& reading = choice->reading();
-    lane_.run_errand(reading, Erase{.id = reading.id, .owner = reading.caller->owner(), .refused = true});
+    lane_.run_errand(choices.front()->reading(), std::move(erasure));
   }
   return true;
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/groups.h"
+
 namespace moehub {
 namespace {
 
@@ -15,10 +17,11 @@ void KeyFinder::Search::note(Seat from, const KeyAnswer& answer) {
   answered |= only(from);
   if (answer.id && (!found || *answer.id == query.id)) found = answer.id;
   may_be_unmarked |= answer.may_be_unmarked;
+  epochs_differ |= answer.epochs_differ;
 }
 
 KeyFinder::KeyFinder(ReplicaGroup& group, RecordTable& table, const Clock& clock, Micros timeout)
-    : group_(group), table_(table), searches_(clock, kAskForKeyAgain, timeout) {}
+    : clock_(clock), group_(group), table_(table), searches_(clock, kAskForKeyAgain, timeout) {}
 
 void KeyFinder::find(KeyQuery query, FindDone done) {
   searches_.begin({std::move(query)}, [done = std::move(done)](std::optional<FindOutcome> outcome) {
@@ -51,10 +54,13 @@ std::optional<StreamId> KeyFinder::look_up(const KeyQuery& query) const {
   return std::nullopt;
 }
 
-KeyAnswer KeyFinder::answer(uint64_t search, const KeyQuery& query) const {
+KeyAnswer KeyFinder::answer(uint64_t search, const KeyQuery& query) {
+  if (const uint32_t last = std::exchange(last_epoch_, query.epoch); last != 0 && last != query.epoch)
+    epochs_differ_until_ = clock_.now() + kNewsLife;
   return {search, look_up(query),
           table_.index().keys().old_keys().may_have_other_model(query.owner, query.unmarked.key_seconds,
-                                                                query.unmarked.model_fingerprint)};
+                                                                query.unmarked.model_fingerprint),
+          clock_.now() < epochs_differ_until_};
 }
 
 void KeyFinder::on_message(Seat from, const Envelope& envelope) {
@@ -73,7 +79,7 @@ Micros KeyFinder::poll() {
   };
   return searches_.poll(ask, [this](const Search& search) -> std::optional<FindOutcome> {
     if (!group_.is_majority(search.answered)) return std::nullopt;
-    return FindOutcome{true, search.found, search.may_be_unmarked};
+    return FindOutcome{true, search.found, search.may_be_unmarked, search.epochs_differ};
   });
 }
 

@@ -27,6 +27,7 @@ class KeyFinder {
     MemberSet answered = 0;
     std::optional<StreamId> found;
     bool may_be_unmarked = false;
+    bool epochs_differ = false;
 
     void note(Seat from, const KeyAnswer& answer);
   };
@@ -35,11 +36,14 @@ class KeyFinder {
   // That of the owner's record, ending or erasure with this id, if there is one.
   std::optional<KeyMark> mark_of(const StreamId& id, OwnerId owner) const;
   std::optional<StreamId> look_up(const KeyQuery& query) const;
-  KeyAnswer answer(uint64_t search, const KeyQuery& query) const;
+  KeyAnswer answer(uint64_t search, const KeyQuery& query);
 
+  const Clock& clock_;
   ReplicaGroup& group_;
   RecordTable& table_;
   Searches<Search, FindOutcome> searches_;
+  uint32_t last_epoch_ = 0;  // that was asked about
+  Micros epochs_differ_until_ = 0;
 };
 
 }  // namespace moehub

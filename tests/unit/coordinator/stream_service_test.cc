@@ -377,6 +377,29 @@ TEST_F(StreamServiceTest, AReaderIsNotToldOfAnErasureThatNoMajorityHasSaved) {
               testing::UnorderedElementsAre(Refusal::kOutcomeUnknown, Refusal::kUnavailable));
 }
 
+TEST_F(StreamServiceTest, ASearchLearnsOfOneUnderAnotherEpochAtAnotherMember) {
+  first.ask(FindKeyed{1, {.owner = kOwner, .id = kStream, .digest = 9, .epoch = 5}});
+  network.run_for(kSecond / 10);
+  for (const Micros wait : {kSecond / 10, 10 * kSecond, kSecond / 10}) {
+    second.ask(FindKeyed{1, {.owner = kOwner, .id = kStream, .digest = 9, .epoch = 6}});
+    network.run_for(wait);
+  }
+  EXPECT_FALSE(first.mail.all<KeyedFound>().at(0).epochs_differ);
+  EXPECT_TRUE(second.mail.all<KeyedFound>().at(0).epochs_differ);
+  EXPECT_FALSE(second.mail.all<KeyedFound>().at(2).epochs_differ);
+}
+
+TEST_F(StreamServiceTest, AChoiceInDoubtIsErasedIfItWasSavedAndLeavesNoErasureOtherwise) {
+  constexpr StreamId kUnsaved{3, 3};
+  begin_stream();
+  for (const StreamId& id : {kStream, kUnsaved})
+    first.ask(Erase{.reader = id.low + 10, .id = id, .owner = kOwner, .refused = true, .only_if_held = true});
+  network.run_for(kSecond);
+  EXPECT_EQ(first.mail.count<EraseAnswer>(), 2);
+  EXPECT_TRUE(first.service.replica().is_erased(kStream));
+  EXPECT_EQ(first.service.replica().how_far_erased(kUnsaved, kOwner, kNever), Erased::kNo);
+}
+
 TEST_F(StreamServiceTest, NorOfOneThatCameFromAPeer) {
   begin_stream();
   network.isolate(third.control.self().node());

@@ -138,6 +138,16 @@ TEST_F(RelayTest, AKeyNeedsOnlyItsOwnGroupWhileTheOthersHoldThePresentEpoch) {
   expect_asked(Submit::kKind, kAway);
 }
 
+TEST_F(RelayTest, AKeyIsSoughtEverywhereIfItsGroupHasJustBeenSearchedUnderAnotherEpoch) {
+  share_keys({KeysHeld{}, KeysHeld{}, KeysHeld{}});
+  submit_keyed();
+  answer(KeyedFound{.epochs_differ = true});
+  expect_asked(FindKeyed::kKind, kAway.in_group(0));
+  answer(KeyedFound{.epochs_differ = true});
+  answer(KeyedFound{.id = kAway.in_group(2), .epochs_differ = true});
+  expect_asked(Attach::kKind, kAway.in_group(2));
+}
+
 TEST_F(RelayTest, AKeyIsNotSavedWhileAGroupThatMayHoldItIsAway) {
   share_keys({KeysHeld{}, KeysHeld{}, std::nullopt});
   for (const uint32_t number : {6, 7, 8}) network_.crash(coordinator(number));
@@ -315,6 +325,27 @@ TEST_F(RelayTest, ANewStreamThatAGatewayHoldsMovesWhenAnotherGroupGetsRoom) {
   network_.lane(Address::of(coordinator(0))).send(lane_.self(), table);
   network_.run_for(2 * kSecond);
   EXPECT_EQ(moved_to_, kAway.in_group(2));
+  EXPECT_EQ(refusal_, std::nullopt);
+}
+
+TEST_F(RelayTest, ATripThatIsSentAgainWhileItWaitsGoesToOneCoordinatorOnly) {
+  GroupTable table = relay_.table();
+  table.gateway = true;
+  network_.lane(Address::of(coordinator(0))).send(lane_.self(), table);
+  begin(Attach{kReader, kAway});
+  for (int refusals = 0; refusals < 3; ++refusals) answer(Refused{});
+  ASSERT_EQ(asked_.size(), 3);
+  relay_.detach(trip_);
+  relay_.begin_round(trip_);
+  network_.run_for(kSecond);
+  EXPECT_EQ(asked_.size(), 4);
+}
+
+TEST_F(RelayTest, ALateAnswerToOneRoundDoesNotEndTheNext) {
+  begin(Attach{kReader, kAtHome});
+  relay_.detach(trip_);
+  relay_.begin_round(trip_);
+  answer(asked_.front(), Refused{.why = Refusal::kStalled});
   EXPECT_EQ(refusal_, std::nullopt);
 }
 

@@ -1,0 +1,43 @@
+// What a request with several choices costs its key.
+
+#include "support/temp_dir.h"
+#include "unit/api/server_fixture.h"
+
+namespace moehub {
+namespace {
+
+class ApiLists : public ServerFixture {
+ protected:
+  void SetUp() override {
+    const std::filesystem::path file = folder_.path() / "keys.toml";
+    key_ = {{"authorization", "Bearer " + add_key(file, {.name = "ann", .max_streams = 2}).value()}};
+    start(file);
+  }
+  ClientPtr ask_for(int choices) {
+    return call("POST", "/v1/completions", {{"prompt", "hello"}, {"n", choices}, {"stream", true}}, key_);
+  }
+
+  TempDir folder_;
+  HttpHeaders key_;
+};
+
+TEST_F(ApiLists, ItsChoicesStillCountAgainstTheLimitOnceTheyAreCharged) {
+  ask_for(2);
+  for (const Submit& one : control_.all<Submit>()) reply(Opened{one.reader, one.id, one.request});
+  ASSERT_EQ(control_.count<ListBegan>(), 2);
+  for (const ListBegan& began : control_.all<ListBegan>()) reply(Ended{began.reader});
+  EXPECT_EQ(ask_for(1)->response.status, 429);
+}
+
+TEST_F(ApiLists, AChoiceThatIsBeingSavedWhenItsListIsRefusedIsTakenBackToo) {
+  const ClientPtr client = ask_for(2);
+  const std::vector<Submit> submits = control_.all<Submit>();
+  reply(Refused{.reader = submits.at(1).reader, .why = Refusal::kOverloaded, .never_fits = true});
+  EXPECT_EQ(client->response.status, 400);
+  ASSERT_EQ(control_.count<Erase>(), 1);
+  EXPECT_EQ(last<Erase>().id, submits[0].id);
+  EXPECT_TRUE(last<Erase>().refused);
+}
+
+}  // namespace
+}  // namespace moehub
