@@ -316,6 +316,7 @@ size_t bytes_of(const Request& request) {
                  request.presentation.size() + request.cache_salt.size() +
                  request.sources.size() * sizeof(StreamId);
   for (const std::string& stop : request.generation.stop) bytes += stop.size();
+  if (request.generation.extras) bytes += request.generation.extras->grammar.size();
   return bytes;
 }
 
