@@ -105,8 +105,7 @@ void Readers::erase(Reading reading, Erase order) {
 }
 
 void Readers::run_errand(const Reading& clients, StreamOrder order) {
-  begin({
-         .form = Form::kEnding,
+  begin({.form = Form::kEnding,
          .exchange = std::make_shared<NoClient>(),
          .caller = clients.caller,
          .key = clients.key,

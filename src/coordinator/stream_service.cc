@@ -46,10 +46,12 @@ void StreamService::on_message(const Envelope& envelope) {
 }
 
 template <typename Answer>
-void StreamService::settle(Address from, OwnerId owner, const StreamId& id, ListVerdict verdict, const Answer& answer) {
+void StreamService::settle(Address from, OwnerId owner, const StreamId& id, ListVerdict verdict,
+                           const Answer& answer) {
   const auto done = [this, from, answer](bool saved) {
     if (saved) return transport_.send(from, answer);
-    transport_.send(from, Refused{answer.reader, Refusal::kUnavailable, "no majority of coordinators saved it in time"});
+    transport_.send(
+        from, Refused{answer.reader, Refusal::kUnavailable, "no majority of coordinators saved it in time"});
   };
   condition_.broken ? done(false) : replica_.usage().settle(owner, id, verdict, done);
 }
@@ -65,7 +67,9 @@ void StreamService::on_reader_message(const Envelope& envelope) {
   envelope.handle<AnswersOpen>([&](const AnswersOpen& open) { lanes_with_answers_[from.lane()] = open.any; });
   envelope.handle<FindKeyed>([&](FindKeyed& find) { on_find_keyed(from, find); });
   envelope.handle<Erase>([&](const Erase& erase) { on_erase(from, erase); });
-  envelope.handle<ListBegan>([&](const ListBegan& began) { settle(from, began.owner, began.id, ListVerdict::kServed, Ended{began.reader}); });
+  envelope.handle<ListBegan>([&](const ListBegan& began) {
+    settle(from, began.owner, began.id, ListVerdict::kServed, Ended{began.reader});
+  });
   envelope.handle<Detach>(
       [&](const Detach& detach) { readers_.detach({from, detach.reader}, detach.with_grace); });
 }
@@ -73,7 +77,8 @@ void StreamService::on_reader_message(const Envelope& envelope) {
 void StreamService::on_find_keyed(Address from, FindKeyed& find) {
   const auto answer = [this, from, reader = find.reader](FindOutcome outcome) {
     if (outcome.answered)
-      return transport_.send(from, KeyedFound{reader, outcome.id, outcome.may_be_unmarked, outcome.epochs_differ});
+      return transport_.send(from,
+                             KeyedFound{reader, outcome.id, outcome.may_be_unmarked, outcome.epochs_differ});
     const std::string why =
         condition_.health.serving
             ? "no majority of coordinators can say whether this Idempotency-Key has a stream"

@@ -31,7 +31,9 @@ class Trip {
   // It was opened, or a round ended with its outcome unknown.
   bool may_be_saved() const { return may_be_saved_; }
   // A coordinator has, or had, a copy of its order that it has not answered.
-  bool is_unanswered() const { return round_.left_a_copy || (stage_ == RequestStage::kSent && round_.control != 0); }
+  bool is_unanswered() const {
+    return round_.left_a_copy || (stage_ == RequestStage::kSent && round_.control != 0);
+  }
   uint32_t rounds() const { return rounds_; }
 
   template <typename Order>
@@ -83,7 +85,7 @@ class Trip {
   struct Search {
     UnmarkedClues unmarked;
     std::vector<GroupId> groups;
-    size_t asked = 0;  // of those, in vain
+    size_t asked = 0;              // of those, in vain
     bool may_be_unmarked = false;  // as in KeyedFound
   };
   // What a message needs to know of the coordinator that it goes to.
@@ -95,7 +97,9 @@ class Trip {
   };
 
   ReaderId wire_id() const { return reader_ << kAttemptBits | attempt_; }
-  GroupId group() const { return stage_ == RequestStage::kSearching ? search_.groups[search_.asked] : id_.group(); }
+  GroupId group() const {
+    return stage_ == RequestStage::kSearching ? search_.groups[search_.asked] : id_.group();
+  }
   bool ends_a_stream() const { return has<Cancel>() || has<Erase>(); }
   // It has a request to save, and has found no earlier attempt's stream under another id.
   bool saves() const { return has<Submit>() && unopened()->id == id_; }

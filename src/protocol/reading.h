@@ -83,7 +83,8 @@ struct Erase {
   // The other steps are about the follow-ups of these, and `id` then only names the group.
   std::vector<StreamId> sources;
   bool refused = false;  // it is a choice of a list that was refused, and so costs nothing
-  // For such a choice that may never have been saved. The erasure of an unknown id is kept, and a key may have only so many.
+  // For such a choice that may never have been saved. The erasure of an unknown id is kept, and a key may
+  // have only so many.
   bool only_if_held = false;
 };
 

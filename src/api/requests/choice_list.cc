@@ -123,8 +123,10 @@ bool ChoiceList::refuse(const ApiError& error) {
     Trip& trip = choice->trip();
     Reading& reading = choice->reading();
     if (!keyed_ && (trip.may_be_saved() || trip.is_unanswered())) {
-      erasures.push_back(
-          {.id = reading.id, .owner = reading.caller->owner(), .refused = true, .only_if_held = !trip.may_be_saved()});
+      erasures.push_back({.id = reading.id,
+                          .owner = reading.caller->owner(),
+                          .refused = true,
+                          .only_if_held = !trip.may_be_saved()});
     }
     if (trip.has<Submit>()) choice->reply().fail(refusal);
     lane_.relay.detach(trip, /*with_grace=*/false);

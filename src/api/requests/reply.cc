@@ -65,7 +65,8 @@ void Reply::count_unsent(size_t bytes) {
 
 // Before the answer's last byte, after which the client may at once ask another lane for its next stream.
 void Reply::free_slot() {
-  if (const auto* ended = last<Ended>(); ended && ended->finish != Finish::kNone) reading_.caller->note_ended(reading_.id);
+  if (const auto* ended = last<Ended>(); ended && ended->finish != Finish::kNone)
+    reading_.caller->note_ended(reading_.id);
   reading_.slot.reset();
 }
 
