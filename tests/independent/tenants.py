@@ -31,7 +31,7 @@ class Tenants:
 
     def move_in(self) -> list:
         """Adds the keys, and returns the habits."""
-        terms = {name: [] for name in ("payer-a", "payer-b", "family")}
+        terms = {name: [] for name in ("payer-a", "payer-b", "payer-c", "family")}
         terms["narrow"] = ["--max-streams", str(MAX_STREAMS)]
         terms["slow"] = ["--requests-per-minute", str(REQUESTS_PER_MINUTE)]
         terms |= {name: ["--admin"] for name in self.leavers}
@@ -41,7 +41,7 @@ class Tenants:
             self.users[name] = Users(cluster, recorder, self.prompts, self.rng, name)
         # No node reads this copy, so only the cluster itself can remember what is done with it.
         shutil.copy(self.folder / "keys.toml", self.folder / "unpushed.toml")
-        habits = [self.auditing, self.dismissing, self.hurrying]
+        habits = [self.auditing, self.dismissing, self.hurrying] + [self.relying] * len(cluster.gateways)
         return habits + 2 * [self.paying, self.erasing_turns, self.trespassing] + 4 * [self.hogging]
 
     async def live(self, habit) -> None:
@@ -79,6 +79,12 @@ class Tenants:
         await user.follow(stream, 0)
         if self.rng.random() < 0.3:
             await user.erase(stream)
+
+    async def relying(self) -> None:
+        """Sends no Idempotency-Key. A gateway that tries another coordinator must not charge twice."""
+        user, request = self.users["payer-c"], self.prompts.request(COMPLETIONS)
+        request.key, request.body["stream_options"] = None, {"include_usage": True}
+        await user.complete(request, user.cluster.gateways[0])
 
     async def erasing_turns(self) -> None:
         """Erases one turn of a conversation while more follow-ups are on their way."""
