@@ -154,13 +154,32 @@ Result<Answers> check_nobody_is_left_unaware(const Answers& answers) {
   return answers;
 }
 
+// Facts are about keys, not names. So a file from before the user's key was replaced changes only the old
+// one.
+Result<> check_file_knows_the_key(const KeyCommand& command, KeysFile keys, const Answers& answers) {
+  ShortHashes known = keys.revoked_hashes;
+  if (const KeyEntry* entry = keys.find(command.name)) known.insert(short_hash(entry->sha256));
+  for (const json& answer : answers) {
+    if (std::ranges::includes(known, answer.at("working_keys").get<ShortHashes>())) continue;
+    return fail(fmt::format(
+        "{} has another key for {}, which {} does not know, and that key works as before. Run this on the "
+        "latest keys file, or push this one if it is the latest",
+        answer.at("coordinator").get<std::string>(), command.name, command.file.string()));
+  }
+  return {};
+}
+
 // Tells the cluster all that the file says, so that it also confirms what an earlier command could not.
 Result<Answers> confirm(const KeyCommand& command, KeyCluster& cluster) {
-  Result<Answers> answers = read_keys_file(command.file).and_then([&](const KeysFile& keys) {
-    return cluster.tell(facts_of(keys));
-  });
+  const Result<KeysFile> keys = read_keys_file(command.file);
+  Result<Answers> answers =
+      keys.map(facts_of).and_then([&](const auto& facts) { return cluster.tell(facts); });
   answers = answers.and_then(check_nobody_is_left_unaware);
-  if (answers) return note_in_use(command.file).map([&] { return *answers; });
+  if (answers) {
+    return check_file_knows_the_key(command, *keys, *answers)
+        .and_then([&] { return note_in_use(command.file); })
+        .map([&] { return *answers; });
+  }
   if (cluster.is_one_coordinator_that_reads_the_file()) {
     fmt::print(stderr, "the only coordinator does not answer, but reads {} before its next request\n",
                command.file.string());

@@ -119,6 +119,16 @@ std::vector<OwnerId> Keyring::owners() {
   return owners;
 }
 
+ShortHashes Keyring::working_keys_of(OwnerId owner) {
+  refresh();
+  const std::lock_guard lock(mutex_);
+  ShortHashes working;
+  for (const auto& [hash, listed] : by_hash_) {
+    if (listed.caller->owner() == owner && !listed.caller->revoked()) working.insert(short_hash(hash));
+  }
+  return working;
+}
+
 void Keyring::refresh() {
   if (keyless()) return;
   const std::lock_guard lock(mutex_);

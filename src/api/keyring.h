@@ -67,6 +67,8 @@ class Keyring {
   // Also of a key that has been revoked since the start.
   std::optional<std::string> name_of(OwnerId owner);
   std::vector<OwnerId> owners();
+  // The short hashes of that owner's keys which this node lets in.
+  ShortHashes working_keys_of(OwnerId owner);
   // One stat() unless the file has changed. A file with a mistake counts for the keys that it still lists,
   // and one that cannot be read for none.
   void refresh();

@@ -353,3 +353,18 @@ def test_an_outage_longer_than_the_lease_cuts_no_stream(start_cluster):
     for node in others:
         node.wake()
     assert [reader.read().tokens for reader in readers] == [cluster.expected(body)] * 2
+
+
+def test_a_file_from_before_a_key_was_replaced_confirms_no_change_to_it(start_cluster):
+    cluster = start_cluster("--keys", workers=2)
+    latest = cluster.dir / "keys.toml"
+    add_key(latest, "ana", "--admin")
+    stale = unpushed_copy(cluster)
+    moehub("key", "revoke", "--file", latest, "ana")
+    replacement = add_key(latest, "ana", "--admin", "--same-user")
+    for change in (["set", "--no-admin"], ["revoke"], ["revoke"]):
+        done = moehub("key", *change, "--file", stale, "ana", check=False)
+        assert done.returncode == 1 and "has another key for ana" in done.stderr
+    moehub("key", "revoke", "--file", latest, "ana")
+    assert [status_at(node, replacement) for node in cluster.coordinators] == [401] * 3
+    moehub("key", "revoke", "--file", stale, "ana")

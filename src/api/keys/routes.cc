@@ -69,6 +69,7 @@ ApiResult<> ApiServer::save_key_facts(Call& call) {
                                             {"coordinators", own_group_size(front_->options.groups)},
                                             {"workers_were_alarmed", reply.workers_were_alarmed},
                                             {"latest_stamp", latest_stamp(known)},
+                                            {"working_keys", front_->keyring->working_keys_of(owner)},
                                             {"name_was_used", name_was_used}})});
     };
   });
