@@ -78,7 +78,8 @@ class CoordinatorRole final : public NodeRole {
   void seat_actors(Network& network) {
     LaneHost& control = network.lane(kControlLane);
     control_.emplace(spec_, clock_, control, *store_);
-    key_host_ = make_key_host(control_->coordinator(), control_->membership());
+    std::vector<OldUsage> old_usage = read_old_usage(spec_.self().data_dir, spec_.self().name);
+    key_host_ = make_key_host(control_->coordinator(), control_->membership(), old_usage);
     control.add(key_keeper_.emplace(api_->key_facts(), *key_host_, table_of(spec_.config, spec_.self().group),
                                     clock_, control));
     for (Actor* actor : control_->actors()) control.add(*actor);
@@ -87,8 +88,8 @@ class CoordinatorRole final : public NodeRole {
     control.add(*behind_the_gate.back());
     control.add(*api_actors_.emplace_back(api_->make_gatekeeper(control, std::move(behind_the_gate))));
     control.add(*(key_holder_listener_ = make_key_holder_listener(spec_.self().data_dir)));
-    control.add(usage_desk_.emplace(control_->coordinator().replica(), clock_, control,
-                                    read_old_usage(spec_.self().data_dir, spec_.self().name)));
+    control.add(
+        usage_desk_.emplace(control_->coordinator().replica(), clock_, control, std::move(old_usage)));
     ThreadPool* pool = pool_.threads() > 1 ? &pool_ : nullptr;
     for (uint32_t index = 0; index < spec_.config.settings.hub_lanes; ++index) {
       LaneHost& lane = network.lane(kFirstHubLane + index);

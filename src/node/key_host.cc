@@ -26,8 +26,12 @@ LedgerRow row_of(const KeyFact& fact) {
 
 class LedgerKeyHost final : public KeyHost {
  public:
-  LedgerKeyHost(Coordinator& coordinator, Membership& membership)
-      : coordinator_(coordinator), membership_(membership) {}
+  LedgerKeyHost(Coordinator& coordinator, Membership& membership, const std::vector<OldUsage>& old_usage)
+      : coordinator_(coordinator), membership_(membership) {
+    for (const OldUsage& file : old_usage) {
+      for (const auto& account : file.counts.owners) old_owners_.insert(account.owner);
+    }
+  }
 
   State state() const override {
     const ReplicaHealth health = coordinator_.replica().health();
@@ -58,7 +62,11 @@ class LedgerKeyHost final : public KeyHost {
     ledger().save(std::move(rows), std::move(done));
   }
 
-  std::set<OwnerId> owners_of_streams() const override { return coordinator_.replica().usage().owners(); }
+  std::set<OwnerId> owners_of_streams() const override {
+    std::set<OwnerId> owners = coordinator_.replica().usage().owners();
+    owners.insert(old_owners_.begin(), old_owners_.end());
+    return owners;
+  }
 
   void alarm_workers(Micros until) override { membership_.raise_key_alarm(until); }
   std::vector<WorkerWord> workers() const override { return membership_.workers_words(); }
@@ -68,13 +76,15 @@ class LedgerKeyHost final : public KeyHost {
 
   Coordinator& coordinator_;
   Membership& membership_;
+  std::set<OwnerId> old_owners_;
   std::set<KeyFact> logged_;
 };
 
 }  // namespace
 
-std::unique_ptr<KeyHost> make_key_host(Coordinator& coordinator, Membership& membership) {
-  return std::make_unique<LedgerKeyHost>(coordinator, membership);
+std::unique_ptr<KeyHost> make_key_host(Coordinator& coordinator, Membership& membership,
+                                       const std::vector<OldUsage>& old_usage) {
+  return std::make_unique<LedgerKeyHost>(coordinator, membership, old_usage);
 }
 
 }  // namespace moehub

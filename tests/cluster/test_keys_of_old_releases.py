@@ -5,7 +5,7 @@ import re
 import tomllib
 
 import pytest
-from harness import moehub
+from harness import moehub, wait_until
 from test_old_stores import stop_and_replace_stores
 from test_revocations import first_status_at, status_at
 
@@ -58,3 +58,17 @@ def test_a_name_that_only_its_streams_remember_goes_to_no_other_user(upgraded):
     asked = moehub("key", "add", "--file", file, "cy", "--same-user").stdout.strip()
     stream = next(one for one in made["streams"] if (one["user"], one["kind"]) == ("cy", "finished"))
     assert len(node.resume(stream["id"], key=asked).read().tokens) == 8
+
+
+def test_a_name_that_only_old_usage_remembers_is_taken_from_the_first_answer(upgraded):
+    cluster, _ = upgraded
+    file = cluster.dir / "keys.toml"
+    file.write_text(re.sub(r"revoked(_hashes)? = \[[^\]]*\]", "", file.read_text()))
+    for node in cluster.coordinators:
+        node.restart()
+
+    def verdict():
+        added = moehub("key", "add", "--file", file, "di", check=False)
+        return "cannot ask" not in added.stderr and added
+
+    assert "di had a key before" in wait_until(verdict, "an answer", interval=0).stderr
