@@ -56,8 +56,21 @@ its client had left would be short until its deadline. Its own copy's length wou
 a listener of every stream for good. So a reading asks its peers once, and takes the most that any knows to be saved, or that a majority has on disk unsealed. Without
 the second part, 7 of 20 seeds of `RandomUsage` fail, since the one member that knew may be dead.
 
-A copy that goes with no ending is charged for all that it holds. `saved` is not logged with each commit, so after every member has been down past the
-expiry it can be thousands of tokens short, while the length is at most 64 too long.
+## Streams with no ending
+
+An erased or expired stream has no agreed length. It was first charged for its longest copy, and [a driver that was cut off added 60 tokens to 10](bugs/unsaved-tokens-are-charged.md).
+
+| Option | Trouble |
+|---|---|
+| The highest `saved` | It is not logged with each commit, so after every member has been down past the expiry it can be thousands of tokens short |
+| Cancel before erasing | Another vote for each `DELETE`, and nothing for expiry. A cancel also takes the longest copy of its majority |
+| **Each member notes what it held** | Up to eight more counts in such a row |
+
+A member that has dropped a record saves no more of it. So two notes of three bound what was ever saved, and three give it exactly.
+
+No design is exact while a member is gone. Let B hold 30 tokens and C 10. If A held 30, it may have delivered 30; if it held 10, only 10 were
+saved. B and C are the same in both cases, so they must charge 30 or risk charging less than a client got. Saving the count on a majority before each delivery would
+make the count the truth, but would add a round trip and a commit to every token, and that count would again be ahead of what was delivered.
 
 ## Refused lists
 
@@ -81,18 +94,44 @@ that, so it goes into the charge, where the greatest wins. What 0.9.0 had lost s
 
 The first test of the import failed with 1,001 tokens against 728. The import was right: the fixture's printed report had been taken while a stream still ran. The test now decodes the files.
 
-## Two cases found by reading
+## Clocks that were all ahead
 
-- All clocks are hours ahead and are then corrected. A total would be dated in the future, and every charge until then refused as folded. Choosing a later
-  serial when charging would let a suspended member count a folded stream again, so the record notes the total's version when it is made.
-- Every disk is lost, the group runs on for hours, and only then is a backup restored. Its totals would lose to the newer ones, so they are kept as rows of their own.
+If all clocks are hours ahead and are then corrected, a total would be dated in the future, and every charge until then refused as folded. Choosing a later
+serial when charging would let a suspended member count a folded stream again, so the record notes the total's version when it is made.
+
+## Attempts with different dates
+
+A keyed stream's serial follows its date, which can be later at one member. That was thought to matter only if the member returned in the middle of a fold. But a total's version
+is just past its last charge, so for a quiet owner [any later return counted twice](bugs/keyed-stream-is-charged-twice.md).
+
+| Option | Trouble |
+|---|---|
+| Vote on the serial with the attempt | Attempts that differ only in date would need a fetch |
+| Fold only once every member has been read | Memory grows by 170 MB a day, at five streams a second, while one is away |
+| A returning member drops its late rows | The result depends on the order of merging |
+| **Folding leaves a receipt** | A keyed stream's row stays for one more deadline |
+
+## Restores
+
+Totals merge by version, which is right only along one history. A restore forks it, and [the later total replaced the other](bugs/second-restore-loses-usage.md).
+
+| Option | Trouble |
+|---|---|
+| The restore keeps the backup's totals apart, if the group began after it | The first design. It knew only one fork, and could not see the peers' totals |
+| The restore notes the sums that it began from | It cannot see the peers either, and a stream that goes on in both courses counts twice |
+| Cut totals at each restore's time | A member that has not heard of the restore folds across it |
+| **A record names its era** | One field, and a total for each owner and era. A restore is then a plain merge |
+
+The first era has to differ between two groups that began from nothing, and be the same at the members of one. The first request's time gave each member its own. A row written at the
+start made idle members write. The sum of the boot ids needs no row. Members that restart before the first stream ends still differ, in 29% of `RandomUsage`'s seeds, which costs a total for each owner.
 
 ## What is left
 
-- A keyed stream's date can rise by a few seconds at one member only. If that member is then away until just between the folding of the two dates, the stream counts twice. It was not seen.
-- After two restores of different backups onto a group that has run on for hours between them, what only the second holds is not added.
+- Two attempts with one key can get different eras, if they are sent at once to two members during a restore or before a group's first stream has ended. If nobody hears from one of those members
+  until the receipt has gone, the stream counts twice. `ARowInAnotherEraAddsNothingThoughItComesAfterItsStreamsReceiptHasGone` expects that failure.
+- A backup that is restored over 30 days after an earlier one adds none of its streams that expired before the last of that one's.
 
 ## Tests
 
-`RandomUsage` has 20 seeds in CI, and passed 1,500. Taking out the charge of a dropped copy fails all 20. The saved readings and the rule that a total
+`RandomUsage` has 20 seeds in CI, and passed 4,000 others. Its bound on the number of eras found [a ballot that was charged](bugs/scores-are-charged-as-tokens.md). Taking out the charge of a dropped copy fails all 20. The saved readings and the rule that a total
 never splits a stream are too rare for it, and each has a script that fails without it. The simulator checks usage too.

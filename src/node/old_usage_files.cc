@@ -76,6 +76,13 @@ std::string coordinator_of(const fs::path& path) {
   return path.extension() == kOwn ? path.stem() : path.stem().stem();
 }
 
+// A coordinator's file began before its backup's only if a restore by 0.9.0 added an earlier one to that.
+bool was_summed_into(const fs::path& present, const fs::path& backup) {
+  const Result<UsageReading> sum = read_counts(present);
+  const Result<UsageReading> part = read_counts(backup);
+  return sum && part && sum->since_wall < part->since_wall;
+}
+
 }  // namespace
 
 std::vector<OldUsage> read_old_usage(const fs::path& data_dir, const std::string& coordinator) {
@@ -93,6 +100,7 @@ std::vector<OldUsage> read_old_usage(const fs::path& data_dir, const std::string
 
 Result<> restore_old_usage(const fs::path& backup, const fs::path& data_dir, const std::string& coordinator) {
   for (const fs::path& path : usage_files(backup, coordinator)) {
+    if (was_summed_into(data_dir / (coordinator_of(path) + kOwn), path)) continue;
     // Backups of one file differ, and the latest may be restored first.
     const Result<> copied = read_file(path).and_then([&](const std::string& text) {
       const uint64_t hash = XXH3_64bits(text.data(), text.size());

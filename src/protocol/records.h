@@ -36,6 +36,7 @@ struct RecordOrigin {
   // Its length when an older release, which had counted that much in its usage file, last held it.
   std::optional<uint32_t> counted_before;
   Micros usage_folded_before = 0;  // its owner's, when it was made
+  Micros usage_era = 0;            // the ledger's, when it was made
 };
 
 // The times in an origin. Two attempts at one request can differ in them, and the later ones stand.

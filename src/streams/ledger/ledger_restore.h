@@ -10,7 +10,7 @@ class RecordTable;
 // Fails if it has another group's usage, as it may even without a stream.
 Result<> check_ledger(RecordTable& backup, GroupId group);
 
-// Adds a backup's rows to the target's next commit. The backup's table must not be committed afterwards.
+// Adds a backup's rows to the target's next commit, and begins a new era.
 void restore_ledger(RecordTable& backup, RecordTable& target);
 
 }  // namespace moehub

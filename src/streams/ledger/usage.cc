@@ -133,10 +133,10 @@ std::string Usage::name_of(OwnerId owner) const {
 
 // This member may lack the record, so the verdict is a row of its own, which outlasts the stream's.
 void Usage::settle(OwnerId owner, const StreamId& id, ListVerdict verdict, SaveDone done) {
-  const Micros last_expiry = std::max(group_.last_expiry_wall(), table_.tally().folded_before(owner));
+  const Account account{owner, table_.tally().era(group_)};
+  const Micros last_expiry = std::max(group_.last_expiry_wall(), table_.tally().folded_before(account));
   ledger_.save(
-      {row_of(
-          Charge{.owner = owner, .id = id, .fold_wall = later_by(last_expiry, margin_), .verdict = verdict})},
+      {row_of(Charge{.account = account, .id = id, .fold_wall = later_by(last_expiry, margin_), .verdict = verdict})},
       std::move(done));
 }
 

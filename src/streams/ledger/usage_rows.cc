@@ -5,45 +5,109 @@
 #include <functional>
 
 #include "base/answer_layout.h"
-#include "streams/records/record.h"
 
 namespace moehub {
 namespace {
 
-// Places among a charge's counts. Its UsageCounts follow.
-enum Field : uint8_t { kCreated, kExpires, kRefusableUntil, kCountedBefore, kVerdict, kFields };
+// A charge's counts begin with this many places for UsageCounts, so that both those and its fields can grow.
+constexpr size_t kRoomForCounters = 8;
+static_assert(kUsageCounters <= kRoomForCounters);
+
+enum Version : uint8_t { kUnended, kEnded, kReceipt };
+
+// Stored, so add new ones at the end.
+enum Field : uint8_t {
+  kCreated = kRoomForCounters,
+  kExpires,
+  kSpread,
+  kRefusableUntil,
+  kVerdict,
+  kCountedBefore,
+  kFoldedAt,
+  kSaved,
+  kMembers,
+  kFirstSeat,
+  kFields = kFirstSeat + kMaxMembers,
+};
+
+uint64_t count_at(const LedgerRow& row, size_t place) { return place < row.counts.size() ? row.counts[place] : 0; }
+
+// Counts merge by maximum, so that an absent one is the least.
+uint64_t count_of(std::optional<uint64_t> number) { return number ? *number + 1 : 0; }
+std::optional<uint64_t> number_in(uint64_t count) { return count == 0 ? std::nullopt : std::optional(count - 1); }
+
+std::string_view bytes_in(const auto& number) { return {reinterpret_cast<const char*>(&number), sizeof number}; }
+
+void join(LastHeld& held, const LastHeld& other) {
+  held.saved = std::max(held.saved, other.saved);
+  held.members = std::max(held.members, other.members);
+  std::ranges::transform(held.tokens, other.tokens, held.tokens.begin(), std::ranges::max);
+}
 
 void join(Charge& stream, const Charge& other) {
   if (other.ended && !stream.ended) stream.counts = other.counts;
   if (other.ended == stream.ended) raise(stream.counts, other.counts);
   stream.ended |= other.ended;
-  stream.fold_wall = std::max(stream.fold_wall, other.fold_wall);
+  if (other.account < stream.account) stream.fold_wall = other.fold_wall;
+  if (other.account == stream.account) stream.fold_wall = std::max(stream.fold_wall, other.fold_wall);
+  stream.account = std::min(stream.account, other.account);
   stream.expires_wall = std::min(stream.expires_wall, other.expires_wall);
   stream.tokens_counted_before = std::max(stream.tokens_counted_before, other.tokens_counted_before);
+  stream.spread = std::max(stream.spread, other.spread);
+  stream.folded_at = std::max(stream.folded_at, other.folded_at);
+  join(stream.held, other.held);
+}
+
+// A receipt can come before its total, which takes the place of such a charge.
+bool is_early_receipt(const Charge& receipt, const std::vector<Charge>& charges) {
+  return receipt.folded_at != 0 && std::ranges::any_of(charges, [&](const Charge& one) {
+           return one.account == receipt.account && one.fold_wall <= receipt.folded_at;
+         });
 }
 
 }  // namespace
 
+uint64_t LastHeld::most_that_was_saved() const {
+  if (members == 0 || members > kMaxMembers) return UINT64_MAX;
+  std::array<uint64_t, kMaxMembers> most{};
+  for (Seat seat = 0; seat < members; ++seat) most[seat] = tokens[seat].value_or(UINT64_MAX);
+  std::ranges::sort(most, std::greater());
+  return std::max(saved, most[members / 2]);
+}
+
 UsageCounts Charge::cost_at(Micros wall) const {
   UsageCounts cost{};
+  if (folded_at != 0) return cost;
+  const uint64_t tokens = std::min(counts[kCompletionTokens], ended ? UINT64_MAX : held.most_that_was_saved());
   if (tokens_counted_before) {
-    cost[kCompletionTokens] =
-        counts[kCompletionTokens] - std::min(counts[kCompletionTokens], *tokens_counted_before);
+    cost[kCompletionTokens] = tokens - std::min(tokens, *tokens_counted_before);
   } else if (refusable_until != 0 && verdict == ListVerdict::kRefused) {
-    cost[kRefusedTokens] = counts[kPromptTokens] + counts[kCompletionTokens];
+    cost[kRefusedTokens] = counts[kPromptTokens] + tokens;
   } else if (!awaits_verdict() || refusable_until <= wall) {
     cost = counts;
+    cost[kCompletionTokens] = tokens;
   }
   return cost;
+}
+
+Charge Charge::receipt() const {
+  return {.account = account,
+          .id = id,
+          .fold_wall = later_by(fold_wall, spread),
+          .created_wall = created_wall,
+          .expires_wall = expires_wall,
+          .folded_at = fold_wall};
 }
 
 std::optional<Charge> charge_for(const StreamId& id, const RecordOrigin& origin,
                                  const RecordProgress& progress, size_t words) {
   if (progress.driver == 0 && progress.tokens.empty()) return std::nullopt;
   const Request& request = origin.request;
+  // A ballot's copy has no request to measure its words by. Its sender charges the whole record.
+  if (request.generation.prompt.empty()) return std::nullopt;
   const AnswerLayout layout(request.generation);
   const Micros last_expiry = last_expiry_of(origin, {});
-  Charge charge{.owner = request.owner,
+  Charge charge{.account = {request.owner, origin.usage_era},
                 .id = id,
                 .fold_wall = std::max({last_expiry, origin.usage_folded_before, Micros{1}}),
                 .ended = progress.ending != Finish::kNone,
@@ -51,6 +115,9 @@ std::optional<Charge> charge_for(const StreamId& id, const RecordOrigin& origin,
                 .expires_wall = std::max<Micros>(0, expiry_of(origin, progress))};
   if (request.refusable_for > 0 && origin.key.digest == 0)
     charge.refusable_until = later_by(charge.created_wall, request.refusable_for);
+  // No attempt is made once another has been saved, and that had its tokens before its deadline.
+  if (origin.keyed) charge.spread = std::max<Micros>(0, request.deadline_wall - charge.created_wall);
+  if (!charge.ended) charge.held.saved = layout.shown_tokens_in(progress.saved);
   if (origin.counted_before) charge.tokens_counted_before = layout.shown_tokens_in(*origin.counted_before);
   charge.counts[kRequests] = 1;
   charge.counts[kPromptTokens] = layout.prompt_length();
@@ -65,7 +132,7 @@ std::vector<Charge> streams_among(std::vector<Charge> charges) {
   ListVerdict verdict = ListVerdict::kNone;
   for (const Charge& charge : charges) {
     verdict = std::max(verdict, charge.verdict);
-    if (charge.created_wall == 0) continue;
+    if (charge.created_wall == 0 || is_early_receipt(charge, charges)) continue;
     if (streams.empty() ||
         is_later_stream(charge.created_wall, streams.back().created_wall, streams.back().expires_wall)) {
       streams.push_back(charge);
@@ -78,43 +145,56 @@ std::vector<Charge> streams_among(std::vector<Charge> charges) {
 }
 
 LedgerRow row_of(const Charge& charge) {
-  LedgerRow row{.key = key_of(RowKind::kUsage, charge.owner),
-                .version = charge.ended,
-                .counts = std::vector<uint64_t>(size_t{kFields} + kUsageCounters)};
+  std::array<uint64_t, kFields> counts{};
+  std::ranges::copy(charge.counts, counts.begin());
+  counts[kCreated] = charge.created_wall;
+  counts[kExpires] = charge.expires_wall;
+  counts[kSpread] = charge.spread;
+  counts[kRefusableUntil] = charge.refusable_until;
+  counts[kVerdict] = static_cast<uint64_t>(charge.verdict);
+  counts[kCountedBefore] = count_of(charge.tokens_counted_before);
+  counts[kFoldedAt] = charge.folded_at;
+  counts[kSaved] = charge.held.saved;
+  counts[kMembers] = charge.held.members;
+  std::ranges::transform(charge.held.tokens, counts.begin() + kFirstSeat, count_of);
+  const auto last = std::find_if(counts.rbegin(), counts.rend(), std::identity());
+  LedgerRow row{.key = key_of(charge.account), .version = charge.folded_at != 0 ? kReceipt : charge.ended ? kEnded : kUnended, .counts = {counts.begin(), last.base()}};
   row.key.serial = charge.fold_wall;
   row.key.id = charge.id;
-  row.counts[kCreated] = charge.created_wall;
-  row.counts[kExpires] = charge.expires_wall;
-  row.counts[kRefusableUntil] = charge.refusable_until;
-  row.counts[kCountedBefore] = charge.tokens_counted_before ? *charge.tokens_counted_before + 1 : 0;
-  row.counts[kVerdict] = static_cast<uint64_t>(charge.verdict);
-  std::ranges::copy(charge.counts, row.counts.begin() + kFields);
   return row;
 }
 
 Charge charge_in(const LedgerRow& row) {
-  Charge charge{owner_in(row.key), row.key.id, static_cast<Micros>(row.key.serial), row.version != 0};
-  if (row.counts.size() < kFields) return charge;
-  charge.created_wall = static_cast<Micros>(row.counts[kCreated]);
-  charge.expires_wall = static_cast<Micros>(row.counts[kExpires]);
-  charge.refusable_until = static_cast<Micros>(row.counts[kRefusableUntil]);
-  if (row.counts[kCountedBefore] != 0) charge.tokens_counted_before = row.counts[kCountedBefore] - 1;
-  charge.verdict = static_cast<ListVerdict>(row.counts[kVerdict]);
-  charge.counts = counts_in(std::span(row.counts).subspan(kFields));
+  const auto time_at = [&](Field field) { return static_cast<Micros>(count_at(row, field)); };
+  Charge charge{.account = account_in(row.key),
+                .id = row.key.id,
+                .fold_wall = static_cast<Micros>(row.key.serial),
+                .ended = row.version == kEnded,
+                .created_wall = time_at(kCreated),
+                .expires_wall = time_at(kExpires),
+                .refusable_until = time_at(kRefusableUntil),
+                .tokens_counted_before = number_in(count_at(row, kCountedBefore)),
+                .verdict = static_cast<ListVerdict>(count_at(row, kVerdict)),
+                .spread = time_at(kSpread),
+                .folded_at = time_at(kFoldedAt),
+                .held = {count_at(row, kSaved), count_at(row, kMembers)},
+                .counts = counts_in(row.counts)};
+  for (Seat seat = 0; seat < kMaxMembers; ++seat)
+    charge.held.tokens[seat] = number_in(count_at(row, kFirstSeat + seat));
   return charge;
 }
 
-// Counts merge by maximum, and here the earliest time is to win.
+// The earliest time is to win.
 LedgerRow row_of_start(Micros wall, std::optional<GroupId> group) {
-  return {.key = {RowKind::kUsageMark, "since"},
-          .counts = {static_cast<uint64_t>(kNever - wall), group ? *group + 1U : 0}};
+  return {.key = {RowKind::kUsageMark, "since"}, .counts = {static_cast<uint64_t>(kNever - wall), count_of(group)}};
 }
 
-Micros start_in(const LedgerRow& row) { return kNever - static_cast<Micros>(row.counts.at(0)); }
+Micros start_in(const LedgerRow& row) { return kNever - static_cast<Micros>(count_at(row, 0)); }
 
-std::optional<GroupId> group_in(const LedgerRow& start) {
-  if (start.counts.size() < 2 || start.counts[1] == 0) return std::nullopt;
-  return start.counts[1] - 1;
+std::optional<GroupId> group_in(const LedgerRow& start) { return number_in(count_at(start, 1)); }
+
+LedgerRow row_of_restore(Micros era) {
+  return {.key = {RowKind::kUsageMark, "restore"}, .version = static_cast<uint64_t>(era)};
 }
 
 LedgerRow row_of(RowKey key, const UsageCounts& counts) {
@@ -122,13 +202,22 @@ LedgerRow row_of(RowKey key, const UsageCounts& counts) {
 }
 
 RowKey key_of(RowKind kind, OwnerId owner, std::string_view rest) {
-  return {kind, std::string(reinterpret_cast<const char*>(&owner), sizeof owner).append(rest)};
+  return {kind, std::string(bytes_in(owner)).append(rest)};
 }
 
 OwnerId owner_in(const RowKey& key) {
   OwnerId owner = 0;
   std::memcpy(&owner, key.name.data(), std::min(sizeof owner, key.name.size()));
   return owner;
+}
+
+RowKey key_of(const Account& account) { return key_of(RowKind::kUsage, account.owner, bytes_in(account.era)); }
+
+Account account_in(const RowKey& key) {
+  Account account{owner_in(key)};
+  if (key.name.size() == sizeof account.owner + sizeof account.era)
+    std::memcpy(&account.era, &key.name[sizeof account.owner], sizeof account.era);
+  return account;
 }
 
 UsageCounts counts_in(std::span<const uint64_t> stored) {

@@ -10,28 +10,53 @@
 #include "protocol/ledger.h"
 #include "protocol/records.h"
 #include "protocol/usage.h"
+#include "streams/records/record.h"
 
 namespace moehub {
 
 // On the list that a stream is a choice of. Stored, and the higher one stands.
 enum class ListVerdict : uint8_t { kNone, kRefused, kServed };
 
+// An owner's usage in one era. Each restore begins a new era, so that two courses which a group took from one
+// backup never share a total.
+struct Account {
+  OwnerId owner = 0;
+  Micros era = 0;
+
+  auto operator<=>(const Account&) const = default;
+};
+
+// What the members held when they let a stream go without an ending, and so gave up saving it.
+struct LastHeld {
+  uint64_t saved = 0;  // as far as any knew
+  uint64_t members = 0;
+  std::array<std::optional<uint64_t>, kMaxMembers> tokens;  // by seat
+
+  // A member that has not said may have held any number.
+  uint64_t most_that_was_saved() const;
+};
+
 // What one member knows of one stream's cost. One with nothing but a verdict has no `created_wall`.
 struct Charge {
-  OwnerId owner = 0;
+  Account account;
   StreamId id;
-  Micros fold_wall = 0;  // no copy of the stream lasts longer
+  Micros fold_wall = 0;  // this copy of the stream lasts no longer
   bool ended = false;    // so its length is the agreed one
   Micros created_wall = 0;
   Micros expires_wall = 0;
   Micros refusable_until = 0;
   std::optional<uint64_t> tokens_counted_before;  // by an earlier release, together with the request
   ListVerdict verdict = ListVerdict::kNone;
+  Micros spread = 0;     // another attempt's copy may have a `fold_wall` this much later
+  Micros folded_at = 0;  // only in a receipt: the total took the stream with this `fold_wall`
+  LastHeld held;
   UsageCounts counts{};
 
   bool awaits_verdict() const { return refusable_until != 0 && verdict == ListVerdict::kNone; }
   // What it adds to its owner's usage at that time.
   UsageCounts cost_at(Micros wall) const;
+  // Stays when the stream is folded, so that a copy with a later date does not count again.
+  Charge receipt() const;
 };
 
 // For an answer of so many words. Empty if nobody has begun to compute it.
@@ -39,7 +64,7 @@ std::optional<Charge> charge_for(const StreamId& id, const RecordOrigin& origin,
                                  const RecordProgress& progress, size_t words);
 
 // Makes one charge for each stream out of several with one id and owner. Attempts with one key can differ in
-// their times, and a key that is used again makes a second stream.
+// their times and eras, and a key that is used again makes a second stream.
 std::vector<Charge> streams_among(std::vector<Charge> charges);
 
 LedgerRow row_of(const Charge& charge);
@@ -50,10 +75,16 @@ LedgerRow row_of_start(Micros wall, std::optional<GroupId> group = {});
 Micros start_in(const LedgerRow& row);
 std::optional<GroupId> group_in(const LedgerRow& start);
 
+// Its version is the era that the last restore began.
+LedgerRow row_of_restore(Micros era);
+
 LedgerRow row_of(RowKey key, const UsageCounts& counts);
 // An owner's row of that kind. Its name goes on with `rest`.
 RowKey key_of(RowKind kind, OwnerId owner, std::string_view rest = {});
 OwnerId owner_in(const RowKey& key);
+// Of its total, whose parts are its charges.
+RowKey key_of(const Account& account);
+Account account_in(const RowKey& key);
 UsageCounts counts_in(std::span<const uint64_t> stored);
 
 void add(UsageCounts& sum, const UsageCounts& counts);

@@ -3,17 +3,39 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "streams/replication/group.h"
 
 namespace moehub {
 namespace {
 
 // Keeps one turn of the lane under a millisecond.
 constexpr size_t kFoldedPerTurn = 64;
+// For so long after a restore, a later backup can add to the streams of the first, and among them.
+constexpr Micros kEarlierErasStayOpen = 30 * 24 * 3600 * kSecond;
+// Below any restore's era, which is its time.
+constexpr uint64_t kFirstEras = uint64_t{1} << 48;
 
 UsageCounts cost_of(std::vector<Charge> charges, Micros wall = kNever) {
   UsageCounts cost{};
   for (const Charge& stream : streams_among(std::move(charges))) add(cost, stream.cost_at(wall));
   return cost;
+}
+
+// Empty for a verdict on no stream.
+std::optional<Charge> stream_of(const Charge& charge, std::vector<Charge> charges) {
+  std::optional<Charge> found;
+  for (const Charge& stream : streams_among(std::move(charges))) {
+    if (charge.created_wall == 0 || stream.created_wall <= charge.created_wall) found = stream;
+  }
+  return found;
+}
+
+// Only the total of a stream's lowest era takes it, so its other rows move there.
+Charge moved_to(const Charge& stream, Charge charge) {
+  charge.account = stream.account;
+  charge.fold_wall = std::max(charge.fold_wall, stream.fold_wall);
+  charge.folded_at = std::min<Micros>(charge.folded_at, 1);
+  return charge;
 }
 
 }  // namespace
@@ -22,14 +44,47 @@ UsageTally::UsageTally(LedgerCopy& ledger) : ledger_(ledger) {
   ledger.watch(RowKind::kUsage, std::bind_front(&UsageTally::on_change, this));
 }
 
+// 0 if there was no restore.
+Micros UsageTally::restored_era() const {
+  const LedgerRow* restore = ledger_.find(row_of_restore(0).key);
+  return restore == nullptr ? 0 : static_cast<Micros>(restore->version);
+}
+
+Micros UsageTally::era(const ReplicaGroup& group) const {
+  if (const Micros restored = restored_era(); restored != 0) return restored;
+  // The members of a new group come to the same one, and no other group does.
+  return first_era_ != kNever ? first_era_ : static_cast<Micros>(group.boots_mark() % kFirstEras) + 1;
+}
+
+void UsageTally::begin_era(Micros wall) { ledger_.merge(row_of_restore(std::max(wall, restored_era() + 1))); }
+
+void UsageTally::stamp(RecordOrigin& origin, const ReplicaGroup& group) const {
+  origin.usage_era = era(group);
+  origin.usage_folded_before = folded_before({origin.request.owner, origin.usage_era});
+}
+
 void UsageTally::charge(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress) {
   if (const std::optional<Charge> charge = charge_for(id, origin, progress, progress.tokens.size()))
     ledger_.merge(row_of(*charge));
 }
 
+void UsageTally::charge_own(const Record& record, const ReplicaGroup& group) {
+  std::optional<Charge> charge = charge_for(record.id, record.origin, record.progress, record.length());
+  if (!charge) return;
+  // An untrusted disk may have saved more, and forgotten it.
+  if (!charge->ended && !record.diverged && group.size() > 1 && group.trust_for(record.origin) != Trust::kNone) {
+    charge->held.members = group.size();
+    charge->held.tokens[group.self()] = charge->counts[kCompletionTokens];
+  }
+  ledger_.merge(row_of(*charge));
+}
+
 void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after) {
   const RowKey& key = (after != nullptr ? after : before)->key;
-  const OwnedId stream{owner_in(key), key.id};
+  const Account account = account_in(key);
+  const OwnedId stream{account.owner, key.id};
+  accounts_.insert(account);
+  if (account.era != 0) first_era_ = std::min(first_era_, account.era);
   UsageCounts& sum = sums_[stream.first];
   if (key.serial == 0) {
     if (before != nullptr) subtract(sum, counts_in(before->counts));
@@ -38,7 +93,7 @@ void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after) {
   const auto first = by_id_.lower_bound(stream);
   std::vector<Charge> present = charges_from(first, stream);
   std::vector<Charge> former = present;
-  const auto is_it = [&](const Charge& one) { return static_cast<uint64_t>(one.fold_wall) == key.serial; };
+  const auto is_it = [&](const Charge& one) { return one.account == account && static_cast<uint64_t>(one.fold_wall) == key.serial; };
   if (before == nullptr) {
     by_id_.emplace_hint(first, stream, after);
     present.push_back(charge_in(*after));
@@ -71,8 +126,8 @@ UsageSums UsageTally::sums_at(Micros wall, const std::vector<Charge>& running) c
   std::map<OwnedId, std::vector<Charge>> unsettled;
   for (const OwnedId& stream : awaiting_verdict_) unsettled[stream];
   for (const Charge& charge : running) {
-    if (charge.fold_wall >= folded_before(charge.owner))
-      unsettled[{charge.owner, charge.id}].push_back(charge);
+    if (charge.fold_wall >= folded_before(charge.account))
+      unsettled[{charge.account.owner, charge.id}].push_back(charge);
   }
   for (auto& [stream, charges] : unsettled) {
     const std::vector<Charge> summed = charges_of(stream);
@@ -83,72 +138,80 @@ UsageSums UsageTally::sums_at(Micros wall, const std::vector<Charge>& running) c
   return sums;
 }
 
-Micros UsageTally::folded_before(OwnerId owner) const {
-  const LedgerRow* total = ledger_.find(key_of(RowKind::kUsage, owner));
+Micros UsageTally::folded_before(const Account& account) const {
+  const LedgerRow* total = ledger_.find(key_of(account));
   return total == nullptr ? 0 : static_cast<Micros>(total->version);
 }
 
-auto UsageTally::parts_before(OwnerId owner, Micros wall) const {
-  RowKey first = key_of(RowKind::kUsage, owner);
+Micros UsageTally::due_before(const Account& account, Micros wall) const {
+  const Micros restored = restored_era();
+  return restored == 0 || account.era == restored ? wall : wall - kEarlierErasStayOpen;
+}
+
+auto UsageTally::parts_before(const Account& account, Micros wall) const {
+  RowKey first = key_of(account);
   first.serial = 1;
   return ledger_.rows_from(first) | std::views::take_while([=](const LedgerRow& row) {
-           return owner_in(row.key) == owner && static_cast<Micros>(row.key.serial) < wall;
+           return row.key.name == first.name && static_cast<Micros>(row.key.serial) < wall;
          });
 }
 
 bool UsageTally::has_charges_before(Micros wall) const {
-  return std::ranges::any_of(sums_ | std::views::keys,
-                             [&](OwnerId owner) { return !parts_before(owner, wall).empty(); });
+  return std::ranges::any_of(
+      accounts_, [&](const Account& account) { return !parts_before(account, due_before(account, wall)).empty(); });
 }
 
 bool UsageTally::fold_some_before(Micros wall) {
   size_t left = kFoldedPerTurn;
-  for (auto next = sums_.lower_bound(next_to_fold_); next != sums_.end(); ++next) {
-    next_to_fold_ = next->first;
-    const auto [total, folded] = fold(next->first, wall, left);
-    if (folded == 0) continue;
+  auto next = next_to_fold_ ? accounts_.find(*next_to_fold_) : accounts_.begin();
+  for (; next != accounts_.end(); ++next) {
+    next_to_fold_ = *next;
+    const auto [rows, parts] = fold(*next, due_before(*next, wall), left);
+    if (parts == 0) continue;
     MOEHUB_PROBE("usage.folded");
-    ledger_.merge(total);
-    if (folded >= left) return true;
-    left -= folded;
+    // Peers pull them in this order, so none has the total without its receipts.
+    for (const LedgerRow& row : rows) ledger_.merge(row);
+    if (parts >= left) return true;
+    left -= parts;
   }
-  next_to_fold_ = 0;
+  next_to_fold_.reset();
   return false;
 }
 
-UsageCounts UsageTally::total_before(OwnerId owner, Micros wall) const {
-  return counts_in(fold(owner, wall, SIZE_MAX).first.counts);
-}
-
-// The new total, and how many parts it adds. It must not end between two rows of one stream, or the later one
-// would count again.
-std::pair<LedgerRow, size_t> UsageTally::fold(OwnerId owner, Micros wall, size_t limit) const {
-  const RowKey key = key_of(RowKind::kUsage, owner);
-  const LedgerRow* stored = ledger_.find(key);
-  LedgerRow total = stored == nullptr ? LedgerRow{key} : *stored;
+// The total must not end between two rows of one stream, or the later one would count again.
+UsageTally::Folding UsageTally::fold(const Account& account, Micros wall, size_t limit) const {
+  const LedgerRow* stored = ledger_.find(key_of(account));
+  LedgerRow total = stored == nullptr ? LedgerRow{key_of(account)} : *stored;
   UsageCounts sum = counts_in(total.counts);
+  Folding folding;
+  std::vector<LedgerRow> left_behind;
   size_t seen = 0;
-  size_t folded = 0;
   Micros reach = 0;  // the last row of any stream that has been seen
   const auto end_total = [&] {
     total.version = reach + 1;
     total.counts.assign(sum.begin(), sum.end());
-    folded = seen;
+    std::ranges::move(std::exchange(left_behind, {}), std::back_inserter(folding.rows));
+    folding.parts = seen;
   };
-  for (const LedgerRow& row : parts_before(owner, wall)) {
+  for (const LedgerRow& row : parts_before(account, wall)) {
     const Charge charge = charge_in(row);
     if (seen > 0 && charge.fold_wall > reach) end_total();
-    if (folded >= limit) break;
+    if (folding.parts >= limit) break;
     ++seen;
     reach = std::max(reach, charge.fold_wall);
-    for (const Charge& stream : streams_among(charges_of({owner, charge.id}))) {
-      if (stream.created_wall > charge.created_wall || stream.fold_wall < charge.fold_wall) continue;
-      reach = std::max(reach, stream.fold_wall);
-      if (stream.fold_wall == charge.fold_wall) add(sum, stream.cost_at(kNever));
+    const std::optional<Charge> stream = stream_of(charge, charges_of({account.owner, charge.id}));
+    if (stream && stream->account != account) {
+      left_behind.push_back(row_of(moved_to(*stream, charge)));
+    } else if (stream && charge.created_wall != 0) {
+      reach = std::max(reach, stream->fold_wall);
+      if (stream->fold_wall != charge.fold_wall || stream->folded_at != 0) continue;
+      add(sum, stream->cost_at(kNever));
+      if (stream->spread != 0) left_behind.push_back(row_of(stream->receipt()));
     }
   }
-  if (seen > folded && reach < wall) end_total();
-  return {total, folded};
+  if (seen > folding.parts && reach < wall) end_total();
+  folding.rows.push_back(std::move(total));
+  return folding;
 }
 
 }  // namespace moehub

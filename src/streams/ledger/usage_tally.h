@@ -9,6 +9,8 @@
 
 namespace moehub {
 
+class ReplicaGroup;
+
 using UsageSums = std::map<OwnerId, UsageCounts>;
 
 // The streams' charges in one member's ledger, added up as they change. So a reading takes time only for the
@@ -18,43 +20,59 @@ class UsageTally {
   // The ledger must not have been loaded yet.
   explicit UsageTally(LedgerCopy& ledger);
 
-  // Call when a record ends or goes, so that the same commit has its charge. One that goes without an ending
-  // costs all that this copy holds, which may all have been delivered.
+  // The last restore's, or else the lowest in the ledger, or else a new one.
+  Micros era(const ReplicaGroup& group) const;
+  // Gives a new record its account.
+  void stamp(RecordOrigin& origin, const ReplicaGroup& group) const;
+  // So that what the group does from now on shares no total with any backup.
+  void begin_era(Micros wall);
+
+  // Call when a copy ends or is turned away, so that the same commit has its charge.
   void charge(const StreamId& id, const RecordOrigin& origin, const RecordProgress& progress);
+  // The same when this member drops its own, of which it will save no more.
+  void charge_own(const Record& record, const ReplicaGroup& group);
 
   UsageSums sums_at(Micros wall, const std::vector<Charge>& running) const;
   // Of the streams that it has seen; kNever and empty if there were none.
   Micros first_created_wall() const { return first_created_wall_; }
   std::optional<GroupId> group() const { return group_; }
 
-  // The owner's charges with an earlier `fold_wall` are in its total, and no more of them are taken.
-  Micros folded_before(OwnerId owner) const;
+  // The account's charges with an earlier `fold_wall` are in its total, and no more of them are taken.
+  Micros folded_before(const Account& account) const;
   bool has_charges_before(Micros wall) const;
-  // Moves some such charges into their owners' totals, and returns false once none is left. The ledger must
+  // Moves some such charges into their totals, and returns false once none is left. The ledger must
   // have every one that counts.
   bool fold_some_before(Micros wall);
-  // The owner's total with all such charges.
-  UsageCounts total_before(OwnerId owner, Micros wall) const;
 
  private:
   using OwnedId = std::pair<OwnerId, StreamId>;
   using ById = std::multimap<OwnedId, const LedgerRow*>;
+
+  struct Folding {
+    std::vector<LedgerRow> rows;  // the new total is the last
+    size_t parts = 0;             // that it replaces
+  };
 
   void on_change(const LedgerRow* before, const LedgerRow* after);
   std::vector<Charge> charges_of(const OwnedId& stream) const {
     return charges_from(by_id_.lower_bound(stream), stream);
   }
   std::vector<Charge> charges_from(ById::const_iterator first, const OwnedId& stream) const;
-  auto parts_before(OwnerId owner, Micros wall) const;
-  std::pair<LedgerRow, size_t> fold(OwnerId owner, Micros wall, size_t limit) const;
+  Micros restored_era() const;
+  Micros due_before(const Account& account, Micros wall) const;
+  auto parts_before(const Account& account, Micros wall) const;
+  Folding fold(const Account& account, Micros wall, size_t limit) const;
 
   LedgerCopy& ledger_;
   UsageSums sums_;  // with those that await a verdict
+  // Higher eras are folded first, since their rows can move to a lower one.
+  std::set<Account, std::greater<>> accounts_;
   ById by_id_;
   std::set<OwnedId> awaiting_verdict_;
   Micros first_created_wall_ = kNever;
   std::optional<GroupId> group_;
-  OwnerId next_to_fold_ = 0;
+  Micros first_era_ = kNever;
+  std::optional<Account> next_to_fold_;
 };
 
 }  // namespace moehub

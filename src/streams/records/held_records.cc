@@ -156,7 +156,7 @@ void HeldRecords::drop(const StreamId& id) {
   Record* record = find(id);
   if (record == nullptr || record->dropped) return;
   record->dropped = true;
-  tally_.charge(id, record->origin, record->progress);
+  tally_.charge_own(*record, group_);
   committer_.mark(*record, Rewrite::kAll);
   observer_.on_record_changed(*record);
 }

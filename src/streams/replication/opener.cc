@@ -239,7 +239,7 @@ void Opener::try_creating(const StreamId& id, Opening& opening) {
   if (!group_.has_majority() || !table_.budget().has_room_for(request.owner)) return;
   // Dating it anew would take it past a denial.
   if (opening.sent || opening.creation->sent_wall < table_.pledges().denied_before(id, request.owner)) return;
-  opening.creation->origin.usage_folded_before = table_.tally().folded_before(request.owner);
+  table_.tally().stamp(opening.creation->origin, group_);
   opening.creation->origin.boots = group_.boots();
   opening.creation->origin.boots_came_first = opening.creation->boots_mark == group_.boots_mark();
   table_.absorb({id, opening.creation->origin});

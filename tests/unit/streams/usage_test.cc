@@ -1,77 +1,12 @@
 #include "streams/ledger/usage.h"
 
-#include "unit/streams/group_fixture.h"
+#include <gtest/gtest-spi.h>
+
 #include "unit/streams/restored_disk.h"
+#include "unit/streams/usage_fixture.h"
 
 namespace moehub {
 namespace {
-
-constexpr uint64_t kPrompt = 3;
-constexpr Micros kDeadline = 20 * kSecond;
-constexpr Micros kRetention = 10 * kSecond;
-// For every stream to expire and be folded.
-constexpr Micros kLongAfter = 80 * kSecond;
-
-UsageCounts counts_of(uint64_t requests, uint64_t tokens) { return {requests, requests * kPrompt, tokens}; }
-
-class Usages : public GroupFixture {
- protected:
-  Usages()
-      : GroupFixture({.retention = kRetention,
-                      .longest_deadline = kDeadline,
-                      .longest_delay = 2 * kSecond,
-                      .max_clock_skew = 2 * kSecond}) {}
-
-  static Request request_at(SimMember& member, OwnerId owner = 0) {
-    Request request = make_request(member->wall(), kMaxTokens);
-    request.owner = owner;
-    request.deadline_wall = request.created_wall + kDeadline;
-    return request;
-  }
-
-  void begin(SimMember& member, const Request& request, uint32_t length, const StreamId& id = kId,
-             bool keyed = false) {
-    member->create(id, request, keyed);
-    ASSERT_TRUE(network_.run_until([&] { return member.replica().view(id).has_value(); }));
-    member->claim(id);
-    drive(member, length, id);
-  }
-  void begin(SimMember& member, uint32_t length, const StreamId& id = kId, bool keyed = false) {
-    begin(member, request_at(member), length, id, keyed);
-  }
-
-  std::optional<UsageSums> try_reading(SimMember& member) {
-    bool done = false;
-    std::optional<UsageSums> sums;
-    member->usage().read([&](const std::optional<UsageReading>& reading) {
-      done = true;
-      if (!reading) return;
-      sums.emplace();
-      for (const OwnersUsage& usage : reading->owners) (*sums)[usage.owner] = usage.counts;
-    });
-    EXPECT_TRUE(network_.run_until([&] { return done; }));
-    return sums;
-  }
-  UsageCounts read(SimMember& member) { return try_reading(member).value()[0]; }
-
-  void erase(SimMember& member, const StreamId& id = kId) {
-    std::optional<bool> saved;
-    member->erase(0, id, [&](EraseOutcome outcome) { saved = outcome.saved; });
-    ASSERT_TRUE(network_.run_until([&] { return saved.has_value(); }));
-    ASSERT_TRUE(*saved);
-  }
-
-  void import(SimMember& member, OldUsage old) {
-    std::optional<bool> saved;
-    member->usage().import(std::move(old), [&](bool outcome) { saved = outcome; });
-    ASSERT_TRUE(network_.run_until([&] { return saved.has_value(); }));
-    ASSERT_TRUE(*saved);
-  }
-
-  static size_t usage_rows(SimMember& member) {
-    return std::ranges::distance(member->ledger().rows().rows_of(RowKind::kUsage));
-  }
-};
 
 TEST_F(Usages, AStreamThatMovesCountsOnceAtEveryMember) {
   begin(a_, 10);
@@ -189,6 +124,103 @@ TEST_F(Usages, CopiesOfOneStreamThatDifferInTheirDatesCountOnceAtEveryStepOfFold
   EXPECT_EQ(usage_rows(b_), 1);
 }
 
+TEST_F(Usages, RowsOfOneStreamInTwoErasCountOnceWhicheverIsFoldedFirst) {
+  uint64_t streams = 0;
+  for (const bool restored : {false, true}) {
+    if (restored) save(row_of_restore(2));
+    const Micros wall = a_->wall();
+    for (const Micros later : {-kDeadline, Micros{0}, kDeadline / 2, kDeadline}) {
+      Charge charge = keyed_charge({2, ++streams}, /*era=*/1, wall);
+      save(row_of(charge));
+      charge.account.era = 2;
+      charge.fold_wall += later;
+      charge.ended = true;
+      charge.counts = counts_of(1, 10);
+      save(row_of(charge));
+    }
+    while (a_->wall() < wall + 2 * kLongAfter) {
+      ASSERT_EQ(read(b_), counts_of(streams, 10 * streams));
+      wait();
+    }
+  }
+}
+
+TEST_F(Usages, ARowInAnotherEraAddsNothingThoughItComesAfterItsStreamsReceiptHasGone) {
+  const Micros wall = a_->wall();
+  save(row_of(keyed_charge(kId, /*era=*/1, wall)));
+  wait(2 * kLongAfter);
+  save(row_of(keyed_charge(kId, /*era=*/2, wall)));
+  // A known issue: each era's total refuses only its own rows.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read(b_)[kRequests], 1), "Which is: 2");
+}
+
+TEST_F(Usages, AKeyedStreamCountsOnceThoughAMemberWithALaterDateReturnsAfterItWasFolded) {
+  // Both are let through before either is saved, and then nobody hears from the later one.
+  const Request first = request_at(a_);
+  Request second = first;
+  second.created_wall += kSecond;
+  second.deadline_wall += kSecond;
+  for (const SimMember* peer : {&a_, &b_}) {
+    mute(c_, *peer);
+    c_.muted.erase({peer->node, AskRecords::kKind});
+  }
+  c_->create(kId, second, /*may_exist=*/true);
+  wait(100 * kMillisecond);
+  mute(c_, a_);
+  mute(c_, b_);
+  begin(a_, first, 10, kId, /*keyed=*/true);
+  wait(kSecond);
+  c_.crash();
+  c_.muted.clear();
+  cancel(a_);
+  wait(kLongAfter / 4 * 3);
+  c_.start();
+  wait();
+  EXPECT_EQ(read(b_), counts_of(1, 10));
+  wait(kLongAfter);
+  EXPECT_EQ(read(c_), counts_of(1, 10));
+  EXPECT_EQ(usage_rows(c_), 1);
+}
+
+TEST_F(Usages, TokensThatNoMajorityHeldDoNotCountThoughTheStreamGoesWithoutAnEnding) {
+  constexpr StreamId kExpiring{2, 2};
+  for (const StreamId& id : {kId, kExpiring}) begin(a_, 10, id);
+  mute(a_, b_);
+  mute(a_, c_);
+  for (const StreamId& id : {kId, kExpiring}) drive(a_, 70, id);
+  erase(b_);
+  wait();
+  EXPECT_EQ(read(c_), counts_of(2, 20));
+  wait(kLongAfter);
+  EXPECT_EQ(read(a_), counts_of(2, 20));
+}
+
+TEST_F(Usages, ABallotThatComesAfterAnErasureDoesNotCountScoresAsTokens) {
+  Request request = request_at(a_);
+  request.generation.extras.emplace().top_logprobs = 4;  // ten words for each token
+  begin(a_, request, 50);
+  ASSERT_EQ(open(b_), std::nullopt);
+  for (SimMember* peer : {&a_, &c_}) {
+    mute(*peer, b_);
+    peer->muted.emplace(b_.node, Erasures::kKind);
+  }
+  erase(a_);
+  cancel(b_);
+  EXPECT_EQ(read(a_), counts_of(1, 5));
+}
+
+TEST_F(Usages, AnErasedStreamCountsWhatTheMemberThatIsGoneMayHaveDelivered) {
+  begin(a_, 10);
+  mute(a_, c_);
+  mute(b_, c_);
+  drive(a_, 30);
+  ASSERT_EQ(saved(a_), 30);
+  a_.crash();
+  b_.muted.clear();
+  erase(b_);
+  EXPECT_EQ(read(c_), counts_of(1, 30));
+}
+
 TEST_F(Usages, AReadingDoesNotFallWhenAnEndingTurnsOutShorterThanACopy) {
   Charge charge{.id = kId, .fold_wall = kNever, .created_wall = 1, .counts = counts_of(1, 12)};
   a_->ledger().save({row_of(charge)}, [](bool) {});
@@ -278,6 +310,94 @@ TEST_F(Usages, ALateRestoreAddsToWhatAGroupHasCountedSinceItLostEveryDisk) {
   }
 }
 
+// Two backups of one group, whose every disk is then lost.
+class TwoBackups : public Usages {
+ protected:
+  void serve(uint64_t number) {
+    begin(a_, kMaxTokens, {2, number});
+    a_->close({2, number});
+  }
+  DiskContents back_up() {
+    wait();
+    return a_.disk.contents;
+  }
+  void lose_every_disk() {
+    for (const auto& member : members_) member->crash();
+    for (const auto& member : members_) wipe(*member);
+  }
+  void bring_back(const DiskContents& backup) {
+    a_.crash();
+    restore(a_, backup);
+    a_.start();
+    wait();
+  }
+
+  // The second has one more stream, and the end of one that the first has in part.
+  void make_backups(Micros apart) {
+    serve(1);
+    wait(kLongAfter);
+    begin(a_, 10);
+    earlier_ = back_up();
+    drive(a_, kMaxTokens);
+    serve(2);
+    wait(apart);
+    later_ = back_up();
+    lose_every_disk();
+    wait(kLongAfter);
+  }
+
+  DiskContents earlier_;
+  DiskContents later_;
+};
+
+TEST_F(TwoBackups, TheLaterAddsItsUsageAfterTheGroupHasGoneOnFromTheEarlier) {
+  for (const Micros apart : {Micros{0}, kLongAfter}) {
+    make_backups(apart);
+    lose_every_disk();
+    bring_back(earlier_);
+    serve(3);
+    wait(kLongAfter);
+    EXPECT_EQ(read(b_), counts_of(3, 2 * kMaxTokens + 10));
+    for (const DiskContents* backup : {&later_, &earlier_}) {
+      bring_back(*backup);
+      wait(kLongAfter);
+      EXPECT_EQ(read(b_), counts_of(4, 4 * kMaxTokens));
+    }
+    lose_every_disk();
+    wait();
+  }
+}
+
+TEST_F(Usages, ABackupAddsItsChargesThoughItsEraWasFoldedPastThem) {
+  constexpr Micros kMonth = 31 * 24 * 3600 * kSecond;
+  const Micros long_ago = a_->wall() - kMonth;
+  save(row_of_restore(2));
+  save(row_of(keyed_charge(kId, /*era=*/1, long_ago)));
+  wait(kLongAfter);
+  save(row_of(keyed_charge({2, 2}, /*era=*/1, long_ago - kSecond)));
+  // A known issue: an earlier era's charges are kept apart for only 30 days.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read(b_)[kRequests], 2), "Which is: 1");
+}
+
+TEST_F(TwoBackups, BothAddToAGroupThatBeganAnew) {
+  make_backups(kLongAfter);
+  serve(3);
+  for (const DiskContents* backup : {&earlier_, &later_}) {
+    wait(kLongAfter);
+    bring_back(*backup);
+  }
+  EXPECT_EQ(read(b_), counts_of(4, 4 * kMaxTokens));
+}
+
+TEST_F(TwoBackups, OneThatGoesOntoAnEmptyDiskAddsToWhatThePeersHaveCounted) {
+  make_backups(kLongAfter);
+  serve(3);
+  wait(kLongAfter);
+  wipe(a_);
+  bring_back(later_);
+  EXPECT_EQ(read(b_), counts_of(4, 4 * kMaxTokens));
+}
+
 TEST_F(Usages, AnOldBackupAddsNothingToTheGroupThatWentOn) {
   begin(a_, kMaxTokens);
   a_->close(kId);
@@ -338,6 +458,7 @@ class RandomUsage : public Usages, public testing::WithParamInterface<int> {
     if (seen_.empty() || below(5) == 0) {
       const StreamId id{2, seen_.size()};
       seen_[id].owner = below(2) == 0 ? kTidy : kCareless;
+      begun_with_no_era_known_ += usage_rows(member) == 0;
       return member->create(id, request_at(member, seen_[id].owner), /*may_exist=*/below(2) == 0);
     }
     const StreamId id{2, seen_.size() - 1 - below(std::min<size_t>(4, seen_.size()))};
@@ -421,6 +542,7 @@ class RandomUsage : public Usages, public testing::WithParamInterface<int> {
   std::mt19937 random_{static_cast<uint32_t>(GetParam())};
   std::map<StreamId, Seen> seen_;
   UsageSums last_;
+  size_t begun_with_no_era_known_ = 0;
 };
 
 TEST_P(RandomUsage, IsWhatClientsGotAndNeverFalls) {
@@ -449,7 +571,13 @@ TEST_P(RandomUsage, IsWhatClientsGotAndNeverFalls) {
   wait(kLongAfter);
   for (const auto& member : members_) {
     check_a_reading(*member, /*is_last=*/true);
-    EXPECT_EQ(usage_rows(*member), 2);
+    std::set<Micros> eras;
+    for (const LedgerRow& row : (*member)->ledger().rows().rows_of(RowKind::kUsage)) {
+      EXPECT_EQ(row.key.serial, 0) << "only totals are left";
+      eras.insert(account_in(row.key).era);
+    }
+    EXPECT_LE(usage_rows(*member), 2 * eras.size());
+    EXPECT_THAT(eras, testing::SizeIs(testing::Le(begun_with_no_era_known_)));
   }
 }
 
