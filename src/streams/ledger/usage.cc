@@ -136,7 +136,8 @@ void Usage::settle(OwnerId owner, const StreamId& id, ListVerdict verdict, SaveD
   const Account account{owner, table_.tally().era(group_)};
   const Micros last_expiry = std::max(group_.last_expiry_wall(), table_.tally().folded_before(account));
   ledger_.save(
-      {row_of(Charge{.account = account, .id = id, .fold_wall = later_by(last_expiry, margin_), .verdict = verdict})},
+      {row_of(Charge{
+          .account = account, .id = id, .fold_wall = later_by(last_expiry, margin_), .verdict = verdict})},
       std::move(done));
 }
 

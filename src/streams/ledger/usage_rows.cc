@@ -30,13 +30,19 @@ enum Field : uint8_t {
   kFields = kFirstSeat + kMaxMembers,
 };
 
-uint64_t count_at(const LedgerRow& row, size_t place) { return place < row.counts.size() ? row.counts[place] : 0; }
+uint64_t count_at(const LedgerRow& row, size_t place) {
+  return place < row.counts.size() ? row.counts[place] : 0;
+}
 
 // Counts merge by maximum, so that an absent one is the least.
 uint64_t count_of(std::optional<uint64_t> number) { return number ? *number + 1 : 0; }
-std::optional<uint64_t> number_in(uint64_t count) { return count == 0 ? std::nullopt : std::optional(count - 1); }
+std::optional<uint64_t> number_in(uint64_t count) {
+  return count == 0 ? std::nullopt : std::optional(count - 1);
+}
 
-std::string_view bytes_in(const auto& number) { return {reinterpret_cast<const char*>(&number), sizeof number}; }
+std::string_view bytes_in(const auto& number) {
+  return {reinterpret_cast<const char*>(&number), sizeof number};
+}
 
 void join(LastHeld& held, const LastHeld& other) {
   held.saved = std::max(held.saved, other.saved);
@@ -78,7 +84,8 @@ uint64_t LastHeld::most_that_was_saved() const {
 UsageCounts Charge::cost_at(Micros wall) const {
   UsageCounts cost{};
   if (folded_at != 0) return cost;
-  const uint64_t tokens = std::min(counts[kCompletionTokens], ended ? UINT64_MAX : held.most_that_was_saved());
+  const uint64_t tokens =
+      std::min(counts[kCompletionTokens], ended ? UINT64_MAX : held.most_that_was_saved());
   if (tokens_counted_before) {
     cost[kCompletionTokens] = tokens - std::min(tokens, *tokens_counted_before);
   } else if (refusable_until != 0 && verdict == ListVerdict::kRefused) {
@@ -158,7 +165,11 @@ LedgerRow row_of(const Charge& charge) {
   counts[kMembers] = charge.held.members;
   std::ranges::transform(charge.held.tokens, counts.begin() + kFirstSeat, count_of);
   const auto last = std::find_if(counts.rbegin(), counts.rend(), std::identity());
-  LedgerRow row{.key = key_of(charge.account), .version = charge.folded_at != 0 ? kReceipt : charge.ended ? kEnded : kUnended, .counts = {counts.begin(), last.base()}};
+  LedgerRow row{.key = key_of(charge.account),
+                .version = charge.folded_at != 0 ? kReceipt
+                           : charge.ended        ? kEnded
+                                                 : kUnended,
+                .counts = {counts.begin(), last.base()}};
   row.key.serial = charge.fold_wall;
   row.key.id = charge.id;
   return row;
@@ -186,7 +197,8 @@ Charge charge_in(const LedgerRow& row) {
 
 // The earliest time is to win.
 LedgerRow row_of_start(Micros wall, std::optional<GroupId> group) {
-  return {.key = {RowKind::kUsageMark, "since"}, .counts = {static_cast<uint64_t>(kNever - wall), count_of(group)}};
+  return {.key = {RowKind::kUsageMark, "since"},
+          .counts = {static_cast<uint64_t>(kNever - wall), count_of(group)}};
 }
 
 Micros start_in(const LedgerRow& row) { return kNever - static_cast<Micros>(count_at(row, 0)); }
@@ -211,7 +223,9 @@ OwnerId owner_in(const RowKey& key) {
   return owner;
 }
 
-RowKey key_of(const Account& account) { return key_of(RowKind::kUsage, account.owner, bytes_in(account.era)); }
+RowKey key_of(const Account& account) {
+  return key_of(RowKind::kUsage, account.owner, bytes_in(account.era));
+}
 
 Account account_in(const RowKey& key) {
   Account account{owner_in(key)};

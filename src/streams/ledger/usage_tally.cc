@@ -72,7 +72,8 @@ void UsageTally::charge_own(const Record& record, const ReplicaGroup& group) {
   std::optional<Charge> charge = charge_for(record.id, record.origin, record.progress, record.length());
   if (!charge) return;
   // An untrusted disk may have saved more, and forgotten it.
-  if (!charge->ended && !record.diverged && group.size() > 1 && group.trust_for(record.origin) != Trust::kNone) {
+  if (!charge->ended && !record.diverged && group.size() > 1 &&
+      group.trust_for(record.origin) != Trust::kNone) {
     charge->held.members = group.size();
     charge->held.tokens[group.self()] = charge->counts[kCompletionTokens];
   }
@@ -93,7 +94,9 @@ void UsageTally::on_change(const LedgerRow* before, const LedgerRow* after) {
   const auto first = by_id_.lower_bound(stream);
   std::vector<Charge> present = charges_from(first, stream);
   std::vector<Charge> former = present;
-  const auto is_it = [&](const Charge& one) { return one.account == account && static_cast<uint64_t>(one.fold_wall) == key.serial; };
+  const auto is_it = [&](const Charge& one) {
+    return one.account == account && static_cast<uint64_t>(one.fold_wall) == key.serial;
+  };
   if (before == nullptr) {
     by_id_.emplace_hint(first, stream, after);
     present.push_back(charge_in(*after));
@@ -157,8 +160,9 @@ auto UsageTally::parts_before(const Account& account, Micros wall) const {
 }
 
 bool UsageTally::has_charges_before(Micros wall) const {
-  return std::ranges::any_of(
-      accounts_, [&](const Account& account) { return !parts_before(account, due_before(account, wall)).empty(); });
+  return std::ranges::any_of(accounts_, [&](const Account& account) {
+    return !parts_before(account, due_before(account, wall)).empty();
+  });
 }
 
 bool UsageTally::fold_some_before(Micros wall) {

@@ -11,7 +11,9 @@ constexpr Micros kRetention = 10 * kSecond;
 // For every stream to expire and be folded.
 constexpr Micros kLongAfter = 80 * kSecond;
 
-inline UsageCounts counts_of(uint64_t requests, uint64_t tokens) { return {requests, requests * kPrompt, tokens}; }
+inline UsageCounts counts_of(uint64_t requests, uint64_t tokens) {
+  return {requests, requests * kPrompt, tokens};
+}
 
 class Usages : public GroupFixture {
  protected:
@@ -76,7 +78,9 @@ class Usages : public GroupFixture {
             .spread = kDeadline,
             .counts = counts_of(1, 12)};
   }
-  void save(const LedgerRow& row) { a_->ledger().save({row}, [](bool) {}); }
+  void save(const LedgerRow& row) {
+    a_->ledger().save({row}, [](bool) {});
+  }
 
   static size_t usage_rows(SimMember& member) {
     return std::ranges::distance(member->ledger().rows().rows_of(RowKind::kUsage));
