@@ -37,7 +37,8 @@ CommandAction declare(CLI::App& app) {
   app.add_flag("--allow-outdated-model", options->allows_outdated_model,
                "Also answer what a folder from an earlier version's import gets wrong");
   app.footer(
-      "Each line of standard input is a /v1/completions body, such as {\"prompt\": \"Hello\", \"seed\": 1}.");
+      "Each line of standard input is a /v1/completions body, such as {\"prompt\": \"Hello\", \"seed\": 1}, "
+      "or a chat's, whose answer is given as the model wrote it.");
   return [dir, options] { return answer_standard_input(*dir, *options); };
 }
 

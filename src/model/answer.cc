@@ -3,6 +3,7 @@
 #include "base/answer_layout.h"
 #include "model/token_choice.h"
 #include "text/answer_text.h"
+#include "text/grammar/matcher.h"
 
 namespace moehub {
 
@@ -13,6 +14,7 @@ Result<Answer> reference_answer(const ReferenceModel& model, const Tokenizer* to
   ReferenceStream stream(model);
   TokenChoice choice;
   AnswerText text(tokenizer, model.config(), generation);
+  const std::unique_ptr<Matcher> matcher = Matcher::of(generation, tokenizer);
   std::vector<Token> tokens = generation.prompt;
   Answer answer;
   while (answer.finish == Finish::kNone) {
@@ -21,12 +23,18 @@ Result<Answer> reference_answer(const ReferenceModel& model, const Tokenizer* to
     if (position < layout.first_position()) continue;
     Result<std::vector<int32_t>> logits = stream.logits();
     if (!logits) return tl::unexpected(logits.error());
-    const auto sample = [&](std::span<int32_t> steered) {
-      return plain::sample(steered, generation.sampling, position, extras.min_p);
+    const auto sample = [&](std::span<int32_t> values) {
+      return plain::sample(values, generation.sampling, position, extras.min_p);
     };
-    choice.append_entry(*logits, {&extras, tokens, layout.prompt_length()}, position, sample, answer.words);
+    SteeredStream steered{&extras, tokens, layout.prompt_length()};
+    if (matcher) {
+      matcher->find_allowed();
+      steered.allowed = matcher->allowed();
+    }
+    choice.append_entry(*logits, steered, position, sample, answer.words);
     if (position < layout.prompt_length()) continue;
     tokens.push_back(answer.words.back());
+    if (matcher) matcher->push(tokens.back());
     const TextPiece piece = text.push(tokens.back());
     answer.checksums.push_back(stream.checksum());
     answer.text += piece.text;

@@ -1,5 +1,6 @@
 #include "model/answer_lines.h"
 
+#include <ctime>
 #include <istream>
 #include <map>
 #include <mutex>
@@ -12,6 +13,7 @@
 #include "base/files.h"
 #include "base/parallel.h"
 #include "model/answer.h"
+#include "text/chat_prompt.h"
 #include "text/logprobs.h"
 #include "text/request_parsing.h"
 
@@ -34,8 +36,8 @@ class RequestReader {
     for (std::string line; outcome_ && std::getline(in_, line);) {
       ++line_number_;
       if (without_bom(line).find_first_not_of(" \t\r") == std::string_view::npos) continue;
-      auto request = parse_request_body(line).and_then(
-          [&](const nlohmann::json& body) { return parse_completion(body, tokenizer_, limits_); });
+      auto request =
+          parse_request_body(line).and_then([&](const nlohmann::json& body) { return parse(body, line); });
       if (request) return NumberedRequest{jobs_++, std::move(request->generation)};
       outcome_ = fail(fmt::format("line {}: {}", line_number_, request.error().message));
     }
@@ -46,6 +48,21 @@ class RequestReader {
   const Result<>& outcome() const { return outcome_; }
 
  private:
+  Parsed<ParsedGeneration> parse(const nlohmann::json& body, std::string_view text) const {
+    const nlohmann::json* messages = find_field(body, "messages");
+    if (messages == nullptr || find_field(body, "prompt") != nullptr)
+      return parse_completion(body, tokenizer_, limits_, text);
+    return parse_turns(*messages, "messages", parse_message)
+        .and_then([&](std::vector<Turn> turns) {
+          return encode_chat({std::move(turns), "messages", std::time(nullptr), text}, body, tokenizer_,
+                             limits_);
+        })
+        .and_then([&](ChatPrompt prompt) {
+          return parse_generation(body, std::move(prompt.tokens), std::move(prompt.grammar), tokenizer_,
+                                  limits_, {"messages"});
+        });
+  }
+
   const Tokenizer& tokenizer_;
   const TokenLimits limits_;
   std::istream& in_;

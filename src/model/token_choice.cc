@@ -70,6 +70,21 @@ void append_scores(std::span<const int32_t> logits, Token token, uint32_t altern
   for (const Token id : top) words.insert(words.end(), {id, logprob(id)});
 }
 
+void apply_mask(std::span<int32_t> logits, std::span<const uint64_t> allowed) {
+  // So far below any steered logit that it has no weight at any temperature.
+  constexpr int32_t kForbidden = -16 * kSteeredLimit;
+  for (size_t first = 0; first < logits.size(); first += 64) {
+    const std::span<int32_t> some = logits.subspan(first, std::min<size_t>(64, logits.size() - first));
+    uint64_t forbidden = ~allowed[first / 64];
+    if (forbidden == UINT64_MAX) {
+      std::ranges::fill(some, kForbidden);
+      continue;
+    }
+    for (forbidden &= UINT64_MAX >> (64 - some.size()); forbidden != 0; forbidden &= forbidden - 1)
+      some[std::countr_zero(forbidden)] = kForbidden;
+  }
+}
+
 }  // namespace
 
 void TokenChoice::append_entry(std::span<int32_t> logits, const SteeredStream& stream, uint32_t position,
@@ -78,6 +93,7 @@ void TokenChoice::append_entry(std::span<int32_t> logits, const SteeredStream& s
   if (alternatives) raw_logits_.assign(logits.begin(), logits.end());
   const bool given = position < stream.prompt_length;
   if (!given) steer(logits, {stream.extras, stream.text.first(position), stream.prompt_length});
+  if (!given && !stream.allowed.empty()) apply_mask(logits, stream.allowed);
   const Token token = given ? stream.text[position] : sample(logits);
   if (alternatives) append_scores(raw_logits_, token, *alternatives, words);
   words.push_back(token);

@@ -14,10 +14,11 @@ struct SteeredStream {
   const Extras* extras = nullptr;
   std::span<const Token> text;  // the whole prompt, and the answer so far
   uint32_t prompt_length = 0;
+  std::span<const uint64_t> allowed;  // a TokenMask, if the stream has a grammar
 };
 
-// Biases, penalties and logprobs, as docs/sampling.md defines them. They depend on nothing but the logits and
-// the text, so a new driver needs no more than the saved tokens. Holds only scratch memory.
+// Biases, penalties, masks and logprobs, as docs/sampling.md defines them. They depend on nothing but the
+// logits and the stream, so a new driver needs no more than the saved tokens. Holds only scratch memory.
 class TokenChoice {
  public:
   using Sample = std::function<Token(std::span<int32_t> logits)>;

@@ -33,7 +33,8 @@ struct ChatFormat {
 };
 
 // All that it takes, besides its tokens, to find the reasoning and the calls in one answer. It is saved with
-// the stream, so neither another model nor another template changes what a replay shows.
+// the stream, so neither another model nor another template changes what a replay shows. Fields may only be
+// appended.
 struct AnswerFormat {
   // Where the prompt has left off.
   enum class Start : uint8_t { kFresh, kInReasoning, kInText };
@@ -54,6 +55,7 @@ struct AnswerFormat {
   bool shows_one_call = false;
   std::vector<Marker> markers;  // the control tokens that are part of the syntax
   std::vector<TextParameter> text_parameters;
+  bool text_is_json = false;  // so a tag inside it opens no call
 };
 
 std::vector<AnswerFormat::Marker> markers_of(CallSyntax calls, bool has_think_tags,

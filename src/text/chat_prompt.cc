@@ -10,6 +10,7 @@
 #include "text/jinja/conversions.h"
 #include "text/jinja/strings.h"
 #include "text/reasoning_effort.h"
+#include "text/response_format.h"
 #include "text/template_messages.h"
 #include "text/tools.h"
 
@@ -33,7 +34,7 @@ struct Asked {
   ChatFormat format;
   Ending ending = Ending::kNewAnswer;
   std::vector<Value> tools;
-  bool allows_parallel_calls = true;
+  Demands demands;
   Fields variables;
 };
 
@@ -66,12 +67,6 @@ Parsed<Fields> parse_kwargs(const Value& given, Ending ending, const ChatTemplat
   return given.as<jinja::Dictionary>()->fields;
 }
 
-Value in_order(const Chat& chat, const json& body) {
-  const auto has = [&](const char* field) { return find_field(body, field) != nullptr; };
-  if (!has("tools") && !has("documents") && !has("controls") && !has("chat_template_kwargs")) return {};
-  return chat.body_text.empty() ? jinja::from_json(body.dump()) : jinja::from_json(chat.body_text);
-}
-
 Parsed<> refuse_tool_turns(const Chat& chat) {
   const auto uses_tools = [](const Turn& turn) { return turn.role == "tool" || !turn.details.calls.empty(); };
   const auto turn = std::ranges::find_if(chat.turns, uses_tools);
@@ -88,7 +83,7 @@ Parsed<> refuse_tool_turns(const Chat& chat) {
 Parsed<Asked> parse_asked(const Chat& chat, const json& body, const Tokenizer& tokenizer) {
   static const json kLacking{{"chat_template", json::array()}};
   const ChatTemplate* chat_template = tokenizer.chat_template();
-  const Value ordered = in_order(chat, body);
+  const Value ordered = in_order(body, chat.body_text);
   Asked asked{ChatFormat::of(tokenizer)};
   const auto pass_on = [&](const char* field) -> Parsed<> {
     const Value value = ordered.field(field);
@@ -113,15 +108,18 @@ Parsed<Asked> parse_asked(const Chat& chat, const json& body, const Tokenizer& t
       .and_then([&] { return pass_on("controls"); })
       .and_then([&] { return apply_reasoning_effort(body, tokenizer, asked.format, asked.variables); })
       .and_then([&] { return parse_tools(body, ordered, asked.format.calls); })
-      .and_then([&](std::vector<Value> tools) {
-        asked.tools = std::move(tools);
-        if (asked.tools.empty()) return Parsed<bool>(true);
-        set_in(asked.variables, "tools", asked.tools);
-        return parse_flag(body, "parallel_tool_calls", true);
+      .and_then([&](Tools tools) {
+        asked.tools = std::move(tools.shown);
+        asked.demands = std::move(tools.demands);
+        if (!asked.tools.empty()) set_in(asked.variables, "tools", asked.tools);
+        return parse_response_format(ordered);
       })
-      .map([&](bool parallel) {
-        asked.allows_parallel_calls = parallel;
-        return std::move(asked);
+      .and_then([&](std::optional<Demands::Schema> text) -> Parsed<Asked> {
+        asked.demands.text = std::move(text);
+        const std::string field = asked.demands.constraining_field();
+        if (field.empty() || asked.ending == Ending::kNewAnswer) return std::move(asked);
+        return refuse_field(field, "unsupported_parameter",
+                            "can constrain only a new answer, not a turn that goes on");
       });
 }
 
@@ -231,7 +229,8 @@ AnswerFormat::Start start_of_answer(const Chat& chat, Ending ending, const Piece
 std::optional<AnswerFormat> format_of_answer(const Chat& chat, const Asked& asked, const Pieces& pieces,
                                              const Tokenizer& tokenizer) {
   AnswerFormat format{.has_think_tags = asked.format.has_think_tags,
-                      .shows_one_call = !asked.allows_parallel_calls};
+                      .shows_one_call = !asked.demands.allows_several_calls,
+                      .text_is_json = asked.demands.text.has_value()};
   // With no tools on offer, what looks like a call is text. Harmony's markers are no text.
   if (!asked.tools.empty() || asked.format.calls == CallSyntax::kHarmony) format.calls = asked.format.calls;
   if (format.calls == CallSyntax::kNone && !format.has_think_tags) return {};
@@ -251,10 +250,13 @@ Parsed<ChatPrompt> encode_chat(const Chat& chat, const json& body, const Tokeniz
   if (!rendered) return tl::unexpected(rendered.error());
   Parsed<std::vector<Token>> tokens = encode(rendered->pieces, chat.field, tokenizer, limits);
   if (!tokens) return tl::unexpected(tokens.error());
-  return refuse_outdated_chat(chat, *asked, *tokens, tokenizer, limits).map([&] {
-    return ChatPrompt{std::move(*tokens), rendered->tells_date,
-                      format_of_answer(chat, *asked, rendered->pieces, tokenizer)};
-  });
+  std::optional<AnswerFormat> format = format_of_answer(chat, *asked, rendered->pieces, tokenizer);
+  return refuse_outdated_chat(chat, *asked, *tokens, tokenizer, limits)
+      .and_then(
+          [&] { return answer_grammar(asked->demands, format.value_or(AnswerFormat()), tokenizer, limits); })
+      .map([&](Bytes grammar) {
+        return ChatPrompt{std::move(*tokens), rendered->tells_date, std::move(format), std::move(grammar)};
+      });
 }
 
 std::vector<Turn> synthetic_turns_in(std::span<const Token> prompt, const Tokenizer& tokenizer) {

@@ -23,6 +23,7 @@ struct ChatPrompt {
   std::vector<Token> tokens;
   bool tells_date = false;
   std::optional<AnswerFormat> format;  // empty if the answer is only text
+  Bytes grammar;                       // empty if the answer is free
 };
 
 // By the checkpoint's template, with what `body` has for it: tools, documents, the reasoning effort and so

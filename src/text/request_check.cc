@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/answer_layout.h"
+#include "text/grammar/grammar.h"
 #include "text/request_parsing.h"
 #include "text/sampling_settings.h"
 
@@ -53,6 +54,9 @@ Result<> check_generation(const Generation& generation, const TokenLimits& limit
   const auto is_usable = [](const std::string& stop) { return is_within(stop.size(), 1, kMaxStopBytes); };
   if (generation.stop.size() > kMaxStopStrings || !std::ranges::all_of(generation.stop, is_usable))
     return fail("its stop strings are too many, too long or empty");
+  if (generation.extras && !generation.extras->grammar.empty() &&
+      (generation.ignore_eos || !Grammar::decode(generation.extras->grammar, limits.vocabulary)))
+    return fail("its grammar is malformed");
   if (score_words_of(generation) > AnswerLayout::kMaxWords) return fail("it scores too many tokens");
   return {};
 }

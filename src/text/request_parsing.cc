@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/answer_layout.h"
+#include "text/response_format.h"
 #include "text/sampling_settings.h"
 #include "text/tools.h"
 
@@ -25,7 +26,7 @@ Parsed<> refuse_unsupported(const json& body) {
     "repeat_penalty": [1], "typical_p": [1], "mirostat": [0], "min_tokens": [0], "prompt_logprobs": [],
     "stop_token_ids": [[]], "include_stop_str_in_output": [false], "skip_special_tokens": [true],
     "bad_words": [[]], "allowed_token_ids": [], "truncate_prompt_tokens": [], "prompt_embeds": [],
-    "response_format": [{"type": "text"}], "structured_outputs": [{}], "grammar": [""], "json_schema": [],
+    "structured_outputs": [{}], "grammar": [""], "json_schema": [],
     "guided_json": [], "guided_regex": [], "guided_choice": [], "guided_grammar": [],
     "regex": [""], "ebnf": [""], "structural_tag": [], "min_new_tokens": [0], "stop_regex": [[]],
     "no_stop_trim": [false], "lora_path": [], "custom_logit_processor": [], "function_call": ["none", "auto"],
@@ -203,7 +204,7 @@ Parsed<> refuse_outdated_text(std::string_view text, std::span<const Token> ids,
   return refuse_outdated_ids(ids, newest->encode(text), field, *newest);
 }
 
-Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> prompt,
+Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> prompt, Bytes grammar,
                                           const Tokenizer& tokenizer, const TokenLimits& limits,
                                           FieldNames names) {
   names.max_tokens = name_of_limit(body, names.max_tokens);
@@ -220,6 +221,11 @@ Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> p
   if (!ignore_eos) return tl::unexpected(ignore_eos.error());
   auto stop = parse_stop(body);
   if (!stop) return tl::unexpected(stop.error());
+  if (!grammar.empty() && (*ignore_eos || !stop->empty())) {
+    return refuse_field(*ignore_eos ? "ignore_eos" : "stop", "unsupported_parameter",
+                        "cannot be used with a JSON format, a strict tool or a forced call");
+  }
+  extras.grammar = std::move(grammar);
   Generation generation{std::move(prompt), settings->sampling, *max_tokens, *ignore_eos, {},
                         std::move(*stop)};
   if (extras != Extras{}) generation.extras = std::move(extras);
@@ -229,12 +235,19 @@ Parsed<ParsedGeneration> parse_generation(const json& body, std::vector<Token> p
 }
 
 Parsed<ParsedGeneration> parse_completion(const json& body, const Tokenizer& tokenizer,
-                                          const TokenLimits& limits) {
+                                          const TokenLimits& limits, std::string_view body_text) {
   if (const auto tools = parse_tools(body, {}, CallSyntax::kNone); !tools)
     return tl::unexpected(tools.error());
   auto prompt = parse_prompt(body, tokenizer, limits);
   if (!prompt) return tl::unexpected(prompt.error());
-  return parse_generation(body, std::move(*prompt), tokenizer, limits, {.has_echo = true});
+  return parse_response_format(in_order(body, body_text))
+      .and_then([&](std::optional<Demands::Schema> text) {
+        return answer_grammar({.text = std::move(text)}, {}, tokenizer, limits);
+      })
+      .and_then([&](Bytes grammar) {
+        return parse_generation(body, std::move(*prompt), std::move(grammar), tokenizer, limits,
+                                {.has_echo = true});
+      });
 }
 
 }  // namespace moehub

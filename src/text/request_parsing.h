@@ -54,13 +54,14 @@ struct FieldNames {
 };
 
 // What every API shares: the answer's length, the sampling settings, logprobs, stop and ignore_eos; the
-// refusal of n, response_format and the like; the context limit.
+// refusal of best_of and the like; the context limit. `grammar` is empty if the answer is free.
 Parsed<ParsedGeneration> parse_generation(const nlohmann::json& body, std::vector<Token> prompt,
-                                          const Tokenizer& tokenizer, const TokenLimits& limits,
-                                          FieldNames names = {});
+                                          Bytes grammar, const Tokenizer& tokenizer,
+                                          const TokenLimits& limits, FieldNames names = {});
 
 // A /v1/completions body. `model`, `stream` and other fields that leave the answer alone are the caller's.
+// Without `body_text` a schema's properties are sorted.
 Parsed<ParsedGeneration> parse_completion(const nlohmann::json& body, const Tokenizer& tokenizer,
-                                          const TokenLimits& limits);
+                                          const TokenLimits& limits, std::string_view body_text = {});
 
 }  // namespace moehub

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/check.h"
+#include "text/grammar/token_index.h"
 #include "text/synthetic_vocabulary.h"
 #include "text/utf8.h"
 
@@ -69,9 +70,15 @@ std::shared_ptr<const Tokenizer> Tokenizer::synthetic() {
 
 void Tokenizer::set_token_bytes(std::vector<std::string> token_bytes) {
   token_bytes_ = std::move(token_bytes);
+  index_ = std::make_shared<LazyIndex>();
   for (const std::string& bytes : token_bytes_) {
     longest_token_bytes_ = std::max(longest_token_bytes_, bytes.size());
   }
+}
+
+const TokenIndex& Tokenizer::index() const {
+  std::call_once(index_->made, [this] { index_->index = std::make_shared<const TokenIndex>(token_bytes_); });
+  return *index_->index;
 }
 
 std::string Tokenizer::decode(std::span<const Token> tokens) const {

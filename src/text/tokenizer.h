@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
@@ -17,6 +18,7 @@
 namespace moehub {
 
 class ChatTemplate;
+struct TokenIndex;
 
 // The contents of those of kTextFileNames that a checkpoint has.
 using TextFiles = std::map<std::string, std::string>;
@@ -58,6 +60,8 @@ class Tokenizer {
   const std::map<Token, std::string>& control_tokens() const { return control_tokens_; }
   // A text of n bytes has at least n / longest_token_bytes() tokens.
   size_t longest_token_bytes() const { return longest_token_bytes_; }
+  // The first call makes it, which takes a moment for a large vocabulary.
+  const TokenIndex& index() const;
   uint32_t size() const { return token_bytes_.size(); }
   Token eos_token() const { return eos_token_; }
 
@@ -73,12 +77,18 @@ class Tokenizer {
   const nlohmann::json& default_settings() const;
 
  private:
+  struct LazyIndex {
+    std::once_flag made;
+    std::shared_ptr<const TokenIndex> index;
+  };
+
   Tokenizer() = default;
   void set_token_bytes(std::vector<std::string> token_bytes);
 
   std::function<std::vector<Token>(std::string_view)> encode_;
   std::vector<std::string> token_bytes_;
   std::map<Token, std::string> control_tokens_;
+  std::shared_ptr<LazyIndex> index_;
   size_t longest_token_bytes_ = 1;
   Token eos_token_ = 0;
   TokenizerVersion version_needed_ = TokenizerVersion::kFirst;

@@ -22,27 +22,54 @@ Parsed<> check_function(const Value& function, const std::string& place) {
     return refuse_field(place + ".description", "invalid_type", "must be a string");
   if (is_given(function.field("parameters")) && !function.field("parameters").is<Dictionary>())
     return refuse_field(place + ".parameters", "invalid_type", "must be an object");
-  if (is_true(function.field("strict")))
-    return refuse_field(place + ".strict", "unsupported_parameter", "is not supported, except as false");
+  if (is_true(function.field("strict")) && !function.field("strict").is<bool>())
+    return refuse_field(place + ".strict", "invalid_type", "must be true or false");
   return {};
 }
 
-Parsed<Value> parse_tool(const Value& tool, const std::string& place, CallSyntax syntax) {
+Demands::Tool demands_of(const Value& function, const std::string& place) {
+  Demands::Tool tool{function.field("name").text(), {place + ".parameters"}};
+  if (!is_true(function.field("strict"))) return tool;
+  const Value parameters = function.field("parameters");
+  tool.arguments.value = is_given(parameters) ? parameters : Fields{{"additionalProperties", false}};
+  return tool;
+}
+
+Parsed<> add_tool(const Value& tool, std::string place, CallSyntax syntax, Tools& tools) {
   if (!are_equal(tool.field("type"), "function"))
     return refuse_field(place + ".type", "unsupported_parameter", "must be function");
   const bool is_nested = is_given(tool.field("function"));
   const Value function = is_nested ? tool.field("function") : tool;
-  return check_function(function, is_nested ? place + ".function" : place).map([&]() -> Value {
+  if (is_nested) place += ".function";
+  return check_function(function, place).map([&] {
+    tools.demands.tools.push_back(demands_of(function, place));
     // Harmony's template fails without a description.
     const bool needs_description = syntax == CallSyntax::kHarmony && !is_given(function.field("description"));
-    if (is_nested && !needs_description) return tool;
+    if (is_nested && !needs_description) return tools.shown.push_back(tool);
     Fields fields = function.as<Dictionary>()->fields;
     std::erase_if(fields, [](const auto& field) {
       return field.second.is_none() || field.first == "type" || field.first == "strict";
     });
     if (needs_description) fields.emplace_back("description", "");
-    return Fields{{"type", "function"}, {"function", std::move(fields)}};
+    tools.shown.emplace_back(Fields{{"type", "function"}, {"function", std::move(fields)}});
   });
+}
+
+Parsed<> apply_choice(const json& choice, Demands& demands) {
+  if (choice == "auto") return {};
+  demands.needs_call = true;
+  if (choice != "required") {
+    const json* name =
+        find_path(choice, find_field(choice, "function") != nullptr ? "function.name" : "name");
+    if (name == nullptr || choice.value("type", json()) != "function")
+      return refuse_field("tool_choice", "unsupported_parameter",
+                          "must be none, auto, required or one function");
+    std::erase_if(demands.tools, [name](const Demands::Tool& tool) { return *name != tool.name; });
+    demands.allows_several_calls = false;
+  }
+  if (demands.tools.empty())
+    return refuse_field("tool_choice", "invalid_value", "asks for a tool that is not in `tools`");
+  return {};
 }
 
 std::vector<Value> items_of(const Value& value) {
@@ -66,23 +93,25 @@ void add_types(const Value& schema, std::set<std::string>& types) {
 
 }  // namespace
 
-Parsed<std::vector<Value>> parse_tools(const json& body, const Value& ordered, CallSyntax syntax) {
-  std::vector<Value> tools;
+Parsed<Tools> parse_tools(const json& body, const Value& ordered, CallSyntax syntax) {
+  Tools tools;
   const json* choice = find_field(body, "tool_choice");
-  if (choice != nullptr && *choice != "none" && *choice != "auto")
-    return refuse_field("tool_choice", "unsupported_parameter", "is not supported, except as auto or none");
+  if (choice != nullptr && *choice == "none") return tools;
   const json* given = find_field(body, "tools");
-  if (given == nullptr || (choice != nullptr && *choice == "none")) return tools;
-  if (!given->is_array()) return refuse_field("tools", "invalid_type", "must be a list");
-  if (!given->empty() && syntax == CallSyntax::kNone)
+  if (given != nullptr && !given->is_array()) return refuse_field("tools", "invalid_type", "must be a list");
+  if (given != nullptr && !given->empty() && syntax == CallSyntax::kNone)
     return refuse_field("tools", "unsupported_parameter",
                         "is only for a chat or response, with a model whose way of calling tools is known");
   for (const Value& tool : items_of(ordered.field("tools"))) {
-    Parsed<Value> parsed = parse_tool(tool, fmt::format("tools[{}]", tools.size()), syntax);
-    if (!parsed) return tl::unexpected(parsed.error());
-    tools.push_back(std::move(*parsed));
+    const Parsed<> added = add_tool(tool, fmt::format("tools[{}]", tools.shown.size()), syntax, tools);
+    if (!added) return tl::unexpected(added.error());
   }
-  return tools;
+  return (tools.shown.empty() ? true : parse_flag(body, "parallel_tool_calls", true))
+      .and_then([&](bool parallel) {
+        tools.demands.allows_several_calls = parallel;
+        return choice != nullptr ? apply_choice(*choice, tools.demands) : Parsed<>();
+      })
+      .map([&] { return std::move(tools); });
 }
 
 std::vector<AnswerFormat::TextParameter> text_parameters_of(const std::vector<Value>& tools) {

@@ -35,6 +35,7 @@ def test_every_described_route_exists_and_all_but_two_need_a_key(keyed):
             allowed = node.request(method, path)
             assert allowed.status == 200 or allowed.json()["error"]["code"] in (
                 "invalid_json",
+                "invalid_value",
                 "stream_not_found",
                 "node_not_found",
             ), path

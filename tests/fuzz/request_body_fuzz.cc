@@ -18,7 +18,7 @@ void check_body(std::string_view text) {
   const auto tokenizer = Tokenizer::synthetic();
   const auto body = parse_request_body(text);
   if (!body) return check_utf8(body.error().message);
-  const auto request = parse_completion(*body, *tokenizer, config);
+  const auto request = parse_completion(*body, *tokenizer, config, text);
   if (!request) return check_utf8(request.error().message);
 
   const Generation& generation = request->generation;

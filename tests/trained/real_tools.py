@@ -1,15 +1,17 @@
-"""Trained Granite calls tools for the OpenAI SDK. Only `make test-real-model` runs this."""
+"""Trained Granite calls tools and follows schemas. Only `make test-real-model` runs this."""
 
 import json
 import re
 import shutil
 from pathlib import Path
+from typing import Literal
 
+import pydantic
 import pytest
 from harness import Cluster, moehub
 from huggingface_hub import snapshot_download
 from jinja_peer import ENVIRONMENT
-from openai import OpenAI
+from openai import OpenAI, pydantic_function_tool
 from real_model import CHECKPOINT
 
 FUNCTION = {
@@ -91,6 +93,53 @@ def test_a_chats_tool_loop_survives_a_coordinators_death_within_a_call(cluster):
     answer = chats.create(**asked | {"messages": [QUESTION, whole, *results]}).choices[0]
     assert answer.finish_reason == "stop" and re.search("312.*58", answer.message.content, re.DOTALL)
     first.restart()
+
+
+class Item(pydantic.BaseModel):
+    sku: str
+    units: int
+
+
+class Inventory(pydantic.BaseModel):
+    items: list[Item]
+
+
+class Span(pydantic.BaseModel):
+    unit: Literal["day", "week"]
+    count: int
+
+
+class Report(pydantic.BaseModel):
+    range: Span
+    region: str | None
+
+
+def test_a_structured_answer_survives_the_same(cluster):
+    first, second = cluster.coordinators[:2]
+    cluster.wait_calm()
+    asked = GREEDY | {"input": "List as JSON: we have 312 units of A-17 and 58 units of B-40."}
+    with client_of(first).responses.stream(**asked, text_format=Inventory) as stream:
+        deltas = (event for event in stream if event.type == "response.output_text.delta")
+        begun = next(iter(stream)).response.id
+        start = "".join(next(deltas).delta for _ in range(5))
+        first.kill()
+    with client_of(second).responses.stream(response_id=begun, text_format=Inventory) as stream:
+        response = stream.get_final_response()
+    assert response.output_text.startswith(start)
+    assert {item.sku: item.units for item in response.output_parsed.items} == STOCK
+    chat = GREEDY | {"messages": [{"role": "user", "content": asked["input"]}], "response_format": Inventory}
+    assert client_of(second).chat.completions.parse(**chat).choices[0].message.content == response.output_text
+    first.restart()
+
+
+@pytest.mark.parametrize("choice", ["auto", "required", {"type": "function", "function": {"name": "Report"}}])
+def test_a_strict_tool_gets_valid_arguments(cluster, choice):
+    chats = client_of(cluster.coordinators[1]).chat.completions
+    tools = [pydantic_function_tool(Report, description="Makes a sales report.")]
+    messages = [{"role": "user", "content": "Make a sales report for the last 3 fortnights, any region."}]
+    answer = chats.parse(**GREEDY, messages=messages, tools=tools, tool_choice=choice).choices[0]
+    assert answer.finish_reason == "tool_calls"
+    assert isinstance(answer.message.tool_calls[0].function.parsed_arguments, Report)
 
 
 def test_a_responses_tool_loop_survives_the_same(cluster):

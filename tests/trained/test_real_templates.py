@@ -4,6 +4,7 @@ import json
 import random
 import re
 
+import jsonschema
 import pytest
 from harness import Cluster, moehub
 from jinja_peer import ENVIRONMENT, real_templates
@@ -155,3 +156,28 @@ def test_a_random_models_answer_is_the_same_streamed_and_whole(node):
             texts[chunk.choices[0].index] += chunk.choices[0].delta.content or ""
         assert texts == [choice.message.content for choice in choices] and texts[0] == whole.output_text
     assert len(letters) > 3
+
+
+def test_a_random_model_meets_a_schema_or_makes_a_forced_call(node, family):
+    schema = {"type": "object", "properties": {"boxes": {"type": "integer"}}, "required": ["boxes"]}
+    strict = family != "glm4moe"
+    tool = {"type": "function", "function": {"name": "pack", "parameters": schema, "strict": strict}}
+    # Random reasoning would never end. An id is its byte less 33.
+    biases = {ord("h") - 33: -100, ord("a") - 33: -100, ord("/") - 33: 100, ord('"') - 33: 100}
+    asked = {"messages": [QUESTION], "logit_bias": biases, "max_tokens": 200, "return_token_ids": True}
+    formatted = asked | {"response_format": {"type": "json_schema", "json_schema": {"schema": schema}}}
+    forced = asked | {"tools": [tool], "tool_choice": "required", "parallel_tool_calls": False}
+    bodies = [body | {"seed": seed} for body in (formatted, forced) for seed in range(6)]
+    reasons = set()
+    for body, expected in zip(bodies, node._cluster.reference(bodies), strict=True):
+        choice = node.post("/v1/chat/completions", body).json()["choices"][0]
+        assert choice["token_ids"] == expected["token_ids"]
+        reasons.add(choice["finish_reason"])
+        if choice["finish_reason"] == "stop":
+            assert body.get("tool_choice") is None
+            jsonschema.validate(json.loads(choice["message"]["content"]), schema)
+        elif choice["finish_reason"] == "tool_calls":
+            (call,) = choice["message"]["tool_calls"]
+            assert call["function"]["name"] == "pack"
+            jsonschema.validate(json.loads(call["function"]["arguments"]), schema if strict else {})
+    assert {"stop", "tool_calls"} <= reasons

@@ -49,10 +49,13 @@ Parsed<std::string> parse_echoed(const json& body, const json& defaults) {
   if (truncates(body)) echoed["truncation"] = "auto";
   if (const json* tools = find_field(body, "tools");
       tools != nullptr && !tools->empty() && body.value("tool_choice", json()) != "none") {
+    const json* choice = find_field(body, "tool_choice");
     echoed.update({{"tools", *tools},
-                   {"tool_choice", "auto"},
+                   {"tool_choice", choice != nullptr ? *choice : "auto"},
                    {"parallel_tool_calls", body.value("parallel_tool_calls", json()) != false}});
   }
+  if (const json* type = find_path(body, "text.format.type"); type != nullptr && *type != "text")
+    echoed["text"] = {{"format", body["text"]["format"]}};
   return echoed.dump();
 }
 
@@ -207,6 +210,7 @@ ApiResult<Order> BodyParser::order_of(json body, const Posted& posted, const Ser
   }
   Order order{.choices_per_prompt = choices->per_prompt};
   uint64_t score_words = 0;
+  size_t grammar_bytes = 0;
   for (size_t i = 0; i < std::max<size_t>(choices->prompts.size(), 1); ++i) {
     if (!choices->prompts.empty()) body["prompt"] = std::move(choices->prompts[i]);
     Parsed<ParsedBody> parsed = parse_body(shape, body, served, recalled);
@@ -219,6 +223,11 @@ ApiResult<Order> BodyParser::order_of(json body, const Posted& posted, const Ser
           "`logprobs` covers too many tokens in all choices together; lower `max_tokens` or send fewer",
           "logprobs");
     }
+    if (const auto& extras = parsed->generation.extras)
+      grammar_bytes += choices->per_prompt * extras->grammar.size();
+    if (grammar_bytes > kMaxRequestBytes)
+      return refuse(400, "invalid_value", "`n` and the prompts make too many choices for so large a schema",
+                    "n");
     Submission first{.request = {std::move(parsed->generation), owner, options_.model_fingerprint},
                      .idempotent = !key.empty()};
     Presentation& presentation = parsed->presentation;

@@ -10,7 +10,8 @@ namespace {
 using nlohmann::json;
 
 Parsed<ParsedBody> parse_rest(const json& body, ChatPrompt prompt, const Served& served, FieldNames names) {
-  return parse_generation(body, std::move(prompt.tokens), served.tokenizer, served.limits, names)
+  return parse_generation(body, std::move(prompt.tokens), std::move(prompt.grammar), served.tokenizer,
+                          served.limits, names)
       .map([&](ParsedGeneration parsed) {
         return ParsedBody{std::move(parsed), {.format = std::move(prompt.format)}, prompt.tells_date};
       });
@@ -63,9 +64,8 @@ Parsed<ParsedBody> parse_by_shape(Shape shape, const json& body, const Served& s
       return parse_rest(body, std::move(prompt), served, {"messages", "max_completion_tokens"});
     });
   }
-  return parse_completion(body, served.tokenizer, served.limits).map([](ParsedGeneration parsed) {
-    return ParsedBody{std::move(parsed)};
-  });
+  return parse_completion(body, served.tokenizer, served.limits, served.body_text)
+      .map([](ParsedGeneration parsed) { return ParsedBody{std::move(parsed)}; });
 }
 
 }  // namespace

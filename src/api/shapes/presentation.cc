@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/wire.h"
+#include "streams/store/tagged.h"
 #include "text/utf8.h"
 
 namespace moehub {
@@ -15,7 +16,7 @@ struct PlainTurn {
   std::string content;
 };
 
-// The saved form is a Head; then a MadeWith, since 0.8.0; then a Tail, unless that would be empty.
+// The saved form is a Head; then a MadeWith, since 0.8.0; then a Tail, which may take no bytes.
 struct Head {
   uint8_t version = 0;
   Shape shape = Shape::kCompletion;
@@ -27,9 +28,9 @@ struct Head {
   int64_t created = 0;
 };
 
+// In the tagged encoding, so it and the structs in it may gain fields at their ends.
 struct Tail {
-  bool has_format = false;
-  AnswerFormat format;
+  std::optional<AnswerFormat> format;
   std::vector<TurnDetails> details;  // one for each turn, or none
 };
 
@@ -39,9 +40,9 @@ struct Saved {
   Tail tail;
 };
 
-std::string encoded(const auto&... values) {
+std::string encoded(const auto& value) {
   Bytes bytes;
-  (wire::encode(values, bytes), ...);
+  wire::encode(value, bytes);
   return {bytes.begin(), bytes.end()};
 }
 
@@ -55,7 +56,7 @@ bool is_sound(const Tail& tail, size_t turns) {
     return are_text(details.name.value_or(""), details.reasoning.value_or(""), details.answered_call) &&
            std::ranges::all_of(details.calls, is_sound_call);
   };
-  const AnswerFormat& format = tail.format;
+  const AnswerFormat format = tail.format.value_or(AnswerFormat());
   return (tail.details.empty() || tail.details.size() == turns) &&
          std::ranges::all_of(tail.details, are_sound) && format.calls <= CallSyntax::kHarmony &&
          format.start <= AnswerFormat::Start::kInText &&
@@ -70,7 +71,7 @@ std::optional<Saved> decode_saved(const std::string& text) {
       head.shape > Shape::kResponse)
     return std::nullopt;
   if (!rest.empty() && !wire::decode_prefix(rest, saved.made_with.emplace())) return std::nullopt;
-  if (!rest.empty() && !wire::decode(rest, saved.tail)) return std::nullopt;
+  if (!rest.empty() && !tagged::decode(rest, saved.tail)) return std::nullopt;
   if (!is_sound(saved.tail, head.turns ? head.turns->size() : 0)) return std::nullopt;
   return saved;
 }
@@ -87,11 +88,12 @@ std::string Presentation::encode() const {
 }
 
 std::string Presentation::encode_rest(const MadeWith& made_with) const {
-  Tail tail{format.has_value(), format.value_or(AnswerFormat())};
+  Tail tail{format};
   if (turns && std::ranges::any_of(*turns, [](const Turn& turn) { return turn.details != TurnDetails(); })) {
     for (const Turn& turn : *turns) tail.details.push_back(turn.details);
   }
-  return format || !tail.details.empty() ? encoded(made_with, tail) : encoded(made_with);
+  const Bytes rest = tagged::encode(tail);
+  return encoded(made_with).append(rest.begin(), rest.end());
 }
 
 std::optional<Presentation> Presentation::decode(const std::string& saved) {
@@ -100,7 +102,7 @@ std::optional<Presentation> Presentation::decode(const std::string& saved) {
   auto& [head, made_with, tail] = *read;
   Presentation presentation{head.shape,   head.token_ids,         head.final_usage, head.running_usage,
                             std::nullopt, std::move(head.echoed), head.created};
-  if (tail.has_format) presentation.format = std::move(tail.format);
+  presentation.format = std::move(tail.format);
   if (!head.turns) return presentation;
   tail.details.resize(head.turns->size());
   std::vector<Turn>& turns = presentation.turns.emplace();

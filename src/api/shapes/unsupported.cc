@@ -15,9 +15,9 @@ const json& lacking_in(Shape shape) {
       json::parse(R"({"previous_response_id": []})"),
       json::parse(
           R"({"modalities": [["text"]], "audio": [], "web_search_options": [], "verbosity": ["medium"],
-          "text.format.type": ["text"], "instructions": [""], "system": [""], "previous_response_id": [],
+          "instructions": [""], "system": [""], "previous_response_id": [],
           "conversation": []})"),
-      json::parse(R"({"text.format.type": ["text"], "text.verbosity": ["medium"], "verbosity": ["medium"],
+      json::parse(R"({"text.verbosity": ["medium"], "verbosity": ["medium"],
           "conversation": [], "prompt": [], "context_management": [[]], "truncation": ["disabled", "auto"],
           "previous_input_messages": [[]], "system": [""]})")};
   return tables.at(static_cast<size_t>(shape));

@@ -7,6 +7,7 @@
 #include "engine/hub/departures.h"
 #include "engine/hub/detours.h"
 #include "engine/hub/flights.h"
+#include "engine/hub/mask_queue.h"
 #include "engine/hub/pace.h"
 #include "engine/hub/piece_queue.h"
 #include "engine/hub/prefix_keys.h"
@@ -50,9 +51,13 @@ class Hub final : public Actor {
         flights_(context, routes_, watch_, std::bind_front(&Hub::on_given_up, this)),
         departures_(context, std::bind_front(&Hub::send_decoding, this)),
         pieces_(context, streams_),
+        masks_(context.clock, streams_, std::bind_front(&Hub::queue_draw, this)),
         room_finder_(context, routes_, watch_),
         recovery_(context, streams_, routes_, watch_, report_,
-                  {std::bind_front(&Hub::on_ready, this), std::bind_front(&Hub::give_way, this)}) {}
+                  {std::bind_front(&Hub::on_ready, this), std::bind_front(&Hub::give_way, this)}) {
+    // Now, so that no stream waits for it later.
+    if (tokenizer != nullptr) tokenizer->index();
+  }
 
   void on_message(const Envelope& envelope) override {
     const Address from = envelope.from;
@@ -91,6 +96,7 @@ class Hub final : public Actor {
   void on_link_down(Address peer) override { watch_.on_link_down(peer, context_.clock.now()); }
 
   Micros poll() override {
+    const Micros next_mask = masks_.poll();
     if (!to_sample_.empty()) make_tokens();
     now_ = context_.clock.now();
     watch_.poll(flights_.usual_silence_us(), now_);
@@ -100,7 +106,7 @@ class Hub final : public Actor {
     const Micros departure = send_steps();
     // Each of these may have been given something to wait for by a later one.
     const Micros next = std::min({departure, flights_.next_look(), recovery_.next_due(), watch_.next_look()});
-    return std::min({next, room_finder_.next_due(), renew_waiting_streams(), report()});
+    return std::min({next, next_mask, room_finder_.next_due(), renew_waiting_streams(), report()});
   }
 
  private:
@@ -132,13 +138,18 @@ class Hub final : public Actor {
     stream.capacity = capacity;
     stream.words = start.tokens.size();
     stream.saved = layout.answer_tokens_in(stream.words);
-    if (generation.extras) stream.extras = std::make_unique<Extras>(std::move(*generation.extras));
+    stream.matcher = Matcher::of(generation, tokenizer_);
+    if (generation.extras) {
+      generation.extras->grammar = Bytes();
+      stream.extras = std::make_unique<Extras>(std::move(*generation.extras));
+    }
     // Wanted rows are always computed, never taken from a kept prefix.
     const uint32_t reusable = std::min(stream.wanted_row(), stream.prompt_length - 1);
     extend_prefix_keys(stream.first_prefix_key, std::span(stream.tokens).first(reusable), stream.prefix_keys);
     if (start.fresh) stream.shared_prefix = recent_prefixes_.longest_repeated(stream.prefix_keys);
     for (const Token token : layout.answer_in(start.tokens)) {
       stream.answer.push_for_finish(token);
+      if (stream.matcher) stream.matcher->push(token);
       stream.tokens.push_back(token);
     }
     recovery_.locate(stream, now_);
@@ -307,12 +318,19 @@ class Hub final : public Actor {
     stream.confirmed = end;
     stream.progress_at = now_;
     if (end < stream.tokens.size()) return context_.transport.send(control_, RowsComputed{stream.id, end});
+    if (stream.matcher) return masks_.add(stream, rows.last(row_bytes_));
+    queue_draw(stream, rows.last(row_bytes_));
+  }
+
+  void queue_draw(const HubStream& stream, ByteView hidden) {
     to_sample_.push_back(Ticket::of(stream));
-    last_hiddens_.insert(last_hiddens_.end(), rows.end() - row_bytes_, rows.end());
+    last_hiddens_.insert(last_hiddens_.end(), hidden.begin(), hidden.end());
   }
 
   static Sampler::Draw draw_of(const HubStream& stream, ByteView hidden, uint32_t position) {
-    return {hidden, stream.sampling, position, {stream.extras.get(), stream.tokens, stream.prompt_length}};
+    SteeredStream steered{stream.extras.get(), stream.tokens, stream.prompt_length};
+    if (stream.matcher) steered.allowed = stream.matcher->allowed();
+    return {hidden, stream.sampling, position, steered};
   }
 
   void score_prompt(HubStream& stream, ByteView rows, uint32_t end) {
@@ -364,6 +382,7 @@ class Hub final : public Actor {
   void add_token(HubStream& stream, Token token) {
     made_.tokens.back().finish = stream.answer.push_for_finish(token);
     ++report_.tokens;
+    if (stream.matcher) stream.matcher->push(token);
     stream.tokens.push_back(token);
     if (made_.tokens.back().finish != Finish::kNone) return drop(stream);
     // It may have stayed on another route for its prompt's sake.
@@ -426,6 +445,7 @@ class Hub final : public Actor {
   Flights flights_;
   Departures departures_;
   PieceQueue pieces_;
+  MaskQueue masks_;
   RoomFinder room_finder_;
   Recovery recovery_;
   Detours detours_;

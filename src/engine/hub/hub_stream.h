@@ -8,6 +8,7 @@
 #include "base/answer_layout.h"
 #include "engine/hub/start_point.h"
 #include "text/answer_text.h"
+#include "text/grammar/matcher.h"
 
 namespace moehub {
 
@@ -63,6 +64,8 @@ struct HubStream {
   AnswerLayout layout;
   uint32_t words = 0;  // of its record, saved or sent to be
   std::unique_ptr<const Extras> extras;
+  std::unique_ptr<Matcher> matcher;  // if it has a grammar
+  uint32_t last_mask_work = 0;
 
   PrefixKey first_prefix_key{};
   std::vector<PrefixKey> prefix_keys;

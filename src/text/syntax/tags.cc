@@ -50,7 +50,8 @@ class TagReader final : public SyntaxReader {
         if (find_tag(byte, {"</think>"})) move_past_tag(Place::kText);
         return;
       case Place::kText:
-        if (format_.calls == CallSyntax::kNone) return say({&byte, 1});
+        in_json_ |= format_.text_is_json && tags_.is_empty() && !is_blank && byte != '<';
+        if (format_.calls == CallSyntax::kNone || in_json_) return say({&byte, 1});
         if (find_tag(byte, {"<tool_call>", "<|tool_call|>"})) begin_call(tags_.release());
         return;
       case Place::kBeforeList:
@@ -132,6 +133,7 @@ class TagReader final : public SyntaxReader {
   TagFinder tags_;
   std::string line_breaks_;
   bool drops_line_breaks_ = false;
+  bool in_json_ = false;
   std::unique_ptr<CallReader> call_;
   std::string unread_;  // the call's text, until it has appeared
 };

@@ -335,7 +335,7 @@ TEST_F(StreamingTest, RefusesByNameBeforeSavingAnything) {
       {"responses", R"({"instructions": []})", "instructions"},
       {"responses", R"({"metadata": []})", "metadata"},
       {"responses", R"({"conversation": "c"})", "conversation"},
-      {"responses", R"({"text": {"format": {"type": "json_object"}}})", "text.format.type"}};
+      {"responses", R"({"text": {"format": {"type": "yaml"}}})", "text.format.type"}};
   for (const auto& [route, extra, field] : cases) {
     const ClientPtr client = ask(route, json::parse(extra));
     ASSERT_EQ(client->response.status, 400) << extra;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "support/byte_tokenizer.h"
 #include "unit/api/server_fixture.h"
 
 namespace moehub {
@@ -26,12 +27,9 @@ constexpr const char* kAnswer =
 
 // A token for each ASCII character, and one that ends a call's name and begins its arguments.
 std::shared_ptr<const Tokenizer> ascii_tokenizer() {
-  json file = json::parse(R"({"pre_tokenizer": {"type": "ByteLevel"}, "decoder": {"type": "ByteLevel"},
-      "added_tokens": [{"id": 2, "content": "<|end|>", "special": true},
-                       {"id": 200, "content": "\", \"arguments\": {\"s"}],
-      "model": {"type": "BPE", "merges": [], "vocab": {"Ġ": 32, "Ċ": 10}}})");
-  for (char letter = '!'; letter <= '~'; ++letter)
-    file["model"]["vocab"][std::string(1, letter)] = int{letter};
+  json file = byte_tokenizer_file();
+  file["added_tokens"] = json::parse(R"([{"id": 2, "content": "<|end|>", "special": true},
+                                         {"id": 200, "content": "\", \"arguments\": {\"s"}])");
   return Tokenizer::from_checkpoint({{"tokenizer.json", file.dump()}, {"chat_template.jinja", kTemplate}},
                                     find_preset("tiny").value())
       .value();
@@ -241,15 +239,21 @@ TEST_F(ToolCallsTest, ACancelShowsWhatWasHeldBack) {
   EXPECT_EQ(client->events().back()["error"]["held_text"], "<tool");
 }
 
-TEST_F(ToolCallsTest, RefusesWhatWouldHaveToConstrainSampling) {
+TEST_F(ToolCallsTest, RefusesWhatItCannotEnforce) {
   const std::pair<const char*, const char*> cases[] = {
-      {R"({"tool_choice": "required"})", "tool_choice"},
-      {R"({"tool_choice": {"type": "function", "name": "stock"}})", "tool_choice"},
-      {R"({"tools": [{"type": "function", "function": {"name": "f", "strict": true}}]})",
-       "tools[0].function.strict"},
+      {R"({"tool_choice": "required", "tools": []})", "tool_choice"},
+      {R"({"tool_choice": {"type": "function", "name": "price"}})", "tool_choice"},
+      {R"({"tool_choice": {"type": "allowed_tools"}})", "tool_choice"},
+      {R"({"tool_choice": "required", "stop": "a"})", "stop"},
+      {R"({"tool_choice": "required", "continue_final_message": true})", "tool_choice"},
+      {R"({"tools": [{"type": "function", "function": {"name": "f", "strict": true, "parameters": {"not": {}}}}]})",
+       "tools[0].function.parameters"},
       {R"({"tools": [{"type": "web_search"}]})", "tools[0].type"},
       {R"({"tools": [{"type": "function", "function": 3}]})", "tools[0].function.name"},
-      {R"({"response_format": {"type": "json_object"}})", "response_format"}};
+      {R"({"response_format": {"type": "json_object"}, "ignore_eos": true})", "ignore_eos"},
+      {R"({"response_format": "json"})", "response_format.type"},
+      {R"({"response_format": {"type": "json_schema", "json_schema": {}}})",
+       "response_format.json_schema.schema"}};
   for (const auto& [fields, named] : cases) {
     for (const char* route : {"chat/completions", "responses"})
       EXPECT_EQ(ask(route, json::parse(fields))->json()["error"]["param"], named);
@@ -260,8 +264,11 @@ TEST_F(ToolCallsTest, RefusesWhatWouldHaveToConstrainSampling) {
 TEST_F(ToolCallsTest, RefusesOrTakesAnyValueInAnyPlace) {
   const json body =
       json::parse(R"({"reasoning": {"effort": "medium"}, "parallel_tool_calls": true, "controls": null,
-      "chat_template_kwargs": {"tools": null}, "continue_final_message": false, "tool_choice": "auto",
-      "tools": [{"type": "function", "function": {"name": "f", "description": "", "parameters": {"properties": {}}}}],
+      "chat_template_kwargs": {"tools": null}, "continue_final_message": false, 
+      "tool_choice": {"type": "function", "function": {"name": "f"}}, "text": {"format": {"type": "text"}},
+      "response_format": {"type": "json_schema", "json_schema": {"schema": {"type": "null"}}},
+      "tools": [{"type": "function", "function": {"name": "f", "description": "", "parameters": {"properties": {}},
+                                                  "strict": true}}],
       "messages": [{"role": "assistant", "content": null, "name": "", "reasoning": "",
                     "tool_calls": [{"id": "", "function": {"name": "", "arguments": ""}}]}],
       "input": [{"type": "reasoning", "summary": [], "content": [{"type": "reasoning_text", "text": ""}]},

@@ -1,0 +1,58 @@
+# A schema becomes a deterministic automaton, which the stream saves
+
+## The problem
+
+The Agents SDK and Pydantic AI send `strict: true` and `tool_choice: required` by default, and got a 400. To enforce those,
+every driver of a stream must compute the same mask at each token, also after an upgrade, and the mask is computed on a hub
+lane that other streams share.
+
+## A library or our own
+
+| | xgrammar 0.2.9 | Our own |
+|---|---|---|
+| Source | 42,000 lines, 2.8 MB, only as a Python source package | 2,100 lines |
+| Fetching | `pip download` took 7 s and installed the package's build tools, so `make` would need a virtual environment first | None |
+| Building, with g++ 12 at `-O2` | 148 s of CPU, beside a clean `make` of 53 s on 32 cores | 20 s of CPU |
+| Masks in a later release | They changed at 1, 38 and 2 of 109 steps from 0.2.0 to 0.2.4, 0.2.8 and 0.2.9, so each version ever pinned would have to stay linked | Defined by one paragraph of docs/schemas.md |
+| Schemas | More, and grammars too | OpenAI's strict subset but for a fractional `multipleOf`, and also optional properties, lengths, maps and tuples |
+
+It does build. The row on masks decided. No other C++ library was found in Debian, conda-forge or PyPI.
+
+## Decisions
+
+| Question | Chosen | Against |
+|---|---|---|
+| What is saved | The automaton: 5 KB for four properties, at most 3.4 MB | The schema is smaller, but then no bug in its translation could be fixed without changing running answers, and each new driver would translate it on a hub, for up to 0.3 s |
+| Alternatives, as in `anyOf` | Resolved when the request is read, by the subset construction. JSON shows its brackets, so this works with a stack too | Following a set of stacks needs no table, but a schema could then choose the cost of each byte |
+| Lengths and counts | Unrolled, at 243 bytes a character, so `maxLength` ends near 9,000 | A counter is smaller, but alternatives with different counts are then no longer deterministic |
+| Masks in strings | Ready made for tokens of plain characters, by their length: 48 µs with Granite's vocabulary, and 29 under `maxLength` | Walking the whole trie takes 1,320 µs. A cache by state would miss at every token under `maxLength`, and needs memory for each stream |
+| Costly patterns | A queue that gives masks a fifth of the lane, counted in steps so that the simulator repeats it | Other threads would need the stream's state to be shared |
+| White space | A space, or a line break and up to 16 spaces | Compact JSON takes half the edges and fewer tokens, but see below. Unbounded space lets a model never finish |
+| A forced call of a tool that is not strict | Any JSON object | Enforcing its schema would refuse tools that work with `auto`, or else silently enforce only some |
+| `stop` with a grammar | Refused | It could end an answer with the reason `stop` and invalid JSON |
+| Strict tools with GLM | Refused. Forced calls work | Its strings have no quotes or escapes, so each string rule would need a second spelling that avoids `</arg_value>` |
+| A number with bounds | A fraction only within 15 digits | With 17, 0.99999999999999999 is below 1 as text, and equal to it once a client has read it |
+
+A mask is a bitmap of ids, so it could be sent to whichever node computes logits.
+
+## What went wrong
+
+- `<tool_call>` inside a JSON answer's string would have been read as a call. The saved format now says that the text is JSON.
+- The queue first took turns by work done, as fair queueing does. Twenty costly streams then shared one turn, and a cheap one
+  got 168 masks of 1,000, since it waited for them all. Each now has a time at which it is due.
+- Line breaks were first left out. Granite chose `{`, meaning to indent, and then had to go on with a token that it seldom
+  sees there: it wrote the key `".sku"`.
+- `email` first had labels of bounded length, and with `maxLength: 254` it was too large. Only `hostname` bounds them now.
+- The failover test first used strings of any length. A random model did not end them within 1,000 tokens, so the test
+  validated an answer that was cut. Its tokens did equal the reference's.
+
+## Tried with real clients
+
+With Granite 1B, unchanged: the Agents SDK 0.30.0, Pydantic AI 2.85.0 (both APIs) and langchain-openai 1.8.11 each completed a
+tool loop and a structured answer. Only the OpenAI SDK was tried while a coordinator died.
+
+## Not done
+
+- The gap between tokens under the full load, with a tenth of the streams constrained, has not been measured: `moehub bench`
+  sends no schemas.
+- One mask is not divided. At 12 ns a step, the costliest would hold a lane for about 4 ms with 150,000 tokens.

@@ -1,0 +1,255 @@
+#include "text/grammar/answer_grammar.h"
+
+#include <algorithm>
+#include <map>
+
+#include "text/grammar/schema.h"
+#include "text/grammar/token_index.h"
+#include "text/jinja/conversions.h"
+#include "text/tokenizer.h"
+
+namespace moehub {
+namespace {
+
+using State = Sketch::State;
+
+class AnswerWriter {
+ public:
+  AnswerWriter(const Demands& demands, const AnswerFormat& format, const TokenLimits& limits)
+      : demands_(demands), format_(format), limits_(limits), field_(demands.constraining_field()) {}
+
+  Grammar write() {
+    if (format_.calls == CallSyntax::kPairs || format_.calls == CallSyntax::kHarmony) check_unquoted_names();
+    // Even where none is allowed, so that an end token with text is never taken for text.
+    add_end(sketch_.add_state());
+    format_.calls == CallSyntax::kHarmony ? add_messages() : add_tagged_answer();
+    return sketch_.finish();
+  }
+  // The one that was being written.
+  const std::string& field() const { return field_; }
+
+ private:
+  void check_unquoted_names() {
+    for (const Demands::Tool& tool : demands_.tools) {
+      if (std::ranges::none_of(tool.name, [](uint8_t byte) { return byte <= ' ' || byte == '<'; })) continue;
+      field_ = "tools";
+      throw GrammarError("has a name with white space or `<`, which this model cannot call");
+    }
+  }
+
+  void add_end(State from) {
+    sketch_.control(from, limits_.eos_token, Sketch::kEnd);
+    for (const Token token : limits_.other_end_tokens) sketch_.control(from, token, Sketch::kEnd);
+  }
+
+  void add_by_schema(State from, const Demands::Schema& schema, const auto& add, State to) {
+    std::string outer = std::exchange(field_, schema.field);
+    add(sketch_, from, schema.value, to);
+    field_ = std::move(outer);
+  }
+
+  void add_marker(State from, std::string_view name, State to) {
+    for (const AnswerFormat::Marker& marker : format_.markers) {
+      if (marker.name == name)
+        sketch_.control(from, marker.token, limits_.ends_answer(marker.token) ? Sketch::kEnd : to);
+    }
+  }
+  State add_marker(State from, std::string_view name) {
+    const State to = sketch_.add_state();
+    add_marker(from, name, to);
+    return to;
+  }
+
+  // As a control token or as text.
+  State add_tag(State from, std::string_view tag) {
+    const State to = add_marker(from, tag);
+    sketch_.text(from, tag, to);
+    return to;
+  }
+
+  State add_line_breaks(State from) { return sketch_.optional_text(sketch_.optional_text(from, "\n"), "\n"); }
+
+  // Any text up to the first of the tags, which have `<` only at their start. Returns the state after a tag.
+  // `at_end` is reached from anywhere before one.
+  State add_text_until(State from, const std::vector<std::string_view>& tags,
+                       std::optional<State> at_end = {}) {
+    const State to = sketch_.add_state();
+    std::map<std::string, State> states;
+    for (const std::string_view tag : tags) {
+      for (size_t size = 0; size < tag.size(); ++size)
+        states.emplace(tag.substr(0, size), sketch_.add_state());
+      states.emplace(tag, to);
+    }
+    sketch_.skip(from, states.at(""));
+    for (const auto& [seen, state] : states) {
+      if (state == to) continue;
+      for (uint32_t byte = 0; byte < Grammar::kFirstControl; ++byte) {
+        const auto longer = states.find(seen + static_cast<char>(byte));
+        sketch_.step(state, {byte, byte},
+                     longer != states.end() ? longer->second : states.at(byte == '<' ? "<" : ""));
+      }
+      for (const std::string_view tag : tags) add_marker(state, tag, to);
+      if (at_end) sketch_.skip(state, *at_end);
+    }
+    return to;
+  }
+
+  State add_reasoning() {
+    if (!format_.has_think_tags) return Sketch::kStart;
+    const bool is_open = format_.start == AnswerFormat::Start::kInReasoning;
+    const State to = sketch_.add_state();
+    const State opening = add_line_breaks(Sketch::kStart);
+    if (!is_open) sketch_.skip(opening, to);
+    const State inside = is_open ? Sketch::kStart : add_tag(opening, "<think>");
+    sketch_.skip(add_line_breaks(add_text_until(inside, {"</think>"})), to);
+    return to;
+  }
+
+  void add_tagged_answer() {
+    const State start = add_reasoning();
+    const State end = sketch_.add_state();
+    add_end(end);
+    if (demands_.text && !demands_.needs_call) add_by_schema(start, *demands_.text, add_json, end);
+    if (demands_.tools.empty()) return;
+    const State opened = add_tag(start, "<tool_call>");
+    if (format_.calls == CallSyntax::kList) add_marker(start, "<|tool_call|>", opened);
+    if (!demands_.text && !demands_.needs_call)
+      sketch_.skip(add_text_until(add_opening_of_text(start), {"<tool_call>", "<|tool_call|>"}, end), opened);
+    const bool is_list = format_.calls == CallSyntax::kList;
+    const State call = sketch_.add_state();
+    sketch_.skip(is_list ? sketch_.text(opened, "[") : sketch_.optional_text(opened, "\n"), call);
+    const State called = format_.calls == CallSyntax::kPairs ? add_paired_call(call) : add_json_call(call);
+    if (is_list) {
+      if (demands_.allows_several_calls) sketch_.skip(add_separator(sketch_, called, ","), call);
+      return sketch_.text(called, "]", end);
+    }
+    const State closed = add_tag(sketch_.optional_text(called, "\n"), "</tool_call>");
+    sketch_.skip(closed, end);
+    if (demands_.allows_several_calls)
+      sketch_.skip(add_tag(sketch_.optional_text(closed, "\n"), "<tool_call>"), opened);
+  }
+
+  // Text must not pass for the start of <think>, after which a tag would open no call.
+  State add_opening_of_text(State from) {
+    if (!format_.has_think_tags) return from;
+    const State to = sketch_.add_state();
+    for (const Interval bytes : without({{0, 0xFF}}, {{'\n', '\n'}, {'<', '<'}}))
+      sketch_.step(from, bytes, to);
+    return to;
+  }
+
+  State add_json_call(State from) {
+    const State name = add_separator(sketch_, sketch_.text(from, R"({"name")"), ":");
+    const State written = sketch_.add_state();
+    for (const Demands::Tool& tool : demands_.tools) {
+      const State named = add_separator(sketch_, sketch_.text(name, jinja::to_json(tool.name)), ",");
+      add_by_schema(add_separator(sketch_, sketch_.text(named, R"("arguments")"), ":"), tool.arguments,
+                    add_json_object, written);
+    }
+    return sketch_.text(written, "}");
+  }
+
+  // Any text is some argument, so only the name and the tags are constrained.
+  State add_paired_call(State from) {
+    const State between = sketch_.add_state();
+    for (const Demands::Tool& tool : demands_.tools) {
+      if (tool.arguments.value.is_defined()) {
+        field_ = tool.arguments.field;
+        throw GrammarError(
+            "cannot be enforced with this model's way of calling tools; set `strict` to false");
+      }
+      sketch_.text(from, tool.name, between);
+    }
+    const State key = add_tag(sketch_.optional_text(between, "\n"), "<arg_key>");
+    for (const Interval bytes : without({{' ', 0xFF}}, {{'<', '<'}})) sketch_.step(key, bytes, key);
+    const State value = add_tag(sketch_.optional_text(add_tag(key, "</arg_key>"), "\n"), "<arg_value>");
+    sketch_.skip(add_text_until(value, {"</arg_value>"}), between);
+    return between;
+  }
+
+  State add_any_text(State from) {
+    const State text = sketch_.add_state();
+    sketch_.skip(from, text);
+    sketch_.step(text, {0, 0xFF}, text);
+    return text;
+  }
+
+  State add_json_header(State from) {
+    const State to = sketch_.add_state();
+    const State space = sketch_.text(from, " ");
+    for (const State before : {space, add_marker(space, "<|constrain|>")}) sketch_.text(before, "json", to);
+    sketch_.skip(from, to);
+    return add_marker(to, "<|message|>");
+  }
+
+  void add_messages() {
+    const State channel = add_marker(Sketch::kStart, "<|channel|>");
+    const auto add_free_message = [&](std::string_view name) {
+      const State body = add_any_text(add_marker(sketch_.text(channel, name), "<|message|>"));
+      sketch_.text(add_marker(add_marker(body, "<|end|>"), "<|start|>"), "assistant", Sketch::kStart);
+    };
+    add_free_message("analysis");
+    if (!demands_.needs_call) {
+      const State body = add_json_header(sketch_.text(channel, "final"));
+      const State end = demands_.text ? sketch_.add_state() : add_any_text(body);
+      demands_.text ? add_by_schema(body, *demands_.text, add_json, end) : add_free_message("commentary");
+      add_end(add_marker(end, "<|return|>"));
+    }
+    const State called = sketch_.add_state();
+    add_end(add_marker(called, "<|call|>"));
+    for (const Demands::Tool& tool : demands_.tools) {
+      const std::string recipient = " to=functions." + tool.name;
+      const State header = sketch_.text(channel, "commentary" + recipient);
+      sketch_.text(add_marker(sketch_.text(Sketch::kStart, recipient), "<|channel|>"), "commentary", header);
+      add_by_schema(add_json_header(header), tool.arguments, add_json_object, called);
+    }
+  }
+
+  const Demands& demands_;
+  const AnswerFormat& format_;
+  const TokenLimits& limits_;
+  std::string field_;
+  Sketch sketch_;
+};
+
+// Then some token is allowed wherever an answer can get to.
+bool can_spell(const Grammar& grammar, const TokenIndex& index) {
+  const auto has_token = [&](const Grammar::Edge& edge) {
+    for (uint32_t symbol = edge.first; symbol <= edge.last && symbol < Grammar::kFirstOutcome; ++symbol) {
+      if (symbol >= Grammar::kFirstControl || index.bytes_with_a_token[symbol]) return true;
+    }
+    return false;
+  };
+  for (uint32_t state = 0; state < grammar.states(); ++state) {
+    const std::span<const Grammar::Edge> edges = grammar.edges_of(state);
+    if (!edges.empty() && std::ranges::none_of(edges, has_token)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+std::string Demands::constraining_field() const {
+  if (text) return text->field;
+  const auto strict =
+      std::ranges::find_if(tools, [](const Tool& tool) { return tool.arguments.value.is_defined(); });
+  return strict != tools.end() ? "tools" : needs_call ? "tool_choice" : "";
+}
+
+Parsed<Bytes> answer_grammar(const Demands& demands, const AnswerFormat& format, const Tokenizer& tokenizer,
+                             const TokenLimits& limits) {
+  Bytes bytes;
+  if (demands.constraining_field().empty()) return bytes;
+  AnswerWriter writer(demands, format, limits);
+  try {
+    const Grammar grammar = writer.write();
+    if (!can_spell(grammar, tokenizer.index()))
+      throw GrammarError("needs a byte that this model has no token for");
+    wire::encode(grammar, bytes);
+    return bytes;
+  } catch (const GrammarError& error) {
+    return refuse_field(writer.field(), "invalid_value", error.what());
+  }
+}
+
+}  // namespace moehub

@@ -1,0 +1,44 @@
+#pragma once
+
+// JSON's strings and numbers, written into a sketch.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "text/grammar/pattern.h"
+#include "text/grammar/sketch.h"
+
+namespace moehub {
+
+// Of a string's characters or an array's items.
+struct Count {
+  uint64_t least = 0;
+  std::optional<uint64_t> most;
+
+  // Counts that make no difference any more are all the same. Empty if there are too many.
+  std::optional<uint64_t> after(uint64_t count) const {
+    if (most) return count < *most ? std::optional(count + 1) : std::nullopt;
+    return std::min(count + 1, least);
+  }
+};
+
+// With its quotes. A character is escaped only if it must be.
+void add_string(Sketch& sketch, Sketch::State from, const Pattern& pattern, Count length, Sketch::State to);
+
+struct NumberRules {
+  struct Bound {
+    std::string decimal;  // with no exponent
+    bool is_upper = false;
+    bool is_exclusive = false;
+  };
+
+  bool is_whole = false;
+  uint64_t multiple_of = 1;  // of a whole number
+  std::vector<Bound> bounds;
+};
+
+void add_number(Sketch& sketch, Sketch::State from, const NumberRules& rules, Sketch::State to);
+
+}  // namespace moehub

@@ -1,0 +1,73 @@
+#pragma once
+
+// A grammar while it is being written: it may have several edges for one symbol, edges for none, and dead
+// ends. Whatever writes one throws a GrammarError.
+
+#include <cstdint>
+#include <stdexcept>
+#include <string_view>
+#include <vector>
+
+#include "text/grammar/characters.h"
+#include "text/grammar/grammar.h"
+
+namespace moehub {
+
+// The text reads on from the name of the request's field.
+struct GrammarError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+class Sketch {
+ public:
+  using State = uint32_t;
+  static constexpr State kStart = 0;
+  static constexpr State kEnd = 1;
+
+  // These two bound the time that a request can take, and the first also what it saves.
+  static constexpr size_t kMaxEdges = 1 << 18;
+  static constexpr size_t kMaxWork = 1 << 23;
+
+  struct Edge {
+    Interval symbols;
+    Grammar::Move move = Grammar::Move::kStep;
+    State target = 0;
+    State inside = 0;  // unless it is a step: the first state between the brackets
+  };
+  struct Node {
+    std::vector<Edge> edges;
+    std::vector<State> skips;
+  };
+
+  State add_state();
+  void skip(State from, State to);
+  void step(State from, Interval symbols, State to);
+  void text(State from, std::string_view bytes, State to);
+  void control(State from, Token token, State to);
+  // These two return a new state.
+  State text(State from, std::string_view bytes);
+  State optional_text(State from, std::string_view bytes);
+  // Goes to `inside`, and on to `to` by a close() of the same `inside`. Wherever the same text can lead, a
+  // bracket must be the same kind of move.
+  void open(State from, char bracket, State inside, State to);
+  void close(State from, char bracket, State inside);
+
+  void spend(size_t work);
+  // For each state, whether its closing bracket or kEnd can be reached.
+  std::vector<bool> live_states() const;
+  // The same answers, from kStart to kEnd, with no choice of edges and no dead end.
+  Grammar finish();
+
+  const Node& node(State state) const { return nodes_[state]; }
+
+ private:
+  void add(State from, Edge edge);
+  void count_edge();
+
+  std::vector<Node> nodes_{2};
+  std::vector<Token> controls_;
+  size_t edges_ = 0;
+  size_t work_ = 0;
+};
+
+}  // namespace moehub

@@ -1,0 +1,110 @@
+// Whatever a grammar lets a model write, AnswerParts reads as what was demanded.
+
+#include "text/grammar/answer_grammar.h"
+
+#include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
+
+#include "support/byte_tokenizer.h"
+#include "support/grammar_walk.h"
+#include "text/answer_parts.h"
+#include "text/jinja/conversions.h"
+
+namespace moehub {
+namespace {
+
+using nlohmann::json;
+using Kind = AnswerPart::Kind;
+
+const TokenLimits kLimits{.vocabulary = 300, .eos_token = 200, .other_end_tokens = {201, 202}};
+
+// Each tag is a token, with text or without.
+std::shared_ptr<const Tokenizer> tokenizer_with_tags(bool are_controls) {
+  json file = byte_tokenizer_file();
+  json& added = file["added_tokens"];
+  for (const std::string_view tag :
+       {"<|eos|>", "<|return|>", "<|call|>", "<|start|>", "<|channel|>", "<|constrain|>", "<|message|>",
+        "<|end|>", "<|tool_call|>", "<tool_call>", "</tool_call>", "<think>", "</think>", "<arg_key>",
+        "</arg_key>", "<arg_value>", "</arg_value>"}) {
+    added.push_back(
+        {{"id", 200 + added.size()}, {"content", tag}, {"special", are_controls || tag[1] == '|'}});
+  }
+  return Tokenizer::from_checkpoint({{"tokenizer.json", file.dump()}}, kLimits).value();
+}
+
+Demands::Schema schema_with(const char* key) {
+  return {key, jinja::from_json(json{
+                   {"type", "object"}, {"properties", {{key, {{"type", "string"}}}}}, {"required", {key}}}
+                                    .dump())};
+}
+
+class AnswerGrammarTest : public testing::TestWithParam<CallSyntax> {
+ protected:
+  void check(const std::vector<AnswerPart>& parts, const Demands& demands) {
+    size_t calls = 0;
+    std::string text;
+    for (const AnswerPart& part : parts) {
+      ++seen_[part.kind];
+      if (part.kind == Kind::kText) text += part.text;
+      if (part.kind != Kind::kCall) continue;
+      ++calls;
+      EXPECT_TRUE(part.is_whole_call);
+      EXPECT_THAT(part.tool, testing::AnyOf("get", "get_all"));
+      const json arguments = json::parse(part.text, nullptr, false);
+      EXPECT_TRUE(arguments.is_object()) << part.text;
+      if (part.tool == "get" && demands.tools[0].arguments.value.is_defined()) {
+        EXPECT_TRUE(arguments.size() == 1 && arguments.at("sku").is_string()) << part.text;
+      }
+    }
+    EXPECT_GE(calls, demands.needs_call ? 1 : 0);
+    EXPECT_LE(calls, demands.allows_several_calls ? SIZE_MAX : 1);
+    if (demands.needs_call || (demands.text && calls > 0)) {
+      EXPECT_EQ(text, "");
+    } else if (demands.text) {
+      EXPECT_TRUE(json::parse(text, nullptr, false).contains("boxes")) << text;
+    }
+  }
+
+  std::map<Kind, int> seen_;
+};
+
+TEST_P(AnswerGrammarTest, EveryFinishedAnswerMeetsTheDemands) {
+  const CallSyntax calls = GetParam();
+  std::mt19937 dice(1);
+  for (int round = 0; round < 64 && !HasFailure(); ++round) {
+    const auto bit = [round](int place) { return (round >> place & 1) != 0; };
+    const auto tokenizer = tokenizer_with_tags(bit(0));
+    Demands demands{.needs_call = bit(1) && calls != CallSyntax::kNone, .allows_several_calls = bit(2)};
+    if (bit(3)) demands.text = schema_with("boxes");
+    if (calls != CallSyntax::kNone)
+      demands.tools = {{"get", calls == CallSyntax::kPairs ? Demands::Schema() : schema_with("sku")},
+                       {"get_all"}};
+    if (demands.constraining_field().empty()) continue;
+    AnswerFormat format{
+        .calls = calls, .has_think_tags = bit(4) && calls != CallSyntax::kHarmony, .text_is_json = bit(3)};
+    if (format.has_think_tags && bit(5)) format.start = AnswerFormat::Start::kInReasoning;
+    format.markers = markers_of(calls, format.has_think_tags, *tokenizer);
+    const Grammar grammar =
+        Grammar::decode(answer_grammar(demands, format, *tokenizer, kLimits).value(), 300).value();
+    for (int walk = 0; walk < 30; ++walk) {
+      constexpr uint32_t kLongest = 600;
+      const std::vector<Token> answer = random_walk(grammar, *tokenizer, dice, kLongest);
+      if (answer.size() == kLongest) continue;
+      SCOPED_TRACE(testing::Message() << "round " << round << ": " << tokenizer->decode(answer));
+      ASSERT_TRUE(kLimits.ends_answer(answer.back()));
+      check(read_parts(format, AnswerText(tokenizer.get(), kLimits, {.max_tokens = kLongest}), answer, true)
+                ->parts(),
+            demands);
+    }
+  }
+  EXPECT_GT(seen_[Kind::kText], 50);
+  EXPECT_GT(seen_[Kind::kReasoning], 50);
+  EXPECT_GE(seen_[Kind::kCall], calls == CallSyntax::kNone ? 0 : 50);
+}
+
+INSTANTIATE_TEST_SUITE_P(Syntaxes, AnswerGrammarTest,
+                         testing::Values(CallSyntax::kNone, CallSyntax::kList, CallSyntax::kTagged,
+                                         CallSyntax::kPairs, CallSyntax::kHarmony));
+
+}  // namespace
+}  // namespace moehub
