@@ -43,4 +43,30 @@ It also saw one prompt too many after two deaths. A restarted counter had its de
 the next counter knew. For a minute after its start, a counter now passes each key's first want, and takes the debt that the lane has then heard.
 
 Every other excess was two counters deciding within one network delay of each other. That can still happen when a lane that has been idle for over a minute
-wrongly holds a counter to be silent, and on the two sides of a partition.
+wrongly holds a counter to be silent, and on the two sides of a split.
+
+## Cut links
+
+The same check then cut only the link between a gateway and a key's decider, and got four streams for two slots. The gateway held the decider to be dead and
+asked the next counter, while the decider let the gateway's slots lapse. The simulation had only ever cut off whole nodes. With one or two links cut, in one
+direction or both, 153 of 243 seeds missed the exact number of slots and 133 failed the test of the rate.
+
+| Option | Why not |
+|---|---|
+| Every counter that a lane reaches must grant | Three round trips, and two cuts can leave no counter that sees all lanes |
+| A majority must grant | Refuses a gateway that reaches one coordinator |
+| The next counter passes a want on while it hears the decider | The reports must follow too. A silent cut shows only when the link times out, by when the slots may have lapsed. A frozen decider costs a second wait |
+| Look for a detour once the decider is silent | The same, unless every report is answered |
+| **Always send straight and through two other coordinators, and keep the first copy** | Chosen |
+
+Two cuts cannot break three ways that share no link, so the counting itself did not change, and a cut costs no wait. A relay tells each end when its link to
+the other breaks, and a peer is lost once every way to it is. So a dead decider costs one more round trip than before, once, and a frozen one the same second.
+A relay checks a gateway's key as a counter does, and only coordinators can say whom a message is from.
+
+The price is messages, for limited keys only: five for each one from a gateway, three from one of three coordinators, and one to a lane's own node. Its effect on
+speed is not measured. If it matters, answer the reports, and take detours only while straight answers are late.
+
+With this, all of 8,100 seeds pass with cut links, and all of 2,000 with the earlier faults. What remains:
+
+- Only coordinators relay, and only once. Coordinators that are split count apart even if a gateway reaches both sides; its streams then count on both.
+- A copy that overtakes an earlier message just as a link comes back makes that message count as lost, which can cost a want a second.

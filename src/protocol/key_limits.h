@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/actor.h"
+#include "protocol/multipath.h"
 
 namespace moehub {
 
@@ -41,6 +41,7 @@ struct KeyUse {
   bool wants_sign_of_life = false;  // the counter has been silent
   bool is_first = false;            // the lane's last report did not go to this counter
   std::optional<KeyWant> want;
+  Itinerary itinerary;
 };
 
 enum class UseVerdict : uint8_t { kPass, kGranted, kTooManyStreams, kTooManyPrompts };
@@ -52,6 +53,7 @@ struct UseCounted {
   UseVerdict verdict = UseVerdict::kPass;
   // Each prompt costs a minute over the key's limit, and a minute's debt is allowed.
   Micros debt = 0;
+  Itinerary itinerary;
 };
 
 // Answered by a KeyUse.
@@ -59,6 +61,7 @@ struct Recount {
   static constexpr MessageKind kKind = 0x0552;
   OwnerId owner = 0;
   uint64_t number = 0;
+  Itinerary itinerary;
 };
 
 constexpr Micros kMostDebt = 60 * kSecond;

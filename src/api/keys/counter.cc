@@ -25,23 +25,28 @@ bool UseCounter::may_decide(const Account& account) {
 }
 
 void UseCounter::on_message(const Envelope& envelope) {
-  envelope.handle<KeyUse>([&](KeyUse& use) {
-    Account& account = note(envelope.from, use);
-    settle_waiting(use.owner, account);
-    if (use.wants_sign_of_life) account.passes_until = clock_.now() + kWarmUp;
-    if (!use.want) {
-      if (use.wants_sign_of_life) transport_.send(envelope.from, UseCounted{use.owner});
-    } else if (use.want->insists || may_decide(account)) {
-      account.passes_until = 0;
-      for (auto& [lane, holder] : account.holders) holder.passed.clear();
-      consider(use.owner, account, envelope.from, std::move(*use.want));
-    } else {
-      MOEHUB_PROBE("api.counter_passed");
-      account.holders[envelope.from].passed.insert(use.want->number);
-      transport_.send(envelope.from,
-                      UseCounted{use.owner, use.want->number, UseVerdict::kPass, debt_of(account)});
-    }
-  });
+  multipath_.relay<KeyUse>(envelope);
+  multipath_.relay<UseCounted>(envelope);
+  multipath_.relay<Recount>(envelope);
+  multipath_.receive<KeyUse>(envelope, [this](Address from, KeyUse& use) { on_use(from, use); });
+  on_lanes_lost(multipath_.on_message(envelope));
+}
+
+void UseCounter::on_use(Address from, KeyUse& use) {
+  Account& account = note(from, use);
+  settle_waiting(use.owner, account);
+  if (use.wants_sign_of_life) account.passes_until = clock_.now() + kWarmUp;
+  if (!use.want) {
+    if (use.wants_sign_of_life) multipath_.answer(from, UseCounted{use.owner});
+  } else if (use.want->insists || may_decide(account)) {
+    account.passes_until = 0;
+    for (auto& [lane, holder] : account.holders) holder.passed.clear();
+    consider(use.owner, account, from, std::move(*use.want));
+  } else {
+    MOEHUB_PROBE("api.counter_passed");
+    account.holders[from].passed.insert(use.want->number);
+    multipath_.answer(from, UseCounted{use.owner, use.want->number, UseVerdict::kPass, debt_of(account)});
+  }
 }
 
 UseCounter::Account& UseCounter::note(Address from, const KeyUse& use) {
@@ -81,7 +86,7 @@ void UseCounter::consider(OwnerId owner, Account& account, Address from, KeyWant
     if (lane == from || (holder.held.empty() && holder.granted.empty())) {
       holder.recounted = recount.number;
     } else {
-      transport_.send(lane, recount);
+      multipath_.answer(lane, recount);
     }
   }
   account.waiting.push_back({from, std::move(want), recount.number, clock_.now() + kRecountPatience});
@@ -113,7 +118,7 @@ void UseCounter::decide(OwnerId owner, Account& account, Address from, const Key
     account.paid_until = now + debt;
     account.holders[from].granted[want.number] = want.streams;
   }
-  transport_.send(from, UseCounted{owner, want.number, verdict, debt_of(account)});
+  multipath_.answer(from, UseCounted{owner, want.number, verdict, debt_of(account)});
 }
 
 // A stream counts once, however many read it, and one that counts already may be read past the limit.
@@ -130,13 +135,17 @@ bool UseCounter::has_slots_for(const Account& account, const KeyWant& want) {
   return open.size() <= std::max<size_t>(before, account.max_streams);
 }
 
+void UseCounter::on_link_down(Address peer) { on_lanes_lost(multipath_.on_link_down(peer)); }
+
 // A lane that lives dials again within that time. The slots of one that has died are free for the first who
 // waits for a recount.
-void UseCounter::on_link_down(Address peer) {
-  for (auto& [owner, account] : accounts_) {
-    const auto holder = account.holders.find(peer);
-    if (holder != account.holders.end())
-      holder->second.lapses_at = std::min(holder->second.lapses_at, clock_.now() + kRecountPatience);
+void UseCounter::on_lanes_lost(const std::vector<Address>& lanes) {
+  for (const Address lane : lanes) {
+    for (auto& [owner, account] : accounts_) {
+      const auto holder = account.holders.find(lane);
+      if (holder != account.holders.end())
+        holder->second.lapses_at = std::min(holder->second.lapses_at, clock_.now() + kRecountPatience);
+    }
   }
 }
 

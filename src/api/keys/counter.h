@@ -11,7 +11,8 @@
 namespace moehub {
 
 // On a coordinator's control lane: adds up what the cluster's API lanes hold for each key that they tell it
-// of, and grants or refuses more. It saves nothing, since the lanes repeat all that it needs.
+// of, and grants or refuses more. It saves nothing, since the lanes repeat all that it needs. It also relays
+// between lanes and other counters.
 class UseCounter final : public Actor {
  public:
   UseCounter(const Clock& clock, Transport& transport) : clock_(clock), transport_(transport) {}
@@ -45,6 +46,8 @@ class UseCounter final : public Actor {
     std::list<Waiting> waiting;
   };
 
+  void on_use(Address from, KeyUse& use);
+  void on_lanes_lost(const std::vector<Address>& lanes);
   bool is_warm();
   Micros debt_of(const Account& account) const;
   bool may_decide(const Account& account);
@@ -56,6 +59,7 @@ class UseCounter final : public Actor {
 
   const Clock& clock_;
   Transport& transport_;
+  Multipath multipath_{clock_, transport_};
   Awake awake_{clock_};
   std::map<OwnerId, Account> accounts_;
   // From the time, so that an answer to an earlier process is not taken for a fresh one.

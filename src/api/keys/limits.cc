@@ -63,6 +63,18 @@ std::vector<NodeId> KeyLimits::counters_of(OwnerId owner) const {
   return ranked;
 }
 
+// The same for every key, so that each way keeps the order of all that the counter is sent.
+std::vector<NodeId> KeyLimits::relays_to(NodeId counter) const {
+  const NodeId self = transport_.self().node();
+  if (counter == self) return {};
+  std::vector<NodeId> relays = coordinators_;
+  std::ranges::rotate(relays, std::ranges::find(relays, counter));
+  std::erase_if(relays, [&](NodeId node) { return node == counter || node == self; });
+  std::ranges::stable_partition(relays, [this](NodeId node) { return !silent_.contains(node); });
+  relays.resize(std::min(relays.size(), kMostRelays));
+  return relays;
+}
+
 KeyLimits::Account& KeyLimits::account_of(const std::shared_ptr<Caller>& caller, const std::string& key) {
   Account& account = accounts_[caller->owner()];
   account.caller = caller;
@@ -117,10 +129,12 @@ KeyUse KeyLimits::use_of(Account& account) const {
 
 void KeyLimits::send(const Account& account, NodeId counter, KeyUse& use) {
   use.is_first = std::ranges::count(account.reported_to, counter) == 0;
-  if (!gateway_) return transport_.send(Address::of(counter), use);
-  Bytes body;
-  wire::encode(use, body);
-  transport_.send(Address::of(counter), OnBehalf{account.key, KeyUse::kKind, body});
+  multipath_.fan_out(use.itinerary, Address::of(counter), relays_to(counter), [&](Address hop) {
+    if (!gateway_) return transport_.send(hop, use);
+    Bytes body;
+    wire::encode(use, body);
+    transport_.send(hop, OnBehalf{account.key, KeyUse::kKind, body});
+  });
 }
 
 // `but` has counted the prompts itself.
@@ -161,11 +175,13 @@ void KeyLimits::ask(Account& account, uint64_t number, Asking& asking) {
 
 void KeyLimits::on_message(const Envelope& envelope) {
   envelope.handle<GroupTable>([this](const GroupTable& table) { follow(table); });
-  envelope.handle<UseCounted>([&](const UseCounted& counted) { on_counted(envelope.from.node(), counted); });
-  envelope.handle<Recount>([&](const Recount& recount) {
+  on_counters_lost(multipath_.on_message(envelope));
+  multipath_.receive<UseCounted>(
+      envelope, [this](Address from, const UseCounted& counted) { on_counted(from.node(), counted); });
+  multipath_.receive<Recount>(envelope, [this](Address from, const Recount& recount) {
     const auto account = accounts_.find(recount.owner);
     if (account == accounts_.end()) return;
-    account->second.recounts[envelope.from.node()] = recount.number;
+    account->second.recounts[from.node()] = recount.number;
     poll_by(0);
   });
 }
@@ -200,8 +216,11 @@ void KeyLimits::on_counted(NodeId counter, const UseCounted& counted) {
   asking.then(std::move(slots));
 }
 
-void KeyLimits::on_link_down(Address peer) {
-  if (peer.lane() == kControlLane && !accounts_.empty()) note_silence(peer.node(), true);
+void KeyLimits::on_link_down(Address peer) { on_counters_lost(multipath_.on_link_down(peer)); }
+
+void KeyLimits::on_counters_lost(const std::vector<Address>& counters) {
+  if (accounts_.empty()) return;
+  for (const Address counter : counters) note_silence(counter.node(), true);
 }
 
 void KeyLimits::note_silence(NodeId node, bool silent) {

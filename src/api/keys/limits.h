@@ -66,11 +66,13 @@ class KeyLimits final : public Actor {
   Account& account_of(const std::shared_ptr<Caller>& caller, const std::string& key);
   void follow(const GroupTable& table);
   std::vector<NodeId> counters_of(OwnerId owner) const;
+  std::vector<NodeId> relays_to(NodeId counter) const;
   KeyUse use_of(Account& account) const;
   void send(const Account& account, NodeId counter, KeyUse& use);
   void report(Account& account, int32_t prompts, NodeId but = 0);
   void ask(Account& account, uint64_t number, Asking& asking);
   void on_counted(NodeId counter, const UseCounted& counted);
+  void on_counters_lost(const std::vector<Address>& counters);
   void note_silence(NodeId node, bool silent);
   bool is_idle(const Account& account) const;
   void look_after(Account& account, std::vector<Then>& given_up);
@@ -78,9 +80,10 @@ class KeyLimits final : public Actor {
 
   const Clock& clock_;
   Transport& transport_;
+  Multipath multipath_{clock_, transport_};
   const bool gateway_;
   std::vector<NodeId> coordinators_;
-  std::set<NodeId> silent_;
+  std::set<NodeId> silent_;  // by every detour too
   Micros hand_over_until_ = 0;
   // After a counter has come or gone, other lanes may rank them otherwise, and would insist at another.
   Micros may_insist_at_ = 0;

@@ -1,4 +1,4 @@
-// A key's limits on simulated time: four coordinators that count, and three other nodes that ask.
+// A key's limits on simulated time: coordinators that count, and API lanes that ask.
 
 #include <gtest/gtest.h>
 
@@ -17,14 +17,16 @@ class KeyLimitsTest : public testing::TestWithParam<int> {
   static constexpr NodeId kFirstAsker = 11;
   static constexpr size_t kAskers = 3;
 
-  KeyLimitsTest() {
+  explicit KeyLimitsTest(NodeId coordinators = kCoordinators,
+                         const std::vector<NodeId>& askers = {kFirstAsker, kFirstAsker + 1, kFirstAsker + 2})
+      : callers_(askers.size()) {
     GroupTable table{.groups = {{}}};
-    for (NodeId node = 1; node <= kCoordinators; ++node) {
+    for (NodeId node = 1; node <= coordinators; ++node) {
       table.groups[0].coordinators.push_back({node});
       start_counter(node);
     }
-    for (size_t i = 0; i < kAskers; ++i) {
-      SimLane& lane = network_.lane(Address::of(kFirstAsker + i, kFirstApiLane));
+    for (const NodeId node : askers) {
+      SimLane& lane = network_.lane(Address::of(node, kFirstApiLane));
       lane.add(askers_.emplace_back(table, lane, lane));
     }
     network_.set_delay({kMillisecond, 4 * kMillisecond});
@@ -51,6 +53,21 @@ class KeyLimitsTest : public testing::TestWithParam<int> {
   }
   StreamId new_stream() { return {0, ++last_stream_}; }
   size_t draw(size_t below) { return network_.random()() % below; }
+  void race_for_five_slots(Slots& held) {
+    for (size_t ended = draw(held.size() + 1); ended > 0; --ended)
+      held.erase(held.begin() + draw(held.size()));
+    int awaited = 9;
+    for (int i = 0; i < 9; ++i) {
+      begin_take(draw(askers_.size()), {new_stream()}, 0, [&](const ApiResult<Slots>& slots) {
+        --awaited;
+        if (slots) return held.push_back(slots->at(0));
+        EXPECT_EQ(slots.error().code, "too_many_streams");
+      });
+    }
+    ASSERT_TRUE(network_.run_until([&] { return awaited == 0; }));
+    EXPECT_EQ(held.size(), 5);
+    network_.run_for(20 * kMillisecond);
+  }
   // One coordinator at a time dies, freezes or is cut off, and is back a while before the next.
   void inflict_a_fault(const std::function<void()>& meanwhile) {
     const NodeId node = 1 + draw(kCoordinators);
@@ -65,29 +82,14 @@ class KeyLimitsTest : public testing::TestWithParam<int> {
   SimNetwork network_{static_cast<uint64_t>(GetParam())};
   std::map<NodeId, std::optional<UseCounter>> counters_;
   std::deque<KeyLimits> askers_;
-  std::array<std::shared_ptr<Caller>, kAskers> callers_;
+  std::vector<std::shared_ptr<Caller>> callers_;
   uint64_t last_stream_ = 0;
 };
 
 TEST_P(KeyLimitsTest, RequestsThatRaceGetExactlyTheFreeSlotsWhicheverCoordinatorFails) {
   limit({.max_streams = 5});
   Slots held;
-  const auto race = [&] {
-    for (size_t ended = draw(held.size() + 1); ended > 0; --ended)
-      held.erase(held.begin() + draw(held.size()));
-    int awaited = 9;
-    for (int i = 0; i < 9; ++i) {
-      begin_take(draw(kAskers), {new_stream()}, 0, [&](const ApiResult<Slots>& slots) {
-        --awaited;
-        if (slots) return held.push_back(slots->at(0));
-        EXPECT_EQ(slots.error().code, "too_many_streams");
-      });
-    }
-    ASSERT_TRUE(network_.run_until([&] { return awaited == 0; }));
-    EXPECT_EQ(held.size(), 5);
-    network_.run_for(20 * kMillisecond);
-  };
-  for (int round = 0; round < 8; ++round) inflict_a_fault(race);
+  for (int round = 0; round < 8; ++round) inflict_a_fault([&] { race_for_five_slots(held); });
 }
 
 TEST_P(KeyLimitsTest, RequestsThatWaitedWhileEveryCoordinatorWasDownGetOnlyTheFreeSlots) {
@@ -182,7 +184,73 @@ TEST_P(KeyLimitsTest, OnlyALimitedKeyCostsAMessageOrNeedsACoordinator) {
   EXPECT_EQ(take(0, {new_stream()}, 1).error().status, 503);
 }
 
+TEST_P(KeyLimitsTest, ADeadCounterCostsLittleWaitAndAFrozenOneASecond) {
+  limit({.max_streams = 1});
+  for (NodeId node = 1; node <= kCoordinators; ++node) {
+    for (const bool dies : {true, false}) {
+      EXPECT_TRUE(take(0, {new_stream()}));
+      dies ? network_.crash(node) : network_.pause(node);
+      const Micros began = network_.now();
+      EXPECT_TRUE(take(0, {new_stream()}));
+      EXPECT_LE(network_.now() - began, (dies ? 0 : kSecond) + 100 * kMillisecond);
+      dies ? start_counter(node) : network_.resume(node);
+      network_.run_for(5 * kSecond);
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, KeyLimitsTest, testing::Range(1, 41));
+
+// Three coordinators with an API lane each, and two gateways. The seed chooses the links, and covers all
+// pairs.
+class KeyLimitsWithCutLinksTest : public KeyLimitsTest {
+ protected:
+  using Link = std::pair<NodeId, NodeId>;
+  static constexpr std::array<Link, 9> kLinks{
+      {{1, 2}, {1, 3}, {2, 3}, {11, 1}, {11, 2}, {11, 3}, {12, 1}, {12, 2}, {12, 3}}};
+
+  KeyLimitsWithCutLinksTest() : KeyLimitsTest(3, {1, 2, 3, 11, 12}) {}
+
+  void cut_links(const std::function<void()>& meanwhile) {
+    const size_t first = GetParam() % kLinks.size();
+    size_t second = GetParam() / kLinks.size() % kLinks.size();
+    if (first < 3 && second < 3) second = first;  // two would split the coordinators
+    for (const size_t link : {first, second}) {
+      const auto [one, other] = kLinks[link];
+      const size_t ways = draw(3);
+      if (ways != 0) network_.cut_one_way(one, other);
+      if (ways != 1) network_.cut_one_way(other, one);
+      if (draw(2) == 0) network_.reset_links(one, other);
+    }
+    for (int i = 0; i < 4; ++i) {
+      meanwhile();
+      network_.run_for(draw(3000) * kMillisecond);
+    }
+    network_.heal();
+    meanwhile();
+  }
+};
+
+TEST_P(KeyLimitsWithCutLinksTest, RequestsThatRaceGetExactlyTheFreeSlots) {
+  limit({.max_streams = 5});
+  Slots held;
+  for (int round = 0; round < 3; ++round) cut_links([&] { race_for_five_slots(held); });
+}
+
+TEST_P(KeyLimitsWithCutLinksTest, TheRateIsShared) {
+  limit({.requests_per_minute = 6});
+  const Micros began = network_.now();
+  int granted = 0;
+  for (int round = 0; round < 3; ++round) {
+    cut_links([&] {
+      for (size_t asker = 0; asker < askers_.size(); ++asker) granted += take(asker, {}, 1).has_value();
+      EXPECT_LE(granted, 6 + (network_.now() - began) / (10 * kSecond));
+    });
+  }
+  EXPECT_GE(granted, 6);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, KeyLimitsWithCutLinksTest, testing::Range(0, 3 * 9 * 9));
 
 }  // namespace
 }  // namespace moehub
