@@ -20,7 +20,14 @@ has one without the other. A coordinator that learns of a difference gossips at 
 | Always ask every past holder that is up | With 100 holders, each keyed request would ask 100 groups in turn |
 | A group refuses keys of an epoch that it has not announced | Exact, but keyed requests get 503 while an edit spreads |
 
+**The other way round.** A node that has the edit saves a key in its new group, and the retry reaches a node that has neither the edit nor the gossip. The first searched the key's old group
+before it saved, so a majority there has seen its epoch. A member that is asked under two epochs says so for 5 s, and the retry then searches every group that is up.
+
+**Left.** Two attempts that are both unanswered, at nodes whose files differ, can still each find nothing and each save. So can a node that has the old file and has exchanged no gossip with anyone since
+the others restarted with the new one, within one round of the retry. Neither was seen.
+
 **Cost.** While cluster files differ in their holders, and for 30 s after, keyed requests ask every past holder. One that was already dead at the
 edit is waited for even if it last said that it had no keys.
 
-**Tests.** The three of `LoweredKeyGroups`, on simulated time.
+**Tests.** The three of `LoweredKeyGroups`, on simulated time. For the other way round, `RelayTest.AKeyIsSoughtEverywhereIfItsGroupHasJustBeenSearchedUnderAnotherEpoch`
+and `StreamServiceTest.ASearchLearnsOfOneUnderAnotherEpochAtAnotherMember`.

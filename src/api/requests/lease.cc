@@ -24,7 +24,7 @@ void Lease::on_hold_up(Micros held_up, Micros now) {
 void Lease::on_word(const std::set<StreamId>& erased, Micros now) {
   if (shows_a_stream() && erased.contains(reply_.reading().id)) return end(unknown_stream());
   // On a busy lane this word may be too old by the next sweep.
-  if (pause_ && holds(now)) pause_.reset();
+  if (pause_ && holds(now)) resume();
   settle_doubt(now);
 }
 
@@ -47,8 +47,12 @@ void Lease::settle_doubt(Micros now) {
   if (reply_.opened() && now - doubted_at_ >= patience) end_for_lack_of_word();
 }
 
+void Lease::resume() {
+  if (std::exchange(pause_, nullptr)) item_.wake();
+}
+
 void Lease::pause_unless_held(Micros now) {
-  if (reply_.is_cut_off() || holds(now)) return pause_.reset();
+  if (reply_.is_cut_off() || holds(now)) return resume();
   if (pause_) {
     if (trip_.stage() == kInterrupted || now - paused_at_ >= lane_.http_limits().stall_timeout)
       end_for_lack_of_word();

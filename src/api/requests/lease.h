@@ -35,15 +35,16 @@ class Lease {
   // The client gets no more of its answer.
   void end(ApiError error);
 
-  // Nothing may be worded until a majority has spoken.
-  bool is_doubted() const { return doubted_at_ != kNever; }
+  // Nothing more may be worded until a majority has spoken.
   bool awaits_word() const { return is_doubted() || pause_ != nullptr; }
 
  private:
   bool shows_a_stream() const;
+  bool is_doubted() const { return doubted_at_ != kNever; }
   Micros kept_at() const { return lane_.erasures.kept_at(reply_.reading().id); }
   bool holds(Micros now) const { return now - std::max(vouched_at_, kept_at()) <= kTerm; }
   void settle_doubt(Micros now);
+  void resume();
   void pause_unless_held(Micros now);
   void end_for_lack_of_word();
 

@@ -90,7 +90,7 @@ void OpenRequest::on_refused(const Refused& refused) {
 
 void OpenRequest::give_up(const std::string& cause) {
   fail(interruption(reply_.opened(), cause));
-  if (lease_.is_doubted()) lease_.end(interruption(reply_.opened(), cause));
+  if (lease_.awaits_word() && !reply_.answered()) lease_.end(interruption(reply_.opened(), cause));
   item_.wake();
 }
 
@@ -119,7 +119,8 @@ std::optional<HeldStream> OpenRequest::look(Micros now, Micros quiet_since) {
 
 bool OpenRequest::advance(Micros now, std::string& scratch, const Offload& offload) {
   using Progress = Reply::Progress;
-  if (lease_.is_doubted() && reply_.opened() && !reading().exchange->closed()) return true;
+  const bool has_words_to_come = reply_.opened() && !reply_.answered() && !reading().exchange->closed();
+  if (has_words_to_come && lease_.awaits_word()) return true;
   const Progress progress = reply_.advance(now, scratch);
   if (progress == Progress::kMoreToWrite) item_.wake();
   if (progress == Progress::kHolding) item_.wake_at(reply_.due_at());

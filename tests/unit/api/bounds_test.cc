@@ -297,6 +297,27 @@ TEST_F(ApiBounds, AReaderThatIsBehindGetsNoMoreAfterAFreezeThatCouldOutlastAnEra
   EXPECT_EQ(client->events().back()["code"], "unavailable");
 }
 
+// What is worded for a paused connection would be sent when that is cut off, as the last events are.
+TEST_F(ApiBounds, NothingIsWordedForAReaderThatIsPaused) {
+  start();
+  for (const bool kept : {true, false}) {
+    const ClientPtr client = ask({});
+    const Submit submit = accept();
+    const size_t events = client->events().size();
+    client->stalled = client->can_pause = true;
+    finish_with(submit.reader, {300, 301}, Finish::kLength);
+    network_.run_for(2 * kSecond);
+    resume_taking(*client);
+    network_.run_for(kSecond);
+    ASSERT_EQ(client->events().size(), events);
+    FoundErased answer{.asked_at = last<AskWhichErased>().asked_at};
+    (kept ? answer.kept : answer.ids).push_back(submit.id);
+    reply(answer);
+    EXPECT_TRUE(client->complete);
+    EXPECT_EQ(client->events().size() == events + 1, !kept);
+  }
+}
+
 TEST_F(ApiBounds, TokensThatWaitedOutAFreezeAreSentOnlyIfTheirStreamIsStillKept) {
   start();
   for (const std::string fate : {"kept", "stream_not_found", "stalled"}) {
