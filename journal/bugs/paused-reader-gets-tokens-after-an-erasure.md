@@ -11,7 +11,6 @@ in flight, and the rest of the answer was worded, 2.06 s after the erasure.
 
 **Fix.** Nothing is worded while a reader is paused, as was already so after a freeze.
 
-**Left.** A choice of a list whose client is not backed up cannot be paused, since that would hold up the other choices. If it is erased while it waits for its turn, and no majority
-answers, it is still sent when that turn comes. This is from the code, and was not seen.
+The code showed a second way: a choice of a list that waited for its turn could not be paused at all, since that would have held up the other choices. Now it only words nothing.
 
-**Test.** `ApiBounds.NothingIsWordedForAReaderThatIsPaused`.
+**Tests.** `ApiLists.AChoiceThatWaitedForItsTurnIsSentOnlyIfItsStreamIsStillKept`, and `ApiBounds.NothingIsWordedForAReaderThatIsPaused`.

@@ -274,8 +274,11 @@ class ChoiceExchange final : public HttpExchange {
   void write(std::string_view events, bool last) override { merger_->write(index_, events, last); }
   void abort() override { merger_->abort(); }
   // Otherwise this choice is only waiting for the others, whose errors must get through.
+  // Unless its bytes may be waiting in the connection, it is enough that it writes none, and the others go
+  // on.
   std::shared_ptr<void> pause() override {
-    return merger_->client().backed_up() ? merger_->client().pause() : nullptr;
+    if (merger_->client().backed_up()) return merger_->client().pause();
+    return closed() ? nullptr : merger_;
   }
   Micros waited() const override { return merger_->client().waited(); }
   bool may_have_left() const override { return closed() || merger_->client().may_have_left(); }

@@ -22,7 +22,8 @@ class Lease {
   // A coordinator has sent some of the stream, after `as_of`.
   void renew(Micros as_of, Micros now) {
     vouched_at_ = as_of;
-    if (now - as_of > kTerm && !holds(now)) on_hold_up(now - as_of, now);
+    if (now - as_of > kTerm && !holds(now)) return on_hold_up(now - as_of, now);
+    if (pause_) resume();
   }
   // What the lane is given may have lain in a link for that long.
   void on_hold_up(Micros held_up, Micros now);

@@ -1,4 +1,4 @@
-// What a request with several choices costs its key.
+// What a request with several choices costs its key, and when its choices may be sent.
 
 #include "support/temp_dir.h"
 #include "unit/api/server_fixture.h"
@@ -37,6 +37,19 @@ TEST_F(ApiLists, AChoiceThatIsBeingSavedWhenItsListIsRefusedIsTakenBackToo) {
   ASSERT_EQ(control_.count<Erase>(), 1);
   EXPECT_EQ(last<Erase>().id, submits[0].id);
   EXPECT_TRUE(last<Erase>().refused);
+}
+
+TEST_F(ApiLists, AChoiceThatWaitedForItsTurnIsSentOnlyIfItsStreamIsStillKept) {
+  const ClientPtr client = ask_for(2);
+  const std::vector<Submit> submits = control_.all<Submit>();
+  for (const Submit& one : submits) reply(Opened{one.reader, one.id, one.request});
+  finish_with(submits[1].reader, {300, 301}, Finish::kLength);
+  network_.run_for(3 * kSecond);
+  reply(Delivered{submits[0].reader, 0, {300}});
+  network_.run_for(kSecond);
+  EXPECT_EQ(client->events().size(), 1);
+  reply(FoundErased{.kept = {submits[1].id}, .asked_at = last<AskWhichErased>().asked_at});
+  EXPECT_GE(client->events().size(), 3);
 }
 
 }  // namespace
