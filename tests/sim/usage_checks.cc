@@ -52,12 +52,7 @@ std::pair<UsageCounts, UsageCounts> Clients::least_and_most_usage_of(const User&
 void Clients::demand_exact_usage() {
   const auto is_up = [](const SimNode* node) { return !!node->process; };
   if (!std::ranges::all_of(cluster_.coordinators, is_up)) return;
-  const auto is_read = std::make_shared<bool>();
-  for (Micros waited = 0; !*is_read; waited += kSecond) {
-    if (waited >= kReadingLimit) return cluster_.violation("progress: usage could not be read");
-    read_usage([is_read] { *is_read = true; });
-    cluster_.network.run_until([&] { return *is_read; }, kSecond);
-  }
+  // First, since a list can be charged while the reading is under way.
   Usages least;
   Usages most;
   for (const auto& [id, user] : users_) {
@@ -68,6 +63,12 @@ void Clients::demand_exact_usage() {
       least[user.owner][counter] += its_least[counter];
       most[user.owner][counter] += its_most[counter];
     }
+  }
+  const auto is_read = std::make_shared<bool>();
+  for (Micros waited = 0; !*is_read; waited += kSecond) {
+    if (waited >= kReadingLimit) return cluster_.violation("progress: usage could not be read");
+    read_usage([is_read] { *is_read = true; });
+    cluster_.network.run_until([&] { return *is_read; }, kSecond);
   }
   for (const auto& [owner, its_least] : least) {
     if (its_least == most[owner]) MOEHUB_PROBE("sim.usage_known_exactly");
