@@ -20,10 +20,12 @@ deletions, hang up, and stall. One owner has a limit, so that slots are kept. A 
 Those calls are judged more patiently, so CI runs twice the seeds.
 
 The checks that came with it: nothing is written over 2 s after an erasure; a list that began is never erased; no lane holds anything at rest; a `DELETE` that
-succeeds leaves no follow-up; usage never falls, and ends within what the clients saw. The fourth found a follow-up that an old disk let in, in 1 of about 15,000 seeds.
+succeeds leaves no follow-up; usage never falls, and ends within what the clients saw. The fourth found a follow-up that an old disk let in, and the first
+[a paused reader that got more](bugs/paused-reader-gets-tokens-after-an-erasure.md), each in 1 of about 15,000 seeds. A planted bug shows that each but the second can fail.
 
-Two false alarms. The simulated broken machine could turn a token into the end token without ending the answer, which no hub can, and the wording then said `stop`
-in the middle. And an acknowledged stream that no coordinator ever drove costs nothing, by design.
+Three false alarms. The simulated broken machine could turn a token into the end token without ending the answer, which no hub can, and the wording then said `stop`
+in the middle. And an acknowledged stream that no coordinator ever drove costs nothing, by design. And the usage check once demanded
+the charge for a list that was confirmed while its reading was under way.
 
 ## Then the stages
 
