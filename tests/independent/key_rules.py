@@ -6,6 +6,7 @@ from math import inf
 
 from .history import History
 from .reading import Reading
+from .record import Exchange, Period
 from .tenants import ADMINS_ROUTE, MAX_STREAMS, REQUESTS_PER_MINUTE
 
 COUNTERS = 3  # the coordinators that keep a key's counts
@@ -41,10 +42,20 @@ def revoked(history: History):
                 yield f"{r}: {user} was refused for no reason"
 
 
+def _splits(history: History, node: str | None = None) -> list[Period]:
+    """A coordinator that is cut off only from a gateway still shares the other counters with it."""
+    return [p for p in history.record.periods_of("cut", node=node) if "nodes" in p.note]
+
+
+def _is_apart(history: History, e: Exchange) -> bool:
+    split_off = any(p.overlap(e.sent, e.closed) for p in _splits(history, e.node))
+    return split_off or history.struck(e, "frozen", "dead")
+
+
 def _too_many_streams(history: History):
     # The client left these while they ran, so each had its slot from its first token to its last.
     held = [r for r in history.by_user["narrow"] if r.tokens and r.exchange.outcome == "left"]
-    held = [r for r in held if not history.struck(r.exchange, "frozen", "cut", "dead")]
+    held = [r for r in held if not _is_apart(history, r.exchange)]
     for r in held:
         time = r.tokens[0].time
         open_then = [o for o in held if o.tokens[0].time <= time <= o.tokens[-1].time]
@@ -57,7 +68,7 @@ def _fresh_counts(history: History) -> list[float]:
     record = history.record
     away = [p for p in record.periods_of("dead", "frozen") if p.node in record.groups]
     counted = [r.exchange for r in history.by_user["slow"] if r.exchange.status in (200, 429)]
-    return [p.start for p in record.periods_of("cut")] + [
+    return [p.start for p in _splits(history)] + [
         later.sent
         for earlier, later in pairwise(counted)
         if len({p.node for p in away if p.overlap(earlier.sent, later.answered)}) >= COUNTERS

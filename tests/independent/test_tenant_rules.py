@@ -154,6 +154,7 @@ DOCTORINGS = [
         lambda s: (s.during("revoking", 20, note="leaver-0"), s.trespass(22, 401)),
     ),
     ("limits", "streams ran", lambda s: s.use("narrow", MAX_STREAMS + 1)),
+    ("limits", "streams ran", lambda s: (s.during("cut", 19, node="c0", note="gateway"), s.use("narrow", 3))),
     ("limits", "prompts were served", lambda s: s.use("slow", REQUESTS_PER_MINUTE + 1)),
     ("limits", "prompts were served", lambda s: more_prompts_after_deaths(s, 2)),
 ]
@@ -165,6 +166,7 @@ ALLOWED = [
     lambda s: (s.dismiss("revoking", "revoked"), s.trespass(20.5, 200), s.trespass(22, 401)),
     lambda s: (s.dismiss("demoting", "demoted"), s.trespass(22, 200), s.trespass(22, 403, ADMINS_ROUTE)),
     lambda s: (s.use("narrow", MAX_STREAMS), s.use("slow", REQUESTS_PER_MINUTE)),
+    lambda s: (s.during("cut", 19, node="c0", note="nodes"), s.use("narrow", MAX_STREAMS + 1)),
     lambda s: more_prompts_after_deaths(s, 3),
 ]
 
