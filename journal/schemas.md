@@ -51,8 +51,18 @@ A mask is a bitmap of ids, so it could be sent to whichever node computes logits
 With Granite 1B, unchanged: the Agents SDK 0.30.0, Pydantic AI 2.85.0 (both APIs) and langchain-openai 1.8.11 each completed a
 tool loop and a structured answer. Only the OpenAI SDK was tried while a coordinator died.
 
+## What other streams notice
+
+`moehub bench --workload`, with the tiny model, 200 users and a 10 ms round trip, on three cores of a busy machine. A tenth of
+the requests had a schema. Four runs of 6 s each, taken in turn:
+
+| That tenth | Median p99 gap of all streams | Range |
+|---|---|---|
+| No schema | 20.0 ms | 19.3 to 22.3 |
+| Objects with a string of up to 60 characters | 19.9 ms | 19.7 to 23.4 |
+| The same with the costliest kind of pattern | 20.0 ms | 19.7 to 21.5 |
+
 ## Not done
 
-- The gap between tokens under the full load, with a tenth of the streams constrained, has not been measured: `moehub bench`
-  sends no schemas.
+- The gaps above have not been measured at full scale, or with a trained model's vocabulary.
 - One mask is not divided. At 12 ns a step, the costliest would hold a lane for about 4 ms with 150,000 tokens.

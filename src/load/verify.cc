@@ -35,8 +35,9 @@ std::vector<Received> received_by_request(const History& history) {
 
 Result<ExpectedAnswer> expected_answer(const ModelFolder& model, const ReferenceModel& reference,
                                        const std::string& body, const Received& received) {
-  Parsed<ParsedGeneration> parsed = parse_request_body(body).and_then(
-      [&](const nlohmann::json& json) { return parse_completion(json, *model.tokenizer, model.config); });
+  Parsed<ParsedGeneration> parsed = parse_request_body(body).and_then([&](const nlohmann::json& json) {
+    return parse_completion(json, *model.tokenizer, model.config, body);
+  });
   if (!parsed) return fail("the reference refuses a request that was answered: " + parsed.error().message);
   Generation& generation = parsed->generation;
   if (!received.complete) generation.max_tokens = std::min(generation.max_tokens, received.length);
