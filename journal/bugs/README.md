@@ -146,6 +146,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [`moehub key` hung if the keys file was in a running node's `data_dir`](key-revoke-hangs-beside-running-node.md) |
 | 2 | Fixed | [`moehub key set` took away the admin and monitor roles](key-set-strips-admin-and-monitor.md) |
 | 2 | Fixed | [A keyed retry at two empty coordinators undid a cancel, and read an erased stream](keyed-retry-at-two-empty-coordinators-undoes-cancel.md) |
+| 2 | Fixed | [A keyed stream was charged twice when a member with a later date returned](keyed-stream-is-charged-twice.md) |
 | 2 | Fixed | [A key's second stream vouched for its erased first one](keys-second-stream-vouches-for-its-first.md) |
 | 2 | Fixed | [A revoked key worked wherever the keys file had not been sent](known-10-keys-files-differ-unseen.md) |
 | 2 | Fixed | [An erased response stays readable in its follow-up turns](known-11-erasure-misses-follow-up-turns.md) |
@@ -168,9 +169,11 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [In a template, `x.items is defined` and `dict is defined` were false](methods-were-not-defined-in-templates.md) |
 | 2 | Fixed | [In `mixed`, a cut between workers stalled every stream](mixed-layout-stalls-on-cut-between-workers.md) |
 | 2 | Fixed | [A name that 0.7.0 revoked could be given to another user, who then read the former one's streams](name-revoked-by-an-older-version-is-reused.md) |
+| 2 | Fixed | [A new group that had served users stopped serving them when another group died](new-group-serves-and-then-stops-when-another-dies.md) |
 | 2 | Fixed | [NFC tokenizers gave other ids than `transformers` for 108 combining marks](nfc-differs-from-transformers-for-newer-marks.md) |
 | 2 | Fixed | [A replaced file could come back after a power cut](no-folder-sync-after-rename.md) |
 | 2 | Fixed | [The check for forged control tokens in old folders missed some templates, and refused the model's own words](old-folder-check-misses-and-overreaches.md) |
+| 2 | Fixed | [One cut link let a key have twice its limits](one-cut-link-doubles-a-keys-limits.md) |
 | 2 | Fixed | [One fast clock of three kept streams from expiring or meeting their deadline](one-fast-clock-stops-expiry-and-deadlines.md) |
 | 2 | Fixed | [One host name whose look-up hung kept a node from dialling any peer by name](one-hanging-name-blocks-all-links.md) |
 | 2 | Fixed | [One user's answer with logprobs stopped other users' streams](one-scored-answer-freezes-other-streams.md) |
@@ -210,7 +213,9 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [The rolling loop gave every coordinator a certificate that nobody accepted](rolling-loop-spreads-certificate-that-nobody-accepts.md) |
 | 2 | Fixed | ["Safe to stop" and `moehub drain` ignored a coordinator that was low on disk](safe-to-stop-ignores-low-disk.md) |
 | 2 | Fixed | [Going from three coordinators to one whose store was salvaged wrote no takeover note](salvaged-takeover-writes-no-note.md) |
+| 2 | Fixed | [A cancel that met an erasure charged a stream's scores as tokens](scores-are-charged-as-tokens.md) |
 | 2 | Fixed | [A second reader of a long prompt made a healthy cluster say `stalled`](second-reader-of-long-prompt-causes-stall.md) |
+| 2 | Fixed | [A second restore, or one onto an empty disk, added no usage](second-restore-loses-usage.md) |
 | 2 | Fixed | [A streamed list that could be served got a final 400](servable-streamed-list-gets-final-400.md) |
 | 2 | Fixed | [With a slow disk in the majority, a cancel was never decided](slow-disk-makes-cancel-vote-livelock.md) |
 | 2 | Fixed | [A reader that was behind got an erased stream to its end](slow-reader-keeps-erased-stream.md) |
@@ -218,10 +223,12 @@ The testers who found them are models, and the ranks are model-labelled.
 | 2 | Fixed | [A worker's slow disk kept an erased stream's checkpoints for over five minutes](slow-worker-disk-keeps-erased-checkpoints.md) |
 | 2 | Fixed | [A spare with another cut was accepted, and stalled a healthy group](spare-with-another-cut-stalls-the-group.md) |
 | 2 | Fixed | [A frozen coordinator carried out an old `drain` when it woke](stale-drain-carried-out-late.md) |
+| 2 | Fixed | [`key revoke` on an old copy of the keys file succeeded, and the user's key went on working](stale-keys-file-confirms-a-change-to-a-replaced-key.md) |
 | 2 | Fixed | [SIGTERM cut off an answer with several choices](stop-cuts-answer-with-several-choices.md) |
 | 2 | Fixed | [A streamed request with more choices than cache room got silence until whole answers had been computed](streamed-choices-silent-until-cache-room.md) |
 | 2 | Fixed | [A streamed list got silence for ever if an outage came while some of its choices waited](streamed-list-hangs-for-ever-after-outage.md) |
 | 2 | Fixed | [A streamed list that came at a busy moment ran one choice at a time on an idle cluster](streamed-list-stays-serial-until-its-deadline.md) |
+| 2 | Fixed | [A suspect disk saves a follow-up of an erased turn](suspect-disk-saves-follow-up-of-erased-turn.md) |
 | 2 | Fixed | [A takeover note stopped every coordinator whose files had a mistake](takeover-note-stops-every-coordinator-if-file-has-mistake.md) |
 | 2 | Fixed | [A template's date is `unknown` with most kinds of `Idempotency-Key`](template-date-depends-on-key.md) |
 | 2 | Fixed | [A chat template's `sep_token` or `eot_token` was printed as nothing](template-loses-named-special-tokens.md) |
@@ -266,6 +273,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [After its links were reset together, a gateway left readers behind](forgotten-readers-after-links-reset.md) |
 | 3 | Fixed | [A fresh checkout could not download a model](fresh-checkout-cannot-download-models.md) |
 | 3 | Fixed | [Workers with room for exactly two copies did not restore a part that had lost its last](full-workers-do-not-restore-a-lost-part.md) |
+| 3 | Fixed | [Four gaps that rewriting the request path showed](gaps-that-the-request-stages-showed.md) |
 | 3 | Fixed | [A gateway preferred a stale `gateway-secret` to the cluster's new secret](gateway-prefers-stale-secret.md) |
 | 3 | Fixed | [A gateway with a right clock took one coordinator's wrong one](gateway-with-right-clock-takes-a-coordinators-wrong-one.md) |
 | 3 | Fixed | [A gateway with a wrong clock saved its own time as each stream's `created`](gateway-with-wrong-clock-dates-streams.md) |
@@ -304,15 +312,18 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [New keys got 409 for longer than the manual said, after an upgrade and a change of model](new-keys-get-409-after-the-advised-wait.md) |
 | 3 | Fixed | [`plan --write` with a new layout overwrote the operator's `hub_lanes`](new-layout-overwrites-hub-lanes.md) |
 | 3 | Fixed | [An operator's numbered log file in the records folder made a coordinator repair its store for ever](numbered-log-file-makes-repair-loop-for-ever.md) |
+| 3 | Fixed | [Counts that 0.9.0 had restored were added again](old-backup-is-counted-twice.md) |
 | 3 | Fixed | [An old model folder refused harmless chats if its template refuses an empty turn](old-folder-check-empties-assistant-turns.md) |
 | 3 | Fixed | [An old model folder refused the model's own `reasoning_content`](old-folder-refuses-assistants-reasoning-content.md) |
 | 3 | Fixed | [Drives that a coordinator had lost long ago delayed its takeover by seconds](old-losses-delay-a-takeover.md) |
+| 3 | Fixed | [A name that only an old usage file knew was free just after the upgrade](old-name-was-free-until-its-usage-was-imported.md) |
 | 3 | Fixed | [One key's large request kept other keys' small ones out of `max_readers_mib`](one-large-request-takes-all-readers-room.md) |
 | 3 | Fixed | [One slow disk of three delayed cancels by seconds](one-slow-disk-delays-cancels.md) |
 | 3 | Fixed | [`moehub erase` and `drain` failed while the first coordinator was cut off](operator-commands-fail-while-first-coordinator-is-cut-off.md) |
 | 3 | Fixed | [A node's own look-up of a refused request sent the client's retry to the back of the queue](own-lookup-sends-keyed-retry-to-back-of-queue.md) |
 | 3 | Fixed | [A coordinator that was paused beside a wrong clock stayed late for every deadline](paused-coordinator-lags-beside-a-wrong-clock.md) |
 | 3 | Fixed | [A comment said that a paused peer's link is safe, but it breaks once the peer's socket is full](paused-peers-link-breaks.md) |
+| 3 | Fixed | [A reader that had been paused got more tokens long after their erasure](paused-reader-gets-tokens-after-an-erasure.md) |
 | 3 | Fixed | [`plan --write --layout` left the cut open](plan-write-leaves-the-cut-open.md) |
 | 3 | Fixed | [Polls got 503 while they waited for tokens that only a dead coordinator had held](poll-waits-for-tokens-that-are-gone.md) |
 | 3 | Fixed | [A polled response lacked tokens that a client already had](polled-response-lacks-delivered-tokens.md) |
@@ -351,6 +362,7 @@ The testers who found them are models, and the ranks are model-labelled.
 | 3 | Fixed | [Turning on TLS could not be rolled as the manual said](turning-on-tls-cannot-be-rolled.md) |
 | 3 | Fixed | [Two local clusters could keep the same port](two-ups-keep-the-same-port.md) |
 | 3 | Fixed | [A coordinator that could not read its keys file raised no alert for it, and counted as in service](unreadable-keys-file-raises-no-alert.md) |
+| 3 | Fixed | [A stream with no ending was charged for tokens that were never saved](unsaved-tokens-are-charged.md) |
 | 3 | Fixed | [An interrupted `moehub erase` made an acknowledged stream unreadable for 49 s](unused-cut-off-keeps-acknowledged-request-out.md) |
 | 3 | Fixed | [`moehub up --keys` failed once `api-key` had been deleted](up-keys-fails-once-key-is-deleted.md) |
 | 3 | Fixed | [`up --model` refused some layouts instead of planning fewer streams](up-refuses-layout-instead-of-planning-fewer-streams.md) |

@@ -101,8 +101,11 @@ void KeyKeeper::assess() {
   const NodeId self = transport_.self().node();
   KeyFact doubt = known_.find(KeyTopic::kDoubt, self).value_or(KeyFact{KeyTopic::kDoubt, self});
   const bool doubt_is_noted = doubt.stamp % 2 == 1;
-  if (state_.was_suspect && !before.was_suspect) doubt_since_ = now;
-  if (doubt_is_noted) doubt_since_ = std::min(doubt_since_, now);
+  // What a disk shows when it is first read, it had lost before this process began.
+  const Micros lost_by = has_been_ready_ ? now : watch_.started_at();
+  has_been_ready_ = has_been_ready_ || state_.ready;
+  if (state_.was_suspect && !before.was_suspect) doubt_since_ = lost_by;
+  if (doubt_is_noted) doubt_since_ = std::min(doubt_since_, lost_by);
   if (known_.complete_at >= doubt_since_) doubt_since_ = kNever;
   const bool in_doubt = doubt_since_ != kNever;
   if (in_doubt != doubt_is_noted) {

@@ -70,6 +70,7 @@ class KeyKeeper final : public Actor {
   KeyMemory memory_ = KeyMemory::kNone;
   uint64_t version_read_ = 0;
   uint64_t version_written_ = 0;
+  bool has_been_ready_ = false;
   Micros doubt_since_ = kNever;
   std::vector<Alarm> alarms_;
   Micros next_assessment_ = 0;

@@ -20,6 +20,8 @@ class KeyWatch final : public Actor {
   KeyWatch(KnownFacts& known, const GroupTable& table, const Clock& clock, Transport& transport);
 
   void reconfigure(const GroupTable& table);
+  // It takes no vouch that is dated earlier, since that could not end a doubt about its disk.
+  Micros started_at() const { return started_at_; }
   // Empty once the facts have been complete.
   std::vector<ExhaustedGroup> exhausted_groups() const;
   // As of when a majority of its own group with intact disks has last answered, or 0.
@@ -55,6 +57,7 @@ class KeyWatch final : public Actor {
   KnownFacts& known_;
   const Clock& clock_;
   Transport& transport_;
+  const Micros started_at_ = clock_.now();
   Awake awake_{clock_};
   GroupId home_ = 0;
   std::vector<NodeId> members_;  // of its own group; none on a gateway
