@@ -62,6 +62,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | Entry | Decision |
 |---|---|
 | [Admission](admission.md) | Queue requests unsaved, and start the key with the fewest streams first |
+| [A request's stages](request-stages.md) | Give a request one stage on its lane and one at its coordinator, instead of flags |
 | [The HTTP front](http-front.md) | Render events by hand, and only when the socket can take them |
 | [HTTP limits](http-limits.md) | Bound bodies and descriptors across all connections |
 | [The gateway](gateway.md) | Resume for plain clients, by the relay that groups already use |
@@ -72,6 +73,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [Keys](keys-as-cluster-state.md) | Replicate only what is taken away, and serve users on a majority's lease |
 | [A key's limits](limits-of-a-key.md) | Let one coordinator decide for each key, and two more keep the counts |
 | [Cached tokens](cached-tokens.md) | Hold the prefix first, and save its length with the request |
+| [Schemas](schemas.md) | Compile a schema to a deterministic automaton, and save that with the stream |
 | [Tool calls](tool-calls.md) | Make reasoning and calls a function of the saved tokens |
 
 ## Superseded
