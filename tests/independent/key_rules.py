@@ -59,7 +59,12 @@ def _too_many_streams(history: History):
     for r in held:
         time = r.tokens[0].time
         open_then = [o for o in held if o.tokens[0].time <= time <= o.tokens[-1].time]
-        if len(open_then) > MAX_STREAMS:
+        # A gateway can reach both sides of a split, so the coordinator that is alone may have granted these.
+        granted_apart = sum(
+            e.node == "gateway" and any(split.overlap(e.sent, e.answered) for split in _splits(history))
+            for e in (o.exchange for o in open_then)
+        )
+        if len(open_then) - min(granted_apart, MAX_STREAMS) > MAX_STREAMS:
             yield f"{len(open_then)} streams ran at {time:.3f}: {', '.join(map(str, open_then))}"
 
 

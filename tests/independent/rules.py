@@ -79,7 +79,9 @@ def replay(history: History):
         before, after = {}, {}
         for r in (r for r in readings if r.choice is None):  # several choices name their streams
             seen = before if r.exchange.sent < upgrade else after
-            for place, event in r.numbered or [(token.index, token.event) for token in r.tokens]:
+            # An erasure cuts each reader off wherever it is, with an error that is no part of the stream.
+            numbered = r.numbered[:-1] if history.rightly_gone(r) else r.numbered
+            for place, event in numbered or [(token.index, token.event) for token in r.tokens]:
                 if seen.setdefault(place, event) != event:
                     yield f"{r}: {event} was earlier {seen[place]}"
                     break

@@ -106,6 +106,13 @@ def more_prompts_after_deaths(story: Tenancy, deaths: int) -> None:
     story.use("slow", 5, 22)
 
 
+def through_a_gateway(story: Tenancy, times: int) -> None:
+    """Beside as many streams at a coordinator as the key may have."""
+    story.use("narrow", MAX_STREAMS + times)
+    for post in story.record.exchanges[-times:]:
+        post.node = "gateway"
+
+
 ERASE, KEEP = "?follow_ups=erase", "?follow_ups=keep"
 NO_SUCH_NODE = {"error": {"code": "node_not_found"}}
 DOCTORINGS = [
@@ -122,6 +129,7 @@ DOCTORINGS = [
     ("cached", "cannot have had", lambda s: s.pay("0000c", 20, 100)),
     ("cached", "never sent", lambda s: s.first.body.update(cache_salt="y")),
     ("cached", "never sent", lambda s: setattr(s.first, "user", "payer-b")),
+    ("cached", "never sent", lambda s: s.first.body.update(prompt=PROMPT[: BLOCK - 4])),
     ("follow_ups", "readable", lambda s: (s.family(), s.delete(ERASE), s.look("0000g", 200))),
     ("follow_ups", "readable", lambda s: (s.family(), s.delete(KEEP), s.look("0000p", 200))),
     ("follow_ups", "made of erased", lambda s: (s.family(), s.delete(KEEP), s.turn("0000n", 40, "0000p"))),
@@ -155,11 +163,19 @@ DOCTORINGS = [
     ),
     ("limits", "streams ran", lambda s: s.use("narrow", MAX_STREAMS + 1)),
     ("limits", "streams ran", lambda s: (s.during("cut", 19, node="c0", note="gateway"), s.use("narrow", 3))),
+    ("limits", "streams ran", lambda s: through_a_gateway(s, 1)),
+    (
+        "limits",
+        "streams ran",
+        lambda s: (s.during("cut", 19, node="c1", note="nodes"), through_a_gateway(s, MAX_STREAMS + 1)),
+    ),
     ("limits", "prompts were served", lambda s: s.use("slow", REQUESTS_PER_MINUTE + 1)),
     ("limits", "prompts were served", lambda s: more_prompts_after_deaths(s, 2)),
 ]
 ALLOWED = [
     lambda s: None,
+    lambda s: s.first.body.update(prompt=PROMPT[: BLOCK - 3]),  # its answer fills the block
+    lambda s: (s.during("cut", 19, node="c1", note="nodes"), through_a_gateway(s, MAX_STREAMS)),
     lambda s: (s.family(), s.delete(named="cg"), s.look("0000p", 200)),
     lambda s: (s.family(), s.delete(ERASE), s.look("0000g", 404)),
     lambda s: (s.family(), s.delete(KEEP), s.look("0000c", 200), s.turn("0000n", 40, "0000c")),

@@ -130,10 +130,10 @@ def usage(history: History):
                 yield f"{name} used at most {most[counter]} {counter}, but was charged {shown}"
 
 
-def _shared(prompt: list[int], earlier: list[int]) -> float:
+def _shared(prompt: list[int], earlier: dict) -> int:
     """A prompt that goes on from the whole of an earlier one may share its answer too."""
-    common = len(os.path.commonprefix([prompt, earlier]))
-    return inf if common == len(earlier) else common
+    common = len(os.path.commonprefix([prompt, earlier["prompt"]]))
+    return common + earlier["max_tokens"] if common == len(earlier["prompt"]) else common
 
 
 def cached(history: History):
@@ -141,7 +141,7 @@ def cached(history: History):
     posts = defaultdict(list)
     for e in history.record.exchanges:
         if e.body and isinstance(e.body.get("prompt"), list):
-            posts[e.user, e.body.get("cache_salt"), *e.body["prompt"][:BLOCK]].append(e)
+            posts[e.user, e.body.get("cache_salt"), e.body["prompt"][0]].append(e)
     for stream, readings in history.streams.items():
         stated = {prompt for r in readings for prompt in r.prompts}
         if len(stated) > 1:
@@ -151,8 +151,8 @@ def cached(history: History):
                 yield f"{stream} cannot have had {count} of {length} tokens cached"
             post = readings[0].exchange
             if count and isinstance(prompt := post.body.get("prompt"), list):
-                alike = posts[post.user, post.body.get("cache_salt"), *prompt[:BLOCK]]
+                alike = posts[post.user, post.body.get("cache_salt"), prompt[0]]
                 told = min(r.exchange.closed for r in readings if r.prompts)
-                held = [_shared(prompt, e.body["prompt"]) for e in alike if e is not post and e.sent < told]
+                held = [_shared(prompt, e.body) for e in alike if e is not post and e.sent < told]
                 if count > max(held, default=0):
                     yield f"{stream} had {count} tokens cached, which its key and salt had never sent"
