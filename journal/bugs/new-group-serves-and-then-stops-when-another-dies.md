@@ -11,3 +11,6 @@ also one from just before that. The next round of gossip would have ended the do
 **Fix.** What a disk lacks at a start, it had lost before the process began, so the doubt is dated then, and no earlier vouch is taken. A node that has served a user can therefore vouch. None of 144 starts failed afterwards.
 
 **Tests.** `NewGroup.ThatHasServedUsersGoesOnWithoutTheOthers` and `NewGroup.TakesNoVouchFromBeforeItsStart`.
+
+The first form of that fix made gateways refuse earlier vouches too, though they have no disk to doubt. CI then caught a gateway whose first `/health` was 503. A gateway now takes any vouch,
+and keeps its first clients in the backlog until it has one, as it does for its first news: `test_a_gateway_is_healthy_from_its_first_answer`.

@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "api/keys/facts.h"
 #include "api/service.h"
 #include "base/files.h"
 #include "base/secrets.h"
@@ -138,7 +139,7 @@ class Gateway {
   // Has the control lane's state copied, and meanwhile waits for a signal.
   int observe(const Signals& signals, Micros timeout) {
     control().post([this] {
-      serving_ = lookout_->serving();
+      serving_ = lookout_->serving() && (config_.keys_file.empty() || api_->key_facts().complete_at != 0);
       if (lookout_->has_open_answers()) busy_at_ = clock_.now();
     });
     return signals.wait(timeout);

@@ -368,3 +368,15 @@ def test_a_file_from_before_a_key_was_replaced_confirms_no_change_to_it(start_cl
     moehub("key", "revoke", "--file", latest, "ana")
     assert [status_at(node, replacement) for node in cluster.coordinators] == [401] * 3
     moehub("key", "revoke", "--file", stale, "ana")
+
+
+def test_a_gateway_is_healthy_from_its_first_answer(start_cluster):
+    gateway = start_cluster("--keys", "--gateway", workers=2).gateway
+
+    def first_status():
+        with contextlib.suppress(OSError):
+            return gateway.get("/health").status
+
+    for _ in range(8):
+        gateway.restart()
+        assert wait_until(first_status, interval=0.001) == 200

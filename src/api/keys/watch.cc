@@ -106,7 +106,8 @@ Micros KeyWatch::latest_when(const std::function<bool(const Tally&)>& enough) co
 }
 
 void KeyWatch::note_complete(Micros as_of) {
-  if (as_of >= started_at_) known_.complete_at = std::max(known_.complete_at.load(), as_of);
+  const bool has_disk = !members_.empty();
+  if (as_of >= started_at_ || !has_disk) known_.complete_at = std::max(known_.complete_at.load(), as_of);
 }
 
 Micros KeyWatch::poll() {

@@ -20,7 +20,7 @@ class KeyWatch final : public Actor {
   KeyWatch(KnownFacts& known, const GroupTable& table, const Clock& clock, Transport& transport);
 
   void reconfigure(const GroupTable& table);
-  // It takes no vouch that is dated earlier, since that could not end a doubt about its disk.
+  // A coordinator takes no vouch that is dated earlier, since that could not end a doubt about its disk.
   Micros started_at() const { return started_at_; }
   // Empty once the facts have been complete.
   std::vector<ExhaustedGroup> exhausted_groups() const;
