@@ -1,6 +1,8 @@
-# What the fixes of 0.8.0 and 0.9.0 cost
+# What the fixes cost
 
 Each [bug's entry](bugs/README.md) gives its own cost in availability and formats. This is the speed of all together, on the main job.
+
+## 0.8.0 and 0.9.0
 
 `bench/demo.py build/moehub --seconds 15` ran three or four times with each build in turn, on an otherwise idle machine of 32 AMD EPYC cores. No request failed or was refused, and every answer that was checked matched the reference.
 
@@ -18,3 +20,21 @@ Each [bug's entry](bugs/README.md) gives its own cost in availability and format
 The rate fell by under 2% in the first pair, which is inside the spread of the runs. The first token is about 4 ms later, probably for the round trip that reserves cache room. The other pairs show no cost, but are too noisy for one of a few percent. In the third, the p99 of the first token was 221 to 289 ms, against 183 to 229, and in the fourth 223 to 258 against 207 to 238.
 
 Not measured: keyed requests, the second sync of cancels and erasures, calls to large experts, a lone coordinator's second sync, imported models' attention, and wiping with large models.
+
+## 0.10.0
+
+The same script against 0.9.0, in turn, on two otherwise idle machines of 32 AMD EPYC cores with AVX2 (family 25). Every run compared 32 answers with the reference and had no violation, failure or refusal.
+
+| Runs of each | Build | Tokens/s | Median | p99 gap, ms | Median first token, ms | Its p99 | Longest pause, ms |
+|---|---|---|---|---|---|---|---|
+| 4 of 15 s, before schemas | 0.9.0 | 38,651 to 42,849 | 39,357 | 13.6 to 14.8 | 104 to 120 | 197 to 223 | 48 |
+| | 0.10.0 | 36,743 to 39,800 | 38,029 | 14.4 to 15.4 | 118 to 124 | 200 to 262 | 48 |
+| 6 of 10 s | 0.9.0 | 35,910 to 40,051 | 36,934 | 14.5 to 15.9 | 107 to 121 | 169 to 295 | 37 |
+| | 0.10.0 | 34,568 to 43,985 | 37,066 | 13.1 to 16.3 | 108 to 132 | 193 to 360 | 69 |
+
+The first set suggested a loss of 3%, so the second was run; it shows none. The rate and the gap are within the noise. Two smaller costs are probably real:
+
+- The first token's p99 was later in 8 of the 10 pairs. A prompt of over 128 tokens now takes a round trip more, [to hold its prefix](cached-tokens.md).
+- On one thread, `kernel_bench` took 96.8 to 100.0 us for a prompt's token against 94.3 to 97.3, and more in all six pairs. The cause was not looked for; gains and scales are now 32 bits wide in every arithmetic.
+
+Not measured: limited keys, whose messages now take three paths; keyed requests; and `DELETE`, which now asks every group.
