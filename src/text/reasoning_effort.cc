@@ -50,9 +50,8 @@ Parsed<> apply_reasoning_effort(const json& body, const Tokenizer& tokenizer, co
     const ChatTemplate* chat = tokenizer.chat_template();
     const json efforts = efforts_of(chat, format);
     if (std::find(efforts.begin(), efforts.end(), *effort) == efforts.end()) {
-      return refuse_field(
-          field, "unsupported_parameter",
-          fmt::format("is not supported by this model, except as one of {}", efforts.dump()));
+      return refuse_field(field, "unsupported_parameter",
+                          fmt::format("is not supported by this model, except as one of {}", efforts.dump()));
     }
     jinja::Fields wanted{{"enable_thinking", *effort != "none"}};
     if (*effort != "none") wanted.emplace_back("reasoning_effort", effort->get<std::string>());
