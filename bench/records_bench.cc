@@ -96,7 +96,7 @@ class Driver final : public Actor, private RecordListener {
   std::vector<StreamId> sample_of_finished(size_t count) {
     std::promise<std::vector<StreamId>> sample;
     on_lane([&] {
-      recover(*store_, ReplicaOptions{}.retention, /*model_fingerprint=*/0,
+      recover(*store_, ReplicaOptions{}.retention, ReplicaOptions{}.max_clock_skew,
               [&](const Result<Recovered>& found) {
                 const auto& ended = found.value().ended;
                 std::vector<StreamId> ids;
