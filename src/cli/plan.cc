@@ -22,6 +22,7 @@ namespace {
 struct PlanArguments {
   std::string config;
   std::string preset;
+  uint32_t expert_bits = 8;
   std::string model;
   std::string checkpoint;
   uint32_t workers = 15;
@@ -38,7 +39,7 @@ Result<ModelConfig> model_for(const PlanArguments& arguments, std::string listed
         std::filesystem::path(arguments.config).parent_path() / assignment.substr(assignment.find('=') + 1);
   }
   const std::string& folder = arguments.model.empty() ? listed : arguments.model;
-  if (!arguments.preset.empty()) return find_preset(arguments.preset);
+  if (!arguments.preset.empty()) return find_preset(arguments.preset, 0, arguments.expert_bits);
   if (!arguments.checkpoint.empty())
     return read_architecture(arguments.checkpoint).map([](const Architecture& read) { return read.config; });
   if (folder.empty()) return find_preset("fernhollow");
@@ -92,6 +93,9 @@ CommandAction declare(CLI::App& app) {
   auto* config =
       app.add_option("--config", arguments->config, "A cluster file; else the cluster that `up` makes");
   auto* preset = app.add_option("--preset", arguments->preset, "A synthetic model [fernhollow]");
+  app.add_option("--expert-bits", arguments->expert_bits, "Of the preset's experts [8]")
+      ->check(CLI::IsMember({4, 8}))
+      ->needs(preset);
   auto* model = app.add_option("--model", arguments->model, "A model folder")->excludes(preset);
   auto* checkpoint =
       app.add_option("--checkpoint", arguments->checkpoint, "A Hugging Face folder with just its config.json")

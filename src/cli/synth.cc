@@ -18,10 +18,7 @@ struct SynthOptions {
 };
 
 Result<> synthesize(const SynthOptions& options) {
-  return find_preset(options.preset, options.seed)
-      .and_then([&](const ModelConfig& preset) {
-        return options.expert_bits == 4 ? with_four_bit_experts(preset) : preset;
-      })
+  return find_preset(options.preset, options.seed, options.expert_bits)
       .and_then([&](const ModelConfig& config) {
         return write_model(config, options.out, {!options.no_weights, progress_printer()});
       })

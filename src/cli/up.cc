@@ -30,6 +30,9 @@ CommandAction declare(CLI::App& app) {
                      ->check(CLI::IsMember(preset_names()))
                      ->default_str("fernhollow");
   app.add_option("--model", options->model, "A model folder")->excludes(preset);
+  app.add_option("--expert-bits", options->expert_bits, "4 halves the memory of a preset's experts")
+      ->check(CLI::IsMember({4, 8}))
+      ->default_str("8");
   app.add_option("--workers", options->workers, "In all")->check(CLI::Range(1, 4096))->default_str("15");
   app.add_option("--coordinators", options->coordinators, "In each group")
       ->check(CLI::IsMember({1, 3, 5}))

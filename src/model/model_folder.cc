@@ -223,7 +223,7 @@ Result<> verify_weights(const ModelFolder& model) {
 }
 
 Result<> write_model(const ModelConfig& config, const fs::path& dir, const WriteOptions& options) {
-  const std::string tokenizer = synthetic_tokenizer_model();
+  const std::string tokenizer = synthetic_tokenizer_model(config.vocabulary);
   Manifest manifest{.arithmetic_version = config.arithmetic_version(),
                     .tokenizer_checksum = checksum_of(tokenizer),
                     .weightless = !options.with_weights};

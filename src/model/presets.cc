@@ -9,12 +9,15 @@
 namespace moehub {
 namespace {
 
-std::array<ModelConfig, 4> presets() {
-  // name, layers, experts, top-k, hidden, expert width, query heads, KV heads, head size, vocabulary
+std::array<ModelConfig, 6> presets() {
+  // name, layers, experts, top-k, hidden, expert width, query heads, KV heads, head size, vocabulary,
+  // context, window
   return {{
       {"tiny", 8, 16, 2, 32, 32, 2, 1, 16, 4096},
       {"fernhollow", 48, 128, 4, 64, 32, 4, 1, 16, 4096},
       {"medium", 48, 128, 4, 256, 128, 4, 1, 64, 4096},
+      {"scale", 48, 128, 4, 640, 640, 8, 1, 64, 50272, 32768, 32},
+      {"slice", 48, 16, 4, 2560, 2560, 32, 4, 64, 25136},
       {"full", 48, 128, 4, 2560, 2560, 32, 4, 64, 4096},
   }};
 }
@@ -27,11 +30,11 @@ std::vector<std::string> preset_names() {
   return names;
 }
 
-Result<ModelConfig> find_preset(std::string_view name, uint64_t seed) {
+Result<ModelConfig> find_preset(std::string_view name, uint64_t seed, uint32_t expert_bits) {
   for (ModelConfig& preset : presets()) {
     if (preset.name != name) continue;
     preset.seed = seed;
-    return preset;
+    return expert_bits == 4 ? with_four_bit_experts(preset) : preset;
   }
   return fail(
       fmt::format("there is no preset \"{}\"; choose from {}", name, fmt::join(preset_names(), ", ")));

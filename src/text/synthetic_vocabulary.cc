@@ -111,7 +111,7 @@ std::string piece_field(const std::string& piece, PieceType type) {
 
 }  // namespace
 
-std::string synthetic_tokenizer_model() {
+std::string synthetic_tokenizer_model(uint32_t vocabulary) {
   std::string model =
       piece_field("<unk>", kUnknown) + piece_field("<s>", kControl) + piece_field("</s>", kControl);
   for (int byte = 0; byte < 256; ++byte) model += piece_field(fmt::format("<0x{:02X}>", byte), kByte);
@@ -121,8 +121,10 @@ std::string synthetic_tokenizer_model() {
     if (taken.insert(piece).second) model += piece_field(piece, kNormal);
   }
   MOEHUB_CHECK(kReservedPieces + taken.size() == kSyntheticVocabulary);
+  for (uint32_t id = kSyntheticVocabulary; id < vocabulary; ++id)
+    model += piece_field(fmt::format("q{}", id), kNormal);
   model += bytes_field(kTrainerSpec,
-                       integer_field(kVocabSize, kSyntheticVocabulary) + integer_field(kByteFallback, 1));
+                       integer_field(kVocabSize, vocabulary) + integer_field(kByteFallback, 1));
   model += bytes_field(kNormalizerSpec, bytes_field(kName, "identity") + integer_field(kAddDummyPrefix, 0) +
                                             integer_field(kRemoveExtraWhitespaces, 0));
   return model;

@@ -28,8 +28,8 @@ constexpr std::string_view kAdminName = "local-admin";
 // Past this many expert weights, each node computes its own part instead of reading it.
 constexpr uint64_t kLargestWrittenModel = 256 << 20;
 
-Result<fs::path> write_preset(const std::string& preset, const fs::path& folder) {
-  return find_preset(preset)
+Result<fs::path> write_preset(const LocalOptions& options, const fs::path& folder) {
+  return find_preset(options.preset.value_or("fernhollow"), 0, options.expert_bits.value_or(8))
       .and_then([&](const ModelConfig& model) {
         const uint64_t weights = model.expert_weights() * model.layers * model.experts;
         return write_model(model, folder, {.with_weights = weights <= kLargestWrittenModel});
@@ -102,7 +102,7 @@ Result<> design_new(const LocalOptions& options, LocalCluster& cluster) {
   config.secret_file = cluster.dir / "secret";
   const Result<fs::path> folder =
       options.model ? fs::weakly_canonical(fs::absolute(*options.model))
-                    : write_preset(options.preset.value_or("fernhollow"), cluster.dir / "model");
+                    : write_preset(options, cluster.dir / "model");
   return folder
       .and_then([&](const fs::path& path) {
         config.model = path;
@@ -130,6 +130,8 @@ Result<> check_same_cluster(const LocalOptions& options, const LocalCluster& clu
   };
   if (options.preset && *options.preset != cluster.model.config.name)
     return differs("--preset", cluster.model.config.name);
+  if (options.expert_bits && *options.expert_bits != cluster.model.config.expert_bits)
+    return differs("--expert-bits", cluster.model.config.expert_bits);
   std::error_code missing;
   if (options.model && !fs::equivalent(*options.model, config.model, missing))
     return differs("--model", config.model);
@@ -291,6 +293,7 @@ Result<> provide_key(const LocalOptions& options, LocalCluster& cluster) {
 Result<LocalCluster> prepare_local_cluster(const LocalOptions& given) {
   LocalCluster cluster{.dir = fs::weakly_canonical(fs::absolute(given.dir))};
   const LocalOptions options = with_model_as_option(given, cluster.dir);
+  if (options.model && options.expert_bits) return fail("--expert-bits is for a preset, not a model folder");
   std::optional<uint16_t> port = options.port;
   bool as_saved = false;
   return lock_folder(cluster.dir / "logs")

@@ -18,6 +18,7 @@ namespace moehub {
 struct LocalOptions {
   std::filesystem::path dir;
   std::optional<std::string> preset;
+  std::optional<uint32_t> expert_bits;  // of the preset
   std::optional<std::string> model;
   std::optional<uint32_t> workers;       // in all
   std::optional<uint32_t> coordinators;  // in each group

@@ -15,8 +15,10 @@ using namespace std::string_literals;
 
 TEST(Tokenizer, FitsEveryPreset) {
   for (const std::string& name : preset_names()) {
-    EXPECT_EQ(Tokenizer::synthetic()->size(), find_preset(name)->vocabulary);
-    EXPECT_EQ(Tokenizer::synthetic()->eos_token(), find_preset(name)->eos_token);
+    const ModelConfig preset = find_preset(name).value();
+    const auto tokenizer = Tokenizer::load(synthetic_tokenizer_model(preset.vocabulary)).value();
+    EXPECT_EQ(tokenizer->size(), preset.vocabulary);
+    EXPECT_EQ(tokenizer->eos_token(), preset.eos_token);
   }
 }
 
