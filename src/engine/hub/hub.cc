@@ -4,15 +4,11 @@
 
 #include "base/probe.h"
 #include "engine/actors.h"
-#include "engine/hub/departures.h"
-#include "engine/hub/detours.h"
-#include "engine/hub/flights.h"
-#include "engine/hub/mask_queue.h"
-#include "engine/hub/pace.h"
-#include "engine/hub/piece_queue.h"
 #include "engine/hub/prefix_keys.h"
 #include "engine/hub/recovery.h"
 #include "engine/hub/room_finder.h"
+#include "engine/hub/step_sender.h"
+#include "engine/hub/token_maker.h"
 #include "engine/waits.h"
 #include "protocol/experts.h"
 
@@ -22,36 +18,22 @@ namespace {
 using Phase = HubStream::Phase;
 
 constexpr Micros kReportPeriod = 125 * kMillisecond;
-constexpr size_t kMostBatchBytes = kMaxMessageBytes / 4;
 // A stream that has lost its rows more often than this since its last token is not getting anywhere.
 constexpr uint32_t kMostExcusedSetbacks = 3;
-
-// Rows are kept where prompts diverge, where a follow-up turn would, and where this stream took them from.
-std::optional<PrefixKey> prefix_at(const HubStream& stream, uint32_t position, uint32_t pass_rows) {
-  if (position == 0 || position % kPrefixBlock != 0 || position >= stream.prompt_length ||
-      position / kPrefixBlock > stream.prefix_keys.size())
-    return {};
-  const bool keep = position == stream.shared_prefix || position == stream.start ||
-                    position + pass_rows >= stream.prompt_length;
-  return keep ? std::optional(stream.prefix_keys[position / kPrefixBlock - 1]) : std::nullopt;
-}
 
 class Hub final : public Actor {
  public:
   Hub(const EngineContext& context, const HeadWeights& head, const Tokenizer* tokenizer)
       : context_(context),
-        tuning_(context.config, context.layout),
-        head_(head),
         tokenizer_(tokenizer),
         control_(Address::of(context.transport.self().node())),
         row_bytes_(hidden_bytes(context.config)),
-        pace_(context.settings),
         routes_(context),
         watch_(context, routes_),
         flights_(context, routes_, watch_, std::bind_front(&Hub::on_given_up, this)),
-        departures_(context, std::bind_front(&Hub::send_decoding, this)),
-        pieces_(context, streams_),
-        masks_(context.clock, streams_, std::bind_front(&Hub::queue_draw, this)),
+        sender_(context, head, streams_, flights_, report_,
+                std::bind_front(&Recovery::keep_to_track, &recovery_)),
+        tokens_(context, head, streams_, report_, std::bind_front(&Hub::on_token, this)),
         room_finder_(context, routes_, watch_),
         recovery_(context, streams_, routes_, watch_, report_,
                   {std::bind_front(&Hub::on_ready, this), std::bind_front(&Hub::give_way, this)}) {
@@ -96,8 +78,7 @@ class Hub final : public Actor {
   void on_link_down(Address peer) override { watch_.on_link_down(peer, context_.clock.now()); }
 
   Micros poll() override {
-    const Micros next_mask = masks_.poll();
-    if (!to_sample_.empty()) make_tokens();
+    const Micros next_draw = tokens_.poll();
     now_ = context_.clock.now();
     watch_.poll(flights_.usual_silence_us(), now_);
     flights_.poll(now_);
@@ -106,7 +87,7 @@ class Hub final : public Actor {
     const Micros departure = send_steps();
     // Each of these may have been given something to wait for by a later one.
     const Micros next = std::min({departure, flights_.next_look(), recovery_.next_due(), watch_.next_look()});
-    return std::min({next, next_mask, room_finder_.next_due(), renew_waiting_streams(), report()});
+    return std::min({next, next_draw, room_finder_.next_due(), renew_waiting_streams(), report()});
   }
 
  private:
@@ -175,12 +156,12 @@ class Hub final : public Actor {
 
   void on_ready(HubStream& stream) {
     if (stream.decoding) return queue_decoding(stream);
-    pieces_.add(stream, now_);
+    sender_.add_pieces(stream, now_);
   }
 
   void queue_decoding(HubStream& stream) {
     stream.awaits_saving = stream.made() >= stream.saved + kRunAhead;
-    if (!stream.awaits_saving && recovery_.keep_to_track(stream, now_)) departures_.add(stream);
+    if (!stream.awaits_saving && recovery_.keep_to_track(stream, now_)) sender_.add_decoding(stream);
   }
 
   void on_saved(const TokensSaved& saved) {
@@ -194,82 +175,18 @@ class Hub final : public Actor {
 
   Micros send_steps() {
     if (std::exchange(routes_version_, routes_.version()) != routes_.version()) {
-      for (const Ticket& ticket : departures_.take_all()) {
+      for (const Ticket& ticket : sender_.take_decoding()) {
         if (HubStream* stream = streams_.find(ticket)) queue_decoding(*stream);
       }
     }
-    // Streams that have recovered keep no more than their pace while others are still paused.
-    const Micros next = departures_.poll(pieces_.has_replay_waiting()
-                                             ? pace_.kept_period_us()
-                                             : pace_.period_us(flights_.step_us(), report_.decoding_streams),
-                                         now_);
-    while (HubStream* stream = pieces_.next()) {
-      if (!recovery_.keep_to_track(*stream, now_)) continue;
-      Flight flight{stream->route};
-      const uint32_t piece = tuning_.piece_rows(stream->sent);
-      // A prefix is kept only where a step starts.
-      const uint32_t end =
-          stream->shared_prefix > stream->sent ? stream->shared_prefix : stream->tokens.size();
-      add_step(flight, *stream, std::min(piece - stream->sent % piece, end - stream->sent));
-      pieces_.note_sent(flight.rows);
-      send(std::move(flight));
-    }
-    return next;
-  }
-
-  void send_decoding(const Route& route, std::span<const Ticket> tickets) {
-    while (!tickets.empty()) {
-      Flight flight{.route = route, .decoding = true};
-      flight.streams.reserve(tickets.size());
-      for (; !tickets.empty() && flight.rows * row_bytes_ < kMostBatchBytes; tickets = tickets.subspan(1)) {
-        HubStream* stream = streams_.find(tickets.front());
-        if (!stream) continue;
-        report_.paced_us += now_ - stream->progress_at;
-        add_step(flight, *stream, stream->tokens.size() - stream->sent);
-      }
-      departures_.note_sent(route, flight.streams.size());
-      if (flight.rows > 0) send(std::move(flight));
-    }
-  }
-
-  void add_step(Flight& flight, HubStream& stream, uint32_t count) {
-    batch_.steps.resize(flight.streams.size());
-    ++stream.stamp.serial;
-    batch_.steps.push_back({stream.id, stream.generation_hash, stream.stamp, stream.sent, count,
-                            stream.capacity, prefix_at(stream, stream.sent, tuning_.pass_prompt_rows)});
-    batch_.hidden.resize((flight.rows + count) * row_bytes_);
-    for (uint32_t row = 0; row < count; ++row)
-      head_.embed(stream.tokens[stream.sent++], &batch_.hidden[flight.rows++ * row_bytes_]);
-    batch_.returns_all_rows = stream.is_scoring();  // then it is the batch's only step
-    batch_.is_inside_prompt = stream.sent < stream.layout.first_position();
-    stream.sent_at = now_;
-    flight.streams.push_back(Ticket::of(stream));
-    flight.losses = std::max(flight.losses, stream.losses);
-  }
-
-  void send(Flight flight) {
-    batch_.hub = context_.transport.self();
-    batch_.span = 0;
-    batch_.decoding = flight.decoding;
-    batch_.prompt_share = pace_.prompt_share(flights_.step_us(), report_.decoding_streams, pieces_.is_full());
-    batch_.route = flight.route;
-    batch_.times.clear();
-    detours_.divert(batch_.route, now_);
-    flight.sent_at = now_;
-    batch_.serial = flights_.add(std::move(flight));
-    context_.transport.send(batch_.route.front().primary, batch_);
-  }
-
-  void note_back(const Flight& flight) {
-    if (flight.decoding) return departures_.note_back(flight.route, flight.streams.size());
-    pieces_.note_back(flight.rows);
+    return sender_.poll(now_);
   }
 
   void on_given_up(const Flight& flight, bool is_lost) {
-    note_back(flight);
+    sender_.note_back(flight);
     if (is_lost) {
       MOEHUB_PROBE("engine.batch_lost");
-      detours_.suspect(flight.route, now_);
+      sender_.suspect(flight.route, now_);
     }
     for (const Ticket& ticket : flight.streams) {
       HubStream* stream = streams_.find(ticket);
@@ -286,7 +203,7 @@ class Hub final : public Actor {
     if (done_.hidden.size() != done_.steps.size() * step_bytes) return;
     const std::optional<Flight> flight = flights_.land(done_, now_);
     if (!flight) return;
-    note_back(*flight);
+    sender_.note_back(*flight);
     if (flight->decoding && done_.times.size() == flight->route.size()) {
       report_.timed_steps += done_.steps.size();
       report_.step_us += (now_ - flight->sent_at) * done_.steps.size();
@@ -310,7 +227,8 @@ class Hub final : public Actor {
     if (stream.is_scoring()) {
       // The piece before it was lost or overtaken.
       if (end - rows.size() / row_bytes_ > stream.wanted_row()) return recovery_.locate(stream, now_);
-      score_prompt(stream, rows, end);
+      tokens_.score_prompt(stream, rows, end);
+      now_ = context_.clock.now();
     }
     if (stream.made() == 0) report_.prompt_tokens += end - stream.confirmed;
     if (!stream.decoding) piece_done_at_ = now_;
@@ -318,73 +236,12 @@ class Hub final : public Actor {
     stream.confirmed = end;
     stream.progress_at = now_;
     if (end < stream.tokens.size()) return context_.transport.send(control_, RowsComputed{stream.id, end});
-    if (stream.matcher) return masks_.add(stream, rows.last(row_bytes_));
-    queue_draw(stream, rows.last(row_bytes_));
+    tokens_.add(stream, rows.last(row_bytes_));
   }
 
-  void queue_draw(const HubStream& stream, ByteView hidden) {
-    to_sample_.push_back(Ticket::of(stream));
-    last_hiddens_.insert(last_hiddens_.end(), hidden.begin(), hidden.end());
-  }
-
-  static Sampler::Draw draw_of(const HubStream& stream, ByteView hidden, uint32_t position) {
-    SteeredStream steered{stream.extras.get(), stream.tokens, stream.prompt_length};
-    if (stream.matcher) steered.allowed = stream.matcher->allowed();
-    return {hidden, stream.sampling, position, steered};
-  }
-
-  void score_prompt(HubStream& stream, ByteView rows, uint32_t end) {
-    draws_.clear();
-    for (uint32_t row = stream.wanted_row(); row < std::min(end, stream.prompt_length - 1); ++row)
-      draws_.push_back(draw_of(stream, rows.last((end - row) * row_bytes_).first(row_bytes_), row + 1));
-    draw();
-    for (size_t index = 0; index < draws_.size(); ++index) add_entry(stream, sampler_.entry(index));
-    if (!made_.tokens.empty()) context_.transport.send(control_, made_);
-  }
-
-  void draw() {
-    drawn_.resize(draws_.size());
-    sampler_.next_tokens(head_, draws_, drawn_, context_.machine.pool);
-    now_ = context_.clock.now();
-    made_.tokens.clear();
-  }
-
-  // An earlier driver may have saved the start of it.
-  void add_entry(HubStream& stream, std::span<const uint32_t> entry) {
-    for (const uint32_t word : entry.subspan(stream.words % entry.size()))
-      made_.tokens.push_back({stream.id, stream.words++, word});
-  }
-
-  // For all the rows that have come back since the last poll, which share one reading of the head.
-  void make_tokens() {
-    const Micros began = context_.clock.now();
-    draws_.clear();
-    drawing_.clear();
-    for (size_t index = 0; index < to_sample_.size(); ++index) {
-      // A stream that has since begun to recover computes its last row again.
-      HubStream* stream = streams_.find(to_sample_[index]);
-      if (!stream) continue;
-      drawing_.push_back(stream);
-      draws_.push_back(draw_of(*stream, ByteView(last_hiddens_).subspan(index * row_bytes_, row_bytes_),
-                               stream->confirmed));
-    }
-    draw();
-    for (size_t index = 0; index < drawn_.size(); ++index) {
-      if (drawing_[index]->decoding) report_.sample_us += now_ - began;
-      add_entry(*drawing_[index], sampler_.entry(index));
-      add_token(*drawing_[index], drawn_[index]);
-    }
-    if (!made_.tokens.empty()) context_.transport.send(control_, made_);
-    to_sample_.clear();
-    last_hiddens_.clear();
-  }
-
-  void add_token(HubStream& stream, Token token) {
-    made_.tokens.back().finish = stream.answer.push_for_finish(token);
-    ++report_.tokens;
-    if (stream.matcher) stream.matcher->push(token);
-    stream.tokens.push_back(token);
-    if (made_.tokens.back().finish != Finish::kNone) return drop(stream);
+  void on_token(HubStream& stream, Finish finish, Micros now) {
+    now_ = now;
+    if (finish != Finish::kNone) return drop(stream);
     // It may have stayed on another route for its prompt's sake.
     if (!std::exchange(stream.decoding, true)) stream.routes_version = 0;
     stream.setbacks = 0;
@@ -420,9 +277,7 @@ class Hub final : public Actor {
       ++(stream.search.has_waited ? report_.waiting_streams : report_.running_streams);
       report_.decoding_streams += stream.decoding;
     });
-    pace_.note_wire(flights_.wire_us());
-    pieces_.give_way(pace_.is_late(flights_.step_us(), report_.decoding_streams));
-    report_.room_streams = pace_.room(flights_.step_us(), report_.decoding_streams);
+    sender_.review_pace();
     report_.runners = routes_.times();
     context_.transport.send(control_, report_);
     report_is_owed_ = report_.waiting_streams > 0;
@@ -430,8 +285,6 @@ class Hub final : public Actor {
   }
 
   EngineContext context_;
-  Tuning tuning_;
-  const HeadWeights& head_;
   const Tokenizer* tokenizer_;
   Address control_;
   size_t row_bytes_;
@@ -439,16 +292,13 @@ class Hub final : public Actor {
 
   HubStreams streams_;
   HubReport report_;
-  Pace pace_;
   RouteTable routes_;
   RunnerWatch watch_;
   Flights flights_;
-  Departures departures_;
-  PieceQueue pieces_;
-  MaskQueue masks_;
+  StepSender sender_;
+  TokenMaker tokens_;
   RoomFinder room_finder_;
   Recovery recovery_;
-  Detours detours_;
   RecentPrefixes recent_prefixes_;
   uint32_t routes_version_ = 0;
   Micros piece_done_at_ = 0;
@@ -456,16 +306,8 @@ class Hub final : public Actor {
   Micros report_at_ = 0;
   bool report_is_owed_ = false;
 
-  Sampler sampler_;
-  std::vector<Ticket> to_sample_;
-  Bytes last_hiddens_;
-  std::vector<HubStream*> drawing_;
-  std::vector<Sampler::Draw> draws_;
-  std::vector<Token> drawn_;
-
   StepBatch batch_;
   BatchDone done_;
-  TokensMade made_;
 };
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include <list>
 
 #include "engine/actors.h"
-#include "engine/cache/mirror.h"
+#include "engine/cache/cache_desk.h"
 #include "engine/experts/merged_rosters.h"
 #include "engine/experts/pace_meter.h"
 #include "engine/runner/gathering.h"
@@ -22,10 +22,8 @@ class SpanRunner final : public Actor {
         tuning_(context.config, context.layout),
         holdings_(holdings),
         executor_(context.machine.executor),
-        checkpoints_(context),
-        caches_(context, holdings, checkpoints_),
-        queue_(context, caches_, checkpoints_),
-        mirror_(context, caches_),
+        caches_(context, holdings, std::bind_front(&SpanRunner::add_load, this)),
+        queue_(context, caches_.table(), caches_.checkpoints()),
         dispatcher_(context),
         gathering_(context) {
     load_.threads = executor_ ? executor_->threads() : 0;
@@ -35,52 +33,31 @@ class SpanRunner final : public Actor {
     const Address from = envelope.from;
     const auto now = [this] { return context_.clock.now(); };
     if (envelope.kind == StepBatch::kKind) return queue_.receive(envelope, now());
-    if (envelope.read(mirror_rows_)) return mirror_.on_rows(from, mirror_rows_, now());
+    caches_.on_message(envelope);
     envelope.handle<ExpertReply>([&](const ExpertReply& reply) { dispatcher_.on_reply(from, reply); });
     envelope.handle<PassedOn>([&](const PassedOn& letter) {
       letter.opened().handle<ExpertReply>(
           [&](const ExpertReply& reply) { dispatcher_.on_reply(letter.from, reply, from); });
     });
     envelope.handle<NextCalls>([&](const NextCalls& next) { dispatcher_.on_promise(from, next); });
-    envelope.handle<MirrorLength>(
-        [&](const MirrorLength& answer) { mirror_.on_length(from, answer, now()); });
-    envelope.handle<Locate>([&](const Locate& question) {
-      Located answer = caches_.locate(question, now());
-      answer.has_long_prompt = now() < long_prompt_until_;
-      answer.pace = pace();
-      context_.transport.send(from, answer);
-    });
-    envelope.handle<Reserve>([&](const Reserve& request) {
-      context_.transport.send(from, Reserved{request.name.stream, request.attempt, request.span,
-                                             caches_.reserve(request, now())});
-    });
-    envelope.handle<HoldPrefixes>([&](const HoldPrefixes& request) {
-      context_.transport.send(from, caches_.hold_prefixes(request, now()));
-    });
-    envelope.handle<Unreserve>([&](const Unreserve& order) { caches_.unreserve(order); });
     envelope.handle<RunnerCheck>([&](const RunnerCheck& check) {
       context_.transport.send(from, RunnerState{queue_.serials_of(from), is_stuck(now()), pace(),
                                                 now() < pieces_move_until_, check.asked_at});
       if (context_.layout.kind == LayoutKind::kMixed) dispatcher_.seek_through(from);
     });
-    envelope.handle<RenewCaches>([&](const RenewCaches& renewal) {
-      for (const CacheName& name : renewal.names) caches_.renew(name, now());
-    });
-    envelope.handle<Release>([&](const Release& release) { caches_.release(release, now()); });
     envelope.handle<Roster>(
         [&](const Roster& roster) { dispatcher_.on_roster(rosters_.add(from.node(), roster, now())); });
   }
 
   void on_link_down(Address peer) override {
     dispatcher_.on_link_down(peer);
-    mirror_.on_link_down(peer);
+    caches_.on_link_down(peer);
   }
 
   Micros poll() override {
     const Micros now = context_.clock.now();
     finish_passes(now);
-    const Micros next =
-        std::min({checkpoints_.poll(), caches_.sweep(now), mirror_.poll(now), dispatcher_.poll(now)});
+    const Micros next = std::min({caches_.poll(now), dispatcher_.poll(now)});
     if (!tuning_.gathers) start_passes(now);
     const Micros gathered_at = tuning_.gathers ? start_gathered_pass(now) : kNever;
     return advance_on_lane() ? 0 : std::min(next, gathered_at);
@@ -90,7 +67,7 @@ class SpanRunner final : public Actor {
     spare_passes_.clear();
     for (SpanPass& pass : passes_) pass.may_be_reused = false;
     queue_.drop_buffers();
-    mirror_.drop_buffers();
+    caches_.drop_buffers();
     dispatcher_.drop_buffers();
   }
 
@@ -217,9 +194,14 @@ class SpanRunner final : public Actor {
     if (!batch.decoding) pieces_move_until_ = now + waits::kCacheRenewal;
     if (cache.is_retired()) return;
     cache.note_use({}, now);
-    mirror_.add(step.cache, step.step().stamp, batch.route[batch.span], {step.position, step.end(), true},
-                new_rows, now);
-    checkpoints_.note_step(cache, step.rows(), batch.is_inside_prompt, now);
+    caches_.mirror().add(step.cache, step.step().stamp, batch.route[batch.span],
+                         {step.position, step.end(), true}, new_rows, now);
+    caches_.checkpoints().note_step(cache, step.rows(), batch.is_inside_prompt, now);
+  }
+
+  void add_load(Located& answer) const {
+    answer.has_long_prompt = context_.clock.now() < long_prompt_until_;
+    answer.pace = pace();
   }
 
   RunnerPace pace() const {
@@ -242,10 +224,8 @@ class SpanRunner final : public Actor {
   Tuning tuning_;
   Holdings& holdings_;
   Executor* executor_;
-  Checkpoints checkpoints_;
-  CacheTable caches_;
+  CacheDesk caches_;
   StepQueue queue_;
-  Mirror mirror_;
   MergedRosters rosters_;
   Dispatcher dispatcher_;
   Gathering gathering_;
@@ -256,7 +236,6 @@ class SpanRunner final : public Actor {
   bool last_was_urgent_ = false;
   Micros long_prompt_until_ = 0;
   Micros pieces_move_until_ = 0;
-  MirrorRows mirror_rows_;
 };
 
 }  // namespace
