@@ -22,6 +22,7 @@ constexpr size_t kDefaultCheck = 16;
 constexpr Micros kRampPerUser = 12'500;
 constexpr Micros kLongestRamp = 10 * kSecond;
 constexpr uint32_t kUsersPerThread = 200;
+constexpr Micros kCountersSettle = kSecond;  // a group's counters are a few roll calls behind
 
 // On a terminal it rewrites one line twice a second; elsewhere it adds a line now and then.
 class ProgressLine {
@@ -74,12 +75,6 @@ class Bench {
       if (options_.model.empty()) options_.model = local_.model;
     }
     Target& target = local_.target;
-    if (options_.through_gateway) {
-      if (!local_.gateway)
-        return fail("--gateway needs a cluster that was started with `moehub up --gateway`");
-      target.endpoints = {*local_.gateway};
-      for (LocalNode& node : local_.nodes) node.endpoint.reset();
-    }
     for (const std::string& url : options_.urls) {
       const Result<ApiEndpoint> endpoint = resolve_endpoint(url);
       if (!endpoint) return tl::unexpected(endpoint.error());
@@ -89,6 +84,13 @@ class Bench {
     if (!options_.api_keys.empty()) target.api_keys = options_.api_keys;
     target.ca_file = options_.ca_file;
     target.frozen_after = options_.frozen_after;
+    coordinators_ = target;
+    if (options_.through_gateway) {
+      if (!local_.gateway)
+        return fail("--gateway needs a cluster that was started with `moehub up --gateway`");
+      target.endpoints = {*local_.gateway};
+      for (LocalNode& node : local_.nodes) node.endpoint.reset();
+    }
     return {};
   }
 
@@ -114,6 +116,9 @@ class Bench {
   Result<> settle_load() {
     TrafficMix& traffic = options_.traffic;
     ClientOptions& clients = options_.clients;
+    if (traffic.has_dialogues() && (traffic.heavy_tail || traffic.hot || traffic.follow_up || traffic.flaky ||
+                                    !options_.workload.empty()))
+      return fail("conversations and agents combine only with each other, burst, overload and --visitors");
     if (!options_.workload.empty()) {
       Result<std::vector<std::string>> workload = read_workload(options_.workload, traffic);
       if (!workload) return tl::unexpected(workload.error());
@@ -163,12 +168,13 @@ class Bench {
 
     ProgressLine progress(options_.progress);
     const bool timed = options_.clients.requests == 0;
-    std::vector<StatusSample> before = sample_status(local_.target);
+    const std::vector<StatusSample> at_start = sample_status(coordinators_);
+    std::vector<StatusSample> before = at_start;
     LoadRun& run =
         run_.emplace(local_.target, options_.traffic, options_.clients, timed ? kNever : run_time());
     if (timed) {
       warm_up(progress);
-      before = sample_status(local_.target);
+      before = sample_status(coordinators_);
       run.measure_from(run_time());
     }
 
@@ -181,8 +187,12 @@ class Bench {
     }
     report_.generator_cores =
         static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC / to_seconds(run_time() - begin + 1);
-    report_.server = status_difference(before, sample_status(local_.target));
+    report_.server = status_difference(before, sample_status(coordinators_));
     report_.figures = run.finish();
+    if (options_.traffic.has_dialogues()) {
+      sleep_for(kCountersSettle);
+      report_.computed_prompt_tokens = prompt_tokens_computed(at_start, sample_status(coordinators_));
+    }
     return {};
   }
 
@@ -211,7 +221,8 @@ class Bench {
   }
 
   BenchOptions options_;
-  LocalNodes local_;  // with --url, only its target
+  LocalNodes local_;     // with --url, only its target
+  Target coordinators_;  // are asked for their status, since a gateway gives only one group's
   std::optional<ModelFolder> model_;
   std::optional<LoadRun> run_;
   BenchReport report_;

@@ -7,11 +7,13 @@ void Figures::merge(const Figures& other) {
   end = std::max(end, other.end);
   for (const auto count :
        {&Figures::users, &Figures::tokens, &Figures::requests, &Figures::completed, &Figures::failed,
-        &Figures::refusals, &Figures::resumes, &Figures::checked_answers, &Figures::violations}) {
+        &Figures::refusals, &Figures::resumes, &Figures::sent_prompt_tokens, &Figures::least_prompt_tokens,
+        &Figures::checked_answers, &Figures::violations}) {
     this->*count += other.*count;
   }
   gaps.merge(other.gaps);
   first_token_waits.merge(other.first_token_waits);
+  cached_first_token_waits.merge(other.cached_first_token_waits);
   slowest_rate = std::min(slowest_rate, other.slowest_rate);
   for (const auto& [rate, time] : other.time_by_rate) time_by_rate[rate] += time;
   for (const auto& [cause, count] : other.failures) failures[cause] += count;

@@ -37,6 +37,7 @@ struct Figures {
   uint64_t tokens = 0;
   Histogram gaps;
   Histogram first_token_waits;
+  Histogram cached_first_token_waits;  // of requests that the IdealCache mostly held when they were made
   double slowest_rate = std::numeric_limits<double>::max();
   std::map<uint32_t, Micros> time_by_rate;   // answers' measured time, by their whole tokens a second
   std::map<int64_t, TimelineStep> timeline;  // by run_time() / kTimelineStep
@@ -47,6 +48,8 @@ struct Figures {
   uint64_t failed = 0;
   uint64_t refusals = 0;
   uint64_t resumes = 0;
+  uint64_t sent_prompt_tokens = 0;           // of requests that got a token, if the run measures reuse
+  uint64_t least_prompt_tokens = 0;          // those of them that any server must compute
   std::map<std::string, uint64_t> failures;  // by cause
 
   uint64_t checked_answers = 0;

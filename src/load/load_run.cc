@@ -1,11 +1,13 @@
 #include "load/load_run.h"
 
 #include <cmath>
+#include <deque>
 #include <numbers>
 #include <thread>
 #include <unordered_map>
 
 #include "base/files.h"
+#include "load/dialogue.h"
 #include "load/run_clock.h"
 #include "load/stream_client.h"
 
@@ -13,6 +15,7 @@ namespace moehub {
 namespace {
 
 constexpr size_t kAuditorsPerThread = 48;
+constexpr Micros kTurnPoll = 20 * kMillisecond;  // only lengthens the pause before the next turn
 
 }  // namespace
 
@@ -60,8 +63,9 @@ class LoadRun::Thread {
  private:
   asio::awaitable<void> be_user(uint32_t user) {
     StreamClient client(*loop_, options_, run_.state_, meter_, user);
-    JobSource source(run_.traffic_, user);
     co_await client.pause(options_.ramp * user / options_.users);
+    if (run_.traffic_.has_dialogues()) co_return co_await hold_dialogues(client, user);
+    JobSource source(run_.traffic_, user);
     // Multiples of the golden ratio spread evenly, whatever the number of users and their starting order.
     const bool out_of_step = options_.out_of_step && user < options_.users - options_.excess_users;
     double progress = out_of_step ? std::fmod(user * std::numbers::phi, 1) : 0;
@@ -75,15 +79,54 @@ class LoadRun::Thread {
     co_await ask_next(client, source, 0);
   }
 
+  asio::awaitable<void> hold_dialogues(StreamClient& client, uint32_t user) {
+    Dialogue dialogue(run_.traffic_, user);
+    while (wants_more()) {
+      DialogueTurn turn = dialogue.next();
+      co_await wait_until(run_time() + turn.pause);
+      std::vector<std::vector<Token>> answers(turn.jobs.size());
+      size_t unanswered = turn.jobs.size();
+      std::deque<StreamClient> others;
+      for (size_t i = 0; i < turn.jobs.size(); ++i) {
+        StreamClient& asker =
+            i == 0 ? client
+                   : others.emplace_back(*loop_, options_, run_.state_, meter_, options_.users + user + i);
+        loop_->spawn(ask_in_turn(asker, std::move(turn.jobs[i]), answers[i], unanswered));
+      }
+      while (unanswered > 0) co_await loop_->sleep(kTurnPoll);  // NOLINT(bugprone-infinite-loop)
+      dialogue.answered(answers);
+    }
+  }
+
+  asio::awaitable<void> ask_in_turn(StreamClient& client, ClientJob job, std::vector<Token>& answer,
+                                    size_t& unanswered) {
+    if (wants_more() && take_number()) co_await ask(client, std::move(job), answer);
+    --unanswered;
+  }
+
   asio::awaitable<void> ask_next(StreamClient& client, JobSource& source, double progress) {
-    const uint64_t number = run_.state_.next_job++;
-    if (options_.requests > 0 && number >= options_.requests) co_return;
-    Transcript transcript{.job = source.next(number, run_time() - run_.started_, progress)};
+    const std::optional<uint64_t> number = take_number();
+    if (!number) co_return;
+    ClientJob job = source.next(*number, run_time() - run_.started_, progress);
+    std::vector<Token> answer;
+    co_await ask(client, std::move(job), answer);
+    if (!answer.empty()) source.answered(answer);
+  }
+
+  // Fills in `answer` if it is complete.
+  asio::awaitable<void> ask(StreamClient& client, ClientJob job, std::vector<Token>& answer) {
+    Transcript transcript{.job = std::move(job)};
     co_await client.ask(transcript);
-    if (transcript.complete) source.answered(transcript.answer);
+    if (transcript.complete) answer = transcript.answer;
     const bool refused = transcript.answer.empty() && !transcript.stream;
     keep(std::move(transcript));
     if (refused) co_await client.pause(100 * kMillisecond);
+  }
+
+  // The next request's, unless the run has made all of its requests.
+  std::optional<uint64_t> take_number() {
+    const uint64_t number = run_.state_.next_job++;
+    return options_.requests > 0 && number >= options_.requests ? std::nullopt : std::optional(number);
   }
 
   asio::awaitable<void> send_steady_visitors() {
@@ -101,9 +144,13 @@ class LoadRun::Thread {
   }
 
   asio::awaitable<void> send_visitor_at(Micros time) {
+    co_await wait_until(time);
+    if (wants_more()) loop_->spawn(be_visitor());
+  }
+
+  asio::awaitable<void> wait_until(Micros time) {
     while (wants_more() && run_time() < time)
       co_await loop_->sleep(std::min(time - run_time(), 100 * kMillisecond));
-    if (wants_more()) loop_->spawn(be_visitor());
   }
 
   bool wants_more() const {

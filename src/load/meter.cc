@@ -21,7 +21,7 @@ void Meter::on_token(AnswerTiming& answer, Micros at) {
     if (answer.last_token_at != kNever) {
       add_gap(answer, at);
     } else if (answer.paced) {
-      figures_.first_token_waits.add(at - answer.asked_at);
+      add_first_token_wait(answer, at, true);
     }
   }
   answer.last_token_at = at;
@@ -32,8 +32,8 @@ void Meter::on_answer_over(AnswerTiming& answer, Micros at, bool complete) {
   if (!complete && answer.paced && at >= state_.measure_from) {
     if (answer.last_token_at < at) {
       add_gap(answer, at);
-    } else if (answer.last_token_at == kNever && at - answer.asked_at > figures_.first_token_waits.max) {
-      figures_.first_token_waits.add(at - answer.asked_at);
+    } else if (answer.last_token_at == kNever) {
+      add_first_token_wait(answer, at, false);
     }
   }
   if (answer.measured_time == 0) return;
@@ -55,6 +55,15 @@ void Meter::on_failure(const std::string& cause) {
 void Meter::on_fault(const FaultNotice& fault) {
   figures_.faults.push_back({.name = fault.name, .at = fault.at});
   fault_endpoint_ = fault.endpoint;
+}
+
+// A wait that was cut short counts only if it is the longest.
+void Meter::add_first_token_wait(const AnswerTiming& answer, Micros at, bool arrived) {
+  const auto add_to = [&, wait = at - answer.asked_at](Histogram& waits) {
+    if (arrived || wait > waits.max) waits.add(wait);
+  };
+  add_to(figures_.first_token_waits);
+  if (answer.mostly_cached) add_to(figures_.cached_first_token_waits);
 }
 
 void Meter::add_gap(AnswerTiming& answer, Micros at) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "load/figures.h"
+#include "load/ideal_cache.h"
 
 namespace moehub {
 
@@ -17,6 +18,7 @@ struct RunState {
   std::atomic<uint64_t> completed = 0;
   std::atomic<uint64_t> failed = 0;
   std::atomic<uint32_t> users_heard = 0;  // have had a token or a refusal
+  IdealCache ideal_cache;
 };
 
 struct FaultNotice {
@@ -28,6 +30,7 @@ struct FaultNotice {
 // The timing of one answer, across all its connections.
 struct AnswerTiming {
   bool paced = true;  // the client reads as fast as it can, so its gaps are the server's doing
+  bool mostly_cached = false;
   size_t endpoint = 0;
   Micros asked_at = 0;
   Micros last_token_at = kNever;
@@ -49,6 +52,7 @@ class Meter {
   Figures& figures() { return figures_; }
 
  private:
+  void add_first_token_wait(const AnswerTiming& answer, Micros at, bool arrived);
   void add_gap(AnswerTiming& answer, Micros at);
   TimelineStep& step_at(Micros at);
 

@@ -16,9 +16,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FaultFigures, name, at, longest_pause, gaps, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Figures, begin, end, users, tokens, gaps, first_token_waits,
                                                 slowest_rate, time_by_rate, timeline, faults, requests,
                                                 completed, failed, refusals, resumes, failures,
-                                                checked_answers, violations)
+                                                checked_answers, violations, cached_first_token_waits,
+                                                sent_prompt_tokens, least_prompt_tokens)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerFigures, layout, round_trips_per_token, round_trip_us, counters)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BenchReport, model_id, figures, server, generator_cores)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BenchReport, model_id, figures, server, generator_cores,
+                                                computed_prompt_tokens)
 
 namespace {
 
@@ -86,6 +88,22 @@ json server_json(const ServerFigures& server) {
           {"time_budget_us", time_budget_us(server)}};
 }
 
+double computed_over_least(const BenchReport& report) {
+  return static_cast<double>(report.computed_prompt_tokens) / report.figures.least_prompt_tokens;
+}
+
+json reuse_json(const BenchReport& report) {
+  const Figures& figures = report.figures;
+  if (figures.least_prompt_tokens == 0) return nullptr;
+  const bool known = report.computed_prompt_tokens > 0;
+  return {{"sent", figures.sent_prompt_tokens},
+          {"least", figures.least_prompt_tokens},
+          {"computed", known ? json(report.computed_prompt_tokens) : json()},
+          {"computed_over_least", known ? json(computed_over_least(report)) : json()},
+          {"mostly_cached_turns", figures.cached_first_token_waits.count},
+          {"mostly_cached_first_token_ms", spread_ms(figures.cached_first_token_waits)}};
+}
+
 json gap_histogram_json(const Histogram& gaps) {
   json pairs = json::array();
   for (size_t i = 0; i < gaps.buckets.size(); ++i) {
@@ -136,6 +154,15 @@ std::string report_table(const BenchReport& report) {
   row("Gap between tokens", "{}", spread_text(figures.gaps));
   row("Longest pause", "{:.1f} ms", to_ms(figures.gaps.max));
   row("Time to first token", "{}", spread_text(figures.first_token_waits));
+  if (figures.least_prompt_tokens > 0) {
+    row("  if mostly cached", "{}, in {} turns", spread_text(figures.cached_first_token_waits),
+        figures.cached_first_token_waits.count);
+    row("Prompt positions", "{} sent, {} needed, {}", figures.sent_prompt_tokens, figures.least_prompt_tokens,
+        report.computed_prompt_tokens == 0
+            ? "but not every group told how many it computed"
+            : fmt::format("{} computed: {:.2f} times the least", report.computed_prompt_tokens,
+                          computed_over_least(report)));
+  }
   row("Rate of a stream", "mean {:.1f} tokens/s, slowest {:.1f}", mean_rate(figures), slowest_rate(figures));
   row("Streams held", "{:.0f}, of which {:.0f} at {} tokens/s or more", streams_at(figures, 0),
       streams_at(figures, kReadingPace), kReadingPace);
@@ -183,6 +210,7 @@ std::string report_json(const BenchReport& report) {
               {"gap_ms", spread_ms(figures.gaps)},
               {"longest_pause_ms", to_ms(figures.gaps.max)},
               {"first_token_ms", spread_ms(figures.first_token_waits)},
+              {"reuse", reuse_json(report)},
               {"requests", figures.requests},
               {"completed", figures.completed},
               {"failed", figures.failed},
@@ -215,6 +243,7 @@ Result<BenchReport> merge_reports(const std::vector<std::filesystem::path>& file
       total.figures.merge(report.figures);
       total.server.merge(report.server);
       total.generator_cores += report.generator_cores;
+      total.computed_prompt_tokens = std::max(total.computed_prompt_tokens, report.computed_prompt_tokens);
       last_begin = std::max(last_begin, report.figures.begin);
       first_end = std::min(first_end, report.figures.end);
       return {};

@@ -14,7 +14,8 @@ struct BenchReport {
   std::string model_id;
   Figures figures;
   ServerFigures server;
-  double generator_cores = 0;  // that the load generators themselves used
+  double generator_cores = 0;           // that the load generators themselves used
+  uint64_t computed_prompt_tokens = 0;  // by the whole cluster in the whole run; 0 if that is not known
 };
 
 std::string report_table(const BenchReport& report);

@@ -1,6 +1,7 @@
 #include "load/server_figures.h"
 
 #include <future>
+#include <set>
 
 #include <nlohmann/json.hpp>
 
@@ -17,6 +18,7 @@ double number_in(const json& status, const char* key) {
 
 StatusSample parse_sample(size_t endpoint, const json& status) {
   StatusSample sample{.endpoint = endpoint, .group = static_cast<uint32_t>(number_in(status, "group"))};
+  sample.groups = status.value("groups", json::array()).size();
   sample.figures.layout = status.value("/layout/kind"_json_pointer, "");
   sample.figures.round_trips_per_token = number_in(status, "round_trips_per_token");
   sample.figures.round_trip_us = number_in(status, "round_trip_us");
@@ -25,6 +27,12 @@ StatusSample parse_sample(size_t endpoint, const json& status) {
     if (value.is_number()) sample.figures.counters[name] = value;
   }
   return sample;
+}
+
+bool covers_every_group(const std::vector<StatusSample>& samples) {
+  std::set<uint32_t> groups;
+  for (const StatusSample& sample : samples) groups.insert(sample.group);
+  return !samples.empty() && groups.size() >= samples.front().groups;
 }
 
 }  // namespace
@@ -79,6 +87,12 @@ ServerFigures status_difference(const std::vector<StatusSample>& before,
   ServerFigures total;
   for (const auto& [group, figures] : by_group) total.merge(figures);
   return total;
+}
+
+uint64_t prompt_tokens_computed(const std::vector<StatusSample>& before,
+                                const std::vector<StatusSample>& after) {
+  if (!covers_every_group(before) || !covers_every_group(after)) return 0;
+  return status_difference(before, after).counter("/prompt_tokens");
 }
 
 }  // namespace moehub

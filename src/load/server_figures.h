@@ -26,12 +26,16 @@ struct ServerFigures {
 struct StatusSample {
   size_t endpoint = 0;
   uint32_t group = 0;
+  size_t groups = 0;  // in the cluster
   ServerFigures figures;
 };
 
 // From the first few endpoints, at once; those that do not answer are left out.
 std::vector<StatusSample> sample_status(const Target& target);
 ServerFigures status_difference(const std::vector<StatusSample>& before,
+                                const std::vector<StatusSample>& after);
+// 0 unless both samples cover every group.
+uint64_t prompt_tokens_computed(const std::vector<StatusSample>& before,
                                 const std::vector<StatusSample>& after);
 
 }  // namespace moehub

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Micros kRetryPause = 50 * kMillisecond;
 constexpr Micros kCancelTimeout = 5 * kSecond;
+constexpr double kMostlyCached = 0.9;
 
 }  // namespace
 
@@ -37,6 +38,8 @@ asio::awaitable<void> StreamClient::pause(Micros duration) {
 asio::awaitable<void> StreamClient::ask(Transcript& transcript) {
   const ClientJob& job = transcript.job;
   timing_ = {.paced = job.mishap == Mishap::kNone || job.mishap == Mishap::kAbandon,
+             .mostly_cached = state_.ideal_cache.held(loop_.target().key(job.key), job.prompt) >
+                              kMostlyCached * job.prompt.size(),
              .endpoint = loop_.choose_endpoint(user_, random_()),
              .asked_at = run_time()};
   mishap_ = job.mishap;
@@ -70,6 +73,7 @@ asio::awaitable<void> StreamClient::ask(Transcript& transcript) {
     co_await move_on();
   }
 
+  note_answer_computed(transcript);
   transcript.complete = !hopeless_ && is_complete(finish);
   meter_.on_answer_over(timing_, run_time(), transcript.complete);
   meter_.figures().completed += transcript.complete;
@@ -235,6 +239,7 @@ void StreamClient::take_token(Transcript& transcript, Exchange& record, uint32_t
   if (hopeless_) {
     problem_ = "a token came out of order";
   } else if (index == transcript.answer.size()) {
+    if (index == 0) note_prompt_computed(transcript.job);
     transcript.answer.push_back(token);
     meter_.on_token(timing_, at);
     note_progress(at);
@@ -291,6 +296,22 @@ void StreamClient::note_computing() {
   computing_at_ = connection_.last_read_at();
   connection_.set_deadline(
       std::min(progress_at_ + options_.patience, computing_at_ + options_.silence_limit));
+}
+
+void StreamClient::note_prompt_computed(const ClientJob& job) {
+  if (job.prompt.empty()) return;
+  const size_t unheld = state_.ideal_cache.add(loop_.target().key(job.key), job.prompt);
+  meter_.figures().sent_prompt_tokens += job.prompt.size();
+  // A cache holds no logits, so the last position is always computed.
+  meter_.figures().least_prompt_tokens += std::max<size_t>(unheld, 1);
+}
+
+void StreamClient::note_answer_computed(const Transcript& transcript) {
+  if (transcript.job.prompt.empty() || transcript.answer.empty()) return;
+  std::vector<Token> computed = transcript.job.prompt;
+  // The last token was drawn, but never went through the model.
+  computed.insert(computed.end(), transcript.answer.begin(), transcript.answer.end() - 1);
+  state_.ideal_cache.add(loop_.target().key(transcript.job.key), computed);
 }
 
 void StreamClient::note_heard() {

@@ -45,6 +45,8 @@ class StreamClient {
   void note_failed_connection(Exchange& record);
   void note_progress(Micros at);
   void note_computing();
+  void note_prompt_computed(const ClientJob& job);
+  void note_answer_computed(const Transcript& transcript);
   void note_heard();
 
   ClientLoop& loop_;

@@ -5,27 +5,16 @@
 #include <cmath>
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
-#include <xxhash.h>
 #include <nlohmann/json.hpp>
 
+#include "load/draws.h"
 #include "load/json_lines.h"
 
 namespace moehub {
 namespace {
 
-constexpr Token kFirstOrdinaryToken = 3;
 constexpr uint32_t kConversationTurns = 4;
 constexpr uint32_t kFollowUpTokens = 50;
-
-enum class Purpose : uint8_t { kUser, kRequest, kHotPrompt };
-
-std::mt19937_64 random_for(uint64_t seed, Purpose purpose, uint64_t number) {
-  const std::array<uint64_t, 3> parts = {seed, static_cast<uint64_t>(purpose), number};
-  return std::mt19937_64(XXH3_64bits(parts.data(), sizeof parts));
-}
-
-double fraction(std::mt19937_64& random) { return std::uniform_real_distribution()(random); }
 
 }  // namespace
 
@@ -39,7 +28,7 @@ Result<std::vector<std::string>> read_workload(const std::filesystem::path& path
       return fail("it asks for several choices; write a line for each");
     }
     if (body["seed"].is_null() || body["seed"].dump() == "-1")
-      body["seed"] = random_for(traffic.seed, Purpose::kRequest, bodies.size())() >> 33;
+      body["seed"] = random_for(traffic.seed, DrawnFor::kRequest, bodies.size())() >> 33;
     body.update({{"model", traffic.model_id}, {"stream", true}, {"return_token_ids", true}});
     bodies.push_back(body.dump());
     return {};
@@ -50,13 +39,14 @@ Result<std::vector<std::string>> read_workload(const std::filesystem::path& path
 }
 
 JobSource::JobSource(const TrafficMix& traffic, uint64_t user)
-    : traffic_(traffic), user_(user), random_(random_for(traffic.seed, Purpose::kUser, user)) {}
+    : traffic_(traffic), user_(user), random_(random_for(traffic.seed, DrawnFor::kUser, user)) {}
 
 ClientJob JobSource::next(uint64_t number, Micros elapsed, double progress) {
   const uint64_t hot_set = elapsed / traffic_.hot_period;
   const std::vector<std::string>& workload = traffic_.workload;
   ClientJob job;
   job.body = workload.empty() ? make_body(number, hot_set, progress) : workload[number % workload.size()];
+  if (traffic_.has_dialogues()) job.prompt = conversation_;
   job.key = traffic_.hot && fraction(random_) < 0.5 ? hot_set : user_;
   if (fraction(random_) < traffic_.idempotent_share) {
     job.idempotency_key = fmt::format("{:x}-{}", traffic_.seed, number);
@@ -80,34 +70,30 @@ void JobSource::answered(const std::vector<Token>& answer) {
 }
 
 std::string JobSource::make_body(uint64_t number, uint64_t hot_set, double progress) {
-  std::mt19937_64 random = random_for(traffic_.seed, Purpose::kRequest,
+  std::mt19937_64 random = random_for(traffic_.seed, DrawnFor::kRequest,
                                       traffic_.distinct > 0 ? number % traffic_.distinct : number);
   const auto skipped = static_cast<uint32_t>(progress * traffic_.max_tokens);
   const size_t room = traffic_.context_limit - traffic_.max_tokens;
   std::vector<Token>& prompt = conversation_;
 
   if (answered_ && ++turns_ < kConversationTurns && prompt.size() + kFollowUpTokens <= room) {
-    append_random(prompt, kFollowUpTokens, random);
+    append_random(prompt, kFollowUpTokens, traffic_.vocabulary, random);
   } else if (traffic_.hot && fraction(random) < 0.8) {
     turns_ = 0;
     std::discrete_distribution<uint64_t> zipf({1, 1 / 2., 1 / 3., 1 / 4., 1 / 5., 1 / 6., 1 / 7., 1 / 8.});
-    std::mt19937_64 hot_random = random_for(traffic_.seed, Purpose::kHotPrompt, hot_set << 8 | zipf(random));
+    std::mt19937_64 hot_random = random_for(traffic_.seed, DrawnFor::kHotPrompt, hot_set << 8 | zipf(random));
     prompt = fresh_prompt(hot_random);
     const size_t own_tail = fraction(random) < 0.5 ? prompt.size() / 4 : 0;
     prompt.resize(prompt.size() - own_tail);
-    append_random(prompt, own_tail, random);
+    append_random(prompt, own_tail, traffic_.vocabulary, random);
   } else {
     turns_ = 0;
     prompt = fresh_prompt(random);
   }
   answered_ = false;
-  append_random(prompt, skipped, random);
+  append_random(prompt, skipped, traffic_.vocabulary, random);
 
-  return fmt::format(R"({{"model":{},"prompt":[{}],"max_tokens":{},"temperature":{},"top_p":{},"seed":{},)"
-                     R"("ignore_eos":true,"stream":true,"return_token_ids":true{}}})",
-                     nlohmann::json(traffic_.model_id).dump(), fmt::join(prompt, ","),
-                     traffic_.max_tokens - skipped, traffic_.temperature, traffic_.top_p, random() >> 33,
-                     fraction(random) < traffic_.background_share ? R"(,"background":true)" : "");
+  return draw_body(traffic_, prompt, traffic_.max_tokens - skipped, random);
 }
 
 std::vector<Token> JobSource::fresh_prompt(std::mt19937_64& random) const {
@@ -118,13 +104,8 @@ std::vector<Token> JobSource::fresh_prompt(std::mt19937_64& random) const {
   std::vector<Token> prompt;
   append_random(prompt,
                 std::lround(std::clamp<double>(wanted, 1, traffic_.context_limit - traffic_.max_tokens)),
-                random);
+                traffic_.vocabulary, random);
   return prompt;
-}
-
-void JobSource::append_random(std::vector<Token>& prompt, size_t count, std::mt19937_64& random) const {
-  std::uniform_int_distribution<Token> token(kFirstOrdinaryToken, traffic_.vocabulary - 1);
-  std::generate_n(std::back_inserter(prompt), count, [&] { return token(random); });
 }
 
 }  // namespace moehub

@@ -33,6 +33,13 @@ struct TrafficMix {
   double background_share = 0;
   uint64_t distinct = 0;              // if not 0, only this many different requests, to bound the checking
   std::vector<std::string> workload;  // if not empty, these bodies in turn
+
+  // With either of these, users hold a Dialogue, and only visitors take their jobs from a JobSource.
+  bool conversations = false;
+  bool agents = false;
+  Micros pause = 2 * kSecond;  // the median before an analyst's turn
+
+  bool has_dialogues() const { return conversations || agents; }
 };
 
 // One /v1/completions body a line, made ready for streaming. Those without a seed get one.
@@ -50,7 +57,8 @@ enum class Mishap : uint8_t {
 // One request, and the behaviour of the client that makes it.
 struct ClientJob {
   std::string body;
-  size_t key = 0;  // for Target::key
+  std::vector<Token> prompt;  // only if the run measures reuse
+  size_t key = 0;             // for Target::key
   std::string idempotency_key;
   Mishap mishap = Mishap::kNone;
   uint32_t mishap_index = 0;
@@ -71,7 +79,6 @@ class JobSource {
  private:
   std::string make_body(uint64_t number, uint64_t hot_set, double progress);
   std::vector<Token> fresh_prompt(std::mt19937_64& random) const;
-  void append_random(std::vector<Token>& prompt, size_t count, std::mt19937_64& random) const;
 
   const TrafficMix& traffic_;
   uint64_t user_;
