@@ -165,6 +165,11 @@ void Replica::close(const StreamId& id) { parts_->opener.close(id); }
 
 bool Replica::holds(const StreamId& id) const { return parts_->table.holds(id); }
 
+std::optional<Micros> Replica::created_wall_of(const StreamId& id) const {
+  const std::optional<EndedEntry> entry = parts_->table.entry_held(id);
+  return entry && holds(id) ? std::optional(entry->created_wall) : std::nullopt;
+}
+
 bool Replica::is_erased(const StreamId& id) const {
   const std::optional<Erasure> erasure = parts_->table.erasure_of(id);
   return erasure && erasure->cause == Erasure::Cause::kErased;

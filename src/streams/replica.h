@@ -166,6 +166,8 @@ class Replica : public Actor {
 
   // Whether this member has an unexpired copy, watched or not. It may not be on a majority.
   bool holds(const StreamId& id) const;
+  // Of that copy. It tells the streams of a key that was used twice apart.
+  std::optional<Micros> created_wall_of(const StreamId& id) const;
   // By a user, as far as this member knows. Expiry does not count.
   bool is_erased(const StreamId& id) const;
   // Likewise for a stream that was read earlier, even if it had expired before it was erased.
