@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "model/head_share.h"
 #include "model/layers.h"
 #include "model/tensor_source.h"
 #include "plan/layout.h"
@@ -18,6 +19,7 @@ struct PartWeights {
   std::vector<LayerWeights> layers;
   std::vector<ExpertWeights> experts;
   uint32_t trial_expert_ns = 0;  // this machine's pace with them, if it was tried
+  HeadShare head;                // of a span, if the head is split
 };
 
 // Blocks while it reads the layers on up to `threads` threads, any of which may call `on_layer_loaded`.
@@ -39,7 +41,8 @@ struct Holdings {
 
   std::vector<Part> parts;
   uint64_t cache_capacity_bytes = 0;  // set by the owner, at any time
-  uint64_t cache_leased_bytes = 0;    // to streams; kept prefixes use what is left
+  uint64_t cache_leased_bytes = 0;    // to streams; kept blocks use what is left
+  uint64_t cache_kept_bytes = 0;      // that no stream is using
   uint64_t checkpoint_bytes = 0;      // on disk
   bool draining = false;              // set by the owner, which then waits for every cache to go
 };
