@@ -13,23 +13,14 @@ namespace {
 uint32_t slots_for(const ModelConfig& config, uint32_t layer, uint32_t capacity) {
   const uint32_t rows =
       config.attends_to_all(layer) ? capacity : std::min(capacity, config.window + ring_slack(config));
-  return round_up(std::max(rows, 1U), HeadCache::kSlotMultiple);
+  return round_up(std::max(rows, 1U), kBlockRows);
 }
 
-// Positions [0, length) of caches in which they have the same slots.
-void copy_slots(const HeadCache& from, const HeadCache& to, uint32_t length) {
-  const size_t slots = std::min<size_t>(round_up(length, kTile), to.slots);
-  std::memcpy(to.exponents(), from.exponents(), slots);
-  if (to.shape.exponent_bytes > 1) std::memcpy(to.value_exponents(), from.value_exponents(), slots);
-  for (size_t plane = 0; plane < to.shape.planes(); ++plane)
-    std::memcpy(to.plane(plane), from.plane(plane), slots * to.shape.size);
-}
-
-void zero_tile(const HeadCache& cache, uint32_t slot) {
-  std::memset(cache.exponents() + slot, 0, kTile);
-  std::memset(cache.value_exponents() + slot, 0, kTile);
-  for (size_t plane = 0; plane < cache.shape.planes(); ++plane)
-    std::memset(cache.plane(plane) + size_t{slot} * cache.shape.size, 0, cache.tile_bytes());
+void zero_tile(const HeadPage& page, uint32_t slot) {
+  std::memset(page.exponents() + slot, 0, kTile);
+  std::memset(page.value_exponents() + slot, 0, kTile);
+  for (size_t plane = 0; plane < page.shape.planes(); ++plane)
+    std::memset(page.plane(plane) + size_t{slot} * page.shape.size, 0, size_t{kTile} * page.shape.size);
 }
 
 }  // namespace
@@ -67,11 +58,21 @@ SpanCache::SpanCache(const ModelConfig& config, uint32_t first_layer, uint32_t l
       head_row_bytes_(head_row_bytes(config)),
       memory_(cache_pool().take(bytes_for(config, first_layer, layer_count, capacity))) {
   heads_.reserve(size_t{layer_count} * kv_heads_);
+  const uint32_t blocks = capacity / kBlockRows + 1;
+  const size_t page_bytes = size_t{kBlockRows} * kv_heads_ * head_row_bytes_;
+  pages_.resize(size_t{blocks} * layer_count);
   uint8_t* next = memory_.get();
   for (uint32_t layer = first_layer; layer < first_layer + layer_count; ++layer) {
     const uint32_t slots = slots_for(config, layer, capacity);
-    for (uint32_t head = 0; head < kv_heads_; ++head, next += slots * head_row_bytes_) {
-      heads_.push_back({{next, slots, head_shape(config)}, !config.attends_to_all(layer)});
+    uint8_t** pages = &pages_[layer - first_layer];
+    for (size_t block = 0; block < blocks; ++block)
+      pages[block * layer_count] = next + block % (slots / kBlockRows) * page_bytes;
+    next += slots / kBlockRows * page_bytes;
+    for (uint32_t head = 0; head < kv_heads_; ++head) {
+      heads_.push_back(
+          {{pages, static_cast<uint16_t>(layer_count), static_cast<uint16_t>(head), head_shape(config)},
+           slots,
+           !config.attends_to_all(layer)});
     }
     if (config.attends_to_all(layer)) full_heads_ += kv_heads_;
   }
@@ -88,7 +89,7 @@ void SpanCache::export_rows(uint32_t from, uint32_t to, bool with_window_layers,
   const size_t start = out.size();
   out.resize(start + (to - from) * row_bytes(with_window_layers));
   uint8_t* row = out.data() + start;
-  for (const auto& [cache, is_window] : heads_) {
+  for (const auto& [cache, slots, is_window] : heads_) {
     if (is_window && !with_window_layers) continue;
     for (uint32_t position = from; position < to; ++position, row += head_row_bytes_)
       cache.read(position, row);
@@ -119,8 +120,10 @@ void SpanCache::place_imported() {
   // sooner because a worker's death makes all its successors' caches at once, and touching those stalls the
   // lane.
   if (!std::exchange(exponents_cleared_, true)) {
-    for (const Head& head : heads_)
-      std::memset(head.cache.exponents(), 0, head.cache.keys() - head.cache.exponents());
+    for (const auto& [cache, slots, is_window] : heads_) {
+      for (uint32_t slot = 0; slot < slots; slot += kBlockRows)
+        std::fill(cache.page_of(slot).exponents(), cache.page_of(slot).keys(), 0);
+    }
   }
   if (unplaced_from_ == unplaced_to_) return;
   for (const Head& head : heads_) head.cache.prefetch_range(unplaced_from_, unplaced_from_);
@@ -130,7 +133,7 @@ void SpanCache::place_imported() {
 }
 
 void SpanCache::place(uint32_t from, uint32_t to, bool with_window_layers, const uint8_t* rows) {
-  for (const auto& [cache, is_window] : heads_) {
+  for (const auto& [cache, slots, is_window] : heads_) {
     if (is_window && !with_window_layers) continue;
     for (uint32_t position = from; position < to; ++position, rows += head_row_bytes_)
       cache.write(position, rows);
@@ -143,17 +146,22 @@ void SpanCache::copy_from(SpanCache& other, uint32_t length) {
   MOEHUB_CHECK(first_layer_ == other.first_layer_ && heads_.size() == other.heads_.size());
   MOEHUB_CHECK(length <= capacity_ && length <= other.capacity_);
   // Rings differ in size only where the capacity cut one short, and then `length` has wrapped neither.
-  for (size_t i = 0; i < heads_.size(); ++i) copy_slots(other.heads_[i].cache, heads_[i].cache, length);
+  for (size_t i = 0; i < heads_.size(); ++i) {
+    for (uint32_t slot = 0; slot < std::min(length, heads_[i].slots); slot += kBlockRows) {
+      std::memcpy(heads_[i].cache.page_of(slot).data, other.heads_[i].cache.page_of(slot).data,
+                  kBlockRows * head_row_bytes_);
+    }
+  }
 }
 
 void SpanCache::zero_all_but(uint32_t window_from, uint32_t length) {
   MOEHUB_CHECK(window_from <= length && length <= capacity_ && length % kTile == 0);
   place_imported();
   std::memset(unplaced_, 0, kTile * row_bytes(true));
-  for (const auto& [cache, is_window] : heads_) {
+  for (const auto& [cache, slots, is_window] : heads_) {
     const uint32_t first = is_window ? window_from / kTile * kTile : 0;
-    for (uint32_t position = length; position < first + cache.slots; position += kTile)
-      zero_tile(cache, position % cache.slots);
+    for (uint32_t position = length; position < first + slots; position += kTile)
+      zero_tile(cache.page_of(position % slots), position % kBlockRows);
   }
 }
 

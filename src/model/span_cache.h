@@ -63,6 +63,7 @@ class SpanCache {
  private:
   struct Head {
     HeadCache cache;
+    uint32_t slots = 0;
     bool is_window = false;
   };
 
@@ -81,6 +82,7 @@ class SpanCache {
   size_t head_row_bytes_;
   size_t full_heads_ = 0;
   Pages memory_;
+  std::vector<uint8_t*> pages_;  // by block, then layer
   bool exponents_cleared_ = false;
   uint8_t* unplaced_ = nullptr;
   uint32_t unplaced_from_ = 0;
