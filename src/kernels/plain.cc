@@ -228,8 +228,8 @@ Values Steps::rotate(ValueView head, const Rotation& rotation) const {
 }
 
 MOEHUB_CLONED Values Steps::attend(const Quantized& query, const History& history, uint32_t first,
-                                   bool dithers) const {
-  const size_t count = history.key_exponents.size() - first;
+                                   bool dithers, size_t end) const {
+  const size_t count = std::min(end, history.key_exponents.size()) - first;
   const uint8_t* key_exponents = &history.key_exponents[first];
   const uint8_t* value_exponents = &history.value_exponents[first];
   Values out(query.values.size());

@@ -54,8 +54,9 @@ class Steps {
   Values multiply(std::span<const int8_t> weights, ValueView scales, const Quantized& input,
                   bool gives_logits = false) const;
   Values rotate(ValueView head, const Rotation& rotation) const;
-  // Over the positions from `first` to the history's end.
-  Values attend(const Quantized& query, const History& history, uint32_t first, bool dithers = false) const;
+  // Over the positions from `first` to `end`, or to the history's end.
+  Values attend(const Quantized& query, const History& history, uint32_t first, bool dithers = false,
+                size_t end = SIZE_MAX) const;
   // The first half of `gate_up` gates the second.
   Values swiglu(ValueView gate_up) const;
 
