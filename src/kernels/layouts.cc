@@ -26,11 +26,12 @@ struct Slot {
 };
 
 Slot locate(const HeadCache& cache, uint32_t position) {
-  const uint32_t slot = position % cache.slots;
+  const HeadPage page = cache.page_of(position);
+  const uint32_t slot = position % kBlockRows;
   const size_t tile = slot / kTile * cache.tile_bytes();
   const size_t lane = slot % kTile;
-  return {cache.keys() + tile + lane * kQuad, cache.values() + tile + lane / 2 * 2 * kTile + lane % 2,
-          cache.exponents() + slot, cache.value_exponents() + slot};
+  return {page.keys() + tile + lane * kQuad, page.values() + tile + lane / 2 * 2 * kTile + lane % 2,
+          page.exponents() + slot, page.value_exponents() + slot};
 }
 
 void pack_by_blocks(const MatrixView& rows, size_t width, uint8_t* panel) {
@@ -108,7 +109,7 @@ void HeadCache::write(uint32_t position, const uint8_t* row) const {
   *slot.exponents = row[2 * size];
   *slot.value_exponent = row[2 * size + shape.exponent_bytes - 1];
   for (size_t i = 0; shape.has_high_keys() && i < size; i += kQuad)
-    copy_flipped(row + 2 * size + 2 + i, slot.key + (plane(2) - keys()) + i * kTile);
+    copy_flipped(row + 2 * size + 2 + i, slot.key + 2 * size * kBlockRows + i * kTile);
 }
 
 void HeadCache::read(uint32_t position, uint8_t* row) const {
@@ -121,7 +122,7 @@ void HeadCache::read(uint32_t position, uint8_t* row) const {
   row[2 * size] = *slot.exponents;
   row[2 * size + shape.exponent_bytes - 1] = *slot.value_exponent;
   for (size_t i = 0; shape.has_high_keys() && i < size; i += kQuad)
-    copy_flipped(slot.key + (plane(2) - keys()) + i * kTile, row + 2 * size + 2 + i);
+    copy_flipped(slot.key + 2 * size * kBlockRows + i * kTile, row + 2 * size + 2 + i);
 }
 
 void HeadCache::prefetch(uint32_t position) const {

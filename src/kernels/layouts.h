@@ -129,22 +129,35 @@ struct HeadShape {
   size_t row_bytes() const { return planes() * size + exponent_bytes; }
 };
 
-// A view of one KV head of one layer; position p is in slot p % slots. Keys and values are in tiles of 16
+// Caches are kept, shared and freed in blocks of this many positions. A *page* is one layer of a block.
+constexpr uint32_t kBlockRows = 128;
+
+// A view of one KV head of a page; position p is in slot p % kBlockRows. Keys and values are in tiles of 16
 // slots: keys and their high bytes as [4 dimensions][slot][4], values as [16 dimensions][2 slots][16][2].
-struct HeadCache {
+struct HeadPage {
   uint8_t* data = nullptr;
-  uint32_t slots = 0;  // a multiple of kSlotMultiple
   HeadShape shape;
 
-  static constexpr uint32_t kSlotMultiple = kCacheLine;
-
-  size_t tile_bytes() const { return size_t{kTile} * shape.size; }
   uint8_t* exponents() const { return data; }
   // The same as exponents() if they share a byte.
-  uint8_t* value_exponents() const { return keys() - slots; }
-  uint8_t* keys() const { return data + size_t{slots} * shape.exponent_bytes; }
+  uint8_t* value_exponents() const { return keys() - kBlockRows; }
+  uint8_t* keys() const { return data + size_t{kBlockRows} * shape.exponent_bytes; }
   uint8_t* values() const { return plane(1); }
-  uint8_t* plane(size_t index) const { return keys() + index * slots * shape.size; }
+  uint8_t* plane(size_t index) const { return keys() + index * kBlockRows * shape.size; }
+};
+
+// A view of one KV head of one layer. Only the pages of the positions that are used need exist.
+struct HeadCache {
+  uint8_t* const* pages = nullptr;  // block b's is element b * stride
+  uint16_t stride = 1;
+  uint16_t kv_head = 0;
+  HeadShape shape;
+
+  size_t tile_bytes() const { return size_t{kTile} * shape.size; }
+  size_t offset_in_page() const { return size_t{kv_head} * kBlockRows * shape.row_bytes(); }
+  HeadPage page_of(uint32_t position) const {
+    return {pages[size_t{position} / kBlockRows * stride] + offset_in_page(), shape};
+  }
 
   void write(uint32_t position, const uint8_t* row) const;
   void read(uint32_t position, uint8_t* row) const;

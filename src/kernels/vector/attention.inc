@@ -26,29 +26,47 @@ __attribute__((flatten)) void make_cache_row(const int32_t* key, const int32_t* 
   });
 }
 
-// Walks an attention's tiles around the ring, as first slots.
+struct CacheTile {
+  const uint8_t* keys;
+  const uint8_t* values;
+  const uint8_t* exponents;
+  const uint8_t* value_exponents;
+};
+
+// Walks an attention's tiles from page to page.
+template <uint32_t Size>
 class TileWalk {
  public:
   TileWalk() = default;
   MOEHUB_INLINE explicit TileWalk(const Attention& attention)
-      : slots_(attention.cache.slots), slot_(attention.first / kTile * kTile % slots_) {}
+      : page_(attention.cache.pages + size_t{attention.first} / kBlockRows * attention.cache.stride),
+        stride_(attention.cache.stride),
+        offset_(attention.cache.offset_in_page()),
+        slot_(attention.first % kBlockRows / kTile * kTile) {}
 
-  MOEHUB_INLINE size_t slots() const { return slots_; }
-  MOEHUB_INLINE size_t slot() const { return slot_; }
-  MOEHUB_INLINE size_t next() {
-    const uint32_t slot = slot_;
-    slot_ = slot + kTile == slots_ ? 0 : slot + kTile;
-    return slot;
+  MOEHUB_INLINE CacheTile tile() const {
+    const HeadPage page{*page_ + offset_, HeadShape::of(kArithmetic, Size)};
+    return {page.keys() + slot_ * Size, page.values() + slot_ * Size, page.exponents() + slot_,
+            page.value_exponents() + slot_};
+  }
+  MOEHUB_INLINE CacheTile next() {
+    const CacheTile current = tile();
+    slot_ = (slot_ + kTile) % kBlockRows;
+    page_ += slot_ == 0 ? stride_ : 0;
+    return current;
   }
 
  private:
-  uint32_t slots_ = 0;
-  uint32_t slot_ = 0;
+  uint8_t* const* page_ = nullptr;
+  size_t stride_ = 0;
+  size_t offset_ = 0;
+  size_t slot_ = 0;
 };
 
 // A prompt's rows after the first find their tiles at hand.
 MOEHUB_INLINE bool needs_fetching(std::span<const Attention> attentions, size_t index) {
-  return index == 0 || attentions[index].cache.data != attentions[index - 1].cache.data;
+  return index == 0 || attentions[index].cache.pages != attentions[index - 1].cache.pages ||
+         attentions[index].cache.kv_head != attentions[index - 1].cache.kv_head;
 }
 
 // Stays the same number of tiles ahead of the keys or values that a list of attentions reads.
@@ -64,12 +82,12 @@ class TileFetcher {
       if (!turn_to_next()) return;
     }
     --left_;
-    const size_t slot = walk_.next();
+    const CacheTile tile = walk_.next();
     // As non-temporal, so that rows which are read once a token do not push out the weights.
     MOEHUB_UNROLL for (size_t line = 0; line < kTile * Size; line += kCacheLine)
-        __builtin_prefetch(tiles_ + slot * Size + line, 0, 0);
-    if (Keys) __builtin_prefetch(exponents_ + slot);
-    if (Keys && kWide) __builtin_prefetch(exponents_ + walk_.slots() + slot);
+        __builtin_prefetch((Keys ? tile.keys : tile.values) + line, 0, 0);
+    if (Keys) __builtin_prefetch(tile.exponents);
+    if (Keys && kWide) __builtin_prefetch(tile.value_exponents);
   }
 
  private:
@@ -78,18 +96,14 @@ class TileFetcher {
     if (next_ == attentions_.size()) return false;
     const Attention& attention = attentions_[next_++];
     left_ = attention.tiles();
-    walk_ = TileWalk(attention);
-    tiles_ = Keys ? attention.cache.keys() : attention.cache.values();
-    exponents_ = attention.cache.exponents();
+    walk_ = TileWalk<Size>(attention);
     return true;
   }
 
   std::span<const Attention> attentions_;
   size_t next_ = 0;
   uint32_t left_ = 0;
-  TileWalk walk_;
-  const uint8_t* tiles_ = nullptr;
-  const uint8_t* exponents_ = nullptr;
+  TileWalk<Size> walk_;
 };
 
 template <uint32_t Size>
@@ -100,9 +114,9 @@ struct Fetchers {
 };
 
 // The exponents of some slots' values, in the units of a score.
-MOEHUB_INLINE Vec value_exponents(const HeadCache& cache, size_t slot) {
-  if constexpr (!kWide) return load_int8(cache.exponents() + slot) & 0xf0;
-  return (load_int8(cache.value_exponents() + slot) & 255) << 5;
+MOEHUB_INLINE Vec value_exponents(const CacheTile& tile, size_t lane) {
+  if constexpr (!kWide) return load_int8(tile.exponents + lane) & 0xf0;
+  return (load_int8(tile.value_exponents + lane) & 255) << 5;
 }
 
 template <uint32_t Size>
@@ -135,28 +149,27 @@ MOEHUB_INLINE BestScores score_keys(const Attention& attention, const int32_t* q
   Vec best[Heads];
   Vec best_plain[Heads];
   MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) best[h] = best_plain[h] = splat(kMaskedScore);
-  const HeadCache cache = attention.cache;
   const auto first = static_cast<int32_t>(attention.first % kTile);
   const auto last = static_cast<int32_t>(first + attention.last - attention.first);
   const uint32_t tiles = attention.tiles();
   const uint32_t inner_tiles = std::max(tiles, 2U) - 2;
   const bool fetches = fetchers.are_due;
   TileFetcher fetcher = fetchers.keys;
-  TileWalk walk(attention);
+  TileWalk<Size> walk(attention);
   for (uint32_t tile = 0; tile < tiles; ++tile, scores += Heads * kTile) {
-    const size_t slot = walk.next();
+    const CacheTile rows = walk.next();
     if (fetches) fetcher.step();
     MOEHUB_UNROLL for (uint32_t lane = 0; lane < kTile; lane += kLanes) {
       Vec sums[Heads];
       MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) sums[h] = lane_of_each_four(scales.corrections, h);
       MOEHUB_UNROLL for (size_t i = 0; i < Size; i += 4) {
-        const UnsignedQuads keys = unsigned_quads(load(cache.keys() + slot * Size + i * kTile + 4 * lane));
+        const UnsignedQuads keys = unsigned_quads(load(rows.keys + i * kTile + 4 * lane));
         MOEHUB_UNROLL for (size_t h = 0; h < Heads; ++h) {
           sums[h] = settled(dot_quads(sums[h], keys, quads[h][i / 4]));
         }
       }
-      const Vec exponents = load_int8(cache.exponents() + slot + lane);
-      const Vec folded = value_exponents(cache, slot + lane);
+      const Vec exponents = load_int8(rows.exponents + lane);
+      const Vec folded = value_exponents(rows, lane);
       Vec bonus = folded;
       if (tile - 1 >= inner_tiles) {
         const Vec positions = lane_numbers() + static_cast<int32_t>(tile * kTile + lane);
@@ -193,10 +206,9 @@ class Weigher {
         dithers_(attention.dithers),
         dither_(dither_at(attention.first / kTile * kTile) + lane_numbers() * kDitherStep) {}
 
-  MOEHUB_INLINE void weigh(const int32_t* scores, const HeadCache& cache, size_t slot,
-                           TileWeights<Heads>& out) {
+  MOEHUB_INLINE void weigh(const int32_t* scores, const CacheTile& tile, TileWeights<Heads>& out) {
     MOEHUB_UNROLL for (size_t lane = 0; lane < kTile; lane += kLanes) {
-      const Vec folded = value_exponents(cache, slot + lane);
+      const Vec folded = value_exponents(tile, lane);
       const Vec factors = (1 << kCacheExponentLimit) >> (folded >> 4);
       const Vec dither = dithers_ ? dither_ & kDitherMask : splat(1 << (kWeightBits - 1));
       const Vec dither_of_total = dithers_ ? dither >> 7 : Vec{};
@@ -304,11 +316,10 @@ __attribute__((flatten, noinline)) void attend_heads(const Attention& attention,
       score_keys<Size, Heads>(attention, attention.queries + first_head * Size, scores, fetchers);
 
   constexpr size_t kAtOnce = kValueVectors<Size> * kLanes;
-  const HeadCache cache = attention.cache;
   const uint32_t tiles = attention.tiles();
   const bool fetches = fetchers.are_due;
   TileFetcher fetcher = fetchers.values;
-  TileWalk walk(attention);
+  TileWalk<Size> walk(attention);
   Weigher<Heads> weigher(best, attention);
   WideSums sums[Heads][Size / kLanes] = {};
   TileWeights<Heads> weights[kTilesPerRun];
@@ -316,18 +327,18 @@ __attribute__((flatten, noinline)) void attend_heads(const Attention& attention,
     const std::span<const TileWeights<Heads>> run(weights, std::min(tiles - done, kTilesPerRun));
     const TileWalk start = walk;
     // Weights are made a tile ahead of the first pass, whose multiplications leave other units free.
-    weigher.weigh(scores, cache, walk.slot(), weights[0]);
+    weigher.weigh(scores, walk.tile(), weights[0]);
     weigh_values<Size>(run, 0, sums, [&](size_t tile) {
       if (fetches) fetcher.step();
-      const size_t slot = walk.next();
+      const uint8_t* values = walk.next().values;
       if (++tile < run.size())
-        weigher.weigh(scores + tile * Heads * kTile, cache, walk.slot(), weights[tile]);
-      return cache.values() + slot * Size;
+        weigher.weigh(scores + tile * Heads * kTile, walk.tile(), weights[tile]);
+      return values;
     });
     weigher.end_run();
     for (size_t dimension = kAtOnce; dimension < Size; dimension += kAtOnce) {
       TileWalk again = start;
-      weigh_values<Size>(run, dimension, sums, [&](size_t) { return cache.values() + again.next() * Size; });
+      weigh_values<Size>(run, dimension, sums, [&](size_t) { return again.next().values; });
     }
   }
   fetchers.values = fetcher;

@@ -261,14 +261,18 @@ TEST_P(TwinsTest, SmallExperts) {
   });
 }
 
-TEST_P(TwinsTest, AttendAroundARing) {
+TEST_P(TwinsTest, AttendAcrossPages) {
   check([&](Dice& dice) {
     const uint32_t size = wide_ ? dice.one_of({64, 128}) : dice.one_of({16, 32, 48, 64});
     const uint32_t slots = dice.one_of({64, 320, 1216});
     const auto shape = HeadShape::of(arithmetic_, size);
-    const Pages storage = allocate_lazy_pages(slots * shape.row_bytes());
-    const HeadCache cache{storage.get(), slots, shape};
     const uint32_t last = dice.between(0, slots + 100);
+    // The second head of every other page, in falling order.
+    const size_t page_bytes = 2 * shape.row_bytes() * kBlockRows;
+    std::vector<uint8_t*> pages(2 * (last / kBlockRows + 1));
+    const Pages storage = allocate_lazy_pages(pages.size() * page_bytes);
+    for (size_t i = 0; i < pages.size(); ++i) pages.rbegin()[i] = storage.get() + i * page_bytes;
+    const HeadCache cache{pages.data(), 2, 1, shape};
     const uint32_t first = last - dice.between(0, std::min(last, slots - 1));
 
     const Rope rope(arithmetic_, size, 65536);
