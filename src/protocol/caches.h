@@ -25,6 +25,7 @@ struct Stamp {
 // Names an owner, a `cache_salt`, and a run of tokens that starts at position 0 and fills whole blocks.
 using PrefixKey = std::array<uint8_t, 16>;
 constexpr uint32_t kPrefixBlock = 128;
+using Outline = PrefixKey;
 
 // Counts as a use of the caches of streams that are waiting for something.
 struct RenewCaches {

@@ -33,6 +33,23 @@ void CacheDesk::on_message(const Envelope& envelope) {
   envelope.handle<Release>([&](const Release& release) { table_.release(release, now()); });
 }
 
+bool CacheDesk::take_kept_rows(StreamCache& cache, uint32_t position, const std::optional<Outline>& outline,
+                               Micros now) {
+  if (outline) {
+    table_.take_prefix(cache, {*outline, position}, now);
+    table_.keep_prefix(cache, {*outline, position}, now);
+  }
+  return cache.can_step(position) ||
+         !std::ranges::binary_search(checkpoints_.positions(cache.name(), cache.span(), now), position);
+}
+
+void CacheDesk::keep_rows(const CachePtr& cache, const StepBatch& batch, const Step& step, uint32_t from,
+                          ByteView rows, Micros now) {
+  const uint32_t end = step.position + step.count;
+  mirror_.add(cache, step.stamp, batch.route[batch.span], {from, end, true}, rows, now);
+  checkpoints_.note_step(*cache, end - from, batch.is_inside_prompt, now);
+}
+
 Micros CacheDesk::poll(Micros now) {
   return std::min({checkpoints_.poll(), table_.sweep(now), mirror_.poll(now)});
 }

@@ -18,6 +18,21 @@ class CacheDesk {
   Micros poll(Micros now);
   void drop_buffers() { mirror_.drop_buffers(); }
 
+  // The step's cache, with room for it, or null if the step must be refused. The caller notes the use.
+  CachePtr open(const Step& step, PartId span) {
+    return table_.open(step.name(), span, step.capacity, step.stamp);
+  }
+  // After begin_step(). Gives the cache any kept rows that the step needs. False if they are on disk.
+  bool take_kept_rows(StreamCache& cache, uint32_t position, const std::optional<Outline>& outline,
+                      Micros now);
+  // After that was false. A later poll() calls `then`, whether or not the rows could be read.
+  void restore(const CachePtr& cache, uint32_t position, std::function<void()> then) {
+    checkpoints_.restore(cache, position, std::move(then));
+  }
+  // Passes on the `rows` that a step has just computed, from position `from`, to the mirrors and the disk.
+  void keep_rows(const CachePtr& cache, const StepBatch& batch, const Step& step, uint32_t from,
+                 ByteView rows, Micros now);
+
   CacheTable& table() { return table_; }
   Checkpoints& checkpoints() { return checkpoints_; }
   Mirror& mirror() { return mirror_; }

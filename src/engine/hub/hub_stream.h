@@ -77,6 +77,22 @@ struct HubStream {
   // The first row whose hidden state is still wanted: the last, unless the prompt is being scored.
   uint32_t wanted_row() const { return layout.position_after(words) - 1; }
   bool is_scoring() const { return wanted_row() + 1 < prompt_length; }
+  // For `count` positions from `sent`, with a new stamp.
+  Step next_step(uint32_t count) {
+    ++stamp.serial;
+    // Rows are kept where prompts diverge, where a follow-up turn would, and where this stream took them
+    // from.
+    const bool keeps = sent > 0 && sent % kPrefixBlock == 0 && sent < prompt_length &&
+                       sent / kPrefixBlock <= prefix_keys.size() &&
+                       (sent == shared_prefix || sent == start || sent + count >= prompt_length);
+    return {id,
+            generation_hash,
+            stamp,
+            sent,
+            count,
+            capacity,
+            keeps ? std::optional(prefix_keys[sent / kPrefixBlock - 1]) : std::nullopt};
+  }
 };
 
 // Names a stream in a queue. The ticket is void once the stream has gone or begun another attempt.
