@@ -20,14 +20,18 @@ constexpr size_t kViolationsShown = 20;
 struct Received {
   uint32_t length = 0;
   bool complete = false;
+  std::vector<Token> tokens;  // a guess, with which the reference computes many positions at once
 };
 
 std::vector<Received> received_by_request(const History& history) {
   std::vector<Received> by_request(history.requests.size());
   for (const Exchange& exchange : history.exchanges) {
     Received& received = by_request[exchange.request];
-    for (const ReceivedToken& token : exchange.tokens)
+    for (const ReceivedToken& token : exchange.tokens) {
       received.length = std::max(received.length, token.index + 1);
+      received.tokens.resize(std::min(received.length, kLongestContext));
+      if (token.index < received.tokens.size()) received.tokens[token.index] = token.token;
+    }
     received.complete |= is_complete(exchange.finish);
   }
   return by_request;
@@ -41,7 +45,8 @@ Result<ExpectedAnswer> expected_answer(const ModelFolder& model, const Reference
   if (!parsed) return fail("the reference refuses a request that was answered: " + parsed.error().message);
   Generation& generation = parsed->generation;
   if (!received.complete) generation.max_tokens = std::min(generation.max_tokens, received.length);
-  return reference_answer(reference, model.tokenizer.get(), generation).map([&](Answer answer) {
+  const Tokenizer* tokenizer = model.tokenizer.get();
+  return reference_answer(reference, tokenizer, generation, received.tokens).map([&](Answer answer) {
     if (shows_only_prompt(generation)) return ExpectedAnswer{{}, Finish::kLength};
     return ExpectedAnswer{std::move(answer.tokens), answer.finish};
   });
