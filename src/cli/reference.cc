@@ -30,7 +30,7 @@ CommandAction declare(CLI::App& app) {
   const auto dir = std::make_shared<std::string>();
   const auto options = std::make_shared<AnswerLinesOptions>(AnswerLinesOptions{.threads = available_cores()});
   app.add_option("--model", *dir, "The model folder")->required();
-  app.add_option("--threads", options->threads, "Lines to answer at once")
+  app.add_option("--threads", options->threads, "Threads, shared by the lines that are being answered")
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();
   app.add_flag("--checksums", options->checksums, "Add each token's hidden-state checksum");

@@ -6,22 +6,81 @@
 #include "text/grammar/matcher.h"
 
 namespace moehub {
+namespace {
+
+// A stream that computes many positions of a likely text at once, and begins again if the real one departs
+// from it.
+class Lookahead {
+ public:
+  Lookahead(const ReferenceModel& model, const Generation& generation, std::span<const Token> guess)
+      : model_(model), stream_(model), likely_(generation.prompt) {
+    const ModelConfig& config = model.config();
+    const size_t most = std::min<size_t>(config.context_limit, likely_.size() + generation.max_tokens);
+    for (const Token token : guess) {
+      if (token >= config.vocabulary || likely_.size() >= most) break;
+      likely_.push_back(token);
+    }
+  }
+
+  // The first `text` lies within the prompt, and each later one is a token longer.
+  Result<std::vector<int32_t>> logits_after(std::span<const Token> text) {
+    const size_t position = text.size() - 1;
+    if (position == likely_.size() || likely_[position] != text.back()) {
+      likely_.resize(position);
+      likely_.push_back(text.back());
+      logits_.clear();
+      if (stream_.length() > position) stream_ = ReferenceStream(model_);
+    }
+    while (stream_.length() <= position) {
+      const Result<> fed =
+          stream_.feed(at_most(kPositionsAtOnce, std::span(likely_).subspan(stream_.length())));
+      if (!fed) return tl::unexpected(fed.error());
+    }
+    ahead_ = stream_.hidden_states().last(stream_.length() - position);
+    if (logits_.empty()) {
+      auto rows = stream_.logits(at_most(kLogitsAtOnce, ahead_));
+      if (!rows) return tl::unexpected(rows.error());
+      logits_.assign(std::move_iterator(rows->rbegin()), std::move_iterator(rows->rend()));
+    }
+    std::vector<int32_t> logits = std::move(logits_.back());
+    logits_.pop_back();
+    return logits;
+  }
+
+  // Of the state that the last logits came from.
+  uint64_t checksum() const { return hidden_checksum(ahead_.front()); }
+
+ private:
+  static constexpr size_t kPositionsAtOnce = 1024;
+  static constexpr size_t kLogitsAtOnce = 32;
+
+  template <typename T>
+  static std::span<T> at_most(size_t count, std::span<T> all) {
+    return all.first(std::min(count, all.size()));
+  }
+
+  const ReferenceModel& model_;
+  ReferenceStream stream_;
+  std::vector<Token> likely_;
+  std::span<const Bytes> ahead_;
+  std::vector<std::vector<int32_t>> logits_;  // of the next positions, the nearest last
+};
+
+}  // namespace
 
 Result<Answer> reference_answer(const ReferenceModel& model, const Tokenizer* tokenizer,
-                                const Generation& generation) {
+                                const Generation& generation, std::span<const Token> guess) {
   const Extras extras = generation.extras.value_or(Extras());
   const AnswerLayout layout(generation);
-  ReferenceStream stream(model);
+  Lookahead stream(model, generation, guess);
   TokenChoice choice;
   AnswerText text(tokenizer, model.config(), generation);
   const std::unique_ptr<Matcher> matcher = Matcher::of(generation, tokenizer);
   std::vector<Token> tokens = generation.prompt;
   Answer answer;
-  while (answer.finish == Finish::kNone) {
-    if (const Result<> fed = stream.feed(tokens[stream.length()]); !fed) return tl::unexpected(fed.error());
-    const uint32_t position = stream.length();
-    if (position < layout.first_position()) continue;
-    Result<std::vector<int32_t>> logits = stream.logits();
+  for (uint32_t position = std::max(layout.first_position(), 1U); answer.finish == Finish::kNone;
+       ++position) {
+    Result<std::vector<int32_t>> logits = stream.logits_after(std::span(tokens).first(position));
     if (!logits) return tl::unexpected(logits.error());
     const auto sample = [&](std::span<int32_t> values) {
       return plain::sample(values, generation.sampling, position, extras.min_p);

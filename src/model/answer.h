@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,9 @@ struct Answer {
 };
 
 // The one right answer, from the plain reference. Thread-safe. `tokenizer` may be null, as for AnswerText.
+// `guess` never changes the answer, but as far as it is right, its tokens are computed together like a
+// prompt's.
 Result<Answer> reference_answer(const ReferenceModel& model, const Tokenizer* tokenizer,
-                                const Generation& generation);
+                                const Generation& generation, std::span<const Token> guess = {});
 
 }  // namespace moehub

@@ -23,7 +23,18 @@ namespace {
 struct NumberedRequest {
   size_t order = 0;
   Generation generation;
+  std::vector<Token> guess;
 };
+
+// Takes `expected_token_ids` out of a request's body.
+Result<std::vector<Token>> take_guess(nlohmann::json& body) {
+  constexpr const char* kField = "expected_token_ids";
+  const nlohmann::json ids = body.value(kField, nlohmann::json::array());
+  body.erase(kField);
+  if (!ids.is_array() || !std::ranges::all_of(ids, &nlohmann::json::is_number_unsigned))
+    return fail(fmt::format("`{}` must be a list of token ids.", kField));
+  return ids.get<std::vector<Token>>();
+}
 
 // Hands out the input's requests to any thread, up to the first bad one.
 class RequestReader {
@@ -36,9 +47,8 @@ class RequestReader {
     for (std::string line; outcome_ && std::getline(in_, line);) {
       ++line_number_;
       if (without_bom(line).find_first_not_of(" \t\r") == std::string_view::npos) continue;
-      auto request =
-          parse_request_body(line).and_then([&](const nlohmann::json& body) { return parse(body, line); });
-      if (request) return NumberedRequest{jobs_++, std::move(request->generation)};
+      Result<NumberedRequest> request = read(line);
+      if (request) return std::move(*request);
       outcome_ = fail(fmt::format("line {}: {}", line_number_, request.error().message));
     }
     if (in_.bad()) outcome_ = fail("cannot read the requests");
@@ -48,6 +58,16 @@ class RequestReader {
   const Result<>& outcome() const { return outcome_; }
 
  private:
+  Result<NumberedRequest> read(const std::string& line) {
+    Parsed<nlohmann::json> body = parse_request_body(line);
+    if (!body) return fail(body.error().message);
+    return take_guess(*body).and_then([&](std::vector<Token> guess) -> Result<NumberedRequest> {
+      Parsed<ParsedGeneration> request = parse(*body, line);
+      if (!request) return fail(request.error().message);
+      return NumberedRequest{jobs_++, std::move(request->generation), std::move(guess)};
+    });
+  }
+
   Parsed<ParsedGeneration> parse(const nlohmann::json& body, std::string_view text) const {
     const nlohmann::json* messages = find_field(body, "messages");
     if (messages == nullptr || find_field(body, "prompt") != nullptr)
@@ -127,13 +147,13 @@ TokenLimits limits_for_new_requests(const ModelConfig& model, bool allows_outdat
 
 Result<> answer_lines(const ModelFolder& model, std::istream& in, std::ostream& out,
                       const AnswerLinesOptions& options) {
-  const ReferenceModel reference(*model.weights);
+  const ReferenceModel reference(*model.weights, ReferenceModel::kDefaultMemoryLimit, options.threads);
   RequestReader reader(*model.tokenizer, limits_for_new_requests(model.config, options.allows_outdated_model),
                        in);
   OrderedWriter writer(out);
   const auto work = [&](size_t) -> Result<> {
     while (const std::optional<NumberedRequest> job = reader.next()) {
-      Result<> done = reference_answer(reference, model.tokenizer.get(), job->generation)
+      Result<> done = reference_answer(reference, model.tokenizer.get(), job->generation, job->guess)
                           .and_then([&](const Answer& answer) {
                             return writer.write(job->order, to_line(answer, job->generation, *model.tokenizer,
                                                                     options.checksums));

@@ -12,6 +12,15 @@
 
 namespace moehub {
 
+// `first` is a multiple of kBlockSize.
+inline MatrixView some_outputs(const Matrix& matrix, size_t first, size_t count) {
+  const auto part = [&](const auto& all) {
+    const size_t each = all.size() / matrix.scales.size();
+    return std::span(all).subspan(first * each, count * each);
+  };
+  return {part(matrix.weights), part(matrix.scales), part(matrix.biases), part(matrix.factors), matrix.codes};
+}
+
 // Versions 1 to 3.
 class StepsByBlocks {
  public:
@@ -32,9 +41,14 @@ class StepsByBlocks {
   Quantized quantize_attended(ValueView values) const {
     return steps_.quantize(values, {.already_mixed = true});
   }
-  Values multiply(const Matrix& matrix, const Quantized& input,
-                  OutputKind output = OutputKind::kValues) const {
-    return steps_.multiply(matrix.weights, matrix.scales, input, output == OutputKind::kLogits);
+  // Each input's outputs, one after another.
+  Values multiply(const MatrixView& matrix, std::span<const Quantized> inputs, OutputKind output) const {
+    Values out;
+    for (const Quantized& input : inputs) {
+      const Values row = steps_.multiply(matrix.weights, matrix.scales, input, output == OutputKind::kLogits);
+      out.insert(out.end(), row.begin(), row.end());
+    }
+    return out;
   }
   Values rotate(ValueView head, const Rotation& rotation) const { return steps_.rotate(head, rotation); }
   Values swiglu(ValueView gate_up) const { return steps_.swiglu(gate_up); }
@@ -45,7 +59,7 @@ class StepsByBlocks {
   }
   Values attend(size_t head, ValueView query, uint32_t first, uint32_t last, const int32_t* /*sink*/) const {
     return steps_.attend(steps_.quantize_head(query), histories_[head], first,
-                         config_->dithers_attention_over(last - first + 1));
+                         config_->dithers_attention_over(last - first + 1), last + 1);
   }
 
  private:
@@ -77,10 +91,9 @@ class StepsByWholeRows {
     return whole_row::quantize(values, outliers);
   }
   Quantized quantize_attended(ValueView values) const { return quantize(values); }
-  Values multiply(const Matrix& matrix, const Quantized& input,
-                  OutputKind output = OutputKind::kValues) const {
-    Values out(matrix.scales.size());
-    whole_row::multiply(matrix.view(), {&input, 1}, output, out.data(), 0);
+  Values multiply(const MatrixView& matrix, std::span<const Quantized> inputs, OutputKind output) const {
+    Values out(inputs.size() * matrix.scales.size());
+    whole_row::multiply(matrix, inputs, output, out.data(), matrix.scales.size());
     return out;
   }
   Values rotate(ValueView head, const Rotation& rotation) const { return whole_row::rotate(head, rotation); }

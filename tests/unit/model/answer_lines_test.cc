@@ -59,6 +59,17 @@ TEST_F(AnswerLinesTest, AStopStringEndsTheAnswer) {
   EXPECT_EQ(stopped["finish_reason"], "stop");
 }
 
+TEST_F(AnswerLinesTest, ExpectedTokensAreNotTakenOnTrust) {
+  json request = {{"prompt", "Hello"}, {"max_tokens", 9}};
+  const json right = answer(request.dump()).at(0);
+  request["expected_token_ids"] = right["token_ids"];
+  request["expected_token_ids"][4] = 7;
+  EXPECT_EQ(answer(request.dump()).at(0), right);
+  request["expected_token_ids"][4] = -1;
+  EXPECT_TRUE(answer(request.dump()).empty());
+  EXPECT_THAT(outcome_.error().message, testing::StartsWith("line 1: `expected_token_ids`"));
+}
+
 TEST_F(AnswerLinesTest, NamesABadLineAfterAnsweringThoseBefore) {
   const std::string good = "{\"prompt\": \"a\", \"max_tokens\": 2}\n";
   EXPECT_EQ(answer(good + "\n{\"prompt\": 5}\n" + good).size(), 1);

@@ -4,8 +4,10 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <numeric>
 #include <thread>
 
+#include "model/answer.h"
 #include "model/presets.h"
 #include "model/synthetic.h"
 #include "model/tensors.h"
@@ -16,17 +18,17 @@ namespace {
 
 using testing::HasSubstr;
 
-struct Answer {
+struct Known {
   uint64_t prompt_checksum = 0;
   std::vector<Token> tokens;
 
-  bool operator==(const Answer&) const = default;
+  bool operator==(const Known&) const = default;
 };
 
-Answer known_request(const ReferenceModel& model) {
+Known known_request(const ReferenceModel& model) {
   ReferenceStream stream(model);
   for (Token token = 1; token <= 5; ++token) EXPECT_TRUE(stream.feed(token));
-  Answer answer{stream.checksum(), {}};
+  Known answer{stream.checksum(), {}};
   while (answer.tokens.size() < 6) {
     answer.tokens.push_back(*stream.next_token({.seed = 1, .temperature = 52429, .top_p = 62259}));
     EXPECT_TRUE(stream.feed(answer.tokens.back()));
@@ -56,7 +58,7 @@ class TamperedSource final : public TensorSource {
 
 // docs/model.md lists these. They come from the NumPy implementation in tests/spec.
 TEST(ReferenceTest, GivesTheKnownAnswers) {
-  const std::pair<const char*, Answer> known[] = {
+  const std::pair<const char*, Known> known[] = {
       {"tiny", {0xac386ff1a22501f5, {3023, 3413, 1625, 1332, 713, 1760}}},
       {"fernhollow", {0xed8b2925c9c0b845, {3142, 2872, 2248, 1210, 1050, 2747}}},
       {"medium", {0x60bc24fae2302347, {3081, 1721, 1979, 284, 1691, 3950}}}};
@@ -76,10 +78,50 @@ TEST(ReferenceTest, ReadsAgainWhatItHasNoRoomToKeep) {
 
 TEST(ReferenceTest, ThreadsShareOneModel) {
   const SyntheticWeights weights(*find_preset("tiny"));
-  const Answer expected = known_request(ReferenceModel(weights));
+  const Known expected = known_request(ReferenceModel(weights));
   const ReferenceModel shared(weights, 400'000);
   std::vector<std::jthread> threads(4);
   for (auto& thread : threads) thread = std::jthread([&] { EXPECT_EQ(known_request(shared), expected); });
+}
+
+TEST(ReferenceTest, ManyPositionsOnManyThreadsEqualOneAtATime) {
+  ModelConfig config = *find_preset("medium");
+  config.layers = 2;
+  config.experts = 20;
+  config.hidden = config.expert_width = 448;
+  std::vector<Token> text(40);
+  std::iota(text.begin(), text.end(), 100);
+  for (const ModelConfig& variant : {config, *with_four_bit_experts(config)}) {
+    const SyntheticWeights weights(variant);
+    const ReferenceModel alone(weights, ReferenceModel::kDefaultMemoryLimit, 1);
+    const ReferenceModel threaded(weights, 0, 5);
+    ReferenceStream together(threaded);
+    ASSERT_TRUE(together.feed(std::span(text).first(7)) && together.feed(std::span(text).subspan(7)));
+    ReferenceStream apart(alone);
+    for (const Token token : text) ASSERT_TRUE(apart.feed(token));
+    EXPECT_EQ(together.checksum(), apart.checksum());
+    EXPECT_EQ(together.logits(together.hidden_states())->back(), *apart.logits());
+  }
+}
+
+TEST(ReferenceTest, AGuessSavesReadingAndNeverChangesTheAnswer) {
+  const Generation generation{{300, 301, 302}, {.seed = 3, .temperature = 52429}, 50, true};
+  const auto answer_with = [&](std::span<const Token> guess) {
+    const TamperedSource source;
+    Answer answer = *reference_answer(ReferenceModel(source, 0), nullptr, generation, guess);
+    return std::pair(std::move(answer), source.reads.load());
+  };
+  const auto [right, reads] = answer_with({});
+  EXPECT_LT(answer_with(right.tokens).second, reads / 10);
+  for (const auto& [index, token] :
+       {std::pair(0, 7U), {1, 7U}, {33, 7U}, {49, 7U}, {20, 1U << 30}, {55, 7U}}) {
+    std::vector<Token> guess = right.tokens;
+    guess.resize(60);
+    guess[index] = token;
+    const Answer answer = answer_with(guess).first;
+    EXPECT_EQ(answer.tokens, right.tokens) << index;
+    EXPECT_EQ(answer.checksums, right.checksums) << index;
+  }
 }
 
 TEST(ReferenceTest, RefusesUnknownTokensAndTooLongATextButCarriesOn) {
