@@ -39,6 +39,8 @@ struct Layout {
   std::vector<Shard> shards;
   // Runners wait for each other at each layer, so that one owner reads each expert for all their rows.
   bool in_step = false;
+  // Each span's holders also keep a share of the output matrix, and hubs keep none.
+  bool splits_head = false;
 
   uint32_t part_count() const { return spans.size() + shards.size(); }
   bool is_span(PartId part) const { return part < spans.size(); }

@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "model/head_share.h"
 #include "model/span_cache.h"
 #include "model/weights.h"
 #include "plan/cost_model.h"
@@ -213,6 +214,7 @@ std::optional<Layout> settle_fixed_layout(ClusterConfig& config, const ModelConf
 Layout make_layout(const Cut& cut, const ModelConfig& model) {
   Layout layout{.kind = cut.kind.value()};
   layout.in_step = layout.kind != LayoutKind::kSpans && has_large_experts(model);
+  layout.splits_head = layout.kind != LayoutKind::kPerLayer && has_large_head(model);
   const uint32_t spans = layout.kind == LayoutKind::kPerLayer ? 1 : cut.spans;
   MOEHUB_CHECK(spans > 0 && (layout.kind == LayoutKind::kSpans || cut.shards_per_layer > 0));
   for (const auto& [first, count] : split_evenly(model.layers, spans)) layout.spans.push_back({first, count});
@@ -244,6 +246,8 @@ std::vector<PartNeed> part_needs(const Layout& layout, const ModelConfig& model,
     } else {
       const Span& span = layout.spans[part];
       need.weight_bytes = span.layer_count * LayerWeights::bytes_for(model);
+      if (layout.splits_head)
+        need.weight_bytes += HeadShare::bytes_for(model, HeadShare::ids_of(model, part, layout.spans.size()));
       const auto lease = [&](uint32_t positions) {
         return SpanCache::bytes_for(model, span.first_layer, span.layer_count, positions);
       };

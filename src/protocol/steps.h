@@ -57,6 +57,7 @@ struct StepBatch {
   bool returns_all_rows = false;  // else only the last row of each step
   bool is_inside_prompt = false;  // no token is ever drawn from its rows, so they come back as zeros
   uint8_t prompt_share = 0;       // the percentage of a busy runner's time that pieces should get
+  uint8_t rank = 0;               // a piece goes ahead of waiting pieces of a higher rank
   Route route;
   std::vector<HopTime> times;  // of the spans before `span`
   std::vector<Step> steps;

@@ -8,6 +8,8 @@ namespace moehub {
 namespace {
 
 constexpr size_t kMostSpareBatches = 32;
+// So that no piece waits for ever.
+constexpr uint32_t kMostTimesPassed = 4;
 
 // Closes the gaps in the steps and their rows.
 void leave_out(StepBatch& batch, const std::vector<bool>& refused, bool last_rows_only, size_t row_bytes) {
@@ -58,7 +60,6 @@ void StepQueue::receive(const Envelope& envelope, Micros now) {
   open->began = kNever;
   open->unfinished = batch.steps.size() + 1;
   open->refused.assign(batch.steps.size(), false);
-  prompt_share_ = batch.prompt_share;
 
   // In a loop of its own, so that its cache misses overlap.
   for (const Step& step : batch.steps)
@@ -114,7 +115,21 @@ void StepQueue::line_up(QueuedStep queued, Micros now) {
   queued.hidden = queued.hidden.subspan(known * row_bytes_);
   Line& ready = line(queued.open->batch.decoding);
   ready.rows += queued.rows();
-  ready.steps.push_back(std::move(queued));
+  if (queued.open->batch.decoding) return ready.steps.push_back(std::move(queued));
+  const auto place = std::ranges::find_if(ready.steps, [&](const QueuedStep& it) {
+    return it.open->batch.rank > queued.open->batch.rank && it.times_passed < kMostTimesPassed;
+  });
+  if (place != ready.steps.end()) ++place->times_passed;
+  ready.steps.insert(place, std::move(queued));
+}
+
+uint32_t StepQueue::prompt_share() const {
+  constexpr uint32_t kUsualShare = 33;
+  uint32_t share = 0;
+  for (const OpenBatch& open : open_) {
+    if (!open.batch.decoding) share = std::max<uint32_t>(share, open.batch.prompt_share);
+  }
+  return share == 0 ? kUsualShare : share;
 }
 
 uint32_t StepQueue::leading_rows() const {

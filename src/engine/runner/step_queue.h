@@ -28,6 +28,7 @@ struct QueuedStep {
   CachePtr cache;
   uint32_t position = 0;
   std::span<uint8_t> hidden;  // inside the batch: the inputs, and then the outputs
+  uint32_t times_passed = 0;
 
   const Step& step() const { return open->batch.steps[index]; }
   uint32_t end() const { return step().position + step().count; }
@@ -55,8 +56,8 @@ class StepQueue {
   void refuse(const QueuedStep& step, Micros now);
   std::vector<uint64_t> serials_of(Address hub) const;
   void drop_buffers();
-  // The latest word of any hub.
-  uint32_t prompt_share() const { return prompt_share_; }
+  // The most that any piece here asks for.
+  uint32_t prompt_share() const;
 
  private:
   struct Line {
@@ -81,7 +82,6 @@ class StepQueue {
   Line decoding_;
   Line pieces_;
   boost::unordered_flat_map<const StreamCache*, std::deque<QueuedStep>> behind_busy_caches_;
-  uint32_t prompt_share_ = 33;
   std::vector<CachePtr> opened_;
 };
 
