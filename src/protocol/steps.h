@@ -35,9 +35,7 @@ struct Step {
   uint32_t position = 0;
   uint32_t count = 0;
   uint32_t capacity = 0;  // positions to lease
-  // Names the rows before `position`: a runner that lacks them looks them up, and one that has them keeps
-  // them.
-  std::optional<PrefixKey> prefix;
+  std::optional<Outline> outline;
 
   CacheName name() const { return {id, generation_hash}; }
 };

@@ -23,7 +23,7 @@ class SpanRunner final : public Actor {
         holdings_(holdings),
         executor_(context.machine.executor),
         caches_(context, holdings, std::bind_front(&SpanRunner::add_load, this)),
-        queue_(context, caches_.table(), caches_.checkpoints()),
+        queue_(context, caches_),
         dispatcher_(context),
         gathering_(context) {
     load_.threads = executor_ ? executor_->threads() : 0;
@@ -194,9 +194,7 @@ class SpanRunner final : public Actor {
     if (!batch.decoding) pieces_move_until_ = now + waits::kCacheRenewal;
     if (cache.is_retired()) return;
     cache.note_use({}, now);
-    caches_.mirror().add(step.cache, step.step().stamp, batch.route[batch.span],
-                         {step.position, step.end(), true}, new_rows, now);
-    caches_.checkpoints().note_step(cache, step.rows(), batch.is_inside_prompt, now);
+    caches_.keep_rows(step.cache, batch, step.step(), step.position, new_rows, now);
   }
 
   void add_load(Located& answer) const {

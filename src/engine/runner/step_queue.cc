@@ -30,11 +30,8 @@ void leave_out(StepBatch& batch, const std::vector<bool>& refused, bool last_row
 
 }  // namespace
 
-StepQueue::StepQueue(const EngineContext& context, CacheTable& caches, Checkpoints& checkpoints)
-    : context_(context),
-      caches_(caches),
-      checkpoints_(checkpoints),
-      row_bytes_(hidden_bytes(context.config)) {}
+StepQueue::StepQueue(const EngineContext& context, CacheDesk& caches)
+    : context_(context), caches_(caches), row_bytes_(hidden_bytes(context.config)) {}
 
 bool StepQueue::is_well_formed(const StepBatch& batch) const {
   uint64_t rows = 0;
@@ -62,8 +59,7 @@ void StepQueue::receive(const Envelope& envelope, Micros now) {
   open->refused.assign(batch.steps.size(), false);
 
   // In a loop of its own, so that its cache misses overlap.
-  for (const Step& step : batch.steps)
-    opened_.push_back(caches_.open(step.name(), batch.span, step.capacity, step.stamp));
+  for (const Step& step : batch.steps) opened_.push_back(caches_.open(step, batch.span));
   std::span<uint8_t> rest = batch.hidden;
   for (uint32_t index = 0; index < opened_.size(); ++index) {
     const Step& step = batch.steps[index];
@@ -92,13 +88,8 @@ void StepQueue::begin(QueuedStep queued, Micros now) {
   const Step& step = queued.step();
   cache.begin_step();
   if (cache.is_retired()) return refuse(queued, now);
-  if (step.prefix) caches_.take_prefix(cache, {*step.prefix, step.position}, now);
-  if (cache.can_step(step.position) ||
-      !std::ranges::binary_search(checkpoints_.positions(step.name(), cache.span(), now), step.position)) {
-    return line_up(std::move(queued), now);
-  }
-  checkpoints_.restore(queued.cache, step.position,
-                       [this, queued] { line_up(queued, context_.clock.now()); });
+  if (caches_.take_kept_rows(cache, step.position, step.outline, now)) return line_up(std::move(queued), now);
+  caches_.restore(queued.cache, step.position, [this, queued] { line_up(queued, context_.clock.now()); });
 }
 
 void StepQueue::line_up(QueuedStep queued, Micros now) {
@@ -108,7 +99,6 @@ void StepQueue::line_up(QueuedStep queued, Micros now) {
     MOEHUB_PROBE("engine.rows_missing");
     return refuse(queued, now);
   }
-  if (step.prefix) caches_.keep_prefix(cache, {*step.prefix, step.position}, now);
   const uint32_t known = cache.prepare_step(step, queued.hidden);
   if (known == step.count) return finish(queued, now);
   queued.position += known;

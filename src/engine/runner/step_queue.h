@@ -7,7 +7,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "engine/cache/cache_table.h"
+#include "engine/cache/cache_desk.h"
 
 namespace moehub {
 
@@ -39,7 +39,7 @@ struct QueuedStep {
 // cache has one step ready at a time, and its next then joins the back of the line, so prompts take turns.
 class StepQueue {
  public:
-  StepQueue(const EngineContext& context, CacheTable& caches, Checkpoints& checkpoints);
+  StepQueue(const EngineContext& context, CacheDesk& caches);
 
   void receive(const Envelope& envelope, Micros now);
   uint32_t ready_rows(bool decoding) const { return line(decoding).rows; }
@@ -74,8 +74,7 @@ class StepQueue {
   void send_on(OpenBatch& open, Micros now);
 
   EngineContext context_;
-  CacheTable& caches_;
-  Checkpoints& checkpoints_;
+  CacheDesk& caches_;
   size_t row_bytes_;
   std::list<OpenBatch> open_;
   std::list<OpenBatch> spare_;
