@@ -59,6 +59,14 @@ struct Generation {
   bool operator==(const Generation&) const = default;
 };
 
+// When a request is computed, if others want the workers too.
+struct Precedence {
+  bool flex = false;     // only with the capacity that the others leave
+  int32_t priority = 0;  // among one owner's requests, the lowest goes first
+
+  bool operator==(const Precedence&) const = default;
+};
+
 // What a stream was asked to do. It never changes once saved, except that times merge by maximum.
 struct Request {
   Generation generation;
@@ -78,6 +86,8 @@ struct Request {
   bool prompt_is_dated = false;
   // It is a choice of a list that may be refused for this long after `created_wall`, and then costs nothing.
   Micros refusable_for = 0;
+  Precedence precedence;
+  std::string team;  // if set, its prefixes are shared with all keys of that team instead of its owner
 };
 
 // kStop (end token or stop string) and kLength follow from the tokens; the others need a majority's vote.

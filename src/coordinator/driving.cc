@@ -154,7 +154,10 @@ Micros Driving::take_over(Stream& stream, const RecordView& found) {
                                                 .fresh = stream.creating && never_claimed && saved == 0,
                                                 .has_reader = stream.reading > 0 || stream.creating,
                                                 .cache_salt = record->request.cache_salt,
-                                                .cached_tokens = record->request.cached_tokens});
+                                                .cached_tokens = record->request.cached_tokens,
+                                                .precedence = record->request.precedence,
+                                                .team = record->request.team,
+                                                .created_wall = record->request.created_wall});
   }
   return clock_.now() + kReviewInterval;
 }

@@ -54,6 +54,8 @@
   /* Copies of each attention cache in workers' memory, and the room for checkpoints on each one's disk. */ \
   COUNT(cache_copies, 3, 2, 3)                                                                         \
   COUNT(checkpoint_disk_mib, 8192, 0, 1'000'000'000)                                                   \
+  /* The most of a worker's cache memory that prefixes take. */                                        \
+  COUNT(prefix_memory_mib, 1'000'000'000, 0, 1'000'000'000)                                            \
   /* What the planner provides for, in each group. */                                                  \
   COUNT(min_copies, 2, 1, 8)                                                                           \
   COUNT(planned_streams, 400, 1, 1'000'000)                                                            \

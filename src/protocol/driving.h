@@ -29,6 +29,8 @@ struct FindRoom {
   bool may_displace_mirrors = false;  // as in Submit
   OwnerId owner = 0;
   std::string cache_salt;
+  bool flex = false;  // it gets only room that others are unlikely to need
+  std::string team;
 };
 
 struct RoomFound {
@@ -57,6 +59,9 @@ struct StartStream {
   std::string cache_salt;
   // As its clients are told, so a fresh stream takes no longer prefix that has appeared since.
   std::optional<uint32_t> cached_tokens;
+  Precedence precedence;
+  std::string team;
+  Micros created_wall = 0;
 };
 
 struct SavedCount {
