@@ -1,0 +1,179 @@
+#!/usr/bin/env python3
+"""Runs the real job, shrunk to this machine, and prints the share of the roofline that it reaches.
+
+`scale` is all 15 workers at a sixteenth of their size, and `slice` two of them at their real width.
+Each worker gets cores of its own. They are meant for 32 cores, and `slice` needs 40 GB of memory.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import random
+import re
+import subprocess
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from local_cluster import local_cluster
+from roofline import Round, roofline
+
+
+@dataclass(frozen=True)
+class Shape:
+    workers: int
+    users: int
+    up_options: str = ""
+
+
+SHAPES = {
+    "scale": Shape(workers=15, users=400),
+    # Its experts stay split, as the real job's must.
+    "slice": Shape(2, 54, "--worker-memory 20GiB --layout mixed --set spans=1 --set planned_streams=54"),
+}
+FAULTS = {"kill": "--fault 5:kill:w1", "freeze": "--fault 5:freeze:w1", "slow": "--slow-worker w1"}
+PROMPT_TOKENS = 250
+ANSWER_TOKENS = 500
+WARM_UP_S = 6
+CORES_FOR_THE_REST = 2
+
+
+def ask(*argv: object) -> Any:
+    done = subprocess.run([str(word) for word in argv], stdout=subprocess.PIPE, check=False)
+    if not done.stdout:
+        raise SystemExit(f"{argv[0]} {argv[1]} failed.")
+    return json.loads(done.stdout)
+
+
+def write_requests(path: Path, users: int, seed: int) -> Path:
+    """First answers need no prompt, and end one after another: so the load is steady from the start."""
+    draw = random.Random(seed)
+    sizes = [(4, 3 + ANSWER_TOKENS * user // users) for user in range(users)]
+    draw.shuffle(sizes)
+    sizes += [(round(PROMPT_TOKENS * draw.uniform(0.9, 1.1)), ANSWER_TOKENS) for _ in range(10 * users)]
+    with path.open("w") as lines:
+        for prompt, answer in sizes:
+            body = {
+                "prompt": draw.choices(range(10, 4096), k=prompt),
+                "max_tokens": answer,
+                "ignore_eos": True,
+            }
+            print(json.dumps({**body, "temperature": 0.8, "top_p": 0.95}), file=lines)
+    return path
+
+
+def give_each_worker_its_cores(folder: Path, cores: list[int], threads: int) -> None:
+    """The coordinators and the load share what is left."""
+    nodes = json.loads((folder / "nodes.json").read_text())["nodes"]
+    workers = [node["name"] for node in nodes if node["role"] == "worker"]
+    shares = {name: set(cores[i * threads :][:threads]) for i, name in enumerate(workers)}
+    for node in nodes:
+        share = shares.get(node["name"], set(cores[len(workers) * threads :]))
+        for thread in Path(f"/proc/{node['pid']}/task").iterdir():
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(
+                    int(thread.name), share & os.sched_getaffinity(int(thread.name)) or share
+                )
+
+
+def on_cores(cores: list[int]) -> list[str]:
+    return ["taskset", "--cpu-list", ",".join(map(str, cores))]
+
+
+def status_once_loaded(moehub: Path, folder: Path) -> Any:
+    while True:
+        status = ask(moehub, "status", "--dir", folder, "--json")
+        states = {node["state"] for node in status["nodes"]}
+        if "failed" in states:
+            raise SystemExit("A worker could not load its weights.")
+        if states == {"up"}:
+            return status
+        time.sleep(0.5)
+
+
+def mean_round(report: Any) -> Round:
+    counters = report["raw"]["server"]["counters"]
+    made = min(report["stream_rate"]["mean"] * (WARM_UP_S + report["seconds"] / 2), ANSWER_TOKENS)
+    with_prompts = made / ANSWER_TOKENS
+    return Round(
+        streams=report["streams"],
+        prompt_rows=report["streams"] * counters["/prompt_tokens"] / counters["/tokens"],
+        context=with_prompts * (PROMPT_TOKENS + made / 2) + (1 - with_prompts) * made,
+    )
+
+
+def describe(report: Any, config: Any, limits: Any, round_trip_us: float) -> str:
+    work = mean_round(report)
+    least = roofline(config, work, limits, round_trip_us / 1e6)
+    rate, best = report["tokens_per_second"], work.streams / least.seconds
+    gap, first = report["gap_ms"], report["first_token_ms"]
+    return (
+        f"{rate:.0f} tokens/s, {rate / best:.0%} of the roofline's {best:.0f}\n"
+        f"  gap p50 {gap['p50']:.0f}, p99 {gap['p99']:.0f}, longest {gap['max']:.0f} ms"
+        f" ({gap['max'] / gap['p50']:.1f} usual gaps); first token p50 {first['p50']:.0f},"
+        f" p99 {first['p99']:.0f} ms\n"
+        f"  {report['refusals']} refused, {report['failed']} failed, {report['checked_answers']} checked,"
+        f" {report['violations']} wrong\n"
+        f"  limits with {limits['isa']}: {limits['multiply_adds'] / 1e9:.0f} G multiply-adds/s,"
+        f" {limits['bytes'] / 1e9:.0f} GB/s, round trip {round_trip_us / 1e3:.2f} ms\n"
+        f"  {work.streams:.0f} streams and {work.prompt_rows:.0f} prompt rows need"
+        f" {least.arithmetic * 1e3:.0f} ms of arithmetic, {least.reading * 1e3:.0f} of reading and"
+        f" {least.round_trips * 1e3:.0f} of round trips"
+    )
+
+
+def measure(arguments: argparse.Namespace, name: str, model: Path) -> bool:
+    """Prints a run's figures, and says whether every stream was served rightly."""
+    shape, moehub, server = SHAPES[name], arguments.moehub, arguments.server or arguments.moehub
+    cores = sorted(os.sched_getaffinity(0))
+    threads = (len(cores) - CORES_FOR_THE_REST) // shape.workers
+    if threads < 1:
+        raise SystemExit(f"{name} needs {shape.workers + CORES_FOR_THE_REST} cores.")
+    busy = threads * shape.workers
+    limits = ask(*on_cores(cores[:busy]), moehub.resolve().with_name("machine_limits"))
+    synth = [moehub, "synth", "--preset", name, "--expert-bits", arguments.expert_bits, "--no-weights"]
+    subprocess.run([*synth, "--out", model], stdout=subprocess.DEVNULL, check=True)
+
+    settings = [f"--set={setting}" for setting in [f"workers.threads={threads}", *arguments.set]]
+    options = [f"--model={model}", f"--workers={shape.workers}", *shape.up_options.split(), *settings]
+    with local_cluster(server, *options) as folder:
+        idle = status_once_loaded(server, folder)
+        give_each_worker_its_cores(folder, cores, threads)
+        load = f"--users {shape.users} --ramp 0.3 --warmup {WARM_UP_S} --seconds {arguments.seconds}"
+        load += f" --seed {arguments.seed} --check {arguments.check} {FAULTS.get(arguments.fault, '')}"
+        requests = write_requests(folder / "requests.jsonl", shape.users, arguments.seed)
+        bench = [moehub, "bench", "--dir", folder, "--workload", requests, "--quiet", "--json", *load.split()]
+        report = ask(*on_cores(cores[busy:]), *bench)
+    if report["gap_ms"]["p50"] == 0:
+        raise SystemExit("Too few tokens arrived: give more --seconds.")
+    round_trip_us = min(node["round_trip_us"] for node in idle["nodes"] if node["role"] == "worker")
+    config = json.loads((model / "config.json").read_text())
+    print(f"{name}: {describe(report, config, limits, round_trip_us)}", flush=True)
+    return not (report["refusals"] or report["failed"] or report["violations"])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("moehub", type=Path, help="with the program machine_limits beside it")
+    parser.add_argument("--shape", choices=SHAPES, help="[both]")
+    parser.add_argument("--expert-bits", choices=["4", "8"], default="8")
+    parser.add_argument("--fault", choices=FAULTS, help="what happens to one worker")
+    parser.add_argument("--server", type=Path, help="another moehub to run the cluster, such as an older one")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `moehub up`")
+    parser.add_argument("--seconds", type=float, default=20, help="to measure")
+    parser.add_argument("--check", type=int, default=1, help="answers to compare with the reference")
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="repeats the requests")
+    arguments = parser.parse_args()
+    processor = re.findall(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())[0]
+    print(f"{processor}, seed {arguments.seed}")
+    for name in [arguments.shape] if arguments.shape else SHAPES:
+        with tempfile.TemporaryDirectory() as model:
+            if not measure(arguments, name, Path(model)):
+                raise SystemExit(1)
+
+
+if __name__ == "__main__":
+    main()
