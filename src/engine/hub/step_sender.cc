@@ -5,16 +5,6 @@ namespace {
 
 constexpr size_t kMostBatchBytes = kMaxMessageBytes / 4;
 
-// Rows are kept where prompts diverge, where a follow-up turn would, and where this stream took them from.
-std::optional<PrefixKey> prefix_at(const HubStream& stream, uint32_t position, uint32_t pass_rows) {
-  if (position == 0 || position % kPrefixBlock != 0 || position >= stream.prompt_length ||
-      position / kPrefixBlock > stream.prefix_keys.size())
-    return {};
-  const bool keep = position == stream.shared_prefix || position == stream.start ||
-                    position + pass_rows >= stream.prompt_length;
-  return keep ? std::optional(stream.prefix_keys[position / kPrefixBlock - 1]) : std::nullopt;
-}
-
 }  // namespace
 
 StepSender::StepSender(const EngineContext& context, const HeadWeights& head, const HubStreams& streams,
@@ -48,8 +38,7 @@ Micros StepSender::poll(Micros now) {
     if (!keep_to_track_(*stream, now_)) continue;
     Flight flight{stream->route};
     const uint32_t piece = tuning_.piece_rows(stream->sent);
-    // A prefix is kept only where a step starts.
-    const uint32_t end = stream->shared_prefix > stream->sent ? stream->shared_prefix : stream->tokens.size();
+    const uint32_t end = stream->tokens.size();
     add_step(flight, *stream, std::min(piece - stream->sent % piece, end - stream->sent));
     pieces_.note_sent(flight.rows);
     send(std::move(flight));
@@ -74,9 +63,7 @@ void StepSender::send_decoding(const Route& route, std::span<const Ticket> ticke
 
 void StepSender::add_step(Flight& flight, HubStream& stream, uint32_t count) {
   batch_.steps.resize(flight.streams.size());
-  ++stream.stamp.serial;
-  batch_.steps.push_back({stream.id, stream.generation_hash, stream.stamp, stream.sent, count,
-                          stream.capacity, prefix_at(stream, stream.sent, tuning_.pass_prompt_rows)});
+  batch_.steps.push_back(stream.next_step(count));
   batch_.hidden.resize((flight.rows + count) * row_bytes_);
   for (uint32_t row = 0; row < count; ++row)
     head_.embed(stream.tokens[stream.sent++], &batch_.hidden[flight.rows++ * row_bytes_]);
