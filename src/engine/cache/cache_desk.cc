@@ -45,7 +45,7 @@ bool CacheDesk::take_kept_rows(StreamCache& cache, uint32_t position, const std:
 
 void CacheDesk::keep_rows(const CachePtr& cache, const StepBatch& batch, const Step& step, uint32_t from,
                           ByteView rows, Micros now) {
-  const uint32_t end = step.position + step.count;
+  const uint32_t end = from + rows.size() / cache->rows().row_bytes(true);
   mirror_.add(cache, step.stamp, batch.route[batch.span], {from, end, true}, rows, now);
   checkpoints_.note_step(*cache, end - from, batch.is_inside_prompt, now);
 }

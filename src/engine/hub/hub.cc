@@ -105,6 +105,8 @@ class Hub final : public Actor {
                       .generation_hash = name.generation_hash,
                       .stamp = {start.driver},
                       .has_reader = start.has_reader,
+                      .owner = start.owner,
+                      .precedence = start.precedence,
                       .track = room ? room->track : routes_.join(),
                       .progress_at = now_,
                       .sampling = generation.sampling,

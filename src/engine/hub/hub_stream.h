@@ -44,6 +44,8 @@ struct HubStream {
   bool decoding = false;       // else its rows go in pieces
   bool awaits_saving = false;  // it is kRunAhead tokens ahead
   bool has_reader = true;
+  OwnerId owner = 0;
+  Precedence precedence;
   uint32_t track = 0;
   uint32_t routes_version = 0;  // that its route was last compared with
   uint32_t route_serial = 0;    // earlier steps are of earlier attempts
