@@ -10,6 +10,7 @@
 #include <fmt/core.h>
 #include <CLI/CLI.hpp>
 
+#include "kernels/thread_pool.h"
 #include "net/network.h"
 
 namespace moehub {
@@ -21,6 +22,8 @@ struct Options {
   size_t peers = 1;
   size_t bytes = 300;
   size_t rounds = 20'000;
+  size_t at_once = 1;
+  size_t threads = 1;
   double rtt_ms = 0;
   bool asio = false;
 };
@@ -36,29 +39,29 @@ struct Echo : Actor {
 
 struct Pinger : Actor {
   Pinger(Transport& transport, const Options& options)
-      : transport(transport), rounds(options.rounds), body(options.bytes) {}
+      : transport(transport), options(options), body(options.bytes) {}
   void on_message(const Envelope&) override {
-    if (--awaited > 0) return;
-    times.push_back(clock.now() - sent_at);
-    if (times.size() == rounds) done.set_value();
+    if (++echoes % peers.size() > 0) return;
+    times.push_back(clock.now() - sent_at[times.size()]);
+    if (times.size() == options.rounds) done.set_value(clock.now() - sent_at.front());
   }
   Micros poll() override {
-    if (awaited > 0 || times.size() == rounds) return kNever;
-    sent_at = clock.now();
-    awaited = peers.size();
-    for (const Address peer : peers) transport.send_bytes(peer, kPing, body);
+    while (sent_at.size() < std::min(options.rounds, times.size() + options.at_once)) {
+      sent_at.push_back(clock.now());
+      for (const Address peer : peers) transport.send_bytes(peer, kPing, body);
+    }
     return kNever;
   }
 
   Transport& transport;
-  const size_t rounds;
+  const Options options;
   const Bytes body;
   SystemClock clock;
   std::vector<Address> peers;
-  size_t awaited = 0;
-  Micros sent_at = 0;
+  size_t echoes = 0;
+  std::vector<Micros> sent_at;
   std::vector<Micros> times;
-  std::promise<void> done;
+  std::promise<Micros> done;
 };
 
 void measure(const Options& options) {
@@ -67,10 +70,12 @@ void measure(const Options& options) {
                {.identity = {.name = name}, .secret = "bench", .delay = std::llround(options.rtt_ms * 500)})
         .value();
   };
+  ThreadPool pool(options.threads);
   std::vector<std::unique_ptr<Network>> nodes;
   Network& hub = *nodes.emplace_back(listen("hub"));
   Pinger pinger(hub.lane(0), options);
   hub.lane(0).add(pinger);
+  hub.lane(0).share_links_with(pool);
   std::deque<Echo> echoes;
   Directory directory;
   for (size_t i = 0; i < options.peers; ++i) {
@@ -85,7 +90,7 @@ void measure(const Options& options) {
     if (options.asio) node->lane(0).io();
     node->start();
   }
-  pinger.done.get_future().wait();
+  const Micros took = pinger.done.get_future().get();
 
   const double messages = 2.0 * options.rounds * options.peers;
   double reads = 0;
@@ -104,6 +109,7 @@ void measure(const Options& options) {
       "sleeps\n",
       pinger.times[options.rounds / 2], pinger.times[options.rounds * 99 / 100], each(usage.ru_utime),
       each(usage.ru_stime), reads / messages, sleeps / messages);
+  fmt::print("the hub moved {:.2f} GB/s each way\n", messages / 2 * options.bytes / took / 1000);
 }
 
 }  // namespace
@@ -115,6 +121,9 @@ int main(int argc, char** argv) try {
   app.add_option("--peers", options.peers)->check(CLI::PositiveNumber);
   app.add_option("--bytes", options.bytes);
   app.add_option("--rounds", options.rounds)->check(CLI::PositiveNumber);
+  app.add_option("--at-once", options.at_once, "Rounds that are under way together")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--threads", options.threads, "That share the hub's links")->check(CLI::PositiveNumber);
   app.add_option("--rtt-ms", options.rtt_ms);
   app.add_flag("--asio", options.asio, "Sleep in an io_context, as API lanes do");
   CLI11_PARSE(app, argc, argv);

@@ -63,17 +63,21 @@ void visit_bytes(const T& value, const auto& take) {
   }
 }
 
+template <typename T>
+void encode_at(const T& value, uint8_t* out) {
+  visit_bytes(value, [&out](const void* data, size_t size) {
+    std::memcpy(out, data, size);
+    out += size;
+  });
+}
+
 // Appends to `out`, which grows once.
 template <typename T>
 __attribute__((flatten)) void encode(const T& value, Bytes& out) {
   size_t total = 0;
   visit_bytes(value, [&total](const void*, size_t size) { total += size; });
   out.resize(out.size() + total);
-  uint8_t* next = out.data() + out.size() - total;
-  visit_bytes(value, [&next](const void* data, size_t size) {
-    std::memcpy(next, data, size);
-    next += size;
-  });
+  encode_at(value, out.data() + out.size() - total);
 }
 
 // Consumes one value from the front of `in`, reusing the storage in `value`. Enums are not range-checked.

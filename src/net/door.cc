@@ -202,8 +202,7 @@ class AsioDoor final : public Door {
   void shake_hands(const AttemptPtr& attempt) {
     limit(attempt, kHandshakeLimit);
     const auto role = attempt->dialling ? TlsSession::Role::kDialler : TlsSession::Role::kAcceptor;
-    attempt->link =
-        std::make_unique<Link>(Descriptor(attempt->socket.release()), tls_, role, options_.delay > 0);
+    attempt->link = std::make_unique<Link>(Descriptor(attempt->socket.release()), tls_, role);
     attempt->watcher.assign(attempt->link->fd());
     write_and_wait(attempt);
   }
@@ -251,7 +250,7 @@ class AsioDoor final : public Door {
     Bytes frame;
     wire::encode(Hello{options_.identity, boot_, Address::of(node_, attempt.lane), attempt.peer}, body);
     append_frame(frame, kHelloFrame, body);
-    attempt.link->encrypt(frame);
+    attempt.link->take(frame);
     attempt.greeted = true;
   }
 

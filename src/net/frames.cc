@@ -1,5 +1,6 @@
 #include "net/frames.h"
 
+#include <algorithm>
 #include <cstring>
 #include <utility>
 
@@ -9,45 +10,53 @@ namespace moehub {
 
 void append_frame(Bytes& out, MessageKind kind, ByteView body) {
   MOEHUB_CHECK(body.size() <= kMaxFrameBytes);
-  const auto size = static_cast<uint32_t>(body.size());
-  uint8_t header[kFrameHeaderBytes];
-  std::memcpy(header, &size, sizeof size);
-  std::memcpy(header + sizeof size, &kind, sizeof kind);
-  out.insert(out.end(), std::begin(header), std::end(header));
-  out.insert(out.end(), body.begin(), body.end());
+  append_frame_in_place(out, kind, [body](Bytes& to) { to.insert(to.end(), body.begin(), body.end()); });
+}
+
+size_t append_frame_in_place(Bytes& out, MessageKind kind, const Transport::AppendBody& append) {
+  const size_t start = out.size();
+  out.resize(start + kFrameHeaderBytes);
+  append(out);
+  const size_t body_bytes = out.size() - start - kFrameHeaderBytes;
+  const auto size = static_cast<uint32_t>(body_bytes);
+  std::memcpy(&out[start], &size, sizeof size);
+  std::memcpy(&out[start + sizeof size], &kind, sizeof kind);
+  return body_bytes;
 }
 
 void recycle(Bytes& buffer) {
-  // Several of the largest usual messages. Taking memory again costs more than encrypting what goes in it.
-  constexpr size_t kKeptBytes = 1 << 20;
-  if (buffer.capacity() > kKeptBytes) Bytes().swap(buffer);
+  // Taking memory again costs more than encrypting what goes in it.
+  if (buffer.capacity() > kMaxMessageBytes) Bytes().swap(buffer);
   buffer.clear();
 }
 
-void FrameReader::feed(ByteView bytes) {
-  if (broken_) return;
-  if (consumed_ == buffer_.size()) {
-    recycle(buffer_);
-  } else {
-    buffer_.erase(buffer_.begin(), buffer_.begin() + consumed_);
+std::span<uint8_t> FrameReader::room(size_t bytes) {
+  if (begin_ == end_ && buffer_.use_count() == 1) begin_ = end_ = 0;
+  if (end_ + bytes > buffer_->size()) {
+    const size_t needed = unread().size() + bytes;
+    if (spare_.use_count() != 1 || spare_->size() < needed) spare_ = std::make_shared<Bytes>(2 * needed);
+    std::ranges::copy(unread(), spare_->begin());
+    end_ -= std::exchange(begin_, 0);
+    buffer_.swap(spare_);
   }
-  consumed_ = 0;
-  buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
+  return std::span(*buffer_).subspan(end_);
 }
 
 void FrameReader::drop_buffer() {
-  buffer_ = Bytes(buffer_.begin() + std::exchange(consumed_, 0), buffer_.end());
+  spare_.reset();
+  buffer_ = std::make_shared<Bytes>(unread().begin(), unread().end());
+  end_ -= std::exchange(begin_, 0);
 }
 
 std::optional<Frame> FrameReader::next(size_t most_bytes) {
-  ByteView rest = ByteView(buffer_).subspan(consumed_);
+  ByteView rest = unread();
   uint32_t size = 0;
   MessageKind kind = 0;
   if (!wire::decode_prefix(rest, size) || !wire::decode_prefix(rest, kind)) return {};
   broken_ = size > most_bytes;
   if (broken_ || rest.size() < size) return {};
-  consumed_ += kFrameHeaderBytes + size;
-  return Frame{kind, rest.first(size)};
+  begin_ += kFrameHeaderBytes + size;
+  return Frame{kind, rest.first(size), buffer_};
 }
 
 }  // namespace moehub

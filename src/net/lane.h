@@ -11,12 +11,17 @@ class io_context;
 
 namespace moehub {
 
+class ThreadPool;
+
 // The real host of actors: one thread, its links and its mailbox. Made and owned by a Network (network.h).
 // Only wake() and post() may be called from other threads once the network has started.
 class LaneHost : public Transport {
  public:
   // Before Network::start. The actor must live until Network::stop returns. Polled in the order added.
   virtual void add(Actor& actor) = 0;
+  // Likewise. The pool's threads then help to read, write and encrypt whenever several links have much to
+  // move.
+  virtual void share_links_with(ThreadPool& pool) = 0;
 
   // A context whose handlers run on this lane's thread, between turns of the actors. They may send, and
   // every actor is polled after them. Call it first before Network::start; a lane that never does has none.

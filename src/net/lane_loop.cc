@@ -24,11 +24,11 @@ constexpr uint64_t kBellKey = 0;
 // After a pause this long, whatever arrived meanwhile is read before an actor may judge its peers.
 constexpr Micros kStaleLook = 50 * kMillisecond;
 
-// A message between two lanes of one process.
+// Starts a message between two lanes of one process: the sender, and a frame's header.
 struct Letter {
   Lane from = 0;
+  uint32_t size = 0;
   MessageKind kind = 0;
-  ByteView body;
 };
 
 std::chrono::steady_clock::time_point time_point_of(Micros time) {
@@ -99,8 +99,14 @@ asio::io_context& LaneLoop::io() {
 }
 
 void LaneLoop::send_bytes(Address to, MessageKind kind, ByteView body) {
-  if (to.node() != self_.node()) return peers_.send(to, kind, body);
-  if (siblings_[to.lane()]) wire::encode(Letter{self_.lane(), kind, body}, outboxes_[to.lane()]);
+  send_in_place(to, kind, [body](Bytes& out) { out.insert(out.end(), body.begin(), body.end()); });
+}
+
+void LaneLoop::send_in_place(Address to, MessageKind kind, const AppendBody& append) {
+  if (to.node() != self_.node()) return peers_.send(to, kind, append);
+  if (!siblings_[to.lane()]) return;
+  wire::encode(self_.lane(), outboxes_[to.lane()]);
+  append_frame_in_place(outboxes_[to.lane()], kind, append);
 }
 
 size_t LaneLoop::backlog(Address peer) const {
@@ -156,7 +162,7 @@ void LaneLoop::run() {
   prctl(PR_SET_TIMERSLACK, 1);
   take_short_turns();
   Micros deadline = 0;
-  Micros wipe_at = is_wiping() ? clock_.now() + kWipePeriod : kNever;
+  Micros wipe_at = clock_.now() + kWipePeriod;
   while (!stopping_) {
     sleep_until(std::min(deadline, wipe_at));
     deliver();
@@ -171,7 +177,6 @@ void LaneLoop::run() {
 void LaneLoop::drop_buffers() {
   for (Actor* actor : actors_) actor->drop_buffers();
   peers_.drop_buffers();
-  drop_scratch();
   for (Bytes& outbox : outboxes_) outbox.shrink_to_fit();
   opened_.messages.shrink_to_fit();
   wipe_thread();
@@ -226,9 +231,9 @@ void LaneLoop::look(Micros timeout) {
   while (count < 0 && errno == EINTR) count = epoll_wait(epoll_.get(), events_.data(), events_.size(), 0);
   MOEHUB_CHECK(count >= 0);
   const Micros previous_look = std::exchange(looked_at_, clock_.now());
-  for (const epoll_event& event : std::span(events_).first(count)) {
-    if (event.data.u64 != kBellKey) peers_.on_ready(event, previous_look);
-  }
+  const auto links_end = std::remove_if(events_.begin(), events_.begin() + count,
+                                        [](const epoll_event& event) { return event.data.u64 == kBellKey; });
+  peers_.on_ready({events_.begin(), links_end}, previous_look);
 }
 
 void LaneLoop::deliver() {
@@ -242,8 +247,8 @@ void LaneLoop::deliver() {
     for (Arrival& arrival : opened_.arrivals) peers_.adopt(std::move(arrival));
     for (const auto& task : opened_.tasks) task();
     ByteView rest = opened_.messages;
-    for (Letter letter; !rest.empty() && wire::decode_prefix(rest, letter);)
-      on_message({Address::of(self_.node(), letter.from), letter.kind, letter.body});
+    for (Letter letter; !rest.empty() && wire::decode_prefix(rest, letter); rest = rest.subspan(letter.size))
+      on_message({Address::of(self_.node(), letter.from), letter.kind, rest.first(letter.size)});
     opened_.arrivals.clear();
     opened_.tasks.clear();
     recycle(opened_.messages);

@@ -24,8 +24,10 @@ class LaneLoop final : public LaneHost, private Actor {
   void send_bytes(Address to, MessageKind kind, ByteView body) override;
   size_t backlog(Address peer) const override;
   std::optional<uint64_t> departures(Address peer) const override;
+  std::optional<Micros> round_trip(Address peer) const override { return peers_.round_trip(peer); }
   void hang_up(Address peer) override { peers_.hang_up(peer); }
   void add(Actor& actor) override { actors_.push_back(&actor); }
+  void share_links_with(ThreadPool& pool) override { peers_.share_with(pool); }
   boost::asio::io_context& io() override;
   void wake() override;
   void post(std::function<void()> task) override;
@@ -46,6 +48,7 @@ class LaneLoop final : public LaneHost, private Actor {
     std::vector<Arrival> arrivals;
   };
 
+  void send_in_place(Address to, MessageKind kind, const AppendBody& append) override;
   void on_message(const Envelope& envelope) override;
   void on_link_down(Address peer) override;
   Micros poll() override;

@@ -15,6 +15,8 @@ namespace {
 // partition would stay unused for as long. A paused process's kernel still acknowledges, until its socket is
 // full.
 constexpr int kUnacknowledgedLimitMs = 3000;
+// The peer decrypts one piece of a large write while the next is encrypted.
+constexpr size_t kPieceBytes = 128 << 10;
 
 Micros arrival_of(msghdr& message) {
   const cmsghdr* header = CMSG_FIRSTHDR(&message);
@@ -26,13 +28,13 @@ Micros arrival_of(msghdr& message) {
 
 }  // namespace
 
-Link::Link(Descriptor socket, const TlsContext& tls, TlsSession::Role role, bool timed)
+Link::Link(Descriptor socket, const TlsContext& tls, TlsSession::Role role)
     : socket_(std::move(socket)), role_(role), tls_(tls, role, outgoing_) {
   fcntl(fd(), F_SETFL, O_NONBLOCK);
   tune_for_latency(fd());
   set_socket_option(fd(), IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedLimitMs);
   probe_while_idle(fd(), {.after_s = 10, .every_s = 2});
-  if (timed) set_socket_option(fd(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set_socket_option(fd(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
 }
 
 Result<Link::Received> Link::receive(std::span<uint8_t> scratch) {
@@ -48,16 +50,35 @@ Result<Link::Received> Link::receive(std::span<uint8_t> scratch) {
   });
 }
 
+void Link::drop_buffers() {
+  frames_.drop_buffer();
+  tls_.drop_buffer();
+  plain_.shrink_to_fit();
+  outgoing_.shrink_to_fit();
+}
+
+void Link::encrypt_piece() {
+  const size_t bytes = std::min(kPieceBytes, plain_.size() - encrypted_);
+  tls_.encrypt(ByteView(plain_).subspan(encrypted_, bytes));
+  encrypted_ += bytes;
+  if (encrypted_ < plain_.size()) return;
+  recycle(plain_);
+  encrypted_ = 0;
+}
+
 Result<size_t> Link::transmit() {
-  if (unsent_bytes() == 0) return 0;
-  const ssize_t count = send(fd(), outgoing_.data() + sent_, unsent_bytes(), MSG_NOSIGNAL);
-  if (count < 0) return errno == EAGAIN ? Result<size_t>(0) : fail("");
-  sent_ += count;
-  if (unsent_bytes() == 0) {
-    recycle(outgoing_);
+  size_t total = 0;
+  while (unsent_bytes() > 0) {
+    if (outgoing_.empty()) encrypt_piece();
+    const ssize_t count = send(fd(), outgoing_.data() + sent_, outgoing_.size() - sent_, MSG_NOSIGNAL);
+    if (count < 0) return errno == EAGAIN ? Result<size_t>(total) : fail("");
+    total += count;
+    sent_ += count;
+    if (sent_ < outgoing_.size()) break;
+    outgoing_.clear();
     sent_ = 0;
   }
-  return count;
+  return total;
 }
 
 }  // namespace moehub

@@ -14,11 +14,10 @@ class Link {
  public:
   struct Received {
     size_t bytes = 0;
-    Micros arrived_wall = 0;  // the kernel's time for the last of them; 0 unless the link is timed
+    Micros arrived_wall = 0;  // the kernel's time for the last of them, or 0
   };
 
-  // `timed` asks the kernel for arrival times.
-  Link(Descriptor socket, const TlsContext& tls, TlsSession::Role role, bool timed);
+  Link(Descriptor socket, const TlsContext& tls, TlsSession::Role role);
 
   int fd() const { return socket_.get(); }
   bool dialled() const { return role_ == TlsSession::Role::kDialler; }
@@ -32,16 +31,21 @@ class Link {
   }
   bool frame_too_large() const { return frames_.broken(); }
 
-  void drop_buffer() { frames_.drop_buffer(); }
+  void drop_buffers();
 
-  void encrypt(ByteView frames) { tls_.encrypt(frames); }
-  // One write of what has been encrypted. Returns how much the kernel took.
+  // Takes the frames, and leaves an empty buffer. Only while nothing that it took before is unsent.
+  void take(Bytes& frames) { plain_.swap(frames); }
+  // Encrypts and writes until the socket is full. Returns how much the kernel took.
   Result<size_t> transmit();
-  size_t unsent_bytes() const { return outgoing_.size() - sent_; }
+  size_t unsent_bytes() const { return plain_.size() - encrypted_ + outgoing_.size() - sent_; }
 
  private:
+  void encrypt_piece();
+
   Descriptor socket_;
   TlsSession::Role role_;
+  Bytes plain_;
+  size_t encrypted_ = 0;
   Bytes outgoing_;
   size_t sent_ = 0;
   TlsSession tls_;

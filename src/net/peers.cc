@@ -15,7 +15,9 @@ namespace {
 // Beside the largest message in the queue, so that any one can pass.
 constexpr size_t kMaxQueuedBytes = 2 * kMaxMessageBytes;
 constexpr size_t kReadBytes = 256 << 10;
-constexpr int kReadsPerTurn = 8;  // so that one flooding peer cannot hold the lane
+constexpr uint32_t kReadsPerTurn = 8;  // so that one flooding peer cannot hold the lane
+// Less than this is done before another thread could have joined in.
+constexpr size_t kLeastSharedBytes = 64 << 10;
 constexpr Micros kFirstBackoff = 2 * kMillisecond;
 constexpr Micros kLongestBackoff = 250 * kMillisecond;
 constexpr Micros kBackoffWhenRefused = kSecond;
@@ -25,10 +27,16 @@ constexpr MessageKind kFirstMessageKind = 0x0100;
 
 uint64_t epoll_key(Address peer, int fd) { return uint64_t{peer.bits} << 32 | static_cast<uint32_t>(fd); }
 
+void append_stamp(Bytes& queue) {
+  append_frame_in_place(queue, kStampFrame, [](Bytes& out) { wire::encode(WriteStamp{}, out); });
+}
+
+void set_stamp(Bytes& queue, const WriteStamp& stamp) { wire::encode_at(stamp, &queue[kFrameHeaderBytes]); }
+
 }  // namespace
 
 Peers::Peers(Lane lane, Door& door, int epoll, Micros delay)
-    : lane_(lane), door_(door), epoll_(epoll), delay_(delay), scratch_(kReadBytes) {}
+    : lane_(lane), door_(door), epoll_(epoll), delay_(delay) {}
 
 Peers::Peer& Peers::peer_at(Address address) {
   Peer& peer = peers_[address];
@@ -40,16 +48,23 @@ void Peers::list(Peer& peer) {
   if (!std::exchange(peer.listed, true)) to_write_.push_back(&peer);
 }
 
-void Peers::send(Address to, MessageKind kind, ByteView body) {
+void Peers::send(Address to, MessageKind kind, const Transport::AppendBody& append) {
   Peer& peer = peer_at(to);
   list(peer);
-  peer.largest_queued = std::max(peer.queue.empty() ? 0 : peer.largest_queued, body.size());
-  peer.overflowed |=
-      body.size() > kMaxFrameBytes || peer.queue.size() + body.size() > kMaxQueuedBytes + peer.largest_queued;
   if (peer.overflowed) return;
-  if (delay_ > 0 && peer.queue.empty()) append_frame(peer.queue, kStampFrame, std::array<uint8_t, 4>{});
-  append_frame(peer.queue, kind, body);
+  if (peer.queue.empty()) {
+    peer.largest_queued = 0;
+    append_stamp(peer.queue);
+  }
+  const size_t bytes = append_frame_in_place(peer.queue, kind, append);
+  peer.largest_queued = std::max(peer.largest_queued, bytes);
+  peer.overflowed = bytes > kMaxFrameBytes || peer.queue.size() > kMaxQueuedBytes + peer.largest_queued;
   messages_sent_.add(1);
+}
+
+std::optional<Micros> Peers::round_trip(Address address) const {
+  const auto found = peers_.find(address);
+  return found == peers_.end() ? std::nullopt : found->second.transits.round_trip();
 }
 
 size_t Peers::backlog(Address address) const {
@@ -85,10 +100,11 @@ void Peers::flush() {
     } else if (!peer->link) {
       dial_when_due(*peer);
     } else if (!peer->blocked) {
-      write(*peer);
+      writings_.push_back({peer});
     }
   }
   to_write_.clear();
+  write_all();
 }
 
 void Peers::dial_when_due(Peer& peer) {
@@ -102,25 +118,37 @@ void Peers::dial_when_due(Peer& peer) {
   }
 }
 
-void Peers::write(Peer& peer) {
-  Link& link = *peer.link;
-  if (link.unsent_bytes() == 0 && !peer.queue.empty()) {
-    if (delay_ > 0) {
-      const auto stamp = static_cast<uint32_t>(clock_.now());
-      std::memcpy(&peer.queue[kFrameHeaderBytes], &stamp, sizeof stamp);
-    }
-    link.encrypt(peer.queue);
+void Peers::for_each_link(size_t links, size_t bytes, const std::function<void(size_t)>& task) {
+  if (pool_ != nullptr && links > 1 && bytes >= kLeastSharedBytes) return pool_->run(links, task);
+  for (size_t index = 0; index < links; ++index) task(index);
+}
+
+void Peers::write(Writing& writing) const {
+  Peer& peer = *writing.peer;
+  if (peer.link->unsent_bytes() == 0 && !peer.queue.empty()) {
+    set_stamp(peer.queue, peer.transits.stamp(clock_.now()));
+    peer.link->take(peer.queue);
     ++peer.departures;
-    recycle(peer.queue);
   }
-  if (link.unsent_bytes() > 0) {
-    const Result<size_t> written = link.transmit();
-    if (!written) return fail(peer);
-    writes_.add(1);
+  writing.written = peer.link->transmit();
+}
+
+void Peers::write_all() {
+  size_t bytes = 0;
+  for (const Writing& writing : writings_)
+    bytes += writing.peer->queue.size() + writing.peer->link->unsent_bytes();
+  for_each_link(writings_.size(), bytes, [this](size_t index) { write(writings_[index]); });
+  for (const auto& [peer, written] : writings_) {
+    if (!written) {
+      fail(*peer);
+      continue;
+    }
+    writes_.add(*written > 0);
     bytes_sent_.add(*written);
+    const bool blocked = peer->link->unsent_bytes() > 0 || !peer->queue.empty();
+    if (std::exchange(peer->blocked, blocked) != blocked) watch(*peer, *peer->link, EPOLL_CTL_MOD);
   }
-  const bool blocked = link.unsent_bytes() > 0 || !peer.queue.empty();
-  if (std::exchange(peer.blocked, blocked) != blocked) watch(peer, link, EPOLL_CTL_MOD);
+  writings_.clear();
 }
 
 void Peers::watch(Peer& peer, const Link& link, int operation) {
@@ -161,56 +189,76 @@ void Peers::adopt(Arrival arrival) {
   if (!hold_frames(peer, link, now, now)) fail(peer);
 }
 
-void Peers::on_ready(const epoll_event& event, Micros previous_look) {
-  Peer& peer = peers_.at(Address{static_cast<uint32_t>(event.data.u64 >> 32)});
-  for (Link* link : {peer.link.get(), peer.crossed.get()}) {
-    if (!link || epoll_key(peer.address, link->fd()) != event.data.u64) continue;
-    if ((event.events & ~EPOLLOUT) && !read(peer, *link, previous_look)) return fail(peer);
-    if (event.events & EPOLLOUT) write(peer);
-    return;
+void Peers::on_ready(std::span<const epoll_event> events, Micros previous_look) {
+  for (const epoll_event& event : events) {
+    Peer& peer = peers_.at(Address{static_cast<uint32_t>(event.data.u64 >> 32)});
+    for (Link* link : {peer.link.get(), peer.crossed.get()}) {
+      if (!link || epoll_key(peer.address, link->fd()) != event.data.u64) continue;
+      if (event.events & ~EPOLLOUT) readings_.push_back({&peer, link});
+      if (event.events & EPOLLOUT) writings_.push_back({&peer});
+    }
+  }
+  read_all(previous_look);
+  std::erase_if(writings_, [](const Writing& writing) { return !writing.peer->link; });
+  write_all();
+}
+
+void Peers::read(Reading& reading) const {
+  thread_local Bytes ciphertext(kReadBytes);
+  while (reading.reads < kReadsPerTurn) {
+    const Result<Link::Received> received = reading.link->receive(ciphertext);
+    if (!received) {
+      if (!received.error().message.empty()) spdlog::warn("closed a link: {}", received.error().message);
+      reading.is_broken = true;
+      return;
+    }
+    ++reading.reads;
+    if (received->bytes == 0) return;
+    reading.bytes += received->bytes;
+    const Micros age = received->arrived_wall ? clock_.wall() - received->arrived_wall : 0;
+    reading.arrived = clock_.now() - std::max<Micros>(age, 0);
+    // A short read emptied the socket, so another would only say so.
+    if (received->bytes < ciphertext.size()) return;
   }
 }
 
-bool Peers::read(Peer& peer, Link& link, Micros previous_look) {
-  for (int round = 0; round < kReadsPerTurn; ++round) {
-    const Result<Link::Received> received = link.receive(scratch_);
-    if (!received) {
-      if (!received.error().message.empty()) spdlog::warn("closed a link: {}", received.error().message);
-      return false;
-    }
-    reads_.add(1);
-    bytes_received_.add(received->bytes);
-    Micros arrived = 0;
-    if (delay_ > 0) {
-      const Micros age = received->arrived_wall ? clock_.wall() - received->arrived_wall : 0;
-      arrived = clock_.now() - std::max<Micros>(age, 0);
-    }
-    if (!hold_frames(peer, link, arrived, previous_look)) return false;
-    // A short read emptied the socket, so another would only say so.
-    if (received->bytes < scratch_.size()) break;
+void Peers::read_all(Micros previous_look) {
+  size_t likely_bytes = 0;
+  for (const Reading& reading : readings_) likely_bytes += reading.peer->large_read;
+  for_each_link(readings_.size(), likely_bytes, [this](size_t index) { read(readings_[index]); });
+  for (const Reading& reading : readings_) {
+    Peer& peer = *reading.peer;
+    reads_.add(reading.reads);
+    bytes_received_.add(reading.bytes);
+    peer.large_read = std::max(reading.bytes, peer.large_read - peer.large_read / 8);
+    // Its other link has broken, and taken this one along.
+    if (!peer.link) continue;
+    if (!hold_frames(peer, *reading.link, reading.arrived, previous_look) || reading.is_broken) fail(peer);
   }
-  return true;
+  readings_.clear();
 }
 
 // The kernel gives one time for a whole read: its last packet's. A busy lane reads several writes at once, so
 // the earlier ones are dated by how long before the last one they were sent.
 bool Peers::hold_frames(Peer& peer, Link& link, Micros arrived, Micros previous_look) {
-  batch_.clear();
-  std::optional<uint32_t> stamp;
-  while (const std::optional<Frame> frame = link.next_frame()) {
-    if (frame->kind >= kFirstMessageKind) {
-      if (link.from_gateway() && !gateway_may_send(frame->kind)) return false;
-      batch_.push_back({*frame, stamp.value_or(0)});
-    } else if (frame->kind != kStampFrame || !wire::decode(frame->body, stamp.emplace())) {
+  std::optional<WriteStamp> stamp;
+  while (std::optional<Frame> frame = link.next_frame()) {
+    const bool is_message = frame->kind >= kFirstMessageKind;
+    if (is_message ? link.from_gateway() && !gateway_may_send(frame->kind)
+                   : frame->kind != kStampFrame || !wire::decode(frame->body, stamp.emplace())) {
+      batch_.clear();
       return false;
     }
+    if (is_message) batch_.push_back({std::move(*frame), stamp ? stamp->sent : 0});
   }
-  for (const auto& [frame, own_stamp] : batch_) {
-    const uint32_t earlier_by = own_stamp ? *stamp - own_stamp : 0;
+  if (stamp) peer.transits.note(*stamp, arrived + delay_);
+  for (auto& [frame, own_stamp] : batch_) {
+    const uint32_t earlier_by = own_stamp ? stamp->sent - own_stamp : 0;
     const Micros own_arrival = std::max(arrived - earlier_by, std::min(arrived, previous_look));
     peer.last_due = std::max(peer.last_due, own_arrival + delay_);
-    arrived_.hold(peer.last_due, {peer.address, frame.kind, frame.body});
+    arrived_.hold(peer.last_due, peer.address, std::move(frame));
   }
+  batch_.clear();
   return !link.frame_too_large();
 }
 
@@ -219,6 +267,7 @@ void Peers::drop_links(Peer& peer) {
   peer.link.reset();
   peer.crossed.reset();
   peer.blocked = false;
+  peer.transits = {};
 }
 
 void Peers::close_links(Peer& peer) {
@@ -239,11 +288,10 @@ void Peers::fail(Peer& peer) {
 }
 
 void Peers::drop_buffers() {
-  arrived_.drop_buffers();
   for (auto& [address, peer] : peers_) {
     peer.queue.shrink_to_fit();
     for (Link* link : {peer.link.get(), peer.crossed.get()}) {
-      if (link) link->drop_buffer();
+      if (link) link->drop_buffers();
     }
   }
 }

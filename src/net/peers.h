@@ -7,8 +7,10 @@
 #include <unordered_map>
 #include <vector>
 
+#include "kernels/thread_pool.h"
 #include "net/delay_line.h"
 #include "net/door.h"
+#include "net/transit.h"
 
 namespace moehub {
 
@@ -29,7 +31,10 @@ class Peers {
   // Registers each link with `epoll`, under a non-zero key.
   Peers(Lane lane, Door& door, int epoll, Micros delay);
 
-  void send(Address to, MessageKind kind, ByteView body);
+  void share_with(ThreadPool& pool) { pool_ = &pool; }
+
+  void send(Address to, MessageKind kind, const Transport::AppendBody& append);
+  std::optional<Micros> round_trip(Address address) const;
   size_t backlog(Address address) const;
   uint64_t departures(Address address) const;
   void hang_up(Address address);
@@ -39,8 +44,8 @@ class Peers {
   Micros next_dial() const { return next_dial_; }
 
   void adopt(Arrival arrival);
-  // Serves a link that epoll reported. `previous_look` is when epoll was asked before that.
-  void on_ready(const epoll_event& event, Micros previous_look);
+  // Serves the links that epoll reported. `previous_look` is when epoll was asked before that.
+  void on_ready(std::span<const epoll_event> events, Micros previous_look);
   DelayLine& arrived() { return arrived_; }
   size_t link_count() const { return links_.get(); }
 
@@ -67,6 +72,20 @@ class Peers {
     Micros dial_at = 0;
     Micros backoff = 0;
     Micros last_due = 0;
+    Transits transits;
+    size_t large_read = 0;  // the largest of its recent reads
+  };
+  struct Writing {
+    Peer* peer = nullptr;
+    Result<size_t> written;
+  };
+  struct Reading {
+    Peer* peer = nullptr;
+    Link* link = nullptr;
+    uint32_t reads = 0;
+    size_t bytes = 0;
+    Micros arrived = 0;
+    bool is_broken = false;
   };
   struct Stamped {
     Frame frame;
@@ -75,9 +94,13 @@ class Peers {
 
   Peer& peer_at(Address address);
   void list(Peer& peer);
-  void write(Peer& peer);
   void dial_when_due(Peer& peer);
-  bool read(Peer& peer, Link& link, Micros previous_look);
+  void for_each_link(size_t links, size_t bytes, const std::function<void(size_t)>& task);
+  // These two touch only their own link, and may run on any thread.
+  void write(Writing& writing) const;
+  void read(Reading& reading) const;
+  void write_all();
+  void read_all(Micros previous_look);
   bool hold_frames(Peer& peer, Link& link, Micros arrived, Micros previous_look);
   void watch(Peer& peer, const Link& link, int operation);
   void drop_links(Peer& peer);
@@ -95,7 +118,9 @@ class Peers {
   Micros next_dial_ = kNever;
   DelayLine arrived_;
   std::vector<Stamped> batch_;
-  Bytes scratch_;
+  ThreadPool* pool_ = nullptr;
+  std::vector<Writing> writings_;
+  std::vector<Reading> readings_;
   Counter bytes_sent_, bytes_received_, messages_sent_, writes_, reads_, links_;
 };
 

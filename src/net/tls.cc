@@ -122,9 +122,6 @@ TlsContext::TlsContext(std::string_view secret, bool gateway)
   SSL_CTX_set_num_tickets(context_, 0);
   SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context_, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
-  SSL_CTX_set_options(context_, SSL_OP_CLEANSE_PLAINTEXT);
-  // An idle link then keeps 33 KB less.
-  SSL_CTX_set_mode(context_, SSL_MODE_RELEASE_BUFFERS);
   BIO_meth_set_read(memory_, TlsCallbacks::read);
   BIO_meth_set_write(memory_, TlsCallbacks::write);
   BIO_meth_set_ctrl(memory_, TlsCallbacks::control);
@@ -151,17 +148,31 @@ TlsSession::TlsSession(const TlsContext& context, Role role, Bytes& outgoing)
   SSL_connect(ssl_);
 }
 
-TlsSession::~TlsSession() { SSL_free(ssl_); }
+TlsSession::~TlsSession() {
+  SSL_set_options(ssl_, SSL_OP_CLEANSE_PLAINTEXT);
+  SSL_free(ssl_);
+}
+
+// Left on, these two would overwrite 16 KB for every record. A read that finds nothing frees the buffer;
+// SSL_free_buffers() is unsafe in the middle of a record before OpenSSL 3.0.14.
+void TlsSession::drop_buffer() {
+  SSL_set_options(ssl_, SSL_OP_CLEANSE_PLAINTEXT);
+  SSL_set_mode(ssl_, SSL_MODE_RELEASE_BUFFERS);
+  uint8_t nothing = 0;
+  SSL_peek(ssl_, &nothing, 1);
+  SSL_clear_mode(ssl_, SSL_MODE_RELEASE_BUFFERS);
+  SSL_clear_options(ssl_, SSL_OP_CLEANSE_PLAINTEXT);
+}
 
 Result<> TlsSession::decrypt(ByteView incoming, FrameReader& frames) {
   incoming_ = incoming;
   // The queue is the thread's, and HTTPS on the same lane may have left something in it.
   if (ERR_peek_error() != 0) ERR_clear_error();
-  uint8_t record[SSL3_RT_MAX_PLAIN_LENGTH];
-  while (!incoming_.empty()) {
-    const int count = SSL_read(ssl_, record, sizeof record);
+  while (const size_t most = incoming_.size() + SSL_pending(ssl_)) {
+    const std::span<uint8_t> room = frames.room(most);
+    const int count = SSL_read(ssl_, room.data(), room.size());
     if (count > 0) {
-      frames.feed({record, static_cast<size_t>(count)});
+      frames.fill(count);
     } else if (SSL_get_error(ssl_, count) != SSL_ERROR_WANT_READ) {
       return tl::unexpected(last_tls_error());
     }

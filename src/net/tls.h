@@ -61,6 +61,8 @@ class TlsSession {
   bool from_gateway() const { return from_gateway_; }
   // Only when established.
   void encrypt(ByteView plain);
+  // Overwrites and frees the copy of the last record that it decrypted, unless the next has begun.
+  void drop_buffer();
 
  private:
   friend struct TlsCallbacks;

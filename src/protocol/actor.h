@@ -4,6 +4,7 @@
 // them.
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <utility>
 
@@ -14,7 +15,7 @@
 namespace moehub {
 
 // Raise it with any change to a message.
-constexpr uint32_t kProtocolVersion = 5;
+constexpr uint32_t kProtocolVersion = 6;
 
 // Each message struct has a kKind. Ranges: 0x01xx steps, 0x02xx driving, 0x03xx records, 0x04xx readers,
 // 0x05xx membership, 0x06xx groups.
@@ -29,6 +30,8 @@ constexpr size_t kMaxMessageBytes = 16 << 20;
 // order and at most once, and are lost when a link breaks, cannot be made or has a full queue.
 class Transport {
  public:
+  using AppendBody = std::function<void(Bytes&)>;
+
   virtual ~Transport() = default;
   virtual Address self() const = 0;
   virtual void send_bytes(Address to, MessageKind kind, ByteView body) = 0;
@@ -42,19 +45,22 @@ class Transport {
   // down, or after hang_up(), then nothing that was sent meanwhile has arrived or will. Empty if it cannot
   // tell.
   virtual std::optional<uint64_t> departures(Address /*peer*/) const { return std::nullopt; }
+  // The time on the wire of the latest write in each direction, with injected delay but without either lane's
+  // waiting. Empty until both ends have written.
+  virtual std::optional<Micros> round_trip(Address /*peer*/) const { return std::nullopt; }
 
   template <typename Message>
   void send(Address to, const Message& message) {
-    scratch_.clear();
-    wire::encode(message, scratch_);
-    send_bytes(to, Message::kKind, scratch_);
+    send_in_place(to, Message::kKind, [&message](Bytes& out) { wire::encode(message, out); });
   }
 
  protected:
-  void drop_scratch() { Bytes().swap(scratch_); }
-
- private:
-  Bytes scratch_;
+  // Lets a transport with queues have the body encoded straight into one.
+  virtual void send_in_place(Address to, MessageKind kind, const AppendBody& append) {
+    Bytes body;
+    append(body);
+    send_bytes(to, kind, body);
+  }
 };
 
 // A received message; `body` is valid only during Actor::on_message.

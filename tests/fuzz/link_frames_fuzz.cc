@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "net/frames.h"
+#include "support/feed_frames.h"
 
 namespace moehub {
 namespace {
@@ -13,7 +13,7 @@ Bytes reframed(ByteView stream, size_t bytes_per_read) {
   Bytes out;
   while (!stream.empty() && !reader.broken()) {
     const size_t count = std::min(bytes_per_read, stream.size());
-    reader.feed(stream.first(count));
+    feed(reader, stream.first(count));
     stream = stream.subspan(count);
     while (const std::optional<Frame> frame = reader.next()) append_frame(out, frame->kind, frame->body);
   }

@@ -17,6 +17,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 
+#include "kernels/thread_pool.h"
 #include "net/tls.h"
 #include "protocol/groups.h"
 
@@ -101,10 +102,11 @@ NetworkOptions options_for(const std::string& name) {
 
 // Lane 0 is plain and lane 1 has an io_context.
 struct TestNode {
-  explicit TestNode(const NetworkOptions& options)
+  explicit TestNode(const NetworkOptions& options, ThreadPool* pool = nullptr)
       : name(options.identity.name), network(Network::listen(options).value()) {
     for (const Lane lane : {0, 1}) network->lane(lane).add(recorders[lane]);
     network->lane(1).io();
+    if (pool != nullptr) network->lane(0).share_links_with(*pool);
     network->start();
   }
 
@@ -217,6 +219,27 @@ TEST_F(NetworkTest, CarriesMoreThanTheSocketHolds) {
   const Seen seen = b.recorders[0].after(100);
   EXPECT_EQ(seen.numbers, counting(100));
   EXPECT_EQ(seen.bytes, kMaxMessageBytes - 16 + 9'900'000);
+}
+
+TEST_F(NetworkTest, LinksThatShareAPoolKeepTheirOrderWhileOneBreaks) {
+  constexpr uint32_t kNotes = 60;
+  constexpr size_t kPadding = 150'000;
+  ThreadPool pool(3);
+  TestNode hub(options_for("hub"), &pool);
+  std::array<TestNode, 3> peers{TestNode(options_for("a")), TestNode(options_for("b")),
+                                TestNode(options_for("dies"))};
+  for (const TestNode& peer : peers) {
+    peer.learn(hub);
+    peer.send(hub.address());
+  }
+  hub.recorders[0].after(peers.size());
+  for (uint32_t number = 0; number < kNotes; ++number) {
+    if (number == kNotes / 2) peers[2].network->stop();
+    for (const TestNode& peer : peers) hub.send(peer.address(), number, 1, kPadding);
+    for (const int alive : {0, 1}) peers[alive].send(hub.address(), number, 1, kPadding);
+  }
+  for (const int alive : {0, 1}) EXPECT_EQ(peers[alive].recorders[0].after(kNotes).numbers, counting(kNotes));
+  EXPECT_EQ(hub.recorders[0].after(peers.size() + 2 * kNotes, 1).bytes, 2 * kNotes * kPadding);
 }
 
 // An earlier release could save a record of this size.
@@ -334,6 +357,23 @@ TEST_F(NetworkTest, TimeThatAReceiverIsBusyCountsTowardsTheDelay) {
   release.set_value();
   // Both come in one read, whose only kernel time is that of the second.
   EXPECT_GE(seen_by_the_next_turn.get_future().get(), 2);
+}
+
+TEST_F(NetworkTest, ARoundTripIncludesTheInjectedDelay) {
+  NetworkOptions options = options_for("a");
+  options.delay = 3 * kMillisecond;
+  TestNode a(options);
+  options.identity.name = "b";
+  TestNode b(options);
+  a.learn(b);
+  a.send(b.address());
+  b.recorders[0].after(1);
+  b.send(a.address());
+  a.recorders[0].after(1);
+  std::promise<std::optional<Micros>> round_trip;
+  LaneHost& lane = a.network->lane(0);
+  lane.post([&] { round_trip.set_value(lane.round_trip(b.address())); });
+  EXPECT_GE(round_trip.get_future().get(), 2 * (options.delay - 2));
 }
 
 TEST_F(NetworkTest, AnAsioHandlerMaySend) {
