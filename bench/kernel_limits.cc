@@ -1,12 +1,16 @@
 #include "kernel_limits.h"
 
+#include <sched.h>
+
 #include <algorithm>
+#include <barrier>
 #include <cstring>
-#include <functional>
+#include <numeric>
+#include <thread>
+#include <vector>
 
 #include "kernels/layouts.h"
 #include "kernels/pages.h"
-#include "kernels/thread_pool.h"
 
 namespace moehub {
 namespace {
@@ -14,51 +18,82 @@ namespace {
 constexpr size_t kRounds = 2'000'000;
 
 // Twelve independent sums, as assembly so that the compiler can neither fold nor reorder them.
-__attribute__((target("avx512f"))) void spin_avx512() {
-  for (size_t round = 0; round < kRounds; ++round) {
-    asm volatile(".irp n,0,1,2,3,4,5,6,7,8,9,10,11\n vpdpbusd %%zmm14, %%zmm15, %%zmm\\n\n .endr" ::
-                     : "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8", "xmm9",
-                       "xmm10", "xmm11");
+#define MOEHUB_SPIN(instructions)                                                                      \
+  for (size_t round = 0; round < kRounds; ++round) {                                                   \
+    asm volatile(".irp n,0,1,2,3,4,5,6,7,8,9,10,11\n" instructions "\n .endr" ::                       \
+                     : "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8", "xmm9", \
+                       "xmm10", "xmm11", "xmm13");                                                     \
   }
+
+__attribute__((target("avx512f"))) void spin_avx512(size_t /*thread*/) {
+  MOEHUB_SPIN("vpdpbusd %%zmm14, %%zmm15, %%zmm\\n")
 }
 
-__attribute__((target("avx2"))) void spin_avx2() {
-  for (size_t round = 0; round < kRounds; ++round) {
-    asm volatile(
-        ".irp n,0,1,2,3,4,5,6,7,8,9,10,11\n vpmaddwd %%ymm14, %%ymm15, %%ymm13\n"
-        "vpaddd %%ymm13, %%ymm\\n, %%ymm\\n\n .endr" ::
-            : "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8", "xmm9", "xmm10",
-              "xmm11", "xmm13");
-  }
+__attribute__((target("avx2"))) void spin_avx2(size_t /*thread*/) {
+  MOEHUB_SPIN("vpmaddubsw %%ymm14, %%ymm15, %%ymm13\n vpaddw %%ymm13, %%ymm\\n, %%ymm\\n")
 }
 
 void read_lines(const volatile uint8_t* data, size_t bytes) {
   for (size_t offset = 0; offset < bytes; offset += kCacheLine) {
-    __builtin_prefetch(const_cast<const uint8_t*>(data) + offset + 4096);
+    __builtin_prefetch(const_cast<const uint8_t*>(data) + offset + kPrefetchBytes, 0, /*second level*/ 2);
     data[offset];
   }
 }
 
-double best_seconds(ThreadPool& pool, const std::function<void(size_t)>& task) {
+// New threads may otherwise share a processor for longer than they run.
+void keep_to_one_processor(size_t index) {
+  cpu_set_t allowed;
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  index %= CPU_COUNT(&allowed);
+  for (size_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &allowed) && index-- != 0) CPU_CLR(cpu, &allowed);
+  }
+  sched_setaffinity(0, sizeof allowed, &allowed);
+}
+
+double best_seconds(size_t threads, const std::function<void(size_t)>& task) {
   double best = 1e9;
-  for (int trial = 0; trial < 5; ++trial)
-    best = std::min(best, seconds_taken([&] { pool.run(pool.threads(), task); }));
+  for (int trial = 0; trial < 5; ++trial) best = std::min(best, mean_seconds(threads, task));
   return best;
 }
 
 }  // namespace
 
+double mean_seconds(size_t threads, const std::function<void(size_t)>& task) {
+  std::vector<double> seconds(threads);
+  std::barrier start(static_cast<ptrdiff_t>(threads));
+  std::vector<std::jthread> team(threads);
+  for (size_t thread = 0; thread < threads; ++thread) {
+    team[thread] = std::jthread([&, thread] {
+      keep_to_one_processor(thread);
+      start.arrive_and_wait();
+      seconds[thread] = seconds_taken([&] { task(thread); });
+    });
+  }
+  team.clear();
+  return std::reduce(seconds.begin(), seconds.end()) / threads;
+}
+
 Limits measure_limits(Isa isa, size_t threads) {
-  ThreadPool pool(threads);
-  const bool wide = isa == Isa::kAvx512;
-  const double multiply_adds = 12.0 * kRounds * threads * (wide ? 64 : 16);
-  constexpr size_t kBytes = size_t{1} << 30;
-  const Pages buffer = allocate_huge_pages(kBytes);
-  std::memset(buffer.get(), 1, kBytes);
-  const size_t share = kBytes / threads;
-  return {
-      multiply_adds / best_seconds(pool, [&](size_t) { wide ? spin_avx512() : spin_avx2(); }),
-      kBytes / best_seconds(pool, [&](size_t thread) { read_lines(buffer.get() + thread * share, share); })};
+  const auto rate_of = [&](auto spin, double each) {
+    return 12 * each * kRounds * threads / best_seconds(threads, spin);
+  };
+  Limits limits;
+  if (isa == Isa::kAvx512) {
+    limits.multiply_adds = limits.four_bit_multiply_adds = rate_of(spin_avx512, 64);
+  } else {
+    // Sums of 16 bits are widened by a third multiplication after two, or with 4 bits by a ninth after eight.
+    const double rate = rate_of(spin_avx2, 32);
+    limits.multiply_adds = rate * 2 / 3;
+    limits.four_bit_multiply_adds = rate * 8 / 9;
+  }
+  const size_t share = std::max((size_t{1} << 30) / threads, size_t{128} << 20);
+  const Pages buffer = allocate_huge_pages(threads * share);
+  mean_seconds(threads, [&](size_t thread) { std::memset(buffer.get() + thread * share, 1, share); });
+  limits.bytes = threads * share / best_seconds(threads, [&](size_t thread) {
+                   read_lines(buffer.get() + thread * share, share);
+                 });
+  return limits;
 }
 
 }  // namespace moehub

@@ -116,7 +116,7 @@ std::optional<int32_t> encode_eight_bits(std::span<float> row, double multiplier
                                          uint8_t* out) {
   const auto mix = [&](size_t length) {
     for (size_t start = 0; start < row.size(); start += length) whole_row::mix(row.subspan(start, length));
-    multiplier = std::ldexp(multiplier, -static_cast<int>(whole_row::mix_distances(length).size()));
+    multiplier = std::ldexp(multiplier, -whole_row::MixStages(length).count());
   };
   if (mixed_heads != 0) mix(mixed_heads);
   mix(row.size());

@@ -14,6 +14,8 @@
 
 namespace moehub {
 
+class StagedRows;
+
 // out[row * out_stride + output] for every row and (padded) output.
 struct Product {
   PackedMatrix matrix;
@@ -22,6 +24,7 @@ struct Product {
   int32_t* out = nullptr;
   size_t out_stride = 0;
   OutputKind output = OutputKind::kValues;
+  const StagedRows* staged = nullptr;  // all of the rows, if `rows` is not to be read
 };
 
 // The query heads of one row that share a KV head, over positions [first, last].
@@ -82,6 +85,9 @@ struct Kernels {
   // Fills in `row.blocks` from values and exponent bytes that came over a wire.
   void (*restore_scales)(uint32_t count, QuantizedRow row);
 
+  // Copies the rows for any number of products with matrices of these inputs and this form. A product whose
+  // rows are not staged may first do so itself.
+  void (*stage)(const PackedMatrix& matrix, std::span<const QuantizedRow> rows, StagedRows& staged);
   // `upcoming` is the data that the caller will read next, to be fetched meanwhile.
   void (*multiply)(const Product& product, const uint8_t* upcoming);
   // Only the narrow arithmetic has such widths.

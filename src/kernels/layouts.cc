@@ -34,29 +34,61 @@ Slot locate(const HeadCache& cache, uint32_t position) {
           page.exponents() + slot, page.value_exponents() + slot};
 }
 
-void pack_by_blocks(const MatrixView& rows, size_t width, uint8_t* panel) {
+// Bytes [first, first + bytes) of each row's weights, four at a time, for a panel of `width` outputs.
+template <bool Flipped>
+void interleave(const MatrixView& rows, size_t first, size_t bytes, size_t width, uint8_t* to) {
   const size_t count = rows.scales.size();
-  const size_t inputs = rows.weights.size() / count;
-  std::ranges::copy(rows.scales, reinterpret_cast<int16_t*>(panel));
-  for (size_t input = 0; input < inputs; input += kQuad) {
-    uint8_t* quads = panel + PackedMatrix::kScaleBytes + input * width;
-    for (size_t row = 0; row < count; ++row)
-      copy_flipped(&rows.weights[row * inputs + input], quads + row * kQuad);
+  const size_t stride = rows.weights.size() / count;
+  const int8_t* from = &rows.weights[first];
+  // Rows may lie in the same few sets of the cache, so each line is finished before the next row's.
+  for (size_t line = 0; line < bytes; line += kCacheLine) {
+    for (size_t row = 0; row < count; ++row) {
+      for (size_t i = line; i < std::min(line + kCacheLine, bytes); i += kQuad) {
+        uint8_t* quad = to + i * width + row * kQuad;
+        if constexpr (Flipped) {
+          copy_flipped(from + row * stride + i, quad);
+        } else {
+          std::memcpy(quad, from + row * stride + i, kQuad);
+        }
+      }
+    }
   }
 }
 
-// `places` is a view of `storage`.
-void pack_whole_rows(const MatrixView& rows, const MatrixView& places, uint8_t* storage) {
-  const auto put = [&](auto from, auto to) {
-    if (!from.empty())
-      std::memcpy(storage + (reinterpret_cast<const uint8_t*>(to.data()) - storage), from.data(),
-                  from.size_bytes());
-  };
-  put(rows.weights, places.weights);
-  put(rows.scales, places.scales);
-  put(rows.biases, places.biases);
-  put(rows.factors, places.factors);
-  put(rows.codes, places.codes);
+// Returns which outputs have fractions.
+uint64_t pack_segments(const MatrixView& rows, uint8_t* to) {
+  constexpr size_t kNibbleBytes = kFactorBlock / 2;
+  const size_t count = rows.scales.size();
+  const size_t segments = rows.factors.size() / count;
+  const int8_t* const factors = rows.factors.data();
+  uint64_t with_fractions = 0;
+  for (size_t segment = 0; segment < segments; ++segment, to += PackedMatrix::kSegmentBytes) {
+    for (size_t row = 0; row < count; ++row) {
+      const int8_t factor = factors[row * segments + segment];
+      to[row] = factor;
+      with_fractions |= uint64_t{factor > kLargestWholeFactor} << row;
+    }
+    interleave<false>(rows, segment * kNibbleBytes, kNibbleBytes, PackedMatrix::kPanelOutputs,
+                      to + PackedMatrix::kPanelOutputs);
+  }
+  return with_fractions;
+}
+
+// `panel` is a view of `storage`.
+void pack_panel(const MatrixView& rows, const PackedMatrix& panel, uint8_t* storage) {
+  uint8_t* const weights = storage + PackedMatrix::header_bytes(panel.form);
+  if (panel.form == MatrixForm::kByBlocks) {
+    std::ranges::copy(rows.scales, reinterpret_cast<int16_t*>(storage));
+    return interleave<true>(rows, 0, panel.inputs, panel.outputs, weights);
+  }
+  auto* const scales = reinterpret_cast<PackedMatrix::Scales*>(storage);
+  std::ranges::copy(rows.scales, scales->scales);
+  std::ranges::copy(rows.biases, scales->biases);
+  if (panel.form == MatrixForm::kEightBits)
+    return interleave<true>(rows, 0, panel.inputs, PackedMatrix::kPanelOutputs, weights);
+  auto* const codes = reinterpret_cast<PackedMatrix::Codes*>(scales + 1);
+  std::ranges::copy(rows.codes, codes->codes);
+  codes->outputs_with_fractions = pack_segments(rows, weights);
 }
 
 }  // namespace
@@ -76,27 +108,9 @@ PackedMatrix PackedMatrix::pack(const MatrixView& stored, uint8_t* storage) {
     };
     const MatrixView rows{cut(stored.weights), cut(stored.scales), cut(stored.biases), cut(stored.factors),
                           stored.codes};
-    if (form == MatrixForm::kByBlocks) {
-      pack_by_blocks(rows, matrix.slice(first, kPanelOutputs).outputs, storage);
-    } else {
-      pack_whole_rows(rows, matrix.panel(first), storage);
-    }
+    pack_panel(rows, matrix.slice(first, kPanelOutputs), storage);
   }
   return matrix;
-}
-
-MatrixView PackedMatrix::panel(uint32_t first) const {
-  const PackedMatrix own = slice(first, kPanelOutputs);
-  const size_t rows = own.outputs;
-  const auto* numbers = reinterpret_cast<const int32_t*>(own.data);
-  const auto* bytes = reinterpret_cast<const int8_t*>(own.data + kCodesAt);
-  MatrixView view{{bytes, rows * inputs}, {numbers, rows}, {numbers + kPanelOutputs, rows}};
-  if (form == MatrixForm::kFourBits) {
-    view.codes = {bytes, 16};
-    view.weights = {bytes + kCacheLine, rows * inputs / 2};
-    view.factors = {view.weights.data() + view.weights.size(), rows * inputs / kFactorBlock};
-  }
-  return view;
 }
 
 void HeadCache::write(uint32_t position, const uint8_t* row) const {

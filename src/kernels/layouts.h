@@ -73,26 +73,41 @@ constexpr MatrixForm matrix_form(Arithmetic arithmetic, uint32_t bits = 8) {
   return bits == 4 ? MatrixForm::kFourBits : MatrixForm::kEightBits;
 }
 
-// A view of weights cut into panels of 64 outputs (the last may be narrower), so that one sequential read
-// serves a whole product. By blocks, a panel holds its int16 scales and then, for each four inputs, four
-// bytes an output. In version 4 it holds its scales, its biases, any codes, and its rows' weights and any
-// factors.
+// A view of weights cut into panels of 64 outputs, so that one sequential read serves a whole product. After
+// its header, a panel holds four bytes of each output's weights in turn, then the next four, and so on.
+//   By blocks   The header is the int16 scales. Weights are plus kUnsignedOffset. The last panel may be
+//   narrower. Eight bits  The header is a Scales. Weights are plus kUnsignedOffset. Four bits   The header is
+//   a Scales and a Codes. Each segment of kFactorBlock inputs begins with its factors.
 struct PackedMatrix {
   static constexpr uint32_t kPanelOutputs = 64;
   static constexpr size_t kScaleBytes = kPanelOutputs * sizeof(int16_t);
+  static constexpr size_t kSegmentBytes = size_t{kPanelOutputs} * (1 + kFactorBlock / 2);
+
+  struct Scales {
+    int32_t scales[kPanelOutputs];
+    int32_t biases[kPanelOutputs];
+  };
+  struct alignas(kCacheLine) Codes {
+    int8_t codes[16];
+    uint64_t outputs_with_fractions;  // a bit each
+  };
 
   const uint8_t* data = nullptr;
   uint32_t outputs = 0;  // padded with zero rows to a multiple of kTile
   uint32_t inputs = 0;
   MatrixForm form = MatrixForm::kByBlocks;
 
+  static constexpr size_t header_bytes(MatrixForm form) {
+    if (form == MatrixForm::kByBlocks) return kScaleBytes;
+    return sizeof(Scales) + (form == MatrixForm::kFourBits ? sizeof(Codes) : 0);
+  }
   static constexpr size_t bytes_for(uint32_t outputs, uint32_t inputs,
                                     MatrixForm form = MatrixForm::kByBlocks) {
     const size_t panels = round_up(outputs, kPanelOutputs) / kPanelOutputs;
-    const size_t rows = round_up(outputs, kTile);
-    if (form == MatrixForm::kByBlocks) return panels * kScaleBytes + rows * inputs;
-    if (form == MatrixForm::kEightBits) return panels * kCodesAt + rows * inputs;
-    return panels * (kCodesAt + kCacheLine) + rows * (inputs / 2 + inputs / kFactorBlock);
+    const size_t headers = panels * header_bytes(form);
+    if (form == MatrixForm::kByBlocks) return headers + round_up(outputs, kTile) * inputs;
+    if (form == MatrixForm::kEightBits) return headers + panels * kPanelOutputs * inputs;
+    return headers + panels * (inputs / kFactorBlock) * kSegmentBytes;
   }
   // Into bytes_for() zeroed bytes.
   static PackedMatrix pack(const MatrixView& stored, uint8_t* storage);
@@ -105,11 +120,6 @@ struct PackedMatrix {
   PackedMatrix slice(uint32_t first, uint32_t count) const {
     return {data + first / kPanelOutputs * panel_bytes(), std::min(count, outputs - first), inputs, form};
   }
-  // In version 4, the panel that begins with the output `first`.
-  MatrixView panel(uint32_t first) const;
-
- private:
-  static constexpr size_t kCodesAt = 2 * sizeof(int32_t) * kPanelOutputs;
 };
 
 // Of one position of one KV head. Such a row outside the cache is its int8 key, its int8 value, their

@@ -11,26 +11,16 @@ namespace {
 
 constexpr plain::Steps kWide(Arithmetic::kWide);
 constexpr int32_t kLimit = kWholeRowRanges.value_limit;
-constexpr int32_t kByteLimit = 127;
-constexpr int32_t kOutlierLimit = 32'000;
-constexpr int kStepBits = 4;
 // Attention weighs the positions of one chunk against the strongest of them.
 constexpr uint32_t kChunk = 256;
 
 inline int32_t saturate(int64_t value) { return std::clamp<int64_t>(value, -kLimit, kLimit); }
 // For any shift from 0 up, of a value under 2^61.
 inline int64_t rounded(int64_t value, int shift) { return round_shift(value, std::min(shift, 62)); }
-inline uint32_t divide_up(uint32_t value, uint32_t divisor) { return (value + divisor - 1) / divisor; }
 
-// With the low byte, which is signed too, it makes the value.
-inline int8_t high_byte(int16_t value) { return (value + 128) >> 8; }
-
-// At the least step of kStepBits significant bits that is at least `least`.
-MOEHUB_CLONED Quantized divide(ValueView values, uint32_t least) {
-  const int coarse = excess_bits(least, kStepBits);
-  const uint32_t step = std::max(divide_up(least, 1U << coarse) << coarse, 1U);
-  const int exponent = excess_bits(step, kStepBits);
-  Quantized out{std::vector<int16_t>(values.size()), {static_cast<int32_t>(step >> exponent), exponent}};
+MOEHUB_CLONED Quantized divide(ValueView values, Step by) {
+  const uint32_t step = by.mantissa << by.exponent;
+  Quantized out{std::vector<int16_t>(values.size()), by};
   // Exact, and unlike integers, doubles divide in vectors. The offset makes truncation round down.
   constexpr int32_t kOffset = 1 << 15;
   const double raised = step * (kOffset + 0.5);
@@ -40,11 +30,11 @@ MOEHUB_CLONED Quantized divide(ValueView values, uint32_t least) {
 }
 
 MOEHUB_CLONED Quantized quantize_mixed(ValueView values, int32_t limit) {
-  const int cut = excess_bits(plain::largest_magnitude(values), 30 - mix_distances(values.size()).size());
+  const int cut = excess_bits(plain::largest_magnitude(values), 30 - MixStages(values.size()).count());
   Values mixed(values.size());
   for (size_t i = 0; i < mixed.size(); ++i) mixed[i] = values[i] >> cut;
   mix(std::span(mixed));
-  Quantized out = divide(mixed, divide_up(plain::largest_magnitude(mixed), limit));
+  Quantized out = divide(mixed, Step::to_reach(plain::largest_magnitude(mixed), limit));
   out.step.exponent += cut;
   return out;
 }
@@ -105,8 +95,6 @@ inline int32_t rescale(int32_t sum, Step step, int32_t scale, int32_t bias) {
 }
 
 int32_t key_limit(HeadShape shape) { return (1 << (shape.key_bits - 1)) - 1; }
-uint8_t byte_of(Step step) { return 8 * step.exponent + step.mantissa; }
-inline Step step_of(uint8_t byte) { return byte < 16 ? Step{byte, 0} : Step{8 + byte % 8, byte / 8 - 1}; }
 
 // About 3 * 2^16 * 2^(the score's fraction).
 inline int32_t power(int32_t score) { return (256 + (score & 255)) * (256 + (score & 255)) + (1 << 17); }
@@ -144,8 +132,8 @@ MOEHUB_CLONED Chunk read_chunk(ByteView rows, HeadShape shape) {
     for (size_t i = 0; shape.has_high_keys() && i < size; ++i)
       key[i] = std::clamp(key[i] + 256 * row[2 * size + 2 + i], -limit, limit);
     std::copy_n(row + size, size, &chunk.values[t * size]);
-    chunk.key_steps.push_back(step_of(row[2 * size]));
-    chunk.value_steps.push_back(step_of(row[2 * size + 1]));
+    chunk.key_steps.push_back(Step::numbered(row[2 * size]));
+    chunk.value_steps.push_back(Step::numbered(row[2 * size + 1]));
   }
   return chunk;
 }
@@ -188,14 +176,6 @@ MOEHUB_CLONED void add_chunk(const Chunk& chunk, HeadShape shape, Softmax& softm
 
 }  // namespace
 
-std::vector<uint32_t> mix_distances(uint32_t length) {
-  const int near = std::countr_zero(length);
-  const int far = std::min(ceil_log2(length >> near), near);
-  std::vector<uint32_t> distances(near + far);
-  for (int i = 0; i < near + far; ++i) distances[i] = i < near ? 1U << i : length >> (i - near + 1);
-  return distances;
-}
-
 void compact(ValueView residual, uint8_t* hidden) {
   for (size_t start = 0; start < residual.size(); start += kBlockSize) {
     const Bytes block = kWide.compact(residual.subspan(start, kBlockSize));
@@ -215,15 +195,14 @@ MOEHUB_CLONED Values expand(ByteView hidden) {
 }
 
 MOEHUB_CLONED Values normalize(ValueView values, Norm norm) {
-  const int cut = excess_bits(plain::largest_magnitude(values), 23);
+  const int cut = excess_bits(plain::largest_magnitude(values), kNormBits);
   uint64_t squares = 0;
   for (const int64_t value : values) squares += (value >> cut) * (value >> cut);
-  const uint64_t root = integer_sqrt((squares / values.size() + (norm.epsilon >> 2 * cut)) << 16);
-  const int bits = std::bit_width(root);
-  const int64_t factor = (uint64_t{1} << (bits + 29)) / root;
+  const InverseRms inverse = inverse_rms(squares / values.size(), norm.epsilon, cut);
   Values out(values.size());
   for (size_t i = 0; i < out.size(); ++i)
-    out[i] = saturate(round_shift(((values[i] >> cut) * factor >> (bits - 1)) * norm.gains[i], 22));
+    out[i] = saturate(round_shift(
+        (int64_t{values[i] >> cut} * inverse.factor >> inverse.after) * norm.gains[i], kNormBits - 1));
   return out;
 }
 
@@ -244,28 +223,20 @@ Quantized quantize(ValueView values, uint32_t outliers) {
   Values sizes(values.size());
   std::ranges::transform(values, sizes.begin(), [](int32_t value) { return std::abs(value); });
   std::ranges::nth_element(sizes, sizes.begin() + outliers, std::greater());
-  return divide(values, std::max(divide_up(sizes[outliers], kByteLimit),
-                                 divide_up(plain::largest_magnitude(values), kOutlierLimit)));
+  const Step for_bytes = Step::to_reach(sizes[outliers], kByteLimit);
+  const Step for_outliers = Step::to_reach(plain::largest_magnitude(values), kOutlierLimit);
+  return divide(values, std::ranges::max(for_bytes, for_outliers, {}, &Step::number));
 }
 
 void write_quantized(const Quantized& row, uint32_t outliers, int8_t* bytes) {
-  bytes = std::ranges::copy(row.values, bytes).out;
-  *bytes++ = row.step.mantissa;
-  *bytes++ = row.step.exponent;
-  std::fill_n(bytes, kOutlierBytes * outliers, 0);
-  for (size_t i = 0; outliers > 0 && i < row.values.size(); ++i) {
-    if (high_byte(row.values[i]) == 0) continue;
-    *bytes++ = i & 0xff;
-    *bytes++ = i >> 8;
-    *bytes++ = high_byte(row.values[i]);
-  }
+  TailWriter tail(std::ranges::copy(row.values, bytes).out, row.step, outliers);
+  for (size_t i = 0; i < row.values.size(); ++i) tail.add(i, row.values[i]);
 }
 
 Quantized read_quantized(const int8_t* bytes, uint32_t width, uint32_t outliers) {
-  const auto* tail = reinterpret_cast<const uint8_t*>(bytes + width);
-  Quantized row{{bytes, bytes + width}, {tail[0] & 15, tail[1]}};
-  for (tail += 2; outliers > 0; --outliers, tail += kOutlierBytes)
-    row.values[(tail[0] | tail[1] << 8) % width] += 256 * static_cast<int8_t>(tail[2]);
+  const TailReader tail(bytes, width);
+  Quantized row{{bytes, bytes + width}, tail.step()};
+  for (uint32_t i = 0; i < outliers; ++i) row.values[tail.outlier(i).first] += tail.outlier(i).second;
   return row;
 }
 
@@ -299,8 +270,8 @@ void make_cache_row(ValueView key, ValueView value, HeadShape shape, uint8_t* ro
   const Quantized values = quantize(value);
   row = std::ranges::copy(keys.values, row).out;
   row = std::ranges::copy(values.values, row).out;
-  *row++ = byte_of(keys.step);
-  *row++ = byte_of(values.step);
+  *row++ = keys.step.number();
+  *row++ = values.step.number();
   if (shape.has_high_keys()) std::ranges::transform(keys.values, row, high_byte);
 }
 

@@ -20,25 +20,105 @@ using plain::ValueView;
 struct Step {
   int32_t mantissa = 0;  // under 16
   int exponent = 0;
+
+  // Steps are numbered in the order of their sizes.
+  static constexpr Step numbered(uint8_t number) {
+    return number < 16 ? Step{number, 0} : Step{8 + number % 8, number / 8 - 1};
+  }
+  // The least one of which `limit` reach `magnitude`.
+  static constexpr Step to_reach(uint32_t magnitude, uint32_t limit) {
+    const uint32_t least = std::max((magnitude + limit - 1) / limit, 1U);
+    const int coarse = excess_bits(least, 4);
+    return numbered(8 * coarse + ((least - 1) >> coarse) + 1);
+  }
+  constexpr uint8_t number() const { return 8 * exponent + mantissa; }
 };
+constexpr int32_t kByteLimit = 127;
+constexpr int32_t kOutlierLimit = 32'000;
 
 struct Quantized {
   std::vector<int16_t> values;
   Step step;
 };
 
-// Between the values that Mix adds and subtracts, stage by stage. Each stage doubles a row's sum of squares.
-std::vector<uint32_t> mix_distances(uint32_t length);
+// The stages of Mix, each of which doubles a row's sum of squares.
+class MixStages {
+ public:
+  explicit constexpr MixStages(uint32_t length) : length_(length), near_(std::countr_zero(length)) {}
+  constexpr int count() const { return near_ + std::min(ceil_log2(length_ >> near_), near_); }
+  // Between the values that it adds and subtracts.
+  constexpr uint32_t distance(int stage) const {
+    return stage < near_ ? 1U << stage : length_ >> (stage - near_ + 1);
+  }
+
+ private:
+  uint32_t length_;
+  int near_;
+};
+
+// A bit for each value of the block that Mix negates first.
+constexpr uint64_t mix_signs(size_t block) { return random_at(0, block); }
 
 template <typename Number>
 inline void mix(std::span<Number> values) {
   for (size_t start = 0; start < values.size(); start += kBlockSize) {
-    const uint64_t signs = random_at(0, start / kBlockSize);
+    const uint64_t signs = mix_signs(start / kBlockSize);
     for (size_t i = 0; i < kBlockSize; ++i)
       values[start + i] = (signs >> i & 1) != 0 ? -values[start + i] : values[start + i];
   }
-  for (const uint32_t distance : mix_distances(values.size())) plain::mix_stage(values, distance);
+  const MixStages stages(values.size());
+  for (int stage = 0; stage < stages.count(); ++stage) plain::mix_stage(values, stages.distance(stage));
 }
+
+// Norm first cuts its values to this many bits.
+constexpr int kNormBits = 23;
+
+// Of values that have lost `cut` bits.
+inline InverseRms inverse_rms(uint64_t mean_square, uint32_t epsilon, int cut) {
+  const uint64_t root = integer_sqrt((mean_square + (epsilon >> 2 * cut)) << 16);
+  const int bits = std::bit_width(root);
+  return {cut, static_cast<int32_t>((uint64_t{1} << (bits + 29)) / root), bits - 1};
+}
+
+// With the low byte, which is signed too, it makes the value.
+constexpr int8_t high_byte(int16_t value) { return (value + 128) >> 8; }
+
+// A quantized row's low bytes are followed by its tail: the step, and each outlier's index and high byte.
+class TailWriter {
+ public:
+  TailWriter(int8_t* tail, Step step, uint32_t outliers) : next_(tail + 2) {
+    tail[0] = step.mantissa;
+    tail[1] = step.exponent;
+    std::fill_n(next_, kOutlierBytes * outliers, 0);
+  }
+  // Passes over a value that fits a byte.
+  void add(size_t index, int16_t value) {
+    if (high_byte(value) == 0) return;
+    *next_++ = index & 0xff;
+    *next_++ = index >> 8;
+    *next_++ = high_byte(value);
+  }
+
+ private:
+  int8_t* next_;
+};
+
+// Takes any bytes.
+class TailReader {
+ public:
+  TailReader(const int8_t* row, uint32_t width)
+      : tail_(reinterpret_cast<const uint8_t*>(row) + width), width_(width) {}
+  Step step() const { return {tail_[0] & 15, tail_[1]}; }
+  // Its index, and what is to be added to the low byte there.
+  std::pair<uint32_t, int16_t> outlier(size_t number) const {
+    const uint8_t* const own = tail_ + 2 + kOutlierBytes * number;
+    return {std::min<uint32_t>(own[0] | own[1] << 8, width_ - 1), own[2] << 8};
+  }
+
+ private:
+  const uint8_t* tail_;
+  uint32_t width_;
+};
 
 void compact(ValueView residual, uint8_t* hidden);
 Values expand(ByteView hidden);
@@ -49,7 +129,7 @@ Values swiglu(ValueView gate_up, const Gating& gating);
 
 // Mixes the row if `outliers` is 0. Otherwise that many values may exceed a byte.
 Quantized quantize(ValueView values, uint32_t outliers = 0);
-// quantized_bytes() long: a byte a value, the step, and each outlier's index and high byte.
+// quantized_bytes() long.
 void write_quantized(const Quantized& row, uint32_t outliers, int8_t* bytes);
 Quantized read_quantized(const int8_t* bytes, uint32_t width, uint32_t outliers);
 

@@ -1,11 +1,14 @@
 #pragma once
 
+// The entries of version 4's Kernels that are plain loops.
+
 #include "kernels/kernels.h"
 
-namespace moehub {
+namespace moehub::whole_row {
 
-// The kernels of version 4 of the arithmetic: the wide ones for the steps that they share, and otherwise the
-// plain loops of whole_row.h.
-Kernels whole_row_kernels(const Kernels& wide);
+void make_cache_row_plainly(const int32_t* key, const int32_t* value, const Rotation& rotation,
+                            HeadShape shape, uint8_t* row);
+void attend_plainly(std::span<const Attention> attentions, int32_t* scratch);
+void route_plainly(RowsView logits, const Router& router, Choice* choices);
 
-}  // namespace moehub
+}  // namespace moehub::whole_row

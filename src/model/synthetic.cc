@@ -82,7 +82,7 @@ int32_t whole_row_scale(const ModelConfig& config, std::string_view name, uint32
   const uint32_t inputs = inputs_of(config, name);
   // The square of what an output must be divided by.
   uint64_t growth = inputs;
-  if (!is_routed || config.expert_outliers == 0) growth <<= whole_row::mix_distances(inputs).size();
+  if (!is_routed || config.expert_outliers == 0) growth <<= whole_row::MixStages(inputs).count();
   const bool is_query = name.ends_with("qkv.scale") && row < config.query_heads * config.head_size;
   if (is_query || name.ends_with("attention_output.scale")) growth *= config.head_size;
   // A score counts octaves, of which a nat is about 3/2.

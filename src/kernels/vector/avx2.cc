@@ -5,7 +5,7 @@
 
 #include "kernels/vector/prelude.h"
 
-#pragma GCC target("avx2,bmi,bmi2,lzcnt")
+#pragma GCC target("avx2,fma,bmi,bmi2,lzcnt")
 
 namespace moehub::avx2 {
 
@@ -15,6 +15,8 @@ constexpr int kVectorsAtOnce = 4;
 constexpr uint32_t kValueVectorsAtOnce = 2;
 using Vec = int32_t __attribute__((vector_size(32)));
 using Wide = int64_t __attribute__((vector_size(32)));
+using Halves = int16_t __attribute__((vector_size(32)));
+using Reals = double __attribute__((vector_size(32)));
 
 MOEHUB_INLINE __m256i raw(Vec v) { return reinterpret_cast<__m256i>(v); }
 MOEHUB_INLINE Vec vec(__m256i v) { return reinterpret_cast<Vec>(v); }
@@ -79,6 +81,7 @@ MOEHUB_INLINE Vec lookup(const Table& table, Vec index) {
   const Vec high = vec(_mm256_permutevar8x32_epi32(_mm256_loadu_si256(halves + 1), raw(index)));
   return vec(_mm256_slli_epi32(raw(index), 28)) < 0 ? high : low;
 }
+MOEHUB_INLINE Vec shuffle_bytes(Vec v, Vec index) { return vec(_mm256_shuffle_epi8(raw(v), raw(index))); }
 MOEHUB_INLINE Vec shift_out(Vec v, Vec count) { return vec(_mm256_srlv_epi32(raw(v), raw(count))); }
 
 template <int Distance>
@@ -104,6 +107,18 @@ MOEHUB_INLINE Vec pack_lanes(Vec v, uint32_t lanes) {
 
 MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) {
   return reinterpret_cast<Wide>(_mm256_mul_epi32(raw(a), raw(b)));
+}
+
+template <int Half>
+MOEHUB_INLINE Reals reals(Vec v) {
+  return _mm256_cvtepi32_pd(Half == 0 ? _mm256_castsi256_si128(raw(v)) : _mm256_extracti128_si256(raw(v), 1));
+}
+MOEHUB_INLINE Reals within(Reals v, double bound) {
+  return _mm256_max_pd(_mm256_min_pd(v, _mm256_set1_pd(bound)), _mm256_set1_pd(-bound));
+}
+MOEHUB_INLINE Vec floors(Reals first, Reals second) {
+  return vec(_mm256_setr_m128i(_mm256_cvtpd_epi32(_mm256_floor_pd(first)),
+                               _mm256_cvtpd_epi32(_mm256_floor_pd(second))));
 }
 
 MOEHUB_INLINE Vec load_pairs(const void* from) { return vec(_mm256_cvtepi8_epi16(load_128(from))); }
@@ -175,7 +190,16 @@ MOEHUB_INLINE void dot_rows(Vec (&sums)[1][Vectors], const uint8_t* const (&weig
   }
 }
 
-#include "kernels/vector/both_arithmetics.inc"
+namespace {
+// clang-format off
+#include "kernels/vector/lanes.inc"
+#include "kernels/vector/panels.inc"
+#include "kernels/vector/pair_multiplier.inc"
+// clang-format on
+using Multiplier = PairMultiplier;
+}  // namespace
+
+#include "kernels/vector/every_arithmetic.inc"
 
 }  // namespace moehub::avx2
 #endif

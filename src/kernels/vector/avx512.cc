@@ -20,6 +20,8 @@ constexpr int kVectorsAtOnce = 4;
 constexpr uint32_t kValueVectorsAtOnce = 4;
 using Vec = int32_t __attribute__((vector_size(64)));
 using Wide = int64_t __attribute__((vector_size(64)));
+using Halves = int16_t __attribute__((vector_size(64)));
+using Reals = double __attribute__((vector_size(64)));
 using UnsignedQuads = Vec;
 using SignedQuad = Vec;
 
@@ -55,6 +57,7 @@ class HalfWeights {
 MOEHUB_INLINE Vec lookup(const Table& table, Vec index) {
   return vec(_mm512_permutexvar_epi32(raw(index), _mm512_loadu_si512(table.data())));
 }
+MOEHUB_INLINE Vec shuffle_bytes(Vec v, Vec index) { return vec(_mm512_shuffle_epi8(raw(v), raw(index))); }
 MOEHUB_INLINE Vec shift_out(Vec v, Vec count) { return vec(_mm512_srlv_epi32(raw(v), raw(count))); }
 
 template <int Distance>
@@ -78,6 +81,20 @@ MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) {
   return reinterpret_cast<Wide>(_mm512_mul_epi32(raw(a), raw(b)));
 }
 
+template <int Half>
+MOEHUB_INLINE Reals reals(Vec v) {
+  return _mm512_cvtepi32_pd(Half == 0 ? _mm512_castsi512_si256(raw(v))
+                                      : _mm512_extracti64x4_epi64(raw(v), 1));
+}
+MOEHUB_INLINE Reals within(Reals v, double bound) {
+  return _mm512_range_pd(v, _mm512_set1_pd(bound), /*the lesser magnitude, with the first one's sign*/ 2);
+}
+MOEHUB_INLINE Vec floors(Reals first, Reals second) {
+  constexpr int kDown = _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC;
+  return vec(_mm512_inserti64x4(_mm512_castsi256_si512(_mm512_cvt_roundpd_epi32(first, kDown)),
+                                _mm512_cvt_roundpd_epi32(second, kDown), 1));
+}
+
 MOEHUB_INLINE UnsignedQuads unsigned_quads(Vec bytes) { return bytes; }
 MOEHUB_INLINE SignedQuad signed_quads(Vec bytes) { return bytes; }
 MOEHUB_INLINE Vec dot_quads(Vec sum, UnsignedQuads a, SignedQuad b) {
@@ -92,7 +109,16 @@ MOEHUB_INLINE Vec settled(Vec sum) { return sum; }
 
 #include "kernels/vector/dot_rows.inc"
 
-#include "kernels/vector/both_arithmetics.inc"
+namespace {
+// clang-format off
+#include "kernels/vector/lanes.inc"
+#include "kernels/vector/panels.inc"
+#include "kernels/vector/quad_multiplier.inc"
+// clang-format on
+using Multiplier = QuadMultiplier;
+}  // namespace
+
+#include "kernels/vector/every_arithmetic.inc"
 
 }  // namespace moehub::avx512
 #endif

@@ -10,6 +10,12 @@ MOEHUB_INLINE void store(Vec v, int32_t* to) {
   *reinterpret_cast<Unaligned*>(to) = v;
 }
 
+MOEHUB_INLINE void store_bytes(Vec v, void* to) { std::memcpy(to, &v, sizeof v); }
+
+// Each lane as two int16, and back.
+MOEHUB_INLINE Halves halves(Vec v) { return reinterpret_cast<Halves>(v); }
+MOEHUB_INLINE Vec whole(Halves v) { return reinterpret_cast<Vec>(v); }
+
 MOEHUB_INLINE Vec splat(int32_t value) { return Vec{} + value; }
 // The same four bytes in every lane.
 MOEHUB_INLINE Vec splat_bytes(const void* from) {
@@ -20,6 +26,11 @@ MOEHUB_INLINE Vec splat_bytes(const void* from) {
 MOEHUB_INLINE Vec lane_numbers() {
   static constexpr Table kNumbers{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
   return load(kNumbers.data());
+}
+
+// The low half of each lane, twice.
+MOEHUB_INLINE Vec in_both_halves(Vec v) {
+  return shuffle_bytes(v, (lane_numbers() & 3) * 0x04040404 + 0x01000100);
 }
 
 // Lane i takes lane Source(i) of `a` and `b` in a row.
@@ -46,26 +57,7 @@ MOEHUB_INLINE Vec min(Vec a, Vec b) { return a < b ? a : b; }
 MOEHUB_INLINE Vec max(Vec a, Vec b) { return a > b ? a : b; }
 MOEHUB_INLINE Vec abs(Vec v) { return v < 0 ? -v : v; }
 MOEHUB_INLINE Vec clamp(Vec v, int32_t least, int32_t most) { return max(min(v, splat(most)), splat(least)); }
-MOEHUB_INLINE Vec saturate(Vec v) { return clamp(v, -kRanges.value_limit, kRanges.value_limit); }
 MOEHUB_INLINE Vec round_shift(Vec v, int shift) { return (v + (1 << shift >> 1)) >> shift; }
-
-// Rounded. A wide value is multiplied in two parts, since the whole product would not fit.
-MOEHUB_INLINE Vec times(Vec values, Vec factors, int fraction_bits) {
-  if constexpr (!kWide) return round_shift(values * factors, fraction_bits);
-  return (values >> fraction_bits) * factors +
-         round_shift((values & ((1 << fraction_bits) - 1)) * factors, fraction_bits);
-}
-
-// Rounds, saturates and joins the 64-bit results of the even and of the odd lanes.
-MOEHUB_INLINE Vec join_saturated(Wide even, Wide odd, int shift) {
-  const auto cut = [shift](Wide v) __attribute__((always_inline)) {
-    const Wide limit = Wide{} + kRanges.value_limit;
-    v = (v + (int64_t{1} << shift >> 1)) >> shift;
-    v = v < limit ? v : limit;
-    return reinterpret_cast<Vec>(v > -limit ? v : -limit);
-  };
-  return (lane_numbers() & 1) != 0 ? exchange<1>(cut(odd)) : cut(even);
-}
 
 // fine_weight_below() of each lane, shifted right by `dropped_bits`. By default that is weight_below().
 MOEHUB_INLINE Vec weights_below(Vec steps, int dropped_bits = 8) {
@@ -131,36 +123,6 @@ MOEHUB_INLINE Wide sum_neighbours(Vec v) {
 
 template <uint32_t Value>
 using Constant = std::integral_constant<uint32_t, Value>;
-
-// Passes a block's length as a constant, so that loops over it unroll and stay in registers.
-MOEHUB_INLINE void with_length(uint32_t length, const auto& body) {
-  if constexpr (kWide) {
-    body(Constant<64>{});
-  } else if (length >= 64) {
-    body(Constant<64>{});
-  } else if (length == 16) {
-    body(Constant<16>{});
-  } else if (length == 32) {
-    body(Constant<32>{});
-  } else {
-    body(Constant<48>{});
-  }
-}
-
-// Passes the width of a row of one block as a constant, since its loops would cost as much as their bodies.
-MOEHUB_INLINE void with_width(uint32_t width, const auto& body) {
-  if constexpr (!kWide) {
-    if (width == kBlockSize) return body(Constant<kBlockSize>{});
-  }
-  body(width);
-}
-
-MOEHUB_INLINE void with_head_size(uint32_t size, const auto& body) {
-  if constexpr (kWide) {
-    if (size == 128) return body(Constant<128>{});
-  }
-  with_length(size, body);
-}
 
 // Calls body(first, how many) for four rows at a time, and then for single ones. A short row is one chain of
 // steps that wait for each other, so four take little longer than one.

@@ -193,7 +193,7 @@ void multiply_and_fetch_next(const Strip& panel, bool is_fetched, const Product&
   }
 }
 
-void multiply(const Product& product, const uint8_t* upcoming) {
+void multiply_in_place(const Product& product, const uint8_t* upcoming) {
   const PackedMatrix& matrix = product.matrix;
   const size_t ahead = std::min(kPrefetchBytes, matrix.bytes());
   const uint8_t* turn = matrix.data + (matrix.bytes() - ahead);

@@ -17,6 +17,7 @@ constexpr uint32_t kValueVectorsAtOnce = 1;
 using Vec = int32_t __attribute__((vector_size(16)));
 using Wide = int64_t __attribute__((vector_size(16)));
 using Halves = int16_t __attribute__((vector_size(16)));
+using Reals = double __attribute__((vector_size(16)));
 
 template <typename Narrow, typename Out, size_t Count>
 MOEHUB_INLINE Out widen(const void* from) {
@@ -78,6 +79,13 @@ struct HalfWeights {
 MOEHUB_INLINE Vec lookup(const Table& table, Vec index) {
   return Vec{table[index[0] & 15], table[index[1] & 15], table[index[2] & 15], table[index[3] & 15]};
 }
+// Each byte takes the one among its 16 that its index names, or 0 if the index is negative.
+MOEHUB_INLINE Vec shuffle_bytes(Vec v, Vec index) {
+  const auto bytes = std::bit_cast<std::array<int8_t, sizeof v>>(v);
+  auto taken = std::bit_cast<std::array<int8_t, sizeof v>>(index);
+  for (int8_t& byte : taken) byte = bytes[byte & 15] & ~(byte >> 7);
+  return std::bit_cast<Vec>(taken);
+}
 // Shifts lanes that are not negative to the right, by any count that is not negative.
 MOEHUB_INLINE Vec shift_out(Vec v, Vec count) { return v >> (count < 31 ? count : 31); }
 
@@ -100,6 +108,20 @@ MOEHUB_INLINE Vec exchange(Vec v) {
 }
 
 MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) { return Wide{int64_t{a[0]} * b[0], int64_t{a[2]} * b[2]}; }
+
+// The first or the second half of the lanes.
+template <int Half>
+MOEHUB_INLINE Reals reals(Vec v) {
+  return Reals{static_cast<double>(v[2 * Half]), static_cast<double>(v[2 * Half + 1])};
+}
+MOEHUB_INLINE Reals within(Reals v, double bound) {
+  return Reals{std::clamp(+v[0], -bound, bound), std::clamp(+v[1], -bound, bound)};
+}
+// They must fit.
+MOEHUB_INLINE Vec floors(Reals first, Reals second) {
+  const auto down = [](double value) { return static_cast<int32_t>(std::floor(value)); };
+  return Vec{down(first[0]), down(first[1]), down(second[0]), down(second[1])};
+}
 
 // Two int8 a lane, widened to two int16.
 MOEHUB_INLINE Vec load_pairs(const void* from) {
@@ -139,6 +161,15 @@ MOEHUB_INLINE Vec dot_quads(Vec sum, const Widened& a, const Widened& b) {
 
 #include "kernels/vector/dot_rows.inc"
 
-#include "kernels/vector/both_arithmetics.inc"
+namespace {
+// clang-format off
+#include "kernels/vector/lanes.inc"
+#include "kernels/vector/panels.inc"
+#include "kernels/vector/quad_multiplier.inc"
+// clang-format on
+using Multiplier = QuadMultiplier;
+}  // namespace
+
+#include "kernels/vector/every_arithmetic.inc"
 
 }  // namespace moehub::portable

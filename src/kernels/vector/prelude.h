@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -15,6 +16,8 @@
 #include <utility>
 
 #include "kernels/kernels.h"
+#include "kernels/staged_rows.h"
+#include "kernels/whole_row.h"
 #include "kernels/whole_row_kernels.h"
 
 #define MOEHUB_INLINE inline __attribute__((always_inline))

@@ -200,14 +200,15 @@ MOEHUB_INLINE Vec sigmoid(Vec gate) {
   return gate < 0 ? (1 << kWeightBits) - upper : upper;
 }
 
-// SwiGLU of some gates, whose ups are `width` further on.
-MOEHUB_INLINE Vec gated(const int32_t* gates, uint32_t width) {
-  const Vec gate = times(load(gates), sigmoid(load(gates)), kWeightBits);
-  const Vec up = load(gates + width);
+MOEHUB_INLINE Vec gated(Vec gate, Vec up) {
+  gate = times(gate, sigmoid(gate), kWeightBits);
   if constexpr (!kWide) return round_shift(gate * up, kRanges.value_bits);
   return join_saturated(multiply_even(gate, up), multiply_even(exchange<1>(gate), exchange<1>(up)),
                         kRanges.value_bits);
 }
+
+// SwiGLU of some gates, whose ups are `width` further on.
+MOEHUB_INLINE Vec gated(const int32_t* gates, uint32_t width) { return gated(load(gates), load(gates + width)); }
 
 __attribute__((flatten)) void swiglu(RowsView gate_up, uint32_t width, const Gating& /*gating*/, const QuantizedRow* out) {
   in_fours(gate_up.count, [&](size_t first, auto count) {

@@ -4,9 +4,10 @@ constexpr bool kWide = kArithmetic == Arithmetic::kWide;
 constexpr Ranges kRanges = ranges_of(kArithmetic);
 
 // clang-format off
-#include "kernels/vector/lanes.inc"
+#include "kernels/vector/ranges.inc"
 #include "kernels/vector/rowwise.inc"
 #include "kernels/vector/multiply.inc"
+#include "kernels/vector/block_products.inc"
 #include "kernels/vector/small_experts.inc"
 #include "kernels/vector/attention.inc"
 #include "kernels/vector/selection.inc"
@@ -20,7 +21,8 @@ constexpr Kernels kKernels{
     .normalize = normalize,
     .swiglu = swiglu,
     .restore_scales = restore_scales,
-    .multiply = multiply,
+    .stage = stage_by_blocks<Multiplier>,
+    .multiply = multiply_by_blocks<Multiplier, multiply_in_place>,
     .run_small_experts = run_small_experts,
     .normalize_heads = normalize_heads,
     .make_cache_row = make_cache_row,

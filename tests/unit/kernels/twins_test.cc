@@ -4,59 +4,16 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
-#include <cstdlib>
-#include <random>
-
 #include "kernels/kernels.h"
 #include "kernels/pages.h"
 #include "kernels/plain.h"
-#include "kernels/rows.h"
+#include "kernels/staged_rows.h"
+#include "unit/kernels/dice.h"
 
 namespace moehub {
 namespace {
 
 using plain::Values;
-
-// Inputs drawn from one seed, which lean heavily towards the ends of their ranges.
-class Dice {
- public:
-  Dice(uint64_t seed, Arithmetic arithmetic) : random_(seed), arithmetic_(arithmetic) {}
-
-  int32_t between(int32_t least, int32_t most) { return std::uniform_int_distribution(least, most)(random_); }
-  uint32_t one_of(std::initializer_list<uint32_t> options) {
-    return options.begin()[random_() % options.size()];
-  }
-  uint32_t length() {
-    if (arithmetic_ == Arithmetic::kWide) return one_of({64, 128, 192, 2560, 8192});
-    return one_of({16, 32, 48, 64, 64, 80, 128, 176, 256, 2560, 8192});
-  }
-
-  template <typename T = int32_t>
-  std::vector<T> values(size_t count, int32_t least, int32_t most) {
-    const int style = between(0, 7);
-    const int quieter = between(0, std::bit_width(static_cast<uint32_t>(most)));
-    std::vector<T> out(count);
-    for (T& value : out) {
-      const int32_t options[] = {least,
-                                 most,
-                                 random_() % 2 != 0 ? least : most,
-                                 0,
-                                 between(least, most),
-                                 between(least, most) >> between(0, quieter),
-                                 between(least, most) >> quieter};
-      value = options[std::min(style, 6)];
-    }
-    if (random_() % 3 == 0) out[random_() % count] = random_() % 2 != 0 ? least : most;
-    return out;
-  }
-  Values saturated(size_t count) { return within(count, ranges_of(arithmetic_).value_limit); }
-  Values logits(size_t count) { return within(count, ranges_of(arithmetic_).logit_limit); }
-  Values within(size_t count, int32_t limit) { return values(count, -limit, limit); }
-
- private:
-  std::mt19937_64 random_;
-  Arithmetic arithmetic_;
-};
 
 // Values, then an exponent byte a block.
 std::vector<int8_t> wire_form(const plain::Quantized& quantized) {
@@ -64,20 +21,6 @@ std::vector<int8_t> wire_form(const plain::Quantized& quantized) {
   bytes.insert(bytes.end(), quantized.exponents.begin(), quantized.exponents.end());
   return bytes;
 }
-
-// Enough rows for groups of four and a remainder, each drawn on its own.
-struct SomeRows {
-  SomeRows(Dice& dice, size_t width, int32_t limit) : count(dice.between(1, 9)) {
-    values.reshape(count, width + kTile);
-    for (size_t row = 0; row < count; ++row)
-      std::ranges::copy(dice.values(width, -limit, limit), values[row]);
-  }
-  RowsView view() const { return values.view(0, count); }
-  plain::ValueView operator[](size_t row) const { return {values[row], values.width() - kTile}; }
-
-  size_t count;
-  Rows<int32_t> values;
-};
 
 struct SomeMatrix {
   SomeMatrix(Dice& dice, const Ranges& ranges, uint32_t outputs, uint32_t inputs, uint8_t* storage)
@@ -103,15 +46,7 @@ void expect_same(QuantizedRow actual, const plain::Quantized& expected) {
 
 class TwinsTest : public testing::TestWithParam<std::tuple<Isa, Arithmetic>> {
  protected:
-  // RC_PARAMS, if set, replaces the fixed seed and count.
-  void check(const std::function<void(Dice&)>& property) const {
-    setenv("RC_PARAMS", "seed=1 max_success=400", 0);
-    EXPECT_TRUE(rc::check([&] {
-      Dice dice(*rc::gen::noShrink(rc::gen::resize(rc::kNominalSize, rc::gen::arbitrary<uint64_t>())),
-                arithmetic_);
-      property(dice);
-    }));
-  }
+  void check(const std::function<void(Dice&)>& property) const { check_with_dice(arithmetic_, property); }
 
   // Anything that may come over a wire. It is put in `row` too.
   plain::Quantized draw_input(Dice& dice, uint32_t count, QuantizedRow row) const {
@@ -207,16 +142,17 @@ TEST_P(TwinsTest, Multiply) {
     const Pages storage = allocate_lazy_pages(PackedMatrix::bytes_for(outputs, inputs));
     const auto [weights, scales, matrix] = SomeMatrix(dice, ranges_, outputs, inputs, storage.get());
 
-    std::vector<plain::Quantized> given(dice.between(1, 14));
+    std::vector<plain::Quantized> given(dice.between(1, inputs > 256 ? 14 : dice.one_of({14, 14, 70})));
     QuantizedRows rows;
     rows.reshape(given.size(), inputs);
     for (size_t row = 0; row < given.size(); ++row) given[row] = draw_input(dice, inputs, rows[row]);
     Rows<int32_t> out;
     out.reshape(given.size(), matrix.outputs);
     const bool gives_logits = dice.between(0, 1) == 0;
-    kernel_.multiply({matrix, rows.data(), given.size(), out[0], out.width(),
-                      gives_logits ? OutputKind::kLogits : OutputKind::kValues},
-                     matrix.data);
+    const Product product{matrix, rows.data(), given.size(),
+                          out[0], out.width(), gives_logits ? OutputKind::kLogits : OutputKind::kValues};
+    dice.between(0, 1) == 0 ? kernel_.multiply(product, matrix.data)
+                            : multiply_panel_by_panel(kernel_, product);
     for (size_t row = 0; row < given.size(); ++row) {
       RC_ASSERT(Values(out[row], out[row] + outputs) ==
                 plain_.multiply(weights, scales, given[row], gives_logits));

@@ -1,4 +1,4 @@
-// Builds every kernel in the including namespace from its vector operations, once for each arithmetic that has them.
+// Builds every kernel in the including namespace from its vector operations and its Multiplier.
 
 namespace {
 namespace narrow_arithmetic {
@@ -9,13 +9,15 @@ constexpr Arithmetic kArithmetic = Arithmetic::kNarrow;
 namespace wide_arithmetic {
 constexpr Arithmetic kArithmetic = Arithmetic::kWide;
 #include "kernels/vector/table.inc"  // NOLINT(readability-duplicate-include)
+
+// Within the wide one, whose ranges and some of whose steps it shares.
+namespace whole_row_arithmetic {
+#include "kernels/vector/whole_row_table.inc"
+}  // namespace whole_row_arithmetic
 }  // namespace wide_arithmetic
 }  // namespace
 
 const Kernels& kernels(Arithmetic arithmetic) {
-  if (arithmetic == Arithmetic::kWholeRow) {
-    static const Kernels whole_row = whole_row_kernels(wide_arithmetic::kKernels);
-    return whole_row;
-  }
+  if (arithmetic == Arithmetic::kWholeRow) return wide_arithmetic::whole_row_arithmetic::kKernels;
   return arithmetic == Arithmetic::kWide ? wide_arithmetic::kKernels : narrow_arithmetic::kKernels;
 }

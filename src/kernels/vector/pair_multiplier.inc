@@ -1,0 +1,111 @@
+// Adds up products two at a time in 16 bits, which AVX2 does at twice the speed of wider ones, and widens the
+// sums before they can overflow. Each starts from a number that cancels the offset of its weights.
+class PairMultiplier {
+ public:
+  static constexpr size_t kMostRows = 32;
+  static constexpr uint32_t kBlocksAtOnce = 2;
+  static constexpr bool kUnpacksCodes = false;
+  static constexpr bool kNeedsCorrections = false;
+
+  static constexpr bool beats_quads(uint32_t inputs, size_t /*rows*/) { return inputs >= 2 * kBlockSize; }
+
+  explicit PairMultiplier(const StagedRows& /*rows*/) {}
+
+  template <MatrixForm Form>
+  static void prepare(RowGroup& group, uint32_t inputs) {
+    const size_t count = group.count;
+    const size_t blocks = block_count(inputs);
+    for (size_t place = 0; place < (Form == MatrixForm::kByBlocks ? blocks : 1) * count; ++place)
+      group.scales[place].correction = 0;
+    for (size_t segment = 0; segment < 2 * blocks; ++segment) {
+      int8_t* bytes = group.bytes[group.place(segment / 2, 0)] + segment % 2 * kFactorBlock;
+      int8_t* starts = bytes + group.to_starts;
+      for (size_t row = 0; row < count; ++row, bytes += kBlockSize, starts += kBlockSize) {
+        if constexpr (Form == MatrixForm::kFourBits) {
+          store_bytes(whole(halves(across<HalfSum>(pair_sums(load(bytes)))) * int16_t{-kCodeOffset}), starts);
+        } else {
+          const Vec large = too_large(load(bytes));
+          const Vec kept = load(bytes) & ~large;
+          for (uint32_t left = _mm256_movemask_epi8(raw(large)); left != 0; left &= left - 1) {
+            const int input = std::countr_zero(left);
+            group.add_extra(row, segment * kFactorBlock + input, bytes[input]);
+          }
+          store_bytes(kept, bytes);
+          store_bytes(whole(halves(with_next_quad(pair_sums(kept))) * int16_t{-kUnsignedOffset}), starts);
+        }
+      }
+      if (Form == MatrixForm::kFourBits) continue;
+      BlockScale* scales = &group.scales[Form == MatrixForm::kByBlocks ? group.place(segment / 2, 0) : 0];
+      for (const Extra extra : group.extras[segment])
+        scales[extra.row].correction -= kUnsignedOffset * static_cast<int16_t>(extra.value);
+    }
+  }
+
+  static void multiply(const BlockRun& run, const RowGroup& group, PanelSums* totals) {
+    const size_t count = group.count;
+    Fetcher fetcher = run.fetcher.in_steps(count * run.count);
+    const size_t to_starts = group.to_starts;
+    for (size_t row = 0; row < count; ++row) {
+      PanelSums sums = {};
+      if (!run.begins_sums) {
+        MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) sums[v] = totals[row][v];
+      }
+      const uint8_t* weights = run.weights;
+      const int8_t* bytes = group.bytes[group.place(run.first, row)];
+      for (size_t block = 0; block < run.count; ++block, bytes += (count - 1) * kBlockSize) {
+        fetcher.step();
+#pragma GCC unroll 1
+        for (const int8_t* end = bytes + kBlockSize; bytes < end; bytes += 8, weights += 2 * kQuadBytes) {
+          const Vec start = broadcast(bytes + to_starts);
+          const Vec quads[] = {broadcast(bytes), broadcast(bytes + 4)};
+          MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) {
+            const uint8_t* own = weights + v * sizeof(Vec);
+            const Vec first = HalfSum::of(start, multiply_bytes(load(own), quads[0]));
+            sums[v] =
+                settled(dot_pairs(sums[v], dot_bytes(first, load(own + kQuadBytes), quads[1]), splat(0x10001)));
+          }
+        }
+      }
+      MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) totals[row][v] = sums[v];
+    }
+  }
+
+  // Sixteen products of a code and a byte always fit. The codes stay in registers while the rows pass.
+  static MOEHUB_INLINE void add_codes(const Vec (&codes)[kSegmentQuads], Vec factors,
+                                      const SegmentInputs& segment, Vec* sum) {
+    const int8_t* const bytes = segment.bytes;
+    const int8_t* const starts = bytes + segment.to_starts;
+    const Vec both_factors = in_both_halves(factors);
+    const size_t end = segment.rows * kBlockSize;
+    size_t at = 0;
+    do {
+      Vec pairs = broadcast(starts + at);
+      MOEHUB_UNROLL for (size_t quad = 0; quad < kSegmentQuads; ++quad) pairs =
+          dot_bytes(pairs, codes[quad], broadcast(bytes + at + 4 * quad));
+      *sum = dot_pairs(*sum, pairs, both_factors);
+      sum += kPanelVectors;
+      at += kBlockSize;
+    } while (at < end);
+  }
+
+ private:
+  static_assert(sizeof(Vec) == kFactorBlock);
+
+  struct HalfSum {
+    static MOEHUB_INLINE Vec of(Vec a, Vec b) { return whole(halves(a) + halves(b)); }
+  };
+
+  static MOEHUB_INLINE Vec broadcast(const int8_t* quad) { return splat_bytes(quad); }
+  static MOEHUB_INLINE Vec multiply_bytes(Vec a, Vec b) { return vec(_mm256_maddubs_epi16(raw(a), raw(b))); }
+  static MOEHUB_INLINE Vec pair_sums(Vec bytes) { return multiply_bytes(splat(0x01010101), bytes); }
+  static MOEHUB_INLINE Vec with_next_quad(Vec pairs) { return HalfSum::of(pairs, exchange<1>(pairs)); }
+
+  // Which inputs must become extras, so that no int8 weights can overflow. Two neighbours' products with
+  // weights up to 255 saturate if the two add up to more than 128. Four products with weights within 128 wrap
+  // if the four magnitudes add up to more than 255. One mixed input in 200 is that large.
+  static MOEHUB_INLINE Vec too_large(Vec bytes) {
+    const Vec in_pairs = whole(halves(vec(_mm256_abs_epi16(raw(pair_sums(bytes))))) > 128) & 0x00ff00ff;
+    const Vec magnitudes = multiply_bytes(vec(_mm256_abs_epi8(raw(bytes & ~in_pairs))), splat(0x01010101));
+    return in_pairs | (whole(halves(with_next_quad(magnitudes)) > 255) & ((lane_numbers() & 1) - 1));
+  }
+};

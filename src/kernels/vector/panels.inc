@@ -1,0 +1,131 @@
+// What all products over staged rows share. A panel's 64 outputs lie across the lanes.
+//
+// Each instruction set has a `Multiplier`, which adds up bytes times bytes in its own way:
+//   kMostRows, kBlocksAtOnce   the size of a group of rows, and of a run of blocks, that it works best on
+//   prepare<Form>(group)       finishes staging
+//   multiply(run, group, sums) the products of a run of int8 blocks, without the extras
+//   add_codes(...)             the same for one vector of outputs of one 4-bit segment
+
+constexpr size_t kPanelOutputs = PackedMatrix::kPanelOutputs;
+constexpr size_t kPanelVectors = kPanelOutputs / kLanes;
+// Of a panel's weights for four int8 inputs, or for eight of 4 bits.
+constexpr size_t kQuadBytes = 4 * kPanelOutputs;
+constexpr size_t kBlockBytes = kBlockSize * kPanelOutputs;
+constexpr size_t kSegmentQuads = kFactorBlock / 4;
+// Codes are looked up plus this, which makes them unsigned.
+constexpr int32_t kCodeOffset = 15;
+
+using PanelSums = Vec[kPanelVectors];
+
+// Memory to be asked for a little at a time, so that it is read all through the arithmetic.
+class Fetcher {
+ public:
+  Fetcher() = default;
+  MOEHUB_INLINE Fetcher(uintptr_t from, uint32_t bytes) : next_(from), step_(bytes) {}
+
+  MOEHUB_INLINE Fetcher in_steps(uint32_t count) const { return {next_, (step_ + count - 1) / count}; }
+  MOEHUB_INLINE void step() {
+    for (size_t offset = 0; offset < step_; offset += kCacheLine) {
+      // NOLINTNEXTLINE(performance-no-int-to-ptr): the address may lie outside any object
+      __builtin_prefetch(reinterpret_cast<const void*>(next_ + offset), 0, /*second level*/ 2);
+    }
+    next_ += step_;
+  }
+
+ private:
+  uintptr_t next_ = 0;
+  uint32_t step_ = 0;
+};
+
+// Stays a fixed distance ahead in a matrix, and then in what the caller reads next.
+class Lookahead {
+ public:
+  MOEHUB_INLINE Lookahead(const PackedMatrix& matrix, const uint8_t* upcoming, size_t distance)
+      : end_(reinterpret_cast<uintptr_t>(matrix.data) + matrix.bytes()),
+        upcoming_(reinterpret_cast<uintptr_t>(upcoming)),
+        distance_(std::min(distance, matrix.bytes())) {}
+
+  MOEHUB_INLINE Fetcher while_reading(const uint8_t* from, uint32_t bytes) const {
+    const uintptr_t next = reinterpret_cast<uintptr_t>(from) + distance_;
+    if (next + bytes <= end_) return {next, bytes};
+    if (next >= end_) return {upcoming_ + (next - end_), bytes};
+    const uint32_t left = end_ - next;
+    Fetcher(next, left).step();
+    return {upcoming_, bytes - left};
+  }
+
+ private:
+  uintptr_t end_;
+  uintptr_t upcoming_;
+  size_t distance_;
+};
+
+// The first rows to meet a run read all of it, so fetching starts beyond it.
+template <typename Multiplier>
+constexpr size_t kFetchDistance = Multiplier::kBlocksAtOnce * kBlockBytes + kPrefetchBytes / 2;
+
+// One segment of a group's rows, which are kBlockSize bytes apart.
+struct SegmentInputs {
+  MOEHUB_INLINE SegmentInputs(const RowGroup& group, size_t segment)
+      : bytes(group.bytes[group.place(segment / 2, 0)] + segment % 2 * kFactorBlock),
+        to_starts(group.to_starts),
+        rows(group.count),
+        extras(group.extras[segment]) {}
+
+  const int8_t* bytes;
+  size_t to_starts;
+  size_t rows;
+  std::span<const Extra> extras;
+};
+
+// Consecutive blocks of one panel.
+struct BlockRun {
+  const uint8_t* weights;
+  uint32_t first;
+  uint32_t count;
+  bool begins_sums;  // rather than adding to them
+  Fetcher fetcher;
+};
+
+// The weights are int8 plus kUnsignedOffset.
+MOEHUB_INLINE void add_extras(const BlockRun& run, const RowGroup& group, PanelSums* sums) {
+  // Shuffles the first byte of each lane into place, and clears the others.
+  const Vec first_bytes = (lane_numbers() * 4 & 15) - 256;
+  for (size_t segment = 0; segment < 2 * size_t{run.count}; ++segment) {
+    for (const Extra extra : group.extras[2 * size_t{run.first} + segment]) {
+      const uint8_t* weights = run.weights + (segment * kSegmentQuads + extra.input / 4) * kQuadBytes;
+      const Vec own_bytes = first_bytes + extra.input % 4;
+      MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) {
+        Vec& sum = sums[extra.row][v];
+        sum = dot_pairs(sum, shuffle_bytes(load(weights + v * sizeof(Vec)), own_bytes), splat(extra.value));
+      }
+    }
+  }
+}
+
+// Copies the rows' bytes, each vector as `arrange` gives it, and calls `stage_rest(row, group, its index)`.
+template <typename Multiplier, MatrixForm Form>
+MOEHUB_INLINE void stage_groups(std::span<const QuantizedRow> rows, uint32_t inputs, size_t most_rows,
+                                StagedRows& staged, const auto& arrange, const auto& stage_rest) {
+  const QuantizedRow* row = rows.data();
+  for (RowGroup& group : staged.regroup(rows.size(), most_rows, inputs)) {
+    const size_t count = group.count;
+    for (size_t index = 0; index < count; ++index, ++row) {
+      const int8_t* const from = row->values;
+      int8_t* const to = group.bytes[index];
+      for (size_t start = 0; start < inputs; start += kBlockSize) {
+        MOEHUB_UNROLL for (size_t i = 0; i < kBlockSize; i += sizeof(Vec))
+            store_bytes(arrange(load(from + start + i)), to + start * count + i);
+      }
+      stage_rest(*row, group, index);
+    }
+    Multiplier::template prepare<Form>(group, inputs);
+  }
+}
+
+MOEHUB_INLINE const StagedRows& staged_rows_of(const Product& product, decltype(Kernels::stage) stage) {
+  if (product.staged) return *product.staged;
+  StagedRows& own = thread_staged_rows();
+  stage(product.matrix, {product.rows, product.row_count}, own);
+  return own;
+}

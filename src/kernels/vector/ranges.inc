@@ -1,0 +1,51 @@
+// Operations on int32 lanes that depend on the ranges and shapes of kArithmetic.
+
+MOEHUB_INLINE Vec saturate(Vec v) { return clamp(v, -kRanges.value_limit, kRanges.value_limit); }
+
+// Rounded. A wide value is multiplied in two parts, since the whole product would not fit.
+MOEHUB_INLINE Vec times(Vec values, Vec factors, int fraction_bits) {
+  if constexpr (!kWide) return round_shift(values * factors, fraction_bits);
+  return (values >> fraction_bits) * factors +
+         round_shift((values & ((1 << fraction_bits) - 1)) * factors, fraction_bits);
+}
+
+// Rounds, saturates and joins the 64-bit results of the even and of the odd lanes.
+MOEHUB_INLINE Vec join_saturated(Wide even, Wide odd, int shift) {
+  const auto cut = [shift](Wide v) __attribute__((always_inline)) {
+    const Wide limit = Wide{} + kRanges.value_limit;
+    v = (v + (int64_t{1} << shift >> 1)) >> shift;
+    v = v < limit ? v : limit;
+    return reinterpret_cast<Vec>(v > -limit ? v : -limit);
+  };
+  return (lane_numbers() & 1) != 0 ? exchange<1>(cut(odd)) : cut(even);
+}
+
+// Passes a block's length as a constant, so that loops over it unroll and stay in registers.
+MOEHUB_INLINE void with_length(uint32_t length, const auto& body) {
+  if constexpr (kWide) {
+    body(Constant<64>{});
+  } else if (length >= 64) {
+    body(Constant<64>{});
+  } else if (length == 16) {
+    body(Constant<16>{});
+  } else if (length == 32) {
+    body(Constant<32>{});
+  } else {
+    body(Constant<48>{});
+  }
+}
+
+// Passes the width of a row of one block as a constant, since its loops would cost as much as their bodies.
+MOEHUB_INLINE void with_width(uint32_t width, const auto& body) {
+  if constexpr (!kWide) {
+    if (width == kBlockSize) return body(Constant<kBlockSize>{});
+  }
+  body(width);
+}
+
+MOEHUB_INLINE void with_head_size(uint32_t size, const auto& body) {
+  if constexpr (kWide) {
+    if (size == 128) return body(Constant<128>{});
+  }
+  with_length(size, body);
+}

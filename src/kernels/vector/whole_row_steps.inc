@@ -1,0 +1,205 @@
+// Version 4's kernels that work along one row.
+
+using whole_row::Step;
+
+MOEHUB_INLINE void load_block(const int32_t* from, Block& block) {
+  MOEHUB_UNROLL for (size_t v = 0; v < std::size(block); ++v) block[v] = load(from + v * kLanes);
+}
+
+void compact(const int32_t* residual, uint32_t count, uint8_t* hidden) {
+  for (size_t start = 0; start < count; start += kBlockSize) {
+    Block block;
+    load_block(residual + start, block);
+    hidden[2 * size_t{count} + start / kBlockSize] = shrink_to_halves(block)[0];
+    MOEHUB_UNROLL for (size_t v = 0; v < std::size(block); ++v)
+        store_int16(block[v], hidden + 2 * (start + v * kLanes));
+  }
+}
+
+void expand(const uint8_t* hidden, uint32_t count, int32_t* residual) {
+  for (size_t start = 0; start < count; start += kBlockSize) {
+    const int exponent =
+        std::min<int>(hidden[2 * size_t{count} + start / kBlockSize], kRanges.hidden_exponent_limit);
+    MOEHUB_UNROLL for (size_t i = 0; i < kBlockSize; i += kLanes)
+        store(load_int16(hidden + 2 * (start + i)) << exponent, residual + start + i);
+  }
+}
+
+// Combines `term` of each vector of a row, in four chains that do not wait for each other.
+template <typename Combine>
+MOEHUB_INLINE int32_t over_row(const int32_t* values, size_t width, const auto& term) {
+  Vec chains[4] = {};
+  for (size_t i = 0; i < width; i += 4 * kLanes) {
+    MOEHUB_UNROLL for (size_t v = 0; v < 4; ++v) chains[v] =
+        Combine::of(chains[v], term(load(values + i + v * kLanes)));
+  }
+  return across<Combine>(Combine::of(Combine::of(chains[0], chains[1]), Combine::of(chains[2], chains[3])))[0];
+}
+
+MOEHUB_INLINE int32_t peak_of(const int32_t* values, size_t width) {
+  return over_row<Larger>(values, width, [&](Vec v) __attribute__((always_inline)) { return abs(v); });
+}
+
+// `distance` is at least kLanes, but need not be a multiple.
+MOEHUB_INLINE void mix_stage(int32_t* values, size_t width, size_t distance) {
+  for (int32_t* first = values; first < values + width; first += 2 * distance) {
+    const auto replace = [&](size_t i, Vec a, Vec b) __attribute__((always_inline)) {
+      store(a + b, first + i);
+      store(a - b, first + i + distance);
+    };
+    // The last vectors may overlap those before, so they are read first.
+    const size_t last = distance - kLanes;
+    const Vec ends[] = {load(first + last), load(first + last + distance)};
+    for (size_t i = 0; i < last; i += kLanes) replace(i, load(first + i), load(first + i + distance));
+    replace(last, ends[0], ends[1]);
+  }
+}
+
+// Returns how many low bits it cut off first. `mixed` may be `values`.
+MOEHUB_INLINE int mix_row(const int32_t* values, uint32_t width, int32_t* mixed) {
+  const whole_row::MixStages stages(width);
+  const int cut = excess_bits(peak_of(values, width), 30 - stages.count());
+  for (size_t start = 0; start < width; start += kBlockSize) {
+    const uint64_t signs = whole_row::mix_signs(start / kBlockSize);
+    Block block;
+    MOEHUB_UNROLL for (int i = 0; i < int{kBlockSize}; i += kLanes) {
+      const Vec negates = splat(signs >> i / 32 * 32) << (31 - i % 32 - lane_numbers()) >> 31;
+      block[i / kLanes] = (load(values + start + i) >> cut ^ negates) - negates;
+    }
+    mix(block);
+    MOEHUB_UNROLL for (size_t v = 0; v < std::size(block); ++v) store(block[v], mixed + start + v * kLanes);
+  }
+  for (int stage = ceil_log2(kBlockSize); stage < stages.count(); ++stage)
+    mix_stage(mixed, width, stages.distance(stage));
+  return cut;
+}
+
+// Gives the nearest number of steps, up to kOutlierLimit, with halves rounded up. A value is first moved to
+// the nearest odd quarter of 2^exponent. Its quotient is then at least 1/60 from any half, and a float's
+// error is under 1/200, so the result is exact.
+class Divider {
+ public:
+  MOEHUB_INLINE explicit Divider(Step step)
+      : left_(splat(std::max(2 - step.exponent, 0))),
+        right_(splat(std::max(step.exponent - 2, 0))),
+        inverse_(0.25F / step.mantissa) {}
+
+  MOEHUB_INLINE Vec operator()(Vec values) const {
+    // Whatever is added to this is rounded to a whole number, which ends up in the low bits.
+    constexpr float kRounder = 3 << 22;
+    const Floats quarters = __builtin_convertvector(values << left_ >> right_ | 1, Floats);
+    return reinterpret_cast<Vec>(quarters * inverse_ + kRounder) - std::bit_cast<int32_t>(kRounder);
+  }
+
+ private:
+  using Floats = float __attribute__((vector_size(sizeof(Vec))));
+
+  Vec left_;
+  Vec right_;
+  float inverse_;
+};
+
+// Counting the values that a step leaves out is quicker than sorting them, and six halvings find it.
+MOEHUB_INLINE Step step_with_outliers(const int32_t* values, uint32_t width, int32_t outliers) {
+  const int32_t peak = peak_of(values, width);
+  int least = Step::to_reach(peak, whole_row::kOutlierLimit).number();
+  for (int most = Step::to_reach(peak, whole_row::kByteLimit).number(); least < most;) {
+    const int middle = (least + most) / 2;
+    const Step step = Step::numbered(middle);
+    const Vec reach = splat(whole_row::kByteLimit * step.mantissa << step.exponent);
+    const auto is_beyond = [reach](Vec v) __attribute__((always_inline)) { return abs(v) > reach; };
+    const bool suffices = -over_row<Sum>(values, width, is_beyond) <= outliers;
+    least = suffices ? least : middle + 1;
+    most = suffices ? middle : most;
+  }
+  return Step::numbered(least);
+}
+
+// `room` takes a row, and may be `values`.
+__attribute__((noinline)) void quantize_row(const int32_t* values, uint32_t width, int32_t* room,
+                                            QuantizedRow out) {
+  const int cut = out.outliers == 0 ? mix_row(std::exchange(values, room), width, room) : 0;
+  const Step step = out.outliers == 0 ? Step::to_reach(peak_of(values, width), whole_row::kByteLimit)
+                                      : step_with_outliers(values, width, out.outliers);
+  const Divider divide(step);
+  whole_row::TailWriter tail(out.values + width, {step.mantissa, step.exponent + cut}, out.outliers);
+  for (size_t start = 0; start < width; start += kBlockSize) {
+    Block block;
+    uint64_t large = 0;
+    MOEHUB_UNROLL for (size_t first = 0; first < std::size(block); first += 4) {
+      Vec low_bytes[4];
+      MOEHUB_UNROLL for (size_t v = first; v < first + 4; ++v) {
+        block[v] = divide(load(values + start + v * kLanes));
+        low_bytes[v - first] = block[v] << 24 >> 24;
+      }
+      store_bytes(pack_bytes(low_bytes), out.values + start + first * kLanes);
+    }
+    if (out.outliers == 0) continue;
+    MOEHUB_UNROLL for (size_t v = 0; v < std::size(block); ++v) large |=
+        uint64_t{lanes_at_least(abs(block[v]), splat(128))} << v * kLanes;
+    for (; large != 0; large &= large - 1) {
+      const size_t i = std::countr_zero(large);
+      tail.add(start + i, block[i / kLanes][i % kLanes]);
+    }
+  }
+}
+
+void quantize_attended(RowsView values, uint32_t width, const QuantizedRow* out) {
+  int32_t* const room = thread_row(width);
+  for (size_t row = 0; row < values.count; ++row) quantize_row(values[row], width, room, out[row]);
+}
+
+// `out` may be `values`.
+void normalize_row(const int32_t* values, uint32_t width, Norm norm, int32_t* out) {
+  using Unsigned = uint64_t __attribute__((vector_size(sizeof(Vec))));
+  const int cut = excess_bits(peak_of(values, width), whole_row::kNormBits);
+  Wide squares{};
+  for (size_t i = 0; i < width; i += kLanes) {
+    const Vec some = load(values + i) >> cut;
+    squares += multiply_even(some, some) + multiply_even(exchange<1>(some), exchange<1>(some));
+  }
+  const InverseRms inverse = whole_row::inverse_rms(sum_across_wide(squares)[0] / width, norm.epsilon, cut);
+  // Only the low half of the quotient is used, so the shift need not keep the sign.
+  const auto even_lanes = [&](Vec some, Vec gains) __attribute__((always_inline)) {
+    const auto scaled = reinterpret_cast<Unsigned>(multiply_even(some, splat(inverse.factor)));
+    return multiply_even(reinterpret_cast<Vec>(scaled >> inverse.after), gains);
+  };
+  for (size_t i = 0; i < width; i += kLanes) {
+    const Vec some = load(values + i) >> cut;
+    const Vec gains = load(norm.gains + i);
+    store(join_saturated(even_lanes(some, gains), even_lanes(exchange<1>(some), exchange<1>(gains)),
+                         whole_row::kNormBits - 1),
+          out + i);
+  }
+}
+
+void normalize(RowsView residuals, Norm norm, uint32_t width, const QuantizedRow* out) {
+  int32_t* const room = thread_row(width);
+  for (size_t row = 0; row < residuals.count; ++row) {
+    normalize_row(residuals[row], width, norm, room);
+    quantize_row(room, width, room, out[row]);
+  }
+}
+
+void normalize_heads(int32_t* values, uint32_t heads, uint32_t head_size, Norm norm) {
+  for (uint32_t head = 0; head < heads; ++head, values += head_size)
+    normalize_row(values, head_size, norm, values);
+}
+
+void swiglu(RowsView gate_up, uint32_t width, const Gating& gating, const QuantizedRow* out) {
+  int32_t* const room = thread_row(width);
+  const auto [gate_limit, up_limit, up_offset] = gating;
+  for (size_t row = 0; row < gate_up.count; ++row) {
+    const int32_t* const gates = gate_up[row];
+    for (size_t i = 0; i < width; i += kLanes) {
+      store(gated(min(load(gates + i), splat(gate_limit)),
+                  clamp(load(gates + width + i), -up_limit, up_limit) + up_offset),
+            room + i);
+    }
+    quantize_row(room, width, room, out[row]);
+  }
+}
+
+void route(RowsView logits, const Router& router, Choice* choices) {
+  (router.preferences ? whole_row::route_plainly : wide_arithmetic::route)(logits, router, choices);
+}

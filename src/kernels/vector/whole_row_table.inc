@@ -1,0 +1,24 @@
+// The kernels of version 4.
+
+// clang-format off
+#include "kernels/vector/whole_row_blocks.inc"
+#include "kernels/vector/whole_row_steps.inc"
+#include "kernels/vector/whole_row_products.inc"
+// clang-format on
+
+constexpr Kernels kKernels = [] {
+  Kernels table = wide_arithmetic::kKernels;
+  table.compact = compact;
+  table.expand = expand;
+  table.quantize_attended = quantize_attended;
+  table.normalize = normalize;
+  table.swiglu = swiglu;
+  table.restore_scales = [](uint32_t, QuantizedRow) {};
+  table.stage = stage_whole_rows<Multiplier>;
+  table.multiply = multiply_whole_rows<Multiplier>;
+  table.normalize_heads = normalize_heads;
+  table.make_cache_row = whole_row::make_cache_row_plainly;
+  table.attend = whole_row::attend_plainly;
+  table.route = route;
+  return table;
+}();
