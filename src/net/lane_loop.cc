@@ -23,6 +23,9 @@ namespace asio = boost::asio;
 constexpr uint64_t kBellKey = 0;
 // After a pause this long, whatever arrived meanwhile is read before an actor may judge its peers.
 constexpr Micros kStaleLook = 50 * kMillisecond;
+constexpr Micros kPollingPatience = 2 * kMillisecond;
+// A lane polls only after a run of waits that polling would have covered. Heartbeats never make one.
+constexpr uint32_t kShortWaitsToPoll = 16;
 
 // Starts a message between two lanes of one process: the sender, and a frame's header.
 struct Letter {
@@ -85,7 +88,7 @@ LaneLoop::LaneLoop(Address self, const Siblings& siblings, Door& door, Micros de
       siblings_(siblings),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      peers_(self.lane(), door, epoll_.get(), delay) {
+      peers_(self.lane(), door, epoll_.get(), delay), polling_(kPollingPatience) {
   // Edge-triggered, so that the bell never has to be read.
   epoll_event event{EPOLLIN | EPOLLET, {.u64 = kBellKey}};
   MOEHUB_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, bell_.get(), &event) == 0);
@@ -164,10 +167,13 @@ void LaneLoop::run() {
   Micros deadline = 0;
   Micros wipe_at = clock_.now() + kWipePeriod;
   while (!stopping_) {
-    sleep_until(std::min(deadline, wipe_at));
+    const Micros idle_since = clock_.now();
+    wait_until(std::min(deadline, wipe_at));
+    const Micros waited = looked_at_ - idle_since;
     deliver();
     deadline = poll();
     flush();
+    note_turn(waited);
     if (looked_at_ < wipe_at) continue;
     drop_buffers();
     wipe_at = looked_at_ + kWipePeriod;
@@ -184,42 +190,55 @@ void LaneLoop::drop_buffers() {
   mail_.messages.shrink_to_fit();
 }
 
+void LaneLoop::note_turn(Micros waited) {
+  short_waits_ = waited < kPollingPatience ? std::min(short_waits_ + 1, 8 * kShortWaitsToPoll) : short_waits_ / 4;
+  if (short_waits_ >= kShortWaitsToPoll && !asio_) polling_.note_work(clock_.now());
+}
+
 // Returns early when there is something to deliver. Whatever the sockets held has then been read.
-void LaneLoop::sleep_until(Micros deadline) {
+void LaneLoop::wait_until(Micros deadline) {
   deadline = std::min(deadline, peers_.next_dial());
+  const auto until = [&] { return has_mail_ ? 0 : std::min(deadline, peers_.arrived().next_due()); };
   do {
-    const Micros held_until = peers_.arrived().next_due();
-    const Micros until = std::min(deadline, held_until);
-    const Micros now = clock_.now();
-    bool listening = false;
-    if (until > now && !has_mail_) {
-      std::unique_lock lock(mutex_);
-      if (!has_mail_) {
-        sleeps_.add(1);
-        // What arrives while a message is held is due after it, so the sockets need not wake the lane.
-        listening = held_until == kNever || asio_;
-        state_ = listening ? State::kListening : State::kNapping;
-        if (!listening) {
-          nap_.wait_until(lock, time_point_of(until), [this] { return has_mail_.load(); });
-          state_ = State::kAwake;
-        }
-      }
+    if (const Micros now = clock_.now(); until() <= now || stays_awake(now)) {
+      if (asio_) asio_->run_ready();
+      look(0);
+    } else {
+      sleep_until(until(), now);
     }
-    if (listening) {
+  } while (!asio_ && until() > clock_.now());
+}
+
+bool LaneLoop::stays_awake(Micros now) {
+  if (!idle_work_ || !idle_work_()) return polling_.goes_on(now);
+  polling_.note_work(clock_.now());
+  return true;
+}
+
+void LaneLoop::sleep_until(Micros until, Micros now) {
+  // What arrives while a message is held is due after it, so the sockets need not wake the lane.
+  const bool listens = peers_.arrived().next_due() == kNever || asio_;
+  std::unique_lock lock(mutex_);
+  if (!has_mail_) {
+    sleeps_.add(1);
+    state_ = listens ? State::kListening : State::kNapping;
+    if (listens) {
+      lock.unlock();
       if (asio_) {
         asio_->sleep_until(until);
       } else {
         look(until == kNever ? kNever : until - now);
       }
-      const std::lock_guard lock(mutex_);
-      state_ = State::kAwake;
+      lock.lock();
+    } else {
+      nap_.wait_until(lock, time_point_of(until), [this] { return has_mail_.load(); });
     }
-    if (asio_) {
-      asio_->run_ready();
-      return look(0);
-    }
-    if (!listening) look(0);
-  } while (!has_mail_ && std::min(deadline, peers_.arrived().next_due()) > clock_.now());
+    state_ = State::kAwake;
+    if (listens && !asio_) return;
+  }
+  lock.unlock();
+  if (asio_) asio_->run_ready();
+  look(0);
 }
 
 void LaneLoop::look(Micros timeout) {

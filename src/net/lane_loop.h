@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/polling.h"
 #include "net/lane.h"
 #include "net/peers.h"
 
@@ -28,6 +29,7 @@ class LaneLoop final : public LaneHost, private Actor {
   void hang_up(Address peer) override { peers_.hang_up(peer); }
   void add(Actor& actor) override { actors_.push_back(&actor); }
   void share_links_with(ThreadPool& pool) override { peers_.share_with(pool); }
+  void set_idle_work(std::function<bool()> work) override { idle_work_ = std::move(work); }
   boost::asio::io_context& io() override;
   void wake() override;
   void post(std::function<void()> task) override;
@@ -55,7 +57,10 @@ class LaneLoop final : public LaneHost, private Actor {
   void drop_buffers() override;
 
   void run();
-  void sleep_until(Micros deadline);
+  void wait_until(Micros deadline);
+  bool stays_awake(Micros now);
+  void sleep_until(Micros until, Micros now);
+  void note_turn(Micros waited);
   void look(Micros timeout);
   void deliver();
   void flush();
@@ -74,6 +79,9 @@ class LaneLoop final : public LaneHost, private Actor {
   std::array<Bytes, kLaneLimit> outboxes_;
   Mail opened_;
   Counter sleeps_;
+  std::function<bool()> idle_work_;
+  Polling polling_;
+  uint32_t short_waits_ = 0;
 
   std::mutex mutex_;
   std::condition_variable nap_;
