@@ -22,7 +22,8 @@ class LaneHost : public Transport {
   // Likewise. The pool's threads then help to read, write and encrypt whenever several links have much to
   // move.
   virtual void share_links_with(ThreadPool& pool) = 0;
-  // Likewise. It is called whenever nothing is due and all is written, and either works for some tens of microseconds or returns false at once.
+  // Likewise. It is called whenever nothing is due and all is written, and either works for some tens of
+  // microseconds or returns false at once.
   virtual void set_idle_work(std::function<bool()> work) = 0;
 
   // A context whose handlers run on this lane's thread, between turns of the actors. They may send, and

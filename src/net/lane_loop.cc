@@ -88,7 +88,8 @@ LaneLoop::LaneLoop(Address self, const Siblings& siblings, Door& door, Micros de
       siblings_(siblings),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       bell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-      peers_(self.lane(), door, epoll_.get(), delay), polling_(kPollingPatience) {
+      peers_(self.lane(), door, epoll_.get(), delay),
+      polling_(kPollingPatience) {
   // Edge-triggered, so that the bell never has to be read.
   epoll_event event{EPOLLIN | EPOLLET, {.u64 = kBellKey}};
   MOEHUB_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, bell_.get(), &event) == 0);
@@ -191,7 +192,8 @@ void LaneLoop::drop_buffers() {
 }
 
 void LaneLoop::note_turn(Micros waited) {
-  short_waits_ = waited < kPollingPatience ? std::min(short_waits_ + 1, 8 * kShortWaitsToPoll) : short_waits_ / 4;
+  short_waits_ =
+      waited < kPollingPatience ? std::min(short_waits_ + 1, 8 * kShortWaitsToPoll) : short_waits_ / 4;
   if (short_waits_ >= kShortWaitsToPoll && !asio_) polling_.note_work(clock_.now());
 }
 

@@ -36,7 +36,8 @@ uint64_t attempt_hash_of(const RecordOrigin& origin) {
        {std::as_bytes(std::span(request.generation.prompt)), std::as_bytes(std::span(request.presentation)),
         std::as_bytes(std::span(request.cache_salt))})
     hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash);
-  return hash;
+  if (!request.team.empty()) hash = XXH3_64bits_withSeed(request.team.data(), request.team.size(), hash);
+  return hash + request.precedence.flex;
 }
 
 template <typename T>
