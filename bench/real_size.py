@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import Any
 
 from local_cluster import local_cluster
-from roofline import Round, roofline
+from roofline import Round, loopback_round_trip_s, roofline
 
 
 @dataclass(frozen=True)
@@ -38,6 +38,7 @@ FAULTS = {"kill": "--fault 5:kill:w1", "freeze": "--fault 5:freeze:w1", "slow": 
 PROMPT_TOKENS = 250
 ANSWER_TOKENS = 500
 WARM_UP_S = 6
+ADDED_RTT_MS = 0.3
 CORES_FOR_THE_REST = 2
 
 
@@ -83,14 +84,14 @@ def on_cores(cores: list[int]) -> list[str]:
     return ["taskset", "--cpu-list", ",".join(map(str, cores))]
 
 
-def status_once_loaded(moehub: Path, folder: Path) -> Any:
+def wait_until_loaded(moehub: Path, folder: Path) -> None:
     while True:
         status = ask(moehub, "status", "--dir", folder, "--json")
         states = {node["state"] for node in status["nodes"]}
         if "failed" in states:
             raise SystemExit("A worker could not load its weights.")
         if states == {"up"}:
-            return status
+            return
         time.sleep(0.5)
 
 
@@ -105,9 +106,9 @@ def mean_round(report: Any) -> Round:
     )
 
 
-def describe(report: Any, config: Any, limits: Any, round_trip_us: float) -> str:
+def describe(report: Any, config: Any, limits: Any, round_trip_s: float) -> str:
     work = mean_round(report)
-    least = roofline(config, work, limits, round_trip_us / 1e6)
+    least = roofline(config, work, limits, round_trip_s)
     rate, best = report["tokens_per_second"], work.streams / least.seconds
     gap, first = report["gap_ms"], report["first_token_ms"]
     return (
@@ -118,7 +119,7 @@ def describe(report: Any, config: Any, limits: Any, round_trip_us: float) -> str
         f"  {report['refusals']} refused, {report['failed']} failed, {report['checked_answers']} checked,"
         f" {report['violations']} wrong\n"
         f"  limits with {limits['isa']}: {limits['multiply_adds'] / 1e9:.0f} G multiply-adds/s,"
-        f" {limits['bytes'] / 1e9:.0f} GB/s, round trip {round_trip_us / 1e3:.2f} ms\n"
+        f" {limits['bytes'] / 1e9:.0f} GB/s, round trip {round_trip_s * 1e3:.2f} ms\n"
         f"  {work.streams:.0f} streams and {work.prompt_rows:.0f} prompt rows need"
         f" {least.arithmetic * 1e3:.0f} ms of arithmetic, {least.reading * 1e3:.0f} of reading and"
         f" {least.round_trips * 1e3:.0f} of round trips"
@@ -134,13 +135,14 @@ def measure(arguments: argparse.Namespace, name: str, model: Path) -> bool:
         raise SystemExit(f"{name} needs {shape.workers + CORES_FOR_THE_REST} cores.")
     busy = threads * shape.workers
     limits = ask(*on_cores(cores[:busy]), moehub.resolve().with_name("machine_limits"))
+    round_trip_s = ADDED_RTT_MS / 1e3 + loopback_round_trip_s()
     synth = [moehub, "synth", "--preset", name, "--expert-bits", arguments.expert_bits, "--no-weights"]
     subprocess.run([*synth, "--out", model], stdout=subprocess.DEVNULL, check=True)
 
     settings = [f"--set={setting}" for setting in [f"workers.threads={threads}", *arguments.set]]
     options = [f"--model={model}", f"--workers={shape.workers}", *shape.up_options.split(), *settings]
-    with local_cluster(server, *options) as folder:
-        idle = status_once_loaded(server, folder)
+    with local_cluster(server, *options, rtt_ms=str(ADDED_RTT_MS)) as folder:
+        wait_until_loaded(server, folder)
         give_each_worker_its_cores(folder, cores, threads)
         load = f"--users {shape.users} --ramp 0.3 --warmup {WARM_UP_S} --seconds {arguments.seconds}"
         load += f" --seed {arguments.seed} --check {arguments.check} {FAULTS.get(arguments.fault, '')}"
@@ -149,9 +151,8 @@ def measure(arguments: argparse.Namespace, name: str, model: Path) -> bool:
         report = ask(*on_cores(cores[busy:]), *bench)
     if report["gap_ms"]["p50"] == 0:
         raise SystemExit("Too few tokens arrived: give more --seconds.")
-    round_trip_us = min(node["round_trip_us"] for node in idle["nodes"] if node["role"] == "worker")
     config = json.loads((model / "config.json").read_text())
-    print(f"{name}: {describe(report, config, limits, round_trip_us)}", flush=True)
+    print(f"{name}: {describe(report, config, limits, round_trip_s)}", flush=True)
     return not (report["refusals"] or report["failed"] or report["violations"])
 
 

@@ -1,5 +1,7 @@
 """The least time in which a machine could give every stream of a preset its next token."""
 
+import socket
+import timeit
 from dataclasses import dataclass
 from typing import Any
 
@@ -27,6 +29,22 @@ class Roofline:
     @property
     def seconds(self) -> float:
         return max(self.arithmetic, self.reading) + self.round_trips
+
+
+def loopback_round_trip_s() -> float:
+    """With no thread to wake, as between two that poll."""
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as near,
+        server.accept()[0] as far,
+    ):
+
+        def round_trip() -> None:
+            near.send(b".")
+            far.send(far.recv(1))
+            near.recv(1)
+
+        return min(timeit.repeat(round_trip, number=1000)) / 1000
 
 
 def roofline(config: dict[str, Any], work: Round, limits: dict[str, Any], round_trip_s: float) -> Roofline:
