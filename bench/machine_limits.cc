@@ -8,6 +8,7 @@
 int main() {
   const moehub::Isa isa = moehub::active_isa();
   const moehub::Limits limits = moehub::measure_limits(isa, moehub::available_cores());
-  fmt::print("{{\"isa\": \"{}\", \"multiply_adds\": {:.0f}, \"bytes\": {:.0f}}}\n", moehub::isa_name(isa),
-             limits.multiply_adds, limits.bytes);
+  fmt::print(R"({{"isa": "{}", "multiply_adds": {:.0f}, "four_bit_multiply_adds": {:.0f}, "bytes": {:.0f}}})"
+             "\n",
+             moehub::isa_name(isa), limits.multiply_adds, limits.four_bit_multiply_adds, limits.bytes);
 }

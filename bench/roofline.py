@@ -60,8 +60,14 @@ def roofline(config: dict[str, Any], work: Round, limits: dict[str, Any], round_
 
     rows = work.streams + work.prompt_rows
     visits = rows * config["num_experts_per_tok"]
-    multiply_adds = layers * (rows * (dense + 2 * queries * attended) + visits * expert) + work.streams * head
+    four_bits = config.get("expert_bits") == 4
+    arithmetic = (layers * rows * (dense + 2 * queries * attended) + work.streams * head) / limits[
+        "multiply_adds"
+    ]
+    arithmetic += (
+        layers * visits * expert / limits["four_bit_multiply_adds" if four_bits else "multiply_adds"]
+    )
     reached = experts * (1 - (1 - config["num_experts_per_tok"] / experts) ** rows)
-    expert_bytes = expert * (FOUR_BIT_BYTES if config.get("expert_bits") == 4 else 1)
+    expert_bytes = expert * (FOUR_BIT_BYTES if four_bits else 1)
     read = layers * (dense + reached * expert_bytes + work.streams * 2 * keys * attended) + head
-    return Roofline(multiply_adds / limits["multiply_adds"], read / limits["bytes"], layers * round_trip_s)
+    return Roofline(arithmetic, read / limits["bytes"], layers * round_trip_s)
