@@ -11,6 +11,7 @@
 
 #include "kernels/layouts.h"
 #include "kernels/pages.h"
+#include "kernels/vector/amx_tiles.h"
 
 namespace moehub {
 namespace {
@@ -31,6 +32,13 @@ __attribute__((target("avx512f"))) void spin_avx512(size_t /*thread*/) {
 
 __attribute__((target("avx2"))) void spin_avx2(size_t /*thread*/) {
   MOEHUB_SPIN("vpmaddubsw %%ymm14, %%ymm15, %%ymm13\n vpaddw %%ymm13, %%ymm\\n, %%ymm\\n")
+}
+
+// Each sum is a tile of 16 x 16, to which 64 products are added. Four take turns.
+void spin_amx(size_t /*thread*/) {
+  const amx::Tiles tiles({16, 16, 16, 16, 16, 16, 16, 16});
+  for (size_t round = 0; round < kRounds / 16; ++round)
+    asm volatile(".irp n,0,1,2,3,0,1,2,3,0,1,2,3\n tdpbsud %%tmm6, %%tmm4, %%tmm\\n\n .endr" ::);
 }
 
 void read_lines(const volatile uint8_t* data, size_t bytes) {
@@ -79,7 +87,9 @@ Limits measure_limits(Isa isa, size_t threads) {
     return 12 * each * kRounds * threads / best_seconds(threads, spin);
   };
   Limits limits;
-  if (isa == Isa::kAvx512) {
+  if (isa == Isa::kAmx) {
+    limits.multiply_adds = limits.four_bit_multiply_adds = rate_of(spin_amx, 16 * 64);
+  } else if (isa == Isa::kAvx512) {
     limits.multiply_adds = limits.four_bit_multiply_adds = rate_of(spin_avx512, 64);
   } else {
     // Sums of 16 bits are widened by a third multiplication after two, or with 4 bits by a ninth after eight.

@@ -1,24 +1,17 @@
 #include "kernels/isa.h"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <atomic>
 #include <cstdlib>
 #include <string>
 
 #include "base/check.h"
-#include "kernels/kernels.h"
+#include "kernels/vector/tables.h"
 
 namespace moehub {
-
-namespace portable {
-const Kernels& kernels(Arithmetic arithmetic);
-}
-namespace avx2 {
-const Kernels& kernels(Arithmetic arithmetic);
-}
-namespace avx512 {
-const Kernels& kernels(Arithmetic arithmetic);
-}
 
 namespace {
 
@@ -30,12 +23,12 @@ std::atomic<Isa>& active() {
 }  // namespace
 
 std::string_view isa_name(Isa isa) {
-  constexpr std::string_view kNames[] = {"portable", "avx2", "avx512"};
+  constexpr std::string_view kNames[] = {"plain_tiles", "portable", "avx2", "avx512", "amx"};
   return kNames[static_cast<size_t>(isa)];
 }
 
 std::vector<Isa> supported_isas() {
-  std::vector<Isa> isas{Isa::kPortable};
+  std::vector<Isa> isas{Isa::kPlainTiles, Isa::kPortable};
 #ifdef __x86_64__
   if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("bmi2") || !__builtin_cpu_supports("fma"))
     return isas;
@@ -44,6 +37,10 @@ std::vector<Isa> supported_isas() {
       __builtin_cpu_supports("avx512cd") && __builtin_cpu_supports("avx512dq") &&
       __builtin_cpu_supports("avx512vl")) {
     isas.push_back(Isa::kAvx512);
+    // Linux lets a process use tiles only once it has asked, and refuses if there are none.
+    constexpr int kRequestPermission = 0x1023;
+    constexpr int kTileData = 18;
+    if (syscall(SYS_arch_prctl, kRequestPermission, kTileData) == 0) isas.push_back(Isa::kAmx);
   }
 #endif
   return isas;
@@ -67,12 +64,13 @@ void force_isa(Isa isa) {
   active().store(isa, std::memory_order_relaxed);
 }
 
-const Kernels& kernels_for([[maybe_unused]] Isa isa, Arithmetic arithmetic) {
+const Kernels& kernels_for(Isa isa, Arithmetic arithmetic) {
 #ifdef __x86_64__
+  if (isa == Isa::kAmx) return amx::kernels(arithmetic);
   if (isa == Isa::kAvx512) return avx512::kernels(arithmetic);
   if (isa == Isa::kAvx2) return avx2::kernels(arithmetic);
 #endif
-  return portable::kernels(arithmetic);
+  return isa == Isa::kPortable ? portable::kernels(arithmetic) : plain_tiles::kernels(arithmetic);
 }
 
 const Kernels& kernels(Arithmetic arithmetic) { return kernels_for(active_isa(), arithmetic); }

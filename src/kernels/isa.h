@@ -8,10 +8,11 @@
 
 namespace moehub {
 
-// Every instruction set gives the same bits.
-enum class Isa : uint8_t { kPortable, kAvx2, kAvx512 };
+// Every instruction set gives the same bits. kPlainTiles is AMX's code with its tiles in plain loops, for
+// tests.
+enum class Isa : uint8_t { kPlainTiles, kPortable, kAvx2, kAvx512, kAmx };
 
-// "portable", "avx2" or "avx512".
+// "plain_tiles", "portable", "avx2", "avx512" or "amx".
 std::string_view isa_name(Isa isa);
 // What this processor can run, slowest first.
 std::vector<Isa> supported_isas();
@@ -19,7 +20,7 @@ std::vector<Isa> supported_isas();
 Result<Isa> configured_isa();
 // The configured one (the fastest if MOEHUB_ISA is wrong), until force_isa() is called.
 Isa active_isa();
-// For the whole process, at any time: weights and caches have one layout. `isa` must be supported.
+// For the whole process, between products: weights and caches have one layout. `isa` must be supported.
 void force_isa(Isa isa);
 
 }  // namespace moehub

@@ -4,7 +4,7 @@
 
 #include <fmt/format.h>
 
-#include "kernels/isa.h"
+#include "kernels/product_check.h"
 #include "model/presets.h"
 #include "model/synthetic.h"
 #include "model/whole_model.h"
@@ -65,9 +65,9 @@ ModelConfig wide_model() {
 
 Result<> arithmetic_self_test() {
   if (const auto isa = configured_isa(); !isa) return tl::unexpected(isa.error());
-  return expect_checksum(narrow_model(), 0x454943006b9daacd).and_then([] {
-    return expect_checksum(wide_model(), 0xfd1a9ef18b1c70f9);
-  });
+  return check_products(active_isa())
+      .and_then([] { return expect_checksum(narrow_model(), 0x454943006b9daacd); })
+      .and_then([] { return expect_checksum(wide_model(), 0xfd1a9ef18b1c70f9); });
 }
 
 Result<> whole_row_self_test() {

@@ -1,4 +1,4 @@
-// The vector operations on AVX2. portable.cc says what each one means.
+// The vector operations on AVX2. portable_operations.inc says what each one means.
 
 #ifdef __x86_64__
 #include <immintrin.h>

@@ -33,9 +33,11 @@ void multiply_group(Multiplier& multiplier, const Strip panel, const RowGroup& g
   const auto run_of = [&](uint32_t block) { return BlockRun{panel.weights + block * kBlockBytes, block, 1, true}; };
   // A block is finished only when the next has been begun, since tiles' sums are long in coming.
   for (uint32_t next = 0; next <= blocks; ++next) {
+    Fetcher fetcher;
     if (next < blocks) {
       BlockRun run = run_of(next);
       if (lookahead) run.fetcher = lookahead->while_reading(run.weights, kBlockBytes);
+      if (Multiplier::kOutrunsVectors && next > 0) fetcher = run.fetcher.split().in_steps(rows);
       multiplier.multiply(run, group, sums[next % 2]);
     }
     if (next == 0) continue;
@@ -43,6 +45,7 @@ void multiply_group(Multiplier& multiplier, const Strip panel, const RowGroup& g
     add_extras(run_of(next - 1), group, ready);
     const BlockScale* const scales = &group.scales[group.place(next - 1, 0)];
     for (size_t row = 0; row < rows; ++row) {
+      fetcher.step();
       const auto [exponent, correction] = scales[row];
       const int top = tops[row];
       MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) totals[row][v] +=
@@ -81,7 +84,7 @@ void multiply_staged(const Product& product, const uint8_t* upcoming) {
 
 template <typename Multiplier>
 bool pays_to_stage(const PackedMatrix& matrix, size_t rows) {
-  return matrix.inputs % kBlockSize == 0 && Multiplier::beats_quads(matrix.inputs, rows);
+  return matrix.inputs % kBlockSize == 0 && Multiplier::beats_quads(kArithmetic, matrix.inputs, rows);
 }
 
 template <typename Multiplier>

@@ -6,8 +6,12 @@ class PairMultiplier {
   static constexpr uint32_t kBlocksAtOnce = 2;
   static constexpr bool kUnpacksCodes = false;
   static constexpr bool kNeedsCorrections = false;
+  static constexpr bool kOutrunsVectors = false;
 
-  static constexpr bool beats_quads(uint32_t inputs, size_t /*rows*/) { return inputs >= 2 * kBlockSize; }
+  // Wide blocks fill their bytes so well that too many inputs would be extras.
+  static constexpr bool beats_quads(Arithmetic arithmetic, uint32_t inputs, size_t rows) {
+    return arithmetic == Arithmetic::kNarrow && inputs >= 2 * kBlockSize && rows >= 3;
+  }
 
   explicit PairMultiplier(const StagedRows& /*rows*/) {}
 

@@ -1,10 +1,14 @@
 // What all products over staged rows share. A panel's 64 outputs lie across the lanes.
 //
 // Each instruction set has a `Multiplier`, which adds up bytes times bytes in its own way:
-//   kMostRows, kBlocksAtOnce   the size of a group of rows, and of a run of blocks, that it works best on
-//   prepare<Form>(group)       finishes staging
-//   multiply(run, group, sums) the products of a run of int8 blocks, without the extras
-//   add_codes(...)             the same for one vector of outputs of one 4-bit segment
+//   kMostRows, kBlocksAtOnce  the sizes of a group of rows and of a run of blocks that suit it
+//   kUnpacksCodes             whether 4-bit weights are first made int8
+//   kNeedsCorrections         whether its sums keep the weights' offset
+//   kOutrunsVectors           whether scaling a block's sums takes as long as making them
+//   beats_quads()             whether a product with a scale a block gains from it
+//   prepare()                 finishes staging a group
+//   multiply()                the products of a run of int8 blocks, without the extras
+//   add_codes()               the same for one vector of outputs of one 4-bit segment
 
 constexpr size_t kPanelOutputs = PackedMatrix::kPanelOutputs;
 constexpr size_t kPanelVectors = kPanelOutputs / kLanes;
@@ -24,6 +28,11 @@ class Fetcher {
   MOEHUB_INLINE Fetcher(uintptr_t from, uint32_t bytes) : next_(from), step_(bytes) {}
 
   MOEHUB_INLINE Fetcher in_steps(uint32_t count) const { return {next_, (step_ + count - 1) / count}; }
+  // Gives up its first half.
+  MOEHUB_INLINE Fetcher split() {
+    step_ = (step_ + 1) / 2;
+    return {std::exchange(next_, next_ + step_), step_};
+  }
   MOEHUB_INLINE void step() {
     for (size_t offset = 0; offset < step_; offset += kCacheLine) {
       // NOLINTNEXTLINE(performance-no-int-to-ptr): the address may lie outside any object

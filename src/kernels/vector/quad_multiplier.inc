@@ -5,8 +5,11 @@ class QuadMultiplier {
   static constexpr uint32_t kBlocksAtOnce = 2;
   static constexpr bool kUnpacksCodes = true;
   static constexpr bool kNeedsCorrections = true;
+  static constexpr bool kOutrunsVectors = false;
 
-  static constexpr bool beats_quads(uint32_t /*inputs*/, size_t /*rows*/) { return false; }
+  static constexpr bool beats_quads(Arithmetic /*arithmetic*/, uint32_t /*inputs*/, size_t /*rows*/) {
+    return false;
+  }
 
   explicit QuadMultiplier(const StagedRows& /*rows*/) {}
 

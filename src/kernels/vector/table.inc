@@ -6,6 +6,7 @@ constexpr Ranges kRanges = ranges_of(kArithmetic);
 // clang-format off
 #include "kernels/vector/ranges.inc"
 #include "kernels/vector/rowwise.inc"
+#include "kernels/vector/block_sums.inc"
 #include "kernels/vector/multiply.inc"
 #include "kernels/vector/block_products.inc"
 #include "kernels/vector/small_experts.inc"

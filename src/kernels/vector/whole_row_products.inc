@@ -78,8 +78,10 @@ struct CodeTables {
 };
 
 // Into int8 weights plus kUnsignedOffset. Each of those fits its byte, so two are worked out in one int16.
-MOEHUB_INLINE void unpack_segment(const uint8_t* segment, const CodeTables& tables, uint8_t* weights) {
+MOEHUB_INLINE void unpack_segment(const uint8_t* segment, const CodeTables& tables, uint8_t* weights,
+                                  Fetcher& fetcher) {
   for (size_t v = 0; v < kPanelVectors; ++v) {
+    fetcher.step();
     const Nibbles nibbles(segment, v);
     const Halves factors = halves(in_both_halves(nibbles.whole_factors()));
     const Halves offsets = halves(splat(0x80808080)) - factors * (kCodeOffset * 0x101);
@@ -175,8 +177,9 @@ void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, co
       alignas(kCacheLine) uint8_t unpacked[Multiplier::kBlocksAtOnce * kBlockBytes];
       if constexpr (kFourBits) {
         const CodeTables tables(header);
+        Fetcher fetcher = run.fetcher.split().in_steps(2 * run.count * kPanelVectors);
         for (size_t i = 0; i < 2 * size_t{run.count}; ++i)
-          unpack_segment(run.weights + i * kSegmentBytes, tables, unpacked + i * kBlockBytes / 2);
+          unpack_segment(run.weights + i * kSegmentBytes, tables, unpacked + i * kBlockBytes / 2, fetcher);
         run.weights = unpacked;
       }
       multiplier.multiply(run, group, sums);

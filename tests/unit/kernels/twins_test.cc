@@ -8,6 +8,7 @@
 #include "kernels/pages.h"
 #include "kernels/plain.h"
 #include "kernels/staged_rows.h"
+#include "unit/kernels/amx_traps.h"
 #include "unit/kernels/dice.h"
 
 namespace moehub {
@@ -67,7 +68,7 @@ class TwinsTest : public testing::TestWithParam<std::tuple<Isa, Arithmetic>> {
 };
 
 INSTANTIATE_TEST_SUITE_P(EveryIsa, TwinsTest,
-                         testing::Combine(testing::ValuesIn(supported_isas()),
+                         testing::Combine(testing::ValuesIn(testable_isas()),
                                           testing::Values(Arithmetic::kNarrow, Arithmetic::kWide)),
                          [](const auto& info) {
                            return std::string(isa_name(std::get<Isa>(info.param))) +

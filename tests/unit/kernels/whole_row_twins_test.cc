@@ -4,6 +4,7 @@
 #include "kernels/pages.h"
 #include "kernels/staged_rows.h"
 #include "kernels/whole_row.h"
+#include "unit/kernels/amx_traps.h"
 #include "unit/kernels/dice.h"
 
 namespace moehub::whole_row {
@@ -108,7 +109,7 @@ class WholeRowTwinsTest : public testing::TestWithParam<Isa> {
   const Kernels& kernel_ = kernels_for(GetParam(), Arithmetic::kWholeRow);
 };
 
-INSTANTIATE_TEST_SUITE_P(EveryIsa, WholeRowTwinsTest, testing::ValuesIn(supported_isas()),
+INSTANTIATE_TEST_SUITE_P(EveryIsa, WholeRowTwinsTest, testing::ValuesIn(testable_isas()),
                          [](const auto& info) { return std::string(isa_name(info.param)); });
 
 TEST_P(WholeRowTwinsTest, Compact) {

@@ -1,0 +1,62 @@
+// Adds up products in tiles. Tiles 0 to 3 hold up to 16 rows' sums for a panel, 4 a block of their inputs,
+// and 5 to 7 take turns with the weights, a block of which is four tiles as it lies.
+class TileMultiplier : public QuadMultiplier {
+ public:
+  static constexpr size_t kMostRows = RowGroup::kMostRows;
+  static constexpr uint32_t kBlocksAtOnce = 5;
+  static constexpr bool kOutrunsVectors = true;
+
+  // With fewer rows, vectors keep up with memory too.
+  static constexpr bool beats_quads(Arithmetic /*arithmetic*/, uint32_t inputs, size_t rows) {
+    return inputs >= 2 * kBlockSize && rows >= 5;
+  }
+
+  explicit TileMultiplier(const StagedRows& rows)
+      : QuadMultiplier(rows),
+        height_(even_height(rows.groups().front().count)),
+        tiles_({height_, height_, height_, height_, height_, kTile, kTile, kTile}) {}
+
+  // The last pass may read and write past the group's rows, though not past its room.
+  MOEHUB_INLINE void multiply(const BlockRun& run, const RowGroup& group, PanelSums* sums) {
+    const size_t rows = group.count;
+    Fetcher fetcher = run.fetcher.in_steps((rows + height_ - 1) / height_ * run.count * kStrips);
+    for (size_t row = 0; row < rows; row += height_) {
+      auto* const own_sums = reinterpret_cast<int32_t*>(sums + row);
+      for_each_strip([&]<int Strip>() {
+        run.begins_sums ? tiles_.zero<Strip>() : tiles_.load<Strip>(own_sums + Strip * kTile, sizeof *sums);
+      });
+      const int8_t* inputs = group.bytes[group.place(run.first, row)];
+      const uint8_t* const end = run.weights + run.count * kBlockBytes;
+      for (const uint8_t* weights = run.weights; weights < end; weights += kBlockBytes) {
+        tiles_.load<kInputs>(std::exchange(inputs, inputs + rows * kBlockSize), kBlockSize);
+        for_each_strip([&]<int Strip>() {
+          constexpr int kWeights = kInputs + 1 + (Strip == 3 ? 1 : Strip);
+          tiles_.load<kWeights>(weights + Strip * kCacheLine, kQuadBytes);
+          tiles_.multiply<Strip, kInputs, kWeights, int8_t, uint8_t>();
+          fetcher.step();
+        });
+      }
+      for_each_strip([&]<int Strip>() { tiles_.store<Strip>(own_sums + Strip * kTile, sizeof *sums); });
+    }
+  }
+
+ private:
+  static constexpr int kStrips = kPanelOutputs / kTile;
+  static constexpr int kInputs = 4;
+
+  // A multiplication's time follows its rows, so 19 are two passes of 10.
+  static uint8_t even_height(size_t rows) {
+    const size_t passes = (rows + kTile - 1) / kTile;
+    return (rows + passes - 1) / passes;
+  }
+
+  __attribute__((flatten)) static MOEHUB_INLINE void for_each_strip(const auto& body) {
+    body.template operator()<0>();
+    body.template operator()<1>();
+    body.template operator()<2>();
+    body.template operator()<3>();
+  }
+
+  uint8_t height_;
+  Tiles tiles_;
+};
