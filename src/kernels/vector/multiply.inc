@@ -133,13 +133,14 @@ MOEHUB_INLINE void multiply_fetching_far(const Strip& strip, const QuantizedRow*
 // Many rows pass over a large panel several times, and only the first pass would wait for memory. So each
 // pass fetches an even share of the next panel instead, and memory is read all the time. `panel` is the first
 // strip.
-void multiply_and_fetch_next(const Strip& panel, bool is_fetched, const Product& product, int32_t* out) {
+void multiply_and_fetch_next(const Strip& panel, bool is_fetched, const uint8_t* next, const Product& product,
+                             int32_t* out) {
   constexpr uint32_t kStripOutputs = kVectorsAtOnce * kLanes;
   const size_t groups = (product.row_count + kRowsAtOnce - 1) / kRowsAtOnce;
   const size_t passes = groups * (PackedMatrix::kPanelOutputs / kStripOutputs);
   const size_t fetching = passes - !is_fetched;
   Strip strip = panel;
-  strip.far = panel.scales + product.matrix.panel_bytes();
+  strip.far = next;
   strip.far_step = std::min((panel.quad_bytes + fetching - 1) / fetching, 2 * kCacheLine);
   for (size_t pass = 0; pass < passes; ++pass) {
     const size_t output = pass / groups * kStripOutputs;
@@ -177,8 +178,9 @@ void multiply_in_place(const Product& product, const uint8_t* upcoming) {
                         ahead,
                         turn,
                         ahead_after_turn};
-      if (fetches_far && first + width < matrix.outputs) {
-        multiply_and_fetch_next(strip, first > 0, product, product.out + first);
+      if (fetches_far && width == PackedMatrix::kPanelOutputs) {
+        const uint8_t* next = first + width < matrix.outputs ? panel + matrix.panel_bytes() : upcoming;
+        multiply_and_fetch_next(strip, first > 0, next, product, product.out + first);
         break;
       }
       done += multiply_strip(strip, width - done, product, product.out + first + done);
