@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/quantile.h"
+#include "protocol/delays.h"
 
 namespace moehub {
 namespace {

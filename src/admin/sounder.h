@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "admin/link_survey.h"
+#include "protocol/delays.h"
 
 namespace moehub {
 

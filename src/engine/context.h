@@ -7,7 +7,7 @@
 #include "model/config.h"
 #include "plan/layout.h"
 #include "plan/settings.h"
-#include "protocol/actor.h"
+#include "protocol/link_delays.h"
 
 namespace moehub {
 
@@ -29,6 +29,7 @@ struct EngineContext {
   const Settings& settings;
   const Clock& clock;
   Transport& transport;
+  LinkDelays& delays;
   EngineMachine machine;
   uint64_t seed = 0;  // differs between lanes and between boots
   uint64_t model_fingerprint = 0;

@@ -31,9 +31,6 @@ constexpr Micros kUnsoundCheck = 100 * kMillisecond;
 // One that falls silent again this soon after its return stays away for longer each time, up to the second.
 constexpr Micros kRelapse = 250 * kMillisecond;
 constexpr Micros kLongestProbation = 800 * kMillisecond;
-// Nor does it return on an answer that took this long, while others are far quicker. After a mere pause its
-// latest answer takes less.
-constexpr Micros kLeastLag = 2 * kUnsoundCheck;
 
 // Before a question about a stream's caches is first repeated.
 constexpr Micros kLocateRepeat = 10 * kMillisecond;

@@ -13,6 +13,7 @@
 #include "membership/ledger.h"
 #include "membership/proposer.h"
 #include "membership/status_json.h"
+#include "protocol/delays.h"
 
 namespace moehub {
 namespace {

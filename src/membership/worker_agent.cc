@@ -60,7 +60,6 @@ void WorkerAgent::join(GroupId group) {
 void WorkerAgent::on_message(const Envelope& envelope) {
   if (envelope.handle<Claim>([&](const Claim& claim) { on_claim(envelope.from, claim); })) return;
   if (envelope.handle<NodeFacts>([&](const NodeFacts& facts) { facts_ = facts; })) return;
-  if (answer_sounding(envelope, clock_, transport_)) return;
   if (envelope.from.lane() != kControlLane || !report_due_.contains(envelope.from.node())) return;
   envelope.handle<RollCall>([&](const RollCall& call) {
     serving_until_[envelope.from.node()] = call.serving ? clock_.now() + settings_.silence_timeout : 0;

@@ -133,22 +133,4 @@ struct ClaimRefused {
   static constexpr MessageKind kKind = 0x0507;
 };
 
-// From `moehub preflight`. Any node answers it, whoever asks.
-struct Sounding {
-  static constexpr MessageKind kKind = 0x0508;
-  Micros sent_at = 0;
-};
-
-struct SoundingEcho {
-  static constexpr MessageKind kKind = 0x0509;
-  Micros sent_at = 0;
-  Micros wall = 0;
-};
-
-inline bool answer_sounding(const Envelope& envelope, const Clock& clock, Transport& transport) {
-  return envelope.handle<Sounding>([&](const Sounding& sounding) {
-    transport.send(envelope.from, SoundingEcho{sounding.sent_at, clock.wall()});
-  });
-}
-
 }  // namespace moehub

@@ -48,6 +48,10 @@ class SimLane final : public Transport, public Clock {
   std::optional<uint64_t> departures(Address peer) const override {
     return links_.contains(peer) ? links_.at(peer)->departures : 0;
   }
+  std::optional<Micros> round_trip(Address peer) const override {
+    if (!links_.contains(peer)) return {};
+    return links_.at(peer)->transit + links_.at(peer)->to->links_.at(self_)->transit;
+  }
   Micros now() const override;
   Micros wall() const override;
 
@@ -60,6 +64,7 @@ class SimLane final : public Transport, public Clock {
     bool link_down = false;
     MessageKind kind = 0;
     Bytes body;
+    Micros sent_at = 0;
   };
   struct Link {
     SimLane* from = nullptr;
@@ -68,6 +73,7 @@ class SimLane final : public Transport, public Clock {
     bool blocked = false;
     LinkDelay delay;
     uint64_t departures = 0;  // but for those that a lane without actors refuses
+    Micros transit = 0;       // of the latest packet
   };
 
   void run_on();
@@ -318,6 +324,7 @@ class SimNetwork {
   }
 
   void enqueue(Link& link, Packet packet) {
+    packet.sent_at = now_;
     packet.due = now_ + link.delay.least + static_cast<Micros>(random_() % (link.delay.jitter + 1));
     // What one turn sends shares one write.
     if (!link.packets.empty() && link.packets.back().due >= now_ + link.delay.least) {
@@ -342,6 +349,7 @@ class SimNetwork {
       Packet& packet = link.packets.front();
       if (link.to->actors_.empty() && !packet.link_down) report_broken(reverse_of(link));
       link.departures += !link.to->actors_.empty();
+      link.transit = now_ - packet.sent_at;
       arrive(*link.to, std::move(packet));
       link.packets.pop_front();
     }

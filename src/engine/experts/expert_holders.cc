@@ -12,6 +12,8 @@ ExpertHolders::ExpertHolders(const EngineContext& context, Micros probe_interval
     : context_(context),
       probe_interval_(probe_interval),
       holders_(context.layout.part_count()),
+      quick_holders_(holders_),
+      laggards_(context.delays),
       whole_shards_(context.config.layers),
       owned_slices_(context.config.layers),
       random_(context.seed) {
@@ -42,13 +44,26 @@ void ExpertHolders::on_roster(const Roster& roster) {
   for (const auto& [address, server] : servers) {
     if (server.listed) listed_.push_back(address);
   }
+  laggards_.set_holders(holders_);
+  leave_out_laggards();
+}
+
+void ExpertHolders::follow_delays(Micros now) {
+  if (laggards_.refresh(now)) leave_out_laggards();
+}
+
+void ExpertHolders::leave_out_laggards() {
+  for (PartId part = 0; part < holders_.size(); ++part) {
+    quick_holders_[part] = holders_[part];
+    std::erase_if(quick_holders_[part], [&](Address holder) { return laggards_.lags(part, holder); });
+  }
   for (auto& slices : owned_slices_) slices.clear();
 }
 
 std::vector<Address> ExpertHolders::of(const Span& span) const {
   std::set<Address> all;
   for (const auto& slices : std::span(whole_shards_).subspan(span.first_layer, span.layer_count)) {
-    for (const Slice& slice : slices) all.insert(of(slice.shard).begin(), of(slice.shard).end());
+    for (const Slice& slice : slices) all.insert(holders_[slice.shard].begin(), holders_[slice.shard].end());
   }
   return {all.begin(), all.end()};
 }
@@ -60,12 +75,14 @@ bool ExpertHolders::holds_all(Address server, const Span& span) const {
 }
 
 std::span<const ExpertHolders::Slice> ExpertHolders::owned_slices(uint32_t layer, Micros now) {
+  follow_delays(now);
   refresh_paces(now);
   if (owned_slices_[layer].empty()) share_layer(layer);
   return owned_slices_[layer];
 }
 
 Address ExpertHolders::choose(const Slice& slice, bool in_step, Micros now) {
+  follow_delays(now);
   const std::vector<Address>& holders = of(slice.shard);
   Address best;
   std::pair<int, uint64_t> best_rank;

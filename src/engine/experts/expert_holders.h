@@ -7,6 +7,7 @@
 
 #include "engine/context.h"
 #include "engine/experts/silence.h"
+#include "protocol/laggards.h"
 #include "protocol/roster.h"
 
 namespace moehub {
@@ -37,7 +38,8 @@ class ExpertHolders {
   ExpertHolders(const EngineContext& context, Micros probe_interval);
 
   void on_roster(const Roster& roster);
-  const std::vector<Address>& of(PartId shard) const { return holders_[shard]; }
+  // But for those that lag.
+  const std::vector<Address>& of(PartId shard) const { return quick_holders_[shard]; }
   std::vector<Address> of(const Span& span) const;
   bool holds_all(Address server, const Span& span) const;
 
@@ -53,12 +55,16 @@ class ExpertHolders {
  private:
   // 0 for a server to lean on, 1 for one that is behind a hub or was silent lately, 2 for one that is silent.
   int doubt(Address address, Micros now);
+  void follow_delays(Micros now);
+  void leave_out_laggards();
   void refresh_paces(Micros now);
   void share_layer(uint32_t layer);
 
   EngineContext context_;
   Micros probe_interval_;
-  std::vector<std::vector<Address>> holders_;     // by part
+  std::vector<std::vector<Address>> holders_;  // by part
+  std::vector<std::vector<Address>> quick_holders_;
+  Laggards laggards_;
   std::vector<std::vector<Slice>> whole_shards_;  // by layer
   std::vector<std::vector<Slice>> owned_slices_;  // by layer; empty until needed
   // Of the listed servers, when those slices were made.

@@ -16,6 +16,7 @@ Flights::Flights(const EngineContext& context, RouteTable& routes, RunnerWatch& 
       next_serial_(std::mt19937_64(context.seed)() >> 1) {}
 
 uint64_t Flights::add(Flight flight) {
+  routes_.watch_delays(flight.sent_at);
   flight.seen_at = flight.sent_at;
   next_look_ = std::min(next_look_, late_at(flight));
   flights_.emplace_hint(flights_.end(), ++next_serial_, std::move(flight));
@@ -60,16 +61,21 @@ Micros Flights::late_at(const Flight& flight) const {
          (flight.decoding ? 0 : waits::kLatestCheck);
 }
 
-bool Flights::must_leave_its_route(const Flight& flight) {
+bool Flights::must_leave_its_route(const Flight& flight, Micros now) {
   for (PartId span = 0; span < flight.route.size(); ++span) {
     const Hop& hop = flight.route[span];
     if (routes_.is_gone(hop.primary, span)) {
       MOEHUB_PROBE("engine.runner_lost");
       return true;
     }
+    // A move takes two round trips, so the batch gets as long. Else holders that all lag would swap batches.
+    const auto takes_over = [&](Address mirror) {
+      return routes_.is_fit(mirror, span) &&
+             now - flight.sent_at >= 2 * context_.delays.read(mirror).at_worst();
+    };
     if (routes_.is_dead_end(hop.primary, span) ||
         (routes_.standing(hop.primary) == RouteTable::Standing::kSilent &&
-         std::ranges::any_of(hop.mirrors, [&](Address mirror) { return routes_.is_fit(mirror, span); }))) {
+         std::ranges::any_of(hop.mirrors, takes_over))) {
       MOEHUB_PROBE("engine.step_hedged");
       routes_.note_hedged(hop.primary, flight.decoding ? flight.streams.size() : 0);
       return true;
@@ -83,7 +89,7 @@ bool Flights::is_lost(const Flight& flight, Micros now) const {
   const Micros by_checks = watch_.round_trip_us() * static_cast<Micros>(flight.route.size() + 1) / 2;
   // Those are averages, in which quick runners hide the ones that lag.
   Micros lag_us = 0;
-  for (const Hop& hop : flight.route) lag_us += watch_.lag_us(hop.primary);
+  for (const Hop& hop : flight.route) lag_us += context_.delays.read(hop.primary).at_worst();
   const Micros wait = waits::until_lost(std::max({wire_us(), by_checks, lag_us}), flight.losses,
                                         context_.settings.stall_timeout);
   return now >= flight.seen_at + wait && std::ranges::all_of(flight.route, [&](const Hop& hop) {
@@ -100,7 +106,7 @@ void Flights::poll(Micros now) {
     const Flight& flight = entry->second;
     const bool is_late = now >= late_at(flight);
     const bool lost = is_late && is_lost(flight, now);
-    if (lost || (routes_changed && must_leave_its_route(flight))) {
+    if (lost || ((routes_changed || is_late) && must_leave_its_route(flight, now))) {
       on_given_up_(flights_.extract(entry).mapped(), lost);
     } else if (is_late) {
       // Ever less often, but several times before it could count as lost.

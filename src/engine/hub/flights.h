@@ -47,7 +47,7 @@ class Flights {
 
  private:
   Micros late_at(const Flight& flight) const;
-  bool must_leave_its_route(const Flight& flight);
+  bool must_leave_its_route(const Flight& flight, Micros now);
   bool is_lost(const Flight& flight, Micros now) const;
 
   EngineContext context_;

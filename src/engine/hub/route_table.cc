@@ -23,6 +23,9 @@ constexpr uint64_t kMostPaceRatio = 4;
 constexpr double kPaceExponent = 1.5;
 constexpr Micros kLeastBalancingPeriod = 100 * kMillisecond;
 constexpr Micros kNegligibleUs = 200;
+// A delay is worth a holder's help if, on every exchange of a step, it would add no more than this share. So
+// a site that is overloaded, and whose steps grow long, begins to use the next.
+constexpr Micros kUnfeltShare = 5;
 
 }  // namespace
 
@@ -38,7 +41,11 @@ std::vector<size_t> deal_tracks(std::vector<uint32_t> quotas) {
 }
 
 RouteTable::RouteTable(const EngineContext& context)
-    : context_(context), places_(context.layout.spans.size()), tracks_(kLeastTracks), random_(context.seed) {}
+    : context_(context),
+      places_(context.layout.spans.size()),
+      tracks_(kLeastTracks),
+      laggards_(context.delays),
+      random_(context.seed) {}
 
 void RouteTable::on_roster(const Roster& roster) {
   // A coordinator runs spans on its hub lanes, each for the streams of the same lane everywhere.
@@ -69,7 +76,25 @@ void RouteTable::on_roster(const Roster& roster) {
       return holds(holder.parts, shard) || holds(holder.leaving, shard);
     });
   }
+  list_candidates();
   deal_all();
+}
+
+// A silent holder is among them, so that a moment's silence does not bring a laggard back.
+void RouteTable::list_candidates() {
+  std::vector<std::vector<Address>> candidates(places_.size());
+  for (PartId span = 0; span < places_.size(); ++span) {
+    for (const Place& place : places_[span]) {
+      const Runner& runner = by_address_.at(place.runner);
+      if (runner.in_roster && runner.standing <= Standing::kSilent && holds(runner.holder.parts, span))
+        candidates[span].push_back(place.runner);
+    }
+  }
+  laggards_.set_holders(candidates);
+}
+
+void RouteTable::follow_delays() {
+  if (laggards_.judge(unfelt_us_)) deal_all();
 }
 
 // False if the span has no holder.
@@ -90,7 +115,9 @@ bool RouteTable::update_places(PartId span) {
 
 void RouteTable::set_standing(Address runner, Standing standing) {
   const auto found = by_address_.find(runner);
-  if (found != by_address_.end() && std::exchange(found->second.standing, standing) != standing) deal_all();
+  if (found == by_address_.end() || std::exchange(found->second.standing, standing) == standing) return;
+  list_candidates();
+  deal_all();
 }
 
 bool RouteTable::is_paced() const { return moehub::is_paced(context_.config, context_.layout); }
@@ -103,8 +130,9 @@ void RouteTable::set_pace(Address runner, RunnerPace pace) {
 
 RouteTable::Standing RouteTable::standing(Address runner) const {
   const auto found = by_address_.find(runner);
-  return found == by_address_.end() || !found->second.in_roster ? Standing::kUnlinked
-                                                                : found->second.standing;
+  if (found == by_address_.end() || !found->second.in_roster) return Standing::kUnlinked;
+  const Runner& it = found->second;
+  return it.lags ? std::max(it.standing, Standing::kLagging) : it.standing;
 }
 
 bool RouteTable::is_holder(Address address, PartId span) const {
@@ -117,13 +145,14 @@ bool RouteTable::is_gone(Address runner, PartId span) const {
 }
 
 bool RouteTable::is_fit(Address runner, PartId span) const {
-  return standing(runner) == Standing::kSound && holds(by_address_.at(runner).holder.parts, span);
+  return standing(runner) == Standing::kSound && holds(by_address_.at(runner).holder.parts, span) &&
+         !laggards_.lags(span, runner);
 }
 
 bool RouteTable::is_dead_end(Address runner, PartId span) const {
   return standing(runner) == Standing::kStuck && has_all_experts_ &&
          std::ranges::any_of(places_[span], [&](const Place& other) {
-           return standing(other.runner) == Standing::kSound && is_holder(other.runner, span);
+           return standing(other.runner) <= Standing::kLagging && is_holder(other.runner, span);
          });
 }
 
@@ -177,6 +206,15 @@ std::vector<Address> RouteTable::best_holders(uint32_t track, PartId span) const
   return holders;
 }
 
+std::vector<Address> RouteTable::lagging_holders(PartId span) const {
+  std::vector<Address> holders;
+  for (const Place& place : places_[span]) {
+    if (laggards_.lags(span, place.runner) && standing(place.runner) <= Standing::kLagging)
+      holders.push_back(place.runner);
+  }
+  return holders;
+}
+
 // As they have measured them if all have, else as in the cluster file.
 std::vector<double> RouteTable::speeds_of(const std::vector<Place*>& places) const {
   const auto pace = [&](const Place* place) -> uint64_t {
@@ -197,8 +235,9 @@ void RouteTable::set_quotas(PartId span) {
   std::vector<Place>& places = places_[span];
   const auto fitness = [&](const Place& place) {
     const Address runner = place.runner;
-    return std::tuple(is_holder(runner, span), standing(runner) == Standing::kSound, !is_gone(runner, span),
-                      is_fit(runner, span), runner == context_.transport.self());
+    return std::tuple(is_holder(runner, span), !laggards_.lags(span, runner),
+                      standing(runner) == Standing::kSound, !is_gone(runner, span), is_fit(runner, span),
+                      runner == context_.transport.self());
   };
   const auto best = fitness(std::ranges::max(places, {}, fitness));
   std::vector<Place*> sharing;
@@ -222,16 +261,16 @@ Hop RouteTable::hop_for(PartId span, size_t track, Address primary) const {
   // Where the runners are a group's three coordinators, losing two stops it anyway.
   const bool spare_is_futile = context_.layout.kind == LayoutKind::kPerLayer && places.size() <= 3;
   const size_t most_mirrors = spare_is_futile ? 1 : context_.settings.cache_copies - 1;
-  size_t mirrors = 0;
-  for (const bool on_its_machine : {false, true}) {
-    for (size_t step = 0; step < places.size() && mirrors < most_mirrors; ++step) {
-      const Address runner = places[(track + step) % places.size()].runner;
-      if (runner == primary || is_gone(runner, span)) continue;
-      const Holder& holder = by_address_.at(runner).holder;
-      if (holds(holder.parts, span) && (holder.machine == machine) == on_its_machine)
-        hop.mirrors[mirrors++] = runner;
-    }
+  std::vector<Address> others;
+  for (size_t step = 0; step < places.size(); ++step) {
+    const Address runner = places[(track + step) % places.size()].runner;
+    if (runner != primary && !is_gone(runner, span) && holds(by_address_.at(runner).holder.parts, span))
+      others.push_back(runner);
   }
+  std::ranges::stable_sort(others, {}, [&](Address runner) {
+    return std::pair(by_address_.at(runner).holder.machine == machine, laggards_.lags(span, runner));
+  });
+  std::copy_n(others.begin(), std::min(others.size(), most_mirrors), hop.mirrors.begin());
   return hop;
 }
 
@@ -248,6 +287,12 @@ void RouteTable::deal(PartId span) {
 
 void RouteTable::deal_all() {
   ++version_;
+  for (auto& [address, runner] : by_address_) {
+    const auto lags = [&, holder = address](PartId part) { return laggards_.lags(part, holder); };
+    const auto is_quick_span = [&](PartId part) { return context_.layout.is_span(part) && !lags(part); };
+    const std::vector<PartId>& parts = runner.holder.parts;
+    runner.lags = std::ranges::any_of(parts, lags) && std::ranges::none_of(parts, is_quick_span);
+  }
   for (PartId span = 0; span < places_.size() && !runners_.empty(); ++span) deal(span);
 }
 
@@ -265,6 +310,8 @@ void RouteTable::observe(const Route& route, const std::vector<HopTime>& times, 
     place->steps += steps;
   }
   if (now < balance_at_) return;
+  const Micros exchanges = std::ssize(route) + (context_.layout.shards.empty() ? 0 : context_.config.layers);
+  unfelt_us_ = step_us / kUnfeltShare / exchanges;
   // At random, so that the hubs, which cannot see each other, do not overshoot together.
   const Micros period = std::max(kLeastBalancingPeriod, 6 * step_us);
   balance_at_ = now + period + static_cast<Micros>(random_() % period);
@@ -300,7 +347,7 @@ bool RouteTable::balance(std::vector<Place>& places, Micros step_us) {
 std::vector<RunnerTimes> RouteTable::times() const {
   std::vector<RunnerTimes> times;
   for (const auto& [address, runner] : by_address_) {
-    bool avoided = runner.in_roster && runner.standing != Standing::kSound;
+    bool avoided = runner.in_roster && standing(address) != Standing::kSound;
     for (const std::vector<Place>& places : places_) {
       const auto place = std::ranges::find(places, address, &Place::runner);
       avoided |=

@@ -7,6 +7,7 @@
 
 #include "engine/context.h"
 #include "protocol/driving.h"
+#include "protocol/laggards.h"
 #include "protocol/roster.h"
 #include "protocol/steps.h"
 
@@ -17,11 +18,13 @@ namespace moehub {
 std::vector<size_t> deal_tracks(std::vector<uint32_t> quotas);
 
 // The routes that a hub lane wants its streams on. Each stream belongs to one of a few *tracks* of equal
-// size, and each track has a route. A slow, silent or absent runner loses tracks, and their streams follow.
+// size, and each track has a route. A slow, distant, silent or absent runner loses tracks, and their streams
+// follow.
 class RouteTable {
  public:
   enum class Standing : uint8_t {
     kSound,
+    kLagging,   // it answers, but each of its spans has a holder that is far quicker to reach
     kSilent,    // runs no steps, but stays a mirror, so that they can soon come back
     kStuck,     // likewise, but it answers that it cannot reach the experts
     kUnlinked,  // not even a mirror
@@ -32,6 +35,9 @@ class RouteTable {
   void on_roster(const Roster& roster);
   void set_standing(Address runner, Standing standing);
   Standing standing(Address runner) const;
+  // Call it whenever there is work, which keeps the runners' delays measured.
+  void watch_delays(Micros now) { laggards_.watch(now); }
+  void follow_delays();
   // Whether runners tell their pace.
   bool is_paced() const;
   void set_pace(Address runner, RunnerPace pace);
@@ -43,7 +49,7 @@ class RouteTable {
   // Everyone in the roster with a span, or nobody if some span has no holder.
   const std::vector<Address>& runners() const { return runners_; }
   bool is_gone(Address runner, PartId span) const;
-  // Neither gone, silent nor leaving.
+  // Neither gone, lagging, silent nor leaving.
   bool is_fit(Address runner, PartId span) const;
   // It is stuck, and another holder could do better. Whatever rows it has are then not worth waiting for.
   bool is_dead_end(Address runner, PartId span) const;
@@ -57,6 +63,8 @@ class RouteTable {
   Route quickest(uint32_t track) const;
   // The span's holders of the fittest kind, those of the track's route first.
   std::vector<Address> best_holders(uint32_t track, PartId span) const;
+  // Those that answer but lag, for a stream that finds no room at the best.
+  std::vector<Address> lagging_holders(PartId span) const;
   // Changes whenever a route or a runner's fitness does.
   uint32_t version() const { return version_; }
 
@@ -70,7 +78,8 @@ class RouteTable {
   struct Runner {
     Holder holder;
     bool in_roster = false;
-    Standing standing = Standing::kSound;
+    Standing standing = Standing::kSound;  // never kLagging
+    bool lags = false;
     RunnerTimes times;
     RunnerPace pace;
   };
@@ -95,6 +104,7 @@ class RouteTable {
   void deal(PartId span);
   Hop hop_for(PartId span, size_t track, Address primary) const;
   void deal_all();
+  void list_candidates();
   bool balance(std::vector<Place>& places, Micros step_us);
 
   EngineContext context_;
@@ -103,6 +113,8 @@ class RouteTable {
   std::vector<Address> runners_;
   std::vector<std::vector<Place>> places_;  // by span, then address
   std::vector<Track> tracks_;
+  Laggards laggards_;
+  Micros unfelt_us_ = 0;
   bool has_all_experts_ = false;
   uint32_t version_ = 1;
   Micros balance_at_ = 0;

@@ -3,7 +3,6 @@
 #include <map>
 
 #include "engine/hub/route_table.h"
-#include "engine/hub/usual_time.h"
 
 namespace moehub {
 
@@ -22,8 +21,6 @@ class RunnerWatch {
   void on_link_down(Address runner, Micros now);
   // When it last answered a check, or 0.
   Micros answered_at(Address runner) const;
-  // How long its latest answer took if that counts as lag, or 0.
-  Micros lag_us(Address runner) const;
   // A silence longer than `usual_silence_us` is unusual.
   void poll(Micros usual_silence_us, Micros now);
   Micros next_look() const { return next_look_; }
@@ -32,16 +29,12 @@ class RunnerWatch {
   struct Watched {
     Micros checked_at = -kNever;
     Micros answered_at = 0;
-    Micros asked_at = -kNever;  // of the check that it answered then
-    Micros took = 0;
-    UsualTime usually_takes;
     Micros owes_since = kNever;
     Micros silent_at = -kNever;
     Micros probation = 0;  // after `silent_at`, before an answer makes it sound again
   };
 
   void check(Address runner, Watched& watched, Micros now);
-  bool is_outpaced(Address runner, Micros asked_at, Micros took) const;
 
   EngineContext context_;
   RouteTable& routes_;

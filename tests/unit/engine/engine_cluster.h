@@ -122,12 +122,15 @@ class EngineCluster {
     if (!is_hub) node.disk_executor = std::make_unique<SimExecutor>(network, lane, 1, kMillisecond);
     const EngineMachine machine{nullptr, node.executor.get(), is_hub ? nullptr : &disks_[id],
                                 node.disk_executor.get()};
-    const EngineContext context{source_.config(), layout_, settings_, lane, lane, machine, random_()};
+    auto delays = std::make_unique<LinkDelays>(lane, lane);
+    const EngineContext context{source_.config(), layout_, settings_, lane, lane,
+                                *delays,          machine, random_()};
     if (!is_hub || layout_.kind == LayoutKind::kPerLayer)
       node.actors.push_back(make_span_runner(context, *node.holdings));
     node.actors.push_back(is_hub ? make_hub(context, head_, nullptr)
                                  : make_expert_server(context, *node.holdings));
     if (is_hub) node.actors.push_back(std::make_unique<HiddenWatcher>(checksums_, hidden_bytes(config())));
+    node.actors.push_back(std::move(delays));
     for (const auto& actor : node.actors) lane.add(*actor);
     if (is_hub) node.control = std::make_unique<FakeControl>(network.lane(Address::of(id)));
   }

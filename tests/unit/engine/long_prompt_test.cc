@@ -10,14 +10,18 @@ namespace {
 TEST(Engine, RunningStreamsKeepTheirPaceBesideALongPrompt) {
   constexpr uint32_t kRunning = 50;
   constexpr uint32_t kLongPrompt = 6000;
-  constexpr uint32_t kMostPositionsForEachToken = 256;
-  for (const Layout& layout : {EngineCluster::spans_layout(), EngineCluster::per_layer_layout()}) {
+  // Through spans a whole window of the prompt can go round in the time of one step.
+  const Layout spans = EngineCluster::spans_layout();
+  for (const auto& [layout, most_positions_for_each_token] :
+       {std::pair(spans, Tuning(*find_preset("tiny"), spans).prompt_window),
+        std::pair(EngineCluster::per_layer_layout(), 256U)}) {
     EngineCluster cluster(layout, 6, 3);
     cluster.start_many(kRunning, 10, 2000);
     ASSERT_TRUE(cluster.run_to_token(20));
     auto& made = cluster.control().made;
     const auto before = made;
     const Micros usual_pause = cluster.control().longest_pause;
+    const Micros began = cluster.network.now();
 
     const StreamId long_one = cluster.start(cluster.random_generation(kLongPrompt, 1));
     const StreamId short_one = cluster.start(cluster.random_generation(10, 1));
@@ -26,7 +30,8 @@ TEST(Engine, RunningStreamsKeepTheirPaceBesideALongPrompt) {
     ASSERT_TRUE(cluster.network.run_until([&] { return made.contains(long_one); }));
 
     for (const auto& [id, tokens] : before) {
-      EXPECT_GE(made[id].size() - tokens.size(), kLongPrompt / kMostPositionsForEachToken);
+      EXPECT_GE(made[id].size() - tokens.size(), kLongPrompt / most_positions_for_each_token);
+      EXPECT_GE(made[id].size() - tokens.size(), (cluster.network.now() - began) / usual_pause);
     }
     EXPECT_LE(cluster.control().longest_pause, 2 * usual_pause);
   }

@@ -34,7 +34,8 @@ class PacedRoutes : public testing::Test {
   const Settings settings_;
   SimNetwork network_;
   SimLane& lane_ = network_.lane(Address::of(1, kFirstHubLane));
-  RouteTable routes_{{model_, layout_, settings_, lane_, lane_}};
+  LinkDelays delays_{lane_, lane_};
+  RouteTable routes_{{model_, layout_, settings_, lane_, lane_, delays_}};
 };
 
 TEST_F(PacedRoutes, SharesAreEqualUntilAllHaveTold) {
@@ -63,7 +64,7 @@ TEST_F(PacedRoutes, ALonePromptTakesTheQuickestFitHolderUnlessAnyIsBusy) {
 }
 
 TEST_F(PacedRoutes, AnIdleHubWaitsOutAShortSilence) {
-  RunnerWatch watch({model_, layout_, settings_, lane_, lane_}, routes_);
+  RunnerWatch watch({model_, layout_, settings_, lane_, lane_, delays_}, routes_);
   watch.doubt(Address::of(10), 0, kSecond);
   watch.poll(5 * kMillisecond, kSecond + 50 * kMillisecond);
   EXPECT_EQ(routes_.standing(Address::of(10)), RouteTable::Standing::kSound);

@@ -121,8 +121,7 @@ TEST(SlowWorkers, StreamsShouldGoOnWhileEveryHolderOfASpanLagsBySeconds) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.run_to_token(25)), "run_to_token");
 }
 
-// Expected to fail: it runs no more steps, but runners still call its experts.
-TEST(SlowWorkers, OneWhoseLinksLagShouldHoldUpNoStreamWithItsExperts) {
+TEST(SlowWorkers, OneWhoseLinksLagHoldsUpNoStreamWithItsExperts) {
   EngineCluster cluster(EngineCluster::mixed_layout(), 4, 2);
   cluster.network.set_delay(kUsualDelay);
   cluster.start_many(12, 10, 300);
@@ -132,7 +131,7 @@ TEST(SlowWorkers, OneWhoseLinksLagShouldHoldUpNoStreamWithItsExperts) {
 
   cluster.control().longest_pause = 0;
   EXPECT_EQ(batches_sent_to_laggard(cluster, 15 * kSecond), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(cluster.control().longest_pause, 300 * kMillisecond), "longest_pause");
+  EXPECT_LT(cluster.control().longest_pause, 300 * kMillisecond);
 }
 
 }  // namespace

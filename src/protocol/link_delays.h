@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/delays.h"
+#include "protocol/steady_delay.h"
+
+namespace moehub {
+
+// One lane's measure of its links. It probes the peers that are watched, and answers all probes. Poll it
+// after the actors that use it.
+class LinkDelays final : public Actor {
+ public:
+  // All 0 for a lane of this node.
+  struct Reading {
+    bool is_known = false;
+    Micros steady = 0;
+    Micros latest = 0;
+    Micros silence = 0;  // for which an echo has been awaited, if that is far longer than usual
+
+    Micros at_best() const { return std::min(steady, latest); }
+    Micros lasting() const { return std::max(steady, silence); }
+    Micros at_worst() const { return std::max(lasting(), latest); }
+  };
+
+  LinkDelays(const Clock& clock, Transport& transport) : clock_(clock), transport_(transport) {}
+
+  // Has it probed for the next two seconds.
+  void watch(Address peer, Micros now);
+  Reading read(Address peer) const;
+  // The steady round trip, or 0.
+  Micros of(Address peer) const { return read(peer).steady; }
+  bool is_local(Address peer) const { return peer.node() == transport_.self().node(); }
+  // Changes whenever a reading does.
+  uint32_t version() const { return version_; }
+
+  void on_message(const Envelope& envelope) override;
+  Micros poll() override;
+
+ private:
+  struct Link {
+    SteadyDelay delay;
+    Micros watched_until = 0;
+    Micros awaited_since = 0;
+    uint32_t unanswered = 0;  // probes since the last echo
+    Micros silence = 0;
+  };
+
+  void on_echo(Address peer, const SoundingEcho& echo);
+  void probe(Address peer, Link& link, Micros now);
+  static Micros doubted_from(const Link& link, Micros now);
+
+  const Clock& clock_;
+  Transport& transport_;
+  std::map<Address, Link> links_;
+  uint32_t version_ = 0;
+  Micros next_round_ = 0;
+  Micros probed_at_ = 0;
+  Micros next_look_ = kNever;
+};
+
+}  // namespace moehub

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+
+#include "base/clock.h"
+
+namespace moehub {
+
+// Links of one site differ by less.
+constexpr Micros kLeastFeltDelay = 2 * kMillisecond;
+
+// Whether `delay` is so far beyond `reference` that work should avoid it. It takes more to begin than to go
+// on, so a delay near the limit does not flap.
+constexpr bool is_far_slower(Micros delay, Micros reference, bool was_so = false, Micros unfelt_us = 0) {
+  const Micros allowance = reference + std::max(unfelt_us, kLeastFeltDelay);
+  return delay - reference > (was_so ? allowance / 2 : allowance);
+}
+
+// A link's round trip. It moves only when all the latest samples lie on one side of it, so noise, a lost
+// packet or a short freeze leaves it where it is.
+class SteadyDelay {
+ public:
+  static constexpr size_t kSamples = 8;
+
+  void add(Micros sample, Micros now) {
+    samples_[count_++ % kSamples] = sample;
+    if (!is_known()) return;
+    const auto [least, most] = std::ranges::minmax(samples_);
+    const Micros value = std::clamp(value_, least, most);
+    if (is_far_slower(value_, value)) {
+      if (now < rose_at_ + hold_) return;
+      fell_at_ = now;
+    } else if (count_ > kSamples && is_far_slower(value, value_)) {
+      hold_ = now < fell_at_ + kRelapse ? std::clamp(2 * hold_, kFirstHold, kLongestHold) : 0;
+      rose_at_ = now;
+    }
+    value_ = value;
+  }
+
+  bool is_known() const { return count_ >= kSamples; }
+  // 0 until it is known.
+  Micros value() const { return value_; }
+  Micros latest() const { return samples_[(count_ + kSamples - 1) % kSamples]; }
+  // More samples like the latest would move it enough to matter.
+  bool may_move(Micros now) const {
+    return !is_known() || is_far_slower(latest(), value_, true) ||
+           (is_far_slower(value_, latest(), true) && now >= rose_at_ + hold_);
+  }
+
+ private:
+  // A narrow link is quick whenever it has no work. So after each relapse it is believed later.
+  static constexpr Micros kRelapse = 2 * kSecond;
+  static constexpr Micros kFirstHold = kSecond;
+  static constexpr Micros kLongestHold = 16 * kSecond;
+
+  std::array<Micros, kSamples> samples_{};
+  size_t count_ = 0;
+  Micros value_ = 0;
+  Micros rose_at_ = 0;
+  Micros fell_at_ = -kNever;
+  Micros hold_ = 0;
+};
+
+}  // namespace moehub
