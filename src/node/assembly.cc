@@ -9,7 +9,7 @@ uint64_t seed_for(const NodeSpec& spec, const Transport& transport, uint64_t pur
   return spec.seed + (transport.self().lane() * 4 + purpose) * 0x9e3779b97f4a7c15;
 }
 
-EngineContext engine_context(const NodeSpec& spec, Clock& clock, Transport& transport,
+EngineContext engine_context(const NodeSpec& spec, Clock& clock, Transport& transport, LinkDelays& delays,
                              const EngineMachine& machine) {
   const Settings& settings = spec.config.settings;
   const size_t coordinators = spec.config.coordinators(spec.self().group).size();
@@ -18,6 +18,7 @@ EngineContext engine_context(const NodeSpec& spec, Clock& clock, Transport& tran
           settings,
           clock,
           transport,
+          delays,
           machine,
           seed_for(spec, transport, 0),
           spec.model_fingerprint,
@@ -42,7 +43,8 @@ WorkerActors::WorkerActors(const NodeSpec& spec, Clock& clock, Transport& transp
     : spec_(spec),
       loader_(loader),
       holdings_(spec.layout),
-      context_(engine_context(spec, clock, transport, machine)),
+      delays_(clock, transport),
+      context_(engine_context(spec, clock, transport, delays_, machine)),
       experts_(make_expert_server(context_, holdings_)),
       runner_(make_span_runner(context_, holdings_)),
       agent_(spec.config, spec.layout, *this, clock, transport, seed_for(spec, transport, 1)) {
@@ -98,7 +100,8 @@ Result<HubWeights> HubWeights::load(const TensorSource& source, const Layout& la
 HubActors::HubActors(const NodeSpec& spec, Clock& clock, Transport& transport, const HubWeights& weights,
                      const Tokenizer* tokenizer, ThreadPool* pool)
     : holdings_(spec.layout),
-      context_(engine_context(spec, clock, transport, {.pool = pool})),
+      delays_(clock, transport),
+      context_(engine_context(spec, clock, transport, delays_, {.pool = pool})),
       hub_(make_hub(context_, weights.head, tokenizer)) {
   if (!weights.span) return;
   const uint64_t weight_bytes = HeadWeights::bytes_for(spec.model) + bytes_of(spec.model, *weights.span);
@@ -108,8 +111,8 @@ HubActors::HubActors(const NodeSpec& spec, Clock& clock, Transport& transport, c
 }
 
 std::vector<Actor*> HubActors::actors() {
-  if (runner_) return {hub_.get(), runner_.get()};
-  return {hub_.get()};
+  if (runner_) return {hub_.get(), runner_.get(), &delays_};
+  return {hub_.get(), &delays_};
 }
 
 ControlActors::ControlActors(const NodeSpec& spec, Clock& clock, Transport& transport, Store& store)

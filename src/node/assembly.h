@@ -52,7 +52,7 @@ class WorkerActors final : private PartHost {
                const EngineMachine& machine = {});
 
   // In the order in which to poll them.
-  std::vector<Actor*> actors() { return {&agent_, experts_.get(), runner_.get()}; }
+  std::vector<Actor*> actors() { return {&agent_, experts_.get(), runner_.get(), &delays_}; }
   WorkerAgent& agent() { return agent_; }
   const Holdings& holdings() const { return holdings_; }
   // Why the last load failed; empty after a success.
@@ -72,6 +72,7 @@ class WorkerActors final : private PartHost {
   Holdings holdings_;
   PartId loading_ = 0;
   std::string fault_;
+  LinkDelays delays_;
   const EngineContext context_;
   std::unique_ptr<Actor> experts_;
   std::unique_ptr<Actor> runner_;
@@ -98,6 +99,7 @@ class HubActors {
 
  private:
   Holdings holdings_;
+  LinkDelays delays_;
   const EngineContext context_;
   std::unique_ptr<Actor> hub_;
   std::unique_ptr<Actor> runner_;
