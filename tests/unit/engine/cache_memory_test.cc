@@ -52,8 +52,9 @@ class CacheMemory : public testing::Test {
   SimLane& lane_ = network_.lane(Address::of(1));
   MemoryCheckpointDisk disk_;
   SimExecutor disk_executor_{network_, lane_, 1, kMillisecond};
-  const EngineContext context_{config_, layout_, settings_,
-                               lane_,   lane_,   {nullptr, nullptr, &disk_, &disk_executor_}};
+  LinkDelays delays_{lane_, lane_};
+  const EngineContext context_{
+      config_, layout_, settings_, lane_, lane_, delays_, {nullptr, nullptr, &disk_, &disk_executor_}};
   Holdings holdings_{layout_};
   Checkpoints checkpoints_{context_};
   CacheTable table_{context_, holdings_, checkpoints_};

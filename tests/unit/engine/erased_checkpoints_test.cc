@@ -67,8 +67,9 @@ class ErasedCheckpoints : public testing::Test {
   SimLane& lane_ = network_.lane(Address::of(1));
   SlowDisk disk_;
   SimExecutor disk_thread_{network_, lane_, 1, kMillisecond};
-  const EngineContext context_{config_, layout_, settings_,
-                               lane_,   lane_,   {nullptr, nullptr, &disk_, &disk_thread_}};
+  LinkDelays delays_{lane_, lane_};
+  const EngineContext context_{
+      config_, layout_, settings_, lane_, lane_, delays_, {nullptr, nullptr, &disk_, &disk_thread_}};
   Checkpoints checkpoints_{context_};
 };
 
