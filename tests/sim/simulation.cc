@@ -154,8 +154,19 @@ class Simulation {
     const auto are_gone = [&] { return std::ranges::none_of(cluster_.workers, has_files); };
     if (are_gone() || !dice_.one_in(4)) return;
     MOEHUB_PROBE("sim.waited_for_leftover_checkpoints");
+    // Rows may stay while their streams do. But they must go if nobody says so.
+    const auto keeps_streams = [](const SimNode* node) {
+      const ReplicaHealth health = node->process->control->coordinator().streams().replica().health();
+      return health.records_in_memory + health.finished_records > 0;
+    };
+    if (std::ranges::any_of(cluster_.coordinators, keeps_streams)) {
+      for (const SimNode* node : cluster_.coordinators) {
+        for (const SimNode* worker : cluster_.workers) network_.cut(node->id, worker->id);
+      }
+    }
     if (!network_.run_until(are_gone, kLeftoverLimit))
       cluster_.violation("leak: a worker still keeps a checkpoint");
+    network_.heal();
   }
 
   std::string first_busy_node() const {
