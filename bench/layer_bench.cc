@@ -70,8 +70,10 @@ class Share {
     hidden_.resize(rows() * hidden_bytes(config));
     for (Token token = 0; token < rows(); ++token) head.embed(token, &hidden_[token * hidden_bytes(config)]);
     for (uint32_t stream = 0; stream <= options.streams; ++stream) {
-      SpanCache& cache = caches_.emplace_back(config, 0, config.layers, options.context + options.prompt_rows + 1);
-      MOEHUB_CHECK(cache.import_rows(0, options.context, true, Bytes(options.context * cache.row_bytes(true), 1)));
+      SpanCache& cache =
+          caches_.emplace_back(config, 0, config.layers, options.context + options.prompt_rows + 1);
+      MOEHUB_CHECK(
+          cache.import_rows(0, options.context, true, Bytes(options.context * cache.row_bytes(true), 1)));
     }
   }
 
@@ -80,11 +82,13 @@ class Share {
     ThreadPool pool(threads);
     Batch batch(config_, &pool);
     ExpertBatch served(config_, &pool);
-    const std::jthread host = options_.put_off > 0 ? put_off_at_random(pool, options_.put_off) : std::jthread();
+    const std::jthread host =
+        options_.put_off > 0 ? put_off_at_random(pool, options_.put_off) : std::jthread();
     run_pass(batch, served);
     stage_seconds_ = {};
     layer_seconds_.clear();
-    for (double spent = 0; spent < options_.seconds;) spent += seconds_taken([&] { run_pass(batch, served); });
+    for (double spent = 0; spent < options_.seconds;)
+      spent += seconds_taken([&] { run_pass(batch, served); });
 
     const double to_mean_ms = 1e3 / layer_seconds_.size();
     const double mean = std::reduce(stage_seconds_.begin(), stage_seconds_.end()) * to_mean_ms;
@@ -105,7 +109,8 @@ class Share {
     return sum / config_.layers;
   }
   double multiply_adds() const {
-    const double outputs = 2.0 * (config_.query_heads + config_.kv_heads) * config_.head_size + config_.experts;
+    const double outputs =
+        2.0 * (config_.query_heads + config_.kv_heads) * config_.head_size + config_.experts;
     return rows() * (outputs * config_.hidden + 2 * positions() * config_.query_heads * config_.head_size) +
            1.0 * (rows() + options_.visits) * config_.expert_weights();
   }
@@ -149,7 +154,8 @@ class Share {
     time(kShared, [&] { batch.add_shared_expert(layers_[layer]); });
     time(kRouted, [&] {
       served.clear();
-      for (size_t i = 0; i < visits.size(); ++i) served.add_row(batch.expert_input(i % rows()), {&visits[i], 1});
+      for (size_t i = 0; i < visits.size(); ++i)
+        served.add_row(batch.expert_input(i % rows()), {&visits[i], 1});
       served.run(experts_[layer]);
     });
     const auto arrival = std::chrono::steady_clock::now() + microseconds(options_.wire_us);
@@ -177,7 +183,8 @@ void run(const Options& options) {
   if (options.expert_bits == 4) config = with_four_bit_experts(config).value();
   config.layers = options.layers;
   Share share(config, options);
-  fmt::print("{} with {}-bit experts on {}, ms a layer\n\n", config.name, options.expert_bits, isa_name(active_isa()));
+  fmt::print("{} with {}-bit experts on {}, ms a layer\n\n", config.name, options.expert_bits,
+             isa_name(active_isa()));
   fmt::print("| Threads | Attention | Shared | Routed | Combine | All | p99 | Multiply-adds | Memory |\n");
   fmt::print("|-|-|-|-|-|-|-|-|-|\n");
   for (const size_t threads : options.threads) share.report(threads);
@@ -193,14 +200,16 @@ int main(int argc, char** argv) try {
   app.add_option("--preset", options.preset)->check(CLI::IsMember(moehub::preset_names()));
   app.add_option("--expert-bits", options.expert_bits)->check(CLI::IsMember({4, 8}));
   app.add_option("--threads", options.threads, "A line for each")->check(CLI::Range(1, 256));
-  app.add_option("--layers", options.layers, "Enough to overflow the processor's caches")->check(CLI::Range(1, 48));
+  app.add_option("--layers", options.layers, "Enough to overflow the processor's caches")
+      ->check(CLI::Range(1, 48));
   app.add_option("--streams", options.streams, "Decoding rows")->check(CLI::Range(1, 256));
   app.add_option("--prompt-rows", options.prompt_rows)->check(CLI::Range(0, 128));
   app.add_option("--context", options.context)->check(CLI::Range(1, 32000));
   app.add_option("--experts", options.experts, "Routed experts that it owns")->check(CLI::Range(1, 16));
   app.add_option("--visits", options.visits, "Rows that come to them")->check(CLI::Range(1, 4096));
   app.add_option("--wire-us", options.wire_us, "The untimed wait for other owners' sums");
-  app.add_option("--put-off", options.put_off, "The share of the time for which each thread is stopped, 3 ms at a time")
+  app.add_option("--put-off", options.put_off,
+                 "The share of the time for which each thread is stopped, 3 ms at a time")
       ->check(CLI::Range(0.0, 0.5));
   app.add_option("--seconds", options.seconds, "For each line")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);

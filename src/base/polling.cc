@@ -22,6 +22,10 @@ void Polling::note_work(Micros now) {
 }
 
 bool Polling::goes_on(Micros now) {
+#ifdef __x86_64__
+  // Leaves the core's units to its other hardware thread.
+  __builtin_ia32_pause();
+#endif
   if (now < offer_at_) return true;
   if (now < crowded_until_ || now > worked_at_ + patience_us_) return false;
   sched_yield();

@@ -1,6 +1,7 @@
 #include "engine/executor.h"
 
 #include <algorithm>
+#include <array>
 
 namespace moehub {
 
@@ -11,11 +12,10 @@ void JobQueue::add(Job& job) {
 }
 
 Job* JobQueue::take() {
-  const auto can_run = [this](const Job* job) { return !job->takes_team || !team_is_taken_; };
   const bool background_first = background_credit_ > 0;
   for (Kind* kind :
-       {background_first ? &background_ : &urgent_, background_first ? &urgent_ : &background_}) {
-    const auto found = std::ranges::find_if(kind->waiting, can_run);
+       {&first_, background_first ? &background_ : &urgent_, background_first ? &urgent_ : &background_}) {
+    const auto found = std::ranges::find_if(kind->waiting, [this](const Job* job) { return can_run(job); });
     if (found == kind->waiting.end()) continue;
     Job* job = *found;
     kind->waiting.erase(found);
@@ -41,8 +41,10 @@ void JobQueue::give_back(Job& job, Micros took, bool is_done) {
   }
 }
 
-bool JobQueue::has_urgent_job_for_any_thread() const {
-  return std::ranges::any_of(urgent_.waiting, [](const Job* job) { return !job->takes_team; });
+bool JobQueue::can_take() const {
+  return std::ranges::any_of(std::array{&first_, &urgent_, &background_}, [this](const Kind* kind) {
+    return std::ranges::any_of(kind->waiting, [this](const Job* job) { return can_run(job); });
+  });
 }
 
 }  // namespace moehub

@@ -17,6 +17,7 @@ class Job {
   virtual bool run_slice() = 0;
 
   bool is_urgent = true;
+  bool goes_first = false;  // it is short, and runs before the next slice of any other job
   bool takes_team = false;  // it uses the ThreadPool, so only one such job runs at a time
   std::atomic<bool> is_done = false;
 };
@@ -39,7 +40,7 @@ class JobQueue {
   // Null if no job can run now.
   Job* take();
   void give_back(Job& job, Micros took, bool is_done);
-  bool has_urgent_job_for_any_thread() const;
+  bool can_take() const;
   void set_background_share(uint32_t percent) { share_ = percent; }
 
  private:
@@ -48,8 +49,10 @@ class JobQueue {
     uint32_t unfinished = 0;
   };
 
-  Kind& kind_of(const Job& job) { return job.is_urgent ? urgent_ : background_; }
+  Kind& kind_of(const Job& job) { return job.goes_first ? first_ : job.is_urgent ? urgent_ : background_; }
+  bool can_run(const Job* job) const { return !job->takes_team || !team_is_taken_; }
 
+  Kind first_;
   Kind urgent_;
   Kind background_;
   bool team_is_taken_ = false;

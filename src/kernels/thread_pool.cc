@@ -1,7 +1,6 @@
 #include "kernels/thread_pool.h"
 
 #include <algorithm>
-#include <chrono>
 #include <utility>
 
 #include "base/wiping.h"
@@ -9,94 +8,103 @@
 namespace moehub {
 namespace {
 
-constexpr auto kAwakeTime = std::chrono::microseconds(100);
-
+thread_local const ThreadPool* this_pool = nullptr;
 thread_local size_t this_seat = 0;
 
-// Spins without yielding: on a busy machine a yield gives the core away for milliseconds.
-void await_change(const std::atomic<uint32_t>& value, uint32_t old) {
-  const auto sleep_at = std::chrono::steady_clock::now() + kAwakeTime;
-  while (value == old && std::chrono::steady_clock::now() < sleep_at) {
+void await_ring(Bell& bell, uint32_t heard) {
+  const SystemClock clock;
+  while (bell.rings() == heard) {
+    if (!thread_polling().goes_on(clock.now())) bell.sleep(heard);
   }
-  value.wait(old);
 }
 
 }  // namespace
 
-void await_zero(const std::atomic<uint32_t>& count) {
-  for (uint32_t left = count; left > 0; left = count) await_change(count, left);
-}
-
-ThreadPool::ThreadPool(size_t threads) : threads_(std::max<size_t>(threads, 1)) {
-  for (size_t seat = 1; seat < threads; ++seat) helpers_.emplace_back([this, seat] { help(seat); });
-}
-
-ThreadPool::ThreadPool(size_t threads, OwnWork& own_work) : threads_(threads), own_work_(&own_work) {
-  for (size_t seat = 0; seat < threads; ++seat) helpers_.emplace_back([this, seat] { help(seat); });
+// The outsider has seat 0, and the stand-in the one after the helpers'.
+ThreadPool::ThreadPool(size_t threads, OwnWork* own_work)
+    : threads_(std::max<size_t>(threads, 1)),
+      own_work_(own_work),
+      rounds_{Round(threads_ + 1), Round(threads_ + 1)} {
+  for (size_t seat = 1; seat < threads_ + (own_work ? 1 : 0); ++seat)
+    helpers_.emplace_back([this, seat] { serve(seat); });
 }
 
 ThreadPool::~ThreadPool() {
   stopping_ = true;
-  ++round_;
-  round_.notify_all();
+  news_.ring();
+  news_for_stand_in_.ring();
   for (std::thread& helper : helpers_) helper.join();
 }
 
-size_t ThreadPool::seat() { return this_seat; }
+size_t ThreadPool::own_seat() const { return this_pool == this ? this_seat : 0; }
 
 void ThreadPool::rouse() {
-  ++round_;
-  round_.notify_one();
+  is_roused_ = true;
+  news_.ring(1);
+  if (at_own_work_ + 1 >= threads_) news_for_stand_in_.ring();
 }
 
 void ThreadPool::wipe_threads() {
   ++wipes_;
-  ++round_;
-  round_.notify_all();
+  news_.ring();
+  news_for_stand_in_.ring();
 }
 
-void ThreadPool::run(size_t count, const std::function<void(size_t)>& task) {
-  if (in_use_.exchange(true)) {
-    for (size_t index = 0; index < count; ++index) task(index);
-    return;
+void ThreadPool::run(size_t count, const RoundTask& task) {
+  const size_t seat = own_seat();
+  const size_t preferred = seat == 0 ? 0 : 1;
+  for (Round* round : {&rounds_[preferred], &rounds_[1 - preferred]}) {
+    if (count < 2 || threads_ == 1 || !round->try_to_lead()) continue;
+    round->open(count, task, threads_, seat);
+    news_.ring(count);
+    if (own_work_ && seat != 0 && !outsider_has_looked_.exchange(false)) own_work_->call_outsider();
+    return round->close(seat);
   }
-  task_ = &task;
-  unfinished_ = count;
-  claims_ = uint64_t{count} << 32;
-  ++runs_;
-  ++round_;
-  round_.notify_all();
-  work(false);
-  await_zero(unfinished_);
-  in_use_ = false;
+  for (size_t index = 0; index < count; ++index) task(index);
 }
 
-void ThreadPool::help(size_t seat) {
+bool ThreadPool::help_with_a_round(size_t seat, const std::function<bool()>& goes_on) {
+  return std::ranges::any_of(rounds_, [&](Round& round) { return round.help(seat, goes_on) > 0; });
+}
+
+bool ThreadPool::help() {
+  constexpr Micros kStintUs = 40;
+  if (!outsider_has_looked_.load(std::memory_order_relaxed)) outsider_has_looked_ = true;
+  // The stand-in has its core.
+  if (at_own_work_ >= threads_) return false;
+  const Micros until = SystemClock().now() + kStintUs;
+  return help_with_a_round(0, [until] { return SystemClock().now() < until; });
+}
+
+void ThreadPool::serve(size_t seat) {
+  this_pool = this;
   this_seat = seat;
-  if (own_work_ != nullptr) own_work_->prepare_thread();
-  for (uint32_t round = round_, runs = 0, wipes = 0; !stopping_; round = round_) {
+  if (own_work_) own_work_->prepare_thread();
+  const bool is_helper = seat < threads_;
+  Bell& bell = is_helper ? news_ : news_for_stand_in_;
+  auto carries_on = [this, wipes = 0U]() mutable {
     if (const uint32_t wanted = wipes_; std::exchange(wipes, wanted) != wanted) wipe_thread();
-    if (own_work_ != nullptr && own_work_->run_some()) continue;
-    // Only after a round is it likely that another follows at once.
-    if (const uint32_t seen = std::exchange(runs, runs_); seen == runs) {
-      round_.wait(round);
+    return !stopping_;
+  };
+  for (uint32_t heard = bell.rings(); carries_on(); heard = bell.rings()) {
+    if (is_roused_ && (is_helper || at_own_work_ + 1 >= threads_) && is_roused_.exchange(false)) {
+      ++at_own_work_;
+      while (own_work_->run_some() && carries_on()) {
+        if (is_helper || at_own_work_ == threads_) continue;
+        // A helper is free, and with that the outsider can compute as well as do its own work.
+        is_roused_ = true;
+        news_.ring(1);
+        break;
+      }
+      --at_own_work_;
+    } else if (is_helper && help_with_a_round(seat, [&] { return bell.rings() == heard; })) {
+      thread_polling().note_work(SystemClock().now());
     } else {
-      work(own_work_ != nullptr);
-      await_change(round_, round);
+      await_ring(bell, heard);
+      // Even if it has woken too late for this round, it will be in time for the next.
+      if (is_helper && !is_roused_) thread_polling().note_work(SystemClock().now());
     }
   }
-}
-
-// A claimed task keeps its round open, so `task_` is that round's.
-void ThreadPool::work(bool may_leave) {
-  uint32_t done = 0;
-  while (!may_leave || !own_work_->is_pressing()) {
-    const uint64_t claim = claims_++;
-    if (static_cast<uint32_t>(claim) >= claim >> 32) break;
-    (*task_)(static_cast<uint32_t>(claim));
-    ++done;
-  }
-  if (done > 0 && unfinished_.fetch_sub(done) == done) unfinished_.notify_one();
 }
 
 }  // namespace moehub

@@ -40,8 +40,9 @@ ByteView Batch::cache_rows(size_t row) const {
   return ByteView(exports_).first(end).subspan(places_[row].export_at);
 }
 
-ExpertRows Batch::expert_rows(const QuantizedRows& inputs) {
-  return {config_.arithmetic, config_.gating, rows(), inputs, choices_, residuals_, pool_};
+ExpertRows Batch::expert_rows(const QuantizedRows& inputs, size_t first, size_t end) {
+  return {config_, std::min(end, rows()) - first, inputs.data() + first, choices_[first], residuals_[first],
+          pool_};
 }
 
 void Batch::run_layers(std::span<const LayerWeights> layers, std::span<const ExpertWeights> experts) {
@@ -66,8 +67,8 @@ void Batch::run_layers(std::span<const LayerWeights> layers, std::span<const Exp
   }
 }
 
-void Batch::add_shared_expert(const LayerWeights& weights) {
-  run_experts(weights.shared(), nullptr, expert_rows(dense_inputs()));
+void Batch::add_shared_expert(const LayerWeights& weights, size_t first_row, size_t end_row) {
+  run_experts(weights.shared(), nullptr, expert_rows(dense_inputs(), first_row, end_row));
 }
 
 void Batch::add_experts(const ExpertWeights& weights) {
@@ -80,41 +81,54 @@ ByteView Batch::expert_input(size_t row) const {
 
 void Batch::add_partial(size_t row, ByteView partial) {
   MOEHUB_CHECK(row < rows() && partial.size() == partial_bytes(config_));
-  kernels(config_.arithmetic).add_partial(partial.data(), config_.hidden, residuals_[row]);
+  if (!std::exchange(has_received_[row], true)) {
+    received_.reshape(rows(), config_.hidden);
+    std::fill_n(received_[row], config_.hidden, 0);
+  }
+  kernels(config_.arithmetic).add_partial(partial.data(), config_.hidden, received_[row]);
 }
 
-void Batch::finish_layer() { compact(0, rows()); }
+void Batch::finish_layer() {
+  // A wide partial is plain 32-bit sums.
+  const auto add = kernels(Arithmetic::kWide).add_partial;
+  share_row_step(rows(), config_.hidden, pool_, [&](size_t first, size_t end) {
+    for (size_t row = first; row < end; ++row) {
+      if (has_received_[row])
+        add(reinterpret_cast<const uint8_t*>(received_[row]), config_.hidden, residuals_[row]);
+      compact(row);
+    }
+  });
+}
 
-void Batch::compact(size_t first, size_t end) {
-  const auto compact_row = kernels(config_.arithmetic).compact;
-  for (size_t row = first; row < end; ++row) compact_row(residuals_[row], config_.hidden, hidden_[row]);
+void Batch::compact(size_t row) {
+  kernels(config_.arithmetic).compact(residuals_[row], config_.hidden, hidden_[row]);
 }
 
 ExpertBatch::ExpertBatch(const ModelConfig& config, ThreadPool* pool) : config_(config), pool_(pool) {}
 
-void ExpertBatch::clear() { rows_ = 0; }
+void ExpertBatch::clear() { sources_.clear(); }
 
 void ExpertBatch::add_row(ByteView input, std::span<const Choice> choices) {
   MOEHUB_CHECK(input.size() == expert_input_bytes(config_) && choices.size() <= config_.experts_per_token);
-  const size_t row = rows_++;
-  inputs_.reshape(rows_, config_.hidden, config_.expert_outliers);
-  std::memcpy(inputs_[row].values, input.data(), input.size());
-  kernels(config_.arithmetic).restore_scales(config_.hidden, inputs_[row]);
-
   constexpr Choice kNobody{UINT16_MAX, 0};
-  choices_.reshape(rows_, config_.experts_per_token);
-  std::fill(std::ranges::copy(choices, choices_[row]).out, choices_[rows_], kNobody);
-  totals_.reshape(rows_, config_.hidden);
-  std::fill_n(totals_[row], config_.hidden, 0);
+  sources_.push_back(input.data());
+  choices_.reshape(rows(), config_.experts_per_token);
+  std::fill(std::ranges::copy(choices, choices_[rows() - 1]).out, choices_[rows()], kNobody);
 }
 
-void ExpertBatch::run(const ExpertWeights& weights) {
-  if (!config_.is_dense(weights.layer()))
-    run_experts(nullptr, &weights,
-                {config_.arithmetic, config_.gating, rows_, inputs_, choices_, totals_, pool_});
-  const auto store_partial = kernels(config_.arithmetic).store_partial;
-  partials_.reshape(rows_, partial_bytes(config_));
-  for (size_t row = 0; row < rows_; ++row) store_partial(totals_[row], config_.hidden, partials_[row]);
+void ExpertBatch::run(ExpertShards shards) {
+  const auto restore_scales = kernels(config_.arithmetic).restore_scales;
+  inputs_.reshape(rows(), config_.hidden, config_.expert_outliers);
+  totals_.reshape(rows(), config_.hidden);
+  partials_.reshape(rows(), partial_bytes(config_));
+  if (config_.is_dense(shards.front()->layer())) return std::fill(partials_[0], partials_[rows()], 0);
+  share_row_step(rows(), config_.hidden / 2, pool_, [&](size_t first, size_t end) {
+    for (size_t row = first; row < end; ++row) {
+      std::memcpy(inputs_[row].values, sources_[row], expert_input_bytes(config_));
+      restore_scales(config_.hidden, inputs_[row]);
+    }
+  });
+  sum_experts(shards, {config_, rows(), inputs_.data(), choices_[0], totals_[0], pool_}, partials_);
 }
 
 }  // namespace moehub

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -7,8 +8,8 @@
 
 #include "base/wire.h"
 #include "kernels/kernels.h"
+#include "kernels/parallel_kernels.h"
 #include "kernels/rows.h"
-#include "kernels/thread_pool.h"
 #include "model/experts.h"
 #include "model/hidden.h"
 #include "model/span_cache.h"
@@ -44,11 +45,13 @@ class Batch {
 
   // Writes each row's key and value to its cache, attends, and chooses its experts.
   void attend_and_route(const LayerWeights& weights);
-  // Does nothing if the model has none.
-  void add_shared_expert(const LayerWeights& weights);
+  // These do nothing if the model has none.
+  void add_shared_expert(const LayerWeights& weights) { add_shared_expert(weights, 0, rows()); }
+  void add_shared_expert(const LayerWeights& weights, size_t first_row, size_t end_row);
   // Adds those of each row's chosen experts that `weights` holds.
   void add_experts(const ExpertWeights& weights);
 
+  // Another thread may call these three while one is in add_shared_expert() or add_experts().
   // expert_input_bytes() long.
   ByteView expert_input(size_t row) const;
   // Best first. None in a dense layer.
@@ -73,16 +76,21 @@ class Batch {
     bool has_rotations = false;
   };
 
-  // Rows [first, end), and the pool that may share their products.
+  // Rows [first, end), and the pool that may share their work.
   struct RowRun {
     size_t first = 0;
     size_t end = 0;
     ThreadPool* pool = nullptr;
 
     size_t size() const { return end - first; }
+    // Calls `step` with parts of the run, each for one thread, and the number of its rows before that part.
+    void share(size_t values_in_a_row, const auto& step) const {
+      share_row_step(size(), values_in_a_row, pool,
+                     [&](size_t from, size_t to) { step(RowRun{first + from, first + to}, from); });
+    }
   };
 
-  ExpertRows expert_rows(const QuantizedRows& inputs);
+  ExpertRows expert_rows(const QuantizedRows& inputs, size_t first = 0, size_t end = SIZE_MAX);
   // What the router and the shared expert read.
   const QuantizedRows& dense_inputs() const {
     return config_.expert_outliers > 0 ? mixed_inputs_ : expert_inputs_;
@@ -91,10 +99,15 @@ class Batch {
   Attention attention_of(const LayerWeights& weights, size_t row, uint32_t kv_head) const;
   // `qkv` is that of the run's first row.
   void project(const LayerWeights& weights, RowRun run, int32_t* qkv);
-  void attend(const LayerWeights& weights, RowRun run, const int32_t* qkv) const;
-  void route(const LayerWeights& weights, RowRun run);
+  void find_heads(const LayerWeights& weights, RowRun run, HeadCache* heads, bool attends_next) const;
+  void begin_layer(RowRun run);
+  void write_heads(const LayerWeights& weights, RowRun run, const HeadCache* heads, int32_t* qkv);
+  // The result is in this thread's scratch.
+  RowsView attend(const LayerWeights& weights, RowRun run, const int32_t* qkv) const;
+  void route(const LayerWeights& weights, RowRun run, RowsView attended);
+  void choose_experts(const LayerWeights& weights, RowRun run, int32_t* logits, size_t stride);
   void run_dense(const LayerWeights& weights, RowRun run);
-  void compact(size_t first, size_t end);
+  void compact(size_t row);
 
   ModelConfig config_;
   ThreadPool* pool_;
@@ -107,6 +120,8 @@ class Batch {
   size_t export_bytes_ = 0;
   Rows<uint8_t> hidden_;
   Rows<int32_t> residuals_;
+  Rows<int32_t> received_;             // the sums of add_partial()
+  std::vector<uint8_t> has_received_;  // by row
   QuantizedRows expert_inputs_;
   QuantizedRows mixed_inputs_;  // only if the routed experts' are not mixed
   Rows<Choice> choices_;
@@ -122,19 +137,21 @@ class ExpertBatch {
   ExpertBatch(const ModelConfig& config, ThreadPool* pool);
 
   void clear();
-  // Copies both. `input` must be expert_input_bytes() long, with at most experts_per_token choices.
+  // `input` must be expert_input_bytes() long and last until run() returns. At most experts_per_token
+  // choices.
   void add_row(ByteView input, std::span<const Choice> choices);
-  size_t rows() const { return rows_; }
-  // Adds those of each row's choices that `weights` holds; call it once for each slice of experts. The caller
-  // checks with holds() that none is left out.
-  void run(const ExpertWeights& weights);
+  size_t rows() const { return sources_.size(); }
+  // Sums those of each row's choices that `shards` hold, which are of one layer and do not overlap. The
+  // caller checks with holds() that none is left out.
+  void run(ExpertShards shards);
+  void run(const ExpertWeights& weights) { run(std::array{&weights}); }
   // partial_bytes() long and valid until the next run(). Consecutive rows are adjacent in memory.
   ByteView partial(size_t row) const { return {partials_[row], partials_.width()}; }
 
  private:
   ModelConfig config_;
   ThreadPool* pool_;
-  size_t rows_ = 0;
+  std::vector<const uint8_t*> sources_;
   QuantizedRows inputs_;
   Rows<Choice> choices_;
   Rows<int32_t> totals_;

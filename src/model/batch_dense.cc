@@ -1,7 +1,6 @@
 // The part of a layer before its experts: attention and the router.
 
 #include <algorithm>
-#include <atomic>
 
 #include "base/wiping.h"
 #include "kernels/parallel_kernels.h"
@@ -34,14 +33,16 @@ void multiply(const Kernels& kernel, const Product& product, ThreadPool* pool) {
 
 }  // namespace
 
-// Threads split the rows if each can afford to read all of a layer's dense weights, since then the steps
-// between the products are shared too. Otherwise they split each product.
+// Threads take rows all the way if each can afford to read all of a layer's dense weights, since that needs
+// the fewest rounds. Otherwise they split each product by outputs, and each step between two products by
+// rows.
 void Batch::attend_and_route(const LayerWeights& weights) {
   constexpr size_t kSmallLayerBytes = 1 << 20;
   constexpr size_t kLeastSharedRows = 6;
   const size_t count = rows();
   if (count == 0) return;
   residuals_.reshape(count, config_.hidden);
+  has_received_.assign(count, false);
   expert_inputs_.reshape(count, config_.hidden, config_.expert_outliers);
   if (config_.expert_outliers > 0) mixed_inputs_.reshape(count, config_.hidden);
   choices_.reshape(count, config_.is_dense(weights.layer()) ? 0 : config_.experts_per_token);
@@ -52,18 +53,18 @@ void Batch::attend_and_route(const LayerWeights& weights) {
   run_dense(weights, {0, count, pool_});
 }
 
-// In one round of short runs, since cores differ in speed and rows in cost. Rows that share a cache attend
-// only when all of them have written to it, so their two halves come first and last.
+// In short runs, since cores differ in speed and rows in cost. Rows that share a cache attend only when all
+// of them have written to it, which takes a round of its own.
 void Batch::share_rows(const LayerWeights& weights) {
   constexpr size_t kMostRows = 6;
   constexpr size_t kEnoughTiles = 100;
   const size_t most_rows = std::min(kMostRows, (rows() - 1) / pool_->threads() + 1);
   thread_local std::vector<RowRun> thread_runs[2];
   thread_local ThreadScratch<Rows<int32_t>> thread_qkv;
-  auto& [together, alone] = thread_runs;
+  auto& [together, runs] = thread_runs;
   Rows<int32_t>& qkv = thread_qkv;
   together.clear();
-  alone.clear();
+  runs.clear();
   qkv.reshape(rows(), weights.qkv_.outputs);
   for (size_t row = 0; row < rows();) {
     const size_t first = row;
@@ -75,32 +76,27 @@ void Batch::share_rows(const LayerWeights& weights) {
       ++row;
     } while (row < rows() && places_[row].alone == places_[first].alone && row - first < most_rows &&
              tiles < enough);
-    (places_[first].alone ? alone : together).push_back({first, row});
+    runs.push_back({first, row});
+    if (!places_[first].alone) together.push_back(runs.back());
   }
 
-  alignas(kCacheLine) std::atomic<uint32_t> unwritten = together.size();
-  const auto task = [&, together = std::span(together), alone = std::span(alone)](size_t index) {
-    if (index < together.size()) {
-      project(weights, together[index], qkv[together[index].first]);
-      if (--unwritten == 0) unwritten.notify_all();
-    } else if (index - together.size() < alone.size()) {
-      run_dense(weights, alone[index - together.size()]);
-    } else {
-      const RowRun run = together[index - together.size() - alone.size()];
-      await_zero(unwritten);
-      attend(weights, run, qkv[run.first]);
-      route(weights, run);
-    }
+  const auto write = [&, together = std::span(together)](size_t index) {
+    project(weights, together[index], qkv[together[index].first]);
   };
-  pool_->run(2 * together.size() + alone.size(), std::cref(task));
+  pool_->run(together.size(), std::cref(write));
+  const auto finish = [&, runs = std::span(runs)](size_t index) {
+    const RowRun run = runs[index];
+    if (places_[run.first].alone) return run_dense(weights, run);
+    route(weights, run, attend(weights, run, qkv[run.first]));
+  };
+  pool_->run(runs.size(), std::cref(finish));
 }
 
 void Batch::run_dense(const LayerWeights& weights, RowRun run) {
   Rows<int32_t>& qkv = thread_scratch().qkv;
   qkv.reshape(run.size(), weights.qkv_.outputs);
   project(weights, run, qkv[0]);
-  attend(weights, run, qkv[0]);
-  route(weights, run);
+  route(weights, run, attend(weights, run, qkv[0]));
 }
 
 void Batch::fill_caches(const LayerWeights& weights) {
@@ -129,47 +125,67 @@ Attention Batch::attention_of(const LayerWeights& weights, size_t row, uint32_t 
 // As far as the rows' keys and values in their caches.
 void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
   const Kernels& kernel = kernels(config_.arithmetic);
-  const size_t size = config_.head_size;
-  const uint32_t layer = weights.layer();
   QuantizedRows& normalized = thread_scratch().normalized;
+  std::vector<HeadCache>& heads = thread_scratch().heads;
   normalized.reshape(run.size(), config_.hidden);
+  heads.resize(run.size() * config_.kv_heads);
+  run.share(2 * config_.hidden, [&](RowRun part, size_t skipped) {
+    find_heads(weights, part, &heads[skipped * config_.kv_heads], !run.pool);
+    begin_layer(part);
+    kernel.normalize(residuals_.view(part.first, part.size()),
+                     {weights.attention_gains_, config_.norm_epsilon}, config_.hidden, &normalized[skipped]);
+  });
+  multiply(kernel, {weights.qkv_, normalized.data(), run.size(), qkv, weights.qkv_.outputs}, run.pool);
+  run.share(weights.qkv_.outputs, [&](RowRun part, size_t skipped) {
+    write_heads(weights, part, &heads[skipped * config_.kv_heads], qkv + skipped * weights.qkv_.outputs);
+  });
+}
+
+// Also starts fetching what the rows will write, and if this thread `attends_next`, what the first will read.
+void Batch::find_heads(const LayerWeights& weights, RowRun run, HeadCache* heads, bool attends_next) const {
   if (waiting_outputs_ > 0) {
     // Other threads have written them.
     outputs_.prefetch(run.first, run.end);
     residuals_.prefetch(run.first, run.end);
   }
   // In a loop of its own, so that its cache misses overlap.
-  std::vector<HeadCache>& heads = thread_scratch().heads;
-  heads.clear();
-  for (size_t row = run.first; row < run.end; ++row) {
+  for (size_t row = run.first, i = 0; row < run.end; ++row) {
     for (uint32_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head)
-      heads.push_back(places_[row].cache->head(layer, kv_head));
+      heads[i++] = places_[row].cache->head(weights.layer(), kv_head);
   }
-  const auto head = [&](size_t row, size_t kv_head) {
-    return heads[(row - run.first) * config_.kv_heads + kv_head];
-  };
-  // Each attention fetches the next one's rows; the first one's arrive during the product.
-  const Attention first = attention_of(weights, run.first, 0);
-  first.cache.prefetch_range(first.first, first.last);
-  for (size_t row = run.first; row < run.end; ++row) {
+  if (attends_next) {
+    // Each attention fetches the next one's rows; the first one's arrive during the product.
+    const Attention first = attention_of(weights, run.first, 0);
+    first.cache.prefetch_range(first.first, first.last);
+  }
+  for (size_t row = run.first; row < run.end; ++row, heads += config_.kv_heads) {
     // Four neighbouring positions have the same lines.
     const bool follows =
         row > run.first && caches_[row] == caches_[row - 1] && places_[row].position % 4 != 0;
     for (size_t kv_head = 0; !follows && kv_head < config_.kv_heads; ++kv_head)
-      head(row, kv_head).prefetch(places_[row].position);
+      heads[kv_head].prefetch(places_[row].position);
+  }
+}
+
+// Fills the rows' residuals, and their rotations if this is their first layer.
+void Batch::begin_layer(RowRun run) {
+  const auto expand = kernels(config_.arithmetic).expand;
+  for (size_t row = run.first; row < run.end; ++row) {
     if (Place& place = places_[row]; !place.has_rotations) {
       rope_.at(place.position, rotations_[row][0], rotations_[row][1]);
       place.has_rotations = true;
     }
     if (waiting_outputs_ > 0) {
       outputs_.add_to(row, waiting_outputs_, residuals_[row]);
-      compact(row, row + 1);
+      compact(row);
     }
-    kernel.expand(hidden_[row], config_.hidden, residuals_[row]);
+    expand(hidden_[row], config_.hidden, residuals_[row]);
   }
-  kernel.normalize(residuals_.view(run.first, run.size()), {weights.attention_gains_, config_.norm_epsilon},
-                   config_.hidden, normalized.data());
-  multiply(kernel, {weights.qkv_, normalized.data(), run.size(), qkv, weights.qkv_.outputs}, run.pool);
+}
+
+void Batch::write_heads(const LayerWeights& weights, RowRun run, const HeadCache* heads, int32_t* qkv) {
+  const Kernels& kernel = kernels(config_.arithmetic);
+  const size_t size = config_.head_size;
   for (size_t row = run.first; row < run.end; ++row, qkv += weights.qkv_.outputs) {
     const Place& place = places_[row];
     if (config_.head_norms) {
@@ -177,19 +193,18 @@ void Batch::project(const LayerWeights& weights, RowRun run, int32_t* qkv) {
       kernel.normalize_heads(qkv + config_.query_heads * size, config_.kv_heads, size,
                              {weights.head_gains_ + size, config_.norm_epsilon});
     }
-    for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head) {
+    for (size_t kv_head = 0; kv_head < config_.kv_heads; ++kv_head, ++heads) {
       const int32_t* key = qkv + (config_.query_heads + kv_head) * size;
       uint8_t* cache_row =
-          &exports_[place.export_at + place.cache->export_offset(layer, kv_head, place.run_length)];
-      kernel.make_cache_row(key, key + config_.kv_heads * size, rotations_[row][1], head(row, kv_head).shape,
-                            cache_row);
-      head(row, kv_head).write(place.position, cache_row);
+          &exports_[place.export_at + place.cache->export_offset(weights.layer(), kv_head, place.run_length)];
+      kernel.make_cache_row(key, key + config_.kv_heads * size, rotations_[row][1], heads->shape, cache_row);
+      heads->write(place.position, cache_row);
     }
   }
 }
 
 // One attention for each KV head and row, so that the rows of a prompt meet the same head in turn.
-void Batch::attend(const LayerWeights& weights, RowRun run, const int32_t* qkv) const {
+RowsView Batch::attend(const LayerWeights& weights, RowRun run, const int32_t* qkv) const {
   Scratch& scratch = thread_scratch();
   scratch.attended.reshape(run.size(), weights.attention_output_.inputs);
   scratch.attentions.clear();
@@ -202,22 +217,33 @@ void Batch::attend(const LayerWeights& weights, RowRun run, const int32_t* qkv) 
     }
   }
   attend_all(kernels(config_.arithmetic), scratch.attentions, run.pool);
+  return scratch.attended.view(0, run.size());
 }
 
-// From the result of this thread's last attend() to the choice of experts.
-void Batch::route(const LayerWeights& weights, RowRun run) {
+// From attention's result to the choice of experts.
+void Batch::route(const LayerWeights& weights, RowRun run, RowsView attended) {
   const Kernels& kernel = kernels(config_.arithmetic);
-  Scratch& scratch = thread_scratch();
-  Rows<int32_t>& products = scratch.products;
-  scratch.quantized.reshape(run.size(), weights.attention_output_.inputs);
-  products.reshape(run.size(), std::max(weights.attention_output_.outputs, weights.router_.outputs));
-  kernel.quantize_attended(scratch.attended.view(0, run.size()), weights.attention_output_.inputs,
-                           scratch.quantized.data());
-  multiply(kernel,
-           {weights.attention_output_, scratch.quantized.data(), run.size(), products[0], products.width()},
-           run.pool);
-  for (size_t row = run.first; row < run.end; ++row)
-    kernel.add_weighted(products[row - run.first], 1 << kWeightBits, config_.hidden, residuals_[row]);
+  const PackedMatrix& matrix = weights.attention_output_;
+  QuantizedRows& quantized = thread_scratch().quantized;
+  Rows<int32_t>& products = thread_scratch().products;
+  quantized.reshape(run.size(), matrix.inputs);
+  products.reshape(run.size(), std::max(matrix.outputs, weights.router_.outputs));
+  run.share(matrix.inputs, [&](RowRun part, size_t skipped) {
+    kernel.quantize_attended({attended[skipped], part.size(), attended.stride}, matrix.inputs,
+                             &quantized[skipped]);
+  });
+  multiply(kernel, {matrix, quantized.data(), run.size(), products[0], products.width()}, run.pool);
+  run.share(4 * config_.hidden, [&](RowRun part, size_t skipped) {
+    for (size_t i = 0; i < part.size(); ++i)
+      kernel.add_weighted(products[skipped + i], 1 << kWeightBits, config_.hidden,
+                          residuals_[part.first + i]);
+    choose_experts(weights, part, products[skipped], products.width());
+  });
+}
+
+// The router has too few outputs to split, so each thread reads all of it for its own rows.
+void Batch::choose_experts(const LayerWeights& weights, RowRun run, int32_t* logits, size_t stride) {
+  const Kernels& kernel = kernels(config_.arithmetic);
   const auto normalize_into = [&](const QuantizedRows& inputs) {
     kernel.normalize(residuals_.view(run.first, run.size()), {weights.expert_gains_, config_.norm_epsilon},
                      config_.hidden, &inputs[run.first]);
@@ -226,10 +252,9 @@ void Batch::route(const LayerWeights& weights, RowRun run) {
   if (config_.is_dense(weights.layer())) return;
   if (config_.expert_outliers > 0) normalize_into(expert_inputs_);
   multiply(kernel,
-           {weights.router_, &dense_inputs()[run.first], run.size(), products[0], products.width(),
-            OutputKind::kLogits},
-           run.pool);
-  kernel.route(products.view(0, run.size()),
+           {weights.router_, &dense_inputs()[run.first], run.size(), logits, stride, OutputKind::kLogits},
+           nullptr);
+  kernel.route({logits, run.size(), stride},
                {config_.experts, config_.experts_per_token, weights.preferences_}, choices_[run.first]);
 }
 

@@ -32,6 +32,8 @@ struct ExpertScratch {
   std::vector<uint32_t> ordinals;
   std::vector<const uint8_t*> experts;
   std::vector<Visit> visits;
+  std::vector<uint32_t> last_visits;     // by row
+  std::vector<uint32_t> earlier_visits;  // by visit: the one before it of the same row
   std::vector<Group> groups;
   std::vector<QuantizedRow> inputs;
   std::vector<Product> products;
@@ -52,36 +54,34 @@ void multiply_groups(PackedMatrix Expert::* matrix, const QuantizedRow* inputs, 
     return Product{group.expert.*matrix,         inputs + group.first,    group.count,
                    scratch.outputs[group.first], scratch.outputs.width(), output};
   });
-  multiply_all(kernels(rows.arithmetic), scratch.products, rows.pool);
+  multiply_all(kernels(rows.config.arithmetic), scratch.products, rows.pool);
 }
 
-// Calls `body(first, end)` for runs of [0, count), on the pool if they come to many values.
-void share_runs(size_t count, size_t values, ThreadPool& pool, const auto& body) {
-  constexpr size_t kValuesInATask = 16 << 10;
-  const size_t tasks = std::clamp<size_t>(values / kValuesInATask, 1, std::min(pool.threads(), count));
-  const auto task = [&](size_t index) { body(count * index / tasks, count * (index + 1) / tasks); };
-  tasks == 1 ? task(0) : pool.run(tasks, std::cref(task));
-}
-
-// Every expert's first matrix, then every expert's second, each shared by all the threads.
-void run_in_stages(ExpertScratch& scratch, const ExpertRows& rows) {
-  const Kernels& kernel = kernels(rows.arithmetic);
+// Every expert's first matrix, then every expert's second, each shared by all the threads. Then they share
+// the rows: `finish(first, end, add)` calls `add(row, total)` for each of its own.
+void run_in_stages(ExpertScratch& scratch, const ExpertRows& rows, const auto& finish) {
+  constexpr uint32_t kNone = UINT32_MAX;
+  const Kernels& kernel = kernels(rows.config.arithmetic);
   const size_t count = scratch.visits.size();
   const PackedMatrix& down = scratch.groups[0].expert.down;
-  scratch.activations.reshape(count, down.inputs, rows.inputs.outliers());
+  scratch.activations.reshape(count, down.inputs, rows.inputs->outliers);
+  scratch.last_visits.assign(rows.count, kNone);
+  scratch.earlier_visits.resize(count);
+  for (uint32_t i = 0; i < count; ++i)
+    scratch.earlier_visits[i] = std::exchange(scratch.last_visits[scratch.visits[i].row], i);
+
   multiply_groups(&Expert::gate_up, scratch.inputs.data(), OutputKind::kValues, scratch, rows);
-  share_runs(count, count * down.inputs, *rows.pool, [&](size_t first, size_t end) {
-    kernel.swiglu(scratch.outputs.view(first, end - first), down.inputs, rows.gating,
+  share_row_step(count, 2 * down.inputs, rows.pool, [&](size_t first, size_t end) {
+    kernel.swiglu(scratch.outputs.view(first, end - first), down.inputs, rows.config.gating,
                   &scratch.activations[first]);
   });
   multiply_groups(&Expert::down, scratch.activations.data(), OutputKind::kExpert, scratch, rows);
-  share_runs(rows.count, count * down.outputs, *rows.pool, [&](size_t first, size_t end) {
-    for (size_t i = 0; i < count; ++i) {
-      const Visit& visit = scratch.visits[i];
-      if (visit.row >= first && visit.row < end)
-        kernel.add_weighted(scratch.outputs[i], visit.weight, down.outputs, rows.totals[visit.row]);
-    }
-  });
+  const auto add = [&](size_t row, int32_t* total) {
+    for (uint32_t i = scratch.last_visits[row]; i != kNone; i = scratch.earlier_visits[i])
+      kernel.add_weighted(scratch.outputs[i], scratch.visits[i].weight, down.outputs, total);
+  };
+  share_row_step(rows.count, count * down.outputs / rows.count, rows.pool,
+                 [&](size_t first, size_t end) { finish(first, end, add); });
 }
 
 // Another thread has written them.
@@ -108,10 +108,10 @@ void run_in_turn(const Kernels& kernel, const ExpertRows& rows, const ExpertScra
     const bool small = expert.down.bytes() < kPrefetchBytes;
     if (!small) prefetch_inputs(plan, next_group);
     outputs.reshape(count, std::max(expert.gate_up.outputs, expert.down.outputs));
-    activations.reshape(count, expert.down.inputs, rows.inputs.outliers());
+    activations.reshape(count, expert.down.inputs, rows.inputs->outliers);
     kernel.multiply({expert.gate_up, &plan.inputs[first], count, outputs[0], outputs.width()},
                     small ? next.gate_up.data : expert.down.data);
-    kernel.swiglu(outputs.view(0, count), expert.down.inputs, rows.gating, activations.data());
+    kernel.swiglu(outputs.view(0, count), expert.down.inputs, rows.config.gating, activations.data());
     kernel.multiply(
         {expert.down, activations.data(), count, outputs[0], outputs.width(), OutputKind::kExpert},
         small ? next.down.data : next.gate_up.data);
@@ -121,25 +121,25 @@ void run_in_turn(const Kernels& kernel, const ExpertRows& rows, const ExpertScra
   }
 }
 
-size_t count_held(const ExpertWeights& weights, const Choice* choices, size_t count) {
-  return std::count_if(choices, choices + count,
-                       [&](const Choice& choice) { return weights.holds(choice.expert); });
+size_t count_held(const ExpertWeights& weights, std::span<const Choice> choices) {
+  return std::ranges::count_if(choices, [&](const Choice& choice) { return weights.holds(choice.expert); });
 }
 
 void plan_shared(const Expert& expert, const ExpertRows& rows, ExpertScratch& scratch) {
-  scratch.experts[0] = expert.gate_up.data;
+  scratch.experts.push_back(expert.gate_up.data);
+  scratch.visits.resize(rows.count);
   for (uint32_t row = 0; row < rows.count; ++row) scratch.visits[row] = {row, 0, 1 << kWeightBits, 0};
 }
 
-// A counting sort by expert. It follows the shared expert's visits, if `shared` is 1.
-void plan_routed(const ExpertWeights& weights, uint32_t shared, const ExpertRows& rows,
+// A counting sort by expert, after the visits that are planned already.
+void plan_routed(const ExpertWeights& weights, uint32_t first_rank, const ExpertRows& rows,
                  ExpertScratch& scratch) {
   const uint32_t first = weights.first_expert();
   const uint32_t held = weights.count();
   scratch.starts.assign(held, 0);
   scratch.ordinals.resize(held);
   scratch.chosen.resize(held);
-  for (const Choice& choice : std::span(rows.choices[0], rows.count * rows.choices.width())) {
+  for (const Choice& choice : rows.choices_of(0, rows.count)) {
     if (choice.expert - first < held) ++scratch.starts[choice.expert - first];
   }
   // In the order of their ids, so that threads keep to their own. A branch here could not be predicted.
@@ -148,33 +148,31 @@ void plan_routed(const ExpertWeights& weights, uint32_t shared, const ExpertRows
     scratch.chosen[chosen] = index;
     chosen += scratch.starts[index] > 0;
   }
-  scratch.experts.resize(shared + chosen);
-  uint32_t total = shared * rows.count;
+  const uint32_t earlier = scratch.experts.size();
+  scratch.experts.resize(earlier + chosen);
+  uint32_t total = scratch.visits.size();
   for (uint32_t i = 0; i < chosen; ++i) {
     const uint32_t index = scratch.chosen[i];
     total += std::exchange(scratch.starts[index], total);
-    scratch.ordinals[index] = shared + i;
-    scratch.experts[shared + i] = weights.expert(first + index).gate_up.data;
+    scratch.ordinals[index] = earlier + i;
+    scratch.experts[earlier + i] = weights.expert(first + index).gate_up.data;
   }
   scratch.visits.resize(total);
   for (uint32_t row = 0; row < rows.count; ++row) {
-    uint32_t rank = shared;
-    for (const Choice& choice : std::span(rows.choices[row], rows.choices.width())) {
+    uint32_t rank = first_rank;
+    for (const Choice& choice : rows.choices_of(row)) {
       if (const uint32_t index = choice.expert - first; index < held)
         scratch.visits[scratch.starts[index]++] = {row, scratch.ordinals[index], choice.weight, rank++};
     }
   }
 }
 
-ExpertScratch& plan_visits(const Expert* shared, const ExpertWeights* routed, const ExpertRows& rows) {
+ExpertScratch& plan_visits(const Expert* shared, ExpertShards shards, const ExpertRows& rows) {
   ExpertScratch& scratch = thread_scratch();
-  if (routed) {
-    plan_routed(*routed, shared ? 1 : 0, rows, scratch);
-  } else {
-    scratch.experts.resize(shared ? 1 : 0);
-    scratch.visits.resize(scratch.experts.size() * rows.count);
-  }
+  scratch.experts.clear();
+  scratch.visits.clear();
   if (shared) plan_shared(*shared, rows, scratch);
+  for (const ExpertWeights* shard : shards) plan_routed(*shard, shared ? 1 : 0, rows, scratch);
   return scratch;
 }
 
@@ -192,16 +190,53 @@ ExpertScratch& group_visits(ExpertScratch& plan, const Expert& like, const Exper
   return plan;
 }
 
-void add_up(ExpertOutputs& outputs, size_t shared_count, const ExpertWeights& routed,
-            const ExpertRows& rows) {
-  const size_t tasks = std::min(rows.pool->threads(), rows.count);
-  const auto add_some = [&](size_t task) {
-    for (size_t row = rows.count * task / tasks; row < rows.count * (task + 1) / tasks; ++row)
-      outputs.add_to(row, shared_count + count_held(routed, rows.choices[row], rows.choices.width()),
-                     rows.totals[row]);
-  };
-  rows.pool->run(tasks, std::cref(add_some));
+void add_side_by_side(const Expert* shared, const ExpertWeights& routed, const ExpertRows& rows) {
+  thread_local ThreadScratch<ExpertOutputs> thread_outputs;
+  ExpertOutputs& outputs = thread_outputs;
+  run_side_by_side(shared, routed, rows, outputs);
+  share_evenly(rows.count, rows.pool->threads(), *rows.pool, [&](size_t first, size_t end) {
+    for (size_t row = first; row < end; ++row)
+      outputs.add_to(row, (shared ? 1 : 0) + count_held(routed, rows.choices_of(row)), rows.total_of(row));
+  });
 }
+
+// Some experts' visits, planned in this thread's scratch.
+class Visits {
+ public:
+  Visits(const Expert* shared, ExpertShards shards, const ExpertRows& rows)
+      : rows_(rows),
+        like_(shared ? *shared : shards[0]->expert(shards[0]->first_expert())),
+        team_(thread_scratch(), rows.pool && is_large(like_.down)),
+        plan_(plan_visits(shared, shards, rows)) {}
+
+  bool pay_to_share() const {
+    const size_t experts = plan_.experts.size();
+    return !plan_.visits.empty() && !are_small() &&
+           pays_to_share(3 * like_.down.bytes() * experts, plan_.visits.size() / experts, rows_.pool);
+  }
+  void share(const auto& finish) { run_in_stages(group_visits(plan_, like_, rows_), rows_, finish); }
+
+  void add_alone() {
+    if (plan_.visits.empty()) return;
+    const Kernels& kernel = kernels(rows_.config.arithmetic);
+    if (are_small())
+      return kernel.run_small_experts(
+          {like_.gate_up.inputs, plan_.experts, plan_.visits, rows_.inputs, rows_.totals});
+    const auto deliver = [&](const Visit& visit, const int32_t* output) {
+      kernel.add_weighted(output, visit.weight, rows_.config.hidden, rows_.total_of(visit.row));
+    };
+    size_t next = 0;
+    run_in_turn(kernel, rows_, group_visits(plan_, like_, rows_), [&] { return next++; }, deliver);
+  }
+
+ private:
+  bool are_small() const { return SmallExperts::suits(like_.gate_up.inputs, like_.down.inputs); }
+
+  const ExpertRows& rows_;
+  Expert like_;
+  TeamScratch<ExpertScratch> team_;
+  ExpertScratch& plan_;
+};
 
 }  // namespace
 
@@ -214,7 +249,7 @@ bool can_run_side_by_side(const ExpertWeights& routed, const ExpertRows& rows) {
   // Fewer would leave threads waiting for the last expert.
   constexpr size_t kLeastExpertsPerThread = 6;
   if (rows.pool == nullptr || is_large(routed.expert(routed.first_expert()).down)) return false;
-  const size_t visits = count_held(routed, rows.choices[0], rows.count * rows.choices.width());
+  const size_t visits = count_held(routed, rows.choices_of(0, rows.count));
   // About as many as so many visits reach.
   const size_t experts = visits * routed.count() / (visits * 2 / 3 + routed.count());
   return std::min<size_t>(experts, routed.count()) >= kLeastExpertsPerThread * rows.pool->threads() &&
@@ -225,19 +260,19 @@ bool can_run_side_by_side(const ExpertWeights& routed, const ExpertRows& rows) {
 // Each thread makes the same plan, which is quicker than waiting for one and reading it from another core.
 void run_side_by_side(const Expert* shared, const ExpertWeights& routed, const ExpertRows& rows,
                       ExpertOutputs& outputs) {
-  const Kernels& kernel = kernels(rows.arithmetic);
-  const size_t width = rows.totals.width();
+  const Kernels& kernel = kernels(rows.config.arithmetic);
+  const size_t width = rows.config.hidden;
   const size_t threads = rows.pool->threads();
-  outputs.reshape(rows.arithmetic, rows.count, rows.choices.width(), width);
+  outputs.reshape(rows.config.arithmetic, rows.count, rows.config.experts_per_token, width);
   thread_local std::vector<Share> thread_shares;
   if (thread_shares.size() != threads) thread_shares = std::vector<Share>(threads);
   const std::span<Share> shares = thread_shares;
   for (Share& share : shares) share.claimed.store(0, std::memory_order_relaxed);
-  const auto take_experts = [&](size_t) {
-    const ExpertScratch& plan =
-        group_visits(plan_visits(shared, &routed, rows), routed.expert(routed.first_expert()), rows);
+  const auto take_experts = [&](size_t own) {
+    const ExpertScratch& plan = group_visits(plan_visits(shared, std::array{&routed}, rows),
+                                             routed.expert(routed.first_expert()), rows);
     const auto start_of = [&](size_t seat) { return plan.groups.size() * seat / threads; };
-    const auto claim = [&, own = ThreadPool::seat(), emptied = size_t{0}]() mutable -> size_t {
+    const auto claim = [&, emptied = size_t{0}]() mutable -> size_t {
       for (; emptied < threads; ++emptied) {
         const size_t seat = (own + emptied) % threads;
         if (const size_t index = start_of(seat) + shares[seat].claimed++; index < start_of(seat + 1))
@@ -254,29 +289,35 @@ void run_side_by_side(const Expert* shared, const ExpertWeights& routed, const E
 }
 
 void run_experts(const Expert* shared, const ExpertWeights* routed, const ExpertRows& rows) {
-  if (routed && can_run_side_by_side(*routed, rows)) {
-    thread_local ThreadScratch<ExpertOutputs> outputs;
-    run_side_by_side(shared, *routed, rows, outputs);
-    return add_up(outputs, shared ? 1 : 0, *routed, rows);
-  }
+  if (routed && can_run_side_by_side(*routed, rows)) return add_side_by_side(shared, *routed, rows);
   if (!shared && !routed) return;
-  const Expert like = shared ? *shared : routed->expert(routed->first_expert());
-  const TeamScratch team(thread_scratch(), rows.pool && is_large(like.down));
-  ExpertScratch& plan = plan_visits(shared, routed, rows);
-  if (plan.visits.empty()) return;
-  const Kernels& kernel = kernels(rows.arithmetic);
-  if (SmallExperts::suits(like.gate_up.inputs, like.down.inputs)) {
-    return kernel.run_small_experts(
-        {like.gate_up.inputs, plan.experts, plan.visits, rows.inputs.data(), rows.totals[0]});
+  Visits visits(shared, {&routed, routed ? 1U : 0U}, rows);
+  if (!visits.pay_to_share()) return visits.add_alone();
+  visits.share([&](size_t first, size_t end, const auto& add) {
+    for (size_t row = first; row < end; ++row) add(row, rows.total_of(row));
+  });
+}
+
+void sum_experts(ExpertShards shards, const ExpertRows& rows, Rows<uint8_t>& partials) {
+  const auto store_partial = kernels(rows.config.arithmetic).store_partial;
+  const uint32_t width = rows.config.hidden;
+  Visits visits(nullptr, shards, rows);
+  if (!visits.pay_to_share()) {
+    std::fill_n(rows.totals, rows.count * width, 0);
+    visits.add_alone();
+    for (size_t row = 0; row < rows.count; ++row) store_partial(rows.total_of(row), width, partials[row]);
+    return;
   }
-  const size_t groups = group_visits(plan, like, rows).groups.size();
-  if (pays_to_share(3 * like.down.bytes() * groups, plan.visits.size() / groups, rows.pool))
-    return run_in_stages(plan, rows);
-  const auto deliver = [&](const Visit& visit, const int32_t* output) {
-    kernel.add_weighted(output, visit.weight, rows.totals.width(), rows.totals[visit.row]);
-  };
-  size_t next = 0;
-  run_in_turn(kernel, rows, plan, [&] { return next++; }, deliver);
+  visits.share([&](size_t first, size_t end, const auto& add) {
+    // Unlike the rows' totals, it stays in the processor's cache.
+    thread_local ThreadScratch<Rows<int32_t>> total;
+    total.reshape(1, width);
+    for (size_t row = first; row < end; ++row) {
+      std::fill_n(total[0], width, 0);
+      add(row, total[0]);
+      store_partial(total[0], width, partials[row]);
+    }
+  });
 }
 
 }  // namespace moehub

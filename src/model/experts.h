@@ -33,19 +33,27 @@ class ExpertOutputs {
 };
 
 struct ExpertRows {
-  Arithmetic arithmetic;
-  const Gating& gating;
+  const ModelConfig& config;
   size_t count;
-  const QuantizedRows& inputs;
-  const Rows<Choice>& choices;
+  const QuantizedRow* inputs;
+  const Choice* choices;
   // Each output is rounded on its own and then added here.
-  Rows<int32_t>& totals;
+  int32_t* totals;
   ThreadPool* pool;
+
+  std::span<const Choice> choices_of(size_t row, size_t rows = 1) const {
+    return {choices + row * config.experts_per_token, rows * config.experts_per_token};
+  }
+  int32_t* total_of(size_t row) const { return totals + row * config.hidden; }
 };
+
+using ExpertShards = std::span<const ExpertWeights* const>;
 
 // Either may be null, and if neither is, they are of one shape and form. Choices that `routed` does not hold
 // are skipped.
 void run_experts(const Expert* shared, const ExpertWeights* routed, const ExpertRows& rows);
+// Stores each row's sum as a partial instead. The totals are only scratch.
+void sum_experts(ExpertShards shards, const ExpertRows& rows, Rows<uint8_t>& partials);
 
 // Whether the pool's threads would each have enough whole experts, and short ones.
 bool can_run_side_by_side(const ExpertWeights& routed, const ExpertRows& rows);

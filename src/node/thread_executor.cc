@@ -6,11 +6,17 @@
 
 namespace moehub {
 
+ThreadExecutor::ThreadExecutor(LaneHost& lane, const char* name, size_t threads)
+    : lane_(lane), name_(name), pool_(threads, this) {
+  if (threads == 1) return;
+  lane.set_idle_work([this] { return pool_.help(); });
+  lane.share_links_with(pool_);
+}
+
 void ThreadExecutor::start(Job& job) {
   {
     const std::lock_guard lock(mutex_);
     queue_.add(job);
-    is_pressing_ = queue_.has_urgent_job_for_any_thread();
   }
   pool_.rouse();
 }
@@ -25,8 +31,9 @@ bool ThreadExecutor::run_some() {
   std::unique_lock lock(mutex_);
   Job* job = queue_.take();
   if (!job) return false;
-  is_pressing_ = queue_.has_urgent_job_for_any_thread();
+  const bool there_is_more = queue_.can_take();
   lock.unlock();
+  if (there_is_more) pool_.rouse();
   const Micros began = clock_.now();
   const bool is_done = job->run_slice();
   const Micros took = clock_.now() - began;

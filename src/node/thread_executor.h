@@ -8,12 +8,12 @@
 
 namespace moehub {
 
-// Real threads. One that has no job helps with the rounds of the job that has the pool. When destroyed, it
-// waits for the running slices and drops the rest.
+// Real threads. One that has no job helps with the others' rounds and the lane's links, and the lane helps
+// them in its idle time, so `threads` compute at once and no more. When destroyed, which must be after the
+// lane has stopped, it waits for the running slices and drops the rest.
 class ThreadExecutor final : public Executor, private ThreadPool::OwnWork {
  public:
-  ThreadExecutor(LaneHost& lane, const char* name, size_t threads)
-      : lane_(lane), name_(name), pool_(threads, *this) {}
+  ThreadExecutor(LaneHost& lane, const char* name, size_t threads);
 
   size_t threads() const override { return pool_.threads(); }
   void start(Job& job) override;
@@ -23,7 +23,7 @@ class ThreadExecutor final : public Executor, private ThreadPool::OwnWork {
  private:
   void prepare_thread() override;
   bool run_some() override;
-  bool is_pressing() const override { return is_pressing_; }
+  void call_outsider() override { lane_.wake(); }
 
   LaneHost& lane_;
   const char* name_;
@@ -31,7 +31,6 @@ class ThreadExecutor final : public Executor, private ThreadPool::OwnWork {
   std::mutex mutex_;
   JobQueue queue_;
   std::atomic<uint32_t> share_ = 33;
-  std::atomic<bool> is_pressing_ = false;
   ThreadPool pool_;  // last, since its threads use the rest
 };
 

@@ -19,22 +19,94 @@ TEST(ThreadPoolTest, EveryThreadTakesPart) {
   EXPECT_EQ(std::ranges::count(workers, std::this_thread::get_id()), 1);
 }
 
-TEST(ThreadPoolTest, ATaskMayWaitForAnEarlierOne) {
-  for (const size_t threads : {1, 2, 4}) {
-    ThreadPool pool(threads);
-    std::atomic<uint32_t> unfinished = 10;
-    std::vector<int> seen(10);
-    pool.run(20, [&](size_t index) {
-      if (index >= 10) {
-        await_zero(unfinished);
-        ++seen[index - 10];
-      } else {
-        ++seen[9 - index];
-        if (--unfinished == 0) unfinished.notify_all();
-      }
+TEST(ThreadPoolTest, OthersTakeTheTasksThatWereDealtToAStuckThread) {
+  ThreadPool pool(3);
+  std::latch others_done(59);
+  std::vector<int> runs(60);
+  pool.run(runs.size(), [&](size_t index) {
+    ++runs[index];
+    index == 20 ? others_done.wait() : others_done.count_down();
+  });
+  EXPECT_EQ(runs, std::vector<int>(runs.size(), 1));
+}
+
+TEST(ThreadPoolTest, ARoundEndsWithoutAThreadThatIsPutOff) {
+  std::latch is_put_off(1);
+  std::latch may_go_on(1);
+  std::atomic<bool> has_returned = false;
+  ThreadPool pool(2);
+  std::vector<std::thread::id> finishers(2);
+  const std::thread::id leader = std::this_thread::get_id();
+  const RoundTask task = [&](size_t index) {
+    Overtakable::begin();
+    if (std::this_thread::get_id() != leader) {
+      is_put_off.count_down();
+      may_go_on.wait();
+      has_returned = true;
+    }
+    is_put_off.wait();
+    if (Overtakable::end()) finishers[index] = std::this_thread::get_id();
+  };
+  pool.run(2, task);
+  std::atomic<int> later_tasks = 0;
+  pool.run(10, [&](size_t) { ++later_tasks; });
+  may_go_on.count_down();
+  await_overtaken_threads();
+  EXPECT_TRUE(has_returned);
+  EXPECT_EQ(finishers, std::vector(2, leader));
+  EXPECT_EQ(later_tasks, 10);
+}
+
+TEST(ThreadPoolTest, EachTaskEndsOnceHoweverOftenThreadsAreOvertaken) {
+  ThreadPool pool(5);
+  for (size_t round = 0; round < 300; ++round) {
+    std::vector<int> ends(round % 30);
+    pool.run(ends.size(), [&](size_t index) {
+      const std::chrono::microseconds pause((round + index) % 7 == 0 ? 3 * round : 0);
+      Overtakable::begin();
+      std::this_thread::sleep_for(pause);
+      if (Overtakable::end()) ++ends[index];
     });
-    EXPECT_EQ(seen, std::vector<int>(10, 2));
+    ASSERT_EQ(ends, std::vector<int>(ends.size(), 1));
   }
+}
+
+// Each job is a round whose tasks all wait for each other.
+struct Meetings final : ThreadPool::OwnWork {
+  void prepare_thread() override {}
+  bool run_some() override {
+    if (jobs-- <= 0) return false;
+    pool.rouse();
+    pool.run(tasks_in_a_job, [&](size_t) { everyone.arrive_and_wait(); });
+    ++done;
+    return true;
+  }
+  void call_outsider() override { ++calls; }
+
+  size_t tasks_in_a_job = 1;
+  std::atomic<int> jobs{0};
+  std::atomic<int> calls{0};
+  std::atomic<int> done{0};
+  std::latch everyone{3};
+  ThreadPool pool{3, this};
+};
+
+TEST(ThreadPoolTest, TheOutsiderIsCalledToAHelpersRound) {
+  Meetings work;
+  work.tasks_in_a_job = 3;
+  work.jobs = 1;
+  work.pool.rouse();
+  while (work.calls == 0 || !work.pool.help()) std::this_thread::yield();
+  while (work.done < 1) std::this_thread::yield();
+  EXPECT_FALSE(work.pool.help());
+}
+
+TEST(ThreadPoolTest, AsManyJobsRunAtOnceAsThereAreThreadsThoughTheOutsiderTakesNone) {
+  Meetings work;
+  work.jobs = 3;
+  work.pool.rouse();
+  while (work.done < 3) std::this_thread::yield();
+  EXPECT_TRUE(work.everyone.try_wait());
 }
 
 TEST(ThreadPoolTest, RacingCallersEachSeeEveryTaskRunOnce) {
@@ -46,7 +118,7 @@ TEST(ThreadPoolTest, RacingCallersEachSeeEveryTaskRunOnce) {
       ASSERT_EQ(runs, std::vector<int>(runs.size(), 1));
     }
   };
-  const std::jthread rival(call_often);
+  const std::array rivals{std::jthread(call_often), std::jthread(call_often)};
   call_often();
 }
 

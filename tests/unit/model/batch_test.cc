@@ -195,7 +195,7 @@ TEST_P(BatchTest, RemoteExpertsCombineInAnyOrderWhileOtherBatchesRun) {
       server.clear();
       for (size_t row = 0; row < batch.rows(); ++row)
         server.add_row(batch.expert_input(row), batch.choices(row));
-      for (const ExpertWeights& weights : held) server.run(weights);
+      server.run(ExpertShards(std::array{&held.front(), &held.back()}).first(held.size()));
       for (size_t row = 0; row < batch.rows(); ++row) batch.add_partial(row, server.partial(row));
     }
     batch.add_experts(slice(3, 2));
@@ -218,7 +218,7 @@ TEST_P(BatchTest, ThreadsChangeNothing) {
   expect_reference(text, cache, 0, 300, 150, &pool);
 }
 
-// In shrinking tasks, and with the scratch that all leaders share.
+// By panels and groups of rows, and with the scratch that all leaders share.
 TEST_P(BatchTest, ThreadsShareLargeMatrices) {
   ModelConfig large = *find_preset("full");
   large.layers = 1;
