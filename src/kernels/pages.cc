@@ -7,17 +7,22 @@
 #include <new>
 
 #include "kernels/layouts.h"
+#include "kernels/round.h"
 
 namespace moehub {
 namespace {
 
 Pages map_huge_pages(size_t bytes) {
-  const Pages mapping = allocate_lazy_pages(round_up(bytes, kHugePage) + kHugePage);
+  Pages mapping = allocate_lazy_pages(round_up(bytes, kHugePage) + kHugePage);
   const auto address = reinterpret_cast<uintptr_t>(mapping.get());
   uint8_t* aligned = mapping.get() + (round_up(address, kHugePage) - address);
   // A ragged end gets small pages rather than wasting most of a huge one. This is only advice.
   madvise(aligned, bytes / kHugePage * kHugePage, MADV_HUGEPAGE);
-  return {mapping, aligned};
+  // An overtaken thread may still be reading. Without the reset, a weak_ptr would keep the mapping.
+  return {aligned, [mapping](uint8_t* /*start*/) mutable {
+            await_overtaken_threads();
+            mapping.reset();
+          }};
 }
 
 }  // namespace
