@@ -14,7 +14,8 @@ from stored_text import files_with
 from test_damage import health
 
 FIXTURES = Path(__file__).parent / "old_stores"
-RELEASES = ["a245ac9", "86386fb", "7f1c8bc", "952662b", "59caa6e"]
+CONVERTED = ["a245ac9", "86386fb", "7f1c8bc", "952662b", "59caa6e"]
+RELEASES = [*CONVERTED, "1864137"]
 
 
 def text_of(chunks):
@@ -87,7 +88,7 @@ def keep_only_the_first_store(cluster, release):
     return cluster.coordinators[0]
 
 
-@pytest.mark.parametrize("release", RELEASES)
+@pytest.mark.parametrize("release", CONVERTED)
 def test_a_conversion_that_is_killed_at_each_write_loses_nothing(start_cluster, tmp_path, release):
     cluster = start_cluster(rtt_ms=2)
     first = keep_only_the_first_store(cluster, release)
@@ -135,9 +136,10 @@ def test_a_backup_is_restored_whole_and_stays_as_it_was(start_cluster, release):
     assert_has_every_stream(cluster, cluster.coordinators[1:2])
 
 
-def test_what_was_erased_before_or_after_the_upgrade_leaves_the_disks(start_cluster):
+@pytest.mark.parametrize("release", ["59caa6e", "1864137"])
+def test_what_was_erased_before_or_after_the_upgrade_leaves_the_disks(start_cluster, release):
     cluster = start_cluster("--keys", rtt_ms=2)
-    stop_and_replace_stores(cluster, "59caa6e-whole")
+    stop_and_replace_stores(cluster, f"{release}-whole")
     made = json.loads((cluster.dir / "made.json").read_text())
     cluster.api_key, key = made["admin"], made["keys"]["ana"]
     earlier = [one for one in made["streams"] if one["kind"] == "erased" or one["user"] == "di"]
@@ -158,7 +160,7 @@ def test_what_was_erased_before_or_after_the_upgrade_leaves_the_disks(start_clus
         assert text_of(resumed.chunks).startswith(text_of(one["chunks"]))
 
 
-@pytest.mark.parametrize("release", ["86386fb", "7f1c8bc", "952662b", "59caa6e"])
+@pytest.mark.parametrize("release", RELEASES[1:])
 def test_a_retry_of_each_saved_key_joins_its_stream(cluster, release):
     stop_and_replace_stores(cluster, f"{release}-keyed")
     for node in cluster.coordinators:
@@ -204,6 +206,7 @@ def test_a_retry_of_a_released_key_is_refused_after_a_change_of_model(start_clus
         ("7f1c8bc", True),
         ("952662b", True),
         ("59caa6e", True),
+        ("1864137", True),
     ],
 )
 def test_a_key_whose_stream_a_release_erased_is_refused(start_cluster, tmp_path, release, changed):
@@ -259,3 +262,19 @@ def test_a_medium_folder_with_one_busy_copy_gets_even_threads_and_keeps_its_stre
         parked = node.resume(streams["parked"]).read(60)
         parked.close()
         assert parked.tokens == cluster.expected(completion(2, max_tokens=60))
+
+
+def test_the_ledger_of_a_release_keeps_its_usage_and_revocations(start_cluster):
+    cluster = start_cluster("--keys", rtt_ms=2)
+    stop_and_replace_stores(cluster, "1864137-whole")
+    made = json.loads((cluster.dir / "made.json").read_text())
+    cluster.api_key = made["admin"]
+    for node in cluster.coordinators:
+        node.restart()
+    cluster.wait_calm()
+    for node in cluster.coordinators:
+        usage = node.get("/usage").json()["keys"]
+        for user, counts in made["usage"]["keys"].items():
+            assert counts.items() <= usage[user].items()
+        statuses = [node.get("/v1/models", key=made["keys"][user]).status for user in ("ana", "cy", "di")]
+        assert statuses == [200, 401, 401]

@@ -19,6 +19,13 @@ HELLO = {"role": "user", "content": "Hi"}
 TALK = {"messages": [HELLO], "max_tokens": 6}
 INPUT = {"input": "Hi", "max_output_tokens": 6}
 LONG_TALK = [{"role": role, "content": "word " * 300} for role in ["user", "assistant"] * 60] + [HELLO]
+SCHEMA = {
+    "type": "object",
+    "properties": {"a": {"enum": [1, "b"]}},
+    "required": ["a"],
+    "additionalProperties": False,
+}
+TOOL = {"type": "function", "function": {"name": "f", "parameters": SCHEMA}}
 REQUESTS = [
     (COMPLETIONS, TEXT),
     (COMPLETIONS, TEXT | {"seed": 5, "stop": ["zz"], "temperature": 0.5}),
@@ -43,6 +50,13 @@ REQUESTS = [
     (RESPONSES, INPUT | {"include": ["message.output_text.logprobs"]}),
     (RESPONSES, {"input": "Hi", "max_tokens": 6, "stop": ["e", "a", "t", "o"]}),
     (RESPONSES, {"input": LONG_TALK, "truncation": "auto", "stop": ["e", "a", "t", "o"]}),
+    (COMPLETIONS, TEXT | {"cache_salt": "pepper"}),
+    (
+        CHAT,
+        TALK | {"response_format": {"type": "json_schema", "json_schema": {"name": "s", "schema": SCHEMA}}},
+    ),
+    (CHAT, TALK | {"tools": [TOOL], "tool_choice": "required"}),
+    (CHAT, TALK | {"service_tier": "flex", "priority": 3}),
 ]
 
 
