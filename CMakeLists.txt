@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(moehub VERSION 0.10.0 LANGUAGES CXX)
+project(moehub VERSION 0.11.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -32,6 +32,7 @@ endif()
 include_directories(src)
 
 find_package(Threads REQUIRED)
+find_package(absl REQUIRED)
 find_package(GTest REQUIRED)
 find_package(spdlog REQUIRED)
 # An older build folder remembers the static libraries, which the system's security updates never reach.
@@ -70,7 +71,8 @@ moehub_folder(import moehub_model)
 moehub_folder(plan moehub_model)
 moehub_folder(protocol moehub_plan)
 moehub_folder(engine moehub_protocol)
-moehub_folder(streams moehub_protocol librocksdb.a libsnappy.a libgflags.a libz.a libbz2.a liblz4.a libzstd.a)
+moehub_folder(streams moehub_protocol absl::btree
+              librocksdb.a libsnappy.a libgflags.a libz.a libbz2.a liblz4.a libzstd.a)
 moehub_folder(groups moehub_protocol)
 moehub_folder(membership moehub_groups)
 moehub_folder(coordinator moehub_streams moehub_membership)

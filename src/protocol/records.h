@@ -227,10 +227,22 @@ struct Ballots {
   std::vector<Ballot> ballots;
 };
 
+// As in streams/records/bucket_sums.h.
+struct BucketSum {
+  uint16_t bucket = 0;
+  uint64_t sum = 0;
+};
+
+struct HeldSums {
+  std::vector<BucketSum> finished;
+  std::vector<BucketSum> erased;
+};
+
 struct PullChanges {
   static constexpr MessageKind kKind = 0x0308;
   uint64_t number = 0;
   ChangeCursor after;
+  HeldSums held;  // what need not be listed
 };
 
 // Enough to tell whether a copy is worth fetching.

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
+#include <memory>
 #include <vector>
 
-#include "protocol/records.h"
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "streams/records/bucket_sums.h"
 
 namespace moehub {
 
@@ -39,20 +42,22 @@ class ErasureIndex {
   // The one that covers the same ids.
   const Item* find(const Erasure& like) const {
     const auto found = items_.find(Scope(like));
-    return found == items_.end() ? nullptr : &found->second;
+    return found == items_.end() ? nullptr : found->second.get();
   }
 
   // No other may cover the same ids.
   void add(const Erasure& erasure, uint64_t commit) {
-    const Item& item = items_[Scope(erasure)] = {erasure, commit, ++head_};
+    const Item& item = *(items_[Scope(erasure)] = std::make_unique<Item>(Item{erasure, commit, ++head_}));
+    sums_.add(erasure.lapses_wall, erasure);
     by_change_[head_] = &item.erasure;
     by_time_.emplace(erasure.lapses_wall, head_);
     if (is_unseen(erasure)) ++unseen_[erasure.owner];
   }
 
   void remove(const Erasure& like) {
-    const Item item = items_.extract(Scope(like)).mapped();
+    const Item item = *items_.extract(Scope(like)).mapped();
     const Erasure& erasure = item.erasure;
+    sums_.remove(erasure.lapses_wall, erasure);
     by_change_.erase(item.change);
     by_time_.erase({erasure.lapses_wall, item.change});
     if (is_unseen(erasure) && --unseen_[erasure.owner] == 0) unseen_.erase(erasure.owner);
@@ -64,24 +69,33 @@ class ErasureIndex {
 
   std::vector<Erasure> all() const {
     std::vector<Erasure> erasures;
-    list(0, SIZE_MAX, erasures);
+    erasures.reserve(by_change_.size());
+    for (const auto& [change, erasure] : by_change_) erasures.push_back(*erasure);
     return erasures;
   }
 
   size_t unseen_of(OwnerId owner) const { return unseen_.contains(owner) ? unseen_.at(owner) : 0; }
 
   uint64_t head() const { return head_; }
+  const BucketSums& sums() const { return sums_; }
 
-  // Appends up to `limit` that arrived after that change, and returns the change that they reach.
-  uint64_t list(uint64_t after, size_t limit, std::vector<Erasure>& erasures) const {
+  // As in EndedIndex.
+  uint64_t list(uint64_t after, size_t limit, std::span<const BucketSum> held,
+                std::vector<Erasure>& erasures) const {
+    const BucketSums::Buckets same = sums_.same_as(held);
+    size_t passed = 0;
     for (auto next = by_change_.upper_bound(after); next != by_change_.end(); ++next) {
-      if (limit-- == 0) return next->first - 1;
+      if (limit == 0 || ++passed > kMostPassed) return next->first - 1;
+      if (same[BucketSums::bucket_of(next->second->lapses_wall)]) continue;
       erasures.push_back(*next->second);
+      --limit;
     }
     return head_;
   }
 
  private:
+  static constexpr size_t kMostPassed = 8192;
+
   // One for follow-ups comes only after a stream or a follow-up has been found.
   static bool is_unseen(const Erasure& erasure) {
     return (erasure.cause == Cause::kErasedUnseen && !erasure.with_follow_ups) ||
@@ -100,11 +114,12 @@ class ErasureIndex {
     Cause cause;
   };
 
-  std::map<Scope, Item> items_;
-  std::map<uint64_t, const Erasure*> by_change_;
-  std::set<std::pair<Micros, uint64_t>> by_time_;
+  absl::btree_map<Scope, std::unique_ptr<Item>> items_;
+  absl::btree_map<uint64_t, const Erasure*> by_change_;
+  absl::btree_set<std::pair<Micros, uint64_t>> by_time_;
   std::map<OwnerId, size_t> unseen_;
   uint64_t head_ = 0;
+  BucketSums sums_;
 };
 
 }  // namespace moehub

@@ -30,11 +30,7 @@ class HeldErasures {
   // False if it is new, and its owner has too many of ids that were not found.
   bool has_room_for(const Erasure& unseen) const;
 
-  uint64_t head() const { return erasures_.head(); }
-  // As in ErasureIndex.
-  uint64_t list(uint64_t after, size_t limit, std::vector<Erasure>& erasures) const {
-    return erasures_.list(after, limit, erasures);
-  }
+  const ErasureIndex& stored() const { return erasures_; }
 
   // For one that a start has read.
   void load(const Erasure& erasure);

@@ -3,47 +3,75 @@
 #include <algorithm>
 
 namespace moehub {
+namespace {
 
-const EndedIndex::Item* EndedIndex::find(const StreamId& id) const {
-  const auto found = items_.find(id);
-  return found == items_.end() ? nullptr : &found->second;
+// Keeps one turn of the lane well under a millisecond.
+constexpr uint64_t kMostChangesPassed = 16'384;
+
+static_assert(boost::pfr::tuple_size_v<EndedEntry> == 9, "a new field needs a place in Packed or Rare");
+
+}  // namespace
+
+EndedEntry EndedIndex::Packed::entry() const {
+  Rare rest = rare ? *rare : Rare{};
+  return {created_wall, expires_wall,           last_expiry_wall,       length, reason, owner,
+          rest.key,     rest.retention_to_time, std::move(rest.sources)};
+}
+
+RecordSummary EndedIndex::Packed::summary() const {
+  return {.id = id, .length = length, .saved = length, .created_wall = created_wall, .ended = true};
+}
+
+std::optional<EndedIndex::Item> EndedIndex::find(const StreamId& id) const {
+  const auto found = by_id_.find(id);
+  if (found == by_id_.end()) return std::nullopt;
+  return Item{changes_[place_of(found->second)].entry(), found->second};
 }
 
 void EndedIndex::add(const StreamId& id, const EndedEntry& entry) {
-  changes_.push_back(id);
-  items_.emplace(id, Item{entry, head()});
-  by_expiry_.emplace(entry.expires_wall, id);
+  Rare rare{entry.key, entry.retention_to_time, entry.sources};
+  changes_.push_back({id, entry.created_wall, entry.expires_wall, entry.last_expiry_wall, entry.owner,
+                      rare == Rare{} ? nullptr : std::make_unique<Rare>(std::move(rare)), entry.length,
+                      entry.reason});
+  by_id_.emplace(id, head());
+  by_expiry_.emplace(entry.expires_wall, head());
+  sums_.add(entry.created_wall, changes_.back().summary());
 }
 
 void EndedIndex::erase(const StreamId& id) {
-  by_expiry_.erase({items_.at(id).entry.expires_wall, id});
-  items_.erase(id);
-  for (; !changes_.empty() && item_of_change(forgotten_ + 1) == nullptr; ++forgotten_) changes_.pop_front();
+  const uint64_t change = by_id_.at(id);
+  Packed& packed = changes_[place_of(change)];
+  by_id_.erase(id);
+  by_expiry_.erase({packed.expires_wall, change});
+  sums_.remove(packed.created_wall, packed.summary());
+  packed = {.is_erased = true};
+  for (; !changes_.empty() && changes_.front().is_erased; ++forgotten_) changes_.pop_front();
 }
 
 std::optional<StreamId> EndedIndex::first_expired(Micros wall) const {
   if (by_expiry_.empty() || by_expiry_.begin()->first > wall) return std::nullopt;
-  return by_expiry_.begin()->second;
+  return changes_[place_of(by_expiry_.begin()->second)].id;
 }
 
-const EndedIndex::Item* EndedIndex::item_of_change(uint64_t change) const {
-  const auto found = items_.find(changes_[change - forgotten_ - 1]);
-  return found != items_.end() && found->second.change == change ? &found->second : nullptr;
-}
-
-uint64_t EndedIndex::list(uint64_t after, size_t limit, std::vector<RecordSummary>& summaries) const {
-  after = std::clamp(after, forgotten_, head());
-  const uint64_t last = std::min(head(), after + limit);
-  for (uint64_t change = after + 1; change <= last; ++change) {
-    if (const Item* item = item_of_change(change)) {
-      summaries.push_back({.id = changes_[change - forgotten_ - 1],
-                           .length = item->entry.length,
-                           .saved = item->entry.length,
-                           .created_wall = item->entry.created_wall,
-                           .ended = true});
-    }
+void EndedIndex::for_each(const std::function<void(const StreamId&, const EndedEntry&)>& visit) const {
+  for (uint64_t change = forgotten_ + 1, last = head(); change <= last;
+       change = std::max(change, forgotten_) + 1) {
+    const Packed& packed = changes_[place_of(change)];
+    if (!packed.is_erased) visit(StreamId(packed.id), packed.entry());
   }
-  return last;
+}
+
+uint64_t EndedIndex::list(uint64_t after, size_t limit, std::span<const BucketSum> held,
+                          std::vector<RecordSummary>& summaries) const {
+  const BucketSums::Buckets same = sums_.same_as(held);
+  uint64_t change = std::clamp(after, forgotten_, head());
+  for (const uint64_t last = std::min(head(), change + kMostChangesPassed); change < last && limit > 0;) {
+    const Packed& packed = changes_[place_of(++change)];
+    if (packed.is_erased || same[BucketSums::bucket_of(packed.created_wall)]) continue;
+    summaries.push_back(packed.summary());
+    --limit;
+  }
+  return change;
 }
 
 }  // namespace moehub

@@ -1,11 +1,14 @@
 #pragma once
 
 #include <deque>
-#include <map>
+#include <memory>
 #include <optional>
-#include <set>
 #include <vector>
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "streams/records/bucket_sums.h"
 #include "streams/store/disk_format.h"
 
 namespace moehub {
@@ -19,25 +22,55 @@ class EndedIndex {
     uint64_t change = 0;
   };
 
-  const Item* find(const StreamId& id) const;
+  EndedIndex() = default;
+  EndedIndex(EndedIndex&&) = default;
+  EndedIndex& operator=(EndedIndex&&) = default;
+
+  std::optional<Item> find(const StreamId& id) const;
   // The id must be new. Counts as a change.
   void add(const StreamId& id, const EndedEntry& entry);
   void erase(const StreamId& id);
   std::optional<StreamId> first_expired(Micros wall) const;
-  const std::map<StreamId, Item>& items() const { return items_; }
-  size_t size() const { return items_.size(); }
+  // In order of change. `visit` may add and erase, and is not called for what it adds.
+  void for_each(const std::function<void(const StreamId&, const EndedEntry&)>& visit) const;
+  size_t size() const { return by_id_.size(); }
 
   uint64_t head() const { return forgotten_ + changes_.size(); }
-  // Appends what is left of the next `limit` changes, and returns the last one's number.
-  uint64_t list(uint64_t after, size_t limit, std::vector<RecordSummary>& summaries) const;
+  const BucketSums& sums() const { return sums_; }
+  // Appends up to `limit` of the later changes that a peer with those sums may lack, and returns the change
+  // that they reach.
+  uint64_t list(uint64_t after, size_t limit, std::span<const BucketSum> held,
+                std::vector<RecordSummary>& summaries) const;
 
  private:
-  const Item* item_of_change(uint64_t change) const;
+  struct Rare {
+    KeyMark key;
+    Micros retention_to_time = 0;
+    std::vector<StreamId> sources;
+    bool operator==(const Rare&) const = default;
+  };
+  struct Packed {
+    StreamId id;
+    Micros created_wall = 0;
+    Micros expires_wall = 0;
+    Micros last_expiry_wall = 0;
+    OwnerId owner = 0;
+    std::unique_ptr<const Rare> rare;
+    uint32_t length = 0;
+    Finish reason = Finish::kNone;
+    bool is_erased = false;
 
-  std::map<StreamId, Item> items_;
-  std::set<std::pair<Micros, StreamId>> by_expiry_;
-  std::deque<StreamId> changes_;  // numbered from forgotten_ + 1
+    EndedEntry entry() const;
+    RecordSummary summary() const;
+  };
+
+  size_t place_of(uint64_t change) const { return change - forgotten_ - 1; }
+
+  std::deque<Packed> changes_;
   uint64_t forgotten_ = 0;
+  absl::btree_map<StreamId, uint64_t> by_id_;
+  absl::btree_set<std::pair<Micros, uint64_t>> by_expiry_;
+  BucketSums sums_;
 };
 
 }  // namespace moehub

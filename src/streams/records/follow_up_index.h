@@ -1,9 +1,10 @@
 #pragma once
 
-#include <map>
-#include <set>
 #include <span>
 #include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "base/ids.h"
 
@@ -23,8 +24,8 @@ class FollowUpIndex {
  private:
   using Owned = std::pair<OwnerId, StreamId>;
 
-  std::multiset<Owned> follow_ups_;
-  std::map<Owned, size_t> copies_;  // of each source
+  absl::btree_multiset<Owned> follow_ups_;
+  absl::btree_map<Owned, size_t> copies_;  // of each source
 };
 
 }  // namespace moehub

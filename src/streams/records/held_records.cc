@@ -28,13 +28,13 @@ Record* HeldRecords::find(const StreamId& id) {
   return found == records_.end() ? nullptr : found->second.get();
 }
 
-const EndedEntry* HeldRecords::find_ended(const StreamId& id) const {
-  const EndedIndex::Item* item = ended_.find(id);
-  return item == nullptr || time_.has_passed(item->entry.expires_wall) ? nullptr : &item->entry;
+std::optional<EndedEntry> HeldRecords::find_ended(const StreamId& id) const {
+  const std::optional<EndedIndex::Item> item = ended_.find(id);
+  return !item || time_.has_passed(item->entry.expires_wall) ? std::nullopt : std::optional(item->entry);
 }
 
 std::optional<EndedEntry> HeldRecords::entry_held(const StreamId& id) const {
-  if (const EndedIndex::Item* item = ended_.find(id)) return item->entry;
+  if (const std::optional<EndedIndex::Item> item = ended_.find(id)) return item->entry;
   const auto found = records_.find(id);
   if (found == records_.end() || found->second->dropped) return std::nullopt;
   return ended_entry_of(found->second->origin, found->second->progress);
@@ -46,7 +46,7 @@ bool HeldRecords::is_expired(const Record& record) const {
 
 bool HeldRecords::holds(const StreamId& id) const {
   const auto found = records_.find(id);
-  return found != records_.end() ? !is_expired(*found->second) : find_ended(id) != nullptr;
+  return found != records_.end() ? !is_expired(*found->second) : find_ended(id).has_value();
 }
 
 std::vector<StreamId> HeldRecords::follow_ups_of(OwnerId owner, std::span<const StreamId> sources) const {
@@ -54,8 +54,8 @@ std::vector<StreamId> HeldRecords::follow_ups_of(OwnerId owner, std::span<const 
   std::vector<StreamId> ids = index_.follow_ups().candidates(owner, sources);
   std::erase_if(ids, [&](const StreamId& id) {
     if (!holds(id)) return true;
-    const EndedEntry* ended = find_ended(id);
-    return std::ranges::none_of(ended != nullptr ? ended->sources : records_.at(id)->origin.request.sources,
+    const std::optional<EndedEntry> ended = find_ended(id);
+    return std::ranges::none_of(ended ? ended->sources : records_.at(id)->origin.request.sources,
                                 [&](const StreamId& source) { return wanted.contains(source); });
   });
   return ids;
@@ -94,7 +94,7 @@ void HeldRecords::end(Record& record, RecordEnding ending) {
 void HeldRecords::merge(RecordCopy copy, bool takes_new) {
   const RecordProgress& progress = copy.progress;
   const StreamId id = copy.id;
-  const EndedIndex::Item* ended = ended_.find(id);
+  const std::optional<EndedIndex::Item> ended = ended_.find(id);
   Record* record = find(id);
   Rewrite rewrite = Rewrite::kAll;
   if (record != nullptr) {
@@ -108,15 +108,15 @@ void HeldRecords::merge(RecordCopy copy, bool takes_new) {
     if (before != std::pair(record->length(), record->progress.driver)) record->active_at = clock_.now();
   } else {
     if (!takes_new) return;
-    if (ended != nullptr && progress.saved <= ended->entry.length) return;
+    if (ended && progress.saved <= ended->entry.length) return;
     record = &insert(Record(std::move(copy)));
-    if (ended != nullptr) {
+    if (ended) {
       MOEHUB_PROBE("records.ending_overruled");
       record->call_again_for(ended->entry.reason);
     }
   }
   if (rewrite != Rewrite::kNothing) {
-    if (ended != nullptr) erase_ending(id);
+    if (ended) erase_ending(id);
     if (record->ended()) store_ending(*record);
     touch(*record, rewrite);
   }
@@ -125,6 +125,15 @@ void HeldRecords::merge(RecordCopy copy, bool takes_new) {
 
 void HeldRecords::add_ending(const StreamId& id, const EndedEntry& entry) {
   ended_.add(id, entry);
+  index_ending(id, entry);
+}
+
+void HeldRecords::take_endings(EndedIndex stored) {
+  ended_ = std::move(stored);
+  ended_.for_each(std::bind_front(&HeldRecords::index_ending, this));
+}
+
+void HeldRecords::index_ending(const StreamId& id, const EndedEntry& entry) {
   index_.add(id, entry);
   // A start begins this again, since no disk says how long ago the ending was.
   if (entry.retention_to_time != 0)
@@ -152,7 +161,7 @@ void HeldRecords::erase_ending(const StreamId& id) {
 }
 
 void HeldRecords::drop(const StreamId& id) {
-  if (ended_.find(id) != nullptr) erase_ending(id);
+  if (ended_.find(id)) erase_ending(id);
   Record* record = find(id);
   if (record == nullptr || record->dropped) return;
   record->dropped = true;
@@ -177,8 +186,8 @@ void HeldRecords::let_released_go() {
 std::optional<std::pair<StreamId, EndedEntry>> HeldRecords::next_misdated() {
   while (!misdated_.empty() && misdated_.begin()->first <= group_.time().time_seen_to_pass()) {
     auto [id, entry] = misdated_.extract(misdated_.begin()).mapped();
-    const EndedEntry* held = find_ended(id);
-    if (held == nullptr || held->expires_wall != entry.expires_wall || held->length != entry.length) continue;
+    const std::optional<EndedEntry> held = find_ended(id);
+    if (!held || held->expires_wall != entry.expires_wall || held->length != entry.length) continue;
     entry.expires_wall = time_.wall();
     return std::pair(id, std::move(entry));
   }
@@ -192,8 +201,8 @@ void HeldRecords::load(const StreamId& id) {
     loading_.erase(id);
     if (!copies) return;
     for (RecordCopy& copy : *copies) {
-      const EndedEntry* entry = find_ended(copy.id);
-      if (records_.contains(copy.id) || entry == nullptr || entry->length != copy.progress.saved) continue;
+      const std::optional<EndedEntry> entry = find_ended(copy.id);
+      if (records_.contains(copy.id) || !entry || entry->length != copy.progress.saved) continue;
       Record& record = insert(Record(std::move(copy)));
       observer_.on_record_changed(record);
       release(record);
@@ -208,7 +217,7 @@ void HeldRecords::read_copies(const std::vector<StreamId>& ids, CopiesDone done)
   for (const StreamId& id : ids) {
     if (const Record* record = find(id)) {
       if (!is_expired(*record)) copies.push_back(record->copy());
-    } else if (find_ended(id) != nullptr) {
+    } else if (find_ended(id)) {
       keys.push_back(key_of(KeyKind::kOrigin, id));
       keys.push_back(key_of(KeyKind::kFinished, id));
       changes.push_back(ended_.find(id)->change);
@@ -223,8 +232,8 @@ void HeldRecords::read_copies(const std::vector<StreamId>& ids, CopiesDone done)
     }
     for (size_t i = 0; i < changes.size(); ++i) {
       RecordCopy copy{*id_in((*found)[2 * i].key)};
-      const EndedIndex::Item* item = ended_.find(copy.id);
-      if (item == nullptr) continue;
+      const std::optional<EndedIndex::Item> item = ended_.find(copy.id);
+      if (!item) continue;
       if (decode_entry((*found)[2 * i], copy.origin) && decode_entry((*found)[2 * i + 1], copy.progress)) {
         copy.progress.expires_wall = item->entry.expires_wall;
         if (old_streams_retention_ && is_of_old_format(copy.origin.key))
@@ -247,14 +256,14 @@ void HeldRecords::change_old_retention(Micros from, Micros to) {
     record->origin.retention = std::min(to, record->origin.request.retention);
     committer_.add(entry_of(key_of(KeyKind::kOrigin, id), record->origin));
   }
-  for (auto [id, item] : std::map(ended_.items())) {
-    if (!is_of_old_format(item.entry.key)) continue;
-    move_by(to - from, item.entry.expires_wall);
-    move_by(to - from, item.entry.last_expiry_wall);
+  ended_.for_each([&](const StreamId& id, EndedEntry entry) {
+    if (!is_of_old_format(entry.key)) return;
+    move_by(to - from, entry.expires_wall);
+    move_by(to - from, entry.last_expiry_wall);
     forget_ending(id);
-    add_ending(id, item.entry);
-    committer_.add(entry_of(key_of(KeyKind::kEnded, id), item.entry));
-  }
+    add_ending(id, entry);
+    committer_.add(entry_of(key_of(KeyKind::kEnded, id), entry));
+  });
 }
 
 }  // namespace moehub

@@ -53,8 +53,8 @@ class HeldRecords {
     prefetch(prefetching_);
   }
   const Records& in_memory() const { return records_; }
-  // Null if there is none, or it has expired.
-  const EndedEntry* find_ended(const StreamId& id) const;
+  // Empty if there is none, or it has expired.
+  std::optional<EndedEntry> find_ended(const StreamId& id) const;
   size_t ended_count() const { return ended_.size(); }
   // Even if it has expired. An unfinished record is described as if it had an entry too.
   std::optional<EndedEntry> entry_held(const StreamId& id) const;
@@ -81,7 +81,7 @@ class HeldRecords {
               const ReplicaOptions& options);
 
   // These two take what a start has read.
-  void add_ending(const StreamId& id, const EndedEntry& entry);
+  void take_endings(EndedIndex stored);
   void add_unfinished(Record stored);
   // `takes_new` is false while nothing can be written.
   void merge(RecordCopy copy, bool takes_new);
@@ -107,6 +107,8 @@ class HeldRecords {
 
  private:
   Record& insert(Record record);
+  void add_ending(const StreamId& id, const EndedEntry& entry);
+  void index_ending(const StreamId& id, const EndedEntry& entry);
   void store_ending(const Record& record, bool may_be_misdated = false);
   void forget_ending(const StreamId& id);
   void erase_ending(const StreamId& id);

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <vector>
+
+#include <absl/container/btree_set.h>
 
 #include "base/ids.h"
 #include "protocol/key_mark.h"
@@ -41,7 +42,7 @@ class KeyIndex {
   }
 
  private:
-  std::multiset<std::pair<uint64_t, StreamId>> ids_;
+  absl::btree_multiset<std::pair<uint64_t, StreamId>> ids_;
   std::map<uint32_t, size_t> epochs_;
   OldKeys old_keys_;
 };

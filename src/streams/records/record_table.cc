@@ -63,11 +63,11 @@ void RecordTable::on_recovered(Recovered recovered) {
   if (recovered.old_retention) old_streams_retention_ = recovered.old_retention->retention;
   committer_.start(recovered.header ? recovered.header->log_position : 0, std::move(recovered.corrections));
   ledger().load(std::move(recovered.rows));
-  for (const auto& [id, entry] : recovered.ended) add_ending(id, entry);
+  take_endings(std::move(recovered.ended));
   for (auto& [id, stored] : recovered.unfinished) add_unfinished(std::move(stored));
   for (const Erasure& erasure : recovered.erasures) erasures_.load(erasure);
   // A salvage can bring back what had been erased.
-  for (const auto& [id, entry] : recovered.ended) erase_if_covered(id);
+  ended_.for_each([this](const StreamId& id, const EndedEntry& entry) { erase_if_covered(id, entry); });
   for (const auto& [id, stored] : recovered.unfinished) erase_if_covered(id);
 }
 
@@ -143,8 +143,8 @@ std::optional<Erasure> RecordTable::erasure_of(const StreamId& id) const {
       erasure != nullptr && time_.is_due(erasure->expired_wall))
     return *erasure;
   // Many may expire at once, and then wait their turn.
-  const EndedIndex::Item* item = ended_.find(id);
-  if (item == nullptr || !time_.has_passed(item->entry.expires_wall)) return std::nullopt;
+  const std::optional<EndedIndex::Item> item = ended_.find(id);
+  if (!item || !time_.has_passed(item->entry.expires_wall)) return std::nullopt;
   const Erasure due = erasure_from(id, item->entry, Cause::kExpired);
   return time_.has_passed(due.lapses_wall) ? std::nullopt : std::optional(due);
 }
@@ -209,27 +209,30 @@ std::vector<StreamId> RecordTable::held_under(const Erasure& erasure) const {
 
 void RecordTable::erase_if_covered(const StreamId& id) {
   const std::optional<EndedEntry> held = entry_held(id);
-  if (!held) return;
+  if (held) erase_if_covered(id, *held);
+}
+
+void RecordTable::erase_if_covered(const StreamId& id, const EndedEntry& held) {
   // Taking it in again drops the copy, now or in time.
   if (const Erasure* known = erasures_.find_stored({id});
-      known != nullptr && known->is_about(held->created_wall)) {
+      known != nullptr && known->is_about(held.created_wall)) {
     erase(*known);
     if (!entry_held(id)) return;
   }
-  const std::optional<Erasure> erasure = erasure_over(id, *held);
+  const std::optional<Erasure> erasure = erasure_over(id, held);
   Record* record = find(id);
   if (!erasure) {
-    const Erasure* denial = erasures_.find({id, held->owner, 0, Cause::kDenied});
+    const Erasure* denial = erasures_.find({id, held.owner, 0, Cause::kDenied});
     const bool is_random = record != nullptr && !record->origin.keyed;
-    if (denial == nullptr || (!is_random && held->created_wall >= denial->before_wall)) return;
+    if (denial == nullptr || (!is_random && held.created_wall >= denial->before_wall)) return;
     MOEHUB_PROBE("records.denied_copy_found");
     if (record != nullptr && is_untouched(record->progress)) drop(id);
     return;
   }
   MOEHUB_PROBE("records.erased_unseen");
   if (record != nullptr && record->may_be_stray() && erasure->cause == Cause::kOwnerErased)
-    return may_have_been_shown(record->progress) ? erase_attempt(id, *held, erasure->before_wall) : drop(id);
-  erase(erasure_from(id, *held, erasure->cause == Cause::kExpired ? Cause::kExpired : Cause::kErased));
+    return may_have_been_shown(record->progress) ? erase_attempt(id, held, erasure->before_wall) : drop(id);
+  erase(erasure_from(id, held, erasure->cause == Cause::kExpired ? Cause::kExpired : Cause::kErased));
 }
 
 // Its key is refused, but a retry that has begun since the cut-off goes on.
@@ -275,23 +278,23 @@ void RecordTable::expire_unfinished() {
   }
 }
 
-RecordChanges RecordTable::changes_after(ChangeCursor cursor) const {
+RecordChanges RecordTable::changes_after(ChangeCursor cursor, const HeldSums& held) const {
   RecordChanges changes;
   for (const auto& [id, record] : records_) {
     if (record->change > cursor.unfinished && !record->ended() && !is_expired(*record)) {
       changes.summaries.push_back(record->summary());
     }
   }
-  changes.through = {changes_, ended_.list(cursor.finished, kEndedPerPage, changes.summaries),
-                     erasures_.list(cursor.erased, kEndedPerPage, changes.erasures)};
-  changes.more = changes.through.finished < ended_.head() || changes.through.erased < erasures_.head();
+  changes.through = {changes_, ended_.list(cursor.finished, kEndedPerPage, held.finished, changes.summaries),
+                     erasures_.stored().list(cursor.erased, kEndedPerPage, held.erased, changes.erasures)};
+  changes.more = changes.through.finished < ended_.head() || changes.through.erased < head().erased;
   return changes;
 }
 
 bool RecordTable::is_behind(const RecordSummary& summary) {
   if (const std::optional<Erasure> erasure = erasure_of(summary.id))
     return !erasure->is_about(summary.created_wall);
-  if (const EndedIndex::Item* item = ended_.find(summary.id))
+  if (const std::optional<EndedIndex::Item> item = ended_.find(summary.id))
     return summary.saved > item->entry.length || is_later_stream(summary.created_wall, item->entry);
   if (is_leaving(summary.id)) return true;
   const Record* record = find(summary.id);

@@ -44,8 +44,9 @@ class RecordTable final : public HeldRecords {
   bool may_have_expired(const StreamId& id, Micros created_wall, Micros expires_wall) const;
 
   // For repair.
-  ChangeCursor head() const { return {changes_, ended_.head(), erasures_.head()}; }
-  RecordChanges changes_after(ChangeCursor cursor) const;
+  ChangeCursor head() const { return {changes_, ended_.head(), erasures_.stored().head()}; }
+  HeldSums sums() const { return {ended_.sums().list(), erasures_.stored().sums().list()}; }
+  RecordChanges changes_after(ChangeCursor cursor, const HeldSums& held) const;
   bool is_behind(const RecordSummary& summary);
 
   const std::optional<OldRetention>& old_retention() const { return old_retention_.own(); }
@@ -62,6 +63,7 @@ class RecordTable final : public HeldRecords {
   uint64_t erase_record(Erasure erasure);
   std::vector<StreamId> held_under(const Erasure& erasure) const;
   void erase_if_covered(const StreamId& id);
+  void erase_if_covered(const StreamId& id, const EndedEntry& held);
   void erase_attempt(const StreamId& id, const EndedEntry& entry, Micros cut_off_wall);
 
   // True if there is more to do.

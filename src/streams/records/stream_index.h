@@ -3,7 +3,8 @@
 #include <map>
 #include <optional>
 #include <ranges>
-#include <set>
+
+#include <absl/container/btree_set.h>
 
 #include "streams/records/follow_up_index.h"
 #include "streams/records/key_index.h"
@@ -36,7 +37,7 @@ class StreamIndex {
   void add(const StreamId& id, OwnerId owner, const KeyMark& key, std::span<const StreamId> sources);
   void remove(const StreamId& id, OwnerId owner, const KeyMark& key, std::span<const StreamId> sources);
 
-  std::multiset<std::pair<OwnerId, StreamId>> by_owner_;
+  absl::btree_multiset<std::pair<OwnerId, StreamId>> by_owner_;
   KeyIndex keys_;
   FollowUpIndex follow_ups_;
   std::map<OwnerId, Micros> latest_created_wall_;

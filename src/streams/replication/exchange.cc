@@ -251,7 +251,7 @@ void ReportExchange::send_ballot(Record& record) {
 
 void ReportExchange::on_ballot(Seat from, Ballot& ballot) {
   const StreamId id = ballot.rest.id;
-  if (table_.find_ended(id) != nullptr || ballot.rest.progress.ending != Finish::kNone) return;
+  if (table_.find_ended(id) || ballot.rest.progress.ending != Finish::kNone) return;
   const Record* record = table_.find(id);
   if (record == nullptr || !record->fill_in(ballot)) {
     MOEHUB_PROBE("records.ballot_needs_fetch");
@@ -342,7 +342,7 @@ void ReportExchange::on_run(Seat from, const TokenRun& run, std::span<const Toke
                             const std::optional<Lifetime>& lifetime, Micros now) {
   Record* record = table_.find(run.id);
   if (record == nullptr) {
-    if (table_.find_ended(run.id) == nullptr) repair_.want(from, run.id);
+    if (!table_.find_ended(run.id)) repair_.want(from, run.id);
     return;
   }
   if (record->ended() || record->dropped || passes_over(from, *record, lifetime)) return;
@@ -365,8 +365,8 @@ void ReportExchange::on_run(Seat from, const TokenRun& run, std::span<const Toke
 void ReportExchange::on_report(Seat from, const DiskReport& report) {
   Record* record = table_.find(report.id);
   if (record == nullptr || record->ended()) {
-    const EndedEntry* ended = table_.find_ended(report.id);
-    if (ended == nullptr || report.saved > ended->length) repair_.want(from, report.id);
+    const std::optional<EndedEntry> ended = table_.find_ended(report.id);
+    if (!ended || report.saved > ended->length) repair_.want(from, report.id);
     return;
   }
   if (record->dropped || passes_over(from, *record, report.lifetime)) return;
@@ -386,7 +386,7 @@ void ReportExchange::on_question(Seat from, const RecordQuestion& question) {
     record->listeners |= only(from);
     if (is_ahead(record->answers[from], *record)) repair_.want(from, question.id);
     if (const auto report = report_of_clean(*record)) replies_.reports.push_back(*report);
-  } else if (const EndedEntry* ended = table_.find_ended(question.id)) {
+  } else if (const std::optional<EndedEntry> ended = table_.find_ended(question.id)) {
     replies_.reports.push_back(
         {.id = question.id, .length = ended->length, .saved = ended->length, .ended = true});
   }

@@ -206,7 +206,7 @@ void Opener::try_opening(const StreamId& id, Opening& opening) {
     const bool unwatched = std::exchange(record->watch, WatchState::kOpening) == WatchState::kNone;
     if (record->ended()) return exchange_.announce(*record);
     if (unwatched) exchange_.reread(*record);
-  } else if (table_.find_ended(id) != nullptr) {
+  } else if (table_.find_ended(id)) {
     table_.load(id);
   } else if (const std::optional<Erasure> erasure = table_.erasure_of(id)) {
     group_.send(group_.peers(), Erasures{.erasures = {*erasure}});

@@ -20,11 +20,17 @@ constexpr Micros kWaitForSlowPeers = 3 * kSecond;
 constexpr Micros kInFlightAllowance = 50 * kMillisecond;
 // About 200 KB of typical records, which holds up the tokens behind it on the link by well under a
 // millisecond.
-constexpr size_t kRecordsPerFetch = 16;
+constexpr size_t kLeastPerFetch = 16;
+// Of small records, for a member that is catching up.
+constexpr size_t kMostPerFetch = 256;
 constexpr Micros kFetchGap = kMillisecond;
 constexpr Micros kTurnForOthers = 5 * kFetchGap;
 // A reply stops at the record that passes this. The largest requests would not all fit in a message.
 constexpr size_t kReplyBytes = 1 << 20;
+
+size_t bytes_of(const RecordCopy& copy) {
+  return bytes_of(copy.origin.request) + copy.progress.tokens.size() * sizeof(Token);
+}
 
 RecordCopies reply_of(uint64_t number, std::vector<RecordCopy> copies) {
   RecordCopies reply{number};
@@ -35,7 +41,7 @@ RecordCopies reply_of(uint64_t number, std::vector<RecordCopy> copies) {
       reply.left_out.push_back(copy.id);
       continue;
     }
-    bytes += bytes_of(copy.origin.request) + copy.progress.tokens.size() * sizeof(Token);
+    bytes += bytes_of(copy);
     reply.copies.push_back(std::move(copy));
   }
   return reply;
@@ -64,7 +70,7 @@ void Repair::on_message(Seat from, const Envelope& envelope) {
 }
 
 void Repair::on_pull(Seat from, const PullChanges& pull) {
-  RecordChanges changes = table_.changes_after(pull.after);
+  RecordChanges changes = table_.changes_after(pull.after, pull.held);
   changes.number = pull.number;
   group_.send(only(from), changes);
 }
@@ -84,7 +90,7 @@ void Repair::on_changes(Seat from, const RecordChanges& changes) {
 }
 
 void Repair::on_fetch(Seat from, const FetchRecords& fetch) {
-  if (fetch.ids.size() > kRecordsPerFetch) return;
+  if (fetch.ids.size() > kMostPerFetch) return;
   table_.read_copies(fetch.ids, [this, from, session = group_.session(from), fetch](auto copies) {
     if (!copies || group_.session(from) != session) return;
     RecordCopies reply = reply_of(fetch.number, std::move(*copies));
@@ -102,12 +108,18 @@ void Repair::on_copies(Seat from, RecordCopies& copies) {
     MOEHUB_PROBE("records.left_for_a_later_commit");
     return;
   }
-  for (RecordCopy& copy : copies.copies) table_.absorb(std::move(copy));
+  size_t bytes = 1;
+  for (RecordCopy& copy : copies.copies) {
+    bytes += bytes_of(copy);
+    table_.absorb(std::move(copy));
+  }
   Source& source = source_of(from);
   // A table that cannot write turns copies away, so that fetch is left to time out.
   if (copies.number == 0 || !table_.error().empty()) return;
   if (copies.number != source.fetch) return take_late_answer(source, copies);
   source.fetch = 0;
+  source.fitting_a_reply =
+      std::min(2 * fetch_size(source), kReplyBytes * 3 / 4 * copies.copies.size() / bytes);
   source.fetch_at = clock_.now() + kFetchGap;
   for (const StreamId& id : copies.left_out) {
     const auto listed = std::ranges::find(source.fetching_listed, id, &RecordSummary::id);
@@ -158,6 +170,11 @@ Micros Repair::poll() {
   return next;
 }
 
+size_t Repair::fetch_size(const Source& source) const {
+  return group_.current() ? kLeastPerFetch
+                          : std::clamp(source.fitting_a_reply, kLeastPerFetch, kMostPerFetch);
+}
+
 Micros Repair::fetch_from(Seat member, Micros now) {
   Source& source = sources_[member];
   if (source.fetch == 0 && source.wanted.empty() && source.listed.empty()) return kNever;
@@ -173,9 +190,9 @@ Micros Repair::fetch_from(Seat member, Micros now) {
     return source.fetch_at = now + kTurnForOthers;
   }
   // The commit that clears the backlog brings another poll.
-  if (table_.committer().backlog() >= 2 * kRecordsPerFetch || table_.committer().is_full()) return kNever;
+  if (table_.committer().backlog() >= 2 * fetch_size(source) || table_.committer().is_full()) return kNever;
 
-  while (!source.wanted.empty() && source.fetching.size() < kRecordsPerFetch) {
+  while (!source.wanted.empty() && source.fetching.size() < fetch_size(source)) {
     const StreamId id = source.wanted.extract(source.wanted.begin()).value();
     if (!is_being_fetched(id)) source.fetching.push_back(id);
   }
@@ -189,7 +206,7 @@ Micros Repair::fetch_from(Seat member, Micros now) {
 }
 
 void Repair::choose_listed(Source& source) {
-  for (size_t left = source.listed.size(); left > 0 && source.fetching.size() < kRecordsPerFetch; --left) {
+  for (size_t left = source.listed.size(); left > 0 && source.fetching.size() < fetch_size(source); --left) {
     const RecordSummary summary = source.listed.front();
     source.listed.pop_front();
     if (!table_.is_behind(summary)) continue;
@@ -228,7 +245,9 @@ Micros Repair::pull_from(Seat member, Micros now) {
     source.greeted_at_pull = group_.greeted();
     source.intact_at_pull = (group_.intact() & only(member)) != 0;
   }
-  group_.send(only(member), PullChanges{source.pull, source.cursor});
+  const bool is_far_behind = source.more || source.cursor == ChangeCursor{};
+  group_.send(only(member),
+              PullChanges{source.pull, source.cursor, is_far_behind ? table_.sums() : HeldSums{}});
   return source.pull_at = now + kReplyTimeout;
 }
 

@@ -43,6 +43,7 @@ class Repair {
     std::set<StreamId> wanted;
     uint64_t fetch = 0;
     Micros fetch_at = 0;
+    size_t fitting_a_reply = 0;  // records like the last ones
     std::vector<StreamId> fetching;
     std::vector<RecordSummary> fetching_listed;
     std::map<uint64_t, std::vector<RecordSummary>> overdue;  // what of this page each such fetch asked for
@@ -59,6 +60,7 @@ class Repair {
   void take_late_answer(Source& source, const RecordCopies& copies);
   Micros pull_from(Seat member, Micros now);
   bool awaits_ledger(Seat member);
+  size_t fetch_size(const Source& source) const;
   Micros fetch_from(Seat member, Micros now);
   void choose_listed(Source& source);
   bool is_being_fetched(const StreamId& id) const;

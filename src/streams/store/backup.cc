@@ -126,7 +126,7 @@ Result<> open_backup(StoppedMember& source, const fs::path& backup) {
 
 Result<> read_records(StoppedMember& source, const TakeRecords& take) {
   for (RecordChanges page{.more = true}; page.more;) {
-    page = source.table().changes_after(page.through);
+    page = source.table().changes_after(page.through, {});
     Result<> taken = take(page.erasures, {});
     for (size_t next = 0; taken && next < page.summaries.size();) {
       std::vector<StreamId> ids;

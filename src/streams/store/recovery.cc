@@ -26,9 +26,8 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
   void start() { scan_from(key_of(KeyKind::kSalvaged)); }
 
  private:
-  // The parts of one record that have been found.
+  // The parts of one record that have been found, beside its ending.
   struct Found {
-    std::optional<EndedEntry> ended;
     std::optional<RecordProgress> unfinished;
     std::optional<RecordOrigin> origin;  // kept only if it is unfinished
     bool has_answer = false;
@@ -90,6 +89,8 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     if (!take_all(entries)) return;
     if (recovered_.salvaged && entries.size() == kBodiesPerScan)
       return scan_bodies_from(entries.back().key + '\0');
+    if (recovered_.salvaged)
+      recovered_.ended.for_each([this](const StreamId& id, const EndedEntry&) { found_.try_emplace(id); });
     for (auto& [id, found] : found_) assemble(id, found);
     std::ranges::sort(log_, {}, &LogEntry::position);
     for (const LogEntry& entry : log_) {
@@ -134,19 +135,26 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
     return true;
   }
 
+  bool take_ending(const StreamId& id, const Store::Entry& entry) {
+    EndedEntry ending;
+    if (!decode_entry(entry, ending)) return false;
+    recovered_.ended.add(id, ending);
+    return true;
+  }
+
   bool take_part(KeyKind kind, const StreamId& id, const Store::Entry& entry) {
+    if (kind == KeyKind::kEnded) return take_ending(id, entry);
     Found& found = found_[id];
     RecordProgress progress;
     switch (kind) {
-      case KeyKind::kEnded:
-        return decode_into(entry, found.ended);
       case KeyKind::kUnfinished:
         if (!decode_entry(entry, progress) || !is_well_formed(progress)) return false;
         found.unfinished = std::move(progress);
         return true;
       case KeyKind::kFinished:
         found.has_answer = true;
-        if (!decode_entry(entry, progress) || !found.ended || found.ended->length != progress.saved)
+        if (const auto ended = recovered_.ended.find(id);
+            !decode_entry(entry, progress) || !ended || ended->entry.length != progress.saved)
           lose_ending(id, found);
         return true;
       default:
@@ -171,17 +179,16 @@ class DiskReader : public std::enable_shared_from_this<DiskReader> {
 
   void lose_ending(const StreamId& id, Found& found) {
     if (std::exchange(found.has_answer, false)) discard(key_of(KeyKind::kFinished, id));
-    if (!found.ended) return;
+    if (!recovered_.ended.find(id)) return;
     discard(key_of(KeyKind::kEnded, id));
-    found.ended.reset();
+    recovered_.ended.erase(id);
   }
 
   // A record is kept whole or not at all, since a member does not fetch what it seems to have.
   void assemble(const StreamId& id, Found& found) {
-    if (recovered_.salvaged && found.ended && (!found.has_answer || !found.has_origin))
+    if (recovered_.salvaged && recovered_.ended.find(id) && (!found.has_answer || !found.has_origin))
       lose_ending(id, found);
-    if (found.ended) recovered_.ended.emplace_back(id, *found.ended);
-    if (found.unfinished && found.origin && !found.ended) {
+    if (found.unfinished && found.origin && !recovered_.ended.find(id)) {
       recovered_.unfinished.emplace(id,
                                     RecordCopy{id, std::move(*found.origin), std::move(*found.unfinished)});
       return;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "protocol/ledger.h"
-#include "streams/records/record.h"
+#include "streams/records/ended_index.h"
 #include "streams/store/disk_format.h"
 #include "streams/store/store.h"
 
@@ -15,7 +15,7 @@ namespace moehub {
 // What a member's disk held when it started.
 struct Recovered {
   std::optional<StoredHeader> header;
-  std::vector<std::pair<StreamId, EndedEntry>> ended;
+  EndedIndex ended;
   std::vector<Erasure> erasures;
   std::vector<LedgerRow> rows;
   // With the log replayed; `rewrite` is set on those that it extended.

@@ -100,7 +100,8 @@ inline std::map<StreamId, uint32_t> stored_lengths(MemoryDisk disk) {
   MemoryStore store(disk, clock, 1);
   std::map<StreamId, uint32_t> lengths;
   recover(store, ReplicaOptions{}.retention, 0, [&](const Result<Recovered>& found) {
-    for (const auto& [id, entry] : found.value().ended) lengths[id] = entry.length;
+    found.value().ended.for_each(
+        [&](const StreamId& id, const EndedEntry& entry) { lengths[id] = entry.length; });
     for (const auto& [id, record] : found.value().unfinished) lengths[id] = record.length();
   });
   store.poll();

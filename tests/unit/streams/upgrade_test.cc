@@ -172,7 +172,7 @@ std::map<std::string, Bytes> converted(MemoryDisk disk,
     recover(store, kRetention, 0, [&](const Result<Recovered>& found) {
       done = found.has_value();
       failed = !done;
-      EXPECT_EQ(found.value_or(Recovered{}).damage, "");
+      EXPECT_EQ(found ? found->damage : "", "");
     });
     while (!done && !failed) {
       clock.time = store.due_at();
