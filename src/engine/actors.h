@@ -1,6 +1,6 @@
 #pragma once
 
-// The engine's three actors. Each keeps the references that it is given.
+// The engine's actors. Each keeps the references that it is given.
 
 #include <memory>
 
@@ -21,5 +21,8 @@ std::unique_ptr<Actor> make_span_runner(const EngineContext& context, Holdings& 
 
 // Answers calls for the shards in `holdings`.
 std::unique_ptr<Actor> make_expert_server(const EngineContext& context, Holdings& holdings);
+
+// Answers hubs' calls for the shares of a split output head, which come with the spans in `holdings`.
+std::unique_ptr<Actor> make_head_server(const EngineContext& context, Holdings& holdings);
 
 }  // namespace moehub

@@ -16,6 +16,13 @@ Result<std::shared_ptr<PartWeights>> load_part(const TensorSource& source, const
   if (is_span) weights->layers.resize(extent.layer_count);
   if (!is_span || layout.shards.empty()) weights->experts.resize(extent.layer_count);
 
+  // First, since it takes the memory of the whole output matrix for a moment.
+  if (is_span && layout.splits_head) {
+    auto head = HeadShare::load(source, HeadShare::ids_of(source.config(), part, layout.spans.size()));
+    if (!head) return tl::unexpected(head.error());
+    weights->head = std::move(*head);
+  }
+
   // Threads share large experts, since a shard has one layer, and take whole layers of small ones.
   const unsigned expert_threads = has_large_experts(source.config()) ? threads : 1;
   const auto load_layer = [&](size_t index) -> Result<> {

@@ -31,6 +31,13 @@ struct IdRange {
   bool operator==(const IdRange&) const = default;
 };
 
+// A normalized row, as the output matrix reads it.
+inline size_t head_input_bytes(const ModelConfig& config) {
+  return quantized_bytes(config.arithmetic, config.hidden, 0);
+}
+// The extra tile keeps rows of a power-of-two length out of each other's cache sets.
+inline size_t logit_row_width(IdRange ids) { return round_up(ids.count, IdRange::kUnit) + kTile; }
+
 // Some rows of the output matrix. Like all weights it is immutable, and cheap to copy.
 class HeadShare {
  public:

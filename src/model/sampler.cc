@@ -21,7 +21,7 @@ void Sampler::next_tokens(const HeadWeights& head, std::span<const Draw> draws, 
   // Few enough that a small vocabulary's logits stay in the second-level cache.
   const bool is_large = head.vocabulary() > kLargestSmallVocabulary;
   const size_t draws_at_once = is_large ? 96 : 12;
-  scratch_.reshape(2, round_up(head.vocabulary(), kTile));
+  const SamplingKernels& kernel = head.kernel().sampling;
   words_.clear();
   entry_starts_.assign(1, 0);
   for (size_t first = 0; first < draws.size(); first += draws_at_once) {
@@ -31,17 +31,14 @@ void Sampler::next_tokens(const HeadWeights& head, std::span<const Draw> draws, 
     head.logits(hidden_, logits_, is_large ? pool : nullptr);
     for (size_t i = 0; i < some.size(); ++i) {
       const Draw& draw = some[i];
-      const Extras* extras = draw.steered.extras;
-      const auto sample = [&](std::span<int32_t> logits) {
-        return head.kernel().sample(logits.data(), logits.size(), draw.sampling,
-                                    extras != nullptr ? extras->min_p : 0, draw.position, scratch_[0]);
-      };
-      const std::span logits(logits_[i], head.vocabulary());
-      if (extras != nullptr) {
-        choice_.append_entry(logits, draw.steered, draw.position, std::cref(sample), words_);
-      } else {
-        words_.push_back(sample(logits));
+      slice_.begin({logits_[i], head.vocabulary()}, 0,
+                   choice_.steering_at(draw.steered, draw.position, head.vocabulary()));
+      TokenSearch search(kernel, draw, head.vocabulary(), /*most_listed=*/head.vocabulary());
+      while (!search.is_done()) {
+        slice_.answer(kernel, search.question(), answer_);
+        search.hear({&answer_, 1});
       }
+      search.append_entry(words_);
       tokens[first + i] = words_.back();
       entry_starts_.push_back(words_.size());
     }

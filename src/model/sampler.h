@@ -7,7 +7,7 @@
 #include "base/request.h"
 #include "base/wire.h"
 #include "kernels/rows.h"
-#include "model/token_choice.h"
+#include "model/token_search.h"
 #include "model/weights.h"
 
 namespace moehub {
@@ -15,17 +15,11 @@ namespace moehub {
 // Beyond this, reading the output matrix is most of a draw, and threads share it.
 constexpr uint32_t kLargestSmallVocabulary = 8192;
 
-// Turns last-layer hidden states into tokens. Holds only scratch memory; keep one a thread.
+// Turns last-layer hidden states into tokens, with the whole head. Holds only scratch memory; keep one a
+// thread.
 class Sampler {
  public:
-  struct Draw {
-    ByteView hidden;  // hidden_bytes() long
-    Sampling sampling;
-    // Of the token being chosen, counting the prompt: one more than that of the row that gave `hidden`.
-    // An answer's first token is at prompt.size().
-    uint32_t position = 0;
-    SteeredStream steered{};  // only if the stream has Extras
-  };
+  using Draw = moehub::Draw;
 
   Token next_token(const HeadWeights& head, ByteView hidden, const Sampling& sampling, uint32_t position);
   // The same for each draw, reading the output matrix once for several.
@@ -39,7 +33,8 @@ class Sampler {
  private:
   std::vector<ByteView> hidden_;
   Rows<int32_t> logits_;
-  Rows<int32_t> scratch_;
+  LogitSlice slice_;
+  SliceAnswer answer_;
   TokenChoice choice_;
   std::vector<uint32_t> words_;
   std::vector<size_t> entry_starts_;

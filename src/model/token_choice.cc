@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <utility>
 
 #include "kernels/arithmetic.h"
 #include "kernels/fixed_point.h"
@@ -48,80 +47,129 @@ int32_t log_of(uint64_t total) {
   return round_shift(octaves * kLn2, kBits);
 }
 
-void append_scores(std::span<const int32_t> logits, Token token, uint32_t alternatives,
-                   std::vector<uint32_t>& words) {
-  static const FineWeights kWeights;
-  const int32_t best = std::ranges::max(logits);
-  uint64_t total = 0;
-  std::vector<Token> top;
-  int32_t to_beat = alternatives > 0 ? INT32_MIN : INT32_MAX;
-  for (Token id = 0; id < logits.size(); ++id) {
-    total += kWeights.at(best - logits[id]);
-    if (logits[id] <= to_beat) continue;
-    if (top.size() == alternatives) top.pop_back();
-    top.insert(std::ranges::find_if(top, [&](Token other) { return logits[other] < logits[id]; }), id);
-    if (top.size() == alternatives) to_beat = logits[top.back()];
-  }
-  const int32_t log_total = log_of(total);
-  const auto logprob = [&](Token id) -> uint32_t {
-    return (logits[id] - best) * (1 << kToLogit) - log_total;
-  };
-  words.push_back(logprob(token));
-  for (const Token id : top) words.insert(words.end(), {id, logprob(id)});
-}
-
 void apply_mask(std::span<int32_t> logits, std::span<const uint64_t> allowed) {
-  // So far below any steered logit that it has no weight at any temperature.
-  constexpr int32_t kForbidden = -16 * kSteeredLimit;
   for (size_t first = 0; first < logits.size(); first += 64) {
     const std::span<int32_t> some = logits.subspan(first, std::min<size_t>(64, logits.size() - first));
     uint64_t forbidden = ~allowed[first / 64];
     if (forbidden == UINT64_MAX) {
-      std::ranges::fill(some, kForbidden);
+      std::ranges::fill(some, kForbiddenLogit);
       continue;
     }
     for (forbidden &= UINT64_MAX >> (64 - some.size()); forbidden != 0; forbidden &= forbidden - 1)
-      some[std::countr_zero(forbidden)] = kForbidden;
+      some[std::countr_zero(forbidden)] = kForbiddenLogit;
   }
 }
 
 }  // namespace
 
-void TokenChoice::append_entry(std::span<int32_t> logits, const SteeredStream& stream, uint32_t position,
-                               const Sample& sample, std::vector<uint32_t>& words) {
-  const std::optional<uint32_t>& alternatives = stream.extras->top_logprobs;
-  if (alternatives) raw_logits_.assign(logits.begin(), logits.end());
-  const bool given = position < stream.prompt_length;
-  if (!given) steer(logits, {stream.extras, stream.text.first(position), stream.prompt_length});
-  if (!given && !stream.allowed.empty()) apply_mask(logits, stream.allowed);
-  const Token token = given ? stream.text[position] : sample(logits);
-  if (alternatives) append_scores(raw_logits_, token, *alternatives, words);
-  words.push_back(token);
+bool Steering::suits(IdRange ids) const {
+  const auto is_inside = [&](const auto& entry) { return ids.contains(entry.token); };
+  const auto is_countable = [](Penalized entry) { return entry.uses < INT32_MAX; };
+  return repetition_penalty > 0 && std::ranges::all_of(biases, is_inside) &&
+         std::ranges::adjacent_find(biases, std::greater_equal(), &LogitBias::token) == biases.end() &&
+         std::ranges::all_of(penalized, is_inside) && std::ranges::all_of(penalized, is_countable) &&
+         (allowed.empty() || allowed.size() * 64 >= ids.count);
 }
 
-void TokenChoice::steer(std::span<int32_t> logits, const SteeredStream& stream) {
-  const Extras& extras = *stream.extras;
-  for (const auto& [token, amount] : extras.biases) logits[token] += round_shift(amount, kToLogit);
-  const int64_t repetition = extras.repetition_penalty;
-  if (repetition == Sampling::kOne && extras.presence_penalty == 0 && extras.frequency_penalty == 0) return;
+std::vector<Steering> Steering::split(std::span<const IdRange> ranges) const {
+  std::vector<Steering> parts(ranges.size(),
+                              {presence_penalty, frequency_penalty, repetition_penalty, is_scored});
+  const auto part_with = [&](Token token) -> Steering& {
+    return parts[std::ranges::upper_bound(ranges, token, {}, &IdRange::first) - ranges.begin() - 1];
+  };
+  for (const LogitBias& bias : biases) part_with(bias.token).biases.push_back(bias);
+  for (const Penalized& entry : penalized) part_with(entry.token).penalized.push_back(entry);
+  for (size_t index = 0; index < ranges.size() && !allowed.empty(); ++index) {
+    const auto words = std::span(allowed).subspan(ranges[index].first / 64, (ranges[index].count + 63) / 64);
+    parts[index].allowed.assign(words.begin(), words.end());
+  }
+  return parts;
+}
 
-  // The lowest bit says that the token is in the text, and the others count it in the answer.
-  uses_.resize(logits.size());
-  const size_t first = repetition == Sampling::kOne ? stream.prompt_length : 0;
-  for (size_t i = first; i < stream.text.size(); ++i) {
-    uint32_t& uses = uses_[stream.text[i]];
-    uses = (uses | 1) + (i < stream.prompt_length ? 0 : 2);
-  }
-  for (const Token token : stream.text.subspan(first)) {
-    const uint32_t uses = std::exchange(uses_[token], 0);
-    if (uses == 0) continue;
-    int64_t logit = logits[token];
+void Steering::apply(std::span<int32_t> logits, Token first) const {
+  for (const auto& [token, amount] : biases) logits[token - first] += round_shift(amount, kToLogit);
+  const int64_t repetition = repetition_penalty;
+  for (const auto& [token, uses] : penalized) {
+    int64_t logit = logits[token - first];
     logit = logit > 0 ? (logit << 16) / repetition : logit * repetition >> 16;
-    if (const int64_t count = uses / 2; count > 0) {
-      logit -= round_shift(extras.presence_penalty + count * extras.frequency_penalty, kToLogit);
-    }
-    logits[token] = std::clamp(logit, -kSteeredLimit, kSteeredLimit);
+    if (uses > 0) logit -= round_shift(presence_penalty + int64_t{uses} * frequency_penalty, kToLogit);
+    logits[token - first] = std::clamp(logit, -kSteeredLimit, kSteeredLimit);
   }
+  if (!allowed.empty()) apply_mask(logits, allowed);
+}
+
+void note_if_likeliest(RawLogit next, uint32_t count, std::vector<RawLogit>& likeliest) {
+  likeliest.insert(std::ranges::upper_bound(likeliest, next.logit, std::greater(), &RawLogit::logit), next);
+  if (likeliest.size() > count) likeliest.pop_back();
+}
+
+void find_likeliest(std::span<const int32_t> logits, Token first, uint32_t count,
+                    std::vector<RawLogit>& likeliest) {
+  likeliest.clear();
+  int32_t to_beat = INT32_MIN;
+  for (uint32_t place = 0; place < logits.size() && count > 0; ++place) {
+    if (logits[place] <= to_beat) continue;
+    note_if_likeliest({first + place, logits[place]}, count, likeliest);
+    if (likeliest.size() == count) to_beat = likeliest.back().logit;
+  }
+}
+
+uint64_t fine_mass(std::span<const int32_t> logits, int32_t best) {
+  static const FineWeights kWeights;
+  uint64_t total = 0;
+  for (const int32_t logit : logits) total += kWeights.at(best - logit);
+  return total;
+}
+
+void Scores::append(int32_t chosen_logit, std::vector<uint32_t>& words) const {
+  const int32_t log_total = log_of(fine_mass);
+  const auto logprob = [&](int32_t logit) -> uint32_t {
+    return (logit - likeliest.front().logit) * (1 << kToLogit) - log_total;
+  };
+  words.push_back(logprob(chosen_logit));
+  if (alternatives == 0) return;
+  for (const auto& [token, logit] : likeliest) words.insert(words.end(), {token, logprob(logit)});
+}
+
+std::optional<Steering> TokenChoice::steering_at(const SteeredStream& stream, uint32_t position,
+                                                 uint32_t vocabulary) {
+  if (stream.extras == nullptr || position < stream.prompt_length) return std::nullopt;
+  const Extras& extras = *stream.extras;
+  Steering steering{.presence_penalty = extras.presence_penalty,
+                    .frequency_penalty = extras.frequency_penalty,
+                    .repetition_penalty = extras.repetition_penalty,
+                    .is_scored = extras.top_logprobs.has_value(),
+                    .biases = extras.biases,
+                    .allowed = {stream.allowed.begin(), stream.allowed.end()}};
+  size_t first = position;
+  if (extras.presence_penalty != 0 || extras.frequency_penalty != 0) first = stream.prompt_length;
+  if (extras.repetition_penalty != Sampling::kOne) first = 0;
+  places_.resize(vocabulary);
+  for (size_t i = first; i < position; ++i) {
+    uint32_t& place = places_[stream.text[i]];
+    if (place == 0) {
+      steering.penalized.push_back({stream.text[i]});
+      place = steering.penalized.size();
+    }
+    steering.penalized[place - 1].uses += i >= stream.prompt_length;
+  }
+  for (const Steering::Penalized& entry : steering.penalized) places_[entry.token] = 0;
+  if (steering.biases.empty() && steering.penalized.empty() && steering.allowed.empty()) return std::nullopt;
+  return steering;
+}
+
+void TokenChoice::append_entry(std::span<int32_t> logits, const SteeredStream& stream, uint32_t position,
+                               const Sample& sample, std::vector<uint32_t>& words) {
+  const std::vector<int32_t> raw(logits.begin(), logits.end());
+  if (const auto steering = steering_at(stream, position, logits.size())) steering->apply(logits, 0);
+  const Token token = position < stream.prompt_length ? stream.text[position] : sample(logits);
+  if (const std::optional<uint32_t> alternatives = stream.extras->top_logprobs) {
+    Scores scores{*alternatives};
+    find_likeliest(raw, 0, scores.wanted(), scores.likeliest);
+    scores.fine_mass = fine_mass(raw, scores.likeliest.front().logit);
+    scores.append(raw[token], words);
+  }
+  words.push_back(token);
 }
 
 }  // namespace moehub

@@ -54,8 +54,6 @@ class Packer {
   // Every token's compact hidden state, ready to copy.
   const uint8_t* add_embedding() {
     const uint8_t* first = next_;
-    // The head's matrix is as large, and no longer needed.
-    matrix_ = {};
     outcome_ =
         outcome_.and_then([&] { return Embedding::read(source_); }).map([&](const Embedding& embedding) {
           for (Token token = 0; token < source_.config().vocabulary; ++token) {
@@ -133,23 +131,27 @@ Result<ExpertWeights> ExpertWeights::load(const TensorSource& source, uint32_t l
   return run_in_parallel(threads, load_run, threads).map([&] { return weights; });
 }
 
-size_t HeadWeights::bytes_for(const ModelConfig& config) {
-  const HeadSpec spec = head_spec(config);
-  return packed_bytes(spec.norm) + packed_bytes(spec.output) + config.vocabulary * hidden_bytes(config);
+size_t HeadWeights::bytes_for(const ModelConfig& config, bool is_split) {
+  return packed_bytes(head_spec(config).norm) + config.vocabulary * hidden_bytes(config) +
+         HeadShare::bytes_for(config, {0, is_split ? 0 : config.vocabulary});
 }
 
-Result<HeadWeights> HeadWeights::load(const TensorSource& source) {
-  const HeadSpec spec = head_spec(source.config());
-  HeadWeights weights;
-  weights.arithmetic_ = source.config().arithmetic;
-  weights.vocabulary_ = source.config().vocabulary;
-  weights.hidden_bytes_ = hidden_bytes(source.config());
-  weights.memory_ = allocate_huge_pages(bytes_for(source.config()));
-  Packer packer(source, weights.memory_.get());
-  weights.norm_ = {packer.add(spec.norm), source.config().norm_epsilon};
-  weights.output_ = packer.add(spec.output);
-  weights.embedded_ = packer.add_embedding();
-  return packer.finish(weights);
+Result<HeadWeights> HeadWeights::load(const TensorSource& source, bool is_split) {
+  const ModelConfig& config = source.config();
+  return HeadShare::load(source, {0, is_split ? 0 : config.vocabulary})
+      .and_then([&](const HeadShare& output) {
+        HeadWeights weights;
+        weights.arithmetic_ = config.arithmetic;
+        weights.vocabulary_ = config.vocabulary;
+        weights.width_ = config.hidden;
+        weights.hidden_bytes_ = hidden_bytes(config);
+        weights.output_ = output;
+        weights.memory_ = allocate_huge_pages(bytes_for(config, /*is_split=*/true));
+        Packer packer(source, weights.memory_.get());
+        weights.norm_ = {packer.add(head_spec(config).norm), config.norm_epsilon};
+        weights.embedded_ = packer.add_embedding();
+        return packer.finish(weights);
+      });
 }
 
 void HeadWeights::embed(Token token, uint8_t* hidden) const {
@@ -157,19 +159,25 @@ void HeadWeights::embed(Token token, uint8_t* hidden) const {
   std::memcpy(hidden, embedded_ + token * hidden_bytes_, hidden_bytes_);
 }
 
-void HeadWeights::logits(std::span<const ByteView> hidden, Rows<int32_t>& out, ThreadPool* pool) const {
+void HeadWeights::normalize(std::span<const ByteView> hidden, QuantizedRows& out) const {
   thread_local Rows<int32_t> residuals;
-  thread_local QuantizedRows inputs;
-  residuals.reshape(hidden.size(), output_.inputs);
-  inputs.reshape(hidden.size(), output_.inputs);
-  // The extra tile keeps rows of a power-of-two vocabulary out of each other's cache sets.
-  out.reshape(hidden.size(), output_.outputs + kTile);
+  residuals.reshape(hidden.size(), width_);
+  out.reshape(hidden.size(), width_);
   for (size_t row = 0; row < hidden.size(); ++row) {
     MOEHUB_CHECK(hidden[row].size() == hidden_bytes_);
-    kernel().expand(hidden[row].data(), output_.inputs, residuals[row]);
+    kernel().expand(hidden[row].data(), width_, residuals[row]);
   }
-  kernel().normalize(residuals.view(0, hidden.size()), norm_, output_.inputs, inputs.data());
-  const Product product{output_, inputs.data(), hidden.size(), out[0], out.width(), OutputKind::kLogits};
+  kernel().normalize(residuals.view(0, hidden.size()), norm_, width_, out.data());
+}
+
+void HeadWeights::logits(std::span<const ByteView> hidden, Rows<int32_t>& out, ThreadPool* pool) const {
+  const IdRange ids = output_.ids();
+  MOEHUB_CHECK(ids.count == vocabulary_);
+  thread_local QuantizedRows inputs;
+  normalize(hidden, inputs);
+  out.reshape(hidden.size(), logit_row_width(ids));
+  const Product product{output_.rows(ids), inputs.data(),      hidden.size(), out[0],
+                        out.width(),       OutputKind::kLogits};
   multiply_all(kernel(), {&product, 1}, pool);
 }
 

@@ -14,6 +14,7 @@
 #include "kernels/pages.h"
 #include "kernels/rows.h"
 #include "kernels/thread_pool.h"
+#include "model/head_share.h"
 #include "model/tensor_source.h"
 
 namespace moehub {
@@ -76,16 +77,18 @@ class ExpertWeights {
   size_t stride_ = 0;
 };
 
-// What a hub needs: the embedding, the final norm and the output matrix.
+// What a hub needs: the embedding, the final norm and, unless the workers hold it, the output matrix.
 class HeadWeights {
  public:
-  static Result<HeadWeights> load(const TensorSource& source);
-  static size_t bytes_for(const ModelConfig& config);
+  static Result<HeadWeights> load(const TensorSource& source, bool is_split = false);
+  static size_t bytes_for(const ModelConfig& config, bool is_split = false);
 
   // Writes hidden_bytes(). `token` must be in the vocabulary.
   void embed(Token token, uint8_t* hidden) const;
+  // What the output matrix reads of each compact hidden state.
+  void normalize(std::span<const ByteView> hidden, QuantizedRows& out) const;
   // Fills row i of `out` from compact hidden state i, reading the output matrix once for all. Rows are padded
-  // to a multiple of kTile. `pool` may be null.
+  // to a multiple of kTile. `pool` may be null. Only if it is not split.
   void logits(std::span<const ByteView> hidden, Rows<int32_t>& out, ThreadPool* pool = nullptr) const;
 
   uint32_t vocabulary() const { return vocabulary_; }
@@ -94,11 +97,12 @@ class HeadWeights {
  private:
   Arithmetic arithmetic_ = Arithmetic::kNarrow;
   uint32_t vocabulary_ = 0;
+  uint32_t width_ = 0;
   size_t hidden_bytes_ = 0;
   Pages memory_;
   const uint8_t* embedded_ = nullptr;
   Norm norm_;
-  PackedMatrix output_;
+  HeadShare output_;
 };
 
 }  // namespace moehub

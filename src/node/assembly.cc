@@ -26,7 +26,8 @@ EngineContext engine_context(const NodeSpec& spec, Clock& clock, Transport& tran
 }
 
 uint64_t bytes_of(const ModelConfig& model, const PartWeights& weights) {
-  uint64_t bytes = weights.layers.size() * LayerWeights::bytes_for(model);
+  uint64_t bytes = weights.layers.size() * LayerWeights::bytes_for(model) +
+                   HeadShare::bytes_for(model, weights.head.ids());
   for (const ExpertWeights& experts : weights.experts)
     bytes += ExpertWeights::bytes_for(model, experts.count());
   return bytes;
@@ -45,6 +46,7 @@ WorkerActors::WorkerActors(const NodeSpec& spec, Clock& clock, Transport& transp
       holdings_(spec.layout),
       delays_(clock, transport),
       context_(engine_context(spec, clock, transport, delays_, machine)),
+      head_(make_head_server(context_, holdings_)),
       experts_(make_expert_server(context_, holdings_)),
       runner_(make_span_runner(context_, holdings_)),
       agent_(spec.config, spec.layout, *this, clock, transport, seed_for(spec, transport, 1)) {
@@ -89,12 +91,13 @@ void WorkerActors::leave_the_rest_for_caches() {
 }
 
 Result<HubWeights> HubWeights::load(const TensorSource& source, const Layout& layout, unsigned threads) {
-  return HeadWeights::load(source).and_then([&](const HeadWeights& head) -> Result<HubWeights> {
-    if (layout.kind != LayoutKind::kPerLayer) return HubWeights{head};
-    return load_part(source, layout, 0, threads).map([&](const LoadedPart& span) {
-      return HubWeights{head, span};
-    });
-  });
+  return HeadWeights::load(source, layout.splits_head)
+      .and_then([&](const HeadWeights& head) -> Result<HubWeights> {
+        if (layout.kind != LayoutKind::kPerLayer) return HubWeights{head};
+        return load_part(source, layout, 0, threads).map([&](const LoadedPart& span) {
+          return HubWeights{head, span};
+        });
+      });
 }
 
 HubActors::HubActors(const NodeSpec& spec, Clock& clock, Transport& transport, const HubWeights& weights,

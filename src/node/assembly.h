@@ -52,7 +52,7 @@ class WorkerActors final : private PartHost {
                const EngineMachine& machine = {});
 
   // In the order in which to poll them.
-  std::vector<Actor*> actors() { return {&agent_, experts_.get(), runner_.get(), &delays_}; }
+  std::vector<Actor*> actors() { return {&agent_, head_.get(), experts_.get(), runner_.get(), &delays_}; }
   WorkerAgent& agent() { return agent_; }
   const Holdings& holdings() const { return holdings_; }
   // Why the last load failed; empty after a success.
@@ -74,6 +74,7 @@ class WorkerActors final : private PartHost {
   std::string fault_;
   LinkDelays delays_;
   const EngineContext context_;
+  std::unique_ptr<Actor> head_;
   std::unique_ptr<Actor> experts_;
   std::unique_ptr<Actor> runner_;
   WorkerAgent agent_;

@@ -1,95 +1,149 @@
 #include "engine/hub/token_maker.h"
 
+#include <algorithm>
+
 namespace moehub {
-namespace {
-
-Sampler::Draw draw_of(const HubStream& stream, ByteView hidden, uint32_t position) {
-  SteeredStream steered{stream.extras.get(), stream.tokens, stream.prompt_length};
-  if (stream.matcher) steered.allowed = stream.matcher->allowed();
-  return {hidden, stream.sampling, position, steered};
-}
-
-}  // namespace
 
 TokenMaker::TokenMaker(const EngineContext& context, const HeadWeights& head, HubStreams& streams,
-                       HubReport& report, OnToken on_token)
+                       const RouteTable& routes, HubReport& report, Callbacks callbacks)
     : context_(context),
       head_(head),
       streams_(streams),
       report_(report),
-      on_token_(std::move(on_token)),
-      control_(Address::of(context.transport.self().node())),
+      callbacks_(std::move(callbacks)),
       row_bytes_(hidden_bytes(context.config)),
-      masks_(context.clock, streams, std::bind_front(&TokenMaker::queue_draw, this)) {}
+      masks_(context.clock, streams, std::bind_front(&TokenMaker::queue_last_row, this)),
+      split_head_(context, head, routes) {}
 
 void TokenMaker::add(const HubStream& stream, ByteView last_row) {
   if (stream.matcher) return masks_.add(stream, last_row);
-  queue_draw(stream, last_row);
+  queue_last_row(stream, last_row);
+}
+
+bool TokenMaker::score_prompt(const HubStream& stream, ByteView rows, uint32_t end) {
+  // The confirmed rows' scores may still be on their way.
+  const uint32_t first = std::max(stream.wanted_row(), stream.confirmed);
+  if (end - rows.size() / row_bytes_ > first) return false;
+  for (uint32_t row = first; row < std::min(end, stream.prompt_length - 1); ++row)
+    queue(stream, row + 1, rows.last((end - row) * row_bytes_).first(row_bytes_));
+  return true;
+}
+
+void TokenMaker::queue(const HubStream& stream, uint32_t position, ByteView hidden) {
+  std::deque<Row>& line = stream.is_scoring() ? to_score_ : to_draw_;
+  line.push_back({Ticket::of(stream), position, context_.clock.now(), {hidden.begin(), hidden.end()}});
+}
+
+bool TokenMaker::take(const Envelope& envelope) {
+  if (!envelope.read(reply_)) return false;
+  split_head_.on_reply(envelope.from, reply_);
+  return true;
 }
 
 Micros TokenMaker::poll() {
   const Micros next_mask = masks_.poll();
-  if (!to_sample_.empty()) make_tokens();
+  if (context_.layout.splits_head) return std::min(next_mask, draw_at_workers());
+  draw_here(to_draw_);
+  draw_here(to_score_);
   return next_mask;
 }
 
-void TokenMaker::queue_draw(const HubStream& stream, ByteView hidden) {
-  to_sample_.push_back(Ticket::of(stream));
-  last_hiddens_.insert(last_hiddens_.end(), hidden.begin(), hidden.end());
-}
-
-void TokenMaker::score_prompt(HubStream& stream, ByteView rows, uint32_t end) {
+std::span<const Draw> TokenMaker::draws_for(std::deque<Row>& line, size_t most) {
   draws_.clear();
-  for (uint32_t row = stream.wanted_row(); row < std::min(end, stream.prompt_length - 1); ++row)
-    draws_.push_back(draw_of(stream, rows.last((end - row) * row_bytes_).first(row_bytes_), row + 1));
-  draw();
-  for (size_t index = 0; index < draws_.size(); ++index) add_entry(stream, sampler_.entry(index));
-  if (!made_.tokens.empty()) context_.transport.send(control_, made_);
-}
-
-void TokenMaker::draw() {
-  drawn_.resize(draws_.size());
-  sampler_.next_tokens(head_, draws_, drawn_, context_.machine.pool);
-  now_ = context_.clock.now();
-  made_.tokens.clear();
-}
-
-// An earlier driver may have saved the start of it.
-void TokenMaker::add_entry(HubStream& stream, std::span<const uint32_t> entry) {
-  for (const uint32_t word : entry.subspan(stream.words % entry.size()))
-    made_.tokens.push_back({stream.id, stream.words++, word});
-}
-
-// For all the rows that have come back since the last poll, which share one reading of the head.
-void TokenMaker::make_tokens() {
-  const Micros began = context_.clock.now();
-  draws_.clear();
-  drawing_.clear();
-  for (size_t index = 0; index < to_sample_.size(); ++index) {
-    // A stream that has since begun to recover computes its last row again.
-    HubStream* stream = streams_.find(to_sample_[index]);
-    if (!stream) continue;
-    drawing_.push_back(stream);
-    draws_.push_back(
-        draw_of(*stream, ByteView(last_hiddens_).subspan(index * row_bytes_, row_bytes_), stream->confirmed));
+  for (auto row = line.begin(); row != line.end() && draws_.size() < most;) {
+    const HubStream* stream = streams_.find(row->ticket);
+    if (stream == nullptr) {
+      row = line.erase(row);
+      continue;
+    }
+    SteeredStream steered{stream->extras.get(), stream->tokens, stream->prompt_length};
+    if (stream->matcher) steered.allowed = stream->matcher->allowed();
+    draws_.push_back({row->hidden, stream->sampling, row->position, steered});
+    ++row;
   }
-  draw();
-  for (size_t index = 0; index < drawn_.size(); ++index) {
-    if (drawing_[index]->decoding) report_.sample_us += now_ - began;
-    add_entry(*drawing_[index], sampler_.entry(index));
-    add_token(*drawing_[index], drawn_[index]);
-  }
-  if (!made_.tokens.empty()) context_.transport.send(control_, made_);
-  to_sample_.clear();
-  last_hiddens_.clear();
+  return draws_;
 }
 
-void TokenMaker::add_token(HubStream& stream, Token token) {
-  made_.tokens.back().finish = stream.answer.push_for_finish(token);
+// All the rows that have come back since the last poll share one reading of the head.
+void TokenMaker::draw_here(std::deque<Row>& line) {
+  if (line.empty()) return;
+  words_.resize(draws_for(line, line.size()).size());
+  sampler_.next_tokens(head_, draws_, words_, context_.machine.pool);
+  const Micros now = context_.clock.now();
+  for (size_t index = 0; index < line.size(); ++index) hand_over(line[index], sampler_.entry(index), now);
+  line.clear();
+  send_made();
+}
+
+Micros TokenMaker::draw_at_workers() {
+  const Micros now = context_.clock.now();
+  while (const std::optional<std::vector<TokenSearch>> searches = split_head_.take_ended()) {
+    for (size_t index = 0; const Row& row : batches_.front()) {
+      words_.clear();
+      if (!searches->empty()) (*searches)[index++].append_entry(words_);
+      hand_over(row, words_, now);
+    }
+    batches_.pop_front();
+    if (batches_until_scored_ > 0) --batches_until_scored_;
+    send_made();
+  }
+  const size_t under_way = batches_.size();
+  const Micros begin_at = to_draw_.empty() ? kNever : gathered_at();
+  while (now >= begin_at && !to_draw_.empty() && split_head_.has_room()) send_batch(to_draw_);
+  // One batch of scores at a time, so that neither kind can keep the other waiting for long.
+  while (batches_until_scored_ == 0 && !to_score_.empty()) {
+    if (send_batch(to_score_)) batches_until_scored_ = batches_.size();
+  }
+  // A batch may have failed at once.
+  if (batches_.size() > under_way) return 0;
+  return std::min(split_head_.poll(), now < begin_at ? begin_at : kNever);
+}
+
+bool TokenMaker::send_batch(std::deque<Row>& line) {
+  if (draws_for(line, split_head_.batch_rows()).empty()) return false;
+  const auto end = line.begin() + static_cast<ptrdiff_t>(split_head_.begin(draws_));
+  batches_.emplace_back(std::move_iterator(line.begin()), std::move_iterator(end));
+  line.erase(line.begin(), end);
+  return true;
+}
+
+// A round's rows come back from each runner in turn, and a batch costs the same messages whatever its size.
+// So the first rows wait a little for those that left with them.
+Micros TokenMaker::gathered_at() const {
+  const Row& first = to_draw_.front();
+  const HubStream* stream = streams_.find(first.ticket);
+  if (stream == nullptr || to_draw_.size() >= split_head_.batch_rows()) return 0;
+  const Micros left_by = stream->sent_at + (first.queued_at - stream->sent_at) / 4;
+  bool expects_more = false;
+  streams_.for_each([&](const HubStream& other) {
+    expects_more |= other.phase == HubStream::Phase::kRunning && other.decoding &&
+                    other.confirmed < other.sent && (other.sent_at <= left_by || !stream->decoding);
+  });
+  return expects_more ? first.queued_at + split_head_.product_us() / 4 : 0;
+}
+
+// An empty `entry` is that of a draw that failed.
+void TokenMaker::hand_over(const Row& row, std::span<const uint32_t> entry, Micros now) {
+  HubStream* stream = streams_.find(row.ticket);
+  if (stream == nullptr) return;
+  if (entry.empty() || row.position != stream->wanted_row() + 1) return callbacks_.on_rows_lost(*stream, now);
+  // An earlier driver may have saved the start of it.
+  for (const uint32_t word : entry.subspan(stream->words % entry.size()))
+    made_.tokens.push_back({stream->id, stream->words++, word});
+  if (row.position < stream->prompt_length) return;
+
+  const Token token = entry.back();
+  made_.tokens.back().finish = stream->answer.push_for_finish(token);
   ++report_.tokens;
-  if (stream.matcher) stream.matcher->push(token);
-  stream.tokens.push_back(token);
-  on_token_(stream, made_.tokens.back().finish, now_);
+  if (stream->decoding) report_.sample_us += now - row.queued_at;
+  if (stream->matcher) stream->matcher->push(token);
+  stream->tokens.push_back(token);
+  callbacks_.on_token(*stream, made_.tokens.back().finish, now);
+}
+
+void TokenMaker::send_made() {
+  if (!made_.tokens.empty()) context_.transport.send(Address::of(context_.transport.self().node()), made_);
+  made_.tokens.clear();
 }
 
 }  // namespace moehub

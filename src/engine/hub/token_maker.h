@@ -1,52 +1,76 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <vector>
 
 #include "engine/context.h"
+#include "engine/head/split_head.h"
 #include "engine/hub/mask_queue.h"
 #include "model/sampler.h"
 #include "protocol/driving.h"
 
 namespace moehub {
 
-// Turns the last layer's rows into tokens and scores, and sends those to be saved.
+// Turns the last layer's rows into tokens and scores, and sends those to be saved. It uses the hub's own
+// head, or the workers' if the layout splits it.
 class TokenMaker {
  public:
-  // It may erase the stream.
-  using OnToken = std::function<void(HubStream&, Finish, Micros now)>;
+  struct Callbacks {
+    std::function<void(HubStream&, Finish, Micros now)> on_token;  // it may erase the stream
+    std::function<void(HubStream&, Micros now)> on_rows_lost;      // they must be computed again
+  };
 
-  TokenMaker(const EngineContext& context, const HeadWeights& head, HubStreams& streams, HubReport& report,
-             OnToken on_token);
+  TokenMaker(const EngineContext& context, const HeadWeights& head, HubStreams& streams,
+             const RouteTable& routes, HubReport& report, Callbacks callbacks);
 
   void add(const HubStream& stream, ByteView last_row);
-  // `rows` end at position `end`.
-  void score_prompt(HubStream& stream, ByteView rows, uint32_t end);
+  // `rows` end at position `end`, which the stream has yet to confirm. False if earlier ones are missing.
+  [[nodiscard]] bool score_prompt(const HubStream& stream, ByteView rows, uint32_t end);
+  // False if the message is another's.
+  bool take(const Envelope& envelope);
   // Returns when to call it again.
   Micros poll();
 
  private:
-  void queue_draw(const HubStream& stream, ByteView hidden);
-  void draw();
-  void add_entry(HubStream& stream, std::span<const uint32_t> entry);
-  void make_tokens();
-  void add_token(HubStream& stream, Token token);
+  // A stream that has since begun to recover computes its rows again, so those with void tickets are dropped.
+  struct Row {
+    Ticket ticket;
+    uint32_t position = 0;  // of the token that it gives
+    Micros queued_at = 0;
+    Bytes hidden;
+  };
+
+  void queue_last_row(const HubStream& stream, ByteView hidden) { queue(stream, stream.confirmed, hidden); }
+  void queue(const HubStream& stream, uint32_t position, ByteView hidden);
+  // For the first rows of `line`.
+  std::span<const Draw> draws_for(std::deque<Row>& line, size_t most);
+  void draw_here(std::deque<Row>& line);
+  Micros draw_at_workers();
+  // False if all its tickets were void.
+  bool send_batch(std::deque<Row>& line);
+  Micros gathered_at() const;
+  void hand_over(const Row& row, std::span<const uint32_t> entry, Micros now);
+  void send_made();
 
   EngineContext context_;
   const HeadWeights& head_;
   HubStreams& streams_;
   HubReport& report_;
-  OnToken on_token_;
-  Address control_;
+  Callbacks callbacks_;
   size_t row_bytes_;
-  Micros now_ = 0;  // after the last draw
   MaskQueue masks_;
+  // A stream's rows are all in one of these lines at a time, in order.
+  std::deque<Row> to_draw_;
+  std::deque<Row> to_score_;
   Sampler sampler_;
-  std::vector<Ticket> to_sample_;
-  Bytes last_hiddens_;
-  std::vector<HubStream*> drawing_;
-  std::vector<Sampler::Draw> draws_;
-  std::vector<Token> drawn_;
+  SplitHead split_head_;
+  std::deque<std::vector<Row>> batches_;  // as in `split_head_`
+  size_t batches_until_scored_ = 0;       // the last of so many is the one with scores
+
+  std::vector<Draw> draws_;
+  std::vector<uint32_t> words_;
+  HeadReply reply_;
   TokensMade made_;
 };
 

@@ -1,167 +1,99 @@
-// Choosing a token without sorting: bisect for the lowest logit that stays, and drop whatever is known to lie
-// below it, so that only the first few passes read the whole vocabulary.
+// The passes of kernels/sampling.h.
 
 constexpr int32_t kNoLogit = INT32_MIN;
 
-// The tokens still in the running, in id order, padded to whole vectors with weightless ones.
-class Candidates {
- public:
-  Candidates(int32_t* logits, uint32_t vocabulary, int32_t* scratch)
-      : logits_(logits), weights_(scratch), ids_(scratch + round_up(vocabulary, kTile)), count_(vocabulary) {
-    pad();
-    Vec best = splat(kNoLogit);
-    for (size_t i = 0; i < count_; i += kLanes) best = max(best, load(logits_ + i));
-    best_ = max_across(best)[0];
+// Calls visit(vector, its place) until that returns false. Lanes past the end hold `padding`.
+MOEHUB_INLINE void for_logits(Logits logits, int32_t padding, const auto& visit) {
+  const size_t whole = logits.size() - logits.size() % kLanes;
+  for (size_t i = 0; i < whole; i += kLanes) {
+    if (!visit(load(logits.data() + i), i)) return;
   }
-
-  Token first_of_the_best() const {
-    for (size_t i = 0;; i += kLanes) {
-      const uint32_t lanes = lanes_at_least(load(logits_ + i), splat(best_));
-      if (lanes != 0) return i + __builtin_ctz(lanes);
-    }
-  }
-
-  void set_rate(int32_t rate) {
-    rate_ = rate;
-    // Logits further down weigh nothing; stopping here keeps weigh()'s product within 32 bits.
-    lowest_ = best_ - (kSoftmaxSteps << 16) / std::max(rate, 1) - 1;
-  }
-  void drop_weightless() { keep_from(lowest_); }
-
-  void keep_top(int64_t wanted) {
-    keep_enough(
-        wanted, count_, [this](int32_t logit) { return count_from(logit); }, [](int32_t) { return 1; });
-  }
-
-  // Returns the whole mass.
-  int64_t weigh() {
-    weighed_ = true;
-    return sum_of([old = *this](size_t i) {
-      const Vec some = load(old.logits_ + i);
-      const Vec steps = (old.best_ - max(some, splat(old.lowest_))) * old.rate_ >> 16;
-      const Vec weights = some < old.lowest_ ? Vec{} : weights_below(steps);
-      store(weights, old.weights_ + i);
-      return weights;
-    });
-  }
-
-  // These two return the mass that is left.
-  int64_t keep_mass(int64_t wanted, int64_t mass) {
-    return keep_enough(
-        wanted, mass, [this](int32_t logit) { return mass_from(logit); },
-        [this](int32_t logit) { return std::max(softmax_weight(best_ - logit, rate_), 1); });
-  }
-  int64_t keep_weights_from(int32_t least) {
-    return sum_of([least, all = weights_](size_t i) {
-      const Vec weights = load(all + i) >= least ? load(all + i) : Vec{};
-      store(weights, all + i);
-      return weights;
-    });
-  }
-
-  // The token in whose weight `point` falls.
-  Token token_at(int64_t point) const {
-    size_t i = 0;
-    for (;; i += kLanes) {
-      const int32_t mass = sum_across(load(weights_ + i));
-      if (point < mass) break;
-      point -= mass;
-    }
-    for (; point >= weights_[i]; ++i) point -= weights_[i];
-    return packed_ ? ids_[i] : i;
-  }
-
- private:
-  void pad() {
-    if (count_ % kLanes == 0) return;
-    const size_t last = count_ - count_ % kLanes;
-    const Vec used = lane_numbers() < static_cast<int32_t>(count_ % kLanes);
-    store(used ? load(logits_ + last) : splat(kNoLogit), logits_ + last);
-    store(used & load(weights_ + last), weights_ + last);
-  }
-
-  MOEHUB_INLINE int64_t sum_of(const auto& term) const {
-    constexpr size_t kRun = 512 * kLanes;  // 512 weights fit in a lane
-    Wide total{};
-    for (size_t start = 0; start < count_; start += kRun) {
-      Vec sum{};
-      for (size_t i = start, end = std::min(count_, start + kRun); i < end; i += kLanes) sum += term(i);
-      total += sum_neighbours(sum);
-    }
-    return sum_across_wide(total)[0];
-  }
-  int64_t mass_from(int32_t logit) const {
-    return sum_of([&](size_t i) { return load(logits_ + i) >= logit ? load(weights_ + i) : Vec{}; });
-  }
-  int64_t count_from(int32_t logit) const {
-    return sum_of([&](size_t i) { return -(load(logits_ + i) >= logit); });
-  }
-
-  void keep_from(int32_t logit) {
-    // A copy, since the stores might alias the members.
-    const Candidates old = *this;
-    size_t kept = 0;
-    for (size_t i = 0; i < old.count_; i += kLanes) {
-      const Vec some = load(old.logits_ + i);
-      const uint32_t lanes = lanes_at_least(some, splat(logit));
-      store(pack_lanes(some, lanes), old.logits_ + kept);
-      const Vec ids = old.packed_ ? load(old.ids_ + i) : lane_numbers() + static_cast<int32_t>(i);
-      store(pack_lanes(ids, lanes), old.ids_ + kept);
-      if (old.weighed_) store(pack_lanes(load(old.weights_ + i), lanes), old.weights_ + kept);
-      kept += __builtin_popcount(lanes);
-    }
-    count_ = kept;
-    packed_ = true;
-    lowest_ = logit;
-    pad();
-  }
-
-  // Keeps the shortest run from the best whose `measure` reaches `wanted`, and returns its measure. `kept` is
-  // that of all, and `unit(logit)` is the least that a token from that logit up adds.
-  int64_t keep_enough(int64_t wanted, int64_t kept, const auto& measure, const auto& unit) {
-    // The search ends once no further token can go, which is long before the two ends meet.
-    for (int32_t high = best_; lowest_ < high && kept - unit(lowest_) >= wanted;) {
-      const int32_t middle = high - (high - lowest_) / 2;
-      if (const int64_t measured = measure(middle); measured >= wanted) {
-        keep_from(middle);
-        kept = measured;
-      } else {
-        high = middle - 1;
-      }
-    }
-    // Among equals the higher ids go.
-    const int64_t each = unit(lowest_);
-    for (size_t i = count_; kept - each >= wanted;) {
-      if (logits_[--i] != lowest_) continue;
-      logits_[i] = kNoLogit;
-      weights_[i] = 0;
-      kept -= each;
-    }
-    return kept;
-  }
-
-  int32_t* logits_;
-  int32_t* weights_;
-  int32_t* ids_;
-  size_t count_;
-  bool packed_ = false;  // until then a token's id is its place
-  bool weighed_ = false;
-  int32_t best_ = 0;
-  int32_t lowest_ = 0;
-  int32_t rate_ = 0;
-};
-
-__attribute__((flatten)) Token sample(int32_t* logits, uint32_t vocabulary, const Sampling& sampling,
-                                      uint32_t min_p, uint32_t position, int32_t* scratch) {
-  // A trained model gives most of a larger vocabulary no weight.
-  constexpr uint32_t kSmallVocabulary = 8192;
-  Candidates candidates(logits, vocabulary, scratch);
-  if (sampling.temperature == 0) return candidates.first_of_the_best();
-  candidates.set_rate(softmax_rate(sampling.temperature));
-  if (sampling.top_k != 0 || vocabulary > kSmallVocabulary) candidates.drop_weightless();
-  if (sampling.top_k != 0) candidates.keep_top(sampling.top_k);
-  const int64_t total = candidates.weigh();
-  int64_t mass = candidates.keep_mass(nucleus_mass(total, sampling.top_p), total);
-  if (min_p != 0) mass = candidates.keep_weights_from(least_weight(min_p));
-  return candidates.token_at(draw_below(mass, sampling.seed, position));
+  if (const auto rest = static_cast<int32_t>(logits.size() - whole); rest > 0)
+    visit(lane_numbers() < rest ? load(logits.data() + whole) : splat(padding), whole);
 }
+
+// 0 for the logits under `low`.
+MOEHUB_INLINE Vec weights_from(Vec some, Softmax softmax, int32_t low) {
+  const Vec steps = (softmax.best - max(some, splat(low))) * softmax.rate >> 16;
+  return some < low ? Vec{} : weights_below(steps);
+}
+
+__attribute__((flatten)) LogitRange logit_extent(Logits logits) {
+  Vec low = splat(logits[0]);
+  Vec high = low;
+  for_logits(logits, logits[0], [&](Vec some, size_t /*place*/) {
+    low = min(low, some);
+    high = max(high, some);
+    return true;
+  });
+  return {-max_across(-low)[0], max_across(high)[0]};
+}
+
+__attribute__((flatten)) Tally tally_from(Logits logits, Softmax softmax, int32_t low) {
+  constexpr size_t kRun = 512 * kLanes;  // 512 weights fit in a lane
+  Vec counts{};
+  Wide masses{};
+  for (size_t start = 0; start < logits.size(); start += kRun) {
+    Vec sum{};
+    for_logits(logits.subspan(start, std::min(kRun, logits.size() - start)), kNoLogit,
+               [&](Vec some, size_t /*place*/) {
+                 counts -= some >= low;
+                 sum += weights_from(some, softmax, low);
+                 return true;
+               });
+    masses += sum_neighbours(sum);
+  }
+  return {sum_across(counts), sum_across_wide(masses)[0]};
+}
+
+__attribute__((flatten)) size_t gather_logits(Logits logits, LogitRange range, int32_t* out) {
+  size_t kept = 0;
+  for_logits(logits, kNoLogit, [&](Vec some, size_t /*place*/) {
+    const uint32_t lanes = lanes_at_least(some, splat(range.low)) & lanes_at_least(splat(range.high), some);
+    store(pack_lanes(some, lanes), out + kept);
+    kept += __builtin_popcount(lanes);
+    return true;
+  });
+  return kept;
+}
+
+__attribute__((flatten)) void add_to_buckets(Logits logits, Softmax softmax, Buckets buckets, Tally* out) {
+  // One addition serves the count and the mass, which is under 2^22 times the largest vocabulary.
+  constexpr int kMassBits = 42;
+  uint64_t sums[Buckets::kMost] = {};
+  const int32_t lowest = softmax.lowest();
+  for_logits(logits, buckets.high, [&](Vec some, size_t place) {
+    int32_t lanes[2][kLanes];
+    store((buckets.high >> buckets.shift) - (some >> buckets.shift), lanes[0]);
+    store(weights_from(some, softmax, lowest), lanes[1]);
+    MOEHUB_IN_MEMORY(lanes);
+    for (size_t lane = 0; lane < std::min<size_t>(kLanes, logits.size() - place); ++lane)
+      sums[lanes[0][lane]] += (uint64_t{1} << kMassBits) + lanes[1][lane];
+    return true;
+  });
+  for (int32_t index = 0; index < Buckets::kMost; ++index) {
+    out[index].count += static_cast<int64_t>(sums[index] >> kMassBits);
+    out[index].mass += static_cast<int64_t>(sums[index] % (uint64_t{1} << kMassBits));
+  }
+}
+
+__attribute__((flatten)) uint32_t place_at(Logits logits, Softmax softmax, Cutoff cutoff, int64_t point) {
+  uint32_t found = logits.size() - 1;
+  for_logits(logits, kNoLogit, [&](Vec some, size_t place) {
+    int32_t weights[kLanes];
+    Vec kept = weights_from(some, softmax, cutoff.logit);
+    uint32_t ties = lanes_at_least(some, splat(cutoff.logit)) & lanes_at_least(splat(cutoff.logit), some);
+    for (; ties != 0 && cutoff.ties > 0; ties &= ties - 1) --cutoff.ties;
+    if (ties != 0) kept &= (splat(static_cast<int32_t>(ties)) >> lane_numbers() & 1) - 1;
+    if (const int32_t mass = sum_across(kept); point >= mass) {
+      point -= mass;
+      return true;
+    }
+    store(kept, weights);
+    for (found = place; point >= weights[found - place]; ++found) point -= weights[found - place];
+    return false;
+  });
+  return found;
+}
+
+constexpr SamplingKernels kSamplingKernels{logit_extent, tally_from, gather_logits, add_to_buckets, place_at};

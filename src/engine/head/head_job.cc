@@ -1,0 +1,88 @@
+#include "engine/head/head_job.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "kernels/parallel_kernels.h"
+
+namespace moehub {
+namespace {
+
+// So much of the matrix stays in a core's cache while one request after another goes through it.
+constexpr size_t kChunkBytes = 128 << 10;
+// So that a holder's pace depends little on the size of its batches.
+constexpr size_t kRowsWorthARead = 8;
+constexpr size_t kRowsInATask = 4;
+
+}  // namespace
+
+HeadJob::HeadJob(const EngineContext& context, ThreadPool* pool, std::vector<HeadRequest> all)
+    : requests(std::move(all)),
+      clock_(context.clock),
+      kernel_(kernels(context.config.arithmetic)),
+      width_(context.config.hidden),
+      pool_(pool) {
+  takes_team = true;
+}
+
+void HeadJob::for_each(const auto& count, const auto& task) {
+  std::vector<std::pair<HeadRequest*, size_t>> starts;
+  for (HeadRequest& request : requests) {
+    for (size_t first = 0; first < count(request); first += kRowsInATask)
+      starts.emplace_back(&request, first);
+  }
+  const auto run = [&](size_t number) {
+    const auto [request, first] = starts[number];
+    for (size_t index = first; index < std::min(first + kRowsInATask, count(*request)); ++index)
+      task(*request, index);
+  };
+  if (pool_ != nullptr && starts.size() > 1) return pool_->run(starts.size(), std::cref(run));
+  for (size_t number = 0; number < starts.size(); ++number) run(number);
+}
+
+bool HeadJob::run_slice() {
+  const Micros began = clock_.now();
+  const auto new_rows = [](const HeadRequest& it) { return it.weights ? it.table->rows.size() : 0; };
+  for_each(new_rows, [&](HeadRequest& it, size_t row) { kernel_.restore_scales(width_, it.inputs[row]); });
+  multiply();
+  for_each(new_rows, [](HeadRequest& it, size_t row) {
+    it.table->rows[row].begin({it.table->logits[row], it.call.ids.count}, it.call.ids.first,
+                              it.call.steerings[row]);
+  });
+  for_each([](const HeadRequest& it) { return it.answers.size(); },
+           [&](HeadRequest& it, size_t index) {
+             const auto& [row, question] = it.call.questions[index];
+             it.table->rows[row].answer(kernel_.sampling, question, it.answers[index]);
+           });
+  busy_us_ = clock_.now() - began;
+  return true;
+}
+
+void HeadJob::multiply() {
+  const Micros began = clock_.now();
+  const auto chunk = static_cast<uint32_t>(round_up(kChunkBytes / width_, IdRange::kUnit));
+  std::vector<Product> products;
+  uint64_t work = 0;
+  for (HeadRequest& request : requests) {
+    if (!request.weights) continue;
+    const IdRange ids = request.call.ids;
+    const size_t rows = request.table->rows.size();
+    Rows<int32_t>& logits = request.table->logits;
+    logits.reshape(rows, logit_row_width(ids));
+    work += ids.count * (rows + kRowsWorthARead);
+    const HeadShare& share = request.weights->head;
+    kernel_.stage(share.rows(ids), {request.inputs.data(), rows}, request.staged);
+    for (Token first = ids.first, end = 0; first < ids.end(); first = end) {
+      end = std::min(first - first % chunk + chunk, ids.end());
+      products.push_back({share.rows({first, end - first}), request.inputs.data(), rows,
+                          logits[0] + (first - ids.first), logits.width(), OutputKind::kLogits,
+                          &request.staged});
+    }
+  }
+  if (products.empty()) return;
+  std::ranges::sort(products, {}, [](const Product& product) { return product.matrix.data; });
+  multiply_all(kernel_, products, pool_);
+  logit_ps_ = std::clamp<uint64_t>((clock_.now() - began) * 1'000'000 / work, 1, UINT32_MAX);
+}
+
+}  // namespace moehub

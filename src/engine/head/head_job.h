@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "engine/context.h"
+#include "engine/holdings.h"
+#include "kernels/rows.h"
+#include "kernels/staged_rows.h"
+#include "protocol/head.h"
+
+namespace moehub {
+
+// A batch's logits for some ids, kept from one of its hub's calls to the next.
+struct LogitTable {
+  Rows<int32_t> logits;
+  std::vector<LogitSlice> rows;
+  // Only the lane uses these.
+  bool is_computed = false;
+  bool may_be_reused = true;
+  Micros used_at = 0;
+};
+
+struct HeadRequest {
+  Address hub;
+  Micros arrived = 0;
+  HeadCall call;  // without its inputs
+  std::shared_ptr<LogitTable> table;
+  // Only the request that is to compute the table has these.
+  std::shared_ptr<const PartWeights> weights;
+  QuantizedRows inputs;
+  StagedRows staged;
+  std::vector<SliceAnswer> answers;
+};
+
+// Computes the logits that some requests need, reading each weight once for all, and answers their questions.
+class HeadJob final : public Job {
+ public:
+  // `pool` may be null.
+  HeadJob(const EngineContext& context, ThreadPool* pool, std::vector<HeadRequest> all);
+
+  bool run_slice() override;
+  Micros busy_us() const { return busy_us_; }
+  uint32_t logit_ps() const { return logit_ps_; }
+
+  std::vector<HeadRequest> requests;
+
+ private:
+  void multiply();
+  // Calls task(request, index) for every index below count(request).
+  void for_each(const auto& count, const auto& task);
+
+  const Clock& clock_;
+  const Kernels& kernel_;
+  uint32_t width_;
+  ThreadPool* pool_;
+  Micros busy_us_ = 0;
+  uint32_t logit_ps_ = 0;
+};
+
+}  // namespace moehub
