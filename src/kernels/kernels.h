@@ -11,6 +11,7 @@
 #include "kernels/fixed_point.h"
 #include "kernels/isa.h"
 #include "kernels/layouts.h"
+#include "kernels/sampling.h"
 
 namespace moehub {
 
@@ -108,10 +109,7 @@ struct Kernels {
   void (*store_partial)(const int32_t* total, uint32_t count, uint8_t* partial);
   void (*add_partial)(const uint8_t* partial, uint32_t count, int32_t* total);
 
-  // `vocabulary` may be any number, and logits any within +-2^24. `logits`, which is overwritten, is padded
-  // as above, and `scratch` is twice as long.
-  Token (*sample)(int32_t* logits, uint32_t vocabulary, const Sampling& sampling, uint32_t min_p,
-                  uint32_t position, int32_t* scratch);
+  SamplingKernels sampling;
 };
 
 // `isa` must be supported.

@@ -33,5 +33,5 @@ constexpr Kernels kKernels{
     .store_weighted = store_weighted,
     .store_partial = store_partial,
     .add_partial = add_partial,
-    .sample = sample,
+    .sampling = kSamplingKernels,
 };

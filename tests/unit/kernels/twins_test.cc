@@ -293,22 +293,5 @@ TEST_P(TwinsTest, OneExpertsOutputIsAPartialAtAnyWeight) {
   });
 }
 
-TEST_P(TwinsTest, Sample) {
-  check([&](Dice& dice) {
-    const uint32_t vocabulary = dice.between(0, 30) == 0 ? 152'000 : dice.one_of({2, 17, 100, 4096, 9001});
-    Values padded = dice.within(round_up(vocabulary, kTile), dice.one_of({1, 40, 3000, 32'000, 1 << 24}));
-    const Sampling sampling{.seed = static_cast<uint64_t>(dice.between(0, 1 << 30)),
-                            .temperature = dice.one_of({0, 1, 655, 52429, 65536, 131072, UINT32_MAX}),
-                            .top_p = dice.one_of({0, 1, 32768, 62259, 65535, 65536, UINT32_MAX}),
-                            .top_k = dice.one_of({0, 0, 1, 2, 40, vocabulary - 1, vocabulary, UINT32_MAX})};
-    const uint32_t min_p = dice.one_of({0, 0, 1, 3277, 65536});
-    const uint32_t position = dice.between(0, 32768);
-    const Token expected = plain::sample(std::span(padded).first(vocabulary), sampling, position, min_p);
-    Values scratch(2 * padded.size());
-    RC_ASSERT(kernel_.sample(padded.data(), vocabulary, sampling, min_p, position, scratch.data()) ==
-              expected);
-  });
-}
-
 }  // namespace
 }  // namespace moehub
