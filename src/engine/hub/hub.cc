@@ -33,7 +33,8 @@ class Hub final : public Actor {
         flights_(context, routes_, watch_, std::bind_front(&Hub::on_given_up, this)),
         sender_(context, head, streams_, flights_, report_,
                 std::bind_front(&Recovery::keep_to_track, &recovery_)),
-        tokens_(context, head, streams_, report_, std::bind_front(&Hub::on_token, this)),
+        tokens_(context, head, streams_, routes_, report_,
+                {std::bind_front(&Hub::on_token, this), std::bind_front(&Recovery::locate, &recovery_)}),
         room_finder_(context, routes_, watch_),
         recovery_(context, streams_, routes_, watch_, report_,
                   {std::bind_front(&Hub::on_ready, this), std::bind_front(&Hub::give_way, this)}) {
@@ -45,6 +46,7 @@ class Hub final : public Actor {
     const Address from = envelope.from;
     now_ = context_.clock.now();
     if (envelope.read(done_)) return on_batch_done();
+    if (tokens_.take(envelope)) return;
     envelope.handle<TokensSaved>([&](const TokensSaved& saved) { on_saved(saved); });
     envelope.handle<FindRoom>([&](const FindRoom& request) {
       if (streams_.find(request.id)) return context_.transport.send(control_, RoomFound{request.id});
@@ -226,12 +228,9 @@ class Hub final : public Actor {
   void on_step_done(HubStream& stream, const Step& step, ByteView rows) {
     const uint32_t end = step.position + step.count;
     if (end <= stream.confirmed || end > stream.sent) return;
-    if (stream.is_scoring()) {
-      // The piece before it was lost or overtaken.
-      if (end - rows.size() / row_bytes_ > stream.wanted_row()) return recovery_.locate(stream, now_);
-      tokens_.score_prompt(stream, rows, end);
-      now_ = context_.clock.now();
-    }
+    // The piece before it may have been lost or overtaken.
+    if (stream.is_scoring() && !tokens_.score_prompt(stream, rows, end))
+      return recovery_.locate(stream, now_);
     if (stream.made() == 0) report_.prompt_tokens += end - stream.confirmed;
     if (!stream.decoding) piece_done_at_ = now_;
     stream.losses = 0;
