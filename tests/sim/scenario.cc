@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "model/head_share.h"
 #include "model/span_cache.h"
 #include "plan/cost_model.h"
 #include "plan/planner.h"
@@ -32,6 +33,13 @@ bool cap_experts(ClusterConfig& config, const ModelConfig& model) {
   if (!settle_layout(capped, model)) return false;
   config = capped;
   return true;
+}
+
+// As for a large head. The planner has not counted the shares of so small a one.
+void split_head(Scenario& scenario, const ModelConfig& model) {
+  scenario.layout.splits_head = scenario.layout.kind != LayoutKind::kPerLayer;
+  for (NodeConfig& node : scenario.config.nodes)
+    node.memory += scenario.layout.splits_head ? HeadShare::bytes_for(model, {0, model.vocabulary}) : 0;
 }
 
 }  // namespace
@@ -90,11 +98,12 @@ Scenario Scenario::draw(Dice& dice, const ModelConfig& model) {
   // As for large experts, whose placement takes other room than the planner has checked.
   scenario.layout.in_step =
       !scenario.layout.shards.empty() && !scenario.tight_memory && !scenario.small_workers && dice.one_in(2);
+  if (model.vocabulary > IdRange::kUnit) split_head(scenario, model);
   return scenario;
 }
 
 Micros Scenario::answer_time() const {
-  const Micros hops = layout.kind == LayoutKind::kSpans ? 3 : 8;
+  const Micros hops = (layout.kind == LayoutKind::kSpans ? 3 : 8) + (layout.splits_head ? 6 : 0);
   return 30 * hops * (delay.least + delay.jitter / 2) + 4 * disk_latency;
 }
 

@@ -9,7 +9,7 @@
 namespace moehub {
 namespace {
 
-ModelConfig micro_model(bool heavy) {
+ModelConfig micro_model(bool heavy, uint32_t vocabulary) {
   return {.name = heavy ? "heavy" : "light",
           .layers = 3,
           .experts = 4,
@@ -19,7 +19,7 @@ ModelConfig micro_model(bool heavy) {
           .query_heads = 1,
           .kv_heads = 1,
           .head_size = 16,
-          .vocabulary = 64,
+          .vocabulary = vocabulary,
           .context_limit = 512,
           .window = 16,
           .full_attention_period = 2};
@@ -27,7 +27,7 @@ ModelConfig micro_model(bool heavy) {
 
 }  // namespace
 
-Workload::Workload(bool heavy) : source_(micro_model(heavy)) {
+Workload::Workload(bool heavy, uint32_t vocabulary) : source_(micro_model(heavy, vocabulary)) {
   MOEHUB_CHECK(is_heavy(model()) == heavy);
   const ReferenceModel reference(source_);
   Dice dice(1);

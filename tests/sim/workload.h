@@ -25,8 +25,8 @@ class Workload {
   // The samples before this one are short. The rest wrap the cache rings and share prefixes.
   static constexpr uint32_t kFirstLongSample = 40;
 
-  // The engine schedules and checkpoints a heavy model differently.
-  explicit Workload(bool heavy);
+  // The engine schedules and checkpoints a heavy model differently. A head of over 64 ids is split.
+  explicit Workload(bool heavy, uint32_t vocabulary = 64);
 
   const ModelConfig& model() const { return source_.config(); }
   // Its first ids are the model's.
@@ -46,8 +46,13 @@ class Workload {
 struct Workloads {
   Workload light{false};
   Workload heavy{true};
+  Workload light_split{false, 700};
+  Workload heavy_split{true, 700};
 
-  Workload& for_seed(uint64_t seed) { return seed % 3 == 0 ? heavy : light; }
+  Workload& for_seed(uint64_t seed) {
+    if (seed % 5 == 0) return seed % 3 == 0 ? heavy_split : light_split;
+    return seed % 3 == 0 ? heavy : light;
+  }
 };
 
 }  // namespace moehub

@@ -129,6 +129,7 @@ class EngineCluster {
       node.actors.push_back(make_span_runner(context, *node.holdings));
     node.actors.push_back(is_hub ? make_hub(context, head_, nullptr)
                                  : make_expert_server(context, *node.holdings));
+    if (!is_hub) node.actors.push_back(make_head_server(context, *node.holdings));
     if (is_hub) node.actors.push_back(std::make_unique<HiddenWatcher>(checksums_, hidden_bytes(config())));
     node.actors.push_back(std::move(delays));
     for (const auto& actor : node.actors) lane.add(*actor);
@@ -272,8 +273,8 @@ class EngineCluster {
 
   SyntheticWeights source_;
   ReferenceModel reference_{source_};
-  HeadWeights head_ = *HeadWeights::load(source_);
   Layout layout_;
+  HeadWeights head_ = *HeadWeights::load(source_, layout_.splits_head);
   std::mt19937_64 random_;
   Settings settings_;
   std::map<NodeId, MemoryCheckpointDisk> disks_;
