@@ -1,6 +1,7 @@
 #include "engine/head/head_holders.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 namespace moehub {
@@ -9,9 +10,9 @@ namespace {
 // Each costs the hub a copy of the rows and six messages.
 constexpr size_t kMostSlices = 32;
 // Smaller differences come and go. Ignoring them keeps the hubs' slices alike, so that they share a read.
-constexpr double kLeastPaceRatio = 1.3;
+constexpr double kSpeedStep = 1.3;
 // However slow a holder seems, it gets enough ids to be measured again.
-constexpr double kMostPaceRatio = 8;
+constexpr double kMostSpeedSteps = 8;
 constexpr Micros kProbePeriod = 100 * kMillisecond;
 
 }  // namespace
@@ -57,8 +58,8 @@ std::vector<double> HeadHolders::speeds_of(std::span<const Address> holders) {
   for (const Address holder : holders) {
     const double pace = holders_[holder].logit_ps;
     const double speed = pace > 0 ? paces[(paces.size() - 1) / 2] / pace : 1;
-    const bool is_unusual = std::max(speed, 1 / speed) > kLeastPaceRatio;
-    speeds.push_back(is_unusual ? std::clamp(speed, 1 / kMostPaceRatio, kMostPaceRatio) : 1);
+    const double steps = std::trunc(std::log(speed) / std::log(kSpeedStep));
+    speeds.push_back(std::pow(kSpeedStep, std::clamp(steps, -kMostSpeedSteps, kMostSpeedSteps)));
   }
   return speeds;
 }

@@ -2,14 +2,13 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 
 #include "kernels/parallel_kernels.h"
 
 namespace moehub {
 namespace {
 
-// So much of the matrix stays in a core's cache while one request after another goes through it.
-constexpr size_t kChunkBytes = 128 << 10;
 // So that a holder's pace depends little on the size of its batches.
 constexpr size_t kRowsWorthARead = 8;
 constexpr size_t kRowsInATask = 4;
@@ -23,6 +22,7 @@ HeadJob::HeadJob(const EngineContext& context, ThreadPool* pool, std::vector<Hea
       width_(context.config.hidden),
       pool_(pool) {
   takes_team = true;
+  goes_first = true;
 }
 
 void HeadJob::for_each(const auto& count, const auto& task) {
@@ -46,7 +46,7 @@ bool HeadJob::run_slice() {
   for_each(new_rows, [&](HeadRequest& it, size_t row) { kernel_.restore_scales(width_, it.inputs[row]); });
   multiply();
   for_each(new_rows, [](HeadRequest& it, size_t row) {
-    it.table->rows[row].begin({it.table->logits[row], it.call.ids.count}, it.call.ids.first,
+    it.table->rows[row].begin({(*it.table->logits)[it.first_row + row], it.call.ids.count}, it.call.ids.first,
                               it.call.steerings[row]);
   });
   for_each([](const HeadRequest& it) { return it.answers.size(); },
@@ -60,27 +60,26 @@ bool HeadJob::run_slice() {
 
 void HeadJob::multiply() {
   const Micros began = clock_.now();
-  const auto chunk = static_cast<uint32_t>(round_up(kChunkBytes / width_, IdRange::kUnit));
-  std::vector<Product> products;
-  uint64_t work = 0;
+  std::map<Rows<int32_t>*, std::vector<QuantizedRow>> inputs;
   for (HeadRequest& request : requests) {
     if (!request.weights) continue;
-    const IdRange ids = request.call.ids;
-    const size_t rows = request.table->rows.size();
-    Rows<int32_t>& logits = request.table->logits;
-    logits.reshape(rows, logit_row_width(ids));
-    work += ids.count * (rows + kRowsWorthARead);
-    const HeadShare& share = request.weights->head;
-    kernel_.stage(share.rows(ids), {request.inputs.data(), rows}, request.staged);
-    for (Token first = ids.first, end = 0; first < ids.end(); first = end) {
-      end = std::min(first - first % chunk + chunk, ids.end());
-      products.push_back({share.rows({first, end - first}), request.inputs.data(), rows,
-                          logits[0] + (first - ids.first), logits.width(), OutputKind::kLogits,
-                          &request.staged});
-    }
+    std::vector<QuantizedRow>& rows = inputs[request.table->logits.get()];
+    request.first_row = rows.size();
+    rows.insert(rows.end(), request.inputs.data(), request.inputs.data() + request.table->rows.size());
   }
-  if (products.empty()) return;
-  std::ranges::sort(products, {}, [](const Product& product) { return product.matrix.data; });
+  std::vector<Product> products;
+  uint64_t work = 0;
+  for (const HeadRequest& request : requests) {
+    if (!request.weights || request.first_row > 0) continue;
+    const IdRange ids = request.call.ids;
+    Rows<int32_t>& logits = *request.table->logits;
+    const std::vector<QuantizedRow>& rows = inputs[&logits];
+    logits.reshape(rows.size(), logit_row_width(ids));
+    products.push_back({request.weights->head.rows(ids), rows.data(), rows.size(), logits[0], logits.width(),
+                        OutputKind::kLogits});
+    work += ids.count * (rows.size() + kRowsWorthARead);
+  }
+  if (work == 0) return;
   multiply_all(kernel_, products, pool_);
   logit_ps_ = std::clamp<uint64_t>((clock_.now() - began) * 1'000'000 / work, 1, UINT32_MAX);
 }

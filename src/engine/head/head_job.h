@@ -6,18 +6,16 @@
 #include "engine/context.h"
 #include "engine/holdings.h"
 #include "kernels/rows.h"
-#include "kernels/staged_rows.h"
 #include "protocol/head.h"
 
 namespace moehub {
 
 // A batch's logits for some ids, kept from one of its hub's calls to the next.
 struct LogitTable {
-  Rows<int32_t> logits;
+  std::shared_ptr<Rows<int32_t>> logits;  // shared by the tables that one product computes
   std::vector<LogitSlice> rows;
   // Only the lane uses these.
   bool is_computed = false;
-  bool may_be_reused = true;
   Micros used_at = 0;
 };
 
@@ -29,11 +27,11 @@ struct HeadRequest {
   // Only the request that is to compute the table has these.
   std::shared_ptr<const PartWeights> weights;
   QuantizedRows inputs;
-  StagedRows staged;
+  size_t first_row = 0;  // among the logits
   std::vector<SliceAnswer> answers;
 };
 
-// Computes the logits that some requests need, reading each weight once for all, and answers their questions.
+// Computes the logits that some requests need, and answers their questions.
 class HeadJob final : public Job {
  public:
   // `pool` may be null.

@@ -13,16 +13,17 @@ namespace {
 constexpr Micros kTableLife = 2 * kSecond;
 // The lane answers about this many logits itself, in a tenth of a millisecond, and so waits for no layer.
 constexpr size_t kMostLogitsOnTheLane = 256 << 10;
-constexpr size_t kMostSpareTables = 4;
+constexpr size_t kMostKeptBuffers = 8;
 
-// Answers hubs' questions about the logits of its spans' ids. Calls that wait together share one job.
+// Answers hubs' questions about the logits of its spans' ids. Calls that wait together share one product.
 class HeadServer final : public Actor {
  public:
   HeadServer(const EngineContext& context, Holdings& holdings) : context_(context), holdings_(holdings) {}
 
   void on_message(const Envelope& envelope) override {
-    envelope.handle<HeadCall>(
-        [&](HeadCall& call) { on_call({envelope.from, context_.clock.now(), std::move(call)}); });
+    envelope.handle<HeadCall>([&](HeadCall& call) {
+      on_call({envelope.from, context_.clock.now(), std::move(call)});
+    });
   }
 
   Micros poll() override {
@@ -34,10 +35,7 @@ class HeadServer final : public Actor {
     return sweep();
   }
 
-  void drop_buffers() override {
-    spare_logits_.clear();
-    for (const auto& [name, table] : tables_) table->may_be_reused = false;
-  }
+  void drop_buffers() override { buffers_.clear(); }
 
  private:
   struct TableName {
@@ -96,17 +94,22 @@ class HeadServer final : public Actor {
       std::memcpy(request.inputs[row].values, &request.call.inputs[row * row_bytes], row_bytes);
     request.table = std::make_shared<LogitTable>();
     request.table->rows.resize(rows);
-    if (!spare_logits_.empty()) {
-      request.table->logits = std::move(spare_logits_.back());
-      spare_logits_.pop_back();
-    }
+    const auto alike = std::ranges::find_if(waiting_, [&](const HeadRequest& other) {
+      return other.weights && other.call.ids == request.call.ids;
+    });
+    request.table->logits = alike != waiting_.end() ? alike->table->logits : free_buffer();
     return request.table;
   }
 
+  std::shared_ptr<Rows<int32_t>> free_buffer() {
+    for (const auto& buffer : buffers_) {
+      if (buffer.use_count() == 1) return buffer;
+    }
+    if (buffers_.size() == kMostKeptBuffers) buffers_.pop_back();
+    return buffers_.emplace_back(std::make_shared<Rows<int32_t>>());
+  }
+
   Tables::iterator retire(Tables::iterator entry) {
-    LogitTable& table = *entry->second;
-    if (entry->second.use_count() == 1 && table.may_be_reused && spare_logits_.size() < kMostSpareTables)
-      spare_logits_.push_back(std::move(table.logits));
     // After a pause there may be many calls that other holders have long since answered.
     std::erase_if(waiting_, [&](const HeadRequest& request) { return request.table == entry->second; });
     return tables_.erase(entry);
@@ -156,7 +159,7 @@ class HeadServer final : public Actor {
   Tables tables_;
   std::vector<HeadRequest> waiting_;
   std::optional<HeadJob> job_;
-  std::vector<Rows<int32_t>> spare_logits_;
+  std::vector<std::shared_ptr<Rows<int32_t>>> buffers_;
   Micros sweep_at_ = 0;
 };
 
