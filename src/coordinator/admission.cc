@@ -1,6 +1,7 @@
 #include "coordinator/admission.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -18,12 +19,13 @@ void Admission::remove_running(OwnerId owner) {
   forget_if_idle(owner);
 }
 
-bool Admission::has_room(OwnerId owner) const {
+bool Admission::has_room(OwnerId owner, uint32_t prompt_positions) const {
+  const uint64_t ahead = positions_ahead_of(prompt_positions);
   const uint32_t headroom = std::max(1U, max_running_ / 8);
-  const bool backlogged = backlog_ > headroom || prompt_positions_ > max_prompt_positions_;
+  const bool backlogged = backlog_ > headroom || ahead > max_prompt_positions_;
   if (running_ < max_running_ && !backlogged) return true;
   return runs_less_than_its_share(owner) && running_ < max_running_ + headroom && backlog_ <= 2 * headroom &&
-         prompt_positions_ / 3 * 2 <= max_prompt_positions_;
+         ahead / 3 * 2 <= max_prompt_positions_;
 }
 
 bool Admission::runs_less_than_its_share(OwnerId owner) const {
@@ -32,9 +34,10 @@ bool Admission::runs_less_than_its_share(OwnerId owner) const {
   return own * owners_.size() < std::min(running_, max_running_);
 }
 
-void Admission::enqueue(OwnerId owner, ReaderKey request, Micros now) {
+void Admission::enqueue(OwnerId owner, const Waiting& request) {
   std::deque<Waiting>& waiting = owners_[owner].waiting;
-  waiting.insert(std::ranges::upper_bound(waiting, now, {}, &Waiting::since), {request, now});
+  const auto order = [](const Waiting& one) { return std::pair(one.priority, one.since); };
+  waiting.insert(std::ranges::upper_bound(waiting, order(request), {}, order), request);
   ++queued_;
 }
 
@@ -44,30 +47,29 @@ void Admission::withdraw(OwnerId owner, ReaderKey request) {
   forget_if_idle(owner);
 }
 
-template <typename Rank>
-std::map<OwnerId, Admission::Use>::iterator Admission::first_waiting_owner(Rank rank) {
-  auto first = owners_.end();
-  for (auto owner = owners_.begin(); owner != owners_.end(); ++owner) {
-    if (owner->second.waiting.empty()) continue;
-    if (first == owners_.end() || rank(owner->second) < rank(first->second)) first = owner;
-  }
-  return first;
-}
-
 std::optional<ReaderKey> Admission::pop_next() {
   if (queued_ == 0) return std::nullopt;
-  const auto& [owner, use] =
-      *first_waiting_owner([](const Use& one) { return std::pair(one.running, one.waiting.front().since); });
-  if (!has_room(owner)) return std::nullopt;
-  const ReaderKey request = use.waiting.front().request;
+  std::optional<std::tuple<uint32_t, Micros, OwnerId, ReaderKey>> first;
+  for (const auto& [owner, use] : owners_) {
+    if (use.waiting.empty() || !has_room(owner, 0)) continue;
+    const auto next = std::ranges::find_if(
+        use.waiting, [this, id = owner](const Waiting& one) { return has_room(id, one.prompt_positions); });
+    if (next == use.waiting.end()) continue;
+    const std::tuple rank(use.running, next->since, owner, next->request);
+    first = std::min(first.value_or(rank), rank);
+  }
+  if (!first) return std::nullopt;
+  const auto [running, since, owner, request] = *first;
   withdraw(owner, request);
   return request;
 }
 
 std::optional<ReaderKey> Admission::pop_excess() {
   if (queued_ <= max_queued_) return std::nullopt;
-  const auto& [owner, use] = *first_waiting_owner([](const Use& one) {
-    return std::pair(-static_cast<int64_t>(one.running + one.waiting.size()), -one.waiting.back().since);
+  const auto& [owner, use] = *std::ranges::max_element(owners_, {}, [](const auto& entry) {
+    const auto& [running, waiting] = entry.second;
+    return waiting.empty() ? std::pair<size_t, Micros>()
+                           : std::pair(running + waiting.size(), waiting.back().since);
   });
   const ReaderKey request = use.waiting.back().request;
   withdraw(owner, request);
@@ -87,7 +89,7 @@ std::vector<ReaderKey> Admission::waiting_since(Micros time) const {
 Micros Admission::longest_wait(Micros now) const {
   Micros oldest = now;
   for (const auto& [owner, use] : owners_) {
-    if (!use.waiting.empty()) oldest = std::min(oldest, use.waiting.front().since);
+    for (const Waiting& one : use.waiting) oldest = std::min(oldest, one.since);
   }
   return now - oldest;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -8,6 +9,7 @@
 
 #include "base/clock.h"
 #include "protocol/reading.h"
+#include "protocol/scheduling.h"
 
 namespace moehub {
 
@@ -17,12 +19,20 @@ struct ReaderKey {
   auto operator<=>(const ReaderKey&) const = default;
 };
 
-// Decides which new requests start, wait or are turned away, sharing one coordinator fairly between owners.
+// Decides which new requests of one tier start, wait or are turned away, sharing one coordinator fairly
+// between owners.
 //
 // Up to `max_running` streams start. An owner with less than an equal share of those may go an eighth past
 // that limit, so it never waits for another owner's long answers to finish.
 class Admission {
  public:
+  struct Waiting {
+    ReaderKey request;
+    Micros since = 0;
+    int32_t priority = 0;
+    uint32_t prompt_positions = 0;
+  };
+
   Admission(uint32_t max_running, uint32_t max_queued, uint64_t max_prompt_positions)
       : max_running_(max_running), max_queued_(max_queued), max_prompt_positions_(max_prompt_positions) {}
 
@@ -32,17 +42,17 @@ class Admission {
   // Streams and requests that were let in but wait for cache room. While there are many, more would only join
   // them.
   void set_backlog(uint32_t streams) { backlog_ = streams; }
-  // A new stream's StreamOptions::prompt_weight(), until its first token.
-  void add_prompt(uint32_t positions) { prompt_positions_ += positions; }
-  void remove_prompt(uint32_t positions) { prompt_positions_ -= positions; }
+  // What a new stream has to compute before its first token.
+  void add_prompt(uint32_t positions) { prompt_positions_[is_long(positions)] += weight_of(positions); }
+  void remove_prompt(uint32_t positions) { prompt_positions_[is_long(positions)] -= weight_of(positions); }
   // Streams already running stay, whatever the new limit.
   void set_max_running(uint32_t streams) { max_running_ = streams; }
-  bool has_room(OwnerId owner) const;
+  bool has_room(OwnerId owner, uint32_t prompt_positions) const;
   // For a request that has found no room.
   enum class Limit : uint8_t { kStreams, kPrompts, kCaches };
   Limit limit_reached() const {
     if (running_ >= max_running_) return Limit::kStreams;
-    return prompt_positions_ > max_prompt_positions_ ? Limit::kPrompts : Limit::kCaches;
+    return positions_ahead_of(UINT32_MAX) > max_prompt_positions_ ? Limit::kPrompts : Limit::kCaches;
   }
   bool runs_less_than_its_share(OwnerId owner) const;
   bool runs_nothing(OwnerId owner) const {
@@ -50,11 +60,11 @@ class Admission {
   }
 
   // Follow it with pop_next() and then pop_excess(), each until it returns nothing.
-  void enqueue(OwnerId owner, ReaderKey request, Micros now);
+  void enqueue(OwnerId owner, const Waiting& request);
   void withdraw(OwnerId owner, ReaderKey request);
-  // The oldest request of the owner that runs fewest, if there is room for it.
+  // Of the owner that runs fewest, the most urgent and then the oldest request that there is room for.
   std::optional<ReaderKey> pop_next();
-  // The newest request of the owner that asks for most, if the queue is too long.
+  // The last request of the owner that asks for most, if the queue is too long.
   std::optional<ReaderKey> pop_excess();
   std::vector<ReaderKey> waiting_since(Micros time) const;
   // Of the requests that are waiting now.
@@ -64,17 +74,19 @@ class Admission {
   uint32_t queued() const { return queued_; }
 
  private:
-  struct Waiting {
-    ReaderKey request;
-    Micros since = 0;
-  };
   struct Use {
     uint32_t running = 0;
     std::deque<Waiting> waiting;
   };
 
-  template <typename Rank>
-  std::map<OwnerId, Use>::iterator first_waiting_owner(Rank rank);
+  static bool is_long(uint32_t positions) { return positions > kShortPromptRows; }
+  // One prompt alone never keeps out an owner who runs little.
+  uint64_t weight_of(uint32_t positions) const {
+    return positions <= max_prompt_positions_ ? positions : max_prompt_positions_ + 1;
+  }
+  uint64_t positions_ahead_of(uint32_t positions) const {
+    return prompt_positions_[0] + (is_long(positions) ? prompt_positions_[1] : 0);
+  }
   void forget_if_idle(OwnerId owner);
 
   uint32_t max_running_;
@@ -84,7 +96,16 @@ class Admission {
   uint32_t running_ = 0;
   uint32_t queued_ = 0;
   uint32_t backlog_ = 0;
-  uint64_t prompt_positions_ = 0;
+  std::array<uint64_t, 2> prompt_positions_{};  // of short prompts and of long ones
+};
+
+struct Admissions {
+  Admission people;
+  Admission flex;
+
+  Admission& of(const Precedence& precedence) { return precedence.flex ? flex : people; }
+  uint32_t running() const { return people.running() + flex.running(); }
+  uint32_t queued() const { return people.queued() + flex.queued(); }
 };
 
 }  // namespace moehub

@@ -36,13 +36,13 @@ uint32_t recent_losses(const Stream& stream, Micros now) {
 }  // namespace
 
 Driving::Driving(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
-                 Transport& transport, Replica& replica, Admission& admission)
+                 Transport& transport, Replica& replica, Admissions& admissions)
     : options_(options),
       condition_(condition),
       clock_(clock),
       transport_(transport),
       replica_(replica),
-      admission_(admission),
+      admissions_(admissions),
       self_(transport.self().node()),
       untold_(kLaneLimit) {}
 
@@ -183,12 +183,13 @@ void Driving::stop_hub(Stream& stream) {
 
 void Driving::hold_slot(Stream& stream, bool held) {
   if (std::exchange(stream.holds_slot, held) == held) return;
+  Admission& admission = admissions_.of(stream.precedence);
   if (held) {
-    admission_.add_running(stream.owner);
-    admission_.add_prompt(stream.prompt_positions);
+    admission.add_running(stream.owner);
+    admission.add_prompt(stream.prompt_positions);
   } else {
-    admission_.remove_running(stream.owner);
-    admission_.remove_prompt(stream.prompt_positions);
+    admission.remove_running(stream.owner);
+    admission.remove_prompt(stream.prompt_positions);
   }
 }
 
@@ -206,7 +207,7 @@ void Driving::on_token(Stream& stream, const TokenMade& made) {
 }
 
 void Driving::on_saved(Stream& stream) {
-  if (stream.holds_slot) admission_.remove_prompt(stream.prompt_positions);
+  if (stream.holds_slot) admissions_.of(stream.precedence).remove_prompt(stream.prompt_positions);
   stream.prompt_positions = 0;
   Drive& drive = stream.drive;
   if (drive.timed_at != kNever && stream.saved > drive.timed_index) {

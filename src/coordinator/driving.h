@@ -18,7 +18,7 @@ namespace moehub {
 class Driving {
  public:
   Driving(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
-          Transport& transport, Replica& replica, Admission& admission);
+          Transport& transport, Replica& replica, Admissions& admissions);
 
   // Call after any change to the stream but a new token. Returns when to call again, or kNever if nothing
   // here needs the stream any more.
@@ -61,7 +61,7 @@ class Driving {
   const AwakeClock& clock_;
   Transport& transport_;
   Replica& replica_;
-  Admission& admission_;
+  Admissions& admissions_;
   const NodeId self_;
   std::map<NodeId, Micros> fit_until_;
   std::vector<TokensSaved> untold_;  // by hub lane

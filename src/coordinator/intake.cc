@@ -23,10 +23,11 @@ constexpr size_t kMostBytesBeingSaved = 8 << 20;
 
 const char* message_of(Admission::Limit limit) {
   if (limit == Admission::Limit::kStreams)
-    return "this coordinator is serving as many streams as `max_running_streams` and `kept_tokens_per_s` "
-           "allow";
+    return "this coordinator is serving as many streams as `max_running_streams`, `planned_streams` and "
+           "`kept_tokens_per_s` allow";
   if (limit == Admission::Limit::kPrompts)
-    return "this coordinator has as many prompts under way as its workers can take within `stall_timeout_s`";
+    return "this coordinator has as many prompts under way as its workers can finish well within "
+           "`deadline_s`";
   return "the workers' cache memory is full";
 }
 
@@ -36,28 +37,32 @@ Reader::Unsaved& unsaved_of(Reader& reader) {
   return *reader.unsaved;
 }
 
+uint32_t prompt_length_of(Reader& reader) {
+  return unsaved_of(reader).submit.request.generation.prompt.size();
+}
+
 }  // namespace
 
 Intake::Intake(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
-               Transport& transport, Replica& replica, Admission& admission, PaceLimit& pace_limit,
-               Driving& driving, WatchedStreams& streams, StreamReaders& readers)
+               Transport& transport, Replica& replica, Admissions& admissions, Driving& driving,
+               WatchedStreams& streams, StreamReaders& readers)
     : options_(options),
       condition_(condition),
       clock_(clock),
       replica_(replica),
-      admission_(admission),
-      pace_limit_(pace_limit),
+      admissions_(admissions),
       driving_(driving),
       streams_(streams),
       readers_(readers),
-      room_(options, transport, admission) {}
+      room_(options, transport, admissions) {}
 
 void Intake::on_submit(Address from, Submit& submit) {
   Reader& reader = readers_.add({.key = {from, submit.reader},
                                  .stream = submit.id,
                                  .owner = submit.request.owner,
                                  .purpose = Purpose::kSubmit,
-                                 .up_to_date = submit.up_to_date && submit.idempotent});
+                                 .up_to_date = submit.up_to_date && submit.idempotent,
+                                 .precedence = submit.request.precedence});
   if (const Result<> valid = check_new_request(submit.request, options_.limits); !valid) {
     MOEHUB_PROBE("admission.invalid_request");
     return readers_.refuse(reader, Refusal::kUnavailable,
@@ -69,7 +74,9 @@ void Intake::on_submit(Address from, Submit& submit) {
   const Micros queued = std::min(submit.queued_for, options_.settings.queue_timeout - kShortestWait);
   reader.unsaved = {std::move(submit), queued > 0 ? clock_.now() - queued : kNever};
   const bool starts_now =
-      condition_.health.serving && admission_.has_room(reader.owner) && replica_.has_room_for(reader.owner);
+      condition_.health.serving &&
+      admissions_.of(reader.precedence).has_room(reader.owner, prompt_length_of(reader)) &&
+      replica_.has_room_for(reader.owner);
   // A retry of a request that was accepted is a resume, and is owed a place however full this node is.
   if (!starts_now && may_join_twin(reader)) {
     MOEHUB_PROBE("admission.looked_for_earlier_attempt");
@@ -90,9 +97,9 @@ void Intake::on_attach(Address from, const Attach& attach, bool cancels) {
 
 void Intake::on_hub_report(Lane hub, const HubReport& report) {
   hub_backlogs_[hub] = report.waiting_streams;
-  pace_limit_.on_report(hub, report);
-  admission_.set_max_running(pace_limit_.streams());
-  admission_.set_backlog(std::reduce(hub_backlogs_.begin(), hub_backlogs_.end()));
+  const uint32_t backlog = std::reduce(hub_backlogs_.begin(), hub_backlogs_.end());
+  admissions_.flex.set_backlog(backlog);
+  admissions_.people.set_backlog(backlog - std::min(backlog, admissions_.flex.running()));
   note_room();
 }
 
@@ -125,9 +132,14 @@ void Intake::try_again(Reader& reader) {
 void Intake::tick() {
   join_twins();
   admit_waiting();
-  for (const ReaderKey& key : admission_.waiting_since(clock_.now() - longest_wait()))
-    turn_away(readers_.at(key));
+  for (const ReaderKey& key : waiting_since(clock_.now() - longest_wait())) turn_away(readers_.at(key));
   review_room_requests();
+}
+
+std::vector<ReaderKey> Intake::waiting_since(Micros time) const {
+  std::vector<ReaderKey> keys = admissions_.people.waiting_since(time);
+  std::ranges::copy(admissions_.flex.waiting_since(time), std::back_inserter(keys));
+  return keys;
 }
 
 Reader* Intake::finding_room(ReaderKey key) {
@@ -182,18 +194,20 @@ void Intake::enqueue(Reader& reader) {
   reader.stage.enter(RequestStage::kQueued);
   Micros& first_queued_at = unsaved_of(reader).first_queued_at;
   first_queued_at = std::min(first_queued_at, clock_.now());
-  admission_.enqueue(reader.owner, reader.key, first_queued_at);
+  Admission& admission = admissions_.of(reader.precedence);
+  admission.enqueue(reader.owner,
+                    {reader.key, first_queued_at, reader.precedence.priority, prompt_length_of(reader)});
   admit_waiting();
-  while (const auto excess = admission_.pop_excess()) turn_away(readers_.at(*excess));
+  while (const auto excess = admission.pop_excess()) turn_away(readers_.at(*excess));
 }
 
 // A waiting request becomes a resume once another attempt at it is accepted, here or by a peer.
 void Intake::join_twins() {
-  for (const ReaderKey& key : admission_.waiting_since(clock_.now())) {
+  for (const ReaderKey& key : waiting_since(clock_.now())) {
     Reader& reader = readers_.at(key);
     if (!may_join_twin(reader) || !leaves_queue_for_twin(reader)) continue;
     MOEHUB_PROBE("admission.joined_twin");
-    admission_.withdraw(reader.owner, key);
+    admissions_.of(reader.precedence).withdraw(reader.owner, key);
     readers_.join(reader);
   }
 }
@@ -215,8 +229,10 @@ void Intake::admit_waiting() {
     if (const std::optional<ReaderKey> key = room_.next_with_room()) {
       Reader* reader = finding_room(*key);
       room_.remove(*key, reader != nullptr && save(*reader, room_.cached_tokens(*key)));
-    } else if (const std::optional<ReaderKey> next = admission_.pop_next()) {
+    } else if (const std::optional<ReaderKey> next = admissions_.people.pop_next()) {
       find_room(readers_.at(*next));
+    } else if (const std::optional<ReaderKey> flex = admissions_.flex.pop_next()) {
+      find_room(readers_.at(*flex));
     } else {
       return;
     }
@@ -253,7 +269,8 @@ bool Intake::save(Reader& reader, uint32_t cached_tokens) {
     stream.creating = true;
     bytes_being_saved_ += being_saved_.emplace_back(stream.id, encoded_bytes(request)).second;
     stream.owner = reader.owner;
-    stream.prompt_positions = options_.prompt_weight(request.generation.prompt.size());
+    stream.precedence = request.precedence;
+    stream.prompt_positions = request.generation.prompt.size() - cached_tokens;
     stream.has_reserved_room = true;
     driving_.hold_slot(stream, true);
     request.cached_tokens = cached_tokens;
@@ -271,11 +288,12 @@ bool Intake::save(Reader& reader, uint32_t cached_tokens) {
 void Intake::turn_away(Reader& reader) {
   if (condition_.health.serving) {
     MOEHUB_PROBE("admission.overloaded");
+    const Admission& admission = admissions_.of(reader.precedence);
     // Each retry is read and tokenized again, and one sooner than the queue moves would only be refused.
-    const Micros retry_after = std::clamp(admission_.longest_wait(clock_.now()), kSecond, kLongestRetryAfter);
+    const Micros retry_after = std::clamp(admission.longest_wait(clock_.now()), kSecond, kLongestRetryAfter);
     const bool was_let_in = reader.stage == RequestStage::kFindingRoom;
     readers_.refuse(reader, Refusal::kOverloaded,
-                    message_of(was_let_in ? Admission::Limit::kCaches : admission_.limit_reached()),
+                    message_of(was_let_in ? Admission::Limit::kCaches : admission.limit_reached()),
                     retry_after / kSecond);
   } else {
     MOEHUB_PROBE("admission.not_serving");

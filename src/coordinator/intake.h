@@ -4,7 +4,6 @@
 #include <utility>
 #include <vector>
 
-#include "coordinator/pace_limit.h"
 #include "coordinator/room_requests.h"
 #include "coordinator/stream_readers.h"
 
@@ -15,8 +14,8 @@ namespace moehub {
 class Intake {
  public:
   Intake(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
-         Transport& transport, Replica& replica, Admission& admission, PaceLimit& pace_limit,
-         Driving& driving, WatchedStreams& streams, StreamReaders& readers);
+         Transport& transport, Replica& replica, Admissions& admissions, Driving& driving,
+         WatchedStreams& streams, StreamReaders& readers);
 
   void on_submit(Address from, Submit& submit);
   void on_attach(Address from, const Attach& attach, bool cancels);
@@ -26,10 +25,10 @@ class Intake {
   void try_again(Reader& reader);
 
   // Something that Admission counts has ended, so call admit_waiting() before the lane sleeps.
-  void note_room() { may_admit_ |= admission_.queued() > 0 || room_.next_with_room(); }
+  void note_room() { may_admit_ |= admissions_.queued() > 0 || room_.next_with_room(); }
   bool may_admit() const { return may_admit_; }
-  // The requests that are not saved yet.
-  uint32_t queued() const { return admission_.queued() + room_.size(); }
+  // The requests that are not saved yet, except flex ones that wait for spare capacity.
+  uint32_t queued() const { return admissions_.people.queued() + room_.size(); }
   void admit_waiting();
   // Call a few times a second.
   void tick();
@@ -37,6 +36,7 @@ class Intake {
  private:
   void enqueue(Reader& reader);
   Micros longest_wait() const;
+  std::vector<ReaderKey> waiting_since(Micros time) const;
   void join_twins();
   void find_room(Reader& reader);
   // Null if that reader has left.
@@ -56,8 +56,7 @@ class Intake {
   const Condition& condition_;
   const AwakeClock& clock_;
   Replica& replica_;
-  Admission& admission_;
-  PaceLimit& pace_limit_;
+  Admissions& admissions_;
   Driving& driving_;
   WatchedStreams& streams_;
   StreamReaders& readers_;

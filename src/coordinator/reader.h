@@ -52,6 +52,7 @@ struct Reader {
   bool up_to_date = false;  // these two are as in Attach
   NodeId failed = 0;
   Micros came_at = 0;
+  Precedence precedence;  // of the request that it submits
 
   CheckedStage stage{RequestStage::kArrived};
   Micros progress_at = 0;

@@ -12,28 +12,30 @@ void RoomRequests::add(const Reader& reader, Micros arrived_wall) {
   const Generation& generation = submit.request.generation;
   const auto prompt = static_cast<uint32_t>(generation.prompt.size());
   remove(reader.key);
+  Admission& admission = admissions_.of(reader.precedence);
   // The oldest goes first. But an owner that runs little goes ahead of all that wait, here or at a peer, and
   // one that runs nothing ahead of those too.
-  const Micros handicaps = admission_.runs_nothing(reader.owner)               ? 0
-                           : admission_.runs_less_than_its_share(reader.owner) ? 1
-                                                                               : 2;
+  const Micros handicaps = admission.runs_nothing(reader.owner)               ? 0
+                           : admission.runs_less_than_its_share(reader.owner) ? 1
+                                                                              : 2;
   const Micros turn = arrived_wall + handicaps * options_.settings.queue_timeout;
-  const Entry& entry = entries_[reader.key] = {reader.stream, reader.owner, options_.prompt_weight(prompt),
+  const Entry& entry = entries_[reader.key] = {reader.stream, reader.owner, reader.precedence, prompt,
                                                CacheName::of(reader.stream, generation).generation_hash};
   by_stream_.emplace(reader.stream, reader.key);
-  admission_.add_running(entry.owner);
-  admission_.add_prompt(entry.prompt_positions);
-  transport_.send(hub_of(reader.stream),
-                  FindRoom{reader.stream, generation, static_cast<uint64_t>(turn),
-                           submit.may_displace_mirrors, reader.owner, submit.request.cache_salt});
+  admission.add_running(entry.owner);
+  admission.add_prompt(entry.prompt_positions);
+  transport_.send(
+      hub_of(reader.stream),
+      FindRoom{reader.stream, generation, static_cast<uint64_t>(turn), submit.may_displace_mirrors,
+               reader.owner, submit.request.cache_salt, reader.precedence.flex, submit.request.team});
 }
 
 void RoomRequests::remove(ReaderKey key, bool takes_it) {
   const auto removed = entries_.extract(key);
   if (!removed) return;
   const Entry& entry = removed.mapped();
-  admission_.remove_running(entry.owner);
-  admission_.remove_prompt(entry.prompt_positions);
+  admissions_.of(entry.precedence).remove_running(entry.owner);
+  admissions_.of(entry.precedence).remove_prompt(entry.prompt_positions);
   std::erase(with_room_, key);
   const auto [first, end] = by_stream_.equal_range(entry.stream);
   by_stream_.erase(std::find_if(first, end, [&](const auto& it) { return it.second == key; }));

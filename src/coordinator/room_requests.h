@@ -14,8 +14,8 @@ namespace moehub {
 // yet, but count as running.
 class RoomRequests {
  public:
-  RoomRequests(const StreamOptions& options, Transport& transport, Admission& admission)
-      : options_(options), transport_(transport), admission_(admission) {}
+  RoomRequests(const StreamOptions& options, Transport& transport, Admissions& admissions)
+      : options_(options), transport_(transport), admissions_(admissions) {}
 
   // For a reader that has its unsaved request. `arrived_wall` orders it among those that wait.
   void add(const Reader& reader, Micros arrived_wall);
@@ -34,6 +34,7 @@ class RoomRequests {
   struct Entry {
     StreamId stream;
     OwnerId owner = 0;
+    Precedence precedence;
     uint32_t prompt_positions = 0;
     uint64_t generation_hash = 0;
     uint32_t cached_tokens = 0;
@@ -43,7 +44,7 @@ class RoomRequests {
 
   const StreamOptions& options_;
   Transport& transport_;
-  Admission& admission_;
+  Admissions& admissions_;
   std::map<ReaderKey, Entry> entries_;
   std::multimap<StreamId, ReaderKey> by_stream_;
   std::deque<ReaderKey> with_room_;

@@ -18,18 +18,9 @@ struct StreamOptions {
   uint64_t model_fingerprint = 0;
   std::vector<NodeId> members;  // the group's coordinators, in the same order on each
   uint64_t takeover = 0;        // as in ReplicaOptions
+  // Of the prompts under way at one coordinator, so that all are done well within their deadline.
   uint64_t max_prompt_positions = std::numeric_limits<uint64_t>::max();
-  uint32_t prompt_turn_rows = UINT32_MAX;  // that a prompt computes before it is the next one's turn
   TokenLimits limits{.vocabulary = UINT32_MAX, .context_limit = UINT32_MAX};
-
-  // What a prompt counts towards `max_prompt_positions`. Each must get its turn well within the stall
-  // timeout, and all must be done as well within the deadline. One alone never keeps out an owner who runs
-  // little.
-  uint32_t prompt_weight(uint32_t length) const {
-    const uint64_t whole = uint64_t{length} * settings.stall_timeout / settings.deadline;
-    const uint64_t most = std::min<uint64_t>(max_prompt_positions, UINT32_MAX - 1) + 1;
-    return std::max<uint64_t>(std::min(length, prompt_turn_rows), std::min(whole, most));
-  }
 };
 
 // Times below are on the AwakeClock.
@@ -61,6 +52,7 @@ struct Following {
 struct Stream {
   StreamId id;
   OwnerId owner = 0;
+  Precedence precedence;
   bool creating = false;
   bool opened = false;
   bool holds_slot = false;         // counted by Admission

@@ -28,13 +28,13 @@ bool needs_another_model(const RecordView& record, const StreamOptions& options)
 
 StreamReaders::StreamReaders(const StreamOptions& options, const Condition& condition,
                              const AwakeClock& clock, Transport& transport, Replica& replica,
-                             Admission& admission, const Driving& driving, WatchedStreams& streams)
+                             Admissions& admissions, const Driving& driving, WatchedStreams& streams)
     : options_(options),
       condition_(condition),
       clock_(clock),
       transport_(transport),
       replica_(replica),
-      admission_(admission),
+      admissions_(admissions),
       driving_(driving),
       streams_(streams),
       could_drive_at_(clock.now()) {}
@@ -363,7 +363,7 @@ void StreamReaders::leave_stream(Reader& reader, bool with_grace) {
 
 void StreamReaders::remove(Reader& reader, bool with_grace) {
   const ReaderKey key = reader.key;
-  if (reader.stage == RequestStage::kQueued) admission_.withdraw(reader.owner, key);
+  if (reader.stage == RequestStage::kQueued) admissions_.of(reader.precedence).withdraw(reader.owner, key);
   leave_stream(reader, with_grace);
   readers_.erase(key);
 }

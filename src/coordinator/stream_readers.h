@@ -15,7 +15,7 @@ namespace moehub {
 class StreamReaders {
  public:
   StreamReaders(const StreamOptions& options, const Condition& condition, const AwakeClock& clock,
-                Transport& transport, Replica& replica, Admission& admission, const Driving& driving,
+                Transport& transport, Replica& replica, Admissions& admissions, const Driving& driving,
                 WatchedStreams& streams);
 
   // Replaces an earlier reader with that key. A reader stays in place until it is refused, ended or detached.
@@ -72,7 +72,7 @@ class StreamReaders {
   const AwakeClock& clock_;
   Transport& transport_;
   Replica& replica_;
-  Admission& admission_;
+  Admissions& admissions_;
   const Driving& driving_;
   WatchedStreams& streams_;
 

@@ -16,6 +16,11 @@ constexpr Micros kSweepInterval = 500 * kMillisecond;
 // Bounds the work that one sweep can start after a long outage.
 constexpr size_t kMostOpensPerSweep = 512;
 
+// The scheduler sets how many may run.
+Admission admission_for(const StreamOptions& options) {
+  return {0, options.settings.max_queued_streams, options.max_prompt_positions};
+}
+
 }  // namespace
 
 StreamService::StreamService(StreamOptions options, const Clock& clock, Transport& transport, Store& store,
@@ -26,13 +31,12 @@ StreamService::StreamService(StreamOptions options, const Clock& clock, Transpor
       transport_(transport),
       replica_(replica_options(options_.settings, options_.members, options_.takeover), clock, transport,
                store, *this, seed),
-      pace_limit_(options_.settings),
-      admission_(pace_limit_.streams(), options_.settings.max_queued_streams, options_.max_prompt_positions),
-      driving_(options_, condition_, clock_, transport, replica_, admission_),
+      admissions_{admission_for(options_), admission_for(options_)},
+      scheduler_(options_, clock_, transport, admissions_),
+      driving_(options_, condition_, clock_, transport, replica_, admissions_),
       streams_(replica_, clock_),
-      readers_(options_, condition_, clock_, transport, replica_, admission_, driving_, streams_),
-      intake_(options_, condition_, clock_, transport, replica_, admission_, pace_limit_, driving_, streams_,
-              readers_) {}
+      readers_(options_, condition_, clock_, transport, replica_, admissions_, driving_, streams_),
+      intake_(options_, condition_, clock_, transport, replica_, admissions_, driving_, streams_, readers_) {}
 
 void StreamService::on_message(const Envelope& envelope) {
   switch (envelope.kind >> 8) {
@@ -107,6 +111,7 @@ void StreamService::on_driving_message(const Envelope& envelope) {
       if (Stream* stream = streams_.find_opened(made.id)) driving_.on_token(*stream, made);
     }
   }
+  scheduler_.on_message(envelope);
   envelope.handle<RowsComputed>([&](const RowsComputed& rows) {
     Stream* stream = streams_.find_opened(rows.id);
     if (stream == nullptr || rows.end <= stream->rows_computed) return;
@@ -147,6 +152,7 @@ void StreamService::on_link_down(Address peer) {
   replica_.on_link_down(peer);
   readers_.detach_lane(peer);
   if (peer.lane() != kControlLane || std::ranges::count(options_.members, peer.node()) == 0) return;
+  scheduler_.on_link_down(peer.node());
   for (auto& [id, stream] : streams_) {
     if (stream.opened && stream.drive.number == 0) streams_.review_soon(stream);
   }
@@ -157,13 +163,15 @@ Micros StreamService::poll() {
   if (now >= next_tick_) tick();
   readers_.serve_owed();
   while (streams_.next_review_at() <= now) review(streams_.next_to_review());
+  if (scheduler_.poll()) intake_.note_room();
   if (intake_.may_admit()) intake_.admit_waiting();
   // The replica goes after those, since every call to it needs a poll afterwards.
   const Micros records_due = replica_.poll();
   driving_.tell_hubs();
   const Micros due = intake_.may_admit()
                          ? now
-                         : std::min({next_tick_, streams_.next_review_at(), readers_.next_look_for_room()});
+                         : std::min({next_tick_, scheduler_.next_due(), streams_.next_review_at(),
+                                     readers_.next_look_for_room()});
   return std::min(records_due, clock_.sleep_until(due));
 }
 
@@ -190,10 +198,12 @@ void StreamService::on_opened(const StreamId& id) {
   Stream& stream = streams_.at(id);
   const std::optional<RecordView> record = replica_.view(id);
   MOEHUB_CHECK(record.has_value());
-  driving_.hold_slot(stream, stream.holds_slot && stream.owner == record->request.owner);
+  driving_.hold_slot(stream, stream.holds_slot && stream.owner == record->request.owner &&
+                                 stream.precedence == record->request.precedence);
   stream.opened = true;
   if (stream.creating) intake_.note_room();
   stream.owner = record->request.owner;
+  stream.precedence = record->request.precedence;
   stream.saved = record->saved.size();
   readers_.on_opened(stream);
   review(stream);

@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "coordinator/intake.h"
+#include "coordinator/scheduler.h"
 #include "streams/ledger/usage_rows.h"
 
 namespace moehub {
@@ -25,7 +26,7 @@ class StreamService final : public Actor, private RecordListener {
   CoordinatorState state() const;
   uint32_t queued_requests() const { return intake_.queued(); }
   // No reader, queued request or watched record is left.
-  bool idle() const { return readers_.empty() && streams_.size() == 0 && admission_.running() == 0; }
+  bool idle() const { return readers_.empty() && streams_.size() == 0 && admissions_.running() == 0; }
 
  private:
   void on_reader_message(const Envelope& envelope);
@@ -53,8 +54,8 @@ class StreamService final : public Actor, private RecordListener {
   Transport& transport_;
   Condition condition_;
   Replica replica_;
-  PaceLimit pace_limit_;
-  Admission admission_;
+  Admissions admissions_;
+  Scheduler scheduler_;
   Driving driving_;
   WatchedStreams streams_;
   StreamReaders readers_;

@@ -130,8 +130,6 @@ struct HubReport {
   static constexpr MessageKind kKind = 0x0206;
   uint32_t running_streams = 0;
   uint32_t waiting_streams = 0;  // for cache room or a lost part, saved or not
-  uint32_t decoding_streams = 0;
-  uint32_t room_streams = 0;  // how many could decode at the kept pace
   uint64_t tokens = 0;
   uint64_t prompt_tokens = 0;
   uint64_t reused_prompt_tokens = 0;

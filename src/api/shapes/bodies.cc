@@ -68,6 +68,19 @@ Parsed<> parse_cache_salt(const json& body, Request& request) {
                       fmt::format("must be a string of 1 to {} bytes", kMaxCacheSaltBytes));
 }
 
+// OpenAI's other tiers all mean the usual one.
+Parsed<> parse_precedence(const json& body, Precedence& precedence) {
+  if (const json* tier = find_field(body, "service_tier")) {
+    if (!tier->is_string()) return refuse_field("service_tier", "invalid_type", "must be a string");
+    precedence.flex = *tier == "flex";
+  }
+  const json* priority = find_field(body, "priority");
+  if (priority == nullptr) return {};
+  if (!priority->is_number_integer()) return refuse_field("priority", "invalid_type", "must be an integer");
+  precedence.priority = static_cast<int32_t>(std::clamp<double>(*priority, INT32_MIN, INT32_MAX));
+  return {};
+}
+
 // Fills in how the answer is to be delivered and worded.
 Parsed<> parse_delivery(const json& body, const Served& served, Submission& submission,
                         Presentation& presentation) {
@@ -231,9 +244,10 @@ ApiResult<Order> BodyParser::order_of(json body, const Posted& posted, const Ser
     Submission first{.request = {std::move(parsed->generation), owner, options_.model_fingerprint},
                      .idempotent = !key.empty()};
     Presentation& presentation = parsed->presentation;
-    const Parsed<> delivery = parse_cache_salt(body, first.request).and_then([&] {
-      return parse_delivery(body, served, first, presentation);
-    });
+    const Parsed<> delivery =
+        parse_cache_salt(body, first.request)
+            .and_then([&] { return parse_precedence(body, first.request.precedence); })
+            .and_then([&] { return parse_delivery(body, served, first, presentation); });
     if (!delivery) return tl::unexpected(bad_request(delivery.error()));
     for (size_t sample = 0; sample < choices->per_prompt; ++sample) {
       Submission& choice = order.choices.emplace_back(first);

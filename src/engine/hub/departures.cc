@@ -33,8 +33,7 @@ void Departures::add(const HubStream& stream) {
   if (!last_used_ || last_used_->first != stream.route)
     last_used_ = &*platforms_.try_emplace(stream.route).first;
   Platform& platform = last_used_->second;
-  platform.first_sent_at =
-      platform.waiting.empty() ? stream.sent_at : std::min(platform.first_sent_at, stream.sent_at);
+  platform.last_left_at.push_back(stream.sent_at);
   platform.waiting.push_back(Ticket::of(stream));
 }
 
@@ -55,33 +54,44 @@ std::vector<Ticket> Departures::take_all() {
   for (auto& [route, platform] : platforms_) {
     all.insert(all.end(), platform.waiting.begin(), platform.waiting.end());
     platform.waiting.clear();
+    platform.last_left_at.clear();
   }
   return all;
 }
 
-Micros Departures::poll(Micros least_period, Micros now) {
+size_t Departures::next_batch(const Platform& platform, size_t all_streams) const {
+  const size_t waiting = platform.waiting.size();
+  if (waiting == 0 || platform.batches_away >= most_batches_) return 0;
+  const size_t share = (2 * light_batches_ * platform.streams() + all_streams) / (2 * all_streams);
+  const size_t usual =
+      std::clamp<size_t>(platform.streams() / std::max<size_t>(batches_per_route_, share), 1, most_streams_);
+  if (2 * waiting < usual && few_streams_wait_) return 0;
+  return waiting /
+         std::clamp<size_t>((waiting + usual / 2) / usual, 1, most_batches_ - platform.batches_away);
+}
+
+Micros Departures::poll(Micros period, Micros now) {
   Micros next = kNever;
   size_t all_streams = 0;
   for (const auto& [route, platform] : platforms_) all_streams += platform.streams();
-  for (auto& [route, platform] : platforms_) {
-    const size_t waiting = platform.waiting.size();
-    if (waiting == 0 || platform.batches_away >= most_batches_) continue;
-    const size_t share = (2 * light_batches_ * platform.streams() + all_streams) / (2 * all_streams);
-    const size_t usual = std::clamp<size_t>(platform.streams() / std::max<size_t>(batches_per_route_, share),
-                                            1, most_streams_);
-    if (2 * waiting < usual && few_streams_wait_) continue;
-    if (now < platform.first_sent_at + least_period) {
-      next = std::min(next, platform.first_sent_at + least_period);
-      continue;
+  for (;;) {
+    std::pair<const Route, Platform>* oldest = nullptr;
+    for (auto& entry : platforms_) {
+      if (next_batch(entry.second, all_streams) > 0 &&
+          (!oldest || entry.second.last_left_at.front() < oldest->second.last_left_at.front()))
+        oldest = &entry;
     }
-    leaving_.swap(platform.waiting);
-    const size_t batches =
-        std::clamp<size_t>((waiting + usual / 2) / usual, 1, most_batches_ - platform.batches_away);
-    for (size_t batch = 0; batch < batches; ++batch) {
-      const size_t first = waiting * batch / batches;
-      send_(route, std::span(leaving_).subspan(first, waiting * (batch + 1) / batches - first));
-    }
-    leaving_.clear();
+    if (oldest && period > 0 && now < next_turn_) next = next_turn_;
+    if (!oldest || next != kNever) break;
+    Platform& platform = oldest->second;
+    const auto count = static_cast<Micros>(next_batch(platform, all_streams));
+    // Turns that went unused are made up for, but only the latest.
+    next_turn_ =
+        std::clamp(next_turn_, now - period / 4, now) + period * count / static_cast<Micros>(all_streams);
+    leaving_.assign(platform.waiting.begin(), platform.waiting.begin() + count);
+    platform.waiting.erase(platform.waiting.begin(), platform.waiting.begin() + count);
+    platform.last_left_at.erase(platform.last_left_at.begin(), platform.last_left_at.begin() + count);
+    send_(oldest->first, leaving_);
   }
   last_used_ = nullptr;
   std::erase_if(platforms_,

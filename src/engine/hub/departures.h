@@ -26,18 +26,22 @@ class Departures {
   void note_back(const Route& route, uint32_t streams);
   // Every waiting stream, to be added again.
   std::vector<Ticket> take_all();
-  // No stream leaves sooner than `least_period` after it last did.
-  Micros poll(Micros least_period, Micros now);
+  // Streams leave once in `period` at most. Their batches are spread evenly over it, since a convoy would
+  // only queue at each span while the others idle.
+  Micros poll(Micros period, Micros now);
 
  private:
   struct Platform {
     std::vector<Ticket> waiting;
-    Micros first_sent_at = 0;  // the earliest of theirs
+    std::vector<Micros> last_left_at;  // for each of those
     uint32_t away = 0;
     uint32_t batches_away = 0;
 
     size_t streams() const { return waiting.size() + away; }
   };
+
+  // 0 if those that are waiting should wait for more.
+  size_t next_batch(const Platform& platform, size_t all_streams) const;
 
   Send send_;
   uint32_t batches_per_route_;
@@ -48,6 +52,7 @@ class Departures {
   std::map<Route, Platform> platforms_;
   std::pair<const Route, Platform>* last_used_ = nullptr;
   std::vector<Ticket> leaving_;
+  Micros next_turn_ = 0;
 };
 
 }  // namespace moehub

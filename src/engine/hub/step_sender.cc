@@ -1,5 +1,7 @@
 #include "engine/hub/step_sender.h"
 
+#include "engine/waits.h"
+
 namespace moehub {
 namespace {
 
@@ -17,33 +19,49 @@ StepSender::StepSender(const EngineContext& context, const HeadWeights& head, co
       report_(report),
       keep_to_track_(std::move(keep_to_track)),
       row_bytes_(hidden_bytes(context.config)),
-      pace_(context.settings),
       departures_(context, std::bind_front(&StepSender::send_decoding, this)),
-      pieces_(context, streams) {}
+      pieces_(context, streams),
+      flex_(streams),
+      load_{.sizes = {tuning_.pass_prompt_rows, tuning_.prompt_window, tuning_.gathers}} {}
 
-void StepSender::review_pace() {
-  pace_.note_wire(flights_.wire_us());
-  pieces_.give_way(pace_.is_late(flights_.step_us(), report_.decoding_streams));
-  report_.room_streams = pace_.room(flights_.step_us(), report_.decoding_streams);
+void StepSender::allow(const Allowance& allowance, Micros now) {
+  allowance_ = allowance;
+  pieces_.allow(allowance, now);
+  flex_.allow(allowance.flex_decoding);
+}
+
+void StepSender::add_decoding(const HubStream& stream) {
+  if (!stream.precedence.flex || flex_.keeps_turn(stream)) departures_.add(stream);
 }
 
 Micros StepSender::poll(Micros now) {
   now_ = now;
+  const Micros next_report = report_load();
+  while (HubStream* stream = flex_.next_to_go_on()) {
+    // Its pause is no gap that anybody waits through.
+    stream->progress_at = now_;
+    if (keep_to_track_(*stream, now_)) add_decoding(*stream);
+  }
   // Streams that have recovered keep no more than their pace while others are still paused.
-  const Micros next = departures_.poll(pieces_.has_replay_waiting()
-                                           ? pace_.kept_period_us()
-                                           : pace_.period_us(flights_.step_us(), report_.decoding_streams),
-                                       now_);
-  while (HubStream* stream = pieces_.next()) {
+  const uint32_t pace = context_.settings.kept_tokens_per_s;
+  const Micros next_departure = departures_.poll(
+      pace > 0 && pieces_.has_replay_waiting() ? kSecond / pace : allowance_.period_us, now_);
+  send_pieces();
+  return std::min(next_departure, next_report);
+}
+
+void StepSender::send_pieces() {
+  while (HubStream* stream = pieces_.next(now_)) {
     if (!keep_to_track_(*stream, now_)) continue;
     Flight flight{stream->route};
     const uint32_t piece = tuning_.piece_rows(stream->sent);
     const uint32_t end = stream->tokens.size();
     add_step(flight, *stream, std::min(piece - stream->sent % piece, end - stream->sent));
-    pieces_.note_sent(flight.rows);
+    pieces_.note_sent(*stream, flight.rows);
+    batch_.rank = pieces_.rank_of(*stream);
+    batch_.prompt_share = stream->precedence.flex ? kUsualPromptShare : allowance_.prompt_share;
     send(std::move(flight));
   }
-  return next;
 }
 
 void StepSender::send_decoding(const Route& route, std::span<const Ticket> tickets) {
@@ -78,7 +96,6 @@ void StepSender::send(Flight flight) {
   batch_.hub = context_.transport.self();
   batch_.span = 0;
   batch_.decoding = flight.decoding;
-  batch_.prompt_share = pace_.prompt_share(flights_.step_us(), report_.decoding_streams, pieces_.is_full());
   batch_.route = flight.route;
   batch_.times.clear();
   detours_.divert(batch_.route, now_);
@@ -87,9 +104,50 @@ void StepSender::send(Flight flight) {
   context_.transport.send(batch_.route.front().primary, batch_);
 }
 
-void StepSender::note_back(const Flight& flight) {
+void StepSender::note_landed(const Flight& flight, Micros now) {
+  note_back(flight, now);
+  if (!flight.decoding) return;
+  landed_steps_ += flight.streams.size();
+  landed_us_ += (now - flight.sent_at) * std::ssize(flight.streams);
+}
+
+void StepSender::note_back(const Flight& flight, Micros now) {
   if (flight.decoding) return departures_.note_back(flight.route, flight.streams.size());
-  pieces_.note_back(flight.rows);
+  pieces_.note_back(flight.streams.front(), flight.rows, now);
+}
+
+Micros StepSender::report_load() {
+  if (report_at_ == kNever ? streams_.size() == 0 : now_ < report_at_) return report_at_;
+  flex_.review();
+  load_.flex_decoding = flex_.decoding();
+  load_.flex_paused = flex_.paused().size();
+  load_.decoding = 0;
+  streams_.for_each([this](const HubStream& stream) {
+    load_.decoding +=
+        stream.decoding && !stream.precedence.flex && stream.phase != HubStream::Phase::kWaiting;
+  });
+  if (landed_steps_ > 0) load_.step_us = std::exchange(landed_us_, 0) / std::exchange(landed_steps_, 0) + 1;
+  if (load_.decoding + load_.flex_decoding == 0) load_.step_us = 0;
+  // Slow to rise, so that it is the wire's own time and not that of queues in front of it.
+  load_.wire_us = std::min(flights_.wire_us(), load_.wire_us == 0 ? kNever : load_.wire_us + 3);
+  pieces_.report(load_, now_);
+  context_.transport.send(Address::of(context_.transport.self().node()), load_);
+  excuse_held_streams();
+  return report_at_ = streams_.size() == 0 ? kNever : now_ + kSchedulingPeriod;
+}
+
+// To wait for the budget is no stall.
+void StepSender::excuse_held_streams() {
+  if (now_ < excuse_at_) return;
+  StreamsInLine in_line;
+  for (const Ticket& ticket : flex_.paused()) in_line.ids.push_back(ticket.id);
+  for (const PromptKind kind : {kShortPrompts, kLongPrompts, kFlexPrompts}) {
+    const PromptLoad& prompts = load_.prompts[kind];
+    if (prompts.is_held && prompts.rows_away == 0) pieces_.add_streams_of(kind, in_line.ids);
+  }
+  if (in_line.ids.empty()) return;
+  context_.transport.send(Address::of(context_.transport.self().node()), in_line);
+  excuse_at_ = now_ + std::min(waits::kCacheRenewal, context_.settings.stall_timeout / 4);
 }
 
 }  // namespace moehub

@@ -5,14 +5,15 @@
 
 #include "engine/hub/departures.h"
 #include "engine/hub/detours.h"
+#include "engine/hub/flex_turns.h"
 #include "engine/hub/flights.h"
-#include "engine/hub/pace.h"
 #include "engine/hub/piece_queue.h"
 #include "model/weights.h"
 
 namespace moehub {
 
-// Decides which of a hub's waiting steps leave now, and sends them in batches.
+// Sends a hub's waiting steps in batches, as far as its Allowance goes, and tells the scheduler how they
+// fare.
 class StepSender {
  public:
   // As in Recovery.
@@ -21,20 +22,24 @@ class StepSender {
   StepSender(const EngineContext& context, const HeadWeights& head, const HubStreams& streams,
              Flights& flights, HubReport& report, KeepToTrack keep_to_track);
 
-  void add_decoding(const HubStream& stream) { departures_.add(stream); }
-  void add_pieces(const HubStream& stream, Micros now) { pieces_.add(stream, now); }
+  void allow(const Allowance& allowance, Micros now);
+  void add_decoding(const HubStream& stream);
+  void add_pieces(const HubStream& stream) { pieces_.add(stream); }
   // Every waiting decoding stream, to be added again.
   std::vector<Ticket> take_decoding() { return departures_.take_all(); }
-  void note_back(const Flight& flight);
+  // Each flight ends with one of these.
+  void note_landed(const Flight& flight, Micros now);
+  void note_back(const Flight& flight, Micros now);
   void suspect(const Route& route, Micros now) { detours_.suspect(route, now); }
-  // Call a few times a second.
-  void review_pace();
   Micros poll(Micros now);
 
  private:
+  void send_pieces();
   void send_decoding(const Route& route, std::span<const Ticket> tickets);
   void add_step(Flight& flight, HubStream& stream, uint32_t count);
   void send(Flight flight);
+  Micros report_load();
+  void excuse_held_streams();
 
   EngineContext context_;
   Tuning tuning_;
@@ -45,11 +50,18 @@ class StepSender {
   KeepToTrack keep_to_track_;
   size_t row_bytes_;
   Micros now_ = 0;  // of the present poll
-  Pace pace_;
+  Allowance allowance_;
   Departures departures_;
   PieceQueue pieces_;
+  FlexTurns flex_;
   Detours detours_;
   StepBatch batch_;
+
+  HubLoad load_;
+  uint32_t landed_steps_ = 0;  // since the last report
+  Micros landed_us_ = 0;
+  Micros report_at_ = kNever;
+  Micros excuse_at_ = 0;
 };
 
 }  // namespace moehub

@@ -13,10 +13,10 @@ class Gate {
  public:
   Gate(uint32_t max_running, uint32_t max_queued) : admission(max_running, max_queued, 300) {}
 
-  void offer(OwnerId owner, uint32_t count = 1) {
+  void offer(OwnerId owner, uint32_t count = 1, int32_t priority = 0, uint32_t prompt = 0) {
     while (count-- > 0) {
       owners_.push_back(owner);
-      admission.enqueue(owner, {{}, owners_.size()}, static_cast<Micros>(owners_.size()));
+      admission.enqueue(owner, {{{}, owners_.size()}, static_cast<Micros>(owners_.size()), priority, prompt});
       settle();
     }
   }
@@ -52,8 +52,8 @@ TEST(Admission, StartsUpToTheLimitQueuesAFewAndRefusesTheRest) {
 TEST(Admission, KnowsHowLongItsOldestRequestHasWaited) {
   Admission admission(0, 4, 0);
   EXPECT_EQ(admission.longest_wait(kSecond), 0);
-  admission.enqueue(2, {.reader = 1}, kSecond);
-  admission.enqueue(1, {.reader = 2}, 3 * kSecond);
+  admission.enqueue(2, {{.reader = 1}, kSecond});
+  admission.enqueue(1, {{.reader = 2}, 3 * kSecond});
   EXPECT_EQ(admission.longest_wait(5 * kSecond), 4 * kSecond);
 }
 
@@ -86,7 +86,8 @@ TEST(Admission, ManyOwnersCannotPassTheHeadroom) {
 TEST(Admission, TooManyPromptsHoldBackAllButALightOwner) {
   Gate gate(100, 10);
   gate.offer(1, 4);
-  gate.admission.add_prompt(400);
+  gate.admission.add_prompt(200);
+  gate.admission.add_prompt(200);
   gate.offer(1);
   gate.offer(2);
   EXPECT_THAT(gate.started, ElementsAre(1, 2, 3, 4, 6));
@@ -96,6 +97,26 @@ TEST(Admission, TooManyPromptsHoldBackAllButALightOwner) {
   gate.admission.remove_prompt(200);
   gate.settle();
   EXPECT_EQ(gate.admission.queued(), 0);
+}
+
+TEST(Admission, AShortPromptPassesTheLongOnesThatAreHeldBack) {
+  Gate gate(100, 10);
+  gate.offer(1);
+  gate.admission.add_prompt(4000);
+  gate.offer(1, 2, 0, 4000);
+  gate.offer(1, 1, 0, 20);
+  EXPECT_THAT(gate.started, ElementsAre(1, 4));
+}
+
+TEST(Admission, PriorityOrdersAnOwnersRequestsButGainsNothingOverOthers) {
+  Gate gate(0, 3);
+  gate.offer(2);
+  gate.offer(1, 2);
+  gate.offer(1, 1, -10);
+  EXPECT_THAT(gate.refused, ElementsAre(3));
+  gate.admission.set_max_running(3);
+  gate.settle();
+  EXPECT_THAT(gate.started, ElementsAre(1, 4, 2));
 }
 
 TEST(Admission, ResumedStreamsGoAheadOfNewOnes) {

@@ -14,8 +14,8 @@ TEST(RoomRequests, AnOwnersTurnsKeepTheirOrderAsItsStreamsEndAndALightOwnerGoesF
   options.settings.hub_lanes = 1;
   SimNetwork network;
   Mailbox hub(network.lane(Address::of(1, kFirstHubLane)));
-  Admission admission(100, 100, UINT64_MAX);
-  RoomRequests requests(options, network.lane(Address::of(1)), admission);
+  Admissions admissions{{100, 100, UINT64_MAX}, {0, 0, 0}};
+  RoomRequests requests(options, network.lane(Address::of(1)), admissions);
   const auto ask = [&](ReaderId reader, OwnerId owner) {
     requests.add(
         {.key = {{}, reader}, .stream = {reader, reader}, .owner = owner, .unsaved = Reader::Unsaved{}},
@@ -27,9 +27,9 @@ TEST(RoomRequests, AnOwnersTurnsKeepTheirOrderAsItsStreamsEndAndALightOwnerGoesF
   EXPECT_EQ(while_idle, SimNetwork::kWallAtStart + network.now() - kSecond)
       << "a busy peer's must not go first";
   requests.remove({{}, 4});
-  for (int stream = 0; stream < 10; ++stream) admission.add_running(kHeavy);
+  for (int stream = 0; stream < 10; ++stream) admissions.people.add_running(kHeavy);
   const uint64_t first = ask(1, kHeavy);
-  for (int stream = 0; stream < 5; ++stream) admission.remove_running(kHeavy);
+  for (int stream = 0; stream < 5; ++stream) admissions.people.remove_running(kHeavy);
   EXPECT_GT(ask(2, kHeavy), first);
   const uint64_t running_nothing = ask(3, kLight);
   const uint64_t running_little = ask(5, kLight);
@@ -41,8 +41,8 @@ TEST(RoomRequests, APrefixCountsOnlyForTheAttemptWhosePromptItIs) {
   StreamOptions options;
   options.settings.hub_lanes = 1;
   SimNetwork network;
-  Admission admission(100, 100, UINT64_MAX);
-  RoomRequests requests(options, network.lane(Address::of(1)), admission);
+  Admissions admissions{{100, 100, UINT64_MAX}, {0, 0, 0}};
+  RoomRequests requests(options, network.lane(Address::of(1)), admissions);
   const StreamId id{1, 2};
   const Request today{{.prompt = {1}}};
   requests.add({.key = {{}, 1}, .stream = id, .unsaved = Reader::Unsaved{{.request = today}}}, 1);

@@ -499,9 +499,8 @@ TEST_F(StreamServiceTest, ARetryOfAnErasedRequestNeedsNoCacheRoomToBeToldSo) {
 }
 
 TEST(StreamService, StartsNoMoreLongPromptsThanCanBeDoneWellBeforeTheirDeadline) {
-  StreamOptions options{.members = {1}, .max_prompt_positions = 2000, .prompt_turn_rows = 128};
+  StreamOptions options{.members = {1}, .max_prompt_positions = 10'000};
   options.settings.hub_lanes = 1;
-  options.settings.deadline = 5 * options.settings.stall_timeout;
   SimNetwork network;
   Member member(network, 1, options);
   network.run_for(2 * kSecond);

@@ -1,0 +1,300 @@
+#include "coordinator/budget.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace moehub {
+namespace {
+
+constexpr float kPeriodUs = kSchedulingPeriod;
+// Steps must end well before the next beat of the kept pace, or the slower ones would miss it.
+constexpr float kTargetOfBeat = 0.7;
+// The clock is a little quick, so that late steps and smoothing leave the pace kept.
+constexpr float kClockOfBeat = 0.875;
+// Where steps miss that target by themselves, prompts and flex work may still lengthen them so much.
+constexpr float kPromptsStretch = 0.4;
+constexpr float kFlexStretch = 0.125;
+// Above the target, so that streams are kept out only once nothing else is left to give way.
+constexpr float kAdmissionMargin = 1.1;
+
+// The part of an error that is corrected in each period. Its effect shows about three periods later.
+constexpr float kRowsGain = 0.4;
+constexpr float kClockGain = 0.15;
+constexpr float kFlexGain = 0.1;
+
+// A piece is away for longer than a step, and an answer is often twice as long as its prompt.
+constexpr float kRowsPerFlexStream = 1.5;
+// What a stream costs shows only after its prompt, so only so many more are let in than are decoding.
+constexpr float kLeastNewcomers = 16;
+constexpr uint32_t kFlexNewcomers = 32;
+
+MemberLoad sum_of(std::span<const MemberLoad> members) {
+  MemberLoad group;
+  std::vector<HubLoad> hubs;
+  for (const MemberLoad& member : members) {
+    hubs.push_back(member.hubs);
+    for (const auto tier : {&MemberLoad::people, &MemberLoad::flex}) {
+      (group.*tier).running += (member.*tier).running;
+      (group.*tier).queued += (member.*tier).queued;
+    }
+  }
+  group.hubs = moehub::sum_of(hubs);
+  return group;
+}
+
+uint32_t whole(float count) { return count >= 1 ? static_cast<uint32_t>(std::min(count, 1e9F)) : 0; }
+
+float beat_us(const Settings& settings) { return static_cast<float>(kSecond) / settings.kept_tokens_per_s; }
+
+// A step that is mostly wire says nothing about how full the workers are.
+float pace_target_us(const Settings& settings, const HubLoad& load) {
+  return std::max(kTargetOfBeat * beat_us(settings), 1.5F * load.wire_us);
+}
+
+// 1 up to `planned_streams`, which are owed their prompts at any pace, and 0 from a quarter more.
+float owed_part(const Settings& settings, const HubLoad& load) {
+  return std::clamp(5 - 4.0F * load.decoding / settings.planned_streams, 0.0F, 1.0F);
+}
+
+// Above 0 while steps have time to spare.
+float slack_of(const Policy& policy, const BareStep& bare, const HubLoad& load, float stretch) {
+  const float target = std::max(pace_target_us(policy.settings, load),
+                                bare.step_us * (1 + stretch) * owed_part(policy.settings, load));
+  return std::max(1 - load.step_us / target, -1.0F);
+}
+
+// Where steps alone about miss the target, many prompts get up to half of the time.
+float slack_for_prompts(const Policy& policy, const BareStep& bare, const HubLoad& load) {
+  const float missed = std::clamp(4 * bare.step_us / pace_target_us(policy.settings, load) - 3, 0.0F, 1.0F);
+  const float prompts = load.prompts[kShortPrompts].streams + load.prompts[kLongPrompts].streams;
+  return slack_of(policy, bare, load, std::min(kPromptsStretch + 2 * missed * prompts / load.decoding, 1.0F));
+}
+
+// Slow steps bring news less often than once a period.
+float news_in(const HubLoad& load) { return kPeriodUs / std::max<float>(kPeriodUs, load.step_us); }
+
+bool holds_people_back(const HubLoad& load) {
+  return load.prompts[kShortPrompts].is_held || load.prompts[kLongPrompts].is_held;
+}
+
+float peoples_rows(const HubLoad& load) {
+  return load.prompts[kShortPrompts].rows_away + load.prompts[kLongPrompts].rows_away;
+}
+
+BareStep next_bare_step(const Policy& policy, const Budget& budget, const HubLoad& load) {
+  if (load.decoding == 0) return {};
+  BareStep bare = budget.bare;
+  const float step = load.step_us;
+  const bool flex_runs = load.flex_decoding > 0 || load.prompts[kFlexPrompts].rows_away > 0;
+  const bool is_quiet = !flex_runs && (policy.prompts.ride_along || peoples_rows(load) == 0);
+  bare.quiet_us = is_quiet ? bare.quiet_us + kPeriodUs : 0;
+  if (bare.quiet_us > std::max(2 * step, kPeriodUs))
+    return {.step_us = step, .decoding = load.decoding, .quiet_us = bare.quiet_us};
+
+  bare.step_us = std::min(bare.step_us, budget.usual_step_us);
+  bare.age_us += kPeriodUs;
+  const float longest_rest = std::max<float>(kSecond, 10 * step);
+  if (bare.resting_us >= longest_rest) return {.step_us = bare.step_us, .decoding = load.decoding};
+  const bool load_differs = 4 * std::abs(1.0F * load.decoding - bare.decoding) > bare.decoding;
+  const bool is_outdated = bare.decoding == 0 || bare.age_us > (load_differs ? 1 : 8) * longest_rest;
+  const bool matters = (flex_runs || holds_people_back(load)) && owed_part(policy.settings, load) > 0 &&
+                       budget.usual_step_us > kAdmissionMargin * pace_target_us(policy.settings, load);
+  if (bare.resting_us > 0 || (is_outdated && matters)) bare.resting_us += kPeriodUs;
+  return bare;
+}
+
+float next_flex_streams(const Policy& policy, const Budget& budget, const MemberLoad& group) {
+  const HubLoad& load = group.hubs;
+  float slack = slack_of(policy, budget.bare, load, kFlexStretch);
+  // Time that a clock takes from people is not spare.
+  if (budget.period_us > 0) slack = -1;
+  if (budget.bare.resting_us > 0) slack = std::min(slack, 0.0F);
+  // With no step to time, people's prompts may be using everything.
+  if (load.step_us == 0 && group.people.running > 0) return 0;
+  const float streams =
+      budget.flex_streams + kFlexGain * news_in(load) * slack * (budget.flex_streams + load.decoding + 4);
+  const float used =
+      std::max<float>(group.flex.running, load.prompts[kFlexPrompts].rows_away / kRowsPerFlexStream);
+  return std::clamp(streams, 0.0F, 1.25F * used + 1 + load.decoding / 8.0F);
+}
+
+float next_prompt_rows(const Policy& policy, const Budget& budget, const HubLoad& load) {
+  if (load.decoding == 0 || policy.prompts.ride_along) return kUnlimitedRows;
+  float slack = slack_for_prompts(policy, budget.bare, load);
+  // That much would be spare without flex streams, which are giving way.
+  slack += (1 - slack) * load.flex_decoding / (load.flex_decoding + load.decoding);
+  const float used = peoples_rows(load);
+  const float most =
+      slack < 0 ? 1.25F * used + policy.prompts.piece_rows : 2 * (used + policy.prompts.window_rows);
+  const float rows = std::min(budget.prompt_rows, most) * (1 + kRowsGain * news_in(load) * slack);
+  return std::max(rows, policy.prompts.piece_rows / 2.0F);
+}
+
+// Streams that run as fast as they can fill the workers, whatever their number. So they run to a clock once
+// others need that time, though not for a long prompt's sake.
+float next_period_us(const Policy& policy, const Budget& budget, const HubLoad& load) {
+  const float beat = beat_us(policy.settings);
+  if (load.decoding == 0 || budget.usual_step_us > 2 * beat) return 0;
+  const float slack = slack_for_prompts(policy, budget.bare, load);
+  const bool prompts_wait = load.prompts[kShortPrompts].is_held;
+  const bool is_crowd =
+      load.decoding > policy.settings.planned_streams && !load.prompts[kLongPrompts].is_held;
+  if (slack < 0 && load.flex_decoding == 0 && (prompts_wait || is_crowd))
+    return std::min(kClockOfBeat * beat,
+                    std::max<float>(budget.period_us, load.step_us) * (1 - kClockGain * slack));
+  if (prompts_wait) return budget.period_us;
+  const float period = budget.period_us * (1 - kClockGain * std::max(slack, is_crowd ? 0.0F : 0.1F));
+  return period < std::min(budget.usual_step_us, kTargetOfBeat * beat) ? 0 : period;
+}
+
+uint32_t next_streams(const Policy& policy, const Budget& budget, const HubLoad& load) {
+  if (load.step_us == 0) return 0;
+  const float at_pace = (load.decoding + load.flex_decoding) * kAdmissionMargin *
+                        pace_target_us(policy.settings, load) / budget.usual_step_us;
+  const float newcomers = kLeastNewcomers + std::min(budget.prompts_done, 32 + load.decoding / 32.0F);
+  // Long prompts would keep the newcomers' places for long, and short ones out.
+  return whole(std::min(at_pace, load.decoding + newcomers)) +
+         (at_pace > load.decoding ? load.prompts[kLongPrompts].streams : 0);
+}
+
+// An equal part of `total`, but what some do not want goes to those that want more.
+template <typename Taker>
+uint32_t part_of(uint32_t total, std::span<const Taker> takers, size_t self, const auto& want_of) {
+  std::vector<std::pair<uint32_t, size_t>> wants;
+  uint64_t wanted = 0;
+  for (const Taker& taker : takers) wanted += wants.emplace_back(want_of(taker), wants.size()).first;
+  if (wanted <= total) return wants[self].first + (total - wanted) / wants.size();
+  std::ranges::sort(wants);
+  for (size_t left = wants.size(); const auto& [want, index] : wants) {
+    const auto part = std::min<uint32_t>(want, total / left--);
+    if (index == self) return part;
+    total -= part;
+  }
+  return 0;
+}
+
+uint32_t streams_of(const Settings& settings, uint32_t budget, std::span<const MemberLoad> members,
+                    size_t self, const TierLoad& group) {
+  const TierLoad& own = members[self].people;
+  const uint32_t fair = part_of(budget, members, self,
+                                [](const MemberLoad& one) { return one.people.running + one.people.queued; });
+  const uint32_t free = part_of(budget - std::min(budget, group.running), members, self,
+                                [](const MemberLoad& one) { return one.people.queued; });
+  // A nearly idle member does not wait for a full one's long answers to end.
+  const uint32_t streams = std::min(fair, std::max(own.running + free, budget / 32 + 1));
+  // Nor does a planned stream wait for the peers to hear of it.
+  const uint32_t unplanned = settings.planned_streams - std::min(settings.planned_streams, group.running);
+  return unplanned > 0 && group.queued == own.queued
+             ? std::max(streams, own.running + std::min(unplanned, 4U))
+             : streams;
+}
+
+// For each hub that has such prompts.
+std::array<float, kPromptKinds> rows_of(const Policy& policy, const Budget& budget, const HubLoad& load,
+                                        float flex_rows) {
+  const float least = policy.prompts.piece_rows / 2.0F;
+  const float for_long =
+      std::max({budget.prompt_rows - load.prompts[kShortPrompts].rows_away, budget.prompt_rows / 4, least});
+  // Where the pace is out of reach anyway, a lone prompt is not slowed for it.
+  const bool is_slow =
+      std::max(budget.usual_step_us, budget.bare.step_us / kTargetOfBeat) > beat_us(policy.settings);
+  std::array rows{std::max<float>(budget.prompt_rows, is_slow ? policy.prompts.window_rows : 0), for_long,
+                  flex_rows};
+  for (size_t kind = 0; kind < kPromptKinds; ++kind) {
+    const bool rests = budget.bare.resting_us > 0 && (kind == kFlexPrompts || !policy.prompts.ride_along);
+    rows[kind] = rests ? 0 : rows[kind] / std::max(1U, load.prompts[kind].hubs);
+  }
+  return rows;
+}
+
+// A prompt need not spare the flex steps on its runner.
+uint8_t prompt_share_of(const Policy& policy, const HubLoad& load) {
+  constexpr uint32_t kMostShare = 80;
+  if (load.flex_decoding == 0 || (policy.prompts.ride_along && load.decoding > 0)) return kUsualPromptShare;
+  return kUsualPromptShare + uint64_t{kMostShare - kUsualPromptShare} * load.flex_decoding /
+                                 (uint64_t{load.flex_decoding} + load.decoding);
+}
+
+}  // namespace
+
+// The step is a harmonic mean, so that one hub with slow links does not hold back the whole group.
+HubLoad sum_of(std::span<const HubLoad> hubs) {
+  HubLoad sum;
+  float timed = 0;
+  float steps_per_us = 0;
+  for (const HubLoad& hub : hubs) {
+    sum.decoding += hub.decoding;
+    sum.flex_decoding += hub.flex_decoding;
+    sum.flex_paused += hub.flex_paused;
+    sum.prompts_done += hub.prompts_done;
+    for (size_t kind = 0; kind < kPromptKinds; ++kind) {
+      PromptLoad& prompts = sum.prompts[kind];
+      prompts.streams += hub.prompts[kind].streams;
+      prompts.hubs += hub.prompts[kind].hubs;
+      prompts.rows_away += hub.prompts[kind].rows_away;
+      prompts.is_held |= hub.prompts[kind].is_held;
+    }
+    const float streams = hub.decoding + hub.flex_decoding;
+    if (streams == 0 || hub.step_us == 0) continue;
+    sum.wire_us = timed == 0 ? hub.wire_us : std::min(sum.wire_us, hub.wire_us);
+    timed += streams;
+    steps_per_us += streams / hub.step_us;
+  }
+  if (timed > 0) sum.step_us = whole(timed / steps_per_us);
+  return sum;
+}
+
+Budget next_budget(const Policy& policy, Budget budget, std::span<const MemberLoad> members) {
+  if (policy.settings.kept_tokens_per_s == 0) return {};
+  const MemberLoad group = sum_of(members);
+  const HubLoad& load = group.hubs;
+  const bool is_first = budget.usual_step_us == 0 || load.step_us == 0;
+  // One stall says nothing about the pace.
+  const float step = is_first ? load.step_us : std::min<float>(load.step_us, 2 * budget.usual_step_us);
+  budget.usual_step_us = std::lerp(budget.usual_step_us, step, is_first ? 1 : news_in(load) / 6);
+  budget.prompts_done = budget.prompts_done * 0.9F + load.prompts_done;
+  budget.bare = next_bare_step(policy, budget, load);
+  budget.flex_streams = next_flex_streams(policy, budget, group);
+  // Steps are quick during a rest, but not because there is time to spare.
+  if (budget.bare.resting_us > 0) return budget;
+  budget.prompt_rows = next_prompt_rows(policy, budget, load);
+  budget.period_us = next_period_us(policy, budget, load);
+  budget.streams = next_streams(policy, budget, load);
+  return budget;
+}
+
+BudgetShare share_of(const Policy& policy, const Budget& budget, std::span<const MemberLoad> members,
+                     size_t self, std::span<const HubLoad> hubs) {
+  const Settings& settings = policy.settings;
+  const MemberLoad group = sum_of(members);
+  const bool keeps_pace = settings.kept_tokens_per_s > 0;
+  uint32_t flex = whole(budget.flex_streams);
+  float flex_rows = kRowsPerFlexStream * flex;
+  if (group.people.running == 0 || !keeps_pace) {
+    flex =
+        std::max(flex, settings.planned_streams - std::min(settings.planned_streams, group.people.running));
+    flex_rows = std::max<float>(flex_rows, policy.prompts.window_rows * members.size() * hubs.size());
+  }
+
+  const auto answers = [](const HubLoad& load) { return load.flex_decoding + load.flex_paused; };
+  const uint32_t streams =
+      streams_of(settings, std::max(budget.streams, settings.planned_streams), members, self, group.people);
+  const uint32_t flex_streams =
+      part_of(flex, members, self, [](const MemberLoad& one) { return one.flex.running + one.flex.queued; });
+  BudgetShare share{std::min(keeps_pace ? streams : UINT32_MAX, settings.max_running_streams),
+                    std::min({flex_streams, answers(members[self].hubs) + kFlexNewcomers,
+                              settings.max_running_streams -
+                                  std::min(settings.max_running_streams, members[self].people.running)})};
+  if (group.people.queued > 0) share.flex_streams = 0;
+
+  const uint32_t flex_decoding = part_of(budget.bare.resting_us > 0 ? 0 : flex, members, self,
+                                         [&](const MemberLoad& one) { return answers(one.hubs); });
+  for (size_t hub = 0; hub < hubs.size(); ++hub) {
+    share.hubs.push_back({whole(budget.period_us), part_of(flex_decoding, hubs, hub, answers),
+                          rows_of(policy, budget, group.hubs, flex_rows),
+                          prompt_share_of(policy, group.hubs)});
+  }
+  return share;
+}
+
+}  // namespace moehub
