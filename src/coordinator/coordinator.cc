@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "model/span_cache.h"
 #include "plan/cost_model.h"
 
 #include "coordinator/erasure_questions.h"
@@ -17,7 +16,7 @@ namespace {
 
 constexpr Micros kAssessmentInterval = 100 * kMillisecond;
 // At the workers' best speed. Decoding and small batches take several times that.
-constexpr int kPromptTurnsInAStall = 8;
+constexpr int kBacklogsInADeadline = 8;
 
 StreamOptions stream_options(const ClusterConfig& config, const ModelConfig& model, NodeId self,
                              uint64_t model_fingerprint, uint64_t takeover) {
@@ -26,9 +25,8 @@ StreamOptions stream_options(const ClusterConfig& config, const ModelConfig& mod
   const GroupId group = config.find(self)->group;
   for (const NodeConfig* member : config.coordinators(group)) options.members.push_back(member->id());
   options.limits = model;
-  options.prompt_turn_rows = prompt_rows_in_a_pass(model);
   options.max_prompt_positions =
-      positions_within(config.settings.stall_timeout / kPromptTurnsInAStall, config, model, group) /
+      positions_within(config.settings.deadline / kBacklogsInADeadline, config, model, group) /
       options.members.size();
   return options;
 }

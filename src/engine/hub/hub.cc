@@ -47,6 +47,7 @@ class Hub final : public Actor {
     now_ = context_.clock.now();
     if (envelope.read(done_)) return on_batch_done();
     if (tokens_.take(envelope)) return;
+    envelope.handle<Allowance>([&](const Allowance& allowance) { sender_.allow(allowance, now_); });
     envelope.handle<TokensSaved>([&](const TokensSaved& saved) { on_saved(saved); });
     envelope.handle<FindRoom>([&](const FindRoom& request) {
       if (streams_.find(request.id)) return context_.transport.send(control_, RoomFound{request.id});
@@ -160,7 +161,7 @@ class Hub final : public Actor {
 
   void on_ready(HubStream& stream) {
     if (stream.decoding) return queue_decoding(stream);
-    sender_.add_pieces(stream, now_);
+    sender_.add_pieces(stream);
   }
 
   void queue_decoding(HubStream& stream) {
@@ -187,7 +188,7 @@ class Hub final : public Actor {
   }
 
   void on_given_up(const Flight& flight, bool is_lost) {
-    sender_.note_back(flight);
+    sender_.note_back(flight, now_);
     if (is_lost) {
       MOEHUB_PROBE("engine.batch_lost");
       sender_.suspect(flight.route, now_);
@@ -207,7 +208,7 @@ class Hub final : public Actor {
     if (done_.hidden.size() != done_.steps.size() * step_bytes) return;
     const std::optional<Flight> flight = flights_.land(done_, now_);
     if (!flight) return;
-    sender_.note_back(*flight);
+    sender_.note_landed(*flight, now_);
     if (flight->decoding && done_.times.size() == flight->route.size()) {
       report_.timed_steps += done_.steps.size();
       report_.step_us += (now_ - flight->sent_at) * done_.steps.size();
@@ -272,13 +273,11 @@ class Hub final : public Actor {
   Micros report() {
     if (streams_.size() == 0 && room_finder_.empty() && !report_is_owed_) return kNever;
     if (now_ < report_at_) return report_at_;
-    report_.running_streams = report_.decoding_streams = 0;
+    report_.running_streams = 0;
     report_.waiting_streams = room_finder_.waiting();
     streams_.for_each([this](const HubStream& stream) {
       ++(stream.search.has_waited ? report_.waiting_streams : report_.running_streams);
-      report_.decoding_streams += stream.decoding;
     });
-    sender_.review_pace();
     report_.runners = routes_.times();
     context_.transport.send(control_, report_);
     report_is_owed_ = report_.waiting_streams > 0;

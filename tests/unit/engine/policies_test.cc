@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "engine/executor.h"
-#include "engine/hub/pace.h"
 #include "engine/hub/route_table.h"
 #include "engine/hub/start_point.h"
 #include "engine/runner/pass_choice.h"
@@ -87,16 +86,6 @@ TEST(PassChoice, PromptsRideAlongOnlyWithRemoteHeavyExperts) {
   Tuning with_shards = tuning_of("medium");
   with_shards.remote_experts = true;
   EXPECT_GT(choose_pass(load, with_shards)->piece_rows, 0);
-}
-
-TEST(Pace, OnlyACrowdThatHasSlowedDownRunsToTheClock) {
-  const Pace pace({.hub_lanes = 2, .kept_tokens_per_s = 32, .planned_streams = 400});
-  EXPECT_EQ(pace.period_us(20 * kMillisecond, 199), 0);
-  EXPECT_LT(pace.period_us(8 * kMillisecond, 500), 8 * kMillisecond);
-  EXPECT_EQ(pace.period_us(20 * kMillisecond, 500), kSecond / 32);
-  EXPECT_FALSE(pace.is_late(18 * kMillisecond, 500));
-  EXPECT_TRUE(pace.is_late(28 * kMillisecond, 500));
-  EXPECT_LT(pace.room(28 * kMillisecond, 500), 500);
 }
 
 struct IdleJob final : Job {
