@@ -8,6 +8,7 @@
 #include "plan/cost_model.h"
 
 #include "coordinator/erasure_questions.h"
+#include "coordinator/kept_streams.h"
 #include "coordinator/loss_commands.h"
 #include "protocol/groups.h"
 
@@ -46,6 +47,7 @@ Coordinator::Coordinator(const ClusterConfig& config, const ModelConfig& model, 
 void Coordinator::on_message(const Envelope& envelope) {
   streams_.on_message(envelope);
   answer_about_erasures(envelope, streams_.options().members, streams_.replica(), transport_);
+  vouch_for_kept_streams(envelope, streams_.replica(), transport_);
   envelope.handle<AdminCommand>([&](const AdminCommand& command) {
     if (const auto reply = answer_about_loss(command, streams_.options().members, streams_.replica()))
       transport_.send(envelope.from, *reply);

@@ -4,90 +4,84 @@
 #include <cstdint>
 #include <vector>
 
+#include <boost/container/small_vector.hpp>
+
 #include "base/check.h"
 #include "base/wire.h"
-#include "kernels/layouts.h"
-#include "kernels/page_pool.h"
-#include "model/config.h"
+#include "model/page_set.h"
 
 namespace moehub {
 
-// The most positions of prompts that one pass takes, and so the longest turn that a prompt gets.
-uint32_t prompt_rows_in_a_pass(const ModelConfig& config);
-// Rows that a window layer keeps beyond its window, so that a step may go back by a piece and a little more.
-uint32_t ring_slack(const ModelConfig& config);
-
-// Where all of this process's caches are.
-PagePool& cache_pool();
-
-// One stream's keys and values for consecutive layers. Pure storage: the caller knows which rows are valid.
-// A full layer holds positions [0, capacity). A window layer is a ring of at least window + ring_slack()
-// rows, in which writing a position replaces the one a ring away, be that earlier or later. For one thread at
-// a time.
+// The pages with one stream's keys and values for consecutive layers. Pure storage: the caller knows which
+// rows are valid, and which pages other streams share. For one thread at a time.
 class SpanCache {
  public:
-  SpanCache(const ModelConfig& config, uint32_t first_layer, uint32_t layer_count, uint32_t capacity);
+  // It has pages of its own for positions [0, capacity). Those of a window layer form a ring of at least
+  // window + ring_slack() rows, in which writing a position replaces the one a ring away.
+  SpanCache(const ModelConfig& config, uint32_t first_layer, uint32_t layer_count, uint32_t capacity = 0);
   SpanCache(SpanCache&&) = default;
   SpanCache& operator=(SpanCache&&) = default;
 
-  // When filled to capacity.
   static size_t bytes_for(const ModelConfig& config, uint32_t first_layer, uint32_t layer_count,
-                          uint32_t capacity);
+                          uint32_t capacity) {
+    return SpanShape(config, first_layer, layer_count).bytes_for(capacity);
+  }
 
+  const SpanShape& shape() const { return shape_; }
+  // No page lies beyond it.
   uint32_t capacity() const { return capacity_; }
-  uint32_t slack() const { return slack_; }
+  uint32_t slack() const { return shape_.slack; }
   // What one position adds to export_rows().
-  size_t row_bytes(bool with_window_layers) const;
+  size_t row_bytes(bool with_window_layers) const { return shape_.row_bytes(with_window_layers); }
+
+  // Null for none, in both.
+  PageSetPtr pages(LayerKind kind, uint32_t block) const {
+    return block < sets_[kind].size() ? sets_[kind][block] : nullptr;
+  }
+  void put_pages(LayerKind kind, uint32_t block, PageSetPtr pages);
+  void drop_all_pages();
 
   // Appends positions [from, to) of the full layers, and of the window layers if asked, to `out`.
   // Needs from <= to <= capacity().
   void export_rows(uint32_t from, uint32_t to, bool with_window_layers, Bytes& out);
   // False, with nothing changed, if the range is past the capacity or `rows` cannot be an export of it.
   [[nodiscard]] bool import_rows(uint32_t from, uint32_t to, bool with_window_layers, ByteView rows);
-  // Takes positions [0, length) of the full layers, and what the rings of `other` hold of the
-  // window + ring_slack() positions before `length`. Both are of the same layers and can hold `length`.
+  // Takes what a step at `length`, or up to slack() before it, reads. Both are of the same layers.
   void copy_from(SpanCache& other, uint32_t length);
-  // Keeps positions [0, length) of the full layers, and the tiles with [window_from, length) of the rings.
-  // `length` ends a tile.
-  void zero_all_but(uint32_t window_from, uint32_t length);
 
   // Imported single rows wait in a line until they fill a tile, since each alone would touch six cold lines
   // a head. This moves them to their slots, and must come before head() is used.
   void place_imported();
-  HeadCache head(uint32_t layer, uint32_t kv_head) const { return heads_[head_index(layer, kv_head)].cache; }
+  // Valid until the pages change.
+  HeadCache head(uint32_t layer, uint32_t kv_head) const {
+    MOEHUB_CHECK(layer - shape_.first_layer < columns_.size());
+    const auto [kind, index] = columns_[layer - shape_.first_layer];
+    return {tables_[kind].data() + index, shape_.layers[kind], static_cast<uint16_t>(kv_head), shape_.head};
+  }
   // Where a head's rows begin in an export of `count` positions of all layers.
   size_t export_offset(uint32_t layer, uint32_t kv_head, uint32_t count) const {
-    return head_index(layer, kv_head) * count * head_row_bytes_;
+    return (size_t{layer - shape_.first_layer} * shape_.kv_heads + kv_head) * count * shape_.head.row_bytes();
   }
 
  private:
-  struct Head {
-    HeadCache cache;
-    uint32_t slots = 0;
-    bool is_window = false;
+  struct Column {
+    LayerKind kind = kFullLayers;
+    uint16_t index = 0;  // among the layers of its kind
   };
 
-  size_t head_index(uint32_t layer, uint32_t kv_head) const {
-    const size_t index = size_t{layer - first_layer_} * kv_heads_ + kv_head;
-    MOEHUB_CHECK(index < heads_.size());
-    return index;
-  }
+  // In the order of an export.
+  void for_each_head(bool with_window_layers, const auto& visit) const;
   void place(uint32_t from, uint32_t to, bool with_window_layers, const uint8_t* rows);
 
-  uint32_t first_layer_;
-  uint32_t kv_heads_;
-  uint32_t capacity_;
-  uint32_t slack_;
+  SpanShape shape_;
+  uint32_t capacity_ = 0;
   bool exponents_bounded_;  // only a narrow row's are
-  size_t head_row_bytes_;
-  size_t full_heads_ = 0;
-  Pages memory_;
-  std::vector<uint8_t*> pages_;  // by block, then layer
-  bool exponents_cleared_ = false;
-  uint8_t* unplaced_ = nullptr;
   uint32_t unplaced_from_ = 0;
   uint32_t unplaced_to_ = 0;
-  std::vector<Head> heads_;  // by layer, then KV head
+  Bytes unplaced_;
+  std::array<std::vector<uint8_t*>, 2> tables_;         // by kind, then block, then layer
+  boost::container::small_vector<Column, 12> columns_;  // by layer
+  std::array<std::vector<PageSetPtr>, 2> sets_;         // by kind, then block
 };
 
 }  // namespace moehub

@@ -1,7 +1,8 @@
 #include "node/checkpoint_folder.h"
 
-#include <fstream>
+#include <fcntl.h>
 
+#include "base/descriptor.h"
 #include "base/files.h"
 #include "node/detached.h"
 
@@ -17,6 +18,11 @@ constexpr std::chrono::seconds kWaitAtTheStart{2};
 bool is_gone(const fs::path& file) {
   std::error_code error;
   return !fs::exists(file, error) && !error;
+}
+
+bool write_at(const Descriptor& file, uint64_t offset, ByteView contents) {
+  return pwrite(file.get(), contents.data(), contents.size(), static_cast<off_t>(offset)) ==
+         std::ssize(contents);
 }
 
 std::map<std::string, uint64_t> make_and_list(const fs::path& folder) {
@@ -48,29 +54,39 @@ std::map<std::string, uint64_t> CheckpointFolder::list() {
   return first_files_.get().value_or(std::map<std::string, uint64_t>());
 }
 
-void CheckpointFolder::write(const std::string& name, ByteView contents) {
+bool CheckpointFolder::write(const std::string& name, uint64_t offset, ByteView contents) {
   std::error_code error;
-  if (fs::space(folder_, error).available < reserve_bytes_ + contents.size()) return;
-  // Not truncated, so that its pages are used again.
-  std::ofstream file(folder_ / name, std::ios::binary | std::ios::in);
-  if (!file) file.open(folder_ / name, std::ios::binary);
-  file.write(reinterpret_cast<const char*>(contents.data()), static_cast<std::streamsize>(contents.size()));
+  if (fs::space(folder_, error).available < reserve_bytes_ + contents.size()) return false;
+  return write_at(Descriptor(open((folder_ / name).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)), offset,
+                  contents);
 }
 
-bool CheckpointFolder::rename(const std::string& from, const std::string& to) {
-  std::error_code error;
-  fs::rename(folder_ / from, folder_ / to, error);
-  return !error || is_gone(folder_ / from);
+bool CheckpointFolder::read(const std::string& name, uint64_t offset, std::span<uint8_t> out) {
+  return read_file_range(folder_ / name, offset, out).has_value();
 }
 
-Bytes CheckpointFolder::read(const std::string& name, uint64_t bytes) {
-  Bytes contents(bytes);
-  return read_file_range(folder_ / name, 0, contents) ? contents : Bytes();
+bool CheckpointFolder::wipe(const std::string& name, uint64_t offset, uint64_t bytes) {
+  const Descriptor file(open((folder_ / name).c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file) return is_gone(folder_ / name);
+  if (fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+                static_cast<off_t>(bytes)) == 0)
+    return true;
+  // Erased text must also leave a file system that has no holes.
+  const Bytes zeros(1 << 16);
+  const off_t size = lseek(file.get(), 0, SEEK_END);
+  for (const auto end = std::min<uint64_t>(offset + bytes, size); offset < end; offset += zeros.size()) {
+    if (!write_at(file, offset, ByteView(zeros).first(std::min(end - offset, zeros.size())))) return false;
+  }
+  return true;
 }
 
-bool CheckpointFolder::erase(const std::string& name) {
+bool CheckpointFolder::cut(const std::string& name, uint64_t bytes) {
   std::error_code error;
-  fs::remove(folder_ / name, error);
+  if (bytes == 0) {
+    fs::remove(folder_ / name, error);
+  } else if (fs::file_size(folder_ / name, error) > bytes && !error) {
+    fs::resize_file(folder_ / name, bytes, error);
+  }
   return !error || is_gone(folder_ / name);
 }
 

@@ -9,7 +9,7 @@
 
 namespace moehub {
 
-// A folder of files. Failed writes are not reported, since checkpoints can be computed again.
+// A folder of files. Failures are not logged, since checkpoints can be computed again.
 class CheckpointFolder final : public CheckpointDisk {
  public:
   // It writes nothing while the disk has less than `reserve_bytes` free. It waits only briefly for a
@@ -18,10 +18,10 @@ class CheckpointFolder final : public CheckpointDisk {
 
   bool is_ready() override;
   std::map<std::string, uint64_t> list() override;
-  void write(const std::string& name, ByteView contents) override;
-  bool rename(const std::string& from, const std::string& to) override;
-  Bytes read(const std::string& name, uint64_t bytes) override;
-  bool erase(const std::string& name) override;
+  bool write(const std::string& name, uint64_t offset, ByteView contents) override;
+  bool read(const std::string& name, uint64_t offset, std::span<uint8_t> out) override;
+  bool wipe(const std::string& name, uint64_t offset, uint64_t bytes) override;
+  bool cut(const std::string& name, uint64_t bytes) override;
 
  private:
   std::filesystem::path folder_;

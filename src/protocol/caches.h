@@ -2,7 +2,6 @@
 
 // About attention caches: between hubs and span runners, and between the runners of one span.
 
-#include <array>
 #include <compare>
 #include <cstdint>
 #include <optional>
@@ -10,6 +9,7 @@
 
 #include "plan/layout.h"
 #include "protocol/actor.h"
+#include "protocol/blocks.h"
 #include "protocol/cache_name.h"
 #include "protocol/runner_checks.h"
 
@@ -22,24 +22,17 @@ struct Stamp {
   auto operator<=>(const Stamp&) const = default;
 };
 
-// Names an owner, a `cache_salt`, and a run of tokens that starts at position 0 and fills whole blocks.
-using PrefixKey = std::array<uint8_t, 16>;
-constexpr uint32_t kPrefixBlock = 128;
-using Outline = PrefixKey;
-
 // Counts as a use of the caches of streams that are waiting for something.
 struct RenewCaches {
   static constexpr MessageKind kKind = 0x0103;
   std::vector<CacheName> names;
 };
 
-// Frees a stream's caches and erases their checkpoints, unless something with a later stamp has used them.
+// Ends a stream's leases, unless something with a later stamp has used them. Its blocks are kept.
 struct Release {
   static constexpr MessageKind kKind = 0x0104;
   CacheName name;
   Stamp stamp;
-  std::optional<PrefixKey> keep_as;  // names the first `keep_length` rows, for a follow-up turn
-  uint32_t keep_length = 0;
 };
 
 // Asks a runner to keep one span's room for a request that is not saved yet. The room is its id's, since
@@ -53,6 +46,9 @@ struct Reserve {
   uint64_t turn = 0;                  // as in FindRoom
   std::vector<PartId> earlier_spans;  // that this attempt has asked this runner for
   bool may_displace_mirrors = false;  // as in FindRoom
+  bool flex = false;
+  uint32_t final_capacity = 0;   // that it may grow to
+  std::vector<BlockName> names;  // of its first blocks, which take no room if others lease them
 };
 
 enum class Room : uint8_t { kReserved, kLacking, kNever };
@@ -77,21 +73,30 @@ struct Locate {
   CacheName name;
   Stamp stamp;
   uint32_t capacity = 0;
-  std::vector<PrefixKey> prefixes;  // element i names the first i + 1 blocks
-  bool has_waited = false;          // so new requests must leave it room, until a Release or a step
+  std::vector<BlockName> names;  // of its whole blocks
+  bool has_waited = false;       // so new requests must leave it room, until a Release or a step
+  bool flex = false;
+};
+
+// What a runner must do to have room for a stream, best first.
+enum class RoomOffer : uint8_t { kFree, kOfMirrors, kOfYoungerStreams, kLater, kNever };
+
+// Numbers of blocks, from `first` to `last` inclusive.
+struct BlockRange {
+  uint32_t first = 0;
+  uint32_t last = 0;
 };
 
 struct SpanOffer {
   PartId span = 0;
-  bool has_room = false;       // for the stream's whole lease
-  bool can_make_room = false;  // if other streams' mirrors give way
-  bool is_busy = false;        // with steps of the stream, so `length` is about to grow
+  RoomOffer room = RoomOffer::kFree;
+  bool is_busy = false;  // with steps of the stream, so `length` is about to grow
   // A step may start anywhere from `earliest` to `length`. Both are 0 without a copy.
   uint32_t earliest = 0;
   uint32_t length = 0;
-  // It may also start at any of these. Both ascend.
-  std::vector<uint32_t> prefix_lengths;
-  std::vector<uint32_t> checkpoints;
+  // It may also start after any of these numbers of kept blocks. Both ascend.
+  std::vector<BlockRange> in_memory;
+  std::vector<BlockRange> anywhere;
 };
 
 struct Located {
@@ -111,7 +116,7 @@ struct HoldPrefixes {
   StreamId id;
   uint64_t attempt = 0;
   uint32_t capacity = 0;
-  std::vector<PrefixKey> prefixes;  // as in Locate
+  std::vector<BlockName> names;
 };
 
 struct PrefixesHeld {
@@ -128,11 +133,6 @@ struct RowBlock {
   bool with_window_layers = false;
 };
 
-struct KeptPrefix {
-  PrefixKey key{};
-  uint32_t length = 0;
-};
-
 struct MirrorEntry {
   CacheName name;
   PartId span = 0;
@@ -142,7 +142,7 @@ struct MirrorEntry {
   uint32_t bytes = 0;
   bool is_spare = false;
   bool wants_answer = false;
-  std::optional<KeptPrefix> prefix;  // that the stream began from, which is worth keeping here too
+  std::optional<Outline> outline;
 };
 
 // New cache rows of many streams, from their primary.

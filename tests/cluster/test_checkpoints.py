@@ -3,23 +3,27 @@
 import contextlib
 import re
 import stat
+import struct
+import time
 import urllib.request
 
 import pytest
 from harness import PATIENCE, assert_no_crash_in_logs, completion, moehub, wait_until
 
 PAST_TWO_CHECKPOINTS = 1100
+# Eight blocks of one full layer, and two of seven window layers.
+TWO_CHECKPOINTS_BYTES = (8 + 2 * 7) * 128 * 33
 
 
-def checkpoints(workers, stream_id=""):
-    return [path for worker in workers for path in (worker.data_dir / "checkpoints").glob(f"{stream_id}*")]
+def checkpoints(workers):
+    return [path for worker in workers for path in (worker.data_dir / "checkpoints").glob("*")]
 
 
 def bytes_kept(worker):
     total = 0
     for path in checkpoints([worker]):
         with contextlib.suppress(FileNotFoundError):
-            total += path.stat().st_size
+            total += path.stat().st_blocks * 512
     return total
 
 
@@ -32,23 +36,68 @@ def times_taken(cluster, path):
     return total
 
 
+def claimants(workers):
+    """The streams for which the blocks on disk were written. docs/caches.md has the format."""
+    ids = set()
+    for path in checkpoints(workers):
+        with contextlib.suppress(FileNotFoundError):
+            labels = path.read_bytes() if path.suffix == ".labels" else b""
+            whole = labels[: len(labels) // 76 * 76]
+            ids |= {f"{high:016x}{low:016x}" for high, low in struct.iter_unpack("<60xQQ", whole)}
+    return ids - {"0" * 32}
+
+
+def cached_tokens(node, body):
+    return node.post("/v1/completions", body).json()["usage"]["prompt_tokens_details"]["cached_tokens"]
+
+
 def test_they_are_private_and_go_with_their_stream(start_cluster):
     cluster = start_cluster(rtt_ms=2)
     node = cluster.coordinators[0]
     lengths = {"finished": 600, "cancelled": 30_000, "erased": 30_000, "running": 30_000}
     streams = {}
     for seed, (fate, length) in enumerate(lengths.items()):
-        stream = streams[fate] = node.stream(completion(seed, PAST_TWO_CHECKPOINTS, length)).read(1)
-        for path in wait_until(lambda stream=stream: checkpoints(cluster.workers, stream.stream_id), fate):
-            assert stat.S_IMODE(path.stat().st_mode) == 0o600
-            assert stat.S_IMODE(path.parent.stat().st_mode) == 0o700
+        stream = streams[fate] = node.stream(
+            completion(seed, PAST_TWO_CHECKPOINTS, length, cache_salt=fate)
+        ).read(1)
+        wait_until(lambda stream=stream: stream.stream_id in claimants(cluster.workers), fate)
+    for path in checkpoints(cluster.workers):
+        assert stat.S_IMODE(path.stat().st_mode) == 0o600
+        assert stat.S_IMODE(path.parent.stat().st_mode) == 0o700
 
     assert streams["finished"].read().finish_reason == "length"
     assert node.cancel(streams["cancelled"].stream_id).status == 200
-    assert node.request("DELETE", f"/v1/streams/{streams['erased'].stream_id}").status == 200
-    for fate in ("finished", "cancelled", "erased"):
-        wait_until(lambda fate=fate: not checkpoints(cluster.workers, streams[fate].stream_id), fate)
-    assert checkpoints(cluster.workers, streams["running"].stream_id)
+    for fates in (["erased"], ["finished", "cancelled", "running"]):
+        for fate in fates:
+            assert node.request("DELETE", f"/v1/streams/{streams.pop(fate).stream_id}").status == 200
+        wait_until(
+            lambda: claimants(cluster.workers) == {it.stream_id for it in streams.values()}, str(fates)
+        )
+    wait_until(lambda: not checkpoints(cluster.workers), "the files to go")
+
+
+def test_they_go_when_their_stream_expires(start_cluster):
+    cluster = start_cluster(set="retention_s=2")
+    assert cached_tokens(cluster.coordinators[0], completion(1, PAST_TWO_CHECKPOINTS, 2)) == 0
+    wait_until(lambda: checkpoints(cluster.workers), "files")
+    wait_until(lambda: not checkpoints(cluster.workers), "the files to go")
+
+
+def test_a_finished_turns_prefix_outlasts_every_worker(start_cluster):
+    cluster = start_cluster(workers=2, set="spans=1")
+    body = completion(1, PAST_TWO_CHECKPOINTS, 2)
+    assert cached_tokens(cluster.coordinators[0], body) == 0
+    time.sleep(1)
+    for worker in cluster.workers:
+        worker.kill()
+    for worker in cluster.workers:
+        worker.restart()
+    cluster.wait_calm()
+    time.sleep(1)
+    stream = cluster.coordinators[1].stream(body | {"stream_options": {"include_usage": True}})
+    assert cluster.finish(stream) == cluster.expected(body)
+    assert stream.chunks[-1]["usage"]["prompt_tokens_details"]["cached_tokens"] == 1024
+    assert times_taken(cluster, "engine.checkpoint_restored") > 0
 
 
 def test_they_keep_to_their_room_across_a_restart(start_cluster):
@@ -72,11 +121,12 @@ def test_restarted_workers_use_them_only_if_they_are_whole(start_cluster, outcom
     cluster = start_cluster(workers=2, rtt_ms=2, set="spans=1")
     body = completion(1, PAST_TWO_CHECKPOINTS, 400)
     stream = cluster.coordinators[0].stream(body).read(1)
-    wait_until(lambda: len(checkpoints(cluster.workers)) >= 2, "two checkpoints")
+    wait_until(lambda: sum(map(bytes_kept, cluster.workers)) >= TWO_CHECKPOINTS_BYTES, "two checkpoints")
     for worker in cluster.workers:
         worker.kill()
     for path in checkpoints(cluster.workers) if outcome == "damaged" else []:
-        path.write_bytes(path.read_bytes()[::-1])
+        if path.suffix == ".rows":
+            path.write_bytes(path.read_bytes()[::-1])
     for worker in cluster.workers:
         worker.restart()
     assert cluster.finish(stream) == cluster.expected(body)

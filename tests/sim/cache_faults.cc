@@ -79,25 +79,25 @@ void Faults::roll_back_checkpoints(SimNode& worker) {
 void Faults::harm_checkpoint(SimNode& worker, const std::string& name) {
   cluster_.note("harm checkpoint {} of {}", name, worker.name);
   Bytes& contents = worker.checkpoints.files.at(name);
-  // Of the same size, so that only the checksum can tell: another stream's, span's or position's.
+  // Another worker's has sound slots in the same places, but of other blocks.
   std::vector<const Bytes*> lookalikes;
   for (const SimNode* other : cluster_.workers) {
-    for (const auto& [other_name, bytes] : other->checkpoints.files) {
-      if (other_name != name && bytes.size() == contents.size()) lookalikes.push_back(&bytes);
-    }
+    const auto found = other->checkpoints.files.find(name);
+    if (other != &worker && found != other->checkpoints.files.end()) lookalikes.push_back(&found->second);
   }
   if (!lookalikes.empty() && dice_.one_in(2)) {
     MOEHUB_PROBE("fault.checkpoint_swapped");
     contents = *dice_.pick(lookalikes);
   } else if (contents.empty() || dice_.one_in(4)) {
     MOEHUB_PROBE("fault.checkpoint_removed");
-    worker.checkpoints.erase(name);
+    worker.checkpoints.files.erase(name);
   } else if (dice_.one_in(3)) {
     MOEHUB_PROBE("fault.checkpoint_truncated");
     contents.resize(dice_.pick({0U, dice_.between(0, contents.size() - 1)}));
   } else {
     MOEHUB_PROBE("fault.checkpoint_flipped");
-    dice_.pick(contents) ^= 1U << dice_.between(0, 7);
+    for (size_t slots = contents.size() / 4096 + 1; slots > 0; --slots)
+      dice_.pick(contents) ^= 1U << dice_.between(0, 7);
   }
 }
 

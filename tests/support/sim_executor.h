@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "engine/cache/checkpoint_disk.h"
 #include "engine/executor.h"
+#include "support/memory_disk.h"
 #include "support/sim_network.h"
 
 namespace moehub {
@@ -49,32 +49,6 @@ class SimExecutor final : public Executor {
   size_t busy_ = 0;
   bool is_hung_ = false;
   std::shared_ptr<JobQueue> queue_ = std::make_shared<JobQueue>();
-};
-
-// It outlives its worker, and a test may do anything to its files.
-struct MemoryCheckpointDisk final : CheckpointDisk {
-  std::map<std::string, uint64_t> list() override {
-    std::map<std::string, uint64_t> sizes;
-    for (const auto& [name, contents] : files) sizes[name] = contents.size();
-    return sizes;
-  }
-  void write(const std::string& name, ByteView contents) override {
-    files[name].assign(contents.begin(), contents.end());
-  }
-  bool rename(const std::string& from, const std::string& to) override {
-    if (auto file = files.extract(from)) files[to] = std::move(file.mapped());
-    return true;
-  }
-  Bytes read(const std::string& name, uint64_t bytes) override {
-    if (!files.contains(name) || files[name].size() < bytes) return {};
-    return {files[name].data(), files[name].data() + bytes};
-  }
-  bool erase(const std::string& name) override {
-    files.erase(name);
-    return true;
-  }
-
-  std::map<std::string, Bytes> files;
 };
 
 }  // namespace moehub

@@ -1,13 +1,20 @@
 #include "engine/cache/cache_desk.h"
 
+#include "base/probe.h"
+
 namespace moehub {
 
 CacheDesk::CacheDesk(const EngineContext& context, Holdings& holdings, AddLoad add_load)
     : context_(context),
+      holdings_(holdings),
       add_load_(std::move(add_load)),
-      checkpoints_(context),
-      table_(context, holdings, checkpoints_),
-      mirror_(context, table_) {}
+      store_(context.config, context.layout),
+      claims_(context),
+      disk_(context, store_, claims_),
+      checkpoints_(context.config, disk_),
+      table_(context, holdings, store_, claims_, disk_, checkpoints_),
+      mirror_(context, table_),
+      usher_(context.clock, context.transport) {}
 
 void CacheDesk::on_message(const Envelope& envelope) {
   const Address from = envelope.from;
@@ -15,6 +22,7 @@ void CacheDesk::on_message(const Envelope& envelope) {
   if (envelope.read(mirror_rows_)) return mirror_.on_rows(from, mirror_rows_, now());
   envelope.handle<MirrorLength>([&](const MirrorLength& answer) { mirror_.on_length(from, answer, now()); });
   envelope.handle<Locate>([&](const Locate& question) {
+    if (disk_.is_reading_labels(now())) return;  // the hub asks again
     Located answer = table_.locate(question, now());
     add_load_(answer);
     context_.transport.send(from, answer);
@@ -31,27 +39,57 @@ void CacheDesk::on_message(const Envelope& envelope) {
     for (const CacheName& name : renewal.names) table_.renew(name, now());
   });
   envelope.handle<Release>([&](const Release& release) { table_.release(release, now()); });
+  claims_.on_message(envelope);
+  usher_.on_message(envelope);
 }
 
+CachePtr CacheDesk::open(const Step& step, PartId span) {
+  const uint32_t end = step.position + step.count;
+  CachePtr cache = table_.open({step.name(), span, step.capacity, end, step.stamp, step.outline});
+  return cache && cache->rows().can_reach(end) ? cache : nullptr;
+}
+
+// Only an attempt's first step, which has an outline, starts from kept blocks.
 bool CacheDesk::take_kept_rows(StreamCache& cache, uint32_t position, const std::optional<Outline>& outline,
                                Micros now) {
-  if (outline) {
-    table_.take_prefix(cache, {*outline, position}, now);
-    table_.keep_prefix(cache, {*outline, position}, now);
+  if (!outline || cache.can_step(position) || position % kBlockRows != 0) return true;
+  const uint32_t count = position / kBlockRows;
+  if (!cache.lease().can_start_after(count, false))
+    return !disk_.can_be_read(now) || !cache.lease().can_start_after(count, true);
+  MOEHUB_PROBE("engine.prefix_reused");
+  cache.take_blocks(count);
+  return true;
+}
+
+void CacheDesk::restore(const CachePtr& cache, uint32_t position, std::function<void()> then) {
+  const uint32_t count = position / kBlockRows;
+  std::vector<Pin> halves;
+  for (Block* block : cache->lease().blocks().first(count)) {
+    halves.emplace_back(block->halves[kFullLayers]);
+    if (block->number >= cache->rows().shape().first_window_block(count))
+      halves.emplace_back(block->halves[kWindowLayers]);
   }
-  return cache.can_step(position) ||
-         !std::ranges::binary_search(checkpoints_.positions(cache.name(), cache.span(), now), position);
+  // So that it never has two windows in its room.
+  cache->take_blocks(0);
+  disk_.load(std::move(halves), [cache, count, then = std::move(then)] {
+    if (cache->lease().can_start_after(count, false)) cache->take_blocks(count);
+    then();
+  });
 }
 
 void CacheDesk::keep_rows(const CachePtr& cache, const StepBatch& batch, const Step& step, uint32_t from,
                           ByteView rows, Micros now) {
-  const uint32_t end = from + rows.size() / cache->rows().row_bytes(true);
-  mirror_.add(cache, step.stamp, batch.route[batch.span], {from, end, true}, rows, now);
-  checkpoints_.note_step(*cache, end - from, batch.is_inside_prompt, now);
+  const uint32_t end = from + rows.size() / cache->rows().shape().row_bytes(true);
+  mirror_.add(cache, step, batch.route[batch.span], {from, end, true}, rows, now);
+  checkpoints_.note_step(*cache, end - from, batch.is_inside_prompt || end < step.position + step.count, now);
 }
 
 Micros CacheDesk::poll(Micros now) {
-  return std::min({checkpoints_.poll(), table_.sweep(now), mirror_.poll(now)});
+  claims_.poll(now);
+  // The disk comes last, since the others give it work.
+  const Micros next = std::min({table_.poll(now), mirror_.poll(now), usher_.poll(now), disk_.poll(now)});
+  holdings_.checkpoint_bytes = disk_.bytes();
+  return std::min(next, claims_.next_due());
 }
 
 }  // namespace moehub

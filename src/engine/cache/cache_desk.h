@@ -3,10 +3,11 @@
 #include <functional>
 
 #include "engine/cache/mirror.h"
+#include "engine/cache/usher.h"
 
 namespace moehub {
 
-// A runner's caches, and every message about them.
+// A runner's caches, and every message about them. It must outlive each CachePtr.
 class CacheDesk {
  public:
   using AddLoad = std::function<void(Located&)>;
@@ -19,30 +20,27 @@ class CacheDesk {
   void drop_buffers() { mirror_.drop_buffers(); }
 
   // The step's cache, with room for it, or null if the step must be refused. The caller notes the use.
-  CachePtr open(const Step& step, PartId span) {
-    return table_.open(step.name(), span, step.capacity, step.stamp);
-  }
+  CachePtr open(const Step& step, PartId span);
   // After begin_step(). Gives the cache any kept rows that the step needs. False if they are on disk.
   bool take_kept_rows(StreamCache& cache, uint32_t position, const std::optional<Outline>& outline,
                       Micros now);
   // After that was false. A later poll() calls `then`, whether or not the rows could be read.
-  void restore(const CachePtr& cache, uint32_t position, std::function<void()> then) {
-    checkpoints_.restore(cache, position, std::move(then));
-  }
+  void restore(const CachePtr& cache, uint32_t position, std::function<void()> then);
   // Passes on the `rows` that a step has just computed, from position `from`, to the mirrors and the disk.
   void keep_rows(const CachePtr& cache, const StepBatch& batch, const Step& step, uint32_t from,
                  ByteView rows, Micros now);
 
-  CacheTable& table() { return table_; }
-  Checkpoints& checkpoints() { return checkpoints_; }
-  Mirror& mirror() { return mirror_; }
-
  private:
   EngineContext context_;
+  Holdings& holdings_;
   AddLoad add_load_;
+  BlockStore store_;
+  Claims claims_;
+  BlockDisk disk_;
   Checkpoints checkpoints_;
   CacheTable table_;
   Mirror mirror_;
+  Usher usher_;
   MirrorRows mirror_rows_;
 };
 

@@ -1,46 +1,101 @@
 #include "engine/cache/cache_rows.h"
 
+#include <algorithm>
+
+#include "base/probe.h"
+
 namespace moehub {
 
-CacheRows::CacheRows(const ModelConfig& config, Span layers, uint32_t capacity)
-    : storage_(std::make_unique<SpanCache>(config, layers.first_layer, layers.layer_count, capacity)),
-      bytes_(bytes_for(config, layers, capacity)),
-      capacity_(capacity),
-      // Without rings every row stays valid, as if one ring held them all.
-      window_(has_rings() ? config.window : capacity) {}
+SpanCache* CacheRows::prepare_to_write(uint32_t from, uint32_t end, bool with_window_layers) {
+  written_from_ = from;
+  const uint32_t open_block = length_ / kBlockRows;
+  const bool has_its_pages = length_ % kBlockRows != 0 && window_from_ < length_;
+  if (has_its_pages && from / kBlockRows == open_block && blocks_for(end) == open_block + 1) return &storage_;
+  for (const LayerKind kind : kLayerKinds) {
+    if (kind == kWindowLayers && !(with_window_layers && shape().has_windows())) break;
+    for (uint32_t block = from / kBlockRows; block < blocks_for(end); ++block) {
+      const PageSetPtr pages = storage_.pages(kind, block);
+      if (!pages) {
+        storage_.put_pages(kind, block, std::make_shared<PageSet>(shape(), kind));
+      } else if (block < open_block) {
+        // The rows will be the same, but other threads may be reading them.
+        MOEHUB_PROBE("engine.shared_pages_copied");
+        storage_.put_pages(kind, block, std::make_shared<PageSet>(*pages));
+      }
+    }
+  }
+  return &storage_;
+}
 
-SpanCache* CacheRows::prepare_to_write(uint32_t end) {
-  const uint32_t ring = window_ + storage_->slack();
-  if (end > ring) window_from_ = std::max(window_from_, end - ring);
-  return storage_.get();
+void CacheRows::note_written(uint32_t end) {
+  length_ = std::max(length_, end);
+  const uint32_t whole_blocks = length_ / kBlockRows;
+  const uint32_t blocks = blocks_for(length_);
+  const uint32_t keep_from =
+      shape().has_windows() ? (blocks - std::min(blocks, shape().window_blocks())) * kBlockRows : 0;
+  if (keep_from <= window_from_ && written_from_ / kBlockRows == whole_blocks) return;
+
+  const uint32_t oldest = std::min(window_from_, written_from_) / kBlockRows;
+  // Even those that are about to be let go are shared first.
+  if (shape().has_windows()) lease_.hold_windows(window_from_ / kBlockRows, whole_blocks);
+  for (uint32_t block = written_from_ / kBlockRows; block < whole_blocks; ++block) {
+    share(block, kFullLayers);
+    if (shape().has_windows() && window_from_ <= block * kBlockRows) share(block, kWindowLayers);
+  }
+  window_from_ = std::max(window_from_, keep_from);
+  if (oldest == window_from_ / kBlockRows) return;
+  for (uint32_t block = oldest; block < window_from_ / kBlockRows; ++block)
+    storage_.put_pages(kWindowLayers, block, nullptr);
+  lease_.hold_windows(window_from_ / kBlockRows, whole_blocks);
+}
+
+void CacheRows::share(uint32_t block, LayerKind kind) {
+  storage_.place_imported();
+  BlockHalf& half = lease_.blocks()[block]->halves[kind];
+  half.pages ? storage_.put_pages(kind, block, half.pages)
+             : lease_.store().set_pages(half, storage_.pages(kind, block));
 }
 
 void CacheRows::export_block(RowBlock block, Bytes& out) const {
   MOEHUB_CHECK(block.to <= length_ && (!block.with_window_layers || block.from >= window_from_));
-  storage_->export_rows(block.from, block.to, block.with_window_layers, out);
+  storage_.export_rows(block.from, block.to, block.with_window_layers, out);
 }
 
 bool CacheRows::import_block(RowBlock block, ByteView rows) {
   if (block.to <= length_) return true;
-  if (block.from > length_ || !storage_->import_rows(block.from, block.to, block.with_window_layers, rows))
+  if (block.from > length_ || !can_reach(block.to) ||
+      rows.size() != (block.to - block.from) * shape().row_bytes(block.with_window_layers))
     return false;
-  prepare_to_write(block.to);
-  if (!block.with_window_layers && has_rings()) window_from_ = block.to;
-  length_ = block.to;
-  return true;
+  const bool is_sound = prepare_to_write(block.from, block.to, block.with_window_layers)
+                            ->import_rows(block.from, block.to, block.with_window_layers, rows);
+  if (is_sound && !block.with_window_layers && shape().has_windows()) {
+    for (uint32_t old = window_from_ / kBlockRows; old < blocks_for(length_); ++old)
+      storage_.put_pages(kWindowLayers, old, nullptr);
+    window_from_ = block.to;
+    lease_.hold_windows(0, 0);
+  }
+  note_written(is_sound ? block.to : length_);
+  return is_sound;
 }
 
-void CacheRows::copy_from(const CacheRows& other, uint32_t length) {
-  storage_->copy_from(*other.storage_, length);
-  window_from_ = other.window_from_;
-  length_ = length;
+void CacheRows::take_blocks(uint32_t count, bool with_window_layers) {
+  drop_pages();
+  length_ = count * kBlockRows;
+  const uint32_t first_window = with_window_layers ? shape().first_window_block(count) : count;
+  if (shape().has_windows()) window_from_ = first_window * kBlockRows;
+  lease_.hold_windows(first_window, count);
+  for (uint32_t block = 0; block < count; ++block) {
+    for (const BlockHalf& half : lease_.blocks()[block]->halves) {
+      if (half.kind == kWindowLayers && block < first_window) continue;
+      MOEHUB_CHECK(half.pages != nullptr);
+      storage_.put_pages(half.kind, block, half.pages);
+    }
+  }
 }
 
-void CacheRows::cut_to(uint32_t length) {
-  const uint32_t window_from = has_rings() ? length - std::min(length, window_ - 1) : 0;
-  storage_->zero_all_but(window_from, length);
-  window_from_ = window_from;
-  length_ = length;
+void CacheRows::drop_pages() {
+  storage_.drop_all_pages();
+  length_ = window_from_ = 0;
 }
 
 }  // namespace moehub

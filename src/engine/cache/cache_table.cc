@@ -9,109 +9,247 @@ namespace moehub {
 namespace {
 
 constexpr Micros kSweepPeriod = 500 * kMillisecond;
+// The spans of a prefix may end a little apart, so a request holds the windows of its last few blocks.
+constexpr uint32_t kHeldStarts = 3;
 
-template <typename Leases, typename Predicate>
-void erase_leases_if(Leases& leases, Predicate predicate) {
-  leases.erase(std::remove_if(leases.begin(), leases.end(), predicate), leases.end());
-}
+uint64_t unshared_bytes_of(const SpanShape& shape) { return shape.bytes_for(kBlockRows); }
 
 }  // namespace
 
-CacheTable::CacheTable(const EngineContext& context, Holdings& holdings, Checkpoints& checkpoints)
-    : context_(context), holdings_(holdings), checkpoints_(checkpoints) {}
+CacheTable::CacheTable(const EngineContext& context, Holdings& holdings, BlockStore& store, Claims& claims,
+                       BlockDisk& disk, Checkpoints& checkpoints)
+    : context_(context),
+      holdings_(holdings),
+      store_(store),
+      claims_(claims),
+      disk_(disk),
+      checkpoints_(checkpoints) {}
 
 CachePtr CacheTable::find(const CacheName& name, PartId span) const {
   const auto stream = streams_.find(name);
   if (stream == streams_.end()) return nullptr;
-  const auto found = std::ranges::find(stream->second.leases, span, &Lease::span);
-  return found == stream->second.leases.end() ? nullptr : found->cache;
+  const auto found = std::ranges::find(stream->second.caches, span, &StreamCache::span);
+  return found == stream->second.caches.end() ? nullptr : *found;
 }
 
-CachePtr CacheTable::open(const CacheName& name, PartId span, uint32_t capacity, Stamp stamp, Copy copy) {
-  if (!context_.layout.is_span(span) || !holdings_.holds(span)) return nullptr;
-  if (const auto stream = streams_.find(name); stream != streams_.end()) {
-    const auto lease = std::ranges::find(stream->second.leases, span, &Lease::span);
-    if (lease != stream->second.leases.end()) {
-      if (stamp >= lease->cache->newest()) set_copy(*lease, copy);
-      return lease->cache->rows().capacity() == capacity ? lease->cache : nullptr;
-    }
-    if (stamp <= stream->second.released) return nullptr;
+bool CacheTable::can_hold(PartId span, uint32_t capacity, size_t blocks) const {
+  return context_.layout.is_span(span) && holdings_.holds(span) &&
+         capacity <= context_.config.context_limit && blocks <= capacity / kBlockRows;
+}
+
+CachePtr CacheTable::open(const Need& need) {
+  const auto& [name, span, capacity, end, stamp, outline, rank] = need;
+  if (!can_hold(span, capacity, outline ? outline->first_block + outline->names.size() : 0)) return nullptr;
+  CachePtr cache = find(name, span);
+  if (cache && stamp < cache->newest()) {
+    // A mirror's rows often come after a later word of the same driver, and may have the names that it lacks.
+    if (outline && stamp.driver == cache->newest().driver && capacity <= cache->lease().capacity())
+      cache->add_names(*outline);
+    return cache;
   }
-  if (capacity > context_.config.context_limit) return nullptr;
-  const uint64_t bytes = bytes_for(span, capacity);
-  if (!has_room(bytes, copy)) {
-    promises_.end(name.stream, span);
-    if (copy == Copy::kMirror && bytes <= holdings_.cache_capacity_bytes)
-      promises_.make(name.stream, span, bytes, context_.clock.now(), /*for_waiting_mirror=*/true);
+  if (cache) {
+    cache->lease().set_rank(rank);
+    if (capacity <= cache->lease().capacity() && !outline) return cache;
+  } else if (const auto stream = streams_.find(name);
+             !names_all_blocks(outline, end) ||
+             (stream != streams_.end() && stamp <= stream->second.released)) {
     return nullptr;
   }
-  holdings_.cache_leased_bytes += bytes;
-  bytes_of(copy) += bytes;
-  ++holdings_.parts[span].streams;
-  evict_spares();
-  evict_mirrors();
-  trim_prefixes();
-  // Only now, since its first step is about to take the prefix that this holds.
-  promises_.end(name.stream, span);
-  room_queue_.leave({stamp.driver, name.stream});
-  Stream& stream = streams_[name];
-  Lease& lease = stream.leases.emplace_back(Lease{
-      boost::make_local_shared<StreamCache>(
-          name, span, CacheRows(context_.config, context_.layout.spans[span], capacity), stream.released),
-      span, copy});
-  return lease.cache;
+
+  Wish wish{name.stream, span, capacity, {}, cache.get()};
+  if (outline && outline->first_block == 0) wish.names = outline->names;
+  if ((!cache || capacity > cache->lease().capacity()) && !find_room(wish, need)) {
+    if (cache && rank != Rank::kPrimary) retire(cache);
+    promises_.erase({name.stream, span});
+    if (rank == Rank::kMirror && store_.shape(span).bytes_for(capacity) <= holdings_.cache_capacity_bytes)
+      promise(wish, Rank::kWaitingMirror, context_.clock.now());
+    return nullptr;
+  }
+  if (!cache) {
+    Stream& stream = streams_[name];
+    cache = stream.caches.emplace_back(
+        boost::make_local_shared<StreamCache>(context_, store_, name, span, rank, stream.released));
+    cache->note_use({}, context_.clock.now());
+    ++holdings_.parts[span].streams;
+    unshared_bytes_ += unshared_bytes_of(store_.shape(span));
+  }
+  cache->lease().grow_to(capacity);
+  // An Idempotency-Key that is used again, with another salt, has other names for the same rows.
+  if (outline && !cache->add_names(*outline) && outline->first_block == 0) retire(cache);
+  promises_.erase({name.stream, span});
+  evict_copies();
+  return cache->is_retired() ? nullptr : cache;
+}
+
+uint64_t CacheTable::excess(const Wish& wish, Rank rank, uint64_t room) const {
+  const SpanShape& shape = store_.shape(wish.span);
+  uint64_t total = store_.leased_up_to(rank);
+  size_t shared = BlockLease::shared_blocks(store_, wish.span, wish.names, rank);
+  const auto promised = promises_.find({wish.id, wish.span});
+  for (const BlockLease* own : {wish.cache ? &wish.cache->rows().lease() : nullptr,
+                                promised == promises_.end() ? nullptr : &promised->second.lease}) {
+    if (!own || own->rank() > rank) continue;
+    total -= own->own_bytes();
+    shared = std::max(shared, std::min<size_t>(own->blocks().size(), wish.capacity / kBlockRows));
+  }
+  total += shape.bytes_for(wish.capacity) - shared * shape.block_bytes(kFullLayers);
+  return total - std::min(total, room);
+}
+
+// Only a stream that grows or has waited displaces others. Any other may find free room elsewhere.
+bool CacheTable::find_room(const Wish& wish, const Need& need) {
+  if (need.rank == Rank::kSpare)
+    return excess(wish, Rank::kSpare, holdings_.cache_capacity_bytes / 4 * 3) == 0;
+  if (excess(wish, need.rank) == 0) return true;
+  MOEHUB_PROBE("engine.no_cache_room");
+  short_of_room_ = true;
+  const auto promised = promises_.find({wish.id, wish.span});
+  const bool has_waited = promised != promises_.end() && promised->second.is_for_waiting_stream;
+  const Juniority juniority{need.outline ? need.outline->flex : wish.cache && wish.cache->juniority().first,
+                            need.stamp.driver};
+  if (need.rank != Rank::kPrimary || !(wish.cache || has_waited) ||
+      room_for(wish, juniority) != RoomOffer::kOfYoungerStreams)
+    return false;
+  std::vector<CachePtr> younger = caches_at(Rank::kPrimary, juniority);
+  std::ranges::sort(younger, {},
+                    [](const CachePtr& it) { return std::tuple(it->juniority(), it->name(), it->span()); });
+  for (; !younger.empty() && excess(wish, Rank::kPrimary) > 0; younger.pop_back()) {
+    MOEHUB_PROBE("engine.stream_displaced");
+    retire(younger.back());
+  }
+  return excess(wish, Rank::kPrimary) == 0;
+}
+
+RoomOffer CacheTable::room_for(const Wish& wish, Juniority juniority) {
+  if ((wish.cache && wish.capacity <= wish.cache->rows().lease().capacity()) ||
+      excess(wish, Rank::kWaitingMirror) == 0)
+    return RoomOffer::kFree;
+  MOEHUB_PROBE("engine.no_cache_room");
+  short_of_room_ = true;
+  if (store_.shape(wish.span).bytes_for(wish.capacity) > holdings_.cache_capacity_bytes)
+    return RoomOffer::kNever;
+  uint64_t lacking = excess(wish, Rank::kPrimary);
+  if (lacking == 0) return RoomOffer::kOfMirrors;
+  for (const CachePtr& younger : caches_at(Rank::kPrimary, juniority))
+    lacking -= std::min(lacking, younger->lease().unshared_bytes());
+  return lacking == 0 ? RoomOffer::kOfYoungerStreams : RoomOffer::kLater;
+}
+
+std::vector<CachePtr> CacheTable::caches_at(Rank rank, std::optional<Juniority> above) const {
+  std::vector<CachePtr> found;
+  for (const auto& [name, stream] : streams_) {
+    for (const CachePtr& cache : stream.caches) {
+      if (cache->lease().rank() == rank && cache->juniority() > above) found.push_back(cache);
+    }
+  }
+  return found;
+}
+
+// The one that was fed last goes first: a mirror that has gone quiet may be all that its stream has left.
+void CacheTable::evict_copies() {
+  note_leases();
+  const auto is_over = [this] { return holdings_.cache_leased_bytes > holdings_.cache_capacity_bytes; };
+  for (const Rank rank : {Rank::kSpare, Rank::kMirror}) {
+    if (!is_over()) return;
+    std::vector<CachePtr> copies = caches_at(rank);
+    std::ranges::stable_sort(copies, {}, &StreamCache::last_used);
+    for (; !copies.empty() && is_over(); copies.pop_back()) {
+      if (rank == Rank::kSpare) MOEHUB_PROBE("engine.spare_evicted");
+      if (rank == Rank::kMirror) MOEHUB_PROBE("engine.mirror_evicted");
+      retire(copies.back());
+    }
+  }
+}
+
+void CacheTable::retire(const CachePtr& cache) {
+  BlockLease& lease = cache->lease();
+  lease.mark_landmark(cache->rows().length() / kBlockRows);
+  checkpoints_.note_end(*cache, context_.clock.now());
+  if (!lease.blocks().empty()) claims_.add(lease.blocks().back(), cache->claimant(), cache->last_used());
+  cache->retire();
+  --holdings_.parts[cache->span()].streams;
+  unshared_bytes_ -= unshared_bytes_of(store_.shape(cache->span()));
+  note_leases();
+  auto& caches = streams_.at(cache->name()).caches;
+  caches.erase(std::ranges::find(caches, cache));
+}
+
+void CacheTable::note_leases() {
+  holdings_.cache_leased_bytes = store_.leased_up_to(Rank::kMirror) + store_.leased_at(Rank::kSpare);
+}
+
+CacheTable::Promise& CacheTable::promise(const Wish& wish, Rank rank, Micros now) {
+  Promise& made = promises_.try_emplace({wish.id, wish.span}, store_, wish.span).first->second;
+  made.renewed_at = now;
+  made.lease.set_rank(rank);
+  made.lease.grow_to(wish.capacity);
+  made.lease.add_names(0, wish.names);
+  return made;
+}
+
+void CacheTable::end_promises(const StreamId& id) {
+  for (auto it = promises_.lower_bound({id, 0}); it != promises_.end() && it->first.first == id;)
+    it = promises_.erase(it);
 }
 
 Room CacheTable::reserve(const Reserve& request, Micros now) {
-  const auto& [name, attempt, span, capacity, turn, earlier_spans, may_displace_mirrors] = request;
-  const StreamId& id = name.stream;
-  if (!context_.layout.is_span(span) || !holdings_.holds(span)) return Room::kLacking;
+  const StreamId& id = request.name.stream;
+  const PartId span = request.span;
+  if (!can_hold(span, request.capacity, request.names.size())) return Room::kLacking;
   // An earlier attempt at the same request.
-  if (find(name, span) || promises_.has(id, span)) return Room::kReserved;
-  const uint64_t bytes = bytes_for(span, capacity);
-  uint64_t all_bytes = bytes;
-  for (const PartId earlier : earlier_spans)
-    all_bytes += context_.layout.is_span(earlier) ? bytes_for(earlier, capacity) : 0;
-  const RoomQueue::Place place{turn, id};
-  if (all_bytes > holdings_.cache_capacity_bytes) {
+  if (find(request.name, span) || promises_.contains({id, span})) return Room::kReserved;
+  const auto bytes_of_all_spans = [&](uint32_t capacity) {
+    uint64_t bytes = store_.shape(span).bytes_for(capacity);
+    for (const PartId earlier : request.earlier_spans)
+      bytes += context_.layout.is_span(earlier) ? store_.shape(earlier).bytes_for(capacity) : 0;
+    return bytes;
+  };
+  const uint64_t room = holdings_.cache_capacity_bytes;
+  const RoomQueue::Place place{request.turn, id};
+  if (bytes_of_all_spans(request.final_capacity) > room) {
     // Keeping room for it would only keep everyone else out.
     request_queue_.leave(place);
     return Room::kNever;
   }
-  const uint64_t needed = bytes + promises_.bytes_beside(id, span) + request_queue_.kept_from(place, now);
-  const bool fits = may_displace_mirrors
-                        ? has_room(needed - promises_.bytes_for_waiting_mirrors(), Copy::kPrimary)
-                        : has_room(needed, Copy::kMirror);
-  request_queue_.note_question(place, all_bytes, !fits, now);
-  if (fits) promises_.make(id, span, bytes, now);
+  const Wish wish{id, span, request.capacity, request.names};
+  const uint64_t kept = std::min(room, request_queue_.kept_from(place, now));
+  if (kept > 0) MOEHUB_PROBE("engine.room_kept");
+  // It leaves the room that people are likely to need, and none is kept for it.
+  if (request.flex && store_.leased_up_to(Rank::kMirror) > room / 2) return Room::kLacking;
+  const bool fits = (request.may_displace_mirrors
+                         ? excess(wish, Rank::kPromise, room - kept + store_.leased_at(Rank::kMirror))
+                         : excess(wish, Rank::kWaitingMirror, room - kept)) == 0;
+  request_queue_.note_question(place, bytes_of_all_spans(request.capacity), !fits && !request.flex, now);
+  short_of_room_ |= !fits;
+  if (fits) promise(wish, Rank::kPromise, now);
   return fits ? Room::kReserved : Room::kLacking;
 }
 
 PrefixesHeld CacheTable::hold_prefixes(const HoldPrefixes& request, Micros now) {
   PrefixesHeld answer{request.id, request.attempt};
   for (PartId span = 0; span < context_.layout.spans.size(); ++span) {
-    if (!holdings_.holds(span)) continue;
-    const uint64_t bytes = bytes_for(span, request.capacity);
-    SpanOffer offer{.span = span, .has_room = true};
-    // The longest first, in case there is no room for all.
-    for (size_t blocks = request.prefixes.size(); blocks > 0; --blocks) {
-      const PrefixKey& key = request.prefixes[blocks - 1];
-      const CacheRows* rows = prefixes_.find(span, key, now);
-      if (!rows) continue;
-      const bool has_promise = promises_.has(request.id, span);
-      if (!can_promise((has_promise ? 0 : bytes) + (promises_.holds(span, key) ? 0 : rows->bytes())))
-        continue;
-      if (!has_promise) promises_.make(request.id, span, bytes, now);
-      promises_.hold(request.id, span, key, rows->bytes());
-      offer.prefix_lengths.insert(offer.prefix_lengths.begin(), blocks * kPrefixBlock);
-    }
-    if (!offer.prefix_lengths.empty()) answer.offers.push_back(std::move(offer));
+    if (!can_hold(span, request.capacity, request.names.size())) continue;
+    std::vector<Block*> chain = store_.chain(span, request.names);
+    chain.erase(std::ranges::find(chain, false, &Block::is_vouched_for), chain.end());
+    SpanOffer offer{.span = span,
+                    .in_memory = starts_in(chain, false),
+                    .anywhere = starts_in(chain, disk_.can_be_read(now))};
+    const Wish wish{request.id, span, request.capacity, request.names};
+    // The room of mirrors is worth less than the prefix.
+    if (offer.anywhere.empty() ||
+        excess(wish, Rank::kPromise, holdings_.cache_capacity_bytes + store_.leased_at(Rank::kMirror)) > 0)
+      continue;
+    const uint32_t latest = offer.anywhere.back().last;
+    const uint32_t earliest = latest - std::min(latest, kHeldStarts - 1);
+    promise(wish, Rank::kPromise, now)
+        .lease.hold_windows(store_.shape(span).first_window_block(earliest), latest);
+    answer.offers.push_back(std::move(offer));
   }
   return answer;
 }
 
 void CacheTable::unreserve(const Unreserve& order) {
-  promises_.end_all(order.id);
+  end_promises(order.id);
   if (!order.keeps_turn) request_queue_.leave({UINT64_MAX, order.id});
 }
 
@@ -119,193 +257,89 @@ uint64_t CacheTable::newest_driver(const CacheName& name) const {
   const auto stream = streams_.find(name);
   if (stream == streams_.end()) return 0;
   Stamp newest = stream->second.released;
-  for (const Lease& lease : stream->second.leases) newest = std::max(newest, lease.cache->newest());
+  for (const CachePtr& cache : stream->second.caches) newest = std::max(newest, cache->newest());
   return newest.driver;
 }
 
 void CacheTable::renew(const CacheName& name, Micros now) {
-  promises_.renew(name.stream, now);
+  for (auto it = promises_.lower_bound({name.stream, 0});
+       it != promises_.end() && it->first.first == name.stream; ++it)
+    it->second.renewed_at = now;
   const auto stream = streams_.find(name);
   if (stream == streams_.end()) return;
-  for (const Lease& lease : stream->second.leases) lease.cache->note_use({}, now);
+  for (const CachePtr& cache : stream->second.caches) cache->note_use({}, now);
 }
 
 void CacheTable::release(const Release& release, Micros now) {
   Stream& stream = streams_[release.name];
   stream.released = std::max(stream.released, release.stamp);
   stream.released_at = now;
-  promises_.end_all(release.name.stream);
-  room_queue_.leave({release.stamp.driver, release.name.stream});
-  erase_leases_if(stream.leases, [&](Lease& lease) {
-    if (lease.cache->newest() > release.stamp) {
+  end_promises(release.name.stream);
+  for (const CachePtr& cache : std::vector(stream.caches.begin(), stream.caches.end())) {
+    if (cache->newest() > release.stamp) {
       MOEHUB_PROBE("engine.stale_release");
-      return false;
+    } else {
+      retire(cache);
     }
-    const bool keeps = release.keep_as && lease.copy != Copy::kSpare && !lease.cache->is_lent() &&
-                       lease.cache->rows().can_step(release.keep_length);
-    CacheRows rows = retire(lease);
-    if (keeps && release.keep_length < rows.capacity() / 2) {
-      // An answer that ended early would hold on to room that it never used.
-      copy_as_prefix(lease.span, rows, {*release.keep_as, release.keep_length},
-                     room_for_prefixes(rows.bytes()), now);
-    } else if (keeps && rows.bytes() <= room_for_prefixes()) {
-      prefixes_.add(lease.span, {*release.keep_as, release.keep_length}, std::move(rows), now);
-    }
-    return true;
-  });
-  for (PartId span = 0; span < context_.layout.spans.size() && stream.leases.empty(); ++span)
-    checkpoints_.erase(release.name, span);
-  trim_prefixes();
+  }
 }
 
+// Only a saved stream asks, so no block that it contains needs anyone else's word.
 Located CacheTable::locate(const Locate& question, Micros now) {
-  const StreamId& id = question.name.stream;
   Located answer{question.name, question.stamp, newest_driver(question.name)};
-  request_queue_.leave({UINT64_MAX, id});
-  const RoomQueue::Place place{question.stamp.driver, id};
-  const uint64_t kept = room_queue_.kept_from(place, now);
-  if (kept > 0) MOEHUB_PROBE("engine.room_kept");
-  uint64_t wanted = 0;
-  bool refused = false;
+  request_queue_.leave({UINT64_MAX, question.name.stream});
   for (PartId span = 0; span < context_.layout.spans.size(); ++span) {
-    if (!holdings_.holds(span)) continue;
-    SpanOffer& offer = answer.offers.emplace_back(SpanOffer{.span = span});
+    if (!can_hold(span, question.capacity, question.names.size())) continue;
     const CachePtr cache = find(question.name, span);
-    const uint64_t bytes = cache ? 0 : bytes_for(span, question.capacity);
-    offer.has_room = cache || has_room(bytes + kept + promises_.bytes_beside(id, span), Copy::kMirror);
-    offer.can_make_room = cache || has_room(bytes + kept, Copy::kPrimary);
-    if (bytes <= holdings_.cache_capacity_bytes) {
-      wanted += bytes;
-      refused |= !offer.can_make_room;
-      if (question.has_waited && !cache) promises_.make(id, span, bytes, now);
-    }
+    const Wish wish{question.name.stream, span, question.capacity, question.names, cache.get()};
+    const std::vector<Block*> chain = store_.chain(span, question.names);
+    SpanOffer& offer =
+        answer.offers.emplace_back(SpanOffer{.span = span,
+                                             .room = room_for(wish, {question.flex, question.stamp.driver}),
+                                             .in_memory = starts_in(chain, false),
+                                             .anywhere = starts_in(chain, disk_.can_be_read(now))});
     if (cache) {
       offer.is_busy = cache->is_busy();
       offer.earliest = cache->earliest();
       offer.length = cache->rows().length();
     }
-    for (uint32_t block = offer.length / kPrefixBlock; block < question.prefixes.size(); ++block) {
-      if (prefixes_.find(span, question.prefixes[block], now))
-        offer.prefix_lengths.push_back((block + 1) * kPrefixBlock);
-    }
-    offer.checkpoints = checkpoints_.positions(question.name, span, now);
+    const bool has_its_room = cache && cache->lease().capacity() >= question.capacity;
+    if (question.has_waited && !has_its_room && offer.room != RoomOffer::kNever)
+      promise(wish, Rank::kPromise, now).is_for_waiting_stream = true;
   }
-  room_queue_.note_question(place, wanted, refused, now);
   return answer;
 }
 
-void CacheTable::take_prefix(StreamCache& cache, const KeptPrefix& prefix, Micros now) {
-  const CacheRows* kept = prefixes_.find(cache.span(), prefix.key, now);
-  if (!kept || cache.rows().length() >= prefix.length || !kept->can_step(prefix.length)) return;
-  MOEHUB_PROBE("engine.prefix_reused");
-  cache.start_from_prefix(*kept, prefix);
+Micros CacheTable::poll(Micros now) {
+  const bool is_idle = streams_.empty() && promises_.empty();
+  if (!is_idle && now >= next_sweep_) sweep(now);
+  const uint64_t room = holdings_.cache_capacity_bytes;
+  store_.shrink_to(room - std::min(room, unshared_bytes_),
+                   uint64_t{context_.settings.prefix_memory_mib} << 20);
+  holdings_.cache_kept_bytes = store_.kept_bytes();
+  return is_idle ? kNever : next_sweep_;
 }
 
-void CacheTable::keep_prefix(const StreamCache& cache, const KeptPrefix& prefix, Micros now) {
-  if (cache.rows().can_step(prefix.length))
-    copy_as_prefix(cache.span(), cache.rows(), prefix, room_for_prefixes(), now);
-}
-
-void CacheTable::copy_as_prefix(PartId span, const CacheRows& rows, const KeptPrefix& prefix, uint64_t room,
-                                Micros now) {
-  const uint64_t bytes = bytes_for(span, prefix.length);
-  if (bytes > room || prefixes_.find(span, prefix.key, now)) return;
-  prefixes_.shrink_to(room - bytes);
-  if (prefixes_.bytes() > room - bytes) return;
-  CacheRows copy(context_.config, context_.layout.spans[span], prefix.length);
-  copy.copy_from(rows, prefix.length);
-  prefixes_.add(span, prefix, std::move(copy), now);
-}
-
-Micros CacheTable::sweep(Micros now) {
-  if (streams_.empty() && prefixes_.empty() && checkpoints_.empty() && promises_.empty()) return kNever;
-  if (now < next_sweep_) return next_sweep_;
+void CacheTable::sweep(Micros now) {
+  next_sweep_ = now + kSweepPeriod;
   const bool pressed = std::exchange(short_of_room_, false) || holdings_.draining;
   const Micros idle_limit = pressed ? waits::kCacheIdleWhenPressed : waits::kCacheIdle;
+  std::vector<CachePtr> abandoned;
   for (auto entry = streams_.begin(); entry != streams_.end();) {
-    Stream& stream = entry->second;
-    erase_leases_if(stream.leases, [&](Lease& lease) {
-      if (holdings_.holds(lease.span) && now - lease.cache->last_used() < idle_limit) return false;
-      MOEHUB_PROBE("engine.cache_abandoned");
-      retire(lease);
-      return true;
-    });
-    const bool forget = stream.leases.empty() && now - stream.released_at > waits::kReleaseMemory;
+    const Stream& stream = entry->second;
+    for (const CachePtr& cache : stream.caches) {
+      if (!holdings_.holds(cache->span()) || now - cache->last_used() >= idle_limit)
+        abandoned.push_back(cache);
+    }
+    const bool forget = stream.caches.empty() && now - stream.released_at > waits::kReleaseMemory;
     if (const auto current = entry++; forget) streams_.erase(current);
   }
-  promises_.end_lapsed(now);
-  prefixes_.forget_before(now - waits::kLeftoverLife);
-  trim_prefixes();
-  checkpoints_.sweep([this](const CacheName& name, PartId span) { return find(name, span) != nullptr; }, now);
-  holdings_.checkpoint_bytes = checkpoints_.bytes();
-  return next_sweep_ = now + kSweepPeriod;
-}
-
-uint64_t CacheTable::bytes_for(PartId span, uint32_t capacity) const {
-  return CacheRows::bytes_for(context_.config, context_.layout.spans[span], capacity);
-}
-
-bool CacheTable::has_room(uint64_t bytes, Copy copy) {
-  if (copy == Copy::kSpare)
-    return holdings_.cache_leased_bytes + bytes <= holdings_.cache_capacity_bytes / 4 * 3;
-  const uint64_t taken = bytes_of(Copy::kPrimary) + (copy == Copy::kMirror ? bytes_of(Copy::kMirror) : 0);
-  if (taken + bytes <= holdings_.cache_capacity_bytes) return true;
-  MOEHUB_PROBE("engine.no_cache_room");
-  short_of_room_ = true;
-  return false;
-}
-
-bool CacheTable::can_promise(uint64_t bytes) {
-  return bytes_of(Copy::kPrimary) + bytes_of(Copy::kMirror) + promises_.bytes() + bytes <=
-         holdings_.cache_capacity_bytes;
-}
-
-void CacheTable::evict_spares() {
-  const auto is_over = [this] { return holdings_.cache_leased_bytes > holdings_.cache_capacity_bytes; };
-  for (auto entry = streams_.begin(); is_over() && entry != streams_.end(); ++entry) {
-    erase_leases_if(entry->second.leases, [&](Lease& lease) {
-      if (lease.copy != Copy::kSpare) return false;
-      MOEHUB_PROBE("engine.spare_evicted");
-      retire(lease);
-      return true;
-    });
+  for (const CachePtr& cache : abandoned) {
+    MOEHUB_PROBE("engine.cache_abandoned");
+    retire(cache);
   }
-}
-
-// The one that was fed last goes first: a mirror that has gone quiet may be all that its stream has left.
-void CacheTable::evict_mirrors() {
-  while (holdings_.cache_leased_bytes > holdings_.cache_capacity_bytes) {
-    Stream* owner = nullptr;
-    Lease* victim = nullptr;
-    for (auto& [name, stream] : streams_) {
-      for (Lease& lease : stream.leases) {
-        if (lease.copy == Copy::kMirror && (!victim || lease.cache->last_used() > victim->cache->last_used()))
-          std::tie(owner, victim) = std::pair(&stream, &lease);
-      }
-    }
-    if (!victim) return;
-    MOEHUB_PROBE("engine.mirror_evicted");
-    retire(*victim);
-    erase_leases_if(owner->leases, [](const Lease& lease) { return lease.cache->is_retired(); });
-  }
-}
-
-void CacheTable::set_copy(Lease& lease, Copy copy) {
-  if (lease.copy == copy) return;
-  bytes_of(std::exchange(lease.copy, copy)) -= lease.cache->rows().bytes();
-  bytes_of(copy) += lease.cache->rows().bytes();
-}
-
-CacheRows CacheTable::retire(Lease& lease) {
-  bytes_of(lease.copy) -= lease.cache->rows().bytes();
-  holdings_.cache_leased_bytes -= lease.cache->rows().bytes();
-  --holdings_.parts[lease.span].streams;
-  return lease.cache->retire();
-}
-
-uint64_t CacheTable::room_for_prefixes(uint64_t in_use) const {
-  const uint64_t capacity = holdings_.cache_capacity_bytes;
-  return std::min(capacity / 4, capacity - std::min(capacity, holdings_.cache_leased_bytes + in_use));
+  std::erase_if(promises_, [&](const auto& it) { return now - it.second.renewed_at > waits::kPromiseLife; });
+  note_leases();
 }
 
 }  // namespace moehub

@@ -1,33 +1,38 @@
 #pragma once
 
-#include <array>
+#include <map>
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "engine/cache/checkpoints.h"
-#include "engine/cache/prefix_store.h"
-#include "engine/cache/room_promises.h"
 #include "engine/cache/room_queue.h"
-#include "engine/cache/stream_cache.h"
-#include "engine/context.h"
 #include "engine/holdings.h"
 
 namespace moehub {
 
-// A runner's attention caches and the memory that they lease. Streams that are saved come first, then
-// first mirrors, then new requests, and then spare copies. A primary's copy is never evicted.
+// The caches of a runner's running streams, and who gets its room: older streams, then younger ones, then
+// first mirrors, then new requests, and then spare copies. Blocks that nobody leases use what is left.
 class CacheTable {
  public:
-  enum class Copy : uint8_t { kPrimary, kMirror, kSpare };
+  // What a step or a mirror's rows need.
+  struct Need {
+    CacheName name;
+    PartId span = 0;
+    uint32_t capacity = 0;
+    uint32_t end = 0;  // of its rows
+    Stamp stamp;
+    const std::optional<Outline>& outline;
+    Rank rank = Rank::kPrimary;
+  };
 
-  CacheTable(const EngineContext& context, Holdings& holdings, Checkpoints& checkpoints);
+  CacheTable(const EngineContext& context, Holdings& holdings, BlockStore& store, Claims& claims,
+             BlockDisk& disk, Checkpoints& checkpoints);
 
   CachePtr find(const CacheName& name, PartId span) const;
-  // Finds the cache or leases it. Null if the span is not held, there is no room, or `stamp` was released.
-  // The caller notes the use.
-  CachePtr open(const CacheName& name, PartId span, uint32_t capacity, Stamp stamp,
-                Copy copy = Copy::kPrimary);
+  // Finds or makes the cache, and gives it the room and the names. Null if the span is not held, there is no
+  // room, a new cache would lack names, or the stamp was released. The caller notes the use.
+  CachePtr open(const Need& need);
   Room reserve(const Reserve& request, Micros now);
   PrefixesHeld hold_prefixes(const HoldPrefixes& request, Micros now);
   void unreserve(const Unreserve& order);
@@ -35,54 +40,63 @@ class CacheTable {
   void release(const Release& release, Micros now);
   Located locate(const Locate& question, Micros now);
 
-  // Starts the cache from the prefix's rows if they are kept and it lacks them. It must not be lent.
-  void take_prefix(StreamCache& cache, const KeptPrefix& prefix, Micros now);
-  // Keeps a copy of the prefix's rows if the cache has them. It must not be lent.
-  void keep_prefix(const StreamCache& cache, const KeptPrefix& prefix, Micros now);
-
-  // Frees what nobody has used for a long time. Returns when to be called again.
-  Micros sweep(Micros now);
+  // Frees what there is no room for, and what nobody has used for a long time. Returns when to be called
+  // again.
+  Micros poll(Micros now);
 
  private:
-  struct Lease {
-    CachePtr cache;
-    PartId span = 0;
-    Copy copy = Copy::kPrimary;
-  };
   // Stays for a while after a release, so that late messages lease nothing.
   struct Stream {
-    boost::container::small_vector<Lease, 1> leases;
+    boost::container::small_vector<CachePtr, 1> caches;
     Stamp released;
     Micros released_at = 0;
   };
+  // Room without a cache: reserved for a new request, or wanted by a stream or a first mirror that has had
+  // to wait. No other request can reserve it.
+  struct Promise {
+    Promise(BlockStore& store, PartId span) : lease(store, span, Rank::kPromise) {}
 
-  uint64_t bytes_for(PartId span, uint32_t capacity) const;
+    BlockLease lease;
+    Micros renewed_at = 0;
+    bool is_for_waiting_stream = false;
+  };
+  // The room that one span of a stream wants, and any that it has.
+  struct Wish {
+    StreamId id;
+    PartId span = 0;
+    uint32_t capacity = 0;
+    std::span<const BlockName> names;
+    const StreamCache* cache = nullptr;
+  };
+
+  bool can_hold(PartId span, uint32_t capacity, size_t blocks) const;
   uint64_t newest_driver(const CacheName& name) const;
-  // Counts as room what lesser copies have.
-  bool has_room(uint64_t bytes, Copy copy);
-  bool can_promise(uint64_t bytes);
-  void evict_spares();
-  void evict_mirrors();
-  void set_copy(Lease& lease, Copy copy);
-  uint64_t& bytes_of(Copy copy) { return bytes_by_copy_[static_cast<size_t>(copy)]; }
-  CacheRows retire(Lease& lease);
-  // Leaves `in_use` bytes alone, besides those that are leased.
-  uint64_t room_for_prefixes(uint64_t in_use = 0) const;
-  // Makes the room first, and copies nothing that could not be kept.
-  void copy_as_prefix(PartId span, const CacheRows& rows, const KeptPrefix& prefix, uint64_t room,
-                      Micros now);
-  void trim_prefixes() { prefixes_.shrink_to(room_for_prefixes()); }
+  // What `rank` and those before it would lease beyond `room`, if the wish were granted at that rank.
+  uint64_t excess(const Wish& wish, Rank rank, uint64_t room) const;
+  uint64_t excess(const Wish& wish, Rank rank) const {
+    return excess(wish, rank, holdings_.cache_capacity_bytes);
+  }
+  bool find_room(const Wish& wish, const Need& need);
+  RoomOffer room_for(const Wish& wish, Juniority juniority);
+  Promise& promise(const Wish& wish, Rank rank, Micros now);
+  void end_promises(const StreamId& id);
+  std::vector<CachePtr> caches_at(Rank rank, std::optional<Juniority> above = {}) const;
+  void evict_copies();
+  void retire(const CachePtr& cache);
+  void note_leases();
+  void sweep(Micros now);
 
   EngineContext context_;
   Holdings& holdings_;
+  BlockStore& store_;
+  Claims& claims_;
+  BlockDisk& disk_;
   Checkpoints& checkpoints_;
   // Flat, because every step looks here with cold caches: chasing nodes took 5% of a worker.
   boost::unordered_flat_map<CacheName, Stream, std::hash<CacheName>> streams_;
-  RoomQueue room_queue_;
-  RoomQueue request_queue_;  // the same for requests that are not saved yet, by their turns
-  RoomPromises promises_;
-  PrefixStore prefixes_{promises_};
-  std::array<uint64_t, 3> bytes_by_copy_{};
+  std::map<std::pair<StreamId, PartId>, Promise> promises_;
+  RoomQueue request_queue_;
+  uint64_t unshared_bytes_ = 0;  // at most, in the blocks that caches are filling
   Micros next_sweep_ = 0;
   bool short_of_room_ = false;
 };

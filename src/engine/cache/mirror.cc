@@ -24,23 +24,39 @@ MirrorEntry entry_for(const StreamCache& cache, Stamp stamp, RowBlock block, boo
   return {.name = cache.name(),
           .span = cache.span(),
           .stamp = stamp,
-          .capacity = cache.rows().capacity(),
+          .capacity = cache.rows().lease().capacity(),
           .block = block,
           .is_spare = is_spare};
 }
 
+// Closes as much of the gap before `block` as its own runner's kept blocks can.
+void take_kept_blocks(StreamCache& cache, RowBlock block) {
+  const std::span<Block* const> blocks = cache.lease().blocks();
+  uint32_t count = block.from / kBlockRows;
+  if (!block.with_window_layers) {
+    const auto lacks_pages = [](const Block* it) { return !it->halves[kFullLayers].pages; };
+    count = std::min<uint32_t>(count, std::ranges::find_if(blocks, lacks_pages) - blocks.begin());
+  }
+  if (count * kBlockRows <= cache.rows().length() ||
+      (block.with_window_layers && !cache.lease().can_start_after(count, false)))
+    return;
+  MOEHUB_PROBE("engine.mirror_took_kept_blocks");
+  cache.take_blocks(count, block.with_window_layers);
+}
+
 }  // namespace
 
-void Mirror::add(const CachePtr& cache, Stamp stamp, const Hop& hop, RowBlock block, ByteView rows,
+void Mirror::add(const CachePtr& cache, const Step& step, const Hop& hop, RowBlock block, ByteView rows,
                  Micros now) {
   for (size_t rank = 0; rank < hop.mirrors.size() && hop.mirrors[rank]; ++rank) {
     Peer& peer = peers_[hop.mirrors[rank]];
     if (const auto lag = peer.lags.find(cache.get()); lag != peer.lags.end()) {
-      lag->second.stamp = stamp;
+      lag->second.stamp = step.stamp;
       lag->second.is_spare = rank > 0;
       if (lag->second.state != Lag::State::kLastChunkSent) continue;
     }
-    MirrorEntry& entry = peer.entries.emplace_back(entry_for(*cache, stamp, block, rank > 0));
+    MirrorEntry& entry = peer.entries.emplace_back(entry_for(*cache, step.stamp, block, rank > 0));
+    if (block.from == step.position) entry.outline = step.outline;
     if (peer.rows.size() + rows.size() <= kMostGatheredBytes) {
       entry.bytes = rows.size();
       peer.rows.insert(peer.rows.end(), rows.begin(), rows.end());
@@ -57,9 +73,9 @@ void Mirror::add(const CachePtr& cache, Stamp stamp, const Hop& hop, RowBlock bl
 void Mirror::on_rows(Address from, const MirrorRows& message, Micros now) {
   // In a loop of its own, so that its cache misses overlap.
   for (const MirrorEntry& entry : message.entries) {
-    CachePtr& cache = opened_.emplace_back(
-        caches_.open(entry.name, entry.span, entry.capacity, entry.stamp,
-                     entry.is_spare ? CacheTable::Copy::kSpare : CacheTable::Copy::kMirror));
+    const Rank rank = entry.is_spare ? Rank::kSpare : Rank::kMirror;
+    CachePtr& cache = opened_.emplace_back(caches_.open(
+        {entry.name, entry.span, entry.capacity, entry.block.to, entry.stamp, entry.outline, rank}));
     // An older driver's rows could carry the rings past where the new one is.
     if (cache && entry.stamp.driver < cache->newest().driver) cache = nullptr;
     if (cache) cache->note_use(entry.stamp, now);
@@ -68,15 +84,16 @@ void Mirror::on_rows(Address from, const MirrorRows& message, Micros now) {
   for (size_t index = 0; index < opened_.size() && message.entries[index].bytes <= rest.size(); ++index) {
     const MirrorEntry& entry = message.entries[index];
     StreamCache* cache = opened_[index] && !opened_[index]->is_retired() ? opened_[index].get() : nullptr;
+    if (cache && entry.outline && !cache->is_busy()) take_kept_blocks(*cache, entry.block);
     const bool kept = cache && cache->import_block(entry.block, rest.first(entry.bytes));
     rest = rest.subspan(entry.bytes);
-    if (kept && entry.prefix && !cache->is_lent()) caches_.keep_prefix(*cache, *entry.prefix, now);
     if (kept && !entry.wants_answer) continue;
     // A cache that has a step here is taken to have no room: one of the two routes is out of date.
-    const bool can_copy = cache && (kept || !cache->is_busy());
+    std::optional<uint32_t> length;
+    if (cache && (kept || !cache->is_busy())) length = cache->rows().length();
+    if (!cache && !names_all_blocks(entry.outline, entry.block.to)) length = 0;
     context_.transport.send(
-        from, MirrorLength{entry.name, entry.span, entry.stamp, entry.is_spare, entry.wants_answer,
-                           can_copy ? std::optional(cache->rows().length()) : std::nullopt});
+        from, MirrorLength{entry.name, entry.span, entry.stamp, entry.is_spare, entry.wants_answer, length});
   }
   opened_.clear();
 }
@@ -149,12 +166,18 @@ bool Mirror::add_next_chunk(Peer& peer, Micros now) {
 
 void Mirror::add_chunk(Peer& peer, Lag& lag, Micros now) {
   const CacheRows& rows = lag.cache->rows();
+  const size_t entries_before = peer.entries.size();
   const size_t bytes_before = peer.rows.size();
   uint32_t from = std::min(lag.length, rows.length());
-  // The rings move on, so they go whole if any message can hold them.
-  do {
+  const bool sends_rows = std::exchange(lag.has_names, true) || rows.length() - from < kBlockRows;
+  if (!sends_rows) {
+    const uint32_t most_kept = rows.shape().has_windows() ? rows.window_from() : rows.length();
+    peer.entries.push_back(entry_for(*lag.cache, lag.stamp, {most_kept, most_kept}, lag.is_spare));
+  }
+  // The windows move on, so they go whole if any message can hold them.
+  for (bool goes_on = sends_rows; goes_on; goes_on = from == rows.window_from() && from < rows.length()) {
     const bool with_windows = from >= rows.window_from();
-    const size_t row_bytes = std::max<size_t>(1, rows.row_bytes(with_windows));
+    const size_t row_bytes = std::max<size_t>(1, rows.shape().row_bytes(with_windows));
     const size_t most_rows = std::max<size_t>(1, kMostGatheredBytes / 2 / row_bytes);
     const size_t count = with_windows && rows.window_from() > 0
                              ? most_rows
@@ -168,13 +191,13 @@ void Mirror::add_chunk(Peer& peer, Lag& lag, Micros now) {
     peer.entries.emplace_back(entry_for(*lag.cache, lag.stamp, block, lag.is_spare)).bytes =
         peer.rows.size() - start;
     from = block.to;
-  } while (from == rows.window_from() && from < rows.length());
+  }
 
   const bool is_last = from == rows.length();
+  peer.entries[entries_before].outline = lag.cache->whole_outline();
   peer.entries.back().wants_answer = true;
-  if (is_last) peer.entries.back().prefix = lag.cache->first_prefix();
   lag.state = is_last ? Lag::State::kLastChunkSent : Lag::State::kChunkSent;
-  lag.unanswered_bytes = peer.rows.size() - bytes_before;
+  lag.unanswered_bytes = peer.rows.size() - bytes_before + rows.lease().blocks().size() * sizeof(BlockName);
   lag.until = now + waits::kMirrorRetry;
   peer.unanswered_bytes += lag.unanswered_bytes;
   peer.next_expiry = std::min(peer.next_expiry, lag.until);

@@ -10,12 +10,14 @@ namespace moehub {
 // Keeps the mirrors of each hop supplied with cache rows, and takes the rows that other primaries send. New
 // rows of all streams gather for a moment and leave in one message, with no answer. A mirror that finds a gap
 // says so, and is caught up a few acknowledged chunks at a time, so that steps never queue behind bulk.
+// It first gets the blocks' names, and is sent none that it has kept.
 class Mirror {
  public:
   Mirror(const EngineContext& context, CacheTable& caches) : context_(context), caches_(caches) {}
 
-  // `rows` are those of `block`, which the step with `stamp` has just computed.
-  void add(const CachePtr& cache, Stamp stamp, const Hop& hop, RowBlock block, ByteView rows, Micros now);
+  // `rows` are those of `block`, which the step has just computed.
+  void add(const CachePtr& cache, const Step& step, const Hop& hop, RowBlock block, ByteView rows,
+           Micros now);
   void on_rows(Address from, const MirrorRows& message, Micros now);
   void on_length(Address from, const MirrorLength& answer, Micros now);
   void on_link_down(Address peer) { peers_.erase(peer); }
@@ -35,6 +37,7 @@ class Mirror {
     bool is_spare = false;
     State state = State::kQueued;
     uint32_t length = 0;  // that the peer has
+    bool has_names = false;
     size_t unanswered_bytes = 0;
     Micros until = kNever;  // it is forgotten then, and the next gap starts it again
   };

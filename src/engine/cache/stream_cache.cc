@@ -24,29 +24,31 @@ uint32_t StreamCache::prepare_step(const Step& step, std::span<uint8_t> hidden) 
   if (!can_step(step.position)) {
     MOEHUB_CHECK(step.position == 0);
     MOEHUB_PROBE("engine.cache_restarted");
-    rows_.clear();
-    kept_outputs_ = 0;
+    take_blocks(0);
   }
+  next_position_ = step.position;
   const uint32_t behind = rows_.length() - step.position;
   if (behind == 0 || behind > kept_outputs_) return 0;
   MOEHUB_PROBE("engine.outputs_reused");
   const size_t row_bytes = hidden.size() / step.count;
   const uint32_t known = std::min(behind, step.count);
   std::copy_n(outputs_.end() - behind * row_bytes, known * row_bytes, hidden.begin());
+  next_position_ += known;
   return known;
 }
 
 SpanCache* StreamCache::lend(uint32_t end) {
   MOEHUB_CHECK(stage_ == Stage::kBusy);
   stage_ = Stage::kLent;
-  return rows_.prepare_to_write(end);
+  return rows_.prepare_to_write(std::exchange(next_position_, end), end);
 }
 
 void StreamCache::note_result(uint32_t end, ByteView outputs, size_t row_bytes, uint32_t outputs_to_keep) {
   stage_ = Stage::kBusy;
-  if (end <= rows_.length()) return;
-  const uint32_t added = end - rows_.length();
+  if (is_retired_) return;
+  const uint32_t added = end - std::min(end, rows_.length());
   rows_.note_written(end);
+  if (added == 0) return;
   if (outputs_to_keep == 0) {
     kept_outputs_ = 0;
     outputs_ = {};
@@ -62,7 +64,7 @@ void StreamCache::note_result(uint32_t end, ByteView outputs, size_t row_bytes, 
 
 void StreamCache::end_step() {
   stage_ = Stage::kIdle;
-  if (is_retired_) rows_ = {};
+  if (is_retired_) rows_.drop_pages();
 }
 
 bool StreamCache::import_block(RowBlock block, ByteView rows) {
@@ -72,23 +74,35 @@ bool StreamCache::import_block(RowBlock block, ByteView rows) {
   return true;
 }
 
-void StreamCache::start_from_prefix(const CacheRows& kept, const KeptPrefix& prefix) {
+void StreamCache::take_blocks(uint32_t count, bool with_window_layers) {
   MOEHUB_CHECK(!is_lent());
-  rows_.copy_from(kept, prefix.length);
-  kept_outputs_ = 0;
-  first_prefix_ = prefix;
-}
-
-void StreamCache::replace_rows(CacheRows rows) {
-  MOEHUB_CHECK(!is_lent() && rows.bytes() == rows_.bytes());
-  rows_ = std::move(rows);
+  rows_.take_blocks(count, with_window_layers);
+  if (with_window_layers) lease().mark_landmark(count);
   kept_outputs_ = 0;
 }
 
-CacheRows StreamCache::retire() {
+bool StreamCache::add_names(const Outline& outline) {
+  created_wall_ = outline.created_wall;
+  flex_ = outline.flex;
+  prompt_blocks_ = outline.prompt_blocks;
+  const size_t before = lease().blocks().size();
+  const bool fits = lease().add_names(outline.first_block, outline.names);
+  for (Block* block : lease().blocks().subspan(before)) block->is_vouched_for = true;
+  lease().mark_landmark(prompt_blocks_);
+  return fits;
+}
+
+Outline StreamCache::whole_outline() const {
+  Outline outline{created_wall_, flex_, prompt_blocks_};
+  for (const Block* block : rows_.lease().blocks()) outline.names.push_back(block->name);
+  return outline;
+}
+
+void StreamCache::retire() {
   is_retired_ = true;
   kept_outputs_ = 0;
-  return is_lent() ? CacheRows() : std::exchange(rows_, {});
+  lease().end();
+  if (!is_busy()) rows_.drop_pages();
 }
 
 }  // namespace moehub

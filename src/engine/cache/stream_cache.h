@@ -7,8 +7,13 @@
 #include <boost/smart_ptr/local_shared_ptr.hpp>
 
 #include "engine/cache/cache_rows.h"
+#include "engine/context.h"
 
 namespace moehub {
+
+// Orders streams alike on every runner, since driver numbers rise with time. The highest loses its room
+// first.
+using Juniority = std::pair<bool /*flex*/, uint64_t /*driver*/>;
 
 // All that a runner has for one span of one stream. Queues share it, and skip it once it is retired.
 //
@@ -16,12 +21,19 @@ namespace moehub {
 // last, and between the last two only the pass's thread touches them.
 class StreamCache {
  public:
-  StreamCache(const CacheName& name, PartId span, CacheRows rows, Stamp newest)
-      : name_(name), span_(span), rows_(std::move(rows)), newest_(newest) {}
+  StreamCache(const EngineContext& context, BlockStore& store, const CacheName& name, PartId span, Rank rank,
+              Stamp newest)
+      : name_(name),
+        span_(span),
+        newest_(newest),
+        rows_(context.config, context.layout.spans[span], store, span, rank) {}
 
   const CacheName& name() const { return name_; }
   PartId span() const { return span_; }
   const CacheRows& rows() const { return rows_; }
+  BlockLease& lease() { return rows_.lease(); }
+  Claimant claimant() const { return {created_wall_, name_.stream}; }
+  Juniority juniority() const { return {flex_, newest_.driver}; }
   bool is_retired() const { return is_retired_; }
   bool is_busy() const { return stage_ != Stage::kIdle; }
   bool is_lent() const { return stage_ == Stage::kLent; }
@@ -30,6 +42,10 @@ class StreamCache {
   Stamp newest() const { return newest_; }
   Micros last_used() const { return last_used_; }
   void note_use(Stamp stamp, Micros now);
+
+  // False if they would leave a gap, or contradict those that it has.
+  bool add_names(const Outline& outline);
+  Outline whole_outline() const;
 
   // Where a step may start, up to rows().length().
   uint32_t earliest() const;
@@ -48,12 +64,12 @@ class StreamCache {
   // False if the rows would leave a gap, or a step is under way.
   bool import_block(RowBlock block, ByteView rows);
   // Not while lent.
-  void start_from_prefix(const CacheRows& kept, const KeptPrefix& prefix);
-  void replace_rows(CacheRows rows);
-  const std::optional<KeptPrefix>& first_prefix() const { return first_prefix_; }
+  void take_blocks(uint32_t count, bool with_window_layers = true);
 
-  // Gives up the rows, unless a pass has them: then they go at end_step().
-  CacheRows retire();
+  // Ends its lease. Its pages go too, unless a step is under way: then they go at end_step().
+  void retire();
+
+  std::array<uint32_t, 2> checkpoints{};  // its last two, in blocks
 
  private:
   enum class Stage : uint8_t { kIdle, kBusy, kLent };
@@ -62,12 +78,15 @@ class StreamCache {
   PartId span_;
   Stage stage_ = Stage::kIdle;
   bool is_retired_ = false;
-  CacheRows rows_;
   Stamp newest_;
   Micros last_used_ = 0;
   uint32_t kept_outputs_ = 0;  // for the positions just before rows_.length()
   Bytes outputs_;
-  std::optional<KeptPrefix> first_prefix_;
+  uint32_t next_position_ = 0;  // of the step under way
+  uint32_t prompt_blocks_ = 0;
+  Micros created_wall_ = 0;
+  bool flex_ = false;
+  CacheRows rows_;
 };
 
 // Only the lane may copy one. An atomic count would wait, several times a step, for all earlier stores to

@@ -4,7 +4,6 @@
 
 #include "base/probe.h"
 #include "engine/actors.h"
-#include "engine/hub/prefix_keys.h"
 #include "engine/hub/recovery.h"
 #include "engine/hub/room_finder.h"
 #include "engine/hub/step_sender.h"
@@ -35,8 +34,9 @@ class Hub final : public Actor {
                 std::bind_front(&Recovery::keep_to_track, &recovery_)),
         tokens_(context, head, streams_, routes_, report_,
                 {std::bind_front(&Hub::on_token, this), std::bind_front(&Recovery::locate, &recovery_)}),
-        room_finder_(context, routes_, watch_),
-        recovery_(context, streams_, routes_, watch_, report_,
+        prompts_(context, routes_),
+        room_finder_(context, routes_, watch_, prompts_),
+        recovery_(context, streams_, routes_, watch_, prompts_, report_,
                   {std::bind_front(&Hub::on_ready, this), std::bind_front(&Hub::give_way, this)}) {
     // Now, so that no stream waits for it later.
     if (tokenizer != nullptr) tokenizer->index();
@@ -61,6 +61,10 @@ class Hub final : public Actor {
       if (HubStream* stream = streams_.find(stop.id)) drop(*stream);
     });
     envelope.handle<Located>([&](const Located& located) { recovery_.on_located(from, located, now_); });
+    envelope.handle<BlocksComing>([&](const BlocksComing& answer) {
+      prompts_.on_answer(from, answer, now_);
+      recovery_.on_forecast(answer.id, now_);
+    });
     envelope.handle<RunnerState>([&](const RunnerState& state) {
       flights_.note_seen(state.serials, now_);
       if (state.pieces_move && !state.serials.empty()) piece_done_at_ = now_;
@@ -90,7 +94,8 @@ class Hub final : public Actor {
     const Micros departure = send_steps();
     // Each of these may have been given something to wait for by a later one.
     const Micros next = std::min({departure, flights_.next_look(), recovery_.next_due(), watch_.next_look()});
-    return std::min({next, next_draw, room_finder_.next_due(), renew_waiting_streams(), report()});
+    return std::min(
+        {next, next_draw, room_finder_.next_due(), prompts_.poll(now_), renew_waiting_streams(), report()});
   }
 
  private:
@@ -99,29 +104,30 @@ class Hub final : public Actor {
     if (HubStream* earlier = streams_.find(start.id)) forget(*earlier);
     Generation& generation = start.generation;
     const CacheName name = CacheName::of(start.id, generation);
-    const uint32_t capacity = capacity_for(generation, context_.config);
+    const RoomGrowth growth(generation, context_.config);
     AnswerText answer(tokenizer_, context_.config, generation);
     const AnswerLayout layout(generation);
     std::optional<RoomFinder::Found> room = room_finder_.take(start.id);
-    HubStream& stream =
-        streams_.add({.id = start.id,
-                      .generation_hash = name.generation_hash,
-                      .stamp = {start.driver},
-                      .has_reader = start.has_reader,
-                      .owner = start.owner,
-                      .precedence = start.precedence,
-                      .track = room ? room->track : routes_.join(),
-                      .progress_at = now_,
-                      .sampling = generation.sampling,
-                      .tokens = std::move(generation.prompt),
-                      .answer = std::move(answer),
-                      .layout = layout,
-                      .first_prefix_key = first_prefix_key(start.owner, start.cache_salt),
-                      .search = {.may_have_rows = !start.fresh,
-                                 .longest_prefix = start.cached_tokens.value_or(UINT32_MAX)}});
+    HubStream& stream = streams_.add(
+        {.id = start.id,
+         .generation_hash = name.generation_hash,
+         .stamp = {start.driver},
+         .has_reader = start.has_reader,
+         .owner = start.owner,
+         .precedence = start.precedence,
+         .track = room ? room->track : routes_.join(),
+         .progress_at = now_,
+         .sampling = generation.sampling,
+         .tokens = std::move(generation.prompt),
+         .answer = std::move(answer),
+         .layout = layout,
+         .created_wall = start.created_wall,
+         .block_names = {context_.model_fingerprint, {start.owner, start.team, start.cache_salt}},
+         .search = {.may_have_rows = !start.fresh,
+                    .longest_prefix = start.cached_tokens.value_or(UINT32_MAX)}});
     if (room) stream.search.reserved_at = std::move(room->runners);
     stream.prompt_length = stream.tokens.size();
-    stream.capacity = capacity;
+    stream.room = growth;
     stream.words = start.tokens.size();
     stream.saved = layout.answer_tokens_in(stream.words);
     stream.matcher = Matcher::of(generation, tokenizer_);
@@ -129,10 +135,6 @@ class Hub final : public Actor {
       generation.extras->grammar = Bytes();
       stream.extras = std::make_unique<Extras>(std::move(*generation.extras));
     }
-    // Wanted rows are always computed, never taken from a kept prefix.
-    const uint32_t reusable = std::min(stream.wanted_row(), stream.prompt_length - 1);
-    extend_prefix_keys(stream.first_prefix_key, std::span(stream.tokens).first(reusable), stream.prefix_keys);
-    if (start.fresh) stream.shared_prefix = recent_prefixes_.longest_repeated(stream.prefix_keys);
     for (const Token token : layout.answer_in(start.tokens)) {
       stream.answer.push_for_finish(token);
       if (stream.matcher) stream.matcher->push(token);
@@ -155,6 +157,7 @@ class Hub final : public Actor {
 
   void forget(HubStream& stream) {
     routes_.leave(stream.track);
+    prompts_.end(stream.id);
     streams_.erase(stream.id);
     report_is_owed_ = true;
   }
@@ -233,7 +236,10 @@ class Hub final : public Actor {
     if (stream.is_scoring() && !tokens_.score_prompt(stream, rows, end))
       return recovery_.locate(stream, now_);
     if (stream.made() == 0) report_.prompt_tokens += end - stream.confirmed;
-    if (!stream.decoding) piece_done_at_ = now_;
+    if (!stream.decoding) {
+      piece_done_at_ = now_;
+      prompts_.note_progress(stream.id, end, now_);
+    }
     stream.losses = 0;
     stream.confirmed = end;
     stream.progress_at = now_;
@@ -297,9 +303,9 @@ class Hub final : public Actor {
   Flights flights_;
   StepSender sender_;
   TokenMaker tokens_;
+  SharedPrompts prompts_;
   RoomFinder room_finder_;
   Recovery recovery_;
-  RecentPrefixes recent_prefixes_;
   uint32_t routes_version_ = 0;
   Micros piece_done_at_ = 0;
   Micros renew_at_ = 0;

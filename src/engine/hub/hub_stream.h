@@ -6,6 +6,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/answer_layout.h"
+#include "engine/hub/block_names.h"
+#include "engine/hub/room_growth.h"
 #include "engine/hub/start_point.h"
 #include "text/answer_text.h"
 #include "text/grammar/matcher.h"
@@ -15,8 +17,9 @@ namespace moehub {
 // A stream that one hub lane computes.
 struct HubStream {
   enum class Phase : uint8_t {
-    kLocating,  // asking the runners what they have
-    kWaiting,   // for cache room or a lost span
+    kLocating,   // asking the runners what they have
+    kWaiting,    // for cache room or a lost span
+    kFollowing,  // another stream is computing its first blocks
     kRunning,
   };
 
@@ -26,11 +29,12 @@ struct HubStream {
     Micros due = kNever;
     std::vector<Address> unanswered;
     std::vector<RunnerOffer> offers;
-    std::set<Address> absent;       // left its route while out of reach, and may come back with checkpoints
+    std::set<Address> absent;       // left its route while out of reach, and may come back with its cache
     std::set<Address> reserved_at;  // until it has a route
     uint64_t rows_offered_before = 0;
     uint32_t collisions = 0;  // times that it got part of its room and had to give that back
     bool has_waited = false;  // so any runner may be keeping room for it
+    Micros next_keep_alive = 0;
     bool may_have_rows = false;
     uint32_t longest_prefix = UINT32_MAX;  // that it may start from, until it has rows
     Micros move_at = kNever;               // while it is not on its track's route
@@ -50,7 +54,7 @@ struct HubStream {
   uint32_t routes_version = 0;  // that its route was last compared with
   uint32_t route_serial = 0;    // earlier steps are of earlier attempts
   uint32_t prompt_length = 0;
-  uint32_t capacity = 0;
+  RoomGrowth room;
   uint32_t saved = 0;
   uint32_t start = 0;      // of this attempt
   uint32_t confirmed = 0;  // positions that every span has
@@ -69,9 +73,8 @@ struct HubStream {
   std::unique_ptr<Matcher> matcher;  // if it has a grammar
   uint32_t last_mask_work = 0;
 
-  PrefixKey first_prefix_key{};
-  std::vector<PrefixKey> prefix_keys;
-  uint32_t shared_prefix = 0;  // the length that other prompts have too
+  Micros created_wall = 0;
+  BlockNames block_names;
   Search search;
 
   CacheName name() const { return {id, generation_hash}; }
@@ -79,21 +82,22 @@ struct HubStream {
   // The first row whose hidden state is still wanted: the last, unless the prompt is being scored.
   uint32_t wanted_row() const { return layout.position_after(words) - 1; }
   bool is_scoring() const { return wanted_row() + 1 < prompt_length; }
-  // For `count` positions from `sent`, with a new stamp.
+  uint32_t capacity() const { return room.capacity_at(tokens.size()); }
+  // For `count` positions from `sent`, with a new stamp. The first piece of an attempt names all blocks that
+  // are known, and a decoding step those that it completes.
   Step next_step(uint32_t count) {
     ++stamp.serial;
-    // Rows are kept where prompts diverge, where a follow-up turn would, and where this stream took them
-    // from.
-    const bool keeps = sent > 0 && sent % kPrefixBlock == 0 && sent < prompt_length &&
-                       sent / kPrefixBlock <= prefix_keys.size() &&
-                       (sent == shared_prefix || sent == start || sent + count >= prompt_length);
-    return {id,
-            generation_hash,
-            stamp,
-            sent,
-            count,
-            capacity,
-            keeps ? std::optional(prefix_keys[sent / kPrefixBlock - 1]) : std::nullopt};
+    Step step{id, generation_hash, stamp, sent, count, capacity()};
+    if (decoding ? sent / kBlockRows == (sent + count) / kBlockRows : sent != start) return step;
+    block_names.extend(tokens);
+    const std::vector<BlockName>& names = block_names.all();
+    const uint32_t first = decoding ? sent / kBlockRows : 0;
+    step.outline = {created_wall,
+                    precedence.flex,
+                    (prompt_length - 1) / kBlockRows,
+                    first,
+                    {names.begin() + first, names.end()}};
+    return step;
   }
 };
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "engine/hub/prefix_keys.h"
 #include "engine/tuning.h"
 #include "engine/waits.h"
 
@@ -18,6 +17,8 @@ constexpr uint32_t kLossesBeforeStartingAfresh = 5;
 constexpr uint32_t kMostBackOffs = 4;
 // It is worth looking twice for a checkpoint that would save this many rows.
 constexpr uint32_t kLongReplay = 512;
+// For a runner that may have the prefix which a new stream's clients were told of.
+constexpr Micros kPatienceForPrefix = 200 * kMillisecond;
 
 bool has_same_primaries(const Route& route, const Route& other) {
   return std::ranges::equal(route, other, {}, &Hop::primary, &Hop::primary);
@@ -26,11 +27,12 @@ bool has_same_primaries(const Route& route, const Route& other) {
 }  // namespace
 
 Recovery::Recovery(const EngineContext& context, const HubStreams& streams, RouteTable& routes,
-                   RunnerWatch& watch, HubReport& report, Callbacks callbacks)
+                   RunnerWatch& watch, SharedPrompts& prompts, HubReport& report, Callbacks callbacks)
     : context_(context),
       streams_(streams),
       routes_(routes),
       watch_(watch),
+      prompts_(prompts),
       report_(report),
       callbacks_(std::move(callbacks)),
       random_(context.seed) {}
@@ -79,7 +81,7 @@ void Recovery::set_route(HubStream& stream, Route route, Micros now) {
 std::set<Address> Recovery::room_holders(const HubStream& stream) const {
   std::set<Address> holders = runners_of(stream.route);
   for (const RunnerOffer& it : stream.search.offers) {
-    if (it.offer.length > 0 || !it.offer.checkpoints.empty()) holders.insert(it.runner);
+    if (it.offer.length > 0) holders.insert(it.runner);
   }
   holders.insert(stream.search.reserved_at.begin(), stream.search.reserved_at.end());
   if (stream.search.has_waited) holders.insert(routes_.runners().begin(), routes_.runners().end());
@@ -87,14 +89,7 @@ std::set<Address> Recovery::room_holders(const HubStream& stream) const {
 }
 
 void Recovery::release(HubStream& stream) {
-  Release release{stream.name(), stream.stamp};
-  if (stream.confirmed > stream.prompt_length) {
-    // Mirrors lack the last few rows, and then keep nothing.
-    extend_prefix_keys(stream.first_prefix_key, std::span(stream.tokens).first(stream.confirmed),
-                       stream.prefix_keys);
-    release.keep_length = stream.prefix_keys.size() * kPrefixBlock;
-    if (release.keep_length >= stream.prompt_length) release.keep_as = stream.prefix_keys.back();
-  }
+  const Release release{stream.name(), stream.stamp};
   stream.search.absent.merge(room_holders(stream));
   for (const Address runner : stream.search.absent) context_.transport.send(runner, release);
 }
@@ -112,12 +107,19 @@ void Recovery::ask_everyone(HubStream& stream, Micros now) {
   stream.search.offers.clear();
   stream.search.unanswered = routes_.runners();
   if (stream.search.unanswered.empty()) return wait(stream, now);
+  stream.block_names.extend(stream.tokens);
+  if ((!stream.decoding || stream.search.has_waited) && !stream.is_scoring())
+    prompts_.begin({stream.id, stream.precedence.flex || !stream.has_reader, stream.block_names.all()});
   ask_unanswered(stream, now);
 }
 
 void Recovery::ask_unanswered(HubStream& stream, Micros now) {
-  const Locate question{stream.name(), stream.stamp, stream.capacity, stream.prefix_keys,
-                        stream.search.has_waited};
+  const Locate question{stream.name(),
+                        stream.stamp,
+                        stream.capacity(),
+                        stream.block_names.all(),
+                        stream.search.has_waited,
+                        stream.precedence.flex};
   for (const Address runner : stream.search.unanswered) context_.transport.send(runner, question);
   set_due(stream, now + std::max(waits::kLocateRepeat, now - stream.search.since));
 }
@@ -178,12 +180,18 @@ void Recovery::decide(HubStream& stream, Micros now) {
   const bool afresh = stream.losses >= kLossesBeforeStartingAfresh;
   const uint32_t latest = stream.wanted_row();
   const uint32_t piece = prompt_rows_in_a_pass(context_.config);
+  const uint32_t limit = afresh ? 0 : std::min(latest, search.may_have_rows ? latest : search.longest_prefix);
   std::optional<StartPoint> start = find_start_point(
       search.offers, is_lone_prompt(stream) ? routes_.quickest(stream.track) : routes_.wanted(stream.track),
-      afresh ? 0 : std::min(latest, search.may_have_rows ? latest : search.longest_prefix));
+      limit);
   const bool is_far_back = !start || latest - start->position > piece;
+  const bool lacks_its_prefix =
+      !search.may_have_rows && start && start->position < limit && limit == search.longest_prefix;
   if (awaits_answers(stream, !start || (is_far_back && search.may_have_rows), now)) return;
   if (!start) return wait(stream, now);
+  if (follows_another(stream, start->position, limit, now)) return;
+  if (lacks_its_prefix && now - search.since < kPatienceForPrefix && awaits_answers(stream, true, now))
+    return;
 
   if (search.may_have_rows && latest - start->position > kLongReplay &&
       now < returned_at_ + waits::kNextReturn) {
@@ -211,6 +219,44 @@ void Recovery::decide(HubStream& stream, Micros now) {
   run_from(stream, std::move(*start), now);
 }
 
+// True if it is to wait for blocks that another stream is computing, or to ask again for those just done.
+bool Recovery::follows_another(HubStream& stream, uint32_t start, uint32_t limit, Micros now) {
+  const SharedPrompts::Forecast forecast = prompts_.forecast(stream.id, now);
+  const uint32_t most = limit / kBlockRows * kBlockRows;
+  if (std::min(forecast.coming, most) > start) {
+    MOEHUB_PROBE("engine.followed_a_prompt");
+    stream.phase = Phase::kFollowing;
+    set_due(stream, now + waits::kCacheRenewal);
+    return true;
+  }
+  if (std::min(forecast.promised, most) <= start || now - stream.search.since >= waits::kLocateLimit)
+    return false;
+  ask_everyone(stream, now);
+  return true;
+}
+
+void Recovery::on_forecast(const StreamId& id, Micros now) {
+  HubStream* stream = streams_.find(id);
+  if (!stream || stream->phase != Phase::kFollowing) return;
+  const SharedPrompts::Forecast forecast = prompts_.forecast(id, now);
+  if (forecast.coming == 0) return locate(*stream, now);
+  if (forecast.line_moves) keep_alive(*stream, now);
+}
+
+bool Recovery::waits_only_for_room(const HubStream& stream) const {
+  std::set<PartId> spans;
+  for (const RunnerOffer& it : stream.search.offers) {
+    if (it.offer.room != RoomOffer::kNever && !it.is_dead_end) spans.insert(it.offer.span);
+  }
+  return !routes_.runners().empty() && spans.size() == context_.layout.spans.size();
+}
+
+void Recovery::keep_alive(HubStream& stream, Micros now) {
+  if (now < stream.search.next_keep_alive) return;
+  stream.search.next_keep_alive = now + std::min(waits::kCacheRenewal, context_.settings.stall_timeout / 4);
+  context_.transport.send(Address::of(context_.transport.self().node()), StreamsInLine{{stream.id}});
+}
+
 void Recovery::run_from(HubStream& stream, StartPoint start, Micros now) {
   set_route(stream, std::move(start.route), now);
   set_due(stream, kNever);
@@ -225,7 +271,10 @@ void Recovery::run_from(HubStream& stream, StartPoint start, Micros now) {
   if (stream.made() == 0)
     report_.prompt_tokens += std::clamp(start.position, stream.confirmed, stream.sent) - stream.confirmed;
   stream.start = stream.confirmed = stream.sent = start.position;
-  stream.decoding = stream.made() > 0 && stream.tokens.size() - start.position <= kMostRepeatedRows;
+  stream.decoding = stream.made() > 0 && stream.tokens.size() - start.position <= kMostRepeatedRows &&
+                    !start.takes_kept_blocks;
+  if (start.position > 0) prompts_.note_progress(stream.id, start.position, now);
+  if (stream.decoding) prompts_.end(stream.id);
   callbacks_.on_ready(stream);
 }
 
@@ -233,6 +282,11 @@ void Recovery::wait(HubStream& stream, Micros now) {
   MOEHUB_PROBE("engine.stream_waiting");
   HubStream::Search& search = stream.search;
   stream.phase = Phase::kWaiting;
+  prompts_.end(stream.id);
+  if (waits_only_for_room(stream)) {
+    keep_alive(stream, now);
+    stream.setbacks = 0;
+  }
   if (stream.confirmed == 0 && !stream.route.empty()) {
     // All or nothing: streams that each held part of their room could wait for each other for ever.
     search.has_waited = false;
@@ -280,6 +334,11 @@ void Recovery::poll(Micros now) {
     if (!stream || stream->search.due != due) continue;
     if (stream->phase == Phase::kWaiting) {
       locate(*stream, now);
+    } else if (stream->phase == Phase::kFollowing) {
+      for (const Address runner : room_holders(*stream))
+        context_.transport.send(runner, RenewCaches{{stream->name()}});
+      set_due(*stream, now + waits::kCacheRenewal);
+      on_forecast(id, now);
     } else if (stream->search.unanswered.empty()) {
       ask_everyone(*stream, now);
     } else {

@@ -6,6 +6,7 @@
 
 #include "engine/hub/hub_stream.h"
 #include "engine/hub/runner_watch.h"
+#include "engine/hub/shared_prompts.h"
 
 namespace moehub {
 
@@ -22,7 +23,7 @@ class Recovery {
   };
 
   Recovery(const EngineContext& context, const HubStreams& streams, RouteTable& routes, RunnerWatch& watch,
-           HubReport& report, Callbacks callbacks);
+           SharedPrompts& prompts, HubReport& report, Callbacks callbacks);
 
   void locate(HubStream& stream, Micros now);
   // Call before a running stream sends steps. False if it has begun to locate instead.
@@ -30,9 +31,10 @@ class Recovery {
     return (stream.routes_version == routes_.version() && now < stream.search.move_at) ||
            revise_route(stream, now);
   }
-  // Frees all that runners keep for a stream that is about to be erased.
+  // Ends the leases of a stream that is about to be erased.
   void release(HubStream& stream);
   void on_located(Address from, const Located& located, Micros now);
+  void on_forecast(const StreamId& id, Micros now);
   void poll(Micros now);
   Micros next_due() const { return due_.empty() ? kNever : due_.begin()->first; }
 
@@ -47,6 +49,9 @@ class Recovery {
   void decide(HubStream& stream, Micros now);
   void run_from(HubStream& stream, StartPoint start, Micros now);
   void wait(HubStream& stream, Micros now);
+  bool follows_another(HubStream& stream, uint32_t start, uint32_t limit, Micros now);
+  bool waits_only_for_room(const HubStream& stream) const;
+  void keep_alive(HubStream& stream, Micros now);
   void set_due(HubStream& stream, Micros due);
   std::set<Address> room_holders(const HubStream& stream) const;
 
@@ -54,6 +59,7 @@ class Recovery {
   const HubStreams& streams_;
   RouteTable& routes_;
   RunnerWatch& watch_;
+  SharedPrompts& prompts_;
   HubReport& report_;
   Callbacks callbacks_;
   std::set<std::pair<Micros, StreamId>> due_;

@@ -4,7 +4,8 @@
 
 #include "base/answer_layout.h"
 #include "base/probe.h"
-#include "engine/hub/prefix_keys.h"
+#include "engine/hub/block_names.h"
+#include "engine/hub/room_growth.h"
 #include "engine/waits.h"
 
 namespace moehub {
@@ -12,25 +13,33 @@ namespace {
 
 // The primary's and the first mirror's.
 constexpr size_t kReservedCopies = 2;
+// For a silent runner. Even a light model takes several times as long to compute a block.
+constexpr Micros kPatiencePerBlock = kMillisecond / 2;
+constexpr Micros kMostPatience = 100 * kMillisecond;
 
 }  // namespace
 
-RoomFinder::RoomFinder(const EngineContext& context, RouteTable& routes, RunnerWatch& watch)
-    : context_(context), routes_(routes), watch_(watch), random_(context.seed) {}
+RoomFinder::RoomFinder(const EngineContext& context, RouteTable& routes, RunnerWatch& watch,
+                       SharedPrompts& prompts)
+    : context_(context), routes_(routes), watch_(watch), prompts_(prompts), random_(context.seed) {}
 
 void RoomFinder::find(const FindRoom& request, Micros now) {
   const auto [entry, is_new] = searches_.try_emplace(request.id);
   Search& search = entry->second;
   if (search.phase == Search::Phase::kFound) tell(search, true);
   if (!is_new) return;
-  search.request = {.name = CacheName::of(request.id, request.generation),
-                    .capacity = capacity_for(request.generation, context_.config),
-                    .turn = request.turn,
-                    .may_displace_mirrors = request.may_displace_mirrors};
   // The row that gives the first token or score is always computed.
   const uint32_t reusable = std::max(AnswerLayout(request.generation).first_position(), 1U) - 1;
-  extend_prefix_keys(first_prefix_key(request.owner, request.cache_salt),
-                     std::span(request.generation.prompt).first(reusable), search.prefixes);
+  BlockNames names(context_.model_fingerprint, {request.owner, request.team, request.cache_salt});
+  names.extend(std::span(request.generation.prompt).first(reusable));
+  const RoomGrowth growth(request.generation, context_.config);
+  search.request = {.name = CacheName::of(request.id, request.generation),
+                    .capacity = growth.first_capacity(),
+                    .turn = request.turn,
+                    .may_displace_mirrors = request.may_displace_mirrors,
+                    .flex = request.flex,
+                    .final_capacity = growth.final_capacity(),
+                    .names = names.all()};
   search.track = routes_.join();
   set_due(search, now);
 }
@@ -69,13 +78,15 @@ void RoomFinder::advance(Search& search, Micros now) {
   }
   search.phase = Search::Phase::kHolding;
   search.since = now;
-  if (!search.prefixes.empty()) search.unanswered = routes_.runners();
+  if (!search.request.names.empty()) search.unanswered = routes_.runners();
+  prompts_.begin({id, search.request.flex, search.request.names});
   ask_for_prefixes(search, now);
   settle_prefix(search, now);
 }
 
 void RoomFinder::ask_for_prefixes(Search& search, Micros now) {
-  const HoldPrefixes question{search.id(), search.request.attempt, search.request.capacity, search.prefixes};
+  const HoldPrefixes question{search.id(), search.request.attempt, search.request.capacity,
+                              search.request.names};
   for (const Address runner : search.unanswered) context_.transport.send(runner, question);
   set_due(search, now + std::clamp(now - search.since, waits::kLocateRepeat, waits::kRoomRetry));
 }
@@ -95,22 +106,26 @@ void RoomFinder::on_held(Address from, const PrefixesHeld& held, Micros now) {
   settle_prefix(search, now);
 }
 
-// It waits at first for every sound runner, and then only for those of its route.
+// It waits at first for every runner, the longer the more is at stake, and then only for those of its route.
 bool RoomFinder::settle_prefix(Search& search, Micros now) {
   if (!routes_.runners().empty()) {
     const Route& wanted = routes_.wanted(search.track);
     const Micros waited = now - search.since;
     const auto is_awaited = [&](Address runner) {
-      return routes_.standing(runner) == RouteTable::Standing::kSound &&
-             (waited < waits::kLocateRepeat || is_on(wanted, runner));
+      const RouteTable::Standing standing = routes_.standing(runner);
+      const Micros patience = std::min(kPatiencePerBlock * std::ssize(search.request.names), kMostPatience);
+      if (standing != RouteTable::Standing::kSound)
+        return standing == RouteTable::Standing::kSilent && waited < patience;
+      return waited < waits::kLocateRepeat + 4 * patience || is_on(wanted, runner);
     };
     if (waited < waits::kLocateLimit && std::ranges::any_of(search.unanswered, is_awaited)) return false;
     std::erase_if(search.held, [&](const RunnerOffer& it) {
       return routes_.is_gone(it.runner, it.offer.span) || routes_.is_dead_end(it.runner, it.offer.span);
     });
-    search.cached_tokens = find_start_point(search.held, wanted, search.prefixes.size() * kPrefixBlock)
+    search.cached_tokens = find_start_point(search.held, wanted, search.request.names.size() * kBlockRows)
                                .value_or(StartPoint{})
                                .position;
+    search.cached_tokens = std::max(search.cached_tokens, prompts_.forecast(search.id(), now).promised);
   }
   search.phase = Search::Phase::kFound;
   tell(search, true);
@@ -174,6 +189,7 @@ void RoomFinder::give_up(const StreamId& id) {
   const Search& search = entry.mapped();
   due_.erase({search.due, id});
   routes_.leave(search.track);
+  prompts_.end(id);
   for (const Address runner : search.asked) context_.transport.send(runner, Unreserve{id});
 }
 

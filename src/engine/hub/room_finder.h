@@ -7,19 +7,15 @@
 #include <vector>
 
 #include "engine/hub/runner_watch.h"
+#include "engine/hub/shared_prompts.h"
 #include "engine/hub/start_point.h"
 
 namespace moehub {
 
-// The positions to lease. A scored prompt may fill the context: the token after it is never fed.
-inline uint32_t capacity_for(const Generation& generation, const ModelConfig& config) {
-  return std::min<uint32_t>(generation.prompt.size() + generation.max_tokens, config.context_limit);
-}
-
 // Reserves cache room for requests that are not saved yet: in every span at two holders, if there are two, so
 // that a stream that is acknowledged can run and has a mirror. A request gets all of its room or none, and
 // asks again until its coordinator gives up. Then the runners hold what prefixes they have of its prompt, so
-// that `cached_tokens` can be saved with it.
+// that `cached_tokens` can be saved with it. That includes what another stream is about to compute.
 class RoomFinder {
  public:
   struct Found {
@@ -27,7 +23,7 @@ class RoomFinder {
     std::set<Address> runners;
   };
 
-  RoomFinder(const EngineContext& context, RouteTable& routes, RunnerWatch& watch);
+  RoomFinder(const EngineContext& context, RouteTable& routes, RunnerWatch& watch, SharedPrompts& prompts);
 
   void find(const FindRoom& request, Micros now);
   void on_reserved(Address from, const Reserved& answer, Micros now);
@@ -59,8 +55,7 @@ class RoomFinder {
     std::vector<Question> questions;
     std::set<Address> asked;  // in any attempt
     bool was_refused = false;
-    std::vector<PrefixKey> prefixes;
-    std::vector<Address> unanswered;  // about those
+    std::vector<Address> unanswered;  // about its prefixes
     std::vector<RunnerOffer> held;
     uint32_t cached_tokens = 0;
 
@@ -83,6 +78,7 @@ class RoomFinder {
   EngineContext context_;
   RouteTable& routes_;
   RunnerWatch& watch_;
+  SharedPrompts& prompts_;
   std::map<StreamId, Search> searches_;
   std::set<std::pair<Micros, StreamId>> due_;
   uint64_t last_attempt_ = 0;

@@ -10,9 +10,16 @@
 namespace moehub {
 namespace {
 
-bool has_rows(const SpanOffer& offer, uint32_t position) {
-  return position == 0 || (offer.earliest <= position && position <= offer.length) ||
-         (offer.length < position && std::ranges::binary_search(offer.prefix_lengths, position));
+// It is worth a mirror to save this many rows.
+constexpr uint32_t kRowsWorthAMirror = 1024;
+
+bool is_in_cache(const SpanOffer& offer, uint32_t position) {
+  return position == 0 || (offer.earliest <= position && position <= offer.length);
+}
+
+bool is_among(const std::vector<BlockRange>& starts, uint32_t position) {
+  const auto range = std::ranges::lower_bound(starts, position / kBlockRows, {}, &BlockRange::last);
+  return position % kBlockRows == 0 && range != starts.end() && range->first <= position / kBlockRows;
 }
 
 // 0 for the hop's primary, then its mirrors, then all others.
@@ -22,15 +29,16 @@ size_t rank_in(const Hop& hop, Address runner) {
 
 // Nobody if no runner can start the span at `position`.
 Address best_primary(const std::vector<RunnerOffer>& offers, PartId span, const Hop& wanted,
-                     uint32_t position, bool may_evict) {
+                     uint32_t position, RoomOffer worst_room) {
   Address best;
-  std::tuple<bool, bool, bool, size_t> best_rank;
+  std::tuple<bool, RoomOffer, bool, bool, size_t> best_rank;
   for (const auto& [runner, offer, is_last_resort, is_occupied, is_dead_end] : offers) {
-    if (offer.span != span || is_dead_end || !(offer.has_room || (may_evict && offer.can_make_room)) ||
-        !(has_rows(offer, position) || std::ranges::binary_search(offer.checkpoints, position))) {
+    if (offer.span != span || is_dead_end || offer.room > worst_room ||
+        !(is_in_cache(offer, position) || is_among(offer.anywhere, position))) {
       continue;
     }
-    const std::tuple rank(is_last_resort, !offer.has_room, is_occupied, rank_in(wanted, runner));
+    const bool reads_disk = !is_in_cache(offer, position) && !is_among(offer.in_memory, position);
+    const std::tuple rank(is_last_resort, offer.room, reads_disk, is_occupied, rank_in(wanted, runner));
     if (!best || rank < best_rank) std::tie(best, best_rank) = std::tie(runner, rank);
   }
   return best;
@@ -39,33 +47,38 @@ Address best_primary(const std::vector<RunnerOffer>& offers, PartId span, const 
 // A first mirror without room gives way to any other runner that has some.
 void find_room_for_mirror(const std::vector<RunnerOffer>& offers, PartId span, Hop& hop) {
   const auto is_full = [&](const RunnerOffer& it) {
-    return it.offer.span == span && it.runner == hop.mirrors[0] && !it.offer.has_room;
+    return it.offer.span == span && it.runner == hop.mirrors[0] && it.offer.room != RoomOffer::kFree;
   };
   if (std::ranges::none_of(offers, is_full)) return;
   const auto other = std::ranges::find_if(offers, [&](const RunnerOffer& it) {
-    return it.offer.span == span && it.offer.has_room && it.runner != hop.primary && !it.is_last_resort;
+    return it.offer.span == span && it.offer.room == RoomOffer::kFree && it.runner != hop.primary &&
+           !it.is_last_resort;
   });
   if (other != offers.end()) hop.mirrors = {other->runner};
 }
 
 std::optional<StartPoint> start_at(const std::vector<RunnerOffer>& offers, const Route& wanted,
-                                   uint32_t position, bool may_evict) {
+                                   uint32_t position, RoomOffer worst_room) {
   StartPoint start{position};
   for (PartId span = 0; span < wanted.size(); ++span) {
-    const Address primary = best_primary(offers, span, wanted[span], position, may_evict);
+    const Address primary = best_primary(offers, span, wanted[span], position, worst_room);
     if (!primary) return std::nullopt;
+    start.takes_kept_blocks |= std::ranges::any_of(offers, [&](const RunnerOffer& it) {
+      return it.runner == primary && it.offer.span == span && !is_in_cache(it.offer, position);
+    });
     find_room_for_mirror(offers, span, start.route.emplace_back(hop_run_by(primary, wanted[span])));
   }
   return start;
 }
 
 std::optional<StartPoint> latest_start(const std::vector<RunnerOffer>& offers, const Route& wanted,
-                                       uint32_t latest, bool may_evict) {
+                                       uint32_t latest, RoomOffer worst_room) {
   std::set<uint32_t, std::greater<>> positions{0};
   for (const RunnerOffer& it : offers) {
-    positions.insert(std::min(it.offer.length, latest));
-    positions.insert(it.offer.prefix_lengths.begin(), it.offer.prefix_lengths.end());
-    positions.insert(it.offer.checkpoints.begin(), it.offer.checkpoints.end());
+    const uint32_t length = std::min(it.offer.length, latest);
+    positions.insert({length, length / kBlockRows * kBlockRows});
+    for (const BlockRange& starts : it.offer.anywhere)
+      positions.insert(std::min(starts.last, latest / kBlockRows) * kBlockRows);
   }
   const auto wanted_primaries = [&](const StartPoint& start) {
     return std::ranges::count_if(
@@ -75,7 +88,7 @@ std::optional<StartPoint> latest_start(const std::vector<RunnerOffer>& offers, c
   uint32_t earliest = 0;
   for (auto position = positions.lower_bound(latest); position != positions.end() && *position >= earliest;
        ++position) {
-    std::optional<StartPoint> start = start_at(offers, wanted, *position, may_evict);
+    std::optional<StartPoint> start = start_at(offers, wanted, *position, worst_room);
     if (!start || (best && wanted_primaries(*start) <= wanted_primaries(*best))) continue;
     if (!best) earliest = *position - std::min(*position, kMostRepeatedRows - 1);
     best = std::move(start);
@@ -87,8 +100,11 @@ std::optional<StartPoint> latest_start(const std::vector<RunnerOffer>& offers, c
 
 std::optional<StartPoint> find_start_point(const std::vector<RunnerOffer>& offers, const Route& wanted,
                                            uint32_t latest) {
-  std::optional<StartPoint> start = latest_start(offers, wanted, latest, false);
-  return start ? start : latest_start(offers, wanted, latest, true);
+  std::optional<StartPoint> free = latest_start(offers, wanted, latest, RoomOffer::kFree);
+  if (free && free->position + kRowsWorthAMirror > latest) return free;
+  std::optional<StartPoint> start = latest_start(offers, wanted, latest, RoomOffer::kOfMirrors);
+  if (!start) return latest_start(offers, wanted, latest, RoomOffer::kOfYoungerStreams);
+  return free && free->position + kRowsWorthAMirror > start->position ? free : start;
 }
 
 Hop hop_run_by(Address primary, const Hop& wanted) {

@@ -20,12 +20,13 @@ struct RunnerOffer {
 struct StartPoint {
   uint32_t position = 0;
   Route route;
+  bool takes_kept_blocks = false;
 };
 
 // The latest position, up to `latest`, at which every span has a runner with the earlier rows: in the
-// stream's own cache, a kept prefix or a checkpoint. It is a little earlier if the `wanted` primaries can
-// then be had. Other streams' mirrors give way only if nothing else will do. Absent if some span has no
-// runner with room even then.
+// stream's own cache, or in kept blocks. It is a little earlier if the `wanted` primaries can then be had.
+// Other streams' mirrors give way only if that saves a long replay, and other streams only if nothing else
+// will do. Absent if some span has no runner with room even then.
 std::optional<StartPoint> find_start_point(const std::vector<RunnerOffer>& offers, const Route& wanted,
                                            uint32_t latest);
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "api/keys.h"
+#include "base/cgroup.h"
 #include "base/files.h"
 #include "base/parallel.h"
 #include "model/presets.h"
@@ -97,12 +98,19 @@ void plan_streams_that_fit(const ModelConfig& model, ClusterConfig& config) {
   settings.planned_streams = std::clamp<uint64_t>(memory / stream_bytes, 1, settings.planned_streams);
 }
 
+// Kept blocks fill whatever room each node is given, and here all nodes share one machine.
+void share_room_for_kept_blocks(ClusterConfig& config) {
+  constexpr uint64_t kShareOfMemory = 8;
+  constexpr uint32_t kDiskMib = 4096;
+  config.settings.prefix_memory_mib = available_memory() / kShareOfMemory / config.nodes.size() >> 20;
+  config.settings.checkpoint_disk_mib = std::max<size_t>(kDiskMib / config.nodes.size(), 1);
+}
+
 Result<> design_new(const LocalOptions& options, LocalCluster& cluster) {
   ClusterConfig& config = cluster.config;
   config.secret_file = cluster.dir / "secret";
-  const Result<fs::path> folder =
-      options.model ? fs::weakly_canonical(fs::absolute(*options.model))
-                    : write_preset(options, cluster.dir / "model");
+  const Result<fs::path> folder = options.model ? fs::weakly_canonical(fs::absolute(*options.model))
+                                                : write_preset(options, cluster.dir / "model");
   return folder
       .and_then([&](const fs::path& path) {
         config.model = path;
@@ -115,6 +123,7 @@ Result<> design_new(const LocalOptions& options, LocalCluster& cluster) {
       .and_then([&](std::vector<NodeConfig> nodes) -> Result<> {
         config.nodes = std::move(nodes);
         config.settings.key_groups = config.groups().size();
+        share_room_for_kept_blocks(config);
         if (cluster.model.config.arithmetic != Arithmetic::kNarrow)
           plan_streams_that_fit(cluster.model.config, config);
         if (fs::exists(config.secret_file)) return {};

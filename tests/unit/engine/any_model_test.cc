@@ -51,7 +51,7 @@ TEST(AnyModel, LargerPiecesSurviveADeathAndLeavePrefixes) {
   cluster.start(generation);
   cluster.expect_reference_answers();
   cluster.network.run_for(kSecond);
-  EXPECT_EQ(cluster.control().report.reused_prompt_tokens, 512);
+  EXPECT_EQ(cluster.control().report.reused_prompt_tokens, 640);
 }
 
 TEST(AnyModel, ADeadDriversCachesGoAfterAMinuteOrSoonerIfRoomIsShort) {

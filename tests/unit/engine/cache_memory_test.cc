@@ -1,99 +1,69 @@
-// What a runner copies of a cache must stay small beside the cache itself.
+// What a runner keeps when its memory and its disk run short.
 
-#include <gtest/gtest.h>
-
-#include "engine/cache/cache_table.h"
-#include "model/presets.h"
-#include "support/sim_executor.h"
-#include "support/sim_network.h"
+#include "unit/engine/desk_rig.h"
 
 namespace moehub {
 namespace {
 
-constexpr uint32_t kLongPrompt = 8192;
+using CacheMemory = DeskRig;
 
-class CacheMemory : public testing::Test {
- protected:
-  // About 16 KiB a position in the one full layer.
-  static ModelConfig with_large_rows() {
-    ModelConfig config = *find_preset("tiny");
-    config.query_heads = config.kv_heads = 128;
-    config.head_size = 64;
-    config.full_attention_period = 2;
-    return config;
-  }
-
-  CacheMemory() { holdings_.parts[0].weights = std::make_shared<PartWeights>(); }
-
-  CachePtr filled(const StreamId& id, uint32_t length, uint32_t capacity) {
-    const CachePtr cache = table_.open({id}, 0, capacity, {1});
-    const Bytes rows(kPrefixBlock * cache->rows().row_bytes(true), 1);
-    for (uint32_t from = 0; from < length; from += kPrefixBlock)
-      EXPECT_TRUE(cache->import_block({from, from + kPrefixBlock, true}, rows));
-    return cache;
-  }
-
-  bool keeps(const PrefixKey& key) {
-    return !table_.locate({.name = {{9, 9}}, .capacity = 1, .prefixes = {key}}, 0)
-                .offers[0]
-                .prefix_lengths.empty();
-  }
-
-  void let_the_disk_work() {
-    network_.run_for(kSecond);
-    checkpoints_.poll();
-  }
-
-  const ModelConfig config_ = with_large_rows();
-  const Layout layout_{LayoutKind::kSpans, {{0, 2}}, {}};
-  const uint64_t long_cache_bytes_ = CacheRows::bytes_for(config_, layout_.spans[0], kLongPrompt);
-  const Settings settings_;
-  SimNetwork network_;
-  SimLane& lane_ = network_.lane(Address::of(1));
-  MemoryCheckpointDisk disk_;
-  SimExecutor disk_executor_{network_, lane_, 1, kMillisecond};
-  LinkDelays delays_{lane_, lane_};
-  const EngineContext context_{
-      config_, layout_, settings_, lane_, lane_, delays_, {nullptr, nullptr, &disk_, &disk_executor_}};
-  Holdings holdings_{layout_};
-  Checkpoints checkpoints_{context_};
-  CacheTable table_{context_, holdings_, checkpoints_};
-};
-
-TEST_F(CacheMemory, APrefixThatCannotFitIsNotCopiedAndDisplacesNone) {
-  holdings_.cache_capacity_bytes = long_cache_bytes_ * 5 / 4;
-  const PrefixKey small{1};
-  table_.keep_prefix(*filled({1, 1}, kPrefixBlock, kPrefixBlock), {small, kPrefixBlock}, 0);
-  ASSERT_TRUE(keeps(small));
-
-  constexpr uint32_t kUsed = kLongPrompt / 2 - kPrefixBlock;
-  table_.keep_prefix(*filled({2, 2}, kUsed, kLongPrompt), {{2}, kUsed}, 0);
-  EXPECT_TRUE(keeps(small));
-  table_.release({.name = {{2, 2}}, .stamp = {1}, .keep_as = PrefixKey{2}, .keep_length = kUsed}, 0);
-  EXPECT_TRUE(keeps(small));
+TEST_F(CacheMemory, StreamsThatBeginAlikeHaveOneCopyAndPayForOne) {
+  const std::string document(100, 'd');
+  const CachePtr first = compute(document + "a");
+  const CachePtr second = compute(document + "b");
+  EXPECT_EQ(holdings_.cache_leased_bytes,
+            2 * shape_.bytes_for(101 * kBlockRows) - 100 * shape_.block_bytes(kFullLayers));
+  run_for(kSecond);
+  EXPECT_EQ(first->lease().blocks()[0]->halves[kFullLayers].pages.use_count(), 3);
 }
 
-TEST_F(CacheMemory, AWholeCacheIsCheckpointedInSmallFilesAndComesBack) {
-  holdings_.cache_capacity_bytes = long_cache_bytes_;
-  const StreamId id{1, 1};
-  const CachePtr cache = filled(id, kLongPrompt, kLongPrompt);
-  checkpoints_.note_step(*cache, 1, false, 0);
-  EXPECT_LT(checkpoints_.bytes(), long_cache_bytes_ * 3 / 4)
-      << "more was copied at once than the disk may owe";
-  for (int step = 0; step < 3; ++step) {
-    let_the_disk_work();
-    checkpoints_.note_step(*cache, 1, false, 0);
-  }
-  let_the_disk_work();
-  for (const auto& [name, bytes] : disk_.list()) EXPECT_LT(bytes, long_cache_bytes_ / 4) << name;
+TEST_F(CacheMemory, KeptBlocksFillOnlyWhatRunningStreamsLeave) {
+  holdings_.cache_capacity_bytes = shape_.bytes_for(200 * kBlockRows);
+  for (char letter = 'a'; letter <= 'z'; ++letter) finish(std::string(10, letter));
+  run_for(kSecond);
+  EXPECT_GT(holdings_.cache_kept_bytes, holdings_.cache_capacity_bytes / 3 * 2);
+  const CachePtr running = compute(std::string(150, '1'));
+  run_for(kSecond);
+  EXPECT_GT(holdings_.cache_kept_bytes, 0);
+  EXPECT_LE(holdings_.cache_kept_bytes + holdings_.cache_leased_bytes, holdings_.cache_capacity_bytes);
+}
 
-  Checkpoints restarted(context_);
-  ASSERT_EQ(restarted.positions({id}, 0, 0), std::vector<uint32_t>{kLongPrompt});
-  restarted.restore(cache, kLongPrompt, [] {});
-  EXPECT_EQ(cache->rows().length(), 0) << "the old rows stay beside the new";
-  let_the_disk_work();
-  restarted.poll();
-  EXPECT_TRUE(cache->can_step(kLongPrompt));
+TEST_F(CacheMemory, TheLeastRecentlyUsedLeavesMemoryFirstAndThenTheDisk) {
+  settings_.checkpoint_disk_mib = 1;
+  holdings_.cache_capacity_bytes = 600 << 10;
+  const auto add_others = [&](char first, char last) {
+    for (char letter = first; letter <= last; ++letter) {
+      finish(std::string(10, letter));
+      run_for(kSecond);
+      EXPECT_EQ(blocks_offered("aaaaaaaaaa", true), 10);
+    }
+  };
+  add_others('a', 'k');
+  EXPECT_FALSE(is_in_memory('b'));
+  const CachePtr restored = begin_restore("bbbbbbbbbb");
+  run_for(kSecond);
+  EXPECT_EQ(restored->rows().length(), 10 * kBlockRows);
+  add_others('l', 'z');
+  EXPECT_EQ(blocks_offered("cccccccccc"), 0);
+  EXPECT_TRUE(is_on_disk('a') && is_on_disk('z') && !is_on_disk('c'));
+  EXPECT_LE(holdings_.checkpoint_bytes, 1 << 20);
+}
+
+TEST_F(CacheMemory, ALongStreamKeepsFewWindowsOnDiskAndComesBack) {
+  const std::string text(100, 'a');
+  size_t largest_write = 0;
+  disk_.meanwhile = [&](ByteView contents) { largest_write = std::max(largest_write, contents.size()); };
+  finish(text);
+  run_for(kSecond);
+  EXPECT_LT(largest_write, shape_.bytes_for(kBlockRows));
+  EXPECT_LT(holdings_.checkpoint_bytes,
+            100 * shape_.block_bytes(kFullLayers) + 8 * shape_.block_bytes(kWindowLayers));
+  restart();
+  run_for(kSecond);
+  EXPECT_EQ(blocks_offered(text.substr(0, 90)), 80);
+  const CachePtr restored = begin_restore(text);
+  run_for(kSecond);
+  EXPECT_TRUE(restored->can_step(100 * kBlockRows));
 }
 
 }  // namespace

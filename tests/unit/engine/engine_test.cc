@@ -1,5 +1,5 @@
 #include "base/probe.h"
-#include "engine/cache/prefix_store.h"
+#include "model/span_cache.h"
 #include "plan/cost_model.h"
 #include "protocol/steps.h"
 #include "unit/engine/engine_cluster.h"
@@ -108,13 +108,17 @@ TEST(Engine, TheOlderOfTwoDriversGivesWay) {
   EXPECT_EQ(cluster.control().superseded, 4);
 }
 
-TEST(Engine, ADriverFarBehindTheCachesReplays) {
-  EngineCluster cluster(EngineCluster::spans_layout(), 4, 2);
-  cluster.start(cluster.random_generation(300, 400));
-  ASSERT_TRUE(cluster.run_to_token(350));
-  cluster.take_over(300);
-  cluster.expect_reference_answers(EngineCluster::kOtherHub);
-  EXPECT_EQ(cluster.control(EngineCluster::kOtherHub).report.replays, 1);
+TEST(Engine, ADriverFarBehindTheCachesReplaysUnlessBlocksAreKept) {
+  for (const uint32_t kept_mib : {0, 100}) {
+    Settings settings{.checkpoint_disk_mib = 0};
+    settings.prefix_memory_mib = kept_mib;
+    EngineCluster cluster(EngineCluster::spans_layout(), 4, 2, 1, *find_preset("tiny"), settings);
+    cluster.start(cluster.random_generation(300, 400));
+    ASSERT_TRUE(cluster.run_to_token(350));
+    cluster.take_over(300);
+    cluster.expect_reference_answers(EngineCluster::kOtherHub);
+    EXPECT_EQ(cluster.control(EngineCluster::kOtherHub).report.replays, kept_mib == 0);
+  }
 }
 
 TEST(Engine, ALeavingWorkerIsEmptiedWithoutAPause) {
@@ -314,16 +318,7 @@ TEST_P(EveryLayout, AFollowUpReusesItsOwnersRowsOnly) {
   EXPECT_EQ(cluster.control().report.reused_prompt_tokens, 640);
 }
 
-TEST(PrefixStore, KeepsABoundedNumberHoweverMuchRoomThereIs) {
-  const RoomPromises promises;
-  PrefixStore store(promises);
-  for (PartId span = 0; span <= PrefixStore::kMostEntries; ++span) store.add(span, {}, {}, 0);
-  store.shrink_to(UINT64_MAX);
-  EXPECT_EQ(store.find(0, {}, 0), nullptr);
-  EXPECT_NE(store.find(1, {}, 0), nullptr);
-}
-
-TEST(Engine, ASystemPromptSeenTwiceIsReused) {
+TEST(Engine, ASystemPromptIsReusedFromItsSecondRequestOn) {
   EngineCluster cluster(EngineCluster::spans_layout(), 6, 3);
   const Generation shared = cluster.random_generation(400, 1);
   for (int request = 0; request < 4; ++request) {
@@ -333,7 +328,7 @@ TEST(Engine, ASystemPromptSeenTwiceIsReused) {
     ASSERT_TRUE(cluster.run_to_token(5));
   }
   cluster.expect_reference_answers();
-  EXPECT_EQ(cluster.control().report.reused_prompt_tokens, 2 * 384);
+  EXPECT_EQ(cluster.control().report.reused_prompt_tokens, 3 * 384);
 }
 
 }  // namespace

@@ -1,159 +1,153 @@
-// No fault of a worker's disk may keep an erased stream's rows in memory, or in files once it has passed.
+// An erased stream's rows leave memory whatever the disk does, and the disk once its fault has passed.
 
-#include <malloc.h>
-
-#include <gtest/gtest.h>
-
-#include "engine/cache/checkpoints.h"
-#include "model/presets.h"
-#include "support/sim_executor.h"
+#include "unit/engine/desk_rig.h"
 
 namespace moehub {
 namespace {
 
-constexpr CacheName kErased{{1, 1}};
-constexpr CacheName kOther{{2, 2}};
-constexpr uint32_t kLength = 1024;
+using ErasedCheckpoints = DeskRig;
 
-// Calls `meanwhile` where a real disk would hang.
-struct SlowDisk final : CheckpointDisk {
-  std::map<std::string, uint64_t> list() override { return inner.list(); }
-  void write(const std::string& name, ByteView contents) override {
-    meanwhile(contents);
-    inner.write(name, contents);
-  }
-  bool rename(const std::string& from, const std::string& to) override {
-    return !is_read_only && inner.rename(from, to);
-  }
-  Bytes read(const std::string& name, uint64_t bytes) override {
-    meanwhile({});
-    return inner.read(name, bytes);
-  }
-  bool erase(const std::string& name) override { return !is_read_only && inner.erase(name); }
+TEST_F(ErasedCheckpoints, OnlyTheBlocksThatAKeptStreamContainsStay) {
+  const StreamId first = finish("ddddeeee");
+  const StreamId second = finish("ddddoo");
+  run_for(600 * kSecond);
+  EXPECT_EQ(blocks_offered("ddddeeee"), 8);
+  ASSERT_TRUE(is_on_disk('e') && is_in_memory('e'));
 
-  MemoryCheckpointDisk inner;
-  bool is_read_only = false;
-  std::function<void(ByteView)> meanwhile = [](ByteView) {};
-};
+  erased_.insert(first);
+  run_for(15 * kSecond);
+  EXPECT_FALSE(is_on_disk('e') || is_in_memory('e'));
+  EXPECT_EQ(blocks_offered("ddddoo"), 6);
 
-int64_t allocated_bytes() {
-  const auto info = mallinfo2();
-  return static_cast<int64_t>(info.uordblks + info.hblkhd);
+  erased_.insert(second);
+  run_for(15 * kSecond);
+  EXPECT_FALSE(is_in_memory('d'));
+  EXPECT_TRUE(disk_.files.empty());
 }
 
-class ErasedCheckpoints : public testing::Test {
- protected:
-  // In two files, the first of which grows once.
-  CachePtr save(const CacheName& name) {
-    const CachePtr cache(new StreamCache(name, 0, CacheRows(config_, layout_.spans[0], kLength), {}));
-    const Bytes rows(256 * cache->rows().row_bytes(true), 1);
-    for (uint32_t from = 0; from < kLength; from += 256) {
-      EXPECT_TRUE(cache->import_block({from, from + 256, true}, rows));
-      checkpoints_.note_step(*cache, 1, false, network_.now());
-    }
-    return cache;
-  }
-  void let_the_disk_work(int seconds = 1) {
-    while (seconds-- > 0) {
-      network_.run_for(kSecond);
-      checkpoints_.poll();
-    }
-  }
+TEST_F(ErasedCheckpoints, ARunnerThatIsCutOffDropsThousandsOfStreamsInTime) {
+  settings_.checkpoint_disk_mib = 4;
+  for (int stream = 0; stream < 1200; ++stream)
+    finish(std::string{'e', static_cast<char>(stream % 40), static_cast<char>(stream / 40)});
+  run_for(10 * kSecond);
+  ASSERT_TRUE(is_in_memory('e') && !disk_.files.empty());
+  is_cut_off_ = true;
+  run_for(250 * kSecond);
+  EXPECT_EQ(holdings_.cache_kept_bytes, 0);
+  EXPECT_TRUE(disk_.files.empty());
+}
 
-  const ModelConfig config_ = *find_preset("tiny");
-  const Layout layout_{LayoutKind::kSpans, {{0, config_.layers}}, {}};
-  const Settings settings_;
-  SimNetwork network_;
-  SimLane& lane_ = network_.lane(Address::of(1));
-  SlowDisk disk_;
-  SimExecutor disk_thread_{network_, lane_, 1, kMillisecond};
-  LinkDelays delays_{lane_, lane_};
-  const EngineContext context_{
-      config_, layout_, settings_, lane_, lane_, delays_, {nullptr, nullptr, &disk_, &disk_thread_}};
-  Checkpoints checkpoints_{context_};
-};
+TEST_F(ErasedCheckpoints, ARestartedRunnerAsksBeforeItOffersWhatItsDiskHas) {
+  const StreamId first = finish("eeee");
+  finish("oooo");
+  run_for(kSecond);
+  is_cut_off_ = true;
+  restart();
+  erased_.insert(first);
+  run_for(10 * kSecond);
+  EXPECT_EQ(blocks_offered("eeee") + blocks_offered("oooo"), 0);
+  is_cut_off_ = false;
+  run_for(kSecond);
+  EXPECT_EQ(blocks_offered("eeee"), 0);
+  EXPECT_EQ(blocks_offered("oooo"), 4);
+  run_for(15 * kSecond);
+  EXPECT_FALSE(is_on_disk('e'));
+}
+
+TEST_F(ErasedCheckpoints, RowsWhoseLabelsAPowerCutLostAreWiped) {
+  for (const char* text : {"aa", "ee", "oo", "zz"}) {
+    finish(text);
+    run_for(kSecond);
+  }
+  for (auto& [name, contents] : disk_.files) {
+    if (!name.ends_with(".labels")) continue;
+    std::fill_n(contents.data() + contents.size() / 4, contents.size() / 4, 0);
+    contents.resize(contents.size() / 4 * 3);
+  }
+  restart();
+  run_for(kSecond);
+  EXPECT_FALSE(is_on_disk('e') || is_on_disk('z'));
+  EXPECT_EQ(blocks_offered("oo"), 2);
+}
 
 TEST_F(ErasedCheckpoints, ThoseThatWaitAreFreedAndNeverWritten) {
-  disk_thread_.set_hung(true);
-  save(kErased);
-  const auto saved_bytes = static_cast<int64_t>(checkpoints_.bytes());
-  checkpoints_.erase(kErased, 0);
-  const int64_t before = allocated_bytes();
-  let_the_disk_work(20);
-  // A sanitizer's allocator tells nothing.
-  if (before > saved_bytes) {
-    EXPECT_GE(before - allocated_bytes(), saved_bytes);
-  }
+  disk_thread_->set_hung(true);
+  erased_.insert(finish("eeeeeeee"));
+  run_for(20 * kSecond);
+  EXPECT_FALSE(is_in_memory('e'));
 
-  const CachePtr other = save(kOther);
-  int writes = 0;
-  disk_.meanwhile = [&](ByteView contents) { writes += !contents.empty(); };
-  disk_thread_.set_hung(false);
-  let_the_disk_work();
-  EXPECT_EQ(writes, 4);
-  EXPECT_EQ(disk_.list().size(), 2);
-  checkpoints_.restore(other, kLength, [] {});
-  let_the_disk_work();
-  EXPECT_EQ(other->rows().length(), kLength);
+  finish("oooooooo");
+  disk_.meanwhile = [](ByteView contents) { EXPECT_LT(std::ranges::count(contents, 'e'), 9); };
+  disk_thread_->set_hung(false);
+  run_for(kSecond);
+  restart();
+  run_for(kSecond);
+  const CachePtr other = begin_restore("oooooooo");
+  run_for(kSecond);
+  EXPECT_EQ(other->rows().length(), 8 * kBlockRows);
 }
 
 TEST_F(ErasedCheckpoints, TheOneBeingWrittenIsOverwritten) {
   int writes = 0;
   disk_.meanwhile = [&](ByteView contents) {
     ++writes;
-    checkpoints_.erase(kErased, 0);
-    let_the_disk_work(20);
+    run_for(20 * kSecond);
     EXPECT_EQ(std::ranges::count(contents, 0), contents.size());
+    EXPECT_FALSE(is_in_memory('e'));
   };
-  save(kErased);
-  let_the_disk_work(30);
+  erased_.insert(finish("eeeeeeee"));
+  run_for(2 * kSecond);
   EXPECT_EQ(writes, 1);
-  EXPECT_TRUE(disk_.list().empty());
+  EXPECT_TRUE(disk_.files.empty());
 }
 
 TEST_F(ErasedCheckpoints, ARestoreThatIsGivenUpReadsNoMore) {
-  const CachePtr cache = save(kErased);
-  let_the_disk_work();
+  const StreamId id = finish("eeeeeeee");
+  run_for(kSecond);
+  restart();
+  run_for(kSecond);
+  const CachePtr cache = begin_restore("eeeeeeee");
   int reads = 0;
   disk_.meanwhile = [&](ByteView) {
     ++reads;
-    disk_thread_.set_hung(true);
+    run_for(4 * kSecond);
+    EXPECT_FALSE(cache->is_busy());
+    run_for(16 * kSecond);
   };
-  bool is_over = false;
-  checkpoints_.restore(cache, kLength, [&] { is_over = true; });
-  let_the_disk_work(4);
-  ASSERT_TRUE(is_over);
-  disk_thread_.set_hung(false);
-  let_the_disk_work();
+  run_for(kSecond);
   EXPECT_EQ(reads, 1);
   EXPECT_EQ(cache->rows().length(), 0);
-  EXPECT_TRUE(disk_.list().empty());
+  deliver(Release{cache->name()});
+  erased_ = {id, cache->name().stream};
+  run_for(40 * kSecond);
+  EXPECT_TRUE(disk_.files.empty());
 }
 
 TEST_F(ErasedCheckpoints, ASlowDiskSkipsItsBacklogAndSoDeletesInTime) {
-  save(kErased);
-  let_the_disk_work();
-  disk_.meanwhile = [&](ByteView) { disk_thread_.set_hung(true); };
-  for (uint64_t other = 0; other < 50; ++other) save({3, other});
-  checkpoints_.erase(kErased, 0);
-  // A file a second.
-  for (int second = 0; second < 30; ++second) {
-    disk_thread_.set_hung(false);
-    let_the_disk_work();
+  const StreamId id = finish("eeeeeeee");
+  run_for(kSecond);
+  disk_.meanwhile = [&](ByteView) { disk_thread_->set_hung(true); };
+  for (char other = 1; other <= 50; ++other) finish(std::string(8, other));
+  erased_.insert(id);
+  // A job every five seconds.
+  for (int job = 0; job < 4; ++job) {
+    disk_thread_->set_hung(false);
+    run_for(5 * kSecond);
   }
-  for (const auto& [name, size] : disk_.list()) EXPECT_FALSE(name.starts_with(kErased.stream.to_string()));
+  EXPECT_FALSE(is_on_disk('e'));
 }
 
-TEST_F(ErasedCheckpoints, FilesThatCouldNotBeDeletedOrRenamedGoLater) {
+TEST_F(ErasedCheckpoints, RowsThatCouldNotBeWipedGoLater) {
+  const StreamId id = finish("eeeeeeee");
+  run_for(kSecond);
   disk_.is_read_only = true;
-  save(kErased);
-  checkpoints_.erase(kErased, 0);
-  let_the_disk_work(60);
-  ASSERT_EQ(disk_.list().size(), 4);
+  erased_.insert(id);
+  run_for(60 * kSecond);
+  ASSERT_TRUE(is_on_disk('e'));
   disk_.is_read_only = false;
-  let_the_disk_work(10);
-  EXPECT_TRUE(disk_.list().empty());
-  EXPECT_EQ(checkpoints_.poll(), kNever);
+  run_for(10 * kSecond);
+  EXPECT_TRUE(disk_.files.empty());
+  EXPECT_EQ(desk_->poll(lane_.now()), kNever);
 }
 
 }  // namespace

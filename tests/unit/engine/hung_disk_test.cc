@@ -22,7 +22,7 @@ TEST(HungDisk, StreamsComputeTheRowsThatItWouldHaveRestored) {
     EXPECT_LT(cluster.control().longest_pause, 4 * kSecond);
 
     for (const NodeId worker : {kWorker, kWorker + 1}) cluster.disk_thread(worker).set_hung(false);
-    cluster.network.run_for(kSecond);
+    cluster.network.run_for(250 * kSecond);
     for (const NodeId worker : {kWorker, kWorker + 1}) EXPECT_TRUE(cluster.checkpoints(worker).empty());
   }
 }

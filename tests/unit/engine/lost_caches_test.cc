@@ -1,6 +1,7 @@
 #include <functional>
 
 #include "base/probe.h"
+#include "engine/cache/shelf.h"
 #include "engine/waits.h"
 #include "protocol/steps.h"
 #include "unit/engine/engine_cluster.h"
@@ -72,18 +73,15 @@ TEST(LostCaches, SpareCopiesGiveWayToLeases) {
   cluster.expect_reference_answers();
 }
 
-TEST(LostCaches, RestartedWorkersGoOnFromTheirLastCheckpointAndThenEraseIt) {
+TEST(LostCaches, RestartedWorkersGoOnFromTheirLastCheckpoint) {
   EngineCluster cluster(EngineCluster::spans_layout(), kWorkers, 3);
   EXPECT_EQ(restart_all(cluster, [](auto&) {}), 1024);
-  EXPECT_EQ(files_left(cluster), 0);
 }
 
-TEST(LostCaches, TheLastFileGrowsWithTheAnswer) {
+TEST(LostCaches, CheckpointsFollowTheAnswer) {
   EngineCluster cluster(EngineCluster::spans_layout(), 2, 1);
   cluster.start(cluster.random_generation(450, 500));
   ASSERT_TRUE(cluster.run_to_token(400));
-  ASSERT_EQ(cluster.checkpoints(kWorker).size(), 2);
-  EXPECT_TRUE(cluster.checkpoints(kWorker).rbegin()->first.ends_with("00000512-00000768"));
   cluster.kill(kWorker);
   cluster.boot(kWorker);
   cluster.publish_roster();
@@ -116,31 +114,59 @@ TEST(LostCaches, AWorkerThatReturnsAfterTheOthersStillSavesTheReplay) {
     cluster.publish_roster();
     cluster.expect_reference_answers();
     EXPECT_LT(rows, lateness < waits::kNextReturn ? 128 : 2000);
+    cluster.network.run_for(250 * kSecond);
     EXPECT_EQ(files_left(cluster), 0);
   }
 }
 
+// The slots of a file of rows that hold the block with that number. docs/caches.md has the format.
+std::vector<std::span<uint8_t>> slots_of(std::map<std::string, Bytes>& files, const std::string& stem,
+                                         uint32_t number) {
+  constexpr size_t kLabelBytes = 76;
+  std::vector<std::span<uint8_t>> slots;
+  const size_t count = files.contains(stem + ".labels") ? files[stem + ".labels"].size() / kLabelBytes : 0;
+  for (size_t slot = 0; slot < count; ++slot) {
+    SlotLabel label;
+    EXPECT_TRUE(wire::decode(
+        ByteView(files[stem + ".labels"]).subspan(slot * kLabelBytes + 8, kLabelBytes - 8), label));
+    const std::span<uint8_t> rows = files[stem + ".rows"];
+    if (label.number == number)
+      slots.push_back(rows.subspan(slot * rows.size() / count, rows.size() / count));
+  }
+  return slots;
+}
+
 TEST(LostCaches, ADamagedCheckpointIsComputedAgainFromTheOneBefore) {
-  const std::function<void(Bytes&)> damages[] = {[](Bytes& file) { file[file.size() / 2] ^= 1; },
-                                                 [](Bytes& file) { file.pop_back(); },
-                                                 [](Bytes& file) { file.clear(); }};
+  const std::function<void(std::span<uint8_t>)> damages[] = {[](auto slot) { slot[slot.size() / 2] ^= 1; },
+                                                             [](auto slot) { slot.back() ^= 1; },
+                                                             [](auto slot) { std::ranges::fill(slot, 0); }};
   for (const auto& damage : damages) {
-    EngineCluster cluster(EngineCluster::spans_layout(), kWorkers, 3);
-    const auto damage_the_last = [&](std::map<std::string, Bytes>& files) {
-      for (auto& [name, contents] : files) {
-        if (name.ends_with("1024")) damage(contents);
-      }
-    };
-    EXPECT_EQ(restart_all(cluster, damage_the_last), 512);
+    for (const char* stem : {"layers-0-2-window", "layers-3-7-full"}) {
+      EngineCluster cluster(EngineCluster::spans_layout(), kWorkers, 3);
+      const auto damage_the_last = [&](auto& files) {
+        std::ranges::for_each(slots_of(files, stem, 7), damage);
+      };
+      EXPECT_EQ(restart_all(cluster, damage_the_last), 512);
+    }
   }
 }
 
 TEST(LostCaches, AnotherStreamsCheckpointIsNotTrusted) {
   EngineCluster cluster(EngineCluster::spans_layout(), kWorkers, 3);
   const auto swap_streams = [](std::map<std::string, Bytes>& files) {
-    if (files.size() >= 4) std::swap(files.begin()->second, std::next(files.begin(), 2)->second);
+    const auto slots = slots_of(files, "layers-3-7-full", 1);
+    if (slots.size() >= 2) std::ranges::swap_ranges(slots[0], slots[1]);
   };
   EXPECT_EQ(restart_all(cluster, swap_streams), 0);
+}
+
+size_t bytes_outside_holes(ByteView file) {
+  size_t bytes = 0;
+  for (size_t size = 0; !file.empty(); file = file.subspan(size)) {
+    size = std::min<size_t>(file.size(), 64);
+    bytes += std::ranges::any_of(file.first(size), std::identity()) ? size : 0;
+  }
+  return bytes;
 }
 
 TEST(LostCaches, CheckpointsKeepToTheirRoom) {
@@ -148,9 +174,13 @@ TEST(LostCaches, CheckpointsKeepToTheirRoom) {
                         {.checkpoint_disk_mib = 1});
   for (int stream = 0; stream < 20; ++stream) cluster.start(cluster.random_generation(kPrompt, 300));
   size_t most_bytes = 0;
+  Micros look_at = 0;
   cluster.network.on_send = [&](Address, const Envelope&) {
+    if (cluster.network.now() < look_at) return;
+    look_at = cluster.network.now() + kMillisecond / 2;
     size_t bytes = 0;
-    for (const auto& [name, contents] : cluster.checkpoints(kWorker + 1)) bytes += contents.size();
+    for (const auto& [name, contents] : cluster.checkpoints(kWorker + 1))
+      bytes += bytes_outside_holes(contents);
     most_bytes = std::max(most_bytes, bytes);
   };
   ASSERT_TRUE(cluster.run_to_token(200));

@@ -133,9 +133,9 @@ TEST(StartPoint, AFewRowsAreRepeatedToGetTheWantedPrimaryButNoMore) {
   const Address old = Address::of(1);
   const Address wanted = Address::of(2);
   const auto start_with = [&](uint32_t mirrored) {
-    return *find_start_point({{old, {.has_room = true, .earliest = 800, .length = 1000}},
-                              {wanted, {.has_room = true, .earliest = 700, .length = mirrored}}},
-                             {{wanted, {old}}}, 1000);
+    return *find_start_point(
+        {{old, {.earliest = 800, .length = 1000}}, {wanted, {.earliest = 700, .length = mirrored}}},
+        {{wanted, {old}}}, 1000);
   };
   EXPECT_EQ(start_with(990).position, 990);
   EXPECT_EQ(start_with(990).route, (Route{{wanted, {old}}}));

@@ -1,7 +1,6 @@
 // Who shares a prefix, how long it stays, and whether what is said of its use is true.
 
-#include "engine/cache/prefix_store.h"
-#include "engine/hub/prefix_keys.h"
+#include "engine/hub/block_names.h"
 #include "unit/engine/engine_cluster.h"
 
 namespace moehub {
@@ -51,20 +50,21 @@ TEST_F(Prefixes, AreFoundByEveryHubAndTrack) {
   }
 }
 
-TEST_F(Prefixes, NoSaltCanStandForAnotherScopeAndItsFirstBlock) {
-  const PrefixKey victim = first_prefix_key(1, "");
-  std::vector<PrefixKey> keys;
-  extend_prefix_keys(victim, document_.prompt, keys);
-  Bytes block;
-  wire::encode(victim, block);
-  wire::encode(std::span(document_.prompt).first(kPrefixBlock), block);
-  // An owner and a salt whose bytes are those that the victim's first block hashes, but for the salt's
-  // length.
-  OwnerId owner = 0;
-  std::memcpy(&owner, block.data(), sizeof owner);
-  const std::string salt(block.begin() + sizeof owner + sizeof(uint32_t), block.end());
-  EXPECT_NE(first_prefix_key(owner, salt), keys[0]);
-  EXPECT_NE(first_prefix_key(1, std::string(1, '\0')), victim);
+TEST_F(Prefixes, EveryModelScopeAndEarlierTokenGivesOtherNames) {
+  std::set<BlockName> names;
+  const auto add = [&](uint64_t model, const SharingScope& scope, Token first = 0) {
+    std::vector<Token> tokens(2 * kBlockRows);
+    tokens[0] = first;
+    BlockNames made(model, scope);
+    made.extend(tokens);
+    return names.insert(made.all()[0]).second && names.insert(made.all()[1]).second;
+  };
+  EXPECT_TRUE(add(1, {1}) && add(2, {1}) && add(1, {2}) && add(1, {1}, 5));
+  EXPECT_TRUE(add(1, {1, "", std::string(1, '\0')}) && add(1, {1, "", "ab"}) && add(1, {1, "a", "b"}) &&
+              add(1, {1, "ab"}));
+  // An owner whose bytes are those of a team's name and its length.
+  EXPECT_TRUE(add(1, {1, "abcd"}) && add(1, {0x64636261'00000004}));
+  EXPECT_FALSE(add(1, {2, "ab"}));
 }
 
 // A mirror would be given a new copy at each use.
@@ -87,10 +87,10 @@ TEST_F(UnmirroredPrefixes, OneInUseStaysAndThenGoesWithinFiveMinutes) {
 TEST_F(Prefixes, OneThatIsHeldOutlastsStreamsThatFillTheCaches) {
   ask(document_);
   cluster_.while_saving = [&](StartStream&) {
-    // A quarter of this is too little for any prefix.
+    // It leaves nothing for blocks that are only kept.
     for (NodeId worker = kWorker; worker < kWorker + 10; ++worker)
       cluster_.holdings(worker).cache_capacity_bytes =
-          CacheRows::bytes_for(cluster_.config(), {3, 5}, kPrompt + 5);
+          SpanCache::bytes_for(cluster_.config(), 3, 5, kPrompt + 5);
   };
   EXPECT_EQ(ask(document_), kKept);
   cluster_.expect_reference_answers();
@@ -149,37 +149,6 @@ TEST_F(Prefixes, APromptsPositionsAreAllCountedThoughTheAnswersToItsPiecesAreLos
   cluster_.start(generation);
   cluster_.expect_reference_answers();
   EXPECT_EQ(cluster_.control().report.prompt_tokens, 1792);
-}
-
-// What a later prompt can copy of a prefix whose first stream went on with rows of `later_byte`.
-Bytes rows_left_after_five_minutes(const ModelConfig& config, uint32_t length, uint8_t later_byte) {
-  constexpr uint32_t kLater = 100;
-  CacheRows rows(config, {0, config.layers}, length + kLater);
-  const size_t row_bytes = rows.row_bytes(true);
-  EXPECT_TRUE(rows.import_block({0, length, true}, Bytes(length * row_bytes, 1)));
-  EXPECT_TRUE(rows.import_block({length, length + kLater, true}, Bytes(kLater * row_bytes, later_byte)));
-  SpanCache* storage = rows.prepare_to_write(0);
-  const RoomPromises promises;
-  PrefixStore store(promises);
-  store.add(0, {{}, length}, std::move(rows), 0);
-  store.find(0, {}, 200 * kSecond);
-  store.forget_before(kSecond);
-  const CacheRows* kept = store.find(0, {}, 0);
-  EXPECT_TRUE(kept != nullptr && kept->can_step(length));
-  Bytes all;
-  if (kept != nullptr) storage->export_rows(0, length + kLater, true, all);
-  return all;
-}
-
-TEST(PrefixStore, APrefixThatStaysKeepsNothingOfHowItsFirstStreamWentOn) {
-  ModelConfig without_windows = *find_preset("tiny");
-  without_windows.full_attention_period = 1;
-  for (const ModelConfig& config : {*find_preset("tiny"), without_windows}) {
-    for (const uint32_t length : {128, 1024}) {
-      EXPECT_TRUE(rows_left_after_five_minutes(config, length, 2) ==
-                  rows_left_after_five_minutes(config, length, 3));
-    }
-  }
 }
 
 }  // namespace

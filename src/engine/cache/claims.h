@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <tuple>
+#include <vector>
+
+#include "engine/cache/block_store.h"
+#include "engine/context.h"
+
+namespace moehub {
+
+// Keeps the blocks of streams that are not running here, for as long as the coordinators keep the streams.
+// Rows can be turned back into text, so a claim that nobody vouches for lapses in time for an erasure, even
+// on a runner that is cut off.
+class Claims {
+ public:
+  explicit Claims(const EngineContext& context);
+
+  // On `last` and all blocks before it. The stream was still kept at `kept_at`.
+  void add(const BlockPtr& last, const Claimant& claimant, Micros kept_at);
+  void on_message(const Envelope& envelope);
+  void poll(Micros now);
+  Micros next_due() const;
+
+ private:
+  using Key = std::tuple<PartId, BlockName, Claimant>;
+  struct Claim {
+    BlockPtr last;
+    Micros kept_at = 0;
+    uint32_t denials = 0;
+  };
+
+  void insert(const Claimant& claimant, Claim claim);
+  void review_next_claims(Micros now);
+  void ask(Micros now);
+  void on_answer(const FoundKept& answer);
+
+  EngineContext context_;
+  std::map<Key, Claim> claims_;
+  std::map<NodeId, Micros> coordinators_;  // when each last called the roll
+  NodeId last_asked_ = 0;
+  std::optional<Key> reviewed_to_;  // in this round
+  size_t claims_in_round_ = 0;
+  std::vector<Key> asked_;
+  uint64_t serial_;
+  Micros asked_at_ = 0;
+  Micros ask_again_at_ = 0;
+  Micros review_at_ = 0;
+};
+
+}  // namespace moehub

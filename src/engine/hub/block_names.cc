@@ -1,0 +1,39 @@
+#include "engine/hub/block_names.h"
+
+#include <cstring>
+
+#include <openssl/sha.h>
+
+#include "kernels/layouts.h"
+
+namespace moehub {
+namespace {
+
+// So that none can be spelt like another.
+enum class Hashed : uint8_t { kOwner, kTeam, kBlock };
+
+BlockName name_of(Hashed kind, const auto&... values) {
+  Bytes input;
+  wire::encode(kind, input);
+  (wire::encode(values, input), ...);
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(input.data(), input.size(), digest.data());
+  BlockName name;
+  std::memcpy(name.data(), digest.data(), sizeof name);
+  return name;
+}
+
+}  // namespace
+
+BlockNames::BlockNames(uint64_t model_fingerprint, const SharingScope& scope)
+    : last_(scope.team.empty() ? name_of(Hashed::kOwner, model_fingerprint, scope.owner, scope.cache_salt)
+                               : name_of(Hashed::kTeam, model_fingerprint, scope.team, scope.cache_salt)) {}
+
+void BlockNames::extend(std::span<const Token> tokens) {
+  while ((names_.size() + 1) * kBlockRows <= tokens.size()) {
+    last_ = name_of(Hashed::kBlock, last_, tokens.subspan(names_.size() * kBlockRows, kBlockRows));
+    names_.push_back(last_);
+  }
+}
+
+}  // namespace moehub

@@ -1,0 +1,76 @@
+#include "engine/hub/shared_prompts.h"
+
+#include <xxhash.h>
+
+#include "kernels/layouts.h"
+
+namespace moehub {
+namespace {
+
+constexpr Micros kWordPeriod = kUsherPatience / 10;
+
+}  // namespace
+
+Address SharedPrompts::usher_of(const BlockName& first_block) const {
+  std::pair<uint64_t, Address> best;
+  for (const Address runner : routes_.runners()) {
+    if (routes_.standing(runner) != RouteTable::Standing::kUnlinked)
+      best = std::max(best, {XXH3_64bits_withSeed(&runner, sizeof runner, first_block[0]), runner});
+  }
+  return best.second;
+}
+
+void SharedPrompts::begin(PromptBegun prompt) {
+  const Address usher = prompt.names.empty() ? Address{} : usher_of(prompt.names.front());
+  if (const auto earlier = entries_.find(prompt.id);
+      earlier != entries_.end() && earlier->second.usher != usher)
+    end(prompt.id);
+  if (!usher) return;
+  context_.transport.send(usher, prompt);
+  Entry& entry = entries_[prompt.id];
+  entry = {std::move(prompt), usher, 0, {.coming = entry.forecast.coming}, entry.answered_at};
+}
+
+void SharedPrompts::note_progress(const StreamId& id, uint32_t positions, Micros now) {
+  moves_until_ = now + kUsherPatience;
+  const auto found = entries_.find(id);
+  if (found == entries_.end() || positions / kBlockRows <= found->second.done_blocks) return;
+  found->second.done_blocks = positions / kBlockRows;
+  send_progress(found->second, now);
+  if (found->second.done_blocks >= found->second.prompt.names.size()) end(id);
+}
+
+void SharedPrompts::send_progress(const Entry& entry, Micros now) {
+  const bool line_moves = entry.forecast.coming > 0 ? entry.forecast.line_moves : now < moves_until_;
+  context_.transport.send(entry.usher, PromptProgress{entry.prompt.id, entry.done_blocks, line_moves});
+}
+
+void SharedPrompts::end(const StreamId& id) {
+  if (const auto ended = entries_.extract(id))
+    context_.transport.send(ended.mapped().usher, PromptOver{ended.key()});
+}
+
+SharedPrompts::Forecast SharedPrompts::forecast(const StreamId& id, Micros now) const {
+  const auto found = entries_.find(id);
+  return found == entries_.end() || now - found->second.answered_at > kUsherPatience ? Forecast{}
+                                                                                     : found->second.forecast;
+}
+
+void SharedPrompts::on_answer(Address from, const BlocksComing& answer, Micros now) {
+  const auto found = entries_.find(answer.id);
+  if (found == entries_.end() || found->second.usher != from) return;
+  Entry& entry = found->second;
+  if (!answer.is_known) return context_.transport.send(from, entry.prompt);
+  const uint32_t coming = std::min<uint32_t>(answer.blocks, entry.prompt.names.size()) * kBlockRows;
+  entry.forecast = {coming, std::max(coming, entry.forecast.promised), answer.line_moves};
+  entry.answered_at = now;
+}
+
+Micros SharedPrompts::poll(Micros now) {
+  if (entries_.empty()) return kNever;
+  if (now < next_word_) return next_word_;
+  for (const auto& [id, entry] : entries_) send_progress(entry, now);
+  return next_word_ = now + kWordPeriod;
+}
+
+}  // namespace moehub

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "kernels/layouts.h"
+#include "kernels/page_pool.h"
+#include "model/config.h"
+
+namespace moehub {
+
+// The most positions of prompts that one pass takes, and so the longest turn that a prompt gets.
+uint32_t prompt_rows_in_a_pass(const ModelConfig& config);
+// Rows that a window layer keeps beyond its window, so that a step may go back by a piece and a little more.
+uint32_t ring_slack(const ModelConfig& config);
+
+// Where all of this process's caches are.
+PagePool& cache_pool();
+
+// A step reads every earlier row of the full layers, but only the latest of the window layers.
+enum LayerKind : uint8_t { kFullLayers, kWindowLayers };
+inline constexpr std::array kLayerKinds{kFullLayers, kWindowLayers};
+
+constexpr uint32_t blocks_for(uint32_t positions) { return round_up(positions, kBlockRows) / kBlockRows; }
+
+// How the rows of consecutive layers lie in pages.
+struct SpanShape {
+  SpanShape(const ModelConfig& config, uint32_t first, uint32_t layer_count);
+
+  bool has_windows() const { return layers[kWindowLayers] > 0; }
+  size_t page_bytes() const { return size_t{kBlockRows} * kv_heads * head.row_bytes(); }
+  size_t block_bytes(LayerKind kind) const { return layers[kind] * page_bytes(); }
+  // Of one position.
+  size_t row_bytes(bool with_window_layers) const {
+    return (block_bytes(kFullLayers) + (with_window_layers ? block_bytes(kWindowLayers) : 0)) / kBlockRows;
+  }
+  // The first position of the window layers that a step at `position` reads.
+  uint32_t window_start(uint32_t position) const { return position - std::min(position, window - 1); }
+  // The same for a step that follows so many blocks.
+  uint32_t first_window_block(uint32_t block_count) const {
+    return window_start(block_count * kBlockRows) / kBlockRows;
+  }
+  // Of the window layers that a stream leases, with the block that it is filling. A step can go back by
+  // over half a block from anywhere, which is as far as a new driver may be behind.
+  uint32_t window_blocks() const { return blocks_for(window + kBlockRows / 2) + 1; }
+  // All that one stream needs to reach that length.
+  size_t bytes_for(uint32_t positions) const;
+
+  uint32_t first_layer;
+  std::array<uint16_t, 2> layers{};  // by kind
+  HeadShape head;
+  uint16_t kv_heads;
+  uint32_t window = 1;  // so without window layers no earlier row is read
+  uint32_t slack;
+};
+
+// One block's pages for a span's layers of one kind. Any thread may make and free one.
+class PageSet {
+ public:
+  // Its rows are arbitrary, but safe for attention to pass over.
+  PageSet(const SpanShape& shape, LayerKind kind);
+  PageSet(const PageSet& other);
+  PageSet& operator=(const PageSet&) = delete;
+  ~PageSet();
+
+  std::span<uint8_t* const> pages() const { return pages_; }
+  size_t bytes() const { return pages_.size() * page_bytes_; }
+  // All pages in turn, as they lie in memory.
+  void copy_to(uint8_t* out) const;
+  void copy_from(const uint8_t* in);
+
+ private:
+  size_t page_bytes_;
+  std::vector<uint8_t*> pages_;
+};
+
+using PageSetPtr = std::shared_ptr<PageSet>;
+
+}  // namespace moehub
