@@ -6,6 +6,16 @@
 
 namespace moehub {
 
+std::vector<std::vector<PartId>> shards_by_layer(const Layout& layout) {
+  std::vector<std::vector<PartId>> shards(layout.spans.back().first_layer + layout.spans.back().layer_count);
+  for (PartId part = layout.spans.size(); part < layout.part_count(); ++part) {
+    const Span span = layout.extent(part);
+    for (uint32_t offset = 0; offset < span.layer_count; ++offset)
+      shards[span.first_layer + offset].push_back(part);
+  }
+  return shards;
+}
+
 LayerRanges layers_of(const Layout& layout, const std::vector<PartId>& parts) {
   std::set<uint32_t> layers;
   for (const PartId part : parts) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <ranges>
 #include <string>
 #include <utility>
 #include <vector>
@@ -23,6 +24,9 @@ struct Shard {
   uint32_t layer_count = 0;
   uint32_t first_expert = 0;
   uint32_t expert_count = 0;
+
+  auto experts() const { return std::views::iota(first_expert, first_expert + expert_count); }
+  bool has(uint32_t expert) const { return expert - first_expert < expert_count; }
   bool operator==(const Shard&) const = default;
 };
 
@@ -58,6 +62,8 @@ struct Layout {
 inline bool holds(const std::vector<PartId>& parts, PartId part) {
   return std::ranges::find(parts, part) != parts.end();
 }
+
+std::vector<std::vector<PartId>> shards_by_layer(const Layout& layout);
 
 // Inclusive, ascending and merged.
 using LayerRanges = std::vector<std::pair<uint32_t, uint32_t>>;

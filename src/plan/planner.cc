@@ -273,7 +273,8 @@ std::vector<PartNeed> part_needs(const Layout& layout, const ModelConfig& model,
 
 uint64_t coordinator_bytes(const Layout& layout, const ModelConfig& model, const Settings& settings) {
   const bool runs_the_span = layout.kind == LayoutKind::kPerLayer;
-  return HeadWeights::bytes_for(model) + (runs_the_span ? part_needs(layout, model, settings)[0].bytes() : 0);
+  return HeadWeights::bytes_for(model, layout.splits_head) +
+         (runs_the_span ? part_needs(layout, model, settings)[0].bytes() : 0);
 }
 
 Result<std::vector<WorkerSeat>> place_group(const ClusterConfig& config, GroupId group,

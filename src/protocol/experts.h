@@ -3,6 +3,7 @@
 // Between span runners and expert servers.
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "model/hidden.h"
@@ -21,15 +22,37 @@ struct ExpertChoice {
   Choice choice;
 };
 
-// Rows for the experts of one shard in one layer. A call without rows is a probe, and is answered at once.
+// Rows for some experts of one layer. A call without rows is a probe, and is answered at once.
 struct ExpertCall {
   static constexpr MessageKind kKind = 0x0180;
   uint64_t call = 0;  // names these rows and experts; a hedge repeats it
-  PartId shard = 0;
   uint32_t layer = 0;
   Tick tick = kNoTick;
   std::vector<ExpertChoice> choices;  // by ascending row
   Bytes inputs;
+};
+
+// A server's usual time to read one expert, and to take one row through it.
+struct ExpertCosts {
+  uint32_t read_ns = 0;
+  uint32_t row_ns = 0;
+
+  double ns(double reads, double rows) const { return reads * read_ns + rows * row_ns; }
+};
+
+struct ExpertUse {
+  uint16_t expert = 0;
+  uint16_t rows = 0;
+};
+
+// What a server did for all the runners of a tick.
+struct TickReport {
+  Tick front = kNoTick;        // how far the span has come at this server
+  bool names_steward = false;  // the receiver is to send the next OwnerPlan
+  uint32_t held_us = 0;        // from the call's arrival until this reply
+  uint32_t late_ns = 0;        // how long its ticks have lately waited for its worker's other work
+  ExpertCosts costs;
+  std::vector<ExpertUse> experts;
 };
 
 // One partial sum a row, or nothing if the server lacks an expert.
@@ -37,10 +60,7 @@ struct ExpertReply {
   static constexpr MessageKind kKind = 0x0181;
   uint64_t call = 0;
   ByteView partials;
-  Tick front = kNoTick;    // how far the call's span has come at this server
-  uint32_t expert_ns = 0;  // its usual time for one expert; 0 until measured
-  uint32_t held_us = 0;    // from the call's arrival until this reply
-  bool asks = false;       // it answers no call, but wants the runner's NextCalls
+  std::optional<TickReport> report;  // in step
 };
 
 // The earliest tick of a span for which a runner will still send calls. Servers hold that tick for it.
@@ -49,6 +69,22 @@ struct NextCalls {
   PartId span = 0;
   Tick tick = kNoTick;
   bool needs_team = false;  // it has too many rows to read their experts alone
+  bool decodes = false;     // so the others should keep their prompts from holding up the round
+};
+
+// From a server that has long been holding a tick.
+struct AskNextCalls {
+  static constexpr MessageKind kKind = 0x0185;
+  PartId span = 0;
+};
+
+// From one runner to all of its span: whom to call in a layer. An expert that is listed several times has its
+// rows dealt among those owners.
+struct OwnerPlan {
+  static constexpr MessageKind kKind = 0x0186;
+  uint32_t layer = 0;
+  std::vector<uint16_t> experts;  // ascending
+  std::vector<NodeId> owners;     // one for each of those
 };
 
 // Asks a hub to pass a message on, across a cut between two workers.

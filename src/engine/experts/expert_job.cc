@@ -2,13 +2,28 @@
 
 namespace moehub {
 
+bool ExpertJob::can_serve(const ExpertCall& call) const {
+  uint32_t row = 0;
+  uint32_t choices = 0;
+  for (const ExpertChoice& next : call.choices) {
+    if (choices > 0 && next.row == row + 1) std::tie(row, choices) = std::pair(next.row, 0U);
+    if (next.row != row || ++choices > context_.config.experts_per_token) return false;
+    if (std::ranges::none_of(shards, [&](auto& it) { return it.weights->holds(next.choice.expert); }))
+      return false;
+  }
+  return choices > 0 && call.inputs.size() == (row + 1) * expert_input_bytes(context_.config);
+}
+
 bool ExpertJob::run_slice() {
-  const Micros started = context_.clock.now();
+  if (calls.empty()) return true;
+  began_ = context_.clock.now();
   batch_.clear();
-  visits_.assign(weights->count(), 0);
+  rows_of_.assign(context_.config.experts, 0);
   for (const ReceivedCall& received : calls) add_rows(received.call);
-  batch_.run(*weights);
-  busy_us_ = context_.clock.now() - started;
+  weights_.clear();
+  for (const HeldShard& shard : shards) weights_.push_back(shard.weights.get());
+  batch_.run(weights_);
+  busy_us_ = context_.clock.now() - began_;
   return true;
 }
 
@@ -19,7 +34,7 @@ void ExpertJob::add_rows(const ExpertCall& call) {
     row_choices_.clear();
     for (; next != call.choices.end() && next->row == row; ++next) {
       row_choices_.push_back(next->choice);
-      ++visits_[next->choice.expert - weights->first_expert()];
+      ++rows_of_[next->choice.expert];
     }
     batch_.add_row(ByteView(call.inputs).subspan(row * size, size), row_choices_);
   }

@@ -4,8 +4,8 @@
 
 #include "base/spares.h"
 #include "engine/actors.h"
+#include "engine/experts/cost_meter.h"
 #include "engine/experts/expert_job.h"
-#include "engine/experts/pace_meter.h"
 #include "engine/experts/rendezvous.h"
 
 namespace moehub {
@@ -14,17 +14,21 @@ namespace {
 constexpr size_t kMostJobRows = 1024;
 // The threads go on to the next while the lane answers one. More would keep later calls from sharing a read.
 constexpr size_t kMostJobs = 2;
+// A prompt makes a worker late for a whole round, and chance for one layer.
+constexpr int64_t kLatenessSmoothing = 3;
 
-// A pure function of each call. Each shard's calls are answered as soon as its experts are done.
+// A pure function of each call. All the waiting calls of a layer share one job, and so one read of each
+// expert.
 class ExpertServer final : public Actor {
  public:
   ExpertServer(const EngineContext& context, Holdings& holdings)
       : context_(context),
         holdings_(holdings),
         // Small experts take less time than handing them over would.
-        executor_(context.layout.in_step ? context.machine.executor : nullptr) {
-    for (const Span& span : context.layout.spans)
-      stages_.push_back({{span, time_to_ask(context.config), context.transport}});
+        executor_(context.layout.in_step ? context.machine.executor : nullptr),
+        shards_(shards_by_layer(context.layout)) {
+    for (PartId span = 0; span < context.layout.spans.size(); ++span)
+      stages_.push_back({{span, context.layout.spans[span], time_to_ask(context.config), context.transport}});
   }
 
   void on_message(const Envelope& envelope) override {
@@ -73,8 +77,7 @@ class ExpertServer final : public Actor {
   void on_call(const Envelope& envelope, Address via) {
     ReceivedCall received{envelope.from, spare_calls_.take(), context_.clock.now(), via};
     if (!envelope.read(received.call)) return;
-    if (!is_servable(received.call)) return answer(received, {}, kNoTick);
-    received.rows = received.call.choices.back().row + 1;
+    if (received.call.choices.empty() || received.call.layer >= shards_.size()) return answer(received);
     Stage& stage = stages_[context_.layout.span_of(received.call.layer)];
     const bool repeated = std::ranges::any_of(stage.waiting, [&](const ReceivedCall& it) {
       return it.from == received.from && it.via == via && it.call.call == received.call.call;
@@ -84,93 +87,112 @@ class ExpertServer final : public Actor {
     stage.waiting.push_back(std::move(received));
   }
 
-  const ExpertWeights* weights_of(const ExpertCall& call) const {
-    if (context_.layout.is_span(call.shard) || !holdings_.holds(call.shard)) return nullptr;
-    const auto& layers = holdings_.parts[call.shard].weights->experts;
-    const uint32_t index = call.layer - context_.layout.shard(call.shard).first_layer;
-    return index < layers.size() ? &layers[index] : nullptr;
-  }
-
-  // Every row has from one to experts_per_token choices, all of them held here.
-  bool is_servable(const ExpertCall& call) const {
-    const ExpertWeights* weights = weights_of(call);
-    if (!weights) return false;
-    uint32_t row = 0;
-    uint32_t choices = 0;
-    for (const ExpertChoice& next : call.choices) {
-      if (choices > 0 && next.row == row + 1) std::tie(row, choices) = std::pair(next.row, 0U);
-      if (next.row != row || ++choices > context_.config.experts_per_token) return false;
-      if (!weights->holds(next.choice.expert)) return false;
-    }
-    return choices > 0 && call.inputs.size() == (row + 1) * expert_input_bytes(context_.config);
-  }
-
   Micros serve(Stage& stage) {
     const Micros now = context_.clock.now();
     const auto first = std::ranges::min_element(stage.waiting, {}, [](auto& it) { return it.call.tick; });
-    if (const ExpertWeights* weights = weights_of(first->call)) {
-      if (const Micros later = stage.rendezvous.hold(first->call.tick, now); later > now) return later;
-      start_job(stage.waiting, first->call.shard, *weights);
+    if (const Micros later = stage.rendezvous.hold(first->call.tick, now); later > now) return later;
+    if (spare_jobs_.empty()) spare_jobs_.emplace_back(context_);
+    jobs_.splice(jobs_.end(), spare_jobs_, spare_jobs_.begin());
+    ExpertJob& job = jobs_.back();
+    fill(job, first->call.layer, stage.waiting);
+    job.ready_at = now;
+    if (executor_) {
+      executor_->start(job);
     } else {
-      answer(*first, {}, kNoTick);
-      stage.waiting.erase(first);
+      job.is_done = job.run_slice();
     }
     return stage.waiting.empty() ? kNever : 0;
   }
 
-  void start_job(std::deque<ReceivedCall>& waiting, PartId shard, const ExpertWeights& weights) {
-    if (spare_jobs_.empty()) spare_jobs_.emplace_back(context_);
-    jobs_.splice(jobs_.end(), spare_jobs_, spare_jobs_.begin());
-    ExpertJob& job = jobs_.back();
-    job.weights = {holdings_.parts[shard].weights, &weights};
+  void fill(ExpertJob& job, uint32_t layer, std::deque<ReceivedCall>& waiting) {
+    for (const PartId part : shards_[layer]) {
+      if (const std::shared_ptr<const PartWeights>& held = holdings_.parts[part].weights)
+        job.shards.push_back({part, {held, &held->experts[layer - context_.layout.shard(part).first_layer]}});
+    }
     size_t rows = 0;
     for (auto next = waiting.begin(); next != waiting.end() && rows < kMostJobRows;) {
-      if (next->call.shard != shard || next->call.layer != weights.layer()) {
+      if (next->call.layer != layer) {
         ++next;
         continue;
       }
-      rows += job.calls.emplace_back(std::move(*next)).rows;
+      if (job.can_serve(next->call)) {
+        rows += job.calls.emplace_back(std::move(*next)).rows();
+      } else {
+        answer(*next);
+      }
       next = waiting.erase(next);
     }
-    if (executor_) return executor_->start(job);
-    job.is_done = job.run_slice();
   }
 
   void finish_jobs() {
     while (!jobs_.empty() && jobs_.front().is_done) {
       ExpertJob& job = jobs_.front();
-      pace_.add_job(job.visits(), job.busy_us());
-      const Tick front = stages_[context_.layout.span_of(job.weights->layer())].rendezvous.front();
-      Holdings::Part& part = holdings_.parts[job.calls.front().call.shard];
-      part.busy_us += job.busy_us();
-      for (size_t row = 0; ReceivedCall & received : job.calls) {
-        answer(received, job.partials(row, received.rows), front);
-        row += received.rows;
-        part.rows += received.rows;
-        if (job.may_be_reused) spare_calls_.keep(std::move(received.call));
-      }
+      if (!job.calls.empty()) answer_all(job);
       job.calls.clear();
-      job.weights.reset();
+      job.shards.clear();
       spare_jobs_.splice(spare_jobs_.begin(), jobs_, jobs_.begin());
       if (!job.may_be_reused) spare_jobs_.pop_front();
     }
   }
 
-  void answer(const ReceivedCall& received, ByteView partials, Tick front) {
-    const auto held_us = static_cast<uint32_t>(context_.clock.now() - received.arrived);
-    send_via(context_.transport, received.via, received.from,
-             ExpertReply{received.call.call, partials, front, pace_.expert_ns(), held_us});
+  void answer_all(ExpertJob& job) {
+    note_work(job);
+    const Rendezvous& rendezvous = stages_[context_.layout.span_of(job.calls.front().call.layer)].rendezvous;
+    const Address steward = rendezvous.steward();
+    const Micros now = context_.clock.now();
+    ExpertReply reply;
+    if (context_.layout.in_step)
+      reply.report = {
+          .front = rendezvous.front(), .late_ns = late_ns_, .costs = meter_.costs(), .experts = uses_};
+    for (size_t row = 0; ReceivedCall & received : job.calls) {
+      reply.call = received.call.call;
+      reply.partials = job.partials(row, received.rows());
+      row += received.rows();
+      if (reply.report) {
+        reply.report->names_steward = received.from == steward;
+        reply.report->held_us = now - received.arrived;
+      }
+      send_via(context_.transport, received.via, received.from, reply);
+      if (job.may_be_reused) spare_calls_.keep(std::move(received.call));
+    }
+  }
+
+  void note_work(const ExpertJob& job) {
+    size_t all_rows = 0;
+    for (const ReceivedCall& received : job.calls) all_rows += received.call.choices.size();
+    uses_.clear();
+    for (const auto& [part, weights] : job.shards) {
+      size_t rows = 0;
+      for (const uint32_t expert : context_.layout.shard(part).experts()) {
+        rows += job.rows_of(expert);
+        if (context_.layout.in_step && job.rows_of(expert) > 0)
+          uses_.emplace_back(expert, job.rows_of(expert));
+      }
+      holdings_.parts[part].rows += rows;
+      holdings_.parts[part].busy_us += job.busy_us() * rows / all_rows;
+    }
+    if (!context_.layout.in_step) return;
+    meter_.add_job(uses_.size(), all_rows, job.busy_us());
+    late_ns_ += (1000 * std::min(job.began() - job.ready_at, kSecond) - late_ns_) / kLatenessSmoothing;
+  }
+
+  // To a probe, or to a call that cannot be served.
+  void answer(const ReceivedCall& received) {
+    send_via(context_.transport, received.via, received.from, ExpertReply{received.call.call});
   }
 
   EngineContext context_;
   Holdings& holdings_;
   Executor* executor_;
-  std::vector<Stage> stages_;  // by span
+  std::vector<std::vector<PartId>> shards_;  // by layer
+  std::vector<Stage> stages_;                // by span
   size_t next_stage_ = 0;
   std::list<ExpertJob> jobs_;  // oldest first
   std::list<ExpertJob> spare_jobs_;
   Spares<ExpertCall> spare_calls_;
-  PaceMeter pace_;
+  std::vector<ExpertUse> uses_;  // of the last job
+  CostMeter meter_;
+  uint32_t late_ns_ = 0;
 };
 
 }  // namespace

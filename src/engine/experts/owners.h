@@ -1,27 +1,34 @@
 #pragma once
 
-// Which holder reads each expert of a layer. Pure, so runners that know the same holders and paces agree.
+// Which holders compute each expert of a layer. Pure.
 
 #include <cstdint>
 #include <span>
 #include <vector>
 
+#include "protocol/experts.h"
+
 namespace moehub {
 
-struct HeldShard {
-  uint32_t experts = 0;
-  std::vector<uint32_t> holders;  // indexes of servers
+// The most holders that share one expert's rows.
+constexpr uint32_t kMostOwners = 3;
+// A bit for each of an expert's first holders.
+using OwnerSet = uint8_t;
+constexpr uint32_t kOwnerSlots = 8;
+
+struct ServerLoad {
+  ExpertCosts costs;
+  uint32_t late_ns = 0;  // other work keeps it from beginning when the others do
 };
 
-// How many of each shard's experts each of its holders reads, such that the last server finishes as early as
-// it can. `paces` gives each server's time for one expert. Shards stay whole where that costs nothing.
-std::vector<std::vector<uint32_t>> share_experts(std::span<const HeldShard> shards,
-                                                 std::span<const uint32_t> paces);
+struct ExpertDemand {
+  double rows = 0;                    // as many as are expected
+  std::span<const uint32_t> holders;  // indexes of servers
+};
 
-constexpr uint32_t kUsualPace = 100;
-
-// Servers' measured times, of which 0 is unknown, as paces. A time near the median counts as usual: workers
-// differ that much from one moment to the next.
-std::vector<uint32_t> paces_of(std::span<const uint32_t> times);
+// For each expert its owners, as positions in its `holders`, such that the last server finishes early. An
+// expert has several only if one could not finish its rows in time, since each of them has to read it.
+std::vector<OwnerSet> share_experts(std::span<const ExpertDemand> experts,
+                                    std::span<const ServerLoad> servers);
 
 }  // namespace moehub

@@ -4,6 +4,10 @@
 
 namespace moehub {
 
+Address Rendezvous::steward() const {
+  return runners_.empty() ? Address{} : std::next(runners_.begin(), front_ % runners_.size())->first;
+}
+
 // A server that has just started learns how far the others are.
 void Rendezvous::on_call(Tick tick) {
   if (tick > span_.layer_count) front_ = std::max(front_, tick - span_.layer_count);
@@ -20,7 +24,7 @@ Micros Rendezvous::hold(Tick tick, Micros now) {
   Micros next = kNever;
   for (auto entry = runners_.begin(); entry != runners_.end();) {
     auto& [address, runner] = *entry;
-    const bool awaited = runner.next <= tick && runner.next > last_tick_left_behind(span_, front_);
+    const bool awaited = runner.next <= tick && runner.next > last_tick_left_behind(span_, front_, true);
     const Micros due = awaited ? gives_up_at(address, runner, now) : kNever;
     if (now >= due) {
       MOEHUB_PROBE("engine.runner_left_behind");
@@ -31,6 +35,7 @@ Micros Rendezvous::hold(Tick tick, Micros now) {
     }
   }
   if (next != kNever) return next;
+  if (tick > front_) patience_.add_layer(now - std::exchange(front_began_, now));
   front_ = std::max(front_, tick);
   holding_since_ = kNever;
   return now;
@@ -38,13 +43,13 @@ Micros Rendezvous::hold(Tick tick, Micros now) {
 
 Micros Rendezvous::gives_up_at(Address address, Runner& runner, Micros now) {
   if (runner.asked_at == kNever) {
-    const Micros ask_at = std::max(runner.heard_at, holding_since_) + time_to_ask_;
+    const Micros ask_at = std::max(runner.heard_at, holding_since_) + patience_.us();
     if (now < ask_at) return ask_at;
     MOEHUB_PROBE("engine.late_runner_asked");
-    transport_.send(address, ExpertReply{.asks = true});
+    transport_.send(address, AskNextCalls{part_});
     runner.asked_at = now;
   }
-  return runner.asked_at + time_to_ask_;
+  return runner.asked_at + patience_.us();
 }
 
 }  // namespace moehub

@@ -9,10 +9,12 @@ namespace moehub {
 // An expert server's side of keeping one span's runners in step: whom a tick still waits for.
 class Rendezvous {
  public:
-  Rendezvous(const Span& span, Micros time_to_ask, Transport& transport)
-      : span_(span), time_to_ask_(time_to_ask), transport_(transport) {}
+  Rendezvous(PartId part, const Span& span, Micros time_to_ask, Transport& transport)
+      : part_(part), span_(span), patience_(time_to_ask), transport_(transport) {}
 
   Tick front() const { return front_; }
+  // The runners take turns. Nobody if there are none.
+  Address steward() const;
   void on_call(Tick tick);
   void on_promise(Address runner, Tick tick, Micros now);
   void forget(Address runner) { runners_.erase(runner); }
@@ -30,11 +32,13 @@ class Rendezvous {
 
   Micros gives_up_at(Address address, Runner& runner, Micros now);
 
+  PartId part_;
   Span span_;
-  Micros time_to_ask_;
+  Patience patience_;
   Transport& transport_;
   std::map<Address, Runner> runners_;
   Tick front_ = kNoTick;
+  Micros front_began_ = 0;
   Micros holding_since_ = kNever;
 };
 

@@ -8,40 +8,50 @@
 #include <cstdint>
 
 #include "base/clock.h"
+#include "engine/hub/usual_time.h"
 #include "model/config.h"
 #include "plan/layout.h"
 #include "protocol/experts.h"
 
 namespace moehub {
 
-constexpr uint32_t kLayersToCatchUp = 2;
+// A pass that is further behind than this goes on when the others next come by. Catching up a layer delays
+// every stream by about half a layer, and waiting doubles a gap of one runner's.
+inline uint32_t layers_to_catch_up(const Span& span, bool decodes) {
+  return std::min(span.layer_count - 1, 2 + (decodes ? span.layer_count / 5 : 0));
+}
 
-// A pass that is further behind than the others wait for goes on when they next come by. Catching up a layer
-// delays every stream by about half a layer, and waiting delays one runner's by most of a round.
-inline Tick last_tick_left_behind(const Span& span, Tick front) {
-  const Tick waited_for = std::min(span.layer_count - 1, kLayersToCatchUp + span.layer_count / 16);
-  return front - std::min(front, waited_for);
+inline Tick last_tick_left_behind(const Span& span, Tick front, bool decodes) {
+  return front - std::min<Tick>(front, layers_to_catch_up(span, decodes));
 }
 
 // The first tick of `layer` that has not been left behind.
-inline Tick tick_of(const Span& span, uint32_t layer, Tick front) {
-  const Tick first = last_tick_left_behind(span, front) + 1;
+inline Tick tick_of(const Span& span, uint32_t layer, Tick front, bool decodes) {
+  const Tick first = last_tick_left_behind(span, front, decodes) + 1;
   const Tick wanted = layer - span.first_layer + 1;
   return first + (wanted + span.layer_count - first % span.layer_count) % span.layer_count;
 }
 
-// A peer that the others wait for is asked after this long, and given up after as long again. It is about
-// half of what a hedge costs: one core's time to read a sixteenth of a layer's experts.
+// The least Patience. It is about half of what a hedge costs: one core's time to read a sixteenth of a
+// layer's experts.
 inline Micros time_to_ask(const ModelConfig& model) {
   constexpr Micros kOneCoreBytesPerMicro = 10'000;
   return std::max<Micros>(model.expert_weights() * model.experts / 16 / kOneCoreBytesPerMicro,
                           5 * kMillisecond);
 }
 
-// How long streams may take to their hubs and back before the next round leaves without them. On slower cores
-// the hubs take longer too, and a round that is missed costs more.
-inline Micros time_to_come_round(Micros time_to_ask, Micros layer_us) {
-  return std::clamp(layer_us, 2 * time_to_ask, 8 * time_to_ask);
-}
+// A peer that the others wait for is asked after this long, and given up after as long again. Most layers
+// must end sooner, or the questions would outnumber the calls.
+class Patience {
+ public:
+  explicit Patience(Micros least) : least_(least) {}
+
+  void add_layer(Micros took) { layer_.add(std::min(took, 2 * us())); }
+  Micros us() const { return std::clamp(2 * layer_.mean(), least_, 16 * least_); }
+
+ private:
+  Micros least_;
+  UsualTime layer_;
+};
 
 }  // namespace moehub

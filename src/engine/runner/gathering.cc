@@ -10,6 +10,8 @@ namespace {
 
 // Fewer rows seldom choose the same expert, so they gain nothing by waiting for each other.
 constexpr size_t kLeastGroupWorthAWait = 8;
+// Streams that come later still catch up, which costs the others less than waiting on.
+constexpr Micros kMostLayersToComeRound = 8;
 
 }  // namespace
 
@@ -18,6 +20,7 @@ Gathering::Gathering(const EngineContext& context)
 
 void Gathering::note_begun(std::span<const QueuedStep> steps, Micros now) {
   begun_at_ = now;
+  if (spans_ == 1 && expects_streams()) come_round_.add(std::min(now, awaited_until_) - finished_at_);
   expected_hubs_.clear();
   if (spans_ == 1 || !steps.front().open->batch.decoding) return;
   ++passes_;
@@ -29,11 +32,19 @@ void Gathering::note_begun(std::span<const QueuedStep> steps, Micros now) {
 
 void Gathering::note_finished(std::span<const QueuedStep> steps, Micros layer_us, Micros now) {
   overdue_if_before_ = std::midpoint(begun_at_, now);
-  awaited_until_ = now + time_to_come_round(least_wait_, layer_us);
+  finished_at_ = now;
+  const Micros wait =
+      spans_ == 1 ? std::min(come_round_.limit(), kMostLayersToComeRound * layer_us) : layer_us;
+  awaited_until_ = now + std::max(wait, 2 * least_wait_);
   for (const QueuedStep& step : steps) {
     const StepBatch& batch = step.open->batch;
-    if (batch.decoding && batch.span == 0) expected_hubs_.insert(batch.hub);
+    if (!batch.is_inside_prompt && step.later_rows() == 0 && batch.span == 0)
+      expected_hubs_.insert(batch.hub);
   }
+}
+
+Micros Gathering::place_kept_until() const {
+  return spans_ > 1 || expects_streams() ? awaited_until_ : finished_at_;
 }
 
 size_t Gathering::group_size(const std::deque<QueuedStep>& line) const {

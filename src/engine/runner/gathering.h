@@ -7,6 +7,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "engine/context.h"
+#include "engine/hub/usual_time.h"
 #include "engine/runner/step_queue.h"
 
 namespace moehub {
@@ -23,6 +24,9 @@ class Gathering {
   // Streams of an earlier pass are on their way back.
   bool expects_streams() const { return !expected_hubs_.empty(); }
 
+  // How long after its last pass the team's next round should wait for this runner.
+  Micros place_kept_until() const;
+
   // When a pass should begin at the latest, given the `line` of ready decoding steps.
   Micros begin_at(const std::deque<QueuedStep>& line, bool joins_a_round) const;
   // Whole batches from the front of the line: a group, and all who have already waited through a pass.
@@ -37,6 +41,8 @@ class Gathering {
   // The recent decoding streams. Shared, since a new cache could get the address of a freed one.
   boost::unordered_flat_map<CachePtr, uint64_t> last_pass_of_;
   std::set<Address> expected_hubs_;
+  UsualTime come_round_;  // to the hubs and back
+  Micros finished_at_ = 0;
   Micros awaited_until_ = 0;
   Micros overdue_if_before_ = 0;  // the middle of the last pass
   Micros begun_at_ = 0;

@@ -30,43 +30,45 @@ class SpanPass final : public Job {
   // rows.
   bool run_slice() override;
   // On the lane instead of run_slice(), for any span. It stops whenever the lane has something to send.
-  bool can_advance() const {
-    return (!is_lent_ || layer_job_.is_done) && (stage_ != Stage::kCombine || combiner_.calls_open == 0);
-  }
+  bool can_advance() const;
   void advance(Dispatcher& dispatcher);
 
   Micros began() const { return began_; }
   Micros advanced_at() const { return advanced_at_; }
-  // Spent computing, by the thread that ran it.
-  Micros busy_us() const { return busy_us_; }
+  // Once done: spent computing, by the thread that ran it.
+  Micros busy_us() const { return busy_us_ + attention_.busy_us + shared_expert_.busy_us; }
   uint32_t layers_done() const { return layer_index_; }
   uint32_t rows() const { return batch_->rows(); }
   // Once done: the new cache rows of the step that begins at `row`.
   ByteView cache_rows(size_t row) const { return batch_->cache_rows(row); }
 
  private:
+  // Of a layer whose experts are remote: what is to be done next.
   enum class Stage : uint8_t { kAttend, kDispatch, kSharedExpert, kCombine };
 
-  // The arithmetic of one stage of a layer whose experts are remote.
-  struct LayerJob final : Job {
+  // Some of such a layer's arithmetic.
+  class LayerJob final : public Job {
+   public:
+    LayerJob(SpanPass& pass, void (SpanPass::*work)()) : pass_(pass), work_(work) {
+      takes_team = is_done = true;
+    }
     bool run_slice() override;
 
-    const Clock* clock = nullptr;
-    Batch* batch = nullptr;
-    const LayerWeights* weights = nullptr;
-    void (Batch::*stage)(const LayerWeights&) = nullptr;
     Micros busy_us = 0;
+
+   private:
+    SpanPass& pass_;
+    void (SpanPass::*work_)();
   };
 
-  // Times `step`, which returns how many layers it has finished. True after the last.
-  bool run_layers(const auto& step);
+  void fill_batch();
+  void end();
   bool nobody_reads_next_layer() const;
-  size_t fill_last_caches();
-  bool advance_with_remote_experts(const LayerWeights& layer, Dispatcher& dispatcher);
+  void advance_with_remote_experts(Dispatcher& dispatcher);
+  void attend();
+  void add_shared_expert();
   // Small experts' layers take less time than handing them over would.
   bool hands_over() const { return context_.layout.in_step && context_.machine.executor; }
-  // False if it is left to the executor, so that the lane can answer meanwhile.
-  bool compute(void (Batch::*stage)(const LayerWeights&), const LayerWeights& layer);
 
   EngineContext context_;
   Batch alone_;
@@ -76,9 +78,9 @@ class SpanPass final : public Job {
   std::shared_ptr<const PartWeights> weights_;
   uint32_t layer_index_ = 0;
   Stage stage_ = Stage::kAttend;
-  Combiner combiner_;
-  LayerJob layer_job_;
-  bool is_lent_ = false;
+  LayerExchange exchange_;
+  LayerJob attention_{*this, &SpanPass::attend};
+  LayerJob shared_expert_{*this, &SpanPass::add_shared_expert};
   Micros began_ = 0;
   Micros advanced_at_ = 0;
   Micros busy_us_ = 0;

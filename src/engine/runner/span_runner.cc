@@ -2,7 +2,6 @@
 
 #include "engine/actors.h"
 #include "engine/cache/cache_desk.h"
-#include "engine/experts/merged_rosters.h"
 #include "engine/experts/pace_meter.h"
 #include "engine/runner/gathering.h"
 #include "engine/runner/pass_choice.h"
@@ -34,19 +33,12 @@ class SpanRunner final : public Actor {
     const auto now = [this] { return context_.clock.now(); };
     if (envelope.kind == StepBatch::kKind) return queue_.receive(envelope, now());
     caches_.on_message(envelope);
-    envelope.handle<ExpertReply>([&](const ExpertReply& reply) { dispatcher_.on_reply(from, reply); });
-    envelope.handle<PassedOn>([&](const PassedOn& letter) {
-      letter.opened().handle<ExpertReply>(
-          [&](const ExpertReply& reply) { dispatcher_.on_reply(letter.from, reply, from); });
-    });
-    envelope.handle<NextCalls>([&](const NextCalls& next) { dispatcher_.on_promise(from, next); });
+    dispatcher_.on_message(envelope);
     envelope.handle<RunnerCheck>([&](const RunnerCheck& check) {
       context_.transport.send(from, RunnerState{queue_.serials_of(from), is_stuck(now()), pace(),
                                                 now() < pieces_move_until_, check.asked_at});
       if (context_.layout.kind == LayoutKind::kMixed) dispatcher_.seek_through(from);
     });
-    envelope.handle<Roster>(
-        [&](const Roster& roster) { dispatcher_.on_roster(rosters_.add(from.node(), roster, now())); });
   }
 
   void on_link_down(Address peer) override {
@@ -57,10 +49,10 @@ class SpanRunner final : public Actor {
   Micros poll() override {
     const Micros now = context_.clock.now();
     finish_passes(now);
-    const Micros next = std::min({caches_.poll(now), dispatcher_.poll(now)});
     if (!tuning_.gathers) start_passes(now);
     const Micros gathered_at = tuning_.gathers ? start_gathered_pass(now) : kNever;
-    return advance_on_lane() ? 0 : std::min(next, gathered_at);
+    const Micros next = std::min({gathered_at, caches_.poll(now), dispatcher_.poll(now)});
+    return advance_on_lane() ? 0 : next;
   }
 
   void drop_buffers() override {
@@ -76,12 +68,18 @@ class SpanRunner final : public Actor {
     return pass.steps.front().open->batch.decoding ? load_.decoding : load_.pieces;
   }
 
+  void note_load() {
+    load_.decoding.ready_rows = queue_.ready_rows(true);
+    load_.pieces.ready_rows = queue_.ready_rows(false);
+    load_.leading_rows = queue_.leading_rows();
+    const std::deque<QueuedStep>& pieces = queue_.ready_steps(false);
+    load_.piece_position = pieces.empty() ? 0 : pieces.front().position;
+    load_.piece_rows = pieces.empty() ? 0 : pieces.front().rows();
+  }
+
   void start_passes(Micros now) {
     for (;;) {
-      load_.decoding.ready_rows = queue_.ready_rows(true);
-      load_.pieces.ready_rows = queue_.ready_rows(false);
-      load_.leading_rows = queue_.leading_rows();
-      load_.piece_position = load_.pieces.ready_rows > 0 ? queue_.ready_steps(false).front().position : 0;
+      note_load();
       const std::optional<PassChoice> choice = choose_pass(load_, tuning_);
       if (!choice) return;
       start_pass(*choice, queue_.next_span(choice->decoding_rows > 0), now);
@@ -97,7 +95,8 @@ class SpanRunner final : public Actor {
       return pass.layers_done() + 1 == context_.config.layers;
     };
     return std::ranges::none_of(passes_, is_ending) &&
-           (gathering_.expects_streams() || passes_.front().layers_done() < kLayersToCatchUp);
+           (gathering_.expects_streams() ||
+            passes_.front().layers_done() + 1 < layers_to_catch_up(context_.layout.spans[0], true));
   }
 
   // Usually one pass at a time, with prompts riding along. Returns when to look again.
@@ -106,19 +105,30 @@ class SpanRunner final : public Actor {
     if (line.empty() && queue_.ready_rows(false) == 0) return kNever;
     if (!passes_.empty() && (line.empty() || !may_join_round())) return kNever;
     if (const Micros begin_at = gathering_.begin_at(line, !passes_.empty()); now < begin_at) return begin_at;
+    const PartId span = queue_.next_span(!line.empty());
     start_pass({.decoding_rows = gathering_.rows_to_take(line),
-                .piece_rows = passes_.empty() ? tuning_.pass_prompt_rows : 0,
+                .piece_rows = passes_.empty() ? riding_rows(span, now) : 0,
                 .on_lane = !executor_ || tuning_.remote_experts,
                 .takes_team = tuning_.heavy || tuning_.remote_experts},
-               queue_.next_span(!line.empty()), now);
+               span, now);
     return 0;
+  }
+
+  uint32_t riding_rows(PartId span, Micros now) {
+    note_load();
+    const bool streams_wait =
+        load_.decoding.ready_rows > 0 || dispatcher_.lockstep().others_decode(span, now);
+    if (!context_.layout.in_step || !streams_wait) return tuning_.pass_prompt_rows;
+    return prompt_rows_in_step(context_.config, load_, queue_.prompt_share());
   }
 
   void start_pass(const PassChoice& choice, PartId span, Micros now) {
     if (spare_passes_.empty()) spare_passes_.emplace_back(context_);
     SpanPass& pass = spare_passes_.front();
     queue_.take(span, true, choice.decoding_rows, pass.steps, now);
-    queue_.take(span, false, choice.piece_rows, pass.steps, now);
+    const uint32_t piece_rows = queue_.take(span, false, choice.piece_rows, pass.steps, now);
+    if (context_.layout.in_step && piece_rows > choice.piece_rows)
+      queue_.shorten(pass.steps.back(), pass.steps.back().rows() - (piece_rows - choice.piece_rows));
     if (!holdings_.holds(span)) {
       for (const QueuedStep& step : std::exchange(pass.steps, {})) queue_.refuse(step, now);
     }
@@ -127,6 +137,7 @@ class SpanRunner final : public Actor {
     ++backlog_of(pass).passes;
     backlog_of(pass).on_lane |= choice.on_lane;
     if (tuning_.gathers) gathering_.note_begun(pass.steps, now);
+    if (context_.layout.in_step) dispatcher_.lockstep().note_pass_begun(span, now);
     pass.is_urgent = choice.decoding_rows > 0 || tuning_.gathers;
     pass.on_lane = choice.on_lane;
     pass.takes_team = choice.takes_team;
@@ -159,6 +170,8 @@ class SpanRunner final : public Actor {
       note_work(*pass);
       if (tuning_.gathers)
         gathering_.note_finished(pass->steps, (now - pass->began()) / pass->layers_done(), now);
+      if (context_.layout.in_step)
+        dispatcher_.lockstep().keep_place(pass->steps.front().cache->span(), gathering_.place_kept_until());
       for (size_t row = 0; const QueuedStep& step : pass->steps) {
         step.open->began = std::min(step.open->began, pass->began());
         keep_result(step, pass->cache_rows(row), now);
@@ -189,7 +202,7 @@ class SpanRunner final : public Actor {
   void keep_result(const QueuedStep& step, ByteView new_rows, Micros now) {
     StreamCache& cache = *step.cache;
     const StepBatch& batch = step.open->batch;
-    cache.note_result(step.end(), step.hidden, hidden_bytes(context_.config),
+    cache.note_result(step.end, step.hidden, hidden_bytes(context_.config),
                       batch.decoding ? 0 : tuning_.prompt_window + tuning_.pass_prompt_rows);
     if (!batch.decoding) pieces_move_until_ = now + waits::kCacheRenewal;
     if (cache.is_retired()) return;
@@ -224,7 +237,6 @@ class SpanRunner final : public Actor {
   Executor* executor_;
   CacheDesk caches_;
   StepQueue queue_;
-  MergedRosters rosters_;
   Dispatcher dispatcher_;
   Gathering gathering_;
   PaceMeter pace_;

@@ -63,7 +63,11 @@ void StepQueue::receive(const Envelope& envelope, Micros now) {
   std::span<uint8_t> rest = batch.hidden;
   for (uint32_t index = 0; index < opened_.size(); ++index) {
     const Step& step = batch.steps[index];
-    QueuedStep queued{open, index, std::move(opened_[index]), step.position,
+    QueuedStep queued{open,
+                      index,
+                      std::move(opened_[index]),
+                      step.position,
+                      step.position + step.count,
                       rest.first(step.count * row_bytes_)};
     rest = rest.subspan(queued.hidden.size());
     if (!queued.cache || step.stamp <= queued.cache->newest()) {
@@ -136,9 +140,11 @@ uint32_t StepQueue::leading_rows() const {
   return rows;
 }
 
-void StepQueue::take(PartId span, bool decoding, uint32_t rows, std::vector<QueuedStep>& out, Micros now) {
+uint32_t StepQueue::take(PartId span, bool decoding, uint32_t rows, std::vector<QueuedStep>& out,
+                         Micros now) {
   Line& ready = line(decoding);
-  for (size_t next = 0, taken = 0; next < ready.steps.size() && taken < rows;) {
+  uint32_t taken = 0;
+  for (size_t next = 0; next < ready.steps.size() && taken < rows;) {
     if (ready.steps[next].cache->span() != span) {
       ++next;
       continue;
@@ -153,6 +159,23 @@ void StepQueue::take(PartId span, bool decoding, uint32_t rows, std::vector<Queu
       out.push_back(std::move(step));
     }
   }
+  return taken;
+}
+
+void StepQueue::shorten(QueuedStep& step, uint32_t rows) const {
+  step.end = step.position + rows;
+  step.hidden = step.hidden.first(rows * row_bytes_);
+}
+
+// It has had its wait, so only a piece of a lower rank goes first.
+void StepQueue::put_back_rest(QueuedStep step) {
+  const uint32_t rows = step.later_rows();
+  step.position = std::exchange(step.end, step.end + rows);
+  step.hidden = {step.hidden.data() + step.hidden.size(), rows * row_bytes_};
+  pieces_.rows += rows;
+  const auto place = std::ranges::find_if(
+      pieces_.steps, [&](const QueuedStep& it) { return it.open->batch.rank >= step.open->batch.rank; });
+  pieces_.steps.insert(place, std::move(step));
 }
 
 void StepQueue::refuse(const QueuedStep& step, Micros now) {
@@ -161,6 +184,7 @@ void StepQueue::refuse(const QueuedStep& step, Micros now) {
 }
 
 void StepQueue::finish(const QueuedStep& step, Micros now) {
+  if (step.later_rows() > 0 && !step.open->refused[step.index]) return put_back_rest(step);
   step.cache->end_step();
   count_finished(step.open, now);
   if (behind_busy_caches_.empty()) return;

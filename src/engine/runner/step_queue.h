@@ -27,12 +27,14 @@ struct QueuedStep {
   uint32_t index = 0;
   CachePtr cache;
   uint32_t position = 0;
+  uint32_t end = 0;
   std::span<uint8_t> hidden;  // inside the batch: the inputs, and then the outputs
   uint32_t times_passed = 0;
 
   const Step& step() const { return open->batch.steps[index]; }
-  uint32_t end() const { return step().position + step().count; }
-  uint32_t rows() const { return end() - position; }
+  uint32_t rows() const { return end - position; }
+  // Those that are left for a later pass.
+  uint32_t later_rows() const { return step().position + step().count - end; }
 };
 
 // Takes in batches, has their steps wait until they can run, and sends each batch on when it is whole. A
@@ -49,8 +51,10 @@ class StepQueue {
   uint32_t leading_rows() const;
   // Of the first step in the line, which must not be empty.
   PartId next_span(bool decoding) const { return line(decoding).steps.front().cache->span(); }
-  // Appends ready steps of `span` until they have `rows` rows or more.
-  void take(PartId span, bool decoding, uint32_t rows, std::vector<QueuedStep>& out, Micros now);
+  // Appends ready steps of `span` until they have `rows` rows or more. Returns how many.
+  uint32_t take(PartId span, bool decoding, uint32_t rows, std::vector<QueuedStep>& out, Micros now);
+  // Leaves all but the first `rows` of a step that was taken for a later pass.
+  void shorten(QueuedStep& step, uint32_t rows) const;
   // For a step that was taken, once its cache has the result.
   void finish(const QueuedStep& step, Micros now);
   void refuse(const QueuedStep& step, Micros now);
@@ -70,6 +74,7 @@ class StepQueue {
   bool is_well_formed(const StepBatch& batch) const;
   void begin(QueuedStep step, Micros now);
   void line_up(QueuedStep step, Micros now);
+  void put_back_rest(QueuedStep step);
   void count_finished(std::list<OpenBatch>::iterator open, Micros now);
   void send_on(OpenBatch& open, Micros now);
 

@@ -1,8 +1,11 @@
+#include <bit>
 #include <numeric>
+#include <random>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "engine/experts/cost_meter.h"
 #include "engine/experts/owners.h"
 #include "engine/experts/pace_meter.h"
 #include "engine/experts/rendezvous.h"
@@ -13,56 +16,100 @@ namespace moehub {
 namespace {
 
 using testing::Each;
-using testing::ElementsAre;
 using testing::Le;
 
+constexpr uint32_t kServers = 15;
+constexpr ExpertCosts kOnlyReads{1000, 0};
+constexpr ExpertCosts kMostlyRows{5000, 1000};
+
 // 128 experts in 15 shards, each on `copies` neighbours but never on `dead`.
-std::vector<uint32_t> reads_on_a_ring(uint32_t copies, const std::vector<uint32_t>& paces,
-                                      uint32_t dead = 15) {
-  std::vector<HeldShard> shards;
-  for (uint32_t index = 0; index < 15; ++index) {
-    HeldShard& shard = shards.emplace_back(HeldShard{8U + (index < 8)});
-    for (uint32_t copy = 0; copy < copies; ++copy) shard.holders.push_back((index + copy) % 15);
-    std::erase(shard.holders, dead);
+struct Ring {
+  uint32_t copies = 2;
+  std::vector<ServerLoad> servers = std::vector<ServerLoad>(kServers, {kOnlyReads});
+  std::vector<double> rows = std::vector<double>(128, 19);
+  uint32_t dead = kServers;
+  std::vector<OwnerSet> owners;
+
+  // Of each server, in microseconds.
+  std::vector<double> ends() {
+    std::vector<std::vector<uint32_t>> holders(kServers);
+    for (uint32_t shard = 0; shard < kServers; ++shard) {
+      for (uint32_t copy = 0; copy < copies; ++copy) holders[shard].push_back((shard + copy) % kServers);
+      std::erase(holders[shard], dead);
+    }
+    std::vector<ExpertDemand> experts;
+    experts.reserve(rows.size());
+    for (const double count : rows)
+      experts.push_back({count, holders[experts.size() * kServers / rows.size()]});
+    owners = share_experts(experts, servers);
+    std::vector<double> ends;
+    ends.reserve(kServers);
+    for (const ServerLoad& server : servers) ends.push_back(server.late_ns / 1000.0);
+    for (size_t expert = 0; expert < rows.size(); ++expert) {
+      EXPECT_NE(owners[expert], 0);
+      for (uint32_t slot = 0; const uint32_t server : experts[expert].holders) {
+        if ((owners[expert] >> slot++ & 1) != 0)
+          ends[server] += servers[server].costs.ns(1, rows[expert] / std::popcount(owners[expert])) / 1000;
+      }
+    }
+    return ends;
   }
-  std::vector<uint32_t> reads(15);
-  const auto counts = share_experts(shards, paces);
-  for (size_t index = 0; index < shards.size(); ++index) {
-    EXPECT_EQ(std::reduce(counts[index].begin(), counts[index].end()), shards[index].experts);
-    for (size_t slot = 0; slot < counts[index].size(); ++slot)
-      reads[shards[index].holders[slot]] += counts[index][slot];
+
+  double latest_over_mean() {
+    const std::vector<double> all = ends();
+    return std::ranges::max(all) * kServers / std::reduce(all.begin(), all.end());
   }
-  return reads;
-}
+};
 
 TEST(Owners, ADeadWorkersExpertsArePassedAllTheWayRound) {
-  const std::vector<uint32_t> alike(15, kUsualPace);
-  EXPECT_THAT(reads_on_a_ring(2, alike), Each(Le(9)));
-  EXPECT_THAT(reads_on_a_ring(2, alike, 3), Each(Le(10)));
+  EXPECT_THAT(Ring{}.ends(), Each(Le(9)));
+  EXPECT_THAT(Ring{.dead = 3}.ends(), Each(Le(10)));
 }
 
 TEST(Owners, AWorkerAtHalfSpeedReadsHalfAsMany) {
-  std::vector<uint32_t> paces(15, kUsualPace);
-  paces[5] *= 2;
-  const std::vector<uint32_t> reads = reads_on_a_ring(3, paces);
-  EXPECT_EQ(reads[5], 4);
-  EXPECT_THAT(reads, Each(Le(9)));
+  Ring ring{3};
+  ring.servers[5].costs.read_ns *= 2;
+  EXPECT_EQ(ring.ends()[5], 2 * 4);
+  EXPECT_THAT(ring.ends(), Each(Le(9)));
 }
 
-TEST(Owners, SmallDifferencesAndUnknownTimesCountAsUsual) {
-  EXPECT_THAT(paces_of(std::vector<uint32_t>{900, 1000, 1100, 2000, 0, 90'000, 950}),
-              ElementsAre(100, 100, 100, 200, 100, 600, 100));
+TEST(Owners, UnevenRowsAndALateWorkerAreEvenedOut) {
+  std::minstd_rand random(1);
+  for (const uint32_t copies : {2, 3}) {
+    constexpr int kLayers = 100;
+    double total = 0;
+    for (int layer = 0; layer < kLayers; ++layer) {
+      Ring ring{copies, {kServers, {kMostlyRows}}};
+      for (double& rows : ring.rows) rows = std::gamma_distribution(1.7, 11.0)(random);
+      ring.servers[layer % kServers].late_ns = 100'000;
+      total += ring.latest_over_mean();
+    }
+    EXPECT_LT(total / kLayers, copies == 2 ? 1.06 : 1.03) << copies;
+  }
 }
 
-TEST(PaceMeter, FollowsALastingChangeButNotNoise) {
-  PaceMeter meter;
-  const auto work = [&](int jobs, Micros each) {
-    for (int job = 0; job < jobs; ++job) meter.add_job(std::vector<uint32_t>{30, 0}, each);
-    return meter.expert_ns();
+TEST(Owners, OnlyAnExpertThatIsTooHotForOneHolderIsShared) {
+  Ring ring{3, {kServers, {kMostlyRows}}};
+  ring.rows[40] = 500;
+  EXPECT_LT(ring.latest_over_mean(), 1.1);
+  for (size_t expert = 0; expert < 128; ++expert)
+    EXPECT_EQ(std::popcount(ring.owners[expert]), expert == 40 ? 3 : 1);
+}
+
+TEST(CostMeter, TellsReadsFromRowsAndFollowsALastingChangeButNotAFreeze) {
+  std::minstd_rand random(1);
+  CostMeter meter;
+  const auto work = [&](int jobs, Micros slowness) {
+    for (int job = 0; job < jobs; ++job) {
+      const uint32_t reads = 5 + random() % 8;
+      const uint32_t rows = 130 + random() % 60;
+      meter.add_job(reads, rows, slowness * (60 * reads + 15 * rows + random() % 100 - 50));
+    }
+    return meter.costs();
   };
-  EXPECT_EQ(work(48, 2000), 1'000'000);
-  EXPECT_EQ(work(48, 2150), 1'000'000);
-  EXPECT_NEAR(work(96, 4000), 2'000'000, 250'000);
+  EXPECT_NEAR(work(300, 1).read_ns, 60'000, 6000);
+  EXPECT_NEAR(work(1, 100).row_ns, 15'000, 1500);
+  EXPECT_NEAR(work(64, 2).ns(8, 160), 2 * (8 * 60'000 + 160 * 15'000), 300'000);
 }
 
 TEST(PaceMeter, ARunnersPaceDoesNotDependOnTheSizeOfItsPasses) {
@@ -76,12 +123,14 @@ TEST(PaceMeter, ARunnersPaceDoesNotDependOnTheSizeOfItsPasses) {
 
 TEST(Ticks, APassCatchesUpALittleAndOtherwiseWaitsForTheNextRound) {
   const Span span{10, 6};
-  EXPECT_EQ(tick_of(span, 10, kNoTick), 1);
-  const Tick front = tick_of(span, 13, 600);
-  EXPECT_EQ(tick_of(span, 14, front), front + 1);
-  EXPECT_EQ(tick_of(span, 12, front), front - 1);
-  EXPECT_EQ(tick_of(span, 10, front), front + 3);
-  EXPECT_EQ(tick_of({4, 1}, 4, 77), 78);
+  EXPECT_EQ(tick_of(span, 10, kNoTick, false), 1);
+  const Tick front = tick_of(span, 13, 600, false);
+  EXPECT_EQ(tick_of(span, 14, front, false), front + 1);
+  EXPECT_EQ(tick_of(span, 12, front, false), front - 1);
+  EXPECT_EQ(tick_of(span, 11, front, false), front + 4);
+  EXPECT_EQ(tick_of(span, 11, front, true), front - 2);
+  EXPECT_EQ(tick_of(span, 10, front, true), front + 3);
+  EXPECT_EQ(tick_of({4, 1}, 4, 77, true), 78);
 }
 
 class RendezvousTest : public testing::Test {
@@ -90,7 +139,7 @@ class RendezvousTest : public testing::Test {
   const Address late_ = Address::of(2);
   SimNetwork network_;
   Mailbox late_runner_{network_.lane(late_)};
-  Rendezvous rendezvous_{{0, 6}, kAsk, network_.lane(Address::of(1))};
+  Rendezvous rendezvous_{0, {0, 6}, kAsk, network_.lane(Address::of(1))};
 };
 
 TEST_F(RendezvousTest, HoldsATickUntilEveryRunnerHasCalled) {
@@ -110,7 +159,7 @@ TEST_F(RendezvousTest, WaitsForARunnerThatAnswersButNotForASilentOne) {
   EXPECT_EQ(rendezvous_.hold(5, 2 * kAsk + 100), 3 * kAsk + 100);
   EXPECT_EQ(rendezvous_.hold(5, 3 * kAsk + 100), 3 * kAsk + 100);
   network_.run_for(kSecond);
-  EXPECT_EQ(late_runner_.count<ExpertReply>(), 2);
+  EXPECT_EQ(late_runner_.count<AskNextCalls>(), 2);
 }
 
 }  // namespace

@@ -19,11 +19,11 @@ TEST(InStep, CallsForAnExpertMeetAtOneOwnerInOneTick) {
   EngineCluster cluster(in_step(1), kWorkers, 3);
   cluster.start_many(24, 4, 30);
   ASSERT_TRUE(cluster.run_to_token(5));
-  std::map<std::pair<uint32_t, uint32_t>, std::set<Address>> owners;
+  std::map<std::pair<Tick, uint32_t>, std::set<Address>> owners;
   std::map<Tick, std::set<Address>> runners;
   cluster.network.on_send = [&](Address to, const Envelope& envelope) {
     envelope.handle<ExpertCall>([&](const ExpertCall& call) {
-      for (const ExpertChoice& it : call.choices) owners[{call.layer, it.choice.expert}].insert(to);
+      for (const ExpertChoice& it : call.choices) owners[{call.tick, it.choice.expert}].insert(to);
       if (!call.choices.empty()) runners[call.tick].insert(envelope.from);
     });
   };
@@ -52,6 +52,61 @@ TEST(InStep, AFrozenWorkerCostsAMomentAndADeadOneNoAnswer) {
       cluster.expect_reference_answers();
     }
   }
+}
+
+// The most rows that any runner has sent in one tick.
+size_t most_rows_until_first_tokens(EngineCluster& cluster) {
+  std::map<std::pair<Address, Tick>, size_t> visits;
+  size_t most = 0;
+  cluster.network.on_send = [&](Address, const Envelope& envelope) {
+    envelope.handle<ExpertCall>([&](const ExpertCall& call) {
+      most = std::max(most, visits[{envelope.from, call.tick}] += call.choices.size());
+    });
+  };
+  EXPECT_TRUE(cluster.run_to_token(1));
+  cluster.network.on_send = nullptr;
+  return most / cluster.config().experts_per_token;
+}
+
+TEST(InStep, APromptGoesInSlicesOnlyWhileOthersDecode) {
+  EngineCluster cluster(in_step(1), kWorkers, 3);
+  const uint32_t piece = prompt_rows_in_a_pass(cluster.config());
+  cluster.start(cluster.random_generation(3 * piece, 100));
+  EXPECT_EQ(most_rows_until_first_tokens(cluster), piece);
+  for (int prompt = 0; prompt < 3; ++prompt) {
+    cluster.start(cluster.random_generation(3 * piece, 2));
+    EXPECT_EQ(most_rows_until_first_tokens(cluster), piece / 2);
+  }
+  cluster.expect_reference_answers();
+}
+
+TEST(InStep, ARunnerMayDieBetweenAnyTwoSlices) {
+  for (uint32_t seed = 1; seed <= 12; ++seed) {
+    EngineCluster cluster(in_step(1), kWorkers, 3, seed);
+    cluster.start_many(3, 4, 20);
+    ASSERT_TRUE(cluster.run_to_token(2));
+    cluster.start_many(3, 300, 3);
+    cluster.network.run_for(seed * kMillisecond);
+    cluster.kill(EngineCluster::kFirstWorker + seed % 3);
+    cluster.expect_reference_answers();
+  }
+}
+
+TEST(InStep, SlowLayersNeedOneCallAndNoProbeForEachServer) {
+  EngineCluster cluster(in_step(1), kWorkers, 3);
+  cluster.network.set_delay({4 * kMillisecond, 100});
+  cluster.start_many(24, 4, 30);
+  ASSERT_TRUE(cluster.run_to_token(10));
+  std::set<std::tuple<Address, Address, Tick>> calls;
+  cluster.network.on_send = [&](Address to, const Envelope& envelope) {
+    EXPECT_NE(envelope.kind, AskNextCalls::kKind);
+    envelope.handle<ExpertCall>([&](const ExpertCall& call) {
+      EXPECT_TRUE(!call.choices.empty() && calls.emplace(envelope.from, to, call.tick).second);
+    });
+  };
+  ASSERT_TRUE(cluster.run_to_token(20));
+  cluster.network.on_send = nullptr;
+  EXPECT_GT(calls.size(), 500);
 }
 
 TEST(InStep, WideRowsGoInSeveralCalls) {

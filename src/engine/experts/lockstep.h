@@ -1,0 +1,63 @@
+#pragma once
+
+#include <vector>
+
+#include "engine/context.h"
+#include "engine/experts/expert_holders.h"
+#include "engine/experts/layer_exchange.h"
+#include "engine/experts/ticks.h"
+
+namespace moehub {
+
+// A runner's side of keeping in step: gives its passes their ticks, and tells the servers which comes next.
+class Lockstep {
+ public:
+  Lockstep(const EngineContext& context, ExpertHolders& holders);
+
+  // kNoTick for a pass that is quicker reading its experts alone. Follow its calls with poll().
+  Tick take_tick(const LayerExchange& pass, Micros now);
+  // All of its calls have been answered.
+  void combined(const LayerExchange& pass, Micros now);
+  // Between two passes: servers hold the span's next round for this runner, but no longer than `until`.
+  void keep_place(PartId span, Micros until);
+  void note_pass_begun(PartId span, Micros now);
+  bool others_decode(PartId span, Micros now) const { return now < spans_[span].others_decode_until; }
+
+  // `wire_us` is the call's time between the nodes, if that is known.
+  void on_report(const LayerExchange& pass, const TickReport& report, std::optional<Micros> wire_us);
+  void on_promise(Address runner, const NextCalls& next, Micros now);
+  void repeat_to(Address server, PartId span);
+  // Sends what has changed.
+  Micros poll(Micros now);
+
+  Micros patience() const { return patience_.us(); }
+
+ private:
+  struct Promise {
+    const LayerExchange* pass = nullptr;
+    Tick tick = kNoTick;
+    bool decodes = false;
+    bool is_for_next_round = false;
+    Micros lapses_at = kNever;
+  };
+  struct SpanState {
+    std::vector<Promise> promises;
+    Tick front = kNoTick;
+    NextCalls told;
+    bool needs_team = false;
+    Micros others_need_team_until = 0;
+    Micros others_decode_until = 0;
+  };
+
+  bool goes_alone(const LayerExchange& pass, PartId span, Micros now);
+  bool is_quicker_alone(PartId span, uint32_t rows);
+
+  EngineContext context_;
+  ExpertHolders& holders_;
+  Patience patience_;
+  std::vector<SpanState> spans_;
+  double read_us_ = 0;  // of one expert
+  double wire_us_ = 0;  // of a usual call and its reply
+};
+
+}  // namespace moehub
