@@ -23,7 +23,7 @@ constexpr size_t kRounds = 2'000'000;
   for (size_t round = 0; round < kRounds; ++round) {                                                   \
     asm volatile(".irp n,0,1,2,3,4,5,6,7,8,9,10,11\n" instructions "\n .endr" ::                       \
                      : "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8", "xmm9", \
-                       "xmm10", "xmm11", "xmm13");                                                     \
+                       "xmm10", "xmm11");                                                     \
   }
 
 __attribute__((target("avx512f"))) void spin_avx512(size_t /*thread*/) {
@@ -31,7 +31,7 @@ __attribute__((target("avx512f"))) void spin_avx512(size_t /*thread*/) {
 }
 
 __attribute__((target("avx2"))) void spin_avx2(size_t /*thread*/) {
-  MOEHUB_SPIN("vpmaddubsw %%ymm14, %%ymm15, %%ymm13\n vpaddw %%ymm13, %%ymm\\n, %%ymm\\n")
+  MOEHUB_SPIN("vpmaddubsw %%ymm14, %%ymm15, %%ymm\\n")
 }
 
 // Each sum is a tile of 16 x 16, to which 64 products are added. Four take turns.

@@ -7,13 +7,14 @@ namespace moehub {
 namespace {
 
 constexpr size_t kQuad = 4;
+constexpr uint32_t kFlip = 0x80808080;
 constexpr size_t kValueChunkBytes = size_t{kTile} * kTile;
 
 // Moves four bytes between their signed and their offset form, in either direction.
 void copy_flipped(const void* from, void* to) {
   uint32_t quad = 0;
   std::memcpy(&quad, from, kQuad);
-  quad ^= 0x80808080;
+  quad ^= kFlip;
   std::memcpy(to, &quad, kQuad);
 }
 
@@ -34,61 +35,70 @@ Slot locate(const HeadCache& cache, uint32_t position) {
           page.exponents() + slot, page.value_exponents() + slot};
 }
 
-// Bytes [first, first + bytes) of each row's weights, four at a time, for a panel of `width` outputs.
-template <bool Flipped>
-void interleave(const MatrixView& rows, size_t first, size_t bytes, size_t width, uint8_t* to) {
+using FourQuads = uint32_t __attribute__((vector_size(16)));
+
+// Each row's weights, four bytes at a time, for a panel of `width` outputs. `flip` is xored into them, and
+// `gap` bytes are left before each 16 of a row's.
+void interleave(const MatrixView& rows, size_t width, uint32_t flip, size_t gap, uint8_t* to) {
   const size_t count = rows.scales.size();
-  const size_t stride = rows.weights.size() / count;
-  const int8_t* from = &rows.weights[first];
-  // Rows may lie in the same few sets of the cache, so each line is finished before the next row's.
-  for (size_t line = 0; line < bytes; line += kCacheLine) {
-    for (size_t row = 0; row < count; ++row) {
-      for (size_t i = line; i < std::min(line + kCacheLine, bytes); i += kQuad) {
-        uint8_t* quad = to + i * width + row * kQuad;
-        if constexpr (Flipped) {
-          copy_flipped(from + row * stride + i, quad);
-        } else {
-          std::memcpy(quad, from + row * stride + i, kQuad);
-        }
-      }
+  const size_t bytes = rows.weights.size() / count;
+  const int8_t* const from = rows.weights.data();
+  for (size_t first = 0; first < bytes; first += sizeof(FourQuads), to += gap + sizeof(FourQuads) * width) {
+    for (size_t row = 0; row < count; row += 4) {
+      const auto quads_of = [&](size_t own) {
+        FourQuads quads{};
+        if (own < count) std::memcpy(&quads, from + own * bytes + first, sizeof quads);
+        return quads ^ flip;
+      };
+      const auto put = [&](size_t quad, FourQuads of_each_row) {
+        std::memcpy(to + gap + (quad * width + row) * kQuad, &of_each_row, sizeof of_each_row);
+      };
+      const auto low = [](FourQuads a, FourQuads b) { return __builtin_shufflevector(a, b, 0, 4, 1, 5); };
+      const auto high = [](FourQuads a, FourQuads b) { return __builtin_shufflevector(a, b, 2, 6, 3, 7); };
+      const FourQuads a = quads_of(row), b = quads_of(row + 1), c = quads_of(row + 2), d = quads_of(row + 3);
+      put(0, low(low(a, c), low(b, d)));
+      put(1, high(low(a, c), low(b, d)));
+      put(2, low(high(a, c), high(b, d)));
+      put(3, high(high(a, c), high(b, d)));
     }
   }
 }
 
 // Returns which outputs have fractions.
-uint64_t pack_segments(const MatrixView& rows, uint8_t* to) {
-  constexpr size_t kNibbleBytes = kFactorBlock / 2;
+uint64_t pack_factors(const MatrixView& rows, uint8_t* to) {
   const size_t count = rows.scales.size();
   const size_t segments = rows.factors.size() / count;
-  const int8_t* const factors = rows.factors.data();
+  const int8_t* factors = rows.factors.data();
   uint64_t with_fractions = 0;
-  for (size_t segment = 0; segment < segments; ++segment, to += PackedMatrix::kSegmentBytes) {
-    for (size_t row = 0; row < count; ++row) {
-      const int8_t factor = factors[row * segments + segment];
-      to[row] = factor;
-      with_fractions |= uint64_t{factor > kLargestWholeFactor} << row;
+  for (size_t row = 0; row < count; ++row, factors += segments) {
+    int8_t largest = 0;
+    for (size_t segment = 0; segment < segments; ++segment) {
+      largest = std::max(largest, factors[segment]);
+      to[segment * PackedMatrix::kSegmentBytes + row] = factors[segment];
     }
-    interleave<false>(rows, segment * kNibbleBytes, kNibbleBytes, PackedMatrix::kPanelOutputs,
-                      to + PackedMatrix::kPanelOutputs);
+    with_fractions |= uint64_t{largest > kLargestWholeFactor} << row;
   }
   return with_fractions;
 }
 
 // `panel` is a view of `storage`.
 void pack_panel(const MatrixView& rows, const PackedMatrix& panel, uint8_t* storage) {
+  constexpr size_t kWidth = PackedMatrix::kPanelOutputs;
   uint8_t* const weights = storage + PackedMatrix::header_bytes(panel.form);
   if (panel.form == MatrixForm::kByBlocks) {
     std::ranges::copy(rows.scales, reinterpret_cast<int16_t*>(storage));
-    return interleave<true>(rows, 0, panel.inputs, panel.outputs, weights);
+    return interleave(rows, panel.outputs, kFlip, 0, weights);
   }
   auto* const scales = reinterpret_cast<PackedMatrix::Scales*>(storage);
   std::ranges::copy(rows.scales, scales->scales);
   std::ranges::copy(rows.biases, scales->biases);
   if (panel.form == MatrixForm::kEightBits)
-    return interleave<true>(rows, 0, panel.inputs, PackedMatrix::kPanelOutputs, weights);
+    return interleave(rows, kWidth, kFlip, 0, weights);
   auto* const codes = reinterpret_cast<PackedMatrix::Codes*>(scales + 1);
   std::ranges::copy(rows.codes, codes->codes);
-  codes->outputs_with_fractions = pack_segments(rows, weights);
+  codes->outputs_with_fractions = pack_factors(rows, weights);
+  static_assert(sizeof(FourQuads) == kFactorBlock / 2);
+  interleave(rows, kWidth, 0, kWidth, weights);
 }
 
 }  // namespace

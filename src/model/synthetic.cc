@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 #include <cstring>
+#include <functional>
 #include <string_view>
 
 #include "base/check.h"
@@ -65,7 +66,7 @@ int16_t narrow_scale(const ModelConfig& config, std::string_view name, uint32_t 
 }
 
 // A wide model has the same real weights, less a factor of 8 for the mixing. Only tests use one.
-int16_t row_scale(const ModelConfig& config, std::string_view name, uint32_t row, uint64_t random) {
+int32_t row_scale(const ModelConfig& config, std::string_view name, uint32_t row, uint64_t random) {
   const int16_t narrow = narrow_scale(config, name, row, random);
   if (config.arithmetic == Arithmetic::kNarrow) return narrow;
   const int bits = name == "embedding.scale" ? kNarrowRanges.value_bits + kEmbeddingShift
@@ -93,45 +94,50 @@ int32_t whole_row_scale(const ModelConfig& config, std::string_view name, uint32
   return ((gives_logits ? 40 : 36) - cut) << 16 | fine >> cut;
 }
 
-// Element `index` of any tensor but a matrix's weights.
-int32_t element(const ModelConfig& config, std::string_view name, size_t index, uint64_t random) {
-  if (name.ends_with(".gain"))
-    return (3584 + random % 1025) << config.ranges().gain_bits >> kNarrowRanges.gain_bits;
-  if (!config.is_whole_row()) return row_scale(config, name, index, random);
-  if (name.ends_with(".factor")) return random % 4096 == 0 ? kLargestWholeFactor + 1 : 8 >> (random >> 62);
-  if (name.ends_with(".scale")) return whole_row_scale(config, name, index, random);
-  if (name.ends_with(".bias")) return static_cast<int32_t>(random % 257) - 128;
-  if (name.ends_with(".sinks")) return random % 1024;
-  if (name.ends_with(".preference")) return random % (1 << 21);
-  return name == "embedding.weight" ? static_cast<int32_t>(random % 56755) - 28377 : 0;
-}
-
 template <typename Integer>
-void fill(std::span<uint8_t> out, const auto& element_at) {
+void fill(uint64_t key, std::span<uint8_t> out, const auto& element) {
   for (size_t index = 0; index < out.size() / sizeof(Integer); ++index) {
-    const Integer value = element_at(index);
+    const Integer value = element(random_at(key, index));
     std::memcpy(&out[index * sizeof value], &value, sizeof value);
   }
+}
+
+// Gains and scales, which all versions have.
+template <typename Integer>
+void fill_row_numbers(const ModelConfig& config, std::string_view name, uint64_t key, std::span<uint8_t> out) {
+  const bool are_gains = name.ends_with(".gain");
+  const auto scale = config.is_whole_row() ? whole_row_scale : row_scale;
+  uint32_t row = 0;
+  fill<Integer>(key, out, [&](uint64_t random) -> int32_t {
+    if (are_gains) return (3584 + random % 1025) << config.ranges().gain_bits >> kNarrowRanges.gain_bits;
+    return scale(config, name, row++, random);
+  });
 }
 
 }  // namespace
 
 Result<> SyntheticWeights::read(const TensorSpec& tensor, std::span<uint8_t> out) const {
   MOEHUB_CHECK(out.size() == tensor_bytes(tensor));
-  const uint64_t key = XXH3_64bits_withSeed(tensor.name.data(), tensor.name.size(), config_.seed);
-  const auto element_at = [&](size_t index) {
-    return element(config_, tensor.name, index, random_at(key, index));
-  };
-  if (tensor.type == TensorType::kInt32) {
-    fill<int32_t>(out, element_at);
-  } else if (tensor.type == TensorType::kInt16) {
-    fill<int16_t>(out, element_at);
-  } else if (tensor.name.ends_with(".weight")) {
-    fill_weights(key, out);
-  } else if (tensor.name.ends_with(".nibbles")) {
-    fill<uint64_t>(out, [&](size_t word) { return random_at(key, word); });
+  const std::string_view name = tensor.name;
+  const uint64_t key = XXH3_64bits_withSeed(name.data(), name.size(), config_.seed);
+  if (name.ends_with(".gain") || name.ends_with(".scale")) {
+    (config_.is_whole_row() ? fill_row_numbers<int32_t> : fill_row_numbers<int16_t>)(config_, name, key, out);
+  } else if (name.ends_with(".nibbles")) {
+    fill<uint64_t>(key, out, std::identity());
+  } else if (name.ends_with(".factor")) {
+    fill<int8_t>(key, out, [](uint64_t random) { return random % 4096 == 0 ? kLargestWholeFactor + 1 : 8 >> (random >> 62); });
+  } else if (name.ends_with(".bias")) {
+    fill<int32_t>(key, out, [](uint64_t random) { return random % 257 - 128; });
+  } else if (name.ends_with(".sinks")) {
+    fill<int32_t>(key, out, [](uint64_t random) { return random % 1024; });
+  } else if (name.ends_with(".preference")) {
+    fill<int32_t>(key, out, [](uint64_t random) { return random % (1 << 21); });
+  } else if (name == "embedding.exponent") {
+    std::ranges::fill(out, 0);
+  } else if (name == "embedding.weight" && config_.is_whole_row()) {
+    fill<int16_t>(key, out, [](uint64_t random) { return random % 56755 - 28377; });
   } else {
-    fill<uint8_t>(out, element_at);
+    fill_weights(key, out);
   }
   return {};
 }

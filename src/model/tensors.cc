@@ -26,10 +26,21 @@ TensorSpec gains_named(const ModelConfig& config, const std::string& name, const
           group};
 }
 
+// In runs of a fixed length with no early end, which GCC vectorises. Loading checks every weight.
+template <typename T>
+bool all_fit(const std::vector<T>& values, const auto& fits) {
+  constexpr size_t kRun = 256;
+  uint8_t misfits = 0;
+  size_t start = 0;
+  for (; start + kRun <= values.size(); start += kRun) {
+    for (size_t i = 0; i < kRun; ++i) misfits |= !fits(values[start + i]);
+  }
+  return misfits == 0 && std::all_of(values.begin() + start, values.end(), fits);
+}
+
 template <typename T>
 Result<> check_within(const TensorSpec& spec, const std::vector<T>& values, int32_t least, int32_t most) {
-  const auto [lowest, highest] = std::ranges::minmax(values);
-  if (lowest >= least && highest <= most) return {};
+  if (all_fit(values, [=](T value) { return std::min<T>(std::max<T>(value, least), most) == value; })) return {};
   return fail(fmt::format("tensor {} has a value outside {}..{}", spec.name, least, most));
 }
 
@@ -53,8 +64,8 @@ Result<> read_whole_row_parts(const TensorSource& source, const MatrixSpec& spec
   const auto [least_code, most_code] = std::ranges::minmax(out.codes);
   const int most = std::min(127 / std::max<int>({-least_code, most_code, 1}), kLargestWholeFactor);
   return read_values(source, spec.factor(), out.factors).and_then([&]() -> Result<> {
-    const auto fits = [&](int factor) { return std::abs(factor) <= most || factor > kLargestWholeFactor; };
-    if (std::ranges::all_of(out.factors, fits)) return {};
+    const auto fits = [most = static_cast<int8_t>(most)](int8_t factor) { return (factor >= -most) & ((factor <= most) | (factor > kLargestWholeFactor)); };
+    if (all_fit(out.factors, fits)) return {};
     return fail(fmt::format("tensor {} has a whole factor outside {}..{}", spec.factor().name, -most, most));
   });
 }
