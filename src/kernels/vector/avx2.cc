@@ -13,6 +13,7 @@ constexpr uint32_t kLanes = 8;
 constexpr int kRowsAtOnce = 2;
 constexpr int kVectorsAtOnce = 4;
 constexpr uint32_t kValueVectorsAtOnce = 2;
+constexpr int kFetchLocality = 3;
 using Vec = int32_t __attribute__((vector_size(32)));
 using Wide = int64_t __attribute__((vector_size(32)));
 using Halves = int16_t __attribute__((vector_size(32)));
@@ -109,16 +110,9 @@ MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) {
   return reinterpret_cast<Wide>(_mm256_mul_epi32(raw(a), raw(b)));
 }
 
-template <int Half>
-MOEHUB_INLINE Reals reals(Vec v) {
-  return _mm256_cvtepi32_pd(Half == 0 ? _mm256_castsi256_si128(raw(v)) : _mm256_extracti128_si256(raw(v), 1));
-}
-MOEHUB_INLINE Reals within(Reals v, double bound) {
-  return _mm256_max_pd(_mm256_min_pd(v, _mm256_set1_pd(bound)), _mm256_set1_pd(-bound));
-}
-MOEHUB_INLINE Vec floors(Reals first, Reals second) {
-  return vec(_mm256_setr_m128i(_mm256_cvtpd_epi32(_mm256_floor_pd(first)),
-                               _mm256_cvtpd_epi32(_mm256_floor_pd(second))));
+MOEHUB_INLINE Reals floors(Reals v) { return _mm256_floor_pd(v); }
+MOEHUB_INLINE Reals within(Reals v, double least, double most) {
+  return _mm256_max_pd(_mm256_min_pd(v, _mm256_set1_pd(most)), _mm256_set1_pd(least));
 }
 
 MOEHUB_INLINE Vec load_pairs(const void* from) { return vec(_mm256_cvtepi8_epi16(load_128(from))); }

@@ -4,6 +4,8 @@ constexpr uint32_t kLanes = 16;
 constexpr int kRowsAtOnce = 6;
 constexpr int kVectorsAtOnce = 4;
 constexpr uint32_t kValueVectorsAtOnce = 4;
+// Intel's processors keep three times as many lines in flight for the second level.
+constexpr int kFetchLocality = 2;
 using Vec = int32_t __attribute__((vector_size(64)));
 using Wide = int64_t __attribute__((vector_size(64)));
 using Halves = int16_t __attribute__((vector_size(64)));
@@ -67,18 +69,9 @@ MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) {
   return reinterpret_cast<Wide>(_mm512_mul_epi32(raw(a), raw(b)));
 }
 
-template <int Half>
-MOEHUB_INLINE Reals reals(Vec v) {
-  return _mm512_cvtepi32_pd(Half == 0 ? _mm512_castsi512_si256(raw(v))
-                                      : _mm512_extracti64x4_epi64(raw(v), 1));
-}
-MOEHUB_INLINE Reals within(Reals v, double bound) {
-  return _mm512_range_pd(v, _mm512_set1_pd(bound), /*the lesser magnitude, with the first one's sign*/ 2);
-}
-MOEHUB_INLINE Vec floors(Reals first, Reals second) {
-  constexpr int kDown = _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC;
-  return vec(_mm512_inserti64x4(_mm512_castsi256_si512(_mm512_cvt_roundpd_epi32(first, kDown)),
-                                _mm512_cvt_roundpd_epi32(second, kDown), 1));
+MOEHUB_INLINE Reals floors(Reals v) { return _mm512_floor_pd(v); }
+MOEHUB_INLINE Reals within(Reals v, double least, double most) {
+  return _mm512_max_pd(_mm512_min_pd(v, _mm512_set1_pd(most)), _mm512_set1_pd(least));
 }
 
 MOEHUB_INLINE UnsignedQuads unsigned_quads(Vec bytes) { return bytes; }

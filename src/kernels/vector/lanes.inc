@@ -85,6 +85,15 @@ constexpr size_t interleaved(size_t lane) {
   return lane / Width % 2 * kLanes + lane / 4 * 4 + First + (Width == 1 ? lane / 2 % 2 : lane % 2);
 }
 
+// The even lanes of one vector and the odd lanes of another.
+constexpr size_t in_turn(size_t lane) { return lane % 2 * kLanes + lane; }
+
+// Within each four lanes, takes every other lane of one vector from First on, and then of another.
+template <size_t First>
+constexpr size_t each_other(size_t lane) {
+  return lane / 2 % 2 * kLanes + lane / 4 * 4 + lane % 2 * 2 + First;
+}
+
 template <typename Combine, size_t Width>
 MOEHUB_INLINE Vec fold(Vec a, Vec b) {
   return Combine::of(shuffle<interleaved<Width, 0>>(a, b, kEachLane),

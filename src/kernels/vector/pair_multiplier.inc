@@ -4,7 +4,6 @@ class PairMultiplier {
  public:
   static constexpr size_t kMostRows = 32;
   static constexpr uint32_t kBlocksAtOnce = 2;
-  static constexpr bool kUnpacksCodes = false;
   static constexpr bool kNeedsCorrections = false;
   static constexpr bool kOutrunsVectors = false;
 
@@ -60,8 +59,8 @@ class PairMultiplier {
         fetcher.step();
 #pragma GCC unroll 1
         for (const int8_t* end = bytes + kBlockSize; bytes < end; bytes += 8, weights += 2 * kQuadBytes) {
-          const Vec start = broadcast(bytes + to_starts);
-          const Vec quads[] = {broadcast(bytes), broadcast(bytes + 4)};
+          const Vec start = splat_bytes(bytes + to_starts);
+          const Vec quads[] = {splat_bytes(bytes), splat_bytes(bytes + 4)};
           MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) {
             const uint8_t* own = weights + v * sizeof(Vec);
             const Vec first = HalfSum::of(start, multiply_bytes(load(own), quads[0]));
@@ -74,6 +73,28 @@ class PairMultiplier {
     }
   }
 
+  static MOEHUB_INLINE void multiply_codes(const BlockRun& run, const CodeTables& tables, const RowGroup& group,
+                                    PanelSums* sums) {
+    if (run.begins_sums) std::memset(sums, 0, group.count * sizeof *sums);
+    Fetcher fetcher = run.fetcher.in_steps(run.count * kPanelVectors);
+    for (size_t i = 0; i < 2 * size_t{run.count}; ++i) {
+      const uint8_t* const segment = run.weights + i * kSegmentBytes;
+      const SegmentInputs inputs(group, 2 * size_t{run.first} + i);
+      PanelSums factors;
+      for (size_t v = 0; v < kPanelVectors; ++v) {
+        if (v % 2 == 0) fetcher.step();
+        Vec codes[kSegmentQuads];
+        Nibbles(segment, v).decode(tables.raised, codes);
+        factors[v] = Nibbles(segment, v).whole_factors();
+        add_codes(codes, factors[v], inputs, &sums[0][v]);
+      }
+      for (const Extra extra : inputs.extras) {
+        MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) sums[extra.row][v] =
+            add_outlier(sums[extra.row][v], extra, Nibbles(segment, v), factors[v], tables);
+      }
+    }
+  }
+
   // Sixteen products of a code and a byte always fit. The codes stay in registers while the rows pass.
   static MOEHUB_INLINE void add_codes(const Vec (&codes)[kSegmentQuads], Vec factors,
                                       const SegmentInputs& segment, Vec* sum) {
@@ -83,9 +104,9 @@ class PairMultiplier {
     const size_t end = segment.rows * kBlockSize;
     size_t at = 0;
     do {
-      Vec pairs = broadcast(starts + at);
+      Vec pairs = splat_bytes(starts + at);
       MOEHUB_UNROLL for (size_t quad = 0; quad < kSegmentQuads; ++quad) pairs =
-          dot_bytes(pairs, codes[quad], broadcast(bytes + at + 4 * quad));
+          dot_bytes(pairs, codes[quad], splat_bytes(bytes + at + 4 * quad));
       *sum = dot_pairs(*sum, pairs, both_factors);
       sum += kPanelVectors;
       at += kBlockSize;
@@ -99,7 +120,6 @@ class PairMultiplier {
     static MOEHUB_INLINE Vec of(Vec a, Vec b) { return whole(halves(a) + halves(b)); }
   };
 
-  static MOEHUB_INLINE Vec broadcast(const int8_t* quad) { return splat_bytes(quad); }
   static MOEHUB_INLINE Vec multiply_bytes(Vec a, Vec b) { return vec(_mm256_maddubs_epi16(raw(a), raw(b))); }
   static MOEHUB_INLINE Vec pair_sums(Vec bytes) { return multiply_bytes(splat(0x01010101), bytes); }
   static MOEHUB_INLINE Vec with_next_quad(Vec pairs) { return HalfSum::of(pairs, exchange<1>(pairs)); }

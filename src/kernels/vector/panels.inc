@@ -2,13 +2,13 @@
 //
 // Each instruction set has a `Multiplier`, which adds up bytes times bytes in its own way:
 //   kMostRows, kBlocksAtOnce  the sizes of a group of rows and of a run of blocks that suit it
-//   kUnpacksCodes             whether 4-bit weights are first made int8
 //   kNeedsCorrections         whether its sums keep the weights' offset
 //   kOutrunsVectors           whether scaling a block's sums takes as long as making them
 //   beats_quads()             whether a product with a scale a block gains from it
 //   prepare()                 finishes staging a group
 //   multiply()                the products of a run of int8 blocks, without the extras
-//   add_codes()               the same for one vector of outputs of one 4-bit segment
+//   multiply_codes()          those of a run of 4-bit blocks, with the extras
+//   add_codes()               those of one vector of outputs of one 4-bit segment, without
 
 constexpr size_t kPanelOutputs = PackedMatrix::kPanelOutputs;
 constexpr size_t kPanelVectors = kPanelOutputs / kLanes;
@@ -16,8 +16,6 @@ constexpr size_t kPanelVectors = kPanelOutputs / kLanes;
 constexpr size_t kQuadBytes = 4 * kPanelOutputs;
 constexpr size_t kBlockBytes = kBlockSize * kPanelOutputs;
 constexpr size_t kSegmentQuads = kFactorBlock / 4;
-// Codes are looked up plus this, which makes them unsigned.
-constexpr int32_t kCodeOffset = 15;
 
 using PanelSums = Vec[kPanelVectors];
 
@@ -36,7 +34,7 @@ class Fetcher {
   MOEHUB_INLINE void step() {
     for (size_t offset = 0; offset < step_; offset += kCacheLine) {
       // NOLINTNEXTLINE(performance-no-int-to-ptr): the address may lie outside any object
-      __builtin_prefetch(reinterpret_cast<const void*>(next_ + offset), 0, /*second level*/ 2);
+      __builtin_prefetch(reinterpret_cast<const void*>(next_ + offset), 0, kFetchLocality);
     }
     next_ += step_;
   }
@@ -138,3 +136,5 @@ MOEHUB_INLINE const StagedRows& staged_rows_of(const Product& product, decltype(
   stage(product.matrix, {product.rows, product.row_count}, own);
   return own;
 }
+
+#include "kernels/vector/nibbles.inc"

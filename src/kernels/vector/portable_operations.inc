@@ -8,6 +8,8 @@ constexpr uint32_t kLanes = 4;
 constexpr int kRowsAtOnce = 2;
 constexpr int kVectorsAtOnce = 4;
 constexpr uint32_t kValueVectorsAtOnce = 1;
+// Memory is fetched ahead into the first-level cache if this is 3, and into the second if it is 2.
+constexpr int kFetchLocality = 3;
 using Vec = int32_t __attribute__((vector_size(16)));
 using Wide = int64_t __attribute__((vector_size(16)));
 using Halves = int16_t __attribute__((vector_size(16)));
@@ -103,18 +105,9 @@ MOEHUB_INLINE Vec exchange(Vec v) {
 
 MOEHUB_INLINE Wide multiply_even(Vec a, Vec b) { return Wide{int64_t{a[0]} * b[0], int64_t{a[2]} * b[2]}; }
 
-// The first or the second half of the lanes.
-template <int Half>
-MOEHUB_INLINE Reals reals(Vec v) {
-  return Reals{static_cast<double>(v[2 * Half]), static_cast<double>(v[2 * Half + 1])};
-}
-MOEHUB_INLINE Reals within(Reals v, double bound) {
-  return Reals{std::clamp(+v[0], -bound, bound), std::clamp(+v[1], -bound, bound)};
-}
-// They must fit.
-MOEHUB_INLINE Vec floors(Reals first, Reals second) {
-  const auto down = [](double value) { return static_cast<int32_t>(std::floor(value)); };
-  return Vec{down(first[0]), down(first[1]), down(second[0]), down(second[1])};
+MOEHUB_INLINE Reals floors(Reals v) { return Reals{std::floor(v[0]), std::floor(v[1])}; }
+MOEHUB_INLINE Reals within(Reals v, double least, double most) {
+  return Reals{std::clamp(+v[0], least, most), std::clamp(+v[1], least, most)};
 }
 
 // Two int8 a lane, widened to two int16.

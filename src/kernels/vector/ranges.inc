@@ -11,13 +11,13 @@ MOEHUB_INLINE Vec times(Vec values, Vec factors, int fraction_bits) {
 
 // Rounds, saturates and joins the 64-bit results of the even and of the odd lanes.
 MOEHUB_INLINE Vec join_saturated(Wide even, Wide odd, int shift) {
-  const auto cut = [shift](Wide v) __attribute__((always_inline)) {
-    const Wide limit = Wide{} + kRanges.value_limit;
-    v = (v + (int64_t{1} << shift >> 1)) >> shift;
-    v = v < limit ? v : limit;
-    return reinterpret_cast<Vec>(v > -limit ? v : -limit);
-  };
-  return (lane_numbers() & 1) != 0 ? exchange<1>(cut(odd)) : cut(even);
+  const auto evens = reinterpret_cast<Vec>(even + (int64_t{1} << shift >> 1));
+  const auto odds = reinterpret_cast<Vec>(odd + (int64_t{1} << shift >> 1));
+  // In halves, since AVX2 can neither shift nor compare 64 bits quickly.
+  const Vec low = shuffle<in_turn>(evens, exchange<1>(odds), kEachLane);
+  const Vec high = clamp(shuffle<in_turn>(exchange<1>(evens), odds, kEachLane),
+                         -(1 << (shift - 2)), 1 << (shift - 2));
+  return saturate(high << (32 - shift) | (low >> shift & ((1 << (32 - shift)) - 1)));
 }
 
 // Passes a block's length as a constant, so that loops over it unroll and stay in registers.

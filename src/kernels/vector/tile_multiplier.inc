@@ -40,6 +40,22 @@ class TileMultiplier : public QuadMultiplier {
     }
   }
 
+  MOEHUB_INLINE void multiply_codes(BlockRun run, const CodeTables& tables, const RowGroup& group,
+                                    PanelSums* sums) {
+    alignas(kCacheLine) uint8_t unpacked[kBlocksAtOnce * kBlockBytes];
+    Fetcher fetcher = run.fetcher.split().in_steps(2 * run.count);
+    for (size_t i = 0; i < 2 * size_t{run.count}; ++i) {
+      fetcher.step();
+      const SegmentUnpacker unpack(run.weights + i * kSegmentBytes, tables.raised, unpacked + i * kBlockBytes / 2);
+      MOEHUB_UNROLL for (size_t quad = 0; quad < kSegmentQuads; ++quad) {
+        MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) unpack(quad, v);
+      }
+    }
+    run.weights = unpacked;
+    multiply(run, group, sums);
+    add_extras(run, group, sums);
+  }
+
  private:
   static constexpr int kStrips = kPanelOutputs / kTile;
   static constexpr int kInputs = 4;

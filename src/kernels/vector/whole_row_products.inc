@@ -1,7 +1,5 @@
 // Version 4's matrix products, with any Multiplier.
 
-constexpr size_t kSegmentBytes = PackedMatrix::kSegmentBytes;
-
 // Four stored bytes hold the codes of eight inputs: the even ones in their low halves and the odd ones in
 // their high halves. Inputs are staged in that order, so that neither half needs sorting.
 MOEHUB_INLINE Vec evens_before_odds(Vec bytes) {
@@ -39,89 +37,6 @@ void stage_whole_rows(const PackedMatrix& matrix, std::span<const QuantizedRow> 
   if (matrix.form == MatrixForm::kFourBits)
     return stage_in_form<Multiplier, MatrixForm::kFourBits>(rows, matrix.inputs, staged);
   stage_in_form<Multiplier, MatrixForm::kEightBits>(rows, matrix.inputs, staged);
-}
-
-// One vector of outputs of one segment of a 4-bit panel.
-class Nibbles {
- public:
-  MOEHUB_INLINE Nibbles(const uint8_t* segment, size_t vector)
-      : factors_(segment + vector * kLanes), nibbles_(segment + kPanelOutputs + vector * sizeof(Vec)) {}
-
-  MOEHUB_INLINE Vec factors() const { return load_int8(factors_); }
-  MOEHUB_INLINE Vec whole_factors() const { return factors() & ~(factors() > kLargestWholeFactor); }
-
-  // Looks each up in `table`, in the order of the staged inputs.
-  MOEHUB_INLINE void decode(Vec table, Vec (&codes)[kSegmentQuads]) const {
-    MOEHUB_UNROLL for (size_t quad = 0; quad < kSegmentQuads; ++quad) codes[quad] =
-        shuffle_bytes(table, load(nibbles_ + quad / 2 * kQuadBytes) >> quad % 2 * 4 & 0x0f0f0f0f);
-  }
-  // That of a staged input, into the first byte of each lane.
-  MOEHUB_INLINE Vec decode_one(Vec table, size_t input) const {
-    return shuffle_bytes(table, load(nibbles_ + input / 8 * kQuadBytes) >> splat(input % 4 * 8 + (input & 4)) & 15);
-  }
-
- private:
-  const uint8_t* factors_;
-  const uint8_t* nibbles_;
-};
-
-// A panel's 16 codes, in each 16 bytes.
-struct CodeTables {
-  Vec plain;
-  Vec raised;  // by kCodeOffset
-
-  MOEHUB_INLINE explicit CodeTables(const PackedMatrix::Codes& header) {
-    using SignedBytes = int8_t __attribute__((vector_size(sizeof(Vec))));
-    plain = shuffle<[](size_t lane) { return lane % 4; }>(load(&header), Vec{}, kEachLane);
-    raised = reinterpret_cast<Vec>(reinterpret_cast<SignedBytes>(plain) + int8_t{kCodeOffset});
-  }
-};
-
-// Into int8 weights plus kUnsignedOffset. Each of those fits its byte, so two are worked out in one int16.
-MOEHUB_INLINE void unpack_segment(const uint8_t* segment, const CodeTables& tables, uint8_t* weights,
-                                  Fetcher& fetcher) {
-  for (size_t v = 0; v < kPanelVectors; ++v) {
-    fetcher.step();
-    const Nibbles nibbles(segment, v);
-    const Halves factors = halves(in_both_halves(nibbles.whole_factors()));
-    const Halves offsets = halves(splat(0x80808080)) - factors * (kCodeOffset * 0x101);
-    Vec codes[kSegmentQuads];
-    nibbles.decode(tables.raised, codes);
-    MOEHUB_UNROLL for (size_t quad = 0; quad < kSegmentQuads; ++quad)
-        store_bytes(whole(halves(codes[quad]) * factors + offsets), weights + quad * kQuadBytes + v * sizeof(Vec));
-  }
-}
-
-// These extras are outliers' high bytes. Their factor of 256 goes to the code, so that both sides fit an int16.
-MOEHUB_INLINE Vec add_outlier(Vec sum, Extra extra, const Nibbles& nibbles, Vec factors,
-                              const CodeTables& tables) {
-  const Halves high_byte = halves(splat(extra.value)) >> 8;
-  return dot_pairs(sum, whole(halves(nibbles.decode_one(tables.plain, extra.input)) << 8),
-                   whole(halves(factors) * high_byte));
-}
-
-// Without unpacking it.
-template <typename Multiplier>
-MOEHUB_INLINE void multiply_codes(const BlockRun& run, const CodeTables& tables, const RowGroup& group,
-                                  PanelSums* sums) {
-  if (run.begins_sums) std::memset(sums, 0, group.count * sizeof *sums);
-  Fetcher fetcher = run.fetcher.in_steps(run.count * kPanelVectors);
-  for (size_t i = 0; i < 2 * size_t{run.count}; ++i) {
-    const uint8_t* const segment = run.weights + i * kSegmentBytes;
-    const SegmentInputs inputs(group, 2 * size_t{run.first} + i);
-    PanelSums factors;
-    for (size_t v = 0; v < kPanelVectors; ++v) {
-      if (v % 2 == 0) fetcher.step();
-      Vec codes[kSegmentQuads];
-      Nibbles(segment, v).decode(tables.raised, codes);
-      factors[v] = Nibbles(segment, v).whole_factors();
-      Multiplier::add_codes(codes, factors[v], inputs, &sums[0][v]);
-    }
-    for (const Extra extra : inputs.extras) {
-      MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) sums[extra.row][v] =
-          add_outlier(sums[extra.row][v], extra, Nibbles(segment, v), factors[v], tables);
-    }
-  }
 }
 
 // The segments of one vector of outputs whose factors are fractions. They are taken in tiers of four octaves,
@@ -171,17 +86,9 @@ void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, co
     BlockRun run{weights + first * kStoredBytes, first, std::min(blocks - first, Multiplier::kBlocksAtOnce),
                  first == 0};
     if (lookahead) run.fetcher = lookahead->while_reading(run.weights, run.count * kStoredBytes);
-    if constexpr (kFourBits && !Multiplier::kUnpacksCodes) {
-      multiply_codes<Multiplier>(run, CodeTables(header), group, sums);
+    if constexpr (kFourBits) {
+      multiplier.multiply_codes(run, CodeTables(header), group, sums);
     } else {
-      alignas(kCacheLine) uint8_t unpacked[Multiplier::kBlocksAtOnce * kBlockBytes];
-      if constexpr (kFourBits) {
-        const CodeTables tables(header);
-        Fetcher fetcher = run.fetcher.split().in_steps(2 * run.count * kPanelVectors);
-        for (size_t i = 0; i < 2 * size_t{run.count}; ++i)
-          unpack_segment(run.weights + i * kSegmentBytes, tables, unpacked + i * kBlockBytes / 2, fetcher);
-        run.weights = unpacked;
-      }
       multiplier.multiply(run, group, sums);
       add_extras(run, group, sums);
     }
@@ -194,29 +101,37 @@ void sum_panel(Multiplier& multiplier, const uint8_t* panel, uint32_t blocks, co
   }
 }
 
-// A sum times its step and its scale has at most 51 significant bits, so doubles hold it exactly.
+// A sum times its step and its scale has at most 51 significant bits, so doubles hold it exactly. Integers
+// enter and leave as the low halves of doubles from 2^52 on, which is much quicker than converting them.
 class Rescaler {
  public:
-  MOEHUB_INLINE Rescaler(const PackedMatrix::Scales& header, OutputKind kind)
-      : biases_(header.biases), kind_(kind) {
-    for (size_t output = 0; output < kPanelOutputs; ++output) {
-      const int32_t scale = header.scales[output];
-      scales_[output] = (scale & 0xffff) * std::bit_cast<double>(int64_t{1023 - (scale >> 16)} << 52);
+  MOEHUB_INLINE Rescaler(const PackedMatrix::Scales& header, OutputKind kind) : kind_(kind) {
+    for (size_t v = 0; v < kPanelVectors; ++v) {
+      const Vec scales = load(header.scales + v * kLanes);
+      const Vec powers = (1023 - (scales >> 16)) << 20;
+      const Vec biases = load(header.biases + v * kLanes);
+      MOEHUB_UNROLL for (int half = 0; half < 2; ++half) {
+        scales_[v][half] = (raised(scales & 0xffff, half) - kRaise) * from_halves(Vec{}, powers, half);
+        raised_biases_[v][half] = raised(biases, half) + 0x1p31;
+      }
     }
   }
 
   // The first `outputs` of each row.
   __attribute__((noinline)) void write(const PanelSums* sums, const RowGroup& group, size_t outputs,
                                        int32_t* out, size_t out_stride) const {
-    const int32_t limit = kind_ == OutputKind::kLogits ? kLogitLimit : kWholeRowRanges.value_limit;
+    const double limit = kind_ == OutputKind::kLogits ? kLogitLimit : kWholeRowRanges.value_limit;
     for (size_t row = 0; row < group.count; ++row, out += out_stride) {
       const double step = group.steps[row];
       const int32_t correction = group.scales[row].correction;
       Block values;
       MOEHUB_UNROLL for (size_t v = 0; v < kPanelVectors; ++v) {
-        const Vec sum = sums[row][v] + correction;
-        const Vec rounded = floors(scaled(reals<0>(sum) * step, 2 * v), scaled(reals<1>(sum) * step, 2 * v + 1));
-        values[v] = clamp(rounded + load(biases_ + v * kLanes), -limit, limit);
+        const auto rescaled = [&](int half) __attribute__((always_inline)) {
+          const Reals exact = (raised(sums[row][v] + correction, half) - kRaise) * step * scales_[v][half];
+          return reinterpret_cast<Vec>(
+              within(floors(exact + 0.5) + raised_biases_[v][half], kZero - limit, kZero + limit));
+        };
+        values[v] = shuffle<each_other<0>>(rescaled(0), rescaled(1), kEachLane);
       }
       if (kind_ == OutputKind::kExpert) {
         const Vec exponent = shrink_to_halves(values);
@@ -229,16 +144,21 @@ class Rescaler {
   }
 
  private:
-  MOEHUB_INLINE Reals scaled(Reals sums, size_t half_vector) const {
-    // From here on it saturates, whatever the bias.
-    constexpr double kBound = 1 << 30;
-    Reals scales;
-    std::memcpy(&scales, scales_ + half_vector * kLanes / 2, sizeof scales);
-    return within(sums * scales + 0.5, kBound);
+  static constexpr double kRaise = 0x1p52 + 0x1p31;
+  static constexpr double kZero = 0x1p52 + 0x1p32;
+
+  // Of the first or the last two of each four lanes.
+  static MOEHUB_INLINE Reals from_halves(Vec low, Vec high, int half) {
+    return reinterpret_cast<Reals>(half == 0 ? shuffle<interleaved<1, 0>>(low, high, kEachLane)
+                                             : shuffle<interleaved<1, 2>>(low, high, kEachLane));
+  }
+  // By kRaise.
+  static MOEHUB_INLINE Reals raised(Vec v, int half) {
+    return from_halves(v ^ INT32_MIN, splat(std::bit_cast<int64_t>(kRaise) >> 32), half);
   }
 
-  alignas(kCacheLine) double scales_[kPanelOutputs];
-  const int32_t* biases_;
+  Reals scales_[kPanelVectors][2];
+  Reals raised_biases_[kPanelVectors][2];  // by kZero
   OutputKind kind_;
 };
 
