@@ -23,7 +23,7 @@ constexpr size_t kRounds = 2'000'000;
   for (size_t round = 0; round < kRounds; ++round) {                                                   \
     asm volatile(".irp n,0,1,2,3,4,5,6,7,8,9,10,11\n" instructions "\n .endr" ::                       \
                      : "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8", "xmm9", \
-                       "xmm10", "xmm11");                                                     \
+                       "xmm10", "xmm11");                                                              \
   }
 
 __attribute__((target("avx512f"))) void spin_avx512(size_t /*thread*/) {
@@ -82,6 +82,13 @@ double mean_seconds(size_t threads, const std::function<void(size_t)>& task) {
   return std::reduce(seconds.begin(), seconds.end()) / threads;
 }
 
+double median_seconds(size_t rounds, size_t threads, const std::function<void(size_t)>& task) {
+  std::vector<double> seconds(rounds);
+  for (double& one : seconds) one = mean_seconds(threads, task);
+  std::ranges::sort(seconds);
+  return seconds[rounds / 2];
+}
+
 Limits measure_limits(Isa isa, size_t threads) {
   const auto rate_of = [&](auto spin, double each) {
     return 12 * each * kRounds * threads / best_seconds(threads, spin);
@@ -97,6 +104,7 @@ Limits measure_limits(Isa isa, size_t threads) {
     limits.multiply_adds = rate * 2 / 3;
     limits.four_bit_multiply_adds = rate * 8 / 9;
   }
+  limits.sixteen_bit_multiply_adds = limits.multiply_adds * (isa >= Isa::kAvx512 ? 0.5 : 0.75);
   const size_t share = std::max((size_t{1} << 30) / threads, size_t{128} << 20);
   const Pages buffer = allocate_huge_pages(threads * share);
   mean_seconds(threads, [&](size_t thread) { std::memset(buffer.get() + thread * share, 1, share); });

@@ -170,11 +170,8 @@ class Rig {
 
  private:
   double median_seconds(const std::function<void(Workspace&)>& task) {
-    std::vector<double> seconds(options_.rounds);
-    for (double& one : seconds)
-      one = mean_seconds(options_.threads, [&](size_t thread) { task(spaces_[thread]); });
-    std::ranges::sort(seconds);
-    return seconds[seconds.size() / 2];
+    return moehub::median_seconds(options_.rounds, options_.threads,
+                                  [&](size_t thread) { task(spaces_[thread]); });
   }
 
   const Options& options_;

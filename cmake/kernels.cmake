@@ -4,8 +4,10 @@ target_compile_options(moehub_kernels PRIVATE $<$<CONFIG:Release>:-O3>)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   add_executable(kernel_bench bench/kernels.cc bench/kernel_limits.cc)
   target_link_libraries(kernel_bench moehub_model)
-  add_executable(kernel_shapes bench/kernel_shapes.cc bench/kernel_limits.cc)
-  target_link_libraries(kernel_shapes moehub_model)
+  foreach(name kernel_shapes kernel_attention)
+    add_executable(${name} bench/${name}.cc bench/kernel_limits.cc)
+    target_link_libraries(${name} moehub_model)
+  endforeach()
 endif()
 
 # They write nothing that threads share. With TSan's checks the reference takes over ten minutes for a long answer,

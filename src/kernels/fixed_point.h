@@ -159,6 +159,9 @@ constexpr int wide_score_shift(uint32_t head_size) {
 // Keeps scores far from overflow.
 constexpr int kLeastScoreShift = 3;
 
+// Attention takes positions in chunks, and version 4 weighs each against its own strongest.
+constexpr uint32_t kChunkRows = 256;
+
 // An attention's output is its weighted sum times `factor`, shifted right with rounding.
 struct Rescaling {
   int64_t factor = 0;

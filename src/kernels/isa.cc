@@ -46,6 +46,14 @@ std::vector<Isa> supported_isas() {
   return isas;
 }
 
+bool is_amd_processor() {
+#ifdef __x86_64__
+  return __builtin_cpu_is("amd");
+#else
+  return false;
+#endif
+}
+
 Result<Isa> configured_isa() {
   const char* wanted = std::getenv("MOEHUB_ISA");
   if (wanted == nullptr || *wanted == '\0') return supported_isas().back();

@@ -16,6 +16,7 @@ enum class Isa : uint8_t { kPlainTiles, kPortable, kAvx2, kAvx512, kAmx };
 std::string_view isa_name(Isa isa);
 // What this processor can run, slowest first.
 std::vector<Isa> supported_isas();
+bool is_amd_processor();
 // The one that the environment variable MOEHUB_ISA names, or else the fastest.
 Result<Isa> configured_isa();
 // The configured one (the fastest if MOEHUB_ISA is wrong), until force_isa() is called.

@@ -28,6 +28,17 @@ struct Product {
   const StagedRows* staged = nullptr;  // all of the rows, if `rows` is not to be read
 };
 
+// What version 4 makes of one chunk for one query, beside its sums. docs/arithmetic-4.md defines these.
+struct ChunkTotal {
+  int32_t total;
+  int32_t top;
+  int32_t high;
+};
+
+struct ChunkSums : ChunkTotal {
+  int32_t sums[kHeadSizeLimit];
+};
+
 // The query heads of one row that share a KV head, over positions [first, last].
 struct Attention {
   HeadCache cache;
@@ -39,10 +50,21 @@ struct Attention {
   int32_t* out = nullptr;
   bool dithers = false;            // only if wide
   const int32_t* sinks = nullptr;  // one a head, in version 4
+  ChunkSums* unfolded = nullptr;   // in version 4, takes the place of `out`: one for each chunk and then head
 
-  static constexpr uint32_t kHeadsAtOnce = 4;
+  // The extra tile keeps queries out of each other's sets of the cache.
+  static constexpr size_t kScoresInAChunk = kChunkRows + kTile;
+  static constexpr size_t kQueriesWithScores = 16;
+
   uint32_t tiles() const { return last / kTile - first / kTile + 1; }
-  size_t scratch_values() const { return size_t{tiles()} * kTile * kHeadsAtOnce; }
+  uint32_t chunks() const { return last / kChunkRows - first / kChunkRows + 1; }
+  // As a prompt's rows do.
+  bool follows(const Attention& before) const {
+    return cache.pages == before.cache.pages && cache.kv_head == before.cache.kv_head &&
+           heads == before.heads && last == before.last + 1 && first - before.first <= 1;
+  }
+  // Version 4 keeps one chunk's scores. Otherwise neighbouring rows may together reach two chunks more.
+  size_t scratch_values() const { return (sinks ? 1 : chunks() + 2) * kQueriesWithScores * kScoresInAChunk; }
 };
 
 struct Router {
@@ -101,6 +123,8 @@ struct Kernels {
                          uint8_t* row);
   // One or more, of one head size. `scratch` suits the largest.
   void (*attend)(std::span<const Attention> attentions, int32_t* scratch);
+  // Writes `out` from `unfolded`, which attentions over parts of its chunks have filled. Only in version 4.
+  void (*fold_chunks)(const Attention& attention);
 
   void (*route)(RowsView logits, const Router& router, Choice* choices);
   void (*add_weighted)(const int32_t* values, int32_t weight, uint32_t count, int32_t* total);

@@ -92,8 +92,7 @@ void pack_panel(const MatrixView& rows, const PackedMatrix& panel, uint8_t* stor
   auto* const scales = reinterpret_cast<PackedMatrix::Scales*>(storage);
   std::ranges::copy(rows.scales, scales->scales);
   std::ranges::copy(rows.biases, scales->biases);
-  if (panel.form == MatrixForm::kEightBits)
-    return interleave(rows, kWidth, kFlip, 0, weights);
+  if (panel.form == MatrixForm::kEightBits) return interleave(rows, kWidth, kFlip, 0, weights);
   auto* const codes = reinterpret_cast<PackedMatrix::Codes*>(scales + 1);
   std::ranges::copy(rows.codes, codes->codes);
   codes->outputs_with_fractions = pack_factors(rows, weights);

@@ -133,6 +133,7 @@ struct HeadShape {
     return {static_cast<uint16_t>(size), static_cast<uint8_t>(ranges_of(arithmetic).cache_exponent_bytes),
             static_cast<uint8_t>(key_bits)};
   }
+  int32_t key_limit() const { return (1 << (key_bits - 1)) - 1; }
   bool has_high_keys() const { return key_bits > 8; }
   // Keys, values and any high bytes of the keys.
   size_t planes() const { return has_high_keys() ? 3 : 2; }

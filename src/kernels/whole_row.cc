@@ -11,8 +11,6 @@ namespace {
 
 constexpr plain::Steps kWide(Arithmetic::kWide);
 constexpr int32_t kLimit = kWholeRowRanges.value_limit;
-// Attention weighs the positions of one chunk against the strongest of them.
-constexpr uint32_t kChunk = 256;
 
 inline int32_t saturate(int64_t value) { return std::clamp<int64_t>(value, -kLimit, kLimit); }
 // For any shift from 0 up, of a value under 2^61.
@@ -94,11 +92,6 @@ inline int32_t rescale(int32_t sum, Step step, int32_t scale, int32_t bias) {
   return saturate((std::clamp<int64_t>(product, INT32_MIN, INT32_MAX) << std::min(-shift, 31)) + bias);
 }
 
-int32_t key_limit(HeadShape shape) { return (1 << (shape.key_bits - 1)) - 1; }
-
-// About 3 * 2^16 * 2^(the score's fraction).
-inline int32_t power(int32_t score) { return (256 + (score & 255)) * (256 + (score & 255)) + (1 << 17); }
-
 // Sums in units of 2^top.
 struct Tally {
   std::vector<int64_t> sums;
@@ -122,7 +115,7 @@ struct Chunk {
 MOEHUB_CLONED Chunk read_chunk(ByteView rows, HeadShape shape) {
   const size_t size = shape.size;
   const size_t count = rows.size() / shape.row_bytes();
-  const int limit = key_limit(shape);
+  const int limit = shape.key_limit();
   Chunk chunk{std::vector<int16_t>(count * size), std::vector<int8_t>(count * size), {}, {}};
   for (size_t t = 0; t < count; ++t) {
     const auto* row = reinterpret_cast<const int8_t*>(&rows[t * shape.row_bytes()]);
@@ -266,7 +259,7 @@ MOEHUB_CLONED void multiply(const MatrixView& matrix, std::span<const Quantized>
 }
 
 void make_cache_row(ValueView key, ValueView value, HeadShape shape, uint8_t* row) {
-  const Quantized keys = quantize_mixed(key, key_limit(shape));
+  const Quantized keys = quantize_mixed(key, shape.key_limit());
   const Quantized values = quantize(value);
   row = std::ranges::copy(keys.values, row).out;
   row = std::ranges::copy(values.values, row).out;
@@ -280,20 +273,19 @@ Values attend(ValueView queries, ValueView sinks, HeadShape shape, uint32_t firs
   constexpr int kBelowAll = -(1 << 30);
   std::vector<Softmax> heads(sinks.size());
   for (size_t head = 0; head < heads.size(); ++head) {
-    heads[head] = {quantize_mixed(queries.subspan(head * shape.size, shape.size), key_limit(shape)),
+    heads[head] = {quantize_mixed(queries.subspan(head * shape.size, shape.size), shape.key_limit()),
                    {{power(sinks[head])}, sinks[head] >> 8},
                    {std::vector<int64_t>(shape.size), kBelowAll}};
   }
-  for (uint32_t start = first / kChunk * kChunk; start <= last; start += kChunk) {
-    const Chunk chunk = read_chunk(rows(std::max(start, first), std::min(start + kChunk, last + 1)), shape);
+  for (uint32_t start = first / kChunkRows * kChunkRows; start <= last; start += kChunkRows) {
+    const Chunk chunk =
+        read_chunk(rows(std::max(start, first), std::min(start + kChunkRows, last + 1)), shape);
     for (Softmax& head : heads) add_chunk(chunk, shape, head);
   }
   Values out;
   for (const auto& [query, total, weighted] : heads) {
-    const int bits = std::bit_width(static_cast<uint64_t>(total.sums[0]));
-    const int64_t factor = (int64_t{1} << (bits + 20)) / total.sums[0];
-    for (const int64_t sum : weighted.sums)
-      out.push_back(saturate(rounded(sum * factor, bits + 12 + total.top - weighted.top)));
+    const auto [factor, shift] = attention_rescaling(total.sums[0], total.top, weighted.top);
+    for (const int64_t sum : weighted.sums) out.push_back(saturate(round_shift(sum * factor, shift)));
   }
   return out;
 }

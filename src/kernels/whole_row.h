@@ -80,6 +80,14 @@ inline InverseRms inverse_rms(uint64_t mean_square, uint32_t epsilon, int cut) {
   return {cut, static_cast<int32_t>((uint64_t{1} << (bits + 29)) / root), bits - 1};
 }
 
+// About 3 * 2^16 * 2^(the score's fraction).
+constexpr int32_t power(int32_t score) { return (256 + (score & 255)) * (256 + (score & 255)) + (1 << 17); }
+
+inline Rescaling attention_rescaling(int64_t total, int32_t top, int32_t high) {
+  const int bits = std::bit_width(static_cast<uint64_t>(total));
+  return {(int64_t{1} << (bits + 20)) / total, std::min(bits + 12 + top - high, 62)};
+}
+
 // With the low byte, which is signed too, it makes the value.
 constexpr int8_t high_byte(int16_t value) { return (value + 128) >> 8; }
 

@@ -104,7 +104,8 @@ void fill(uint64_t key, std::span<uint8_t> out, const auto& element) {
 
 // Gains and scales, which all versions have.
 template <typename Integer>
-void fill_row_numbers(const ModelConfig& config, std::string_view name, uint64_t key, std::span<uint8_t> out) {
+void fill_row_numbers(const ModelConfig& config, std::string_view name, uint64_t key,
+                      std::span<uint8_t> out) {
   const bool are_gains = name.ends_with(".gain");
   const auto scale = config.is_whole_row() ? whole_row_scale : row_scale;
   uint32_t row = 0;
@@ -125,7 +126,9 @@ Result<> SyntheticWeights::read(const TensorSpec& tensor, std::span<uint8_t> out
   } else if (name.ends_with(".nibbles")) {
     fill<uint64_t>(key, out, std::identity());
   } else if (name.ends_with(".factor")) {
-    fill<int8_t>(key, out, [](uint64_t random) { return random % 4096 == 0 ? kLargestWholeFactor + 1 : 8 >> (random >> 62); });
+    fill<int8_t>(key, out, [](uint64_t random) {
+      return random % 4096 == 0 ? kLargestWholeFactor + 1 : 8 >> (random >> 62);
+    });
   } else if (name.ends_with(".bias")) {
     fill<int32_t>(key, out, [](uint64_t random) { return random % 257 - 128; });
   } else if (name.ends_with(".sinks")) {

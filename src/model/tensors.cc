@@ -40,7 +40,8 @@ bool all_fit(const std::vector<T>& values, const auto& fits) {
 
 template <typename T>
 Result<> check_within(const TensorSpec& spec, const std::vector<T>& values, int32_t least, int32_t most) {
-  if (all_fit(values, [=](T value) { return std::min<T>(std::max<T>(value, least), most) == value; })) return {};
+  if (all_fit(values, [=](T value) { return std::min<T>(std::max<T>(value, least), most) == value; }))
+    return {};
   return fail(fmt::format("tensor {} has a value outside {}..{}", spec.name, least, most));
 }
 
@@ -64,7 +65,9 @@ Result<> read_whole_row_parts(const TensorSource& source, const MatrixSpec& spec
   const auto [least_code, most_code] = std::ranges::minmax(out.codes);
   const int most = std::min(127 / std::max<int>({-least_code, most_code, 1}), kLargestWholeFactor);
   return read_values(source, spec.factor(), out.factors).and_then([&]() -> Result<> {
-    const auto fits = [most = static_cast<int8_t>(most)](int8_t factor) { return (factor >= -most) & ((factor <= most) | (factor > kLargestWholeFactor)); };
+    const auto fits = [most = static_cast<int8_t>(most)](int8_t factor) {
+      return (factor >= -most) & ((factor <= most) | (factor > kLargestWholeFactor));
+    };
     if (all_fit(out.factors, fits)) return {};
     return fail(fmt::format("tensor {} has a whole factor outside {}..{}", spec.factor().name, -most, most));
   });

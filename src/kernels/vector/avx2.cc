@@ -117,6 +117,11 @@ MOEHUB_INLINE Reals within(Reals v, double least, double most) {
 
 MOEHUB_INLINE Vec load_pairs(const void* from) { return vec(_mm256_cvtepi8_epi16(load_128(from))); }
 MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) { return sum + vec(_mm256_madd_epi16(raw(a), raw(b))); }
+MOEHUB_INLINE Vec add_pairs_in_place(Vec sum, Vec a, Vec b) {
+  Vec products;
+  asm("vpmaddwd %3, %2, %1; vpaddd %1, %0, %0" : "+x"(sum), "=&x"(products) : "x"(a), "x"(b));
+  return sum;
+}
 MOEHUB_INLINE Vec settled(Vec sum) {
   asm("" : "+x"(sum));
   return sum;

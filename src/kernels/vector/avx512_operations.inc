@@ -84,4 +84,8 @@ MOEHUB_INLINE Vec load_pairs(const void* from) { return vec(_mm512_cvtepi8_epi16
 MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
   return vec(_mm512_dpwssd_epi32(raw(sum), raw(a), raw(b)));
 }
+MOEHUB_INLINE Vec add_pairs_in_place(Vec sum, Vec a, Vec b) {
+  asm("vpdpwssd %2, %1, %0" : "+v"(sum) : "v"(a), "v"(b));
+  return sum;
+}
 MOEHUB_INLINE Vec settled(Vec sum) { return sum; }

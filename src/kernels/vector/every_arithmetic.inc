@@ -1,6 +1,9 @@
 // Builds every kernel in the including namespace from its vector operations and its Multiplier.
 
 namespace {
+#include "kernels/vector/attention_sheets.inc"
+#include "kernels/vector/vector_dots.inc"
+
 namespace narrow_arithmetic {
 constexpr Arithmetic kArithmetic = Arithmetic::kNarrow;
 #include "kernels/vector/table.inc"

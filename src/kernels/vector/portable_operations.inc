@@ -119,6 +119,8 @@ MOEHUB_INLINE Vec low_half(Vec v) { return v << 16 >> 16; }
 MOEHUB_INLINE Vec dot_pairs(Vec sum, Vec a, Vec b) {
   return sum + low_half(a) * low_half(b) + (a >> 16) * (b >> 16);
 }
+// The same, for long loops, where GCC would move the sums from register to register.
+MOEHUB_INLINE Vec add_pairs_in_place(Vec sum, Vec a, Vec b) { return dot_pairs(sum, a, b); }
 // The same. Where products and sums are separate instructions, it may keep GCC from making all the products
 // of an unrolled loop first, and spilling them.
 MOEHUB_INLINE Vec settled(Vec sum) { return sum; }

@@ -19,7 +19,6 @@
 #include "kernels/staged_rows.h"
 #include "kernels/vector/tables.h"
 #include "kernels/whole_row.h"
-#include "kernels/whole_row_kernels.h"
 
 #define MOEHUB_INLINE inline __attribute__((always_inline))
 // A load spreads a value over the lanes for free, but GCC would rather take a register apart.

@@ -9,7 +9,7 @@ MOEHUB_INLINE Vec times(Vec values, Vec factors, int fraction_bits) {
          round_shift((values & ((1 << fraction_bits) - 1)) * factors, fraction_bits);
 }
 
-// Rounds, saturates and joins the 64-bit results of the even and of the odd lanes.
+// Rounds, saturates and joins the 64-bit results of the even and of the odd lanes. `shift` is 3 to 31.
 MOEHUB_INLINE Vec join_saturated(Wide even, Wide odd, int shift) {
   const auto evens = reinterpret_cast<Vec>(even + (int64_t{1} << shift >> 1));
   const auto odds = reinterpret_cast<Vec>(odd + (int64_t{1} << shift >> 1));

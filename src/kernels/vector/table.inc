@@ -5,11 +5,15 @@ constexpr Ranges kRanges = ranges_of(kArithmetic);
 
 // clang-format off
 #include "kernels/vector/ranges.inc"
+#include "kernels/vector/quantizing.inc"
 #include "kernels/vector/rowwise.inc"
 #include "kernels/vector/block_sums.inc"
 #include "kernels/vector/multiply.inc"
 #include "kernels/vector/block_products.inc"
 #include "kernels/vector/small_experts.inc"
+#include "kernels/vector/attention_steps.inc"
+#include "kernels/vector/block_softmax.inc"
+#include "kernels/vector/fused_attention.inc"
 #include "kernels/vector/attention.inc"
 #include "kernels/vector/selection.inc"
 #include "kernels/vector/sampling.inc"

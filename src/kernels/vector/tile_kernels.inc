@@ -6,6 +6,8 @@ namespace {
 #include "kernels/vector/panels.inc"
 #include "kernels/vector/quad_multiplier.inc"
 #include "kernels/vector/tile_multiplier.inc"
+#include "kernels/vector/attention_sheets.inc"
+#include "kernels/vector/tile_dots.inc"
 // clang-format on
 
 namespace narrow_arithmetic {
@@ -21,6 +23,7 @@ namespace whole_row_arithmetic {
 // clang-format off
 #include "kernels/vector/whole_row_blocks.inc"
 #include "kernels/vector/whole_row_products.inc"
+#include "kernels/vector/whole_row_softmax.inc"
 // clang-format on
 
 // Vectors can read rows that are staged for tiles.
@@ -34,6 +37,7 @@ Kernels with_tiles() {
   Kernels table = without_tiles::kernels(Arithmetic::kWholeRow);
   table.stage = stage_whole_rows<TileMultiplier>;
   table.multiply = multiply;
+  table.attend = attend_by_chunks<TileDots>;
   return table;
 }
 }  // namespace whole_row_arithmetic

@@ -1,3 +1,11 @@
+// An instruction names its tiles, so the number is a constant.
+MOEHUB_INLINE void for_each_of_four(const auto& body) {
+  body.template operator()<0>();
+  body.template operator()<1>();
+  body.template operator()<2>();
+  body.template operator()<3>();
+}
+
 // Adds up products in tiles. Tiles 0 to 3 hold up to 16 rows' sums for a panel, 4 a block of their inputs,
 // and 5 to 7 take turns with the weights, a block of which is four tiles as it lies.
 class TileMultiplier : public QuadMultiplier {
@@ -17,26 +25,26 @@ class TileMultiplier : public QuadMultiplier {
         tiles_({height_, height_, height_, height_, height_, kTile, kTile, kTile}) {}
 
   // The last pass may read and write past the group's rows, though not past its room.
-  MOEHUB_INLINE void multiply(const BlockRun& run, const RowGroup& group, PanelSums* sums) {
+  __attribute__((flatten)) void multiply(const BlockRun& run, const RowGroup& group, PanelSums* sums) {
     const size_t rows = group.count;
     Fetcher fetcher = run.fetcher.in_steps((rows + height_ - 1) / height_ * run.count * kStrips);
     for (size_t row = 0; row < rows; row += height_) {
       auto* const own_sums = reinterpret_cast<int32_t*>(sums + row);
-      for_each_strip([&]<int Strip>() {
+      for_each_of_four([&]<int Strip>() {
         run.begins_sums ? tiles_.zero<Strip>() : tiles_.load<Strip>(own_sums + Strip * kTile, sizeof *sums);
       });
       const int8_t* inputs = group.bytes[group.place(run.first, row)];
       const uint8_t* const end = run.weights + run.count * kBlockBytes;
       for (const uint8_t* weights = run.weights; weights < end; weights += kBlockBytes) {
         tiles_.load<kInputs>(std::exchange(inputs, inputs + rows * kBlockSize), kBlockSize);
-        for_each_strip([&]<int Strip>() {
+        for_each_of_four([&]<int Strip>() {
           constexpr int kWeights = kInputs + 1 + (Strip == 3 ? 1 : Strip);
           tiles_.load<kWeights>(weights + Strip * kCacheLine, kQuadBytes);
           tiles_.multiply<Strip, kInputs, kWeights, int8_t, uint8_t>();
           fetcher.step();
         });
       }
-      for_each_strip([&]<int Strip>() { tiles_.store<Strip>(own_sums + Strip * kTile, sizeof *sums); });
+      for_each_of_four([&]<int Strip>() { tiles_.store<Strip>(own_sums + Strip * kTile, sizeof *sums); });
     }
   }
 
@@ -64,13 +72,6 @@ class TileMultiplier : public QuadMultiplier {
   static uint8_t even_height(size_t rows) {
     const size_t passes = (rows + kTile - 1) / kTile;
     return (rows + passes - 1) / passes;
-  }
-
-  __attribute__((flatten)) static MOEHUB_INLINE void for_each_strip(const auto& body) {
-    body.template operator()<0>();
-    body.template operator()<1>();
-    body.template operator()<2>();
-    body.template operator()<3>();
   }
 
   uint8_t height_;

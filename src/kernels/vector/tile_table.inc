@@ -7,15 +7,25 @@ constexpr Ranges kRanges = ranges_of(kArithmetic);
 #include "kernels/vector/ranges.inc"
 #include "kernels/vector/block_sums.inc"
 #include "kernels/vector/block_products.inc"
+#include "kernels/vector/quantizing.inc"
+#include "kernels/vector/attention_steps.inc"
+#include "kernels/vector/block_softmax.inc"
 // clang-format on
 
 void multiply_without_tiles(const Product& product, const uint8_t* upcoming) {
   without_tiles::kernels(kArithmetic).multiply(product, upcoming);
 }
 
+void attend(std::span<const Attention> attentions, int32_t* scratch) {
+  if (attentions.front().cache.shape.size < kBlockSize)
+    return without_tiles::kernels(kArithmetic).attend(attentions, scratch);
+  attend_by_blocks<TileDots>(attentions, scratch);
+}
+
 Kernels with_tiles() {
   Kernels table = without_tiles::kernels(kArithmetic);
   table.stage = stage_by_blocks<TileMultiplier>;
   table.multiply = multiply_by_blocks<TileMultiplier, multiply_without_tiles>;
+  table.attend = attend;
   return table;
 }

@@ -1,7 +1,5 @@
 // Version 4's kernels that work along one row.
 
-using whole_row::Step;
-
 MOEHUB_INLINE void load_block(const int32_t* from, Block& block) {
   MOEHUB_UNROLL for (size_t v = 0; v < std::size(block); ++v) block[v] = load(from + v * kLanes);
 }
@@ -24,80 +22,6 @@ void expand(const uint8_t* hidden, uint32_t count, int32_t* residual) {
         store(load_int16(hidden + 2 * (start + i)) << exponent, residual + start + i);
   }
 }
-
-// Combines `term` of each vector of a row, in four chains that do not wait for each other.
-template <typename Combine>
-MOEHUB_INLINE int32_t over_row(const int32_t* values, size_t width, const auto& term) {
-  Vec chains[4] = {};
-  for (size_t i = 0; i < width; i += 4 * kLanes) {
-    MOEHUB_UNROLL for (size_t v = 0; v < 4; ++v) chains[v] =
-        Combine::of(chains[v], term(load(values + i + v * kLanes)));
-  }
-  return across<Combine>(Combine::of(Combine::of(chains[0], chains[1]), Combine::of(chains[2], chains[3])))[0];
-}
-
-MOEHUB_INLINE int32_t peak_of(const int32_t* values, size_t width) {
-  return over_row<Larger>(values, width, [&](Vec v) __attribute__((always_inline)) { return abs(v); });
-}
-
-// `distance` is at least kLanes, but need not be a multiple.
-MOEHUB_INLINE void mix_stage(int32_t* values, size_t width, size_t distance) {
-  for (int32_t* first = values; first < values + width; first += 2 * distance) {
-    const auto replace = [&](size_t i, Vec a, Vec b) __attribute__((always_inline)) {
-      store(a + b, first + i);
-      store(a - b, first + i + distance);
-    };
-    // The last vectors may overlap those before, so they are read first.
-    const size_t last = distance - kLanes;
-    const Vec ends[] = {load(first + last), load(first + last + distance)};
-    for (size_t i = 0; i < last; i += kLanes) replace(i, load(first + i), load(first + i + distance));
-    replace(last, ends[0], ends[1]);
-  }
-}
-
-// Returns how many low bits it cut off first. `mixed` may be `values`.
-MOEHUB_INLINE int mix_row(const int32_t* values, uint32_t width, int32_t* mixed) {
-  const whole_row::MixStages stages(width);
-  const int cut = excess_bits(peak_of(values, width), 30 - stages.count());
-  for (size_t start = 0; start < width; start += kBlockSize) {
-    const uint64_t signs = whole_row::mix_signs(start / kBlockSize);
-    Block block;
-    MOEHUB_UNROLL for (int i = 0; i < int{kBlockSize}; i += kLanes) {
-      const Vec negates = splat(signs >> i / 32 * 32) << (31 - i % 32 - lane_numbers()) >> 31;
-      block[i / kLanes] = (load(values + start + i) >> cut ^ negates) - negates;
-    }
-    mix(block);
-    MOEHUB_UNROLL for (size_t v = 0; v < std::size(block); ++v) store(block[v], mixed + start + v * kLanes);
-  }
-  for (int stage = ceil_log2(kBlockSize); stage < stages.count(); ++stage)
-    mix_stage(mixed, width, stages.distance(stage));
-  return cut;
-}
-
-// Gives the nearest number of steps, up to kOutlierLimit, with halves rounded up. A value is first moved to
-// the nearest odd quarter of 2^exponent. Its quotient is then at least 1/60 from any half, and a float's
-// error is under 1/200, so the result is exact.
-class Divider {
- public:
-  MOEHUB_INLINE explicit Divider(Step step)
-      : left_(splat(std::max(2 - step.exponent, 0))),
-        right_(splat(std::max(step.exponent - 2, 0))),
-        inverse_(0.25F / step.mantissa) {}
-
-  MOEHUB_INLINE Vec operator()(Vec values) const {
-    // Whatever is added to this is rounded to a whole number, which ends up in the low bits.
-    constexpr float kRounder = 3 << 22;
-    const Floats quarters = __builtin_convertvector(values << left_ >> right_ | 1, Floats);
-    return reinterpret_cast<Vec>(quarters * inverse_ + kRounder) - std::bit_cast<int32_t>(kRounder);
-  }
-
- private:
-  using Floats = float __attribute__((vector_size(sizeof(Vec))));
-
-  Vec left_;
-  Vec right_;
-  float inverse_;
-};
 
 // Counting the values that a step leaves out is quicker than sorting them, and six halvings find it.
 MOEHUB_INLINE Step step_with_outliers(const int32_t* values, uint32_t width, int32_t outliers) {
@@ -200,6 +124,44 @@ void swiglu(RowsView gate_up, uint32_t width, const Gating& gating, const Quanti
   }
 }
 
+void make_cache_row(const int32_t* key, const int32_t* value, const Rotation& rotation, HeadShape shape,
+                    uint8_t* row) {
+  with_head_size(shape.size, [&](auto size) {
+    Vec quantized[size / kLanes];
+    const auto write_bytes = [&](int added, int shift, uint8_t* to) __attribute__((always_inline)) {
+      for (size_t first = 0; first < size / kLanes; first += 4) {
+        Vec bytes[4];
+        MOEHUB_UNROLL for (size_t v = 0; v < 4; ++v) bytes[v] = (quantized[first + v] + added) << shift >> 24;
+        store_bytes(pack_bytes(bytes), to + first * kLanes);
+      }
+    };
+    row[2 * size] = quantize_head<size>(key, &rotation, shape.key_limit(), quantized).number();
+    write_bytes(0, 24, row);
+    if (shape.has_high_keys()) write_bytes(128, 16, row + 2 * size + 2);
+    row[2 * size + 1] = quantize_head<size>(value, nullptr, whole_row::kByteLimit, quantized).number();
+    write_bytes(0, 24, row + size);
+  });
+}
+
+void fold_chunks(const Attention& attention) {
+  with_head_size(attention.cache.shape.size, [&](auto size) {
+    for (size_t head = 0; head < attention.heads; ++head) {
+      Fold<size> fold;
+      fold.begin(attention.sinks[head]);
+      for (size_t chunk = 0; chunk < attention.chunks(); ++chunk) {
+        const ChunkSums& own = attention.unfolded[chunk * attention.heads + head];
+        fold.add(own, own.sums);
+      }
+      fold.write(attention.out + head * size);
+    }
+  });
+}
+
 void route(RowsView logits, const Router& router, Choice* choices) {
-  (router.preferences ? whole_row::route_plainly : wide_arithmetic::route)(logits, router, choices);
+  if (router.preferences == nullptr) return wide_arithmetic::route(logits, router, choices);
+  // A division an expert is a thousandth of such a model's layer.
+  for (size_t row = 0; row < logits.count; ++row, choices += router.wanted) {
+    std::ranges::copy(plain::route({logits[row], router.experts}, router.wanted, {router.preferences, router.experts}),
+                      choices);
+  }
 }

@@ -2,6 +2,7 @@
 
 // clang-format off
 #include "kernels/vector/whole_row_blocks.inc"
+#include "kernels/vector/whole_row_softmax.inc"
 #include "kernels/vector/whole_row_steps.inc"
 #include "kernels/vector/whole_row_products.inc"
 // clang-format on
@@ -17,8 +18,9 @@ constexpr Kernels kKernels = [] {
   table.stage = stage_whole_rows<Multiplier>;
   table.multiply = multiply_whole_rows<Multiplier>;
   table.normalize_heads = normalize_heads;
-  table.make_cache_row = whole_row::make_cache_row_plainly;
-  table.attend = whole_row::attend_plainly;
+  table.make_cache_row = make_cache_row;
+  table.attend = attend_by_chunks<VectorDots>;
+  table.fold_chunks = fold_chunks;
   table.route = route;
   return table;
 }();

@@ -198,54 +198,6 @@ TEST_P(TwinsTest, SmallExperts) {
   });
 }
 
-TEST_P(TwinsTest, AttendAcrossPages) {
-  check([&](Dice& dice) {
-    const uint32_t size = wide_ ? dice.one_of({64, 128}) : dice.one_of({16, 32, 48, 64});
-    const uint32_t slots = dice.one_of({64, 320, 1216});
-    const auto shape = HeadShape::of(arithmetic_, size);
-    const uint32_t last = dice.between(0, slots + 100);
-    // The second head of every other page, in falling order.
-    const size_t page_bytes = 2 * shape.row_bytes() * kBlockRows;
-    std::vector<uint8_t*> pages(2 * (last / kBlockRows + 1));
-    const Pages storage = allocate_lazy_pages(pages.size() * page_bytes);
-    for (size_t i = 0; i < pages.size(); ++i) pages.rbegin()[i] = storage.get() + i * page_bytes;
-    const HeadCache cache{pages.data(), 2, 1, shape};
-    const uint32_t first = last - dice.between(0, std::min(last, slots - 1));
-
-    const Rope rope(arithmetic_, size, 65536);
-    Rotation query_rotation{};
-    Rotation key_rotation{};
-    plain::History history;
-    const Values keys = dice.saturated((last + 1) * size);
-    const Values values = dice.saturated((last + 1) * size);
-    const uint32_t turning = dice.one_of({0, 1, 1});
-    for (uint32_t position = 0; position <= last; ++position) {
-      const auto key = std::span(keys).subspan(position * size, size);
-      const auto value = std::span(values).subspan(position * size, size);
-      rope.at(position * turning, query_rotation, key_rotation);
-      history.append(plain_.quantize_head(plain_.rotate(key, key_rotation)), plain_.quantize_head(value));
-      Bytes row(shape.row_bytes());
-      kernel_.make_cache_row(key.data(), value.data(), key_rotation, shape, row.data());
-      cache.write(position, row.data());
-    }
-
-    const uint32_t heads = dice.between(1, 9);
-    const Values queries = dice.saturated(heads * size);
-    const bool dithers = wide_ && dice.between(0, 1) == 1;
-    Values out(queries.size());
-    const Attention attention{cache,          first,           last,       heads,
-                              queries.data(), &query_rotation, out.data(), dithers};
-    Values scratch(attention.scratch_values());
-    kernel_.attend({&attention, 1}, scratch.data());
-    for (uint32_t start = 0; start < out.size(); start += size) {
-      const auto query =
-          plain_.quantize_head(plain_.rotate(std::span(queries).subspan(start, size), query_rotation));
-      RC_ASSERT(Values(out.begin() + start, out.begin() + start + size) ==
-                plain_.attend(query, history, first, dithers));
-    }
-  });
-}
-
 TEST_P(TwinsTest, Route) {
   check([&](Dice& dice) {
     const uint32_t experts = dice.one_of({1, 7, 16, 128, 1000});

@@ -1,0 +1,56 @@
+#include "kernels/attention_parts.h"
+
+#include <algorithm>
+
+namespace moehub {
+
+std::span<const Attention> AttentionParts::cut(std::span<const Attention> attentions, size_t most_scores) {
+  parts_.clear();
+  to_fold_.clear();
+  size_t sums = 0;
+  for (size_t i = 0; i < attentions.size(); ++i) {
+    const Attention& whole = attentions[i];
+    const bool is_of_prompt = (i > 0 && whole.follows(attentions[i - 1])) ||
+                              (i + 1 < attentions.size() && attentions[i + 1].follows(whole));
+    if (is_of_prompt || size_t{whole.heads} * whole.tiles() * kTile <= most_scores) {
+      parts_.push_back(whole);
+    } else if (whole.sinks == nullptr) {
+      cut_by_heads(whole, most_scores);
+    } else {
+      to_fold_.push_back(whole);
+      sums += size_t{whole.chunks()} * whole.heads;
+    }
+  }
+  sums_.resize(std::max(sums_.size(), sums));
+  for (Attention& whole : to_fold_) {
+    sums -= size_t{whole.chunks()} * whole.heads;
+    whole.unfolded = &sums_[sums];
+    cut_by_chunks(whole, most_scores);
+  }
+  return parts_;
+}
+
+void AttentionParts::cut_by_heads(const Attention& whole, size_t most_scores) {
+  // With fewer, reading the rows takes longer than the arithmetic.
+  constexpr size_t kLeastHeads = 4;
+  const uint32_t each = round_up(most_scores / whole.tiles() / kTile + 1, kLeastHeads);
+  for (uint32_t head = 0; head < whole.heads; head += each) {
+    Attention& part = parts_.emplace_back(whole);
+    part.heads = std::min(each, whole.heads - head);
+    part.queries += size_t{head} * whole.cache.shape.size;
+    part.out += size_t{head} * whole.cache.shape.size;
+  }
+}
+
+void AttentionParts::cut_by_chunks(const Attention& whole, size_t most_scores) {
+  const uint32_t each = std::max<size_t>(most_scores / whole.heads / kChunkRows, 1);
+  for (uint32_t chunk = 0; chunk < whole.chunks(); chunk += each) {
+    const uint32_t start = (whole.first / kChunkRows + chunk) * kChunkRows;
+    Attention& part = parts_.emplace_back(whole);
+    part.first = std::max(whole.first, start);
+    part.last = std::min(whole.last, start + each * kChunkRows - 1);
+    part.unfolded += size_t{chunk} * whole.heads;
+  }
+}
+
+}  // namespace moehub

@@ -1,0 +1,49 @@
+// What all of attention's kernels share in kArithmetic.
+
+MOEHUB_INLINE Vec rotate(const int32_t* head, const Rotation& rotation, size_t i) {
+  const auto turn = [&](Vec v) __attribute__((always_inline)) {
+    return v * load_int16(&rotation.cosines[i]) + exchange<1>(v) * load_int16(&rotation.sines[i]);
+  };
+  const Vec values = load(head + i);
+  if constexpr (!kWide) return saturate(round_shift(turn(values), kRotationBits));
+  return saturate(turn(values >> kRotationBits) +
+                  round_shift(turn(values & ((1 << kRotationBits) - 1)), kRotationBits));
+}
+
+// Both take the bytes that a cache holds.
+MOEHUB_INLINE Vec key_exponents(Vec bytes) { return kWide ? bytes : bytes & 15; }
+// In the units of a score.
+MOEHUB_INLINE Vec value_exponents(Vec bytes) { return kWide ? bytes << 5 : bytes & 0xf0; }
+// What a narrow weight counts for in the total, given its value_exponents().
+MOEHUB_INLINE Vec narrow_factors(Vec exponents) { return (1 << kCacheExponentLimit) >> (exponents >> 4); }
+
+template <uint32_t Size>
+MOEHUB_INLINE Vec score_of(Vec products, Vec query_exponent, Vec key_exponents) {
+  if constexpr (!kWide) return products >> (16 - query_exponent - key_exponents);
+  const Vec exponents = key_exponents + query_exponent;
+  return products * lookup(kExp2Eighths, exponents) >>
+         clamp(wide_score_shift(Size) - (exponents >> 3), kLeastScoreShift, 31);
+}
+
+// 64 bits for each lane. Given an array of numbers, GCC adds them one at a time.
+struct WideSums {
+  Wide even;
+  Wide odd;
+
+  MOEHUB_INLINE WideSums plus(Vec v) const {
+    const auto pairs = reinterpret_cast<Wide>(v);
+    return {even + (pairs << 32 >> 32), odd + (pairs >> 32)};
+  }
+  MOEHUB_INLINE Vec scaled(Rescaling rescaling) const {
+    const auto [factor, shift] = rescaling;
+    if constexpr (kWide) {
+      const int early = std::max(shift - 3, 0);
+      return join_saturated(even * factor >> early, odd * factor >> early, 3);
+    }
+    // The shift is more than 32, and nothing saturates.
+    const int64_t half = int64_t{1} << (shift - 1);
+    const auto evens = reinterpret_cast<Vec>(even * factor + half);
+    const auto odds = reinterpret_cast<Vec>(odd * factor + half);
+    return ((lane_numbers() & 1) != 0 ? odds : exchange<1>(evens)) >> (shift - 32);
+  }
+};
